@@ -12,4 +12,9 @@
 
 **Tried.** Only on paper: a note in which a stopping worker lists the epochs that it has run. That would correct the report, but the connections would still end.
 
-**Left.** If the target dies or is cut off at that moment, or the swap is held up for over a minute, the loss is still recorded (`TestKnownAMoveToAWorkerThatHasJustDiedLosesNothing`). To know better, the target would have to swap the head once more before it runs the actor, in every move's blackout.
+**A target that dies.** If it died or was cut off before it had read the head, the loss was still recorded. The handover's swap now marks the head `unrun`, and the target clears that with a swap of its own before the thaw.
+A takeover of a marked head records no loss. The source sets the mark only if the target has promised that swap in its answer to `Prepare`, which one of 3e6ac60 does not. Any older node's write drops the mark, and so does a recovery of the store:
+both err towards a loss. This costs a read and a swap of the head in every move's blackout.
+The tests are `TestAMoveToAWorkerThatHasJustDiedLosesNothing`, `TestAnActorThatHasRunAfterItsMoveIsLostWithItsWorker` and `TestAHandoverIsLostOnlyIfItsTargetMayHaveRunIt`. The simulator checks that nothing runs under the mark.
+
+**Left.** A target that dies between its swap and the thaw cannot be told from one that dies just after. A handover that the leader finishes sets no mark, and nor does a resume: a worker that dies while it restores is taken to have run the actor.

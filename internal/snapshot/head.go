@@ -57,6 +57,8 @@ type Head struct {
 	Recall *Recall `json:"recall,omitempty"`
 	// Abandoned says that an owner has left it since the newest generation, and may have done more than that holds.
 	Abandoned bool `json:"abandoned,omitempty"`
+	// Unrun says that the owner has been handed it, and will not run it before a [Repo.Accept]. An older release drops that, and so errs towards a loss.
+	Unrun bool `json:"unrun,omitempty"`
 	// RollbackID is that of the rollback which made the newest generation, if one did.
 	RollbackID uint64 `json:"rollback_id,omitempty,string"`
 	// Losses are the last few times that it went back, oldest first.
@@ -123,7 +125,7 @@ func (h Head) restorable(generation uint64) (Kept, error) {
 
 // hand gives the actor to another owner under a new epoch, or leaves it waiting for one.
 func (h *Head) hand(to Owner) {
-	h.Due, h.Recall = false, nil
+	h.Due, h.Unrun, h.Recall = false, false, nil
 	if h.Owner, h.State = to, Active; h.owned() {
 		h.Epoch++
 	}
@@ -137,7 +139,7 @@ func (h Head) next() uint64 { return max(h.Generation, h.Used) + 1 }
 // push adds k as the next generation. A name moves to it from an older one.
 func (h *Head) push(k Kept) {
 	h.Generation, h.Used = h.next(), 0
-	h.Abandoned, h.RollbackID = false, 0
+	h.Abandoned, h.Unrun, h.RollbackID = false, false, 0
 	k.Generation = h.Generation
 	for i := range h.Kept {
 		if h.Kept[i].Name == k.Name {

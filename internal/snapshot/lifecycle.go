@@ -53,12 +53,26 @@ func (r *Repo) takeover(ctx context.Context, id string, to Owner, unrun bool, ex
 		case !expected(h):
 			return ErrFenced
 		}
-		if h.owned() && !unrun {
+		if h.owned() && !unrun && !h.Unrun {
 			h.Abandoned = true
 			h.lose(h.Latest())
 		}
 		h.hand(to)
 		epoch = h.Epoch
+		return nil
+	})
+}
+
+// Accept notes that an owner is about to run the epoch that it was handed. It returns [ErrFenced] if the head is not its any more.
+func (r *Repo) Accept(ctx context.Context, id string, epoch uint64, owner Owner) (Head, error) {
+	return r.update(ctx, id, func(h *Head, _ bool) error {
+		if !h.heldBy(owner, epoch) {
+			return ErrFenced
+		}
+		if !h.Unrun {
+			return errDone
+		}
+		h.Unrun, h.aside = false, true
 		return nil
 	})
 }

@@ -93,3 +93,32 @@ func TestARecallLapses(t *testing.T) {
 		}
 	}
 }
+
+func TestAHandoverIsLostOnlyIfItsTargetMayHaveRunIt(t *testing.T) {
+	nothing := func(*Repo) (Head, error) { return Head{}, nil }
+	for name, c := range map[string]struct {
+		accepts bool
+		then    func(*Repo) (Head, error)
+		losses  int
+	}{
+		"not accepted":          {true, nothing, 0},
+		"accepted":              {true, func(r *Repo) (Head, error) { return r.Accept(bg, "a", 2, target) }, 1},
+		"an older target":       {false, nothing, 1},
+		"a recovery in between": {true, func(r *Repo) (Head, error) { return r.Mark(bg, "a", "r") }, 1},
+		"a later owner":         {true, func(r *Repo) (Head, error) { return r.Takeover(bg, "a", target, source) }, 1},
+	} {
+		repo, w, u := lastCut(t)
+		_, err := w.Commit(bg, u, CommitOptions{Handover: &target, Accepts: c.accepts})
+		must(t, err)
+		_, err = c.then(repo)
+		must(t, err)
+		h, err := repo.Head(bg, "a")
+		must(t, err)
+		if h, err = repo.Claim(bg, h, Owner{}, false); err != nil || len(h.Losses) != c.losses || h.Abandoned != (c.losses > 0) {
+			t.Errorf("%s: got %+v, %v", name, h, err)
+		}
+		if _, err := repo.Accept(bg, "a", 2, target); !errors.Is(err, ErrFenced) {
+			t.Errorf("%s: a late acceptance: %v", name, err)
+		}
+	}
+}

@@ -28,7 +28,7 @@ func (r *Repo) Mark(ctx context.Context, id, recovery string) (Head, error) {
 		if h.Recovery == recovery || h.State == Removed && len(h.Pins) == 0 {
 			return errDone
 		}
-		h.Recovery = recovery
+		h.Recovery, h.Unrun = recovery, false // An Accept may be among what was lost.
 		return nil
 	})
 }

@@ -29,7 +29,7 @@ func (r *Repo) Skip(ctx context.Context, id string) (Head, error) {
 		} else {
 			h.Used++
 		}
-		h.Abandoned = h.owned()
+		h.Abandoned, h.Unrun = h.owned(), false
 		return nil
 	})
 }

@@ -119,6 +119,8 @@ type CommitOptions struct {
 	Hold []uint64
 	// Handover, if not nil, gives the actor to that owner, or suspends it for the zero Owner.
 	Handover *Owner
+	// Accepts says that this owner has promised a [Repo.Accept] before it runs the actor.
+	Accepts bool
 	// ExitCode, if not nil, ends the actor.
 	ExitCode *int
 	// Again, if not nil, is called before the swap if the store has been recovered. It stores anew what else the generation needs.
@@ -161,6 +163,7 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (Hea
 			h.Owner, h.State, h.ExitCode = Owner{}, Exited, *opts.ExitCode
 		case opts.Handover != nil:
 			h.handOver(*opts.Handover)
+			h.Unrun = opts.Accepts
 		}
 		return nil
 	}

@@ -282,8 +282,8 @@ func (in *fakeInstance) Cut(ctx context.Context, quiet func(), _ actor.Beside) (
 	return in.last.Kept(), nil
 }
 
-func (in *fakeInstance) Commit(ctx context.Context, to snapshot.Owner) (snapshot.Head, error) {
-	head, err := in.writer.Commit(ctx, in.last.Upload, snapshot.CommitOptions{Handover: &to})
+func (in *fakeInstance) Commit(ctx context.Context, to snapshot.Owner, accepts bool) (snapshot.Head, error) {
+	head, err := in.writer.Commit(ctx, in.last.Upload, snapshot.CommitOptions{Handover: &to, Accepts: accepts})
 	if errors.Is(context.Cause(ctx), actor.ErrCommitted) {
 		head, err = snapshot.Head{}, nil
 	}

@@ -12,21 +12,6 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
 
-// Nobody can tell that the target never ran the actor, so a loss is recorded although the last cut holds all.
-func TestKnownAMoveToAWorkerThatHasJustDiedLosesNothing(t *testing.T) {
-	c := newCluster(t, 1, 2)
-	urls := c.counting("w1", 1)
-	reached, release := c.holdWrite("w1-0")
-	moved := background(func() error { return errOf(c.Move(c.ctx, "w1-0", "w2")) })
-	c.eventually("the swap is on its way", reached)
-	c.nodes["w2"].isolated.Store(true)
-	release()
-	_ = moved()
-	c.nodes["w2"].isolated.Store(false)
-	c.expect(urls, "w1")
-	equal(t, c.inspect("w1-0").LastLoss, nil)
-}
-
 func TestKnownADrainDoesNotWaitForAnotherWorkersHead(t *testing.T) {
 	c := newCluster(t, 1, 2)
 	c.run("hidden", "w2")

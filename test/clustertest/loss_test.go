@@ -235,3 +235,30 @@ func (c *cluster) plainClient(address string, http2 bool) stetv1connect.StetServ
 	c.t.Cleanup(transport.CloseIdleConnections)
 	return stetv1connect.NewStetServiceClient(&http.Client{Transport: transport}, "https://"+address)
 }
+
+func TestAMoveToAWorkerThatHasJustDiedLosesNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2)
+	urls := c.counting("w1", 1)
+	reached, release := c.holdWrite("w1-0")
+	moved := background(func() error { return errOf(c.Move(c.ctx, "w1-0", "w2")) })
+	c.eventually("the swap is on its way", reached)
+	c.nodes["w2"].isolated.Store(true)
+	release()
+	refused(t, moved(), connect.CodeAborted, "did not stay on w2")
+	c.nodes["w2"].isolated.Store(false)
+	c.expect(urls, "w1")
+	equal(t, c.inspect("w1-0").LastLoss, nil)
+}
+
+func TestAnActorThatHasRunAfterItsMoveIsLostWithItsWorker(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2)
+	urls := c.counting("w1", 1)
+	must(c.Move(c.ctx, "w1-0", "w2"))(t)
+	equal(t, c.get(urls["w1-0"]+"/add"), "2")
+	c.nodes["w2"].isolated.Store(true)
+	c.eventually("it is back", func() bool { return c.where("w1-0") == "running on w1 in epoch 3" })
+	c.nodes["w2"].isolated.Store(false)
+	equal(t, c.inspect("w1-0").LastLoss.GetNode(), "w2")
+}

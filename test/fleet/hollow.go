@@ -220,8 +220,8 @@ func (in *hollow) Cut(ctx context.Context, _ func(), _ actor.Beside) (kept snaps
 	return in.last.Kept(), nil
 }
 
-func (in *hollow) Commit(ctx context.Context, to snapshot.Owner) (snapshot.Head, error) {
+func (in *hollow) Commit(ctx context.Context, to snapshot.Owner, accepts bool) (snapshot.Head, error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return in.writer.Load().Commit(ctx, in.last, snapshot.CommitOptions{Handover: &to})
+	return in.writer.Load().Commit(ctx, in.last, snapshot.CommitOptions{Handover: &to, Accepts: accepts})
 }

@@ -77,6 +77,8 @@ func (in *instance) thaw(lease string) {
 	switch h := s.heads[in.id]; {
 	case s.ran[epoch]:
 		s.violate("epoch %d of %s runs a second time", in.epoch, in.id)
+	case h.unrun && h.Phase != placement.Removed:
+		s.violate("%s runs, and its head says that it has not", in.id)
 	case in.rehearsal:
 		s.violate("a rehearsal of %s runs", in.id)
 	case h.Phase != placement.Removed && h.manifest != in.from:

@@ -85,6 +85,7 @@ type head struct {
 	version    int
 	generation uint64
 	manifest   snapshot.Ref
+	unrun      bool
 	recall     *snapshot.Recall
 	recallEnds time.Duration
 }

@@ -71,6 +71,11 @@ func (t *task) begin() {
 			h.Needs = t.Features
 			return h.Token == t.Head.Token && takeover(h.Owner, lease.Owner(t.Owner))(h)
 		}, t.swapped)
+	case life.Accept:
+		t.store.swap(t.ID, func(h *head) bool {
+			h.unrun = false
+			return h.Epoch == t.Epoch && h.Owner == lease.Owner(t.Owner)
+		}, t.swapped)
 	case life.Reclaim:
 		t.store.swap(t.ID, func(h *head) bool {
 			ours := h.Epoch == t.Epoch && h.Owner.Node == t.Name
@@ -134,7 +139,7 @@ func (t *task) callPeer() {
 				if !ok {
 					err = errTimeout
 				}
-				t.fail(err)
+				t.finish(life.Result{Accepts: true, Err: err})
 			})
 	})
 }
@@ -219,6 +224,7 @@ func (t *task) handOver(in *instance) {
 	t.insist(func(h *head) bool {
 		ours := in.commit(c.manifest)(h)
 		handOver(h, lease.Owner(t.Owner))
+		h.unrun = t.Accepts
 		return ours
 	})
 }

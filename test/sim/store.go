@@ -130,7 +130,7 @@ var states = map[placement.Phase]snapshot.State{
 
 // stored returns the head as a worker reads it.
 func (h head) stored(id string) snapshot.Head {
-	stored := snapshot.Head{ID: id, Token: h.Token, Epoch: h.Epoch, Generation: h.generation, Owner: snapshot.Owner(h.Owner), State: states[h.Phase], Recall: h.recall}
+	stored := snapshot.Head{ID: id, Token: h.Token, Epoch: h.Epoch, Generation: h.generation, Owner: snapshot.Owner(h.Owner), State: states[h.Phase], Unrun: h.unrun, Recall: h.recall}
 	if h.generation > 0 {
 		stored.Kept = []snapshot.Kept{{Generation: h.generation, Manifest: h.manifest}}
 	}
@@ -149,7 +149,7 @@ func takeover(from, to lease.Owner) func(*head) bool {
 }
 
 func hand(h *head, to lease.Owner) {
-	if h.Owner, h.Phase = to, placement.Running; to != (lease.Owner{}) {
+	if h.Owner, h.Phase, h.unrun = to, placement.Running, false; to != (lease.Owner{}) {
 		h.Epoch++
 	}
 }

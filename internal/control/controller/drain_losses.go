@@ -67,7 +67,7 @@ func (d *drain) losses(ctx context.Context, empty bool) (map[string]string, erro
 	var mu sync.Mutex
 	lost := map[string]string{}
 	err := d.term.eachHead(ctx, ids, func(h snapshot.Head) error {
-		if empty && h.Owner.Node != "" { // If that is a drained one, the actor waits for a worker, which will record the loss.
+		if empty && h.Owner.Node != "" && !h.Unrun { // If that is a drained one, the actor waits for a worker, which will record the loss.
 			h.Losses = append(h.Losses, h.Loss())
 		}
 		i := slices.IndexFunc(h.Losses, func(l snapshot.Loss) bool {

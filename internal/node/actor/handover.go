@@ -36,8 +36,9 @@ type lastCut struct {
 	// quiet is called just before the actor stops.
 	quiet    func()
 	uploaded chan snapshot.Kept
-	// next takes the next owner, and is closed if there is none.
-	next chan snapshot.Owner
+	// next takes the next owner, and is closed if there is none. Accepts is set before that.
+	next    chan snapshot.Owner
+	accepts bool
 	// committing bounds the commit, until endCommit says that another has made it.
 	committing context.Context
 	endCommit  context.CancelCauseFunc
@@ -61,6 +62,7 @@ func (c *lastCut) commit(ctx context.Context, writer *snapshot.Writer, upload *s
 	if c == nil {
 		return writer.Commit(ctx, upload, opts)
 	}
+	opts.Accepts = c.accepts
 	head, err := writer.Commit(c.committing, upload, opts)
 	if err != nil && errors.Is(context.Cause(c.committing), ErrCommitted) {
 		return snapshot.Head{}, nil
@@ -168,8 +170,9 @@ func (in *Instance) Fence(ctx context.Context) error {
 
 // Commit commits the Cut and gives the actor away in the same swap, or suspends it for the zero Owner.
 // After an error the swap may still land, so in any case the instance must never be thawed. After [ErrCommitted] the head is zero.
-func (in *Instance) Commit(ctx context.Context, to snapshot.Owner) (snapshot.Head, error) {
+func (in *Instance) Commit(ctx context.Context, to snapshot.Owner, accepts bool) (snapshot.Head, error) {
 	c := in.departure.last
+	c.accepts = accepts
 	c.next <- to
 	select {
 	case <-c.done:

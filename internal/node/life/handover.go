@@ -132,19 +132,19 @@ func (h *handover) cut() {
 	h.try(Step{Kind: Cut, IfIdle: h.order.IfIdle, Limit: h.blackout}, func(r Result) {
 		h.lastCut = r.Cut
 		if !h.moves {
-			h.commit()
+			h.commit(false)
 			return
 		}
 		h.offer = &Order{Kind: Prepare, ID: h.id, Lease: h.order.To.Lease, Epoch: h.plan.Epoch, Cut: r.Cut}
 		left := max(h.blackout-(h.node.now-began), h.blackout/8)
-		h.try(Step{Kind: Send, Order: h.offer, Limit: left}, func(Result) { h.commit() })
+		h.try(Step{Kind: Send, Order: h.offer, Limit: left}, func(r Result) { h.commit(r.Accepts) })
 	})
 }
 
-func (h *handover) commit() {
+func (h *handover) commit(accepts bool) {
 	h.try(Step{Kind: Fence}, func(Result) {
 		h.awaitLastCommit()
-		h.do(Step{Kind: Commit, Owner: h.order.To}, func(r Result) {
+		h.do(Step{Kind: Commit, Owner: h.order.To, Accepts: accepts}, func(r Result) {
 			switch {
 			case r.Err != nil:
 				h.interrupt(r.Err) // The swap may still land, so the instance must not run on.

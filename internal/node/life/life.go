@@ -225,7 +225,7 @@ func (l *life) openWriter() {
 func (l *life) recordExit() {
 	l.become(Exiting)
 	code := *l.exit
-	l.awaitLastCommit() // The Fence waits for a checkpoint under way, and so for the store too.
+	l.awaitLastCommit()                                   // The Fence waits for a checkpoint under way, and so for the store too.
 	l.do(Step{Kind: Fence, Flush: true}, func(r Result) { // Stops what the program has left running.
 		if r.Err != nil {
 			l.interrupt(r.Err)

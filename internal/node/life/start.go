@@ -60,6 +60,13 @@ func (l *life) start(o *Order) {
 		} else if seen.State == snapshot.Suspended {
 			why = Resume
 		}
+		swapped := func(r Result) {
+			if r.Err != nil {
+				l.finish(r.Err)
+			} else {
+				l.launch(r.Head, why)
+			}
+		}
 		switch {
 		case r.Err != nil:
 			l.finish(r.Err)
@@ -74,17 +81,13 @@ func (l *life) start(o *Order) {
 			l.fail(ErrStale)
 		case l.state == Frozen && !l.plan.is(epoch, seen.Latest()):
 			l.again(ErrUnused)
+		case handed && seen.Unrun:
+			l.do(Step{Kind: Accept, Epoch: epoch, Owner: self}, swapped)
 		case handed:
 			l.launch(seen, why)
 		default:
 			// It lands on exactly the head that was seen, so the copy is still the one that it names.
-			l.do(Step{Kind: Claim, Head: seen, Owner: self, Unrun: o.Unrun || l.unrun(seen)}, func(r Result) {
-				if r.Err != nil {
-					l.finish(r.Err)
-				} else {
-					l.launch(r.Head, why)
-				}
-			})
+			l.do(Step{Kind: Claim, Head: seen, Owner: self, Unrun: o.Unrun || l.unrun(seen)}, swapped)
 		}
 	})
 }

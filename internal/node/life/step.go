@@ -17,6 +17,8 @@ const (
 	Read StepKind = "read"
 	// Claim swaps exactly Head for one that names Owner, which may be nobody, and returns that.
 	Claim StepKind = "claim"
+	// Accept swaps a head that was handed to Owner in Epoch for one that says that it may have run, and returns that.
+	Accept StepKind = "accept"
 	// Reclaim swaps a head that names this worker in Epoch over to the lease of Owner, and returns it.
 	Reclaim StepKind = "reclaim"
 )
@@ -64,7 +66,9 @@ type Step struct {
 	// Flush makes a Fence first wait until the connections that the program has closed are sent to their ends.
 	Flush bool
 	// Unrun says that the owner from which a Claim takes the head never ran its epoch.
-	Unrun   bool
+	Unrun bool
+	// Accepts says that the owner whom a Commit names takes an Accept step before it runs the actor.
+	Accepts bool
 	Code    int
 	Cause   error
 	Address string
@@ -84,7 +88,9 @@ type Result struct {
 	// Rehearsal says that a Rebuild has worked, but that its copy must not run: an older one on the
 	// same kernel holds something that it needs. It is never so for a plan that is Final.
 	Rehearsal bool
-	Err       error
+	// Accepts says that the release of the worker which a Send has reached knows the Accept step.
+	Accepts bool
+	Err     error
 }
 
 // An Occasion is why an instance is made.

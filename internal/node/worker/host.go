@@ -70,7 +70,7 @@ type Steps interface {
 	Round(ctx context.Context, slowed bool, beside actor.Beside) error
 	Cut(ctx context.Context, quiet func(), beside actor.Beside) (snapshot.Kept, error)
 	Fence(ctx context.Context) error
-	Commit(ctx context.Context, to snapshot.Owner) (snapshot.Head, error)
+	Commit(ctx context.Context, to snapshot.Owner, accepts bool) (snapshot.Head, error)
 	Exit(ctx context.Context, code int) error
 	End(cause error)
 	Exited() <-chan int

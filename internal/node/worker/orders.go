@@ -78,7 +78,7 @@ func (s orders) obey(ctx context.Context, o *life.Order) (*connect.Response[v1.O
 	}
 	w := s.worker
 	w.mu.Lock()
-	outcome := &v1.Outcome{Report: w.reportLocked()}
+	outcome := &v1.Outcome{Report: w.reportLocked(), Accepts: true}
 	w.mu.Unlock()
 	bad, isBad := errors.AsType[*actor.StartError](reply.Err)
 	_, outcome.TargetFailed = errors.AsType[*life.TargetError](reply.Err)

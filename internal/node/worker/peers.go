@@ -43,10 +43,10 @@ func (p peers) warm(ctx context.Context, address, id string) error {
 }
 
 // send gives a worker a Start, a Prepare or a Drop.
-func (p peers) send(ctx context.Context, address string, o *life.Order) error {
+func (p peers) send(ctx context.Context, address string, o *life.Order) (accepts bool, _ error) {
 	cut, err := json.Marshal(o.Cut)
 	if err != nil {
-		return err
+		return false, err
 	}
 	var res *connect.Response[v1.Outcome]
 	if o.Kind == life.Start {
@@ -63,15 +63,15 @@ func (p peers) send(ctx context.Context, address string, o *life.Order) error {
 	}
 	switch {
 	case err != nil:
-		return peerError(ctx, err)
+		return false, peerError(ctx, err)
 	case res.Msg.Result == v1.Outcome_RESULT_STALE && o.Kind == life.Start:
 		// The leader's has come first.
 	case res.Msg.Result == v1.Outcome_RESULT_STALE:
-		return errors.New("it has lost its lease, or has an earlier instance of the actor")
+		return false, errors.New("it has lost its lease, or has an earlier instance of the actor")
 	case res.Msg.Result != v1.Outcome_RESULT_DONE:
-		return errors.New(res.Msg.Error)
+		return false, errors.New(res.Msg.Error)
 	}
-	return nil
+	return res.Msg.Accepts, nil
 }
 
 // peerError keeps the caller's own deadline apart from whatever the peer or the network has run into.

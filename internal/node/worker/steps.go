@@ -30,7 +30,7 @@ var blackoutSteps = []life.StepKind{life.Cut, life.Send, life.Commit, life.Thaw}
 // stepTimeout returns how long a step may take, or a transfer may stand still. It is 0 if there is no limit.
 func stepTimeout(s *life.Step, r *running) time.Duration {
 	switch s.Kind {
-	case life.Read, life.Claim, life.Reclaim:
+	case life.Read, life.Claim, life.Accept, life.Reclaim:
 		return storeTimeout
 	case life.Rebuild:
 		return transferTimeout(s.Plan.Head.Spec.Memory)
@@ -74,6 +74,8 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 		res.Head, res.Err = repo.Head(ctx, s.ID)
 	case life.Claim:
 		res.Head, res.Err = repo.Claim(ctx, s.Head, s.Owner, s.Unrun)
+	case life.Accept:
+		res.Head, res.Err = repo.Accept(ctx, s.ID, s.Epoch, s.Owner)
 	case life.Reclaim:
 		res.Head, res.Err = repo.Reclaim(ctx, s.ID, s.Epoch, s.Owner)
 	case life.Rebuild:
@@ -93,7 +95,7 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 		}
 		res.Err = r.Fence(ctx)
 	case life.Commit:
-		if res.Head, res.Err = r.handOver(ctx, s.Owner); res.Err == nil && r.successor != "" {
+		if res.Head, res.Err = r.handOver(ctx, s.Owner, s.Accepts); res.Err == nil && r.successor != "" {
 			l.worker.noteMove(r)
 		}
 	case life.Exit:
@@ -103,7 +105,7 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 	case life.Warm:
 		res.Err = l.peers.warm(ctx, s.Address, s.ID)
 	case life.Send:
-		res.Err = l.peers.send(ctx, s.Address, s.Order)
+		res.Accepts, res.Err = l.peers.send(ctx, s.Address, s.Order)
 	}
 	if cause := context.Cause(ctx); errors.Is(res.Err, context.Canceled) && errors.Is(cause, context.DeadlineExceeded) {
 		res.Err = cause
@@ -163,12 +165,12 @@ func (r *running) lastCut(ctx context.Context, ifIdle, moves bool, beside actor.
 }
 
 // handOver gives the stopped instance's head away. If that works, those who wait on the instance are sent on.
-func (r *running) handOver(ctx context.Context, to snapshot.Owner) (snapshot.Head, error) {
+func (r *running) handOver(ctx context.Context, to snapshot.Owner, accepts bool) (snapshot.Head, error) {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	r.endCommit.Store(&end)
 	left := r.leaving()
-	head, err := r.Commit(ctx, to)
+	head, err := r.Commit(ctx, to, accepts)
 	left(err == nil, to != snapshot.Owner{})
 	if err == nil {
 		r.handedOver.Store(true)
