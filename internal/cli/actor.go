@@ -62,7 +62,7 @@ type loss struct {
 func (l *loss) String() string {
 	what := "started again from scratch"
 	if l.Generation > 0 {
-		what = fmt.Sprintf("went back to generation %d, of %v earlier", l.Generation, l.Time.Sub(l.CutTime).Round(100*time.Millisecond))
+		what = fmt.Sprintf("went back to generation %d, cut at %s", l.Generation, l.CutTime.Local().Format(time.DateTime))
 	}
 	return fmt.Sprintf("%s: it lost its instance on %s, and %s", l.Time.Local().Format(time.DateTime), l.Node, what)
 }

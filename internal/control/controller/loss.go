@@ -148,6 +148,7 @@ func (b baseline) check(ctx context.Context, h snapshot.Head) error {
 	return nil
 }
 
+// describeLoss gives no length of time: the cut and the loss are dated by different machines.
 func describeLoss(name string, l snapshot.Loss) string {
 	switch {
 	case l.Requested():
@@ -155,6 +156,6 @@ func describeLoss(name string, l snapshot.Loss) string {
 	case l.Generation == 0:
 		return fmt.Sprintf("%s lost its instance on %s before it was ever saved, and starts again from scratch", name, l.Node)
 	}
-	return fmt.Sprintf("%s lost its instance on %s and was rolled back to generation %d, which undoes up to %v of work",
-		name, l.Node, l.Generation, max(l.At.Sub(l.CutAt), 0).Round(100*time.Millisecond))
+	return fmt.Sprintf("%s lost its instance on %s and was rolled back to generation %d, which undoes all that it did after %s",
+		name, l.Node, l.Generation, l.CutAt.UTC().Format(time.RFC3339))
 }
