@@ -11,6 +11,9 @@
 **Test.** `TestAWorkerHoldsItsLeaseForAsLongAsItsStopTakes` in `test/clustertest` fails if the lease ends before the instances are let go.
 
 **Attempt to break it.** The case passes again. `TestRestartingEveryNodeInTurnCostsNothing` in `test/e2e` gave SIGTERM to each of ten nodes ten times (`-restarts 10`), on a machine at a load of over 100. No actor changed its epoch.
-A script that also kept moving, suspending, forking and copying through 36 restarts broke it: two moves failed with a loss, as their target got SIGTERM between the swap and the thaw. The state was whole, but nobody could know that the epoch had not run. A stopping worker now waits for a moment at which nothing is on its way to it and all is loaded, and refuses arrivals only from then. That also covers a load that begins during the wait. A source that never swaps delays the restart by up to a minute. The script then gave no loss. `TestARestartWaitsForAnActorThatIsOnItsWay` fails without the wait. A move that picks a target which is just restarting still fails, with nothing lost: `TestKnownAMoveOutlastsItsTargetsRestart`.
+A script that also kept moving, suspending, forking and copying through 36 restarts broke it: two moves failed with a loss, as their target got SIGTERM between the swap and the thaw. The state was whole, but nobody could know that the epoch had not run. A stopping worker now waits for a moment at which nothing is on its way to it and all is loaded, and refuses arrivals only from then. That also covers a load that begins during the wait. A source that never swaps delays the restart by up to a minute. The script then gave no loss. `TestARestartWaitsForAnActorThatIsOnItsWay` fails without the wait.
+
+A move that picked a target which was just restarting failed, with nothing lost. The source now tells a target that is away from one that cannot restore, and the leader tries again for 10 s, also through the gap between the target's leases.
+A move to a worker that has just died takes those 10 s to fail. A source of 3e6ac60 does not tell. The test is `TestAMoveOutlastsItsTargetsRestart`.
 
 A third look read that wait, and saw that a worker whose arrivals overlap never finds such a moment: it would stop after 14 minutes with actors half loaded. After 3 minutes it now refuses those that have not been handed to it, with a failure that has the leader try another. `TestAStoppingNodeTakesOnlyWhatHasBeenHandedToIt` covers the refusal. The starvation itself was not run.

@@ -2,6 +2,7 @@ package clustertest
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -77,4 +78,20 @@ func TestARestartWaitsForAnActorThatIsOnItsWay(t *testing.T) {
 	check(t, moved())
 	c.expect(urls, "w2")
 	equal(t, c.inspect("w1-0").Epoch, 2)
+}
+
+func TestAMoveOutlastsItsTargetsRestart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2)
+	urls := c.counting("w1", 1)
+	c.nodes["w2"].stop()
+	var over atomic.Bool
+	moved := background(func() error {
+		defer over.Store(true)
+		return errOf(c.Move(c.ctx, "w1-0", "w2"))
+	})
+	c.eventually("the move has missed its target", func() bool { return over.Load() || strings.Contains(c.inspect("w1-0").Reason, "w2") })
+	c.start("w2")
+	check(t, moved())
+	c.expect(urls, "w2")
 }

@@ -26,7 +26,9 @@ func (r *run) command(c placement.Command, reply func(placement.Result)) {
 	}
 	r.submit(o, func(res life.Reply) {
 		result := placement.Result{Report: r.report()}
-		_, result.TargetFailed = errors.AsType[*life.TargetError](res.Err)
+		if target, ok := errors.AsType[*life.TargetError](res.Err); ok {
+			result.TargetFailed, result.TargetAway = true, target.Away()
+		}
 		if errors.Is(res.Err, life.ErrStale) {
 			result.Outcome = placement.Stale
 		} else if res.Err != nil {

@@ -14,7 +14,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"thaw of a rehearsal", "start.go", "r.Rehearsal && l.order == nil", "false", "a rehearsal of"},
 		{"an epoch runs twice", "start.go", "seen.Owner == self && seen.Epoch > l.spent", "seen.Owner == self", "a second time"},
 		{"a loss is not recorded", "life.go", "l.ran = l.plan.Epoch", "l.ran = 0", "ends without a loss"},
-		{"handover without a rebuild", "handover.go", "if !h.moves {\n\t\t\th.commit()", "if true {\n\t\t\th.commit()", "and was rebuilt on"},
+		{"handover without a rebuild", "handover.go", "if !h.moves {\n\t\t\th.commit(false)", "if true {\n\t\t\th.commit(false)", "and was rebuilt on"},
 		{"handover without the fence", "handover.go", "h.try(Step{Kind: Fence}", "func(_ Step, then func(Result)) { then(Result{}) }(Step{}", "since its last cut|may still run|and its head names"},
 		{"thaw before the swap", "life.go", "if !l.failed(r.Err) {\n\t\t\tl.own(r.Head)", "if r.Head.Owner = to; r.Err != nil || true {\n\t\t\tl.own(r.Head)", "and its head names|may still run"},
 		{"a failed move ends the actor", "handover.go", "h.thaw(func() { h.finish(err) })", "h.fail(err)", "the move says"},

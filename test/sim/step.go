@@ -136,8 +136,8 @@ func (t *task) callPeer() {
 				}
 			},
 			func(err error, ok bool) {
-				if !ok {
-					err = errTimeout
+				if !ok || errors.Is(err, life.ErrStale) {
+					err = life.AwayError{Err: errTimeout}
 				}
 				t.finish(life.Result{Accepts: true, Err: err})
 			})

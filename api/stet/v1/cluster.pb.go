@@ -1036,7 +1036,9 @@ type Outcome struct {
 	// A Stop has failed at the next owner.
 	TargetFailed bool `protobuf:"varint,4,opt,name=target_failed,json=targetFailed,proto3" json:"target_failed,omitempty"`
 	// The worker clears a head's `unrun` before it runs an actor that was handed to it.
-	Accepts       bool `protobuf:"varint,5,opt,name=accepts,proto3" json:"accepts,omitempty"`
+	Accepts bool `protobuf:"varint,5,opt,name=accepts,proto3" json:"accepts,omitempty"`
+	// That next owner did not answer, was stopping, or had another lease.
+	TargetAway    bool `protobuf:"varint,6,opt,name=target_away,json=targetAway,proto3" json:"target_away,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1102,6 +1104,13 @@ func (x *Outcome) GetTargetFailed() bool {
 func (x *Outcome) GetAccepts() bool {
 	if x != nil {
 		return x.Accepts
+	}
+	return false
+}
+
+func (x *Outcome) GetTargetAway() bool {
+	if x != nil {
+		return x.TargetAway
 	}
 	return false
 }
@@ -2358,13 +2367,15 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\fWarmResponse\"!\n" +
 	"\rFollowRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\"\x10\n" +
-	"\x0eFollowResponse\"\x90\x02\n" +
+	"\x0eFollowResponse\"\xb1\x02\n" +
 	"\aOutcome\x12/\n" +
 	"\x06result\x18\x01 \x01(\x0e2\x17.stet.v1.Outcome.ResultR\x06result\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12'\n" +
 	"\x06report\x18\x03 \x01(\v2\x0f.stet.v1.ReportR\x06report\x12#\n" +
 	"\rtarget_failed\x18\x04 \x01(\bR\ftargetFailed\x12\x18\n" +
-	"\aaccepts\x18\x05 \x01(\bR\aaccepts\"V\n" +
+	"\aaccepts\x18\x05 \x01(\bR\aaccepts\x12\x1f\n" +
+	"\vtarget_away\x18\x06 \x01(\bR\n" +
+	"targetAway\"V\n" +
 	"\x06Result\x12\x0f\n" +
 	"\vRESULT_DONE\x10\x00\x12\x10\n" +
 	"\fRESULT_STALE\x10\x01\x12\x11\n" +

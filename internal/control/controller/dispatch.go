@@ -75,7 +75,9 @@ func (t *term) commandWorker(ctx context.Context, c placement.Command) placement
 	if err != nil {
 		return placement.Result{Outcome: placement.Unanswered, Error: rpc.Message(err)}
 	}
-	return placement.Result{Outcome: outcomes[res.Msg.Result], Error: res.Msg.Error, TargetFailed: res.Msg.TargetFailed, Report: reportOf(res.Msg.Report)}
+	return placement.Result{
+		Outcome: outcomes[res.Msg.Result], Error: res.Msg.Error, TargetFailed: res.Msg.TargetFailed, TargetAway: res.Msg.TargetAway, Report: reportOf(res.Msg.Report),
+	}
 }
 
 func reportOf(r *v1.Report) *placement.Report {

@@ -101,8 +101,8 @@ type Result struct {
 	Outcome Outcome
 	// Error is also set if a ForceStop is done without saving.
 	Error string
-	// TargetFailed says that a Stop has failed at To.
-	TargetFailed bool
+	// TargetFailed says that a Stop has failed at To, and TargetAway that this is because To was not there.
+	TargetFailed, TargetAway bool
 	// Head answers a Read or a Bury, and Report any command for a worker.
 	Head   *Head
 	Report *Report
@@ -317,6 +317,9 @@ func (s *Scheduler) fail(a *actor, c *Command, r Result) {
 		if c.IfIdle {
 			a.reason, a.lastError = "", ""
 		}
+	case c.Kind == Stop && r.TargetAway && s.awaitsRestart(a.request):
+		a.avoid(c.target.node)
+		limit = time.Second
 	case c.Kind == Stop:
 		if r.TargetFailed { // Each attempt stops the actor.
 			a.avoid(c.target.node)

@@ -23,7 +23,7 @@ type Request struct {
 	// sent says that the instance of epoch was told to move.
 	sent  bool
 	epoch uint64
-	// until is when a move stops waiting for a target that does not answer.
+	// until is when a move stops waiting for a target that is away.
 	until time.Duration
 
 	done bool
@@ -33,13 +33,22 @@ type Request struct {
 // targetPoll is how often a move looks at a target that does not answer.
 const targetPoll = 50 * time.Millisecond
 
-// awaitsTarget reports whether a move that found no worker should look again. One that has
-// missed a heartbeat is soon either back or dead, and a blip should fail no call.
+// awaitsRestart reports whether r is a move that should try again, although its target was away. R may be nil.
+func (s *Scheduler) awaitsRestart(r *Request) bool {
+	if !r.is(move) {
+		return false
+	}
+	r.until = cmp.Or(r.until, s.now+patience)
+	return s.now < r.until
+}
+
+// awaitsTarget reports whether a move that found no worker should look again. One that has missed
+// a heartbeat, or has only just lost its lease, may be restarting, and that should fail no call.
 func (s *Scheduler) awaitsTarget(r *Request) bool {
-	r.until = cmp.Or(r.until, s.now+reachable)
-	return s.now < r.until && slices.ContainsFunc(s.nodeList, func(n *node) bool {
-		return (r.node == "" || r.node == n.Name) && s.misfit(n, need{}) == unanswering
-	})
+	return slices.ContainsFunc(s.nodeList, func(n *node) bool {
+		between := len(n.tenures) == 0 && n.current != nil && s.now-n.current.heard < patience && !n.draining()
+		return (r.node == "" || r.node == n.Name) && (between || s.misfit(n, need{}) == unanswering)
+	}) && s.awaitsRestart(r)
 }
 
 // Result reports whether the request is over, and why if it failed.

@@ -67,6 +67,17 @@ type TargetError struct {
 
 func (e *TargetError) Error() string { return e.Node + " could not take it: " + e.Err.Error() }
 
+// Away reports whether the target was not there under the lease that the move was for, as when it restarts.
+func (e *TargetError) Away() bool {
+	_, away := errors.AsType[AwayError](e.Err)
+	return away
+}
+
+// An AwayError is the failure of a step on a worker that does not answer, is stopping, or has another lease.
+type AwayError struct{ Err error }
+
+func (e AwayError) Error() string { return e.Err.Error() }
+
 // Submit takes an order, which gets one Reply. An actor's orders are carried out in turn.
 func (n *Node) Submit(now time.Duration, o *Order) {
 	n.now = now

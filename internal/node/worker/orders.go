@@ -81,7 +81,9 @@ func (s orders) obey(ctx context.Context, o *life.Order) (*connect.Response[v1.O
 	outcome := &v1.Outcome{Report: w.reportLocked(), Accepts: true}
 	w.mu.Unlock()
 	bad, isBad := errors.AsType[*actor.StartError](reply.Err)
-	_, outcome.TargetFailed = errors.AsType[*life.TargetError](reply.Err)
+	if target, ok := errors.AsType[*life.TargetError](reply.Err); ok {
+		outcome.TargetFailed, outcome.TargetAway = true, target.Away()
+	}
 	switch {
 	case errors.Is(reply.Err, life.ErrStale):
 		outcome.Result = v1.Outcome_RESULT_STALE

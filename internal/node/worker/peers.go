@@ -67,7 +67,7 @@ func (p peers) send(ctx context.Context, address string, o *life.Order) (accepts
 	case res.Msg.Result == v1.Outcome_RESULT_STALE && o.Kind == life.Start:
 		// The leader's has come first.
 	case res.Msg.Result == v1.Outcome_RESULT_STALE:
-		return false, errors.New("it has lost its lease, or has an earlier instance of the actor")
+		return false, life.AwayError{Err: errors.New("it has lost its lease, or has an earlier instance of the actor")}
 	case res.Msg.Result != v1.Outcome_RESULT_DONE:
 		return false, errors.New(res.Msg.Error)
 	}
@@ -81,6 +81,8 @@ func peerError(ctx context.Context, err error) error {
 		return nil
 	case ctx.Err() != nil:
 		return context.Cause(ctx)
+	case !connect.IsWireError(err) || connect.CodeOf(err) == connect.CodeUnavailable:
+		return life.AwayError{Err: errors.New(rpc.Message(err))}
 	}
 	return errors.New(rpc.Message(err))
 }
