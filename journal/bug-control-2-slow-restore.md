@@ -8,10 +8,11 @@
 
 **Cost.** A suspension over a slow link keeps its actor stopped for as long as its last cut is advancing.
 
-**Not done.** A rebuild that does stand still for its whole limit drops what it has fetched. Blocks that the volume's server fetches for a restore do not count as progress. A move's `Send` keeps its fixed limit, after which the move fails and the actor runs on.
+**Not done.** A rebuild that does stand still for its whole limit drops what it has fetched. Blocks that the volume's server fetches for a restore do not count as progress.
 
 **Test.** `TestOnlyTheTimeWithoutProgressIsLimited`.
 
 **Attempt to break it.** A second look read the change and ran the case again, which passes. What is listed as not done is still so.
 
-`TestKnownAMoveGivesUpOnASlowRebuild` shows the limit on `Send`. It stays, as it alone lets the stopped actor run again if a target answers pings and never finishes. A fix needs the target to report its progress.
+**A move's rebuild.** The source's wait for it kept a fixed limit, which alone lets the stopped actor run again if a target answers pings and never finishes. The source now asks every 10 s whether the target's rebuild is still within its own limit, and counts that as progress.
+So a target that hangs is given up after two minutes, where it was one. One of 3e6ac60 does not answer that question, and keeps the fixed limit. The test is `TestAMoveWaitsForARebuildForAsLongAsItAdvances`.

@@ -134,7 +134,7 @@ func (x Outcome_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome_Result.Descriptor instead.
 func (Outcome_Result) EnumDescriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{13, 0}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type Owner struct {
@@ -946,6 +946,94 @@ func (*WarmResponse) Descriptor() ([]byte, []int) {
 	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
+type AdvancingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdvancingRequest) Reset() {
+	*x = AdvancingRequest{}
+	mi := &file_stet_v1_cluster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdvancingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdvancingRequest) ProtoMessage() {}
+
+func (x *AdvancingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_cluster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdvancingRequest.ProtoReflect.Descriptor instead.
+func (*AdvancingRequest) Descriptor() ([]byte, []int) {
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AdvancingRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+type AdvancingResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Advancing     bool                   `protobuf:"varint,1,opt,name=advancing,proto3" json:"advancing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdvancingResponse) Reset() {
+	*x = AdvancingResponse{}
+	mi := &file_stet_v1_cluster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdvancingResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdvancingResponse) ProtoMessage() {}
+
+func (x *AdvancingResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_cluster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdvancingResponse.ProtoReflect.Descriptor instead.
+func (*AdvancingResponse) Descriptor() ([]byte, []int) {
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *AdvancingResponse) GetAdvancing() bool {
+	if x != nil {
+		return x.Advancing
+	}
+	return false
+}
+
 type FollowRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// They replace those of the last request.
@@ -956,7 +1044,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[11]
+	mi := &file_stet_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1056,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[11]
+	mi := &file_stet_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1069,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FollowRequest) GetIds() []string {
@@ -999,7 +1087,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[12]
+	mi := &file_stet_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1099,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[12]
+	mi := &file_stet_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1112,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 type Outcome struct {
@@ -1045,7 +1133,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[13]
+	mi := &file_stet_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1145,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[13]
+	mi := &file_stet_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1158,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Outcome) GetResult() Outcome_Result {
@@ -1124,7 +1212,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[14]
+	mi := &file_stet_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1224,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[14]
+	mi := &file_stet_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1237,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StatusRequest) GetIds() []string {
@@ -1169,7 +1257,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[15]
+	mi := &file_stet_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1269,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[15]
+	mi := &file_stet_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1282,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StatusResponse) GetActors() []*Actor {
@@ -1213,7 +1301,7 @@ type AuthenticateRequest struct {
 
 func (x *AuthenticateRequest) Reset() {
 	*x = AuthenticateRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[16]
+	mi := &file_stet_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1313,7 @@ func (x *AuthenticateRequest) String() string {
 func (*AuthenticateRequest) ProtoMessage() {}
 
 func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[16]
+	mi := &file_stet_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1326,7 @@ func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthenticateRequest.ProtoReflect.Descriptor instead.
 func (*AuthenticateRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AuthenticateRequest) GetSecret() string {
@@ -1257,7 +1345,7 @@ type AuthenticateResponse struct {
 
 func (x *AuthenticateResponse) Reset() {
 	*x = AuthenticateResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[17]
+	mi := &file_stet_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1357,7 @@ func (x *AuthenticateResponse) String() string {
 func (*AuthenticateResponse) ProtoMessage() {}
 
 func (x *AuthenticateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[17]
+	mi := &file_stet_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1370,7 @@ func (x *AuthenticateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthenticateResponse.ProtoReflect.Descriptor instead.
 func (*AuthenticateResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AuthenticateResponse) GetTenant() string {
@@ -1310,7 +1398,7 @@ type AnnounceRequest struct {
 
 func (x *AnnounceRequest) Reset() {
 	*x = AnnounceRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[18]
+	mi := &file_stet_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1410,7 @@ func (x *AnnounceRequest) String() string {
 func (*AnnounceRequest) ProtoMessage() {}
 
 func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[18]
+	mi := &file_stet_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1423,7 @@ func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AnnounceRequest) GetAddress() string {
@@ -1385,7 +1473,7 @@ type AnnounceResponse struct {
 
 func (x *AnnounceResponse) Reset() {
 	*x = AnnounceResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[19]
+	mi := &file_stet_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1485,7 @@ func (x *AnnounceResponse) String() string {
 func (*AnnounceResponse) ProtoMessage() {}
 
 func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[19]
+	mi := &file_stet_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1498,7 @@ func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AnnounceResponse) GetSuspects() []string {
@@ -1436,7 +1524,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[20]
+	mi := &file_stet_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1536,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[20]
+	mi := &file_stet_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1549,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RejoinRequest) GetPeerUrl() string {
@@ -1481,7 +1569,7 @@ type RejoinResponse struct {
 
 func (x *RejoinResponse) Reset() {
 	*x = RejoinResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[21]
+	mi := &file_stet_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1581,7 @@ func (x *RejoinResponse) String() string {
 func (*RejoinResponse) ProtoMessage() {}
 
 func (x *RejoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[21]
+	mi := &file_stet_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1594,7 @@ func (x *RejoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinResponse.ProtoReflect.Descriptor instead.
 func (*RejoinResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RejoinResponse) GetMembers() string {
@@ -1524,7 +1612,7 @@ type WatchRoutesRequest struct {
 
 func (x *WatchRoutesRequest) Reset() {
 	*x = WatchRoutesRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[22]
+	mi := &file_stet_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1624,7 @@ func (x *WatchRoutesRequest) String() string {
 func (*WatchRoutesRequest) ProtoMessage() {}
 
 func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[22]
+	mi := &file_stet_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1637,7 @@ func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesRequest.ProtoReflect.Descriptor instead.
 func (*WatchRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 type Route struct {
@@ -1570,7 +1658,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[23]
+	mi := &file_stet_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1670,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[23]
+	mi := &file_stet_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1683,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Route) GetId() string {
@@ -1653,7 +1741,7 @@ type WatchRoutesResponse struct {
 
 func (x *WatchRoutesResponse) Reset() {
 	*x = WatchRoutesResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[24]
+	mi := &file_stet_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1753,7 @@ func (x *WatchRoutesResponse) String() string {
 func (*WatchRoutesResponse) ProtoMessage() {}
 
 func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[24]
+	mi := &file_stet_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1766,7 @@ func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesResponse.ProtoReflect.Descriptor instead.
 func (*WatchRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WatchRoutesResponse) GetRoutes() []*Route {
@@ -1716,7 +1804,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[25]
+	mi := &file_stet_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1816,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[25]
+	mi := &file_stet_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1829,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LocateRequest) GetName() string {
@@ -1781,7 +1869,7 @@ type DozeRequest struct {
 
 func (x *DozeRequest) Reset() {
 	*x = DozeRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[26]
+	mi := &file_stet_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +1881,7 @@ func (x *DozeRequest) String() string {
 func (*DozeRequest) ProtoMessage() {}
 
 func (x *DozeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[26]
+	mi := &file_stet_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +1894,7 @@ func (x *DozeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DozeRequest.ProtoReflect.Descriptor instead.
 func (*DozeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DozeRequest) GetId() string {
@@ -1824,7 +1912,7 @@ type DozeResponse struct {
 
 func (x *DozeResponse) Reset() {
 	*x = DozeResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[27]
+	mi := &file_stet_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1924,7 @@ func (x *DozeResponse) String() string {
 func (*DozeResponse) ProtoMessage() {}
 
 func (x *DozeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[27]
+	mi := &file_stet_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1937,7 @@ func (x *DozeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DozeResponse.ProtoReflect.Descriptor instead.
 func (*DozeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 type AdmitLabelRequest struct {
@@ -1862,7 +1950,7 @@ type AdmitLabelRequest struct {
 
 func (x *AdmitLabelRequest) Reset() {
 	*x = AdmitLabelRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[28]
+	mi := &file_stet_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +1962,7 @@ func (x *AdmitLabelRequest) String() string {
 func (*AdmitLabelRequest) ProtoMessage() {}
 
 func (x *AdmitLabelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[28]
+	mi := &file_stet_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +1975,7 @@ func (x *AdmitLabelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitLabelRequest.ProtoReflect.Descriptor instead.
 func (*AdmitLabelRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AdmitLabelRequest) GetName() string {
@@ -1905,7 +1993,7 @@ type AdmitLabelResponse struct {
 
 func (x *AdmitLabelResponse) Reset() {
 	*x = AdmitLabelResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[29]
+	mi := &file_stet_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1917,7 +2005,7 @@ func (x *AdmitLabelResponse) String() string {
 func (*AdmitLabelResponse) ProtoMessage() {}
 
 func (x *AdmitLabelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[29]
+	mi := &file_stet_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1930,7 +2018,7 @@ func (x *AdmitLabelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitLabelResponse.ProtoReflect.Descriptor instead.
 func (*AdmitLabelResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 type LocateResponse struct {
@@ -1950,7 +2038,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[30]
+	mi := &file_stet_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2050,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[30]
+	mi := &file_stet_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2063,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LocateResponse) GetId() string {
@@ -2041,7 +2129,7 @@ type Report_Instance struct {
 
 func (x *Report_Instance) Reset() {
 	*x = Report_Instance{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[31]
+	mi := &file_stet_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2141,7 @@ func (x *Report_Instance) String() string {
 func (*Report_Instance) ProtoMessage() {}
 
 func (x *Report_Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[31]
+	mi := &file_stet_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2228,7 @@ type Report_Forwarded struct {
 
 func (x *Report_Forwarded) Reset() {
 	*x = Report_Forwarded{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[32]
+	mi := &file_stet_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2240,7 @@ func (x *Report_Forwarded) String() string {
 func (*Report_Forwarded) ProtoMessage() {}
 
 func (x *Report_Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[32]
+	mi := &file_stet_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2298,7 @@ type Report_Stuck struct {
 
 func (x *Report_Stuck) Reset() {
 	*x = Report_Stuck{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[33]
+	mi := &file_stet_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2310,7 @@ func (x *Report_Stuck) String() string {
 func (*Report_Stuck) ProtoMessage() {}
 
 func (x *Report_Stuck) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[33]
+	mi := &file_stet_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2452,11 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"MODE_EVICT\x10\x04\"\x1d\n" +
 	"\vWarmRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x0e\n" +
-	"\fWarmResponse\"!\n" +
+	"\fWarmResponse\"\"\n" +
+	"\x10AdvancingRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"1\n" +
+	"\x11AdvancingResponse\x12\x1c\n" +
+	"\tadvancing\x18\x01 \x01(\bR\tadvancing\"!\n" +
 	"\rFollowRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\"\x10\n" +
 	"\x0eFollowResponse\"\xb1\x02\n" +
@@ -2444,12 +2536,13 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"AdmitLabel\x12\x1a.stet.v1.AdmitLabelRequest\x1a\x1b.stet.v1.AdmitLabelResponse\x12K\n" +
 	"\fAuthenticate\x12\x1c.stet.v1.AuthenticateRequest\x1a\x1d.stet.v1.AuthenticateResponse\x12?\n" +
 	"\bAnnounce\x12\x18.stet.v1.AnnounceRequest\x1a\x19.stet.v1.AnnounceResponse\x129\n" +
-	"\x06Rejoin\x12\x16.stet.v1.RejoinRequest\x1a\x17.stet.v1.RejoinResponse2\x89\x05\n" +
+	"\x06Rejoin\x12\x16.stet.v1.RejoinRequest\x1a\x17.stet.v1.RejoinResponse2\xcd\x05\n" +
 	"\rWorkerService\x120\n" +
 	"\x05Start\x12\x15.stet.v1.StartRequest\x1a\x10.stet.v1.Outcome\x124\n" +
 	"\aPrepare\x12\x17.stet.v1.PrepareRequest\x1a\x10.stet.v1.Outcome\x12.\n" +
 	"\x04Stop\x12\x14.stet.v1.StopRequest\x1a\x10.stet.v1.Outcome\x123\n" +
-	"\x04Warm\x12\x14.stet.v1.WarmRequest\x1a\x15.stet.v1.WarmResponse\x129\n" +
+	"\x04Warm\x12\x14.stet.v1.WarmRequest\x1a\x15.stet.v1.WarmResponse\x12B\n" +
+	"\tAdvancing\x12\x19.stet.v1.AdvancingRequest\x1a\x1a.stet.v1.AdvancingResponse\x129\n" +
 	"\x06Follow\x12\x16.stet.v1.FollowRequest\x1a\x17.stet.v1.FollowResponse\x129\n" +
 	"\x06Status\x12\x16.stet.v1.StatusRequest\x1a\x17.stet.v1.StatusResponse\x12Q\n" +
 	"\x0eResetForwarded\x12\x1e.stet.v1.ResetForwardedRequest\x1a\x1f.stet.v1.ResetForwardedResponse\x12E\n" +
@@ -2472,7 +2565,7 @@ func file_stet_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_stet_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_stet_v1_cluster_proto_goTypes = []any{
 	(StopRequest_Mode)(0),          // 0: stet.v1.StopRequest.Mode
 	(Outcome_Result)(0),            // 1: stet.v1.Outcome.Result
@@ -2487,96 +2580,100 @@ var file_stet_v1_cluster_proto_goTypes = []any{
 	(*StopRequest)(nil),            // 10: stet.v1.StopRequest
 	(*WarmRequest)(nil),            // 11: stet.v1.WarmRequest
 	(*WarmResponse)(nil),           // 12: stet.v1.WarmResponse
-	(*FollowRequest)(nil),          // 13: stet.v1.FollowRequest
-	(*FollowResponse)(nil),         // 14: stet.v1.FollowResponse
-	(*Outcome)(nil),                // 15: stet.v1.Outcome
-	(*StatusRequest)(nil),          // 16: stet.v1.StatusRequest
-	(*StatusResponse)(nil),         // 17: stet.v1.StatusResponse
-	(*AuthenticateRequest)(nil),    // 18: stet.v1.AuthenticateRequest
-	(*AuthenticateResponse)(nil),   // 19: stet.v1.AuthenticateResponse
-	(*AnnounceRequest)(nil),        // 20: stet.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),       // 21: stet.v1.AnnounceResponse
-	(*RejoinRequest)(nil),          // 22: stet.v1.RejoinRequest
-	(*RejoinResponse)(nil),         // 23: stet.v1.RejoinResponse
-	(*WatchRoutesRequest)(nil),     // 24: stet.v1.WatchRoutesRequest
-	(*Route)(nil),                  // 25: stet.v1.Route
-	(*WatchRoutesResponse)(nil),    // 26: stet.v1.WatchRoutesResponse
-	(*LocateRequest)(nil),          // 27: stet.v1.LocateRequest
-	(*DozeRequest)(nil),            // 28: stet.v1.DozeRequest
-	(*DozeResponse)(nil),           // 29: stet.v1.DozeResponse
-	(*AdmitLabelRequest)(nil),      // 30: stet.v1.AdmitLabelRequest
-	(*AdmitLabelResponse)(nil),     // 31: stet.v1.AdmitLabelResponse
-	(*LocateResponse)(nil),         // 32: stet.v1.LocateResponse
-	(*Report_Instance)(nil),        // 33: stet.v1.Report.Instance
-	(*Report_Forwarded)(nil),       // 34: stet.v1.Report.Forwarded
-	(*Report_Stuck)(nil),           // 35: stet.v1.Report.Stuck
-	nil,                            // 36: stet.v1.Route.TokensEntry
-	(*Actor)(nil),                  // 37: stet.v1.Actor
-	(*CheckpointRequest)(nil),      // 38: stet.v1.CheckpointRequest
-	(*ExecRequest)(nil),            // 39: stet.v1.ExecRequest
-	(*LogsRequest)(nil),            // 40: stet.v1.LogsRequest
-	(*CheckpointResponse)(nil),     // 41: stet.v1.CheckpointResponse
-	(*ExecResponse)(nil),           // 42: stet.v1.ExecResponse
-	(*Record)(nil),                 // 43: stet.v1.Record
+	(*AdvancingRequest)(nil),       // 13: stet.v1.AdvancingRequest
+	(*AdvancingResponse)(nil),      // 14: stet.v1.AdvancingResponse
+	(*FollowRequest)(nil),          // 15: stet.v1.FollowRequest
+	(*FollowResponse)(nil),         // 16: stet.v1.FollowResponse
+	(*Outcome)(nil),                // 17: stet.v1.Outcome
+	(*StatusRequest)(nil),          // 18: stet.v1.StatusRequest
+	(*StatusResponse)(nil),         // 19: stet.v1.StatusResponse
+	(*AuthenticateRequest)(nil),    // 20: stet.v1.AuthenticateRequest
+	(*AuthenticateResponse)(nil),   // 21: stet.v1.AuthenticateResponse
+	(*AnnounceRequest)(nil),        // 22: stet.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),       // 23: stet.v1.AnnounceResponse
+	(*RejoinRequest)(nil),          // 24: stet.v1.RejoinRequest
+	(*RejoinResponse)(nil),         // 25: stet.v1.RejoinResponse
+	(*WatchRoutesRequest)(nil),     // 26: stet.v1.WatchRoutesRequest
+	(*Route)(nil),                  // 27: stet.v1.Route
+	(*WatchRoutesResponse)(nil),    // 28: stet.v1.WatchRoutesResponse
+	(*LocateRequest)(nil),          // 29: stet.v1.LocateRequest
+	(*DozeRequest)(nil),            // 30: stet.v1.DozeRequest
+	(*DozeResponse)(nil),           // 31: stet.v1.DozeResponse
+	(*AdmitLabelRequest)(nil),      // 32: stet.v1.AdmitLabelRequest
+	(*AdmitLabelResponse)(nil),     // 33: stet.v1.AdmitLabelResponse
+	(*LocateResponse)(nil),         // 34: stet.v1.LocateResponse
+	(*Report_Instance)(nil),        // 35: stet.v1.Report.Instance
+	(*Report_Forwarded)(nil),       // 36: stet.v1.Report.Forwarded
+	(*Report_Stuck)(nil),           // 37: stet.v1.Report.Stuck
+	nil,                            // 38: stet.v1.Route.TokensEntry
+	(*Actor)(nil),                  // 39: stet.v1.Actor
+	(*CheckpointRequest)(nil),      // 40: stet.v1.CheckpointRequest
+	(*ExecRequest)(nil),            // 41: stet.v1.ExecRequest
+	(*LogsRequest)(nil),            // 42: stet.v1.LogsRequest
+	(*CheckpointResponse)(nil),     // 43: stet.v1.CheckpointResponse
+	(*ExecResponse)(nil),           // 44: stet.v1.ExecResponse
+	(*Record)(nil),                 // 45: stet.v1.Record
 }
 var file_stet_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: stet.v1.RenewRequest.owner:type_name -> stet.v1.Owner
 	5,  // 1: stet.v1.RenewRequest.report:type_name -> stet.v1.Report
-	33, // 2: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
-	33, // 3: stet.v1.Report.spent:type_name -> stet.v1.Report.Instance
-	33, // 4: stet.v1.Report.standbys:type_name -> stet.v1.Report.Instance
-	34, // 5: stet.v1.Report.forwarded:type_name -> stet.v1.Report.Forwarded
-	33, // 6: stet.v1.Report.arriving:type_name -> stet.v1.Report.Instance
-	35, // 7: stet.v1.Report.stuck:type_name -> stet.v1.Report.Stuck
+	35, // 2: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
+	35, // 3: stet.v1.Report.spent:type_name -> stet.v1.Report.Instance
+	35, // 4: stet.v1.Report.standbys:type_name -> stet.v1.Report.Instance
+	36, // 5: stet.v1.Report.forwarded:type_name -> stet.v1.Report.Forwarded
+	35, // 6: stet.v1.Report.arriving:type_name -> stet.v1.Report.Instance
+	37, // 7: stet.v1.Report.stuck:type_name -> stet.v1.Report.Stuck
 	2,  // 8: stet.v1.StopRequest.to:type_name -> stet.v1.Owner
 	0,  // 9: stet.v1.StopRequest.mode:type_name -> stet.v1.StopRequest.Mode
 	1,  // 10: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
 	5,  // 11: stet.v1.Outcome.report:type_name -> stet.v1.Report
-	37, // 12: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
-	36, // 13: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
-	25, // 14: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
-	25, // 15: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
+	39, // 12: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
+	38, // 13: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
+	27, // 14: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
+	27, // 15: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
 	2,  // 16: stet.v1.Report.Stuck.to:type_name -> stet.v1.Owner
 	3,  // 17: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
-	24, // 18: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
-	27, // 19: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
-	28, // 20: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
-	30, // 21: stet.v1.ControlService.AdmitLabel:input_type -> stet.v1.AdmitLabelRequest
-	18, // 22: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
-	20, // 23: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
-	22, // 24: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
+	26, // 18: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
+	29, // 19: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
+	30, // 20: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
+	32, // 21: stet.v1.ControlService.AdmitLabel:input_type -> stet.v1.AdmitLabelRequest
+	20, // 22: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
+	22, // 23: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
+	24, // 24: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
 	8,  // 25: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
 	9,  // 26: stet.v1.WorkerService.Prepare:input_type -> stet.v1.PrepareRequest
 	10, // 27: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
 	11, // 28: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
-	13, // 29: stet.v1.WorkerService.Follow:input_type -> stet.v1.FollowRequest
-	16, // 30: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
-	6,  // 31: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
-	38, // 32: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	39, // 33: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
-	40, // 34: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
-	40, // 35: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
-	4,  // 36: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
-	26, // 37: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
-	32, // 38: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
-	29, // 39: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
-	31, // 40: stet.v1.ControlService.AdmitLabel:output_type -> stet.v1.AdmitLabelResponse
-	19, // 41: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
-	21, // 42: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
-	23, // 43: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
-	15, // 44: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
-	15, // 45: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
-	15, // 46: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
-	12, // 47: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
-	14, // 48: stet.v1.WorkerService.Follow:output_type -> stet.v1.FollowResponse
-	17, // 49: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
-	7,  // 50: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
-	41, // 51: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	42, // 52: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
-	43, // 53: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
-	43, // 54: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
-	36, // [36:55] is the sub-list for method output_type
-	17, // [17:36] is the sub-list for method input_type
+	13, // 29: stet.v1.WorkerService.Advancing:input_type -> stet.v1.AdvancingRequest
+	15, // 30: stet.v1.WorkerService.Follow:input_type -> stet.v1.FollowRequest
+	18, // 31: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
+	6,  // 32: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
+	40, // 33: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	41, // 34: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
+	42, // 35: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
+	42, // 36: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
+	4,  // 37: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
+	28, // 38: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
+	34, // 39: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
+	31, // 40: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
+	33, // 41: stet.v1.ControlService.AdmitLabel:output_type -> stet.v1.AdmitLabelResponse
+	21, // 42: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
+	23, // 43: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
+	25, // 44: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
+	17, // 45: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
+	17, // 46: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
+	17, // 47: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
+	12, // 48: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
+	14, // 49: stet.v1.WorkerService.Advancing:output_type -> stet.v1.AdvancingResponse
+	16, // 50: stet.v1.WorkerService.Follow:output_type -> stet.v1.FollowResponse
+	19, // 51: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
+	7,  // 52: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
+	43, // 53: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	44, // 54: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
+	45, // 55: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
+	45, // 56: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
+	37, // [37:57] is the sub-list for method output_type
+	17, // [17:37] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name
@@ -2589,14 +2686,14 @@ func file_stet_v1_cluster_proto_init() {
 	}
 	file_stet_v1_stet_proto_init()
 	file_stet_v1_cluster_proto_msgTypes[3].OneofWrappers = []any{}
-	file_stet_v1_cluster_proto_msgTypes[31].OneofWrappers = []any{}
+	file_stet_v1_cluster_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_cluster_proto_rawDesc), len(file_stet_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -18,6 +18,8 @@ type lives struct {
 	peers  peers
 	// stepping counts the steps under way.
 	stepping sync.WaitGroup
+	// rebuilds has the context of each rebuild under way, by actor. That ends once the rebuild stands still.
+	rebuilds sync.Map
 
 	// worker.mu guards the rest.
 	node    *life.Node

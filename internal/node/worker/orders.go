@@ -65,6 +65,12 @@ func (s orders) Warm(ctx context.Context, req *connect.Request[v1.WarmRequest]) 
 	return connect.NewResponse(&v1.WarmResponse{}), s.worker.host.Warm(ctx, req.Msg.Id)
 }
 
+// Advancing implements the API.
+func (s orders) Advancing(_ context.Context, req *connect.Request[v1.AdvancingRequest]) (*connect.Response[v1.AdvancingResponse], error) {
+	rebuild, ok := s.rebuilds.Load(req.Msg.Id)
+	return connect.NewResponse(&v1.AdvancingResponse{Advancing: ok && rebuild.(context.Context).Err() == nil}), nil
+}
+
 // Follow implements the API.
 func (s orders) Follow(_ context.Context, req *connect.Request[v1.FollowRequest]) (*connect.Response[v1.FollowResponse], error) {
 	s.worker.host.Follow(req.Msg.Ids)

@@ -14,7 +14,9 @@ import (
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 // An actor is stopped while the target of its move rebuilds it. So a target that has been quiet for
@@ -23,6 +25,9 @@ const peerQuiet, peerPatience = 250 * time.Millisecond, 2 * time.Second
 
 // startPatience is how long a target that has the head is asked to run its actor.
 const startPatience = 30 * time.Second
+
+// rebuildPoll is how often a target is asked whether its rebuild advances.
+const rebuildPoll = 10 * time.Second
 
 // peers calls the workers that actors move to.
 type peers struct{ client *http.Client }
@@ -59,6 +64,11 @@ func (p peers) send(ctx context.Context, address string, o *life.Order) (accepts
 			return res, err
 		}, backoff.WithMaxElapsedTime(startPatience))
 	} else {
+		if o.Kind == life.Prepare {
+			watch, stop := context.WithCancel(ctx)
+			defer stop()
+			go p.watchRebuild(watch, address, o.ID)
+		}
 		res, err = p.at(address).Prepare(ctx, connect.NewRequest(&v1.PrepareRequest{Id: o.ID, Lease: o.Lease, Epoch: o.Epoch, Cut: cut, Drop: o.Kind == life.Drop}))
 	}
 	switch {
@@ -72,6 +82,15 @@ func (p peers) send(ctx context.Context, address string, o *life.Order) (accepts
 		return false, errors.New(res.Msg.Error)
 	}
 	return res.Msg.Accepts, nil
+}
+
+// watchRebuild counts the progress of a worker's rebuild as that of ctx. An older release tells of none.
+func (p peers) watchRebuild(ctx context.Context, address, id string) {
+	for timers.Sleep(ctx, rebuildPoll) == nil {
+		if res, err := p.at(address).Advancing(ctx, connect.NewRequest(&v1.AdvancingRequest{Id: id})); err == nil && res.Msg.Advancing {
+			blob.Advanced(ctx)
+		}
+	}
 }
 
 // peerError keeps the caller's own deadline apart from whatever the peer or the network has run into.

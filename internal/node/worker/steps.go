@@ -54,7 +54,7 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 	}
 	if limit := stepTimeout(s, r); limit > 0 {
 		var cancel context.CancelFunc
-		if s.Kind == life.Rebuild || s.Kind == life.Round { // Another try would begin from nothing, and be as slow.
+		if s.Kind == life.Rebuild || s.Kind == life.Round || s.Kind == life.Send { // Another try would begin from nothing, and be as slow.
 			ctx, cancel = blob.WhileAdvancing(ctx, limit)
 		} else {
 			ctx, cancel = context.WithTimeout(ctx, limit)
@@ -121,6 +121,8 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 }
 
 func (l *lives) rebuild(ctx context.Context, plan life.Plan) (rehearsal bool, _ error) {
+	l.rebuilds.Store(plan.Head.ID, ctx)
+	defer l.rebuilds.Delete(plan.Head.ID)
 	in, err := l.worker.host.Rebuild(ctx, plan)
 	if err != nil {
 		return false, err

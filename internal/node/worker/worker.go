@@ -278,6 +278,7 @@ func (w *worker) handler() http.Handler {
 	}{w, orders{w.lives}, actorService{w}, commandService{w}, statusService{w}}, options)
 	mux.Handle(path, rpc.Only(service, pki.Controller))
 	mux.Handle(stetv1connect.WorkerServiceWarmProcedure, rpc.Only(service, pki.Worker))
+	mux.Handle(stetv1connect.WorkerServiceAdvancingProcedure, rpc.Only(service, pki.Worker))
 	mux.Handle(stetv1connect.WorkerServicePrepareProcedure, rpc.Only(service, pki.Controller, pki.Worker))
 	mux.Handle(stetv1connect.WorkerServiceStartProcedure, rpc.Only(service, pki.Controller, pki.Worker))
 	mux.Handle(packPattern, rpc.Only(http.HandlerFunc(w.servePack), pki.Worker))

@@ -64,6 +64,8 @@ const (
 	WorkerServiceStopProcedure = "/stet.v1.WorkerService/Stop"
 	// WorkerServiceWarmProcedure is the fully-qualified name of the WorkerService's Warm RPC.
 	WorkerServiceWarmProcedure = "/stet.v1.WorkerService/Warm"
+	// WorkerServiceAdvancingProcedure is the fully-qualified name of the WorkerService's Advancing RPC.
+	WorkerServiceAdvancingProcedure = "/stet.v1.WorkerService/Advancing"
 	// WorkerServiceFollowProcedure is the fully-qualified name of the WorkerService's Follow RPC.
 	WorkerServiceFollowProcedure = "/stet.v1.WorkerService/Follow"
 	// WorkerServiceStatusProcedure is the fully-qualified name of the WorkerService's Status RPC.
@@ -360,6 +362,8 @@ type WorkerServiceClient interface {
 	Stop(context.Context, *connect.Request[v1.StopRequest]) (*connect.Response[v1.Outcome], error)
 	// Warm fetches the newest generation of an actor that is about to move here. Only workers call it.
 	Warm(context.Context, *connect.Request[v1.WarmRequest]) (*connect.Response[v1.WarmResponse], error)
+	// Advancing tells the source of a move whether the rebuild that it waits for is getting on. Only workers call it.
+	Advancing(context.Context, *connect.Request[v1.AdvancingRequest]) (*connect.Response[v1.AdvancingResponse], error)
 	// Follow names the actors of other workers whose packs this one is to keep, as their likely successor.
 	Follow(context.Context, *connect.Request[v1.FollowRequest]) (*connect.Response[v1.FollowResponse], error)
 	// Status describes the instances that run here, of those asked for.
@@ -406,6 +410,12 @@ func NewWorkerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+WorkerServiceWarmProcedure,
 			connect.WithSchema(workerServiceMethods.ByName("Warm")),
+			connect.WithClientOptions(opts...),
+		),
+		advancing: connect.NewClient[v1.AdvancingRequest, v1.AdvancingResponse](
+			httpClient,
+			baseURL+WorkerServiceAdvancingProcedure,
+			connect.WithSchema(workerServiceMethods.ByName("Advancing")),
 			connect.WithClientOptions(opts...),
 		),
 		follow: connect.NewClient[v1.FollowRequest, v1.FollowResponse](
@@ -459,6 +469,7 @@ type workerServiceClient struct {
 	prepare        *connect.Client[v1.PrepareRequest, v1.Outcome]
 	stop           *connect.Client[v1.StopRequest, v1.Outcome]
 	warm           *connect.Client[v1.WarmRequest, v1.WarmResponse]
+	advancing      *connect.Client[v1.AdvancingRequest, v1.AdvancingResponse]
 	follow         *connect.Client[v1.FollowRequest, v1.FollowResponse]
 	status         *connect.Client[v1.StatusRequest, v1.StatusResponse]
 	resetForwarded *connect.Client[v1.ResetForwardedRequest, v1.ResetForwardedResponse]
@@ -486,6 +497,11 @@ func (c *workerServiceClient) Stop(ctx context.Context, req *connect.Request[v1.
 // Warm calls stet.v1.WorkerService.Warm.
 func (c *workerServiceClient) Warm(ctx context.Context, req *connect.Request[v1.WarmRequest]) (*connect.Response[v1.WarmResponse], error) {
 	return c.warm.CallUnary(ctx, req)
+}
+
+// Advancing calls stet.v1.WorkerService.Advancing.
+func (c *workerServiceClient) Advancing(ctx context.Context, req *connect.Request[v1.AdvancingRequest]) (*connect.Response[v1.AdvancingResponse], error) {
+	return c.advancing.CallUnary(ctx, req)
 }
 
 // Follow calls stet.v1.WorkerService.Follow.
@@ -533,6 +549,8 @@ type WorkerServiceHandler interface {
 	Stop(context.Context, *connect.Request[v1.StopRequest]) (*connect.Response[v1.Outcome], error)
 	// Warm fetches the newest generation of an actor that is about to move here. Only workers call it.
 	Warm(context.Context, *connect.Request[v1.WarmRequest]) (*connect.Response[v1.WarmResponse], error)
+	// Advancing tells the source of a move whether the rebuild that it waits for is getting on. Only workers call it.
+	Advancing(context.Context, *connect.Request[v1.AdvancingRequest]) (*connect.Response[v1.AdvancingResponse], error)
 	// Follow names the actors of other workers whose packs this one is to keep, as their likely successor.
 	Follow(context.Context, *connect.Request[v1.FollowRequest]) (*connect.Response[v1.FollowResponse], error)
 	// Status describes the instances that run here, of those asked for.
@@ -575,6 +593,12 @@ func NewWorkerServiceHandler(svc WorkerServiceHandler, opts ...connect.HandlerOp
 		WorkerServiceWarmProcedure,
 		svc.Warm,
 		connect.WithSchema(workerServiceMethods.ByName("Warm")),
+		connect.WithHandlerOptions(opts...),
+	)
+	workerServiceAdvancingHandler := connect.NewUnaryHandler(
+		WorkerServiceAdvancingProcedure,
+		svc.Advancing,
+		connect.WithSchema(workerServiceMethods.ByName("Advancing")),
 		connect.WithHandlerOptions(opts...),
 	)
 	workerServiceFollowHandler := connect.NewUnaryHandler(
@@ -629,6 +653,8 @@ func NewWorkerServiceHandler(svc WorkerServiceHandler, opts ...connect.HandlerOp
 			workerServiceStopHandler.ServeHTTP(w, r)
 		case WorkerServiceWarmProcedure:
 			workerServiceWarmHandler.ServeHTTP(w, r)
+		case WorkerServiceAdvancingProcedure:
+			workerServiceAdvancingHandler.ServeHTTP(w, r)
 		case WorkerServiceFollowProcedure:
 			workerServiceFollowHandler.ServeHTTP(w, r)
 		case WorkerServiceStatusProcedure:
@@ -666,6 +692,10 @@ func (UnimplementedWorkerServiceHandler) Stop(context.Context, *connect.Request[
 
 func (UnimplementedWorkerServiceHandler) Warm(context.Context, *connect.Request[v1.WarmRequest]) (*connect.Response[v1.WarmResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.WorkerService.Warm is not implemented"))
+}
+
+func (UnimplementedWorkerServiceHandler) Advancing(context.Context, *connect.Request[v1.AdvancingRequest]) (*connect.Response[v1.AdvancingResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.WorkerService.Advancing is not implemented"))
 }
 
 func (UnimplementedWorkerServiceHandler) Follow(context.Context, *connect.Request[v1.FollowRequest]) (*connect.Response[v1.FollowResponse], error) {
