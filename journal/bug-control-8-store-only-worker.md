@@ -12,6 +12,8 @@
 
 **Tried.** Raising the head's epoch would work with older workers too, but loses the work that this saves.
 
-**Attempt to break it.** A second look found two ways in which the wish was never granted, both in the simulator. The leader changed the worker's lease every 20 s, which calls off a save, so one that takes longer never ended. And a worker whose clock was over a minute ahead ignored every recall. Each repetition is now given twice the time and stands four times as long, up to five times; a forced one does not wait for a milder one. `TestARecallOutlastsASlowSaveAndAWrongClock` failed in both ways before that. A recall that is no longer wanted can still be heeded until it lapses, which after many repetitions is 17 hours. The actor is then saved and started again, and loses its connections; a forced one loses work only if the actor cannot be saved. Safety does not rest on the clock. The case passes.
+**Attempt to break it.** A second look found two ways in which the wish was never granted, both in the simulator. The leader changed the worker's lease every 20 s, which calls off a save, so one that takes longer never ended. And a worker whose clock was over a minute ahead ignored every recall. Each repetition is now given twice the time and stands four times as long, up to five times; a forced one does not wait for a milder one. `TestARecallOutlastsASlowSaveAndAWrongClock` failed in both ways before that. Safety does not rest on the clock. The case passes.
 
-A third look showed the unwanted recall in the simulator: a suspension kept failing and was withdrawn, and an hour later a restart of the worker stopped the actor (`TestKnownAWithdrawnSuspensionStopsNothingLater`). That stays open. Clearing a recall as it is read was not tried: any further change of lease would then call off its save until the next repetition.
+**A recall that is no longer wanted** stood until it lapsed, after many repetitions for 17 hours: a suspension kept failing and was withdrawn, and an hour later a restart of the worker stopped the actor.
+The index now notes the epoch before the first recall is written, and whichever leader finds the wish gone takes the recall out of the head. That costs two writes to etcd. `TestAWithdrawnSuspensionStopsNothingLater` failed before.
+A worker that has already read the recall still stops the actor, saved. If the index is lost, or a controller of 3e6ac60 rewrites the record, the recall lapses as before.

@@ -26,6 +26,18 @@ func (r *Repo) Recall(ctx context.Context, id string, epoch uint64, force bool, 
 	return err
 }
 
+// Unrecall takes back the [Recall] of an epoch, also one whose swap has yet to land.
+func (r *Repo) Unrecall(ctx context.Context, id string, epoch uint64) error {
+	_, err := r.update(ctx, id, func(h *Head, _ bool) error {
+		if !h.owned() || h.Epoch != epoch {
+			return errDone
+		}
+		h.Recall = nil
+		return nil
+	})
+	return err
+}
+
 // Finish makes the last commit of a handover for an instance that has sent it, and so will never run again.
 // Whichever of the two swaps lands, the other finds it done. It returns [ErrFenced] if neither can land any more,
 // and [ErrNotFound] if the store has lost part of the cut.

@@ -122,3 +122,14 @@ func TestAHandoverIsLostOnlyIfItsTargetMayHaveRunIt(t *testing.T) {
 		}
 	}
 }
+
+func TestARecallCanBeTakenBack(t *testing.T) {
+	repo, _, _ := lastCut(t)
+	must(t, repo.Recall(bg, "a", 1, true, time.Hour))
+	for epoch, stands := range []bool{true, false} {
+		must(t, repo.Unrecall(bg, "a", uint64(epoch)))
+		if h, err := repo.Reclaim(bg, "a", 1, source); err != nil || (h.Recall != nil) != stands {
+			t.Errorf("epoch %d: got %+v, %v", epoch, h.Recall, err)
+		}
+	}
+}

@@ -243,3 +243,28 @@ func TestAnExitBehindAStuckCheckpointIsRolledBack(t *testing.T) {
 		expect(t, s, seed, placement.StateRunning)
 	}
 }
+
+func TestAWithdrawnSuspensionStopsNothingLater(t *testing.T) {
+	for seed := range uint64(6) {
+		s, w := pair(seed)
+		w.ControllersCutUntil = s.now + 10*time.Minute
+		s.Fails = func(_ *Worker, step *life.Step) bool { return step.Kind == life.Round }
+		s.Do(func(sc *placement.Scheduler) { sc.Suspend("a") })
+		if s.Run(9 * time.Minute); seed%3 == 1 {
+			s.Elect(0)
+			s.Run(5 * time.Second)
+		}
+		if seed%3 == 2 {
+			s.StoreDownUntil = s.now + time.Second
+		}
+		s.Do(func(sc *placement.Scheduler) { sc.Resume("a") })
+		s.Run(5 * time.Minute)
+		s.Fails = nil
+		s.Run(time.Hour)
+		before := w.instances["a"]
+		w.Restart()
+		if s.Run(time.Minute); before == nil || w.instances["a"] != before || len(s.Violations) > 0 {
+			t.Errorf("seed %d: the actor was stopped after its suspension was withdrawn; %v", seed, s.Violations)
+		}
+	}
+}

@@ -282,6 +282,13 @@ func (l *leader) command(c placement.Command) {
 			h.recall, h.recallEnds = &snapshot.Recall{Epoch: c.Epoch, Force: c.Force}, s.now+c.Life
 			return h.Epoch == c.Epoch && h.Owner != lease.Owner{}
 		})
+	case placement.Unrecall:
+		swap(func(h *head) bool {
+			if h.Epoch == c.Epoch {
+				h.recall = nil
+			}
+			return true
+		})
 	case placement.Sweep:
 		if s.leader == l && s.removed[c.ID] == l && len(s.Running(c.ID)) > 0 {
 			s.violate("%s is removed, and runs on %v", c.ID, s.Running(c.ID))

@@ -120,6 +120,8 @@ func (t *term) commandStore(ctx context.Context, c placement.Command) (r placeme
 		}
 	case placement.Recall:
 		err = t.repo.Recall(brief, c.ID, c.Epoch, c.Force, c.Life)
+	case placement.Unrecall:
+		err = t.repo.Unrecall(brief, c.ID, c.Epoch)
 	case placement.Release:
 		_, err = t.repo.Claim(brief, snapshot.Head{ID: c.ID, Token: c.HeadToken}, snapshot.Owner{}, c.Unrun)
 	case placement.Suspend:

@@ -39,6 +39,8 @@ type Record struct {
 	Rollback uint64 `json:"rollback,omitempty"`
 	// RollbackID tells that wish from every other, so that a new leader does not grant it again.
 	RollbackID uint64 `json:"rollback_id,omitempty"`
+	// Recalled, if not 0, is the epoch for which its head may hold a Recall.
+	Recalled uint64 `json:"recalled,omitempty"`
 	// IfIdle says that a suspension is called off unless the actor is still idle.
 	IfIdle bool `json:"if_idle,omitempty"`
 	// FirstNode, if set, is where it is to start. Started says that it has been seen to run.

@@ -47,6 +47,8 @@ const (
 	Finish Kind = "finish"
 	// Recall notes in the head that the instance of Epoch is to stop, which its worker reads when it next changes its lease.
 	Recall Kind = "recall"
+	// Unrecall takes that note back. It writes even if it finds none, as one may still be on its way.
+	Unrecall Kind = "unrecall"
 	// Bury makes the head a tombstone.
 	Bury Kind = "bury"
 	// Sweep frees the storage of a buried actor.
@@ -259,6 +261,9 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 		a.finished = a.stuck != nil && a.stuck.Cut == c.Cut
 	case Recall:
 		s.recalled(a, c)
+	case Unrecall:
+		a.Recalled, a.recalls, a.recallAt = 0, 0, 0
+		s.save(a)
 	case Evict:
 		if !c.Saved {
 			a.lastError = "it was rolled back: " + c.worker.node.Name + " could not reach the store"

@@ -94,6 +94,7 @@ func (s *Scheduler) steer(a *actor) {
 		s.unwedge(a)
 	case a.starved && s.answers(t) && !n.evicting() && !s.halted && a.Rollback == 0:
 		s.rescue(a)
+	case s.unrecall(a, n, a.epoch):
 	case !s.wantsRest(a) && !moving && !n.draining() && (!n.shunned || !a.hiddenOn(n)):
 		a.reason, a.failures = "", 0
 	case !s.answers(t):
