@@ -7,7 +7,6 @@ import (
 	"io"
 	"iter"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -22,6 +21,7 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/client"
+	"github.com/stet-run/stet/internal/base/loopback"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/pki/pkitest"
 	"github.com/stet-run/stet/internal/control/controller"
@@ -64,15 +64,11 @@ type node struct {
 	shuttingDown atomic.Bool
 }
 
-var (
-	// firstNet keeps processes apart, and nets the clusters of this one.
-	firstNet = rand.Uint32N(1 << 16)
-	nets     atomic.Uint32
-)
-
-func nextNet() string {
-	n := firstNet + nets.Add(1)
-	return fmt.Sprintf("127.%d.%d.", 1+n>>8%250, n%256)
+func reserveNet(t testing.TB) string {
+	subnet, reservation, err := loopback.Reserve()
+	check(t, err)
+	t.Cleanup(func() { reservation.Close() })
+	return subnet
 }
 
 // newCluster starts controllers c1..., workers w1... and the gateway g. With
@@ -82,7 +78,7 @@ func newCluster(t testing.TB, controllers, workers int, etcd ...string) *cluster
 	t.Cleanup(cancel)
 	c := &cluster{
 		t: t, ctx: ctx, issue: pkitest.Issuer(t), store: blobtest.NewMemory(), nodes: map[string]*node{},
-		net:  nextNet(),
+		net:  reserveNet(t),
 		http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 100}},
 	}
 	peers := map[string]string{}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/stet-run/stet/internal/base/loopback"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/control/lease"
@@ -24,6 +24,7 @@ import (
 
 // A rig is a cluster of processes on a part of loopback of its own, and what their logs have told.
 type rig struct {
+	reservation    io.Closer
 	stet, dir, net string
 	processes      map[string]*exec.Cmd
 	readers        sync.WaitGroup
@@ -42,9 +43,10 @@ type rig struct {
 var hostBase = map[pki.Role]int{pki.Controller: 0, pki.Store: 10, pki.Gateway: 20, pki.Worker: 30}
 
 func newRig(stet, dir string) (*rig, error) {
-	r := &rig{
-		stet: stet, dir: dir, net: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(256)),
-		processes: map[string]*exec.Cmd{}, ended: map[string]time.Time{}, leastLeft: lease.TTL,
+	r := &rig{stet: stet, dir: dir, processes: map[string]*exec.Cmd{}, ended: map[string]time.Time{}, leastLeft: lease.TTL}
+	var err error
+	if r.net, r.reservation, err = loopback.Reserve(); err != nil {
+		return r, err
 	}
 	args := []string{"init"}
 	for _, role := range []pki.Role{pki.Controller, pki.Store, pki.Gateway} {
@@ -146,6 +148,9 @@ func (r *rig) signal(prefix string, s syscall.Signal) {
 func (r *rig) close() {
 	r.signal("", syscall.SIGKILL)
 	r.readers.Wait()
+	if r.reservation != nil {
+		r.reservation.Close()
+	}
 }
 
 // A use is what a process has taken so far.

@@ -1,0 +1,20 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stet-run/stet/internal/cli/local/localtest"
+)
+
+func TestAnExitBehindAStuckCheckpointIsRolledBack(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "2")
+	c.Run("run", "--name", "a", "--node", "worker-1", "--interval", "200ms", "--", "sh", "-c", "while [ ! -e stop ]; do date >now; sleep 0.1; done")
+	c.Run("checkpoint", "a", "--label", "start")
+	c.Run("fault", "isolate", "worker-1", "--from", "store")
+	c.Await("a", func(a localtest.Actor) bool { return strings.Contains(a.LastError, "store") })
+	c.Run("exec", "a", "--", "touch", "stop")
+	c.Run("rollback", "a", "start")
+	c.Await("a", func(a localtest.Actor) bool { return a.State == "running" && a.Node == "worker-2" })
+}
