@@ -9,6 +9,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/controls"
 )
 
 // Update publishes more ports of an actor, gives it a new lifetime, or shares it.
@@ -19,32 +20,27 @@ func (c *Client) Update(ctx context.Context, req *v1.UpdateRequest) (*v1.Actor, 
 
 // ForkWith is [Client.Fork] with all the options.
 func (c *Client) ForkWith(ctx context.Context, req *v1.ForkRequest) (*v1.Actor, error) {
-	return c.create(ctx, &v1.Spec{Labels: req.Labels, Lifetime: req.Lifetime}, req.RequestId == "", func() (*v1.Actor, error) {
+	return c.create(ctx, controls.OfFork(req), req.RequestId == "", func() (*v1.Actor, error) {
 		res, err := call(ctx, c, c.api.Fork, req)
 		return res.GetActor(), err
 	})
 }
 
-func hasControls(s *v1.Spec) bool {
-	return s.GetCpus() != 0 || s.GetLifetime().AsDuration() != 0 || len(s.GetLabels()) > 0 || s.GetOutbound() != nil
-}
-
 // create has begin make an actor, and sees to it that none is left without the controls in asked. A leader from before those would drop them.
 // Unless the call is fresh it may be a late repetition, whose actor has been updated since.
 func (c *Client) create(ctx context.Context, asked *v1.Spec, fresh bool, begin func() (*v1.Actor, error)) (*v1.Actor, error) {
-	if !hasControls(asked) {
+	if !controls.In(asked) {
 		return begin()
 	}
-	tooOld := plainError{rpc.Errorf(connect.CodeFailedPrecondition, "the leading controller's release knows no limits, lifetimes or labels: upgrade every controller first")}
-	// Update came with the controls, and refuses a request that names no actor.
-	switch _, err := callAsItIs(ctx, c, c.api.Update, &v1.UpdateRequest{}); {
-	case connect.CodeOf(err) == connect.CodeUnimplemented:
-		return nil, tooOld
-	case connect.CodeOf(err) != connect.CodeInvalidArgument && err != nil:
+	tooOld := plainError{connect.NewError(connect.CodeFailedPrecondition, controls.ErrUnknown)}
+	_, answer := callAsItIs(ctx, c, c.api.Update, &v1.UpdateRequest{})
+	if known, err := controls.Known(answer); err != nil {
 		return nil, err
+	} else if !known {
+		return nil, tooOld
 	}
 	actor, err := begin()
-	if err == nil && fresh && !hasControls(actor.GetSpec()) { // Such a leader has come in between.
+	if err == nil && fresh && !controls.In(actor.GetSpec()) { // Such a leader has come in between.
 		return nil, errors.Join(tooOld, c.Remove(ctx, actor.GetName()))
 	}
 	return actor, err

@@ -10,6 +10,7 @@
 
 **Test.** `TestAnOldLeaderLeavesNoActorWithoutItsLimits` and `TestASettingThatIsNotKnownIsRefused` fail on 3e6ac60. The case passes.
 
-**Left.** A program that calls the API by itself, or with the client of 3e6ac60, is not protected from a leader of 5cecbc3. Unknown fields beside the `spec` of a `Run` in JSON are still ignored, as the packages send one.
+**A program that calls the API by itself** was not protected: with curl, through a controller of this release, it got an actor without its limit. That controller now asks the leader the same question, once, before it passes on a run or a fork.
+If the leader is that old, it reads the request first, and refuses one with controls. The test is `TestNoControlsArePassedToALeaderThatWouldDropThem`.
 
-**Attempt to break it.** A second look called `Run` with curl through a controller of this release while one of 5cecbc3 led, and got an actor without its limit, as the last paragraph says. That stays open: `test/known/old-leader-drops-limits.sh`. A check in the forwarding controller would not protect a program that calls the old leader itself. The case passes.
+**Left.** Such a program may call a controller of 5cecbc3 directly. No code of a later release sees that request, so no fix is possible. Unknown fields beside the `spec` of a `Run` in JSON are still ignored, as the packages send one.

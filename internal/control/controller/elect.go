@@ -31,6 +31,8 @@ type leader struct {
 	local http.Handler
 	// etcdFull says, if this controller leads, that the user's etcd is too full for new actors.
 	etcdFull atomic.Bool
+	// knowsControls is set once another that leads has shown that it does.
+	knowsControls atomic.Bool
 	// ctx ends when this knowledge is replaced.
 	ctx    context.Context
 	cancel context.CancelFunc
