@@ -58,7 +58,7 @@ func TestEachCallAdmitsOnlyItsRoles(t *testing.T) {
 	for i := range workers.Len() {
 		name, callers := string(workers.Get(i).Name()), []pki.Role{pki.Controller}
 		switch name {
-		case "Warm":
+		case "Warm", "Advancing":
 			callers = []pki.Role{pki.Worker}
 		case "Prepare", "Start": // The source of a move calls these too.
 			callers = append(callers, pki.Worker)

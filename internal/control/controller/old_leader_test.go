@@ -43,7 +43,7 @@ func (l *oldLeader) Fork(_ context.Context, req *connect.Request[v1.ForkRequest]
 func TestNoControlsArePassedToALeaderThatWouldDropThem(t *testing.T) {
 	serve := func(h http.Handler) *httptest.Server {
 		s := httptest.NewUnstartedServer(h)
-		s.EnableHTTP2 = true
+		s.EnableHTTP2, s.Config.ConnContext = true, noteConnection
 		s.StartTLS()
 		t.Cleanup(s.Close)
 		return s

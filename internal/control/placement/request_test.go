@@ -17,7 +17,7 @@ func TestAMoveWaitsOutABlipOfItsOnlyTarget(t *testing.T) {
 			t.Fatalf("during the blip: %+v", r)
 		}
 		if target.current.silent = !returns; !returns {
-			f.now += reachable
+			f.now += patience
 			a.at.heard = f.now
 		}
 		if f.steer(a); r.sent != returns || (r.err == nil) != returns {
