@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -34,6 +35,27 @@ func TestThreadsThatCannotBeStopped(t *testing.T) {
 	}
 }
 
+func TestATracedProcessWithASeccompFilterIsSaved(t *testing.T) {
+	t.Parallel()
+	needKernel(t)
+	for _, how := range []string{"attach", "seize"} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			enginetest.RunC(t, "testdata/filtered.c", how)
+		})
+	}
+}
+
+func TestATracedProcessWithASeccompFilterNeedsFormat4(t *testing.T) {
+	t.Parallel()
+	needProgram(t, "strace")
+	a := enginetest.New(t)
+	a.Start("strace", "-f", "--seccomp-bpf", "-e", "trace=chdir", "sh", "-c", "echo ready; read line").Expect("ready\n")
+	if needs := a.Cut().Needs; !slices.Contains(needs.VDSO, "stet_format_4") {
+		t.Errorf("it needs only %v", needs.VDSO)
+	}
+}
+
 func TestATracedActorOutlivesItsWorkerOrDiesWhole(t *testing.T) {
 	t.Parallel()
 	needProgram(t, "strace")
@@ -60,9 +82,19 @@ func TestATracedActorOutlivesItsWorkerOrDiesWhole(t *testing.T) {
 
 func TestStraceFollowsAShellThroughMoves(t *testing.T) {
 	t.Parallel()
+	followShell(t)
+}
+
+func TestStraceWithASeccompFilterFollowsAShellThroughMoves(t *testing.T) {
+	t.Parallel()
+	followShell(t, "--seccomp-bpf", "-e", "trace=read,write,wait4,clock_nanosleep,getpid,pause")
+}
+
+func followShell(t *testing.T, options ...string) {
 	needProgram(t, "strace")
 	a := enginetest.New(t)
-	out := a.Start("strace", "-f", "-o", "trace", "sh", "-c", `until [ -e stop ]; do echo x | cat >>lines; echo round; sleep 0.02; done`)
+	const rounding = `until [ -e stop ]; do echo x | cat >>lines; echo round; sleep 0.02; done`
+	out := a.Start(slices.Concat([]string{"strace", "-f", "-o", "trace"}, options, []string{"sh", "-c", rounding})...)
 	out.Expect("round\n")
 	churn(t, a, func(n int) bool { return n > *cuts/2 || out.Exited() })
 	a.Run("touch", "stop")

@@ -19,11 +19,6 @@ func TestKnownSomeOrdinaryStatesAreNotSaved(t *testing.T) {
 	for _, story := range []string{"fdinfo", "table"} {
 		t.Run(story, func(t *testing.T) { enginetest.RunC(t, "testdata/known.c", story) })
 	}
-	t.Run("strace", func(t *testing.T) {
-		a := enginetest.New(t)
-		a.Start("strace", "-f", "--seccomp-bpf", "-e", "trace=chdir", "sh", "-c", "echo ready; read line").Expect("ready\n")
-		a.Cut()
-	})
 }
 
 // The shortest of three pauses counts, so that a busy host alone does not show it.

@@ -126,7 +126,11 @@ func (tree *Tree) Finish(cut Clocks, now func() Clocks) error {
 func (tree *Tree) tieThreads(saved *Process, _ *tracee.Process) error {
 	for _, t := range saved.Threads {
 		if t.Debug != nil {
-			tree.threads[t.Tid].Owe(tree.threads[t.Debug.Debugger], t.Debug)
+			var programs [][]byte
+			for _, f := range t.Filters {
+				programs = append(programs, f.Program)
+			}
+			tree.threads[t.Tid].Owe(tree.threads[t.Debug.Debugger], t.Debug, programs)
 		}
 		if t.Vforked == 0 {
 			continue

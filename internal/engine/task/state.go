@@ -139,8 +139,13 @@ type Filter struct {
 }
 
 // Debugged reports whether a program traces any thread.
-func (s *State) Debugged() bool {
-	return slices.ContainsFunc(s.Processes, func(p *Process) bool {
-		return slices.ContainsFunc(p.Threads, func(t *Thread) bool { return t.Debug != nil })
-	})
+func (s *State) Debugged() bool { return s.anyThread(func(t *Thread) bool { return t.Debug != nil }) }
+
+// NeedsFormat4 reports whether a traced thread has seccomp filters, which earlier engines would run into.
+func (s *State) NeedsFormat4() bool {
+	return s.anyThread(func(t *Thread) bool { return t.Debug != nil && len(t.Filters) > 0 })
+}
+
+func (s *State) anyThread(is func(*Thread) bool) bool {
+	return slices.ContainsFunc(s.Processes, func(p *Process) bool { return slices.ContainsFunc(p.Threads, is) })
 }

@@ -23,6 +23,8 @@ type Debugging struct {
 	// Stop is where the thread is, and Info the signal that it is about to take there, if any.
 	Stop DebugStop
 	Info []byte `cbor:",omitempty"`
+	// Emulated says that the call at whose entry it is will not be made.
+	Emulated bool `cbor:",omitempty"`
 	// Reported says that the debugger has waited for that stop.
 	Reported bool `cbor:",omitempty"`
 	// Resume is the request under which the thread was running, or 0 if the stop is the debugger's own.
@@ -34,12 +36,13 @@ type Debugging struct {
 // A DebugStop is a kind of ptrace stop. The values are part of the stored format.
 type DebugStop int
 
-// The stops that can be made again. Those for events, in the middle of a call, cannot.
+// The stops that can be made again. Those for other events, in the middle of a call, cannot.
 const (
 	AtTrap DebugStop = iota // As after PTRACE_INTERRUPT.
 	AtEntry
 	AtExit
 	AtSignal
+	AtFilter // A seccomp filter has asked for the debugger. Only format 4 has it.
 )
 
 // ErrDebugged is the error of [StopThread] for a thread that stops only with its debugger.
@@ -89,6 +92,10 @@ func (s *stopper) borrow(tid int, debugger *Thread) (err error) {
 	if err == nil { // Only now is it sure not to be in the middle of an exec.
 		err = errors.Join(l.writeParking(), t.abortRseq())
 	}
+	var parked unix.PtraceRegs
+	if err == nil {
+		parked, err = l.wayToLoop()
+	}
 	if err == nil {
 		err = s.stakeRoot(true)
 	}
@@ -96,7 +103,7 @@ func (s *stopper) borrow(tid int, debugger *Thread) (err error) {
 		return err
 	}
 	s.loans = append(s.loans, l)
-	if err := l.detachParked(stray); err != nil {
+	if err := l.detachParked(parked, stray); err != nil {
 		return err
 	}
 	return t.tracer.do(func() error { return s.seizeParked(t) })
@@ -107,9 +114,6 @@ func (l *loan) checkReturnable() error {
 	if err := kernel.Load(); err != nil {
 		return Unsupported("it on this kernel (%v)", err)
 	}
-	if l.filtered() {
-		return Unsupported("it with a seccomp filter of its own")
-	}
 	if _, err := l.debugger.Call(unix.SYS_KCMP, l.NSTid, l.NSTid, int(AddressSpace), 0, 0); errors.Is(err, unix.EPERM) {
 		return Unsupported("it under other credentials than the debugger's")
 	} else if err != nil {
@@ -118,9 +122,12 @@ func (l *loan) checkReturnable() error {
 	return nil
 }
 
+// Bits of a thread's syscall_work.
+const syscallTrace, emulates, steps = 1 << 2, 1 << 3, 1 << 6
+
 // halt brings the thread to some ptrace stop. It returns the signal that it has sent for that, if any.
 func (l *loan) halt() (sent unix.Signal, err error) {
-	const seized, optionShift, syscallTrace, emulatesOrSteps, trapPending = 0x10000, 3, 1 << 2, 1<<3 | 1<<6, 3 << 19
+	const seized, optionShift, trapPending = 0x10000, 3, 3 << 19
 	d := l.Debug
 	for b := newBackoff(); ; b.wait() {
 		var r kernel.Reader
@@ -132,7 +139,7 @@ func (l *loan) halt() (sent unix.Signal, err error) {
 		}
 		d.Seized, d.Options = flags&seized != 0, flags>>optionShift&unix.PTRACE_O_MASK
 		// It cannot be interrupted now, or is on its way to a stop that the debugger must see.
-		leave := trapping || work&emulatesOrSteps != 0 || status.State == 'D' || status.Pending&^status.Blocked != 0
+		leave := trapping || work&(emulates|steps) != 0 || status.State == 'D' || status.Pending&^status.Blocked != 0
 		// One that runs with its signals blocked is likely to be starting a thread, and so about to stop for that event.
 		risky := !d.Seized && status.State == 'R' && harmlessSignal(status) == unix.SIGSTOP && b.elapsed() < vforkPatience
 		switch {
@@ -184,18 +191,21 @@ func (l *loan) inspect(sent unix.Signal) (stray unix.Signal, err error) {
 	}
 	var r kernel.Reader
 	task := r.Task(l.Tid, 0)
-	message, control := task.Number("ptrace_message"), task.Number("thread.ptrace_dr7")
+	message, control, work := task.Number("ptrace_message"), task.Number("thread.ptrace_dr7"), task.Number("thread_info.syscall_work")
 	l.Mask, l.Rseq.Addr, d.Reported = le.Uint64(mask), le.Uint64(rseq), task.Number("exit_code") == 0
+	l.filters = filtersOf(&r, task, l.tracer.group.options.Filters)
 	if err = errors.Join(err, r.Err); err != nil {
 		return 0, err
 	}
 	switch code := int32(le.Uint32(info[8:])); {
 	case code == unix.PTRACE_EVENT_STOP<<8|int32(unix.SIGTRAP):
 		d.Stop = AtTrap
+	case code == unix.PTRACE_EVENT_SECCOMP<<8|int32(unix.SIGTRAP) && l.isSyscall(l.Regs.Rip-2):
+		d.Stop, d.Resume = AtFilter, 0
 	case code > 0xff || info.Signal() == unix.SIGCONT:
 		return 0, fmt.Errorf("the debugger holds it at event %d: %w", code>>8, ErrBusy)
 	case message == unix.PTRACE_EVENTMSG_SYSCALL_ENTRY:
-		d.Stop, d.Resume = AtEntry, 0
+		d.Stop, d.Resume, d.Emulated = AtEntry, 0, work&emulates != 0
 	case message == unix.PTRACE_EVENTMSG_SYSCALL_EXIT:
 		if d.Stop = AtExit; d.Resume == 0 && l.Waiting() {
 			return 0, fmt.Errorf("a signal is interrupting its call: %w", ErrBusy)
@@ -219,11 +229,27 @@ func (l *loan) inspect(sent unix.Signal) (stray unix.Signal, err error) {
 	return sent, err
 }
 
+// wayToLoop returns the registers that take the thread from its stop to its loop. The call that one
+// at an entry has begun cannot be taken back, so it becomes one that does nothing and that its filters bear.
+func (l *loan) wayToLoop() (unix.PtraceRegs, error) {
+	regs := l.looping()
+	if l.Debug.Stop != AtEntry || l.Debug.Emulated {
+		return regs, nil
+	}
+	const noFile = ^uint64(0)
+	for _, nr := range []uint64{noSyscall, unix.SYS_GETPID, unix.SYS_READ, unix.SYS_WRITE, unix.SYS_CLOSE} {
+		if regs.Orig_rax, regs.Rdi = nr, noFile; l.filters.judge(regs) > trapped {
+			return regs, nil
+		}
+	}
+	return regs, fmt.Errorf("its seccomp filter lets it take back no call: %w", ErrBusy)
+}
+
 // detachParked has the debugger let the thread go into its loop, after it has taken the stray signal.
-func (l *loan) detachParked(stray unix.Signal) error {
-	parked := l.parked(0, noSyscall)
-	calls := []Call{l.request(unix.PTRACE_SETREGS, 0, parked)}
+func (l *loan) detachParked(parked unix.PtraceRegs, stray unix.Signal) error {
+	calls := []Call{l.request(unix.PTRACE_SETREGS, 0, regsBytes(&parked))}
 	if stray != 0 {
+		calls = append(calls, l.request(unix.PTRACE_SETOPTIONS, 0, 0)) // No filter stops it on the way.
 		calls = append(calls, l.request(unix.PTRACE_SETSIGMASK, 8, Words(allSignals&^(1<<(stray-1)))), l.request(unix.PTRACE_CONT, 0, 0), l.await(unix.WNOWAIT))
 	}
 	return l.debugger.Run(append(calls, l.request(unix.PTRACE_SETSIGMASK, 8, Words(allSignals)), l.request(unix.PTRACE_DETACH, 0, 0))...)
@@ -245,5 +271,5 @@ func (s *stopper) seizeParked(t *Thread) error {
 
 // ownStop reports whether the thread is at the start or the end of a call, as its debugger has it. Nothing may change that call.
 func (t *Thread) ownStop() bool {
-	return t.Debug != nil && t.Debug.Resume == 0 && (t.Debug.Stop == AtEntry || t.Debug.Stop == AtExit)
+	return t.Debug != nil && t.Debug.Resume == 0 && (t.Debug.Stop == AtEntry || t.Debug.Stop == AtExit || t.Debug.Stop == AtFilter)
 }

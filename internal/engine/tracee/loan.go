@@ -3,6 +3,7 @@ package tracee
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,21 +13,24 @@ type loan struct {
 	*Thread
 	debugger *Thread
 	parking  uint64 // The address of its loop.
-	returned bool   // The debugger traces it again, and it is stopped.
+	filters  filters
+	returned bool // The debugger traces it again, and it is stopped.
 }
 
 // parkingCode is a loop of pause calls, at the end of the niche. Its call is at parkingCall.
-var parkingCode = []byte{0xb8, unix.SYS_PAUSE, 0, 0, 0, 0x0f, 0x05, 0xeb, 0xf7}
+// A loop without a call follows at parkingSpin.
+var parkingCode = []byte{0xb8, unix.SYS_PAUSE, 0, 0, 0, 0x0f, 0x05, 0xeb, 0xf7, 0xeb, 0xfe}
 
-const parkingCall = 5
+const parkingCall, parkingSpin = 5, 9
 
 // watchRegisters are the debug registers that hold state, in an order in which they can be set.
 var watchRegisters = [...]int{0, 1, 2, 3, 6, 7}
 
 // Owe has a thread from [Thread.Clone] traced by another, as d says, from the group's release on.
-func (t *Thread) Owe(debugger *Thread, d *Debugging) {
+// programs are those of its own seccomp filters.
+func (t *Thread) Owe(debugger *Thread, d *Debugging, programs [][]byte) {
 	g := t.Process.group
-	t.Debug, g.loans = d, append(g.loans, &loan{Thread: t, debugger: debugger})
+	t.Debug, g.loans = d, append(g.loans, &loan{Thread: t, debugger: debugger, filters: programs})
 }
 
 // request returns a ptrace request of the debugger's for the thread.
@@ -51,11 +55,20 @@ func (l *loan) writeParking() error {
 	return err
 }
 
-// parked returns registers for an offset in the loop.
-func (l *loan) parked(offset, rax uint64) []byte {
+// parked returns registers for an offset in the parking code.
+func (l *loan) parked(offset, rax uint64) unix.PtraceRegs {
 	regs := l.Regs
 	regs.Rip, regs.Rax, regs.Orig_rax = l.parking+offset, rax, noSyscall
-	return regsBytes(&regs)
+	return regs
+}
+
+// looping returns registers for the loop that the thread's filters allow.
+func (l *loan) looping() unix.PtraceRegs {
+	pausing := l.parked(parkingCall+2, 0)
+	if pausing.Orig_rax = unix.SYS_PAUSE; l.filters.judge(pausing) != allowed {
+		return l.parked(parkingSpin, 0)
+	}
+	return l.parked(0, 0)
 }
 
 // giveBack has the debugger attach, and lead the thread to its stop.
@@ -100,32 +113,48 @@ func (l *loan) leaveParked() error {
 		}
 	}
 	l.state = ended
-	return l.tracer.ask(l.masking(allSignals), l.operation(unix.PTRACE_SETREGS, 0, l.parked(0, 0)), l.order(unix.PTRACE_DETACH, 0))
+	return l.tracer.ask(l.masking(allSignals), l.operation(unix.PTRACE_SETREGS, 0, regsBytes(new(l.looping()))), l.order(unix.PTRACE_DETACH, 0))
 }
 
 // leadToStop returns the debugger's calls that take the newly attached thread to its stop, with its registers.
 func (l *loan) leadToStop() (calls []Call) {
 	d, regs, stop := l.Debug, l.Regs, l.Debug.Stop
-	if stop == AtExit && l.Waiting() {
-		// The stop has interrupted a call whose start the debugger has seen. It starts again unseen.
+	entry := l.Regs
+	if l.Waiting() {
 		const entering = ^uint64(unix.ENOSYS) + 1
-		stop, regs.Orig_rax, regs.Rax = AtEntry, rewound(regs).Rax, entering
+		entry.Orig_rax, entry.Rax = rewound(regs).Rax, entering
 	}
-	next := []Call{l.request(unix.PTRACE_SYSCALL, 0, 0), l.await(unix.WNOWAIT)}
-	switch stop {
-	case AtEntry, AtExit:
-		calls = append([]Call{l.request(unix.PTRACE_SETREGS, 0, l.parked(parkingCall, unix.SYS_GETPID))}, next...)
-		if stop == AtExit {
-			calls = append(calls, next...)
-		}
-	case AtSignal:
+	asks := d.Options&unix.PTRACE_O_TRACESECCOMP != 0 && l.filters.judge(entry) == traced
+	// The stop has interrupted a call whose start the debugger has seen. It starts again unseen.
+	if l.Waiting() && d.Resume != 0 && asks {
+		stop, regs = AtFilter, entry
+	} else if l.Waiting() && stop == AtExit {
+		stop, regs = AtEntry, entry
+	}
+	from := func(regs unix.PtraceRegs) Call { return l.request(unix.PTRACE_SETREGS, 0, regsBytes(&regs)) }
+	next := func(op int) []Call { return []Call{l.request(op, 0, 0), l.await(unix.WNOWAIT)} }
+	calls = []Call{from(l.parked(parkingCall, unix.SYS_GETPID))}
+	switch {
+	case stop == AtFilter && asks:
+		again := regs
+		again.Rip, again.Rax, again.Orig_rax = regs.Rip-2, regs.Orig_rax, noSyscall
+		calls = append([]Call{from(again)}, next(unix.PTRACE_CONT)...)
+	case stop == AtFilter && int32(regs.Orig_rax) < 0, d.Emulated: // The call is not made, and meets no filter.
+		calls = append(calls, next(unix.PTRACE_SYSEMU)...)
+	case stop == AtFilter, stop == AtEntry: // The filters judge a call again that the debugger has changed.
+		calls = append(calls, next(unix.PTRACE_SYSCALL)...)
+	case stop == AtExit:
+		calls = slices.Concat(calls, next(unix.PTRACE_SYSEMU), next(unix.PTRACE_SYSCALL))
+	case stop == AtTrap:
+		calls = nil
+	case stop == AtSignal:
 		sig := le.Uint32(d.Info)
 		calls = []Call{
 			l.request(unix.PTRACE_SETSIGMASK, 8, Words(allSignals&^(1<<(sig-1)))), NewCall(unix.SYS_TKILL, l.NSTid, sig),
 			l.request(unix.PTRACE_CONT, 0, 0), l.await(unix.WNOWAIT), l.request(unix.PTRACE_SETSIGINFO, 0, d.Info),
 		}
 	}
-	return append(calls, l.request(unix.PTRACE_SETREGS, 0, regsBytes(&regs)))
+	return append(calls, from(regs))
 }
 
 // resume lets a thread that has been given back run, if it did before.
@@ -198,4 +227,11 @@ func (g *Group) stakeRoot(staked bool) error {
 		stake.tid = g.root
 	}
 	return g.tracers[0].do(func() error { return g.tracers[0].ask(stake) })
+}
+
+// isSyscall reports whether the thread has that instruction at addr.
+func (t *Thread) isSyscall(addr uint64) bool {
+	var code [2]byte
+	_, err := t.Process.ReadAt(code[:], int64(addr))
+	return err == nil && code == [2]byte{0x0f, 0x05}
 }

@@ -118,7 +118,7 @@ func (t *Thread) enterSequel(r *rest) error {
 		wait[2] = record + uint64(recordTimeout)
 	}
 	filters, err := t.ownFilters()
-	if err == nil && !filters.allow(r.nr, afterRest, args, &regs) {
+	if err == nil && !t.lets(filters, r.nr, afterRest, args, regs) {
 		if regs.Rip != afterRest {
 			_, err = t.Process.WriteAt([]byte{0}, int64(record)+recordInUse)
 		}
@@ -136,7 +136,7 @@ func (t *Thread) enterSequel(r *rest) error {
 	// It looks like an interrupted call. So if a handler runs, the transfer ends short after all.
 	regs.Rbx, regs.Rax = regs.Rbx+regs.Rax, restartNoHand
 	regs.Rip, regs.Orig_rax = afterRest, uint64(r.nr)
-	if r.ready != 0 && filters.allow(unix.SYS_PPOLL, afterWait, wait, &regs) { // Otherwise it waits in the transfer itself.
+	if r.ready != 0 && t.lets(filters, unix.SYS_PPOLL, afterWait, wait, regs) { // Otherwise it waits in the transfer itself.
 		regs.Rip, regs.Orig_rax, args = afterWait, unix.SYS_PPOLL, wait
 	}
 	regs.Rdi, regs.Rsi, regs.Rdx, regs.R10 = args[0], args[1], args[2], args[3]
