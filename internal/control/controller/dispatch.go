@@ -15,10 +15,22 @@ import (
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/engine/task"
 	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 // storeTimeout bounds a read or swap of a head, which would otherwise wait out an outage in silence.
 const storeTimeout = 10 * time.Second
+
+// whileStoreAnswers is storeTimeout for work that takes many calls: it bounds the time in which none succeeds.
+func whileStoreAnswers(ctx context.Context, work func(context.Context) error) error {
+	ctx, cancel := blob.WhileAdvancing(ctx, storeTimeout)
+	defer cancel()
+	err := work(ctx)
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
 
 var (
 	stopModes = map[placement.Kind]v1.StopRequest_Mode{
@@ -133,7 +145,7 @@ func (t *term) commandStore(ctx context.Context, c placement.Command) (r placeme
 			r.Head, err = t.readHead(brief, c.ID)
 		}
 	case placement.Sweep:
-		err = t.repo.Sweep(ctx, c.ID)
+		err = whileStoreAnswers(ctx, func(ctx context.Context) error { return t.repo.Sweep(ctx, c.ID) })
 	}
 	switch {
 	case errors.Is(err, snapshot.ErrFenced):

@@ -64,8 +64,10 @@ func (svc createService) forkOnce(ctx context.Context, try *attempt, req *v1.For
 				return errRemoved
 			}
 		}
-		_, err = svc.repo.Fork(ctx, parent.ID, generation, id, actor)
-		return err
+		return whileStoreAnswers(ctx, func(ctx context.Context) error {
+			_, err := svc.repo.Fork(ctx, parent.ID, generation, id, actor)
+			return err
+		})
 	})
 }
 
