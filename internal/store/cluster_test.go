@@ -41,9 +41,11 @@ type cluster struct {
 }
 
 type testNode struct {
-	cfg   Config
-	env   environment
-	disk  *vfs.MemFS
+	cfg  Config
+	env  environment
+	disk *vfs.MemFS
+	// host is the machine, which has a volume of its own unless the test takes that away.
+	host  machine
 	stop  func() // nil while the node is down
 	s3    blob.Store
 	blobs atomic.Pointer[blobdir.Dir]
@@ -117,6 +119,7 @@ func (c *cluster) add() int {
 		Bucket: "stet", AccessKey: "access", SecretKey: "secret",
 		Log: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: level})).With("node", name),
 	}}
+	n.host = machine{fs: vfs.NewCrashableMem(), dir: "/" + anchorDir, apart: true, boot: "first"}
 	if i > 0 {
 		n.cfg.Peers = c.nodes[0].cfg.Peers
 	}
@@ -180,7 +183,8 @@ func (c *cluster) start(i int) {
 	n := c.nodes[i]
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
-	cfg, env := n.cfg, n.env
+	cfg, env, host := n.cfg, n.env, n.host
+	env.machine = func(string) machine { return host }
 	env.opened = n.blobs.Store
 	n.blobs.Store(nil)
 	go func() {
@@ -207,17 +211,26 @@ func (c *cluster) powerOff(rng *rand.Rand, nodes ...int) {
 		c.isolate(i)
 	}
 	var disks []*vfs.MemFS
+	var hosts []machine
 	for _, i := range nodes {
+		hosts = append(hosts, c.nodes[i].host.restarted())
 		disks = append(disks, c.nodes[i].disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * rng.IntN(2), RNG: rng}))
 	}
 	for j, i := range nodes {
 		c.shutDown(i)
 		c.nodes[i].setDisk(disks[j])
+		c.nodes[i].host = hosts[j]
 	}
 	for _, i := range nodes {
 		c.reconnect(i)
 		c.nodes[i].outages.Add(1)
 	}
+}
+
+// restarted returns the machine as it would come back from a power cut now.
+func (m machine) restarted() machine {
+	m.fs, m.boot = m.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}), fmt.Sprint(rand.Uint64())
+	return m
 }
 
 func (c *cluster) wipe(i int) {

@@ -20,7 +20,8 @@ import (
 
 // This file keeps a disk that may be an old copy from voting until a peer that would know has vouched for it.
 // A peer that was away when the copy was made may never have seen the disk further on, so its word is not enough.
-// After an orderly stop the wait is limited, or a store that was stopped would need certain nodes to start, and not just most.
+// If the machine cannot vouch for the disk, every member must. If it can, only a snapshot of the whole machine is left to fear,
+// and after an orderly stop the wait is limited, or a store that was stopped would need certain nodes to start, and not just most.
 
 const (
 	farewellPath = "/peer/farewell"
@@ -37,6 +38,8 @@ type company struct {
 	Nodes []roster.NodeID
 	// Mark describes the file that the disk's last run made, unless it could make none.
 	Mark string `cbor:",omitempty"`
+	// Anchored says that a machine has been asked to keep an anchor for the disk.
+	Anchored bool `cbor:",omitempty"`
 	// Stopped says that the run ended in good order.
 	Stopped bool `cbor:",omitempty"`
 }
@@ -72,15 +75,19 @@ func (b *companyBook) alert() {
 // awaitWitness returns once the disk may be trusted, or the node stops. The node must not advance its stamp before.
 func (n *node) awaitWitness() {
 	last, began := n.company.saved, time.Now()
-	copied := last.Mark != "" && last.Mark != describeMark(n.env.fs, n.cfg.Dir)
+	doubt := n.anchor.doubt(n.company.stamp.Load(), last.Anchored)
+	if last.Mark != "" && last.Mark != describeMark(n.env.fs, n.cfg.Dir) {
+		doubt = "its files were copied"
+	}
 	_ = retry.Do(n.ctx, 100*time.Millisecond, 100*time.Millisecond, func() error { // It fails only if the node stops.
 		n.followMoves()
 		var absent []string
 		for _, m := range n.roster.Load().Members {
 			switch alive := n.mesh.Alive(m.ID); {
-			case !copied && !slices.Contains(last.Nodes, m.ID): // Any member may have seen more than a copy knows.
-			case !copied && alive:
+			case doubt == "" && !slices.Contains(last.Nodes, m.ID): // Any member may have seen more than a copy knows.
+			case doubt == "" && alive:
 				return nil
+			case doubt != "" && m.Away && !n.seated(m.ID): // Those who took over its replicas have seen as much.
 			case !alive && !n.succeeded(m):
 				absent = append(absent, m.Name)
 			}
@@ -90,8 +97,8 @@ func (n *node) awaitWitness() {
 		}
 		names, advice := strings.Join(absent, " or "), "start one of them, or all on empty directories if their disks are lost"
 		switch {
-		case copied:
-			advice = "its files were copied, so start all of them, on empty directories if their disks are lost"
+		case doubt != "":
+			advice = doubt + ", so start all of them, on empty directories if their disks are lost"
 		case !last.Stopped || last.Mark == "":
 		case time.Since(began) < n.env.witnessTime:
 			advice = fmt.Sprintf("it was stopped in good order, and goes on without them after %v", n.env.witnessTime)
@@ -105,7 +112,7 @@ func (n *node) awaitWitness() {
 	})
 }
 
-// beginCompany notes that the disk is in use, and gives it a new mark. A crash in between leaves it without one.
+// beginCompany notes that the disk is in use, and gives it a new mark and anchor. A crash in between leaves it without a mark.
 // A peer that has seen nothing of this run is no company, unless the node is alone.
 func (n *node) beginCompany() error {
 	var nodes []roster.NodeID
@@ -117,11 +124,14 @@ func (n *node) beginCompany() error {
 	if len(nodes) == 0 {
 		nodes = n.company.saved.Nodes
 	}
-	if err := n.company.save(n.db, company{Nodes: nodes}); err != nil {
+	if err := n.company.save(n.db, company{Nodes: nodes, Anchored: n.company.saved.Anchored}); err != nil {
 		return err
 	}
-	return n.company.save(n.db, company{Nodes: nodes, Mark: makeMark(n.env.fs, n.cfg.Dir)})
+	n.keepAnchor()
+	return n.company.save(n.db, company{Nodes: nodes, Anchored: true, Mark: makeMark(n.env.fs, n.cfg.Dir)})
 }
+
+func (n *node) keepAnchor() { n.anchor.note(n.company.stamp.Load()) }
 
 func (b *companyBook) save(db *pebble.DB, c company) error {
 	b.saved = c
@@ -194,7 +204,7 @@ func (n *node) noteCompany(leaving roster.NodeID) error {
 	if leaving == 0 && slices.Equal(now, b.saved.Nodes) {
 		return nil
 	}
-	return b.save(n.db, company{Nodes: now, Mark: b.saved.Mark})
+	return b.save(n.db, company{Nodes: now, Anchored: true, Mark: b.saved.Mark})
 }
 
 // serveFarewell shows a peer that stops a stamp which no copy from the time of its company has.

@@ -12,7 +12,7 @@ import (
 )
 
 // markFile is made anew by each run. A copy of it is born later, which tells copied files from the disk's own.
-// Nothing tells a snapshot of the whole volume.
+// Only the [anchor] tells a snapshot of the whole volume.
 const markFile = "mark"
 
 // makeMark makes a new mark and describes it. It returns nothing if it cannot, as on a full disk.

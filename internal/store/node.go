@@ -58,6 +58,7 @@ type node struct {
 	blobs   *blobdir.Dir
 	gossip  gossip
 	company *companyBook
+	anchor  *anchor
 	tickets *tickets
 	serving atomic.Bool
 	lag     lag.Meter
@@ -136,6 +137,7 @@ func (n *node) assemble(metaFS patientFS) error {
 	if n.company, err = loadCompany(n.db, stamp); err != nil {
 		return err
 	}
+	n.anchor = newAnchor(n.env.machine(n.cfg.Dir), n.me.ID, n.cfg.Log)
 	n.blobs, err = blobdir.Open(n.env.fs, path.Join(n.cfg.Dir, dataDir), n.groups())
 	if err != nil {
 		return err
@@ -147,7 +149,7 @@ func (n *node) assemble(metaFS patientFS) error {
 	n.witness, n.ledger = peer.NewWitness(seen), replicator.NewLedger(n.groups())
 	n.mesh = peer.NewMesh(n.ctx, peer.Config{
 		Client: n.client, Store: n.roster.Load().Store, Node: n.me.ID, Run: n.me.Run,
-		Stamp: stamp.Load, Witness: n.witness, SaveWitness: n.saveWitness, Ping: n.ping, Lag: n.Lag, Level: func() int { return n.roster.Load().Level },
+		Stamp: stamp.Load, Witness: n.witness, Ping: n.ping, Lag: n.Lag, Level: func() int { return n.roster.Load().Level },
 		Outdated: func(witness string) { n.fail(fmt.Errorf("%w: %s has seen it further on", errOutdated, witness)) },
 	})
 	n.host, err = groups.Open(n.ctx, groups.Config{
@@ -212,6 +214,7 @@ func (n *node) shutDown() {
 	if n.mesh != nil {
 		n.mesh.Close()
 		if n.serving.Load() {
+			n.keepAnchor()
 			n.takeLeave()
 		}
 		n.saveWitness()

@@ -122,16 +122,35 @@ func (c *cluster) copyDisk(i int) *vfs.MemFS {
 	return c.nodes[i].disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
 }
 
+// commitWithoutNode2 writes objects that only nodes 0 and 1 have, and stops those.
+func (c *cluster) commitWithoutNode2(count int) map[string][]byte {
+	c.t.Helper()
+	objects := c.fill(0, "after", count)
+	c.shutDown(0)
+	c.shutDown(1)
+	return objects
+}
+
+// expectWitness sees a node wait for node 1, starts that, and finds the objects through every node.
+func (c *cluster) expectWitness(waits int, why string, objects map[string][]byte) {
+	c.t.Helper()
+	c.waitReason(waits, "only store-1 can tell whether this disk is an old copy: "+why)
+	c.start(1)
+	c.waitReady()
+	for i := range c.nodes {
+		c.expect(i, objects)
+	}
+}
+
 // Nodes 0 and 1 commit without node 2. Node 0 then comes back from a copy, and only node 2 is there to ask.
 func TestAnOldDiskWaitsForAWitness(t *testing.T) {
 	t.Parallel()
 	c := startPolite(t)
 	c.shutDown(2)
 	objects := c.fill(0, "before", 6)
-	backup := c.copyDisk(0)
-	maps.Copy(objects, c.fill(0, "after", 24))
-	c.shutDown(0)
-	c.shutDown(1)
+	host, backup := c.nodes[0].host.restarted(), c.copyDisk(0)
+	maps.Copy(objects, c.commitWithoutNode2(24))
+	c.nodes[0].host = host // The anchor is no help.
 	c.nodes[0].setDisk(backup)
 	c.start(2)
 	for range 2 { // A stop in good order does not make it any newer.
@@ -139,11 +158,7 @@ func TestAnOldDiskWaitsForAWitness(t *testing.T) {
 		c.start(0)
 		c.waitReason(0, "only store-1 can tell")
 	}
-	c.start(1)
-	c.waitReady()
-	for i := range c.nodes {
-		c.expect(i, objects)
-	}
+	c.expectWitness(0, "", objects)
 }
 
 // Nothing is written between the copy and node 2's stop.
@@ -152,9 +167,7 @@ func TestANodeThatStopsIsAWitnessOfEarlierCopies(t *testing.T) {
 	c := startPolite(t)
 	backup := c.copyDisk(0)
 	c.shutDown(2)
-	objects := c.fill(0, "after", 24)
-	c.shutDown(0)
-	c.shutDown(1)
+	objects := c.commitWithoutNode2(24)
 	c.nodes[0].setDisk(backup)
 	c.start(2)
 	c.waitReason(2, "can tell")
@@ -187,17 +200,12 @@ func TestFilesThatWereCopiedBackWaitForAWitness(t *testing.T) {
 				t.Fatal(err)
 			}
 			c.start(0)
-			objects := c.fill(0, "after", 6)
-			c.shutDown(0)
-			c.shutDown(1)
+			objects := c.commitWithoutNode2(6)
 			c.nodes[0].cfg.Dir = backup
 			defer c.shutDown(0)
 			c.start(2)
 			c.start(0)
-			c.waitReason(0, "only store-1 can tell whether this disk is an old copy: its files were copied")
-			c.start(1)
-			c.waitReady()
-			c.expect(0, objects)
+			c.expectWitness(0, "its files were copied", objects)
 		})
 	}
 }
@@ -216,10 +224,7 @@ func TestFilesThatWereCopiedAfterACrashWaitForAllMembers(t *testing.T) {
 	c.nodes[0].setDisk(backup)
 	c.start(2)
 	c.start(0)
-	c.waitReason(0, "only store-1 can tell")
-	c.start(1)
-	c.waitReady()
-	c.expect(0, objects)
+	c.expectWitness(0, "its files were copied", objects)
 }
 
 func TestAMarkOutlivesAChangeOfOwner(t *testing.T) {
@@ -332,32 +337,36 @@ func TestBlobsStayWhileTheirGroupIsInDoubt(t *testing.T) {
 	c.waitBlobs(6, 3)
 }
 
-// Nothing on a snapshot of a stopped node tells it from the disk itself. Node 2 stops before or after it is made.
+// Node 2 stops before or after a snapshot is made of node 0, which has stopped too. No wait for node 1 may end by itself.
+// If the whole machine goes back, with the anchor, only a witness that comes in time can tell.
 func TestAStoppedNodeWaitsForALateWitness(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		stops [2]int
+		whole bool
 		waits int
-	}{"before": {[2]int{2, 0}, 0}, "after": {[2]int{0, 2}, 2}} {
+	}{
+		"before": {[2]int{2, 0}, false, 0}, "before, of the machine": {[2]int{2, 0}, true, 0},
+		"after": {[2]int{0, 2}, false, 0}, "after, of the machine": {[2]int{0, 2}, true, 2},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startPolite(t)
 			c.shutDown(test.stops[0])
 			c.shutDown(test.stops[1])
-			snapshot := c.copyDisk(0)
+			snapshot, host := c.copyDisk(0), c.nodes[0].host.restarted()
 			c.start(0)
-			objects := c.fill(0, "after", 12)
-			c.shutDown(0)
-			c.shutDown(1)
+			objects := c.commitWithoutNode2(12)
 			c.nodes[0].setDisk(snapshot)
+			why := "this machine has seen it further on"
+			if test.whole {
+				c.nodes[0].host, why = host, "it was stopped in good order"
+			} else {
+				c.nodes[0].env.witnessTime, c.nodes[2].env.witnessTime = 0, 0
+			}
 			c.start(0)
 			c.start(2)
-			c.waitReason(test.waits, "only store-1 can tell")
-			c.start(1)
-			c.waitReady()
-			for i := range c.nodes {
-				c.expect(i, objects)
-			}
+			c.expectWitness(test.waits, why, objects)
 		})
 	}
 }
@@ -378,10 +387,7 @@ func TestAWitnessIsFoundAtAnotherAddress(t *testing.T) {
 			}
 			c.start(0)
 			c.start(2)
-			c.waitReason(0, "only store-1 can tell")
-			c.start(1)
-			c.waitReady()
-			c.expect(1, objects)
+			c.expectWitness(0, "", objects)
 		})
 	}
 }

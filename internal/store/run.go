@@ -27,6 +27,8 @@ import (
 // An environment is the node's seams to the world.
 type environment struct {
 	fs vfs.FS
+	// machine returns what lies beside a node's directory.
+	machine func(dir string) machine
 	// watch times the calls to fs, once the node runs.
 	watch *watchfs.Watch
 	// ports is read-locked for each port that the running node has open.
@@ -50,7 +52,7 @@ type environment struct {
 func production() environment {
 	return environment{
 		fs: privateFS{vfs.Default}, pace: replicator.DefaultPace, awayAfter: 10 * time.Minute, maxIdle: idle.Limit(), uploadMemory: 512 << 20,
-		farewellTime: 500 * time.Millisecond, witnessTime: 30 * time.Second,
+		farewellTime: 500 * time.Millisecond, witnessTime: 30 * time.Second, machine: machineOf,
 	}
 }
 

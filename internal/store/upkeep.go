@@ -35,13 +35,14 @@ func (n *node) upkeep() {
 		})
 	}
 	wg.Go(n.keepCompany)
+	wg.Go(n.keepWitness)
 	every(100*time.Millisecond, n.bench)
 	every(time.Second, n.stuckReporter())
 	every(250*time.Millisecond, n.steer)
 	every(250*time.Millisecond, n.keepMembership)
 	every(250*time.Millisecond, n.measureRoom)
 	every(time.Second, n.compact)
-	every(time.Second, n.saveWitness)
+	every(time.Second, n.keepAnchor)
 	every(time.Second, n.dropAside)
 	// Gossip spreads a roster unless its writer dies before it has heard that it was committed.
 	every(5*time.Second, func() { _, _, _ = n.readRoster(n.ctx) })
@@ -74,6 +75,18 @@ func (n *node) steer() {
 			n.host.Learn(g, all[1].Seats)
 		}
 		n.host.Steer(g, r, survey{n, all})
+	}
+}
+
+// keepWitness saves the sightings each second, and at once if a peer's messages wait for that.
+func (n *node) keepWitness() {
+	for n.ctx.Err() == nil {
+		n.saveWitness()
+		select {
+		case <-n.ctx.Done():
+		case <-n.witness.Wanted():
+		case <-time.After(time.Second):
+		}
 	}
 }
 

@@ -40,14 +40,13 @@ const (
 
 // Config is what a [Mesh] needs.
 type Config struct {
-	Client  *Client
-	Store   uint64
-	Node    roster.NodeID
-	Run     uint64
-	Stamp   func() uint64
+	Client *Client
+	Store  uint64
+	Node   roster.NodeID
+	Run    uint64
+	Stamp  func() uint64
+	// Witness must be saved whenever that is wanted.
 	Witness *Witness
-	// SaveWitness returns once the witness is saved, or cannot be.
-	SaveWitness func()
 	// Level returns the store's, which every caller must know.
 	Level func() int
 	// Ping makes some call to a node. It is run for each node several times a second.

@@ -147,7 +147,7 @@ func (m *Mesh) Receive(step func(group int, message *raftpb.Message)) http.Handl
 	return Stream(func(r *http.Request, b batch, _ io.Writer) error {
 		from, err := callerOf(r)
 		for err == nil {
-			if err := m.unpack(from, b, step); err != nil {
+			if err := m.unpack(r.Context(), from, b, step); err != nil {
 				return err
 			}
 			b = batch{}
@@ -161,7 +161,7 @@ func (m *Mesh) Receive(step func(group int, message *raftpb.Message)) http.Handl
 }
 
 // unpack drops the messages of a node that has not accepted a call of this run, since that node may know the disk to be old.
-func (m *Mesh) unpack(from caller, b batch, step func(group int, message *raftpb.Message)) error {
+func (m *Mesh) unpack(ctx context.Context, from caller, b batch, step func(group int, message *raftpb.Message)) error {
 	if from.Stamp = b.Stamp; !m.cfg.Witness.Vouch(from.node, from.began, from.Sighting) {
 		return errors.New("a later run of the caller has been seen")
 	}
@@ -169,10 +169,8 @@ func (m *Mesh) unpack(from caller, b batch, step func(group int, message *raftpb
 		return nil
 	}
 	// No promise of a run counts here while a crash could make this node vouch for a copy from before that run.
-	if w := m.cfg.Witness; b.Stamp > from.began && !w.remembers(from.node, from.began) {
-		if m.cfg.SaveWitness(); !w.remembers(from.node, from.began) {
-			return errors.New("the sighting of the caller cannot be saved")
-		}
+	if b.Stamp > from.began && !m.cfg.Witness.await(ctx, from.node, from.began, giveUpAfter) {
+		return errors.New("the sighting of the caller is not saved yet")
 	}
 	for _, e := range b.Envelopes {
 		message := &raftpb.Message{}

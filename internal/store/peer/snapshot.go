@@ -94,7 +94,7 @@ func (m *Mesh) ReceiveSnapshot(install func(group int, message *raftpb.Message, 
 			return err
 		}
 		result := errors.New("this node has yet to hear from the caller")
-		err = m.unpack(from, b, func(group int, message *raftpb.Message) { result = install(group, message, data) })
+		err = m.unpack(r.Context(), from, b, func(group int, message *raftpb.Message) { result = install(group, message, data) })
 		return errors.Join(err, result)
 	})
 }

@@ -1,8 +1,10 @@
 package peer
 
 import (
+	"context"
 	"maps"
 	"sync"
+	"time"
 
 	"github.com/stet-run/stet/internal/store/roster"
 )
@@ -13,16 +15,19 @@ type Sighting struct{ Run, Stamp uint64 }
 // A Witness remembers how far other nodes' disks had got. Goroutines may share it.
 type Witness struct {
 	saving sync.Mutex // Taken before mu.
+	wanted chan struct{}
 
 	mu sync.Mutex
 	// saved is what a crash would leave of seen.
 	seen, saved map[roster.NodeID]Sighting
 	changed     bool
+	// news is closed when saved is replaced.
+	news chan struct{}
 }
 
 // NewWitness returns a witness that has these sightings from its last run.
 func NewWitness(seen map[roster.NodeID]Sighting) *Witness {
-	w := &Witness{seen: map[roster.NodeID]Sighting{}, saved: maps.Clone(seen)}
+	w := &Witness{seen: map[roster.NodeID]Sighting{}, saved: maps.Clone(seen), wanted: make(chan struct{}, 1), news: make(chan struct{})}
 	maps.Copy(w.seen, seen)
 	return w
 }
@@ -66,13 +71,43 @@ func (w *Witness) Save(write func(map[roster.NodeID]Sighting) error) error {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.saved = seen
+	close(w.news)
+	w.saved, w.news = seen, make(chan struct{})
 	return nil
 }
+
+// Wanted receives when a call waits for the next [Witness.Save].
+func (w *Witness) Wanted() <-chan struct{} { return w.wanted }
 
 // remembers reports whether it would still know after a crash that a node has gone past a stamp.
 func (w *Witness) remembers(node roster.NodeID, stamp uint64) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.saved[node].Stamp > stamp
+}
+
+// await is like remembers, but asks for a save and waits a while for it. A disk that is stuck thus gathers no callers.
+func (w *Witness) await(ctx context.Context, node roster.NodeID, stamp uint64, patience time.Duration) bool {
+	if w.remembers(node, stamp) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	select {
+	case w.wanted <- struct{}{}:
+	default:
+	}
+	for {
+		w.mu.Lock()
+		news := w.news
+		w.mu.Unlock()
+		if w.remembers(node, stamp) {
+			return true
+		}
+		select {
+		case <-news:
+		case <-ctx.Done():
+			return false
+		}
+	}
 }
