@@ -11,11 +11,13 @@ import (
 	"github.com/stet-run/stet/test/check/history"
 )
 
-// outlast keeps a store's disk stuck for a minute, and has a worker die halfway.
+// outlast keeps a store's disk stuck for five minutes, in which two workers die.
 func outlast(s *scene) {
-	s.wait(25, 30)
-	pastLease(s, "kill")
-	s.wait(25, 30)
+	for range 2 {
+		s.wait(100, 105)
+		pastLease(s, "kill")
+	}
+	s.wait(100, 105)
 }
 
 func diskStaysFull(s *scene) {
