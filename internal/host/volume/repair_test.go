@@ -288,6 +288,28 @@ func (s *spoiledImage) Load(ctx context.Context, want page.Ranges, put func([]by
 	return s.image.Load(ctx, want, put)
 }
 
+// While a start waits, its actor can be neither started elsewhere nor rolled back to a generation that is whole.
+func TestAVolumeWhoseFirstBlocksAreLostFailsToOpen(t *testing.T) {
+	t.Parallel()
+	v, im := newVolume(t, smallSize)
+	im.commit(t, v)
+	for name, base := range map[string]Opener{
+		"its blocks": func(context.Context) (page.Space, error) { return &spoiledImage{image: im, lost: im.Present()}, nil },
+		"its index":  func(context.Context) (page.Space, error) { return nil, errLost },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, cancel := context.WithTimeout(t.Context(), 12*lostAfter)
+			defer cancel()
+			c := im.config(t)
+			c.Base, c.Lost = base, func(err error) bool { return errors.Is(err, errLost) }
+			if _, err := Open(ctx, c); !errors.Is(err, errLost) || ctx.Err() != nil {
+				t.Errorf("it gives %v", err)
+			}
+		})
+	}
+}
+
 // A restore would lose the actor's latest work, and meet the same blocks again.
 func TestLostBlocksThatNobodyReadsFailNoVolume(t *testing.T) {
 	t.Parallel()

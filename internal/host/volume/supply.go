@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
@@ -39,6 +40,8 @@ type Source struct {
 
 // lostAfter is how long such errors must go on. A store that is being repaired can give them for a moment.
 const lostAfter = 10 * time.Second
+
+var errBlocksLost = errors.New("fetch blocks")
 
 // An order asks for blocks. The answer is pieces, each an offset, a length and the bytes, and then
 // the offset endOfPieces with the length and text of any error.
@@ -68,13 +71,13 @@ type supplier struct {
 	firstLoss, lastLoss time.Time
 }
 
-// supply answers the server in dir until ctx ends. base is nil if it has not been opened.
-func supply(ctx context.Context, dir string, from Source, base page.Space) (*supplier, error) {
+// supply answers the server in dir until ctx ends.
+func supply(ctx context.Context, dir string, from Source) (*supplier, error) {
 	l, err := listen(dir, baseSocketFile)
 	if err != nil {
 		return nil, err
 	}
-	s := &supplier{listener: l, lost: from.Lost, fetched: from.Fetched, losses: make(chan error), open: from.Base, image: from.Image, base: base}
+	s := &supplier{listener: l, lost: from.Lost, fetched: from.Fetched, losses: make(chan error), open: from.Base, image: from.Image}
 	context.AfterFunc(ctx, func() { l.Close() })
 	go func() {
 		for ctx.Err() == nil {
@@ -116,6 +119,31 @@ func (s *supplier) opened(ctx context.Context) (_ page.Space, err error) {
 	return base, err
 }
 
+// insistOnBase opens the base, and tries until ctx ends.
+func (s *supplier) insistOnBase(ctx context.Context) (page.Space, error) {
+	return backoff.Retry(ctx, func() (page.Space, error) {
+		base, err := s.opened(ctx)
+		if err != nil {
+			s.noteFailure(err)
+		}
+		return base, err
+	}, backoff.WithMaxElapsedTime(0))
+}
+
+// onLoss passes the first of the losses to giveUp, unless stop has returned. Stop may be called again.
+func (s *supplier) onLoss(giveUp func(error)) (stop func()) {
+	stopped := make(chan struct{})
+	var watch sync.WaitGroup
+	watch.Go(func() {
+		select {
+		case err := <-s.losses:
+			giveUp(err)
+		case <-stopped:
+		}
+	})
+	return sync.OnceFunc(func() { close(stopped); watch.Wait() })
+}
+
 // noteFailure reports an order's error to losses if its kind has gone on for lostAfter.
 func (s *supplier) noteFailure(err error) {
 	if s.lost == nil || !s.lost(err) {
@@ -129,7 +157,7 @@ func (s *supplier) noteFailure(err error) {
 	}
 	if s.lastLoss = now; now.Sub(s.firstLoss) >= lostAfter {
 		select {
-		case s.losses <- err:
+		case s.losses <- fmt.Errorf("%w: %w", errBlocksLost, err):
 		default: // The server asks again.
 		}
 	}

@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
@@ -102,7 +101,7 @@ type Volume struct {
 }
 
 // Open mounts a new volume in place of any that is in c.Dir. With a base it waits
-// for the first blocks, for as long as ctx allows.
+// for the first blocks, for as long as ctx allows, unless they are lost.
 func Open(ctx context.Context, c Config) (_ *Volume, err error) {
 	if c.Size < MinSize || c.Size > MaxSize {
 		return nil, fmt.Errorf("open volume: size of %d bytes is out of range: use 64MiB to 1TiB", c.Size)
@@ -114,9 +113,13 @@ func Open(ctx context.Context, c Config) (_ *Volume, err error) {
 	if c.Dir, err = Resolve(c.Dir); err != nil {
 		return nil, fmt.Errorf("open volume: %w", err)
 	}
-	v, err := open(ctx, c)
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	v, err := open(ctx, c, giveUp)
 	if err != nil {
-		if !errors.Is(err, ctx.Err()) {
+		if cause := context.Cause(ctx); errors.Is(cause, errBlocksLost) {
+			err = cause
+		} else if !errors.Is(err, ctx.Err()) {
 			err = errors.Join(ctx.Err(), err)
 		}
 		return nil, errors.Join(fmt.Errorf("open volume: %w", err), Destroy(c.Dir))
@@ -133,18 +136,12 @@ func Resolve(dir string) (string, error) {
 	return filepath.EvalSymlinks(abs)
 }
 
-func open(ctx context.Context, c Config) (_ *Volume, err error) {
+func open(ctx context.Context, c Config, giveUp func(error)) (_ *Volume, err error) {
 	mount := filepath.Join(c.Dir, mountDir)
 	if err := errors.Join(os.Mkdir(mount, 0o700), os.Mkdir(filepath.Join(c.Dir, fuseDir), 0o700)); err != nil {
 		return nil, err
 	}
-	var base page.Space
-	if c.Base != nil {
-		if base, err = backoff.Retry(ctx, func() (page.Space, error) { return c.Base(ctx) }, backoff.WithMaxElapsedTime(0)); err != nil {
-			return nil, err
-		}
-	}
-	v, err := newVolumeIn(c.Dir, Source{Base: c.Base, Lost: c.Lost, Fetched: c.Fetched}, base)
+	v, err := newVolumeIn(c.Dir, Source{Base: c.Base, Lost: c.Lost, Fetched: c.Fetched})
 	if err != nil {
 		return nil, err
 	}
@@ -153,6 +150,14 @@ func open(ctx context.Context, c Config) (_ *Volume, err error) {
 			v.cancel(err)
 		}
 	}()
+	unwatch := v.supplier.onLoss(giveUp)
+	defer unwatch()
+	var base page.Space
+	if c.Base != nil {
+		if base, err = v.supplier.insistOnBase(ctx); err != nil {
+			return nil, err
+		}
+	}
 	st := state{Size: c.Size}
 	if err := startServer(ctx, c, base, &st); err != nil {
 		return nil, err
@@ -161,7 +166,7 @@ func open(ctx context.Context, c Config) (_ *Volume, err error) {
 	pid := st.Pid
 	stop := context.AfterFunc(ctx, func() { _ = killServer(pid, c.Dir) })
 	err = mountDevice(ctx, c, &st, mount)
-	if !stop() {
+	if unwatch(); !stop() {
 		return nil, ctx.Err()
 	}
 	if err != nil {
@@ -176,11 +181,11 @@ func open(ctx context.Context, c Config) (_ *Volume, err error) {
 }
 
 // newVolumeIn returns a volume that only supplies blocks so far.
-func newVolumeIn(dir string, from Source, base page.Space) (v *Volume, err error) {
+func newVolumeIn(dir string, from Source) (v *Volume, err error) {
 	v = &Volume{dir: dir, local: make(chan struct{}), syncing: make(chan struct{}, 1), asking: make(chan struct{}, 1), holding: make(chan struct{}, 1)}
 	v.failed, v.cancel = context.WithCancelCause(context.Background())
 	v.trimmed.at = time.Now() // The first trim reads every group's bitmap, which a restore can do without.
-	v.supplier, err = supply(v.failed, dir, from, base)
+	v.supplier, err = supply(v.failed, dir, from)
 	return v, err
 }
 
@@ -224,7 +229,7 @@ func Attach(dir string, from Source) (*Volume, error) {
 	if !st.Mounted {
 		return nil, ErrGone
 	}
-	v, err := newVolumeIn(dir, from, nil)
+	v, err := newVolumeIn(dir, from)
 	if err == nil {
 		err = v.attach(st)
 	}
@@ -417,7 +422,7 @@ func (v *Volume) watchLosses() {
 			return
 		case err := <-v.supplier.losses:
 			if reads, _ := v.inFlight(); reads > 0 {
-				_ = v.fail(fmt.Errorf("fetch blocks: %w", err))
+				_ = v.fail(err)
 			}
 		}
 	}
