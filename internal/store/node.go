@@ -110,7 +110,7 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 		return err
 	}
 	public := cfg.Identity.PublicTLS()
-	public.VerifyConnection = func(state tls.ConnectionState) error { return cfg.Identity.CheckPeer(&state) }
+	public.VerifyConnection = cfg.Identity.VerifyConnection
 	if err := n.listen(cfg.Listen, public, n.withIdentity(n.withHints(n.withRecovery(objects)))); err != nil {
 		return err
 	}

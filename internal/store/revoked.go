@@ -18,6 +18,7 @@ func (n *node) revocationReader(name string) func() {
 		o, err := n.Get(ctx, key)
 		var data bytes.Buffer
 		if err != nil || o.ETag == known || n.Read(ctx, key, o, 0, o.Size, &data) != nil {
+			n.cfg.Identity.Revoke(nil) // Its file may have yet to be written.
 			return
 		}
 		list, err := pki.ParseRevocations(data.Bytes())

@@ -1,6 +1,9 @@
 package store
 
 import (
+	"context"
+	"encoding/json"
+	"errors"
 	"testing"
 
 	"github.com/stet-run/stet/internal/base/pki"
@@ -20,5 +23,43 @@ func TestARevokedAdminIsRefusedOnItsOpenConnection(t *testing.T) {
 	node.Identity.Revoke(list)
 	if client.Call(t.Context(), node.PeerListen, statusPath, struct{}{}, &Status{}) == nil {
 		t.Error("it is still served")
+	}
+}
+
+func TestARevocationOutlastsARestartWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, onDisk)
+	startProcess := func() {
+		cfg, ended := c.nodes[0].cfg, make(chan error)
+		cfg.Identity = must(pki.Parse(cfg.Identity.PEM()))
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() { ended <- Run(ctx, cfg) }()
+		c.nodes[0].stop = func() { cancel(); <-ended }
+	}
+	admitted := func(id *pki.Identity) error {
+		client := peer.NewClient(id.ClientTLS(pki.Store), nil)
+		defer client.Close()
+		return client.Call(t.Context(), c.nodes[0].cfg.PeerListen, statusPath, struct{}{}, &Status{})
+	}
+	startProcess()
+	c.start(1)
+	c.start(2)
+	c.waitReady()
+	leaver, other := must(c.authority.Issue(pki.Admin, "leaver")), must(c.authority.Issue(pki.Admin, "other"))
+	key, list := pki.Revocation(pki.Admin, "leaver")
+	c.put(0, key, must(json.Marshal(list)))
+	c.eventually("it is refused", func() error {
+		if admitted(leaver) == nil {
+			return errors.New("it is served")
+		}
+		return nil
+	})
+	for _, i := range c.all() {
+		c.shutDown(i)
+	}
+	startProcess()
+	c.eventually("it is back", func() error { return admitted(other) })
+	if admitted(leaver) == nil {
+		t.Error("it is served again")
 	}
 }

@@ -65,7 +65,12 @@ func untrusted(err error) bool {
 }
 
 // Run serves as a store node until ctx ends, and then returns nil.
-func Run(ctx context.Context, cfg Config) error { return run(ctx, cfg, production()) }
+func Run(ctx context.Context, cfg Config) error {
+	if cfg.Identity != nil {
+		cfg.Identity.RememberRevocations(cfg.Dir)
+	}
+	return run(ctx, cfg, production())
+}
 
 func run(ctx context.Context, cfg Config, env environment) error {
 	cfg = cfg.withDefaults()

@@ -10,6 +10,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/stet-run/stet/internal/base/pki"
 )
 
 // chunk is how much is written at once. Its records take a little more.
@@ -40,6 +42,7 @@ func Dialer(dial DialFunc, conf *tls.Config) DialFunc {
 		if err := secure.HandshakeContext(ctx); err != nil {
 			return nil, &net.OpError{Op: "dial", Net: network, Addr: plain.RemoteAddr(), Err: errors.Join(err, plain.Close())}
 		}
+		pki.Watch(secure, conf.VerifyConnection)
 		return conn{secure, under}, nil
 	}
 }

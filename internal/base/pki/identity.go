@@ -106,7 +106,7 @@ func (id *Identity) ClientTLS(peer Role) *tls.Config {
 		Certificates:     []tls.Certificate{id.pair},
 		RootCAs:          id.Pool(),
 		ServerName:       peer.ServerName(),
-		VerifyConnection: func(state tls.ConnectionState) error { return id.CheckPeer(&state) },
+		VerifyConnection: id.VerifyConnection,
 	}
 }
 

@@ -25,6 +25,9 @@ const (
 	RevokedOthersKey  = "access/revoked"
 )
 
+// saveTime is how long a revocation waits for its file.
+const saveTime = 5 * time.Second
+
 // ErrRevoked means that a peer's credentials are no longer valid.
 var ErrRevoked = errors.New("revoked: get new ones from stet issue")
 
@@ -78,16 +81,38 @@ type watch struct {
 
 // Revoke makes the identity refuse the listed credentials from now on.
 func (id *Identity) Revoke(list RevocationList) {
-	for _, w := range id.merge(list) {
-		id.settle(w)
+	if watches, changed := id.merge(list); changed {
+		for _, w := range watches {
+			id.settle(w)
+		}
+		sever()
 	}
 	id.revoked.save()
 }
 
-// save brings the file up to date. No request waits for the disk.
+// save brings the file up to date, or leaves that to a later call. A disk that hangs holds up no request, and no further revocation.
 func (r *revocations) save() {
-	r.saving.Lock()
-	defer r.saving.Unlock()
+	patience := time.After(saveTime)
+	for !r.saving.TryLock() {
+		select {
+		case <-patience:
+			return
+		case <-time.After(saveTime / 100):
+		}
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		defer r.saving.Unlock()
+		r.write()
+	}()
+	select {
+	case <-patience:
+	case <-done:
+	}
+}
+
+func (r *revocations) write() {
 	if !r.unsaved.Swap(false) && !r.failing {
 		return
 	}
@@ -97,7 +122,7 @@ func (r *revocations) save() {
 	if file == "" {
 		return
 	}
-	err := cmp.Or(os.MkdirAll(filepath.Dir(file), 0o700), statefile.Save(file, list))
+	err := cmp.Or(os.MkdirAll(filepath.Dir(file), 0o700), statefile.Keep(file, list))
 	if err != nil && !r.failing {
 		slog.Warn("cannot keep the revocations for the next start", "error", err)
 	}
@@ -105,8 +130,11 @@ func (r *revocations) save() {
 }
 
 // RememberRevocations keeps all that the identity refuses in a node's directory, and refuses what an earlier process has kept there.
-// A node that starts while the store is away would otherwise admit them all again.
+// A node that starts while the store is away would otherwise admit them all again. Without a directory it does nothing.
 func (id *Identity) RememberRevocations(dir string) {
+	if dir == "" {
+		return
+	}
 	file := filepath.Join(dir, "revoked.json")
 	list, err := statefile.Load[RevocationList](file)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -126,17 +154,17 @@ func (id *Identity) Revoked() RevocationList {
 }
 
 // merge returns the watches that the list may concern.
-func (id *Identity) merge(list RevocationList) []*watch {
+func (id *Identity) merge(list RevocationList) (_ []*watch, changed bool) {
 	id.revoked.mu.Lock()
 	defer id.revoked.mu.Unlock()
 	if id.revoked.list == nil {
 		id.revoked.list = RevocationList{}
 	}
 	if !id.revoked.list.Merge(list) {
-		return nil
+		return nil, false
 	}
 	id.revoked.unsaved.Store(true)
-	return slices.Collect(maps.Keys(id.revoked.watches))
+	return slices.Collect(maps.Keys(id.revoked.watches)), true
 }
 
 // OnRevoked calls revoked once, in a goroutine of its own, when the certificate at the other end of a connection is. Stop ends the watch.
@@ -174,6 +202,9 @@ func (id *Identity) check(role Role, node string, issued time.Time) error {
 	}
 	return nil
 }
+
+// VerifyConnection is [Identity.CheckPeer] for a [tls.Config].
+func (id *Identity) VerifyConnection(state tls.ConnectionState) error { return id.CheckPeer(&state) }
 
 // CheckPeer returns [ErrRevoked] if the certificate at the other end of a connection is. State may be nil.
 func (id *Identity) CheckPeer(state *tls.ConnectionState) error {

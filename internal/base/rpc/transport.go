@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -20,23 +21,40 @@ const (
 	dialStagger = 100 * time.Millisecond
 )
 
+var errSlowHandshake = errors.New("TLS handshake timeout")
+
 // Credentials are what a client shows and trusts. A [pki.Identity] is such.
 type Credentials interface {
 	// ClientTLS returns a new configuration for talking to servers of one role.
 	ClientTLS(peer pki.Role) *tls.Config
 }
 
-// NewTransport returns an HTTP/2 transport to servers of one role.
+// NewTransport returns an HTTP/2 transport to servers of one role. It leaves a server that is revoked.
 func NewTransport(id Credentials, peer pki.Role) *http.Transport {
-	return &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: dialTimeout, Control: Thin}).DialContext,
-		TLSClientConfig:     id.ClientTLS(peer),
-		TLSHandshakeTimeout: dialTimeout,
-		ForceAttemptHTTP2:   true,
-		DisableCompression:  true,
-		IdleConnTimeout:     time.Minute,
-		HTTP2:               pings(),
+	t := &http.Transport{
+		DialContext:        (&net.Dialer{Timeout: dialTimeout, Control: Thin}).DialContext,
+		TLSClientConfig:    id.ClientTLS(peer),
+		ForceAttemptHTTP2:  true,
+		DisableCompression: true,
+		IdleConnTimeout:    time.Minute,
+		HTTP2:              pings(),
 	}
+	t.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		raw, err := t.DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithTimeoutCause(ctx, dialTimeout, errSlowHandshake)
+		defer cancel()
+		conn := tls.Client(raw, t.TLSClientConfig)
+		if err := conn.HandshakeContext(ctx); err != nil {
+			raw.Close()
+			return nil, cmp.Or(context.Cause(ctx), err)
+		}
+		pki.Watch(conn, t.TLSClientConfig.VerifyConnection)
+		return conn, nil
+	}
+	return t
 }
 
 // ControllersURL is the base URL of calls made through [Controllers].

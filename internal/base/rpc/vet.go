@@ -6,10 +6,8 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
-	"runtime"
 	"sync"
 	"time"
-	"weak"
 
 	"connectrpc.com/connect"
 
@@ -51,7 +49,7 @@ func Vet(id *pki.Identity, h http.Handler) http.Handler {
 			stream = nil
 		}()
 		if r.ProtoMajor == 1 {
-			w = vettedWriter{w, id, r.TLS}
+			w = vettedWriter{w, id}
 		}
 		h.ServeHTTP(w, r.WithContext(ctx))
 	})
@@ -60,8 +58,7 @@ func Vet(id *pki.Identity, h http.Handler) http.Handler {
 // A vettedWriter keeps watch over a connection that outlives its handler.
 type vettedWriter struct {
 	http.ResponseWriter
-	id   *pki.Identity
-	peer *tls.ConnectionState
+	id *pki.Identity
 }
 
 func (w vettedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
@@ -70,17 +67,11 @@ func (w vettedWriter) Flush() { _ = w.FlushError() }
 
 func (w vettedWriter) FlushError() error { return http.NewResponseController(w.ResponseWriter).Flush() }
 
-// Hijack returns the connection as it is, for callers need its type. So the watch lasts for as long as anyone holds it.
+// Hijack returns the connection as it is, for callers need its type.
 func (w vettedWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	conn, buffered, err := http.NewResponseController(w.ResponseWriter).Hijack()
 	if secure, ok := conn.(*tls.Conn); ok {
-		held := weak.Make(secure)
-		stop := w.id.OnRevoked(&tls.ConnectionState{VerifiedChains: w.peer.VerifiedChains}, func(error) {
-			if c := held.Value(); c != nil {
-				c.NetConn().Close()
-			}
-		})
-		runtime.AddCleanup(secure, func(stop func()) { stop() }, stop)
+		pki.Watch(secure, w.id.VerifyConnection)
 	}
 	return conn, buffered, err
 }

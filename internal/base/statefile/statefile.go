@@ -1,24 +1,45 @@
 // Package statefile keeps what a later process needs to find things that do not outlive a boot.
-// A file is replaced in one step, and never synced.
+// A file is replaced in one step, and synced only by [Keep].
 package statefile
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 )
 
 // Draft ends the name of the file that a [Save] which was cut short leaves beside its own.
 const Draft = ".new"
 
 // Save replaces the file at path with state, as JSON.
-func Save(path string, state any) error {
+func Save(path string, state any) error { return save(path, state, 0) }
+
+// Keep is [Save] for what must outlive a power loss.
+func Keep(path string, state any) error {
+	if err := save(path, state, os.O_SYNC); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func save(path string, state any, flag int) error {
 	data, err := json.Marshal(state)
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(path+Draft, data, 0o600); err != nil {
+	f, err := os.OpenFile(path+Draft, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|flag, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	if err := errors.Join(err, f.Close()); err != nil {
 		return err
 	}
 	return os.Rename(path+Draft, path)

@@ -35,7 +35,7 @@ const DefaultDir = "/var/lib/stet"
 // A File holds the settings of one node or client. The tag "for" lists the roles
 // that have a flag for the key.
 type File struct {
-	Dir           string `yaml:"dir,omitempty" for:"controller store worker" help:"directory for the node's data (default /var/lib/stet/nodes/NAME)"`
+	Dir           string `yaml:"dir,omitempty" for:"controller store worker gateway egress" help:"directory for the node's data (default /var/lib/stet/nodes/NAME)"`
 	Listen        string `yaml:"listen,omitempty" for:"controller egress gateway store worker" help:"host:port to bind (default: the role's port on every address)"`
 	Advertise     string `yaml:"advertise,omitempty" for:"controller worker" help:"host:port by which other nodes reach this one"`
 	PeerListen    string `yaml:"peer-listen,omitempty" for:"controller gateway store" help:"host:port to bind for other nodes"`

@@ -93,7 +93,7 @@ func (f File) Gateway() (gateway.Config, error) {
 		err = errors.New("only one of tls-cert and tls-key is set: give both")
 	}
 	return gateway.Config{
-		Name: id.Node, Identity: id, Controllers: f.Controllers,
+		Name: id.Node, Dir: f.dir(id), Identity: id, Controllers: f.Controllers,
 		Listen: cmp.Or(f.Listen, hostPort("", GatewayPort)), URL: f.URL, Cert: f.TLSCert, Key: f.TLSKey,
 		Domain: f.Domain, DomainUnlisted: f.DomainUnlisted, StopTimeout: f.StopTimeout,
 		PeerListen: cmp.Or(f.PeerListen, hostPort("", GatewayPeerPort)), PeerAdvertise: f.PeerAdvertise,

@@ -32,6 +32,8 @@ import (
 type Config struct {
 	// Name is the node's name, as in its Identity.
 	Name string
+	// Dir, unless empty, keeps the revocations from one run to the next.
+	Dir string
 	// Listen is the host:port to bind.
 	Listen string
 	// PeerListen is the host:port to bind for metrics, and PeerAdvertise the one that others use.
@@ -101,6 +103,7 @@ func Run(ctx context.Context, config Config) error {
 		}
 		public = &tls.Config{Certificates: []tls.Certificate{cert}}
 	}
+	config.Identity.RememberRevocations(config.Dir)
 	controllers, err := rpc.NewControllers(config.Identity, config.Controllers)
 	if err != nil {
 		return err
