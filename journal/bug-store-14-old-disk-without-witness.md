@@ -22,7 +22,7 @@ In the second order it is the *peer* whose orderly stop is trusted, so copied fi
 `TestASnapshotOfAStoppedNodeLosesNothing` fails without that. `TestOldDiskRejoinsAsNew` asserted the bug: it wanted a node to serve in the very state of the first order. It now wants the node to wait, and is otherwise unchanged.
 The cost: if nodes were stopped one after another, the last two must both return, or be started empty.
 By reading, a witness that came back at another address was waited for without end, since the roster needs the waiting node's vote. Its pings now carry its address (`TestAWitnessIsFoundAtAnotherAddress`).
-Still open: a peer that crashed at the time of the copy, or ran on cut off, vouches for it. The first looks exactly like a power cut of all after which two return. `TestKnownOldDiskWhoseWitnessSawNoMore` shows it.
+Still open: a peer that crashed at the time of the copy, or ran on cut off, vouches for it. The first looks exactly like a power cut of all after which two return.
 
 **A third look** asked what waiting at every start costs in ordinary events. Three nodes that were stopped in turn stayed down for good if either of the last two did not return, where 3e6ac60 served.
 That breaks "serves while one is down" with one fault, to prevent a loss that takes three. `TestOldDiskRejoinsAsNew` had asserted that promise, and is again as released.
@@ -38,8 +38,7 @@ That breaks "serves while one is down" with one fault, to prevent a loss that ta
 
 **Why the store alone cannot close the rest.** Take two histories. In one, all three nodes lose power, and 0 and 2 return. In the other, 0 and 2 lose power, 0's volume is snapshotted,
 0 and 1 commit and lose power, 0 is put back, and 0 and 2 return. Every byte that 0 and 2 can read is the same in both. They must serve in the first and must not in the second.
-The same holds with orderly stops. Only memory elsewhere could tell: clients that present the newest index they were acknowledged, or a counter in hardware. Neither was built.
-`TestKnownOldDiskWhoseWitnessSawNoMore` now shows both forms.
+The same holds with orderly stops. Only memory elsewhere could tell: clients that present the newest index they were acknowledged, or a counter in hardware.
 
 **Mixed releases.** A local cluster of 3e6ac60 saved four busy actors without pause while one, then two, then all store nodes were upgraded, and one was rolled back. In both mixes a node was killed, wiped and paused,
 another was restarted meanwhile, and all were killed and two returned. Saving resumed within 5 s each time, 1,054 checkpoints were acknowledged in order, and `fsck` found all whole.
@@ -47,5 +46,27 @@ another was restarted meanwhile, and all were killed and two returned. Saving re
 **A witness that forgot a whole run.** `TestFilesThatWereCopiedAfterACrashWaitForAllMembers` lost acknowledged objects in one run of six. Sightings were saved once a second, so a witness
 that lost power within a second of a peer's start vouched for a copy from before that start. A node now syncs its sighting before it takes the first promise of a peer's new run, which costs one sync for each start.
 With the periodic save turned off, that test fails every time without this and passes with it. `TestASightingIsRememberedOnlyOnceItIsSaved` covers the rule.
-An attempt to break it ran 104 faults (seeds 9901 and 9902) and 15 tests under the race detector, and lost nothing. It found a leak, which is open: while a node's disk is full, each Raft stream of
-a peer that has restarted waits for that save. That is a goroutine and a socket every 5 s, until there is room.
+An attempt to break it ran 104 faults (seeds 9901 and 9902) and 15 tests under the race detector, and lost nothing. It found a leak: while a node's disk was full, each Raft stream of
+a peer that had restarted waited for that save, which was a goroutine and a socket every 5 s. One goroutine now saves, and a stream waits 2 s for it and then fails (`TestAStreamDoesNotWaitForAStuckDiskWithoutEnd`).
+
+## Memory outside the volume
+
+| Who remembers | Verdict |
+|---|---|
+| Clients, which present the newest stamp that they were shown | Reasoned only. A node cannot know when it has heard from all of them, so one that knows nothing can be served first. A worker could also forge a stamp. |
+| The boot id alone | Reasoned only. A volume can be swapped without a reboot. |
+| **The machine, in a file outside the node's directory** | Built (`anchor.go`). |
+
+The anchor has the disk's stamp and the boot id. It is synced before a run's first promise, each second, and at a stop, always after the disk. A disk that is behind its anchor, or has lost it, waits for every member without limit.
+It is not set aside, since all nodes may have been restored from one cold backup.
+
+**Where both cannot be had.** If the anchor shares the store's volume and the machine has rebooted, the two histories above are again the same in every byte on the machines of nodes 0 and 2.
+No rule can serve in the first and refuse in the second. Safety is chosen: such a node waits for every member, except one whose replicas have all been rebuilt elsewhere.
+
+**Cost.** Availability: a store node on its machine's root volume that is rebooted while a member is down serves only once that is back, rebuilt elsewhere or started empty. So does a volume that is moved to another machine, or a container that loses its root.
+With a volume of its own, or without a reboot, nothing changes. One more small sync a second while there are writes. One file and one field, which 3e6ac60 ignores.
+
+**What remains.** A snapshot of a machine with several volumes, or with its memory, takes the anchor back too. It looks like a power cut, so only the witnesses above protect it. So it is with a snapshot from the last second before a crash.
+
+**Tests.** `TestASnapshotWhoseWitnessSawNoMoreLosesNothing` has the two forms that were open, each with an anchor that is ahead, missing, or on the same volume. With `TestASnapshotOfARunningNodeLosesNothing` it fails without the anchor.
+`TestAStoppedNodeWaitsForALateWitness` again allows no time limit for a snapshot of a volume. `TestAMachineWithOneVolumeVouchesUntilItIsRestarted` and `TestAMemberWhoseReplicasHaveMovedIsNotWaitedFor` cover the cost.

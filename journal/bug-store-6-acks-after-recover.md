@@ -38,3 +38,6 @@ In the library, four recoveries of a real store of five nodes with chains of for
 It found that a recovery could not finish on a full store, which refuses plain puts, and so left the groups closed. Its own writes are now conditional (`TestAFullStoreCanBeRecovered`, against a store that only imitates that refusal).
 The move whose last commit is in flight stays as above, and has no test: the instance has given up its lease by then, and no run hit that moment. The lost `rm` is `test/known/lost-rm-leaves-unlisted-actor.sh`.
 Removing such a head unasked was rejected, since a wrong listing would then destroy an actor.
+
+**Twenty more, by `test/check/recoveries.sh`,** on fb7d228: 222 kept generations that `fsck` did not name restored, as did 54 checkpoints acknowledged afterwards, and none differed. `fsck` named 65.
+One start on a damaged generation never ended: [store-18](bug-store-18-start-on-lost-blocks.md).
