@@ -71,7 +71,7 @@ func TestAMachineWithOneVolumeVouchesUntilItIsRestarted(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
 	for i, n := range c.nodes {
-		n.host.apart, n.env.farewellTime = false, patience
+		n.host.apart = false
 		c.start(i)
 	}
 	c.waitReady()
