@@ -2,6 +2,7 @@ package fence
 
 import (
 	"errors"
+	"net"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/nftables"
 	"github.com/moby/sys/reexec"
 	"golang.org/x/sys/unix"
 
@@ -172,6 +174,29 @@ func TestAnActorRunsOnlyWhileItsOwnLeaseLasts(t *testing.T) {
 	r.wantRunning()
 	must(t, r.Release("a"))
 	r.wantSilent()
+}
+
+func TestTheFenceLetsNothingPastAMissingFirewall(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.admit("one", time.Hour)
+	r.wantRunning()
+	sink := nt.ListenPacket(t, r.world.Host, ":9")
+	must(t, errors.Join(r.node.Close(), network.Enter(r.world.Host, func() error {
+		conn := new(nftables.Conn)
+		conn.FlushRuleset()
+		return conn.Flush()
+	})))
+	_, err := nt.ListenPacket(t, r.ns, ":0").WriteTo([]byte("x"), &net.UDPAddr{IP: nt.Host.AsSlice(), Port: 9})
+	must(t, errors.Join(err, sink.SetDeadline(time.Now().Add(short))))
+	if _, _, err := sink.ReadFrom(make([]byte, 1)); err == nil {
+		t.Error("an actor has reached its host")
+	}
+
+	// The next worker opens a link that it only forwards, too.
+	link := r.world.Node(t).Links("a")["a"]
+	must(t, r.AdmitLink("a", link, "one"))
+	must(t, nt.Reach(r.ns, "tcp", service, 10, patience))
 }
 
 // Promise 6, with neither the worker nor the watchdog able to act.

@@ -1,13 +1,11 @@
 package fence
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
 	"github.com/vishvananda/netlink"
-	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/node/network"
 )
@@ -30,7 +28,7 @@ func loadFilter(table *ebpf.Map) (*ebpf.Program, error) {
 			asm.LoadMem(asm.R6, asm.R0, 0, asm.DWord),
 			asm.FnKtimeGetBootNs.Call(),
 			asm.JSGE.Reg(asm.R0, asm.R6, "drop"),
-			asm.Mov.Imm(asm.R0, int32(netlink.TC_ACT_OK)),
+			asm.Mov.Imm(asm.R0, int32(netlink.TC_ACT_UNSPEC)),
 			asm.Return(),
 			asm.Mov.Imm(asm.R0, int32(netlink.TC_ACT_SHOT)).WithSymbol("drop"),
 			asm.Return(),
@@ -42,25 +40,7 @@ func loadFilter(table *ebpf.Map) (*ebpf.Program, error) {
 	return filter, nil
 }
 
-// attachFilter puts the program on both directions of the link. It belongs to
-// the link from then on, and needs no process to keep it there.
+// attachFilter puts the program on both directions of the link.
 func attachFilter(filter *ebpf.Program, link *network.Link) error {
-	return link.Netlink(func(h *netlink.Handle, _ netlink.Link) error {
-		err := h.QdiscAdd(&netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{
-			LinkIndex: link.Index, Handle: netlink.MakeHandle(0xffff, 0), Parent: netlink.HANDLE_CLSACT,
-		}})
-		if err != nil && !errors.Is(err, unix.EEXIST) {
-			return err
-		}
-		for _, direction := range []uint32{netlink.HANDLE_MIN_INGRESS, netlink.HANDLE_MIN_EGRESS} {
-			err := h.FilterReplace(&netlink.BpfFilter{
-				FilterAttrs: netlink.FilterAttrs{LinkIndex: link.Index, Parent: direction, Handle: 1, Priority: 1, Protocol: unix.ETH_P_ALL},
-				Fd:          filter.FD(), Name: "stet_fence", DirectAction: true,
-			})
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	return link.Attach(filter, "stet_fence", network.FencePriority, netlink.HANDLE_MIN_INGRESS, netlink.HANDLE_MIN_EGRESS)
 }

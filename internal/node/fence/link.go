@@ -18,5 +18,5 @@ func (f *Fence) AdmitLink(name string, link *network.Link, lease string) error {
 	if err := f.record(e, link); err != nil {
 		return fmt.Errorf("admit to fence: %w", err)
 	}
-	return nil
+	return link.Open()
 }

@@ -20,6 +20,8 @@ const (
 	queryTimeout   = 2 * time.Second
 	// WorkerQueries is a worker's bound for [ServeDNS].
 	WorkerQueries = 1024
+	// workerPort is where a worker answers. A query that is repeated goes where the first went, so the next worker must be there too.
+	workerPort = 0x57e7
 )
 
 // A Resolver relays DNS queries. Since it asks from the host's side, it also
@@ -60,6 +62,16 @@ func ServeDNS(ns *os.File, addr netip.AddrPort, from *os.File, upstream []netip.
 		go s.ActivateAndServe() //nolint:errcheck // it returns when Close closes its socket
 	}
 	return r, nil
+}
+
+// serveDNS takes any port if another program has workerPort.
+func (n *Node) serveDNS() (r *Resolver, err error) {
+	for _, port := range []uint16{workerPort, 0} {
+		if r, err = ServeDNS(n.ns, netip.AddrPortFrom(gateway, port), n.ns, n.config.Resolvers, WorkerQueries); !errors.Is(err, unix.EADDRINUSE) {
+			break
+		}
+	}
+	return r, err
 }
 
 // Close stops answering.

@@ -124,10 +124,14 @@ func RemoveLink(h *netlink.Handle, name string) error {
 	if err == nil {
 		err = h.LinkDel(link)
 	}
-	if errors.As(err, new(netlink.LinkNotFoundError)) || errors.Is(err, unix.ENODEV) {
+	if isGone(err) {
 		return nil
 	}
 	return err
+}
+
+func isGone(err error) bool {
+	return errors.As(err, new(netlink.LinkNotFoundError)) || errors.Is(err, unix.ENODEV)
 }
 
 // IPNet converts an address and its prefix length for package netlink.

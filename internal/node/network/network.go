@@ -4,7 +4,7 @@
 // The worker tells them apart by giving each link a second address that the
 // actor never sees: one fixed set of rules writes it into what the actor sends
 // and takes it out of the replies. From there on it is ordinary masquerading.
-// Connecting an actor therefore changes no rule.
+// Connecting an actor therefore changes no rule. Without the rules a link passes nothing.
 package network
 
 import (
@@ -19,6 +19,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/cilium/ebpf"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
@@ -65,12 +66,17 @@ type Node struct {
 	dns    *Resolver
 	// interceptor is nil unless the configuration asks for it.
 	interceptor *interceptor
+	spoiler     *ebpf.Program
 
 	stopKeeping func()
 
 	restricting sync.Mutex
 	// restricted holds the slots that have rules of their own.
 	restricted map[int]restriction
+
+	opening sync.Mutex
+	// opened holds the slots that this process has opened, and whose restrictions it therefore knows.
+	opened map[int]bool
 
 	mu    sync.Mutex
 	links map[string]int // slots, by actor
@@ -96,7 +102,10 @@ func Open(c Config) (*Node, error) {
 	if err := c.Validate(); err != nil {
 		return nil, err
 	}
-	n := &Node{config: c, ns: c.Namespace, links: map[string]int{}, taken: map[int]bool{}, restricted: map[int]restriction{}, next: rand.N(slots)}
+	n := &Node{
+		config: c, ns: c.Namespace, links: map[string]int{}, taken: map[int]bool{}, restricted: map[int]restriction{},
+		opened: map[int]bool{}, next: rand.N(slots),
+	}
 	links, err := n.list()
 	if err != nil {
 		return nil, fmt.Errorf("list links: %w", err)
@@ -104,23 +113,25 @@ func Open(c Config) (*Node, error) {
 	for slot, id := range links {
 		n.links[id], n.taken[slot] = slot, true
 	}
-	if n.dns, err = ServeDNS(n.ns, netip.AddrPortFrom(gateway, 0), n.ns, c.Resolvers, WorkerQueries); err != nil {
+	if n.spoiler, err = loadSpoiler(); err != nil {
 		return nil, err
+	}
+	if n.dns, err = n.serveDNS(); err != nil {
+		return nil, errors.Join(err, n.spoiler.Close())
 	}
 	if c.Intercept {
 		if n.interceptor, err = newInterceptor(n); err != nil {
-			return nil, errors.Join(err, n.dns.Close())
+			return nil, errors.Join(err, n.release())
 		}
 	}
 	err = Enter(n.ns, func() error {
-		if err := installRules(c, n.dns, n.interceptor); err != nil {
+		if err := n.takeOverRules(); err != nil {
 			return fmt.Errorf("install nftables rules: %w", err)
 		}
 		return EnableForwarding()
 	})
 	if err != nil {
-		n.interceptor.close()
-		return nil, errors.Join(err, n.dns.Close())
+		return nil, errors.Join(err, n.release())
 	}
 	n.stopKeeping = n.keepRules()
 	return n, nil
@@ -171,6 +182,9 @@ func (n *Node) Connect(id string, netns *os.File) (link *Link, err error) {
 			return nil
 		})
 	})
+	if err == nil {
+		err = link.Attach(n.spoiler, "stet_spoiler", spoilerPriority, netlink.HANDLE_MIN_INGRESS)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("connect network: %w", err)
 	}
@@ -283,6 +297,9 @@ func (n *Node) Disconnect(id string) error {
 	if err != nil {
 		return fmt.Errorf("disconnect network: %w", err)
 	}
+	n.opening.Lock()
+	delete(n.opened, slot)
+	n.opening.Unlock()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	delete(n.links, id)
@@ -297,8 +314,12 @@ func (n *Node) Close() error {
 	if err == nil && len(links) == 0 {
 		err = Enter(n.ns, removeRules)
 	}
+	return errors.Join(err, n.release())
+}
+
+func (n *Node) release() error {
 	n.interceptor.close()
-	return errors.Join(err, n.dns.Close())
+	return errors.Join(n.dns.Close(), n.spoiler.Close())
 }
 
 // Netlink calls f with a handle on the worker's namespace and the link's end there.
@@ -311,6 +332,9 @@ func (l *Link) Netlink(f func(*netlink.Handle, netlink.Link) error) error {
 // Open lets the link pass traffic. It stores the link's address as its device
 // group, which is where the rules read it from.
 func (l *Link) Open() error {
+	l.node.opening.Lock()
+	defer l.node.opening.Unlock()
+	l.node.opened[l.slot] = true
 	return l.Netlink(func(h *netlink.Handle, link netlink.Link) error {
 		return h.LinkSetGroup(link, int(binary.NativeEndian.Uint32(slotAddr(l.slot).AsSlice())))
 	})

@@ -26,9 +26,11 @@ func table() *nftables.Table {
 	return &nftables.Table{Family: nftables.TableFamilyINet, Name: "stet"}
 }
 
-// installRules replaces the table in the calling thread's namespace at once.
-func installRules(c Config, dns *Resolver, intercept *interceptor) error {
+// installRules replaces the table in the calling thread's namespace at once. It removes the table old, and fails if that is missing.
+func (n *Node) installRules(old *nftables.Table) error {
+	c, dns, intercept := n.config, n.dns, n.interceptor
 	conn, t := new(nftables.Conn), table()
+	conn.DelTable(old)
 	conn.AddTable(t)
 	conn.DelTable(t)
 	conn.AddTable(t)
@@ -69,6 +71,10 @@ func installRules(c Config, dns *Resolver, intercept *interceptor) error {
 	// After it, the actor's address becomes the destination again, also in the
 	// header that an ICMP error quotes: path MTU discovery depends on that.
 	rule = chain("to-actor", nftables.ChainTypeFilter, nftables.ChainHookPostrouting, *nftables.ChainPriorityNATSource+100)
+	// While no worker listens, the kernel refuses queries. A resolver that hears nothing asks again, and reaches the next worker.
+	fromGateway := slices.Concat(toActor, ipv4, MatchAddr(Source, netip.PrefixFrom(gateway, 32)))
+	rule(fromGateway, matchProto(unix.IPPROTO_ICMP), matchTransport(0, icmpUnreachable, icmpNoPort), drop)
+	rule(fromGateway, matchProto(unix.IPPROTO_TCP), matchTransport(0, 0, 53), matchRefusal(), matchConntrack(expr.CtKeySTATUS, confirmed), drop)
 	for _, kind := range []byte{icmpUnreachable, icmpTimeExceeded} {
 		rule(toActor, matchProto(unix.IPPROTO_ICMP), matchTransport(0, kind), address, exprs{&expr.Payload{
 			OperationType: expr.PayloadWrite, SourceRegister: 1, Base: expr.PayloadBaseTransportHeader,
@@ -138,6 +144,7 @@ func installRules(c Config, dns *Resolver, intercept *interceptor) error {
 
 const (
 	icmpUnreachable  = 3
+	icmpNoPort       = 3
 	icmpTimeExceeded = 11
 	icmpHeader       = 8
 )
@@ -179,18 +186,28 @@ func matchTransport(offset uint32, want ...byte) exprs {
 	}
 }
 
+// The flags of a TCP packet.
+const tcpFIN, tcpSYN, tcpRST, tcpACK = 0x1, 0x2, 0x4, 0x10
+
 // matchSYN matches the first packet of a TCP connection.
-func matchSYN() exprs {
-	const flags, fin, syn, rst, ack = 13, 0x1, 0x2, 0x4, 0x10
+func matchSYN() exprs { return matchFlags(tcpSYN) }
+
+// matchRefusal matches a reset in answer to that, which has no sequence number.
+func matchRefusal() exprs {
+	return slices.Concat(matchFlags(tcpRST|tcpACK), matchTransport(4, 0, 0, 0, 0))
+}
+
+func matchFlags(want byte) exprs {
+	const flags = 13
 	return exprs{
 		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: flags, Len: 1},
-		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 1, Mask: []byte{fin | syn | rst | ack}, Xor: []byte{0}},
-		&expr.Cmp{Register: 1, Data: []byte{syn}},
+		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 1, Mask: []byte{tcpFIN | tcpSYN | tcpRST | tcpACK}, Xor: []byte{0}},
+		&expr.Cmp{Register: 1, Data: []byte{want}},
 	}
 }
 
-// translatedDestination is IPS_DST_NAT, a bit of a connection's status.
-const translatedDestination = 1 << 5
+// These are IPS_CONFIRMED, which says that the rules have let a connection through, and IPS_DST_NAT. They are bits of its status.
+const confirmed, translatedDestination = 1 << 3, 1 << 5
 
 func matchState(states uint32) exprs { return matchConntrack(expr.CtKeySTATE, states) }
 

@@ -1,0 +1,93 @@
+package network_test
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/google/nftables"
+
+	"github.com/stet-run/stet/internal/node/network"
+	nt "github.com/stet-run/stet/internal/node/network/networktest"
+)
+
+func flushRuleset(t *testing.T, w *nt.World) {
+	must(t, network.Enter(w.Host, func() error {
+		conn := new(nftables.Conn)
+		conn.FlushRuleset()
+		return conn.Flush()
+	}))
+}
+
+// sink listens in ns, and returns what sends a datagram there from an actor, and what fails the test if any has arrived.
+func sink(t *testing.T, ns *os.File, addr netip.Addr) (send func(from *os.File), wantNone func(when string)) {
+	at := netip.AddrPortFrom(addr, 9)
+	conn := nt.ListenPacket(t, ns, at.String())
+	send = func(from *os.File) {
+		_, err := nt.ListenPacket(t, from, ":0").WriteTo([]byte("x"), net.UDPAddrFromAddrPort(at))
+		must(t, err)
+	}
+	return send, func(when string) {
+		t.Helper()
+		must(t, conn.SetDeadline(time.Now().Add(100*time.Millisecond)))
+		if _, from, err := conn.ReadFrom(make([]byte, 1)); err == nil {
+			t.Errorf("%s, a datagram from %v has reached %v", when, from, at)
+		}
+	}
+}
+
+func confine(t *testing.T, node *network.Node, ns *os.File, allow ...netip.Prefix) {
+	link, err := node.Connect("confined", ns)
+	must(t, err)
+	must(t, errors.Join(link.Restrict(allow), link.Open()))
+}
+
+func TestAFirewallReloadLetsNothingThrough(t *testing.T) {
+	w, confined := nt.NewWorld(t), nt.Namespace(t)
+	confine(t, w.Node(t), confined)
+	send, wantNone := sink(t, w.Outside, nt.Public)
+	for range 5 {
+		flushRuleset(t, w)
+		send(confined)
+		wantNone("after a flush")
+	}
+}
+
+func TestAFirewallReloadWithoutAWorkerLetsNothingThrough(t *testing.T) {
+	w, confined := nt.NewWorld(t), nt.Namespace(t)
+	node, err := network.Open(w.Config())
+	must(t, err)
+	free := actor(t, node, "free")
+	confine(t, node, confined)
+	must(t, node.Close())
+	flushRuleset(t, w)
+	for addr, ns := range map[netip.Addr]*os.File{nt.Host: w.Host, nt.Private: w.Outside} {
+		send, wantNone := sink(t, ns, addr)
+		send(free)
+		wantNone("without a worker")
+	}
+
+	node = w.Node(t)
+	send, wantNone := sink(t, w.Outside, nt.Public)
+	send(confined)
+	wantNone("before the next worker knows the actor")
+	confine(t, node, confined, netip.PrefixFrom(nt.Public, 32))
+	must(t, nt.Reach(confined, "tcp", echo(t, w.Outside, nt.Public), 10, patience))
+}
+
+func TestRulesThatComeBackOpenNoLinkOfAnEarlierWorker(t *testing.T) {
+	w, confined := nt.NewWorld(t), nt.Namespace(t)
+	node, err := network.Open(w.Config())
+	must(t, err)
+	confine(t, node, confined)
+	must(t, node.Close())
+	free, service := actor(t, w.Node(t), "free"), echo(t, w.Outside, nt.Public)
+	flushRuleset(t, w)
+	must(t, nt.Reach(free, "tcp", service, 10, patience))
+	send, wantNone := sink(t, w.Outside, nt.Public)
+	send(confined)
+	wantNone("once the rules are back")
+}
