@@ -38,6 +38,8 @@ const (
 	ConnectPattern = "GET /connect/{id}/{epoch}/{to}"
 	// ReadyPattern is answered by an egress node with 200, or with 503 if it is stopping.
 	ReadyPattern = "GET /ready"
+	// DismissPattern is answered by an egress node with 200, once it has reset the connections of all earlier instances.
+	DismissPattern = "POST /dismiss/{id}/{epoch}"
 	// OwnerPattern is answered by any worker, with a MovedHeader for the instance that the actor's head names.
 	OwnerPattern = "GET /owners/{id}"
 )
@@ -90,6 +92,11 @@ type Instance struct {
 // ProbeURL returns the URL that matches ProbePattern.
 func (in Instance) ProbeURL() string {
 	return fmt.Sprintf("https://%s/actors/%s/%d", in.Address, in.ID, in.Epoch)
+}
+
+// DismissURL returns the URL that matches DismissPattern, at the egress node at Address.
+func (in Instance) DismissURL() string {
+	return fmt.Sprintf("https://%s/dismiss/%s/%d", in.Address, in.ID, in.Epoch)
 }
 
 // OwnerURL returns the URL that matches OwnerPattern.

@@ -14,9 +14,12 @@ import (
 	"github.com/stet-run/stet/internal/base/tunnel"
 )
 
-// hostSilence is how long a forwarder's host may answer nothing, not even a first packet. A busy or
-// restarting process still has a kernel that does, so this need not wait as long as patience.
-const hostSilence = 2 * time.Second
+const (
+	// hostSilence is how long a forwarder's host may answer nothing, not even a first packet. The forwarder waits as long for this worker.
+	hostSilence = silence + patience
+	// knock is how long one first packet waits for its answer. TCP would repeat it too seldom to find the end of a gap in time.
+	knock = 500 * time.Millisecond
+)
 
 // errForwarderDead ends a connection whose far socket has gone with its host, or with its egress node's process.
 var errForwarderDead = fmt.Errorf("%w: it is dead", errAbandoned)
@@ -28,27 +31,31 @@ func (s *Set) callForwarder(ctx context.Context, c *conn, last error) (net.Conn,
 	if c.Egress {
 		config = s.node.config.EgressTLS
 	}
-	allowance := hostSilence
+	return s.pursue(ctx, c.Egress, last, func(reach time.Duration) (net.Conn, error) {
+		return forwarder.ResumeForwarded(ctx, config, c.Stream, reach)
+	})
+}
+
+// pursue repeats call, which gives the forwarder's host so long to answer, for as long as that may help.
+func (s *Set) pursue(ctx context.Context, egress bool, last error, call func(reach time.Duration) (net.Conn, error)) (net.Conn, error) {
+	heard := time.Now()
 	if errors.Is(last, os.ErrDeadlineExceeded) {
-		allowance -= silence
+		heard = heard.Add(-silence)
 	}
 	pace := &backoff.ExponentialBackOff{InitialInterval: 5 * time.Millisecond, MaxInterval: 200 * time.Millisecond, Multiplier: 2, RandomizationFactor: 0.3}
 	return backoff.Retry(ctx, func() (net.Conn, error) {
 		if !s.actor.Heard() { // It may be this host that is cut off.
-			allowance = hostSilence
+			heard = time.Now()
 			return nil, errHalted
 		}
-		began := time.Now()
-		transport, err := forwarder.ResumeForwarded(ctx, config, c.Stream, allowance)
-		if errors.Is(err, tunnel.ErrNoHost) {
-			allowance -= time.Since(began) + pace.InitialInterval
-		} else {
-			allowance = hostSilence
+		transport, err := call(knock)
+		if !errors.Is(err, tunnel.ErrNoHost) {
+			heard = time.Now()
 		}
 		switch {
 		case errors.Is(err, tunnel.ErrReset):
 			err = backoff.Permanent(err)
-		case allowance <= 0 && s.actor.Heard(), c.Egress && errors.Is(err, syscall.ECONNREFUSED):
+		case time.Since(heard) > hostSilence-knock && s.actor.Heard(), egress && errors.Is(err, syscall.ECONNREFUSED):
 			err = backoff.Permanent(errForwarderDead)
 		}
 		return transport, err

@@ -86,6 +86,7 @@ func RunEgress(ctx context.Context, config EgressConfig) (err error) {
 	mux := http.NewServeMux()
 	mux.HandleFunc(tunnel.ConnectPattern, e.serveConnect)
 	mux.HandleFunc(tunnel.ForwardPattern, e.serveResume)
+	mux.HandleFunc(tunnel.DismissPattern, e.serveDismiss)
 	mux.HandleFunc(tunnel.ReadyPattern, e.serveReady)
 	go func() {
 		for timers.Sleep(ctx, rememberFor) == nil {
@@ -160,6 +161,11 @@ func (e *egress) serveReady(rw http.ResponseWriter, _ *http.Request) {
 	if e.stopping.Err() != nil {
 		rw.WriteHeader(http.StatusServiceUnavailable)
 	}
+}
+
+func (e *egress) serveDismiss(_ http.ResponseWriter, req *http.Request) {
+	id, epoch := caller(req)
+	e.admit(id, epoch, true)
 }
 
 func (e *egress) serveConnect(rw http.ResponseWriter, req *http.Request) {

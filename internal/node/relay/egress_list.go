@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -27,6 +28,7 @@ type egressList struct {
 	ctx        context.Context
 	names      []string
 	tls        *tls.Config
+	transport  *http.Transport
 	lookupHost func(ctx context.Context, name string) ([]string, error)
 
 	lookup sync.Mutex // Guards the next two.
@@ -41,7 +43,8 @@ type egressList struct {
 func newEgressList(ctx context.Context, names []string, config *tls.Config) *egressList {
 	return &egressList{
 		ctx: ctx, names: names, tls: config, lookupHost: net.DefaultResolver.LookupHost,
-		nodes: map[string][]string{}, failed: map[string]bool{},
+		transport: &http.Transport{TLSClientConfig: config, TLSHandshakeTimeout: patience, IdleConnTimeout: time.Minute},
+		nodes:     map[string][]string{}, failed: map[string]bool{},
 	}
 }
 
@@ -80,6 +83,24 @@ func (l *egressList) resolve() (all []string) {
 		all = append(all, nodes...)
 	}
 	return all
+}
+
+// dismiss tells every node, also one that is stopping, that an instance has inherited no connection. Those of an earlier one
+// may be waiting for longPatience, if its worker has died in a move or a restart.
+func (l *egressList) dismiss(id string, epoch uint64) {
+	for _, address := range l.resolve() {
+		go func() {
+			ctx, cancel := context.WithTimeout(l.ctx, patience)
+			defer cancel()
+			req, err := http.NewRequestWithContext(ctx, http.MethodPost, tunnel.Instance{Address: address, ID: id, Epoch: epoch}.DismissURL(), nil)
+			for ; err == nil; err = timers.Sleep(ctx, askEvery) {
+				if res, err := l.transport.RoundTrip(req); err == nil { // One of an earlier release says 404.
+					res.Body.Close()
+					return
+				}
+			}
+		}()
+	}
 }
 
 // shun leaves a node out until it is ready again. No actor waits for the questions.

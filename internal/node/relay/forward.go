@@ -314,15 +314,15 @@ func (n *Node) resetForwarded(why reason) {
 }
 
 // SetLease lets forwarded connections pass under the worker's lease, which is empty while it has none.
-// Those of an earlier lease are reset first: the bytes that wait in them may be an instance's that has been replaced.
-func (n *Node) SetLease(lease string) {
+// Those of an earlier lease are reset first if that has lapsed: the bytes that have waited in them may be an instance's that has been replaced.
+func (n *Node) SetLease(lease string, lapsed bool) {
 	n.mu.Lock()
 	earlier := n.lease
 	n.mu.Unlock()
 	if lease == earlier {
 		return
 	}
-	if earlier != "" {
+	if earlier != "" && lapsed {
 		n.resetForwarded(errLapsed)
 	}
 	n.mu.Lock()

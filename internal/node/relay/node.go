@@ -147,5 +147,6 @@ func (n *Node) Close() {
 		s.pause()
 	}
 	n.watching.Wait()
+	n.egress.transport.CloseIdleConnections()
 	n.holder.close()
 }

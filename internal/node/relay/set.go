@@ -135,6 +135,9 @@ func (s *Set) Start() {
 		return
 	}
 	s.running = true
+	if s.heirless && s.epoch > 1 {
+		go s.node.egress.dismiss(s.id, s.epoch)
+	}
 	for _, c := range s.conns {
 		if c.Role == inbound {
 			s.startLocked(c, longPatience) // Its gateway may have yet to hear of the move.

@@ -5,11 +5,14 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/relay"
 	"github.com/stet-run/stet/internal/snapshot"
 )
@@ -35,13 +38,25 @@ func (w *worker) openRelay() (err error) {
 
 // forwardUnderLease passes each lease on to the connections that are forwarded.
 func (w *worker) forwardUnderLease() error {
-	for {
-		t := w.currentTenure()
-		w.relay.SetLease(t.lease)
+	followLeases(w.ctx, w.currentTenure, w.relay.SetLease)
+	return nil
+}
+
+// followLeases calls set for each tenure until ctx ends, and says whether the one before has lapsed.
+// A lease that was closed counts until its deadline, as the next may be open by then.
+func followLeases(ctx context.Context, current func() *tenure, set func(lease string, lapsed bool)) {
+	for last := newTenure(""); ctx.Err() == nil; {
+		t, wait := current(), timers.Never
+		if t.lease == "" && last.live() {
+			wait = time.Duration(last.deadline.Load()) - fence.Now()
+		} else {
+			set(t.lease, !last.live())
+			last = t
+		}
 		select {
 		case <-t.ctx.Done():
-		case <-w.ctx.Done():
-			return nil
+		case <-time.After(wait):
+		case <-ctx.Done():
 		}
 	}
 }
