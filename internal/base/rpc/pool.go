@@ -41,6 +41,13 @@ func NewPool(id Credentials, peer pki.Role) *Pool {
 	return &Pool{dialer: NewTransport(id, peer), links: map[string]*link{}}
 }
 
+// NewNarrowPool is NewPool for streams that are many and often left unread. Each holds an eighth as much.
+func NewNarrowPool(id Credentials, peer pki.Role) *Pool {
+	p := NewPool(id, peer)
+	p.dialer.HTTP2.MaxReceiveBufferPerStream = streamWindow / 8
+	return p
+}
+
 // RoundTrip sends one request, once, to the host:port in its URL.
 func (p *Pool) RoundTrip(r *http.Request) (*http.Response, error) {
 	conn, err := p.connect(r.Context(), r.URL.Host)

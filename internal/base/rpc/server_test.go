@@ -18,6 +18,10 @@ import (
 
 // start runs a server that stays open after ctx has ended, and returns its URL and a client with one connection.
 func start(ctx context.Context, t *testing.T, h http.Handler) (string, *http.Client) {
+	return startWith(ctx, t, h, NewPool)
+}
+
+func startWith(ctx context.Context, t *testing.T, h http.Handler, newPool func(Credentials, pki.Role) *Pool) (string, *http.Client) {
 	issue := pkitest.Issuer(t)
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -26,7 +30,7 @@ func start(ctx context.Context, t *testing.T, h http.Handler) (string, *http.Cli
 	server := NewServer(ctx, issue(pki.Worker, "w").ServerTLS(pki.Controller), h)
 	t.Cleanup(func() { server.Close() })
 	go func() { _ = ServeOn(server, l) }()
-	pool := NewPool(issue(pki.Controller, "c"), pki.Worker)
+	pool := newPool(issue(pki.Controller, "c"), pki.Worker)
 	pool.dialer.HTTP2.PingTimeout = time.Minute
 	return "https://" + l.Addr().String(), &http.Client{Transport: pool, Timeout: time.Minute}
 }
@@ -83,6 +87,24 @@ func (z zeros) settle() {
 		case <-time.After(500 * time.Millisecond):
 			return
 		}
+	}
+}
+
+func TestAnUnreadStreamOfANarrowPoolHoldsLittle(t *testing.T) {
+	sent := make(chan int64)
+	url, client := startWith(t.Context(), t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = http.NewResponseController(w).Flush()
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(500 * time.Millisecond))
+		n, _ := io.Copy(w, make(zeros))
+		sent <- n
+	}), NewNarrowPool)
+	res, err := client.Get(url)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer res.Body.Close()
+	if n := <-sent; n > 256<<10 {
+		t.Errorf("it has taken %d bytes", n)
 	}
 }
 

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -73,6 +74,7 @@ func tenantOf(ctx context.Context) string {
 
 // identify finds out who calls, by token or else by certificate, before h serves them.
 func (s *server) identify(h http.Handler) http.Handler {
+	tenants := newCrowd(maxCalls, maxHeavy)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithCancelCause(r.Context())
 		defer cancel(nil)
@@ -104,7 +106,11 @@ func (s *server) identify(h http.Handler) http.Handler {
 			rpc.Refuse(w, r, rpc.Errorf(connect.CodePermissionDenied, "a tenant's token may not call %.80q: use an admin bundle", r.URL.Path))
 			return
 		}
-		h.ServeHTTP(w, r.WithContext(context.WithValue(ctx, callerKey{}, c)))
+		if r = r.WithContext(context.WithValue(ctx, callerKey{}, c)); ctx.Value(voucherKey{}) != nil {
+			tenants.serve(w, r, c.node, h)
+		} else { // A tenant's call that is passed on has been counted where it arrived.
+			h.ServeHTTP(w, r)
+		}
 	})
 }
 
@@ -138,9 +144,9 @@ func (s *server) awaitRevocation(ctx context.Context, secret string, end context
 	}
 }
 
-// orRevoked replaces the failure of a call that has outlasted its credentials with that cause.
+// orRevoked replaces the failure of a call that has outlasted its credentials, or its tenant's share, with that cause.
 func orRevoked(ctx context.Context, err error) error {
-	if cause := context.Cause(ctx); err != nil && connect.CodeOf(cause) == connect.CodeUnauthenticated {
+	if cause := context.Cause(ctx); err != nil && (connect.CodeOf(cause) == connect.CodeUnauthenticated || errors.Is(cause, errTooHeavy)) {
 		return cause
 	}
 	return err

@@ -71,9 +71,11 @@ type server struct {
 	voter *voter
 	// peers and workers are the clients of those roles.
 	peers, workers *http.Client
-	workerClients  sync.Map    // From an address to its WorkerServiceClient.
-	undialled      chan string // The addresses of workers that a dial has just failed for.
-	leader         atomic.Pointer[leader]
+	// logs is like workers, and holds less for a reader that has stalled.
+	logs          *http.Client
+	workerClients sync.Map    // From an address to its WorkerServiceClient.
+	undialled     chan string // The addresses of workers that a dial has just failed for.
+	leader        atomic.Pointer[leader]
 	// vouched is the last count of writes to the index that this process has heard of.
 	vouched atomic.Uint64
 	// term is set while this controller leads.
@@ -103,6 +105,8 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 		peers: &http.Client{Transport: rpc.NewPool(config.Identity, pki.Controller)},
 	}
 	s.workers = &http.Client{Transport: s.workerTransport()}
+	s.logs = &http.Client{Transport: rpc.NewNarrowPool(config.Identity, pki.Worker)}
+	defer s.logs.CloseIdleConnections()
 	defer s.peers.CloseIdleConnections()
 	defer s.workers.CloseIdleConnections()
 	s.setLeader("", nil)
@@ -116,7 +120,7 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 	group, running := errgroup.WithContext(running)
 	group.Go(func() error {
 		api := rpc.NewServer(running, config.Identity.PublicTLS(), rpc.Vet(config.Identity, s.admitJoiners(s.handler())))
-		api.ConnContext = noteConnection
+		api.ConnContext = func(ctx context.Context, c net.Conn) context.Context { return noteConnection(withConn(ctx, c), c) }
 		defer context.AfterFunc(running, func() { api.Close() })()
 		return rpc.ServeOn(api, l)
 	})

@@ -77,7 +77,8 @@ func (s *server) records(ctx context.Context, req *v1.LogsRequest, stream *conne
 		case at.Rest == "":
 			var over bool
 			over, err = p.attempt(ctx, func() error {
-				return relayLog(ctx, method, s.worker(at.Address), &v1.LogsRequest{Name: at.Id, Follow: req.Follow, After: after}, send)
+				worker := stetv1connect.NewWorkerServiceClient(s.logs, "https://"+at.Address, throughStops)
+				return relayLog(ctx, method, worker, &v1.LogsRequest{Name: at.Id, Follow: req.Follow, After: after}, send)
 			})
 			if over && (err != nil || !req.Follow) {
 				return err
