@@ -54,6 +54,8 @@ func newImporter(dir string, repo *snapshot.Repo, node *network.Node, spare func
 func (m *importer) PullImage(ctx context.Context, req *connect.Request[v1.PullImageRequest]) (*connect.Response[v1.Image], error) {
 	ctx, cancel := context.WithTimeout(ctx, importTimeout)
 	defer cancel()
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
 	tenant := req.Header().Get(wire.Tenant)
 	leave, err := m.shares.enter(tenant)
 	if err != nil {
@@ -69,13 +71,15 @@ func (m *importer) PullImage(ctx context.Context, req *connect.Request[v1.PullIm
 	if err != nil {
 		return nil, rpc.Errorf(connect.CodeFailedPrecondition, "pull the image: %.1000s", text(err.Error()))
 	}
-	return m.keep(ctx, tenant, req.Msg.Reference, found)
+	return m.keep(ctx, end, tenant, req.Msg.Reference, found)
 }
 
 // ImportImage implements the API.
 func (m *importer) ImportImage(ctx context.Context, stream *connect.ClientStream[v1.ImportImageRequest]) (*connect.Response[v1.Image], error) {
 	ctx, cancel := context.WithTimeout(ctx, importTimeout)
 	defer cancel()
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
 	tenant := stream.RequestHeader().Get(wire.Tenant)
 	leave, err := m.shares.enter(tenant)
 	if err != nil {
@@ -104,7 +108,7 @@ func (m *importer) ImportImage(ctx context.Context, stream *connect.ClientStream
 	if err != nil {
 		return nil, badImage(err)
 	}
-	return m.keep(ctx, tenant, upload.source, found)
+	return m.keep(ctx, end, tenant, upload.source, found)
 }
 
 func badImage(err error) error {
@@ -157,8 +161,8 @@ func (m *importer) spool(ctx context.Context, file *os.File, archive io.Reader) 
 	return 0, fmt.Errorf("the archive is over the limit of %d GiB", image.MaxBytes>>30)
 }
 
-// keep stores an image for a tenant, unless the tenant has it.
-func (m *importer) keep(ctx context.Context, tenant, source string, found *image.Image) (*connect.Response[v1.Image], error) {
+// keep stores an image for a tenant, unless the tenant has it. End ends ctx, and with that any download of a layer.
+func (m *importer) keep(ctx context.Context, end context.CancelCauseFunc, tenant, source string, found *image.Image) (*connect.Response[v1.Image], error) {
 	mine, key := make(chan struct{}), tenant+"/"+found.ID
 	for other, busy := m.building.LoadOrStore(key, mine); busy; other, busy = m.building.LoadOrStore(key, mine) {
 		select {
@@ -172,13 +176,16 @@ func (m *importer) keep(ctx context.Context, tenant, source string, found *image
 
 	entry, err := m.repo.UseImage(ctx, tenant, found.ID)
 	if errors.Is(err, snapshot.ErrNotFound) {
-		entry, err = m.build(ctx, tenant, strings.ToValidUTF8(source[:min(len(source), maxSource)], ""), found)
+		entry, err = m.build(ctx, end, tenant, strings.ToValidUTF8(source[:min(len(source), maxSource)], ""), found)
+	}
+	if err != nil && errors.Is(context.Cause(ctx), errTurnOver) {
+		err = errTurnOver
 	}
 	return connect.NewResponse(wire.Image(entry)), err
 }
 
-func (m *importer) build(ctx context.Context, tenant, source string, found *image.Image) (entry snapshot.ImageEntry, _ error) {
-	done, err := m.shares.build(ctx, tenant)
+func (m *importer) build(ctx context.Context, end context.CancelCauseFunc, tenant, source string, found *image.Image) (entry snapshot.ImageEntry, _ error) {
+	done, err := m.shares.build(ctx, tenant, end)
 	if err != nil {
 		return entry, err
 	}

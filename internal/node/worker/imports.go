@@ -12,9 +12,8 @@ import (
 )
 
 const (
-	// A tenant may have tenantImports calls on a worker. Of those, tenantReads read an archive or
-	// a manifest at once, and tenantBuilds unpack. All tenants together unpack allBuilds.
-	tenantImports, tenantReads, tenantBuilds, allBuilds = 256, 4, 2, 6
+	// A tenant may have tenantImports calls on a worker. Of those, tenantReads read an archive or a manifest at once.
+	tenantImports, tenantReads = 256, 4
 	// importMargin is what imports leave of the disk that the worker has for further actors.
 	importMargin = 256 << 20
 )
@@ -23,7 +22,7 @@ var errNoRoomForImage = errors.New("the worker's disk has no room for the image"
 
 // importShares divides what imports take of a worker among tenants, and keeps them from its actors' disk. Goroutines may share it.
 type importShares struct {
-	builds *semaphore.Weighted
+	builds *builders
 	spare  func() int64
 
 	mu      sync.Mutex
@@ -32,18 +31,21 @@ type importShares struct {
 	claimed int64
 }
 
-type tenantShare struct{ calls, reads, builds *semaphore.Weighted }
+type tenantShare struct {
+	calls, reads *semaphore.Weighted
+	builds       tenantBuilders
+}
 
 // newImportShares takes what says how much of the disk no actor needs.
 func newImportShares(spare func() int64) *importShares {
-	return &importShares{builds: semaphore.NewWeighted(allBuilds), spare: spare, tenants: map[string]*tenantShare{}}
+	return &importShares{builds: newBuilders(), spare: spare, tenants: map[string]*tenantShare{}}
 }
 
 func (s *importShares) of(tenant string) *tenantShare {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.tenants[tenant] == nil {
-		s.tenants[tenant] = &tenantShare{semaphore.NewWeighted(tenantImports), semaphore.NewWeighted(tenantReads), semaphore.NewWeighted(tenantBuilds)}
+		s.tenants[tenant] = &tenantShare{semaphore.NewWeighted(tenantImports), semaphore.NewWeighted(tenantReads), newTenantBuilders()}
 	}
 	return s.tenants[tenant]
 }
@@ -63,17 +65,9 @@ func (s *importShares) read(ctx context.Context, tenant string) (done func(), _ 
 	return func() { reads.Release(1) }, reads.Acquire(ctx, 1)
 }
 
-// build waits for the tenant's turn to unpack an image.
-func (s *importShares) build(ctx context.Context, tenant string) (done func(), _ error) {
-	own := s.of(tenant).builds
-	if err := own.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	if err := s.builds.Acquire(ctx, 1); err != nil {
-		own.Release(1)
-		return nil, err
-	}
-	return func() { s.builds.Release(1); own.Release(1) }, nil
+// build waits for the tenant's turn to unpack an image. End ends the import when its turn is over.
+func (s *importShares) build(ctx context.Context, tenant string, end context.CancelCauseFunc) (done func(), _ error) {
+	return s.builds.take(ctx, s.of(tenant).builds, end)
 }
 
 // claim returns what one import calls before it writes so many bytes, which then count
