@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"errors"
 	"syscall"
 	"testing"
 
@@ -23,5 +24,12 @@ func TestAServerNeverWaitsForWritebackToGetMemory(t *testing.T) {
 		if stat, err := thread.Stat(); err == nil && stat.Flags&noIO == 0 {
 			t.Errorf("thread %d has the flags %#x", thread.PID, stat.Flags)
 		}
+	}
+}
+
+func TestOnlyALimitWithoutProtectionIsRefused(t *testing.T) {
+	check(t, errors.Join(checkLimit(0, false), checkLimit(0, true), checkLimit(1<<30, true)))
+	if checkLimit(1<<30, false) == nil {
+		t.Error("a limit that can hang the machine is accepted")
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"maps"
@@ -132,7 +133,7 @@ func OpenHost(config Config) (*Host, error) {
 		return nil, err
 	}
 	if err := volume.CheckLimits(); err != nil {
-		slog.Warn("the worker's memory limit is unsafe", "error", err)
+		return nil, fmt.Errorf("%w; remove that limit and set the worker's memory instead, or grant the capability", err)
 	}
 	if h.shares, err = share.NewTable(h.ctx); err != nil {
 		return nil, err
