@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/snapshot"
@@ -121,6 +122,7 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 	group.Go(func() error {
 		api := rpc.NewServer(running, config.Identity.PublicTLS(), rpc.Vet(config.Identity, s.admitJoiners(s.handler())))
 		api.ConnContext = func(ctx context.Context, c net.Conn) context.Context { return noteConnection(withConn(ctx, c), c) }
+		api.ConnState = fair.Connections(fair.OpenFiles() * 3 / 4)
 		defer context.AfterFunc(running, func() { api.Close() })()
 		return rpc.ServeOn(api, l)
 	})

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
@@ -82,6 +83,7 @@ func RunEgress(ctx context.Context, config EgressConfig) (err error) {
 	}
 	lasting, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	e := &egress{EgressConfig: config, ctx: lasting, stopping: ctx, node: &Node{}, actors: map[string]*egressActor{}}
+	e.node.places.Total = fair.OpenFiles() * 3 / 8 // Each takes two.
 	go rpc.WatchRevocations(lasting, config.Identity, config.Controllers)
 	mux := http.NewServeMux()
 	mux.HandleFunc(tunnel.ConnectPattern, e.serveConnect)
@@ -193,7 +195,16 @@ func caller(req *http.Request) (id string, epoch uint64) {
 	return req.PathValue("id"), epoch
 }
 
-func (e *egress) connect(ctx context.Context, r record) (*conn, error) {
+func (e *egress) connect(ctx context.Context, r record) (_ *conn, err error) {
+	free := e.node.places.Try(r.Actor)
+	if free == nil {
+		return nil, tunnel.ErrRefused // The actor then connects directly.
+	}
+	defer func() {
+		if err != nil {
+			free()
+		}
+	}()
 	ctx, cancel := context.WithTimeout(ctx, connectTime)
 	defer cancel()
 	far, err := e.Dial(ctx, r.Remote)
@@ -216,7 +227,7 @@ func (e *egress) connect(ctx context.Context, r record) (*conn, error) {
 		return nil, cmp.Or(err, tunnel.ErrReset)
 	}
 	end := &farSocket{socket: c.socket, egress: e, actor: a}
-	a.conns[r.Stream], c.end = &forwardedConn{c, r.Epoch}, end
+	a.conns[r.Stream], c.end, c.free = &forwardedConn{c, r.Epoch}, end, free
 	c.start(e.ctx, patience, nil, func(err error) {
 		if _, named := errors.AsType[reason](err); named || errors.Is(err, errAbandoned) {
 			slog.Warn("reset a connection", "actor", r.Actor, "remote", r.Remote, "cause", err)
