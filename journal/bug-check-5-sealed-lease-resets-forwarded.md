@@ -4,7 +4,10 @@
 
 **Cause.** A recovery seals every lease in the store. A worker that renews with the leader learns of that only when it next renews in the store, as it does while there is no leader. It then opens a new lease, and the relay resets what it forwards at every change of lease.
 
-**Open.** Each worker meets it once after a recovery, and both ends see their connection end. No saved work is lost, and connections through an egress node are not forwarded.
-The reset keeps the waiting bytes of a replaced instance from the outside. To skip it, the relay would have to know that no time lay between the two leases and that the recovery fenced none of those instances. Changing the lease at the recovery would only bring the reset forward. Neither was tried.
+**Fix.** The reset keeps bytes that waited through a lapse from the outside, as their instance may have been replaced meanwhile. So the relay now resets only if the old lease's deadline passes before the next is open.
+Without a lapse nothing has waited, and the connections are as they would be under one lease. That also covers a lease that is replaced because its voters have changed.
 
-**Test.** `TestKnownAForwardedConnectionOutlastsAChangeOfLeaderAfterARecovery` in `test/e2e` is expected to fail. Its connection outlasts a change of leader and the recovery, and ends at the next change of leader.
+**Cost.** Between the two leases the connections pause, for one write to the store.
+
+**Tests.** `TestAForwardedConnectionOutlastsAChangeOfLeaseAfterARecovery` in `test/e2e` fails without the fix. It waits for the change of lease where the first test slept; that one passes too.
+`TestOnlyALeaseThatHasLapsedResetsWhatIsForwarded` covers the lapses.

@@ -6,4 +6,10 @@ The far end was reset 120 s after the kill. `docs/connections.md` says 6 s. No r
 **Cause**, from logs and reading. The worker died in the last cut of a move, after `Set.Pack` had told the egress node to wait. That wait is `longPatience`.
 The replacement's first connection would have ended it, but a node that is stopping takes none. An actor that makes no new connection should meet the same wait.
 
-**Open.** No saved work is lost. It was seen once, and has no test.
+**Fix.** An instance that starts without inherited connections tells every egress node so, also one that is stopping. That resets the earlier instances' connections, as its first `connect` would have.
+
+**Cost.** A new request, `POST /dismiss`, to each egress node at each such start, off its path. A node of 3e6ac60 answers 404, and a worker of 3e6ac60 sends none.
+
+**What is left.** The two minutes remain if no replacement starts, or if the stopping node's name no longer leads to it. An egress node cannot read a head.
+
+**Test.** `TestAReplacementEndsTheWaitOfAnEgressNode` in `internal/node/relay` fails without the fix.

@@ -13,9 +13,13 @@ Imports left 1 GiB of the disk, where actors' writes fail from up to 16 GiB.
 
 **Cost.** An image beyond the new bounds is refused. A lack of room is now `resource_exhausted`.
 
-**What is left.** Unpacking is still in the worker's process. Three tenants together can hold all six places for an hour.
+**What is left.** Unpacking is still in the worker's process. Six slow tenants can make another wait for about 11 minutes.
+
+**Several tenants.** Three could hold all six places for an hour. Now there are eight, of which only two go to a tenant's second image. A tenant that has none and has waited a minute ends the oldest import that has had 10 minutes,
+with `resource_exhausted`. A place for every tenant would not bound the worker's memory. Ending only the unpacking was not enough, as a download from a silent registry ends with the call's context alone.
+`TestSlowTenantsImportsHoldUpNoOthers` replaces the test that failed with three tenants.
 
 **Tests.** `TestIndexesAreBoundedBeforeTheyAreDecoded` and `TestUnpackingIsBounded` fail without the bounds. `TestOneTenantsImportsHoldUpNoOthers` and `TestImportsTogetherLeaveTheActorsTheirDisk` test the new shares alone.
 Both cases pass; the worker grew by 8 MiB.
 
-**Attempt to break it.** A second look read the bounds and the shares against the unpacking, and found no way past them. Both cases pass again. `TestKnownAFewTenantsImportsHoldUpNoOthers` shows what three tenants can still do.
+**Attempt to break it.** A second look read the bounds and the shares against the unpacking, and found no way past them. Both cases pass again.

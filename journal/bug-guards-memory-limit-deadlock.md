@@ -7,10 +7,15 @@ the block server's own `pwrite` reclaims, meets a page of its volume, and waits 
 
 **Fix.** Every thread of a block server sets `PR_SET_IO_FLUSHER`, which is made for this: its allocations then never enter a file system. It also asks to be the last that is killed for memory.
 
-**What is left.** Both need `CAP_SYS_RESOURCE`, which the packaged unit has. Without it, under such a limit, the deadlock remains, and the worker and `stet doctor` warn.
+Both need `CAP_SYS_RESOURCE`, which the packaged unit has. Without it, under a limit of version 1 that is below the machine's memory, a worker and `stet up` refuse to start.
+
+**Cost.** Such a worker used to run until it met the limit. If the limit cannot be read, it starts.
+
+**What is left.** A limit that is set while the worker runs is not noticed.
 Moving the server out of the limited group would cure that too, but would escape a limit that the operator has set. The worker itself has no protection from the killer.
 
 **Test.** `TestAServerNeverWaitsForWritebackToGetMemory` reads the threads' flags. The machine at hand lacked the capability, so **it has only ever been skipped**. With another `prctl` in its place, the call for all threads worked.
+`TestOnlyALegacyLimitThatCanBeReachedCounts` and `TestOnlyALimitWithoutProtectionIsRefused` check the decision on made-up files and values. No worker was started under a limit.
 
 **Attempt to break it.** A second look was by reading alone. The flag is set before the server does any work, the build has no cgo, which would refuse the call, and the worker's unit keeps the capability.
 One cycle may remain even with it. Writeback on a volume that is still being fetched can need a block from the worker, whose own allocations may wait for that writeback. That was not tried.

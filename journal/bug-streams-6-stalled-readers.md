@@ -6,9 +6,15 @@
 
 **Fix.** A connection's window covers all its streams (see [streams-15](bug-streams-15-upload-blocks-client.md)). There are 16 places, shared by tenant with package `fair`, and a call waits a minute at most.
 
-**What is left.** A stalled stream holds up to 1 MiB of a controller's memory, and nothing bounds a tenant's number of streams.
+**A controller's memory.** Each unread stream held 1 MiB there, and nothing counted them: 150 held 180 MiB. Tenants now share 32,768 calls on a controller, and 1,024 heavy ones: those that for a second mostly wait for their reader,
+or have brought 256 KiB unanswered. One past its tenant's share is cut off. Refusing only new calls would not do, as a quiet stream can begin to flow later. Logs come through windows of 128 KiB, and the same 150 hold 45 MiB.
+
+**Cost.** A tenant has at most 512 slow transfers at each controller. Logs take a second connection to a worker.
+
+**What is left.** A call that is answered all the time is never heavy, whatever it has sent. It can hold a message of 4 MiB, and only the number of calls bounds that.
 
 **Test.** `TestStalledStreamsHoldUpNoOther` in `internal/base/rpc` and `TestOneTenantsReadersOfSavedFilesHoldUpNoOthers` in `test/e2e` fail on 3e6ac60.
+`crowd_test.go` in the controller covers the shares, and `TestAnUnreadStreamOfANarrowPoolHoldsLittle` the window.
 The cases `stalled-readers-block-worker` and `stalled-downloads-block-saved-files` pass.
 
-**Attempt to break it.** A second look reran the case `stalled-readers-block-worker`, which passes. `test/known/stalled-streams-fill-controller.sh` shows what is left.
+**Attempt to break it.** A second look reran the case `stalled-readers-block-worker`, which passes.

@@ -1,0 +1,20 @@
+# inventory D3: a firewall's reload left actors unfiltered
+
+**How it showed.** After `flush ruleset`, an actor reached its host, private ranges and what `--outbound` forbids: for 0.25 s, or for as long as its worker was down.
+
+**Cause.** All filtering was in nftables, and a namespace without rules passes everything. A worker that started after a flush also put its own table back before it knew the actors' restrictions.
+
+**Fix.**
+
+- A program on each link replaces the source of all that an actor sends with a multicast address, and drops what is not IPv4 from the actor's address. The kernel routes no packet with such a source, and only the worker's rule replaces it.
+  The address has the same checksum as the actor's, so the program mends none. The fence's program now passes packets on to it.
+- When its table is missing, a worker first closes the links that it has not opened itself. Each opens when its actor is admitted, after its restriction.
+- The worker's table goes in last, in a transaction that fails if another flush has come since the first step.
+
+**Only reasoned about.** A table with the flag `owner` survives a flush only while its process lives, and with `persist` it can be flushed again after that. `rp_filter` depends on settings that others change.
+
+**Cost.** One more filter at each `Connect`, and a few instructions for each packet; neither was measured. While the rules are missing, actors' packets are lost.
+
+**What is left.** Removing only an actor's own table `stet-N`, or single rules, by name, is not covered.
+
+**Tests.** Those in `internal/node/network/reload_test.go`, and `TestTheFenceLetsNothingPastAMissingFirewall`. All fail without the fix.

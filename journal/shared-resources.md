@@ -1,0 +1,88 @@
+# What actors and tenants share, and its bounds
+
+From reading the code. Paths are under `internal/`. "Fair" means package `base/fair`: an owner gets a place only while it has fewer than are free, so one can have half, and a newcomer finds some.
+F is the process's limit on open files, 524,288 in the packaged units. [The last table](#without-a-share) has what is bounded only as a whole, or not at all.
+
+## A worker
+
+| Resource | Bound | Past it | Enforced in |
+|---|---|---|---|
+| An actor's memory, tasks and disk | `--memory`, 4,096, `--disk` | Its own calls fail, or its process is killed | `host/cgroup`, `host/volume` |
+| The disk, among actors' volumes | What is free, less a reserve; the largest give way | `ENOSPC` | `node/actor/disk.go` |
+| Copies of saved files, for reading | 16, fair by tenant; on disk, the room for further actors | The call waits a minute; the copy is ended | `node/worker/browse.go`, `node/actor/disk.go` |
+| Warm copies | 2 minutes unused; those of suspended actors 32 GiB and a quarter of the room, fetched one at a time | Dropped | `node/actor/warm.go` |
+| Copies of images | 10 minutes unused, or until the disk is short | Dropped | `node/actor/image.go` |
+| Memory for staged pages | `stage-memory`; two writes of the rest at a time | Pages spill to the disk | `host/stage/budget.go` |
+| Processors for cuts | A quarter. A cut of over 250 ms no longer counts | The cadence stretches | `node/sched` |
+| Windows to the store | 64 MiB up and 256 MiB down. Jobs of up to 4 MiB wait for no larger one | Transfers wait, and fail after 45 s without progress | `node/sched/window.go`, `link.go` |
+| The lock on forks | Taken after the gate and the token, and given back by a stop of over 50 ms | | `engine/fds/capture.go`; see [guards-1](bug-guards-1-one-actor-stops-all-cuts.md) |
+| Descriptors and heap in a cut | F/16 processes; files by F and by the actor's memory limit | That cut is refused by name | `engine/crowd.go`, `engine/fds` |
+| Loads of memory on demand | 2 busy actors | Others are loaded whole | `node/actor/demand.go` |
+| Background loads | One for every 8 processors | They wait | `node/actor/wave.go` |
+| The turn to save a host file | One actor for each content, for one upload | Others wait, until their context ends | `node/actor/hostfiles.go` |
+| The table of shares | Its lock is held over no system call | | `host/share/table.go` |
+| Terminals | 1,024 each, and a third of its own and the free ones | `open` fails | `host/share/terminals.go` |
+| The fence's table | 4,096 actors and kept links | The start fails | `node/fence/table.go` |
+| Links | 65,024 | The start fails | `node/network/network.go` |
+| Tracked flows | 16,384 each | Refused | `node/network/rules.go` |
+| DNS queries, and connections for them | 1,024 each, fair by link; 2 s for each server | `SERVFAIL`; closed | `node/network/dns.go` |
+| Attempts to connect that are being decided | 256 each | Direct | `node/network/intercept.go` |
+| Relayed connections | F/4, fair by actor; 1,024 each through egress nodes | 503; direct | `node/relay/node.go`, `intercept.go` |
+| Their buffers | A window of 512 KiB; 16 MiB for two of an actor's | The sender waits | `base/tunnel/stream.go`, `node/relay/gate.go` |
+| The holder of sockets | Its lock is held over one exchange, of 2 s at most | It is replaced | `node/relay/holder.go` |
+| Callers on an actor's own socket | 32 each | They wait | `node/actor/socket.go` |
+| Commands | 255 running for each actor, each with 22 MiB of journal; 256 ended, with 64 MiB | Refused; the oldest are dropped | `node/command` |
+| Input that waits for a command | 1 MiB and 65 messages for each stream | The caller waits | `node/worker/exec.go` |
+| Output and events | 16 MiB and 1 MiB each | The oldest are dropped | `node/actor/builder.go` |
+| A controller's connection | 1,000 streams, with a window that covers them all | Another is dialled | `base/rpc/server.go`, `pool.go` |
+| Calls to import | 256 for each tenant, of which 4 read | Refused; they wait | `node/worker/imports.go` |
+| Places to unpack | 8; 2 for a tenant; 2 for all tenants' second images | It waits, and ends one that has had 10 minutes | `node/worker/builds.go` |
+| Memory and disk of an import | 256 MiB of names, a window of 128 MiB; the room for further actors | Refused | `host/image`, `node/worker/imports.go` |
+
+## A controller
+
+| Resource | Bound | Past it | Enforced in |
+|---|---|---|---|
+| Connections | 3F/4, fair by host; 30 s for a header, 10 minutes idle | Closed | `control/controller/controller.go`, `base/rpc/server.go` |
+| Tenants' calls | 32,768, fair by tenant | `resource_exhausted` | `control/controller/crowd.go` |
+| Uploads and unread streams | 1,024, fair by tenant | Cut off | `control/controller/crowd.go` |
+| The buffers of one call | A message of 4 MiB; a window of 1 MiB each way, or 128 KiB for logs | Refused; the sender waits | `base/rpc` |
+| Listings of files | 80 MiB each; two large ones for a tenant | Refused; they wait | `control/controller/listings.go` |
+| The term's lock, in a listing of actors | 10,000 looked at for a page | The page ends | `control/controller/describe.go` |
+| The turn at a head | One caller for each actor, and then a rest | Its other callers wait | `control/controller/turns.go` |
+| Remembered requests | An id of 128 bytes and an answer of 2 KiB | Refused; made anew | `control/controller/once.go`, `ledger` |
+| Measures of stored bytes | One at a time for a tenant, good for 5 s | Its callers wait | `control/controller/quotas.go` |
+| Actors, their memory and stored bytes | The tenant's quota, if it has one | Refused | `control/controller/quota` |
+| Tokens | 10,000, which only admins make | Refused | `control/controller/token` |
+
+## A gateway
+
+| Resource | Bound | Past it | Enforced in |
+|---|---|---|---|
+| Clients' connections | 30 s for a header, 10 minutes idle | Closed | `base/rpc/server.go` |
+| Requests that wait for an actor | 40,000, fair by actor; 2 minutes | 503 | `control/gateway/proxy.go` |
+| Idle tunnels | 1,024 for a port, for 1.5 s | Closed | `control/gateway/line.go` |
+| A connection's buffers | A window of 512 KiB each way, and 256 KiB unsent | The sender waits | `base/tunnel`, `control/gateway/listen.go` |
+| Questions to the leader about unknown URLs | 16, for 1 s each | The request waits for the routes | `control/gateway/routes.go` |
+
+## An egress node
+
+| Resource | Bound | Past it | Enforced in |
+|---|---|---|---|
+| Connections, also those being made | 3F/8, fair by actor; 10 s to connect | The actor connects directly | `node/relay/egress.go` |
+| Their buffers | 512 KiB; 8 MiB for four of an actor's | The far end waits | `node/relay/egress.go` |
+| Connections without a worker | 5.5 s, or 2 minutes after a pause, or until a replacement starts | Reset | `node/relay/conn.go` |
+| The table of actors | Forgotten 1 to 2 minutes after the last use | | `node/relay/egress.go` |
+
+## Without a share
+
+| Resource | What holds it back |
+|---|---|
+| Room in the store | See [F3](bug-inventory-F3-one-tenant-fills-the-store.md). |
+| Network bandwidth, and processors without `--cpus` | Only the kernel's fairness. |
+| The host's table of flows | Sixteen actors at their bound fill one of the default size. |
+| Whatever is fair by actor | A tenant has as many shares as actors. Only its quota bounds those. |
+| Forwarded connections | They take no place: an actor leaves at most its 16,384 flows at each move, and tenants cannot ask for moves. |
+| Memory of stalled connections in a gateway or an egress node | 1.5 MiB for each place. The places follow from F, not from the host's memory. |
+| An egress node's ports towards one far end | The kernel's range. Past it actors connect directly. |
+| The rate of a tenant's calls | Nothing but the number at once. |
