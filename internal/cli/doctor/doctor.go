@@ -20,7 +20,7 @@ import (
 type Result struct {
 	Name string `json:"name"`
 	OK   bool   `json:"ok"`
-	// Optional says that actors run without it, but some of their state is refused, or they are at risk.
+	// Optional says that actors run without it, but some of their state is refused.
 	Optional bool `json:"optional,omitempty"`
 	// Problem and Remedy are set unless OK.
 	Problem string `json:"problem,omitempty"`
@@ -34,7 +34,7 @@ type check struct {
 }
 
 // The checks that can be optional.
-const kernelTypes, memoryLimit = "kernel types", "memory limit"
+const kernelTypes = "kernel types"
 
 var checks = []check{
 	{"root", isRoot, "run workers and local clusters as root"},
@@ -48,7 +48,7 @@ var checks = []check{
 	{kernelTypes, readsKernel, typesRemedy},
 	{"socket diagnostics", socketDiagnostics, "modprobe unix_diag tcp_diag udp_diag"},
 	{"cgroups", cgroups, "mount cgroup2 with the memory and pids controllers; under systemd, set Delegate=yes"},
-	{memoryLimit, volume.CheckLimits, "remove that limit and set the worker's memory instead, or grant the capability, or use cgroup v2"},
+	{"memory limit", volume.CheckLimits, "remove that limit and set the worker's memory instead, or grant the capability, or use cgroup v2"},
 	{"fuse", opens("/dev/fuse"), "modprobe fuse"},
 	{"loop devices", opens("/dev/loop-control"), "modprobe loop"},
 	{"file systems", fileSystems("ext4", "overlay"), "modprobe ext4 overlay"},
@@ -92,7 +92,7 @@ func Run() []Result {
 			} else if err != nil {
 				results[i] = Result{Name: c.name, Problem: err.Error(), Remedy: c.remedy}
 			}
-			results[i].Optional = c.name == kernelTypes && withoutTypes() || c.name == memoryLimit
+			results[i].Optional = c.name == kernelTypes && withoutTypes()
 		})
 	}
 	wg.Wait()

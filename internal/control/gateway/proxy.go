@@ -66,14 +66,19 @@ func (r *route) admits(t wire.Port) bool {
 	return r != nil && subtle.ConstantTimeCompare([]byte(r.tokens[t.Number]), []byte(t.Secret)) == 1
 }
 
+// target is like parse, but also knows a port by its own origin.
+func (g *gateway) target(r *http.Request) (t wire.Port, path string, ownOrigin, ok bool) {
+	if t, ownOrigin = g.origins.port(r.Host); ownOrigin {
+		return t, rawPath(r), true, true
+	}
+	t, path, ok = parse(r)
+	return t, path, false, ok
+}
+
 // ServeHTTP implements http.Handler.
 func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	g.requests.Add(1)
-	t, ownOrigin := g.origins.port(r.Host)
-	path, ok := rawPath(r), ownOrigin
-	if !ownOrigin {
-		t, path, ok = parse(r)
-	}
+	t, path, ownOrigin, ok := g.target(r)
 	switch {
 	case !ok:
 		g.fail(w, r, errNoRoute)

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/base/tunnel"
@@ -25,6 +26,7 @@ func (g *gateway) serveUsers(ctx context.Context, l net.Listener, public *tls.Co
 		g.ServeHTTP(w, r)
 	}))
 	trackClients(server)
+	g.share(server, fair.OpenFiles())
 	defer server.Close()
 	failed := make(chan error, 1)
 	go func() { failed <- rpc.ServeOn(server, clientListener{l}) }()
