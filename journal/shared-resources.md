@@ -15,7 +15,7 @@ F is the process's limit on open files, 524,288 in the packaged units. [The last
 | Memory for staged pages | `stage-memory`; two writes of the rest at a time | Pages spill to the disk | `host/stage/budget.go` |
 | Processors for cuts | A quarter. A cut of over 250 ms no longer counts | The cadence stretches | `node/sched` |
 | Windows to the store | 64 MiB up and 256 MiB down. Jobs of up to 4 MiB wait for no larger one | Transfers wait, and fail after 45 s without progress | `node/sched/window.go`, `link.go` |
-| The lock on forks | Taken after the gate and the token, and given back by a stop of over 50 ms | | `engine/fds/capture.go`; see [guards-1](bug-guards-1-one-actor-stops-all-cuts.md) |
+| The lock on forks | Taken after the gate and the token, and given back by a stop of over 50 ms. A restore holds it briefly | | `engine/fds`, `engine/fileref/scaffold.go`, `host/devnum`; see [guards-1](bug-guards-1-one-actor-stops-all-cuts.md) |
 | Descriptors and heap in a cut | F/16 processes; files by F and by the actor's memory limit | That cut is refused by name | `engine/crowd.go`, `engine/fds` |
 | Loads of memory on demand | 2 busy actors | Others are loaded whole | `node/actor/demand.go` |
 | Background loads | One for every 8 processors | They wait | `node/actor/wave.go` |
@@ -50,7 +50,7 @@ F is the process's limit on open files, 524,288 in the packaged units. [The last
 | Listings of files | 80 MiB each; two large ones for a tenant | Refused; they wait | `control/controller/listings.go` |
 | The term's lock, in a listing of actors | 10,000 looked at for a page | The page ends | `control/controller/describe.go` |
 | The turn at a head | One caller for each actor, and then a rest | Its other callers wait | `control/controller/turns.go` |
-| Remembered requests | An id of 128 bytes and an answer of 2 KiB | Refused; made anew | `control/controller/once.go`, `ledger` |
+| Remembered requests | 50,000, each with an answer of up to 2 KiB | The oldest of the tenant with the most is dropped | `control/controller/once.go`, `ledger` |
 | Measures of stored bytes | One at a time for a tenant, good for 5 s | Its callers wait | `control/controller/quotas.go` |
 | Actors, their memory and stored bytes | The tenant's quota, if it has one | Refused | `control/controller/quota` |
 | Tokens | 10,000, which only admins make | Refused | `control/controller/token` |
@@ -59,9 +59,10 @@ F is the process's limit on open files, 524,288 in the packaged units. [The last
 
 | Resource | Bound | Past it | Enforced in |
 |---|---|---|---|
-| Clients' connections | 30 s for a header, 10 minutes idle | Closed | `base/rpc/server.go` |
+| Clients' connections | F/2, fair by host; 30 s for a header, 10 minutes idle | Closed | `control/gateway/crowd.go`, `base/rpc/server.go` |
+| Requests and raw connections that are being served | F/4, fair by actor | 503 | `control/gateway/crowd.go` |
 | Requests that wait for an actor | 40,000, fair by actor; 2 minutes | 503 | `control/gateway/proxy.go` |
-| Idle tunnels | 1,024 for a port, for 1.5 s | Closed | `control/gateway/line.go` |
+| Idle tunnels | 1,024 for an instance, for 1.5 s | Closed | `control/gateway/line.go` |
 | A connection's buffers | A window of 512 KiB each way, and 256 KiB unsent | The sender waits | `base/tunnel`, `control/gateway/listen.go` |
 | Questions to the leader about unknown URLs | 16, for 1 s each | The request waits for the routes | `control/gateway/routes.go` |
 
