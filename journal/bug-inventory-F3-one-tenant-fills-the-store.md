@@ -1,10 +1,19 @@
-# Inventory F3: one tenant's live data can fill the store (open)
+# Inventory F3: one tenant's live data could fill the store
 
-**How it showed.** By reading, and then in `test/known/one-tenant-fills-the-store.sh`. `--stored` refuses new actors, images and labels, but a tenant's running actors can grow until nobody's checkpoints have room.
+**How it showed.** `--stored` refuses new actors, images and labels, but a tenant's running actors could grow until nobody's checkpoints had room.
 
-**Cause.** A quota stops no routine checkpoint, however full the store is. The manual promises that.
+**Cause.** The store's last room went to whoever wrote first.
 
-**What was tried.** 0ed193a refused the checkpoints of a tenant beyond `--stored` while the store was 85% full. It worked for its test, and was undone: it broke that promise for actors that did not grow at all,
-while the store still had room, and it did nothing against a tenant without a quota, or one that suspends or moves its actors.
+**Fix.** The store tells its free room in each answer. An upload that makes its actor larger must leave free a sixth of that actor's charge, so the largest stop first, and nobody below 85%.
+The charge is the actor's own size or, with several tenants, what the leader publishes: the sum over its tenant's actors, none counted as larger than itself. Many small actors therefore gain nothing,
+and a small one does not pay for a huge one beside it. The same goes for moves, suspensions, images and new labels. Quotas play no part, and an actor that does not grow is not refused.
 
-**Left to try.** Have the store's last room go to the smallest actors first, as a worker's disk does, whatever their quotas.
+**Cost.** One who holds nearly all of the store cannot grow into its last seventh, even if nobody else wants that. An upload of over 4 MiB first asks the store for its room. While room is scarce the leader lists all actors' objects,
+for a fifth of the time at most. The header `Stet-Free`, two numbers in the gossip and the key `charges` are new; older nodes ignore them and keep nothing back.
+
+**Left.** Another maker's store tells no room. Rewriting takes room for seconds, beyond any margin, and host files are charged to nobody. A node's metadata grows in steps of 70 MB, which can take the whole margin of a store of a few hundred.
+
+**What failed on the way.** 0ed193a refused all checkpoints of a tenant beyond `--stored` from 85% on. That broke the promise that a quota stops none, and did nothing against a tenant without one.
+Checking only after an upload lets it fill the store first, so it is now cut short. Each refused attempt left garbage that took the room of the next, so one with no better chance is not sent for 30 s.
+
+**Tests.** `TestATenantThatFillsTheStoreLeavesRoomForAnother` fails without the fix. `margin_test.go` in `internal/snapshot` has the rules.

@@ -212,6 +212,7 @@ type collector struct {
 }
 
 func (c *collector) collect(ctx context.Context) (err error) {
+	c.repo.learnMargins(ctx)
 	short, h := c.repo.store.Room(ctx) >= blob.Short, c.Head()
 	c.short.Store(short)
 	if short && h.Generation == c.generation { // A commit sheds by itself.

@@ -41,6 +41,9 @@ type packer struct {
 	sizes   map[string]uint64
 	written map[string][]extent // in no order
 	stats   Stats
+	// overrun, if not nil, is called once more than most bytes have been added.
+	overrun func()
+	most    uint64
 }
 
 func newPacker(ctx context.Context, repo *Repo, codec frameCodec, newKey func() string) *packer {
@@ -63,6 +66,9 @@ func (p *packer) add(stored []byte) Ref {
 	p.open = append(p.open, stored...)
 	p.sizes[p.key] += ref.Length
 	p.stats.StoredBytes += ref.Length
+	if p.overrun != nil && p.stats.StoredBytes > p.most {
+		p.overrun()
+	}
 	if len(p.open) >= p.size {
 		p.flushLocked()
 	}

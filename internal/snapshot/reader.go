@@ -45,6 +45,10 @@ type Generation struct {
 	// Only the generations that a writer has made have these. Largest is the most stored bytes that its pages or an earlier one's have taken.
 	weight  weight
 	largest int64
+	// granted is the size that its successor may have however full the store is, or 0 if that is yet to be decided.
+	granted int64
+	// refused is that of the last successor which went beyond it. Only Upload uses it.
+	refused allowance
 }
 
 // Open reads the state and index of the generation whose manifest is at ref.

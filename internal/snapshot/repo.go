@@ -19,9 +19,9 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
-const headPrefix = "heads/"
+const headPrefix, dataRoot = "heads/", "data/"
 
-func dataPrefix(id string) string { return "data/" + id + "/" }
+func dataPrefix(id string) string { return dataRoot + id + "/" }
 
 // A Repo is all the snapshots in one bucket. Goroutines may share it.
 type Repo struct {
@@ -34,12 +34,13 @@ type Repo struct {
 	hostFiles          HostFiles
 	// recovery is the last that [Repo.LastRecovery] has heard of.
 	recovery *atomic.Value
+	charges  *knownCharges
 }
 
 // NewRepo returns the snapshots in s.
 func NewRepo(s blob.Store) *Repo {
 	return &Repo{
-		store: s, uploads: blob.Direct, downloads: blob.Direct, recovery: &atomic.Value{},
+		store: s, uploads: blob.Direct, downloads: blob.Direct, recovery: &atomic.Value{}, charges: &knownCharges{},
 		compressors: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -19,6 +20,8 @@ type Cut struct {
 	State []byte
 	Needs json.RawMessage
 	At    time.Time
+	// Name is the one that its commit will give it.
+	Name string
 	// Changes has one entry for each space of the generation. Other spaces are dropped.
 	Changes []page.Change
 	// Patchable returns how many bytes of a space may be watched for changes that fit in a patch.
@@ -66,14 +69,25 @@ func (w *Writer) Upload(ctx context.Context, cut Cut) (u *Upload, err error) {
 			return nil, fmt.Errorf("upload generation %d: %w", number, err)
 		}
 	}
+	allowed, err := w.allowance(ctx, base, cut)
+	if err != nil {
+		return nil, err
+	}
+	ctx, refuse := context.WithCancelCause(ctx)
+	defer refuse(nil)
 	_, err = w.withPacker(ctx, true, func(p *packer) (err error) {
-		p.beside = cut.Beside
-		u, err = w.pack(p, base, number, cut)
+		p.beside, p.most, p.overrun = cut.Beside, uint64(allowed.most), func() { refuse(ErrMargin) }
+		if u, err = w.pack(p, base, number, cut); err == nil {
+			err = allowed.admit(u.next)
+		}
 		if err == nil && cut.Defer {
 			u.deferred.PackKey, u.deferred.Pack = p.takeOnly(blob.MaxCarried)
 		}
 		return err
 	})
+	if errors.Is(err, ErrMargin) {
+		base.refused = allowed
+	}
 	if err != nil {
 		return nil, fmt.Errorf("upload generation %d: %w", number, err)
 	}
@@ -136,6 +150,7 @@ func (w *Writer) pack(p *packer, base *Generation, number uint64, cut Cut) (*Upl
 	if err != nil {
 		return nil, err
 	}
+	p.overrun = nil // Records are not held against an actor.
 	next := &Generation{repo: p.repo, index: base.index.under(change, true)}
 	dirty, c := len(base.layers), w.readyCompaction()
 	if c != nil {

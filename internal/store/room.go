@@ -18,16 +18,22 @@ type fill struct {
 	Share float64
 	// Full says that the node takes no more data.
 	Full bool
+	// Used and Free are the bytes behind Share. The last release does not tell them.
+	Used, Free int64
+	// vacancy stays with the node that has measured it.
+	vacancy *vacancy
 }
 
 // measureRoom notes how full this node is, and the fullest that answers. One whose disk is stuck counts only if most are.
 func (n *node) measureRoom() {
-	used, free, err := n.blobs.Room()
+	blobs, free, err := n.blobs.Room()
 	if err != nil {
 		return // Writes report it.
 	}
-	used += int64(n.db.Metrics().DiskSpaceUsage())
-	n.fill.Store(&fill{Share: float64(used) / float64(used+max(free, 0)), Full: !n.blobs.Takes(0)})
+	used := blobs + int64(n.db.Metrics().DiskSpaceUsage())
+	mine := fill{Share: float64(used) / float64(used+max(free, 0)), Full: !n.blobs.Takes(0), Used: used, Free: free}
+	mine.vacancy = n.measureVacancy(mine, blobs)
+	n.fill.Store(&mine)
 
 	worst, room := 0.0, blob.Ample
 	members := slices.DeleteFunc(slices.Clone(n.roster.Load().Members), func(m roster.Member) bool { return !n.mesh.Alive(m.ID) || m.Leaving })

@@ -16,6 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/controller/quota"
+	"github.com/stet-run/stet/internal/snapshot"
 )
 
 // measureEvery is for how long a tenant's stored bytes are taken as known.
@@ -31,8 +32,8 @@ type quotaService struct {
 }
 
 type measure struct {
-	bytes int64
-	at    time.Time
+	held map[string]int64
+	at   time.Time
 }
 
 // SetQuota implements the API.
@@ -122,28 +123,37 @@ func (svc *quotaService) useLocked(now time.Duration, tenant string) (use quota.
 	return use, ids
 }
 
-func (svc *quotaService) stored(ctx context.Context, tenant string) (int64, error) {
+func (svc *quotaService) stored(ctx context.Context, tenant string) (total int64, _ error) {
+	held, err := svc.holdings(ctx, tenant)
+	for _, bytes := range held {
+		total += bytes
+	}
+	return total, err
+}
+
+// holdings returns the stored bytes of a tenant's actors by their IDs, and those of its images. Nobody may modify the result.
+func (svc *quotaService) holdings(ctx context.Context, tenant string) (map[string]int64, error) {
 	t := svc.term
 	end, err := svc.turns.take(ctx, tenant)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer end()
 	if last, ok := svc.measures.Load(tenant); ok && time.Since(last.(measure).at) < measureEvery {
-		return last.(measure).bytes, nil
+		return last.(measure).held, nil
 	}
 	if err := t.informed(ctx); err != nil {
-		return 0, err
+		return nil, err
 	}
 	var ids []string
 	t.look(func(now time.Duration) { _, ids = svc.useLocked(now, tenant) })
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	var total atomic.Int64
+	sizes := make([]int64, len(ids))
 	var group errgroup.Group
 	group.SetLimit(32)
 	var counted sync.Map
-	for _, id := range ids {
+	for i, id := range ids {
 		group.Go(func() error {
 			// A removed actor's objects stay for its forks, and nobody else answers for them.
 			owners, err := t.repo.RemovedAncestors(ctx, id)
@@ -151,21 +161,25 @@ func (svc *quotaService) stored(ctx context.Context, tenant string) (int64, erro
 				if _, done := counted.LoadOrStore(owner, true); !done && err == nil {
 					var bytes int64
 					bytes, err = t.repo.Stored(ctx, owner)
-					total.Add(bytes)
+					sizes[i] += bytes
 				}
 			}
 			return err
 		})
 	}
 	images, err := t.repo.Images(ctx, tenant)
-	for _, e := range images {
-		total.Add(e.Stored)
-	}
 	if err := cmp.Or(group.Wait(), err); err != nil {
-		return 0, err
+		return nil, err
 	}
-	svc.measures.Store(tenant, measure{total.Load(), time.Now()})
-	return total.Load(), nil
+	held := map[string]int64{}
+	for i, id := range ids {
+		held[id] = sizes[i]
+	}
+	for _, e := range images {
+		held[snapshot.ImageHolder(tenant)] += e.Stored
+	}
+	svc.measures.Store(tenant, measure{held, time.Now()})
+	return held, nil
 }
 
 // admit refuses more stored data to a tenant that is beyond its quota for that, and returns its limits.

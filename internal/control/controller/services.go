@@ -35,6 +35,7 @@ func (t *term) serve() http.Handler {
 	go all.pollVoters()
 	go all.collectImages()
 	go all.room.shedHistory()
+	go all.room.publishCharges()
 	go reachWatch{t}.watchReach()
 	go func() { _, _ = all.tokens.List(t.ctx) }() // A recovery of the store revokes the tokens that the leader has not read.
 

@@ -9,6 +9,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"iter"
+	"time"
 )
 
 var (
@@ -56,6 +57,8 @@ type Store interface {
 	Group(key string) int
 	// Room says how full the store was at its last answer, and asks again if that was seconds ago.
 	Room(ctx context.Context) Room
+	// Free says how many more bytes the store took when it last told, or [Unbounded], and asks again unless that was within a time.
+	Free(ctx context.Context, within time.Duration) int64
 }
 
 // Config says how to reach an S3 bucket. It holds secrets.

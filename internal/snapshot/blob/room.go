@@ -2,12 +2,19 @@ package blob
 
 import (
 	"context"
+	"strconv"
 	"sync"
 	"time"
 )
 
 // RoomHeader is how a node of Stet's own store tells clients the [Room] of its fullest node, as a number.
 const RoomHeader = "Stet-Room"
+
+// FreeHeader is how it tells them how many more bytes of large objects the store takes.
+const FreeHeader = "Stet-Free"
+
+// Unbounded is the free room of a store that does not tell.
+const Unbounded = 1 << 60
 
 // A Room says how full a store is.
 type Room int
@@ -22,6 +29,8 @@ const (
 const (
 	// roomFresh is for how long an answer's word on the room holds.
 	roomFresh = 3 * time.Second
+	// freeWait bounds what asking for the free room adds to an upload.
+	freeWait = 500 * time.Millisecond
 	// fullFor is for how long a store that has refused a write counts as scarce of room.
 	fullFor = 15 * time.Second
 )
@@ -31,6 +40,9 @@ type roomNews struct {
 	mu          sync.Mutex
 	room        Room
 	heard, full time.Time
+	// free is nil unless the last answer has told of it. That came, or was last asked for, at freeAt.
+	free   *int64
+	freeAt time.Time
 }
 
 func (n *roomNews) hear(room Room) {
@@ -67,9 +79,44 @@ func (n *roomNews) get() Room {
 
 func (b *bucket) Room(ctx context.Context) Room {
 	if ctx.Err() == nil && b.groups() > 0 && b.room.due() {
-		ctx, cancel := context.WithTimeout(ctx, attemptTime)
-		defer cancel()
-		_, _, _ = b.Get(ctx, absentKey()) // Any answer tells.
+		b.askRoom(ctx, attemptTime)
 	}
 	return b.room.get()
+}
+
+func (n *roomNews) hearFree(header string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.free, n.freeAt = nil, time.Now()
+	if free, err := strconv.ParseInt(header, 10, 64); err == nil {
+		n.free = &free
+	}
+}
+
+// freeRoom returns the last news, and whether the caller should ask because that is not from within a time.
+func (n *roomNews) freeRoom(within time.Duration) (free int64, due bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if due = time.Since(n.freeAt) > within; due {
+		n.freeAt = time.Now()
+	}
+	if n.free == nil {
+		return Unbounded, due
+	}
+	return *n.free, due
+}
+
+func (b *bucket) Free(ctx context.Context, within time.Duration) int64 {
+	free, due := b.room.freeRoom(within)
+	if due && b.groups() > 0 {
+		b.askRoom(ctx, freeWait)
+		free, _ = b.room.freeRoom(Unbounded)
+	}
+	return free
+}
+
+func (b *bucket) askRoom(ctx context.Context, wait time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	_, _, _ = b.Get(ctx, absentKey()) // Any answer tells.
 }

@@ -48,6 +48,7 @@ func (r *router) Do(req *http.Request) (*http.Response, error) {
 		}
 		if room, err := strconv.Atoi(resp.Header.Get(RoomHeader)); err == nil {
 			r.bucket.room.hear(Room(room))
+			r.bucket.room.hearFree(resp.Header.Get(FreeHeader))
 		}
 	}
 	return resp, err

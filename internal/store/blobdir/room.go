@@ -21,7 +21,8 @@ const (
 	Repair
 )
 
-func (s *Dir) used() (total int64) {
+// Used returns the bytes that blobs take, without asking the disk.
+func (s *Dir) Used() (total int64) {
 	for g := range s.sizes {
 		total += max(s.sizes[g].Load(), 0)
 	}
@@ -33,7 +34,7 @@ func (s *Dir) used() (total int64) {
 // Room returns the bytes that blobs take, and how many more large ones may, which is negative inside the reserve.
 func (s *Dir) Room() (used, free int64, _ error) {
 	usage, err := s.fs.GetDiskUsage(s.dir)
-	used = s.used()
+	used = s.Used()
 	return used, int64(usage.AvailBytes) - reserve(used) - s.writing.Load(), err
 }
 

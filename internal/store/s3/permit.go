@@ -10,7 +10,7 @@ import (
 )
 
 // readOnly are the keys that a worker needs to read, and that others write.
-var readOnly = []string{pki.RevokedWorkersKey, pki.RevokedOthersKey, snapshot.RecoveryKey}
+var readOnly = []string{pki.RevokedWorkersKey, pki.RevokedOthersKey, snapshot.RecoveryKey, snapshot.ChargesKey}
 
 var errDenied = &apiError{http.StatusForbidden, "AccessDenied", "a worker's key does not allow this"}
 

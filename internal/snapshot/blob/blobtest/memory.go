@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
@@ -32,6 +33,7 @@ type Memory struct {
 	objects map[string][]byte
 	fault   Fault
 	room    blob.Room
+	size    int64
 }
 
 // NewMemory returns an empty store.
@@ -77,6 +79,27 @@ func (m *Memory) Room(context.Context) blob.Room {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.room
+}
+
+// SetSize sets the bytes from which the store works out its free room. It refuses no write for that.
+func (m *Memory) SetSize(bytes int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.size = bytes
+}
+
+// Free implements [blob.Store].
+func (m *Memory) Free(context.Context, time.Duration) int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.size == 0 {
+		return blob.Unbounded
+	}
+	free := m.size
+	for _, data := range m.objects {
+		free -= int64(len(data))
+	}
+	return max(0, free)
 }
 
 func (m *Memory) do(ctx context.Context, verb, key string, step func() error) error {

@@ -1,0 +1,156 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+)
+
+// This file keeps the store's last room for those who hold least. An actor grows only as far as leaves
+// free a part of its charge, which is its own size or what the leader says. One that does not grow is never refused here.
+
+const (
+	// marginParts is by what a charge is divided. No margin is reached until the store is 85% full.
+	marginParts = 6
+	// grace is by how much an actor may still grow once it has reached its margin.
+	grace = 4 << 20
+	// The store's word on its free room is renewed after freeFresh, and for an upload of more than the grace.
+	freeFresh    = 3 * time.Second
+	chargesFresh = 5 * time.Second
+	// refusalStands is for how long an upload that was refused is not tried again with no better chance.
+	refusalStands = 30 * time.Second
+)
+
+// ChargesKey holds what [Repo.SetCharges] was last given.
+const ChargesKey = "charges"
+
+// ErrMargin refuses an upload that would take room which is kept for those who hold less. It is a [blob.ErrFull].
+var ErrMargin = fmt.Errorf("the last room is kept for those who hold less, as %w", blob.ErrFull)
+
+// ImageHolder returns the name under which a tenant's images are charged. An actor's is its ID.
+func ImageHolder(tenant string) string { return imagePrefix + tenant }
+
+// SetCharges tells writers how many stored bytes each holder answers for.
+func (r *Repo) SetCharges(ctx context.Context, charges map[string]int64) error {
+	stored, err := encodeRecord(charges)
+	if err != nil {
+		return err
+	}
+	return r.overwrite(ctx, ChargesKey, stored)
+}
+
+// knownCharges is what a repo has last read of them.
+type knownCharges struct {
+	byHolder atomic.Pointer[map[string]int64]
+	read     atomic.Pointer[time.Time]
+}
+
+func (c *knownCharges) of(holder string) int64 {
+	if all := c.byHolder.Load(); all != nil {
+		return (*all)[holder]
+	}
+	return 0
+}
+
+// learnMargins brings up to date what uploads know of the room and the charges. Its callers share the work, and no upload waits for it.
+func (r *Repo) learnMargins(ctx context.Context) {
+	r.store.Free(ctx, freeFresh)
+	c := r.charges
+	if r.store.Room(ctx) < blob.Scarce {
+		c.byHolder.Store(nil)
+		return
+	}
+	if last := c.read.Load(); last != nil && time.Since(*last) < chargesFresh || !c.read.CompareAndSwap(last, new(time.Now())) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, chargesFresh)
+	defer cancel()
+	var all map[string]int64
+	if stored, _, err := r.store.Get(ctx, ChargesKey); errors.Is(err, blob.ErrNotFound) || err == nil && decodeRecord(stored, &all) == nil {
+		c.byHolder.Store(&all)
+	}
+}
+
+// size returns the stored bytes that g's pages take. Those that several spaces share count once at most.
+func (g *Generation) size() (bytes int64) {
+	w := g.weight
+	if w.packs == nil {
+		w = weightOf(g.index)
+	}
+	for key, live := range w.packs {
+		bytes += min(live, int64(g.manifest.Packs[key].Size))
+	}
+	return bytes
+}
+
+// An allowance says how large one upload may leave its actor.
+type allowance struct {
+	// size is the base's, fair as far as the margin allows, and limit that or what is left of the grace.
+	size, fair, limit int64
+	// written bounds the bytes that the upload's pages take. More than most show that it goes beyond the limit, so that it need not take the room first.
+	written, most int64
+	at            time.Time
+}
+
+func (w *Writer) allowance(ctx context.Context, base *Generation, cut Cut) (a allowance, _ error) {
+	for _, c := range cut.Changes {
+		a.written += int64(c.Written.Len())
+	}
+	within := time.Duration(math.MaxInt64)
+	if a.written > grace {
+		within = 0
+	}
+	a.size, a.limit = base.size(), base.granted
+	if a.limit == 0 && !w.portable {
+		a.limit = a.size + grace
+	}
+	// What it adds is taken from the free room, and widens its margin too.
+	spare := w.repo.store.Free(ctx, within) - max(a.size, w.repo.charges.of(w.id))/marginParts
+	a.fair = a.size + spare/(marginParts+1)*marginParts
+	a.limit = max(a.limit, a.fair)
+	a.most, a.at = a.mostFor(base.index, cut.Changes), time.Now()
+	// Each attempt leaves garbage for a while, which would take the room of the next.
+	if last := base.refused; a.written >= last.written && a.most-grace/4 < last.most && a.at.Sub(last.at) < refusalStands {
+		return a, ErrMargin
+	}
+	// A new label would keep the pages that later cuts replace.
+	if spare < 0 && cut.Name != "" && !slices.ContainsFunc(w.Head().Kept, func(k Kept) bool { return k.Name == cut.Name }) {
+		return a, fmt.Errorf("a new label: %w", ErrMargin)
+	}
+	return a, nil
+}
+
+func (a allowance) mostFor(old index, changes []page.Change) int64 {
+	if a.size+a.written <= a.limit {
+		return math.MaxInt64
+	}
+	replaced := weight{packs: map[string]int64{}}
+	for name, gone := range discards(old, changes) {
+		replaced.add(old[name].within(gone.ranges()), 1)
+	}
+	for _, c := range changes {
+		replaced.add(old[c.Space].within(c.Written), 1)
+		replaced.add(old[patchPrefix+c.Space].within(c.Written), 1)
+	}
+	// The weights are rounded down, and a frame has a few bytes of its own.
+	return max(0, a.limit-a.size) + min(replaced.stored, a.size) + a.written/page.Size + frameBytes
+}
+
+// admit refuses a generation that is beyond the limit, and otherwise grants it its grace.
+func (a allowance) admit(next *Generation) error {
+	size := next.size()
+	if size > max(a.limit, a.size) {
+		return ErrMargin
+	}
+	if next.granted = size + grace; next.granted > a.fair {
+		next.granted = a.limit
+	}
+	return nil
+}

@@ -1,0 +1,127 @@
+package snapshot
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+)
+
+const mib = 1 << 20
+
+// grow adds pages that do not compress, and takes them away again if they cannot be saved.
+func (a *instance) grow(mibs uint64) error {
+	first, n := uint64(len(a.now["m"])), mibs*mib/page.Size
+	c := a.change("m")
+	c.Written = c.Written.Union(span(first, n))
+	for i := first; i < first+n; i++ {
+		a.now["m"][i*page.Size] = 2*i + 1
+	}
+	_, err := a.commit(bg, CommitOptions{})
+	if err != nil {
+		a.discard("m", first, n)
+	}
+	return errors.Join(err, a.deleteGarbage(bg))
+}
+
+// crowded returns a store in which actor a has reached its margin.
+func crowded(t *testing.T) (*blobtest.Memory, *Repo, *instance) {
+	store, repo, a := newActor(t)
+	store.SetSize(70 * mib)
+	must(t, a.grow(59))
+	if err := a.grow(8); !errors.Is(err, ErrMargin) || !errors.Is(err, blob.ErrFull) {
+		t.Fatalf("growth into the last room: %v", err)
+	}
+	return store, repo, a
+}
+
+func neighbour(t *testing.T, repo *Repo) *instance {
+	h, err := repo.Create(bg, "b", spec.Actor{Name: "b"}, Owner{"n1", "l1"})
+	must(t, err)
+	return resume(t, repo, h, model{})
+}
+
+func TestTheLastRoomGoesToThoseWhoHoldLeast(t *testing.T) {
+	t.Parallel()
+	store, repo, a := crowded(t)
+	must(t, neighbour(t, repo).grow(8))
+
+	a.write("m", 0, 100, 1<<20+1)
+	a.save(t) // It does not grow.
+	var err error
+	for range 4 {
+		err = a.grow(1)
+	}
+	if !errors.Is(err, ErrMargin) {
+		err = a.grow(1)
+	}
+	if !errors.Is(err, ErrMargin) {
+		t.Fatalf("small steps beyond the grace: %v", err)
+	}
+	a.save(t)
+	store.SetSize(200 * mib)
+	must(t, a.grow(8))
+	headHolds(t, repo, "a", a.now)
+}
+
+func TestAnUploadThatIsRefusedDoesNotFillTheStoreFirst(t *testing.T) {
+	t.Parallel()
+	store, _, a := crowded(t)
+	store.SetFault(func(_ blobtest.Op, apply func() error) error {
+		err := apply()
+		if store.Free(bg, 0) < 8*mib {
+			t.Error("the margin is taken")
+		}
+		return err
+	})
+	store.SetSize(80 * mib)
+	if err := a.grow(40); !errors.Is(err, ErrMargin) {
+		t.Fatal(err)
+	}
+	store.SetFault(func(op blobtest.Op, apply func() error) error {
+		if op.Verb == "put" {
+			t.Error("it is sent again with no more room")
+		}
+		return apply()
+	})
+	if err := a.grow(40); !errors.Is(err, ErrMargin) {
+		t.Fatal(err)
+	}
+}
+
+func TestNoNewLabelAndNoImageTakesTheMargin(t *testing.T) {
+	t.Parallel()
+	store, repo, a := crowded(t)
+	_, err := a.commit(bg, CommitOptions{Name: "old"})
+	must(t, err)
+	store.SetSize(65 * mib)
+	if _, err := a.Upload(bg, Cut{Name: "new"}); !errors.Is(err, ErrMargin) {
+		t.Errorf("a new label: %v", err)
+	}
+	_, err = a.Upload(bg, Cut{Name: "old"})
+	must(t, err)
+
+	store.SetRoom(blob.Scarce)
+	must(t, repo.SetCharges(bg, map[string]int64{ImageHolder("large"): 59 * mib}))
+	blocks := page.Change{Space: "blocks", Written: span(0, 100), Data: a.now["m"]}
+	if _, err := repo.PutImage(bg, "large", Image{ID: "x"}, blocks); !errors.Is(err, ErrMargin) {
+		t.Errorf("an image: %v", err)
+	}
+	_, err = repo.PutImage(bg, "small", Image{ID: "x"}, blocks)
+	must(t, err)
+}
+
+func TestASmallActorAnswersForWhatItIsCharged(t *testing.T) {
+	t.Parallel()
+	store, repo, _ := crowded(t)
+	b := neighbour(t, repo)
+	store.SetRoom(blob.Scarce)
+	must(t, repo.SetCharges(bg, map[string]int64{"b": 59 * mib}))
+	must(t, b.collector().collect(bg))
+	if err := b.grow(8); !errors.Is(err, ErrMargin) {
+		t.Fatal(err)
+	}
+}
