@@ -6,8 +6,11 @@
 
 **Fix.** Only a damaged head is given up. While another is unread, a listing, a new name and an unknown name or id give `unavailable`, and the routes are not called complete. The actors that are known are served meanwhile.
 
-**Cost.** One unreachable head holds up `ls`, `run`, drains and quotas until it can be read.
+**Cost.** One unreachable head holds up `ls`, `run` and quotas until it can be read. Only that head has the actor's name and tenant, so any answer would be a guess.
 
 **Test.** `TestAHeadThatCannotBeReachedIsNotMissing` fails on 3e6ac60 in all four ways. The case passes.
 
-**Attempt to break it.** A second look confirmed that one unreachable head holds up the drain of a worker that has nothing to do with it (`TestKnownADrainDoesNotWaitForAnotherWorkersHead`). It was left so: a drain that went ahead could not tell whether that actor had lost work on the worker. The case passes. Its tests passed five times on two cores beside busy loops.
+**Drains.** Such a head also held up the drain of a worker that had nothing to do with it, since the drain could not tell whether that actor had lost work there. A drain now goes ahead, and asks that of the worker:
+each report says for how long it has had its lease and lost no instance (`calm_ms`, new; an older worker counts as calm from its first report). If that does not cover the call, the drain waits 10 s for the heads,
+and then says that the worker may be switched off but work may have been lost. A repetition that comes after the heads does not look at them again.
+`TestADrainDoesNotWaitForAnotherWorkersHead` and `TestADrainDoesNotVouchForADeadWorkerWhileAHeadIsUnread` fail without this.

@@ -25,7 +25,7 @@ func (svc drainService) cordon(ctx context.Context, try *attempt, names, next []
 	if len(names) == 0 {
 		return rpc.Errorf(connect.CodeInvalidArgument, "no node is named: name at least one worker")
 	}
-	if err := svc.informed(ctx); err != nil {
+	if err := svc.awaitIndex(ctx, svc.usable); err != nil {
 		return err
 	}
 	svc.do(func(now time.Duration) {

@@ -38,6 +38,8 @@ type drain struct {
 	residents map[string]map[string]uint64
 	// lost has the same for the actors that were no longer there when the call arrived.
 	lost map[string]map[string]uint64
+	// blind says that it began while some actors had no record, as their heads could not be read.
+	blind bool
 	// remaining holds the names of the actors that have not left, and why.
 	remaining   map[string]string
 	connections drainedConnections
@@ -184,6 +186,10 @@ func (d *drain) force(ctx context.Context) (empty bool, err error) {
 // conclude sends the last message, and fails if work was lost or actors remain.
 func (d *drain) conclude(ctx context.Context, empty bool) error {
 	last := proto.CloneOf(d.sent)
+	var unseen error
+	if d.blind {
+		unseen = d.findLostUnread(ctx)
+	}
 	lost, unread := d.losses(ctx, empty)
 	d.term.do(d.surveyLeftLocked)
 	last.Lost, last.Ended = lost, d.connections.describe()
@@ -205,6 +211,8 @@ func (d *drain) conclude(ctx context.Context, empty bool) error {
 		return rpc.Errorf(connect.CodeAborted, "%s may be switched off, but work was lost: %s", nodes, strings.Join(problems, "; "))
 	case len(d.connections.early) > 0:
 		return rpc.Errorf(connect.CodeAborted, "%s may be switched off, but connections were lost: %s", nodes, strings.Join(d.connections.early, "; "))
+	case unseen != nil:
+		return rpc.Errorf(connect.CodeAborted, "%s may be switched off, but work may have been lost: the heads of some actors cannot be read", nodes)
 	}
 	return unread
 }

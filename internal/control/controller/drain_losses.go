@@ -19,15 +19,52 @@ import (
 // findLost looks for the actors that the workers have lost, or were losing, between the call's start and its arrival.
 func (d *drain) findLost(ctx context.Context, deadline time.Time) error {
 	t, began := d.term, startOf(ctx)
-	if err := t.informed(ctx); err != nil || d.earlier != nil {
+	if err := t.awaitIndex(ctx, t.usable); err != nil {
 		return err
 	}
-	since := began.earliest.Add(slack)
-	if since.Before(t.start) && began.latest.Add(slack).After(t.start) {
+	if d.blind = !isClosed(t.indexed); d.earlier != nil {
+		return nil
+	}
+	if began.earliest.Add(slack).Before(t.start) && began.latest.Add(slack).After(t.start) || d.unaccounted(began.earliest) && !d.unaccounted(began.latest) {
 		if err := began.narrow(); err != nil { // That is less work.
 			return err
 		}
 	}
+	err := d.readLost(ctx)
+	if err != nil && connect.CodeOf(err) == connect.CodeUnknown && time.Now().Before(deadline) { // A drain outwaits the store.
+		return rpc.Errorf(connect.CodeUnavailable, "the drain has not begun, as the store does not answer: %w", err)
+	}
+	return err
+}
+
+// unaccounted reports whether the workers may have lost, in a call that began then, an actor whose head cannot be read.
+func (d *drain) unaccounted(began time.Time) (doubt bool) {
+	t := d.term
+	t.look(func(now time.Duration) {
+		doubt = d.blind && slices.ContainsFunc(d.nodes, func(node string) bool { return t.sched.Unaccounted(now, node, began.Add(slack).Sub(t.start)) })
+	})
+	return doubt
+}
+
+// findLostUnread ends a drain that began while some heads could not be read. It needs those only if the workers may have lost their actors.
+func (d *drain) findLostUnread(ctx context.Context) error {
+	t := d.term
+	var unread int
+	doubt := d.unaccounted(startOf(ctx).earliest)
+	if t.look(func(time.Duration) { _, unread, _ = t.sched.Unindexed() }); unread > 0 && !doubt {
+		return nil
+	}
+	if err := t.informed(ctx); err != nil {
+		return err
+	}
+	err := d.readLost(ctx)
+	t.do(func(now time.Duration) { d.enlistLocked(now) })
+	return err
+}
+
+// readLost notes the actors whose heads tell of a loss on the workers since the call's start.
+func (d *drain) readLost(ctx context.Context) error {
+	t, since := d.term, startOf(ctx).earliest.Add(slack)
 	var ids []string
 	t.look(func(time.Duration) {
 		if ids = t.epochs.changedSince(since); since.Before(t.start) { // Only their heads know what earlier leaders did.
@@ -37,7 +74,7 @@ func (d *drain) findLost(ctx context.Context, deadline time.Time) error {
 	var mu sync.Mutex
 	d.lost = map[string]map[string]uint64{}
 	drained := func(l snapshot.Loss) bool { return slices.Contains(d.nodes, l.Node) }
-	err := t.eachHead(ctx, ids, func(h snapshot.Head) error {
+	return t.eachHead(ctx, ids, func(h snapshot.Head) error {
 		first, err := t.firstLoss(ctx, h, drained)
 		if first == nil && drained(h.Loss()) {
 			first = new(h.Loss())
@@ -52,10 +89,6 @@ func (d *drain) findLost(ctx context.Context, deadline time.Time) error {
 		}
 		return err
 	})
-	if err != nil && connect.CodeOf(err) == connect.CodeUnknown && time.Now().Before(deadline) { // A drain outwaits the store.
-		return rpc.Errorf(connect.CodeUnavailable, "the drain has not begun, as the store does not answer: %w", err)
-	}
-	return err
 }
 
 // losses returns by name how far those residents went back that lost an instance on a drained worker.

@@ -181,6 +181,6 @@ func renewalOf(m *v1.RenewRequest) placement.Renewal {
 	return placement.Renewal{
 		Owner: lease.Owner{Node: m.Owner.GetNode(), Lease: m.Owner.GetLease()}, Seq: m.StoreSeq, Address: m.Address,
 		Capacity: placement.Capacity{Memory: m.MemoryBytes, MemoryFree: m.MemoryFreeBytes, Disk: m.DiskBytes, DiskFree: m.DiskFreeBytes, CPUs: int(m.Cpus), StoreAway: m.StoreAway, Leaving: m.Leaving, Level: int(m.Level)},
-		Report:   reportOf(m.Report), Features: string(m.Features), Floor: int(m.Floor),
+		Report:   reportOf(m.Report), Features: string(m.Features), Floor: int(m.Floor), Calm: time.Duration(m.CalmMs) * time.Millisecond,
 	}
 }

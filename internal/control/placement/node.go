@@ -72,6 +72,8 @@ type tenure struct {
 	standbys actorSet
 	// drops wait for it to be heard again.
 	drops []Command
+	// watched, once it has reported, is from when on the term knows of every instance that it has lost.
+	watched *time.Duration
 	// spent has the epochs that it will never run again, by ID.
 	spent map[string]Instance
 	// silent says that it has missed renewals, and covered that its actors may have standbys for that.
@@ -108,6 +110,8 @@ type Renewal struct {
 	Features string
 	// Floor is the highest [Scheduler.Floor] that the worker has been told of.
 	Floor int
+	// Calm is for how long before Report the worker has had this lease, and lost no instance.
+	Calm time.Duration
 }
 
 // A Report lists all that runs under one lease. Versions start at 1.
@@ -232,6 +236,7 @@ func (s *Scheduler) Renew(now time.Duration, r Renewal) (state lease.State, vers
 	if r.Report != nil {
 		n.features = r.Features
 		s.report(t, r.Report)
+		t.watch(now - r.Calm)
 	}
 	s.raiseFloor(r.Floor)
 	if !answered && s.answers(t) || leaving != n.Leaving {

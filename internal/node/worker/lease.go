@@ -175,6 +175,7 @@ func (w *worker) attempt(ctx context.Context, a lease.Attempt) (lease.Verdict, e
 	cordon := w.lives.node.Cordon()
 	if w.known != w.version && w.tenure.lease == a.Lease {
 		req.Report = w.reportLocked()
+		req.CalmMs = time.Since(w.calm.since).Milliseconds()
 	}
 	if req.Report.GetLease() != a.Lease { // That of an inherited lease waits until its actors have been found.
 		req.Report = nil

@@ -97,6 +97,7 @@ type worker struct {
 	// version counts the changes of the report, and known is the one that the leader has.
 	// It starts above that of every earlier process, whose lease this one may renew.
 	version, known uint64
+	calm           calm
 }
 
 // Run serves until ctx ends. The actors outlive it, for the next worker in Dir to find,
