@@ -8,9 +8,10 @@
 
 **Cost:** one read for each instance that ends.
 
-**Left:** a worker that stops for good within those 15 s leaves the packs.
-
 **Test:** `TestAnUploadThatLandsAfterARemovalIsDeleted` covers the sweep, and the case its call by the worker.
 
 **Attempt to break it.** No test of the project's covered the worker's call. `TestAWorkerDeletesWhatItsRemovedActorHasUploadedLate` does, and fails without it.
-A worker that is killed within the 15 s leaves the packs even if it starts again: `TestKnownALateUploadIsDeletedThoughItsWorkerDies`.
+A worker that was killed within the 15 s left the packs, even if it started again.
+
+**Second fix.** 15 s after any lease has begun or ended, in each new term, and every six hours, the leader lists `data/` and sweeps each removed actor that it finds there. That needs no state, and also frees what earlier releases have left.
+It costs a listing of all objects, for a twentieth of the time at most. `TestALateUploadIsDeletedThoughItsWorkerDies` fails without it.

@@ -15,3 +15,7 @@ A leader grants, commands and answers about actors only once one of them has vou
 
 The price: after all controllers have restarted, they are away until the store answers. A backup passes for new only if all that it lacks was written during an outage of the store, when no lease can be closed and no head changed,
 or in the last 200 ms before all controllers stopped.
+
+Such a backup hid an actor that was made and suspended in those 200 ms, or while only the count could not be written. So a new actor's head is now written only once the store has the count of its record, which adds a read and a swap to `run` and `fork`.
+Looking at all heads after each restart was the other way, but `ls` would have had to wait for every tombstone. Such a backup can still lack a last suspension, resumption or removal; the actor is then listed, and the call can be made again.
+`TestABackupOfEtcdThatIsJustBehindHidesNoActor` fails without the wait.

@@ -234,7 +234,7 @@ func TestAnUploadThatLandsAfterARemovalIsDeleted(t *testing.T) {
 		store, repo, a := newActor(t)
 		a.write("m", 0, 10, 1)
 		must(t, errors.Join(repo.Remove(bg, "a"), repo.Sweep(bg, "a")))
-		time.AfterFunc(strayTime/2, func() {
+		time.AfterFunc(StrayTime/2, func() {
 			if _, err := a.upload(bg); err != nil {
 				t.Error(err)
 			}

@@ -35,13 +35,13 @@ func (r *Repo) Sweep(ctx context.Context, id string) error {
 	return r.sweep(ctx, r.warrant(h, func(Head) bool { return true }), keys, h, h.manifests(), nil, h.running)
 }
 
-// strayTime is how long after its caller has given it up an upload may still land.
-const strayTime = 15 * time.Second
+// StrayTime is how long after its caller has given it up an upload may still land.
+const StrayTime = 15 * time.Second
 
 // SweepStrays is for an instance that has just ended. If its actor turns out to have been removed, it deletes the uploads
 // that landed after that removal's sweep. It waits for them, and waits out an outage of the store until ctx ends.
 func (r *Repo) SweepStrays(ctx context.Context, id string) error {
-	if err := timers.Sleep(ctx, strayTime); err != nil {
+	if err := timers.Sleep(ctx, StrayTime); err != nil {
 		return err
 	}
 	return retry.Do(ctx, time.Second, time.Minute, func() error {

@@ -3,7 +3,9 @@ package snapshot
 import (
 	"context"
 	"errors"
+	"iter"
 	"slices"
+	"strings"
 )
 
 // Stored adds up the objects of one actor. Those that it shares with its parent are the parent's.
@@ -15,6 +17,20 @@ func (r *Repo) Stored(ctx context.Context, id string) (bytes int64, _ error) {
 		bytes += o.Size
 	}
 	return bytes, nil
+}
+
+// Holders yields the ID of every actor that has objects, removed or not, and stops after an error. It lists all of those objects.
+func (r *Repo) Holders(ctx context.Context) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		last := ""
+		for o, err := range r.store.List(ctx, dataRoot) {
+			id, _, _ := strings.Cut(strings.TrimPrefix(o.Key, dataRoot), "/")
+			if (id != last || err != nil) && !yield(id, err) {
+				return
+			}
+			last = id
+		}
+	}
 }
 
 // RemovedAncestors returns the actors that are gone, and whose objects are still stored because this fork may share them.

@@ -137,6 +137,9 @@ func (svc createService) create(ctx context.Context, try *attempt, actor spec.Ac
 	}
 	if fresh {
 		if err = svc.sync(ctx); err == nil {
+			err = svc.serial.awaitStore(ctx) // Or a backup of etcd without this record could pass for new.
+		}
+		if err == nil {
 			err = write(id, actor)
 		}
 		if err != nil {

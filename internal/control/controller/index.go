@@ -26,6 +26,8 @@ const (
 	memberKeys = indexPrefix + "members/"
 	haltedKey  = indexPrefix + "halted"
 	serialKey  = indexPrefix + "serial"
+	// recoveryKey names the last recovery of the store since which all heads have been looked at.
+	recoveryKey = indexPrefix + "recovery"
 	// completeKey says that every head in the store has its record.
 	completeKey = indexPrefix + "complete"
 )
@@ -52,6 +54,7 @@ type index struct {
 	members  []member
 	complete bool
 	serial   uint64
+	recovery string
 }
 
 func (s *server) loadIndex(ctx context.Context) (*index, error) {
@@ -119,6 +122,8 @@ func (x *index) add(key string, value []byte) error {
 		return json.Unmarshal(value, &x.Halted)
 	case key == serialKey:
 		return json.Unmarshal(value, &x.serial)
+	case key == recoveryKey:
+		return json.Unmarshal(value, &x.recovery)
 	case key == completeKey:
 		return json.Unmarshal(value, &x.complete)
 	}

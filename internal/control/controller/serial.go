@@ -11,7 +11,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/stet-run/stet/internal/base/retry"
-	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
@@ -35,17 +34,21 @@ type indexSerial struct {
 	trusted, outdated chan struct{}
 	// blank says that the term began with no index.
 	blank bool
-	// written wakes the goroutine that tells the store.
-	written chan struct{}
+	// written wakes the goroutine that tells the store, and awaited cuts its rest short.
+	written, awaited chan struct{}
 
 	mu sync.Mutex
 	// last is in etcd, and the next write comes after floor.
 	last, floor uint64
+	// stored is in the store, and told is closed when that rises.
+	stored uint64
+	told   chan struct{}
 }
 
 func newIndexSerial(x *index) *indexSerial {
 	s := &indexSerial{
 		trusted: make(chan struct{}), outdated: make(chan struct{}), written: make(chan struct{}, 1),
+		awaited: make(chan struct{}, 1), told: make(chan struct{}),
 		blank: !x.complete && len(x.Actors)+len(x.Leases) == 0, last: x.serial,
 	}
 	if s.blank {
@@ -101,7 +104,11 @@ func (s *indexSerial) count(entries []entry, commit func([]entry) error) error {
 func (s *indexSerial) mirror(ctx context.Context, store blob.Store) {
 	for {
 		_ = retry.Do(ctx, 50*time.Millisecond, 500*time.Millisecond, func() error { return s.swap(ctx, store) }) // It ends only with ctx.
-		if timers.Sleep(ctx, serialRest) != nil || await(ctx, s.written) != nil {
+		select {
+		case <-time.After(serialRest):
+		case <-s.awaited:
+		}
+		if await(ctx, s.written) != nil {
 			return
 		}
 	}
@@ -116,11 +123,35 @@ func (s *indexSerial) swap(ctx context.Context, store blob.Store) error {
 	}
 	stored, _ := strconv.ParseUint(string(data), 10, 64) // There is none at first.
 	s.witness(stored)
-	if last := s.vouch(); last > stored {
-		_, err := store.Put(ctx, serialObject, strconv.AppendUint(nil, last, 10), blob.Condition{Absent: etag == "", ETag: etag})
-		return err
+	last := s.vouch()
+	if last > stored {
+		if _, err := store.Put(ctx, serialObject, strconv.AppendUint(nil, last, 10), blob.Condition{Absent: etag == "", ETag: etag}); err != nil {
+			return err
+		}
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	close(s.told)
+	s.stored, s.told = last, make(chan struct{})
 	return nil
+}
+
+// awaitStore returns once the store would show up any backup that lacks the writes which have been made so far.
+func (s *indexSerial) awaitStore(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	for wanted := s.vouch(); ; {
+		s.mu.Lock()
+		stored, told := s.stored, s.told
+		s.mu.Unlock()
+		if stored >= wanted {
+			return nil
+		}
+		signal(s.awaited)
+		if err := await(ctx, told); err != nil {
+			return err
+		}
+	}
 }
 
 // emptyIndex returns why the term ends.

@@ -23,6 +23,8 @@ type term struct {
 	// warm is closed once workers have reported, and indexed once every actor has its record, unless its head is damaged.
 	// Usable is closed before that if the store keeps failing for some heads: the other actors can then be served.
 	warm, usable, indexed chan struct{}
+	// leasesChanged tells of a lease that has a new state.
+	leasesChanged chan struct{}
 	// queued tells the writer that next is not empty.
 	queued   chan struct{}
 	timer    *time.Timer
@@ -68,6 +70,7 @@ func (s *server) lead(ctx context.Context, revision int64) error {
 		sched:    placement.New(0, placement.Config{Index: x.Index, Missing: missingFeatures(), Seed: rand.Uint64()}),
 		inFlight: map[uint64]context.CancelFunc{}, changes: map[string]chan struct{}{},
 		watchers: map[*routeWatcher]bool{}, members: map[string]*presence{}, epochs: epochLog{}, serial: newIndexSerial(x),
+		leasesChanged: make(chan struct{}, 1),
 	}
 	t.quotas, t.lifetimes.start = &quotaService{term: t}, t.start
 	for _, r := range x.Actors {
@@ -81,6 +84,8 @@ func (s *server) lead(ctx context.Context, revision int64) error {
 	go t.loadRequests()
 	go t.keepTime()
 	go t.tellFollowers()
+	go t.collectStrays()
+	go t.followRecoveries(x.recovery)
 	if vouched := s.vouched.Load(); vouched != 0 {
 		t.serial.witness(vouched)
 	}
@@ -119,6 +124,7 @@ func (t *term) do(f func(now time.Duration)) {
 	t.timer.Reset(t.sched.Next() - now)
 	for _, c := range ready.Leases {
 		slog.Info("lease", "node", c.Owner.Node, "lease", c.Owner.Lease, "state", c.State)
+		signal(t.leasesChanged)
 	}
 	for _, name := range ready.Retired {
 		t.next.commands = append(t.next.commands, func() { t.retire(name) })

@@ -1,0 +1,108 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+// This file looks in the store for what no record of the index answers for.
+
+const (
+	// straysAnyway is for an upload whose worker has had no lease since it was given up.
+	straysAnyway = 6 * time.Hour
+	// straysRest is how many times as long as a search has taken the next is put off.
+	straysRest   = 20
+	recoveryPoll = 3 * time.Second
+)
+
+// collectStrays deletes the uploads that have landed after their actor's removal. Their worker does that too, if it lives
+// long enough. So there is a search whenever a lease has begun or ended, which may also have been before this term.
+func (t *term) collectStrays() {
+	if await(t.ctx, t.usable) != nil {
+		return
+	}
+	for timers.Sleep(t.ctx, snapshot.StrayTime) == nil {
+		began := time.Now()
+		err := t.search(t.repo.Holders(t.ctx))
+		if timers.Sleep(t.ctx, min(straysRest*time.Since(began), time.Hour)) != nil {
+			return
+		}
+		wait := straysAnyway
+		if err != nil {
+			slog.Warn("cannot look for what removed actors have left", "error", err)
+			wait = time.Minute
+		}
+		select {
+		case <-t.leasesChanged:
+		case <-time.After(wait):
+		case <-t.ctx.Done():
+		}
+	}
+}
+
+// followRecoveries lists again the actors whose removal a recovery of the store has undone. Searched names the last that was followed.
+func (t *term) followRecoveries(searched string) {
+	if await(t.ctx, t.usable) != nil {
+		return
+	}
+	for rest := recoveryPoll; timers.Sleep(t.ctx, rest) == nil; {
+		began := time.Now()
+		ctx, cancel := context.WithTimeout(t.ctx, storeTimeout)
+		last, err := t.repo.LastRecovery(ctx)
+		cancel()
+		if rest = recoveryPoll; err != nil || last == searched {
+			continue
+		}
+		if err := t.search(t.repo.IDs(t.ctx)); err != nil {
+			slog.Warn("cannot look for the actors that a recovery has brought back", "error", err)
+			rest += time.Since(began)
+			continue
+		}
+		searched = last
+		t.do(func(time.Duration) { t.next.entries = append(t.next.entries, entry{key: recoveryKey, value: last}) })
+	}
+}
+
+// search takes each ID that the scheduler does not know. It frees a removed actor's storage, and returns once any other has its record.
+func (t *term) search(ids iter.Seq2[string, error]) error {
+	var group errgroup.Group
+	group.SetLimit(16)
+	for id, err := range ids {
+		var known bool
+		if t.look(func(now time.Duration) { _, known = t.sched.View(now, id) }); !known {
+			group.Go(func() error {
+				if err != nil {
+					return err
+				}
+				return t.settleStray(id)
+			})
+		}
+	}
+	return group.Wait()
+}
+
+func (t *term) settleStray(id string) error {
+	ctx, cancel := context.WithTimeout(t.ctx, time.Minute)
+	defer cancel()
+	h, err := t.repo.Head(ctx, id)
+	if err == nil && h.State == snapshot.Removed {
+		err = t.repo.Sweep(ctx, id)
+	} else if err == nil {
+		t.do(func(time.Duration) { t.sched.Discover(id) })
+		for waits := true; waits && err == nil; err = timers.Sleep(ctx, 20*time.Millisecond) {
+			t.look(func(time.Duration) { waits = t.sched.Unadopted(id) })
+		}
+	}
+	if errors.Is(err, snapshot.ErrNotFound) || errors.Is(err, snapshot.ErrCorrupt) { // That is for fsck.
+		return nil
+	}
+	return err
+}

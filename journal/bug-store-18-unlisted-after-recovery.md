@@ -1,0 +1,12 @@
+# An actor whose `rm` a recovery had lost was not listed
+
+**How it showed.** After `node recover` its head and objects were back, but nobody could remove it again.
+
+**Cause.** The controllers looked at all heads only when they had no index.
+
+**Fix.** The leader reads `recovery` every 3 s. If that differs from the name in its index, it adopts each living head that it does not know, sweeps each tombstone, and then notes the name.
+Such an actor is listed, and runs again if its head says so, as after a rebuild of the index.
+
+**Cost.** One read every 3 s, and one of each tombstone after a recovery. Older controllers ignore the new key.
+
+**Tests.** `TestAnActorWhoseRemovalARecoveryLosesIsListedAgain` and `TestAHeadThatARecoveryBringsBackIsListed` fail without it.
