@@ -7,7 +7,7 @@ the block server's own `pwrite` reclaims, meets a page of its volume, and waits 
 
 **Fix.** Every thread of a block server sets `PR_SET_IO_FLUSHER`, which is made for this: its allocations then never enter a file system. It also asks to be the last that is killed for memory.
 
-Both need `CAP_SYS_RESOURCE`, which the packaged unit has. Without it, under a limit of version 1 that is below the machine's memory, a worker and `stet up` refuse to start.
+Both need `CAP_SYS_RESOURCE`, which the packaged unit has. Without it, under a limit of version 1 that is below the machine's memory, a worker and `stet up` refuse to start. `STET_UNDER_MEMORY_LIMIT=1` overrides that, for a container whose limit its user cannot change.
 
 **Cost.** Such a worker used to run until it met the limit. If the limit cannot be read, it starts.
 

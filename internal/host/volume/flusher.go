@@ -17,13 +17,16 @@ func protect() {
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("-999"), 0)
 }
 
+const riskVariable = "STET_UNDER_MEMORY_LIMIT"
+
 // CheckLimits returns an error if the caller's block servers could deadlock. Under a memory limit of
 // cgroup version 1, whoever needs memory waits for pages that are being written, unless it is protected.
 func CheckLimits() error { return checkLimit(cgroup.LegacyLimitAbove(), mayProtect()) }
 
 func checkLimit(limit int64, protected bool) error {
-	if limit > 0 && !protected {
-		return fmt.Errorf("a cgroup of version 1 holds the worker and its actors to %d MiB, and it lacks CAP_SYS_RESOURCE: reaching that limit can hang the machine", limit>>20)
+	if limit > 0 && !protected && os.Getenv(riskVariable) != "1" {
+		return fmt.Errorf("a cgroup of version 1 holds the worker and its actors to %d MiB, and it lacks CAP_SYS_RESOURCE: "+
+			"reaching that limit can hang the machine (%s=1 accepts that risk)", limit>>20, riskVariable)
 	}
 	return nil
 }

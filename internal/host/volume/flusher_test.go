@@ -28,6 +28,9 @@ func TestAServerNeverWaitsForWritebackToGetMemory(t *testing.T) {
 }
 
 func TestOnlyALimitWithoutProtectionIsRefused(t *testing.T) {
+	t.Setenv(riskVariable, "1")
+	check(t, checkLimit(1<<30, false))
+	t.Setenv(riskVariable, "")
 	check(t, errors.Join(checkLimit(0, false), checkLimit(0, true), checkLimit(1<<30, true)))
 	if checkLimit(1<<30, false) == nil {
 		t.Error("a limit that can hang the machine is accepted")
