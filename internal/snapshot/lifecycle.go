@@ -1,10 +1,7 @@
 package snapshot
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -138,37 +135,4 @@ func (r *Repo) Rollback(ctx context.Context, seen Head, generation uint64) (Head
 
 func (h Head) has(k Kept) bool {
 	return slices.ContainsFunc(h.Kept, func(o Kept) bool { return o.Generation == k.Generation && o.Manifest == k.Manifest })
-}
-
-// Fork makes a suspended actor that starts from a kept generation of another (0 for
-// its newest) and shares that one's objects. It is safe to repeat.
-func (r *Repo) Fork(ctx context.Context, id string, generation uint64, newID string, actor spec.Actor) (Head, error) {
-	var source Kept
-	parent, err := r.update(ctx, id, func(h *Head, _ bool) (err error) {
-		if i := slices.IndexFunc(h.Pins, func(p Pin) bool { return p.Child == newID }); i >= 0 {
-			source.Manifest = h.Pins[i].Manifest
-			return errDone
-		}
-		if source, err = h.restorable(generation); err != nil {
-			return err
-		}
-		h.Pins = append(h.Pins, Pin{Child: newID, Manifest: source.Manifest, At: time.Now()})
-		h.aside = true
-		return nil
-	})
-	if err != nil {
-		return Head{}, fmt.Errorf("pin: %w", err)
-	}
-	m, err := r.manifest(ctx, source.Manifest)
-	if err != nil {
-		return Head{}, err
-	}
-	child := Head{ID: newID, Spec: actor, State: Suspended, Due: true, Parent: id, Recovery: parent.Recovery, Needs: m.Needs, Generation: max(source.Generation, m.Generation) - 1}
-	child.FirstName = cmp.Or(parent.FirstName, parent.Spec.Name)
-	child.push(Kept{CutAt: m.CutAt, Manifest: source.Manifest})
-	h, err := r.create(ctx, child)
-	if err == nil || errors.Is(err, ErrExists) && h.Parent == id && h.State != Removed {
-		return r.settleFork(ctx, h, parent)
-	}
-	return h, err
 }

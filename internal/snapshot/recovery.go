@@ -150,10 +150,13 @@ func (r *Repo) Repin(ctx context.Context, id, recovery string) error {
 // has not seen it. So it marks the fork, or calls it off if the pin is lost.
 func (r *Repo) settleFork(ctx context.Context, child, pinned Head) (Head, error) {
 	parent, err := r.read(ctx, pinned.ID)
-	switch {
-	case err != nil || parent.etag != "" && parent.Recovery == child.Recovery:
+	if err != nil || parent.etag != "" && parent.Recovery == child.Recovery {
 		return child, err
-	case slices.ContainsFunc(parent.Pins, func(p Pin) bool { return p.Child == child.ID }):
+	}
+	switch held, err := r.holdsPin(ctx, parent.Head, child); {
+	case err != nil:
+		return child, err
+	case held:
 		return r.Mark(ctx, child.ID, cmp.Or(parent.Recovery, child.Recovery))
 	case child.Epoch > 0 || child.Recovery != pinned.Recovery:
 		return child, nil

@@ -195,13 +195,16 @@ func (h Head) manifests() (refs []Ref) {
 
 // leaveParent frees what a fork that shares nothing any more had pinned.
 func (r *Repo) leaveParent(ctx context.Context, h Head) error {
-	if err := r.unpin(ctx, h.Parent, h.ID); err != nil {
+	err := r.unpin(ctx, h.Parent, h.ID)
+	if err == nil {
+		err = r.Sweep(ctx, h.Parent)
+	} else if errors.Is(err, ErrNotFound) { // A recovery has lost that head.
+		err = nil
+	}
+	if err != nil {
 		return err
 	}
-	if err := r.Sweep(ctx, h.Parent); err != nil {
-		return err
-	}
-	_, err := r.update(ctx, h.ID, func(h *Head, _ bool) error {
+	_, err = r.update(ctx, h.ID, func(h *Head, _ bool) error {
 		h.Parent = ""
 		return nil
 	})
@@ -226,13 +229,16 @@ func (r *Repo) dropAbandonedPins(ctx context.Context, h Head) error {
 		if errors.Is(err, ErrNotFound) {
 			child, err = r.create(ctx, Head{ID: pin.Child, State: Removed})
 		}
-		if err != nil && !errors.Is(err, ErrExists) {
-			return err
+		if errors.Is(err, ErrExists) {
+			err = nil
 		}
-		if child.State == Removed && child.Parent == "" {
-			if err := r.unpin(ctx, h.ID, pin.Child); err != nil {
-				return err
-			}
+		if err == nil && child.State == Removed && child.Parent == "" {
+			err = r.unpin(ctx, h.ID, pin.Child)
+		} else if err == nil && pin.relayed() { // Nothing else sweeps one whose forks never came.
+			err = r.Sweep(ctx, pin.Child)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

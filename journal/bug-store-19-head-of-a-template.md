@@ -1,0 +1,12 @@
+# A full store could not change a template with over 6,000 forks
+
+**Cause.** Each fork's pin takes 165 bytes of its parent's head. A head of 1 MiB or more is stored as a large blob, which a full store refuses, so not even a fork's removal could be finished.
+
+**Fix.** Once a head has 64 pins, further pins of a generation that it pins already go to a relay: a tombstone with up to 1,000 of them, which is pinned as one fork. That is the shape of a removed fork with forks of its own,
+so the last release collects and checks it as it is. A relay that has had no pins takes no more, as it may have given up its own. A fork whose parent's head a recovery has lost can now be removed, too.
+
+**Not chosen.** A shorter encoding of the pins. The last release would drop what it does not know, and then delete what forks need.
+
+**Cost.** A read or two more for a fork of such a head, which is no longer swapped for each. A head that has thousands of pins already keeps them until those forks go, and one that is forked at thousands of different generations still grows.
+
+**Tests.** `TestATemplatesHeadStaysSmallHoweverManyForksItHas` fails without the fix. `fork_test.go` also has a relay's end, a fork that never came and a recovery in between.
