@@ -2,6 +2,7 @@ package clustertest
 
 import (
 	"context"
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -29,6 +30,10 @@ func TestADrainDoesNotWaitForAnotherWorkersHead(t *testing.T) {
 	must(c.Suspend(c.ctx, "hidden"))(t)
 	c.hideHead("hidden")
 	c.start("c1")
+	c.eventually("it listens", func() bool { // The call is to begin before the leader has heard from the worker.
+		conn, err := net.Dial("tcp", c.controllers[0])
+		return err == nil && conn.Close() == nil
+	})
 	ctx, cancel := context.WithTimeout(c.ctx, 40*time.Second)
 	defer cancel()
 	check(t, c.Drain(ctx, []string{"w1"}, nil))

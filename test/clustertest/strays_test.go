@@ -48,6 +48,7 @@ func TestABackupOfEtcdThatIsJustBehindHidesNoActor(t *testing.T) {
 			check(t, os.CopyFS(dir, os.DirFS(backup)))
 			c.store.SetFault(nil)
 			c.start("c1")
+			c.awaitReady()
 			equal(t, names(c, c.Client), want)
 		})
 	}
