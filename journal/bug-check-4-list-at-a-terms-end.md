@@ -7,3 +7,5 @@
 **Fix.** `List`, `Inspect` and every call that concludes with an actor fail with `unavailable` then, so the client asks the next leader. It costs nothing.
 
 **Test.** `TestACallThatOutlastsItsLeaderIsAnsweredByTheNext` in `test/clustertest` fails without the fix.
+
+**Attempt to break it.** A second look read each caller of `describe`. The status page fails as the calls do, and keeps nothing. The dating of a loss can err at a term's end, but only towards an error, which then becomes `unavailable`. Nothing broke.

@@ -9,3 +9,6 @@
 **Test.** `TestEarlierHostNamesLeadToTheActor` fails without it. `TestAnAncestorThatLeftNoNoteLeadsToTheActor` and `TestAForkKnowsItsOldestAncestorsName` cover the head's name. `fork-hostname.sh` passes.
 
 **Attempt to break it.** A second look read the fix, and ran the case and the test again. It found nothing new.
+
+**Attempt to break the head's name.** An actor of the released version was upgraded, and forked at its old generation. The name still resolved after a fork of that fork, a move, a suspension, the removal of both ancestors,
+a fork that took the first name again, and one named `localhost`. Every edit of a head but a removal keeps the field. Nothing broke.
