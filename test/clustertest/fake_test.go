@@ -128,6 +128,8 @@ type fakeInstance struct {
 	server       *portServer
 	ctx          context.Context
 	end          context.CancelCauseFunc
+	// departing is set from a Round until a Thaw.
+	departing atomic.Bool
 
 	mu    sync.Mutex // Held for all of the last cut.
 	state fakeState
@@ -263,11 +265,21 @@ func (in *fakeInstance) Checkpoint(ctx context.Context, name string) (uint64, er
 	return in.save(ctx, snapshot.CommitOptions{Name: name})
 }
 
-func (in *fakeInstance) Carry(*sockets.Carry)                            {}
-func (in *fakeInstance) Arrived() []sockets.End                          { return nil }
-func (in *fakeInstance) NetNS() (*os.File, error)                        { return nil, errors.ErrUnsupported }
-func (in *fakeInstance) Rehearsal() bool                                 { return false }
-func (in *fakeInstance) Round(context.Context, bool, actor.Beside) error { return nil }
+func (in *fakeInstance) Arrived() []sockets.End   { return nil }
+func (in *fakeInstance) NetNS() (*os.File, error) { return nil, errors.ErrUnsupported }
+func (in *fakeInstance) Rehearsal() bool          { return false }
+
+func (in *fakeInstance) Round(context.Context, bool, actor.Beside) error {
+	in.departing.Store(true)
+	return nil
+}
+
+// Carry holds its caller to the real one's rule.
+func (in *fakeInstance) Carry(*sockets.Carry) {
+	if !in.departing.Load() {
+		in.end(errors.New("told what to carry while a routine cut may be under way"))
+	}
+}
 
 func (in *fakeInstance) Fence(context.Context) error {
 	in.host.leases.Delete(in.ID())
@@ -299,6 +311,7 @@ func (in *fakeInstance) Exit(ctx context.Context, code int) error {
 }
 
 func (in *fakeInstance) Thaw(_ context.Context, head snapshot.Head) error {
+	in.departing.Store(false)
 	in.host.leases.Store(in.ID(), head.Owner.Lease)
 	in.abandon()
 	in.host.mu.Lock()

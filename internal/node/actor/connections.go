@@ -8,7 +8,7 @@ import (
 )
 
 // Carry has the [Instance.Cut] that follows keep the actor's connections to the outside.
-// Call it after a Round, and with nil before a Thaw.
+// Call it after a Round, and then with nil before the Thaw.
 func (in *parts) Carry(c *sockets.Carry) { in.tree.Carry(c) }
 
 // Arrived returns, once, the worker's ends of the connections that a move has brought. The caller must close them.

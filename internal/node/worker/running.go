@@ -13,6 +13,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/sockets"
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
@@ -38,6 +39,8 @@ type running struct {
 	usage     usage // Guarded by worker.mu.
 	traffic
 	idleness idleness
+	// carry is what it was last told to carry. Only steps use it.
+	carry *sockets.Carry
 
 	// attached has the attachment of each command that has one.
 	attached sync.Map
@@ -95,3 +98,11 @@ func (r *running) explain(code connect.Code, err error) error {
 
 // text makes a message, which may quote an actor's file names, fit for the API's strings.
 func text(s string) string { return strings.ToValidUTF8(s, "\uFFFD") }
+
+// Carry tells the instance only of a change. A thaw that follows no last cut may come during a routine one.
+func (r *running) Carry(c *sockets.Carry) {
+	if r.carry != c {
+		r.carry = c
+		r.Instance.Carry(c)
+	}
+}
