@@ -12,12 +12,12 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/stet-run/stet/internal/base/loopback"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/blobdir"
@@ -60,17 +60,11 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// reserveSubnet returns the start of loopback addresses that no other cluster has, also in another process.
 func reserveSubnet(t testing.TB) string {
-	for {
-		subnet := fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250))
-		mark, err := net.Listen("tcp", subnet+"254:9899")
-		if !errors.Is(err, syscall.EADDRINUSE) {
-			must(mark, err)
-			t.Cleanup(func() { mark.Close() })
-			return subnet
-		}
-	}
+	subnet, reservation, err := loopback.Reserve()
+	must(reservation, err)
+	t.Cleanup(func() { reservation.Close() })
+	return subnet
 }
 
 // newCluster describes a store whose founders are not started yet.
