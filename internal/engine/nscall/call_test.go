@@ -97,12 +97,18 @@ var relay = NewJob("relay", func(suffix string, fds []int) (int, error) {
 func TestKeeperFinishesWithoutItsCaller(t *testing.T) {
 	in, proceed, errIn := os.Pipe()
 	result, out, errOut := os.Pipe()
+	shielded, latch, errLatch := os.Pipe()
 	conn, err := keeper.Conn(time.Minute)
-	if err := errors.Join(err, errIn, errOut); err != nil {
+	if err := errors.Join(err, errIn, errOut, errLatch); err != nil {
 		t.Fatal(err)
 	}
 	defer result.Close()
-	err = errors.Join(relay.ask(conn, " after", []int{int(in.Fd()), int(out.Fd())}), conn.Close(), in.Close(), out.Close())
+	defer keeper.Kill(conn)
+	err = errors.Join(relay.ask(conn, " after", []int{int(in.Fd()), int(out.Fd())}, int(latch.Fd())), conn.Close(), in.Close(), out.Close(), latch.Close())
+	defer shielded.Close()
+	if n, _ := unix.Poll([]unix.PollFd{{Fd: int32(shielded.Fd())}}, 100); n > 0 {
+		t.Error("the shield's latch was closed before the job's end")
+	}
 	_, errWrite := proceed.WriteString("before")
 	got, errRead := io.ReadAll(result)
 	if err := errors.Join(err, errWrite, errRead, proceed.Close()); err != nil || string(got) != "before after" {

@@ -108,13 +108,15 @@ func (e *Batch) pin(p unsafe.Pointer) uintptr {
 	return uintptr(p)
 }
 
-// A Shield keeps the actor from running while f does, and for a while longer if the
-// caller dies. [tracee.Process.Shield] is one.
-type Shield func(f func() error) error
+// A Shield keeps the actor from running while f does. If the caller dies, it does so for as long as
+// any process has the descriptor latch, unless that is -1. [tracee.Process.Shield] is one.
+type Shield func(f func(latch int) error) error
 
 // Run makes the calls behind the shield. Its error is not about any one of them.
 // It may be called once.
-func (e *Batch) Run(shield Shield) error { return shield(e.run) }
+func (e *Batch) Run(shield Shield) error {
+	return shield(func(int) error { return e.run() }) // Its process shares the latch.
+}
 
 func (e *Batch) run() error {
 	steps := e.link()

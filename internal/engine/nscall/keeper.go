@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/fxamacker/cbor/v2"
@@ -14,7 +15,7 @@ import (
 )
 
 // MaxFDs is how many descriptors a job can take.
-const MaxFDs = helper.MaxFDs
+const MaxFDs = helper.MaxFDs - 1
 
 // ErrStarting is returned until the keeper is ready. Its start takes too long for a pause.
 var ErrStarting = fmt.Errorf("the keeper is starting: %w", tracee.ErrBusy)
@@ -33,6 +34,8 @@ type Job[In, Out any] struct{ name string }
 type request struct {
 	Job string
 	In  cbor.RawMessage
+	// Own is how many of the descriptors are the job's. The shield's latch may follow them.
+	Own int
 }
 
 type reply[Out any] struct {
@@ -63,8 +66,8 @@ func (j Job[In, Out]) Run(shield Shield, in In, fds ...int) (out Out, err error)
 	} else if err != nil {
 		return out, err
 	}
-	err = shield(func() (err error) {
-		if err = j.ask(conn, in, fds); err == nil {
+	err = shield(func(latch int) (err error) {
+		if err = j.ask(conn, in, fds, latch); err == nil {
 			out, err = receive[Out](conn)
 		}
 		return err
@@ -72,13 +75,17 @@ func (j Job[In, Out]) Run(shield Shield, in In, fds ...int) (out Out, err error)
 	return out, err
 }
 
-func (j Job[In, Out]) ask(conn *os.File, in In, fds []int) error {
+func (j Job[In, Out]) ask(conn *os.File, in In, fds []int, latch int) error {
+	own := len(fds)
+	if latch >= 0 {
+		fds = append(slices.Clip(fds), latch)
+	}
 	raw, err := cbor.Marshal(in)
 	if err == nil {
 		err = helper.SendFDs(conn, fds...)
 	}
 	if err == nil {
-		err = cbor.NewEncoder(conn).Encode(request{j.name, raw})
+		err = cbor.NewEncoder(conn).Encode(request{j.name, raw, own})
 	}
 	if err != nil {
 		return fmt.Errorf("ask the keeper: %w", err)
@@ -105,7 +112,7 @@ func serve(conn *os.File) {
 		if len(fds) == 0 || cbor.NewDecoder(conn).Decode(&req) != nil {
 			return
 		}
-		out, err := jobs[req.Job](req.In, fds)
+		out, err := jobs[req.Job](req.In, fds[:min(req.Own, len(fds))])
 		for _, fd := range fds {
 			unix.Close(fd)
 		}

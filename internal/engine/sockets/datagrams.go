@@ -79,7 +79,7 @@ func (c *capture) peekQueue(fd int, com *Common, limit int) (out []piece, err er
 	if com.Type == unix.SOCK_SEQPACKET && com.ShutRead {
 		headers = headers[:1] // a peek past its end would look like an empty packet
 	}
-	err = c.shield(func() error {
+	err = c.shield(func(int) error {
 		for off := 0; ; {
 			for i := range headers {
 				b := c.scratch[i*scratchPerCall:][:scratchPerCall]

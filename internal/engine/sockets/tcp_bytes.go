@@ -85,7 +85,7 @@ func (c *capture) savePair(a, b *tcpSocket) error {
 		return cmp.Or(c.saveInbound(a, back.r.in, nil), c.saveInbound(b, there.r.in, nil))
 	}
 	// Raising the shield takes too long to fit in a quiet moment.
-	return c.shield(func() error {
+	return c.shield(func(int) error {
 		const tries, rest = 8, 250 * time.Microsecond
 		for try := 1; ; try++ {
 			if there, back, err = flows(a, b); err != nil {
@@ -175,7 +175,7 @@ func (c *capture) sequence(t *tcpSocket, queue int) (uint32, error) {
 
 // synBySequence is like tally.syn for the writer, but always right, and slow.
 func (c *capture) synBySequence(f flow) (syn int, err error) {
-	err = c.shield(func() error {
+	err = c.shield(func(int) error {
 		written, err := c.sequence(f.writer, sendQueue)
 		for err == nil {
 			before := f.r.received

@@ -19,7 +19,7 @@ func (c *capture) saveUnqueued(clients []*tcpSocket) error {
 	if len(unqueued) == 0 || len(clients) > mostWaiting {
 		return nil
 	}
-	return c.shield(func() error {
+	return c.shield(func(int) error {
 		for _, t := range unqueued {
 			if err := c.saveSendQueue(t); err != nil {
 				return err

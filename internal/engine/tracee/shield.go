@@ -27,12 +27,13 @@ type shield struct {
 
 // Shield runs f, during which the death of the tracer would leave every thread of the
 // group asleep for another second. That lets a process which outlives the caller put back
-// what f has it change for a moment.
+// what f has it change for a moment. If the deputy lives, it holds the threads besides until no
+// process has the descriptor latch any more. That is -1 if the deputy holds none.
 //
 // It returns [ErrExposed] if the stop has left alone a sleeper that could wake meanwhile.
 // Calls in the group's processes wait until f returns, so f must make none. Shields may
 // overlap and nest.
-func (p *Process) Shield(f func() error) (err error) {
+func (p *Process) Shield(f func(latch int) error) (err error) {
 	if !p.group.allSheltered() {
 		return ErrExposed
 	}
@@ -53,7 +54,15 @@ func (p *Process) Shield(f func() error) (err error) {
 	if err != nil {
 		return err
 	}
-	return f()
+	return f(p.group.latch())
+}
+
+// latch returns the connection to one of the deputy's tracers. They learn of the worker's death from its end, and wait for each other.
+func (g *Group) latch() int {
+	if r, ok := g.tracers[0].port.(*relay); ok && !r.empty() {
+		return r.conn
+	}
+	return -1
 }
 
 // raiseShield occupies every tracer, and points its threads at code that sleeps.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"os/exec"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -37,8 +38,20 @@ func doomedShielder() {
 		log.Fatal(err)
 	}
 	p := g.Procs[0]
+	if len(os.Args) > 3 {
+		tracee.SetShieldTime(time.Millisecond)
+	}
 	if last == 0 {
-		log.Fatal(p.Shield(die))
+		log.Fatal(p.Shield(func(latch int) error {
+			if len(os.Args) > 3 { // An errand that lasts until the end of this process's input.
+				errand := exec.Command("cat")
+				errand.Stdin, errand.ExtraFiles = os.Stdin, []*os.File{os.NewFile(uintptr(latch), "latch")}
+				if err := errand.Start(); err != nil {
+					return err
+				}
+			}
+			return die()
+		}))
 	}
 	tracee.SetShieldTime(time.Millisecond)
 	counting.Store(true)
@@ -46,7 +59,7 @@ func doomedShielder() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	err = errors.Join(orphan.Kill(), p.Shield(func() error { return p.Shield(func() error { return nil }) }))
+	err = errors.Join(orphan.Kill(), p.Shield(func(int) error { return p.Shield(func(int) error { return nil }) }))
 	if _, releaseErr := g.Release(); err != nil || releaseErr != nil {
 		log.Fatal(err, releaseErr)
 	}
@@ -82,4 +95,27 @@ func TestShieldOutlastsItsTracer(t *testing.T) {
 	if v.check("after the shield"); time.Since(began) < time.Second {
 		t.Errorf("the program ran again after %v", time.Since(began))
 	}
+}
+
+func TestShieldLastsAsLongAsASlowErrand(t *testing.T) {
+	v := startVictim(t, "testdata/victim.c")
+	input, finish, err := os.Pipe()
+	must(t, err)
+	defer input.Close()
+	defer finish.Close()
+	cmd := reexec.Command("doomed-shielder", strconv.Itoa(v.pid), "0", "errand")
+	cmd.SysProcAttr, cmd.Stdin = nil, input
+	if err := cmd.Run(); cmd.ProcessState.Exited() {
+		t.Fatalf("the tracer failed: %v", err)
+	}
+	time.Sleep(300 * time.Millisecond)
+	_, tids := tracee.Walk(v.pid)
+	for _, tid := range tids {
+		if status, _ := tracee.ReadStatus(tid); status.TracerPid == 0 {
+			t.Errorf("thread %d runs beside the errand", tid)
+		}
+	}
+	must(t, finish.Close())
+	v.awaitUntraced()
+	v.check("after the errand")
 }

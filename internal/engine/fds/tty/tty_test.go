@@ -30,7 +30,7 @@ func TestMain(m *testing.M) {
 	}
 }
 
-func unshielded(f func() error) error { return f() }
+func unshielded(f func(int) error) error { return f(-1) }
 
 func must[T any](v T, err error) T {
 	if err != nil {
