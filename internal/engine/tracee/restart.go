@@ -84,8 +84,8 @@ type wait struct {
 var (
 	epollWait   = wait{true, 0, func(t *Thread) (time.Duration, bool) { return milliseconds(t.Regs.R10) }}
 	endlessWait = wait{true, 0, func(*Thread) (time.Duration, bool) { return 0, false }}
-	receiveWait = wait{true, unix.EAGAIN, func(t *Thread) (time.Duration, bool) { return t.socketTimeout(unix.SO_RCVTIMEO) }}
-	sendWait    = wait{true, unix.EAGAIN, func(t *Thread) (time.Duration, bool) { return t.socketTimeout(unix.SO_SNDTIMEO) }}
+	receiveWait = wait{true, unix.EAGAIN, func(t *Thread) (time.Duration, bool) { return t.socketTimeout(t.Regs.Rdi, unix.SO_RCVTIMEO) }}
+	sendWait    = wait{true, unix.EAGAIN, func(t *Thread) (time.Duration, bool) { return t.socketTimeout(t.Regs.Rdi, unix.SO_SNDTIMEO) }}
 )
 
 var waits = map[uint32]wait{
@@ -101,8 +101,9 @@ var waits = map[uint32]wait{
 	unix.SYS_READ: receiveWait, unix.SYS_READV: receiveWait, unix.SYS_RECVFROM: receiveWait, unix.SYS_RECVMSG: receiveWait,
 	unix.SYS_RECVMMSG: receiveWait, unix.SYS_ACCEPT: receiveWait, unix.SYS_ACCEPT4: receiveWait,
 	unix.SYS_WRITE: sendWait, unix.SYS_WRITEV: sendWait, unix.SYS_SENDTO: sendWait, unix.SYS_SENDMSG: sendWait,
-	unix.SYS_SENDMMSG: sendWait, unix.SYS_SENDFILE: sendWait,
+	unix.SYS_SENDMMSG: sendWait, unix.SYS_SENDFILE: sendWait, unix.SYS_PREADV2: receiveWait, unix.SYS_PWRITEV2: sendWait,
 	unix.SYS_CONNECT: {true, unix.EINPROGRESS, sendWait.timeout},
+	unix.SYS_SPLICE:  {true, unix.EAGAIN, (*Thread).spliceTimeout},
 
 	unix.SYS_POLL:            {false, 0, func(t *Thread) (time.Duration, bool) { return milliseconds(t.Regs.Rdx) }},
 	unix.SYS_NANOSLEEP:       {false, 0, func(t *Thread) (time.Duration, bool) { return t.sleepLeft(t.Regs.Rdi, t.Regs.Rsi) }},
@@ -148,8 +149,16 @@ func (t *Thread) futexTimeout() (time.Duration, bool) {
 
 func isRelativeFutexWait(operation uint64) bool { return operation&0x7f == 0 }
 
-func (t *Thread) socketTimeout(option int) (time.Duration, bool) {
-	fd, err := t.Process.TakeFD(int(int32(t.Regs.Rdi)))
+// spliceTimeout returns that of the end which is a socket.
+func (t *Thread) spliceTimeout() (time.Duration, bool) {
+	if timeout, ok := receiveWait.timeout(t); ok {
+		return timeout, true
+	}
+	return t.socketTimeout(t.Regs.Rdx, unix.SO_SNDTIMEO)
+}
+
+func (t *Thread) socketTimeout(number uint64, option int) (time.Duration, bool) {
+	fd, err := t.Process.TakeFD(int(int32(number)))
 	if err != nil {
 		return 0, false
 	}

@@ -108,7 +108,7 @@ func (t *Thread) enterSequel(r *rest) error {
 	record, args := regs.R15, r.args
 	count := uint64(len(r.vectors) / vectorSize)
 	switch r.form {
-	case vectored:
+	case vectored, spread:
 		args[1], args[2] = record+uint64(recordVectors), count
 	case inMessage:
 		args[1] = record + uint64(recordHeader)

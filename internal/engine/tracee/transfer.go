@@ -4,6 +4,8 @@ import (
 	"math"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/kernel"
 )
 
 // A stop cuts short a transfer that has moved some of its bytes: a blocking write to a
@@ -28,6 +30,8 @@ const (
 	inMessage             // A descriptor and a msghdr.
 	fromFile              // As sendfile does.
 	bare                  // A buffer and a length.
+	spread                // As vectored, and an offset or -1.
+	several               // A descriptor, mmsghdrs and their number. It counts messages, not bytes.
 )
 
 // A transfer describes a call that moves bytes.
@@ -43,6 +47,8 @@ var transfers = map[uint32]transfer{
 	unix.SYS_READV: {vectored, false, 0}, unix.SYS_WRITEV: {vectored, true, 0},
 	unix.SYS_RECVMSG: {inMessage, false, 2}, unix.SYS_SENDMSG: {inMessage, true, 2},
 	unix.SYS_PREAD64: {placed, false, 0}, unix.SYS_SENDFILE: {fromFile, true, 0}, unix.SYS_GETRANDOM: {bare, false, 0},
+	unix.SYS_PREADV: {spread, false, 0}, unix.SYS_PREADV2: {spread, false, 0}, unix.SYS_PWRITEV2: {spread, true, 0},
+	unix.SYS_RECVMMSG: {several, false, 3}, unix.SYS_SENDMMSG: {several, true, 3},
 }
 
 // A rest is the call that completes a transfer.
@@ -74,10 +80,22 @@ func (t *Thread) finishTransfer() error {
 	}
 	nr, _ := splitCall(&t.Regs)
 	r := &rest{transfer: transfers[nr], nr: nr, args: [4]uint64{t.Regs.Rdi, t.Regs.Rsi, t.Regs.Rdx, t.Regs.R10}}
-	if !r.skip(t.Process, t.Regs.Rax) || !r.wouldHaveFinished(t.Process) {
+	if t.wouldNotWait(nr) || !r.skip(t.Process, t.Regs.Rax) || !r.wouldHaveFinished(t.Process) {
 		return nil
 	}
 	return t.enterSequel(r)
+}
+
+// wouldNotWait reports whether the last two arguments of a call, which its rest inherits, have made it return.
+func (t *Thread) wouldNotWait(nr uint32) bool {
+	switch nr {
+	case unix.SYS_PREADV2, unix.SYS_PWRITEV2:
+		return t.Regs.R9&unix.RWF_NOWAIT != 0
+	case unix.SYS_RECVMMSG:
+		left, limited := t.timespec(t.Regs.R8)
+		return limited && left == 0
+	}
+	return false
 }
 
 // skip takes the bytes that have moved off the call, and reports whether any are left.
@@ -94,6 +112,13 @@ func (r *rest) skip(p *Process, moved uint64) bool {
 	case fromFile:
 		r.args[3] = min(r.args[3], largestTransfer)
 		return shorten(&r.args[3])
+	case several:
+		return r.skipMessages(p, moved)
+	case spread:
+		if r.args[3] != math.MaxUint64 {
+			r.args[3] += moved
+		}
+		fallthrough
 	case vectored:
 		return r.skipVectors(p, r.args[1], uint64(uint32(r.args[2])), moved)
 	case inMessage:
@@ -106,6 +131,21 @@ func (r *rest) skip(p *Process, moved uint64) bool {
 	}
 	r.args[1] += moved
 	return shorten(&r.args[2])
+}
+
+// skipMessages takes whole messages off the call. One that a stream has taken a part of ends it, as it always does.
+func (r *rest) skipMessages(p *Process, moved uint64) bool {
+	const size, lengthAt = 64, unix.SizeofMsghdr
+	var last [size]byte
+	count := uint64(uint32(r.args[2]))
+	if r.sends {
+		count = min(count, mostVectors)
+	}
+	r.args[1], r.args[2] = r.args[1]+size*moved, count-moved
+	if _, err := p.ReadAt(last[:], int64(r.args[1]-size)); err != nil || moved >= count {
+		return false
+	}
+	return !r.sends || !new(rest).skipVectors(p, le.Uint64(last[16:]), le.Uint64(last[24:]), uint64(le.Uint32(last[lengthAt:])))
 }
 
 func (r *rest) skipVectors(p *Process, addr, count, moved uint64) bool {
@@ -188,7 +228,11 @@ func (r *rest) waitsOnSocket(fd int) bool {
 		option, waits = unix.SO_RCVTIMEO, flags&(unix.MSG_WAITALL|unix.MSG_DONTWAIT|unix.MSG_PEEK|unix.MSG_OOB|unix.MSG_ERRQUEUE) == unix.MSG_WAITALL
 		r.ready, r.ends = unix.POLLIN, unix.POLLERR
 	}
-	if style, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TYPE); !waits || err != nil || style != unix.SOCK_STREAM {
+	if r.form == several && !r.sends {
+		waits = flags&(unix.MSG_WAITFORONE|unix.MSG_DONTWAIT|unix.MSG_OOB|unix.MSG_ERRQUEUE) == 0
+		forgetInterruption(fd)
+	}
+	if style, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TYPE); !waits || err != nil || style != unix.SOCK_STREAM && r.form != several {
 		return false
 	}
 	timeout, err := unix.GetsockoptTimeval(fd, unix.SOL_SOCKET, option)
@@ -196,4 +240,13 @@ func (r *rest) waitsOnSocket(fd int) bool {
 		r.timeout = unix.Timespec{Sec: timeout.Sec, Nsec: timeout.Usec * 1000}
 	}
 	return err == nil
+}
+
+// forgetInterruption takes away the error that some kernels leave in a socket whose recvmmsg was interrupted. The next call would fail with it.
+func forgetInterruption(fd int) {
+	var r kernel.Reader // Asking the socket would take any other error away too.
+	failure := r.Field("sock", r.Field("socket", r.Field("file", r.File(fd), "private_data"), "sk"), "sk_err")
+	if -failure == restartSys || -failure == interrupted {
+		_, _ = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR)
+	}
 }

@@ -1,0 +1,77 @@
+// Each story is saved in the middle of a call that moves bytes or messages, which then ends as if it had not been.
+#include <sys/uio.h>
+
+enum { count = 1000 };
+static char bytes[1 << 20], got[sizeof bytes];
+static int ends[2], numbers[count];
+static struct iovec vectors[count];
+static struct mmsghdr messages[count];
+
+// interrupt saves the actor while the child sleeps.
+static void interrupt(pid_t child) {
+	char path[32], text[256];
+	sprintf(path, "/proc/%d/status", child);
+	for (*text = 0; !strstr(text, "(sleeping)"); usleep(1000)) {
+		int fd = open(path, O_RDONLY);
+		CHECK(read(fd, memset(text, 0, sizeof text), sizeof text - 1) > 0 && close(fd) == 0 && !strstr(text, "(zombie)"));
+	}
+	checkpoint();
+}
+
+static void write_vectors(void) {
+	CHECK(pipe(ends) == 0);
+	for (int i = 0; i < sizeof bytes; i++) bytes[i] = i % 251;
+	pid_t child = fork();
+	if (!child) _exit(pwritev2(ends[1], (struct iovec[]){{bytes, 5}, {bytes + 5, sizeof bytes - 5}}, 2, -1, RWF_APPEND) != sizeof bytes);
+	CHECK(close(ends[1]) == 0 && read(ends[0], got, 1) == 1);
+	interrupt(child);
+	for (int at = 1, n; at < sizeof got; at += n) CHECK((n = read(ends[0], got + at, sizeof got - at)) > 0);
+	CHECK(!memcmp(got, bytes, sizeof bytes));
+}
+
+static void send_messages(void) {
+	CHECK(socketpair(AF_UNIX, SOCK_SEQPACKET, 0, ends) == 0 && !setsockopt(ends[1], SOL_SOCKET, SO_SNDBUF, &(int){8192}, sizeof(int)));
+	pid_t child = fork();
+	if (!child) _exit(sendmmsg(ends[1], messages, count, 0) != count);
+	CHECK(close(ends[1]) == 0);
+	for (int i = 0, n; i < count; i++) {
+		CHECK(read(ends[0], &n, sizeof n) == sizeof n && n == i);
+		if (i == 0 || i == 100) interrupt(child);
+	}
+}
+
+static void receive_messages(void) {
+	CHECK(socketpair(AF_UNIX, SOCK_DGRAM, 0, ends) == 0 && write(ends[1], &(int){7}, sizeof(int)) > 0);
+	pid_t child = fork();
+	if (!child) {
+		CHECK(recvmmsg(ends[0], messages, 3, 0, 0) == 3 && numbers[0] == 7 && numbers[1] == 8 && numbers[2] == 9);
+		_exit(recv(ends[0], got, 1, MSG_DONTWAIT) != -1 || errno != EAGAIN);
+	}
+	for (int n = 8; n <= 9; n++) {
+		interrupt(child);
+		CHECK(write(ends[1], &n, sizeof n) > 0);
+	}
+}
+
+// A socket with a timeout makes the kernel fail a call that it would otherwise restart.
+static void wait_in(const char *call) {
+	int sink[2];
+	CHECK(!socketpair(AF_UNIX, SOCK_STREAM, 0, ends) && !pipe(sink) && !setsockopt(ends[0], SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){3600}, sizeof(struct timeval)));
+	pid_t child = fork();
+	if (!child) _exit(1 != (strcmp(call, "splice") ? preadv2(ends[0], vectors, 1, -1, 0) : splice(ends[0], 0, sink[1], 0, 1, 0)));
+	interrupt(child);
+	CHECK(write(ends[1], "x", 1) == 1);
+}
+
+int main(int argc, char **argv) {
+	int status;
+	for (int i = 0; i < count; i++) {
+		numbers[i] = i, vectors[i] = (struct iovec){&numbers[i], sizeof(int)};
+		messages[i].msg_hdr = (struct msghdr){.msg_iov = &vectors[i], .msg_iovlen = 1};
+	}
+	if (!strcmp(argv[1], "pwritev2")) write_vectors();
+	else if (!strcmp(argv[1], "sendmmsg")) send_messages();
+	else if (!strcmp(argv[1], "recvmmsg")) receive_messages();
+	else wait_in(argv[1]);
+	CHECK(wait(&status) > 0 && status == 0);
+}
