@@ -28,3 +28,18 @@ func TestADebuggerHearsOfAKillAfterARestore(t *testing.T) {
 func TestACutShortensNoWriteThatAFilterLetsGoOn(t *testing.T) {
 	runStories(t, "testdata/confined.c", "waits", "plain", "exact")
 }
+
+func TestACutEndsNoRareTransferEarly(t *testing.T) {
+	needKernel(t)
+	runStories(t, "testdata/transfers.c", "pwritev2", "sendmmsg", "recvmmsg", "preadv2", "splice")
+}
+
+func TestWhatACutAcceptsOfAThreadIsRestored(t *testing.T) {
+	needKernel(t)
+	runStories(t, "testdata/quirks.c", "exit_signal", "base", "selector", "full_queue", "cramped_vfork", "annex")
+}
+
+func TestALimitOnProcessorTimeCountsTheTimeBeforeARestore(t *testing.T) {
+	needKernel(t)
+	runStories(t, "testdata/quirks.c", "processor_limit")
+}

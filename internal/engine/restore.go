@@ -137,6 +137,7 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 			return fmt.Errorf("%s: %w", step.name, err)
 		}
 	}
+	t.watchProcessorLimits(s, tree.Procs)
 	return nil
 }
 

@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -46,7 +47,8 @@ func carryUsage(ctx context.Context, s *state, procs map[int]*tracee.Process, op
 			}
 			users.Threads, users.SignalStacks = append(users.Threads, procs[pid].Threads...), append(users.SignalStacks, stacks...)
 		}
-		if err := cputime.Carry(p, users, lib, *past); err != nil {
+		// The program may have unmapped the table, or truncated the library. Its clocks then start afresh.
+		if err := cputime.Carry(p, users, lib, *past); err != nil && !errors.Is(err, unix.EIO) {
 			return fmt.Errorf("pid %d: %w", p.NSPid, err)
 		}
 	}

@@ -14,6 +14,8 @@ import (
 
 const threadFlags = unix.CLONE_VM | unix.CLONE_FILES | unix.CLONE_SIGHAND | unix.CLONE_THREAD | unix.CLONE_SYSVSEM
 
+const lastSignal = 64
+
 // A Tree is a process tree that is being restored.
 type Tree struct {
 	// Procs holds the live processes by their pids, init included.
@@ -128,7 +130,11 @@ func (tree *Tree) fork(from *tracee.Process, saved *Process) error {
 	if from.NSPid == saved.Parent {
 		forker = tree.threads[saved.ParentThread]
 	}
-	first, err := forker.Clone(saved.Shares|uint64(saved.ExitSignal), saved.Pid)
+	flags := saved.Shares
+	if saved.ExitSignal <= lastSignal { // Some kernels' clone takes one beyond, and never sends it.
+		flags |= uint64(saved.ExitSignal)
+	}
+	first, err := forker.Clone(flags, saved.Pid)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"runtime"
 	"strconv"
@@ -119,6 +120,14 @@ func (tree *Tree) Finish(cut Clocks, now func() Clocks) error {
 	if err := tree.eachLive(tree.tieThreads); err != nil {
 		return err
 	}
+	// The steps before may need more than the program has left itself.
+	if err := tree.allLive(func(saved *Process, p *tracee.Process) error {
+		var s script.Script
+		applyLimits(&s, saved.Pid, saved.Limits, tree.ceilings)
+		return run(&s, p.Threads[0])
+	}); err != nil {
+		return err
+	}
 	return tree.setLastPid()
 }
 
@@ -171,7 +180,10 @@ func (tree *Tree) stopJob(saved *Process, p *tracee.Process) (err error) {
 func (tree *Tree) finishProcess(saved *Process, p *tracee.Process, endingClock int32) error {
 	first := p.Threads[0]
 	if saved.OOMScoreAdjust != nil {
-		if err := os.WriteFile(p.Path("oom_score_adj"), []byte(strconv.Itoa(*saved.OOMScoreAdjust)), 0); err != nil {
+		err := os.WriteFile(p.Path("oom_score_adj"), []byte(strconv.Itoa(*saved.OOMScoreAdjust)), 0)
+		if errors.Is(err, unix.EACCES) {
+			slog.Warn("a restored process has a higher oom_score_adj, because this host allows no less", "pid", saved.Pid, "was", *saved.OOMScoreAdjust)
+		} else if err != nil {
 			return err
 		}
 	}
@@ -209,8 +221,7 @@ func (tree *Tree) finishProcess(saved *Process, p *tracee.Process, endingClock i
 			return err
 		}
 	}
-	applyLimits(&s, saved.Pid, saved.Limits, tree.ceilings)
-	return run(&s, p.Threads[0])
+	return nil
 }
 
 func (tree *Tree) finishThread(p *Process, saved *Thread, commonFilters int) error {

@@ -54,7 +54,12 @@ func (c *Scheduling) apply(s *script.Script, t *tracee.Thread) error {
 	if c.IOPriority>>classShift != 0 {
 		s.Add("I/O priority", unix.SYS_IOPRIO_SET, ioprioWhoProcess, 0, c.IOPriority)
 	}
-	if err := unix.SchedSetAttr(t.Tid, &unix.SchedAttr{Policy: c.Policy, Flags: c.Flags, Nice: c.Nice, Priority: c.Priority}, 0); err != nil {
+	err := unix.SchedSetAttr(t.Tid, &unix.SchedAttr{Policy: c.Policy, Flags: c.Flags, Nice: c.Nice, Priority: c.Priority}, 0)
+	if errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EPERM) {
+		slog.Warn("a restored thread has the usual scheduling policy, because this host refuses its own", "tid", t.NSTid, "was", c.Policy)
+		err = unix.SchedSetAttr(t.Tid, &unix.SchedAttr{Flags: c.Flags, Nice: c.Nice}, 0)
+	}
+	if err != nil {
 		return fmt.Errorf("scheduling of pid %d: %w", t.NSTid, err)
 	}
 	if c.CPUs == nil {
@@ -64,7 +69,7 @@ func (c *Scheduling) apply(s *script.Script, t *tracee.Thread) error {
 	for _, cpu := range c.CPUs {
 		cpus.Set(cpu)
 	}
-	err := unix.SchedSetaffinity(t.Tid, &cpus)
+	err = unix.SchedSetaffinity(t.Tid, &cpus)
 	if errors.Is(err, unix.EINVAL) {
 		slog.Warn("a restored thread may run on any processor, because this host has none of those it chose", "tid", t.NSTid, "cpus", c.CPUs)
 		return nil

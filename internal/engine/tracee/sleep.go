@@ -138,7 +138,7 @@ func sleepOf(tid int, p pulse, offset time.Duration) *Sleep {
 	copy(regsBytes(regs), stack.Registers())
 	regs.Cs, regs.Ss = regs.Cs&selector, regs.Ss&selector
 	copy(regsBytes(regs)[21*8:], row.Bytes(v.segments))
-	if now != p || r.Err != nil || regs.Cs != userCS64 || regs.Eflags&trapFlag != 0 || int64(regs.Rax) != -int64(unix.ENOSYS) || row.Word(v.stack, 2)&compatCall != 0 {
+	if now != p || r.Err != nil || regs.Cs != userCS64 || !settable(regs) || regs.Eflags&trapFlag != 0 || int64(regs.Rax) != -int64(unix.ENOSYS) || row.Word(v.stack, 2)&compatCall != 0 {
 		return nil // The last two tell a SYSCALL instruction from a fault and from INT 0x80.
 	}
 	nr, mark := splitCall(regs)

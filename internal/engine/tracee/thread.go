@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/page"
 )
 
 // A Thread is a stopped thread.
@@ -303,8 +305,17 @@ func (t *Thread) checkInjectable(dispatch []byte) error {
 		return Unsupported("32-bit code in pid %d", t.NSTid)
 	case t.Regs.Eflags&trapFlag != 0:
 		return Unsupported("single stepping in pid %d", t.NSTid)
+	case !settable(&t.Regs):
+		return Unsupported("the segment registers of pid %d", t.NSTid)
 	case le.Uint64(dispatch) != 0:
 		return Unsupported("system call user dispatch in pid %d", t.NSTid)
 	}
 	return nil
+}
+
+// settable reports whether ptrace would take the segment registers. A program can give itself others.
+func settable(regs *unix.PtraceRegs) bool {
+	const userLevel, userEnd = 3, 1<<47 - page.Size
+	privileged := func(selector uint64) bool { return selector != 0 && selector&userLevel != userLevel }
+	return max(regs.Fs_base, regs.Gs_base) < userEnd && !slices.ContainsFunc([]uint64{regs.Ds, regs.Es, regs.Fs, regs.Gs}, privileged)
 }
