@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -43,10 +44,14 @@ func dying(pid int) bool {
 }
 
 // splicing lists the threads of a cgroup that wait in splice, or in a sendfile to a pipe.
-func splicing(cgroup string) (tids []int) {
+func splicing(cgroup string) []int {
+	return slices.DeleteFunc(threadsOf(cgroup), func(tid int) bool { return !mayHoldAPipe(tid) })
+}
+
+func threadsOf(cgroup string) (tids []int) {
 	threads, _ := os.ReadFile(filepath.Join(cgroup, "cgroup.threads"))
 	for name := range strings.FieldsSeq(string(threads)) {
-		if tid, err := strconv.Atoi(name); err == nil && mayHoldAPipe(tid) {
+		if tid, err := strconv.Atoi(name); err == nil {
 			tids = append(tids, tid)
 		}
 	}

@@ -61,6 +61,7 @@ func watch() error {
 	waitFor := []unix.PollFd{{Fd: workerFD, Events: unix.POLLIN}, {Fd: int32(timer), Events: unix.POLLIN}}
 	worker := &waitFor[0]
 	var thawed map[uint32]digest
+	frozen := mendings{}
 	for {
 		asked := false
 		if worker.Revents != 0 {
@@ -78,7 +79,7 @@ func watch() error {
 			return err
 		}
 		var wake time.Duration
-		thawed, wake = apply(actors, thawed)
+		thawed, wake = apply(actors, thawed, frozen)
 		if asked {
 			_, _ = unix.Write(workerFD, []byte{0}) // a worker that has left is noticed by the next read
 		}
@@ -98,14 +99,26 @@ func watch() error {
 // apply freezes every actor whose deadline has passed, and thaws the others
 // unless it has done so before. It returns the actors that are thawed now, and
 // when to look again.
-func apply(actors map[uint32]entry, before map[uint32]digest) (thawed map[uint32]digest, wake time.Duration) {
+func apply(actors map[uint32]entry, before map[uint32]digest, frozen mendings) (thawed map[uint32]digest, wake time.Duration) {
 	thawed, wake = map[uint32]digest{}, Now()+longestSleep
+	over := map[digest]bool{}
+	for _, e := range actors {
+		if e.Deadline > Now() {
+			wake = min(wake, e.Deadline)
+		} else if over[e.Actor] = true; setFrozen(&e, "1") {
+			frozen.begin(&e)
+		}
+	}
+	until := min(wake, Now()+mendPatience) // No deadline passes meanwhile.
+	for actor := range frozen {
+		if !over[actor] {
+			frozen.end(actor, until)
+		}
+	}
 	for key, e := range actors {
-		if e.Deadline <= Now() {
-			setFrozen(&e, "1")
+		if e.Deadline <= Now() { // If that is new, the wake is due at once.
 			continue
 		}
-		wake = min(wake, e.Deadline)
 		if before[key] == e.Actor || setFrozen(&e, "0") {
 			thawed[key] = e.Actor
 		}
