@@ -1,7 +1,11 @@
 # inventory A11: an errand can outlast the shield
 
-**Open.** If the worker dies during an errand, the actor [sleeps for one second](shielding-errands.md), however long the errand takes to put its queue back. An errand that is killed with the worker puts nothing back.
+**Cause.** If the worker died during an errand, the actor [slept for one second](shielding-errands.md), however long the errand took to put its queue back.
 
-**Considered, not tried.** A longer sleep stalls every actor whose worker dies in an errand, and bounds nothing. A word that the errand sets would allow a long limit at no such cost, but does not help if the errand is killed.
+**Fix.** The deputy holds the threads until its connections to the worker end. An errand that is a list of calls shares the worker's descriptors, and so kept them open already. The keeper now gets a copy of one with each job. The second of sleep follows that, and stays for a deputy that dies too.
 
-**Test.** `TestKnownASlowErrandOutlastsTheShield` shows that the program runs again after about a second. It has no real errand, and no real queue was seen damaged.
+**Cost.** One more descriptor with each job, so a requeue takes one client fewer. A keeper that hangs after the worker's death holds that actor until it is killed.
+
+**Not done.** An errand that is killed with the worker puts nothing back: no process is left that knows the queue. A sleeper that the stop left alone still wakes at its own timeout.
+
+**Tests.** `TestShieldLastsAsLongAsASlowErrand` and `TestKeeperFinishesWithoutItsCaller`. They replace `TestKnownASlowErrandOutlastsTheShield`, which had no errand and demanded ten seconds.

@@ -15,3 +15,7 @@
 **Attempt to break it.** A second look only read the change and ran its tests again, and found nothing.
 
 `TestKnownACutShortensSomeTransfers` shows the short count under such a filter, and that of `pwritev2`. The two remainders during a load have no test.
+
+**More calls.** `preadv`, `preadv2`, `pwritev2`, `sendmmsg` and `recvmmsg` are now carried on by the same sequel, as is a transfer that a filter only shows to a debugger. `preadv2`, `pwritev2` and `splice` no longer fail on a socket with a timeout. Older kernels leave the interruption of `recvmmsg` as the socket's error, which the stop takes away; 7.3 leaves none, so no test has run that. `TestACutEndsNoRareTransferEarly` covers the rest.
+
+**What stays.** A rest that a filter refuses can be made only while a tracer suspends that filter, and it may block for ever. `splice` and `copy_file_range` have their length in a register that the sequel's record lacks, and may return short by contract.
