@@ -39,4 +39,19 @@ A third look tried the new copy, and found four faults. Each scenario of `TestCh
 
 An ACL, a capability and a full disk held. On a cluster, a rotated and linked file of 40 MiB that was mapped and locked kept its bytes and all numbers through a host's death, a move and six resumes with the worker killed 0.1 to 0.8 s into them. A slow store was not tried. `marks_without_room` now reaches the marks with a large file, since a rename no longer does.
 
-The rest is still renumbered beyond 64 files or 64 MiB (`TestKnownLargeHostFileRenumbersTheOthers`), if the file's old directory is removed, if it takes the name of another such file, or if the search passes 10,000 names.
+A fourth look found six faults. Each scenario that is named here failed before its fix.
+
+| Fault | Fix |
+|---|---|
+| On most kernels a renamed or linked file still renumbered the rest, and five scenarios and the random program always failed. An overlay forgets a new hard link, and gives the next look-up a second inode with the copy's own number. The kernel on which they were written did not | The held name is given by a rename. Other names are links, and show what a link shows on that kernel. The tests now ask of a link only the number that it had before the cut |
+| Over 64 files or 64 MiB renumbered the rest (`rest_beside_many_files`, `rest_beside_a_large_file`) | The new copy takes over the old one's blocks with `EXT4_IOC_SWAP_BOOT`, so nothing is read or saved anew, and the limits are gone. `TestSwappedContentIsSavedInASoundFileSystem` runs `e2fsck` on the result. No cut sees a volume between two swaps, and a failed restore's volume is dropped |
+| A file that took another's old name did (`rest_after_a_succession`) | The other goes first, and a whiteout hides its host file |
+| A directory at the old name did (`rest_after_a_directory_took_the_name`) | It is set aside like a file |
+| A held host file whose directory was renamed and then removed, as by `pip`, made the host look like another, and all its files got new numbers (`rest_after_a_package_was_replaced`) | The cut saves a deleted file's path on the host |
+| The search read the marks of all directories above each one, which is cubic in the depth | It carries them along. This was found by reading |
+
+The limit on size was what `marks_without_room` used to reach the marks. It now exchanges two names.
+
+**Left.** The rest is still renumbered if held files have exchanged names (`TestKnownExchangedHostFilesRenumberTheOthers`), if a file's old directory is removed or it lies below its old name, or if the search passes 10,000 names.
+Reaching the host's file through a second, redirected directory would need no search, but an overlay refuses two directories on one lower one; that was only reasoned about.
+A link that is held under the copy's own number gets that of the new copy (`TestKnownNumberOfALinkToAHostFile`).

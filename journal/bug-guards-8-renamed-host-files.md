@@ -16,4 +16,7 @@
 
 The two tests fail without their fixes.
 
-A third look found that leaving a lock out does harm: a second description of that file could then take the lock beside its holder, or wait for a stranger's. A carried build that has locks now gets a nameless copy for that actor alone, whose owner can also take a lease. `locked_twins` now tries each lock from a second description, and failed before; `leased_and_deleted` replaces a known failure. It costs that copy on the worker's disk at each restore. Beyond 256 MiB or 256 such files the build is shared as before, and a lock that ends is logged.
+A third look found that leaving a lock out does harm: a second description of that file could then take the lock beside its holder, or wait for a stranger's. A carried build that has locks now gets a nameless copy for that actor alone, whose owner can also take a lease. `locked_twins` now tries each lock from a second description, and failed before; `leased_and_deleted` replaces a known failure. It costs that copy on the worker's disk at each restore.
+
+At first, beyond 256 MiB or 256 such files the build was shared as before, and leases and conflicting locks ended with a warning. Now every such file is copied (`many_leases`, which failed before).
+Beyond 256 MiB an actor's copies must leave as much of the disk as the largest volume does. Otherwise the restore fails, and is tried on another worker; that has no test.

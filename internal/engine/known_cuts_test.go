@@ -16,7 +16,7 @@ func TestKnownACutShortensSomeTransfers(t *testing.T) {
 
 func TestKnownSomeOrdinaryStatesAreNotSaved(t *testing.T) {
 	t.Parallel()
-	for _, story := range []string{"fdinfo", "table"} {
+	for _, story := range []string{"table"} {
 		t.Run(story, func(t *testing.T) { enginetest.RunC(t, "testdata/known.c", story) })
 	}
 }

@@ -96,6 +96,7 @@ type capture struct {
 	pipes     map[inode]*livePipe
 	terminals map[int]*liveTerminal
 	sockets   []sockets.Socket
+	orphans   map[inode]uint64 // a socket that is bound to each deleted file
 	state     State
 }
 
@@ -105,7 +106,7 @@ type capture struct {
 func (t *Tracker) Capture(procs []*tracee.Process, files *fileref.Table) (*State, error) {
 	c := &capture{
 		Tracker: t, procs: procs, files: files,
-		pipes: map[inode]*livePipe{}, terminals: map[int]*liveTerminal{},
+		pipes: map[inode]*livePipe{}, terminals: map[int]*liveTerminal{}, orphans: map[inode]uint64{},
 	}
 	defer func() { closeAll(c.kept) }()
 	c.cursors.beginCut()
@@ -375,8 +376,16 @@ func (c *capture) addSocket(d *description, fd int) {
 // descriptions that are in flight, so if there are any, epoll has to start again.
 func (c *capture) captureSocketsAndEpolls() (err error) {
 	var one sync.Mutex
+	orphan := func(fd int, st *unix.Stat_t, id uint64, connected bool) error {
+		one.Lock()
+		if c.orphans[inode{st.Dev, st.Ino}] == 0 || !connected { // After a restore, a listener's connections have other files.
+			c.orphans[inode{st.Dev, st.Ino}] = id
+		}
+		one.Unlock()
+		return c.files.AddOrphan(fd)
+	}
 	captureSockets := func() (err error) {
-		c.state.Sockets, err = c.network.Capture(c.sb, c.procs, c.sockets, sockets.Files{Orphan: c.files.AddOrphan, Names: c.files.Names, Passed: func(fd int) (int, error) {
+		c.state.Sockets, err = c.network.Capture(c.sb, c.procs, c.sockets, sockets.Files{Orphan: orphan, Names: c.files.Names, Passed: func(fd int) (int, error) {
 			one.Lock()
 			defer one.Unlock()
 			return c.inFlight(fd)

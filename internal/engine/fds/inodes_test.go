@@ -3,6 +3,7 @@ package fds_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"regexp"
@@ -37,7 +38,9 @@ func TestChangedHostFiles(t *testing.T) {
 		"watched_copy", "owners_flags", "owners_lease", "locked_twins", "locked_original", "leased_copy", "running_copy", "numbers_without_room",
 		"marks_without_room", "numbers_of_the_rest", "numbers_in_a_new_directory", "numbers_with_a_deleted_name",
 		"rest_after_a_rename", "rest_after_a_rotation", "rest_after_a_link", "rest_after_a_directory_moved", "numbers_after_an_exchange",
-		"leased_and_deleted", "reserve", "rename_without_room", "packed_attributes", "rights",
+		"leased_and_deleted", "reserve", "rename_without_room", "packed_attributes", "rights", "large_without_room", "rest_beside_a_large_file",
+		"rest_beside_many_files", "many_leases", "rest_after_a_succession", "rest_after_a_directory_took_the_name", "rest_after_a_package_was_replaced",
+		"rest_beside_a_deep_tree",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -48,6 +51,12 @@ func TestChangedHostFiles(t *testing.T) {
 			}
 			for _, name := range []string{"a", "b", "c"} {
 				install(name, bytes.Repeat([]byte("o"), 8192))
+			}
+			if strings.Contains(name, "many") || strings.Contains(name, "package_") {
+				check(t, os.Mkdir(dir+"/crowd", 0o755))
+				for i := range 300 {
+					install(fmt.Sprint("crowd/", i), []byte("o"))
+				}
 			}
 			install("program", program)
 			check(t, errors.Join(os.Link(dir+"/c", dir+"/d"), os.Link(dir+"/c", dir+"/e")))

@@ -19,6 +19,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/shmem"
+	"github.com/stet-run/stet/internal/engine/sockets"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -36,6 +37,8 @@ type Watch struct {
 	Mask   uint32
 	Handle *fileref.Handle `cbor:",omitempty"` // on the volume
 	File   fileref.ID      `cbor:",omitempty"`
+	// Socket, if not zero, is bound to that inode, which has been deleted. It counts before those two.
+	Socket uint64 `cbor:",omitempty"`
 }
 
 // patience decides how long cuts wait for an actor to read its inotify events, on
@@ -206,6 +209,7 @@ func (c *capture) captureWatches(d *description, root inode, shapes map[watchKey
 	c.state.unnamed = slices.Grow(c.state.unnamed, len(shown))
 	for i, s := range shown {
 		d.Inotify.Watches[i] = s.Watch
+		d.Inotify.Watches[i].Socket = c.orphans[s.on]
 		w := unnamedWatch{Watch: &d.Inotify.Watches[i], on: s.on, onVolume: s.on.dev == root.dev, mayBeGhost: true}
 		if s.on == root {
 			if w.File, err = c.files.Add(c.procs[0].Path("root")); err != nil {
@@ -236,7 +240,9 @@ func (c *capture) captureWatches(d *description, root inode, shapes map[watchKey
 func (s *State) NameWatches(table *fileref.Table) {
 	for _, w := range s.unnamed {
 		if w.mayBeGhost {
-			w.File = table.Deleted(w.on.dev, w.on.ino)
+			if w.File = table.Deleted(w.on.dev, w.on.ino); w.File != 0 {
+				w.Socket = 0
+			}
 		}
 		if w.File == 0 && !w.onVolume {
 			w.File = table.AddWatched(w.on.dev, w.on.ino, *w.Handle, w.shape)
@@ -266,7 +272,7 @@ func (d *description) watchedInodes(wds map[int]bool) (map[int]notify.Inode, err
 }
 
 // restoreWatches must come last, so that the restore causes no events.
-func (r *Restorer) restoreWatches() error {
+func (r *Restorer) restoreWatches(socks *sockets.Restored) error {
 	instances := r.ofKind(KindInotify)
 	if len(instances) == 0 {
 		return nil
@@ -274,7 +280,12 @@ func (r *Restorer) restoreWatches() error {
 	err := script.Steps(
 		func() error { return helper.OnOwnThread(func() error { return r.watchHandles(instances) }) },
 		func() error {
-			return r.watch(instances, false, func(w Watch) (int, error) { return r.opener.Handle(w.File) })
+			return r.watch(instances, false, func(w Watch) (int, error) {
+				if w.Socket != 0 {
+					return sockets.OpenBoundFile(socks.FD(w.Socket))
+				}
+				return r.opener.Handle(w.File)
+			})
 		})
 	for _, i := range instances {
 		if last := r.state.Descs[i].Inotify.lastWD(); err == nil && last > 0 && last < math.MaxInt32 {
@@ -369,7 +380,7 @@ func deletedFile(Watch) (int, error) {
 func (r *Restorer) watch(instances []int, withHandle bool, open func(Watch) (int, error)) error {
 	for _, i := range instances {
 		for _, w := range r.state.Descs[i].Inotify.Watches {
-			if (w.Handle != nil) != withHandle {
+			if (w.Handle != nil && w.Socket == 0) != withHandle {
 				continue
 			}
 			err := r.addWatch(i, w, open)

@@ -10,7 +10,7 @@ import (
 
 const knownFiles = "testdata/known.c"
 
-func TestKnownLargeHostFileRenumbersTheOthers(t *testing.T) {
+func TestKnownExchangedHostFilesRenumberTheOthers(t *testing.T) {
 	enginetest.RunC(t, knownFiles, "renumbered")
 }
 
@@ -18,8 +18,8 @@ func TestKnownChangeTimeAtADeletedName(t *testing.T) { enginetest.RunC(t, knownF
 
 func TestKnownNumberOfASocketFile(t *testing.T) { enginetest.RunC(t, knownFiles, "socket_number") }
 
-func TestKnownWatchOnADeletedSocketEndsEarly(t *testing.T) {
-	enginetest.RunC(t, knownFiles, "early_end")
+func TestKnownNumberOfALinkToAHostFile(t *testing.T) {
+	enginetest.RunC(t, knownFiles, "link_number")
 }
 
 func TestKnownProcessorLimitStartsAfresh(t *testing.T) {

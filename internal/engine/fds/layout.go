@@ -153,7 +153,7 @@ func (r *Restorer) takeOwnLocks(l *layout) error {
 	for _, desc := range l.home {
 		d := &r.state.Descs[desc]
 		for _, lock := range d.Locks {
-			r.takeOn(&s, lock, l.numbers[desc], d)
+			lock.take(s.Add, l.numbers[desc], d.Flags)
 		}
 	}
 	_, err := s.Run(l.proc)
@@ -171,7 +171,7 @@ func (r *Restorer) finish(l *layout) error {
 	}
 	for _, slot := range l.table.Slots {
 		for _, lock := range slot.Locks {
-			r.takeOn(&s, lock, slot.FD, &r.state.Descs[slot.Desc])
+			lock.take(s.Add, slot.FD, r.state.Descs[slot.Desc].Flags)
 		}
 	}
 	_, err := s.Run(l.proc)

@@ -3,14 +3,12 @@ package fds
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/fileref"
-	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -113,24 +111,6 @@ func (s *State) Locked() map[fileref.ID]uint32 {
 		note(&Desc{File: file}, []Lock{{Class: classFlock}})
 	}
 	return files
-}
-
-// takeOn is like take, for one of the State's descriptions. A carried build that was too
-// large to copy has other users, who may be in the way, and another owner, who alone may lease it.
-func (r *Restorer) takeOn(s *script.Script, l Lock, fd int, d *Desc) {
-	if d.Kind != KindFile || !r.opener.Carried(d.File) {
-		l.take(s.Add, fd, d.Flags)
-		return
-	}
-	l.take(func(label string, nr uintptr, args ...any) tracee.ResultOf {
-		s.Try(label, func(result tracee.Result) error {
-			if result.Err != nil {
-				slog.Warn("a lock on another build of a host file has ended", "path", string(r.opener.File(d.File).Path), "call", label, "err", result.Err)
-			}
-			return nil
-		}, nr, args...)
-		return 0
-	}, fd, d.Flags)
 }
 
 // breakLeases starts again the breaks that were under way. Every lease must be held.

@@ -82,14 +82,14 @@ func (r *Restorer) Restore(procs map[int]*tracee.Process) error {
 		}
 	}
 	return script.Steps(
-		func() error { return r.createFiles(func(*Desc) bool { return true }) },
+		r.createDescribing, func() error { return r.createFiles(func(*Desc) bool { return true }) },
 		r.createPipes, r.openTerminals,
 		func() error { return sysv.WithUnlinked(r.sb, r.init, r.state.Queues, r.createOthers) },
 		func() error { return r.copySockets(socks) },
 		func() error { return socks.Fill(func(ref int) int { return r.copies[ref] }) },
 		r.configure, r.refillInotifies, r.finishTerminals,
 		each(r.install), each(r.addGuests), each(r.takeOwnLocks), r.breakLeases, each(r.finish),
-		r.restoreNodes, r.restoreWatches,
+		r.seekDescribing, r.restoreNodes, func() error { return r.restoreWatches(socks) },
 	)
 }
 
@@ -269,7 +269,7 @@ func (r *Restorer) configure() error {
 			err = d.Timerfd.start(fd, r.sb)
 		case d.Cursor != nil:
 			err = d.Cursor.seek(fd)
-		case d.Kind == KindFile && d.Pos != 0:
+		case d.Kind == KindFile && d.Pos != 0 && !r.describes(&d):
 			err = seek(fd, d.Pos, r.opener.File(d.File))
 		}
 		if err != nil {

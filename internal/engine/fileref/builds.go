@@ -194,8 +194,9 @@ func (c *Cache) carry(ctx context.Context, h HostFile, look *Look) (int, error) 
 
 // carryAlone is like carry, for a file with locks, which would be in the way of the others that share a build.
 // The copy belongs to owner, so that it can take a lease. It has no name, and lasts while it is held.
-func (c *Cache) carryAlone(ctx context.Context, h HostFile, look *Look, owner int) (int, error) {
-	if err := cmp.Or(c.obtain(ctx, h), room.Of(c.dir).Check(h.Size)); err != nil {
+// total is the size of all such copies of its actor.
+func (c *Cache) carryAlone(ctx context.Context, h HostFile, look *Look, owner int, total int64) (int, error) {
+	if err := cmp.Or(c.obtain(ctx, h), roomAlone(room.Of(c.dir), total, h.Size)); err != nil {
 		return -1, err
 	}
 	top, err := os.MkdirTemp(c.dir, partPrefix)
@@ -219,6 +220,15 @@ func (c *Cache) carryAlone(ctx context.Context, h HostFile, look *Look, owner in
 		return -1, fmt.Errorf("copy the saved build: %w", err)
 	}
 	return mountBuild(top, h)
+}
+
+// roomAlone leaves as much of the disk to others as the largest volume must, once an actor's copies are large.
+func roomAlone(disk room.Disk, total, size int64) error {
+	const small = 256 << 20
+	if total <= small {
+		return disk.Check(size)
+	}
+	return disk.CheckSpill(nil, total-size, size)
 }
 
 var plainLook = Look{buildMode, unix.Timespec{Nsec: unix.UTIME_OMIT}}

@@ -31,6 +31,32 @@ func (t *Table) locate(fd int, st *unix.Stat_t, deleted bool) (sandbox.Place, ui
 	return t.sb.Locate(fd)
 }
 
+// topOf returns the system directory whose overlay has dev, or "".
+func (t *Table) topOf(dev uint64) string {
+	for dir, overlay := range t.sb.Devices().Overlays {
+		if overlay == dev {
+			return dir
+		}
+	}
+	return ""
+}
+
+// sourceOf returns the host's path of an unchanged file on the device dev, or "" if the host does not show it.
+func (t *Table) sourceOf(fd int, dev uint64) Path {
+	top := t.topOf(dev)
+	if top == "" {
+		return ""
+	}
+	var r kernel.Reader
+	node := r.Container("ovl_inode", "vfs_inode", r.Field("file", r.File(fd), "f_inode"))
+	lower := r.Field("ovl_path", r.Struct("ovl_entry", r.Field("ovl_inode", node, "oe")).At("__lowerstack"), "dentry")
+	path := pathBelow(&r, r.Field("super_block", r.Field("dentry", lower, "d_sb"), "s_root"), lower)
+	if r.Err != nil {
+		return ""
+	}
+	return Path(top + path)
+}
+
 // AddMapped is like Add for a link in map_files. openFile is as in [Mapped].
 func (t *Table) AddMapped(magicLink string, openFile uint64) (ID, error) {
 	handle, err := unix.Open(magicLink, unix.O_PATH|unix.O_CLOEXEC, 0)
@@ -74,13 +100,7 @@ func (t *Table) AddMapped(magicLink string, openFile uint64) (ID, error) {
 
 // holdOriginal makes e the host's file that a mapping in the overlay dev has open.
 func (t *Table) holdOriginal(e *entry, dev, openFile uint64) error {
-	var top string
-	for dir, overlay := range t.sb.Devices().Overlays {
-		if overlay == dev {
-			top = dir
-		}
-	}
-	fd, ok := openOriginal(top, openFile)
+	fd, ok := openOriginal(t.topOf(dev), openFile)
 	if !ok {
 		return tracee.Unsupported("a mapping of a file that the actor has since changed, and that the host does not have")
 	}

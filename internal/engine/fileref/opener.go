@@ -97,10 +97,8 @@ func (o *Opener) findHostFile(ctx context.Context, cache *Cache, i int, locked m
 			return nil
 		}
 	}
-	// The worker's disk holds these copies.
-	const leastCost, mostAlone = 1 << 20, 256 << 20
-	if owner, ok := locked[ID(i+1)]; ok && o.alone.Add(max(h.Size, leastCost)) <= mostAlone {
-		o.handles[i], err = cache.carryAlone(ctx, h, o.state.Files[i].Look, o.sb.HostID()+int(owner))
+	if owner, ok := locked[ID(i+1)]; ok {
+		o.handles[i], err = cache.carryAlone(ctx, h, o.state.Files[i].Look, o.sb.HostID()+int(owner), o.alone.Add(h.Size))
 	} else {
 		o.handles[i], err = cache.carry(ctx, h, o.state.Files[i].Look)
 	}
@@ -204,7 +202,7 @@ func (o *Opener) Sandbox() *sandbox.Sandbox { return o.sb }
 func (o *Opener) File(id ID) File { return o.state.Files[id-1] }
 
 // Carried reports whether a host file has come back as one of the cache's builds, which no path leads to.
-// Unless it has locks and could be copied, other files with that content and other actors may have the same inode.
+// Unless it has locks, other files with that content and other actors may have the same inode.
 func (o *Opener) Carried(id ID) bool {
 	return id != 0 && o.File(id).Host != nil && o.handles[id-1] >= 0
 }

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/shmem"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // An ID names one file of a cut: one inode under one name. Zero names none.
@@ -49,6 +50,8 @@ type File struct {
 	Host *HostFile `cbor:",omitempty"`
 	// Inode is the number that such a file had on the host, or zero.
 	Inode uint32 `cbor:",omitempty"`
+	// Source is the host's path of such a file that the actor has deleted, if the host showed it. Its directory may have been renamed first.
+	Source Path `cbor:",omitempty"`
 	// Look is set for such a file that the actor has deleted, unless it is a process's executable.
 	Look *Look `cbor:",omitempty"`
 	// Number is the inode number of a host file that the actor has changed, if it is not yet that of the copy.
@@ -81,6 +84,21 @@ func (f File) Process() (pid int, entry string) {
 	}
 	pid, _ = strconv.Atoi(m[1])
 	return pid, strings.TrimPrefix(m[0], "/proc/"+m[1])
+}
+
+// Describes returns the number of the open descriptor whose entry in /proc f is, or -1.
+func (f File) Describes() int {
+	m := descriptorEntry.FindStringSubmatch(string(f.Path))
+	if m == nil || f.Dead {
+		return -1
+	}
+	fd, _ := strconv.Atoi(m[1])
+	return fd
+}
+
+// NeedsFormat4 reports whether s has something that earlier releases refused to save, and would not restore.
+func (s *State) NeedsFormat4() bool {
+	return slices.ContainsFunc(s.Files, func(f File) bool { return strings.HasPrefix(string(f.Path), "/proc/") && f.Describes() >= 0 })
 }
 
 // A Mapped is one mapping of a file, during a cut.
@@ -158,7 +176,9 @@ func (s *State) HostFiles() (files []HostFile) {
 func (s *State) HostInodes() map[string]uint32 {
 	inodes := map[string]uint32{}
 	for _, f := range s.Files {
-		if f.Inode != 0 {
+		if f.Inode != 0 && f.Source != "" {
+			inodes[sandbox.OnHostAt(string(f.Source))] = f.Inode
+		} else if f.Inode != 0 {
 			inodes[string(f.Path)] = f.Inode
 		}
 	}

@@ -29,7 +29,7 @@ const (
 var (
 	// processEntry matches a path in the directory of a process or, with two numbers, a thread.
 	processEntry    = regexp.MustCompile(`^/proc/(\d+)(?:/task/(\d+))?(/.*)?$`)
-	descriptorEntry = regexp.MustCompile(`^/proc/\d+(/task/\d+)?/(fd|fdinfo)/\d+$`)
+	descriptorEntry = regexp.MustCompile(`^/proc/\d+(?:/task/\d+)?/(?:fd|fdinfo)/(\d+)$`)
 )
 
 // A Table collects the files of one cut. Goroutines may share it.
@@ -260,15 +260,11 @@ func (t *Table) classify(e *entry, fd int, st *unix.Stat_t, link string) (err er
 			e.file.Inode = uint32(st.Ino)
 		}
 		if deleted {
-			e.file.Look = lookOf(st)
+			e.file.Look, e.file.Source = lookOf(st), t.sourceOf(fd, st.Dev)
 		}
 		err = e.holdHost(fd, st)
 	case place == sandbox.Elsewhere && inProc:
 		e.file.Dead = processEntry.MatchString(path) && (deleted || !t.leadsTo(path, st))
-		if !e.file.Dead && descriptorEntry.MatchString(path) {
-			// It would have to be opened before what it describes.
-			err = fmt.Errorf("it describes another open file: %w", tracee.ErrBusy)
-		}
 	case !deleted:
 		e.file.System = place == sandbox.OnHost || place == sandbox.OnOverlay && !regular
 		if place == sandbox.OnOverlay && regular && st.Ino != ino {

@@ -63,8 +63,8 @@ type capture struct {
 type Files struct {
 	// Passed takes over a descriptor in flight that is not a socket, and returns a reference for Restored.Fill.
 	Passed func(fd int) (ref int, err error)
-	// Orphan is shown the deleted file that a socket is bound to. A restore makes another.
-	Orphan func(fd int) error
+	// Orphan is shown the deleted file that a socket is bound to, and that socket. A restore makes another.
+	Orphan func(fd int, st *unix.Stat_t, id uint64, connected bool) error
 	// Names returns every path of a socket's file.
 	Names func(fd int, st *unix.Stat_t) ([]string, error)
 }

@@ -75,16 +75,21 @@ func (c *capture) saveNames(fd int, u *unixSocket, names unixNames) (err error) 
 		u.peerCreds = c.innerCreds(names.creds)
 	}
 	if u.Name != nil && !abstract(u.Name) {
-		u.File, err = c.boundFile(fd, u.Type != unix.SOCK_DGRAM && u.entry.hasPeer)
+		u.File, err = c.boundFile(fd, u.ID, u.Type != unix.SOCK_DGRAM && u.entry.hasPeer)
 	}
 	return err
 }
 
+// OpenBoundFile returns a handle on the file that a Unix socket is bound to, deleted or not.
+func OpenBoundFile(fd int) (int, error) {
+	const siocUnixFile = unix.SIOCPROTOPRIVATE
+	return unix.IoctlRetInt(fd, siocUnixFile)
+}
+
 // boundFile finds the file that a socket is bound to, which may have been renamed.
 // Nobody can connect to a connected stream socket, so its file is an ordinary one, and is left out.
-func (c *capture) boundFile(fd int, connected bool) (*File, error) {
-	const siocUnixFile = unix.SIOCPROTOPRIVATE
-	file, err := unix.IoctlRetInt(fd, siocUnixFile)
+func (c *capture) boundFile(fd int, id uint64, connected bool) (*File, error) {
+	file, err := OpenBoundFile(fd)
 	if err != nil {
 		return nil, fmt.Errorf("open bound file: %w", err)
 	}
@@ -94,7 +99,7 @@ func (c *capture) boundFile(fd int, connected bool) (*File, error) {
 	case err != nil:
 		return nil, fmt.Errorf("find bound file: %w", err)
 	case st.Nlink == 0:
-		return nil, c.files.Orphan(file)
+		return nil, c.files.Orphan(file, &st, id, connected)
 	case connected:
 		return nil, nil
 	}

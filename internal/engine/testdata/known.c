@@ -49,7 +49,6 @@ int main(int argc, char **argv) {
 	static atomic_int unshared;
 	if (!strcmp(argv[1], "filter") || !strcmp(argv[1], "pwritev2")) return transfer(!strcmp(argv[1], "filter")), 0;
 	if (!strcmp(argv[1], "sockets")) sockets();
-	if (!strcmp(argv[1], "fdinfo")) CHECK(open("/proc/self/fdinfo/0", O_RDONLY) >= 0);
 	if (!strcmp(argv[1], "table"))
 		for (pthread_create(&(pthread_t){0}, 0, own_table, &unshared); !unshared;) usleep(1000);
 	cut();

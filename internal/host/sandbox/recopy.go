@@ -19,18 +19,12 @@ import (
 // A copy keeps its number, and no other file loses its own, if the new overlay makes it again from the same
 // host file. The old copy is set aside, the overlay makes an empty one, and that gets the content and attributes.
 
-// A start copies no more than this again. The content may have to come from the store, and is saved anew.
-const (
-	mostRecopies = 64
-	mostRecopied = 64 << 20
-)
-
 // aside, with a number, is where the old copy waits under each of its names, and what is in the place of its source.
 const aside = privateDir + "/aside"
 
 const plainly = unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS
 
-// errNoRecopy says that a copy could not be made again, and is as it was.
+// errNoRecopy says that a copy could not be given its number. It has its names and content.
 var errNoRecopy = errors.New("the host's file cannot be copied again")
 
 // pins keep the new copies in their overlays' caches, and so keep their numbers.
@@ -64,7 +58,6 @@ func (d Devices) hostBits(dir string) uint64 {
 // chooseRecopies takes from p.Devices.Copies those to make again. In each system
 // directory it takes none, unless that lets the host's files keep their numbers.
 func (p *plan) chooseRecopies() (chosen []*recopy) {
-	var size int64
 	for _, dir := range systemDirs {
 		u := upperOf(p.Root, dir)
 		u.high = p.Devices.hostBits(dir)
@@ -76,13 +69,8 @@ func (p *plan) chooseRecopies() (chosen []*recopy) {
 				rest = append(rest, c)
 			}
 		}
-		found, all := u.trace(here)
-		total := size
-		for _, r := range found {
-			total += r.own.Blocks * 512
-		}
-		if all && len(chosen)+len(found) <= mostRecopies && total <= mostRecopied {
-			chosen, size, p.Devices.Copies = append(chosen, found...), total, rest
+		if found, all := u.trace(here); all {
+			chosen, p.Devices.Copies = append(chosen, inTurn(found)...), rest
 		}
 	}
 	return chosen
@@ -134,9 +122,16 @@ func openSlot(m mount, name, aside string) (*slot, error) {
 	return l, nil
 }
 
-func (l *slot) clear() error  { return unix.Renameat(int(l.dir.Fd()), l.name, unix.AT_FDCWD, l.aside) }
-func (l *slot) refill() error { return unix.Renameat(unix.AT_FDCWD, l.aside, int(l.dir.Fd()), l.name) }
-func (l *slot) close() error  { return errors.Join(setTimes(l.dir, &l.was), l.dir.Close()) }
+func (l *slot) clear() error { return unix.Renameat(int(l.dir.Fd()), l.name, unix.AT_FDCWD, l.aside) }
+func (l *slot) close() error { return errors.Join(setTimes(l.dir, &l.was), l.dir.Close()) }
+
+// cover hides the host's file of that name, which the overlay may know as another copy. Failing that, it is in the way.
+func (l *slot) cover() { _ = unix.Mknodat(int(l.dir.Fd()), l.name, unix.S_IFCHR, 0) }
+
+func (l *slot) refill() error {
+	_ = unix.Unlinkat(int(l.dir.Fd()), l.name, 0) // A directory cannot replace what is there, if anything is.
+	return unix.Renameat(unix.AT_FDCWD, l.aside, int(l.dir.Fd()), l.name)
+}
 
 func (s *Sandbox) recopy(m mount, r *recopy) (err error) {
 	names := r.names
@@ -156,13 +151,27 @@ func (s *Sandbox) recopy(m mount, r *recopy) (err error) {
 	for cleared < len(slots) && slots[cleared].clear() == nil {
 		cleared++
 	}
-	if cleared < len(slots) || s.copyUp(r) != nil {
+	var file *os.File
+	if cleared == len(slots) {
+		if r.names[0] != r.source {
+			slots[0].cover()
+		}
+		file, _ = s.copyUp(r) // Any failure leads to the layer of origins.
+	}
+	if file == nil {
 		for _, l := range slots[:cleared] {
 			if err := l.refill(); err != nil {
 				return err
 			}
 		}
 		return errNoRecopy
+	}
+	s.pins.files = append(s.pins.files, file)
+	// Only files with one name can swap their content.
+	for _, l := range slots[1:len(r.names)] {
+		if err := os.Remove(l.aside); err != nil {
+			return err
+		}
 	}
 	to, err := openAt(slots[0].dir, slots[0].name, unix.O_WRONLY, plainly)
 	if err != nil {
@@ -180,92 +189,102 @@ func (s *Sandbox) recopy(m mount, r *recopy) (err error) {
 	}
 	defer from.Close()
 	// The times go through the overlay, which then notices the rest.
-	err = errors.Join(takeOver(to, from, &r.own), setTimes(s.pins.files[len(s.pins.files)-1], &r.own))
-	for i, l := range slots {
-		if i < len(r.names) {
-			err = errors.Join(err, os.Remove(l.aside))
-		} else {
-			err = errors.Join(err, l.refill())
-		}
+	err = errors.Join(takeOver(to, from, &r.own), setTimes(file, &r.own), os.Remove(slots[0].aside))
+	for _, l := range slots[len(r.names):] {
+		err = errors.Join(err, l.refill())
 	}
-	return err
-}
-
-// copyUp has the overlay make an empty copy of the host's file, and give it r's names, which it pins.
-// The overlay forgets a name that it removes, so it does not mind what comes back to the source.
-func (s *Sandbox) copyUp(r *recopy) error {
-	file, err := s.Open(r.source, unix.O_PATH|unix.O_NOFOLLOW)
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	isIt := func(f *os.File) bool {
-		var st unix.Stat_t
-		return unix.Fstat(int(f.Fd()), &st) == nil && st.Mode&unix.S_IFMT == unix.S_IFREG && st.Ino == r.number
-	}
-	if !isIt(file) {
-		return errNoRecopy
-	}
-	if fd, err := unix.Open(linkTo(file), unix.O_WRONLY|unix.O_TRUNC|unix.O_CLOEXEC, 0); err != nil || unix.Close(fd) != nil {
-		return errNoRecopy
-	}
-	for _, name := range r.names {
-		if name != r.source {
-			if err := s.replace(name, file); err != nil {
+	var outcome error
+	for i, name := range r.names[1:] {
+		l := slots[i+1]
+		if l.cover(); s.link(file, name, r) != nil {
+			_ = unix.Unlinkat(int(l.dir.Fd()), l.name, 0) // It may be a whiteout, or the link.
+			if err := unix.Linkat(int(slots[0].dir.Fd()), slots[0].name, int(l.dir.Fd()), l.name, 0); err != nil {
 				return err
 			}
-		}
-		pin, err := s.Open(name, unix.O_PATH|unix.O_NOFOLLOW)
-		if err != nil {
-			return err
-		}
-		if s.pins.files = append(s.pins.files, pin); !isIt(pin) {
-			return errNoRecopy
+			outcome = errNoRecopy
 		}
 	}
-	if slices.Contains(r.names, r.source) {
-		return nil
-	}
-	return s.replace(r.source, nil)
+	return outcome
 }
 
-// replace removes one of the actor's names, if there is such a name, and gives it to f unless that is nil.
-func (s *Sandbox) replace(name string, f *os.File) error {
+// copyUp has the overlay make an empty copy of the host's file under the first of r's names, and returns that.
+// The overlay forgets a name that it moves away, so it does not mind what comes back to the source.
+func (s *Sandbox) copyUp(r *recopy) (_ *os.File, err error) {
+	file, err := s.Open(r.source, unix.O_PATH|unix.O_NOFOLLOW)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			file.Close()
+		}
+	}()
+	if !r.is(file) {
+		return nil, errNoRecopy
+	}
+	if fd, err := unix.Open(linkTo(file), unix.O_WRONLY|unix.O_TRUNC|unix.O_CLOEXEC, 0); err != nil || unix.Close(fd) != nil {
+		return nil, errNoRecopy
+	}
+	if r.names[0] != r.source {
+		err = s.inDirOf(r.source, func(from int, old string) error {
+			return s.inDirOf(r.names[0], func(to int, name string) error { return unix.Renameat(from, old, to, name) })
+		})
+	}
+	if err != nil || !r.is(file) {
+		return nil, errNoRecopy
+	}
+	return file, nil
+}
+
+// link gives f, which is r, a further name and pins that. Most kernels show the copy's own number
+// under such a name, as they did when the actor made it. That will not do for one that is held.
+func (s *Sandbox) link(f *os.File, name string, r *recopy) error {
+	err := s.inDirOf(name, func(dir int, base string) error {
+		return unix.Linkat(unix.AT_FDCWD, linkTo(f), dir, base, unix.AT_SYMLINK_FOLLOW)
+	})
+	if err != nil {
+		return err
+	}
+	pin, err := s.Open(name, unix.O_PATH|unix.O_NOFOLLOW)
+	if err != nil {
+		return err
+	}
+	if s.pins.files = append(s.pins.files, pin); slices.Contains(r.held, name) && !r.is(pin) {
+		return errNoRecopy
+	}
+	return nil
+}
+
+// inDirOf calls f with the directory and the last part of one of the actor's names.
+func (s *Sandbox) inDirOf(name string, f func(dir int, base string) error) error {
 	dir, err := s.Open(path.Dir(name), unix.O_PATH|unix.O_DIRECTORY)
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
-	if err := unix.Unlinkat(int(dir.Fd()), path.Base(name), 0); f == nil || err != nil && !errors.Is(err, unix.ENOENT) {
-		return err
-	}
-	return unix.Linkat(unix.AT_FDCWD, linkTo(f), int(dir.Fd()), path.Base(name), unix.AT_SYMLINK_FOLLOW)
+	return f(int(dir.Fd()), path.Base(name))
 }
 
 // takeOver gives a new file all but the times of the old one, whose status is st.
 func takeOver(to, from *os.File, st *unix.Stat_t) error {
 	fd, old := int(to.Fd()), int(from.Fd())
-	// These come first, since punching a file takes its capabilities away.
-	kept, err := attributesOf(old)
+	kept, err := takeAttributes(old)
 	if err != nil {
 		return err
 	}
-	inherited, err := attributesOf(fd)
-	if err != nil {
+	if _, err := takeAttributes(fd); err != nil {
 		return err
 	}
-	for _, a := range inherited {
-		err = errors.Join(err, unix.Fremovexattr(fd, a.name))
-	}
-	err = errors.Join(err, volume.MoveContent(to, from, st.Size), to.Chown(int(st.Uid), int(st.Gid)), unix.Fchmod(fd, st.Mode&^unix.S_IFMT))
-	// The overlay's empty mark is of no use, and takes room that the others had.
-	_ = unix.Fremovexattr(fd, originAttribute)
+	flags, noFlags := unix.IoctlGetUint32(old, unix.FS_IOC_GETFLAGS)
+	err = errors.Join(volume.SwapContent(to, from), to.Chown(int(st.Uid), int(st.Gid)), unix.Fchmod(fd, st.Mode&^unix.S_IFMT))
 	for _, a := range kept {
 		err = errors.Join(err, unix.Fsetxattr(fd, a.name, a.value, 0))
 	}
-	if flags, e := unix.IoctlGetUint32(old, unix.FS_IOC_GETFLAGS); e == nil {
-		const extents = 0x80000 // Not every file can be converted to be without.
-		err = errors.Join(err, unix.IoctlSetPointerInt(fd, unix.FS_IOC_SETFLAGS, int(flags|extents)))
+	if noFlags == nil {
+		err = errors.Join(err, unix.IoctlSetPointerInt(fd, unix.FS_IOC_SETFLAGS, int(flags)))
 	}
 	return err
 }
@@ -275,22 +294,24 @@ type attribute struct {
 	value []byte
 }
 
-// attributesOf returns a file's extended attributes, but for the overlay's own. Those in the inode
+// takeAttributes removes a file's extended attributes, and returns them but for the overlay's own. Those in the inode
 // come first, so they all fit in another file if they are set in this order.
-func attributesOf(fd int) (all []attribute, err error) {
+func takeAttributes(fd int) (all []attribute, err error) {
 	buf := make([]byte, 64<<10)
 	n, err := unix.Flistxattr(fd, buf)
 	if err != nil {
 		return nil, err
 	}
-	for name := range strings.SplitSeq(string(buf[:n]), "\x00") {
-		if name == "" || name == originAttribute {
-			continue
-		}
+	for name := range strings.FieldsFuncSeq(string(buf[:n]), func(r rune) bool { return r == 0 }) {
 		if n, err = unix.Fgetxattr(fd, name, buf); err != nil {
 			return nil, err
 		}
-		all = append(all, attribute{name, slices.Clone(buf[:n])})
+		if name != originAttribute {
+			all = append(all, attribute{name, slices.Clone(buf[:n])})
+		}
+		if err := unix.Fremovexattr(fd, name); err != nil {
+			return nil, err
+		}
 	}
 	return all, nil
 }

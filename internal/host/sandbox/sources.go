@@ -16,11 +16,15 @@ type recopy struct {
 	own    unix.Stat_t
 	// source would lead to the host's file, but for what the upper layer has there: the copy, a whiteout or a later file.
 	source string
-	// names are all those of the copy.
-	names []string
+	// names are all those of the copy. The first is among held, under which it is open with that number.
+	names, held []string
 }
 
-func (r *recopy) complete() bool { return r.source != "" && len(r.names) == int(r.own.Nlink) }
+// is reports whether f shows the number that r is to keep.
+func (r *recopy) is(f *os.File) bool {
+	var st unix.Stat_t
+	return unix.Fstat(int(f.Fd()), &st) == nil && st.Mode&unix.S_IFMT == unix.S_IFREG && st.Ino == r.number
+}
 
 // An upperLayer is that of the system directory dir, before it is mounted.
 type upperLayer struct {
@@ -32,6 +36,9 @@ type upperLayer struct {
 func upperOf(root, dir string) upperLayer {
 	return upperLayer{dir: dir, top: root + privateDir + "/" + layerName(dir)}
 }
+
+// OnHostAt returns the key in [Config.HostInodes] for a path of the host's own, which no renaming by the actor applies to.
+func OnHostAt(path string) string { return "/" + path }
 
 // hostPath returns the host's name for an unchanged file. The actor may have renamed a directory above it.
 func hostPath(root, name string) string {
@@ -50,80 +57,120 @@ func (u upperLayer) below(dir string) string {
 	if len(dir) <= len(u.dir) {
 		return dir
 	}
+	return u.merged(dir, u.below(path.Dir(dir)))
+}
+
+// merged is like below, given that of the parent.
+func (u upperLayer) merged(dir, parent string) string {
 	mark := func(name string) string {
 		value := make([]byte, unix.PathMax)
 		n, _ := unix.Lgetxattr(u.at(dir), "trusted.overlay."+name, value)
 		return string(value[:max(n, 0)])
 	}
-	name := mark("redirect")
-	switch {
+	switch name := mark("redirect"); {
 	case mark("opaque") == "y":
 		return ""
 	case path.IsAbs(name):
 		return u.dir + name
-	case name == "":
-		name = path.Base(dir)
+	case parent == "":
+		return ""
+	default:
+		return parent + "/" + cmp.Or(name, path.Base(dir))
 	}
-	if parent := u.below(path.Dir(dir)); parent != "" {
-		return parent + "/" + name
-	}
-	return ""
+}
+
+// A search is for the sources and names of the copies in an upper layer.
+type search struct {
+	upperLayer
+	// byInode has the copies by their numbers in the volume, and byNumber by those that they are to keep.
+	byInode, byNumber map[uint64]*recopy
+	complete          int
 }
 
 // note adds a file of the upper layer to the copies of which it is a name or the source. below is that of its directory.
-func (u upperLayer) note(copies []*recopy, name, below string) {
+func (s *search) note(name, below string) {
 	var own, host unix.Stat_t
-	if unix.Lstat(u.at(name), &own) != nil {
+	if unix.Lstat(s.at(name), &own) != nil {
 		return
 	}
-	covers := below != "" && unix.Lstat(below+"/"+path.Base(name), &host) == nil && host.Nlink == 1
-	for _, r := range copies {
-		if own.Ino == r.own.Ino && !slices.Contains(r.names, name) {
-			r.names = append(r.names, name)
-		}
-		if covers && u.high|host.Ino == r.number {
+	if r := s.byInode[own.Ino]; r != nil && !slices.Contains(r.names, name) {
+		r.names = append(r.names, name)
+		s.count(r)
+	}
+	if below != "" && unix.Lstat(below+"/"+path.Base(name), &host) == nil && host.Nlink == 1 {
+		if r := s.byNumber[s.high|host.Ino]; r != nil && r.source == "" {
 			r.source = name
+			s.count(r)
 		}
+	}
+}
+
+// count follows each addition to r.
+func (s *search) count(r *recopy) {
+	if r.source != "" && len(r.names) == int(r.own.Nlink) {
+		s.complete++
 	}
 }
 
 // trace finds the source and the names of each copy, and reports whether it has.
 func (u upperLayer) trace(copies []Copy) (found []*recopy, all bool) {
-	var dirs []string
+	type place struct{ dir, below string }
+	var queue []place
+	s := search{upperLayer: u, byInode: map[uint64]*recopy{}, byNumber: map[uint64]*recopy{}}
 	for _, c := range copies {
 		r, name := &recopy{number: c.Number}, string(c.Path)
 		if unix.Lstat(u.at(name), &r.own) != nil || r.own.Mode&unix.S_IFMT != unix.S_IFREG {
 			return nil, false
 		}
-		if !slices.ContainsFunc(found, func(o *recopy) bool { return o.own.Ino == r.own.Ino }) {
-			found, dirs = append(found, r), append(dirs, path.Dir(name))
+		at := place{path.Dir(name), u.below(path.Dir(name))}
+		if s.byInode[r.own.Ino] == nil {
+			s.byInode[r.own.Ino], s.byNumber[r.number] = r, r
+			found, queue = append(found, r), append(queue, at)
 		}
-		if len(found) > mostRecopies {
-			return nil, false
-		}
-		u.note(found, name, u.below(path.Dir(name)))
+		r = s.byInode[r.own.Ino]
+		r.held = append(r.held, name)
+		s.note(name, at.below)
 	}
 	// What has been renamed or linked takes a search, from its own directory on. Each look may wait for the store.
 	const mostLooks = 10_000
-	done := func() bool { return !slices.ContainsFunc(found, func(r *recopy) bool { return !r.complete() }) }
 	seen, looks := map[string]bool{}, 0
-	for dirs = append(dirs, u.dir); len(dirs) > 0 && !done(); dirs = dirs[1:] {
-		if seen[dirs[0]] {
+	for queue = append(queue, place{u.dir, u.dir}); len(queue) > 0 && s.complete < len(found) && looks <= mostLooks; queue = queue[1:] {
+		at := queue[0]
+		if seen[at.dir] {
 			continue
 		}
-		seen[dirs[0]] = true
-		entries, _ := os.ReadDir(u.at(dirs[0]))
-		if looks += len(entries); looks > mostLooks {
-			break
-		}
-		below := u.below(dirs[0])
-		for _, e := range entries {
-			if name := dirs[0] + "/" + e.Name(); e.IsDir() {
-				dirs = append(dirs, name)
-			} else {
-				u.note(found, name, below)
+		seen[at.dir] = true
+		entries, _ := os.ReadDir(u.at(at.dir))
+		for _, e := range entries[:min(len(entries), mostLooks+len(found)-looks)] {
+			name := at.dir + "/" + e.Name()
+			if s.note(name, at.below); e.IsDir() {
+				queue = append(queue, place{name, u.merged(name, at.below)})
 			}
 		}
+		looks += len(entries)
 	}
-	return found, done()
+	return found, s.complete == len(found)
+}
+
+// inTurn puts each copy before the one that has taken its source's name, as far as they form no circle.
+func inTurn(copies []*recopy) (sorted []*recopy) {
+	bySource := map[string]*recopy{}
+	for _, r := range copies {
+		bySource[r.source] = r
+	}
+	var add func(r *recopy)
+	add = func(r *recopy) {
+		if r == nil || bySource[r.source] == nil {
+			return
+		}
+		delete(bySource, r.source)
+		for _, name := range r.names {
+			add(bySource[name])
+		}
+		sorted = append(sorted, r)
+	}
+	for _, r := range copies {
+		add(r)
+	}
+	return sorted
 }

@@ -68,6 +68,9 @@ static void keeps(int fd, const char *name, struct stat was) {
 	CHECK(held.st_ino == was.st_ino && named.st_ino == was.st_ino && named.st_nlink == held.st_nlink);
 }
 
+// Most kernels give a link to a changed host file another number from the start.
+static int shows_number(const char *link, struct stat was) { return status(OK(open(link, O_RDONLY))).st_ino == was.st_ino; }
+
 // Each restore finds one more changed file, whose number comes from another layer.
 static void numbers(void) {
 	int a = OK(open("a", O_RDWR | O_TRUNC));
@@ -78,11 +81,12 @@ static void numbers(void) {
 	int b = OK(open("b", O_RDONLY));
 	struct stat second = status(b), own = status(create("own", ""));
 	CHECK(!rename("b", "renamed") && !link("renamed", "link") && second.st_ino != first.st_ino);
+	int alike = shows_number("link", second);
 	checkpoint();
 	struct stat unchanged;
 	OK(stat("c", &unchanged));
 	checkpoint();
-	keeps(a, "a", first), keeps(b, "renamed", second), keeps(b, "link", second);
+	keeps(a, "a", first), keeps(b, "renamed", second), keeps(b, alike ? "link" : "renamed", second);
 	keeps(OK(open("own", O_RDONLY)), "own", own), keeps(OK(open("c", O_RDONLY)), "c", unchanged);
 	put(a, "written");
 	CHECK(gives(OK(open("a", O_RDONLY)), "written") && !close(a) && !close(b));
@@ -117,9 +121,10 @@ static void numbers_of_the_rest(void) {
 static void rest_stays(int fd, const char *name, const char *link) {
 	struct stat place, unchanged, now, was = status(fd);
 	CHECK(!stat(".", &place) && !stat("c", &unchanged));
+	int alike = shows_number(link, was);
 	for (int i = 0; i < 2; i++) {
 		checkpoint();
-		keeps(fd, name, was), keeps(fd, link, was), keeps(OK(open("c", O_RDONLY)), "c", unchanged), keeps(OK(open(".", O_RDONLY)), ".", place);
+		keeps(fd, name, was), keeps(fd, alike ? link : name, was), keeps(OK(open("c", O_RDONLY)), "c", unchanged), keeps(OK(open(".", O_RDONLY)), ".", place);
 		CHECK(!stat(".", &now) && !memcmp(&now.st_mtim, &place.st_mtim, sizeof now.st_mtim) && status(fd).st_nlink == was.st_nlink);
 		char byte;
 		CHECK(pwrite(fd, &"12"[i], 1, 0) == 1 && read(OK(open(link, O_RDONLY)), &byte, 1) == 1 && byte == "12"[i]);
@@ -152,9 +157,10 @@ static void rest_after_a_rotation(void) {
 static void rest_after_a_link(void) {
 	int a = hold("a");
 	CHECK(!link("a", "/usr/other") && !unlink("b") && !link("a", "b"));
-	int b = OK(open("b", O_RDONLY));
+	int b = OK(open("b", O_RDONLY)), alike = shows_number("b", status(a));
 	rest_stays(a, "a", "/usr/other");
-	keeps(b, "b", status(a));
+	keeps(b, "b", status(alike ? a : b));
+	CHECK(gives(b, "2"));
 }
 
 static void rest_after_a_directory_moved(void) {
@@ -176,6 +182,89 @@ static void numbers_after_an_exchange(void) {
 	checkpoint(), checkpoint();
 	keeps(a, "b", first), keeps(b, "a", second);
 	CHECK(gives(OK(open("b", O_RDONLY)), "first") && gives(OK(open("a", O_RDONLY)), "second"));
+}
+
+static void rest_beside_a_large_file(void) {
+	int a = hold("a");
+	char b[4];
+	OK(fallocate(a, 0, 0, 65 << 20));
+	for (long at = 1; at < 40; at++) CHECK(pwrite(a, "far", 4, at << 27) == 4); // more extents than an inode holds
+	CHECK(!fsync(a) && !link("a", "other"));
+	struct stat was = status(a);
+	rest_stays(a, "a", "other");
+	OK(unlink("other"));
+	rest_stays(a, "a", "a");
+	CHECK(status(a).st_size == was.st_size && status(a).st_blocks >= 65 << 11);
+	for (long at = 1; at < 40; at++) CHECK(pread(a, b, 4, at << 27) == 4 && !strcmp(b, "far"));
+}
+
+enum { CROWD = 300 };
+
+static char *member(int i) {
+	char *name;
+	OK(asprintf(&name, "crowd/%d", i));
+	return name;
+}
+
+static void rest_beside_many_files(void) {
+	int a = hold("a"), fds[CROWD];
+	struct stat was[CROWD];
+	for (int i = 0; i < CROWD; i++) put(fds[i] = OK(open(member(i), O_RDWR | O_TRUNC)), member(i)), was[i] = status(fds[i]);
+	rest_stays(a, "a", "a");
+	for (int i = 0; i < CROWD; i++) keeps(fds[i], member(i), was[i]);
+	for (int i = 0; i < CROWD; i++) CHECK(!lseek(fds[i], 0, SEEK_SET) && gives(fds[i], member(i)));
+}
+
+static void many_leases(void) {
+	int fds[CROWD];
+	await_cuts();
+	for (int i = 0; i < CROWD; i++) CHECK(!fcntl(fds[i] = OK(open(member(i), O_RDONLY)), F_SETLEASE, F_RDLCK) && !flock(fds[i], LOCK_EX) && !unlink(member(i)));
+	checkpoint(), checkpoint();
+	for (int i = 0; i < CROWD; i++) CHECK(fcntl(fds[i], F_GETLEASE) == F_RDLCK && flock(OK(open(self(fds[i]), O_RDONLY)), LOCK_EX | LOCK_NB) == -1);
+}
+
+// The one that has the other's old name comes first in the cut.
+static void rest_after_a_succession(void) {
+	int b = hold("b"), a = OK(open("a", O_RDWR | O_TRUNC));
+	struct stat was = status(a);
+	put(a, "first");
+	CHECK(!rename("a", "z") && !rename("b", "a"));
+	rest_stays(b, "a", "a");
+	keeps(a, "z", was);
+	CHECK(gives(OK(open("z", O_RDONLY)), "first") && access("b", F_OK));
+}
+
+static void rest_after_a_directory_took_the_name(void) {
+	int a = hold("a");
+	CHECK(!rename("a", "z") && !mkdir("a", 0755) && !close(create("a/inside", "kept")));
+	rest_stays(a, "z", "z");
+	CHECK(gives(OK(open("a/inside", O_RDONLY)), "kept"));
+	struct stat was = status(a);
+	OK(rename("z", "a/z"));
+	checkpoint(), checkpoint();
+	keeps(a, "a/z", was);
+}
+
+// As pip upgrades a package that is in use.
+static void rest_after_a_package_was_replaced(void) {
+	struct stat was, now;
+	await_cuts();
+	char *at = map("crowd/0", MAP_SHARED);
+	int fd = OK(open("crowd/1", O_RDONLY));
+	CHECK(!stat("c", &was) && !rename("crowd", "~rowd") && !system("rm -r ./~rowd") && !mkdir("crowd", 0755));
+	checkpoint(), checkpoint();
+	CHECK(!stat("c", &now) && now.st_ino == was.st_ino && *at == 'o' && gives(fd, "o"));
+}
+
+// The search for its other name goes all the way down.
+static void rest_beside_a_deep_tree(void) {
+	int a = hold("a");
+	for (int i = 0; i < 300; i++) CHECK(!mkdir("n", 0755) && !chdir("n"));
+	OK(rename(strcat(strcpy(malloc(4096), dir), "/a"), "z"));
+	OK(link("z", "other"));
+	OK(rename("z", strcat(strcpy(malloc(4096), dir), "/z")));
+	OK(chdir(dir));
+	rest_stays(a, "z", "z");
 }
 
 // Blocks that were set aside are what lets a mapping be written on a full disk.
@@ -348,25 +437,27 @@ static void fill(int filler) {
 		while (!fallocate(filler, 0, at, size)) at += size;
 }
 
-// A new copy, or the mark on one that is too large for that, has to fit beside the actor's own attributes on a disk that is full.
-static void without_room(off_t length) {
+// A new copy, or the mark on one that cannot be made again, has to fit beside the actor's own attributes on a disk that is full.
+static void without_room(off_t length, int exchanged) {
 	static char b[1 << 16];
 	await_cuts();
 	int a = OK(open("a", O_RDWR)), other = OK(open("b", O_RDWR)), filler = create("/tmp/filler", "");
 	struct stat first = status(a);
 	OK(fallocate(a, 0, 0, length));
+	CHECK(!exchanged || (!rename("a", "z") && !rename("b", "a") && !rename("z", "b")));
 	OK(fsetxattr(a, "user.a", b, 32, 0));
 	for (int size = 4096, n = 0; size >= 0; size--)
 		while (sprintf(b, "user.%d", n++), !fsetxattr(other, b, b, size, 0)) {}
 	fill(filler);
 	long listed = flistxattr(other, b, sizeof b);
 	checkpoint(), checkpoint();
-	keeps(a, "a", first);
+	keeps(a, exchanged ? "b" : "a", first);
 	CHECK(flistxattr(other, b, sizeof b) == listed);
 }
 
-static void numbers_without_room(void) { without_room(8192); }
-static void marks_without_room(void) { without_room(65 << 20); }
+static void numbers_without_room(void) { without_room(8192, 0); }
+static void large_without_room(void) { without_room(65 << 20, 0); }
+static void marks_without_room(void) { without_room(65 << 20, 1); }
 
 static void rename_without_room(void) {
 	int a = hold("a"), filler = create("/tmp/filler", "");
@@ -379,9 +470,10 @@ static void rename_without_room(void) {
 int main(int argc, char **argv) {
 	scenario all[] = {S(overwritten), S(truncated), S(moved), S(upgraded), S(packaged), S(deleted), S(numbers), S(watched_links),
 		S(watched_copy), S(owners_flags), S(owners_lease), S(locked_twins), S(locked_original), S(leased_copy), S(running_copy), S(numbers_without_room),
-		S(marks_without_room), S(numbers_of_the_rest), S(numbers_in_a_new_directory), S(numbers_with_a_deleted_name),
+		S(large_without_room), S(marks_without_room), S(numbers_of_the_rest), S(numbers_in_a_new_directory), S(numbers_with_a_deleted_name),
 		S(rest_after_a_rename), S(rest_after_a_rotation), S(rest_after_a_link), S(rest_after_a_directory_moved), S(numbers_after_an_exchange),
-		S(leased_and_deleted), S(reserve), S(rename_without_room), S(packed_attributes), S(rights)};
+		S(leased_and_deleted), S(reserve), S(rename_without_room), S(packed_attributes), S(rights), S(rest_beside_a_large_file), S(rest_beside_many_files),
+		S(many_leases), S(rest_after_a_succession), S(rest_after_a_directory_took_the_name), S(rest_after_a_package_was_replaced), S(rest_beside_a_deep_tree)};
 	OK(chdir(dir = argv[2]));
 	for (unsigned i = 0; i < sizeof all / sizeof *all; i++)
 		if (!strcmp(argv[1], all[i].name)) return all[i].run(), 0;

@@ -381,7 +381,52 @@ static void watched_oddities(void) {
 	twice();
 }
 
-SCENARIOS(S(every_entry_of_a_live_process), S(watched_oddities),
+// The watch ends when the last socket that holds the file is closed.
+static void watch_lasts_with_its_socket(void) {
+	const char *names[] = {"s", "/dev/shm/s", "/etc/s"};
+	int watchers[3], sockets[3];
+	for (int i = 0; i < 3; i++) {
+		struct sockaddr_un at = {AF_UNIX};
+		strcpy(at.sun_path, names[i]);
+		OK(bind(sockets[i] = OK(socket(AF_UNIX, SOCK_STREAM, 0)), (void *)&at, sizeof at));
+		CHECK(inotify_add_watch(watchers[i] = OK(inotify_init1(IN_NONBLOCK)), names[i], IN_DELETE_SELF) == 1 && !unlink(names[i]));
+	}
+	int before[3];
+	for (int i = 0; i < 3; i++) before[i] = events(watchers[i]);
+	twice();
+	for (int i = 0; i < 3; i++) {
+		struct inotify_event e;
+		CHECK(events(watchers[i]) == before[i] && !close(sockets[i]));
+		CHECK(poll(&(struct pollfd){watchers[i], POLLIN}, 1, 30000) == 1 && read(watchers[i], &e, sizeof e) == sizeof e && e.wd == 1 && e.mask == IN_DELETE_SELF);
+	}
+}
+
+static char *entry_of(int pid, const char *kind, int fd) {
+	char *path;
+	OK(asprintf(&path, "/proc/%d/%s/%d", pid, kind, fd));
+	return path;
+}
+
+// These entries exist only while the descriptor that they describe does.
+static void entries_of_descriptors(void) {
+	char b[256] = {0};
+	int file = OK(dup2(create("f", "content"), 200));
+	OK(lseek(file, 5, SEEK_SET));
+	child k = fork_child();
+	if (!k.pid) pause_child(k), _exit(0);
+	int own = OK(open(entry_of(getpid(), "fdinfo", file), O_RDONLY)), half = OK(open(entry_of(k.pid, "fdinfo", file), O_RDONLY));
+	int input = OK(open("/proc/thread-self/fdinfo/0", O_RDONLY)), link = OK(open(entry_of(k.pid, "fd", file), O_PATH | O_NOFOLLOW));
+	CHECK(read(half, b, 4) == 4 && !strcmp(b, "pos:"));
+	twice();
+	CHECK(read(own, b, 7) == 7 && !strcmp(b, "pos:\t5\n") && read(half, b, 3) == 3 && !memcmp(b, "\t5\n", 3) && read(input, b, 4) == 4);
+	CHECK(shows(own, entry_of(getpid(), "fdinfo", file)) && readlinkat(link, "", b, sizeof b) == 8 && !memcmp(b, "/tmp/t/f", 8));
+	CHECK(!close(file) && pread(own, b, 1, 0) == -1);
+	twice();
+	CHECK(pread(own, b, 1, 0) == -1);
+	join_child(k);
+}
+
+SCENARIOS(S(watch_lasts_with_its_socket), S(entries_of_descriptors), S(every_entry_of_a_live_process), S(watched_oddities),
 	S(watched_namesakes), S(watched_system_namesakes), S(every_entry_of_a_zombie), S(every_entry_of_a_reaped_process),
 	S(every_entry_of_an_ended_thread), S(in_a_zombie), S(in_the_network_of_a_reaped_process), S(watched_pipe), S(signalfd_of_a_stranger),
 	S(locked_without_its_number), S(watched_ghosts), S(watched_kernel_files), S(entries_of_an_ended_leader),

@@ -1,6 +1,5 @@
 // Each scenario shows a known issue, and is expected to fail.
 #include "kinds.h"
-#include <sys/inotify.h>
 #include <sys/resource.h>
 #include <sys/un.h>
 
@@ -17,7 +16,8 @@ static int bound(void) {
 }
 
 static void renumbered(void) {
-	CHECK(!fallocate(OK(open("/usr/bin/env", O_RDWR)), 0, 0, 65 << 20));
+	CHECK(!chdir("/usr/bin") && open("env", O_RDWR) > 0 && open("id", O_RDWR) > 0);
+	OK(renameat2(AT_FDCWD, "env", AT_FDCWD, "id", RENAME_EXCHANGE));
 	ino_t was = named("/usr/lib").st_ino;
 	checkpoint();
 	CHECK(named("/usr/lib").st_ino == was);
@@ -38,11 +38,12 @@ static void socket_number(void) {
 	CHECK(named("s").st_ino == was);
 }
 
-static void early_end(void) {
-	int fd = OK(inotify_init1(IN_NONBLOCK));
-	CHECK(bound() && inotify_add_watch(fd, "s", IN_DELETE_SELF) > 0 && !unlink("s"));
+static void link_number(void) {
+	CHECK(open("/usr/bin/env", O_RDWR) > 0 && !link("/usr/bin/env", "/usr/bin/other"));
+	int fd = OK(open("/usr/bin/other", O_RDONLY));
+	ino_t was = status(fd).st_ino;
 	checkpoint();
-	CHECK(!events(fd));
+	CHECK(status(fd).st_ino == was);
 }
 
 static volatile sig_atomic_t warned;
@@ -57,4 +58,4 @@ static void processor_limit(void) {
 	CHECK(warned);
 }
 
-SCENARIOS(S(renumbered), S(change_time), S(socket_number), S(early_end), S(processor_limit))
+SCENARIOS(S(renumbered), S(change_time), S(socket_number), S(link_number), S(processor_limit))

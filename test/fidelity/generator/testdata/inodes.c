@@ -15,6 +15,7 @@ static struct file {
 	int fd, watcher, changed, deleted, relinked; // The last is held under a deleted name, and keeps no number.
 	char name[256], *mapped, original, first; // A mapping is made before any change.
 	ino_t number;
+	int alike; // Its name shows that number too. Most kernels give a link to a changed host file another.
 } files[SLOTS];
 
 // Each had the path "d", and only the newest may still have it.
@@ -82,7 +83,8 @@ static void check_file(struct file *f) {
 	char c;
 	CHECK(pread(f->fd, &c, 1, 0) == 1 && c == f->first && (!f->mapped || *f->mapped == f->original));
 	if (f->deleted) return;
-	CHECK(!stat(f->name, &named) && named.st_ino == status(f->fd).st_ino && !heard(f->watcher));
+	CHECK(!stat(f->name, &named) && (!f->alike || named.st_ino == status(f->fd).st_ino) && !heard(f->watcher));
+	CHECK(named.st_nlink == status(f->fd).st_nlink && !memcmp(&named.st_ctim, &(struct stat[]){status(f->fd)}->st_ctim, sizeof named.st_ctim));
 	if (!f->changed) return;
 	CHECK(f->relinked || named.st_ino == f->number);
 	write_file(f, 0);
@@ -158,7 +160,11 @@ int main(int argc, char **argv) {
 			else if (kind == 2) change_zombie(&zombies[slot]);
 			else change_file(&files[slot]);
 		}
-		for (struct file *f = files; f < files + SLOTS; f++) f->number = f->fd ? status(f->fd).st_ino : 0;
+		for (struct file *f = files; f < files + SLOTS; f++) {
+			struct stat named;
+			f->number = f->fd ? status(f->fd).st_ino : 0;
+			f->alike = !f->relinked || (!stat(f->name, &named) && named.st_ino == f->number);
+		}
 		dprintf(1, "ok\n");
 	}
 }
