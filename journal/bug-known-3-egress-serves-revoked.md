@@ -7,7 +7,7 @@
 **Fix.** It asks a controller every two seconds, at the addresses that its bundle already had, and vets each request and each open connection as the other roles do.
 Having workers pass the list on was rejected, since a worker could then revoke others.
 
-**Cost.** A new path on controllers, `/revoked`. An egress node that starts while no controller answers knows of no revocation until one does.
+**Cost.** A new path on controllers, `/revoked`.
 
 **Test.** `TestAnEgressNodeRefusesARemovedWorker` in `test/e2e` fails on 3e6ac60.
 

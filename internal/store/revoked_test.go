@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/peer"
 )
 
@@ -61,5 +62,19 @@ func TestARevocationOutlastsARestartWithoutAQuorum(t *testing.T) {
 	c.eventually("it is back", func() error { return admitted(other) })
 	if admitted(leaver) == nil {
 		t.Error("it is served again")
+	}
+}
+
+func TestAWorkerLeavesARevokedStoreNode(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	worker, cfg := must(c.authority.Issue(pki.Worker, "worker")), c.clientConfig(0)
+	cfg.Verify = worker.VerifyConnection
+	client := must(blob.NewS3(cfg))
+	put := func() error { _, err := client.Put(t.Context(), "key", nil, blob.Condition{}); return err }
+	c.eventually("put", put)
+	_, list := pki.Revocation(pki.Store, c.nodes[0].cfg.Name)
+	if worker.Revoke(list); put() == nil {
+		t.Error("it still writes to that node")
 	}
 }

@@ -97,12 +97,23 @@ func TestAnEgressNodeRefusesARemovedWorker(t *testing.T) {
 	c.Eventually(connect)
 	c.Run("fault", "kill", "worker-2")
 	c.Eventually(func() error { _, err := c.Try("node", "rm", "worker-2"); return err })
-	c.Eventually(func() error {
+	refused := func() error {
 		if err := connect(); err == nil || !strings.Contains(err.Error(), "401") && !strings.Contains(err.Error(), "certificate") {
 			return errors.Join(errors.New("the removed worker is not refused"), err)
 		}
 		return nil
-	})
+	}
+	c.Eventually(refused)
+
+	// It and the gateway keep that for a start without the controllers.
+	for _, node := range []string{"egress-1", "gateway-1"} {
+		c.Eventually(func() error { _, err := os.Stat(filepath.Join(c.Dir, "nodes", node, "revoked.json")); return err })
+	}
+	for _, node := range []string{"controller-1", "controller-2", "controller-3", "egress-1"} {
+		c.Run("fault", "kill", node)
+	}
+	c.Run("fault", "start", "egress-1")
+	c.Eventually(refused)
 }
 
 // refusedEverywhere returns once no store node takes a bundle's key.

@@ -21,6 +21,8 @@ import (
 	"net/netip"
 	"syscall"
 	"time"
+
+	"github.com/stet-run/stet/internal/base/pki"
 )
 
 // The requests that a worker answers, as patterns of [http.ServeMux].
@@ -170,6 +172,7 @@ func dial(ctx context.Context, config *tls.Config, address string, reach time.Du
 		raw.Close()
 		return nil, err
 	}
+	pki.Watch(conn, config.VerifyConnection)
 	return conn, nil
 }
 

@@ -103,11 +103,14 @@ func (f File) Gateway() (gateway.Config, error) {
 // EgressNode returns an egress node's settings.
 func (f File) EgressNode() (relay.EgressConfig, error) {
 	id, err := f.identity(pki.Egress)
+	if err != nil {
+		return relay.EgressConfig{}, err
+	}
 	if len(f.Controllers) > 0 {
-		err = errors.Join(err, addresses("controllers", f.Controllers...))
+		err = addresses("controllers", f.Controllers...)
 	}
 	return relay.EgressConfig{
-		Identity: id, Controllers: f.Controllers, Listen: cmp.Or(f.Listen, hostPort("", EgressPort)), StopTimeout: f.StopTimeout,
+		Identity: id, Dir: f.dir(id), Controllers: f.Controllers, Listen: cmp.Or(f.Listen, hostPort("", EgressPort)), StopTimeout: f.StopTimeout,
 	}, err
 }
 
@@ -119,10 +122,10 @@ func (f File) S3() blob.Config {
 	}
 }
 
-// nodeS3 is [File.S3] for a node, which remembers in its directory which store it belongs to.
+// nodeS3 is [File.S3] for a node, which remembers in its directory which store it belongs to, and leaves store nodes that are revoked.
 func (f File) nodeS3(id *pki.Identity) blob.Config {
 	c := f.S3()
-	c.IDFile = filepath.Join(f.dir(id), "store-id")
+	c.IDFile, c.Verify = filepath.Join(f.dir(id), "store-id"), id.VerifyConnection
 	return c
 }
 

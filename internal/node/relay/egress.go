@@ -41,6 +41,8 @@ type EgressConfig struct {
 	Identity *pki.Identity
 	// Controllers are the host:port addresses at which it learns of revoked workers.
 	Controllers []string
+	// Dir, unless empty, keeps the revocations from one run to the next.
+	Dir string
 	// Dial, if not nil, connects in place of this host.
 	Dial func(ctx context.Context, to netip.AddrPort) (net.Conn, error)
 	// StopTimeout is 0 for the default.
@@ -84,6 +86,7 @@ func RunEgress(ctx context.Context, config EgressConfig) (err error) {
 	lasting, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	e := &egress{EgressConfig: config, ctx: lasting, stopping: ctx, node: &Node{}, actors: map[string]*egressActor{}}
 	e.node.places.Total = fair.OpenFiles() * 3 / 8 // Each takes two.
+	config.Identity.RememberRevocations(config.Dir)
 	go rpc.WatchRevocations(lasting, config.Identity, config.Controllers)
 	mux := http.NewServeMux()
 	mux.HandleFunc(tunnel.ConnectPattern, e.serveConnect)

@@ -74,6 +74,8 @@ type Config struct {
 	CA string `json:"ca,omitempty"`
 	// IDFile, unless empty, keeps from one run to the next which of Stet's own stores has answered.
 	IDFile string `json:"-"`
+	// Verify, if not nil, may refuse a server whose certificate is valid, also later, when it is revoked.
+	Verify func(tls.ConnectionState) error `json:"-"`
 	// Certificates are shown to a server that asks for one.
 	Certificates []tls.Certificate `json:"-"`
 }
