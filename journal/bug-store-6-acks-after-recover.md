@@ -17,7 +17,7 @@ Each new instance of an actor that has lived through a recovery lists its keys a
 
 **Still fails, by name:** checkpoints of an actor whose image is lost, whose lost blocks its host had not fetched, or whose block server is of the release before.
 
-**Still loses the instance:** a move or suspension whose last commit was already sent when the disks were lost, if its packs are lost too. The call fails.
+A move or suspension whose last commit was already sent when the disks were lost is [store-19](bug-store-19-lost-last-commit.md).
 
 **Tests:** `TestWhatIsAcknowledgedAfterARecoveryIsWhole` (random losses before an upload, before a swap and before its answer), `TestANewWriterDoesNotBuildOnWhatARecoveryHasLost`,
 `TestAnInstanceThatIsAheadOfItsHeadCanCatchUp`, and on a cluster `TestActorsThatOutliveARecoverySaveAgainWhatItHasLost`.
@@ -36,7 +36,7 @@ An actor on an image, which had overwritten, zeroed and deleted parts of it, los
 In the library, four recoveries of a real store of five nodes with chains of forks and removed parents gave the same result.
 
 It found that a recovery could not finish on a full store, which refuses plain puts, and so left the groups closed. Its own writes are now conditional (`TestAFullStoreCanBeRecovered`, against a store that only imitates that refusal).
-The move whose last commit is in flight stays as above, and has no test: the instance has given up its lease by then, and no run hit that moment. The lost `rm` is `test/known/lost-rm-leaves-unlisted-actor.sh`.
+The lost `rm` is `test/known/lost-rm-leaves-unlisted-actor.sh`.
 Removing such a head unasked was rejected, since a wrong listing would then destroy an actor.
 
 **Twenty more, by `test/check/recoveries.sh`,** on fb7d228: 222 kept generations that `fsck` did not name restored, as did 54 checkpoints acknowledged afterwards, and none differed. `fsck` named 65.

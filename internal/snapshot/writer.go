@@ -193,6 +193,10 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (Hea
 			w.ledger.abandon(with.PackKey)
 		}
 		w.noteLostLocked(lost)
+		// The recovery's mark has overtaken every earlier swap, and [Repo.Finish] looks for the same packs.
+		if _, isLost := errors.AsType[*LostError](err); isLost {
+			err = fmt.Errorf("%w: %w", ErrVoid, err)
+		}
 	}
 	if err != nil {
 		return cur.Head, fmt.Errorf("commit generation %d: %w", mine.Generation, err)

@@ -27,6 +27,8 @@ type instance struct {
 
 // A lastCut is a generation that a handover has uploaded.
 type lastCut struct {
+	// lost says that a recovery of the store has lost its upload.
+	lost      bool
 	manifest  snapshot.Ref
 	rebuiltOn string
 	// outrun says that its instance has run since.

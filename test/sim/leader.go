@@ -271,6 +271,12 @@ func (l *leader) command(c placement.Command) {
 			s.after(&l.process, time.Millisecond, func() { done(placement.Result{}) })
 			return
 		}
+		if last := s.lastCuts[cut]; last != nil && last.lost {
+			l.store.read(c.ID, func(_ head, ok bool) {
+				done(placement.Result{Outcome: map[bool]placement.Outcome{true: placement.Failed, false: placement.Unanswered}[ok]})
+			})
+			return
+		}
 		swap(func(h *head) bool {
 			ok := h.Owner == c.From && h.Epoch == c.Epoch
 			h.generation, h.manifest = h.generation+1, cut

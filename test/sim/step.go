@@ -222,6 +222,10 @@ func (t *task) handOver(in *instance) {
 		s.violate("%s is handed to %q, and was rebuilt on %q", t.ID, t.Owner.Node, c.rebuiltOn)
 	}
 	t.insist(func(h *head) bool {
+		if c.lost && h.manifest != c.manifest {
+			t.fail(snapshot.ErrVoid)
+			return false
+		}
 		ours := in.commit(c.manifest)(h)
 		handOver(h, lease.Owner(t.Owner))
 		h.unrun = t.Accepts

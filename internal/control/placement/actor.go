@@ -90,6 +90,9 @@ type actor struct {
 	finished bool
 	// lostCut is a last cut that the store turns out not to have.
 	lostCut string
+	// unstuckAt is when it ceased to be stuck, and lostAt when its cut was found lost.
+	unstuckAt, lostAt time.Duration
+
 	standby *standby
 	// head is set if it was read since the actor last ran or was sent a command.
 	head *Head

@@ -315,7 +315,7 @@ func (s *Scheduler) fail(a *actor, c *Command, r Result) {
 		limit = time.Minute
 	case r.Outcome == Unanswered:
 	case c.Kind == Finish:
-		a.lostCut = c.Cut
+		a.lostCut, a.lostAt = c.Cut, s.now
 	case c.Kind == Stop && c.target == nil && a.Phase == Suspending:
 		s.setPhase(a, Running)
 		a.request.finish(r.Error)

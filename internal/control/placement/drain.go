@@ -67,7 +67,7 @@ func (s *Scheduler) uninformed(t *tenure) bool {
 func (s *Scheduler) arriving(t *tenure) actorSet {
 	set := actorSet{}
 	for a, to := range s.bound { // That swap can land after the worker has ceased to wait for it.
-		if to == t.owner {
+		if to == t.owner && !s.runsOn(a) {
 			set[a] = struct{}{}
 		}
 	}

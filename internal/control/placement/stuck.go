@@ -18,11 +18,19 @@ type Stuck struct {
 func (s *Scheduler) noteStuck(a *actor, all []Stuck) {
 	i := slices.IndexFunc(all, func(in Stuck) bool { return in.ID == a.ID && in.Epoch == a.epoch })
 	if i < 0 {
+		if a.stuck != nil {
+			a.unstuckAt = s.now
+		}
 		a.stuck, a.finished = nil, false
 	} else if a.stuck == nil || *a.stuck != all[i] {
 		a.stuck, a.finished, s.bound[a] = &all[i], false, all[i].To
 		s.touch(a)
 	}
+}
+
+// runsOn reports whether an instance has outlived the last commit that it was stuck in, which was then void.
+func (s *Scheduler) runsOn(a *actor) bool {
+	return a.at != nil && a.stuck == nil && s.now > a.unstuckAt+patience
 }
 
 // wedged reports whether an actor's worker alone cannot end its last commit.
@@ -36,6 +44,8 @@ func (s *Scheduler) unwedge(a *actor) {
 	switch {
 	case a.stuck.Cut != "" && a.stuck.Cut != a.lostCut && !a.finished:
 		s.send(a, Command{Kind: Finish, Epoch: a.epoch, From: a.at.owner, To: a.stuck.To, Cut: a.stuck.Cut})
+	case a.stuck.Cut != "" && !a.finished && s.now < a.lostAt+patience:
+		s.timers.Set(a, a.lostAt+patience) // The store is just back from a recovery. If the worker reaches it too, the actor runs on.
 	case !a.finished && a.head == nil:
 		s.read(a) // That shows that the store works.
 	default:

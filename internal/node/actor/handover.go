@@ -169,7 +169,7 @@ func (in *Instance) Fence(ctx context.Context) error {
 }
 
 // Commit commits the Cut and gives the actor away in the same swap, or suspends it for the zero Owner.
-// After an error the swap may still land, so in any case the instance must never be thawed. After [ErrCommitted] the head is zero.
+// After an error other than [snapshot.ErrVoid] the swap may still land, so the instance must never be thawed. After [ErrCommitted] the head is zero.
 func (in *Instance) Commit(ctx context.Context, to snapshot.Owner, accepts bool) (snapshot.Head, error) {
 	c := in.departure.last
 	c.accepts = accepts

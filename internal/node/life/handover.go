@@ -146,6 +146,9 @@ func (h *handover) commit(accepts bool) {
 		h.awaitLastCommit()
 		h.do(Step{Kind: Commit, Owner: h.order.To, Accepts: accepts}, func(r Result) {
 			switch {
+			case errors.Is(r.Err, snapshot.ErrVoid):
+				h.node.ready.Changed = true // It is stuck no longer.
+				h.abort(fmt.Errorf("save: %w", r.Err))
 			case r.Err != nil:
 				h.interrupt(r.Err) // The swap may still land, so the instance must not run on.
 			case h.moves:
@@ -181,7 +184,7 @@ func (h *handover) withdraw() {
 	}
 }
 
-// abort lets the actor run on. Precondition: the Commit has not been sent.
+// abort lets the actor run on. Precondition: the Commit has not been sent, or is void.
 func (h *handover) abort(err error) {
 	h.withdraw()
 	switch {

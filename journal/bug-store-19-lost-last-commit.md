@@ -1,0 +1,14 @@
+# store-19: a last commit that a recovery lost ended its instance
+
+**How it showed.** By reading. The store stops between the last upload of a move or suspension and its swap, and is recovered without that upload. The commit fails, and the instance, which was the only whole copy, was ended.
+
+**Cause.** After any failure of a last commit the swap might still land, so the instance was never thawed.
+
+**Fix.** One failure proves that it cannot: the head is still the writer's, has the recovery's mark, and a pack of the cut is missing. The mark has overtaken every earlier swap, and the leader's `Finish` refuses a cut with a missing pack.
+That is `ErrVoid`, and the handover is called off like one that failed earlier. A leader that finds the cut lost gives the worker 10 s to reach the store before it evicts, and a drain of the target no longer waits for such a move.
+
+**Cost.** If the worker alone stays without the store, its eviction comes 10 s later.
+
+**What remains.** If the survivor has the swap and lacks the pack, the head has gone to its next owner, and the instance must end. That is an acknowledged write that the recovery has lost, and `fsck` names it.
+
+**Tests.** `TestAnActorOutlivesTheLossOfItsLastCommit` (a move and a suspension) fails without the fix. The simulator's `TestAnActorOutlivesTheLossOfItsLastCut` fails without either change of the leader.

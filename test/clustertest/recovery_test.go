@@ -1,0 +1,49 @@
+package clustertest
+
+import (
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+)
+
+// The store stops between the last upload and its swap, and is recovered without that upload.
+func TestAnActorOutlivesTheLossOfItsLastCommit(t *testing.T) {
+	t.Parallel()
+	for name, leave := range map[string]func(*cluster) error{
+		"move":       func(c *cluster) error { return errOf(c.Move(c.ctx, "w1-0", "w2")) },
+		"suspension": func(c *cluster) error { return errOf(c.Suspend(c.ctx, "w1-0")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 1, 2)
+			urls, before := c.counting("w1", 1), c.inspect("w1-0")
+			var packs sync.Map
+			var uploaded, lost atomic.Bool
+			c.store.SetFault(func(op blobtest.Op, apply func() error) error {
+				switch {
+				case op.Verb != "put" || lost.Load():
+				case strings.HasPrefix(op.Key, "data/"+before.Id):
+					packs.Store(op.Key, nil)
+					uploaded.Store(true)
+				case op.Key == "heads/"+before.Id && uploaded.Load() && !lost.Swap(true):
+					for key := range packs.Range {
+						check(t, c.store.Delete(c.ctx, key.(string)))
+					}
+					check(t, errOf(snapshot.NewRepo(c.store).Mark(c.ctx, before.Id, "recovery")))
+				}
+				return apply()
+			})
+			if err := leave(c); err == nil || !strings.Contains(err.Error(), "recovery of the store has lost") {
+				t.Errorf("the call gives %v", err)
+			}
+			c.expect(urls, "w1")
+			equal(t, c.inspect("w1-0").Epoch, before.Epoch)
+			must(c.Move(c.ctx, "w1-0", "w2"))(t)
+			c.expect(urls, "w2")
+		})
+	}
+}
