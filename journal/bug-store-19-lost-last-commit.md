@@ -12,3 +12,4 @@ That is `ErrVoid`, and the handover is called off like one that failed earlier. 
 **What remains.** If the survivor has the swap and lacks the pack, the head has gone to its next owner, and the instance must end. That is an acknowledged write that the recovery has lost, and `fsck` names it.
 
 **Tests.** `TestAnActorOutlivesTheLossOfItsLastCommit` (a move and a suspension) fails without the fix. The simulator's `TestAnActorOutlivesTheLossOfItsLastCut` fails without either change of the leader.
+Both have stand-in actors. A try with a real one, whose pack was deleted while its target rebuilt it, found that the checkpoint reported the end of its context in place of `ErrVoid`. That is mended; the moment cannot be forced, so no test keeps it.

@@ -43,7 +43,7 @@ func (in *saver) saveBegun(ctx context.Context, req request) (result saved) {
 	if in.ctx.Err() != nil && result.err != nil {
 		return saved{err: context.Cause(in.ctx)}
 	}
-	if errors.Is(result.err, errCalledOff) {
+	if errors.Is(result.err, errCalledOff) || errors.Is(result.err, snapshot.ErrVoid) && req.handover != nil { // A last commit outlasts ctx.
 		return result
 	}
 	if ctx.Err() != nil && !errors.Is(context.Cause(ctx), context.DeadlineExceeded) && result.err != nil {
