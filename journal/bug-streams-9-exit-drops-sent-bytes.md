@@ -18,4 +18,9 @@ A far end that took nothing for 45 s was reset. So was one whose actor's host di
 
 A third look found that checkpoints go on during the flush, so it now waits for durable replies too. The row `durable` of the test failed before.
 By hand, last replies of 5 bytes and 40 MB arrived whole, and so did one of 8 MB through a restart of the worker. When the host died in the flush, the client was told, and the actor exited elsewhere with its code and files.
-Such an exit costs at least one more checkpoint. If the actor cannot be saved, the exit and the reply wait 30 s, and the reply then has its second; that was not run.
+Such an exit costs at least one more checkpoint.
+
+A fourth look cut two replies short, both with an error. One was to a socket that a child of the program still had, and so was not closing. The flush now also waits for what had been written to a gateway's open connections when it began.
+Killing the child first would end a cut-off stream in good order. Outbound connections that a child holds are still reset at once.
+The other was durable, and the store was away for over 30 s, after which it had one second. Such replies are now flushed again once the exit is committed; a worker that restarts in that second flush resets them.
+All rows of `TestAReplyThatWasWrittenBeforeAnExitArrives` failed before.

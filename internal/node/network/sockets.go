@@ -36,21 +36,25 @@ func leadsOut(local, remote netip.AddrPort) bool {
 	return local.Addr() == Address && remote.Addr() != Address && remote.Port() != 0
 }
 
-// Closing returns, by their local and far ends, the TCP sockets in an actor's namespace that have been closed, and how much
-// of each a peer outside the actor has yet to acknowledge. The end of the stream counts as one byte.
-// Relayed are the addresses of the worker's own sockets in that namespace, which count as outside.
-func Closing(netns *os.File, relayed ...netip.AddrPort) (map[[2]netip.AddrPort]uint32, error) {
-	found := map[[2]netip.AddrPort]uint32{}
-	return found, visitTCP(netns, func(s *netlink.Socket, local, remote netip.AddrPort) {
-		if s.INode == 0 && s.WQueue > 0 && (leadsOut(local, remote) || slices.Contains(relayed, remote)) {
-			found[[2]netip.AddrPort{local, remote}] = s.WQueue
+// Queued returns how much a peer outside the actor has yet to acknowledge of the TCP sockets in an actor's namespace. Relayed are the
+// addresses of the worker's own sockets there, which count as outside. Closing has the sockets that have been closed, by their local
+// and far ends, and the end of a stream counts as one byte. Open has those of the others that lead to relayed, by that address.
+func Queued(netns *os.File, relayed ...netip.AddrPort) (closing map[[2]netip.AddrPort]uint32, open map[netip.AddrPort]uint32, _ error) {
+	closing, open = map[[2]netip.AddrPort]uint32{}, map[netip.AddrPort]uint32{}
+	return closing, open, visitTCP(netns, func(s *netlink.Socket, local, remote netip.AddrPort) {
+		switch {
+		case s.WQueue == 0:
+		case s.INode == 0 && (leadsOut(local, remote) || slices.Contains(relayed, remote)):
+			closing[[2]netip.AddrPort{local, remote}] = s.WQueue
+		case slices.Contains(relayed, remote):
+			open[remote] = s.WQueue
 		}
 	})
 }
 
-// Unsent returns the far ends of the sockets that are [Closing].
+// Unsent returns the far ends of the sockets that are closing, as in [Queued].
 func Unsent(netns *os.File) (remotes []netip.AddrPort, err error) {
-	closing, err := Closing(netns)
+	closing, _, err := Queued(netns)
 	for ends := range closing {
 		remotes = append(remotes, ends[1])
 	}

@@ -6,7 +6,10 @@ import (
 	"maps"
 	"net/netip"
 	"os"
+	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/node/network"
@@ -16,59 +19,115 @@ import (
 const flushPatience = 30 * time.Second
 
 // Owes reports whether a far end has yet to get the last bytes of a connection whose sending the actor has ended.
-func (s *Set) Owes() bool { return len(s.owing()) > 0 }
-
-// owing returns those connections, each with how far its far end has come.
-func (s *Set) owing() map[*conn]uint64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	found := map[*conn]uint64{}
-	for _, c := range s.conns {
-		if c.socket.owes() {
-			found[c], _ = c.socket.Offsets()
-		}
-	}
-	return found
+func (s *Set) Owes() bool {
+	return slices.ContainsFunc(s.list(), func(c *conn) bool { return c.socket.owes() })
 }
 
-// Flush returns once the connections that an exited program has closed have been sent to their ends, as a kernel would
-// send them. Netns is the actor's. It gives up if none has advanced for flushPatience.
-func (s *Set) Flush(ctx context.Context, netns *os.File) error {
-	// What the program has left running must not keep it waiting with further connections.
+func (s *Set) list() []*conn {
 	s.mu.Lock()
-	conns := maps.Clone(s.conns)
-	s.mu.Unlock()
-	var relayed []netip.AddrPort
-	for _, c := range conns {
-		if c.Role == inbound {
-			relayed = append(relayed, c.socket.local())
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Values(s.conns))
+}
+
+// Flush is [Backlog.Flush] for all the actor's connections.
+func (s *Set) Flush(ctx context.Context, netns *os.File) error {
+	b := &Backlog{conns: s.list(), direct: true}
+	err := b.Flush(ctx, netns)
+	for _, c := range b.conns {
+		if d, ok := c.end.(*durable); ok && err != nil {
+			d.overdue.Store(d.held.Load())
 		}
 	}
-	first, err := network.Closing(netns, relayed...)
-	var last [2]uint64
-	for closing, advanced, step := first, time.Now(), time.Millisecond; err == nil; step = min(2*step, flushStep) {
-		// A socket's end reaches its relayed connection before it stops closing, so that is looked at second.
-		maps.DeleteFunc(closing, func(ends [2]netip.AddrPort, _ uint32) bool { return first[ends] == 0 })
-		owing := s.owing()
-		maps.DeleteFunc(owing, func(c *conn, _ uint64) bool { return conns[c.Stream] != c })
-		if len(closing)+len(owing) == 0 {
-			return nil
+	return err
+}
+
+// Overdue returns the connections whose durable replies were waiting for a commit when Flush gave up, or nil.
+func (s *Set) Overdue() *Backlog {
+	conns := slices.DeleteFunc(s.list(), func(c *conn) bool {
+		d, ok := c.end.(*durable)
+		return !ok || !d.overdue.Load()
+	})
+	if len(conns) == 0 {
+		return nil
+	}
+	return &Backlog{conns: conns}
+}
+
+// A Backlog is what a program that has exited had yet to send. What it has left running cannot add to that.
+type Backlog struct {
+	conns []*conn
+	// direct includes the connections that are not relayed.
+	direct bool
+
+	// inbound has the gateways' connections by the address of the worker's socket.
+	inbound map[netip.AddrPort]*conn
+	closing map[[2]netip.AddrPort]uint32
+	// due is how far the actor had written to each of inbound, or somewhat further.
+	due map[netip.AddrPort]uint64
+}
+
+// Flush returns once the connections that the program has closed have been sent to their ends, as a kernel would send them,
+// and gateways have what was written to the others. Netns is the actor's. It gives up if none has advanced for flushPatience.
+func (b *Backlog) Flush(ctx context.Context, netns *os.File) error {
+	b.inbound = map[netip.AddrPort]*conn{}
+	for _, c := range b.conns {
+		if c.Role == inbound {
+			b.inbound[c.socket.local()] = c
 		}
-		var now [2]uint64
-		for _, unsent := range closing {
-			now[0] += uint64(unsent)
-		}
-		for _, sent := range owing {
-			now[1] += sent
-		}
-		if now != last {
+	}
+	delete(b.inbound, netip.AddrPort{}) // Those have been closed meanwhile.
+	var last progress
+	for advanced, step := time.Now(), time.Millisecond; ; step = min(2*step, flushStep) {
+		now, err := b.look(netns)
+		if err != nil || now.pending == 0 {
+			return err
+		} else if now != last {
 			last, advanced = now, time.Now()
 		} else if time.Since(advanced) > flushPatience {
 			return fmt.Errorf("their far ends have taken nothing for %v", flushPatience)
 		}
-		if err = timers.Sleep(ctx, step); err == nil {
-			closing, err = network.Closing(netns, relayed...)
+		if err := timers.Sleep(ctx, step); err != nil {
+			return err
 		}
 	}
-	return err
+}
+
+// A progress changes whenever a far end takes some of a backlog.
+type progress struct{ pending, unsent, sent uint64 }
+
+// look asks the actor's sockets first, since bytes and their end leave those only once the worker's have them.
+func (b *Backlog) look(netns *os.File) (p progress, _ error) {
+	closing, open, err := network.Queued(netns, slices.Collect(maps.Keys(b.inbound))...)
+	if err != nil {
+		return p, err
+	}
+	if b.closing == nil {
+		b.closing, b.due = closing, map[netip.AddrPort]uint64{}
+		for at, c := range b.inbound {
+			b.due[at] = c.socket.received() + uint64(open[at])
+		}
+	}
+	for ends, unsent := range closing {
+		if b.closing[ends] > 0 && (b.direct || b.inbound[ends[1]] != nil) {
+			p.pending, p.unsent = p.pending+1, p.unsent+uint64(unsent)
+		}
+	}
+	for _, c := range b.conns {
+		at := c.socket.local()
+		sent, _ := c.socket.Offsets()
+		queued := open[at] > 0 || sent < c.socket.received()
+		if c.socket.owes() || b.inbound[at] == c && sent < b.due[at] && queued { // Neither holds once it is closed.
+			p.pending, p.sent = p.pending+1, p.sent+sent
+		}
+	}
+	return p, nil
+}
+
+// received returns how far the stream has come into the socket.
+func (s *socket) received() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var n int
+	_ = s.control(func(fd int) (err error) { n, err = unix.IoctlGetInt(fd, unix.SIOCINQ); return err }) // One that is closed has no more.
+	return s.kept + uint64(n)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/tunnel"
@@ -59,6 +60,8 @@ type durable struct {
 	// saved is the latest sighting that a checkpoint holds, and unsaved has the later ones.
 	saved   sighting
 	unsaved []sighting
+	// held says that it is waiting for a checkpoint, and overdue that it was when a flush gave up.
+	held, overdue atomic.Bool
 }
 
 // A sighting is how far the actor had written at some moment.
@@ -103,6 +106,8 @@ func (d *durable) look(ctx context.Context, offset uint64) error {
 
 // saveOldest waits for a checkpoint, and looks on meanwhile: what comes before its cut rides on it.
 func (d *durable) saveOldest(ctx context.Context) error {
+	d.held.Store(true)
+	defer d.held.Store(false)
 	waiting, saved := context.WithTimeout(ctx, maxHold)
 	defer saved()
 	result, moment := make(chan error, 1), d.unsaved[0].moment

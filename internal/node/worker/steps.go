@@ -99,7 +99,7 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 			l.worker.noteMove(r)
 		}
 	case life.Exit:
-		res.Err = r.Exit(ctx, s.Code)
+		res.Err = r.recordExit(ctx, s.Code)
 	case life.End:
 		l.end(r, s.Cause)
 	case life.Warm:

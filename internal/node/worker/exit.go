@@ -1,0 +1,23 @@
+package worker
+
+import (
+	"context"
+	"log/slog"
+)
+
+// recordExit commits a program's exit, and then sends the durable replies that no checkpoint had let through.
+func (r *running) recordExit(ctx context.Context, code int) error {
+	overdue := r.connections.Overdue()
+	if err := r.Exit(ctx, code); err != nil || overdue == nil {
+		return err
+	}
+	netns, err := r.NetNS()
+	if err == nil {
+		defer netns.Close()
+		err = overdue.Flush(ctx, netns)
+	}
+	if err != nil {
+		slog.Warn("send the last replies of an exited actor", "actor", r.ID(), "error", err)
+	}
+	return nil
+}
