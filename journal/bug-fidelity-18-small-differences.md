@@ -8,7 +8,7 @@
 | A socket's file got a new number and time | It keeps its times. No call binds a socket to an inode that exists |
 | A live file at a deleted file's name gets a new change time | Open: it has to be renamed for a moment, and no call sets that time |
 | A deleted host file had mode 0555 and a new time | Fixed, at the cost of one more copy in the cache, unless it is a process's executable |
-| `ulimit -t` counts from zero | Open, not tried |
+| `ulimit -t` counts from zero | [Fixed](bug-processor-limit.md) |
 
 **Test.** `TestAFileIsItsInode/ended_watch`, `TestHalfADatagramIsAnObstacle` and `TestScenes/inet/joined_datagrams` failed on 3e6ac60. `TestChangedHostFiles/deleted` checks the mode and time.
 

@@ -11,12 +11,12 @@ import (
 )
 
 func TestKnownACutShortensSomeTransfers(t *testing.T) {
-	runStories(t, "testdata/known.c", "filter", "pwritev2")
+	runStories(t, "testdata/known.c", "filter")
 }
 
 func TestKnownSomeOrdinaryStatesAreNotSaved(t *testing.T) {
 	t.Parallel()
-	for _, story := range []string{"table"} {
+	for _, story := range []string{"table", "stranger"} {
 		t.Run(story, func(t *testing.T) { enginetest.RunC(t, "testdata/known.c", story) })
 	}
 }
@@ -37,9 +37,10 @@ func TestKnownACrowdIsPausedForLong(t *testing.T) {
 	}
 }
 
+// The watchdog mends only waits without a timeout.
 func TestKnownAFenceFailsAWait(t *testing.T) {
 	a := enginetest.New(t)
-	out := a.StartC("tracee/testdata/fragile.c")
+	out := a.StartC("tracee/testdata/fragile.c", "timed")
 	out.Expect("intact\n")
 	freeze := a.Sandbox.Cgroup().UnifiedPath() + "/cgroup.freeze"
 	must(t, os.WriteFile(freeze, []byte("1"), 0))

@@ -21,7 +21,3 @@ func TestKnownNumberOfASocketFile(t *testing.T) { enginetest.RunC(t, knownFiles,
 func TestKnownNumberOfALinkToAHostFile(t *testing.T) {
 	enginetest.RunC(t, knownFiles, "link_number")
 }
-
-func TestKnownProcessorLimitStartsAfresh(t *testing.T) {
-	enginetest.RunC(t, knownFiles, "processor_limit")
-}

@@ -1,7 +1,7 @@
 // Each story is a known issue: an ordinary state that is refused, or a transfer that a cut shortens.
 #include <linux/filter.h>
 #include <linux/seccomp.h>
-#include <sys/uio.h>
+#include <sys/ptrace.h>
 
 static char bytes[1 << 20];
 
@@ -21,12 +21,12 @@ static void allow_only_whole_writes(void) {
 	CHECK(!prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) && !prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){sizeof code / sizeof *code, code}));
 }
 
-static void transfer(int filtered) {
+static void transfer(void) {
 	int ends[2], status;
 	CHECK(pipe(ends) == 0);
 	if (!fork()) {
-		if (filtered) allow_only_whole_writes();
-		_exit(sizeof bytes != (filtered ? write(ends[1], bytes, sizeof bytes) : pwritev2(ends[1], &(struct iovec){bytes, sizeof bytes}, 1, -1, RWF_APPEND)));
+		allow_only_whole_writes();
+		_exit(sizeof bytes != write(ends[1], bytes, sizeof bytes));
 	}
 	CHECK(close(ends[1]) == 0 && read(ends[0], bytes, 1) == 1);
 	checkpoint();
@@ -47,7 +47,11 @@ static void sockets(void) {
 
 int main(int argc, char **argv) {
 	static atomic_int unshared;
-	if (!strcmp(argv[1], "filter") || !strcmp(argv[1], "pwritev2")) return transfer(!strcmp(argv[1], "filter")), 0;
+	if (!strcmp(argv[1], "filter")) return transfer(), 0;
+	if (!strcmp(argv[1], "stranger")) { // As under strace -f su.
+		if (!fork()) _exit(ptrace(PTRACE_TRACEME, 0, 0, 0) || setuid(1) || raise(SIGUSR1));
+		CHECK(wait(0) > 0);
+	}
 	if (!strcmp(argv[1], "sockets")) sockets();
 	if (!strcmp(argv[1], "table"))
 		for (pthread_create(&(pthread_t){0}, 0, own_table, &unshared); !unshared;) usleep(1000);

@@ -46,16 +46,4 @@ static void link_number(void) {
 	CHECK(status(fd).st_ino == was);
 }
 
-static volatile sig_atomic_t warned;
-static void warn(int unused) { warned = 1; }
-
-static void processor_limit(void) {
-	signal(SIGXCPU, warn);
-	OK(setrlimit(RLIMIT_CPU, &(struct rlimit){2, RLIM_INFINITY}));
-	while (clock() < 1.5 * CLOCKS_PER_SEC) {}
-	checkpoint();
-	while (clock() < 3 * CLOCKS_PER_SEC) {}
-	CHECK(warned);
-}
-
-SCENARIOS(S(renumbered), S(change_time), S(socket_number), S(link_number), S(processor_limit))
+SCENARIOS(S(renumbered), S(change_time), S(socket_number), S(link_number))
