@@ -57,8 +57,22 @@ func CaptureUnlinked(sb *sandbox.Sandbox, init *tracee.Process, name string, fd 
 // WithUnlinked restores queues from [CaptureUnlinked], lets open find them, and unlinks them.
 func WithUnlinked(sb *sandbox.Sandbox, init *tracee.Process, queues []*POSIXQueue, open func() error) error {
 	ns := &namespace{sb: sb, procs: map[int]*tracee.Process{1: init}}
+	if len(queues) == 0 {
+		return open()
+	}
+	most, err := ns.limit(queuesLimit)
+	if err == nil {
+		err = ns.setLimit(queuesLimit, highest[queuesLimit])
+	}
+	if err != nil {
+		return err
+	}
 	var unlinks []tracee.Call
 	for _, q := range queues {
+		// The limits may have been higher when it was made.
+		if err := errors.Join(ns.raiseLimit("fs/mqueue/msg_max", q.MaxCount), ns.raiseLimit("fs/mqueue/msgsize_max", q.MaxSize)); err != nil {
+			return err
+		}
 		if err := ns.restorePOSIXQueue(q); err != nil {
 			return err
 		}
@@ -67,7 +81,7 @@ func WithUnlinked(sb *sandbox.Sandbox, init *tracee.Process, queues []*POSIXQueu
 	if err := open(); err != nil {
 		return err
 	}
-	return init.Run(unlinks...)
+	return errors.Join(init.Run(unlinks...), ns.setLimit(queuesLimit, fmt.Sprint(most)))
 }
 
 func (ns *namespace) savePOSIXQueues(st *State) error {
@@ -164,12 +178,6 @@ func (q *POSIXQueue) saveMessages(fd, n int, shield nscall.Shield) error {
 }
 
 func (ns *namespace) restorePOSIXQueue(q *POSIXQueue) error {
-	// The limits may have been higher when it was made.
-	for name, need := range map[string]int64{"fs/mqueue/msg_max": q.MaxCount, "fs/mqueue/msgsize_max": q.MaxSize} {
-		if err := ns.raiseLimit(name, need); err != nil {
-			return err
-		}
-	}
 	attrs := tracee.Words(0, uint64(q.MaxCount), uint64(q.MaxSize), 0, 0, 0, 0, 0)
 	err := ns.procs[1].Run(
 		tracee.NewCall(unix.SYS_MQ_OPEN, string(q.Name), unix.O_CREAT|unix.O_EXCL, 0o600, attrs),

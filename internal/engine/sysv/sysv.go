@@ -40,11 +40,6 @@ type Message struct {
 	Data []byte
 }
 
-var limits = []string{
-	"kernel/msgmax", "kernel/msgmnb", "kernel/sem",
-	"fs/mqueue/msg_max", "fs/mqueue/msgsize_max", "fs/mqueue/queues_max",
-}
-
 // A namespace is an actor's IPC namespace, which the calling thread has joined.
 type namespace struct {
 	sb     *sandbox.Sandbox
@@ -72,15 +67,9 @@ func Capture(sb *sandbox.Sandbox, procs []*tracee.Process) (*State, error) {
 		if err := errors.Join(ns.saveQueues(st), ns.saveSemaphores(st, procs), ns.savePOSIXQueues(st)); err != nil || st.empty() {
 			return err
 		}
-		st.Limits = map[string]string{}
-		for _, name := range limits {
-			value, err := os.ReadFile("/proc/sys/" + name)
-			if err != nil {
-				return err
-			}
-			st.Limits[name] = string(value)
-		}
-		return nil
+		var err error
+		st.Limits, err = readLimits()
+		return err
 	})
 	if err != nil {
 		return nil, fmt.Errorf("save IPC objects: %w", err)
@@ -100,12 +89,10 @@ func Restore(sb *sandbox.Sandbox, st *State, procs map[int]*tracee.Process) erro
 	}
 	ns := &namespace{sb: sb, procs: procs}
 	err := nscall.InNamespace(sb, "ipc", func() error {
-		for _, name := range limits {
-			if err := ns.setLimit(name, st.Limits[name]); err != nil {
-				return err
-			}
+		err := ns.setLimits(highest)
+		if err != nil {
+			return err
 		}
-		var err error
 		for _, q := range st.Queues {
 			err = errors.Join(err, ns.restoreQueue(q))
 		}
@@ -115,38 +102,12 @@ func Restore(sb *sandbox.Sandbox, st *State, procs map[int]*tracee.Process) erro
 		for _, q := range st.POSIXQueues {
 			err = errors.Join(err, ns.restorePOSIXQueue(q))
 		}
-		return err
+		return errors.Join(err, ns.setLimits(st.Limits))
 	})
 	if err != nil {
 		return fmt.Errorf("restore IPC objects: %w", err)
 	}
 	return nil
-}
-
-// setLimit writes a file under /proc/sys, as only the namespace's own root may.
-func (ns *namespace) setLimit(name, value string) error {
-	err := ns.procs[1].Run(
-		tracee.NewCall(unix.SYS_OPEN, "/proc/sys/"+name, unix.O_WRONLY),
-		tracee.NewCall(unix.SYS_WRITE, tracee.ResultOf(0), value, len(value)),
-		tracee.NewCall(unix.SYS_CLOSE, tracee.ResultOf(0)))
-	if err != nil {
-		return fmt.Errorf("set %s: %w", name, err)
-	}
-	return nil
-}
-
-// raiseLimit makes a file under /proc/sys hold at least need.
-func (ns *namespace) raiseLimit(name string, need int64) error {
-	text, fd := make([]byte, 32), tracee.ResultOf(0)
-	if err := ns.procs[1].Run(tracee.NewCall(unix.SYS_OPEN, "/proc/sys/"+name, unix.O_RDONLY),
-		tracee.NewCall(unix.SYS_READ, fd, text, len(text)), tracee.NewCall(unix.SYS_CLOSE, fd)); err != nil {
-		return fmt.Errorf("read %s: %w", name, err)
-	}
-	var have int64
-	if _, err := fmt.Sscan(string(text), &have); err != nil || have >= need {
-		return err
-	}
-	return ns.setLimit(name, fmt.Sprint(need))
 }
 
 func (ns *namespace) inner(id uint32) int { return int(id) - ns.sb.HostID() }

@@ -84,7 +84,37 @@ static void unlinked_queues(void) {
 	CHECK(mq_receive(out, b, 16, 0) == -1 && errno == EAGAIN && mq_receive(second, b, 16, 0) == 7);
 }
 
+static void set_limit(const char *path, const char *value) {
+	int fd = open(path, O_WRONLY);
+	CHECK(write(fd, value, strlen(value)) > 0 && !close(fd));
+}
+
+static int has_limit(const char *path, const char *value) {
+	char text[64] = "";
+	int fd = open(path, O_RDONLY);
+	CHECK(read(fd, text, sizeof text - 1) > 0 && !close(fd));
+	return !strcmp(text, value);
+}
+
+// Objects outlast limits that are lowered below them.
+static void lowered_limits(void) {
+	static const char *limits[][2] = {
+		{"/proc/sys/kernel/msgmnb", "16\n"}, {"/proc/sys/kernel/sem", "1\t1\t1\t1\n"},
+		{"/proc/sys/fs/mqueue/queues_max", "1\n"}, {"/proc/sys/fs/mqueue/msg_max", "2\n"},
+	};
+	struct { long type; char text[100]; } m = {1, "text"};
+	struct mq_attr a = {.mq_maxmsg = 2, .mq_msgsize = 16};
+	int queue = msgget(IPC_PRIVATE, 0600), sets[] = {semget(IPC_PRIVATE, 5, 0600), semget(IPC_PRIVATE, 5, 0600)};
+	mqd_t unlinked = mq_open("/gone", O_RDWR | O_CREAT, 0600, &a);
+	CHECK(!mq_unlink("/gone") && mq_open("/a", O_CREAT, 0600, &a) >= 0 && mq_open("/b", O_CREAT, 0600, NULL) >= 0);
+	CHECK(!msgsnd(queue, &m, 100, 0) && !semop(sets[1], &(struct sembuf){4, 3, SEM_UNDO}, 1) && !mq_send(unlinked, "", 1, 0));
+	for (int i = 0; i < 4; i++) set_limit(limits[i][0], limits[i][1]);
+	checkpoint();
+	for (int i = 0; i < 4; i++) CHECK(has_limit(limits[i][0], limits[i][1]));
+	CHECK(msgrcv(queue, &m, 100, 0, IPC_NOWAIT) == 100 && semctl(sets[1], 4, GETVAL) == 3 && mq_receive(unlinked, m.text, 16, 0) == 1);
+}
+
 int main(int argc, char **argv) {
-	SCENE(messages) SCENE(semaphores) SCENE(posix_queue) SCENE(notification) SCENE(unlinked_queues)
+	SCENE(messages) SCENE(semaphores) SCENE(posix_queue) SCENE(notification) SCENE(unlinked_queues) SCENE(lowered_limits)
 	return 2;
 }

@@ -1,0 +1,72 @@
+package sysv
+
+import (
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+const queuesLimit = "fs/mqueue/queues_max"
+
+// highest has the limits that are saved, by their files under /proc/sys, and the most that the kernel lets each be.
+// An object outlasts a limit that is lowered below it, so a restore makes objects under these.
+var highest = map[string]string{
+	"kernel/msgmax": "2147483647", "kernel/msgmnb": "2147483647", "kernel/sem": "2147483647 2147483647 2147483647 32768",
+	"fs/mqueue/msg_max": "65536", "fs/mqueue/msgsize_max": "16777216", queuesLimit: "2147483647",
+}
+
+// readLimits returns the values of the limits in highest. The calling thread must have joined the namespace.
+func readLimits() (map[string]string, error) {
+	values := map[string]string{}
+	for name := range highest {
+		value, err := os.ReadFile("/proc/sys/" + name)
+		if err != nil {
+			return nil, err
+		}
+		values[name] = string(value)
+	}
+	return values, nil
+}
+
+func (ns *namespace) setLimits(values map[string]string) error {
+	for name, value := range values {
+		if err := ns.setLimit(name, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// setLimit writes a file under /proc/sys, as only the namespace's own root may.
+func (ns *namespace) setLimit(name, value string) error {
+	err := ns.procs[1].Run(
+		tracee.NewCall(unix.SYS_OPEN, "/proc/sys/"+name, unix.O_WRONLY),
+		tracee.NewCall(unix.SYS_WRITE, tracee.ResultOf(0), value, len(value)),
+		tracee.NewCall(unix.SYS_CLOSE, tracee.ResultOf(0)))
+	if err != nil {
+		return fmt.Errorf("set %s: %w", name, err)
+	}
+	return nil
+}
+
+// limit reads a file under /proc/sys that holds one number.
+func (ns *namespace) limit(name string) (value int64, err error) {
+	text, fd := make([]byte, 32), tracee.ResultOf(0)
+	if err := ns.procs[1].Run(tracee.NewCall(unix.SYS_OPEN, "/proc/sys/"+name, unix.O_RDONLY),
+		tracee.NewCall(unix.SYS_READ, fd, text, len(text)), tracee.NewCall(unix.SYS_CLOSE, fd)); err != nil {
+		return 0, fmt.Errorf("read %s: %w", name, err)
+	}
+	_, err = fmt.Sscan(string(text), &value)
+	return value, err
+}
+
+// raiseLimit makes such a file hold at least need.
+func (ns *namespace) raiseLimit(name string, need int64) error {
+	if have, err := ns.limit(name); err != nil || have >= need {
+		return err
+	}
+	return ns.setLimit(name, fmt.Sprint(need))
+}
