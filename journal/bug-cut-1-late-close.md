@@ -35,6 +35,9 @@ A repair's fetches did not count as progress, so by the code one that took over 
 With 80,000 files in 20,000 directories, and a mock store that takes 30 ms and then 100 MB/s for each request, opening took 3.0 s in place of 0.3, and 3.8 s on an image.
 Its misses start the load of the whole volume, there 1 GiB, also when it is only opened to read a stopped actor's files. On a narrow link that can take longer than promise 5 allows; it was not timed there.
 
+Holding that load back was tried, and gained nothing. With 12,000 files in 3,000 directories and a mock link of 4 MB/s, opening took 4.6 s with it and 4.5 s without, and fetched 15 of 296 MiB both times.
+The time is that of the inodes and directories themselves. They must be read before the mount, since damage shows only in all of them together, and a mounted volume cannot be repaired. `TestKnownThePreviousReleasesInodesAreAllReadBeforeTheMount` shows it.
+
 Of five actors that held deleted files, sockets, directories and programs, only one was repaired at its moves: its working directory was a removed one in `/usr`.
 The read-ahead's turn and the rule of three losses now have tests. Both cases pass again.
 

@@ -18,3 +18,6 @@ which also reports forks, discards, moves and unmappings. Any of those, a change
 
 **Attempt to break it.** A second look read the watch against the ways to change a mapping, `remap_file_pages` and `shmdt` among them, and against the rounds, which protect pages too. A third of the seeds of `family.c` in the generator
 share 144 MiB, in calm times and among forks, attachments, discards and holes. No write was lost. `TestKnownAPauseHashesAllSharedMemory` shows what is left.
+
+**Further options, only reasoned about.** inotify would tell of a memfd's `write` and `fallocate`, but nothing tells of a passing `mmap`, or of what a child wrote before it ended.
+Idle page tracking follows a page through all mappings, but the kernel here lacks it, and it is a hint for reclaim that may miss an access. A missed write would make a cut wrong, so neither was built.

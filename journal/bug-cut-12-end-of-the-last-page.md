@@ -10,3 +10,6 @@
 
 **Attempt to break it.** A second look had eight processes of `family.c` keep writing past the end of a memfd, which was right in 240 restores. `TestKnownDevShmLosesBytesPastTheEnd` shows the rest.
 Reading those bytes in the pause would not mend it, since any earlier writeback clears them too.
+
+**Why the rest stays** (only reasoned about). ext4 clears those bytes in the mapped page itself at each writeback, which the kernel starts on its own while the program runs. Nothing that a cut does can come before that.
+Only tmpfs keeps them. There `/dev/shm` would count against `--memory` in place of `--disk`, so that programs which follow the last release's manual could be killed, and its files would lose their inode numbers.
