@@ -38,12 +38,12 @@ Thirteen processes of three generations had 109 MiB; the test allows their resto
 
 ## What can still take more
 
-- Orphans of several processes: a version may be loaded once more. The [order of forks](bug-cut-7-restore-within-the-limit.md) is now searched.
+- What the search for an [order of forks](bug-cut-7-restore-within-the-limit.md) misses.
 - Pages that were moved between two forks, if their old place was then written before the second: the first fork gets its own copy of what was moved. Its mapping would need pages of two plots,
   and the kernel joins no mappings that a process has inherited apart, so `mremap` over it would fail. Repeating the move between the forks would work, but needs the history that a cut lacks.
 - A few pages under `MADV_FREE`: see below.
 
-A rebuild also gets 64 MiB, and 1 MiB for each process, over the actor's limit until it ends.
+The [limit is raised](bug-inventory-F2-more-memory-after-a-restore.md) for these. A rebuild also gets 64 MiB, and 1 MiB for each process, over the actor's limit until it ends.
 
 ## Other things that a restore needed and the actor did not
 

@@ -18,7 +18,11 @@ func (t *Tree) planMemory(ctx context.Context, s *state, site memory.Site) (*mem
 		scratches = append(scratches, page.Range{Start: p.Scratch, End: p.Scratch + site.Init.Reserved().Len()})
 	}
 	site.Forked, site.Hollow = t.forked(s), t.hollow
-	return t.memory.Rebuild(ctx, s.Memory, site, lineage{s.Tasks}, page.Normalize(scratches))
+	b, err := t.memory.Rebuild(ctx, s.Memory, site, lineage{s.Tasks}, page.Normalize(scratches))
+	if err != nil {
+		return nil, err
+	}
+	return b, t.config.Sandbox.ExtendMemory(b.Extra())
 }
 
 // A lineage is a [memory.Lineage].

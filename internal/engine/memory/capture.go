@@ -15,6 +15,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/host/cgroup"
 )
 
 // A Pending is a cut of memory that is held but not yet staged in full.
@@ -31,6 +32,7 @@ type Pending struct {
 	inPause atomic.Uint64 // the bytes that the pause has set out to copy
 	dropped time.Duration // about what it has taken to drop freed pages
 	long    bool
+	has     cgroup.Resident // when the pause began
 }
 
 // A part is the cut of one address space.
@@ -234,6 +236,8 @@ func (c *Pending) nameFiles(pt *part) error {
 	if len(pt.vmas) == 0 {
 		return errGone
 	}
+	// A restore maps a segment from its start at spare addresses, for which it has only a part of the largest gap.
+	spare := sync.OnceValue(func() uint64 { return largestGap(spansOf(pt.vmas, func(*vma) bool { return true })).Len() / 16 })
 	for i := range pt.vmas {
 		v := &pt.vmas[i]
 		var err error
@@ -244,6 +248,8 @@ func (c *Pending) nameFiles(pt *part) error {
 			err = tracee.Unsupported("memory above 128 TiB")
 		case v.Kind == Special && !isVDSO(v.Name) && v.Name != "[uprobes]":
 			err = tracee.Unsupported("the kernel's mapping %s", v.Name)
+		case v.Kind == Segment && v.Offset != 0 && v.origin().End > spare():
+			err = tracee.Unsupported("a split attachment of a System V segment that is too large for the free addresses")
 		case v.Kind == Segment:
 			_, err = c.shared.AddLink(pt.link(v))
 		case v.Kind == PrivateFile || v.Kind == SharedFile:
@@ -375,6 +381,7 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 	}
 	t, state, live := c.tracker, &State{VDSO: vdso}, map[*space]bool{}
 	t.attempts = attempts{}
+	state.Extra, state.Excess = c.has.Extra, extraInUse(c.has)+t.freed.shared
 	c.numberLineages()
 	var names []string
 	for _, pt := range c.parts {

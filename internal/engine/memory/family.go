@@ -47,6 +47,7 @@ type Rebuild struct {
 	// bequests holds what is left to do for each process, one for each of its forks that copies memory.
 	bequests map[int][]*bequest
 	shares   []share // in the order of the saved address spaces
+	waste    uint64  // at most the bytes that are loaded more than once
 }
 
 // A bequest is what a process does before one fork.
@@ -77,7 +78,7 @@ func (t *Tracker) Rebuild(ctx context.Context, state *State, site Site, lineage 
 	free := largestGap(page.Normalize(used))
 	free.Start = page.Floor(free.Start + free.Len()/4) // A heap or the scratch memory may begin at its edge.
 	var patterns []*pattern
-	b.estate, err = layOut(ctx, state, site, free)
+	b.estate, b.waste, err = layOut(ctx, state, site, free)
 	if b.estate != nil {
 		patterns, err = compare(ctx, b.views)
 	}
@@ -92,6 +93,9 @@ func (t *Tracker) Rebuild(ctx context.Context, state *State, site Site, lineage 
 	}
 	tree.assign(b.views, patterns)
 	b.planBequests(tree)
+	for _, p := range patterns {
+		b.waste += tree.waste(p) + p.untold
+	}
 	// Huge pages would fill the gaps between shared pages. Each process gets its own setting later.
 	return b, site.Init.Run(tracee.NewCall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 1))
 }

@@ -60,6 +60,7 @@ func (c *Pending) dropFreed() error {
 	if err != nil {
 		return fmt.Errorf("count freed pages: %w", err)
 	}
+	c.has = now
 	d := &t.freed
 	freed, most := d.droppable(now)
 	if freed < most {

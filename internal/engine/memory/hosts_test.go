@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine"
@@ -123,5 +124,33 @@ func TestOnlyAnActorWithGuardRegionsNeedsAKernelThatHasThem(t *testing.T) {
 			t.Errorf("with %d guard regions, an older kernel lacks %q", n, missing)
 		}
 		out.Send("\n")
+	}
+}
+
+// Each change makes a state look like that of a host which grants more than this one.
+func TestWhatAHostCannotGrantFailsNoRestore(t *testing.T) {
+	for name, change := range map[string]func(*memory.AddressSpace){
+		"locks": func(as *memory.AddressSpace) {
+			as.Settings.LockFuture = unix.MCL_FUTURE
+			for i := range as.Mappings {
+				as.Mappings[i].Flags |= memory.Locked
+			}
+		},
+		"huge pages": func(as *memory.AddressSpace) { as.Settings.THPDisable = 1 | 1<<20 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a, out := start(t, memory.Auto, enginetest.CompileC(t, "testdata/wasteful.c"), "moves", "0")
+			out.Expect("ready\n")
+			a.Hold()
+			rewrite(t, a, "Memory", func(s *memory.State) {
+				for i := range s.Spaces {
+					change(&s.Spaces[i])
+				}
+			})
+			a.Failover()
+			out.Send("16\n")
+			out.Expect("filled\n")
+		})
 	}
 }

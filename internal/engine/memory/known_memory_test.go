@@ -9,26 +9,12 @@ import (
 	"github.com/stet-run/stet/internal/engine/memory"
 )
 
-// An actor near its limit would be killed for the difference.
-func TestKnownARestoreNeedsMoreMemory(t *testing.T) {
-	program := enginetest.CompileC(t, "testdata/known.c")
-	for _, what := range []string{"freed", "orphans"} {
-		t.Run(what, func(t *testing.T) {
-			a, out := start(t, memory.Auto, program, what)
-			out.Expect("ready\n")
-			needs := func() int64 {
-				a.Cut()
-				has, err := a.Sandbox.Cgroup().Resident()
-				check(t, err)
-				return (has.Private - has.Freed) >> 20
-			}
-			before := needs()
-			a.Failover()
-			if after := needs(); after > before+20 { // The kernel's count lags.
-				t.Errorf("the actor needed %d MiB, and now needs %d", before, after)
-			}
-		})
-	}
+// Each of its forks gets its own copy of all that was moved before it, and a restore no more than doubles a limit.
+func TestKnownARestoreNeedsOverTwiceTheLimit(t *testing.T) {
+	a, _ := startWasteful(t, 224<<20, "moves", "5")
+	a.Cut()
+	a.Failover()
+	expectNoKills(t, a)
 }
 
 // That takes 40 to 70 ms a GiB on four processors.

@@ -138,5 +138,9 @@ func (s Settings) restoreEarly(p *tracee.Process) error {
 	if err := os.WriteFile(p.Path("coredump_filter"), fmt.Appendf(nil, "%#x", s.CoredumpFilter), 0); err != nil {
 		return err
 	}
-	return p.Run(tracee.NewCall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, s.THPDisable&1, s.THPDisable&^1))
+	err := p.Run(tracee.NewCall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, s.THPDisable&1, s.THPDisable&^1))
+	if errors.Is(err, unix.EINVAL) { // An older kernel makes no exceptions.
+		return p.Run(tracee.NewCall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, s.THPDisable&1))
+	}
+	return err
 }

@@ -136,7 +136,7 @@ func compare(ctx context.Context, views []*view) (patterns []*pattern, _ error) 
 		}
 		for run, r := range window {
 			for addr := r.Start; addr < r.End; addr += page.Size {
-				holdings := versions(hashes, first[run]+(addr-r.Start)/page.Size)
+				holdings, untold := versions(hashes, first[run]+(addr-r.Start)/page.Size)
 				key := keyOf(holdings)
 				p := known[key]
 				if p == nil { // Most pages go as another did.
@@ -144,6 +144,7 @@ func compare(ctx context.Context, views []*view) (patterns []*pattern, _ error) 
 					known[key], patterns = p, append(patterns, p)
 				}
 				p.pages, p.size = p.pages.Append(page.Range{Start: addr, End: addr + page.Size}), p.size+page.Size
+				p.untold += untold * page.Size
 			}
 		}
 	}
@@ -158,8 +159,8 @@ func keyOf(holdings []holding) string {
 	return string(key)
 }
 
-// versions returns who holds the nth page in common with another. The zero hash is no page.
-func versions(hashes [][]xxh3.Uint128, n uint64) (holdings []holding) {
+// versions returns who holds the nth page in common with another, and how many copies it has left out. The zero hash is no page.
+func versions(hashes [][]xxh3.Uint128, n uint64) (holdings []holding, untold uint64) {
 	firsts := map[xxh3.Uint128]holding{}
 	count := 0
 	for space, h := range hashes {
@@ -176,9 +177,11 @@ func versions(hashes [][]xxh3.Uint128, n uint64) (holdings []holding) {
 			firsts[h[n]] = holding{first.space, count}
 			holdings = append(holdings, holding{first.space, count}, holding{space, count})
 			count++
+		default:
+			untold++
 		}
 	}
-	return holdings
+	return holdings, untold
 }
 
 // assign routes the pages of each pattern.

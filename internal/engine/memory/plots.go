@@ -17,6 +17,9 @@ import (
 // worthSharing is the least that relatives may have in common for it to be looked for.
 const worthSharing = 64 << 10
 
+// mostPlots keeps a process that passes on all plots within the usual limit on mappings.
+const mostPlots = 60_000
+
 // A stock is what the mappings that can be cut from one plot have in common.
 type stock struct {
 	family      uint64 // Relatives have their stack at the same random address. A wrong guess only costs time.
@@ -90,8 +93,8 @@ type estate struct {
 }
 
 // layOut makes plots in the free range for the pages that several relatives have of one origin.
-// It returns nil if those are few.
-func layOut(ctx context.Context, state *State, site Site, free page.Range) (*estate, error) {
+// It returns nil if those are few. Apart is at most the bytes that cannot be shared, for lying in different layers or for want of a plot.
+func layOut(ctx context.Context, state *State, site Site, free page.Range) (_ *estate, apart uint64, _ error) {
 	e := &estate{views: make([]*view, len(state.Spaces))}
 	for i := range e.views {
 		e.views[i] = &view{saved: site.Source.Space(state.Spaces[i].Space)}
@@ -104,11 +107,18 @@ func layOut(ctx context.Context, state *State, site Site, free page.Range) (*est
 	for s, parcels := range findParcels(state, site.Source, excluded) {
 		contested := findContested(parcels)
 		if err := dropUnshared(ctx, parcels, contested); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
-		layers = append(layers, stack(s, parcels, contested)...)
+		stacked := stack(s, parcels, contested)
+		for _, l := range stacked[min(1, len(stacked)):] {
+			for _, p := range l.parcels {
+				apart += p.pages.Len()
+			}
+		}
+		layers = append(layers, stacked...)
 	}
 	var sum uint64
+	slices.SortFunc(layers, func(k, l layer) int { return len(k.parcels) - len(l.parcels) }) // Scattered pages are the first to go without.
 	for _, l := range layers {
 		s, parcels := l.stock, l.parcels
 		var all []page.Range
@@ -126,7 +136,7 @@ func layOut(ctx context.Context, state *State, site Site, free page.Range) (*est
 		origins = page.Normalize(origins)
 		first := len(e.plots)
 		for _, r := range origins {
-			if r.Len()+page.Size > free.Len() {
+			if r.Len()+page.Size > free.Len() || len(e.plots) == mostPlots {
 				break
 			}
 			plot := Mapping{Start: free.Start, End: free.Start + r.Len(), Flags: s.flags, File: s.file, Description: s.description}
@@ -143,18 +153,20 @@ func layOut(ctx context.Context, state *State, site Site, free page.Range) (*est
 				p.place, p.pages = shift(page.Ranges{p.origin()}, by)[0], shift(p.pages, by)
 				v := e.views[p.space]
 				v.parcels, v.pages = append(v.parcels, p), append(v.pages, p.pages...)
+			} else {
+				apart += p.pages.Len()
 			}
 		}
 	}
 	if sum < worthSharing {
-		return nil, nil
+		return nil, apart, nil
 	}
 	for _, v := range e.views {
 		v.pages = page.Normalize(v.pages)
 		v.byAddress = slices.SortedFunc(slices.Values(v.parcels), func(p, q parcel) int { return cmp.Compare(p.Start, q.Start) })
 		slices.Reverse(v.parcels)
 	}
-	return e, nil
+	return e, apart, nil
 }
 
 // overlaps sorts all. It returns what lies in several of them, and the bytes that they have beyond one copy.

@@ -2,8 +2,10 @@ package memory
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sort"
 
 	"golang.org/x/sys/unix"
@@ -18,7 +20,6 @@ const (
 	mapDroppable = 0x08
 	guardInstall = 102
 	lockOnFault  = 1
-	shmRemap     = 0o40000
 	// openAtOnce keeps a restore within the usual limit on descriptors.
 	openAtOnce      = 256
 	accountedAtOnce = 1 << 30
@@ -207,8 +208,8 @@ func (m *Mapping) firstProt() uint8 {
 	return m.Prot
 }
 
-// attachSegments maps System V segments with shmat, so that shmdt takes them. It
-// maps whole segments, from which the pieces of each attachment are moved into place.
+// attachSegments maps System V segments with shmat, so that shmdt takes them. The pieces of each attachment
+// are made from a copy of its first page, for they may reach past the end of the segment, or fill most addresses.
 func (r *restorer) attachSegments() error {
 	type attachment struct {
 		id   int32
@@ -217,22 +218,38 @@ func (r *restorer) attachSegments() error {
 	}
 	pieces := map[attachment][]Mapping{}
 	for _, m := range r.Mappings {
-		if a := (attachment{m.Segment, m.Start - m.Offset, shmRemap}); m.Kind == Segment {
+		if a := (attachment{m.Segment, m.Start - m.Offset, 0}); m.Kind == Segment {
 			if m.Flags&MayWrite == 0 {
 				a.how |= unix.SHM_RDONLY
 			}
 			pieces[a] = append(pieces[a], m)
 		}
 	}
-	var s plan
+	const copyTo = unix.MREMAP_MAYMOVE | unix.MREMAP_FIXED // with an old size of zero
 	for a, ms := range pieces {
-		s.add("attach segment", a.base, unix.SYS_SHMAT, a.id, r.spare.Start, a.how)
-		for _, m := range ms {
-			s.move(r.spare.Start+m.Offset, m.Start, m.End-m.Start)
+		whole, first := tracee.ResultOf(0), r.spare.Start
+		err := r.proc.Run(tracee.NewCall(unix.SYS_SHMAT, a.id, 0, a.how),
+			tracee.NewCall(unix.SYS_MREMAP, whole, 0, page.Size, copyTo, first), tracee.NewCall(unix.SYS_SHMDT, whole))
+		if err != nil {
+			return fmt.Errorf("attach segment %d: %w", a.id, err)
 		}
-		s.add("trim segment", a.base, unix.SYS_MUNMAP, r.spare.Start, r.spare.Len())
+		var s plan
+		for _, m := range ms {
+			if m.Offset == 0 {
+				s.add("map segment", m.Start, unix.SYS_MREMAP, first, 0, m.End-m.Start, copyTo, m.Start)
+				continue
+			}
+			front := first + page.Size
+			s.add("map segment", m.Start, unix.SYS_MREMAP, first, 0, m.origin().End, copyTo, front)
+			s.move(front+m.Offset, m.Start, m.End-m.Start)
+			s.add("trim segment", m.Start, unix.SYS_MUNMAP, front, m.Offset)
+		}
+		s.add("unmap", first, unix.SYS_MUNMAP, first, page.Size)
+		if err := s.run(r.proc, nil); err != nil {
+			return err
+		}
 	}
-	return s.run(r.proc, nil)
+	return nil
 }
 
 // mapAll makes mappings in a process, or adapts those that exist.
@@ -360,18 +377,40 @@ func (r *restorer) fill(ctx context.Context, s *space, content page.Space) error
 	return err
 }
 
+// mayLock reports whether the process has locks on memory, and this host allows them all.
+func (r *restorer) mayLock() (bool, error) {
+	locked := spans(r.Mappings, func(m *Mapping) bool { return m.Kind != Special && m.Flags&Locked != 0 }).Len()
+	if locked == 0 && r.Settings.LockFuture == 0 {
+		return false, nil
+	}
+	limit := make([]byte, 16)
+	if _, err := r.proc.Call(unix.SYS_PRLIMIT64, 0, unix.RLIMIT_MEMLOCK, nil, limit); err != nil {
+		return false, fmt.Errorf("limit on locked memory: %w", err)
+	}
+	most := binary.NativeEndian.Uint64(limit)
+	if most == 0 || most < locked {
+		slog.Warn("a restored process has its memory unlocked, because this host allows too little", "pid", r.proc.NSPid, "locked", locked, "limit", most)
+		return false, nil
+	}
+	return true, nil
+}
+
 // finish applies what would have been in the way of filling.
 func (r *restorer) finish() error {
 	exe, err := r.Opener.Open(r.proc, r.Exe, unix.O_RDONLY)
 	if err != nil {
 		return fmt.Errorf("executable: %w", err)
 	}
+	locks, err := r.mayLock()
+	if err != nil {
+		return err
+	}
 	var s plan
 	layout := r.Layout.call(exe)
 	s.Add("set layout", layout.Nr, layout.Args...)
 	s.Add("close", unix.SYS_CLOSE, exe)
 	s.advise("install guard", r.Guards, guardInstall)
-	if r.Settings.LockFuture != 0 {
+	if locks && r.Settings.LockFuture != 0 {
 		s.Add("mlockall", unix.SYS_MLOCKALL, r.Settings.LockFuture)
 	}
 	for _, m := range r.Mappings {
@@ -382,7 +421,7 @@ func (r *restorer) finish() error {
 		if m.Prot != m.firstProt() {
 			s.add("protect", m.Start, unix.SYS_MPROTECT, m.Start, size, m.Prot)
 		}
-		if m.Flags&Locked != 0 {
+		if locks && m.Flags&Locked != 0 {
 			// The first call checks the limit. The second fails, with its flag set, at a page that cannot be brought in.
 			s.add("lock", m.Start, unix.SYS_MLOCK2, m.Start, size, lockOnFault)
 			// It would also give the process its own copy of each page that it shares.

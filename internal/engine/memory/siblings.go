@@ -2,6 +2,7 @@ package memory
 
 import (
 	"cmp"
+	"maps"
 	"math/bits"
 	"slices"
 
@@ -17,6 +18,8 @@ type Order struct {
 	Turns []int
 	// Foster, unless it is 0, is the process from which orphans are forked.
 	Foster int
+	// Fosters takes its place for some pids.
+	Fosters map[int]int
 }
 
 // A Lineage says by which forks a tree can be built.
@@ -75,8 +78,42 @@ func arrange(state *State, lineage Lineage, patterns []*pattern) (*pedigree, err
 			break
 		}
 	}
-	_, err = lineage.Arrange(best.order)
-	return best.tree, err
+	for a.best, a.tries = best, 0; a.best.waste >= worthArranging && (a.refoster() || a.improve()); {
+	}
+	_, err = lineage.Arrange(a.best.order)
+	return a.best.tree, err
+}
+
+// refoster looks for a better order, in which the orphans that hold one version are forked from another of its holders.
+func (a *arranger) refoster() bool {
+	for _, p := range a.patterns {
+		if a.best.tree.waste(p) == 0 {
+			continue
+		}
+		holders := make([][]int, p.versions())
+		for _, h := range p.holdings {
+			holders[h.version] = append(holders[h.version], a.state.Spaces[h.space].Pids[0])
+		}
+		for _, pids := range holders {
+			// The deepest are last, and the least likely to be orphans.
+			for _, foster := range slices.Backward(pids[max(len(pids)-mostFosters, 0):]) {
+				order := a.best.order
+				order.Fosters = map[int]int{}
+				maps.Copy(order.Fosters, a.best.order.Fosters)
+				for _, pid := range pids {
+					if pid != foster {
+						order.Fosters[pid] = foster
+					}
+				}
+				if a.tries >= mostOrders {
+					return false
+				} else if a.tryOrder(order) {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 // fosters returns 0, and then the processes that are likeliest to have forked orphans: the oldest that share any of the pages.
@@ -108,8 +145,14 @@ func (a *arranger) judge(order Order) (arrangement, error) {
 
 // try takes other turns if they are better than the best so far.
 func (a *arranger) try(turns []int) bool {
+	order := a.best.order
+	order.Turns = turns
+	return a.tryOrder(order)
+}
+
+func (a *arranger) tryOrder(order Order) bool {
 	a.tries++
-	it, err := a.judge(Order{turns, a.best.order.Foster})
+	it, err := a.judge(order)
 	if err != nil || it.waste >= a.best.waste {
 		return false
 	}
@@ -155,6 +198,8 @@ type pattern struct {
 	holdings []holding
 	pages    page.Ranges
 	size     uint64
+	// untold is the bytes of further copies, of versions beyond maxVersions.
+	untold uint64
 }
 
 func (p *pattern) versions() int {

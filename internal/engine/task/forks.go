@@ -21,6 +21,8 @@ type Order struct {
 	Turns []int
 	// Foster, unless it is 0, forks the orphans that it can, and the sessions that have lost their leaders.
 	Foster int
+	// Fosters takes its place for some pids.
+	Fosters map[int]int
 }
 
 // Arrange has Build keep to an order, and returns the forks that it will then make.

@@ -1,6 +1,7 @@
 package task
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -33,8 +34,8 @@ type planner struct {
 	order    []*Process
 	children map[int][]*Process
 	taken    map[int]bool
-	turns    map[int]int // By which siblings are sorted.
-	foster   *Process    // Or nil.
+	turns    map[int]int      // By which siblings are sorted.
+	fosters  map[int]*Process // By the pid of an orphan. They may be nil.
 
 	home    map[int]int  // For a session without its leader, the parent of a stand-in.
 	birth   map[int]int  // The session that a process must be born in, if it matters.
@@ -65,13 +66,7 @@ func plan(saved []*Process, order Order) ([]step, error) {
 		}
 	}
 	l.findHomes()
-	if l.foster = l.procs[order.Foster]; l.foster != nil {
-		for session, home := range l.home {
-			if l.covers(home, l.foster.Pid) && l.foster.Session != session {
-				l.home[session] = l.foster.Pid
-			}
-		}
-	}
+	l.findFosters(order)
 	if err := l.findBirths(); err != nil {
 		return nil, err
 	}
@@ -134,6 +129,19 @@ func (l *planner) findHomes() {
 		l.home[p.Session] = home
 	}
 	maps.Copy(l.home, adopter)
+}
+
+// findFosters moves each stand-in down to the foster of a member of its session.
+func (l *planner) findFosters(order Order) {
+	l.fosters = map[int]*Process{}
+	highest := maps.Clone(l.home)
+	for _, p := range slices.Backward(l.order) {
+		f := l.procs[cmp.Or(order.Fosters[p.Pid], order.Foster)]
+		l.fosters[p.Pid] = f
+		if home, dead := highest[p.Session]; dead && f != nil && l.covers(home, f.Pid) && f.Session != p.Session {
+			l.home[p.Session] = f.Pid
+		}
+	}
 }
 
 // findBirths decides, from the leaves up, how each process comes by its session.
@@ -208,7 +216,7 @@ func (l *planner) grow(p *Process) {
 
 // forkerOf returns the member of its session from which an orphan is best forked.
 func (l *planner) forkerOf(orphan *Process) int {
-	if f := l.foster; f != nil && f.Session == l.birth[orphan.Pid] && l.covers(orphan.Parent, f.Pid) && !l.covers(orphan.Pid, f.Pid) {
+	if f := l.fosters[orphan.Pid]; f != nil && f.Session == l.birth[orphan.Pid] && l.covers(orphan.Parent, f.Pid) && !l.covers(orphan.Pid, f.Pid) {
 		return f.Pid
 	}
 	return l.birth[orphan.Pid]

@@ -125,6 +125,7 @@ func TestPlanRebuildsAnyFamily(t *testing.T) {
 		}
 		// A foster may be of no use, but must never build another family.
 		order.Foster = rapid.SampledFrom(pids).Draw(t, "foster")
+		order.Fosters = rapid.MapOf(rapid.SampledFrom(pids), rapid.SampledFrom(pids)).Draw(t, "fosters")
 		if fostered, failure := plan(want, order); failure == nil && rapid.Bool().Draw(t, "fostered") {
 			steps, err = fostered, nil
 		}

@@ -28,6 +28,8 @@ const removeTimeout = 30 * time.Second
 type Limits struct {
 	Memory int64 // bytes, page cache included
 	Pids   int   // processes and threads
+	// Extra is added to Memory. See [Group.Extend].
+	Extra int64 `json:",omitempty"`
 }
 
 // A Group is one actor's cgroup. Goroutines may share it.
@@ -37,7 +39,7 @@ type Group struct {
 	quota  quota
 
 	mu       sync.Mutex
-	headroom int64 // guarded by mu
+	headroom int64 // guarded by mu, as is limits.Extra
 }
 
 // Create makes the group at p, in place of an empty one that was left there.
@@ -120,6 +122,16 @@ func (g *Group) Headroom(n int64) (release func(), err error) {
 	return release, nil
 }
 
+// Extend adds n bytes to the memory limit, in place of any added before, but does no more than double it.
+// It returns the limits with which to open the group from now on.
+func (g *Group) Extend(n int64) (Limits, error) {
+	g.mu.Lock()
+	g.limits.Extra = min(n, g.limits.Memory)
+	l := g.limits
+	g.mu.Unlock()
+	return l, g.adjust(0)
+}
+
 // CountsTCPApart reports whether TCP's buffers are outside the memory limit, as in version 1.
 func (g *Group) CountsTCPApart() bool { return g.paths.Memory != g.paths.Unified }
 
@@ -146,7 +158,7 @@ func (g *Group) adjust(delta int64) error {
 	defer g.mu.Unlock()
 	g.headroom += delta
 	file := g.memoryFile("memory.limit_in_bytes", "memory.max")
-	return write(g.paths.Memory, file, strconv.FormatInt(g.limits.Memory+g.headroom, 10))
+	return write(g.paths.Memory, file, strconv.FormatInt(g.limits.Memory+g.limits.Extra+g.headroom, 10))
 }
 
 func (g *Group) memoryFile(v1, v2 string) string {

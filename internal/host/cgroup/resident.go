@@ -15,8 +15,8 @@ type Resident struct {
 	Freed int64
 	// Faults counts its page faults.
 	Faults int64
-	// Limit is its limit on memory, or 0.
-	Limit int64
+	// Limit is its limit on memory, or 0, and Extra the part of that from [Group.Extend].
+	Limit, Extra int64
 }
 
 // Resident reads the group's statistics of memory.
@@ -34,6 +34,8 @@ func (g *Group) Resident() (r Resident, err error) {
 		}
 	}
 	r.Freed = max(0, r.Private+r.Shared-active-inactive-locked) // Such pages are on the lists of files.
-	r.Limit = g.limits.Memory
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	r.Limit, r.Extra = g.limits.Memory+g.limits.Extra, g.limits.Extra
 	return r, err
 }

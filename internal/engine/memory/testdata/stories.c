@@ -610,6 +610,28 @@ STORY(freed_pages_take_no_room) {
 	CHECK(all(p, 8 * MIB, 1) && all(p + 40 * MIB, 4 * MIB, 2) && all(p + 88 * MIB, 8 * MIB, 1));
 }
 
+// The kernel lets an attachment grow past the end of its segment.
+STORY(attachment_longer_than_its_segment) {
+	int segment = shmget(IPC_PRIVATE, 2 * PAGE, 0600);
+	char *p = mremap(shmat(segment, 0, 0), 2 * PAGE, 6 * PAGE, MREMAP_MAYMOVE), *view = shmat(segment, 0, SHM_RDONLY);
+	CHECK(p != MAP_FAILED && munmap(p + 3 * PAGE, PAGE) == 0 && munmap(view, PAGE) == 0);
+	p[PAGE] = 1;
+	ask("move");
+	CHECK(p[PAGE] == 1 && view[PAGE] == 1 && has_flag(p + 2 * PAGE, "sh") && has_flag(p + 5 * PAGE, "sh") && shmdt(p) == 0);
+}
+
+STORY(segment_of_half_of_all_addresses) {
+	int segment = shmget(IPC_PRIVATE, 60L << 40, SHM_NORESERVE | 0600);
+	char *p = shmat(segment, 0, 0);
+	CHECK(shmctl(segment, IPC_RMID, 0) == 0);
+	*p = 1;
+	ask("move");
+	CHECK(*p == 1 && munmap(p, PAGE) == 0);
+	ask("refused a split attachment");
+	CHECK(shmdt(p) == 0);
+	ask("move");
+}
+
 STORY(spilled) {
 	char *p = filled(64 * MIB, 1), *shared = memset(map(64 * MIB, RW, MAP_SHARED | MAP_ANONYMOUS, -1), 2, 64 * MIB);
 	ask("move");

@@ -1,4 +1,4 @@
-// known WHAT leaves pages that forks share in a way which a restore does not repeat.
+// wasteful WHAT leaves pages that forks share in a way which is hard to repeat. Then, for each line, it fills that many more MiB.
 enum { SIZE = 32 << 20 };
 
 static char *filled(size_t size) {
@@ -19,10 +19,20 @@ static void orphan(void) {
 }
 
 int main(int argc, char **argv) {
-	char c, *p = filled(SIZE);
+	char c, *p = filled(SIZE + 4096);
 	if (!strcmp(argv[1], "freed")) {
-		CHECK(madvise(p, SIZE, MADV_FREE) == 0);
+		CHECK(madvise(filled(2 * SIZE), 2 * SIZE, MADV_FREE) == 0);
 		idler();
+	} else if (!strcmp(argv[1], "moves")) {
+		// Between two forks it moves all pages but one away, and fills their old place.
+		int moves = atoi(argv[2]);
+		char *room = mmap(0, (moves + 1) * 2L * SIZE, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+		CHECK(mremap(p, SIZE + 4096, SIZE + 4096, MREMAP_MAYMOVE | MREMAP_FIXED, room) == room);
+		for (idler(); moves > 0; moves--, idler()) {
+			char *to = room + moves * 2L * SIZE;
+			CHECK(mremap(room, SIZE, SIZE, MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP, to) == to);
+			memset(room, 1 + moves, SIZE);
+		}
 	} else {
 		// Each of two children leaves orphans, and has children, before and after it rewrites the pages.
 		int done[2];
@@ -34,5 +44,5 @@ int main(int argc, char **argv) {
 		}
 	}
 	dprintf(1, "ready\n");
-	read(0, &c, 1);
+	for (int more; scanf("%d", &more) == 1; dprintf(1, "filled\n")) filled((size_t)more << 20);
 }

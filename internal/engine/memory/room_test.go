@@ -1,0 +1,86 @@
+package memory_test
+
+import (
+	"testing"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/host/sandbox"
+)
+
+// startWasteful runs wasteful.c within a limit.
+func startWasteful(t *testing.T, limit int64, args ...string) (*enginetest.Actor, *enginetest.Output) {
+	a := enginetest.New(t)
+	a.Install("/app/program", enginetest.CompileC(t, "testdata/wasteful.c"))
+	a.Memory = limit
+	a.Move()
+	out := a.Start(append([]string{"/app/program"}, args...)...)
+	out.Expect("ready\n")
+	return a, out
+}
+
+func expectNoKills(t *testing.T, a *enginetest.Actor) {
+	t.Helper()
+	kills, err := a.Sandbox.Cgroup().OOMKills()
+	if check(t, err); kills > 0 {
+		t.Fatalf("%d processes were killed for memory", kills)
+	}
+}
+
+func extraMemory(t *testing.T, a *enginetest.Actor) int64 {
+	t.Helper()
+	has, err := a.Sandbox.Cgroup().Resident()
+	check(t, err)
+	return has.Extra
+}
+
+func TestOrphansOfSeveralProcessesStayShared(t *testing.T) {
+	t.Parallel()
+	a, _ := startWasteful(t, 512<<20, "orphans")
+	weigh := func() (sum uint64) {
+		for _, pid := range processes(a) {
+			proc, err := procfs.NewProc(pid)
+			check(t, err)
+			rollup, err := proc.ProcSMapsRollup()
+			check(t, err)
+			sum += rollup.Pss
+		}
+		return sum >> 20
+	}
+	before := weigh()
+	a.Move()
+	if after, extra := weigh(), extraMemory(t, a); after > before+8 || extra > 0 {
+		t.Errorf("the actor needed %d MiB, and now has %d, and %d bytes beyond its limit", before, after, extra)
+	}
+}
+
+// Each program has 64 MiB at most that the kernel cannot take, and 48 more fit in its limit.
+func TestARestoredActorHasTheRoomThatItHad(t *testing.T) {
+	for _, args := range [][]string{{"freed"}, {"moves", "1"}} {
+		t.Run(args[0], func(t *testing.T) {
+			t.Parallel()
+			const limit = 136 << 20
+			a, out := startWasteful(t, limit, args...)
+			a.Move()
+			a.Move()
+			a.Detach()
+			var err error
+			a.Sandbox, err = sandbox.Attach(a.SandboxDir())
+			check(t, err)
+			a.Attach()
+			out.Send("48\n")
+			out.Expect("filled\n")
+			expectNoKills(t, a)
+			a.Move()
+			if expectNoKills(t, a); extraMemory(t, a) > limit {
+				t.Errorf("its limit has more than doubled")
+			}
+		})
+	}
+}
+
+func TestForksThatShareVeryManyMappingsAreRestored(t *testing.T) {
+	t.Parallel()
+	enginetest.RunC(t, "testdata/scattered.c")
+}

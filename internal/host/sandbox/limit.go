@@ -1,0 +1,18 @@
+package sandbox
+
+import "fmt"
+
+// ExtendMemory is [cgroup.Group.Extend] for the rest of the sandbox's life, also for whoever attaches later.
+func (s *Sandbox) ExtendMemory(n int64) (err error) {
+	if n == 0 {
+		return nil
+	}
+	st := s.state
+	if st.Limits, err = s.group.Extend(n); err == nil {
+		err = st.save(s.dir)
+	}
+	if err != nil {
+		return fmt.Errorf("extend the memory limit: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,20 @@
+# Acknowledged generations that memory or IPC could not restore
+
+The error returns of the restore in `memory`, `shmem`, `sysv` and `volume` were read, and 22 odd programs were run against them. Five could last. Each test failed with that error before its fix.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| `EAGAIN`, `EINVAL` or `ENOSPC` in making queues and semaphores | The program had lowered a limit under `/proc/sys` below objects that it had. The restore set the limits first | Objects are made under the highest limits, and the saved ones set last | `TestScenes/lowered_limits` |
+| `EFAULT` or `ENOMEM` in attaching a segment | The attachment had grown past the segment's end, or was larger than the spare addresses | Pieces are made from a copy of the first page. A cut refuses a split attachment of over a sixteenth of the largest gap, which takes terabytes | The stories `attachment_longer_than_its_segment` and `segment_of_half_of_all_addresses` |
+| `ENOMEM` in passing pages on | Forks shared more mappings between them than one process may have | At most 60,000 plots; the [limit is raised](bug-inventory-F2-more-memory-after-a-restore.md) for the rest | `TestForksThatShareVeryManyMappingsAreRestored` |
+| `ENOMEM` from `mlock2` | The new host has a lower `RLIMIT_MEMLOCK` | That process's memory stays unlocked, with a warning | `TestWhatAHostCannotGrantFailsNoRestore` |
+| `EINVAL` from `PR_SET_THP_DISABLE` | The new kernel lacks the flag for exceptions | The plain setting is used | The same |
+
+**Cost.** A few more calls in the restore of each attachment and of a namespace with queues or semaphores.
+
+**What failed.** Refusing every segment of over a sixteenth of the gap refused the story `sparse_objects`.
+
+**Read, and left.** The volume's errors are those of the host's disk, devices and tools, or of an inode that the cut listed and the volume lacks, which a cut of one instant rules out.
+A host with a lower `vm.max_map_count` or a higher `vm.mmap_min_addr` fails a restore that another host can make.
+
+**Cuts that fail, so that nothing is acknowledged.** A memfd with a byte in the last page below 8 EiB; a detached segment too large for the worker's addresses; a vDSO made inaccessible; `MCL_FUTURE` within 1 MiB of `RLIMIT_MEMLOCK`. Only the last is refused by name.
