@@ -24,7 +24,8 @@ func (t *trial) forgetful(span history.Span) bool {
 	})
 }
 
-// repeatsDoNothing requires a repeated call to get its first answer. It explains no end of an instance, unless its id was lost.
+// repeatsDoNothing requires a repeated call to get its first answer. It explains no end of an instance, unless its id was lost
+// and it got another.
 func (s *subject) repeatsDoNothing() {
 	s.calls = slices.Clone(s.h.Handovers)
 	for _, r := range s.Repeats {
@@ -34,7 +35,7 @@ func (s *subject) repeatsDoNothing() {
 			s.require(!r.Revived, Once, r.End, "a repeated fork made its copy again")
 		case r.Verb != "fork" && r.Got == "":
 			s.calls = append(s.calls, history.Handover{Span: r.Span, Verb: r.Verb, Actor: s.name, Err: "no answer"})
-		case r.Verb != "fork":
+		case r.Verb != "fork" && r.Got != r.Want:
 			s.calls = append(s.calls, history.Handover{Span: r.Span, Verb: r.Verb, Actor: s.name})
 		}
 	}

@@ -29,6 +29,19 @@ func (s *subject) heldAt(l life, start time.Duration) bool {
 	return !struck && !s.mayEnd(l.Node, quiet)
 }
 
+// leftAlone reports whether a move asked for the worker that old was on, and old outlived the call: it answered
+// again, or its worker failed only afterwards and the very next epoch ran elsewhere.
+func (s *subject) leftAlone(call history.Handover, old, next life) bool {
+	if call.Verb != "move" || call.To != old.Node {
+		return false
+	}
+	struckBy := func(end time.Duration) bool {
+		since := history.Span{Start: old.last.Start, End: end}
+		return slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool { return f.Node == old.Node && f.Overlaps(since) })
+	}
+	return old.last.Start > call.End || !struckBy(call.End) && struckBy(next.first.End) && next.Epoch == old.Epoch+1 && next.Node != old.Node
+}
+
 // successLosesNothing requires that a move, suspension or drain which succeeds has kept all that the instance it found had answered,
 // whatever failed meanwhile. A drain that reports losses must name every one.
 func (s *subject) successLosesNothing() {
@@ -43,7 +56,7 @@ func (s *subject) successLosesNothing() {
 				found = old.first.End < call.End
 			}
 			unnamed := call.Verb == "drain" && call.Aborted && !strings.Contains(call.Err, s.name+" ")
-			if call.Verb != rollback && found && (call.Err == "" || unnamed) && s.heldAt(old, call.Start) {
+			if call.Verb != rollback && found && (call.Err == "" || unnamed) && s.heldAt(old, call.Start) && !s.leftAlone(call, old, next) {
 				s.require(!s.forgets(next, old), Lossless, call.End, "a %s from %s reported no loss, but epoch %d answered write %d, and epoch %d began from write %d of epoch %d",
 					call.Verb, old.Node, old.Epoch, old.last.Writes, next.Epoch, next.Writes, next.Parent)
 			}

@@ -157,6 +157,23 @@ func (s *script) dieIn(verb string) {
 	s.restore("w2")
 }
 
+// dieAfterMove asks for a move that leaves the actor where it is. Then its worker dies, with work unsaved.
+func (s *script) dieAfterMove(to string, meanwhile func()) {
+	s.work(ms)
+	s.hand("move")
+	last(s.Handovers).To = to
+	meanwhile()
+	s.fail("kill", "w1", time.Second)
+	s.restore("w2")
+}
+
+// dieAfterRepeat repeats a move whose id the controllers may have lost. Then the worker dies, with work unsaved.
+func (s *script) dieAfterRepeat(got string) {
+	s.fail(history.OldDisk, "c", ms)
+	s.repeat(got)
+	s.failover()
+}
+
 func (s *script) abort(why string) { last(s.Handovers).Err, last(s.Handovers).Aborted = why, true }
 
 // wakeAndDie sends a request during a suspension that loses so many writes. The next instance answers it, and dies unsaved.
@@ -336,6 +353,20 @@ func TestVerdicts(t *testing.T) {
 		{"a drain succeeds though its worker dies", Lossless, func(s *script) { s.dieIn("drain") }},
 		{"a move does", Lossless, func(s *script) { s.dieIn("move") }},
 		{"a suspension does", Lossless, func(s *script) { s.dieIn("suspend") }},
+		{"a death follows a move to the actor's own worker", kept, func(s *script) { s.dieAfterMove("w1", func() { s.work(ms) }) }},
+		{"it follows at once", kept, func(s *script) { s.dieAfterMove("w1", func() {}) }},
+		{"it follows a move to another", Lossless, func(s *script) { s.dieAfterMove("w2", func() { s.work(ms) }) }},
+		{"it follows a move to any", Lossless, func(s *script) { s.dieAfterMove("", func() { s.work(ms) }) }},
+		{"a move to its own worker succeeds though that dies", Lossless, func(s *script) { s.dieIn("move"); last(s.Handovers).To = "w1" }},
+		{"such a move may have replaced the instance", Lossless, func(s *script) { s.dieAfterMove("w1", func() { s.in.Epoch++ }) }},
+		{"it replaces the instance and loses a write", Lossless, func(s *script) {
+			s.work(ms)
+			s.hand("move")
+			last(s.Handovers).To = "w1"
+			s.restore("w1")
+		}},
+		{"a death follows a repeated move that got its first answer", kept, func(s *script) { s.dieAfterRepeat("a") }},
+		{"it follows one that was carried out anew", Lossless, func(s *script) { s.dieAfterRepeat("b") }},
 		{"a drain names the loss", kept, func(s *script) { s.dieIn("drain"); s.abort("a lost its instance on w1") }},
 		{"it names only another", Lossless, func(s *script) { s.dieIn("drain"); s.abort("b lost its instance") }},
 		{"a move succeeds through a failover that was under way", Lossless, func(s *script) {
@@ -536,6 +567,7 @@ func TestVerdicts(t *testing.T) {
 		{"it gets another answer", Once, func(s *script) { s.repeat("b") }},
 		{"it moves the actor", Once, func(s *script) { s.repeat("a"); s.restore("w2") }},
 		{"the same once the ids are lost", kept, func(s *script) { s.fail(history.Wipe, "c", ms); s.repeat("b"); s.restore("w2") }},
+		{"the same, though it got its first answer", Once, func(s *script) { s.fail(history.Wipe, "c", ms); s.repeat("a"); s.restore("w2") }},
 		{"one call moves it twice", Once, func(s *script) {
 			s.hand("move")
 			s.restore("w2")
