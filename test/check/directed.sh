@@ -60,6 +60,19 @@ a_cordon_outlasts_restarts() {
   quiet node uncordon worker-1 && quiet move evicted --to worker-1
 }
 
+# A copy of the binary in which one instruction set has another name stands for a host with another processor.
+a_worker_must_fit_the_processor() {
+  local worker
+  LC_ALL=C sed 's/lahf_lm/lahf_xx/g' "$binary" >"$work/odd-stet" && chmod +x "$work/odd-stet" || return
+  quiet run --name particular --node worker-1 -- sleep infinity && quiet exec particular -- touch note && quiet checkpoint particular || return
+  for worker in $(stet node ls -o json | jq -r '.[] | select(.role == "worker" and .name != "worker-1") | .name'); do
+    quiet node drain "$worker" && quiet fault kill "$worker" && "$work/odd-stet" fault start "$worker" >/dev/null && quiet node uncordon "$worker" || return
+  done
+  ! quiet move particular --to worker-2 2>"$work/said" && grep -q lahf_lm "$work/said" && quiet fault kill worker-1 || return
+  for _ in {1..600}; do [[ $(field particular reason) == *lahf_lm* ]] && break || sleep 0.1; done
+  [[ $(field particular reason) == *lahf_lm* ]] && quiet fault start worker-1 && quiet exec particular -- test -e note && [[ $(field particular node) == worker-1 ]]
+}
+
 a_removal_frees_the_store() {
   local id
   quiet run --name brief -- sh -c 'head -c 9M /dev/urandom >data; touch done; exec sleep infinity' && await brief 'done' && quiet checkpoint brief || return
@@ -83,7 +96,8 @@ s.bind(("127.0.0.1", 9000)), s.connect(("127.0.0.1", 9000)), open("done", "w"), 
 }
 
 quiet up --port 0 || exit
-for promise in fork_stands_alone logs_say_what_they_skip a_rollback_can_be_undone a_cordon_outlasts_restarts a_removal_frees_the_store down_names_what_it_cannot_save; do
+for promise in fork_stands_alone logs_say_what_they_skip a_rollback_can_be_undone a_cordon_outlasts_restarts a_removal_frees_the_store \
+  a_worker_must_fit_the_processor down_names_what_it_cannot_save; do
   if $promise; then echo "kept      $promise"; else echo "BROKEN    $promise" && status=1; fi
 done
 exit $status

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -41,6 +42,7 @@ type Cluster struct {
 	binary, dir string
 	direct      bool
 	world       networktest.World
+	names       net.PacketConn
 	janitor     *exec.Cmd
 	line        io.Closer
 }
@@ -59,7 +61,7 @@ func Start(ctx context.Context, binary, dir string, p Plan) (_ *Cluster, err err
 	if err := c.janitor.Start(); err != nil {
 		return nil, err
 	}
-	for _, step := range []func(context.Context) error{c.buildOutside, c.mountDisks, c.up, c.readBundles} {
+	for _, step := range []func(context.Context) error{c.buildOutside, c.serveNames, c.mountDisks, c.up, c.readBundles} {
 		if err := step(ctx); err != nil {
 			return nil, errors.Join(err, c.Close())
 		}
@@ -75,6 +77,9 @@ func (c *Cluster) Close() error {
 	if c.Target.Outside != nil {
 		c.Target.Outside.Close()
 		c.Target.Calls.Close()
+	}
+	if c.names != nil {
+		c.names.Close()
 	}
 	c.world.Host.Close()
 	c.world.Outside.Close()

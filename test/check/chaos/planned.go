@@ -2,16 +2,20 @@ package chaos
 
 import (
 	"fmt"
+	"os"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/cli/local"
 	"github.com/stet-run/stet/test/check/history"
 	"github.com/stet-run/stet/test/check/record"
 )
 
 // terminate sends SIGTERM to a node's process, which is started again once it has ended. Mend waits for that.
-func (s *scene) terminate(node string) {
+func (s *scene) terminate(node string) { s.terminateAs(history.Terminate, node) }
+
+func (s *scene) terminateAs(kind, node string) {
 	var old int
 	await := func(done func(pid int) bool) error {
 		return s.r.Await(s.ctx, func() []string {
@@ -22,11 +26,26 @@ func (s *scene) terminate(node string) {
 		})
 	}
 	s.do(func() error { return await(func(pid int) bool { old = pid; return true }) })
-	s.inflict(history.Fault{Kind: history.Terminate, Node: node},
+	s.inflict(history.Fault{Kind: kind, Node: node},
 		func() error { return unix.Kill(old, unix.SIGTERM) }, func() error { return await(func(pid int) bool { return pid != old }) })
 }
 
 func plannedRestart(s *scene) { s.terminate(s.nodes(s.lane)[0]) }
+
+// hastyStop gives a gateway or an egress node less time to stop than connections last. Those that are left must not end as if complete.
+func hastyStop(s *scene) {
+	node := s.nodes(s.lane)[0]
+	path := config.BundlePath(s.c.dir, node)
+	var settings []byte
+	s.do(func() (err error) { settings, err = os.ReadFile(path); return err })
+	for _, step := range []struct{ kind, next string }{{history.Terminate, "stop-timeout: 200ms\n"}, {"stop-timeout", ""}} {
+		s.do(func() error { return config.WritePrivate(path, append([]byte(step.next), settings...)) })
+		s.terminateAs(step.kind, node)
+		s.mend()
+		s.do(func() error { return s.r.Settle(s.ctx) })
+		s.wait(3, 4)
+	}
+}
 
 // restartInLoad asks a worker to restart while it may still be loading the large actor's memory.
 func restartInLoad(s *scene) {

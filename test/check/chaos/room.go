@@ -3,7 +3,9 @@ package chaos
 import (
 	"slices"
 
+	"github.com/stet-run/stet/internal/node/network/networktest"
 	"github.com/stet-run/stet/test/check/history"
+	"github.com/stet-run/stet/test/check/record"
 )
 
 func fullDisk(s *scene) {
@@ -34,17 +36,28 @@ func greedyNeighbour(s *scene) {
 	s.wait(4, 6)
 }
 
-// stubbornNeighbour holds the lock of its output's pipe for ever, in a splice from a silent socket. The others must still be saved.
+// crowd has a tenant be greedy on a worker, whose other actors must still be saved.
+func (s *scene) crowd(node string, greed record.Greed) {
+	s.inflict(history.Fault{Kind: history.Neighbour, Node: node}, func() (err error) {
+		s.r.Crowd(s.ctx, greed, node, networktest.Public.String(), func() { err = s.r.Saved(s.ctx, s.r.Now()) })
+		return err
+	}, func() error { return nil })
+	s.mend()
+}
+
+// stubbornNeighbour is greedy in one way.
 func stubbornNeighbour(s *scene) {
 	_, node := s.victim()
-	s.neighbour(node, `cc -D_GNU_SOURCE -xc -o hold - <<END
-#include <fcntl.h>
-#include <sys/socket.h>
-int main(void) { int pair[2]; socketpair(AF_UNIX, SOCK_STREAM, 0, pair); for (;;) splice(pair[0], 0, 1, 0, 4096, 0); }
-END
-./hold & while sleep 0.2; do echo waiting >&2; done`)
-	s.wait(4, 6)
-	s.do(func() error { return s.r.Saved(s.ctx, s.r.Now()) })
+	s.crowd(node, record.Greeds[s.IntN(len(record.Greeds))])
+}
+
+// everyNeighbour is greedy in each way on one worker, which must then still be able to start.
+func everyNeighbour(s *scene) {
+	_, node := s.victim()
+	for _, greed := range record.Greeds {
+		s.crowd(node, greed)
+	}
+	s.terminate(node)
 }
 
 // neighbourFillsDisk writes, within its own limit, more than its worker has room for.

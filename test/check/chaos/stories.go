@@ -49,7 +49,7 @@ var stories = []story{
 	{"restart", onWorkers, 3, func(s *scene) { _, node := s.victim(); s.fail("restart", node) }},
 	{"planned-restart", onWorkers, 3, func(s *scene) { _, node := s.victim(); s.terminate(node) }},
 	{"planned-restart-in-load", onWorkers, 2, restartInLoad},
-	{"stubborn-neighbour", onWorkers, 1, stubbornNeighbour},
+	{"stubborn-neighbour", onWorkers, 4, stubbornNeighbour},
 	{"fault-in-move", onWorkers, 4, faultInMove},
 	{"fault-in-nap", onWorkers, 3, faultInNap},
 	{"starved-in-restore", onWorkers, 1, starvedInRestore},
@@ -83,6 +83,8 @@ var stories = []story{
 
 	{"gateway-fault", onGateway, 6, oneNode},
 	{"gateway-planned-restart", onGateway, 2, plannedRestart},
+	{"gateway-hasty-stop", onGateway, 0, hastyStop},
+	{"egress-hasty-stop", onEgress, 0, withEgress(hastyStop)},
 	{"egress-fault", onEgress, 6, withEgress(oneNode)},
 	{"egress-planned-restart", onEgress, 2, withEgress(plannedRestart)},
 
@@ -107,6 +109,7 @@ var stories = []story{
 	{"store-stays-full", onAll, 0, diskStaysFull}, // These take long.
 	{"store-disk-hangs", onAll, 0, diskHangs},
 	{"store-disks-return", onAll, 0, disksGoAndReturn},
+	{"every-neighbour", onAll, 0, everyNeighbour},
 	{"upgrade", onAll, 0, upgrade(false)},
 	{"upgrade-reversed", onAll, 0, upgrade(true)},
 	{"errands", onAll, 0, func(s *scene) { s.r.RunErrands(s.ctx) }},

@@ -6,6 +6,8 @@ type Errand struct {
 	Kind ErrandKind
 	// Wrong describes an outcome that nothing excuses, and Err the first step that failed openly.
 	Wrong, Err string `json:",omitempty"`
+	// Late describes the first step that took longer than promised.
+	Late string `json:",omitempty"`
 }
 
 // An ErrandKind says what an errand does.
@@ -31,6 +33,16 @@ const (
 	ForksForTasks ErrandKind = "forks-for-tasks"
 	// WatchesRemoved moves a program that watches a removed directory.
 	WatchesRemoved ErrandKind = "watches-removed"
+	// RepeatedNap repeats a suspension and a resumption, each after the other.
+	RepeatedNap ErrandKind = "repeated-nap"
+	// RevokedStreams revokes a token whose streams are open.
+	RevokedStreams ErrandKind = "revoked-streams"
+	// Quotas races a tenant's calls against its limits.
+	Quotas ErrandKind = "quotas"
+	// Crowds sets a greedy neighbour up.
+	Crowds ErrandKind = "crowds"
+	// Bystander uses all that a worker shares, beside a greedy neighbour.
+	Bystander ErrandKind = "bystander"
 	// StaysEmpty looks at a drained worker. It has no actor.
 	StaysEmpty ErrandKind = "stays-empty"
 )

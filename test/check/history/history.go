@@ -34,9 +34,12 @@ type History struct {
 	Actors    map[string]*Actor
 	Handovers []Handover
 	Accesses  []Access
-	Probes    []Probe
-	Errands   []Errand
-	Faults    []Fault
+	// Entries are the keys that Listings look for, by their numbers.
+	Entries  []Entry
+	Listings []Listing
+	Probes   []Probe
+	Errands  []Errand
+	Faults   []Fault
 	// ImageRemovals are the calls that succeeded in removing an image which an actor had.
 	ImageRemovals []Span
 	// Mended are the times at which the whole cluster was seen to work.
@@ -105,7 +108,7 @@ type Reply struct {
 	Request, Took uint64
 	// Twice is the last request that reached it a second time, or 0.
 	Twice uint64 `json:",omitempty"`
-	// Interrupted counts its calls that failed with EINTR, though it handles no signal.
+	// Interrupted counts its calls that failed with EINTR or were cut short, though it handles no signal.
 	Interrupted uint64 `json:",omitempty"`
 }
 
@@ -142,6 +145,8 @@ type View struct {
 type Loss struct {
 	Node       string
 	Generation uint64
+	// Cut is the instant that the generation is said to hold, by the wall clock.
+	Cut time.Time `json:",omitzero"`
 }
 
 // A Head is a read of the actor's head from the store.
@@ -203,6 +208,18 @@ type Access struct {
 	Key, Old, Value string
 	Swap            bool
 	Outcome         Outcome
+}
+
+// An Entry is a key that is put once, and later deleted.
+type Entry struct{ Put, Delete Change }
+
+// A Change has the times at which a call began and was acknowledged. Each is 0 if that never happened.
+type Change struct{ Began, Done time.Duration }
+
+// A Listing has the numbers of the entries that the store listed.
+type Listing struct {
+	Span
+	Entries []int
 }
 
 // Save writes the history to a file.

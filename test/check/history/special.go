@@ -28,6 +28,8 @@ const (
 	Cramped Kind = "cramped"
 	// Threaded has many threads that mostly sleep, so that some wake during each cut.
 	Threaded Kind = "threaded"
+	// Holding has connections inside it, long transfers under way, and its turn in each kind of state that the kernel keeps.
+	Holding Kind = "holding"
 	// Imaged runs on an image that an admin keeps trying to remove.
 	Imaged Kind = "image"
 	// Streaming always has one connection open from the gateway, and one to the outside.
@@ -35,7 +37,7 @@ const (
 )
 
 // Special lists every kind but the plain one.
-var Special = []Kind{DurableReplies, SelfSaving, Sleeper, Large, Huge, Branching, Tenant, Resting, Cramped, Threaded, Imaged, Streaming}
+var Special = []Kind{DurableReplies, SelfSaving, Sleeper, Large, Huge, Branching, Tenant, Resting, Cramped, Threaded, Imaged, Streaming, Holding}
 
 // IdleAfter is the setting of a [Sleeper].
 const IdleAfter = time.Second

@@ -182,7 +182,7 @@ func (s *subject) cutsAreWhole() {
 	for _, r := range s.Replies {
 		if since := (history.Span{Start: before.Start - lease, End: r.End}); r.Interrupted > before.Interrupted {
 			s.require(slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool { return f.Kind == history.Tracer && f.Overlaps(since) }),
-				Whole, r.End, "poll failed with EINTR in epoch %d", r.Epoch)
+				Whole, r.End, "a call failed with EINTR, or was cut short, in epoch %d", r.Epoch)
 		}
 		before = r
 	}

@@ -11,15 +11,25 @@ var atStake = map[history.ErrandKind]Promise{
 	history.Resets: Connected, history.EarlyReply: Delivered, history.Downloads: Output, history.SlowReader: Output,
 	history.RepeatedUpdate: Once, history.LateUpdate: Durable, history.Deletes: Whole,
 	history.ForksForTasks: Restorable, history.WatchesRemoved: Restorable, history.StaysEmpty: Lossless,
+	history.RepeatedNap: Once, history.RevokedStreams: Private, history.Quotas: Private, history.Crowds: Isolated, history.Bystander: Isolated,
 }
 
-// errandsGoRight requires of each errand the right outcome, or an open failure with a cause.
+// errandsGoRight requires of each errand the right outcome, or an open failure or a delay with a cause.
+// A greedy neighbour is none for the errands that are about it.
 func (t *trial) errandsGoRight() {
+	lonely := *t
+	lonely.storms = stormsOf(without(t.h, history.Neighbour))
 	for _, e := range t.h.Errands {
 		s := &subject{trial: t, name: string(e.Kind), calls: t.h.Handovers}
-		forgotten := e.Kind == history.RepeatedUpdate && t.forgetful(e.Span)
+		if atStake[e.Kind] == Isolated {
+			s.trial = &lonely
+		}
+		forgotten := (e.Kind == history.RepeatedUpdate || e.Kind == history.RepeatedNap) && t.forgetful(e.Span)
 		if s.require(e.Wrong == "" || forgotten, atStake[e.Kind], e.End, "%s", e.Wrong) && e.Err != "" {
 			s.require(s.mayFail(e.Span), atStake[e.Kind], e.End, "with no fault near, %s", e.Err)
+		}
+		if e.Late != "" && t.limits.Stop != 0 {
+			s.require(s.mayFail(e.Span), atStake[e.Kind], e.End, "with no fault near, %s", e.Late)
 		}
 	}
 }

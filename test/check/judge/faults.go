@@ -28,8 +28,12 @@ const (
 
 // withoutHarmless leaves out the faults that excuse nothing: no promise rests on a clock, or on a worker's copy of stored data.
 func withoutHarmless(h *history.History) *history.History {
+	return without(h, history.Clock, history.Spoil)
+}
+
+func without(h *history.History, kinds ...string) *history.History {
 	rest := *h
-	rest.Faults = slices.DeleteFunc(slices.Clone(h.Faults), func(f history.Fault) bool { return f.Kind == history.Clock || f.Kind == history.Spoil })
+	rest.Faults = slices.DeleteFunc(slices.Clone(h.Faults), func(f history.Fault) bool { return slices.Contains(kinds, f.Kind) })
 	return &rest
 }
 

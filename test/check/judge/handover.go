@@ -1,7 +1,9 @@
 package judge
 
 import (
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -75,6 +77,43 @@ func (s *subject) lossesShow() {
 			s.require(v.Loss != nil && v.Loss.Generation >= old.Generation && v.Loss.Generation <= next.Generation, Shown, v.End,
 				"epoch %d lost work on %s and went back to generation %d, and the last loss in inspect is %v", old.Epoch, old.Node, next.Generation, v.Loss)
 		}
+	}
+}
+
+// undoes finds the generation and the instant in a call's report of a loss.
+var undoes = regexp.MustCompile(`(\S+)` + lostOn + `\S+ and was rolled back to generation (\d+), which undoes all that it did after ([0-9T:-]+Z)`)
+
+// lossesAreDated requires the instant that inspect or an error gives for a loss to part the writes that stand from those undone.
+// An error gives whole seconds, and a cut takes a while.
+func (s *subject) lossesAreDated() {
+	const slack = 2 * time.Second
+	told := map[history.Loss]time.Duration{}
+	for _, v := range s.Views {
+		if v.Loss != nil {
+			told[history.Loss{Generation: v.Loss.Generation, Cut: v.Loss.Cut}] = v.End
+		}
+	}
+	for _, call := range s.h.Handovers {
+		for _, m := range undoes.FindAllStringSubmatch(call.Err, -1) {
+			generation, _ := strconv.ParseUint(m[2], 10, 64) // The pattern has only digits.
+			if cut, err := time.Parse(time.RFC3339, m[3]); err == nil && m[1] == s.name {
+				told[history.Loss{Generation: generation, Cut: cut}] = call.End
+			}
+		}
+	}
+	instances := s.instances()
+	for loss, at := range told {
+		i := slices.IndexFunc(instances, func(in history.Instance) bool {
+			return in.Generation == loss.Generation && slices.ContainsFunc(s.commits, func(c history.Commit) bool { return c.Generation == in.Generation && c.Epoch == in.Parent })
+		})
+		if i < 0 || loss.Cut.IsZero() || s.skewed || s.limits.Stop == 0 {
+			continue
+		}
+		in, cut := instances[i], loss.Cut.Sub(s.h.Began)
+		wrong := slices.ContainsFunc(s.Replies, func(r history.Reply) bool {
+			return r.Epoch == in.Parent && (r.Writes > in.Writes && r.End < cut-slack/2 || r.Writes <= in.Writes && r.Start > cut+slack)
+		})
+		s.require(!wrong, Shown, at, "generation %d was said to hold what was done until %v, but has %d writes of epoch %d", loss.Generation, cut, in.Writes, in.Parent)
 	}
 }
 

@@ -41,6 +41,7 @@ const (
 	Connected
 	Logged
 	Shown
+	Listed
 	// Promises is one more than the last.
 	Promises
 )
@@ -52,7 +53,7 @@ func (p Promise) String() string {
 		"9 what is saved restores", "10 neighbours do no harm", "the store is linearizable",
 		"durable replies stand", "checkpoints from inside stand", "sleep loses nothing", "calls take effect once",
 		"forks and rollbacks are exact", "requests arrive once", "commands' output is whole", "tenants stay apart",
-		"a checkpoint's age is true", "connections survive", "logs are whole", "inspect shows each loss",
+		"a checkpoint's age is true", "connections survive", "logs are whole", "inspect shows each loss", "listings are whole",
 	}[p]
 }
 
@@ -106,6 +107,8 @@ type trial struct {
 	h      *history.History
 	limits Limits
 	storms []storm
+	// skewed says that some wall clock was put wrong.
+	skewed bool
 }
 
 // A subject is one actor on trial.
@@ -130,8 +133,9 @@ type life struct {
 
 // Judge returns the verdict on a history.
 func Judge(h *history.History, limits Limits) *Verdict {
+	skewed := slices.ContainsFunc(h.Faults, func(f history.Fault) bool { return f.Kind == history.Clock })
 	h = withoutHarmless(h)
-	t := &trial{Verdict: &Verdict{Checked: map[Promise]int{}}, h: h, limits: limits, storms: stormsOf(h)}
+	t := &trial{Verdict: &Verdict{Checked: map[Promise]int{}}, h: h, limits: limits, storms: stormsOf(h), skewed: skewed}
 	for _, name := range slices.Sorted(maps.Keys(h.Actors)) {
 		s := &subject{trial: t, Actor: h.Actors[name], name: name, lives: livesOf(h.Actors[name])}
 		for _, rule := range []func(){
@@ -140,7 +144,7 @@ func Judge(h *history.History, limits Limits) *Verdict {
 			s.acksHold, s.restoresAreLatest, s.savedWorkSurvives, s.cutsAreWhole, s.headsRise, s.oneCommitter, s.oneInstance,
 			s.measurePauses, s.comesBack, s.reportsItsOrigin, s.oldOnesAreSilent, s.endsHaveCauses, s.drainsFinish, s.outlastsOutages,
 			s.successLosesNothing, s.lossesHaveCauses, s.movesSucceed, s.ageIsTrue, s.streamsSurvive,
-			s.savedWhenShort, s.labelsStay, s.logIsWhole, s.lossesShow, s.blanksHaveCauses,
+			s.savedWhenShort, s.labelsStay, s.logIsWhole, s.lossesShow, s.blanksHaveCauses, s.lossesAreDated,
 		} {
 			rule()
 		}
@@ -158,6 +162,7 @@ func Judge(h *history.History, limits Limits) *Verdict {
 	t.errandsGoRight()
 	t.tenantsStayApart()
 	t.storeIsLinearizable()
+	t.listingsAreWhole()
 	slices.SortStableFunc(t.Violations, func(a, b Violation) int { return cmp.Compare(a.At, b.At) })
 	return t.Verdict
 }

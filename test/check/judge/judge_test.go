@@ -261,6 +261,37 @@ func (s *script) showLoss(loss *history.Loss) {
 	s.a.Views = append(s.a.Views, v)
 }
 
+// dateLoss has a failover undo 5 s of work, and tell is given an instant so far from its cut.
+func (s *script) dateLoss(off time.Duration, tell func(cut time.Time)) {
+	s.Began = time.Unix(1e9, 0)
+	cut := s.Began.Add(s.Ended + off)
+	s.work(4 * time.Second)
+	s.failover()
+	tell(cut)
+}
+
+func (s *script) inInspect(cut time.Time) {
+	last(s.a.Views).Loss = &history.Loss{Node: "w1", Generation: 1, Cut: cut}
+}
+
+func (s *script) inError(cut time.Time) {
+	s.hand("move")
+	s.abort("a lost its instance on w1 and was rolled back to generation 1, which undoes all that it did after " + cut.UTC().Format(time.RFC3339))
+}
+
+// list has entry 0 deleted, entry 1 put, and the put of entry 2 unanswered, and then lists.
+func (s *script) list(entries ...int) {
+	done := func() history.Change { at := s.span(ms); return history.Change{Began: at.Start, Done: at.End} }
+	s.Entries = []history.Entry{{Put: done(), Delete: done()}, {Put: done()}, {Put: history.Change{Began: s.Ended}, Delete: done()}}
+	s.Listings = append(s.Listings, history.Listing{Span: s.span(ms), Entries: entries})
+}
+
+// standBy has a bystander's errand end as given, during a fault on its worker.
+func (s *script) standBy(kind string, e history.Errand) {
+	s.during(history.Fault{Kind: kind, Node: "w1"}, func() { e.Span, e.Kind = s.span(ms), history.Bystander })
+	s.Errands, s.Mended = append(s.Errands, e), append(s.Mended, s.span(ms).End)
+}
+
 func last[T any](list []T) *T { return &list[len(list)-1] }
 
 func TestVerdicts(t *testing.T) {
@@ -459,6 +490,21 @@ func TestVerdicts(t *testing.T) {
 		{"an errand fails in a fault", kept, func(s *script) { s.during(history.Fault{Kind: "kill", Node: "g"}, func() { s.errand("", "reset") }) }},
 		{"it fails in a calm", Output, func(s *script) { s.errand("", "reset") }},
 		{"it goes wrong in a fault", Output, func(s *script) { s.during(history.Fault{Kind: "kill", Node: "g"}, func() { s.errand("short", "") }) }},
+		{"a bystander fails beside a neighbour", Isolated, func(s *script) { s.standBy(history.Neighbour, history.Errand{Err: "no"}) }},
+		{"it is held up there", Isolated, func(s *script) { s.standBy(history.Neighbour, history.Errand{Late: "long"}) }},
+		{"it fails and is held up by a pause", kept, func(s *script) { s.standBy(history.Pause, history.Errand{Err: "no", Late: "long"}) }},
+		{"inspect dates a loss", kept, func(s *script) { s.dateLoss(0, s.inInspect) }},
+		{"it hides some of it", Shown, func(s *script) { s.dateLoss(3*time.Second, s.inInspect) }},
+		{"it tells of too much", Shown, func(s *script) { s.dateLoss(-3*time.Second, s.inInspect) }},
+		{"an error dates a loss", kept, func(s *script) { s.dateLoss(0, s.inError) }},
+		{"that hides some of it", Shown, func(s *script) { s.dateLoss(3*time.Second, s.inError) }},
+		{"a listing", kept, func(s *script) { s.list(1) }},
+		{"it has a key whose put landed late", kept, func(s *script) { s.list(1, 2) }},
+		{"it lacks a key", Listed, func(s *script) { s.list() }},
+		{"it lacks one whose deletion has begun", kept, func(s *script) { s.list(); s.Entries[1].Delete.Began = s.Ended - 1 }},
+		{"it has a deleted key", Listed, func(s *script) { s.list(0, 1) }},
+		{"it has one twice", Listed, func(s *script) { s.list(1, 1) }},
+		{"it has one that nobody put", Listed, func(s *script) { s.list(1, 3) }},
 		{"a labelled generation is gone", Durable, func(s *script) { s.a.Listed, s.a.Pinned = true, 1 }},
 		{"a log", kept, func(s *script) { s.a.Log = &history.Log{Span: s.span(ms), Lines: s.writes} }},
 		{"it ends early", Logged, func(s *script) { s.a.Log = &history.Log{Span: s.span(ms), Lines: 3} }},

@@ -25,8 +25,13 @@ const (
 	requestTimeout, callTimeout = 2 * time.Second, 10 * time.Second
 )
 
-//go:embed witness/*.c
+//go:embed witness
 var witness embed.FS
+
+func packWitness(w io.Writer) error {
+	archive := tar.NewWriter(w)
+	return errors.Join(archive.AddFS(witness), archive.Close())
+}
 
 // A temper is the size and pace of a witness.
 type temper struct {
@@ -55,6 +60,7 @@ var (
 		history.Resting:        {64, 1, 0, 0, 0, 0},
 		history.Cramped:        {256, 1, 25, 5, 0, 2 * time.Second},
 		history.Threaded:       typical,
+		history.Holding:        typical,
 		history.Imaged:         typical,
 		history.Streaming:      typical,
 	}
@@ -96,10 +102,7 @@ func (r *Recorder) launch(ctx context.Context, load Load, outside net.PacketConn
 		if a.Kind == history.Tenant {
 			api, node = r.tenants.owner, ""
 		}
-		made, err := api.Run(ctx, a.spec(outside), node, func(w io.Writer) error {
-			archive := tar.NewWriter(w)
-			return errors.Join(archive.AddFS(witness), archive.Close())
-		})
+		made, err := api.Run(ctx, a.spec(outside), node, packWitness)
 		a.echoURL = made.GetUrls()[echoPort]
 		if a.id, a.url = made.GetId(), made.GetUrls()[witnessPort]; err == nil && a.url == "" {
 			return errors.New("it has no URL: start a gateway")
@@ -123,6 +126,8 @@ func (a *actor) spec(outside net.PacketConn) *v1.Spec {
 		spec.Env, spec.MemoryBytes, spec.DiskBytes = []string{"CRAMPED=1"}, 96<<20, 64<<20
 	case history.Threaded:
 		spec.Env = []string{"THREADED=1"}
+	case history.Holding:
+		spec.Env = []string{"HOLDING=1"}
 	case history.Huge:
 		spec.Env, spec.MemoryBytes, spec.DiskBytes = []string{"HUGE=1"}, 1<<30, 1<<30
 	case history.Streaming: // The service has one port for both protocols.
@@ -293,7 +298,7 @@ func (r *Recorder) inspect(ctx context.Context) {
 				}
 				var loss *history.Loss
 				if l := v.LastLoss; l != nil {
-					loss = &history.Loss{Node: l.Node, Generation: l.Generation}
+					loss = &history.Loss{Node: l.Node, Generation: l.Generation, Cut: l.CutTime.AsTime()}
 				}
 				a.Views = append(a.Views, history.View{
 					Span: s, State: v.State, Epoch: v.Epoch, Generation: v.Generation, RestoredFrom: v.RestoredFrom,

@@ -1,12 +1,9 @@
 package record
 
 import (
-	"archive/tar"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
-	"io"
 	mathrand "math/rand/v2"
 	"slices"
 	"strings"
@@ -20,8 +17,10 @@ import (
 )
 
 const (
-	rests   = "exec sleep infinity"
-	compile = "cc -O2 -o run witness/errand.c && exec ./run "
+	rests    = "exec sleep infinity"
+	waits    = "until [ -e finish ]; do sleep 0.1; done"
+	chatters = "while sleep 0.1; do echo more; done"
+	compile  = "cc -O2 -o run witness/errand.c && exec ./run "
 )
 
 // A task is a kind of errand, with the shell script that its actor runs.
@@ -34,10 +33,13 @@ type task struct {
 var tasks = []task{
 	{history.Resets, compile + "serve", (*errand).resets},
 	{history.EarlyReply, compile + "serve", (*errand).earlyReply},
-	{history.Downloads, "until [ -e finish ]; do sleep 0.1; done", (*errand).downloads},
+	{history.Downloads, waits, (*errand).downloads},
 	{history.SlowReader, rests, (*errand).slowReader},
 	{history.RepeatedUpdate, rests, (*errand).repeatedUpdate},
 	{history.LateUpdate, rests, (*errand).lateUpdate},
+	{history.RepeatedNap, rests, (*errand).repeatedNap},
+	{history.RevokedStreams, chatters, (*errand).revokedStreams},
+	{history.Quotas, rests, (*errand).quotas},
 	{history.Deletes, rests, (*errand).deletes},
 	{history.ForksForTasks, compile + "tasks", (*errand).forksForTasks},
 	{history.WatchesRemoved, `mkdir logs; exec 3>logs/out; echo yes >&3; tail -F logs/out >followed 2>&1 & echo $! >pid
@@ -58,12 +60,12 @@ type errand struct {
 func (r *Recorder) RunErrands(ctx context.Context) {
 	for _, i := range mathrand.Perm(len(tasks)) {
 		if ctx.Err() == nil {
-			r.runErrand(ctx, tasks[i])
+			r.runErrand(ctx, tasks[i], "")
 		}
 	}
 }
 
-func (r *Recorder) runErrand(ctx context.Context, t task) {
+func (r *Recorder) runErrand(ctx context.Context, t task, node string) {
 	e := r.beginErrand(ctx, t.kind)
 	e.name = fmt.Sprint(r.prefix, "-", t.kind, "-", strings.ToLower(rand.Text()[:5]))
 	spec := &v1.Spec{
@@ -71,10 +73,7 @@ func (r *Recorder) runErrand(ctx context.Context, t task) {
 		MemoryBytes: 768 << 20, DiskBytes: 256 << 20, Interval: durationpb.New(500 * time.Millisecond),
 	}
 	if e.try("run", func(ctx context.Context) error {
-		made, err := r.api.Run(ctx, spec, "", func(w io.Writer) error {
-			archive := tar.NewWriter(w)
-			return errors.Join(archive.AddFS(witness), archive.Close())
-		})
+		made, err := r.api.Run(ctx, spec, node, packWitness)
 		e.url = made.GetUrls()[witnessPort]
 		return err
 	}) {
@@ -101,10 +100,21 @@ func (e *errand) wrong(format string, args ...any) {
 	}
 }
 
+// within notes a step that took longer than promised.
+func (e *errand) within(limit, took time.Duration, what string) {
+	if took > limit && e.Late == "" {
+		e.Late = fmt.Sprintf("%s: %s took %v, and not at most %v", e.name, what, took, limit)
+	}
+}
+
 func (e *errand) attempt(what string, step func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(e.ctx, Patience)
 	defer cancel()
+	start := e.r.Now()
 	err := step(ctx)
+	if e.Kind == history.Bystander {
+		e.within(holdUp, e.r.Now()-start, what)
+	}
 	if err != nil {
 		if err = fmt.Errorf("%s: %s: %w", e.name, what, err); e.Err == "" {
 			e.Err = err.Error()

@@ -58,6 +58,7 @@ type Source func(context.Context, *Recorder) error
 
 // A Recorder is a run in progress. Goroutines may share it.
 type Recorder struct {
+	admin   client.Config
 	api     *client.Client
 	raw     *rawClient
 	tenants tenants
@@ -82,7 +83,7 @@ func Run(ctx context.Context, target Target, load Load, source Source) (*history
 	}
 	defer api.Close()
 	r := &Recorder{
-		api: api, web: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: load.Actors + len(load.Special)}},
+		admin: target.API, api: api, web: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: load.Actors + len(load.Special)}},
 		prefix: "check-" + strings.ToLower(rand.Text()[:5]), pace: time.Duration(max(1, load.Actors/16)),
 		h: &history.History{Began: time.Now(), Roles: map[string]string{}, Actors: map[string]*history.Actor{}},
 	}
@@ -100,7 +101,7 @@ func Run(ctx context.Context, target Target, load Load, source Source) (*history
 	defer r.raw.controllers.Close()
 	if slices.Contains(load.Special, history.Tenant) {
 		defer r.tenants.close()
-		if err := r.admitTenants(ctx, target.API); err != nil {
+		if err := r.admitTenants(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -123,6 +124,8 @@ func Run(ctx context.Context, target Target, load Load, source Source) (*history
 	for _, g := range registers {
 		running.Go(func() { r.repeat(clients, 150*time.Millisecond, g.step) })
 		running.Go(func() { r.repeat(clients, 50*time.Millisecond, g.peek) })
+		running.Go(func() { r.repeat(clients, 600*time.Millisecond, g.turnOver) })
+		running.Go(func() { r.repeat(clients, 300*time.Millisecond, g.list) })
 	}
 	running.Go(func() { r.repeat(clients, 500*time.Millisecond, r.inspect) })
 	if load.Errands {
@@ -157,7 +160,7 @@ func Run(ctx context.Context, target Target, load Load, source Source) (*history
 		return r.h, nil
 	}
 	for _, g := range registers {
-		err = errors.Join(err, g.close(ctx))
+		err = errors.Join(err, g.close(ctx), g.clear(ctx))
 	}
 	return r.h, errors.Join(err, r.remove(ctx))
 }

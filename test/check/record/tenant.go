@@ -32,23 +32,30 @@ type tenants struct {
 	tokens []string
 }
 
-func (r *Recorder) admitTenants(ctx context.Context, admin client.Config) error {
-	identity, err := pki.Parse(admin.Identity)
+// admit makes a token for a tenant, and returns its client and its id.
+func (r *Recorder) admit(ctx context.Context, tenant string) (*client.Client, string, error) {
+	identity, err := pki.Parse(r.admin.Identity)
 	if err != nil {
-		return err
+		return nil, "", err
 	}
+	token, secret, err := r.api.CreateToken(ctx, tenant, "the checker")
+	if err != nil {
+		return nil, "", err
+	}
+	api, err := client.New(client.Config{Controllers: r.admin.Controllers, Token: secret, CA: identity.AuthorityPEM()})
+	return api, token.Id, err
+}
+
+func (r *Recorder) admitTenants(ctx context.Context) (err error) {
 	t := &r.tenants
 	for holder, tenant := range map[**client.Client]string{&t.owner: r.prefix, &t.revoked: r.prefix, &t.stranger: r.prefix + "-other"} {
-		token, secret, err := r.api.CreateToken(ctx, tenant, "the checker")
-		if err != nil {
+		var token string
+		if *holder, token, err = r.admit(ctx, tenant); err != nil {
 			return err
 		}
 		if holder != &t.revoked {
-			t.tokens = append(t.tokens, token.Id)
-		} else if err := r.api.RevokeToken(ctx, token.Id); err != nil {
-			return err
-		}
-		if *holder, err = client.New(client.Config{Controllers: admin.Controllers, Token: secret, CA: identity.AuthorityPEM()}); err != nil {
+			t.tokens = append(t.tokens, token)
+		} else if err := r.api.RevokeToken(ctx, token); err != nil {
 			return err
 		}
 	}

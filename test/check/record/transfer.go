@@ -139,20 +139,21 @@ func (e *errand) earlyReply() {
 	})
 }
 
+// finish ends a program that waits for that.
+func (e *errand) finish(ctx context.Context) error {
+	for {
+		_ = e.r.api.Files(e.name).MakeDir(ctx, "finish") // It may exit before the answer.
+		if a, err := e.r.api.Inspect(ctx, e.name); err != nil || a.State == "exited" {
+			return err
+		}
+		Sleep(ctx, 100*time.Millisecond)
+	}
+}
+
 func (e *errand) downloads() {
 	e.shell(e.name, fmt.Sprint("seq ", counted, " >data"))
 	e.download(func() { e.move(); e.shell(e.name, "true") })
-	e.download(func() {
-		e.must("end its program", func(ctx context.Context) error {
-			for {
-				_ = e.r.api.Files(e.name).MakeDir(ctx, "finish") // It may exit before the answer.
-				if a, err := e.r.api.Inspect(ctx, e.name); err != nil || a.State == "exited" {
-					return err
-				}
-				Sleep(ctx, 100*time.Millisecond)
-			}
-		})
-	})
+	e.download(func() { e.must("end its program", e.finish) })
 	e.must("read what it has left", func(ctx context.Context) error {
 		got, err := e.r.api.Files(e.name).Read(ctx, "data")
 		if err == nil {
@@ -168,15 +169,20 @@ func (e *errand) compare(what string, got []byte) {
 	}
 }
 
+// download asks for a file of an actor.
+func (c *rawClient) download(ctx context.Context, name, path string) (*http.Response, error) {
+	query := url.Values{"name": {name}, "path": {path}}
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, rpc.ControllersURL+rpc.ContentPath+"?"+query.Encode(), nil)
+	if err != nil {
+		return nil, err
+	}
+	return c.controllers.Do(req)
+}
+
 // download calls meanwhile after the first bytes. From then on it may fail, but must not succeed with other bytes.
 func (e *errand) download(meanwhile func()) {
 	e.try("download", func(ctx context.Context) error {
-		query := url.Values{"name": {e.name}, "path": {"data"}}
-		req, err := http.NewRequestWithContext(ctx, http.MethodGet, rpc.ControllersURL+rpc.ContentPath+"?"+query.Encode(), nil)
-		if err != nil {
-			return err
-		}
-		res, err := e.r.raw.controllers.Do(req)
+		res, err := e.r.raw.download(ctx, e.name, "data")
 		if err != nil {
 			return err
 		}

@@ -8,7 +8,7 @@
 // It reads the clock every TICK_MS, and asks for a checkpoint every ASK_MS unless that is 0.
 // With a TURN_MS of 0 it has no timer, and takes a turn for each request.
 // CRAMPED in its environment has it live at its limits, HUGE gives a large heap files to match, and CONSTANT names a file of its image.
-// THREADED adds threads that count their naps. It prints the count of each request,
+// THREADED adds threads that count their naps, and HOLDING all that is in held.h. It prints the count of each request,
 // unless TICK_MS is 0: output alone would show that a resting one has changed.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
@@ -35,13 +35,13 @@ enum { PAGE = 4096, WORDS = PAGE / 8, PARTS = 16, LINEAGE = 8, CLIENTS = 64, BEA
 // It mostly changes parts of its first BUSY pages, which are then stored as patches.
 enum { SMALL = 2048, BUSY = 256, REQUESTS = 1024, NAPPERS = 64 };
 
-static long pages, blocks, turn, writes, epoch, instances, unchecked, tick_us, requests[REQUESTS], twice, interrupted;
+static long pages, blocks, turn, writes, epoch, instances, unchecked, tick_us, requests[REQUESTS], twice;
 static unsigned long salt, nonce, (*heap)[WORDS];
 static long (*page_turn)[PARTS], (*block_turn)[PARTS], *shared;
 static int data, counter, journal, naps, to_child[2], from_child[2];
 static char bad[200], status[256], lineage[LINEAGE][400], claim[128] = "null";
 static const char *mapped_epoch;
-static atomic_long gap;
+static atomic_long gap, interrupted;
 
 // A cramped witness has SHARERS more processes, all with one copy of its ballast, and a deleted file that fills its disk.
 enum { BALLAST = 56 << 20, SHARERS = 2 };
@@ -56,6 +56,8 @@ static long must(long result, const char *what) {
   if (result < 0) perror(what), exit(1);
   return result;
 }
+
+#include "held.h"
 
 static long now_us(void) {
   struct timespec t;
@@ -120,6 +122,7 @@ static void take_turn(long rate) {
   turn++;
   expect(pwrite(counter, &turn, sizeof turn, 0), sizeof turn, "a write");
   expect(rename(from, to) ? errno : 0, 0, "the error of a rename");
+  if (channel_count) turn_held();
   expect(write(to_child[1], "", 1), 1, "a write to the child");
   for (long n = 0; n < rate; n++) {
     long i = random() % (pages > SMALL ? BUSY : pages);
@@ -246,7 +249,7 @@ static int answer(int fd) {
   long longest = atomic_exchange(&gap, 0);
   expect(longest < 0, 0, "the count of backward steps of the clock");
   int n = sprintf(body, "{\"epoch\":%ld,\"nonce\":%lu,\"writes\":%ld,\"gap\":%ld,\"bad\":\"%s\",", epoch, nonce, writes, longest * 1000, bad);
-  n += sprintf(body + n, "\"took\":%ld,\"twice\":%ld,\"interrupted\":%ld,\"claim\":%s,\"lineage\":[", took, twice, interrupted, claim);
+  n += sprintf(body + n, "\"took\":%ld,\"twice\":%ld,\"interrupted\":%ld,\"claim\":%s,\"lineage\":[", took, twice, (long)interrupted, claim);
   for (int i = 0; i < LINEAGE && i < instances; i++) n += sprintf(body + n, "%s{%s", i ? "," : "", lineage[i]);
   return dprintf(fd, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s]}", n + 2, body) > 0;
 }
@@ -295,6 +298,7 @@ static void prepare(void) {
   for (long i = 0; i < pages; i++) fill(heap[i], i, page_turn[i]);
   for (long i = 0; i < blocks; i++) write_block(i);
   if (ballast) fill_disk();
+  if (getenv("HOLDING")) hold();
   pthread_t thread;
   if (tick_us) must(-pthread_create(&thread, 0, watch_gaps, 0), "thread");
   if (getenv("THREADED")) naps = must(open("naps", O_RDWR | O_CREAT, 0600), "naps");

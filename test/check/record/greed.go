@@ -1,0 +1,107 @@
+package record
+
+import (
+	"archive/tar"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"net/http"
+	"path"
+	"strings"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/client"
+)
+
+// A Greed is one way for a tenant to take more than its share of a worker. All are small and bounded.
+type Greed struct {
+	Name string
+	// script is what its actor runs. It leaves the file "ready" once it has begun.
+	script string
+	// exits says that the actor is then told to finish.
+	exits bool
+	// call, if not nil, is made by so many callers at once, who do not care how it ends.
+	call    func(ctx context.Context, g grabber, n int)
+	callers int
+}
+
+const greedy = "cc -O2 -o greedy witness/greedy.c && exec ./greedy "
+
+// Greeds lists them all.
+var Greeds = []Greed{
+	{Name: "stalled-cut", script: greedy + "stall"},
+	{Name: "odd-names", script: greedy + "names"},
+	{Name: "leases", script: greedy + "leases"},
+	{Name: "heap-of-a-cut", script: greedy + "heap"},
+	{Name: "look-ups", script: greedy + "lookups"},
+	{Name: "terminals", script: greedy + "terminals"},
+	{Name: "tracked-flows", script: greedy + "flows $1"},
+	{Name: "waiting-requests", script: greedy + "deaf", call: request, callers: 300},
+	{Name: "stalled-readers", script: "yes | head -c 12M; touch ready; " + rests, call: stallLog, callers: 32},
+	{Name: "saved-files", script: "truncate -s 48M big; touch ready; " + waits, exits: true, call: stallDownload, callers: 10},
+	{Name: "tiny-images", script: "touch ready; " + rests, call: importTiny, callers: 4},
+}
+
+// A grabber is a greedy tenant with its actor.
+type grabber struct {
+	r         *Recorder
+	api       *client.Client
+	name, url string
+}
+
+func request(ctx context.Context, g grabber, _ int) { _, _ = g.r.send(ctx, http.MethodGet, g.url) }
+
+func stallLog(ctx context.Context, g grabber, _ int) {
+	_ = g.api.Logs(ctx, path.Base(g.name), false, func(*v1.Record) error { <-ctx.Done(); return ctx.Err() })
+}
+
+func stallDownload(ctx context.Context, g grabber, _ int) {
+	if res, err := g.r.raw.download(ctx, g.name, "big"); err == nil {
+		<-ctx.Done()
+		res.Body.Close()
+	}
+}
+
+// importTiny imports archives that compress to a few KiB: with a whiteout whose name is very long, or with padded indexes within each other.
+func importTiny(ctx context.Context, g grabber, n int) {
+	archive := imageOf(strings.Repeat("a/", 500_000) + fmt.Sprint(".wh.", n))
+	if n%2 == 0 {
+		files, index := map[string]string{}, `{"manifests":[]}`
+		for range 2 {
+			digest := fmt.Sprintf("%x", sha256.Sum256([]byte(index)))
+			files["blobs/sha256/"+digest] = index
+			index = fmt.Sprintf(`{"manifests":[{"mediaType":"application/vnd.oci.image.index.v1+json","digest":"sha256:%s"}%s]}`, digest, strings.Repeat(",{}", 300_000))
+		}
+		files["index.json"] = index
+		archive = tarOf(files)
+	}
+	if image, err := importArchive(ctx, g.api, archive); err == nil {
+		_ = g.api.RemoveImage(ctx, image.Id)
+	}
+}
+
+func importArchive(ctx context.Context, api *client.Client, archive string) (*v1.Image, error) {
+	return api.ImportImage(ctx, "the checker", func(w io.Writer) error { return errOf(io.WriteString(w, archive)) })
+}
+
+// imageOf returns the archive of an image with one empty file.
+func imageOf(file string) string {
+	layer := tarOf(map[string]string{file: ""})
+	return tarOf(map[string]string{
+		"layer": layer, "manifest.json": `[{"Config": "config", "Layers": ["layer"]}]`,
+		"config": fmt.Sprintf(`{"os": "linux", "architecture": "amd64", "config": {"Cmd": ["x"]}, "rootfs": {"type": "layers", "diff_ids": ["sha256:%x"]}}`, sha256.Sum256([]byte(layer))),
+	})
+}
+
+func tarOf(files map[string]string) string {
+	var out bytes.Buffer
+	archive := tar.NewWriter(&out)
+	for name, content := range files { // A buffer takes every write.
+		_ = archive.WriteHeader(&tar.Header{Name: name, Mode: 0o644, Size: int64(len(content))})
+		_, _ = io.WriteString(archive, content)
+	}
+	_ = archive.Close()
+	return out.String()
+}

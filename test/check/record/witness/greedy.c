@@ -1,0 +1,109 @@
+// The greedy neighbours. Each takes more of what a worker shares than any actor needs, but never more than a machine can bear.
+// It leaves the file "ready" once it has begun.
+//
+// usage: greedy WHAT [OUTSIDE_IP]
+#define _GNU_SOURCE
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <ftw.h>
+#include <resolv.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+enum { GHOSTS = 12, COPIES = 20000, TERMINALS = 100, FLOWS = 17000, DISCARD = 9 };
+
+static const char *outside;
+
+static long must(long result, const char *what) {
+  if (result < 0) perror(what), exit(1);
+  return result;
+}
+
+static void ready(void) { close(must(creat("ready", 0600), "ready")); }
+
+// Holds the lock of its output's pipe, in a splice from a silent socket.
+static void stall(void) {
+  int pair[2];
+  must(socketpair(AF_UNIX, SOCK_STREAM, 0, pair), "socketpair");
+  if (must(fork(), "fork"))
+    for (ready();; usleep(200000)) fputs("waiting\n", stderr);
+  for (;;) splice(pair[0], 0, 1, 0, 4096, 0);
+}
+
+// Holds a file of the host's, and gives its directory one name after another that is not UTF-8.
+static void names(void) {
+  char from[32] = "/usr/include/linux", to[32];
+  must(open("/usr/include/linux/futex.h", O_RDONLY), "open");
+  for (int n = 0; n < 40; n++, usleep(300000)) sprintf(to, "/usr/caf\xe9\n%d", n), must(rename(from, to), "rename"), strcpy(from, to), ready();
+}
+
+// Takes a lease on each file that its worker writes, and again whenever one is broken.
+static void leases(void) {
+  int fds[] = {open("/proc/meminfo", O_RDONLY), open("/run/stet/status.json", O_RDONLY), open("/run/stet/generation", O_RDONLY), open("/etc/hosts", O_RDONLY)};
+  signal(SIGIO, SIG_IGN);
+  for (ready();; usleep(10000))
+    for (unsigned i = 0; i < sizeof fds / sizeof *fds; i++)
+      if (fcntl(fds[i], F_GETLEASE) == F_UNLCK) fcntl(fds[i], F_SETLEASE, F_RDLCK);
+}
+
+static int ghost(const char *path, const struct stat *s, int type) {
+  static int made;
+  if (type == FTW_F && s->st_nlink == 1) must(ftruncate(must(open(path, O_RDWR), path), 16 << 20) | unlink(path), path), made++;
+  return made == GHOSTS;
+}
+
+// Holds what a cut would keep in its worker's heap: large deleted files of the host's, and many descriptors.
+static void heap(void) {
+  struct rlimit files;
+  must(ftw("/usr/include/linux", ghost, 4), "ftw");
+  must(getrlimit(RLIMIT_NOFILE, &files), "getrlimit"), files.rlim_cur = files.rlim_max, setrlimit(RLIMIT_NOFILE, &files);
+  for (int n = 0; n < COPIES && dup(0) >= 0; n++) {}
+  close(0);
+}
+
+// Listens, and accepts nobody.
+static void deaf(void) {
+  int server = must(socket(AF_INET, SOCK_STREAM, 0), "socket");
+  struct sockaddr_in at = {.sin_family = AF_INET, .sin_port = htons(8080)};
+  must(bind(server, (void *)&at, sizeof at) | listen(server, 5), "listen");
+}
+
+// Asks its name server about a thousand times a second for a name that gets no answer.
+static void lookups(void) {
+  unsigned char query[] = "\0\0\1\0\0\1\0\0\0\0\0\0\4slow\4test\0\0\1\0\1";
+  int fd = must(socket(AF_INET, SOCK_DGRAM, 0), "socket");
+  must(res_init(), "resolver");
+  for (ready();; usleep(800)) {
+    query[0] += !++query[1];
+    sendto(fd, query, sizeof query - 1, 0, (void *)_res.nsaddr_list, sizeof *_res.nsaddr_list);
+  }
+}
+
+static void terminals(void) {
+  for (int n = 0; n < TERMINALS; n++, usleep(10000)) posix_openpt(O_RDWR | O_NOCTTY);
+}
+
+// Sends one datagram from each of more ports than it may have flows.
+static void flows(void) {
+  struct sockaddr_in to = {.sin_family = AF_INET, .sin_port = htons(DISCARD), .sin_addr.s_addr = inet_addr(outside)};
+  for (int n = 0; n < FLOWS; n++) {
+    int fd = must(socket(AF_INET, SOCK_DGRAM, 0), "socket");
+    struct sockaddr_in from = {.sin_family = AF_INET, .sin_port = htons(10000 + n)};
+    if (!bind(fd, (void *)&from, sizeof from)) sendto(fd, "", 1, MSG_DONTWAIT, (void *)&to, sizeof to);
+    close(fd);
+  }
+}
+
+int main(int argc, char **argv) {
+  static const struct { const char *name; void (*run)(void); } all[] = {
+      {"stall", stall}, {"names", names}, {"leases", leases}, {"heap", heap}, {"deaf", deaf}, {"lookups", lookups}, {"terminals", terminals}, {"flows", flows},
+  };
+  for (unsigned i = 0; argc > 1 && i < sizeof all / sizeof *all; i++)
+    if (outside = argv[2], !strcmp(argv[1], all[i].name))
+      for (all[i].run(), ready();;) pause();
+  return 2;
+}
