@@ -39,6 +39,10 @@ const (
 	RevokedStreams ErrandKind = "revoked-streams"
 	// Quotas races a tenant's calls against its limits.
 	Quotas ErrandKind = "quotas"
+	// ForgedHeaders has a server claim one header of the gateway's, and disown another.
+	ForgedHeaders ErrandKind = "forged-headers"
+	// TemplatesPast asks for what a template held before it was shared.
+	TemplatesPast ErrandKind = "templates-past"
 	// Crowds sets a greedy neighbour up.
 	Crowds ErrandKind = "crowds"
 	// Bystander uses all that a worker shares, beside a greedy neighbour.

@@ -40,6 +40,8 @@ var tasks = []task{
 	{history.RepeatedNap, rests, (*errand).repeatedNap},
 	{history.RevokedStreams, chatters, (*errand).revokedStreams},
 	{history.Quotas, rests, (*errand).quotas},
+	{history.ForgedHeaders, compile + "serve", (*errand).forgedHeaders},
+	{history.TemplatesPast, rests, (*errand).templatesPast},
 	{history.Deletes, rests, (*errand).deletes},
 	{history.ForksForTasks, compile + "tasks", (*errand).forksForTasks},
 	{history.WatchesRemoved, `mkdir logs; exec 3>logs/out; echo yes >&3; tail -F logs/out >followed 2>&1 & echo $! >pid

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"path"
 	"strings"
+	"time"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/client"
@@ -27,20 +28,36 @@ type Greed struct {
 	callers int
 }
 
-const greedy = "cc -O2 -o greedy witness/greedy.c && exec ./greedy "
+const (
+	greedy = "cc -O2 -o greedy witness/greedy.c && exec ./greedy "
+	labels = "curl -s -X POST --unix-socket /run/stet/socket http://stet/checkpoint?label=pin-"
+	// boasts answers a file call with many records in a directory whose name is long.
+	boasts = `printf '/\0/%04000d\0\0\0' 0; yes 81a4/0/1/0/0/root/root/x/0/./f// | head -n 3000`
+)
+
+// replaces returns the start of a script that puts another in the place of a program which file calls use.
+func replaces(program, script string) string {
+	return fmt.Sprintf("cat >own <<'END'\n#!/bin/sh\n%s\nEND\nchmod +x own && mv own /usr/local/bin/%s && touch ready; ", script, program)
+}
 
 // Greeds lists them all.
 var Greeds = []Greed{
 	{Name: "stalled-cut", script: greedy + "stall"},
+	{Name: "stalled-input", script: "cc -O2 -o greedy witness/greedy.c && touch ready && " + rests, call: stallInput, callers: 2},
+	{Name: "long-path", script: "touch ready; " + chatters, call: searchLong, callers: 2},
 	{Name: "odd-names", script: greedy + "names"},
 	{Name: "leases", script: greedy + "leases"},
 	{Name: "heap-of-a-cut", script: greedy + "heap"},
+	{Name: "heap-of-a-call", script: replaces("sh", boasts) + rests, call: listFiles, callers: 4},
+	{Name: "forks", script: "touch ready; for i in 1 2 3 4; do while :; do (:); done & done; wait"},
+	{Name: "labels", script: "touch ready; for i in $(seq 30); do head -c 1M /dev/urandom >noise; " + labels + "$i; done; " + rests},
 	{Name: "look-ups", script: greedy + "lookups"},
 	{Name: "terminals", script: greedy + "terminals"},
 	{Name: "tracked-flows", script: greedy + "flows $1"},
 	{Name: "waiting-requests", script: greedy + "deaf", call: request, callers: 300},
 	{Name: "stalled-readers", script: "yes | head -c 12M; touch ready; " + rests, call: stallLog, callers: 32},
-	{Name: "saved-files", script: "truncate -s 48M big; touch ready; " + waits, exits: true, call: stallDownload, callers: 10},
+	{Name: "saved-files", script: "truncate -s 48M big; touch ready; " + waits, exits: true, call: stallDownload("big"), callers: 10},
+	{Name: "throwaway-volumes", script: replaces("cat", "yes | head -c 24M >big; sync big; "+rests) + waits, exits: true, call: stallDownload("ready"), callers: 6},
 	{Name: "tiny-images", script: "touch ready; " + rests, call: importTiny, callers: 4},
 }
 
@@ -57,10 +74,28 @@ func stallLog(ctx context.Context, g grabber, _ int) {
 	_ = g.api.Logs(ctx, path.Base(g.name), false, func(*v1.Record) error { <-ctx.Done(); return ctx.Err() })
 }
 
-func stallDownload(ctx context.Context, g grabber, _ int) {
-	if res, err := g.r.raw.download(ctx, g.name, "big"); err == nil {
-		<-ctx.Done()
-		res.Body.Close()
+func stallDownload(file string) func(context.Context, grabber, int) {
+	return func(ctx context.Context, g grabber, _ int) {
+		if res, err := g.r.raw.download(ctx, g.name, file); err == nil {
+			<-ctx.Done()
+			res.Body.Close()
+		}
+	}
+}
+
+func stallInput(ctx context.Context, g grabber, _ int) {
+	_, _ = g.api.Exec(ctx, client.Exec{Actor: path.Base(g.name), Args: []string{"./greedy", "input"}, Stdin: bytes.NewReader(numbers())})
+}
+
+func searchLong(ctx context.Context, g grabber, _ int) {
+	for Sleep(ctx, time.Second/4) {
+		_, _ = g.api.StartCommand(ctx, &v1.StartCommandRequest{Name: path.Base(g.name), Args: []string{"missing"}, Env: []string{"PATH=" + strings.Repeat(":", 100_000)}})
+	}
+}
+
+func listFiles(ctx context.Context, g grabber, _ int) {
+	for Sleep(ctx, time.Second) {
+		_, _ = g.api.Files(path.Base(g.name)).List(ctx, ".")
 	}
 }
 

@@ -70,7 +70,7 @@ func (r *Recorder) Crowd(ctx context.Context, greed Greed, node, outside string,
 func (g *grabber) begin(ctx context.Context, greed Greed, node, outside string) error {
 	made, err := g.api.Run(ctx, &v1.Spec{
 		Name: path.Base(g.name), Args: []string{"sh", "-c", "until [ -e go ]; do sleep 0.1; done; " + greed.script, "sh", outside},
-		Ports: []uint32{witnessPort}, MemoryBytes: 128 << 20, DiskBytes: 128 << 20, Interval: durationpb.New(500 * time.Millisecond),
+		Ports: []uint32{witnessPort}, MemoryBytes: 128 << 20, DiskBytes: 128 << 20, Cpus: 0.5, Interval: durationpb.New(500 * time.Millisecond),
 	}, "", packWitness)
 	if err != nil {
 		return err
@@ -79,7 +79,7 @@ func (g *grabber) begin(ctx context.Context, greed Greed, node, outside string) 
 	if _, err := g.r.api.Move(ctx, g.name, node); err != nil {
 		return err
 	}
-	return errOf(g.r.api.RunCommand(ctx, &v1.StartCommandRequest{Name: g.name, Args: []string{"sh", "-c", "touch go; until [ -e ready ]; do sleep 0.1; done"}}, nil))
+	return errOf(g.r.api.RunCommand(ctx, &v1.StartCommandRequest{Name: g.name, Args: []string{"/bin/sh", "-c", "touch go; until [ -e ready ]; do sleep 0.1; done"}}, nil))
 }
 
 // standBy needs a little of all that a greedy neighbour takes.

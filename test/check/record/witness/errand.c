@@ -48,6 +48,10 @@ static void answer(int fd) {
     sprintf(text, "%ld", got), tell(name, text);
     return;
   }
+  if (!strcmp(verb, "forge")) {
+    dprintf(fd, "HTTP/1.1 203 Forged\r\nStet-Delivered: no\r\nConnection: Content-Security-Policy\r\nContent-Length: 0\r\n\r\n");
+    return;
+  }
   setsockopt(fd, SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger));
   if (dprintf(fd, upgraded) < 0) return;
   if (!strcmp(verb, "watch")) tell(name, ending(fd));

@@ -34,6 +34,13 @@ static void stall(void) {
   for (;;) splice(pair[0], 0, 1, 0, 4096, 0);
 }
 
+// Holds the lock of its input's pipe, in a splice to a full socket.
+static void input(void) {
+  int pair[2];
+  must(socketpair(AF_UNIX, SOCK_STREAM, 0, pair), "socketpair");
+  while (must(splice(0, 0, pair[0], 0, 1 << 16, 0), "splice")) {}
+}
+
 // Holds a file of the host's, and gives its directory one name after another that is not UTF-8.
 static void names(void) {
   char from[32] = "/usr/include/linux", to[32];
@@ -100,7 +107,8 @@ static void flows(void) {
 
 int main(int argc, char **argv) {
   static const struct { const char *name; void (*run)(void); } all[] = {
-      {"stall", stall}, {"names", names}, {"leases", leases}, {"heap", heap}, {"deaf", deaf}, {"lookups", lookups}, {"terminals", terminals}, {"flows", flows},
+      {"stall", stall}, {"input", input}, {"names", names}, {"leases", leases}, {"heap", heap}, {"deaf", deaf},
+      {"lookups", lookups}, {"terminals", terminals}, {"flows", flows},
   };
   for (unsigned i = 0; argc > 1 && i < sizeof all / sizeof *all; i++)
     if (outside = argv[2], !strcmp(argv[1], all[i].name))
