@@ -106,6 +106,9 @@ var Bugs = []Bug{
 	{"stale-reads", judge.Linearizable, history.Plain, times(8, "store-split"), []Edit{{
 		"internal/store/groups/host.go", "r.barrier(ctx)", "ctx.Err()",
 	}}},
+	{"listing-skips-group", judge.Listed, history.Plain, times(1, "calm"), []Edit{{
+		"internal/store/objects.go", "catalog.Merge(pages, left)", "catalog.Merge(pages[1:], left)",
+	}}},
 
 	{"ack-of-abandoned", judge.Durable, history.Plain, times(8, "death-in-call"), []Edit{{
 		"internal/control/controller/checkpoint.go", "err == nil && h.Abandoned", "false",
