@@ -88,7 +88,7 @@ func (r *Repo) pinFor(ctx context.Context, cur tagged, generation uint64, child 
 		return cur.Head, source, cur.ID, err
 	}
 	first := Head{ID: relay, State: Removed, Parent: cur.ID, Recovery: cur.Recovery, Pins: []Pin{{Child: child, Manifest: source.Manifest, At: time.Now()}}}
-	if h, err := r.create(ctx, first); err != nil && !(errors.Is(err, ErrExists) && h.pins(child)) {
+	if h, err := r.create(ctx, first); err != nil && (!errors.Is(err, ErrExists) || !h.pins(child)) {
 		return cur.Head, source, relay, err
 	}
 	return cur.Head, source, relay, nil

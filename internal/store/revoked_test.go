@@ -35,7 +35,7 @@ func TestARevocationOutlastsARestartWithoutAQuorum(t *testing.T) {
 		cfg.Identity = must(pki.Parse(cfg.Identity.PEM()))
 		ctx, cancel := context.WithCancel(t.Context())
 		go func() { ended <- Run(ctx, cfg) }()
-		c.nodes[0].stop = func() { cancel(); <-ended }
+		c.nodes[0].stop = func() { cancel(); _ = <-ended }
 	}
 	admitted := func(id *pki.Identity) error {
 		client := peer.NewClient(id.ClientTLS(pki.Store), nil)

@@ -10,8 +10,8 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/controls"
 	"github.com/stet-run/stet/internal/base/pki"
-	"github.com/stet-run/stet/internal/control/controls"
 )
 
 // guardControls fails for a call that asks for controls, if the leader that it is to be passed to would drop them.
