@@ -35,7 +35,12 @@ func TestARevocationOutlastsARestartWithoutAQuorum(t *testing.T) {
 		cfg.Identity = must(pki.Parse(cfg.Identity.PEM()))
 		ctx, cancel := context.WithCancel(t.Context())
 		go func() { ended <- Run(ctx, cfg) }()
-		c.nodes[0].stop = func() { cancel(); _ = <-ended }
+		c.nodes[0].stop = func() {
+			cancel()
+			if err := <-ended; err != nil {
+				t.Errorf("%s: %v", cfg.Name, err)
+			}
+		}
 	}
 	admitted := func(id *pki.Identity) error {
 		client := peer.NewClient(id.ClientTLS(pki.Store), nil)
