@@ -69,7 +69,7 @@ a_worker_must_fit_the_processor() {
     quiet node drain "$worker" && quiet fault kill "$worker" && "$work/odd-stet" fault start "$worker" >/dev/null && quiet node uncordon "$worker" || return
   done
   ! quiet move particular --to worker-2 2>"$work/said" && grep -q lahf_lm "$work/said" && quiet fault kill worker-1 || return
-  for _ in {1..600}; do [[ $(field particular reason) == *lahf_lm* ]] && break || sleep 0.1; done
+  for _ in {1..600}; do if [[ $(field particular reason) == *lahf_lm* ]]; then break; fi; sleep 0.1; done
   [[ $(field particular reason) == *lahf_lm* ]] && quiet fault start worker-1 && quiet exec particular -- test -e note && [[ $(field particular node) == worker-1 ]]
 }
 
