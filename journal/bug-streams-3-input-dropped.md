@@ -6,7 +6,7 @@
 
 **Fix.** `WriteCommand` has a `request_id`. The command's notes record how much of each request it has taken, so a repetition adds only the rest, even after another's input. With an id, `offset` is only the least that the command must have, which still reveals a failover. Python's handle has a lock. A write by offset alone, as from a client of 3e6ac60, is compared with the last 16 KiB of input, and refused with `aborted` if it differs.
 
-Such an old client is still not told if its bytes equal those at that place, or if the actor has changed workers since. A worker of 3e6ac60 ignores the id, and behaves as before.
+Such an old client is still not told if its bytes equal those at that place, or if they all lie before the last 16 KiB; after a change of worker, before the last 64 bytes. A worker of 3e6ac60 ignores the id, and behaves as before.
 
 **Cost.** A field in the protocol and one in the notes, which older readers ignore. The last 1,024 requests are remembered.
 
@@ -23,7 +23,11 @@ A new worker counts them all as young, so it may refuse a repetition that had no
 
 That still took a call for a first attempt if it was under a second old or had no `Stet-Waited`, and doubled it. Now a command that has forgotten any write takes an unknown id only with evidence: an offset or an age that is newer than all that it has forgotten, or the client's `Stet-Attempt: 1`.
 `TestAWriteThatTheCommandHasForgottenIsNotDoubled` failed before. The cost is `aborted` for a caller that gives an id and none of the three, after 1,024 writes. No such caller follows 3e6ac60, which had no id there.
-Remembering more would only move the bound. One order of events is not covered: a first attempt that is held up on its way until its own repetition and 1,024 more writes have arrived.
+Remembering more would only move the bound.
 
 A write without an offset failed if its worker was killed, because the next might ignore ids. The controller now repeats it with an offset that such a worker refuses, and that a newer one takes for none. That one refuses it too if the command has taken input without ids.
 `TestAWriteWithoutAnOffsetOutlastsItsWorker` failed before, and with `-old` expects the refusal.
+
+A fourth look found two wrong answers, both with success.
+An attempt that was held up until its own repetition and 1,024 more writes had arrived was doubled, since all its evidence says that it is new. Only a write that has come as a repetition can have such an attempt, so the last 1,024 of those are kept besides (`TestAnAttemptThatItsRepetitionHasOvertakenIsNotDoubled`). Any finite memory has a bound; this one takes 1,024 more repeated writes to pass.
+And after any change of worker, a second handle of 3e6ac60 gave `keep t delete` again. Each note now has the last 64 bytes of the input (`TestOtherInputForAPlaceThatIsTakenIsRefusedByTheNextWorker`). Refusing all that cannot be compared would break the repetitions that the manual of 3e6ac60 allows. Both tests failed before.

@@ -80,6 +80,8 @@ type note struct {
 	Input uint64
 	// InputInDoubt says that the command may have taken more than Input.
 	InputInDoubt bool `cbor:",omitempty"`
+	// Tail is the end of Input, if that was given by its place.
+	Tail []byte `cbor:",omitempty"`
 	// Writing is the request that is giving input, and Writes are some of those that have.
 	Writing *written  `cbor:",omitempty"`
 	Writes  []written `cbor:",omitempty"`
@@ -205,7 +207,7 @@ func (c *Command) noteLocked() {
 }
 
 func (c *Command) appendNote(n note) {
-	n.Named = true
+	n.Named, n.Tail = true, last(c.tail, notedTail)
 	data, err := cbor.Marshal(n)
 	if err == nil {
 		err = c.journal.Append(outlog.System, data)
@@ -240,7 +242,7 @@ func (c *Command) recall(ctx context.Context) error {
 		if !n.Named {
 			n.Unnamed = n.Input
 		}
-		c.now = n
+		c.now, c.tail = n, n.Tail
 		return err
 	})
 }

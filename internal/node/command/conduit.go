@@ -88,6 +88,7 @@ func (c *Command) settleInput() {
 		return
 	}
 	if r, ok := lateReceipt(c.set.receiptPath(c.name(), inputReceipt)); ok && r.At == c.now.Input && !r.UnderWay {
+		c.tail = nil
 		c.tookLocked(int(r.Wrote))
 	}
 }

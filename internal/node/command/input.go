@@ -10,11 +10,12 @@ import (
 )
 
 const (
-	// A command remembers the newest keptWrites requests that gave it input. Since its log drops
-	// what is old, it lists them again after listEvery bytes, listedWrites to a note.
+	// A command remembers the newest keptWrites requests that gave it input, and as many older ones that were repeated.
+	// Since its log drops what is old, it lists them again after listEvery bytes, listedWrites to a note.
 	keptWrites, listEvery, listedWrites = 1024, 4 << 20, 96
 	// keptTail is how much of the input that was given by its place is kept, to tell a repetition from other input.
-	keptTail = 16 << 10
+	// The next worker finds notedTail of it.
+	keptTail, notedTail = 16 << 10, 64
 )
 
 var (
@@ -51,6 +52,8 @@ type written struct {
 	Len     int
 	// End is how much input the command had taken then.
 	End uint64
+	// Repeated says that another attempt at it may still be on its way, which nothing would tell from a new write.
+	Repeated bool
 	// seen is when this worker learned of it, which is not before it was taken.
 	seen time.Time
 }
@@ -65,7 +68,11 @@ func (c *Command) rememberLocked(w written) {
 		c.writes = slices.Delete(c.writes, i, i+1)
 	}
 	w.seen = time.Now()
-	c.writes = append(c.writes[max(0, len(c.writes)+1-keptWrites):], w)
+	c.writes = append(c.writes, w)
+	if old := len(c.writes) - keptWrites - 1; old >= 0 && !c.writes[old].Repeated {
+		c.writes = slices.Delete(c.writes, old, old+1)
+	}
+	c.writes = c.writes[max(0, len(c.writes)-2*keptWrites):]
 }
 
 // tookLocked records that the command has taken n more bytes, of the request in its note if there is one.
@@ -95,29 +102,34 @@ func (c *Command) Write(ctx context.Context, in Input) (start, end uint64, err e
 	if err != nil || len(p) == 0 {
 		return start, start, err
 	}
+	rest := p
 	n, err := c.process.WriteInputNoting(ctx, p, func(n int) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
+		if in.At != nil {
+			c.tail = last(slices.Concat(c.tail, last(rest[:n], keptTail)), keptTail)
+		} else {
+			c.tail = nil
+		}
+		rest = rest[n:]
 		c.tookLocked(n)
 	})
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.now.Writing = nil; in.At != nil {
-		c.tail = slices.Concat(c.tail[max(0, min(len(c.tail), len(c.tail)+n-keptTail)):], p[max(0, n-keptTail):n])
-	} else {
-		c.tail = nil
-	}
+	c.now.Writing = nil
 	if err != nil && ctx.Err() == nil && !errors.Is(err, ErrInputInDoubt) {
 		err = ErrInputClosed
 	}
 	return start, start + uint64(n), err
 }
 
+func last(p []byte, n int) []byte { return p[max(0, len(p)-n):] }
+
 // begin returns the part of in that the command lacks, and has the notes name its request.
 func (c *Command) begin(in Input) (p []byte, _ error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	w := written{Request: hashRequest(in.Request), End: c.now.Input}
+	w := written{Request: hashRequest(in.Request), End: c.now.Input, Repeated: in.Repeated}
 	switch taken := c.now.Input; {
 	case c.now.InputInDoubt && (!c.TTY || in.Repeated): // Other keys are never sent again.
 		return nil, ErrInputInDoubt
@@ -126,7 +138,12 @@ func (c *Command) begin(in Input) (p []byte, _ error) {
 	case w.Request != nil:
 		switch i := c.findLocked(w.Request); {
 		case i >= 0:
-			w.Len = min(c.writes[i].Len, len(in.Data))
+			known := c.writes[i]
+			if w.Len, w.Repeated = min(known.Len, len(in.Data)), in.Repeated || known.Repeated; w.Repeated != known.Repeated {
+				known.Repeated, c.now.Writing = true, &known
+				c.tookLocked(0)
+				c.now.Writing = nil
+			}
 		case in.Fresh || len(in.Data) == 0:
 		case c.mayHaveForgottenLocked(in):
 			return nil, ErrInputForgotten
@@ -156,7 +173,7 @@ func (c *Command) mayHaveForgottenLocked(in Input) bool {
 	if len(c.writes) < keptWrites {
 		return false
 	}
-	oldest := c.writes[0]
+	oldest := c.writes[len(c.writes)-keptWrites]
 	return (in.At == nil || *in.At < oldest.End) && !oldest.seen.Before(in.Began)
 }
 

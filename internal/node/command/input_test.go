@@ -292,3 +292,43 @@ func TestARepetitionWithoutAnOffsetThatComesTooLateIsRefused(t *testing.T) {
 		t.Errorf("the command got %q", got)
 	}
 }
+
+func TestAnAttemptThatItsRepetitionHasOvertakenIsNotDoubled(t *testing.T) {
+	dir := t.TempDir()
+	c, s := instance(t, dir, 1, true)
+	give(t, c, Input{Data: []byte("ab"), Request: "the first is held up", Repeated: true})
+	give(t, c, Input{Data: []byte("cd"), Request: "the second is held up", Fresh: true})
+	give(t, c, Input{Data: []byte("cd"), Request: "the second is held up", Repeated: true})
+	give(t, c, Input{Data: []byte("ef"), Request: "forgotten", Fresh: true})
+	for i := range 3 * keptWrites {
+		give(t, c, Input{Data: []byte("-"), Request: fmt.Sprint(i), Fresh: true})
+	}
+	arrive := func(c *Command) {
+		give(t, c, Input{Data: []byte("ab"), Request: "the first is held up", Fresh: true})
+		give(t, c, Input{Data: []byte("cd"), Request: "the second is held up", Repeated: true, Began: time.Now()})
+		if _, _, err := c.Write(t.Context(), Input{Data: []byte("ef"), Request: "forgotten", At: new(uint64(4)), Repeated: true}); !errors.Is(err, ErrInputForgotten) {
+			t.Errorf("the repetition of a write that is forgotten gave %v", err)
+		}
+	}
+	arrive(c)
+	for range 2 * journalLimit >> 16 {
+		s.say(write{data: strings.Repeat("x", 1<<16)})
+	}
+	c, after := instance(t, dir, 2, true)
+	arrive(c)
+	if got := strings.ReplaceAll(s.input.String()+after.input.String(), "-", ""); got != "abcdef" {
+		t.Errorf("the command got %q", got)
+	}
+}
+
+func TestOtherInputForAPlaceThatIsTakenIsRefusedByTheNextWorker(t *testing.T) {
+	dir, first := t.TempDir(), Input{Data: []byte(strings.Repeat("0123456", notedTail) + "keep "), At: new(uint64(0))}
+	c, _ := instance(t, dir, 1, false)
+	give(t, c, first)
+	c, s := instance(t, dir, 2, false)
+	give(t, c, first)
+	_, _, err := c.Write(t.Context(), Input{Data: []byte("do not delete"), At: new(uint64(7 * notedTail))})
+	if !errors.Is(err, ErrInputDiffers) || s.input.Len() > 0 {
+		t.Errorf("the command got %q, and the caller %v", s.input.String(), err)
+	}
+}
