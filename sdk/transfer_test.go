@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -21,13 +22,17 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 )
 
-// mirror answers with the request's body, and exits once the file finish is there. Only the end of the connection ends a reply.
+var firstSeed = flag.Uint64("seed", 1, "chooses the bytes and the rests of the transfers")
+
+// mirror answers with the request's body, and exits once the file finish is there. Only the end of the connection ends a reply,
+// so it first writes those that it has begun: its exit would end them in good order.
 const mirror = `
 import http.server, os, threading, time
 class Mirror(http.server.BaseHTTPRequestHandler):
@@ -37,9 +42,13 @@ class Mirror(http.server.BaseHTTPRequestHandler):
         self.send_response(200 if len(body) == size else 400)
         self.end_headers()
         self.wfile.write(body)
-threading.Thread(target=http.server.ThreadingHTTPServer(("", 8000), Mirror).serve_forever, daemon=True).start()
+server = http.server.ThreadingHTTPServer(("", 8000), Mirror)
+server.daemon_threads = False
+threading.Thread(target=server.serve_forever).start()
 while not os.path.exists("finish"):
-    time.sleep(0.2)`
+    time.sleep(0.2)
+server.shutdown()
+server.server_close()`
 
 // text returns seeded characters of one to four bytes, since the packages give a command's output as text.
 func text(seed uint64) (data []byte) {
@@ -208,10 +217,13 @@ func (s *sender) upload(ctx context.Context, j job) ([]byte, error) {
 		return nil, err
 	}
 	got, err := s.api.Files("a").Read(ctx, j.remote)
-	if err == nil && s.client == "stet" { // What it copies is not durable.
+	if s.client == "stet" { // What it copies is not durable.
 		if after, err := s.api.Inspect(ctx, "a"); err != nil || !proto.Equal(before.LastLoss, after.LastLoss) {
 			return nil, cmp.Or(err, errors.New("a failover may have undone some of it"))
 		}
+	}
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		err = fmt.Errorf("%w: %w", errBroken, err)
 	}
 	return got, err
 }
@@ -243,7 +255,7 @@ func TestEachClientsTransfersAreExactOrFail(t *testing.T) {
 			&sender{client: "TypeScript", kind: kind, api: api, way: byPackage(ctx, t, u, "node", "transfer.mjs", kind)})
 	}
 	// through has all send during a fault. It returns once each has ended a transfer after that, and an exact one unless its kind may fail.
-	seeds := rand.New(rand.NewPCG(1, 0))
+	seeds := rand.New(rand.NewPCG(*firstSeed, 0))
 	through := func(fault func(), mayFail ...string) {
 		var over atomic.Bool
 		for _, s := range senders {
