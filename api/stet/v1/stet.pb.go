@@ -1168,7 +1168,7 @@ type ExecStart struct {
 	Stdin bool `protobuf:"varint,7,opt,name=stdin,proto3" json:"stdin,omitempty"`
 	// As in StartCommandRequest.
 	User string `protobuf:"bytes,8,opt,name=user,proto3" json:"user,omitempty"`
-	// The last cursor received. Empty starts at the output that nobody has been sent.
+	// The last cursor received. Empty starts at the output that nobody had been sent when this request first came.
 	Cursor string `protobuf:"bytes,9,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// As in StartCommandRequest.
 	RequestId string `protobuf:"bytes,10,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`

@@ -91,7 +91,8 @@ type note struct {
 	// Sent is the furthest that a reader who sets the pace has come, and SentTo the log's offset there.
 	Sent   position
 	SentTo int64
-	Exit   *int `cbor:",omitempty"`
+	Taken  taking `cbor:",omitzero"`
+	Exit   *int   `cbor:",omitempty"`
 	// Delivered says that such a reader has come to the exit code.
 	Delivered bool `cbor:",omitempty"`
 }

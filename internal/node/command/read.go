@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -36,10 +37,20 @@ const (
 )
 
 // Unsent returns the place up to which a reader who set the pace has had the output.
-func (c *Command) Unsent() Cursor {
+// A repetition of the last request gets the same place, since none of what it was sent may have arrived.
+func (c *Command) Unsent(request string) Cursor {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return Cursor{c.now.Epoch, c.now.Sent}
+	if hash := hashRequest(request); hash == nil || !bytes.Equal(hash, c.now.Taken.Request) {
+		c.now.Taken = taking{Request: hash, At: c.now.Sent} // Any note of a later Sent has it.
+	}
+	return Cursor{c.now.Epoch, c.now.Taken.At}
+}
+
+// A taking is where a request began to read that had no cursor.
+type taking struct {
+	Request []byte
+	At      position
 }
 
 // Read passes the output after a cursor to emit, and returns the exit code.

@@ -67,8 +67,9 @@ func (w commandService) Exec(ctx context.Context, stream *execStream) error {
 	if err != nil {
 		return a.running.commandError(err)
 	}
-	if start.Cursor == "" {
-		from = a.command.Unsent()
+	// Whoever starts an ephemeral command is its only reader, and without a cursor has had nothing.
+	if start.Cursor == "" && (!start.Ephemeral || len(start.Args) == 0) {
+		from = a.command.Unsent(start.RequestId)
 	}
 	if err := a.send(&v1.ExecResponse{Kind: &v1.ExecResponse_Attached{Attached: a.command.ID}, Cursor: from.String(), StdinOffset: &input}); err != nil {
 		return err

@@ -1,0 +1,13 @@
+# `exec` succeeded without its output
+
+**How it showed.** `TestEachClientsTransfersAreExactOrFail` failed in 1 of 20 runs, at a load of 130. As a controller was killed, the Go client's `cat` of 254,092 bytes gave none, and exit code 0.
+
+**Cause.** The worker had sent the stream's first message and the output, and the controller died with them. So the caller had no cursor, and its repetition began at the output that nobody had been sent. 3e6ac60 does the same.
+A controller's second run of a download, on an exited actor's files, had no cursor either.
+
+**Fix.** A call that starts an ephemeral command reads from the beginning. For any other, the command's notes keep the last request that came without a cursor, and where that began. Its repetition begins there too, also on another worker.
+The clients of 3e6ac60 send that request id already, so only the workers need to be new.
+
+**Cost.** About 50 bytes in the notes of a named session, which older readers ignore.
+
+**Test.** `TestAnExecThatIsRepeatedWithoutACursorGetsTheSameOutput` failed before for a command without a name, one with a name and an attachment, each at once and after a move.

@@ -1,0 +1,65 @@
+package e2e
+
+import (
+	"context"
+	"path/filepath"
+	"testing"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/cli/config"
+	"github.com/stet-run/stet/internal/cli/local/localtest"
+)
+
+// A controller that dies can take a stream's first message with it, and all that follows. The caller then has no cursor.
+func TestAnExecThatIsRepeatedWithoutACursorGetsTheSameOutput(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=2")
+	c.Run("run", "--name", "a", "--", "sleep", "infinity")
+	file, err := config.Load(filepath.Join(c.Dir, config.AdminFile))
+	must(t, err)
+	settings, err := file.Client()
+	must(t, err)
+	identity, err := pki.Parse(settings.Identity)
+	must(t, err)
+	controllers, err := rpc.NewControllers(identity, settings.Controllers)
+	must(t, err)
+	defer controllers.Close()
+	// attempt reads until it has so many bytes or the exit code, and confirms nothing.
+	attempt := func(start *v1.ExecStart, enough int) (out string) {
+		ctx, cancel := context.WithTimeout(t.Context(), localtest.Patience)
+		defer cancel()
+		stream := stetv1connect.NewStetServiceClient(controllers, rpc.ControllersURL).Exec(ctx)
+		defer func() { cancel(); _, _ = stream.CloseRequest(), stream.CloseResponse() }()
+		must(t, stream.Send(&v1.ExecRequest{Kind: &v1.ExecRequest_Start{Start: start}}))
+		rpc.EndWith(ctx, stream)
+		for ended := false; !ended && len(out) < enough; {
+			res, err := stream.Receive()
+			must(t, err)
+			_, ended = res.Kind.(*v1.ExecResponse_ExitCode)
+			out += string(res.GetStdout())
+		}
+		return out
+	}
+	const all = 100
+	attempt(&v1.ExecStart{Name: "a", Session: "taken", RequestId: "earlier", Args: []string{"sh", "-c", "printf had; until [ -e go ]; do sleep 0.05; done; printf whole"}}, len("had"))
+	starts := []*v1.ExecStart{
+		{Name: "a", Session: "ephemeral", Args: []string{"printf", "whole"}, Ephemeral: true},
+		{Name: "a", Session: "named", RequestId: "starts", Args: []string{"printf", "whole"}},
+		{Name: "a", Session: "taken", RequestId: "attaches"},
+	}
+	c.Run("move", "a") // That ends the earlier stream at its worker.
+	c.Run("exec", "a", "--", "touch", "go")
+	for _, when := range []string{"at first", "again", "after a move"} {
+		if when == "after a move" {
+			c.Run("move", "a")
+		}
+		for _, start := range starts {
+			if out := attempt(start, all); out != "whole" {
+				t.Errorf("%s, session %s gave %q", when, start.Session, out)
+			}
+		}
+	}
+}
