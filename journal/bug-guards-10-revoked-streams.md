@@ -20,3 +20,6 @@ A third look restarted a worker and a controller with a torn file, and with a di
 
 Store nodes, gateways and egress nodes forgot the list at a restart until they reached their peers. They now keep it too, so gateways and egress nodes have a `dir`. The file is synced, since a power cut is when nodes start alone.
 A revocation waits at most 5 s for it, so that a hung disk holds up no later one. `TestARevocationOutlastsARestartWithoutAQuorum` failed before, and `TestAnEgressNodeRefusesARemovedWorker` now restarts that node.
+
+A further look found that the file did not say whose list it was. Gateways of two clusters on one machine have the same default directory, and holders have the same names, so after a restart one refused for good the `worker-1` or `admin` that the other cluster had revoked.
+The file is now named after the authority (`TestAnotherClustersRevocationsAreNotTakenUp` failed before). `TestDeployment` left such a file in the host's `/var/lib/stet`, and now gives its gateway a directory.

@@ -32,9 +32,7 @@ func TestDeployment(t *testing.T) {
 
 	nodes := map[string]*exec.Cmd{}
 	start := func(role, name string, flags ...string) {
-		if role != "gateway" {
-			flags = append(flags, "--dir", filepath.Join(c.Dir, "nodes", name))
-		}
+		flags = append(flags, "--dir", filepath.Join(c.Dir, "nodes", name))
 		cmd := c.Command(t.Context(), append([]string{role}, flags...)...)
 		switch nodes[name] = cmd; name {
 		case "late":

@@ -107,7 +107,12 @@ func TestAnEgressNodeRefusesARemovedWorker(t *testing.T) {
 
 	// It and the gateway keep that for a start without the controllers.
 	for _, node := range []string{"egress-1", "gateway-1"} {
-		c.Eventually(func() error { _, err := os.Stat(filepath.Join(c.Dir, "nodes", node, "revoked.json")); return err })
+		c.Eventually(func() error {
+			if kept, _ := filepath.Glob(filepath.Join(c.Dir, "nodes", node, "revoked-*.json")); len(kept) == 0 {
+				return errors.New(node + " has kept no revocations")
+			}
+			return nil
+		})
 	}
 	for _, node := range []string{"controller-1", "controller-2", "controller-3", "egress-1"} {
 		c.Run("fault", "kill", node)

@@ -2,6 +2,7 @@ package pki
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -135,7 +136,8 @@ func (id *Identity) RememberRevocations(dir string) {
 	if dir == "" {
 		return
 	}
-	file := filepath.Join(dir, "revoked.json")
+	authority := sha256.Sum256(id.authority.Raw) // A gateway has no other tie to its directory, and another cluster has the same names.
+	file := filepath.Join(dir, fmt.Sprintf("revoked-%x.json", authority[:8]))
 	list, err := statefile.Load[RevocationList](file)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("revoked credentials are served until the store has been read", "error", err)
