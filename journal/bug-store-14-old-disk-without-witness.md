@@ -70,3 +70,8 @@ With a volume of its own, or without a reboot, nothing changes. One more small s
 
 **Tests.** `TestASnapshotWhoseWitnessSawNoMoreLosesNothing` has the two forms that were open, each with an anchor that is ahead, missing, or on the same volume. With `TestASnapshotOfARunningNodeLosesNothing` it fails without the anchor.
 `TestAStoppedNodeWaitsForALateWitness` again allows no time limit for a snapshot of a volume. `TestAMachineWithOneVolumeVouchesUntilItIsRestarted` and `TestAMemberWhoseReplicasHaveMovedIsNotWaitedFor` cover the cost.
+
+**Attempt to break the anchor.** Someone who did not write it found one hole. A node that could write only to its own volume, as without root or in a read-only container, kept its anchor there, and trusted it until a reboot.
+But such a volume can be put back under a running machine. The anchor now stays on the other volume even if it cannot be written, so that node waits for every member until it is given a `/var/lib/stet-anchors`, which was overlooked too.
+`TestAVolumeThatCanBeSwappedDoesNotVouchForItself` fails without that. By reading, these held: two clusters on one machine (an anchor is named by its disk's random ID), a wiped disk, a volume on another machine, and a return to 3e6ac60 and back.
+`TestKnownASnapshotOfAWholeMachineIsTrusted` shows what remains.

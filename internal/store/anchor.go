@@ -35,16 +35,24 @@ type machine struct {
 
 // machineOf keeps anchors beside a node's directory, unless only /var/lib is on another volume. A temporary node leaves nothing there.
 func machineOf(dir string) machine {
-	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without it no anchor can be read, which errs on the safe side.
-	places := []string{path.Dir(dir)}
-	if !strings.HasPrefix(dir, path.Clean(os.TempDir())+"/") {
-		places = append(places, "/var/lib")
+	if strings.HasPrefix(dir, path.Clean(os.TempDir())+"/") {
+		return machineAmong(dir, path.Dir(dir))
 	}
+	return machineAmong(dir, path.Dir(dir), "/var/lib")
+}
+
+// machineAmong prefers a place on another volume than dir, also one that cannot be written:
+// if the machine has several, the node's can be put back without a reboot, and an anchor on it with it.
+func machineAmong(dir string, places ...string) machine {
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without it no anchor can be read, which errs on the safe side.
 	m := machine{fs: vfs.Default, dir: path.Join(places[0], anchorDir), boot: strings.TrimSpace(string(boot))}
 	for _, place := range places {
 		var own, other unix.Stat_t
-		if errors.Join(unix.Stat(dir, &own), unix.Stat(place, &other), unix.Access(place, unix.W_OK)) == nil && own.Dev != other.Dev {
-			m.dir, m.apart = path.Join(place, anchorDir), true
+		if errors.Join(unix.Stat(dir, &own), unix.Stat(place, &other)) != nil || own.Dev == other.Dev {
+			continue
+		}
+		m.dir, m.apart = path.Join(place, anchorDir), true
+		if unix.Access(m.dir, unix.W_OK) == nil || unix.Access(place, unix.W_OK) == nil {
 			break
 		}
 	}

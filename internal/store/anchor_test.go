@@ -121,6 +121,31 @@ func TestAnAnchorThatCannotBeWrittenVouchesForNothing(t *testing.T) {
 	}
 }
 
+func mountVolume(t *testing.T, dir string) {
+	if err := unix.Mount("tmpfs", dir, "tmpfs", 0, ""); err != nil {
+		t.Skip("cannot mount: ", err)
+	}
+	t.Cleanup(func() { _ = unix.Unmount(dir, unix.MNT_DETACH) })
+}
+
+// The node's directory lies below the top of its volume, and it may write nowhere else, as in many containers.
+func TestAVolumeThatCanBeSwappedDoesNotVouchForItself(t *testing.T) {
+	t.Parallel()
+	dir, system := t.TempDir(), t.TempDir()
+	mountVolume(t, system)
+	must(0, os.Mkdir(path.Join(system, anchorDir), 0o700))
+	must(0, unix.Mount("", system, "", unix.MS_REMOUNT|unix.MS_RDONLY, ""))
+	for _, given := range []bool{false, true} {
+		if given {
+			mountVolume(t, path.Join(system, anchorDir))
+		}
+		a := newAnchor(machineAmong(dir, path.Dir(dir), system), 1, slog.New(slog.DiscardHandler))
+		if a.note(7); !a.apart || (a.doubt(7, true) == "") != given {
+			t.Errorf("with a place for anchors (%v), %+v has the doubt %q", given, a.machine, a.doubt(7, true))
+		}
+	}
+}
+
 func TestAnAnchorLiesBesideAMountedDirectory(t *testing.T) {
 	t.Parallel()
 	parent := t.TempDir()
@@ -130,10 +155,7 @@ func TestAnAnchorLiesBesideAMountedDirectory(t *testing.T) {
 	}
 	for _, mounted := range []bool{false, true} {
 		if mounted {
-			if err := unix.Mount("tmpfs", dir, "tmpfs", 0, ""); err != nil {
-				t.Skip("cannot mount: ", err)
-			}
-			defer func() { _ = unix.Unmount(dir, unix.MNT_DETACH) }()
+			mountVolume(t, dir)
 		}
 		a := newAnchor(machineOf(dir), 1, slog.New(slog.DiscardHandler))
 		a.note(7)
