@@ -17,3 +17,8 @@ for a fifth of the time at most. The header `Stet-Free`, two numbers in the goss
 Checking only after an upload lets it fill the store first, so it is now cut short. Each refused attempt left garbage that took the room of the next, so one with no better chance is not sent for 30 s.
 
 **Tests.** `TestATenantThatFillsTheStoreLeavesRoomForAnother` fails without the fix. `margin_test.go` in `internal/snapshot` has the rules.
+
+**Attempt to break it.** Someone who did not write it found that growth was judged by the actor's size alone. An actor that rewrote pages which a label, a fork or its parent kept never grew, and took the whole store for good:
+five forks of an actor with a fifth of the store were enough. Such pages now count as growth, and a fork's margin no longer counts what it has inherited. `TestReplacingPagesThatStayStoredIsGrowth` fails without that.
+The cost is that a large actor with a label can go unsaved in a store that is over 85% full, where it would have filled it.
+Each upload is judged by the room at its start, so actors that grow at the same moment can still take it all (`TestKnownActorsThatGrowAtOnceTakeTheLastRoom`). Only the store could prevent that, by reserving room for an upload, and it knows no tenants.

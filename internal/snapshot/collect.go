@@ -128,6 +128,7 @@ func (w *Writer) findGarbage(ctx context.Context) (err error) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.forked = needed
 	if !w.owns(h) || h.Recovery != w.head.Recovery { // Another epoch may keep an old manifest under a new number.
 		return nil
 	}

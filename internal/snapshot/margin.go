@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 
 // This file keeps the store's last room for those who hold least. An actor grows only as far as leaves
 // free a part of its charge, which is its own size or what the leader says. One that does not grow is never refused here.
+// To replace pages that stay stored, for a label, a fork or an ancestor, is to grow.
 
 const (
 	// marginParts is by what a charge is divided. No margin is reached until the store is 85% full.
@@ -78,22 +80,60 @@ func (r *Repo) learnMargins(ctx context.Context) {
 	}
 }
 
-// size returns the stored bytes that g's pages take. Those that several spaces share count once at most.
-func (g *Generation) size() (bytes int64) {
+// sizes has the stored bytes that some pages take of each pack.
+type sizes map[string]int64
+
+func (s sizes) total() (bytes int64) {
+	for _, n := range s {
+		bytes += n
+	}
+	return bytes
+}
+
+// sizes counts the pages that several spaces share once at most.
+func (g *Generation) sizes() sizes {
 	w := g.weight
 	if w.packs == nil {
 		w = weightOf(g.index)
 	}
+	s := make(sizes, len(w.packs))
 	for key, live := range w.packs {
-		bytes += min(live, int64(g.manifest.Packs[key].Size))
+		s[key] = min(live, int64(g.manifest.Packs[key].Size))
 	}
-	return bytes
+	return s
+}
+
+// lasting returns the part of base's sizes that would stay stored without it, and how much of that is an ancestor's.
+// A label that is about to move keeps nothing.
+func (w *Writer) lasting(base *Generation, all sizes, moving string) (lasting sizes, inherited int64) {
+	w.mu.Lock()
+	kept, forked := w.head.Kept, w.forked
+	w.mu.Unlock()
+	var labelled uint64
+	for _, k := range kept {
+		if k.Name != "" && k.Name != moving {
+			labelled = k.Generation
+		}
+	}
+	lasting = sizes{}
+	for key, bytes := range all {
+		own := strings.HasPrefix(key, dataPrefix(w.id))
+		if !own {
+			inherited += bytes
+		}
+		if !own || forked[key] || base.manifest.Packs[key].Generation <= labelled {
+			lasting[key] = bytes
+		}
+	}
+	return lasting, inherited
 }
 
 // An allowance says how large one upload may leave its actor.
 type allowance struct {
 	// size is the base's, fair as far as the margin allows, and limit that or what is left of the grace.
 	size, fair, limit int64
+	// lasting is the part of size that no upload frees.
+	lasting sizes
 	// written bounds the bytes that the upload's pages take. More than most show that it goes beyond the limit, so that it need not take the room first.
 	written, most int64
 	at            time.Time
@@ -107,12 +147,14 @@ func (w *Writer) allowance(ctx context.Context, base *Generation, cut Cut) (a al
 	if a.written > grace {
 		within = 0
 	}
-	a.size, a.limit = base.size(), base.granted
+	all := base.sizes()
+	lasting, inherited := w.lasting(base, all, cut.Name)
+	a.size, a.limit, a.lasting = all.total(), base.granted, lasting
 	if a.limit == 0 && !w.portable {
 		a.limit = a.size + grace
 	}
 	// What it adds is taken from the free room, and widens its margin too.
-	spare := w.repo.store.Free(ctx, within) - max(a.size, w.repo.charges.of(w.id))/marginParts
+	spare := w.repo.store.Free(ctx, within) - max(a.size-inherited, w.repo.charges.of(w.id))/marginParts
 	a.fair = a.size + spare/(marginParts+1)*marginParts
 	a.limit = max(a.limit, a.fair)
 	a.most, a.at = a.mostFor(base.index, cut.Changes), time.Now()
@@ -139,18 +181,27 @@ func (a allowance) mostFor(old index, changes []page.Change) int64 {
 		replaced.add(old[c.Space].within(c.Written), 1)
 		replaced.add(old[patchPrefix+c.Space].within(c.Written), 1)
 	}
+	for key := range a.lasting {
+		replaced.stored -= replaced.packs[key]
+	}
 	// The weights are rounded down, and a frame has a few bytes of its own.
 	return max(0, a.limit-a.size) + min(replaced.stored, a.size) + a.written/page.Size + frameBytes
 }
 
 // admit refuses a generation that is beyond the limit, and otherwise grants it its grace.
-func (a allowance) admit(next *Generation) error {
-	size := next.size()
-	if size > max(a.limit, a.size) {
+func (a allowance) admit(u *Upload) error {
+	all := u.next.sizes()
+	size, left := all.total(), int64(0)
+	for key, bytes := range a.lasting {
+		if u.compaction == nil || !u.compaction.victims[key] { // Its copies are stored already.
+			left += max(0, bytes-all[key])
+		}
+	}
+	if size+left > max(a.limit, a.size) {
 		return ErrMargin
 	}
-	if next.granted = size + grace; next.granted > a.fair {
-		next.granted = a.limit
+	if u.next.granted = size + grace; u.next.granted+left > a.fair {
+		u.next.granted = max(1, a.limit-left)
 	}
 	return nil
 }

@@ -125,3 +125,41 @@ func TestASmallActorAnswersForWhatItIsCharged(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// Whatever keeps the old pages, each actor here stays as large as it was.
+func TestReplacingPagesThatStayStoredIsGrowth(t *testing.T) {
+	t.Parallel()
+	const size, step = 24, 2 * mib / page.Size
+	for _, keeper := range []string{"nothing", "a label", "a fork", "its parent"} {
+		t.Run(keeper, func(t *testing.T) {
+			t.Parallel()
+			store, repo, a := newActor(t)
+			must(t, a.grow(size))
+			if keeper == "a label" {
+				_, err := a.commit(bg, CommitOptions{Name: "old"})
+				must(t, err)
+			} else if keeper != "nothing" {
+				fork := forkMany(t, repo, 1)[0]
+				a.save(t)
+				if keeper == "its parent" {
+					h, err := repo.Takeover(bg, fork.ID, Owner{}, Owner{"n1", "l1"})
+					must(t, err)
+					a = resume(t, repo, h, a.now)
+				}
+			}
+			store.SetRoom(blob.Scarce)
+			must(t, repo.SetCharges(bg, map[string]int64{a.id: size * mib}))
+			must(t, a.collector().collect(bg))
+			store.SetSize((size + size/marginParts) * mib)
+			var err error
+			saved := 0
+			for ; saved < size/2 && err == nil; saved++ {
+				a.write("m", uint64(saved)*step, step, 1<<20+1)
+				_, err = a.commit(bg, CommitOptions{})
+			}
+			if refused := errors.Is(err, ErrMargin); refused != (keeper != "nothing") || refused && (saved < 2 || saved > 4) {
+				t.Errorf("step %d ended with %v", saved, err)
+			}
+		})
+	}
+}

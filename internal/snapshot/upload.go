@@ -78,7 +78,7 @@ func (w *Writer) Upload(ctx context.Context, cut Cut) (u *Upload, err error) {
 	_, err = w.withPacker(ctx, true, func(p *packer) (err error) {
 		p.beside, p.most, p.overrun = cut.Beside, uint64(allowed.most), func() { refuse(ErrMargin) }
 		if u, err = w.pack(p, base, number, cut); err == nil {
-			err = allowed.admit(u.next)
+			err = allowed.admit(u)
 		}
 		if err == nil && cut.Defer {
 			u.deferred.PackKey, u.deferred.Pack = p.takeOnly(blob.MaxCarried)

@@ -43,6 +43,8 @@ type Writer struct {
 	// audited is the last recovery after which the base was looked for, and lost the packs of it that were gone.
 	audited string
 	lost    map[string]bool
+	// forked has the keys that pins reached when that was last looked at. Nobody modifies it.
+	forked map[string]bool
 	// compaction is nil unless one is under way or waits for a generation.
 	compaction *compaction
 
