@@ -20,7 +20,7 @@ static struct channel {
   const char *what;
   int from, to;
 } channels[16], transfers[3];
-static int channel_count, backlog, messages, mailbox, semaphore, signals, events, watcher, poller, timer, deleted, twin, locked, zombie;
+static int channel_count, backlog, messages, mailbox, semaphore, signals, events, watcher, poller, timer, deleted, twin, locked, memory, zombie;
 static long *segment, *anonymous;
 static struct sockaddr_un backlog_at = {AF_UNIX, "\0backlog"};
 
@@ -110,6 +110,18 @@ static void take(long number) {
   must(read(watcher, &event, sizeof(struct inotify_event) + 16), "inotify"), expect(atol(event.name), number, "the turn in an inotify event");
 }
 
+static void lock_turn(int fd, int set) {
+  must(fcntl(fd, set, &(struct flock){.l_type = F_UNLCK}), "unlock");
+  must(fcntl(fd, set, &(struct flock){.l_type = F_WRLCK, .l_start = turn, .l_len = 1}), "lock");
+}
+
+// Each kind of lock shows only to a test for the other kind.
+static long locked_at(int fd, int get) {
+  struct flock lock = {.l_type = F_WRLCK};
+  must(fcntl(fd, get, &lock), "lock");
+  return lock.l_type == F_WRLCK ? lock.l_start : -1;
+}
+
 // note leaves the turn wherever the kernel keeps one value.
 static void note(void) {
   *segment = *anonymous = turn;
@@ -120,8 +132,8 @@ static void note(void) {
   must(epoll_ctl(poller, EPOLL_CTL_MOD, events, &(struct epoll_event){EPOLLIN, {.u64 = turn}}), "epoll");
   must(timerfd_settime(timer, 0, &(struct itimerspec){{turn + 1}, {1000000}}, 0), "timerfd");
   must(setrlimit(RLIMIT_MSGQUEUE, &(struct rlimit){100000 + turn % 1000, 200000}), "setrlimit");
-  must(fcntl(locked, F_SETLK, &(struct flock){.l_type = F_UNLCK}), "unlock");
-  must(fcntl(locked, F_SETLK, &(struct flock){.l_type = F_WRLCK, .l_start = turn, .l_len = 1}), "lock");
+  // With a POSIX lock on a file of its disk, it could not run beside an instance that hangs on the same kernel.
+  lock_turn(locked, F_OFD_SETLK), lock_turn(memory, F_SETLK);
 }
 
 static void check_notes(long was) {
@@ -129,7 +141,6 @@ static void check_notes(long was) {
   struct epoll_event ready = {};
   struct itimerspec left;
   struct rlimit limit;
-  struct flock lock = {.l_type = F_WRLCK};
   siginfo_t ended = {};
   expect(*segment, was, "the turn in a System V segment"), expect(*anonymous, was, "the turn in a memfd");
   epoll_wait(poller, &ready, 1, 0), expect(ready.data.u64, was, "the turn in an epoll entry");
@@ -139,7 +150,7 @@ static void check_notes(long was) {
   expect(lseek(twin, 0, SEEK_CUR), was, "the shared offset in a deleted file");
   must(timerfd_gettime(timer, &left), "timerfd"), expect(left.it_interval.tv_sec - 1, was, "the turn in a timerfd");
   must(getrlimit(RLIMIT_MSGQUEUE, &limit), "getrlimit"), expect(limit.rlim_cur % 1000, was % 1000, "the turn in a limit");
-  must(fcntl(locked, F_OFD_GETLK, &lock), "lock"), expect(lock.l_type == F_WRLCK ? lock.l_start : -1, was, "the place of a lock");
+  expect(locked_at(locked, F_GETLK), was, "the place of a description's lock"), expect(locked_at(memory, F_OFD_GETLK), was, "the place of a POSIX lock");
   waitid(P_PID, zombie, &ended, WEXITED | WNOWAIT), expect(ended.si_status, ZOMBIE, "the status of a zombie");
 }
 
@@ -168,7 +179,7 @@ static void hold(void) {
   messages = must(msgget(IPC_PRIVATE, 0600), "msgget"), semaphore = must(semget(IPC_PRIVATE, 1, 0600), "semget");
   segment = (long *)must((long)shmat(must(shmget(IPC_PRIVATE, PAGE, 0600), "shmget"), 0, 0), "shmat");
   mailbox = must(mq_open("/held", O_RDWR | O_CREAT | O_NONBLOCK, 0600, &(struct mq_attr){.mq_maxmsg = 2 * LAG, .mq_msgsize = sizeof(long)}), "mq_open");
-  int memory = must(memfd_create("held", 0), "memfd");
+  memory = must(memfd_create("held", 0), "memfd");
   must(ftruncate(memory, PAGE), "memfd"), anonymous = (long *)must((long)mmap(0, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, memory, 0), "memfd");
   watcher = must(inotify_init1(IN_NONBLOCK), "inotify"), must(inotify_add_watch(watcher, "watched", IN_CREATE), "inotify");
   events = must(eventfd(0, EFD_NONBLOCK), "eventfd"), timer = must(timerfd_create(CLOCK_MONOTONIC, 0), "timerfd");
