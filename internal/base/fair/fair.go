@@ -1,7 +1,8 @@
 // Package fair shares a fixed number of places among owners who do not trust each other.
 //
-// An owner gets a further place only while it has fewer than are free. So one alone
-// can have half of them, n who want all end with 1/(n+1) each, and a newcomer finds some.
+// An owner gets a further place only while it has fewer than are free. So one alone can have half of them,
+// and n who want all end with 1/(n+1) each. A dozen actors of one tenant can so take the last,
+// and therefore a sixteenth more is kept, and shared in the same way, for the tenants that have few.
 package fair
 
 import (
@@ -9,46 +10,62 @@ import (
 	"sync"
 )
 
+// An Owner holds places. Name is unique among all tenants.
+type Owner struct{ Tenant, Name string }
+
+// Lone returns an owner that is its own tenant.
+func Lone(name string) Owner { return Owner{name, name} }
+
 // Places are the places of one kind. Goroutines may share them. The zero value has none.
 type Places struct {
 	Total int
 
-	mu    sync.Mutex
-	used  int
-	owned map[string]int
+	mu             sync.Mutex
+	used           int
+	owned, tenants map[string]int
 }
 
-// Try gives an owner a place, and returns what frees it. That is nil if the owner has its share.
-func (p *Places) Try(owner string) (free func()) {
+// Try is TryFor for a lone owner.
+func (p *Places) Try(name string) (free func()) { return p.TryFor(Lone(name)) }
+
+// TryFor gives an owner a place, and returns what frees it. That is nil if the owner has its share.
+func (p *Places) TryFor(o Owner) (free func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.owned[owner] >= p.Total-p.used {
+	left := p.Total - p.used
+	if kept := p.Total/16 + min(left, 0); p.owned[o.Name] >= left && p.tenants[o.Tenant] >= kept {
 		return nil
 	}
-	return p.takeLocked(owner)
+	return p.takeLocked(o)
 }
 
-// Take is like Try, for something that exists already and cannot be refused.
-func (p *Places) Take(owner string) (free func()) {
+// Take is like TryFor, for something that exists already and cannot be refused.
+func (p *Places) Take(o Owner) (free func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.takeLocked(owner)
+	return p.takeLocked(o)
 }
 
-func (p *Places) takeLocked(owner string) func() {
+func (p *Places) takeLocked(o Owner) func() {
 	if p.owned == nil {
-		p.owned = map[string]int{}
+		p.owned, p.tenants = map[string]int{}, map[string]int{}
 	}
-	p.owned[owner]++
+	p.owned[o.Name]++
+	p.tenants[o.Tenant]++
 	p.used++
 	return sync.OnceFunc(func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.used--
-		if p.owned[owner]--; p.owned[owner] == 0 {
-			delete(p.owned, owner)
-		}
+		countDown(p.owned, o.Name)
+		countDown(p.tenants, o.Tenant)
 	})
+}
+
+func countDown(counts map[string]int, key string) {
+	if counts[key]--; counts[key] == 0 {
+		delete(counts, key)
+	}
 }
 
 // Used returns how many are taken.
@@ -64,12 +81,15 @@ func Host(addr net.Addr) string {
 	return host
 }
 
-// Listener closes each connection for whose host there is no place.
-func Listener(l net.Listener, total int) net.Listener { return &listener{l, Places{Total: total}} }
+// Listener closes each connection for whose owner there is no place.
+func Listener(l net.Listener, total int, owner func(net.Addr) Owner) net.Listener {
+	return &listener{l, Places{Total: total}, owner}
+}
 
 type listener struct {
 	net.Listener
 	places Places
+	owner  func(net.Addr) Owner
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -78,7 +98,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if free := l.places.Try(Host(c.RemoteAddr())); free != nil {
+		if free := l.places.TryFor(l.owner(c.RemoteAddr())); free != nil {
 			return &conn{c, free}, nil
 		}
 		c.Close()

@@ -1,6 +1,7 @@
 package fair
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 )
@@ -24,5 +25,20 @@ func TestGreedyOwnersLeavePlacesForANewcomer(t *testing.T) {
 	}
 	if p.Used() != 1 || len(p.owned) != 1 {
 		t.Errorf("%d are used, by %v", p.Used(), p.owned)
+	}
+}
+
+func TestATenantWithManyOwnersLeavesPlacesForOthers(t *testing.T) {
+	p := Places{Total: 1024}
+	fill := func(tenant string) (got int) {
+		for i := range 100 {
+			for got < 2*p.Total && p.TryFor(Owner{tenant, fmt.Sprint(tenant, i)}) != nil {
+				got++
+			}
+		}
+		return got
+	}
+	if got := []int{fill("a"), fill("b"), fill("c"), fill("a")}; !slices.Equal(got, []int{1024, 32, 16, 0}) {
+		t.Errorf("they got %v", got)
 	}
 }

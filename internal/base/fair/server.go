@@ -4,17 +4,9 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"syscall"
 )
 
-// OpenFiles returns how many descriptors the process may have, up to a million.
-func OpenFiles() int {
-	var files syscall.Rlimit
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // It fails only for bad arguments.
-	return int(min(files.Cur, 1<<20))
-}
-
-// Connections is [Listener] as the ConnState of an [http.Server], which leaves connections their types.
+// Connections is [Listener], for hosts, as the ConnState of an [http.Server], which leaves connections their types.
 // One that a handler takes over counts no longer.
 func Connections(total int) func(net.Conn, http.ConnState) {
 	places := &Places{Total: total}

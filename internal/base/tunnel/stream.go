@@ -84,6 +84,7 @@ func Run(ctx context.Context, end End, conn net.Conn, silence time.Duration) err
 	s := &session{end: end, conn: conn, silence: silence, acks: make(chan struct{}, 1), arrivals: make(chan struct{}, 1)}
 	s.ctx, s.stop = context.WithCancelCause(ctx)
 	s.acked, s.received = end.Offsets()
+	s.backlog, _ = ctx.Value(backlogKey{}).(backlog)
 	s.mu.Lock()
 	s.ackTimer = time.AfterFunc(ackDelay, s.acknowledge)
 	s.mu.Unlock()
@@ -104,6 +105,7 @@ func Run(ctx context.Context, end End, conn net.Conn, silence time.Duration) err
 	s.ackTimer.Stop()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.backlog.end()
 	if s.finished && s.peerFinished {
 		return nil
 	}
@@ -134,6 +136,7 @@ type session struct {
 	mu                    sync.Mutex
 	acked, received, told uint64
 	arrived               [][]byte // Received and not yet delivered.
+	backlog               backlog
 	endArrived            bool
 	// finished says that the peer's end has been delivered here, and peerFinished that ours has there.
 	finished, peerFinished, toldFinished bool
@@ -311,6 +314,9 @@ func (s *session) heed(header, data []byte) error {
 	case past <= s.received: // An earlier session has brought these.
 		return nil
 	default:
+		if err := s.backlog.grow(past - delivered); err != nil {
+			return err
+		}
 		s.arrived, s.received = appendChunk(s.arrived, data[s.received-offset:]), past
 	}
 	signal(s.arrivals)
@@ -356,7 +362,11 @@ func (s *session) deliver() {
 func (s *session) delivered() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, delivered := s.end.Offsets(); delivered-s.told >= ackBytes {
+	_, delivered := s.end.Offsets()
+	if s.received-delivered <= freeBacklog {
+		s.backlog.end()
+	}
+	if delivered-s.told >= ackBytes {
 		s.ackTimer.Reset(0)
 	} else if !s.ackDue {
 		s.ackTimer.Reset(ackDelay)

@@ -58,6 +58,9 @@ const MovedHeader = "Stet-Moved"
 // Protocol is the token of the upgrade to raw TCP.
 const Protocol = "stet-tcp"
 
+// TenantHeader carries an Instance's Tenant.
+const TenantHeader = "Stet-Tenant"
+
 // Switching is the reply that agrees to the upgrade.
 const Switching = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + Protocol + "\r\n\r\n"
 
@@ -73,7 +76,7 @@ const LastReplies = time.Second
 // ErrRefused means that the node is well, and that nothing answers at the port.
 var ErrRefused = errors.New("nothing listens on the port")
 
-// ErrCrowded means that the actor has as many connections as its worker allows it.
+// ErrCrowded means that the actor has as many connections as its worker or gateway allows it.
 var ErrCrowded = errors.New("the actor has too many connections")
 
 // ErrNoHost means that not even a node's kernel has answered.
@@ -89,6 +92,8 @@ type Conn interface {
 type Instance struct {
 	Address, ID string
 	Epoch       uint64
+	// Tenant is for an egress node, which shares its places by that.
+	Tenant string
 }
 
 // ProbeURL returns the URL that matches ProbePattern.
@@ -182,6 +187,9 @@ func (in Instance) upgrade(ctx context.Context, config *tls.Config, kind, name, 
 		return nil, nil, err
 	}
 	req.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {Protocol}, StreamHeader: {stream}}
+	if in.Tenant != "" {
+		req.Header.Set(TenantHeader, in.Tenant)
+	}
 	conn, err := dial(ctx, config, in.Address, reach)
 	if err != nil {
 		return nil, nil, err

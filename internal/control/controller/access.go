@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -14,10 +13,10 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/base/timers"
 )
 
 // tenantCalls lists all that a token may call. Their handlers see names only
@@ -47,8 +46,6 @@ const (
 	callerHeader = "Stet-Caller"
 	// tenantRole is the role of a token's holder, whose node is the tenant. No certificate has it.
 	tenantRole pki.Role = "tenant"
-	// recheck is how long a call under way may outlast its token.
-	recheck = 2 * time.Second
 )
 
 type caller struct {
@@ -74,7 +71,11 @@ func tenantOf(ctx context.Context) string {
 
 // identify finds out who calls, by token or else by certificate, before h serves them.
 func (s *server) identify(h http.Handler) http.Handler {
-	tenants := newCrowd(maxCalls, maxHeavy)
+	tenants := crowdFor(fair.Memory())
+	tokens := &tokensInUse{check: func(ctx context.Context, secret string) error {
+		_, _, err := s.authenticate(ctx, secret)
+		return err
+	}}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithCancelCause(r.Context())
 		defer cancel(nil)
@@ -97,7 +98,7 @@ func (s *server) identify(h http.Handler) http.Handler {
 				return
 			}
 			c, ctx = caller{tenantRole, tenant}, context.WithValue(ctx, voucherKey{}, voucher)
-			go s.awaitRevocation(ctx, secret, cancel)
+			defer tokens.use(secret, cancel)()
 		case c.role == "":
 			rpc.Refuse(w, r, rpc.Errorf(connect.CodeUnauthenticated, "no credentials: send a token as Authorization: Bearer SECRET, or show a certificate"))
 			return
@@ -133,15 +134,6 @@ func (s *server) authenticate(ctx context.Context, secret string) (tenant string
 	}
 	res, l, err := ask(ctx, s, api.ControlServiceClient.Authenticate, &v1.AuthenticateRequest{Secret: secret})
 	return res.GetTenant(), l, err
-}
-
-// awaitRevocation calls end with the refusal if the token is revoked before ctx ends.
-func (s *server) awaitRevocation(ctx context.Context, secret string, end context.CancelCauseFunc) {
-	for timers.Sleep(ctx, recheck) == nil {
-		if _, _, err := s.authenticate(ctx, secret); connect.CodeOf(err) == connect.CodeUnauthenticated {
-			end(err)
-		}
-	}
 }
 
 // orRevoked replaces the failure of a call that has outlasted its credentials, or its tenant's share, with that cause.

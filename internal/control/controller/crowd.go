@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// Tenants share maxCalls on a controller, of which maxHeavy may be heavy.
-	maxCalls, maxHeavy = 32768, 1024
+	// Tenants share usualCalls on a controller with usualMemory or less, and more on a larger one. Of each callsPerHeavy, one may be heavy.
+	usualCalls, usualMemory, callsPerHeavy = 32768, 4 << 30, 32
 	// A call holds buffers while it waits for its reader, or has brought heavyInput bytes since it was last answered.
 	// It is heavy once heavyAfter more looks have found it so than not, and until as many have not.
 	heavyInput, heavyAfter, lookEvery = 256 << 10, 4, 250 * time.Millisecond
@@ -33,6 +33,12 @@ var (
 
 // A crowd bounds the memory that tenants' calls take of a controller. Goroutines may share it.
 type crowd struct{ calls, heavy fair.Places }
+
+// crowdFor returns the crowd of a controller with so much memory.
+func crowdFor(memory int) *crowd {
+	calls := max(usualCalls, memory/(usualMemory/usualCalls))
+	return newCrowd(calls, calls/callsPerHeavy)
+}
 
 func newCrowd(calls, heavy int) *crowd {
 	return &crowd{fair.Places{Total: calls}, fair.Places{Total: heavy}}

@@ -128,3 +128,15 @@ func TestAStreamIsCutOffThoughItsConnectionTakesNothing(t *testing.T) {
 	c.call("/flood?greedy", nil)
 	c.await(0, 0, 1)
 }
+
+func TestALargeControllerTakesAStreamToEachOfATenantsActors(t *testing.T) {
+	for memory, want := range map[int]int{1 << 30: 16384, 4 << 30: 16384, 40 << 30: 163840} {
+		c, got := crowdFor(memory), 0
+		for got <= want && c.calls.Try("only") != nil {
+			got++
+		}
+		if got != want {
+			t.Errorf("with %d GiB a tenant gets %d calls, want %d", memory>>30, got, want)
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/placement"
 )
 
@@ -86,7 +87,7 @@ func (t *term) WatchRoutes(ctx context.Context, _ *connect.Request[v1.WatchRoute
 }
 
 func routeOf(v placement.View) *v1.Route {
-	r := &v1.Route{Id: v.ID, Address: cmp.Or(v.Address, v.Holder), Epoch: v.Epoch, Tokens: map[uint32]string{}, Asleep: asleep(v)}
+	r := &v1.Route{Id: v.ID, Address: cmp.Or(v.Address, v.Holder), Epoch: v.Epoch, Tokens: map[uint32]string{}, Asleep: asleep(v), Tenant: spec.Tenant(v.Spec.Name)}
 	if v.Phase == placement.Suspended || v.Phase == placement.Exited {
 		r.Rest = string(v.Phase)
 	}

@@ -79,7 +79,7 @@ func (p *place) follow(moved string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if r := g.routes[p.ID]; r != nil && r.place == p {
-		next.Tokens = r.tokens
+		next.Tokens, next.Tenant = r.tokens, r.tenant
 		g.applyLocked(g.ctx, next)
 	}
 }

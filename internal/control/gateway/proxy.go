@@ -184,7 +184,7 @@ func (g *gateway) hold(ctx context.Context, t wire.Port, try func(*place) (final
 			}
 		}
 		if tries == 0 {
-			free := g.held.Try(t.Actor)
+			free := g.held.TryFor(g.owner(t.Actor))
 			if free == nil {
 				return refusal{http.StatusServiceUnavailable, "too many requests are waiting: try again later"}
 			}

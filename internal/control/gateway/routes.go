@@ -11,6 +11,7 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/base/tunnel"
@@ -20,6 +21,7 @@ import (
 // A route is what was last heard of an actor. It is replaced, never changed.
 type route struct {
 	tokens map[uint32]string
+	tenant string
 	rest   string
 	// place is where it last ran, or nil.
 	place    *place
@@ -72,6 +74,14 @@ func (g *gateway) askLeader(ctx context.Context, t wire.Port) error {
 		return errors.New("the actor is " + res.Msg.Rest) // Its route tells whether it wakes.
 	}
 	return nil
+}
+
+// owner returns who takes places for an actor. Until its route is known that is one tenant for all, which has no valid name.
+func (g *gateway) owner(id string) fair.Owner {
+	if r := g.route(id); r != nil {
+		return fair.Owner{Tenant: r.tenant, Name: id}
+	}
+	return fair.Owner{Tenant: "?", Name: id}
 }
 
 func (g *gateway) route(id string) *route {
@@ -140,7 +150,7 @@ func (g *gateway) watchOnce(ctx context.Context, config Config) error {
 }
 
 func (g *gateway) applyLocked(ctx context.Context, r *v1.Route) {
-	next := &route{tokens: r.Tokens, rest: r.Rest, replaced: make(chan struct{}), asleep: r.Asleep}
+	next := &route{tokens: r.Tokens, tenant: r.Tenant, rest: r.Rest, replaced: make(chan struct{}), asleep: r.Asleep}
 	if r.Asleep {
 		next.wake = g.waker(ctx, r.Id)
 	}

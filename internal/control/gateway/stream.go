@@ -15,17 +15,31 @@ func (p *place) open(ctx context.Context, port string) (tunnel.Conn, error) {
 	defer cancel()
 	defer context.AfterFunc(p.ctx, cancel)()
 	g, stream := p.gateway, rand.Text()
+	owner := g.owner(p.ID)
+	free := g.tunnelsTo(p.Address).TryFor(owner)
+	if free == nil {
+		return nil, tunnel.ErrCrowded
+	}
 	transport, bare, err := p.Open(ctx, g.tunnelTLS, port, stream)
+	if err != nil || bare {
+		free()
+	}
 	if err != nil {
 		return nil, err
 	} else if bare {
 		return &placeConn{transport, context.AfterFunc(p.ctx, func() { tunnel.Abort(transport) })}, nil
 	}
-	pipe := tunnel.NewPipe(g.ctx)
+	pipe := tunnel.NewPipe(tunnel.WithBacklogs(g.ctx, g.backlogs, owner))
 	go func() {
 		defer pipe.Reset()
-		for at := p; at != nil && at.carry(pipe, transport); {
-			at, transport = g.resume(pipe.Context(), p.ID, stream)
+		for at := p; ; free = g.tunnelsTo(at.Address).Take(owner) {
+			goesOn := at.carry(pipe, transport)
+			if free(); !goesOn {
+				return
+			}
+			if at, transport = g.resume(pipe.Context(), p.ID, stream); at == nil {
+				return
+			}
 		}
 	}()
 	return pipe, nil

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/host/sandbox"
 	"github.com/stet-run/stet/internal/host/share"
 )
@@ -19,6 +20,7 @@ func (in *parts) shareDir() string { return filepath.Join(in.path(runDir), sandb
 // confine applies the limits that a rebuild need not keep to. It comes before the instance runs or is heard.
 func (in *parts) confine() error {
 	s := in.record.Spec
+	in.link.SetTenant(spec.Tenant(s.Name))
 	if s.Outbound != nil {
 		if err := in.link.Restrict(s.Outbound.Allow); err != nil {
 			return err

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/miekg/dns"
@@ -34,6 +35,7 @@ type Resolver struct {
 	from     *os.File
 	upstream []netip.AddrPort
 	busy     fair.Places
+	tenants  sync.Map // From a client's address, as text, to its tenant.
 }
 
 // ServeDNS answers at addr in the namespace ns by asking the upstream servers,
@@ -57,7 +59,7 @@ func ServeDNS(ns *os.File, addr netip.AddrPort, from *os.File, upstream []netip.
 	}
 	r.udpPort = r.udp.LocalAddr().(*net.UDPAddr).AddrPort().Port()
 	r.tcpPort = r.tcp.Addr().(*net.TCPAddr).AddrPort().Port()
-	for _, s := range []*dns.Server{{PacketConn: r.udp}, {Listener: fair.Listener(r.tcp, maxQueries)}} {
+	for _, s := range []*dns.Server{{PacketConn: r.udp}, {Listener: fair.Listener(r.tcp, maxQueries, r.owner)}} {
 		s.Handler, s.UDPSize = dns.HandlerFunc(r.answer), dns.DefaultMsgSize
 		go s.ActivateAndServe() //nolint:errcheck // it returns when Close closes its socket
 	}
@@ -77,9 +79,20 @@ func (n *Node) serveDNS() (r *Resolver, err error) {
 // Close stops answering.
 func (r *Resolver) Close() error { return errors.Join(r.udp.Close(), r.tcp.Close()) }
 
+// SetTenant says whose share of the worker's queries the link takes.
+func (l *Link) SetTenant(tenant string) { l.node.dns.tenants.Store(slotAddr(l.slot).String(), tenant) }
+
+func (r *Resolver) owner(client net.Addr) fair.Owner {
+	o := fair.Lone(fair.Host(client))
+	if tenant, known := r.tenants.Load(o.Name); known {
+		o.Tenant = tenant.(string)
+	}
+	return o
+}
+
 func (r *Resolver) answer(w dns.ResponseWriter, query *dns.Msg) {
 	reply := new(dns.Msg).SetRcode(query, dns.RcodeServerFailure)
-	if free := r.busy.Try(fair.Host(w.RemoteAddr())); free != nil {
+	if free := r.busy.TryFor(r.owner(w.RemoteAddr())); free != nil {
 		for _, server := range r.servers() {
 			if got, err := r.ask(w.LocalAddr().Network(), server, query); err == nil {
 				reply = got

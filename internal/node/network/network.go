@@ -70,6 +70,9 @@ type Node struct {
 
 	stopKeeping func()
 
+	fitting       sync.Mutex
+	warnedOfFlows bool
+
 	restricting sync.Mutex
 	// restricted holds the slots that have rules of their own.
 	restricted map[int]restriction
@@ -188,6 +191,7 @@ func (n *Node) Connect(id string, netns *os.File) (link *Link, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("connect network: %w", err)
 	}
+	n.fitFlows()
 	return link, nil
 }
 
@@ -297,6 +301,7 @@ func (n *Node) Disconnect(id string) error {
 	if err != nil {
 		return fmt.Errorf("disconnect network: %w", err)
 	}
+	n.dns.tenants.Delete(slotAddr(slot).String())
 	n.opening.Lock()
 	delete(n.opened, slot)
 	n.opening.Unlock()

@@ -17,9 +17,6 @@ const (
 	Destination = 16
 )
 
-// MaxFlows bounds the connections and UDP flows of one actor that the host tracks. Its table has 262,144 by default.
-const MaxFlows = 16384
-
 type exprs = []expr.Any
 
 func table() *nftables.Table {

@@ -13,7 +13,8 @@ import (
 
 type heardActor struct{ Actor }
 
-func (heardActor) Heard() bool { return true }
+func (heardActor) Heard() bool    { return true }
+func (heardActor) Tenant() string { return "" }
 
 // throughGap returns how the calls end that follow a session's silence, and when, if the host answers nothing for so long.
 func throughGap(t *testing.T, gap time.Duration) (took time.Duration, err error) {

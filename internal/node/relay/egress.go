@@ -86,6 +86,7 @@ func RunEgress(ctx context.Context, config EgressConfig) (err error) {
 	lasting, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	e := &egress{EgressConfig: config, ctx: lasting, stopping: ctx, node: &Node{}, actors: map[string]*egressActor{}}
 	e.node.places.Total = fair.OpenFiles() * 3 / 8 // Each takes two.
+	e.node.backlogs = tunnel.Backlogs(fair.Memory() / 4)
 	config.Identity.RememberRevocations(config.Dir)
 	go rpc.WatchRevocations(lasting, config.Identity, config.Controllers)
 	mux := http.NewServeMux()
@@ -185,7 +186,7 @@ func (e *egress) serveConnect(rw http.ResponseWriter, req *http.Request) {
 		case !e.admit(id, epoch, req.URL.Query().Has(tunnel.Heirless)):
 			return tunnel.ErrReset
 		}
-		c, err := e.connect(req.Context(), record{Role: forwarded, Stream: req.Header.Get(tunnel.StreamHeader), Actor: id, Epoch: epoch, Remote: to})
+		c, err := e.connect(req.Context(), req.Header.Get(tunnel.TenantHeader), record{Role: forwarded, Stream: req.Header.Get(tunnel.StreamHeader), Actor: id, Epoch: epoch, Remote: to})
 		if err != nil {
 			return err
 		}
@@ -198,8 +199,9 @@ func caller(req *http.Request) (id string, epoch uint64) {
 	return req.PathValue("id"), epoch
 }
 
-func (e *egress) connect(ctx context.Context, r record) (_ *conn, err error) {
-	free := e.node.places.Try(r.Actor)
+func (e *egress) connect(ctx context.Context, tenant string, r record) (_ *conn, err error) {
+	owner := fair.Owner{Tenant: tenant, Name: r.Actor}
+	free := e.node.places.TryFor(owner)
 	if free == nil {
 		return nil, tunnel.ErrRefused // The actor then connects directly.
 	}
@@ -231,7 +233,7 @@ func (e *egress) connect(ctx context.Context, r record) (_ *conn, err error) {
 	}
 	end := &farSocket{socket: c.socket, egress: e, actor: a}
 	a.conns[r.Stream], c.end, c.free = &forwardedConn{c, r.Epoch}, end, free
-	c.start(e.ctx, patience, nil, func(err error) {
+	c.start(tunnel.WithBacklogs(e.ctx, e.node.backlogs, owner), patience, nil, func(err error) {
 		if _, named := errors.AsType[reason](err); named || errors.Is(err, errAbandoned) {
 			slog.Warn("reset a connection", "actor", r.Actor, "remote", r.Remote, "cause", err)
 		}

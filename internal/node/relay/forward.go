@@ -17,6 +17,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/engine/sockets"
@@ -137,7 +138,7 @@ func (n *Node) keepLocked(k *keptLink, netns *os.File, wait time.Duration) {
 	for _, c := range k.conns {
 		serving.Add(1)
 		c.end = gated{c.socket, n.live, func(context.Context) {}}
-		c.start(n.ctx, wait, nil, func(err error) {
+		c.start(tunnel.WithBacklogs(n.ctx, n.backlogs, fair.Lone(k.actor)), wait, nil, func(err error) {
 			defer serving.Done()
 			n.ended(k, c, err)
 		})

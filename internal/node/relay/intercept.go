@@ -37,7 +37,7 @@ func (n *Node) intercepted(a *network.Attempt) {
 			break
 		}
 		ctx, cancel := context.WithTimeout(s.ctx, connectTime+patience)
-		stream, egress := rand.Text(), tunnel.Instance{Address: address, ID: s.id, Epoch: s.epoch}
+		stream, egress := rand.Text(), tunnel.Instance{Address: address, ID: s.id, Epoch: s.epoch, Tenant: s.owner.Tenant}
 		transport, err := egress.Connect(ctx, n.config.EgressTLS, stream, a.To, s.heirless)
 		cancel()
 		switch {

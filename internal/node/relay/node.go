@@ -43,6 +43,8 @@ type Node struct {
 	egress *egressList
 	// places are those of its instances' connections.
 	places fair.Places
+	// backlogs are for those whose reader is behind.
+	backlogs *fair.Places
 	// ctx ends, with tunnel.ErrPaused as its cause, when the worker stops.
 	ctx  context.Context
 	stop context.CancelCauseFunc
@@ -63,7 +65,8 @@ type Node struct {
 // The program's main function must call reexec.Init.
 func Open(config Config) (_ *Node, err error) {
 	n := &Node{config: config, sets: map[*Set]bool{}, links: map[string]*keptLink{}}
-	n.places.Total = fair.OpenFiles() / 4 // Each takes two, so half are left for all else.
+	n.places.Total = fair.OpenFiles() / 4            // Each takes two, so half are left for all else.
+	n.backlogs = tunnel.Backlogs(fair.Memory() / 32) // It is half of what new actors leave free.
 	var found []held
 	if config.Dir != "" {
 		if n.holder, found, err = openHolder(config.Dir); err != nil {

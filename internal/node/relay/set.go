@@ -16,6 +16,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/engine/sockets"
 	"github.com/stet-run/stet/internal/node/network"
@@ -26,6 +27,7 @@ var ErrLater = errors.New("the connection is on its way")
 
 // An Actor is the instance that a Set belongs to.
 type Actor interface {
+	Tenant() string
 	// Heard reports whether the instance may act and be heard at this instant.
 	Heard() bool
 	// AwaitPause, Moment and SaveMoment are those of package actor.
@@ -40,6 +42,7 @@ type Set struct {
 	id      string
 	epoch   uint64
 	actor   Actor
+	owner   fair.Owner
 	durable bool
 	// ctx ends, with tunnel.ErrReset as its cause, when the connections must.
 	ctx   context.Context
@@ -68,10 +71,10 @@ type Set struct {
 // to a gateway that a failover could take back.
 func (n *Node) NewSet(id string, epoch uint64, actor Actor, durable bool, arrived []sockets.End) *Set {
 	s := &Set{
-		node: n, id: id, epoch: epoch, actor: actor, durable: durable,
+		node: n, id: id, epoch: epoch, actor: actor, durable: durable, owner: fair.Owner{Tenant: actor.Tenant(), Name: id},
 		conns: map[string]*conn{}, widened: map[*conn]bool{},
 	}
-	s.ctx, s.reset = context.WithCancelCause(n.ctx)
+	s.ctx, s.reset = context.WithCancelCause(tunnel.WithBacklogs(n.ctx, n.backlogs, s.owner))
 	for _, c := range n.claim(s) {
 		s.addLocked(c)
 	}
@@ -92,7 +95,7 @@ func (n *Node) NewSet(id string, epoch uint64, actor Actor, durable bool, arrive
 }
 
 func (s *Set) addLocked(c *conn) {
-	s.conns[c.Stream], c.free = c, s.node.places.Take(s.id)
+	s.conns[c.Stream], c.free = c, s.node.places.Take(s.owner)
 	s.gate(c)
 }
 
@@ -178,7 +181,7 @@ func (s *Set) remove(c *conn, orderly bool) {
 
 // Reserve holds a place for a connection that is being made, until free is called.
 // That is nil if the instance has its share of the worker's descriptors.
-func (s *Set) Reserve() (free func()) { return s.node.places.Try(s.id) }
+func (s *Set) Reserve() (free func()) { return s.node.places.TryFor(s.owner) }
 
 // Open takes over a new connection to the actor, and joins it to the gateway that has asked for it.
 // For a gateway that names no stream, it returns only once the connection has ended.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/control/lease"
@@ -62,6 +63,9 @@ func (t *traffic) quiet(carried bool) {
 		}
 	}
 }
+
+// Tenant implements relay.Actor.
+func (r *running) Tenant() string { return spec.Tenant(r.Spec().Name) }
 
 // Heard implements relay.Actor.
 func (r *running) Heard() bool { return r.live() && r.Err() == nil }
