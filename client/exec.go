@@ -51,6 +51,7 @@ type Exec struct {
 	Cursor string
 	// Interrupted, if not nil, is called when input or output does not go on where it stopped, as
 	// when a failover has undone output that the command does not write again. A move never causes it.
+	// If it is nil, that counts as output that was no longer kept.
 	Interrupted func(why string)
 }
 
@@ -87,10 +88,14 @@ func (c *Client) Exec(ctx context.Context, e Exec) (exitCode int, err error) {
 			return 0, err
 		}
 	}
-	if s.skipped > 0 && e.Terminal == nil && (e.Stdout != nil || e.Stderr != nil) {
-		return int(*s.exitCode), fmt.Errorf("the command has ended with code %d, but %d bytes of its output were no longer kept", *s.exitCode, s.skipped)
+	switch {
+	case e.Terminal != nil || e.Stdout == nil && e.Stderr == nil:
+	case s.skipped > 0:
+		err = fmt.Errorf("the command has ended with code %d, but %d bytes of its output were no longer kept", *s.exitCode, s.skipped)
+	case s.untold != "":
+		err = fmt.Errorf("the command has ended with code %d, but on the way %s", *s.exitCode, s.untold)
 	}
-	return int(*s.exitCode), nil
+	return int(*s.exitCode), err
 }
 
 // checkText refuses what the API's strings cannot carry.
@@ -138,6 +143,7 @@ type session struct {
 	broken          bool // The last attachment ended without a last message.
 	exitCode        *int32
 	skipped         uint64 // The bytes of output that were no longer kept.
+	untold          string // The last interruption, if there is no Interrupted.
 	stall           *timers.Stall
 }
 
@@ -212,6 +218,8 @@ func (s *session) attach(ctx context.Context, c *Client, served *bool) error {
 func (s *session) interrupt(why string) {
 	if s.Interrupted != nil {
 		s.Interrupted(why)
+	} else {
+		s.untold = why
 	}
 }
 

@@ -11,3 +11,6 @@
 **Tests.** `TestAnOnlookerNeverTakesACommandAwayFromItsOwner` and `TestExecOnABackgroundCommand`, which fail without the fix; `TestAnOnlookerReadsACommandThatHasLostItsOwner`. The case passes with all 60 MB.
 
 **Attempt to break it.** The case passes again, and the tests of onlookers passed 15 times on two busy cores. Reading the code found nothing.
+
+A later look found that the Go client's `Exec` told nobody of output that a failover had taken back, unless `Interrupted` was set. It now returns an error with the exit code (`TestAnExecWhoseOutputIsTakenBackFailsUnlessItsCallerIsWarned`, which failed before).
+The command line keeps its warning and the command's exit code. The manual of 3e6ac60 promises both, and its example agent, which prints other text after a failover, would otherwise fail.

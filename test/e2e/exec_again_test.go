@@ -2,11 +2,15 @@ package e2e
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/cli/config"
@@ -62,4 +66,31 @@ func TestAnExecThatIsRepeatedWithoutACursorGetsTheSameOutput(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAnExecWhoseOutputIsTakenBackFailsUnlessItsCallerIsWarned(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1")
+	c.Run("run", "--name", "a", "--interval", "0", "--", "sleep", "infinity")
+	api, ended, warnings := c.Client(), make(chan error), make(chan string, 10)
+	var outputs [2]screen
+	for i, interrupted := range []func(string){nil, func(why string) { warnings <- why }} {
+		args := []string{"sh", "-c", "echo begun; until [ -e go ]; do sleep 0.05; done; cat /run/stet/epoch; until [ -e end ]; do sleep 0.05; done"}
+		go func() {
+			_, err := api.Exec(t.Context(), client.Exec{Actor: "a", Args: args, Stdout: &outputs[i], Interrupted: interrupted})
+			if (interrupted == nil) != strings.Contains(fmt.Sprint(err), "went back") || interrupted != nil && (err != nil || len(warnings) == 0) {
+				ended <- fmt.Errorf("caller %d got %q and %v, beside %d warnings", i, outputs[i].String(), err, len(warnings))
+			} else {
+				ended <- nil
+			}
+		}()
+		outputs[i].await(c, "begun")
+	}
+	before := c.Checkpoint("a")
+	c.Run("exec", "a", "--", "touch", "go")
+	outputs[0].await(c, "1")
+	outputs[1].await(c, "1")
+	c.Run("rollback", "a", fmt.Sprint(before))
+	c.Run("exec", "a", "--", "touch", "go", "end")
+	must(t, errors.Join(<-ended, <-ended))
 }
