@@ -79,7 +79,7 @@ func TestAnExecWhoseOutputIsTakenBackFailsUnlessItsCallerIsWarned(t *testing.T) 
 		go func() {
 			_, err := api.Exec(t.Context(), client.Exec{Actor: "a", Args: args, Stdout: &outputs[i], Interrupted: interrupted})
 			if (interrupted == nil) != strings.Contains(fmt.Sprint(err), "went back") || interrupted != nil && (err != nil || len(warnings) == 0) {
-				ended <- fmt.Errorf("caller %d got %q and %v, beside %d warnings", i, outputs[i].String(), err, len(warnings))
+				ended <- fmt.Errorf("caller %d got %q beside %d warnings: %w", i, outputs[i].String(), len(warnings), err)
 			} else {
 				ended <- nil
 			}
