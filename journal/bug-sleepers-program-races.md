@@ -9,3 +9,7 @@
 **Fix.** It waits for the child's end, without reaping it, before it starts a thread. Every check is as before, and the child is still a zombie in each cut. The other test programs with threads, children and such waits have no child that ends while a thread starts.
 
 **What failed.** The earlier failure was blamed on the order of a stop, and [three real gaps](bug-inventory-A7-given-up-stop.md) were closed for it. Nobody had looked at when the line was printed.
+
+**Review** by someone who did not write it: the test is as strict as before. The change adds one wait and removes no check. `WNOWAIT` leaves the child a zombie, which the program still reaps with status 7 at its end. No cut came before the program's first line, so the window that the wait closes was never under test. An ignored signal during a cut has tests of its own, in `tracee/order_test.go` and `bystanders.c`.
+
+**One more of the kind.** The start of every C program under `internal/engine` that has threads, children or signals was read for such races. `fragile_crowd.c` could answer from its new thread while the first was still in `pthread_create`, and `TestAStopThatIsGivenUpWaitsForALateParent` then sends it `SIGCHLD`. That did not show in 3,600 runs without Stet, and did at once when `strace` delayed the return of that `clone3`. The new thread now waits for the first. No check has changed.

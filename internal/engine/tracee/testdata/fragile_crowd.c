@@ -1,7 +1,7 @@
 // Has a child, and many threads in epoll_wait. It answers each line of input, unless one of those calls has failed.
 // After the line "s", its first thread does nothing but read the clock.
 enum { CROWD = 40 };
-static atomic_int waiters[CROWD];
+static atomic_int waiters[CROWD], spinning;
 
 static void *wait_for_ever(void *slot) {
 	int epoll = epoll_create1(0);
@@ -25,10 +25,17 @@ static void *answer(void *unused) {
 	return unused;
 }
 
+// While pthread_create blocks SIGCHLD in the first thread, the kernel would wake a waiter for it.
+static void *take_over(void *unused) {
+	while (!spinning) usleep(100);
+	return answer(unused);
+}
+
 int main(void) {
 	if (!fork()) for (;;) pause();
 	for (int i = 0; i < CROWD; i++) CHECK(pthread_create(&(pthread_t){0}, 0, wait_for_ever, &waiters[i]) == 0);
 	answer(0);
-	CHECK(pthread_create(&(pthread_t){0}, 0, answer, 0) == 0);
+	CHECK(pthread_create(&(pthread_t){0}, 0, take_over, 0) == 0);
+	spinning = 1;
 	for (struct timespec t;;) clock_gettime(CLOCK_MONOTONIC, &t);
 }
