@@ -10,13 +10,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 // Requests and flags from linux/fs.h and linux/userfaultfd.h.
 const (
 	pagemapScan      = 0xC0606610
-	procmapQuery     = 0xC0686611
 	uffdAPI          = 0xC018AA3F
 	uffdRegister     = 0xC020AA00
 	uffdWriteProtect = 0xC018AA06
@@ -165,21 +165,14 @@ func scanOnce(pagemap int, r page.Range, q query, out []region) (n int, end uint
 
 // queryMapping returns what the maps file would show of the file or name of the mapping at addr.
 func queryMapping(maps int, addr uint64, buf []byte) (backing, error) {
-	arg := struct {
-		size, flags, addr            uint64
-		_                            [5]uint64
-		inode                        uint64
-		major, minor, nameSize, skip uint32
-		name, buildID                *byte
-	}{size: 104, addr: addr, nameSize: uint32(len(buf)), name: &buf[0]}
-	_, err := ioctl(maps, procmapQuery, &arg)
+	m, err := kernel.MappingAt(maps, addr, buf)
 	switch {
 	case errors.Is(err, unix.ENAMETOOLONG):
 		return backing{}, tracee.Unsupported("a mapped file with a path of over %d bytes", unix.PathMax-1)
 	case errors.Is(err, unix.ESRCH):
 		return backing{}, errGone
 	}
-	return backing{unix.Mkdev(arg.major, arg.minor), arg.inode, string(buf[:max(arg.nameSize, 1)-1])}, err
+	return backing{m.Device, m.Inode, m.Name}, err
 }
 
 // iterate starts a BPF iterator on one thread, and returns the file of its output.

@@ -27,6 +27,8 @@ const (
 // isVDSO reports whether a special mapping is the vDSO or its data.
 func isVDSO(name string) bool { return name == vdsoName || strings.HasPrefix(name, "[vvar") }
 
+func isVDSOCode(m Mapping) bool { return m.Name == vdsoName }
+
 // placeVDSO moves the kernel's mappings to where the program had them. If the
 // program ran with another build, it leaves a stand-in there instead.
 func (r *restorer) placeVDSO(image []byte, kernels []Mapping) error {
@@ -38,14 +40,15 @@ func (r *restorer) placeVDSO(image []byte, kernels []Mapping) error {
 	if len(kernels) == 0 {
 		return errors.New("none is mapped")
 	}
-	if !slices.ContainsFunc(saved, func(m Mapping) bool { return m.Name == vdsoName }) {
+	code := slices.IndexFunc(saved, isVDSOCode)
+	if code < 0 {
 		return r.dropVDSO(saved, kernels)
 	}
 	sameShape := slices.EqualFunc(saved, kernels, func(a, b Mapping) bool {
 		return a.Name == b.Name && a.End-a.Start == b.End-b.Start && a.Start-saved[0].Start == b.Start-kernels[0].Start
 	})
 	if sameShape && bytes.Equal(image, own) {
-		return r.moveVDSO(kernels, saved[0].Start)
+		return r.moveVDSO(kernels, saved[0].Start, saved[code].Prot)
 	}
 	return r.standIn(saved, image, kernels, own)
 }
@@ -69,8 +72,8 @@ func (r *restorer) dropVDSO(saved, kernels []Mapping) error {
 }
 
 // moveVDSO moves the kernel's mappings by way of spare addresses, because the old
-// and the new place may overlap.
-func (r *restorer) moveVDSO(kernels []Mapping, to uint64) error {
+// and the new place may overlap. Their code gets the protection prot.
+func (r *restorer) moveVDSO(kernels []Mapping, to uint64, prot uint8) error {
 	var s plan
 	from := kernels[0].Start
 	for _, next := range [...]uint64{r.spare.Start, to} {
@@ -80,6 +83,11 @@ func (r *restorer) moveVDSO(kernels []Mapping, to uint64) error {
 		}
 		from = next
 	}
+	for _, m := range kernels {
+		if at := to + m.Start - kernels[0].Start; isVDSOCode(m) && m.Prot != prot {
+			s.add("protect", at, unix.SYS_MPROTECT, at, m.End-m.Start, prot)
+		}
+	}
 	return s.run(r.proc, nil)
 }
 
@@ -87,8 +95,7 @@ func (r *restorer) moveVDSO(kernels []Mapping, to uint64) error {
 // jumping to this kernel's. Its data reads as zeros, which sends most calls that
 // a signal handler had interrupted to the system call.
 func (r *restorer) standIn(saved []Mapping, image []byte, kernels []Mapping, own []byte) error {
-	isCode := func(m Mapping) bool { return m.Name == vdsoName }
-	oldCode, newCode := slices.IndexFunc(saved, isCode), slices.IndexFunc(kernels, isCode)
+	oldCode, newCode := slices.IndexFunc(saved, isVDSOCode), slices.IndexFunc(kernels, isVDSOCode)
 	if oldCode < 0 || newCode < 0 {
 		return errors.New("none is mapped")
 	}
@@ -108,7 +115,7 @@ func (r *restorer) standIn(saved []Mapping, image []byte, kernels []Mapping, own
 			return fmt.Errorf("this kernel's differs from the saved one, in which thread %d was running", t.NSTid)
 		}
 	}
-	if err := r.moveVDSO(kernels, base); err != nil {
+	if err := r.moveVDSO(kernels, base, unix.PROT_READ|unix.PROT_EXEC); err != nil {
 		return err
 	}
 	var s plan

@@ -278,14 +278,17 @@ func (p *Process) nicheLocked() (uint64, error) {
 			base = le.Uint64(auxv[8:])
 		}
 	}
-	niche, found := base+uint64(len(used)), make([]byte, len(used))
+	found := make([]byte, len(used))
 	if _, err := p.ReadAt(found, int64(base)); err != nil || !bytes.Equal(found, used) {
 		r, err := mappedVDSO(p.Pid)
-		niche = r.Start + uint64(len(used))
-		if errors.Is(err, ErrNoVDSO) {
-			niche, err = p.tailOfCode()
+		if err != nil && !errors.Is(err, ErrNoVDSO) {
+			return 0, err
 		}
-		if err != nil {
+		base = r.Start
+	}
+	niche := base + uint64(len(used))
+	if base == 0 || p.mayNotRun(base) {
+		if niche, err = p.tailOfCode(); err != nil {
 			return 0, err
 		}
 	}

@@ -5,12 +5,26 @@ import (
 	"fmt"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/elffile"
+	"github.com/stet-run/stet/internal/engine/kernel"
 )
 
-// tailOfCode returns a niche for a process without a vDSO: the end of a page of code that its file's segment does not fill.
+// mayNotRun reports whether the mapping at addr is known not to be executable. Code that faulted
+// there would do so with its signals blocked, for which the kernel takes away the program's handler.
+func (p *Process) mayNotRun(addr uint64) bool {
+	maps, err := unix.Open(p.Path("maps"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(maps)
+	m, err := kernel.MappingAt(maps, addr, nil)
+	return err == nil && !m.Executable
+}
+
+// tailOfCode returns a niche for a process without a vDSO that may run: the end of a page of code that its file's segment does not fill.
 // What is written there is saved with the process, and never run again.
 func (p *Process) tailOfCode() (uint64, error) {
 	proc, err := procfs.NewProc(p.Pid)
@@ -27,7 +41,7 @@ func (p *Process) tailOfCode() (uint64, error) {
 			return uint64(m.EndAddr) - nicheSize, nil
 		}
 	}
-	return 0, Unsupported("a process that has unmapped its vDSO, and whose code leaves no room")
+	return 0, Unsupported("a process that has unmapped its vDSO or forbidden it to run, and whose code leaves no room")
 }
 
 // endsUnused reports whether a segment of the file's code ends in the page before the offset end, well short of a niche there.

@@ -638,13 +638,34 @@ STORY(spilled) {
 	CHECK(all(p, 64 * MIB, 1) && all(shared, 64 * MIB, 2));
 }
 
-// Valgrind does this.
-STORY(without_a_vdso) {
-	char *vdso = (char *)getauxval(AT_SYSINFO_EHDR), *p = filled(MIB, 1), text[1 << 16];
+static size_t vdso_size(void) {
+	char text[1 << 16];
 	slurp("/proc/self/maps", text, sizeof text);
 	char *line = strstr(text, "[vdso]");
 	while (line[-1] != '\n') line--;
-	CHECK(munmap(vdso, (char *)strtoul(strchr(line, '-') + 1, 0, 16) - vdso) == 0);
+	return strtoul(strchr(line, '-') + 1, 0, 16) - getauxval(AT_SYSINFO_EHDR);
+}
+
+// A fault in code that a cut had put there would also take away the program's handler.
+STORY(vdso_that_may_not_run) {
+	char *vdso = (char *)getauxval(AT_SYSINFO_EHDR), text[1 << 16], want[64];
+	size_t size = vdso_size();
+	const char *requests[] = {"cut", "move", "cut", "move", "abroad", "move"};
+	CHECK(signal(SIGSEGV, _exit) != SIG_ERR);
+	for (int i = 0; i < 6; i++) {
+		CHECK(mprotect(vdso, size, i / 2 == 1 ? PROT_READ : PROT_NONE) == 0);
+		ask(requests[i]);
+		slurp("/proc/self/maps", text, sizeof text);
+		sprintf(want, "%lx-%lx %c--p", (long)vdso, (long)vdso + size, i / 2 == 1 ? 'r' : '-');
+		CHECK(strstr(text, want) && signal(SIGSEGV, _exit) == _exit);
+	}
+	CHECK(mprotect(vdso, size, PROT_READ | PROT_EXEC) == 0 && time(0) > 0);
+}
+
+// Valgrind does this.
+STORY(without_a_vdso) {
+	char *vdso = (char *)getauxval(AT_SYSINFO_EHDR), *p = filled(MIB, 1), text[1 << 16];
+	CHECK(munmap(vdso, vdso_size()) == 0);
 	const char *requests[] = {"cut", "move", "cut", "abroad", "move"};
 	for (int i = 0; i < 5; i++) {
 		ask(requests[i]);
