@@ -98,6 +98,7 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 	t.memory.Method, t.memory.Leaving, t.memory.Insistent = o.Method, o.Hold, o.MayBeLong
 	c := &cutter{Tree: t, CutOptions: o}
 	var obstacle error
+	wereSlow := t.slowStops
 	for began := time.Now(); ; {
 		c.insists = !o.Routine && time.Since(began) < vdsoPatience || o.Hold && time.Since(began) < heldVDSOPatience
 		lastResort := o.MayBeLong && errors.Is(t.waste.last, memory.ErrTooMuch)
@@ -117,7 +118,7 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 		} else if errors.Is(err, tracee.ErrSlow) {
 			t.slowStops = weigh(t.slowStops, time.Since(tried))
 		}
-		if errors.Is(err, tracee.ErrBusy) && (obstacle == nil || !errors.Is(err, tracee.ErrSlow)) {
+		if errors.Is(err, tracee.ErrBusy) && (obstacle == nil || errors.Is(obstacle, tracee.ErrSlow) || !errors.Is(err, tracee.ErrSlow)) {
 			obstacle = err // A slow stop says less than what another attempt has met.
 		}
 		if c.calledStopped || !errors.Is(err, tracee.ErrBusy) {
@@ -125,6 +126,9 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 		} else if errors.Is(err, errInVDSO) && o.Hold {
 			continue // Its threads have run meanwhile.
 		} else if time.Since(began) >= patience && !errors.Is(err, errInVDSO) {
+			if !o.Routine && !o.Hold && t.slowStops > wereSlow && stopLimit(t.slowStops-1) < lastLimit {
+				obstacle = fmt.Errorf("%w (%w)", obstacle, errLimitGrows)
+			}
 			return nil, obstacle
 		}
 		if backlog, ok := errors.AsType[*sockets.BacklogError](err); ok {

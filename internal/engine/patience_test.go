@@ -1,12 +1,21 @@
 package engine_test
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"sync"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/helper"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -28,4 +37,54 @@ func TestASlowFirstCutDoesNotUseUpACheckpoint(t *testing.T) {
 	if engine.WorthAnotherCut(tracee.ErrBusy, longAgo, 2) || engine.WorthAnotherCut(errors.ErrUnsupported, now, 1) || engine.WorthAnotherCut(nil, now, 1) {
 		t.Error("went on for no gain")
 	}
+}
+
+// On a starved host a checkpoint's time can be over after a few attempts. Here it is over from the start.
+func TestACheckpointIsNotGivenUpBeforeAStopHasHadItsLongestLimit(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	a.StartC("testdata/latecomer.c").Expect("running\n")
+	pids, _ := tracee.Walk(a.Sandbox.Pid())
+	unlock := lockPipe(t, pids[1], 9)
+	var err error
+	for again := true; again; again = engine.WorthAnotherCut(err, time.Now().Add(-time.Minute), 50) {
+		_, err = a.Tree.Cut(t.Context(), engine.CutOptions{MayBeLong: true})
+	}
+	limit := regexp.MustCompile(`did not stop in (.*?):`).FindStringSubmatch(fmt.Sprint(err))
+	if limit == nil {
+		t.Fatalf("the last cut gave %v", err)
+	}
+	if waited, _ := time.ParseDuration(limit[1]); waited < 1600*time.Millisecond {
+		t.Errorf("it was given up after this: %v", err)
+	}
+	unlock()
+	a.Cut()
+}
+
+// lockPipe holds the lock of a process's pipe, with a splice that waits, and returns once the process waits for that.
+func lockPipe(t *testing.T, pid, fd int) (unlock func()) {
+	pipe, errPipe := unix.Open(fmt.Sprintf("/proc/%d/fd/%d", pid, fd), unix.O_WRONLY|unix.O_CLOEXEC, 0)
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	must(t, errors.Join(errPipe, err))
+	spliced := make(chan error, 1)
+	go func() {
+		spliced <- helper.OnOwnThread(func() error {
+			err := unix.PthreadSigmask(unix.SIG_BLOCK, &unix.Sigset_t{Val: [16]uint64{^uint64(0)}}, nil) // A signal would free the lock.
+			if err == nil {
+				_, err = unix.Splice(pair[0], nil, pipe, nil, 1, 0)
+			}
+			return err
+		})
+	}()
+	unlock = sync.OnceFunc(func() {
+		must(t, errors.Join(unix.Shutdown(pair[1], unix.SHUT_WR), <-spliced, unix.Close(pipe), unix.Close(pair[0]), unix.Close(pair[1])))
+	})
+	t.Cleanup(unlock)
+	for began := time.Now(); time.Since(began) < enginetest.Timeout; time.Sleep(time.Millisecond) {
+		if call, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", pid)); bytes.HasPrefix(call, fmt.Append(nil, unix.SYS_FCNTL, " ")) {
+			return unlock
+		}
+	}
+	t.Fatal("the process does not wait for its pipe")
+	return nil
 }
