@@ -19,3 +19,5 @@
 **More calls.** `preadv`, `preadv2`, `pwritev2`, `sendmmsg` and `recvmmsg` are now carried on by the same sequel, as is a transfer that a filter only shows to a debugger. `preadv2`, `pwritev2` and `splice` no longer fail on a socket with a timeout. Older kernels leave the interruption of `recvmmsg` as the socket's error, which the stop takes away; 7.3 leaves none, so no test has run that. `TestACutEndsNoRareTransferEarly` covers the rest.
 
 **What stays.** A rest that a filter refuses can be made only while a tracer suspends that filter, and it may block for ever. `splice` and `copy_file_range` have their length in a register that the sequel's record lacks, and may return short by contract.
+
+**A third look** broke `recvmmsg` with a timeout. The kernel looks at that only after each message, and the rest started it again when the next one came. So a call that should have returned with that message waited for another, perhaps for ever. The time that is left is known only as of the last message, so such a call now returns its count at the cut, as it did in the last release and as its caller must expect. `TestACutProlongsNoReceiptOfMessagesPastItsTimeout` hung without that.

@@ -53,6 +53,19 @@ static void receive_messages(void) {
 	}
 }
 
+// The call is over at the latest with the first message after its timeout.
+static void receive_for_a_time(void) {
+	CHECK(socketpair(AF_UNIX, SOCK_DGRAM, 0, ends) == 0 && write(ends[1], &(int){7}, sizeof(int)) > 0);
+	pid_t child = fork();
+	if (!child) {
+		int n = recvmmsg(ends[0], messages, 3, 0, &(struct timespec){1});
+		CHECK(n == 2 || (n == 1 && read(ends[0], &numbers[1], sizeof(int)) > 0));
+		_exit(numbers[0] != 7 || numbers[1] != 8);
+	}
+	interrupt(child);
+	CHECK(sleep(1) == 0 && write(ends[1], &(int){8}, sizeof(int)) > 0);
+}
+
 // A socket with a timeout makes the kernel fail a call that it would otherwise restart.
 static void wait_in(const char *call) {
 	int sink[2];
@@ -72,6 +85,7 @@ int main(int argc, char **argv) {
 	if (!strcmp(argv[1], "pwritev2")) write_vectors();
 	else if (!strcmp(argv[1], "sendmmsg")) send_messages();
 	else if (!strcmp(argv[1], "recvmmsg")) receive_messages();
+	else if (!strcmp(argv[1], "timed")) receive_for_a_time();
 	else wait_in(argv[1]);
 	CHECK(wait(&status) > 0 && status == 0);
 }

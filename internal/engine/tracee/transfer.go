@@ -80,20 +80,20 @@ func (t *Thread) finishTransfer() error {
 	}
 	nr, _ := splitCall(&t.Regs)
 	r := &rest{transfer: transfers[nr], nr: nr, args: [4]uint64{t.Regs.Rdi, t.Regs.Rsi, t.Regs.Rdx, t.Regs.R10}}
-	if t.wouldNotWait(nr) || !r.skip(t.Process, t.Regs.Rax) || !r.wouldHaveFinished(t.Process) {
+	if !r.skip(t.Process, t.Regs.Rax) || !r.wouldHaveFinished(t.Process) || t.mayEndShort(nr) {
 		return nil
 	}
 	return t.enterSequel(r)
 }
 
-// wouldNotWait reports whether the last two arguments of a call, which its rest inherits, have made it return.
-func (t *Thread) wouldNotWait(nr uint32) bool {
+// mayEndShort reports whether the last two arguments of a call, which its rest would inherit, let it return early.
+func (t *Thread) mayEndShort(nr uint32) bool {
 	switch nr {
 	case unix.SYS_PREADV2, unix.SYS_PWRITEV2:
 		return t.Regs.R9&unix.RWF_NOWAIT != 0
 	case unix.SYS_RECVMMSG:
-		left, limited := t.timespec(t.Regs.R8)
-		return limited && left == 0
+		// Only a message ends it after its timeout. The rest would start that again, and might wait for one more for ever.
+		return t.Regs.R8 != 0
 	}
 	return false
 }
