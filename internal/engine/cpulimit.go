@@ -11,7 +11,6 @@ import (
 
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/engine/tracee"
-	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // The kernel holds RLIMIT_CPU against a clock that a restore starts at zero. A lower limit would
@@ -20,33 +19,49 @@ import (
 // noProcessorLimit stands for any that no process will reach.
 const noProcessorLimit = 1 << 32 * time.Second
 
-// A processorLimit is that of one process, by the host's id and start time.
+// A processorLimit is the one that a process had at its last restore, and the time that counted against it then.
 type processorLimit struct {
-	pid, start       int
-	past, soft, hard time.Duration
-	warnAt           time.Duration
+	Pid              int
+	Start            uint64
+	Past, Soft, Hard time.Duration
+}
+
+// stands reports whether a process that has used own since, and now has these limits, has set no other. It may have
+// worked that out from a clock that lacks the past. The kernel moves the soft limit on with each warning that it gives.
+func (l *processorLimit) stands(soft, hard, own time.Duration) bool {
+	return hard == l.Hard && (soft == l.Soft || soft > l.Soft && soft <= own+2*time.Second)
+}
+
+// A processorWatch holds a process to its limit. It knows it by the host's id and start time.
+type processorWatch struct {
+	processorLimit
+	pid, start int
+	warnAt     time.Duration
 }
 
 // watchProcessorLimits does so for the restored processes that have such a limit.
 func (t *Tree) watchProcessorLimits(s *state, procs map[int]*tracee.Process) {
-	past := map[int]time.Duration{}
-	for _, h := range t.starts.Histories() {
-		past[h.Pid] = time.Duration(h.Used[0]+h.Used[1]) * sandbox.Tick
+	earlier := map[int]processorLimit{}
+	for _, l := range s.Limited {
+		earlier[l.Pid] = l
 	}
 	for _, p := range s.Tasks.Processes {
-		if past[p.Pid] == 0 || len(p.Threads) == 0 || len(p.Limits) == 0 || p.Limits[unix.RLIMIT_CPU].Cur == unix.RLIM_INFINITY {
+		if p.Past == nil || len(p.Threads) == 0 || len(p.Limits) == 0 || p.Limits[unix.RLIMIT_CPU].Cur == unix.RLIM_INFINITY {
 			continue
 		}
-		w := processorLimit{pid: procs[p.Pid].Tgid, past: past[p.Pid]}
-		if stat, err := tracee.ReadStat(w.pid); err == nil {
-			w.soft, w.hard = readProcessorLimit(w.pid)
-			w.start, w.warnAt = stat.Start, w.soft
-			go t.watchProcessorLimit(w)
+		l, pid := processorLimit{Pid: p.Pid, Start: p.Start, Past: p.Past.Process.Total}, procs[p.Pid].Tgid
+		l.Soft, l.Hard = readProcessorLimit(pid)
+		if old := earlier[p.Pid]; old.Start == p.Start && old.stands(l.Soft, l.Hard, l.Past) {
+			l.Past += old.Past
+		}
+		if stat, err := tracee.ReadStat(pid); err == nil {
+			t.limited = append(t.limited, l)
+			go t.watchProcessorLimit(processorWatch{l, pid, stat.Start, l.Soft})
 		}
 	}
 }
 
-func (t *Tree) watchProcessorLimit(w processorLimit) {
+func (t *Tree) watchProcessorLimit(w processorWatch) {
 	const soonest, latest = 50 * time.Millisecond, time.Minute
 	for {
 		select {
@@ -63,8 +78,8 @@ func (t *Tree) watchProcessorLimit(w processorLimit) {
 }
 
 // enforce warns the process each second from its soft limit on, and kills it at the hard one. It returns the processor time until the next of those.
-// The watch ends if the process sets other limits, which it may have worked out from a clock that lacks the past.
-func (w *processorLimit) enforce() (left time.Duration, watched bool) {
+// The watch ends if the process sets other limits.
+func (w *processorWatch) enforce() (left time.Duration, watched bool) {
 	const schedulerTime = 2
 	var clock unix.Timespec
 	soft, hard := readProcessorLimit(w.pid)
@@ -72,15 +87,13 @@ func (w *processorLimit) enforce() (left time.Duration, watched bool) {
 		return 0, false
 	}
 	own := time.Duration(clock.Nano())
-	if soft > w.soft && soft <= own+2*time.Second { // The kernel gives the warnings now, and moves the soft limit on with each.
-		w.soft, w.warnAt = soft, noProcessorLimit
-	} else if soft != w.soft {
+	if stat, err := tracee.ReadStat(w.pid); err != nil || stat.Start != w.start || !w.stands(soft, hard, own) {
 		return 0, false
 	}
-	if stat, err := tracee.ReadStat(w.pid); err != nil || stat.Start != w.start || hard != w.hard {
-		return 0, false
+	if soft > w.Soft { // The kernel gives the warnings now.
+		w.Soft, w.warnAt = soft, noProcessorLimit
 	}
-	used := w.past + own
+	used := w.Past + own
 	if used >= hard {
 		_ = unix.Kill(w.pid, unix.SIGKILL) // It may have ended.
 		return 0, false

@@ -358,7 +358,7 @@ func (c *cutter) capture(p *pause, k *capture) error {
 	k.Monotonic, k.Boottime = c.config.Sandbox.Clocks()
 	k.Wall = time.Duration(time.Now().UnixNano())
 	k.rest.note(p.Group)
-	k.Histories = c.starts.Histories()
+	k.Histories, k.Limited = c.starts.Histories(), c.limited
 	k.Numbers, k.BootID = c.config.Sandbox.Devices(), c.config.Sandbox.BootID()
 	return err
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/stet-run/stet/internal/engine/enginetest"
 )
 
@@ -18,6 +20,19 @@ func TestKnownSomeOrdinaryStatesAreNotSaved(t *testing.T) {
 	t.Parallel()
 	for _, story := range []string{"table", "stranger"} {
 		t.Run(story, func(t *testing.T) { enginetest.RunC(t, "testdata/known.c", story) })
+	}
+}
+
+func TestKnownProcessorLimitStartsAfresh(t *testing.T) {
+	a := enginetest.New(t)
+	out := a.StartC("testdata/known.c", "limit")
+	out.Expect("ready\n")
+	a.Move()
+	a.Detach() // As when its worker restarts.
+	a.Attach()
+	out.Send("\n")
+	if code := out.Wait(); code != 128+int(unix.SIGKILL) {
+		t.Errorf("it has outlived its limit, and ended with code %d", code)
 	}
 }
 

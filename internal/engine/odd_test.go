@@ -34,6 +34,11 @@ func TestACutEndsNoRareTransferEarly(t *testing.T) {
 	runStories(t, "testdata/transfers.c", "pwritev2", "sendmmsg", "recvmmsg", "preadv2", "splice")
 }
 
+func TestACutProlongsNoReceiptOfMessagesPastItsTimeout(t *testing.T) {
+	needKernel(t)
+	runStories(t, "testdata/transfers.c", "timed")
+}
+
 func TestWhatACutAcceptsOfAThreadIsRestored(t *testing.T) {
 	needKernel(t)
 	runStories(t, "testdata/quirks.c", "exit_signal", "base", "selector", "full_queue", "cramped_vfork", "annex")
@@ -42,4 +47,9 @@ func TestWhatACutAcceptsOfAThreadIsRestored(t *testing.T) {
 func TestALimitOnProcessorTimeCountsTheTimeBeforeARestore(t *testing.T) {
 	needKernel(t)
 	runStories(t, "testdata/quirks.c", "processor_limit")
+}
+
+func TestALimitOnProcessorTimeCountsNoTimeThatItsProgramCouldNotSee(t *testing.T) {
+	needKernel(t)
+	runStories(t, "testdata/quirks.c", "later_limit")
 }

@@ -32,8 +32,9 @@ type state struct {
 	Numbers             sandbox.Devices
 	BootID              string `cbor:",omitempty"` // A sandbox with another is a fork's.
 	Sessions            []slot
-	// Histories are as the last restore left them. Tasks has the processor time since.
+	// Histories and Limited are as the last restore left them. Tasks has the processor time since.
 	Histories []procstat.History `cbor:",omitempty"`
+	Limited   []processorLimit   `cbor:",omitempty"`
 
 	Tasks       *task.State
 	Memory      *memory.State

@@ -64,6 +64,7 @@ type Tree struct {
 	cuts      int // Counts the attempts.
 	waste     waste
 	finder    fileref.Finder
+	limited   []processorLimit // Those that the restore found.
 
 	tracing  chan struct{}         // Holds a token while any thread of the actor is traced.
 	roster   tracee.Roster         // Belongs to whoever has the token.

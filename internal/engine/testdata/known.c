@@ -1,4 +1,4 @@
-// Each story is a known issue: an ordinary state that is refused, or a transfer that a cut shortens.
+// Each story is a known issue: an ordinary state that is refused, a transfer that a cut shortens, or a limit that is forgotten.
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/ptrace.h>
@@ -45,9 +45,17 @@ static void sockets(void) {
 	for (;;) pause();
 }
 
+static void limit(void) {
+	CHECK(setrlimit(RLIMIT_CPU, &(struct rlimit){2, 2}) == 0);
+	while (clock() < 1.5 * CLOCKS_PER_SEC) {}
+	CHECK(dprintf(1, "ready\n") > 0 && getchar() == '\n');
+	while (clock() < 3 * CLOCKS_PER_SEC) {}
+}
+
 int main(int argc, char **argv) {
 	static atomic_int unshared;
 	if (!strcmp(argv[1], "filter")) return transfer(), 0;
+	if (!strcmp(argv[1], "limit")) return limit(), 0;
 	if (!strcmp(argv[1], "stranger")) { // As under strace -f su.
 		if (!fork()) _exit(ptrace(PTRACE_TRACEME, 0, 0, 0) || setuid(1) || raise(SIGUSR1));
 		CHECK(wait(0) > 0);

@@ -110,9 +110,25 @@ static void processor_limit(void) {
 	nap();
 }
 
+// own_time is processor time as a program without a known C library reads it, which a restore starts afresh.
+static double own_time(void) {
+	struct timespec t;
+	CHECK(syscall(SYS_clock_gettime, CLOCK_PROCESS_CPUTIME_ID, &t) == 0);
+	return t.tv_sec + t.tv_nsec / 1e9;
+}
+
+// It gives its next task a second or two, and uses hardly any of that.
+static void later_limit(void) {
+	while (own_time() < 2.1) {}
+	checkpoint();
+	rlim_t seconds = own_time() + 2;
+	CHECK(setrlimit(RLIMIT_CPU, &(struct rlimit){seconds, seconds}) == 0);
+	for (int i = 0; i < 2; i++) checkpoint();
+}
+
 int main(int argc, char **argv) {
 	CHECK(pipe(ends) == 0);
 #define STORY(name) if (!strcmp(argv[1], #name)) return name(), 0;
-	STORY(exit_signal) STORY(base) STORY(selector) STORY(full_queue) STORY(cramped_vfork) STORY(annex) STORY(processor_limit)
+	STORY(exit_signal) STORY(base) STORY(selector) STORY(full_queue) STORY(cramped_vfork) STORY(annex) STORY(processor_limit) STORY(later_limit)
 	return 1;
 }
