@@ -9,3 +9,5 @@
 **Not done.** An errand that is killed with the worker puts nothing back: no process is left that knows the queue. A sleeper that the stop left alone still wakes at its own timeout.
 
 **Tests.** `TestShieldLastsAsLongAsASlowErrand` and `TestKeeperFinishesWithoutItsCaller`. They replace `TestKnownASlowErrandOutlastsTheShield`, which had no errand and demanded ten seconds.
+
+**Attempt to break it.** A reading found nothing. The keeper closes its copy before it replies, so no later stop inherits it, and every tracer of the deputy waits for the one whose connection that is.

@@ -14,10 +14,12 @@
 
 **Attempt to break it.** A second look only read the change and ran its tests again, and found nothing.
 
-`TestKnownACutShortensSomeTransfers` shows the short count under such a filter, and that of `pwritev2`. The two remainders during a load have no test.
+`TestKnownACutShortensSomeTransfers` shows the short count under such a filter. The two remainders during a load have no test.
 
 **More calls.** `preadv`, `preadv2`, `pwritev2`, `sendmmsg` and `recvmmsg` are now carried on by the same sequel, as is a transfer that a filter only shows to a debugger. `preadv2`, `pwritev2` and `splice` no longer fail on a socket with a timeout. Older kernels leave the interruption of `recvmmsg` as the socket's error, which the stop takes away; 7.3 leaves none, so no test has run that. `TestACutEndsNoRareTransferEarly` covers the rest.
 
 **What stays.** A rest that a filter refuses can be made only while a tracer suspends that filter, and it may block for ever. `splice` and `copy_file_range` have their length in a register that the sequel's record lacks, and may return short by contract.
 
 **A third look** broke `recvmmsg` with a timeout. The kernel looks at that only after each message, and the rest started it again when the next one came. So a call that should have returned with that message waited for another, perhaps for ever. The time that is left is known only as of the last message, so such a call now returns its count at the cut, as it did in the last release and as its caller must expect. `TestACutProlongsNoReceiptOfMessagesPastItsTimeout` hung without that.
+
+These held through cuts and moves: `recvmmsg` on UDP with and without `MSG_WAITFORONE`, `sendmmsg` on TCP, with a send timeout and to a peer that closes, `splice` in both directions until its socket's timeout, and `preadv` and `preadv2` of `/dev/zero`.

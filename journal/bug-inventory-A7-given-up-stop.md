@@ -19,3 +19,5 @@
 **The fence.** After a freeze the watchdog now traces each thread whose call has no timeout for a moment, and has that call restart. It does so beside its loop, and a thaw waits for it for 100 ms at most, never past a deadline. `TestAFenceFailsNoWaitWithoutATimeout` checks it. A wait with a timeout still fails: the freeze destroys what was left of that, and starting it again would make the timers of every event loop late, where they now only repeat the call. Reading it first would delay the freeze.
 
 **A killed deputy** cannot be mended. The interrupt has made the call fail before the tracer can change its registers, and the kernel lets the thread go the moment that the tracer dies. No second tracer can be attached to take over.
+
+**Attempt to break the fence's mending.** It held through eight freezes, with cuts and restores between them, of 140 threads in `epoll_wait`, `epoll_pwait`, `epoll_pwait2`, `sigwaitinfo`, `semop` and `poll`. A stopped job stayed stopped, and a signal that came during a freeze still ended its wait. Those threads took 7 to 73 ms, so a thaw that follows at once can come before several hundred are mended. The rest then fail as before.

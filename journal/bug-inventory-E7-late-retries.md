@@ -11,3 +11,5 @@
 **Not done.** After minutes of long pauses that failed for another reason, such as a disk that did not flush, the next still waits for a hundred times the last pause.
 
 **Tests.** `TestLongFailedPausesPutOffNoRoutineCutForLongerThanTheyWarrant` and `TestAThreadThatWasLongLateIsSoonFoundToBeBack`. `TestFailedCutsStopAnActorForAtMostAFiftiethOfItsTime` demanded the 75 s: it now allows the four pauses, and no longer counts one that begins after its ten minutes.
+
+**Attempt to break it.** A reading found no way for a probe or the bound to put off a cut for longer than before. It led to [another bug](bug-stop-limit-outlasts-checkpoint.md).

@@ -11,3 +11,5 @@
 **Test.** `TestALimitOnProcessorTimeCountsTheTimeBeforeARestore`.
 
 **Attempt to break it.** A process that reads its clock by a system call, and after a restore gave its next task two seconds by that clock, was killed at its second restore: all of its past was held against the new limit. A generation now records the limit that each process had at its last restore. Older time counts only while that one stands. `TestALimitOnProcessorTimeCountsNoTimeThatItsProgramCouldNotSee` failed without it. A process that sets the very same limit again is taken to have kept it.
+
+Python under `ulimit -t 3` was killed after 3 s in all, through 35 failovers.

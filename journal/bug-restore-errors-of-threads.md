@@ -13,3 +13,5 @@
 **Tests.** `TestWhatACutAcceptsOfAThreadIsRestored` failed for the first three; 7.3 refuses the last. `TestAPolicyThatTheHostLacksFailsNoRestore`. Nothing tests `oom_score_adj`.
 
 **Left.** These depend on the host, so another worker can succeed: on 6.12 a pid above its `pid_max`, secure bits that its kernel lacks, Yama's stricter modes for a debugger, and filters that fit only beside a shorter one of the sandbox.
+
+**Attempt to break it.** A `vfork` that waits with no descriptor, signal or file size left under its limits was restored, and kept them.
