@@ -36,3 +36,8 @@ A server that answers 200 and closes without reading a large body now gives curl
 A third look sent uploads with curl in HTTP/1.0 and 1.1, and 1,600 mixed requests on eight kept connections, half with `Expect`. No reply was wrong.
 Nine requests failed openly on a connection that had closed, in the run whose server refused bodies without reading them or announcing a close. Without such refusals none failed.
 Curl in HTTP/1.0 with `Expect` gets no 100, and its body did not arrive after an early 202.
+
+**A tunnel for each client used up the gateway's ports.** The gateway closed five tunnels of six first, and each then kept its port for a minute. So some 570 new clients a second would leave none for a worker, whichever actor they were for.
+With a range of 3,000 ports, requests stood still for 52 s. A caller now leaves the closing to the node that it has called, for up to 5 s; that also holds for a worker's calls to egress nodes.
+In the same run the longest request then took 66 ms, and the gateway kept no port. Descriptors and memory came back to where they were. `TestACallerKeepsNoPortOnceItsStreamHasEnded` failed before.
+A reset in place of the close would be simpler, but could lose the last frame, and with it an orderly end.

@@ -94,13 +94,14 @@ func Run(ctx context.Context, end End, conn net.Conn, silence time.Duration) err
 	<-s.ctx.Done()
 	err := context.Cause(s.ctx)
 	_ = conn.SetWriteDeadline(time.Now().Add(lastWords)) // A conn that is closed fails the write too.
+	told := errors.Is(err, errFinished)
 	switch {
 	case errors.Is(err, ErrReset):
-		_ = s.write(kindReset, 0, nil) // A peer that misses it finds the stream gone.
+		told = s.write(kindReset, 0, nil) == nil // A peer that misses it finds the stream gone.
 	case errors.Is(err, ErrPaused):
 		_ = s.write(kindPause, 0, nil) // A peer that misses it waits less long.
 	}
-	Innermost(conn).Close()
+	hangUp(conn, told)
 	s.parts.Wait()
 	s.ackTimer.Stop()
 	s.mu.Lock()

@@ -220,7 +220,7 @@ func (in Instance) upgrade(ctx context.Context, config *tls.Config, kind, name, 
 	case res.StatusCode != http.StatusSwitchingProtocols:
 		return nil, nil, fmt.Errorf("the worker answers %s", res.Status)
 	}
-	return WithBuffered(conn, r), res.Header, nil
+	return outgoing{WithBuffered(conn, r)}, res.Header, nil
 }
 
 // Accept takes over the connection of a request, and sends reply on it.
