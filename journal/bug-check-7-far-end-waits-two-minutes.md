@@ -10,6 +10,9 @@ The replacement's first connection would have ended it, but a node that is stopp
 
 **Cost.** A new request, `POST /dismiss`, to each egress node at each such start, off its path. A node of 3e6ac60 answers 404, and a worker of 3e6ac60 sends none.
 
-**What is left.** The two minutes remain if no replacement starts, or if the stopping node's name no longer leads to it. An egress node cannot read a head.
+**What is left.** The two minutes remain if no replacement starts, or if the stopping node's name no longer leads to it. An egress node cannot read a head. `TestKnownAFarEndWaitsTwoMinutesIfNoReplacementStarts` shows it.
+No byte is lost or wrong meanwhile, and a move has a target that fits, so it takes a second fault. Two fixes were thought through, and neither was built:
+- A shorter wait that the source keeps renewing. It would reset connections that a slow target now takes over, and would not cover the target's death or a planned restart.
+- A question to the controllers. They also give up on a worker that is only slow to restart, and that may still take its actors and their connections back.
 
 **Test.** `TestAReplacementEndsTheWaitOfAnEgressNode` in `internal/node/relay` fails without the fix.
