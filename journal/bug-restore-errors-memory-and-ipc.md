@@ -18,3 +18,6 @@ The error returns of the restore in `memory`, `shmem`, `sysv` and `volume` were 
 A host with a lower `vm.max_map_count` or a higher `vm.mmap_min_addr` fails a restore that another host can make.
 
 **Cuts that fail, so that nothing is acknowledged.** A memfd with a byte in the last page below 8 EiB; a detached segment too large for the worker's addresses; a vDSO made inaccessible; `MCL_FUTURE` within 1 MiB of `RLIMIT_MEMLOCK`. Only the last is refused by name.
+
+**Attempt to break it.** Someone who did not write it lowered `msgmax` below a queued message. Every cut then failed with `EINVAL`, because the kernel copies no message over that limit. The pause now lifts it for the copy,
+and `TestScenes/lowered_limits` failed without that. A worker that is killed in between leaves the limit lifted. By the code, a restore has raised `RLIMIT_MEMLOCK` to its hard limit before it asks, so no lock is lost between equal hosts.

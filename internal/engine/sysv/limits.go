@@ -1,6 +1,7 @@
 package sysv
 
 import (
+	"errors"
 	"fmt"
 	"os"
 
@@ -9,12 +10,12 @@ import (
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
-const queuesLimit = "fs/mqueue/queues_max"
+const queuesLimit, sizeLimit = "fs/mqueue/queues_max", "kernel/msgmax"
 
 // highest has the limits that are saved, by their files under /proc/sys, and the most that the kernel lets each be.
 // An object outlasts a limit that is lowered below it, so a restore makes objects under these.
 var highest = map[string]string{
-	"kernel/msgmax": "2147483647", "kernel/msgmnb": "2147483647", "kernel/sem": "2147483647 2147483647 2147483647 32768",
+	sizeLimit: "2147483647", "kernel/msgmnb": "2147483647", "kernel/sem": "2147483647 2147483647 2147483647 32768",
 	"fs/mqueue/msg_max": "65536", "fs/mqueue/msgsize_max": "16777216", queuesLimit: "2147483647",
 }
 
@@ -61,6 +62,18 @@ func (ns *namespace) limit(name string) (value int64, err error) {
 	}
 	_, err = fmt.Sscan(string(text), &value)
 	return value, err
+}
+
+// lifting calls f while such a limit is at its highest.
+func (ns *namespace) lifting(name string, f func() error) error {
+	was, err := ns.limit(name)
+	if err == nil {
+		err = ns.setLimit(name, highest[name])
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(f(), ns.setLimit(name, fmt.Sprint(was)))
 }
 
 // raiseLimit makes such a file hold at least need.

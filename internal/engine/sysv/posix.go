@@ -60,13 +60,10 @@ func WithUnlinked(sb *sandbox.Sandbox, init *tracee.Process, queues []*POSIXQueu
 	if len(queues) == 0 {
 		return open()
 	}
-	most, err := ns.limit(queuesLimit)
-	if err == nil {
-		err = ns.setLimit(queuesLimit, highest[queuesLimit])
-	}
-	if err != nil {
-		return err
-	}
+	return ns.lifting(queuesLimit, func() error { return ns.withUnlinked(queues, open) })
+}
+
+func (ns *namespace) withUnlinked(queues []*POSIXQueue, open func() error) error {
 	var unlinks []tracee.Call
 	for _, q := range queues {
 		// The limits may have been higher when it was made.
@@ -81,7 +78,7 @@ func WithUnlinked(sb *sandbox.Sandbox, init *tracee.Process, queues []*POSIXQueu
 	if err := open(); err != nil {
 		return err
 	}
-	return errors.Join(init.Run(unlinks...), ns.setLimit(queuesLimit, fmt.Sprint(most)))
+	return ns.procs[1].Run(unlinks...)
 }
 
 func (ns *namespace) savePOSIXQueues(st *State) error {

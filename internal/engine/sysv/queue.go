@@ -31,16 +31,25 @@ func (ns *namespace) saveQueues(st *State) error {
 		}
 		q := &Queue{Object: ns.object(id, status.perm), Capacity: status.capacity}
 		st.Queues = append(st.Queues, q)
-		buf := make([]byte, typeSize+status.bytes)
-		for i := range int(status.count) {
-			n, err := msgrcv(id, buf, i, msgCopy|unix.IPC_NOWAIT)
-			if err != nil {
-				return fmt.Errorf("copy from message queue %d: %w", id, err)
-			}
-			q.Messages = append(q.Messages, Message{int64(binary.NativeEndian.Uint64(buf)), bytes.Clone(buf[typeSize:][:n])})
+		save := func() error { return q.saveMessages(&status) }
+		err := save()
+		if errors.Is(err, unix.EINVAL) { // The kernel copies no message that is over the present limit.
+			err = ns.lifting(sizeLimit, save)
 		}
-		return nil
+		return err
 	})
+}
+
+func (q *Queue) saveMessages(status *queueStatus) error {
+	buf := make([]byte, typeSize+status.bytes)
+	for i := len(q.Messages); i < int(status.count); i++ {
+		n, err := msgrcv(q.ID, buf, i, msgCopy|unix.IPC_NOWAIT)
+		if err != nil {
+			return fmt.Errorf("copy from message queue %d: %w", q.ID, err)
+		}
+		q.Messages = append(q.Messages, Message{int64(binary.NativeEndian.Uint64(buf)), bytes.Clone(buf[typeSize:][:n])})
+	}
+	return nil
 }
 
 func (ns *namespace) restoreQueue(q *Queue) error {

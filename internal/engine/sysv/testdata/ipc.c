@@ -100,7 +100,7 @@ static int has_limit(const char *path, const char *value) {
 static void lowered_limits(void) {
 	static const char *limits[][2] = {
 		{"/proc/sys/kernel/msgmnb", "16\n"}, {"/proc/sys/kernel/sem", "1\t1\t1\t1\n"},
-		{"/proc/sys/fs/mqueue/queues_max", "1\n"}, {"/proc/sys/fs/mqueue/msg_max", "2\n"},
+		{"/proc/sys/fs/mqueue/queues_max", "1\n"}, {"/proc/sys/fs/mqueue/msg_max", "2\n"}, {"/proc/sys/kernel/msgmax", "8\n"},
 	};
 	struct { long type; char text[100]; } m = {1, "text"};
 	struct mq_attr a = {.mq_maxmsg = 2, .mq_msgsize = 16};
@@ -108,9 +108,9 @@ static void lowered_limits(void) {
 	mqd_t unlinked = mq_open("/gone", O_RDWR | O_CREAT, 0600, &a);
 	CHECK(!mq_unlink("/gone") && mq_open("/a", O_CREAT, 0600, &a) >= 0 && mq_open("/b", O_CREAT, 0600, NULL) >= 0);
 	CHECK(!msgsnd(queue, &m, 100, 0) && !semop(sets[1], &(struct sembuf){4, 3, SEM_UNDO}, 1) && !mq_send(unlinked, "", 1, 0));
-	for (int i = 0; i < 4; i++) set_limit(limits[i][0], limits[i][1]);
+	for (int i = 0; i < 5; i++) set_limit(limits[i][0], limits[i][1]);
 	checkpoint();
-	for (int i = 0; i < 4; i++) CHECK(has_limit(limits[i][0], limits[i][1]));
+	for (int i = 0; i < 5; i++) CHECK(has_limit(limits[i][0], limits[i][1]));
 	CHECK(msgrcv(queue, &m, 100, 0, IPC_NOWAIT) == 100 && semctl(sets[1], 4, GETVAL) == 3 && mq_receive(unlinked, m.text, 16, 0) == 1);
 }
 
