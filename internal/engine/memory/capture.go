@@ -381,7 +381,7 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 	}
 	t, state, live := c.tracker, &State{VDSO: vdso}, map[*space]bool{}
 	t.attempts = attempts{}
-	state.Extra, state.Excess = c.has.Extra, extraInUse(c.has)+t.freed.shared
+	state.noteRoom(c.has, t.freed.shared)
 	c.numberLineages()
 	var names []string
 	for _, pt := range c.parts {

@@ -48,6 +48,7 @@ type Rebuild struct {
 	bequests map[int][]*bequest
 	shares   []share // in the order of the saved address spaces
 	waste    uint64  // at most the bytes that are loaded more than once
+	spared   uint64  // the bytes of saved pages that are not loaded, because they are shared
 }
 
 // A bequest is what a process does before one fork.
@@ -94,7 +95,9 @@ func (t *Tracker) Rebuild(ctx context.Context, state *State, site Site, lineage 
 	tree.assign(b.views, patterns)
 	b.planBequests(tree)
 	for _, p := range patterns {
+		r := tree.route(p.holdings)
 		b.waste += tree.waste(p) + p.untold
+		b.spared += uint64(len(r.heirs)-len(r.loads)) * p.size
 	}
 	// Huge pages would fill the gaps between shared pages. Each process gets its own setting later.
 	return b, site.Init.Run(tracee.NewCall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 1))

@@ -19,7 +19,7 @@ import (
 const (
 	// A cut may hold leastFreed of them, which the kernel's count can be out by. It may
 	// hold one part in freedShare of the private memory if the limit leaves ample room for that.
-	leastFreed, freedShare = 16 << 20, 16
+	leastFreed, freedShare = countLag, 16
 	// Fewer than half of that are dropped for only one part in dropShare of the time.
 	dropShare = 50
 	// What it takes one goroutine to look through memory, and to drop it.

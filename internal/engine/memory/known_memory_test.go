@@ -11,10 +11,22 @@ import (
 
 // Each of its forks gets its own copy of all that was moved before it, and a restore no more than doubles a limit.
 func TestKnownARestoreNeedsOverTwiceTheLimit(t *testing.T) {
-	a, _ := startWasteful(t, 224<<20, "moves", "5")
+	a, _ := startWasteful(t, 224<<20, "shuffles", "5")
 	a.Cut()
 	a.Failover()
 	expectNoKills(t, a)
+}
+
+// The addition is not tied to the pages that it was for, and a lower limit would kill an actor that has filled it.
+func TestKnownAnActorCanSpendWhatARestoreAddsToItsLimit(t *testing.T) {
+	const limit = 136 << 20
+	a, out := startWasteful(t, limit, "freed")
+	a.Move()
+	out.Send("0\n")
+	out.Expect("small\n")
+	if a.Run("sh", "-c", "python3 -c 'b\"x\" * (150 << 20)' && echo filled; true") == "filled\n" {
+		t.Errorf("it has filled 150 MiB with new pages, under a limit of %d", limit>>20)
+	}
 }
 
 // That takes 40 to 70 ms a GiB on four processors.

@@ -82,28 +82,42 @@ func dropUnshared(ctx context.Context, parcels []parcel, contested page.Ranges) 
 }
 
 // stack puts each parcel in the first layer where no larger one of its process has a page in its way.
+// Those that several processes have in the same place stay together, for only one layer's pages can be shared.
 func stack(s stock, parcels []parcel, contested page.Ranges) (layers []layer) {
-	slices.SortStableFunc(parcels, func(p, q parcel) int {
-		return cmp.Or(cmp.Compare(p.space, q.space), cmp.Compare(q.span().Len(), p.span().Len()))
-	})
 	type place struct{ space, layer int }
 	covered, needed := map[place]page.Ranges{}, map[place]page.Ranges{} // within contested
+	for _, alike := range groupAlike(parcels) {
+		n, span := 0, contested.Intersect(page.Ranges{alike[0].origin()})
+		for slices.ContainsFunc(alike, func(p parcel) bool { return len(needed[place{p.space, n}].Intersect(span)) > 0 }) {
+			n++
+		}
+		if n == len(layers) {
+			layers = append(layers, layer{stock: s})
+		}
+		for _, p := range alike {
+			if at := (place{p.space, n}); len(span) > 0 {
+				p.inner = len(covered[at].Intersect(span)) > 0
+				covered[at], needed[at] = covered[at].Union(span), needed[at].Union(span.Intersect(p.pages))
+			}
+			layers[n].parcels = append(layers[n].parcels, p)
+		}
+	}
+	return layers
+}
+
+// groupAlike groups the parcels that have pages by their addresses and origin, largest first.
+func groupAlike(parcels []parcel) (groups [][]parcel) {
+	index := map[[2]page.Range]int{}
 	for _, p := range parcels {
 		if len(p.pages) == 0 {
 			continue
 		}
-		at, span := place{p.space, 0}, contested.Intersect(page.Ranges{p.origin()})
-		for len(needed[at].Intersect(span)) > 0 {
-			at.layer++
+		key := [2]page.Range{p.span(), p.origin()}
+		if _, ok := index[key]; !ok {
+			index[key], groups = len(groups), append(groups, nil)
 		}
-		if len(span) > 0 {
-			p.inner = len(covered[at].Intersect(span)) > 0
-			covered[at], needed[at] = covered[at].Union(span), needed[at].Union(span.Intersect(p.pages))
-		}
-		if at.layer == len(layers) {
-			layers = append(layers, layer{stock: s})
-		}
-		layers[at.layer].parcels = append(layers[at.layer].parcels, p)
+		groups[index[key]] = append(groups[index[key]], p)
 	}
-	return layers
+	slices.SortStableFunc(groups, func(g, h []parcel) int { return cmp.Compare(h[0].span().Len(), g[0].span().Len()) })
+	return groups
 }

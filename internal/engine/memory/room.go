@@ -7,16 +7,38 @@ import "github.com/stet-run/stet/internal/host/cgroup"
 
 // Extra returns the bytes that the restored actor is due beyond its limit.
 func (b *Rebuild) Extra() int64 {
-	need := b.state.Excess + int64(b.waste)
+	s := b.state
+	// Pages that are equal by chance, or since an earlier restore, count as waste and yet were apart before.
+	need := s.Excess + min(int64(b.waste), b.growth())
 	if need < worthArranging {
 		need = 0
 	}
-	return max(b.state.Extra, need)
+	// What was added before was for private pages, and goes when they do.
+	return max(need, min(s.Extra, s.Private))
 }
 
-// extraInUse returns at most how much of its extra memory an actor needs for what it has.
-func extraInUse(has cgroup.Resident) int64 {
+// growth returns at most how much more private memory the restored actor has than it had at the cut.
+func (b *Rebuild) growth() int64 {
+	if b.waste == 0 {
+		return 0
+	}
+	var size uint64
+	for i := range b.state.Spaces {
+		size += b.Source.Space(b.state.Spaces[i].Space).Present().Len()
+	}
+	return max(0, int64(size-b.spared)-b.state.Private+countLag)
+}
+
+// countLag is how far the kernel's count of an actor's pages can be out.
+const countLag = 16 << 20
+
+// noteRoom records what the next restore must know of the actor's memory, of which forks share so many freed bytes.
+func (s *State) noteRoom(has cgroup.Resident, freed int64) {
 	const kernels, tableShare = 16 << 20, 64 // for what the kernel holds on its behalf
 	pages := has.Private + has.Shared
-	return min(has.Extra, max(0, pages+pages/tableShare+kernels-(has.Limit-has.Extra)))
+	inUse := min(has.Extra, max(0, pages+pages/tableShare+kernels-(has.Limit-has.Extra)))
+	s.Extra, s.Excess, s.Private = has.Extra, inUse+freed, max(0, has.Private-has.Freed)
 }
+
+// NeedsFormat4 reports whether the actor may not fit in its plain limit, which is all that an earlier engine would give it.
+func (s *State) NeedsFormat4() bool { return s.Extra > 0 && s.Excess > 0 }

@@ -1,6 +1,7 @@
 package memory_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/prometheus/procfs"
@@ -77,6 +78,56 @@ func TestARestoredActorHasTheRoomThatItHad(t *testing.T) {
 				t.Errorf("its limit has more than doubled")
 			}
 		})
+	}
+}
+
+// Each buffer takes one more copy, and not one for each later fork, which would be over twice the limit.
+func TestBuffersThatMovedBetweenManyForksAreRestored(t *testing.T) {
+	t.Parallel()
+	a, out := startWasteful(t, 224<<20, "moves", "5")
+	a.Move()
+	out.Send("1\n")
+	out.Expect("filled\n")
+	expectNoKills(t, a)
+}
+
+func TestARestoreThatTakesNoMoreMemoryAddsLittleToTheLimit(t *testing.T) {
+	for _, what := range []string{"grows", "alike"} {
+		t.Run(what, func(t *testing.T) {
+			t.Parallel()
+			a, _ := startWasteful(t, 512<<20, what)
+			const most = 40 << 20 // A restore allows 16 MiB for the kernel's count, which may be out the other way.
+			if a.Move(); extraMemory(t, a) > most {
+				t.Errorf("its limit has risen by %d MiB", extraMemory(t, a)>>20)
+			}
+		})
+	}
+}
+
+func TestARaisedLimitEndsWithThePagesThatItWasFor(t *testing.T) {
+	t.Parallel()
+	a, out := startWasteful(t, 512<<20, "freed")
+	a.Move()
+	raised := extraMemory(t, a)
+	out.Send("0\n")
+	out.Expect("small\n")
+	if a.Move(); extraMemory(t, a) >= raised/2 {
+		t.Errorf("its limit had risen by %d MiB, and keeps %d", raised>>20, extraMemory(t, a)>>20)
+	}
+}
+
+// A worker of the release before would restore it within the plain limit.
+func TestOnlyAnActorThatUsesARaisedLimitNeedsThisRelease(t *testing.T) {
+	t.Parallel()
+	a, out := startWasteful(t, 192<<20, "freed")
+	needs := func() bool { return slices.Contains(a.Cut().Needs.VDSO, "stet_format_4") }
+	if a.Move(); needs() {
+		t.Error("it needs this release within its limit")
+	}
+	out.Send("112\n")
+	out.Expect("filled\n")
+	if !needs() {
+		t.Error("it does not need this release beyond its limit")
 	}
 }
 

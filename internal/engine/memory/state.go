@@ -15,6 +15,8 @@ type State struct {
 	// Extra is what restores had added to the actor's limit on memory. Excess is what the next needs beyond that limit even if it
 	// shares every page again: the part of Extra that may have been in use, and the freed pages that stayed because forks share them.
 	Extra, Excess int64 `cbor:",omitempty"`
+	// Private is the bytes of its private pages that the kernel could not take, by the kernel's count. Earlier releases left it zero.
+	Private int64 `cbor:",omitempty"`
 }
 
 // An AddressSpace is everything that processes share under CLONE_VM.
