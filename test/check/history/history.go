@@ -108,8 +108,8 @@ type Reply struct {
 	Request, Took uint64
 	// Twice is the last request that reached it a second time, or 0.
 	Twice uint64 `json:",omitempty"`
-	// Interrupted counts its calls that failed with EINTR or were cut short, though it handles no signal.
-	Interrupted uint64 `json:",omitempty"`
+	// Interrupted counts its calls that failed with EINTR, though it handles no signal, and Shortened its transfers that ended early.
+	Interrupted, Shortened uint64 `json:",omitempty"`
 }
 
 // A Log is a read of the program's output, in which each write has a line with its count.

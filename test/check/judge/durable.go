@@ -176,13 +176,20 @@ func (s *subject) survive(saved map[uint64]uint64, p Promise) {
 }
 
 // cutsAreWhole requires that the program, which compares all its state in each new epoch, never complains.
-// Only the death of a tracer may interrupt one of its calls.
+// Only the death of a tracer may interrupt one of its calls. The kernel also ends a transfer when it freezes a node that is paused or fenced.
 func (s *subject) cutsAreWhole() {
 	var before history.Reply
 	for _, r := range s.Replies {
-		if since := (history.Span{Start: before.Start - lease, End: r.End}); r.Interrupted > before.Interrupted {
-			s.require(slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool { return f.Kind == history.Tracer && f.Overlaps(since) }),
-				Whole, r.End, "a call failed with EINTR, or was cut short, in epoch %d", r.Epoch)
+		between := history.Span{Start: before.Start, End: r.End}
+		untraced := func() bool {
+			since := history.Span{Start: between.Start - lease, End: between.End}
+			return slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool { return f.Kind == history.Tracer && f.Overlaps(since) })
+		}
+		if r.Interrupted > before.Interrupted {
+			s.require(untraced(), Whole, r.End, "a call failed with EINTR in epoch %d", r.Epoch)
+		}
+		if r.Shortened > before.Shortened {
+			s.require(untraced() || s.mayFreeze(between), Whole, r.End, "a transfer was cut short in epoch %d", r.Epoch)
 		}
 		before = r
 	}

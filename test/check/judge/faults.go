@@ -160,3 +160,17 @@ func (t *trial) able(at time.Duration) bool {
 	gateways, all := t.spared(gateway, faults)
 	return t.quorate(faults) && workers > 0 && gateways == all
 }
+
+// mayFreeze reports whether the actor's worker was paused during the span or a lease before it, or may have been without a lease and lived.
+// On a slow machine any fault can delay a renewal that long.
+func (s *subject) mayFreeze(span history.Span) bool {
+	since := history.Span{Start: span.Start - lease, End: span.End}
+	return s.limits.Stop == 0 && !s.calm(since) || slices.ContainsFunc(s.hosts(span), func(node string) bool {
+		had := func(when history.Span, kinds ...string) bool {
+			return slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {
+				return slices.Contains(kinds, f.Kind) && f.Node == node && f.Overlaps(when)
+			})
+		}
+		return had(since, history.Pause) || s.mayEnd(node, span) && !had(span, "kill", history.Wipe)
+	})
+}

@@ -292,6 +292,8 @@ func (s *script) standBy(kind string, e history.Errand) {
 	s.Errands, s.Mended = append(s.Errands, e), append(s.Mended, s.span(ms).End)
 }
 
+func (s *script) shorten() { s.work(ms); last(s.a.Replies).Shortened++ }
+
 func last[T any](list []T) *T { return &list[len(list)-1] }
 
 func TestVerdicts(t *testing.T) {
@@ -558,6 +560,13 @@ func TestVerdicts(t *testing.T) {
 
 		{"a call is interrupted", Whole, func(s *script) { s.work(ms); last(s.a.Replies).Interrupted++ }},
 		{"the same as a tracer dies", kept, func(s *script) { s.fail(history.Tracer, "w1", ms); s.work(ms); last(s.a.Replies).Interrupted++ }},
+		{"the same as its worker is paused", Whole, func(s *script) { s.fail(history.Pause, "w1", ms); s.work(ms); last(s.a.Replies).Interrupted++ }},
+		{"a transfer is cut short", Whole, func(s *script) { s.shorten() }},
+		{"as its worker is paused", kept, func(s *script) { s.fail(history.Pause, "w1", ms); s.shorten() }},
+		{"as another is", Whole, func(s *script) { s.fail(history.Pause, "w2", ms); s.shorten() }},
+		{"as its worker loses its lease", kept, func(s *script) { s.fail(history.Isolate, "w1", 2*time.Second); s.shorten() }},
+		{"as it is restored after a death", Whole, func(s *script) { s.failover(); last(s.a.Replies).Shortened++ }},
+		{"as its worker restarts in time", Whole, func(s *script) { s.fail(history.Restart, "w1", ms); s.shorten() }},
 		{"a failover as a tracer dies", Unharmed, func(s *script) { s.fail(history.Tracer, "w1", lease); s.restore("w2") }},
 		{"a restart while memory loads", kept, func(s *script) {
 			s.a.Kind = history.Large

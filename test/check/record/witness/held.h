@@ -58,7 +58,7 @@ static struct channel terminal(void) {
 
 // whole counts a transfer that was interrupted or shortened, and returns how far it came.
 static long whole(long moved, long wanted) {
-  if (moved != wanted) interrupted++;
+  if (moved != wanted) moved < 0 ? interrupted++ : shortened++;
   return moved < 0 && errno == EINTR ? 0 : must(moved, "transfer");
 }
 

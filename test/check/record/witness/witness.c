@@ -41,7 +41,7 @@ static long (*page_turn)[PARTS], (*block_turn)[PARTS], *shared;
 static int data, counter, journal, naps, to_child[2], from_child[2];
 static char bad[200], status[256], lineage[LINEAGE][400], claim[128] = "null";
 static const char *mapped_epoch;
-static atomic_long gap, interrupted;
+static atomic_long gap, interrupted, shortened;
 
 // A cramped witness has SHARERS more processes, all with one copy of its ballast, and a deleted file that fills its disk.
 enum { BALLAST = 56 << 20, SHARERS = 2 };
@@ -249,7 +249,8 @@ static int answer(int fd) {
   long longest = atomic_exchange(&gap, 0);
   expect(longest < 0, 0, "the count of backward steps of the clock");
   int n = sprintf(body, "{\"epoch\":%ld,\"nonce\":%lu,\"writes\":%ld,\"gap\":%ld,\"bad\":\"%s\",", epoch, nonce, writes, longest * 1000, bad);
-  n += sprintf(body + n, "\"took\":%ld,\"twice\":%ld,\"interrupted\":%ld,\"claim\":%s,\"lineage\":[", took, twice, (long)interrupted, claim);
+  n += sprintf(body + n, "\"took\":%ld,\"twice\":%ld,\"interrupted\":%ld,\"shortened\":%ld,", took, twice, (long)interrupted, (long)shortened);
+  n += sprintf(body + n, "\"claim\":%s,\"lineage\":[", claim);
   for (int i = 0; i < LINEAGE && i < instances; i++) n += sprintf(body + n, "%s{%s", i ? "," : "", lineage[i]);
   return dprintf(fd, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s]}", n + 2, body) > 0;
 }

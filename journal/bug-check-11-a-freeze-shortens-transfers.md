@@ -1,0 +1,12 @@
+# check-11: a pause or a fence of a worker shortens transfers
+
+**How it showed.** Seed 11004 at 70e49c6: two long writes of the `holding` actor returned early when its worker was paused for 1.2 s. Seed 11012 aimed 40 faults at four such actors.
+There transfers were shortened 16 times: at a pause, a tracer's death, or a lease that ran out. They never were at a cut, a move, a restore or a worker's restart, and no call failed with `EINTR`.
+
+**Cause.** The kernel ends a blocked transfer that has moved some bytes when it freezes or stops its thread. The count is true, and no byte is lost. P3 is about checkpoints, and `docs/fidelity.md` names the fence.
+The rule had counted short transfers with `EINTR`, which only a tracer's death excuses.
+
+**Change of the rule.** They are counted apart. The rule for `EINTR` is as it was. A short transfer is also excused if the actor's own worker was paused, or may have been without a lease and did not die.
+With `--stop-limit 0`, as in `go test`, any fault nearby excuses it, since a slow machine can let a lease run out then. `TestVerdicts` has six cases.
+
+**Open.** A program that takes a short write for an error can fail when a fenced worker goes on.
