@@ -77,3 +77,8 @@ owner's address from its lease record. Asking every worker whether it runs the a
 - The first version took the worker's end of an intercepted connection for a direct one whenever the actor had closed its own. The move failed, and lost nothing.
 - A WebSocket that a host's death cut ended in good order for its client, because Go's reverse proxy closes both sides alike. The promise checker found it.
 - A forwarder waited two minutes for an actor that had failed over in the middle of a second move, and held up a drain. It now reads the head.
+
+## An opening that a fault cuts short
+
+If a move or a kill comes between the worker's `connect` and its answer, the gateway opens the connection anew, and the actor sees the first reset before any byte. That happened to 3 of 5,803 short connections through 14 moves and 10 kills, and every client was served.
+`TestConnectionsSurviveMovesRestartsAndADrain` once failed on an error that only the actor saw, so it now allows this one for its short connections.

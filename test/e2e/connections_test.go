@@ -28,23 +28,26 @@ import (
 
 // The program echoes on port 7000, and on as many connections to the outside as it is told to make.
 // It prints how each ends. Port 7001 is slow to accept, and port 8000 echoes a request's body or an upgraded connection.
+// A gateway opens a connection anew if a fault has come before the worker's answer. So at port 7001 one that no client has had may be reset.
 const echoer = `
 import http.server, socket, sys, threading, time
 def echo(c, name):
+    data = None
     try:
         while data := c.recv(100000):
             c.sendall(data)
         c.close()
         sys.stdout.write(f"{name} ended\n")
     except OSError as e:
-        sys.stdout.write(f"{name} {type(e).__name__}\n")
+        if name != "short" or data is not None:
+            sys.stdout.write(f"{name} {type(e).__name__}\n")
 def start(f, *args):
     threading.Thread(target=f, args=args).start()
-def serve(port, delay):
+def serve(port, delay, name):
     server = socket.create_server(("127.0.0.1", port), backlog=500)
     while True:
         time.sleep(delay)
-        start(echo, server.accept()[0], "inbound")
+        start(echo, server.accept()[0], name)
 class Handler(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
         self.wfile.write(b"HTTP/1.1 101 OK\r\nConnection: Upgrade\r\nUpgrade: echo\r\n\r\n")
@@ -55,8 +58,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
         while size := int(self.rfile.readline(), 16):
             self.wfile.write(self.rfile.read(size + 2)[:-2])
         self.rfile.readline()
-start(serve, 7000, 0)
-start(serve, 7001, 0.1)
+start(serve, 7000, 0, "inbound")
+start(serve, 7001, 0.1, "short")
 start(http.server.ThreadingHTTPServer(("", 8000), Handler).serve_forever)
 for _ in range(int(sys.argv[1])):
     start(echo, socket.create_connection(("far.example", 8000)), "outbound")
