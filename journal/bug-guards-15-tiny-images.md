@@ -23,3 +23,5 @@ with `resource_exhausted`. A place for every tenant would not bound the worker's
 Both cases pass; the worker grew by 8 MiB.
 
 **Attempt to break it.** A second look read the bounds and the shares against the unpacking, and found no way past them. Both cases pass again.
+
+A third look, at the places for unpacking, found no way past them either. With over eight tenants whose images each take over 10 minutes, they end each other's imports in turn.

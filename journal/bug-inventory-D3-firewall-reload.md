@@ -18,3 +18,6 @@
 **What is left.** Removing only an actor's own table `stet-N`, or single rules, by name, is not covered.
 
 **Tests.** Those in `internal/node/network/reload_test.go`, and `TestTheFenceLetsNothingPastAMissingFirewall`. All fail without the fix.
+
+**Attempt to break it.** It held on a worker of 3e6ac60 that was replaced in place under running actors: `TestUpgradeInPlaceKeepsActorsConnectedAndFiltered` with `-old`. They keep their network and their refusals, and three flushes let nothing through.
+With 3e6ac60 on both sides, datagrams reach the host. A link that the old worker only kept for forwarding gets no new program, but no actor is behind it. The program needs nothing of the kernel that the fence did not.

@@ -11,7 +11,7 @@ or have brought 256 KiB unanswered. One past its tenant's share is cut off. Refu
 
 **Cost.** A tenant has at most 512 slow transfers at each controller. Logs take a second connection to a worker.
 
-**What is left.** A call that is answered all the time is never heavy, whatever it has sent. It can hold a message of 4 MiB, and only the number of calls bounds that.
+**Later.** Those bounds refused a large ordinary tenant, and missed a call that is answered all the time. [Both are fixed](bug-guards-shares-by-tenant.md).
 
 **Test.** `TestStalledStreamsHoldUpNoOther` in `internal/base/rpc` and `TestOneTenantsReadersOfSavedFilesHoldUpNoOthers` in `test/e2e` fail on 3e6ac60.
 `crowd_test.go` in the controller covers the shares, and `TestAnUnreadStreamOfANarrowPoolHoldsLittle` the window.

@@ -1,7 +1,7 @@
 # What actors and tenants share, and its bounds
 
-From reading the code. Paths are under `internal/`. "Fair" means package `base/fair`: an owner gets a place only while it has fewer than are free, so one can have half, and a newcomer finds some.
-F is the process's limit on open files, 524,288 in the packaged units. [The last table](#without-a-share) has what is bounded only as a whole, or not at all.
+From reading the code. Paths are under `internal/`. "Fair" means package `base/fair`: an owner gets a place only while it has fewer than are free, so one can have half. A sixteenth more is kept for tenants that have few.
+F is the process's limit on open files, 524,288 in the packaged units, and M its memory. [The last table](#without-a-share) has what is bounded only as a whole, or not at all.
 
 ## A worker
 
@@ -24,11 +24,14 @@ F is the process's limit on open files, 524,288 in the packaged units. [The last
 | Terminals | 1,024 each, and a third of its own and the free ones | `open` fails | `host/share/terminals.go` |
 | The fence's table | 4,096 actors and kept links | The start fails | `node/fence/table.go` |
 | Links | 65,024 | The start fails | `node/network/network.go` |
-| Tracked flows | 16,384 each | Refused | `node/network/rules.go` |
-| DNS queries, and connections for them | 1,024 each, fair by link; 2 s for each server | `SERVFAIL`; closed | `node/network/dns.go` |
+| Tracked flows | 16,384 each, and the host's table is enlarged to fit | Refused | `node/network/rules.go`, `flows.go` |
+| DNS queries, and connections for them | 1,024 of each kind, fair by link; 2 s for each server | `SERVFAIL`; closed | `node/network/dns.go` |
 | Attempts to connect that are being decided | 256 each | Direct | `node/network/intercept.go` |
 | Relayed connections | F/4, fair by actor; 1,024 each through egress nodes | 503; direct | `node/relay/node.go`, `intercept.go` |
 | Their buffers | A window of 512 KiB; 16 MiB for two of an actor's | The sender waits | `base/tunnel/stream.go`, `node/relay/gate.go` |
+| Those that hold over 64 KiB for their reader | M/32 in windows and at least 2,048, fair by actor | Reset | `base/tunnel/backlog.go` |
+| Compressors | Half the processors, in turn, each held for one frame or record and over no I/O | They wait | `snapshot/repo.go` |
+| Inotify's instances and watches, timers and queued signals | The kernel counts them for the actor's own user on the host | Its own calls fail | `host/sandbox/builder.go` |
 | The holder of sockets | Its lock is held over one exchange, of 2 s at most | It is replaced | `node/relay/holder.go` |
 | Callers on an actor's own socket | 32 each | They wait | `node/actor/socket.go` |
 | Commands | 255 running for each actor, each with 22 MiB of journal; 256 ended, with 64 MiB | Refused; the oldest are dropped | `node/command` |
@@ -44,8 +47,10 @@ F is the process's limit on open files, 524,288 in the packaged units. [The last
 | Resource | Bound | Past it | Enforced in |
 |---|---|---|---|
 | Connections | 3F/4, fair by host; 30 s for a header, 10 minutes idle | Closed | `control/controller/controller.go`, `base/rpc/server.go` |
-| Tenants' calls | 32,768, fair by tenant | `resource_exhausted` | `control/controller/crowd.go` |
-| Uploads and unread streams | 1,024, fair by tenant | Cut off | `control/controller/crowd.go` |
+| Tenants' calls | 8,192 for each GiB of M and at least 32,768, fair by tenant | `resource_exhausted` | `control/controller/crowd.go` |
+| Uploads and unread streams | One in 32 of those, fair by tenant | Cut off | `control/controller/crowd.go` |
+| The leader's time for open calls' tokens | Two questions a second for each token and controller | | `control/controller/recheck.go` |
+| Reads of leases' records | 128, which no tenant causes; seals never queue | They wait | `control/controller/check.go` |
 | The buffers of one call | A message of 4 MiB; a window of 1 MiB each way, or 128 KiB for logs | Refused; the sender waits | `base/rpc` |
 | Listings of files | 80 MiB each; two large ones for a tenant | Refused; they wait | `control/controller/listings.go` |
 | The term's lock, in a listing of actors | 10,000 looked at for a page | The page ends | `control/controller/describe.go` |
@@ -59,11 +64,14 @@ F is the process's limit on open files, 524,288 in the packaged units. [The last
 
 | Resource | Bound | Past it | Enforced in |
 |---|---|---|---|
-| Clients' connections | F/2, fair by host; 30 s for a header, 10 minutes idle | Closed | `control/gateway/crowd.go`, `base/rpc/server.go` |
+| Clients' connections | 2F/5, fair by host; 30 s for a header, 10 minutes idle | Closed | `control/gateway/crowd.go`, `base/rpc/server.go` |
 | Requests and raw connections that are being served | F/4, fair by actor | 503 | `control/gateway/crowd.go` |
 | Requests that wait for an actor | 40,000, fair by actor; 2 minutes | 503 | `control/gateway/proxy.go` |
+| Ports towards one worker | Seven eighths of the host's range, fair by actor | 503 | `control/gateway/crowd.go`, `stream.go` |
 | Idle tunnels | 1,024 for an instance, for 1.5 s | Closed | `control/gateway/line.go` |
 | A connection's buffers | A window of 512 KiB each way, and 256 KiB unsent | The sender waits | `base/tunnel`, `control/gateway/listen.go` |
+| Tunnels that hold over 64 KiB for their client | M/4 in windows and at least 2,048, fair by actor | Reset | `base/tunnel/backlog.go` |
+| Tunnels that keep over 64 KiB for their actor | M/8 in windows and at least 2,048, fair by actor | The window stays at 64 KiB | `base/tunnel/pipe.go` |
 | Questions to the leader about unknown URLs | 16, for 1 s each | The request waits for the routes | `control/gateway/routes.go` |
 
 ## An egress node
@@ -72,18 +80,25 @@ F is the process's limit on open files, 524,288 in the packaged units. [The last
 |---|---|---|---|
 | Connections, also those being made | 3F/8, fair by actor; 10 s to connect | The actor connects directly | `node/relay/egress.go` |
 | Their buffers | 512 KiB; 8 MiB for four of an actor's | The far end waits | `node/relay/egress.go` |
+| Those that hold over 64 KiB for the far end | M/4 in windows and at least 2,048, fair by actor | Reset | `base/tunnel/backlog.go` |
 | Connections without a worker | 5.5 s, or 2 minutes after a pause, or until a replacement starts | Reset | `node/relay/conn.go` |
 | The table of actors | Forgotten 1 to 2 minutes after the last use | | `node/relay/egress.go` |
 
 ## Without a share
 
-| Resource | What holds it back |
-|---|---|
-| Room in the store | See [F3](bug-inventory-F3-one-tenant-fills-the-store.md). |
-| Network bandwidth, and processors without `--cpus` | Only the kernel's fairness. |
-| The host's table of flows | Sixteen actors at their bound fill one of the default size. |
-| Whatever is fair by actor | A tenant has as many shares as actors. Only its quota bounds those. |
-| Forwarded connections | They take no place: an actor leaves at most its 16,384 flows at each move, and tenants cannot ask for moves. |
-| Memory of stalled connections in a gateway or an egress node | 1.5 MiB for each place. The places follow from F, not from the host's memory. |
-| An egress node's ports towards one far end | The kernel's range. Past it actors connect directly. |
-| The rate of a tenant's calls | Nothing but the number at once. |
+| Resource | What holds it back | Can it stop another tenant? |
+|---|---|---|
+| Memory of connections that each hold little | Their number, which follows from F and the ports, not from M. Each may hold about 0.4 MiB with its sockets. | Yes, with tens of thousands on a small node: `TestKnownManyConnectionsThatEachHoldLittleFillANode`. A number that fits every worker's spare memory would refuse one ordinary server's idle clients. |
+| The host's pids | 4,096 for each actor | Only with a `pid_max` that is too low for that. The manual names it as a need. |
+| The host's table of flows, for a worker in a network namespace | 16,384 for each actor | Only if the operator ignores the worker's warning. |
+| Room in the store | The largest stop first; see [F3](bug-inventory-F3-one-tenant-fills-the-store.md). | Only on another maker's store. |
+| Network bandwidth, and processors without `--cpus` | The kernel's fairness. | It slows them. |
+| The rate of a tenant's calls, and its followers of resting actors, which each ask the leader five times a second | The number at once. | It slows their calls. Leases are also renewed in the store, so no work is lost. |
+| Forwarded connections | They take no place: an actor leaves at most its 16,384 flows at each move. | Tenants cannot ask for moves. |
+| An egress node's ports towards one far end | The kernel's range. | No: actors then connect directly. |
+
+## The check
+
+Someone who wrote none of the earlier fixes compared the rows with the constants and call sites in the code, and searched the tree for semaphores, channels used as slots, limits of groups and maps that grow.
+That is by reading. The rows on locks that are not held (forks, shares, the holder) and on the disk rest on their cases, and all 22 of `guards`, the two of streams-6 and that of known-2 passed.
+No number was wrong. What the list missed or excused is now in it, and is [fixed](bug-guards-shares-by-tenant.md). Those fixes, and their rows, have had no second reader.

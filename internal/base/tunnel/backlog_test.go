@@ -39,3 +39,27 @@ func TestAnActorHasOnlyItsShareOfStreamsWhoseReaderIsBehind(t *testing.T) {
 		}
 	})
 }
+
+func TestAPipeWithoutAPlaceKeepsLittleAndLosesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		places := &fair.Places{Total: 2}
+		for _, want := range []uint64{tunnel.Window, tunnel.Window / 8} {
+			from, to := tunnel.NewPipe(t.Context()), tunnel.NewPipe(t.Context())
+			from.Share(places, fair.Lone("greedy"))
+			go from.Write(make([]byte, 2*tunnel.Window)) //nolint:errcheck // Its reader counts.
+			synctest.Wait()
+			if kept, _ := from.Await(t.Context(), 0); kept != want {
+				t.Errorf("it keeps %d bytes, want %d", kept, want)
+			}
+			go session(t.Context(), from, to, plenty, plenty) //nolint:errcheck // It ends with the test.
+			if _, err := io.ReadFull(to, make([]byte, 2*tunnel.Window)); err != nil {
+				t.Error(err)
+			}
+			t.Cleanup(func() {
+				if synctest.Wait(); places.Used() != 0 {
+					t.Error("a pipe that is reset keeps its place")
+				}
+			})
+		}
+	})
+}

@@ -8,6 +8,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/stet-run/stet/internal/base/fair"
 )
 
 const (
@@ -22,6 +24,9 @@ const (
 type Pipe struct {
 	ctx   context.Context
 	reset context.CancelCauseFunc
+
+	// widen, unless it is nil, must agree before out may grow past freeBacklog.
+	widen func() bool
 
 	mu                  sync.Mutex
 	changed             chan struct{} // Nil while nobody waits.
@@ -125,7 +130,7 @@ func (p *Pipe) Write(b []byte) (n int, err error) {
 			err = net.ErrClosed
 			return true
 		}
-		if room := min(Window-p.out.Len(), len(b)-n); room > 0 {
+		if room := min(p.windowLocked(len(b)-n)-p.out.Len(), len(b)-n); room > 0 {
 			p.out.Write(b[n:][:room])
 			n += room
 			p.changeLocked()
@@ -136,6 +141,27 @@ func (p *Pipe) Write(b []byte) (n int, err error) {
 		return n, ErrReset
 	}
 	return n, err
+}
+
+// Share has the pipe keep little of what is written, unless it gets one of the places. That lasts until it is reset, as its buffer does.
+// Call it before Write.
+func (p *Pipe) Share(places *fair.Places, owner fair.Owner) {
+	p.widen = func() bool {
+		free := places.TryFor(owner)
+		if free != nil {
+			context.AfterFunc(p.ctx, free)
+		}
+		return free != nil
+	}
+}
+
+// windowLocked returns how much out may hold, when so many bytes wait to be added.
+func (p *Pipe) windowLocked(waiting int) int {
+	if p.widen != nil && (p.out.Len()+waiting <= freeBacklog || !p.widen()) {
+		return freeBacklog
+	}
+	p.widen = nil
+	return Window
 }
 
 // Flush returns once the peer has all that was written, or the pipe is reset.

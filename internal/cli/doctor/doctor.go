@@ -54,7 +54,7 @@ var checks = []check{
 	{"file systems", fileSystems("ext4", "overlay"), "modprobe ext4 overlay"},
 	{"idmapped mounts", idmappedMounts("/usr", "/etc"), "keep /usr and /etc on ext4, XFS or Btrfs, not on an overlay"},
 	{"e2fsprogs", tools("mke2fs", "debugfs", "e2fsck"), "install the e2fsprogs package"},
-	{"actor network", actorNetwork, "modprobe veth nf_tables nft_nat nft_masq nft_redir nft_reject_inet nft_connlimit"},
+	{"actor network", actorNetwork, "modprobe veth nf_tables nft_nat nft_masq nft_redir nft_reject_inet nft_connlimit sch_ingress cls_bpf"},
 	{"fence", fence.Probe, "use a kernel built with CONFIG_BPF_SYSCALL and CONFIG_NET_CLS_BPF, without lockdown"},
 	{"local cluster", localNetwork, "modprobe tun bridge; only 'stet up' needs them"},
 }

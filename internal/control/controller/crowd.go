@@ -19,7 +19,8 @@ import (
 const (
 	// Tenants share usualCalls on a controller with usualMemory or less, and more on a larger one. Of each callsPerHeavy, one may be heavy.
 	usualCalls, usualMemory, callsPerHeavy = 32768, 4 << 30, 32
-	// A call holds buffers while it waits for its reader, or has brought heavyInput bytes since it was last answered.
+	// A call holds buffers while it waits for its reader, or if it has brought heavyInput bytes: before its first answer,
+	// or since it was last answered at a time when it had passed on all its input.
 	// It is heavy once heavyAfter more looks have found it so than not, and until as many have not.
 	heavyInput, heavyAfter, lookEvery = 256 << 10, 4, 250 * time.Millisecond
 	// A call that is cut off has lastWords to say why, and loses its connection if it still writes after stuckAfter looks.
@@ -94,7 +95,7 @@ func (c *crowd) watch(call *weighedCall, tenant string, over <-chan struct{}) bo
 			return true
 		case <-looks.C:
 		}
-		if call.writing.Load() || call.unanswered.Load() > heavyInput {
+		if call.writing.Load() || max(call.unanswered.Load(), call.opening.Load()) > heavyInput {
 			weight = min(weight+1, heavyAfter)
 		} else {
 			weight = max(weight-1, 0)
@@ -114,18 +115,27 @@ func (c *crowd) watch(call *weighedCall, tenant string, over <-chan struct{}) bo
 type weighedCall struct {
 	http.ResponseWriter
 	io.ReadCloser
-	writing    atomic.Bool
-	unanswered atomic.Int64
+	// digesting says that the handler has neither asked for more of the body nor had all of it.
+	writing, digesting, answered atomic.Bool
+	// opening is what had been read at the first answer. A handler keeps its first message.
+	unanswered, opening atomic.Int64
 }
 
 func (c *weighedCall) Read(p []byte) (int, error) {
+	c.digesting.Store(false)
 	n, err := c.ReadCloser.Read(p)
+	c.digesting.Store(err == nil)
 	c.unanswered.Add(int64(n))
 	return n, err
 }
 
 func (c *weighedCall) Write(p []byte) (int, error) {
-	c.unanswered.Store(0)
+	if !c.answered.Swap(true) {
+		c.opening.Store(c.unanswered.Load())
+	}
+	if !c.digesting.Load() {
+		c.unanswered.Store(0)
+	}
 	c.writing.Store(true)
 	defer c.writing.Store(false)
 	return c.ResponseWriter.Write(p)

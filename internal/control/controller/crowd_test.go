@@ -10,9 +10,12 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/stet-run/stet/internal/base/timers"
 )
 
-// A crowdRig serves calls whose tenant is their query. /flood writes until that fails, and any other path reads its body and waits.
+// A crowdRig serves calls whose tenant is their query. /flood writes until that fails. /chatty answers all the time once
+// it has read its body, and /deaf also before, but leaves the end unread. Any other path reads its body and waits.
 type crowdRig struct {
 	*crowd
 	t      *testing.T
@@ -29,7 +32,15 @@ func newCrowdRig(t *testing.T, calls, heavy int, http2 bool) *crowdRig {
 			for piece, err := make([]byte, 64<<10), error(nil); r.URL.Path == "/flood" && err == nil; {
 				_, err = w.Write(piece)
 			}
-			_, _ = io.Copy(io.Discard, r.Body)
+			if r.URL.Path == "/deaf" {
+				_, _ = w.Write([]byte{0})
+				_, _ = io.CopyN(io.Discard, r.Body, heavyInput+1)
+			} else {
+				_, _ = io.Copy(io.Discard, r.Body)
+			}
+			for (r.URL.Path == "/chatty" || r.URL.Path == "/deaf") && timers.Sleep(r.Context(), 20*time.Millisecond) == nil {
+				_, _ = w.Write([]byte{0})
+			}
 			if <-r.Context().Done(); context.Cause(r.Context()) == errTooHeavy { //nolint:errorlint // It is not wrapped.
 				c.cut.Add(1)
 			}
@@ -80,11 +91,16 @@ func TestATenantHasOnlyItsShareOfUnreadStreams(t *testing.T) {
 
 func TestATenantHasOnlyItsShareOfUploads(t *testing.T) {
 	t.Parallel()
-	c := newCrowdRig(t, 100, 4, true)
-	for range 3 {
-		c.call("/idle?greedy", bytes.NewReader(make([]byte, 2*heavyInput)))
+	for _, path := range []string{"idle", "chatty", "deaf"} {
+		t.Run(path, func(t *testing.T) {
+			t.Parallel()
+			c := newCrowdRig(t, 100, 4, true)
+			for range 3 {
+				c.call("/"+path+"?greedy", bytes.NewReader(make([]byte, 2*heavyInput)))
+			}
+			c.await(2, 2, 1)
+		})
 	}
-	c.await(2, 2, 1)
 }
 
 func TestATenantHasOnlyItsShareOfCalls(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 )
 
-// recheck is how long a call under way may outlast its token.
-const recheck = 2 * time.Second
+// A call may outlast its token by two seconds. Recheck leaves most of those for the leader's answer.
+const recheck = 500 * time.Millisecond
 
 // tokensInUse ends the calls whose token is revoked. It asks the leader once for all that have one token. Goroutines may share it.
 type tokensInUse struct {

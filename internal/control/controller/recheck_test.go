@@ -38,7 +38,7 @@ func TestTheLeaderIsAskedOnceForAllCallsWithOneToken(t *testing.T) {
 			t.Errorf("the leader was asked %d times of two tokens, and a call has ended with %v", asked.Load(), calls[1].Err())
 		}
 		revoked.Store(true)
-		time.Sleep(recheck)
+		time.Sleep(time.Second) // Half of what is promised.
 		for _, ctx := range calls[1:] {
 			if connect.CodeOf(context.Cause(ctx)) != connect.CodeUnauthenticated {
 				t.Fatalf("a call with a revoked token has the cause %v", context.Cause(ctx))

@@ -70,9 +70,9 @@ type gateway struct {
 	watching atomic.Bool
 	requests atomic.Int64
 	held     fair.Places
-	// backlogs are for the tunnels whose client is behind.
-	backlogs *fair.Places
-	tunnels  sync.Map // From a worker's address to its *fair.Places.
+	// backlogs are for the tunnels whose client is behind, and uploads for those whose actor has been.
+	backlogs, uploads *fair.Places
+	tunnels           sync.Map // From a worker's address to its *fair.Places.
 	// busy counts the requests and connections that are being served.
 	busy atomic.Int64
 	// asking counts the calls of askLeader under way.
@@ -115,7 +115,8 @@ func Run(ctx context.Context, config Config) error {
 	lasting, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(tunnel.ErrReset)
 	g := &gateway{
-		ctx: lasting, reset: stop, held: fair.Places{Total: maxHeld}, backlogs: tunnel.Backlogs(fair.Memory() / 4),
+		ctx: lasting, reset: stop, held: fair.Places{Total: maxHeld},
+		backlogs: tunnel.Backlogs(fair.Memory() / 4), uploads: tunnel.Backlogs(fair.Memory() / 8),
 		controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
 		probes: rpc.NewTransport(config.Identity, pki.Worker), tunnelTLS: config.Identity.ClientTLS(pki.Worker),
 		routes: map[string]*route{}, workers: map[string]bool{}, log: rpc.DebugLog(), failures: newFailures(), origins: origins,

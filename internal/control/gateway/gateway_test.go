@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,8 +16,11 @@ import (
 // front returns a gateway that has yet to start, and whose one published port is at an address.
 func front(t *testing.T, address string) *httptest.Server {
 	ctx := t.Context()
-	worker := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	worker := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		tunnel.Serve(w, tunnel.Streaming, func(accept tunnel.Accepter) error {
+			if strings.HasPrefix(r.URL.Path, "/streams/") { // The gateway has missed the stream's last frame.
+				return tunnel.ErrReset
+			}
 			actor, err := net.Dial("tcp", address)
 			if err != nil {
 				return err
@@ -34,7 +38,7 @@ func front(t *testing.T, address string) *httptest.Server {
 	t.Cleanup(worker.Close)
 	g := &gateway{
 		ctx: ctx, held: fair.Places{Total: maxHeld}, origins: origins{scheme: "http", domain: "localhost"}, failures: newFailures(),
-		tunnelTLS: worker.Client().Transport.(*http.Transport).TLSClientConfig,
+		uploads: tunnel.Backlogs(0), tunnelTLS: worker.Client().Transport.(*http.Transport).TLSClientConfig,
 	}
 	g.tunnelTLS.ServerName = "example.com"
 	p := g.newPlace(ctx, tunnel.Instance{Address: worker.Listener.Addr().String(), ID: published.Actor})

@@ -30,6 +30,7 @@ func (p *place) open(ctx context.Context, port string) (tunnel.Conn, error) {
 		return &placeConn{transport, context.AfterFunc(p.ctx, func() { tunnel.Abort(transport) })}, nil
 	}
 	pipe := tunnel.NewPipe(tunnel.WithBacklogs(g.ctx, g.backlogs, owner))
+	pipe.Share(g.uploads, owner)
 	go func() {
 		defer pipe.Reset()
 		for at := p; ; free = g.tunnelsTo(at.Address).Take(owner) {

@@ -1,0 +1,25 @@
+# One tenant could still take all of a gateway or a worker
+
+Found by checking [the list of shared resources](shared-resources.md) against the code. Each was shown with small totals; no node was really filled.
+
+| How it would show | Cause | Fix | Test that fails without it |
+|---|---|---|---|
+| Other tenants get 503 or `SERVFAIL` | Shares were by actor. Each takes half of what is left, so 11 take the last of 1,024, and 18 of 131,072. | A sixteenth more is kept for tenants that have few. Routes, links and calls to egress nodes name the tenant. | `TestATenantWithManyOwnersLeavesPlacesForOthers`, `TestATenantsManyActorsLeaveAGatewayToOthers`, `TestATenantsManyActorsLeaveNameLookUpsToOthers` |
+| A worker, gateway or egress node runs out of memory | Each of an actor's 65,536 connections could hold a window for a reader that has stalled. | One that holds over 64 KiB needs a place, and the places follow from the node's memory. Without one it is reset, or in sending keeps a small window. | `TestAnActorHasOnlyItsShareOfStreamsWhoseReaderIsBehind`, `TestAPipeWithoutAPlaceKeepsLittleAndLosesNothing` |
+| A gateway reaches no actor of one worker | An actor's share was above the 28,232 ports that the gateway has for that worker. | Those are shared too. | `TestAnActorHasOnlyItsShareOfThePortsToItsWorker` |
+| A controller runs out of memory | A call that was answered was never heavy, though it kept a message of 4 MiB. | A large first message counts for the whole call, and later ones until they are passed on. | `TestATenantHasOnlyItsShareOfUploads` |
+| The leader is swamped | Each open call asked it about its token every 2 s. | One question serves all calls with that token. It comes every 0.5 s, as the checker saw streams outlast the promised 2 s. | `TestTheLeaderIsAskedOnceForAllCallsWithOneToken` |
+| A worker's new connections are dropped | Sixteen actors could fill the host's table of flows. | The worker raises its size. | `TestTheHostsTableGrowsWithTheActorsFlows`, on a stand-in file: **the real setting was never written** |
+| An ordinary tenant with a stream to each of 150,000 actors is refused | A controller took 16,384 of a tenant's calls, whatever its size. | The bound grows with its memory. | `TestALargeControllerTakesAStreamToEachOfATenantsActors`, which only counts places |
+
+**Cost.** An actor has at most 12,352 connections through one gateway, unless its range of ports is widened, and on a small node 1,024 whose reader is behind. The worker changes one more setting of its host.
+Under a leader of an earlier release, a gateway takes all actors for one tenant's.
+
+**Only reasoned about.** Sharing by tenant first would halve what a cluster's only tenant can have, or let three of its actors starve its others. A reserve refuses nobody who was served before.
+A stream that waited for a place would hold acknowledgments up behind its data, so it is reset. A `ct count` over all of a tenant's flows walks their whole list for a new one.
+
+**Left.** See [the last table](shared-resources.md#without-a-share).
+
+**Two tests were wrong.** In `TestAnActorHasOnlyItsShareOfAGateway` the other actor's id was not hexadecimal, so its request never asked for a place.
+The gateway's stand-in worker took a resumption for a new stream, so `TestAResetArrivesAsOneAlthoughTheOtherSideIsSending` hung on a loaded machine when a reset's frame missed its 200 ms.
+With that frame always dropped it hung every time, and passes now that the stand-in answers as a worker does.
