@@ -152,7 +152,7 @@ func (t *Tracker) Capture(procs []*tracee.Process, files *fileref.Table) (*State
 		c.state.Tables = append(c.state.Tables, saved)
 	}
 	c.state.Descs = make([]Desc, len(c.descs))
-	c.state.volume = c.sb.Devices().Root
+	c.state.volume, c.state.sockets = c.sb.Devices().Root, len(c.sockets)
 	for i, d := range c.descs {
 		d.Adders = d.adders
 		if c.state.Descs[i] = d.Desc; d.Kind == KindFile {
@@ -162,16 +162,18 @@ func (t *Tracker) Capture(procs []*tracee.Process, files *fileref.Table) (*State
 	return &c.state, nil
 }
 
+func (c *capture) checkCount() error { return checkCount(len(c.descs), len(c.sockets)) }
+
 // checkCount refuses a cut that this process could not restore. That takes one of
-// its descriptors for each description, and a second for each socket.
-func (c *capture) checkCount() error {
+// its descriptors for each description, and more: one for each socket, and for some files.
+func checkCount(descs, more int) error {
 	const otherWork = 1024
 	var limit unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
 		return err
 	}
-	if need := len(c.descs) + len(c.sockets); uint64(need) > max(limit.Cur/2, limit.Cur-min(limit.Cur, otherWork)) {
-		return tracee.Unsupported("%d open files, too many for the worker's RLIMIT_NOFILE of %d", len(c.descs), limit.Cur)
+	if need := descs + more; uint64(need) > max(limit.Cur/2, limit.Cur-min(limit.Cur, otherWork)) {
+		return tracee.Unsupported("%d open files, too many for the worker's RLIMIT_NOFILE of %d", descs, limit.Cur)
 	}
 	return nil
 }

@@ -162,7 +162,7 @@ func (r *Restorer) restoreEpoll(l *layout, desc int) error {
 	for i, in := range interests {
 		if in.spent() {
 			const anything = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLPRI | unix.EPOLLRDHUP
-			l.control(&s, desc, unix.EPOLL_CTL_ADD, in, epollEvent(in.Events|anything, uint64(i)))
+			r.control(&s, l, desc, unix.EPOLL_CTL_ADD, in, epollEvent(in.Events|anything, uint64(i)))
 			unfired[uint64(i)] = true
 		}
 	}
@@ -181,10 +181,10 @@ func (r *Restorer) restoreEpoll(l *layout, desc int) error {
 	}
 	for i, in := range interests {
 		if !in.spent() {
-			l.control(&s, desc, unix.EPOLL_CTL_ADD, in, epollEvent(in.Events, in.Data))
+			r.control(&s, l, desc, unix.EPOLL_CTL_ADD, in, epollEvent(in.Events, in.Data))
 		} else if unfired[uint64(i)] {
 			// The nearest that can be had: it reports only an error or a hang-up.
-			l.control(&s, desc, unix.EPOLL_CTL_MOD, in, epollEvent(in.Events, in.Data))
+			r.control(&s, l, desc, unix.EPOLL_CTL_MOD, in, epollEvent(in.Events, in.Data))
 		}
 	}
 	_, err := s.Run(l.proc)
@@ -195,7 +195,7 @@ func (r *Restorer) restoreEpoll(l *layout, desc int) error {
 func (r *Restorer) addGuests(l *layout) error {
 	var s script.Script
 	for _, g := range l.guests {
-		l.control(&s, g.epoll, unix.EPOLL_CTL_ADD, g.Interest, epollEvent(g.Events, g.Data))
+		r.control(&s, l, g.epoll, unix.EPOLL_CTL_ADD, g.Interest, epollEvent(g.Events, g.Data))
 	}
 	_, err := s.Run(l.proc)
 	return err
@@ -203,10 +203,18 @@ func (r *Restorer) addGuests(l *layout) error {
 
 // control adds an epoll_ctl call. If the entry's number now holds something else, or
 // nothing, the target takes that number for the length of the call.
-func (l *layout) control(s *script.Script, epoll, op int, in Interest, event []byte) {
+func (r *Restorer) control(s *script.Script, l *layout, epoll, op int, in Interest, event []byte) {
+	gone := r.gone(&r.state.Descs[in.Target])
+	judge := func(result tracee.Result) error {
+		// A stand-in may be of a kind that cannot be polled, or be one description in place of several.
+		if gone && (errors.Is(result.Err, unix.EPERM) || errors.Is(result.Err, unix.EEXIST)) {
+			return nil
+		}
+		return result.Err
+	}
 	now, open := l.slots[in.FD]
 	if open && now.Desc == in.Target {
-		s.Add("epoll_ctl", unix.SYS_EPOLL_CTL, l.numbers[epoll], op, in.FD, event)
+		s.Try("epoll_ctl", judge, unix.SYS_EPOLL_CTL, l.numbers[epoll], op, in.FD, event)
 		return
 	}
 	instance := l.numbers[epoll]
@@ -217,7 +225,7 @@ func (l *layout) control(s *script.Script, epoll, op int, in Interest, event []b
 		}
 	}
 	s.Add("dup", unix.SYS_DUP3, l.numbers[in.Target], in.FD, 0)
-	s.Add("epoll_ctl", unix.SYS_EPOLL_CTL, instance, op, in.FD, event)
+	s.Try("epoll_ctl", judge, unix.SYS_EPOLL_CTL, instance, op, in.FD, event)
 	if open {
 		s.Add("dup", unix.SYS_DUP3, l.spare, in.FD, now.dupFlags())
 		s.Add("close", unix.SYS_CLOSE, l.spare)

@@ -10,10 +10,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/host/volume"
 )
 
 // runScenarios serves each scenario that a C file lists.
@@ -40,7 +42,7 @@ func TestChangedHostFiles(t *testing.T) {
 		"rest_after_a_rename", "rest_after_a_rotation", "rest_after_a_link", "rest_after_a_directory_moved", "numbers_after_an_exchange",
 		"leased_and_deleted", "reserve", "rename_without_room", "packed_attributes", "rights", "large_without_room", "rest_beside_a_large_file",
 		"rest_beside_many_files", "many_leases", "rest_after_a_succession", "rest_after_a_directory_took_the_name", "rest_after_a_package_was_replaced",
-		"rest_beside_a_deep_tree",
+		"rest_beside_a_deep_tree", "odd_shapes", "many_without_inodes", "linked_without_inodes",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -52,7 +54,7 @@ func TestChangedHostFiles(t *testing.T) {
 			for _, name := range []string{"a", "b", "c"} {
 				install(name, bytes.Repeat([]byte("o"), 8192))
 			}
-			if strings.Contains(name, "many") || strings.Contains(name, "package_") {
+			if strings.Contains(name, "many") || strings.Contains(name, "package_") || name == "odd_shapes" {
 				check(t, os.Mkdir(dir+"/crowd", 0o755))
 				for i := range 300 {
 					install(fmt.Sprint("crowd/", i), []byte("o"))
@@ -60,7 +62,11 @@ func TestChangedHostFiles(t *testing.T) {
 			}
 			install("program", program)
 			check(t, errors.Join(os.Link(dir+"/c", dir+"/d"), os.Link(dir+"/c", dir+"/e")))
-			a := enginetest.New(t)
+			size := int64(4 << 30)
+			if strings.HasSuffix(name, "without_inodes") {
+				size = volume.MinSize
+			}
+			a := enginetest.NewOnDisk(t, size)
 			out := a.Start(dir+"/program", strings.TrimSuffix(name, "_elsewhere"), dir)
 			if out.Expect("ready\n"); name == "upgraded" || name == "locked_twins" {
 				install("a", []byte("the host's next build"))
@@ -82,12 +88,16 @@ func TestChangedHostFiles(t *testing.T) {
 	}
 }
 
+func TestMoreHalfClosedPipesThanHalfTheLimit(t *testing.T) { hoardUnderALowLimit(t, "pipes") }
+
+func TestMoreDeletedFilesThanHalfTheLimit(t *testing.T) { hoardUnderALowLimit(t, "deleted") }
+
 // A hard limit cannot be raised again, so the test runs in a process of its own.
-func TestMoreHalfClosedPipesThanHalfTheLimit(t *testing.T) {
+func hoardUnderALowLimit(t *testing.T, scenario string) {
 	t.Parallel()
 	var limit unix.Rlimit
 	if check(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)); limit.Max <= 4096 {
-		enginetest.RunC(t, "testdata/hoard.c", "pipes")
+		enginetest.RunC(t, "testdata/hoard.c", scenario)
 	} else if out, err := exec.Command("sh", "-c", `ulimit -n 4096 && exec "$0" -test.run "^$1$"`, os.Args[0], t.Name()).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
@@ -121,3 +131,38 @@ func TestTCPQueuesThatTheKernelCountsApartAreSaved(t *testing.T) {
 }
 
 func TestAFileIsItsInode(t *testing.T) { runScenarios(t, "testdata/inodes.c") }
+
+func TestWhatACutAcceptsOfDescriptorsIsRestored(t *testing.T) { runScenarios(t, "testdata/odd.c") }
+
+func exists(path string) bool { return unix.Access(path, unix.F_OK) == nil }
+
+// The kernel's files for a volume go with it, as does much else that a walk of the whole tree passes.
+func TestKernelFilesThatAreGone(t *testing.T) {
+	for _, when := range []string{"before the cut", "after the cut"} {
+		t.Run(when, func(t *testing.T) {
+			t.Parallel()
+			a, neighbour := enginetest.New(t), enginetest.New(t)
+			loop := fmt.Sprint("loop", unix.Minor(neighbour.Sandbox.Devices().Root))
+			out := a.StartC("testdata/kernel_files.c", loop)
+			if out.Expect("ready"); when == "after the cut" {
+				a.Cut()
+			}
+			neighbour.Kill()
+			// The copy of the mounts that another test's builder has made may outlast it.
+			for began := time.Now(); exists("/sys/fs/ext4/"+loop) || exists("/proc/fs/ext4/"+loop); time.Sleep(time.Millisecond) {
+				if time.Since(began) > enginetest.Timeout {
+					t.Fatal("the neighbour's file system stays")
+				}
+			}
+			if when == "before the cut" {
+				out.Send("l")
+				out.Expect("looked")
+				a.Cut()
+			}
+			a.Failover()
+			a.Move()
+			out.Send("x")
+			out.Succeed()
+		})
+	}
+}

@@ -151,10 +151,7 @@ func (r *Restorer) install(l *layout) error {
 func (r *Restorer) takeOwnLocks(l *layout) error {
 	var s script.Script
 	for _, desc := range l.home {
-		d := &r.state.Descs[desc]
-		for _, lock := range d.Locks {
-			lock.take(s.Add, l.numbers[desc], d.Flags)
-		}
+		r.takeLocks(&s, r.state.Descs[desc].Locks, desc, l.numbers[desc])
 	}
 	_, err := s.Run(l.proc)
 	return err
@@ -170,9 +167,7 @@ func (r *Restorer) finish(l *layout) error {
 		s.Add("close", unix.SYS_CLOSE, fd)
 	}
 	for _, slot := range l.table.Slots {
-		for _, lock := range slot.Locks {
-			lock.take(s.Add, slot.FD, r.state.Descs[slot.Desc].Flags)
-		}
+		r.takeLocks(&s, slot.Locks, slot.Desc, slot.FD)
 	}
 	_, err := s.Run(l.proc)
 	return err

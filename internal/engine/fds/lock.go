@@ -3,12 +3,14 @@ package fds
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -89,6 +91,59 @@ func (l Lock) take(add func(label string, nr uintptr, args ...any) tracee.Result
 		// With no owner, a break that is repeated sends no second signal.
 		add("F_SETOWN", unix.SYS_FCNTL, fd, unix.F_SETOWN, 0)
 	}
+}
+
+// takeLocks adds the calls that take locks through fd, which holds Descs[desc]. Nobody can wait for one on a file that has gone.
+func (r *Restorer) takeLocks(s *script.Script, locks []Lock, desc, fd int) {
+	if d := &r.state.Descs[desc]; len(locks) > 0 && !r.gone(d) {
+		for _, l := range locks {
+			l.take(s.Add, fd, d.Flags)
+		}
+	}
+}
+
+// excludes reports whether l and other cannot be held on one inode by different owners.
+func (l Lock) excludes(other Lock) bool {
+	before := func(a, b Lock) bool { return a.Len != 0 && a.Start <= b.Start-a.Len }
+	return (l.Class == classFlock) == (other.Class == classFlock) && (l.Type == unix.F_WRLCK || other.Type == unix.F_WRLCK) &&
+		!before(l, other) && !before(other, l)
+}
+
+// checkLinks refuses locks that could not be taken again. An overlay has one inode for a changed host file under its first name and
+// another for its later links, and so grants locks on both that exclude each other. A restore may give them one inode.
+func (s *State) checkLinks(files *fileref.State) error {
+	first, later := map[uint64][]*description{}, map[uint64][]*description{}
+	for _, d := range s.files {
+		if upper := files.Files[d.File-1].Upper(); upper == d.inode.ino {
+			later[upper] = append(later[upper], d)
+		} else if upper != 0 {
+			first[upper] = append(first[upper], d)
+		}
+	}
+	locksOf := func(descs []*description) (locks []Lock) {
+		for _, d := range descs {
+			locks = append(locks, d.Locks...)
+			for _, t := range s.Tables {
+				for _, slot := range t.Slots {
+					if slot.Desc == d.index {
+						locks = append(locks, slot.Locks...)
+					}
+				}
+			}
+		}
+		return locks
+	}
+	for upper, descs := range first {
+		if later[upper] == nil {
+			continue
+		}
+		one, other := locksOf(descs), locksOf(later[upper])
+		lease := slices.ContainsFunc(slices.Concat(one, other), func(l Lock) bool { return l.Class == classLease })
+		if lease || slices.ContainsFunc(one, func(l Lock) bool { return slices.ContainsFunc(other, l.excludes) }) {
+			return tracee.Unsupported("a lease, or locks that exclude each other, on two names of the changed host file %q", files.Files[descs[0].File-1].Path)
+		}
+	}
+	return nil
 }
 
 // Locked returns the files that have locks. For one with a lease it has the owner.

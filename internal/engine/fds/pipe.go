@@ -9,10 +9,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/fds/tty"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/script"
+	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 // A Pipe is a pipe or the buffer of a FIFO.
@@ -140,7 +142,7 @@ func (p *livePipe) peek() error {
 	if _, err := unix.FcntlInt(uintptr(spare[1]), unix.F_SETPIPE_SZ, p.Capacity); err != nil {
 		return err
 	}
-	n, err := unix.Tee(source, spare[1], p.Capacity, unix.SPLICE_F_NONBLOCK)
+	n, err := unix.Tee(source, spare[1], max(p.Capacity, p.unread), unix.SPLICE_F_NONBLOCK)
 	if err != nil {
 		return err
 	}
@@ -156,6 +158,22 @@ func (p *livePipe) peek() error {
 		p.Data, buf = append(p.Data, buf[:n]), buf[n:]
 	}
 	p.Packets = p.Packets || len(p.Data) > 1
+	return p.makeRoom(spare[1])
+}
+
+// makeRoom raises the capacity to what fill needs, as far as the host grants it to a spare pipe. A splice can put more than a page in a slot.
+func (p *Pipe) makeRoom(spare int) error {
+	need := 0
+	for _, piece := range p.Data {
+		need += int(page.Ceil(uint64(len(piece))))
+	}
+	if need <= p.Capacity {
+		return nil
+	}
+	if _, err := unix.FcntlInt(uintptr(spare), unix.F_SETPIPE_SZ, need); err != nil {
+		return fmt.Errorf("it is more than this host lets a pipe take: %w", tracee.ErrBusy)
+	}
+	p.Capacity = need
 	return nil
 }
 

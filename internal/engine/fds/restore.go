@@ -112,6 +112,9 @@ func (r *Restorer) ofKind(kind Kind) (descs []int) {
 	return descs
 }
 
+// gone reports whether d comes back on a stand-in.
+func (r *Restorer) gone(d *Desc) bool { return d.Kind == KindFile && r.opener.File(d.File).Gone() }
+
 // withCopy calls f with a copy of one of init's descriptors.
 func (r *Restorer) withCopy(number int, f func(fd int) error) error {
 	// A child that inherited the copy would keep it open until it executes.

@@ -34,6 +34,7 @@ type State struct {
 	volume  uint64
 	files   []*description
 	unnamed []unnamedWatch // for NameWatches
+	sockets int            // how many descriptions are sockets
 }
 
 // A Table is one descriptor table.

@@ -13,13 +13,17 @@ import (
 )
 
 // index returns the number of Terminals[i] in /dev/pts. The one without a number
-// comes first, and takes the next after all others.
+// comes first, and takes the lowest that the others leave.
 func (r *Restorer) index(i int) int {
 	all := r.state.Terminals
-	if all[i].Index < 0 {
-		return all[len(all)-1].Index + 1
+	if all[i].Index >= 0 {
+		return all[i].Index
 	}
-	return all[i].Index
+	free := 0
+	for free+1 < len(all) && all[free+1].Index == free {
+		free++
+	}
+	return free
 }
 
 // createTerminals relies on a new /dev/pts handing out its numbers in order.
@@ -138,7 +142,10 @@ func (r *Restorer) finishTerminals() error {
 			}
 		}
 		if t.Foreground != 0 {
-			err = errors.Join(err, controlTerminal(r.procs[t.Session], t.Index, "set the foreground group", unix.TIOCSPGRP, script.Struct(int32(t.Foreground))))
+			// A group that has emptied, and whose number now leads another session, counts as empty.
+			if e := controlTerminal(r.procs[t.Session], t.Index, "set the foreground group", unix.TIOCSPGRP, script.Struct(int32(t.Foreground))); !errors.Is(e, unix.EPERM) {
+				err = errors.Join(err, e)
+			}
 		}
 		if t.Exclusive {
 			err = errors.Join(err, unix.IoctlSetInt(r.slaves[i], unix.TIOCEXCL, 0))

@@ -1,6 +1,7 @@
 package fds
 
 import (
+	"cmp"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -45,8 +46,18 @@ func (s *State) Copies(files *fileref.State) (list []sandbox.Copy) {
 	return list
 }
 
-// CheckCopies refuses a cut after which a locked file would have another inode number, for the reason of engine.Needs.CheckDevices.
+// CheckCopies refuses a cut that its files keep from being restored, or after which
+// a locked file would have another inode number, for the reason of engine.Needs.CheckDevices.
 func (s *State) CheckCopies(files *fileref.State) error {
+	handles := 0
+	for _, f := range files.Files {
+		if f.NeedsHandle() {
+			handles++
+		}
+	}
+	if err := cmp.Or(checkCount(len(s.Descs), s.sockets+handles), s.checkLinks(files)); err != nil {
+		return err
+	}
 	for _, c := range s.Copies(files) {
 		if !c.CanKeep() && slices.Contains(s.Writable(files), Writable{string(c.Path), true}) {
 			return tracee.Unsupported("a POSIX lock on %q, a changed host file whose inode number cannot be kept", c.Path)

@@ -24,8 +24,8 @@ type Finder struct {
 	links  map[inode][]string
 }
 
-// nowhere is the path of a watched file that the host has removed or replaced.
-// The actor's overlays do not notice that, so the watch lives on.
+// nowhere is the path of one of the kernel's files that has gone, and of a watched file that the host has
+// removed or replaced. The actor's overlays do not notice that, so the watch lives on.
 const nowhere = "/.stet-vanished"
 
 // kernelMade matches the paths that are not the host's files, and that a restore makes late.

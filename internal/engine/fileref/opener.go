@@ -75,7 +75,7 @@ func NewOpener(ctx context.Context, s *State, sb *sandbox.Sandbox, cache *Cache,
 			})
 		}
 	}
-	err = script.Steps(g.Wait, o.raiseGhosts, o.replaceVanished, o.openDead)
+	err = script.Steps(g.Wait, o.renameVanished, o.raiseGhosts, o.replaceVanished, o.openDead)
 	if err != nil {
 		o.Close()
 		return nil, err
@@ -104,23 +104,6 @@ func (o *Opener) findHostFile(ctx context.Context, cache *Cache, i int, locked m
 	}
 	if err != nil {
 		return fmt.Errorf("this host has another build of %s, or none: %w", h.Path, err)
-	}
-	return nil
-}
-
-// replaceVanished stands a removed directory in for each directory or watched file that
-// only the old host had, as if an upgrade had removed it under the running actor.
-func (o *Opener) replaceVanished() error {
-	for i, f := range o.state.Files {
-		if !f.System {
-			continue
-		}
-		if _, err := lstat(o.sb, string(f.Path)); errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) {
-			dirs := &scaffold{sb: o.sb, init: o.init}
-			if err := errors.Join(o.raise(Ghost{Mode: unix.S_IFDIR | 0o755}, []int{i}, nil, dirs), dirs.dismantle()); err != nil {
-				return fmt.Errorf("this host lacks %q: %w", f.Path, err)
-			}
-		}
 	}
 	return nil
 }

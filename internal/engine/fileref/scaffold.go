@@ -78,6 +78,7 @@ func (sc *scaffold) vacate(name string) error {
 		return nil
 	}
 	aside := path.Join(dir, ".stet-"+rand.Text())
+	aside = aside[:min(len(aside), unix.PathMax-1)] // The cut read the name with deletedSuffix, which leaves room enough.
 	return sc.do(tracee.NewCall(unix.SYS_RENAME, name, aside), tracee.NewCall(unix.SYS_RENAME, aside, name))
 }
 

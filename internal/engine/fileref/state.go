@@ -66,6 +66,16 @@ type File struct {
 	System bool `cbor:",omitempty"`
 	// Dead marks an entry of /proc whose process or thread has gone.
 	Dead bool `cbor:",omitempty"`
+
+	upper uint64
+}
+
+// Upper returns, during a cut, the volume's number for a file that the actor has made or changed in a system directory, or zero.
+func (f File) Upper() uint64 { return f.upper }
+
+// NeedsHandle reports whether a restore may hold a descriptor for f itself, beside those for its descriptions.
+func (f File) NeedsHandle() bool {
+	return f.Host != nil || f.Number != 0 || f.Ghost != 0 || f.Shared != 0 || f.System || f.Dead
 }
 
 // A Look is the permissions and the time of a host file.

@@ -251,6 +251,9 @@ func (t *Table) classify(e *entry, fd int, st *unix.Stat_t, link string) (err er
 	regular := st.Mode&unix.S_IFMT == unix.S_IFREG
 	inProc := strings.HasPrefix(path, "/proc/")
 	place, ino, err := t.locate(fd, st, deleted)
+	if place == sandbox.OnOverlay {
+		e.file.upper = ino
+	}
 	switch {
 	case err != nil:
 		return err
@@ -263,6 +266,8 @@ func (t *Table) classify(e *entry, fd int, st *unix.Stat_t, link string) (err er
 			e.file.Look, e.file.Source = lookOf(st), t.sourceOf(fd, st.Dev)
 		}
 		err = e.holdHost(fd, st)
+	case place == sandbox.Elsewhere && deleted && ofTheMachine(e.file.Path):
+		e.file = File{Path: nowhere, System: true}
 	case place == sandbox.Elsewhere && inProc:
 		e.file.Dead = processEntry.MatchString(path) && (deleted || !t.leadsTo(path, st))
 	case !deleted:

@@ -174,7 +174,8 @@ var refusals = []error{unix.EINVAL, unix.ENOENT, unix.ENOPROTOOPT, unix.EOPNOTSU
 // setOptions sets either the options that must precede bind, or the others.
 func (c *Common) setOptions(fd int, early bool) error {
 	for _, o := range c.Options {
-		if beforeBind[optionName{o.Level, o.Name}] != early {
+		name := optionName{o.Level, o.Name}
+		if last := c.deviceLast && name == (optionName{unix.SOL_SOCKET, unix.SO_BINDTODEVICE}); (beforeBind[name] && !last) != early {
 			continue
 		}
 		err := unix.SetsockoptString(fd, o.Level, o.Name, string(o.Value))

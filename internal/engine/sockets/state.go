@@ -59,6 +59,8 @@ type Common struct {
 	ShutRead, ShutWrite bool   `cbor:",omitempty"`
 
 	blind bool // during a capture: it bears blindMark
+	// deviceLast, during a restore, says that its connection is made over loopback, whatever device it is tied to.
+	deviceLast bool
 }
 
 // An Option is a value for setsockopt.

@@ -17,6 +17,10 @@ func (r *Restored) restoreTCP() error {
 	for _, t := range r.tcp {
 		byPhase[t.Phase], byID[t.ID] = append(byPhase[t.Phase], t), t
 		listeners[t.Local.Port()] += count(t.Phase == Listening)
+		t.deviceLast = t.Phase == Ended
+		if t.Phase == Ended && t.Remote == t.Local { // It had reached itself. No stand-in can have that port, and a closed socket shows no peer.
+			t.Remote = netip.AddrPortFrom(t.Remote.Addr(), t.Remote.Port()%math.MaxUint16+1)
+		}
 	}
 	each := func(do func(*TCP) error) func([]*TCP) error {
 		return func(all []*TCP) error {

@@ -26,6 +26,7 @@ func (r *Restored) restoreUnix() error {
 		}
 		return u.Name
 	}
+	r.unpairThirds(nameOf)
 	// Connections come first, while their listeners' names are still free.
 	accepted, err := r.connectUnixPairs(nameOf, names)
 	if err != nil {
@@ -55,6 +56,22 @@ func (r *Restored) restoreUnix() error {
 		}
 	}
 	return nil
+}
+
+// unpairThirds changes each closed socket to which one half of a pair of datagram sockets has turned.
+// That half has no name and is taken, so the closed one cannot be its pair too, and must be reached by a name.
+func (r *Restored) unpairThirds(nameOf func(*Unix) []byte) {
+	for _, u := range r.state.Unix {
+		half := r.unix[u.Peer]
+		if u.Type != unix.SOCK_DGRAM || half == nil || nameOf(half) != nil || half.Peer == u.ID {
+			continue
+		}
+		if third := r.unix[half.Peer]; third != nil && third.Closed {
+			if third.Peer = 0; nameOf(third) == nil {
+				third.Name = fmt.Appendf(nil, "\x00stet-%d", third.ID)
+			}
+		}
+	}
 }
 
 // A unixLink is two sockets that a restore connects. For a socketpair, the server is the peer.
@@ -247,7 +264,7 @@ func (r *Restored) restoreUnixListener(l *Unix) error {
 	if len(l.Waiting) > 0 {
 		// A connection inherits these when it is made.
 		for _, o := range localOptions {
-			if on, set := l.option(o.level, o.name); set {
+			if on, set := l.option(o.level, o.name); set && (o.name != soPassRights || !r.awaitsRights(l)) {
 				if err := setInt(r.fds[l.ID], o.name, on); err != nil {
 					return err
 				}
@@ -265,6 +282,13 @@ func (r *Restored) restoreUnixListener(l *Unix) error {
 		return err
 	}
 	return r.listen(r.fds[l.ID], l.Creds, l.Backlog)
+}
+
+// awaitsRights reports whether descriptors wait in a connection of a listener's, which was then made while that took them.
+func (r *Restored) awaitsRights(l *Unix) bool {
+	return slices.ContainsFunc(l.Waiting, func(id uint64) bool {
+		return slices.ContainsFunc(r.unix[id].Outbound, func(m Message) bool { return len(m.Passed) > 0 })
+	})
 }
 
 // fillUnix refills the queues, and then makes the changes that would have stood in the way.

@@ -239,20 +239,20 @@ func (s *Sandbox) copyUp(r *recopy) (_ *os.File, err error) {
 	return file, nil
 }
 
-// link gives f, which is r, a further name and pins that. Most kernels show the copy's own number
-// under such a name, as they did when the actor made it. That will not do for one that is held.
+// link gives f, which is r, a further name. Most kernels show the copy's own number under such
+// a name, as they did when the actor made it. That will not do for one that is held, which it pins.
 func (s *Sandbox) link(f *os.File, name string, r *recopy) error {
 	err := s.inDirOf(name, func(dir int, base string) error {
 		return unix.Linkat(unix.AT_FDCWD, linkTo(f), dir, base, unix.AT_SYMLINK_FOLLOW)
 	})
-	if err != nil {
+	if err != nil || !slices.Contains(r.held, name) {
 		return err
 	}
 	pin, err := s.Open(name, unix.O_PATH|unix.O_NOFOLLOW)
 	if err != nil {
 		return err
 	}
-	if s.pins.files = append(s.pins.files, pin); slices.Contains(r.held, name) && !r.is(pin) {
+	if s.pins.files = append(s.pins.files, pin); !r.is(pin) {
 		return errNoRecopy
 	}
 	return nil
@@ -303,6 +303,9 @@ func takeAttributes(fd int) (all []attribute, err error) {
 		return nil, err
 	}
 	for name := range strings.FieldsFuncSeq(string(buf[:n]), func(r rune) bool { return r == 0 }) {
+		if name == "security.selinux" { // Nobody may remove it. The host gives it to each file first, so it is in the inode.
+			continue
+		}
 		if n, err = unix.Fgetxattr(fd, name, buf); err != nil {
 			return nil, err
 		}

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/moby/sys/reexec"
+	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/host/cgroup"
 	"github.com/stet-run/stet/internal/host/devnum"
@@ -195,7 +196,7 @@ func start(ctx context.Context, c Config, mayRecopy bool, successors map[uint64]
 	st.Offsets = ahead.add(st.OwnOffsets)
 
 	p.HostID, p.Offsets, p.Paths = st.HostID, st.Offsets, st.Cgroup
-	b, err := runBuilder(ctx, p)
+	b, err := runBuilderWithRoom(ctx, p)
 	if err != nil {
 		return nil, err
 	}
@@ -251,6 +252,21 @@ func (b *Builder) Close() {
 	b.plan.Close()
 	// The builder's exit waits for its copy of the host's mounts to be taken down.
 	go func() { _ = b.wait() }()
+}
+
+// runBuilderWithRoom lends a full volume its reserve. An earlier restore may have made
+// a directory grow, which leaves less than nothing for the overlays, ballast or not.
+func runBuilderWithRoom(ctx context.Context, p plan) (built, error) {
+	var fs unix.Statfs_t
+	if p.Image || unix.Statfs(p.Root, &fs) != nil || min(fs.Bavail, fs.Ffree) > ballastDirs {
+		return runBuilder(ctx, p)
+	}
+	room, err := volume.BeginRevival(p.Root)
+	if err != nil {
+		return built{}, err
+	}
+	b, err := runBuilder(ctx, p)
+	return b, errors.Join(err, room.End())
 }
 
 func runBuilder(ctx context.Context, p plan) (result built, err error) {

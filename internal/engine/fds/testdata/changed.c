@@ -1,5 +1,6 @@
 // The actor changes host files that it holds. They are in the directory that is the second argument.
 #include "kinds.h"
+#include <linux/fs.h>
 #include <sys/file.h>
 #include <sys/inotify.h>
 #include <sys/xattr.h>
@@ -467,13 +468,69 @@ static void rename_without_room(void) {
 	CHECK(pwrite(a, "end", 3, (8 << 20) - 3) == 3 && status(a).st_blocks * 512 >= 8 << 20);
 }
 
+// The largest size there is, a block map in place of extents, flags, a mapping, and no content at all.
+static void odd_shapes(void) {
+	const off_t huge = (16L << 40) - 4096;
+	int a = hold("a"), sparse = OK(open("b", O_RDWR | O_TRUNC)), mapped = OK(open("crowd/0", O_RDWR | O_TRUNC)), flags;
+	int indirect = OK(open("crowd/1", O_RDWR | O_TRUNC)), plain = FS_NODUMP_FL | FS_SYNC_FL | FS_NOATIME_FL;
+	CHECK(pwrite(sparse, "z", 1, huge - 1) == 1 && !ioctl(indirect, FS_IOC_SETFLAGS, &plain) && pwrite(indirect, "i", 1, 5L << 30) == 1 && !ftruncate(mapped, 5000));
+	char *at = mmap(0, 8192, PROT_READ | PROT_WRITE, MAP_SHARED, mapped, 0), byte;
+	static char large[3000];
+	CHECK(!fsetxattr(sparse, "user.large", large, sizeof large, 0) && !fsetxattr(indirect, "user.large", large, sizeof large, 0) && !fsync(sparse));
+	struct stat was[] = {status(sparse), status(indirect)};
+	for (int i = 0; i < 2; i++) {
+		at[4999] = 'a' + i;
+		CHECK(!ftruncate(a, 0));
+		rest_stays(a, "a", "a");
+		keeps(sparse, "b", was[0]), keeps(indirect, "crowd/1", was[1]);
+		CHECK(status(sparse).st_size == huge && status(sparse).st_blocks == was[0].st_blocks && status(indirect).st_blocks == was[1].st_blocks);
+		CHECK(pread(sparse, &byte, 1, huge - 1) == 1 && byte == 'z' && pread(indirect, &byte, 1, 5L << 30) == 1 && byte == 'i');
+		CHECK(!ioctl(indirect, FS_IOC_GETFLAGS, &flags) && flags == plain && pread(mapped, &byte, 1, 4999) == 1 && byte == 'a' + i);
+		CHECK(fgetxattr(indirect, "user.large", large, sizeof large) == sizeof large);
+	}
+}
+
+static void use_up_inodes_and_blocks(void) {
+	int filler = create("/tmp/filler", "");
+	char name[32];
+	for (int n = 0; sprintf(name, "/tmp/%d", n), !mknod(name, S_IFREG, 0); n++) {}
+	fill(filler);
+}
+
+// They share one block of attributes.
+static void many_without_inodes(void) {
+	static char large[2000], name[32];
+	int a = hold("a"), fds[CROWD];
+	struct stat was[CROWD];
+	put(a, "x");
+	for (int i = 0; i < CROWD; i++) {
+		put(fds[i] = OK(open(member(i), O_RDWR | O_TRUNC)), member(i)), was[i] = status(fds[i]), sprintf(name, "crowd/n%d", i);
+		CHECK(!fsetxattr(fds[i], "user.a", large, sizeof large, 0) && !fsetxattr(fds[i], "user.b", large, 1000, 0) && !rename(member(i), name));
+	}
+	use_up_inodes_and_blocks();
+	rest_stays(a, "a", "a");
+	for (int i = 0; i < CROWD; i++) sprintf(name, "crowd/n%d", i), keeps(fds[i], name, was[i]);
+	for (int i = 0; i < CROWD; i++) CHECK(!lseek(fds[i], 0, SEEK_SET) && gives(fds[i], member(i)));
+}
+
+// The directory in which the first restore sets the names aside grows, beyond what the actor could take.
+static void linked_without_inodes(void) {
+	int a = hold("a");
+	char name[32];
+	put(a, "x");
+	for (int i = 0; i < 3000; i++) sprintf(name, "link%d", i), OK(link("a", name));
+	use_up_inodes_and_blocks();
+	rest_stays(a, "a", name);
+}
+
 int main(int argc, char **argv) {
 	scenario all[] = {S(overwritten), S(truncated), S(moved), S(upgraded), S(packaged), S(deleted), S(numbers), S(watched_links),
 		S(watched_copy), S(owners_flags), S(owners_lease), S(locked_twins), S(locked_original), S(leased_copy), S(running_copy), S(numbers_without_room),
 		S(large_without_room), S(marks_without_room), S(numbers_of_the_rest), S(numbers_in_a_new_directory), S(numbers_with_a_deleted_name),
 		S(rest_after_a_rename), S(rest_after_a_rotation), S(rest_after_a_link), S(rest_after_a_directory_moved), S(numbers_after_an_exchange),
 		S(leased_and_deleted), S(reserve), S(rename_without_room), S(packed_attributes), S(rights), S(rest_beside_a_large_file), S(rest_beside_many_files),
-		S(many_leases), S(rest_after_a_succession), S(rest_after_a_directory_took_the_name), S(rest_after_a_package_was_replaced), S(rest_beside_a_deep_tree)};
+		S(many_leases), S(rest_after_a_succession), S(rest_after_a_directory_took_the_name), S(rest_after_a_package_was_replaced), S(rest_beside_a_deep_tree),
+		S(odd_shapes), S(many_without_inodes), S(linked_without_inodes)};
 	OK(chdir(dir = argv[2]));
 	for (unsigned i = 0; i < sizeof all / sizeof *all; i++)
 		if (!strcmp(argv[1], all[i].name)) return all[i].run(), 0;

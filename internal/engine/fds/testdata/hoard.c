@@ -18,6 +18,16 @@ static void pipes(void) {
 	CHECK(gives(p[0], "x") && gives(p[0], ""));
 }
 
+// A restore takes two of the worker's descriptors for each.
+static void deleted(void) {
+	int most = raise_limit(), fd = 0;
+	while (fd < most * 5 / 8) fd = create("f", ""), OK(unlink("f"));
+	refused("too many for the worker");
+	for (; fd > most * 5 / 16; fd--) close(fd);
+	checkpoint();
+	CHECK(shows(fd, "/tmp/t/f (deleted)"));
+}
+
 static void copies(void) {
 	int each = raise_limit() > 16384 ? 10000 : 1000, pids[270], n = 270000 / each;
 	for (int i = 0; i < each; i++) OK(dup(0));
@@ -55,4 +65,4 @@ static void connections(void) {
 	CHECK(recv(first, b, sizeof b, MSG_WAITALL) == sizeof b);
 }
 
-SCENARIOS(S(connections), S(queues), S(pipes), S(copies))
+SCENARIOS(S(connections), S(queues), S(pipes), S(deleted), S(copies))

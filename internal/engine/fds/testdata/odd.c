@@ -1,0 +1,165 @@
+// States that a cut accepts, and that a restore cannot simply make again.
+#include "kinds.h"
+#include <netinet/in.h>
+#include <pty.h>
+#include <sys/file.h>
+#include <sys/un.h>
+
+static void twice(void) { checkpoint(), checkpoint(); }
+
+// Go's runtime tries to poll each file that it opens.
+static void polled_status_of_a_dead_process(void) {
+	char path[64];
+	child k = fork_child();
+	if (!k.pid) pause_child(k), _exit(0);
+	checkpoint();
+	sprintf(path, "/proc/%d/stat", k.pid);
+	int fd = OK(open(path, O_RDONLY)), poller = OK(epoll_create1(0));
+	OK(epoll_ctl(poller, EPOLL_CTL_ADD, fd, &(struct epoll_event){EPOLLIN | EPOLLET}));
+	join_child(k);
+	twice();
+	CHECK(read(fd, path, 1) == -1);
+}
+
+// The terminal still names the group, which now lies in another session.
+static void foreground_that_left_the_session(void) {
+	int master, slave;
+	OK(openpty(&master, &slave, 0, 0, 0));
+	child leader = fork_child();
+	if (!leader.pid) {
+		signal(SIGTTOU, SIG_IGN);
+		CHECK(setsid() > 0 && !ioctl(slave, TIOCSCTTY, 0));
+		child job = fork_child();
+		if (!job.pid) {
+			CHECK(!setpgid(0, 0) && !tcsetpgrp(slave, getpid()) && !setpgid(0, getppid()) && setsid() > 0);
+			pause_child(job), _exit(0);
+		}
+		pause_child(leader), join_child(job), _exit(0);
+	}
+	twice();
+	join_child(leader);
+}
+
+// Each slot holds a whole segment.
+static void pipe_over_its_size(void) {
+	static char b[1 << 20];
+	int p[2];
+	OK(pipe(p));
+	struct sockaddr_in at = {AF_INET, htons(7000), {htonl(INADDR_LOOPBACK)}};
+	int l = OK(socket(AF_INET, SOCK_STREAM, 0)), c = OK(socket(AF_INET, SOCK_STREAM, 0));
+	CHECK(!bind(l, (void *)&at, sizeof at) && !listen(l, 1) && !connect(c, (void *)&at, sizeof at));
+	int in = OK(accept(l, 0, 0));
+	long held = 0, size = OK(fcntl(p[0], F_GETPIPE_SZ));
+	for (unsigned i = 0; i < sizeof b; i++) b[i] = i % 251;
+	for (long sent = 0; held <= size; held += OK(splice(in, 0, p[1], 0, sent - held, 0)))
+		if (sent == held) sent += OK(write(c, b + sent, 32 << 10));
+	twice();
+	static char got[sizeof b];
+	CHECK(read(p[0], got, sizeof got) == held && !memcmp(got, b, held));
+}
+
+static void ended_connection_to_itself(void) {
+	struct sockaddr_in at = {AF_INET, htons(7000), {htonl(INADDR_LOOPBACK)}};
+	int fd = OK(socket(AF_INET, SOCK_STREAM, 0));
+	CHECK(!bind(fd, (void *)&at, sizeof at) && !connect(fd, (void *)&at, sizeof at));
+	put(fd, "mine");
+	OK(shutdown(fd, SHUT_WR));
+	CHECK(gives(fd, "mine") && gives(fd, ""));
+	twice();
+	CHECK(gives(fd, ""));
+}
+
+// Most kernels grant the second lock.
+static void locked_links(void) {
+	int a = OK(open("/usr/bin/env", O_RDWR));
+	OK(link("/usr/bin/env", "/usr/bin/other"));
+	int b = OK(open("/usr/bin/other", O_RDWR));
+	CHECK(!unlink("/usr/bin/env") && !flock(a, LOCK_EX));
+	if (!flock(b, LOCK_EX | LOCK_NB)) refused("on two names");
+	CHECK(!flock(b, LOCK_UN) && !lockf(a, F_TLOCK, 1) && lseek(b, 1, SEEK_SET) == 1 && !lockf(b, F_TLOCK, 0));
+	twice();
+	CHECK(flock(OK(open(self(a), O_RDONLY)), LOCK_EX | LOCK_NB) == -1);
+}
+
+static void long_deleted_name(void) {
+	char name[201] = {[0 ... 199] = 'd'};
+	for (int i = 0; i < 20; i++) CHECK(!mkdir(name, 0755) && !chdir(name));
+	name[50] = 0;
+	CHECK(!mkdir(name, 0755) && !chdir(name));
+	int fd = create("f", "old");
+	CHECK(!unlink("f") && create("f", "new"));
+	twice();
+	CHECK(gives(fd, "old"));
+}
+
+static void rights_refused_later(void) {
+	struct sockaddr_un at = {AF_UNIX, "s"};
+	int l = OK(socket(AF_UNIX, SOCK_STREAM, 0)), c = OK(socket(AF_UNIX, SOCK_STREAM, 0));
+	CHECK(!bind(l, (void *)&at, sizeof at) && !listen(l, 1) && !connect(c, (void *)&at, sizeof at));
+	struct { struct cmsghdr h; int fd; } control = {{CMSG_LEN(4), SOL_SOCKET, SCM_RIGHTS}, create("f", "x")};
+	OK(sendmsg(c, &(struct msghdr){0, 0, &(struct iovec){"x", 1}, 1, &control, sizeof control}, 0));
+	const int pass_rights = 83; // from Linux 6.16
+	setsockopt(l, SOL_SOCKET, pass_rights, &(int){0}, sizeof(int));
+	twice();
+	control.fd = -1;
+	CHECK(recvmsg(OK(accept(l, 0, 0)), &(struct msghdr){0, 0, &(struct iovec){&(char){0}, 1}, 1, &control, sizeof control}, 0) == 1 && gives(control.fd, "x"));
+}
+
+static void pair_turned_to_a_reused_name(void) {
+	struct sockaddr_un at = {AF_UNIX, "\0name"};
+	int p[2], first = OK(socket(AF_UNIX, SOCK_DGRAM, 0));
+	CHECK(!socketpair(AF_UNIX, SOCK_DGRAM, 0, p) && !bind(first, (void *)&at, 7) && !connect(p[0], (void *)&at, 7) && !close(first));
+	OK(bind(OK(socket(AF_UNIX, SOCK_DGRAM, 0)), (void *)&at, 7));
+	twice();
+	FAILS(write(p[0], "x", 1), ECONNREFUSED);
+	put(p[1], "back");
+	CHECK(gives(p[0], "back"));
+}
+
+static void polled_entries_of_a_dead_process(void) {
+	char path[64];
+	child k = fork_child();
+	if (!k.pid) pause_child(k), _exit(0);
+	sprintf(path, "/proc/%d/mounts", k.pid);
+	int poller = OK(epoll_create1(0));
+	for (int i = 0; i < 2; i++) {
+		int fd = OK(open(path, O_RDONLY));
+		CHECK(dup2(fd, 100) == 100 && !epoll_ctl(poller, EPOLL_CTL_ADD, 100, &(struct epoll_event){EPOLLPRI}));
+	}
+	join_child(k);
+	twice();
+	OK(epoll_ctl(poller, EPOLL_CTL_DEL, 100, 0));
+}
+
+static void write_locked_entry_of_a_dead_process(void) {
+	char path[64];
+	child k = fork_child();
+	if (!k.pid) pause_child(k), _exit(0);
+	sprintf(path, "/proc/%d/comm", k.pid);
+	int fd = OK(open(path, O_RDWR));
+	OK(lockf(fd, F_TLOCK, 0));
+	join_child(k);
+	twice();
+	FAILS(read(fd, path, 1), ESRCH);
+}
+
+// The cut cannot learn the number of a /dev/tty that has been hung up. The one above all others may be over the limit.
+static void terminal_without_a_number(void) {
+	int master, slave;
+	OK(openpty(&master, &slave, 0, 0, 0));
+	child k = fork_child();
+	if (!k.pid) {
+		signal(SIGHUP, SIG_IGN);
+		CHECK(setsid() > 0 && !ioctl(slave, TIOCSCTTY, 0) && open("/dev/tty", O_RDWR) > 0 && !close(master) && !close(slave));
+		pause_child(k), _exit(0);
+	}
+	OK(open("/dev/ptmx", O_RDWR));
+	close(master), close(slave);
+	twice();
+	CHECK(!strcmp(ptsname(OK(open("/dev/ptmx", O_RDWR))), "/dev/pts/2"));
+	join_child(k);
+}
+
+SCENARIOS(S(polled_status_of_a_dead_process), S(foreground_that_left_the_session), S(pipe_over_its_size), S(ended_connection_to_itself), S(locked_links),
+	S(long_deleted_name), S(rights_refused_later), S(pair_turned_to_a_reused_name), S(polled_entries_of_a_dead_process),
+	S(write_locked_entry_of_a_dead_process), S(terminal_without_a_number))
