@@ -1,0 +1,36 @@
+# Acknowledged generations that descriptors, sockets or the sandbox could not restore
+
+The error returns of the restore in `fds`, `fds/tty`, `fds/notify`, `fileref`, `sockets` and `sandbox` were read, and 21 odd programs were run against them.
+Each state below failed with that error before its fix. Tests without a full name are scenarios of `TestWhatACutAcceptsOfDescriptorsIsRestored`.
+
+The first is ordinary: `find /` or `du /` holds such a directory, and every host has other volumes.
+
+| State | Restore's error | Now | Test |
+|---|---|---|---|
+| An open entry of `/sys`, or of `/proc` outside a process, or a working directory there, that has gone or that the new host lacks | `ENOENT`, `EROFS` | A removed directory stands in for it. Also for a generation of 3e6ac60 | `TestKernelFilesThatAreGone` |
+| An epoll entry for `/proc/PID/stat` of a dead process, as Go's runtime makes in a restored actor | `EPERM` | An entry that a stand-in cannot take is left out | `polled_status_of_a_dead_process` |
+| Two entries under one number for a dead process's file | `EEXIST` | The same | `polled_entries_of_a_dead_process` |
+| A write lock on such a file | `EBADF` | A stand-in gets no locks | `write_locked_entry_of_a_dead_process` |
+| A full volume whose last restore made a directory grow | The overlays could not write | They are mounted with the volume's reserve | `TestChangedHostFiles/linked_without_inodes` |
+| More deleted, changed or carried files than half the worker's `RLIMIT_NOFILE` | None was seen; each takes two descriptors | Refused by name | `TestMoreDeletedFilesThanHalfTheLimit` |
+| Locks that exclude each other, on a changed host file and a later link to it, which an overlay grants | `EAGAIN` | Refused by name | `locked_links` |
+| A deleted file whose name is taken, at a path of almost 4,095 bytes | `ENAMETOOLONG` | The other waits under a shorter name | `long_deleted_name` |
+| A terminal's foreground group that emptied, and whose number leads another session | `EPERM` | It counts as empty | `foreground_that_left_the_session` |
+| A hung-up `/dev/tty` beside a terminal with the highest number | `ENOSPC` | It takes the lowest free number | `terminal_without_a_number` asks for that number, since the first form took a third of the machine's terminals |
+| An ended TCP connection of a socket to itself | `EADDRINUSE` | Its stand-in has the next port | `ended_connection_to_itself` |
+| An ended connection to the outside, with `SO_BINDTODEVICE` | It never arrived | The device is set last | `TestAConnectionThatIsOverKeepsItsDevice` |
+| Descriptors in a connection whose listener has since turned off `SO_PASSRIGHTS` | `EPERM` | That listener's connections do not inherit it | `rights_refused_later` |
+| One of a pair of datagram sockets has turned to a third, which is closed | Two sockets wanted one peer | The third is reached by a name | `pair_turned_to_a_reused_name` |
+
+A pipe that `splice` had filled beyond its size failed every cut. It now comes back larger (`pipe_over_its_size`).
+
+**Cost.** One call in a restore for each held entry of the machine's. The stand-ins take inodes from those that the volume holds back.
+
+**Held.** Entries of `/proc/PID/ns` and `map_files`, `O_PATH` on links and devices, and a refused connection with `SO_BINDTODEVICE`.
+
+**Read, and left.**
+
+- An actor has no `CAP_NET_ADMIN`, so its addresses, routes and limits on sockets are a new sandbox's.
+- These depend on the host, so another worker can succeed: too few free terminals, a lower `pipe-max-size` or `RLIMIT_NOFILE`, no IPv6, no room for a carried build, and a file of the kernel's with other rights.
+- These pass: a file of the kernel's that goes between the look and the open, an ephemeral port that meets the port which it is to be refused at, and a `flock` on an eventfd, whose inode is the whole machine's.
+- A write lease on a memfd, taken through `/proc`, fails each cut with `EAGAIN`, and not by name. Nothing is acknowledged.
