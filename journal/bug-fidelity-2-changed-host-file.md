@@ -50,8 +50,22 @@ A fourth look found six faults. Each scenario that is named here failed before i
 | A held host file whose directory was renamed and then removed, as by `pip`, made the host look like another, and all its files got new numbers (`rest_after_a_package_was_replaced`) | The cut saves a deleted file's path on the host |
 | The search read the marks of all directories above each one, which is cubic in the depth | It carries them along. This was found by reading |
 
-The limit on size was what `marks_without_room` used to reach the marks. It now exchanges two names.
+A fifth look checked the swap against the kernel's `swap_inode_boot_loader`, and ran every scenario with `e2fsck -n` at each restore. Three swaps leave the boot loader's inode as empty as it began, and the volume has neither
+quotas nor inline data. These held: a sparse file of 16 TiB, an empty one, a block map in place of extents, flags, a shared block of attributes and a mapping, through four restores (`odd_shapes`); 300 renamed files with no block or inode free
+(`many_without_inodes`); and a file that the host has made append-only, which takes the layer of origins. An actor cannot make a file immutable.
 
-**Left.** The rest is still renumbered if held files have exchanged names (`TestKnownExchangedHostFilesRenumberTheOthers`), if a file's old directory is removed or it lies below its old name, or if the search passes 10,000 names.
-Reaching the host's file through a second, redirected directory would need no search, but an overlay refuses two directories on one lower one; that was only reasoned about.
-A link that is held under the copy's own number gets that of the new copy (`TestKnownNumberOfALinkToAHostFile`).
+| Fault | Fix |
+|---|---|
+| With 3,000 links on a full volume, the second restore and all later ones failed (`linked_without_inodes`) | See [the restore's errors](bug-restore-errors-descriptors.md) |
+| Each copy and each of its names took one more of the worker's descriptors, which no cut counted | Only held names are pinned, and the cut counts those |
+| Held files that had exchanged names renumbered the rest (`rest_after_an_exchange`, which failed before) | One goes by a spare name until the others are done |
+| Nobody may remove an SELinux label, so on such a host each of these restores would fail | The label is left alone. This was found by reading, and has no test |
+
+The loosened tests ask all that this kernel shows without a restore, apart from a link's own number. `marks_without_room` and `numbers_after_an_exchange` now reach the marks with a file below its old name.
+
+**Left.** The rest is still renumbered if a file's old directory is removed (`TestKnownAHostFileFromARemovedDirectoryRenumbersTheOthers`), if it lies below its old name, or if the search passes 10,000 names.
+A second, redirected directory would reach the host's file. But an overlay refuses two directories on one lower one, so only a complete search makes that safe. It could not be removed through the overlay, and
+otherwise leaves a leaked inode, for which the next restore checks the whole volume. That was only reasoned about.
+
+A link that is held under the copy's own number gets that of the new copy (`TestKnownNumberOfALinkToAHostFile`). The new copy would have to get the old one's number on the volume, and
+[the attempt to choose a number](bug-fidelity-18-numbers-and-times.md) failed.

@@ -10,7 +10,7 @@ import (
 
 const knownFiles = "testdata/known.c"
 
-func TestKnownExchangedHostFilesRenumberTheOthers(t *testing.T) {
+func TestKnownAHostFileFromARemovedDirectoryRenumbersTheOthers(t *testing.T) {
 	enginetest.RunC(t, knownFiles, "renumbered")
 }
 

@@ -87,11 +87,14 @@ func (s *Sandbox) recopyAll(copies []*recopy) (err error) {
 	}
 	defer func() { err = errors.Join(err, room.End()) }()
 	for _, r := range copies {
-		i := slices.IndexFunc(s.state.Mounts, func(m mount) bool { return m.Upper != "" && strings.HasPrefix(r.source, m.Path+"/") })
-		if i < 0 {
-			return errNoRecopy
+		for _, name := range r.inTheWay {
+			unpark, e := s.park(r, name)
+			if e != nil {
+				return e
+			}
+			defer func() { err = unpark(err) }()
 		}
-		if err := s.recopy(s.state.Mounts[i], r); err != nil {
+		if err := s.recopy(r); err != nil {
 			return fmt.Errorf("keep the number of %s: %w", r.names[0], err)
 		}
 	}
@@ -105,7 +108,12 @@ type slot struct {
 	name, aside string
 }
 
-func openSlot(m mount, name, aside string) (*slot, error) {
+func (s *Sandbox) openSlot(name, aside string) (*slot, error) {
+	i := slices.IndexFunc(s.state.Mounts, func(m mount) bool { return m.Upper != "" && strings.HasPrefix(name, m.Path+"/") })
+	if i < 0 {
+		return nil, errNoRecopy
+	}
+	m := s.state.Mounts[i]
 	top, err := os.Open(m.Upper)
 	if err != nil {
 		return nil, err
@@ -133,14 +141,14 @@ func (l *slot) refill() error {
 	return unix.Renameat(unix.AT_FDCWD, l.aside, int(l.dir.Fd()), l.name)
 }
 
-func (s *Sandbox) recopy(m mount, r *recopy) (err error) {
+func (s *Sandbox) recopy(r *recopy) (err error) {
 	names := r.names
 	if !slices.Contains(names, r.source) {
 		names = append(slices.Clone(names), r.source)
 	}
 	var slots []*slot
 	for i, name := range names {
-		l, e := openSlot(m, name, fmt.Sprint(s.Root(), aside, i))
+		l, e := s.openSlot(name, fmt.Sprint(s.Root(), aside, i))
 		if e != nil {
 			return errNoRecopy
 		}

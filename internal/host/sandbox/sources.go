@@ -18,6 +18,8 @@ type recopy struct {
 	source string
 	// names are all those of the copy. The first is among held, under which it is open with that number.
 	names, held []string
+	// inTheWay are those of the names that are the sources of later copies.
+	inTheWay []string
 }
 
 // is reports whether f shows the number that r is to keep.
@@ -152,21 +154,25 @@ func (u upperLayer) trace(copies []Copy) (found []*recopy, all bool) {
 	return found, s.complete == len(found)
 }
 
-// inTurn puts each copy before the one that has taken its source's name, as far as they form no circle.
+// inTurn puts each copy before the one that has taken its source's name. Where they form a circle, it notes the name that is in the way.
 func inTurn(copies []*recopy) (sorted []*recopy) {
 	bySource := map[string]*recopy{}
 	for _, r := range copies {
 		bySource[r.source] = r
 	}
+	begun := map[*recopy]bool{}
 	var add func(r *recopy)
 	add = func(r *recopy) {
-		if r == nil || bySource[r.source] == nil {
+		if r == nil || begun[r] {
 			return
 		}
-		delete(bySource, r.source)
+		begun[r] = true
 		for _, name := range r.names {
-			add(bySource[name])
+			if add(bySource[name]); bySource[name] != nil && name != r.source {
+				r.inTheWay = append(r.inTheWay, name)
+			}
 		}
+		delete(bySource, r.source)
 		sorted = append(sorted, r)
 	}
 	for _, r := range copies {

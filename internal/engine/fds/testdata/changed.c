@@ -174,15 +174,44 @@ static void rest_after_a_directory_moved(void) {
 	CHECK(access("a", F_OK) && access(dir, F_OK));
 }
 
-// One is copied again before the other is found to be impossible.
+// bury moves a host file below its own name, from where it cannot be copied again.
+static void bury(const char *name, const char *below) { CHECK(!rename(name, "z") && !mkdir(name, 0755) && !rename("z", below)); }
+
+static void exchange(const char *one, const char *other) { OK(renameat2(AT_FDCWD, one, AT_FDCWD, other, RENAME_EXCHANGE)); }
+
+// Two are copied again before the third is found to be impossible.
 static void numbers_after_an_exchange(void) {
-	int a = hold("a"), b = OK(open("b", O_RDWR | O_TRUNC));
-	struct stat first = status(a), second = status(b);
+	int a = hold("a"), b = OK(open("b", O_RDWR | O_TRUNC)), third = OK(open("program", O_RDONLY));
+	struct stat first = status(a), second = status(b), last = status(third);
 	put(a, "first"), put(b, "second");
-	CHECK(!rename("a", "z") && !rename("b", "a") && !rename("z", "b"));
+	exchange("a", "b"), bury("program", "program/old");
 	checkpoint(), checkpoint();
-	keeps(a, "b", first), keeps(b, "a", second);
-	CHECK(gives(OK(open("b", O_RDONLY)), "first") && gives(OK(open("a", O_RDONLY)), "second"));
+	keeps(a, "b", first), keeps(b, "a", second), keeps(third, "program/old", last);
+	CHECK(gives(OK(open("b", O_RDONLY)), "first") && gives(OK(open("a", O_RDONLY)), "second") && !system("! ls -A | grep stet"));
+}
+
+// Three go round, and one has a further name.
+static void rest_after_an_exchange(void) {
+	int a = hold("a"), b = OK(open("b", O_RDWR | O_TRUNC)), third = OK(open("program", O_RDONLY));
+	struct stat second = status(b), last = status(third);
+	put(b, "second");
+	exchange("a", "b"), exchange("a", "program");
+	OK(link("b", "other"));
+	rest_stays(a, "b", "other");
+	keeps(b, "program", second), keeps(third, "a", last);
+	CHECK(gives(OK(open("program", O_RDONLY)), "second") && !system("! ls -A | grep stet"));
+	CHECK(!unlink("a") && !unlink("b") && !unlink("program") && access("a", F_OK) && access("b", F_OK) && access("program", F_OK));
+}
+
+// The circle closes through a link.
+static void rest_after_an_exchange_of_links(void) {
+	int a = hold("a"), b = OK(open("b", O_RDWR | O_TRUNC));
+	struct stat second = status(b);
+	put(b, "second");
+	CHECK(!rename("a", "y") && !rename("b", "z") && !link("y", "b") && !link("z", "a"));
+	rest_stays(a, "y", "b");
+	keeps(b, "z", second);
+	CHECK(gives(OK(open("a", O_RDONLY)), "second") && !system("! ls -A | grep stet"));
 }
 
 static void rest_beside_a_large_file(void) {
@@ -439,20 +468,20 @@ static void fill(int filler) {
 }
 
 // A new copy, or the mark on one that cannot be made again, has to fit beside the actor's own attributes on a disk that is full.
-static void without_room(off_t length, int exchanged) {
+static void without_room(off_t length, int buried) {
 	static char b[1 << 16];
 	await_cuts();
 	int a = OK(open("a", O_RDWR)), other = OK(open("b", O_RDWR)), filler = create("/tmp/filler", "");
 	struct stat first = status(a);
 	OK(fallocate(a, 0, 0, length));
-	CHECK(!exchanged || (!rename("a", "z") && !rename("b", "a") && !rename("z", "b")));
+	if (buried) bury("a", "a/old");
 	OK(fsetxattr(a, "user.a", b, 32, 0));
 	for (int size = 4096, n = 0; size >= 0; size--)
 		while (sprintf(b, "user.%d", n++), !fsetxattr(other, b, b, size, 0)) {}
 	fill(filler);
 	long listed = flistxattr(other, b, sizeof b);
 	checkpoint(), checkpoint();
-	keeps(a, exchanged ? "b" : "a", first);
+	keeps(a, buried ? "a/old" : "a", first);
 	CHECK(flistxattr(other, b, sizeof b) == listed);
 }
 
@@ -530,7 +559,7 @@ int main(int argc, char **argv) {
 		S(rest_after_a_rename), S(rest_after_a_rotation), S(rest_after_a_link), S(rest_after_a_directory_moved), S(numbers_after_an_exchange),
 		S(leased_and_deleted), S(reserve), S(rename_without_room), S(packed_attributes), S(rights), S(rest_beside_a_large_file), S(rest_beside_many_files),
 		S(many_leases), S(rest_after_a_succession), S(rest_after_a_directory_took_the_name), S(rest_after_a_package_was_replaced), S(rest_beside_a_deep_tree),
-		S(odd_shapes), S(many_without_inodes), S(linked_without_inodes)};
+		S(rest_after_an_exchange), S(rest_after_an_exchange_of_links), S(odd_shapes), S(many_without_inodes), S(linked_without_inodes)};
 	OK(chdir(dir = argv[2]));
 	for (unsigned i = 0; i < sizeof all / sizeof *all; i++)
 		if (!strcmp(argv[1], all[i].name)) return all[i].run(), 0;

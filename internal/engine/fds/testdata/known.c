@@ -16,8 +16,7 @@ static int bound(void) {
 }
 
 static void renumbered(void) {
-	CHECK(!chdir("/usr/bin") && open("env", O_RDWR) > 0 && open("id", O_RDWR) > 0);
-	OK(renameat2(AT_FDCWD, "env", AT_FDCWD, "id", RENAME_EXCHANGE));
+	CHECK(open("/usr/include/arpa/inet.h", O_RDWR) > 0 && !rename("/usr/include/arpa/inet.h", "/usr/inet.h") && !system("rm -r /usr/include/arpa"));
 	ino_t was = named("/usr/lib").st_ino;
 	checkpoint();
 	CHECK(named("/usr/lib").st_ino == was);
