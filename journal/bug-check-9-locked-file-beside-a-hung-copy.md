@@ -12,3 +12,9 @@ Each other worker refused it: "the device number of /app/locked, which is locked
 Four such actors then passed `only-outside`, `hung-partition`, `pause` and `hang`.
 
 **Open.** On one machine the wait remains. No actor of the random runs holds a POSIX lock on its disk; that of `earlier.sh` has an open database.
+
+**Whether it can be mended.** `test/known/locked-actor-waits-for-hung-copy.sh` shows it. The hung worker itself had the volume and its overlays open, and the volume is mounted in its namespace.
+Ending the old copy's processes therefore frees no number. Only the end of that worker does, and one worker must not kill another, which may be stopped on purpose and has other actors.
+Starting under another number is what loses a database's writes. The ways to show a false number [were ruled out before](device-numbers.md#options). So no safe fix is known.
+
+Someone who did not write it read the change to the actor. It compares two locks where it compared one, and no longer has a POSIX lock on its disk, which the engine's tests and the generator do.
