@@ -9,3 +9,6 @@
 **Cost.** Such a host needs that variable before its upgrade, or its worker does not start. A worker reads the kernel's types before its other work, and no longer beside it.
 
 **Test.** `TestAHostWithoutBTFTakesNoActorsUnlessItIsTold` hides the types from a worker and the doctor. It failed before.
+
+**Attempt to break it.** Someone who did not write it checked that the overlay module is loaded before its types are first read, and that a local cluster's workers inherit the variable.
+A cluster that 3e6ac60 had run came up under this check. No kernel with that module, or without BTF, was at hand.

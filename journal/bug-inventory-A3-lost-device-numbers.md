@@ -34,3 +34,6 @@ The first and last tests fail without their fixes.
 **Left.** A lasting mount of other software's can take a number while it is free (`TestKnownAStrangersMountTakesANumber`). No fix is possible: the kernel gives any mount the lowest free number, ours
 gets a number only while it is the lowest free one, and nothing keeps other processes from mounting. Numbers also come free under no lock if an actor ends while its worker is down, or if a builder is killed.
 Holding each overlay in the pool would close that, and pin dead volumes whenever no other worker is there to let go. A worker of 3e6ac60 does not know the second lock.
+
+**Attempt to break it.** Someone who did not write these four read both locks and `Outlast`, and ran their tests 20 times at a load of about 200 on 32 cores. All held.
+A lasting stranger keeps a start in the lock for a second for each number, so with three of them others pass it; that risks only the passed start's numbers.

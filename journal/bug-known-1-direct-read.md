@@ -35,3 +35,4 @@ The case, cut to 120 s, lost no byte in 71 suspensions. That shell loop, beside 
 
 The dependence on the work item remains: `TestKnownANeighboursDirectReadHoldsUpNoCut`. ext4 has no switch that makes `O_DIRECT` buffered without a journal, encryption or verity, and none would cover the host's files.
 A filter can refuse the flag but not clear it. A listener could, but then opens would wait for the worker. We found no counter of direct reads for one group or volume. None of that was built.
+Nor can a cut read the item's list from the kernel's memory, since the item takes it onto its own stack first. What remains is a probe in the kernel that counts each group's direct reads. Every worker would depend on it, and a read that it missed would falsify a cut where this only delays one.
