@@ -16,3 +16,6 @@
 
 **An exit behind a checkpoint.** The case `exit-stuck-without-store` still failed now and then: the rollback ended after its 75 s, and the actor stayed `running`. If a checkpoint is waiting for the store when the program exits,
 the exit waits for it in its `Fence` step, and only the `Exit` step counted as stuck. The 5 s now run from the exit itself. `TestAnExitBehindAStuckCheckpointIsRolledBack`, in the simulator and in `test/e2e`, forces that order.
+
+**A wish that was withdrawn.** Someone who did not write that fix found that a worker remembers a ForceStop for good. After a `down` and `up`, or a forced drain and an uncordon, during an outage of the store, the leader evicted the exit
+as soon as others had the store back, and the program ran again from its last generation. The leader now evicts an exit only while it still wishes to. The simulator's `TestAWithdrawnWishCostsAStuckExitNothing` failed before.

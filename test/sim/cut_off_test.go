@@ -268,3 +268,28 @@ func TestAWithdrawnSuspensionStopsNothingLater(t *testing.T) {
 		}
 	}
 }
+
+// The worker remembers the ForceStop. What it has not saved is still whole when it gets the store back.
+func TestAWithdrawnWishCostsAStuckExitNothing(t *testing.T) {
+	for name, wish := range map[string]func(sc *placement.Scheduler, on bool){
+		"halt": func(sc *placement.Scheduler, on bool) { sc.Halt(on) },
+		"forced drain": func(sc *placement.Scheduler, on bool) {
+			sc.Cordon("w1", on)
+			sc.Evict("w1", placement.ForceStop)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range *seeds / 5 {
+				s, w := pair(seed)
+				s.StoreDownUntil, w.StoreCutUntil = s.now+time.Minute, s.now+2*time.Minute
+				w.Exit("a")
+				for _, on := range []bool{true, false} {
+					s.Run(time.Duration(seed%20+1) * time.Second)
+					s.Do(func(sc *placement.Scheduler) { wish(sc, on) })
+				}
+				s.Run(3 * time.Minute)
+				expect(t, s, seed, placement.StateExited)
+			}
+		})
+	}
+}

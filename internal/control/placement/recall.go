@@ -51,7 +51,7 @@ func (s *Scheduler) recall(a *actor, t *tenure, epoch uint64) {
 
 // wantsRecall reports whether an actor is to stop on a worker even if that takes no command, and whether even unsaved.
 func (s *Scheduler) wantsRecall(a *actor, n *node) (wished, force bool) {
-	force = n.evicting() || s.halted || a.Rollback != 0
+	force = s.wantsForce(a, n)
 	return force || a.Phase != Running && !a.IfIdle || n.shunned && a.hiddenOn(n), force
 }
 

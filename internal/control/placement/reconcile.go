@@ -79,6 +79,11 @@ func (s *Scheduler) wantsRest(a *actor) bool {
 	return s.halted || a.Phase != Running || a.Rollback != 0
 }
 
+// wantsForce reports whether an actor's instance on a worker is to end even if it cannot be saved.
+func (s *Scheduler) wantsForce(a *actor, n *node) bool {
+	return n.evicting() || s.halted || a.Rollback != 0
+}
+
 // steer stops or moves a running actor, if that is wished.
 func (s *Scheduler) steer(a *actor) {
 	t, n := a.at, a.at.node
@@ -92,7 +97,7 @@ func (s *Scheduler) steer(a *actor) {
 	switch {
 	case s.wedged(a):
 		s.unwedge(a)
-	case a.starved && s.answers(t) && !n.evicting() && !s.halted && a.Rollback == 0:
+	case a.starved && s.answers(t) && !s.wantsForce(a, n):
 		s.rescue(a)
 	case s.unrecall(a, n, a.epoch):
 	case !s.wantsRest(a) && !moving && !n.draining() && (!n.shunned || !a.hiddenOn(n)):

@@ -34,8 +34,9 @@ func (s *Scheduler) runsOn(a *actor) bool {
 }
 
 // wedged reports whether an actor's worker alone cannot end its last commit.
+// An exit has no cut that another could commit, so it counts only while it is to be ended even unsaved.
 func (s *Scheduler) wedged(a *actor) bool {
-	return a.stuck != nil && a.at.node.StoreAway && s.answers(a.at)
+	return a.stuck != nil && a.at.node.StoreAway && s.answers(a.at) && (a.stuck.Cut != "" || s.wantsForce(a, a.at.node))
 }
 
 // unwedge makes the swap that ends a handover in the worker's place, which loses nothing, and then has the instance ended.
