@@ -17,5 +17,8 @@ The price: after all controllers have restarted, they are away until the store a
 or in the last 200 ms before all controllers stopped.
 
 Such a backup hid an actor that was made and suspended in those 200 ms, or while only the count could not be written. So a new actor's head is now written only once the store has the count of its record, which adds a read and a swap to `run` and `fork`.
-Looking at all heads after each restart was the other way, but `ls` would have had to wait for every tombstone. Such a backup can still lack a last suspension, resumption or removal; the actor is then listed, and the call can be made again.
+Looking at all heads after each restart was the other way, but `ls` would have had to wait for every tombstone.
 `TestABackupOfEtcdThatIsJustBehindHidesNoActor` fails without the wait.
+
+Someone who did not write that found the same gap in the other wishes. Such a backup undid a suspension or resumption that had succeeded, listed a removed actor, or repeated a rollback and so lost the work since.
+Those four calls now succeed only once the store has the count, which costs each a read and a swap. `TestNoCallSucceedsThatABackupOfEtcdCouldUndo` failed before. A cordon or a halt is not covered, as a rebuild of the index forgets those too.

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
@@ -72,4 +74,30 @@ func TestAHeadThatARecoveryBringsBackIsListed(t *testing.T) {
 	c.awaitReady()
 	c.eventually("it is listed", func() bool { return strings.Contains(names(c, c.Client), "a ") })
 	check(t, c.Remove(c.ctx, "a"))
+}
+
+// Until the store has heard of a write, a backup of etcd that lacks it passes for new.
+func TestNoCallSucceedsThatABackupOfEtcdCouldUndo(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	for _, name := range []string{"suspend", "resume", "rollback", "remove", "runs"} {
+		c.run(name, "")
+	}
+	must(c.Suspend(c.ctx, "resume"))(t)
+	saved := must(c.Checkpoint(c.ctx, "rollback", ""))(t)
+	c.store.SetFault(func(op blobtest.Op, apply func() error) error {
+		if op == (blobtest.Op{Verb: "put", Key: "control/serial"}) {
+			return errCut
+		}
+		return apply()
+	})
+	for _, result := range []func() error{
+		background(func() error { return errOf(c.Suspend(c.ctx, "suspend")) }),
+		background(func() error { return errOf(c.Resume(c.ctx, "resume")) }),
+		background(func() error { return errOf(c.Rollback(c.ctx, "rollback", saved)) }),
+		background(func() error { return c.Remove(c.ctx, "remove") }),
+	} {
+		refused(t, result(), connect.CodeDeadlineExceeded, "the store does not answer")
+	}
+	must(c.Resume(c.ctx, "runs"))(t) // That changes no wish.
 }

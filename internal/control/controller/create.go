@@ -136,10 +136,7 @@ func (svc createService) create(ctx context.Context, try *attempt, actor spec.Ac
 		return nil, err
 	}
 	if fresh {
-		if err = svc.sync(ctx); err == nil {
-			err = svc.serial.awaitStore(ctx) // Or a backup of etcd without this record could pass for new.
-		}
-		if err == nil {
+		if err = svc.syncWithStore(ctx); err == nil {
 			err = write(id, actor)
 		}
 		if err != nil {

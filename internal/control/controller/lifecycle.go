@@ -27,7 +27,10 @@ func (svc lifecycleService) Remove(ctx context.Context, req *connect.Request[v1.
 			try.markLocked(ledger.Mark{Actor: id})
 			svc.sched.Remove(id)
 		})
-		return &v1.RemoveResponse{}, svc.remove(ctx, id)
+		if err := svc.remove(ctx, id); err != nil {
+			return nil, err
+		}
+		return &v1.RemoveResponse{}, svc.syncWithStore(ctx)
 	})
 }
 
@@ -45,7 +48,14 @@ func (svc lifecycleService) remove(ctx context.Context, id string) error {
 
 // change makes a request of an actor, and describes the actor once it has settled after that.
 func (svc lifecycleService) change(ctx context.Context, id string, try *attempt, begin func(placement.View) (*placement.Request, error)) (*v1.Actor, error) {
-	if err := svc.request(ctx, id, begin); err != nil {
+	wished := try.earlier != nil // The index may hold a new wish for it.
+	err := svc.request(ctx, id, func(v placement.View) (*placement.Request, error) {
+		r, err := begin(v)
+		after, _ := svc.sched.View(time.Since(svc.start), id)
+		wished = wished || v.Phase != placement.Running || after.Phase != placement.Running || after.Rollback != 0
+		return r, err
+	})
+	if err != nil {
 		return nil, err
 	}
 	v, err := svc.watch(ctx, id, func(v placement.View) (bool, error) {
@@ -53,6 +63,9 @@ func (svc lifecycleService) change(ctx context.Context, id string, try *attempt,
 		// A new leader knows of a suspension under way only by this phase.
 		return done && (try.earlier == nil || v.Phase != placement.Suspending), err
 	})
+	if err == nil && wished {
+		err = svc.syncWithStore(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -154,6 +154,14 @@ func (s *indexSerial) awaitStore(ctx context.Context) error {
 	}
 }
 
+// syncWithStore is sync, after which no backup of etcd that lacks those decisions can pass for new.
+func (t *term) syncWithStore(ctx context.Context) error {
+	if err := t.sync(ctx); err != nil {
+		return err
+	}
+	return t.serial.awaitStore(ctx)
+}
+
 // emptyIndex returns why the term ends.
 func (t *term) emptyIndex() error {
 	ctx, cancel := context.WithTimeout(t.ctx, time.Minute)
