@@ -98,7 +98,9 @@ func (h *fakeHost) Recover(context.Context) (found []worker.Instance, _ error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, in := range h.instances {
-		found = append(found, in)
+		if in.Err() == nil { // One that has ended is taken out a moment later.
+			found = append(found, in)
+		}
 	}
 	return found, nil
 }

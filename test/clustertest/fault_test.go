@@ -22,6 +22,13 @@ func (c *cluster) where(name string) string {
 	return fmt.Sprint(a.State, " on ", a.Node, " in epoch ", a.Epoch)
 }
 
+// whereOnceHeard is where, after a change of leader. That waits only a moment for a worker before it answers without.
+func (c *cluster) whereOnceHeard(name, worker string) string {
+	c.t.Helper()
+	c.eventually("the leader hears "+worker, func() bool { states, _ := c.states(); return states[worker] == "ready" })
+	return c.where(name)
+}
+
 func TestCallsWaitThroughAFailover(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 3)
@@ -122,12 +129,12 @@ func TestOutagesStopNoActor(t *testing.T) {
 
 	_, leader := c.states()
 	c.wipe(leader)
-	equal(t, c.where("a"), "running on w1 in epoch 1")
+	equal(t, c.whereOnceHeard("a", "w1"), "running on w1 in epoch 1")
 	c.start(leader)
 	c.awaitReady()
 	_, leader = c.states()
 	c.kill(leader) // The wiped one is needed for a quorum.
-	equal(t, c.where("b"), "running on w2 in epoch 1")
+	equal(t, c.whereOnceHeard("b", "w2"), "running on w2 in epoch 1")
 	equal(t, c.get(url+"/count"), fmt.Sprint(count))
 }
 

@@ -17,7 +17,8 @@ func TestFailoversOutlastEtcdsQuota(t *testing.T) {
 	defer etcd.Close()
 	fillWithHistory := func() {
 		for {
-			if _, err := etcd.Put(t.Context(), "other", value); err != nil {
+			// A put can time out while the controllers defragment.
+			if _, err := etcd.Put(t.Context(), "other", value); err != nil && !strings.Contains(err.Error(), "timed out") {
 				contains(t, err.Error(), "space exceeded")
 				return
 			}

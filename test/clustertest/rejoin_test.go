@@ -26,7 +26,7 @@ func TestAControllerWithANewDiskFoundsNothingAlone(t *testing.T) {
 	c.start("c1", "c2")
 	c.awaitReady()
 	c.kill("c1") // The new one is needed for a quorum.
-	equal(t, c.where("a"), "running on w1 in epoch 1")
+	equal(t, c.whereOnceHeard("a", "w1"), "running on w1 in epoch 1")
 }
 
 // An earlier release began such logs.
@@ -55,5 +55,5 @@ func TestALogThatWasBegunOnAGuessIsReplaced(t *testing.T) {
 	c.start("c1", "c2", "c3")
 	c.awaitReady()
 	c.kill("c1")
-	equal(t, c.where("a"), "running on w1 in epoch 1")
+	equal(t, c.whereOnceHeard("a", "w1"), "running on w1 in epoch 1")
 }

@@ -95,3 +95,14 @@ func TestAMoveOutlastsItsTargetsRestart(t *testing.T) {
 	check(t, moved())
 	c.expect(urls, "w2")
 }
+
+func TestARunOutlastsItsWorkersRestart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.nodes["w1"].stop()
+	c.eventually("it is missed", func() bool { states, _ := c.states(); return states["w1"] != "ready" })
+	ran := background(func() error { return errOf(c.Run(c.ctx, specOf("a", "agent"), "w1", nil)) })
+	time.Sleep(2 * time.Second) // That is longer than the call waits for a worker that is not known.
+	c.start("w1")
+	check(t, ran())
+}

@@ -85,8 +85,17 @@ func TestTenantsHaveTheirOwnNames(t *testing.T) {
 	equal(t, len(must(c.Tokens(c.ctx, ""))(t)), 2)
 }
 
-// post makes any call over HTTP/1.1 with one JSON message, and returns the whole reply.
-func (c *cluster) post(controller, secret, path string, streaming bool, body []byte) string {
+// post makes any call with one JSON message, and returns the whole reply. It repeats one that meets an election.
+func (c *cluster) post(controller, secret, path string, streaming bool, body []byte) (reply string) {
+	c.t.Helper()
+	c.eventually(path+" is served", func() bool {
+		reply = c.postOnce(controller, secret, path, streaming, body)
+		return !strings.Contains(reply, `"unavailable"`) || !strings.Contains(reply, " lead")
+	})
+	return reply
+}
+
+func (c *cluster) postOnce(controller, secret, path string, streaming bool, body []byte) string {
 	kind := "application/json"
 	if streaming {
 		kind, body = "application/connect+json", slices.Concat(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(body))), body)

@@ -11,7 +11,7 @@ import (
 func outsideEtcd(t *testing.T, quota int64) string {
 	config, anyPort := embed.NewConfig(), []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
 	config.Dir, config.LogLevel, config.ListenClientUrls, config.ListenPeerUrls = t.TempDir(), "fatal", anyPort, anyPort
-	config.EnableGRPCGateway, config.QuotaBackendBytes = false, quota
+	config.EnableGRPCGateway, config.QuotaBackendBytes, config.UnsafeNoFsync = false, quota, true
 	etcd := must(embed.StartEtcd(config))(t)
 	t.Cleanup(etcd.Close)
 	return "http://" + etcd.Clients[0].Addr().String()

@@ -146,7 +146,10 @@ func TestANewLeaderCallsNoWorkerDrainedThatIsRestoring(t *testing.T) {
 func TestAFullFleetKeepsRoomForADeath(t *testing.T) {
 	s := cluster(1, 25, 0)
 	created := 0
-	for ; s.leader.sched.Room(s.now, "") == nil; created++ {
+	for ; ; created++ {
+		if _, full := s.leader.sched.Room(s.now, ""); full != nil {
+			break
+		}
 		s.Create(fmt.Sprint("a", created), "")
 		s.Run(400 * time.Millisecond)
 	}

@@ -25,3 +25,24 @@ func TestARestartWithoutItsStoreStrandsNoActor(t *testing.T) {
 		}
 	}
 }
+
+// The creator of an actor gives it up after FirstTries failures.
+func TestANewActorWaitsForItsWorkerButNotForEver(t *testing.T) {
+	for seed := range *seeds / 5 {
+		for away, waits := range map[time.Duration]bool{9 * time.Second: true, forGood: false} {
+			s := cluster(seed, 2, 0)
+			s.Workers[0].ControllersCutUntil = s.now + away
+			s.Run(3 * time.Second)
+			s.Create("a", "w1")
+			failures := 0
+			for range 200 {
+				s.Run(100 * time.Millisecond)
+				v, _ := s.leader.sched.View(s.now, "a")
+				failures = max(failures, v.Failures)
+			}
+			if (failures < placement.FirstTries) != waits || slices.Contains(s.Running("a"), "w1") != waits {
+				t.Fatalf("seed %d: with w1 away for %v, a has failed %d times and runs on %v", seed, away, failures, s.Running("a"))
+			}
+		}
+	}
+}

@@ -185,7 +185,8 @@ func (svc createService) reserve(ctx context.Context, r placement.Record, parent
 	if err != nil {
 		return "", false, err
 	}
-	for deadline := time.Now().Add(time.Second); ; {
+	for began := time.Now(); ; {
+		var wait time.Duration
 		var overQuota error
 		var other placement.View
 		taken, full := false, svc.leader.Load().etcdFull.Load()
@@ -194,8 +195,8 @@ func (svc createService) reserve(ctx context.Context, r placement.Record, parent
 			if taken || full {
 				return
 			}
-			overQuota, err = svc.quotas.admitActorLocked(now, limit, r.Spec), svc.sched.Room(now, r.FirstNode)
-			if overQuota == nil && err == nil {
+			overQuota = svc.quotas.admitActorLocked(now, limit, r.Spec)
+			if wait, err = svc.sched.Room(now, r.FirstNode); overQuota == nil && err == nil {
 				r.ID, r.Inherited = svc.sched.NewID(snapshot.NewID), svc.sched.Inheritance(parent)
 				svc.sched.Create(r)
 			}
@@ -208,9 +209,9 @@ func (svc createService) reserve(ctx context.Context, r placement.Record, parent
 			return "", false, errEtcdFull()
 		case !taken && err == nil:
 			return r.ID, true, nil
-		case !taken && time.Now().After(deadline):
+		case !taken && time.Since(began) > wait:
 			return "", false, cmp.Or(svc.sync(ctx), rpc.Errorf(connect.CodeFailedPrecondition, "start %s: %w", r.Spec.Name, err))
-		case !taken: // A worker may be a moment from joining.
+		case !taken:
 			err = timers.Sleep(ctx, 100*time.Millisecond)
 		case other.Phase == placement.Removing || same && other.Phase == placement.Creating:
 			_, err = svc.watch(ctx, other.ID, func(v placement.View) (bool, error) { return v.Phase != other.Phase, nil })

@@ -121,6 +121,8 @@ type actor struct {
 	badCommand bool
 	startedAt  time.Duration
 	retryAt    time.Duration
+	// awaitsUntil is when a new actor stops waiting for a worker that is away.
+	awaitsUntil time.Duration
 	// reason says why it waits, and lastError how the last command failed.
 	reason, lastError string
 }

@@ -202,7 +202,11 @@ func (s *Scheduler) follow(a *actor, h *Head) {
 			}
 			to, err = s.placeOn(a.firstNode(), need)
 		}
-		if s.dismiss(a, to); err != nil {
+		if s.dismiss(a, to); err != nil && s.awaitsFirstNode(a) {
+			a.reason = err.Error()
+			s.timers.Set(a, s.now+targetPoll)
+			return
+		} else if err != nil {
 			s.stall(a, err.Error())
 			a.head = h // A stale one is found out when it is used.
 			return

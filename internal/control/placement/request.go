@@ -30,7 +30,7 @@ type Request struct {
 	err  error
 }
 
-// targetPoll is how often a move looks at a target that does not answer.
+// targetPoll is how often a move or a new actor looks at a target that does not answer.
 const targetPoll = 50 * time.Millisecond
 
 // awaitsRestart reports whether r is a move that should try again, although its target was away. R may be nil.
@@ -42,13 +42,25 @@ func (s *Scheduler) awaitsRestart(r *Request) bool {
 	return s.now < r.until
 }
 
-// awaitsTarget reports whether a move that found no worker should look again. One that has missed
-// a heartbeat, or has only just lost its lease, may be restarting, and that should fail no call.
-func (s *Scheduler) awaitsTarget(r *Request) bool {
+// awaitsTarget reports whether a move that found no worker should look again.
+func (s *Scheduler) awaitsTarget(r *Request) bool { return s.mayReturn(r.node) && s.awaitsRestart(r) }
+
+// awaitsFirstNode reports whether a new actor that found no worker should look again, without counting that as a failure.
+func (s *Scheduler) awaitsFirstNode(a *actor) bool {
+	if a.Started || !s.mayReturn(a.firstNode()) {
+		return false
+	}
+	a.awaitsUntil = cmp.Or(a.awaitsUntil, s.now+patience)
+	return s.now < a.awaitsUntil
+}
+
+// mayReturn reports whether the named worker, or any if the name is empty, has missed a heartbeat or has
+// only just lost its lease. It may be restarting, and that should fail no call.
+func (s *Scheduler) mayReturn(name string) bool {
 	return slices.ContainsFunc(s.nodeList, func(n *node) bool {
 		between := len(n.tenures) == 0 && n.current != nil && s.now-n.current.heard < patience && !n.draining()
-		return (r.node == "" || r.node == n.Name) && (between || s.misfit(n, need{}) == unanswering)
-	}) && s.awaitsRestart(r)
+		return (name == "" || name == n.Name) && (between || s.misfit(n, need{}) == unanswering)
+	})
 }
 
 // Result reports whether the request is over, and why if it failed.
@@ -71,14 +83,16 @@ func (r *Request) finish(failure string) {
 	}
 }
 
-// Room returns why a new actor could not start now, on node if that is not empty.
-func (s *Scheduler) Room(now time.Duration, node string) error {
-	s.now = now
+// Room returns why a new actor could not start now, on node if that is not empty, and for how long in all that is worth asking again.
+func (s *Scheduler) Room(now time.Duration, node string) (wait time.Duration, err error) {
+	s.now, wait = now, time.Second // A worker may be a moment from joining.
 	if s.halted {
-		return errors.New("the cluster is halted: bring it up first")
+		return wait, errors.New("the cluster is halted: bring it up first")
 	}
-	_, err := s.placeOn(node, need{memory: leastMemory, fresh: true})
-	return err
+	if _, err = s.placeOn(node, need{memory: leastMemory, fresh: true}); err != nil && s.mayReturn(node) {
+		wait = patience
+	}
+	return wait, err
 }
 
 // Create reserves a name, which must be free, for an actor whose head is yet to be written.
