@@ -21,10 +21,10 @@ An actor's orders queue behind its one step. Only `Kill`, `Evict` and `Drop` do 
 | `Round`, with its wait for a checkpoint under way | Twice a rebuild's limit without progress. So the rollback of a running actor whose worker lacks the store outlasts its call's 75 s, and then happens. |
 | `Cut` | A minute without progress; in a move, the blackout's 4 s, doubled at each try |
 | `Send` of a `Prepare` | 2 s without an answer to a ping, the blackout, or a rebuild's limit after the target last said that it advances |
-| `Send` of a `Start` | 30 s |
+| `Send` of a `Start` | 30 s of repetitions, and a minute in all |
 | `Commit` | The store. After 5 s it is reported as stuck; if only this worker lacks the store, the leader makes the swap. |
 | An exit's flush of connections | 30 s in which no far end takes a byte |
-| An exit's `Fence` and `Exit` | The store, as ending them would lose work. With a `ForceStop` waiting they are stuck after 5 s, and evicted if only this worker lacks the store. |
+| An exit's `Fence` and `Exit` | The store, as ending them would lose work. With a `ForceStop` waiting they are stuck after 5 s, and evicted if only this worker lacks the store and that is still wished. |
 | An exit's wait for output, and for the freeze | 0.3 s; 5 s |
 | `End` | 2 s for a cut to give up, and then the kill of the processes |
 | A frozen copy; an offer of a move | 10 s in a move, and a minute for a standby; a minute |
@@ -65,7 +65,10 @@ An actor's orders queue behind its one step. Only `Kill`, `Evict` and `Drop` do 
 | Joining with an empty disk; etcd's start | The other controllers. It logs the reason, and calls get `unavailable`. |
 | A new leader's first reports | 1.5 s, and 5 s at most |
 | Its trust in the index | The store or another controller. Calls get `unavailable` after 10 s. |
-| The rebuild of the index | The store. Calls that need it get `unavailable` after 10 s. |
+| The rebuild of the index | The store. Calls that need it get `unavailable` after 10 s. A drain waits as long for unread heads at its end, if it needs them. |
+| The store's count of the index's writes, in a call that changes a wish | 10 s |
+| A gateway's address, for a new leader's first descriptions | 3 s |
+| A stray's head and its adoption; a look for a recovery | A minute; 10 s |
 | An earlier attempt of the same request; a head's turn | That attempt or change, which is in this table |
 | An actor's state, in any call | 75 s, if there is a reason. Without one a step is under way, which has its own limit. |
 | A command for a worker | Its steps, a lost ping, or its lease's end. A `Start` on a worker without the store is abandoned after 10 s, and a `Stop` once it is stuck. |
@@ -74,7 +77,7 @@ An actor's orders queue behind its one step. Only `Kill`, `Evict` and `Drop` do 
 | `fsck`, a listing of images, a seed's upload, a log's replay | The tries of each call to the store |
 | A checkpoint on request | Its worker's answer, or 75 s in which that lacks the store |
 | A worker that does not answer a relayed call | 75 s; 8 s at a controller that does not lead |
-| A move's target that is away | 10 s |
+| A move's target, or a new actor's worker, that is away | 10 s; any other room for a new actor, 1 s |
 | A lease that holds an actor and does not run it | 10 s, and then its revocation or a [recall](bug-control-8-store-only-worker.md) |
 | An actor that fits nowhere | A worker. Calls fail after 75 s with the reason. |
 | A drain | Its timeout, 15 minutes unless given; with `force`, 35 s more; 10 s for resets |

@@ -17,11 +17,13 @@ It drew its loopback subnets without reserving them, so it could meet the store'
 
 `TestAForcedDrainSavesWhatItCan` once failed in a `-race` build under load, and its output was not kept. It passed 342 times in such a build, and a reading found no order of events that fails it while the worker keeps its lease.
 
-These failed in the one run of the whole package with `-race`, at a load of 140. None has been seen to fail without it. The causes are from reading.
+Without the race detector the package passed 20 runs of 20 at a load of 80 to 700, three of them on three cores. It was made to fail by giving it one core at a load of 250, or the detector at that load.
 
-| Test | Failure | Likely cause |
+| Failure | Cause | Remedy |
 |---|---|---|
-| `TestEveryCallKeepsToItsTenant` | The controllers had no leader | etcd was starved |
-| `TestOutagesStopNoActor` | A new leader showed an actor as `starting` | Its worker's report took longer than the leader's 1.5 s |
-| `TestACallFailsAlthoughItArrivesAfterTheLoss` | A move was told of a loss from before it began | An election, after which a loss's age [errs towards failing](telling-of-losses.md) |
-| `TestADrainEndsWithOneInstanceOfEachWhoeverDies` | One request got a 502 | Not found. Nine more runs passed. |
+| `run --node` is refused: the worker "does not answer" | One missed heartbeat | [It waits](bug-control-run-meets-a-blip.md), as a move does |
+| A raw call gets `unavailable`, as in `TestEveryCallKeepsToItsTenant`; etcd times out | An election, or a slow disk under etcd | The tests' etcd does not sync. A raw call that meets an election is repeated, as the API asks, and its final answer is judged as before. |
+| A call that spans an election is told of a loss from before it began, as in `TestACallFailsAlthoughItArrivesAfterTheLoss` | A new leader [dates a loss](telling-of-losses.md) by the next instance's uptime, which the stand-in did not give | It gives that |
+| `TestOutagesStopNoActor` sees `starting` | A new leader waits 1.5 s for a worker's report | The tests wait until it has heard that worker, and then ask for the same node and epoch |
+| An actor fails over in a test that has taken its worker's store away | The process stood still for longer than the lease of 1.5 s, which is a second fault | None |
+| One 502 in `TestADrainEndsWithOneInstanceOfEachWhoeverDies` | Not seen again. A reading found no way to it but a lease that ends during the request. | None |

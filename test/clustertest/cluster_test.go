@@ -89,7 +89,7 @@ func newCluster(t testing.TB, controllers, workers int, etcd ...string) *cluster
 		name := fmt.Sprint("c", i+1)
 		config := controller.Config{
 			Name: name, Dir: t.TempDir(), Listen: address, Advertise: address, Controllers: c.controllers, Peers: peers,
-			Identity: c.issue(pki.Controller, name), Etcd: controller.Etcd{Endpoints: etcd},
+			Identity: c.issue(pki.Controller, name), Etcd: controller.Etcd{Endpoints: etcd, Unsynced: true},
 		}
 		n := &node{dir: config.Dir}
 		n.run = func(ctx context.Context) error { return controller.RunOn(ctx, config, cutStore{c.store, &n.isolated}) }

@@ -132,6 +132,8 @@ type fakeInstance struct {
 	end          context.CancelCauseFunc
 	// departing is set from a Round until a Thaw.
 	departing atomic.Bool
+	// started is the time of its first Thaw, by which a new leader dates the loss before it.
+	started atomic.Value
 
 	mu    sync.Mutex // Held for all of the last cut.
 	state fakeState
@@ -211,7 +213,11 @@ func (in *fakeInstance) Status() actor.Status {
 		now = in.writer.Head().Latest()
 	default:
 	}
-	return actor.Status{Waiting: in.host.fetching.Load(), Epoch: in.plan.Epoch, Generation: now.Generation, CutAt: now.CutAt, RestoredFrom: in.plan.From.Generation, Memory: 1 << 20}
+	started, _ := in.started.Load().(time.Time)
+	return actor.Status{
+		Waiting: in.host.fetching.Load(), Epoch: in.plan.Epoch, Generation: now.Generation, CutAt: now.CutAt,
+		RestoredFrom: in.plan.From.Generation, Memory: 1 << 20, Started: started,
+	}
 }
 
 // A fakeCut is uploaded, and keeps its actor stopped until it is closed.
@@ -314,6 +320,7 @@ func (in *fakeInstance) Exit(ctx context.Context, code int) error {
 
 func (in *fakeInstance) Thaw(_ context.Context, head snapshot.Head) error {
 	in.departing.Store(false)
+	in.started.CompareAndSwap(nil, time.Now())
 	in.host.leases.Store(in.ID(), head.Owner.Lease)
 	in.abandon()
 	in.host.mu.Lock()

@@ -58,6 +58,8 @@ type Etcd struct {
 	Endpoints []string
 	// Cert, Key and CA are paths of PEM files.
 	Cert, Key, CA string
+	// Unsynced keeps the embedded one from waiting for its disk. It is for tests, in which no machine loses its power.
+	Unsynced bool
 }
 
 type server struct {

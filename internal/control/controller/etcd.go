@@ -134,6 +134,7 @@ func (s *server) etcdConfig() (*embed.Config, error) {
 	}
 	// Nothing reads old revisions. At a quota etcd would stop elections and failovers, with room left on the disk.
 	c.AutoCompactionMode, c.AutoCompactionRetention, c.QuotaBackendBytes = embed.CompactorModePeriodic, "30s", -1
+	c.UnsafeNoFsync = s.Etcd.Unsynced
 	c.StrictReconfigCheck = false // It would refuse Rejoin for the very absence that Rejoin ends.
 	return c, nil
 }
