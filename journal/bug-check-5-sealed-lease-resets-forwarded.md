@@ -11,3 +11,5 @@ Without a lapse nothing has waited, and the connections are as they would be und
 
 **Tests.** `TestAForwardedConnectionOutlastsAChangeOfLeaseAfterARecovery` in `test/e2e` fails without the fix. It waits for the change of lease where the first test slept; that one passes too.
 `TestOnlyALeaseThatHasLapsedResetsWhatIsForwarded` covers the lapses.
+
+**Attempt to break it.** Someone who did not write it read the order of leases, and ran both tests 20 times on a loaded machine. It held.

@@ -11,3 +11,5 @@
 **What is left.** A gap of over 4.5 s can still reset. An egress node cannot tell a gap from a worker's death, after which it must reset the far end within 6 s.
 
 **Test.** `TestAConnectionOutlastsAShortGap`, on a simulated clock, fails with the old limit. The script with a gap of 4 s on a cluster passed with the fix, and was removed, as it depends on timing.
+
+**Attempt to break it.** Someone who did not write it read both sides' limits, and ran the test 20 times. It held.

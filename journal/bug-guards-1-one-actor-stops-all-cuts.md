@@ -18,3 +18,4 @@
 **Attempt to break it.** Both cases pass again. A second look killed a worker during such a read, and its other actor failed over. Every way to read a pipe takes its lock, so the interrupter is now another process: the watchdog looks at its worker four times a second, and while that is dying it stops the actors' threads that wait in `splice` for 20 ms.
 `TestAKilledWorkerEndsAlthoughItWaitsBehindASplice` fails without that. The script that showed it on a cluster passed once with the fix, and was removed. It does the same to a `sendfile` to a pipe, which holds that lock too and returns after its first bytes anyway (`TestAKilledWorkerEndsAlthoughItWaitsBehindASendfile`, which failed before). Other calls of `sendfile` are left alone, because a stop would shorten them.
 A restore held the lock on forks while it looked up watched files. It now finds the volume by a thread's working directory, and holds the lock only to list a directory that the kernel has searched. That is from reading: in several attempts at a test the volume's background load always came first. Linking a deleted file by its handle still holds the lock.
+A third look ran both tests of a killed worker 20 times. A `sendfile` that holds its pipe while it waits for a block is not interrupted, but the block server has its own remedy for a worker that cannot end; that is from reading.

@@ -19,3 +19,4 @@ A new test with restarts under the packages found two more windows. A kill in `C
 A kill inside `Session.Forget` left the command's streams open in init for good, so what outlived the hangup never saw its input end. Closing first would leave records with descriptor numbers that the next worker may reuse.
 The record is now marked as forgotten, its streams are replaced by `/dev/null`, and only then is it cleared. A worker that finds the mark, also in a generation, finishes the work (`TestStreamsEndThoughAWorkerIsKilledInForgettingASession`).
 The mark is a field that 3e6ac60 ignores: it sees a session whose removal has failed. A kill in the last step leaves init up to three descriptors of `/dev/null`.
+A later look moved the actor at once after each of those kills, while the next worker was still finishing the work. That held in 8 runs, and the test passed 20 times.

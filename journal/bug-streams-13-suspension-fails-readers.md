@@ -14,3 +14,4 @@
 
 A `WaitCommand` that lost its controller during a suspension was refused. A repetition now waits, and is known by `Stet-Attempt` or, without that, by a `Stet-Waited` of a second (`TestARepeatedWaitGoesOnThroughASuspension`, which failed before).
 So a wait for an actor that was suspended all along also waits, if its first attempt found no controller.
+A later look ran the test of repeated waits 20 times, and the packages' tests of 3e6ac60 on the new binary. All passed.

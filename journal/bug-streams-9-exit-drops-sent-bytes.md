@@ -24,3 +24,4 @@ A fourth look cut two replies short, both with an error. One was to a socket tha
 Killing the child first would end a cut-off stream in good order. Outbound connections that a child holds are still reset at once.
 The other was durable, and the store was away for over 30 s, after which it had one second. Such replies are now flushed again once the exit is committed; a worker that restarts in that second flush resets them.
 All rows of `TestAReplyThatWasWrittenBeforeAnExitArrives` failed before.
+A fifth look ran that test 20 times on a loaded machine, and read the flush. It found nothing.
