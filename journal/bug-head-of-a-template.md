@@ -10,3 +10,7 @@ so the last release collects and checks it as it is. A relay that has had no pin
 **Cost.** A read or two more for a fork of such a head, which is no longer swapped for each. A head that has thousands of pins already keeps them until those forks go, and one that is forked at thousands of different generations still grows.
 
 **Tests.** `TestATemplatesHeadStaysSmallHoweverManyForksItHas` fails without the fix. `fork_test.go` also has a relay's end, a fork that never came and a recovery in between.
+
+**Attempt to break it.** Someone who did not write it ran 120 random histories with 2 direct pins and relays of 3: racing forks, forks of forks, removals and sweeps, with calls cut short, replies lost, stalls of two hours,
+and 863 relays lost or taken back by recoveries. All 16,634 checks of a living fork found it whole and pinned, and nothing was left once all were removed.
+On a cluster, 3e6ac60 removed a template and 67 of its 68 forks; the relayed one that was left passed its `fsck`, and then restored whole on an empty worker of this release. `TestKnownForksOfManyGenerationsMakeALargeHead` shows what remains.

@@ -5,11 +5,18 @@ All on 32 cores that were shared with other work, at a load of 120 to 500.
 | Check | Result |
 |---|---|
 | `TestRestartingEveryNodeInTurnCostsNothing -restarts 10`: 100 restarts by SIGTERM of all five roles, with commands, log streams and connections open | No actor changed its epoch, and no call failed. Connections are ended before the gateway and the egress node restart, as those wait for them. |
-| `test/check --faults 40 --actors 4` on a `-race` build of fb7d228 | No race. After 37 faults, a pause of one store node left two `catching-up` for 3 minutes, which ended the run. The cause was not found. |
+| `test/check --faults 40 --actors 4` on a `-race` build of fb7d228 | No race. After 37 faults, a pause of one store node left two `catching-up` for 3 minutes, which ended the run. Its reasons were not kept; see [below](#stores-that-stay-catching-up). |
 | The same with `--seed 2 --actors 3`, once a move's target swaps the head | 41 faults, 57 failovers and 245 handovers. Every promise that was judged was kept. One race, [now fixed](bug-control-carry-race.md); the cluster was not run again. |
 | `test/clustertest` with `-race` | No race. Four tests failed, as below. |
 
 The bounds on pauses, stops and recovery were off. `GORACE=log_path` reaches every process but the block servers and the sandboxes' helpers, whose reports would have been missed.
+
+## Stores that stay `catching-up`
+
+A `-race` cluster with 4 to 8 busy actors went through 44 pauses of one store node, of 7 s each, at a load of 180 to 620. With processors to spare all were `ready` within 5 s, and with the three stores on one core within 8 s.
+With an eighth of a core each, two or three at a time said `catching-up` for up to 39 s, for reasons and groups that changed from one answer to the next. They were `ready` within 4 s of the next pause once they had processors again.
+A status must read all 24 groups in 1 s and find no blob on its way, and the checker wants that of all nodes in one listing, so starved nodes can fail it for long. That is the likely cause, and is not proved.
+A reading of the audits, repairs, read barriers, snapshots and benching found no state that lasts without a cause that does.
 
 ## Chance failures in `test/clustertest`
 
