@@ -13,3 +13,7 @@ That is `ErrVoid`, and the handover is called off like one that failed earlier. 
 
 **Tests.** `TestAnActorOutlivesTheLossOfItsLastCommit` (a move and a suspension) fails without the fix. The simulator's `TestAnActorOutlivesTheLossOfItsLastCut` fails without either change of the leader.
 Both have stand-in actors. A try with a real one, whose pack was deleted while its target rebuilt it, found that the checkpoint reported the end of its context in place of `ErrVoid`. That is mended; the moment cannot be forced, so no test keeps it.
+
+**Attempt to break it.** Someone who did not write it found that the proof rested on the pack staying lost. A repetition of its upload that landed late let the leader's `Finish` hand the head to the target while the source ran on.
+And a commit that was refused for a lost image or host file still ended its instance. The writer now swaps the head to use up the commit's number before it says `ErrVoid`, which covers both, and costs one swap and a gap in the numbers.
+`TestALastCommitThatARecoveryRefusesIsVoidForGood` fails without that. By reading, these held: a swap that only the lost disks had, after which the target ran (the recovery fences that head), and a leader of 3e6ac60, which has no `Finish`.

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,6 +85,25 @@ func (w *Writer) Vet(ctx context.Context, u *Upload, again func(context.Context)
 	defer w.mu.Unlock()
 	w.noteLostLocked(lost)
 	return err
+}
+
+// void uses up the number of a last commit that an audit has refused, so that [Repo.Finish] cannot make it either.
+// It returns the refusal, which is an [ErrVoid] unless the commit has landed.
+func (w *Writer) void(ctx context.Context, cur tagged, mine Kept, refusal error) (tagged, error) {
+	cur, err := w.repo.swap(ctx, cur, w.Stalled, func(h *Head, _ bool) error {
+		switch {
+		case h.has(mine) || w.owns(*h) && h.Used == mine.Generation:
+			return errDone
+		case !w.owns(*h) || h.next() != mine.Generation:
+			return ErrFenced
+		}
+		h.Used = mine.Generation
+		return nil
+	})
+	if err != nil || cur.has(mine) {
+		return cur, cmp.Or(err, refusal)
+	}
+	return cur, fmt.Errorf("%w: %w", ErrVoid, refusal)
 }
 
 // noteLostLocked has the next upload do without some packs.

@@ -30,7 +30,7 @@ var (
 	ErrFenced = errors.New("fenced: the actor has another owner")
 	// ErrNotCommitted means that the store did not take a deferred upload. As after a failed upload, nothing has changed.
 	ErrNotCommitted = errors.New("not stored")
-	// ErrVoid comes with a [LostError] from a commit whose swap has not landed, and that nobody can make any more.
+	// ErrVoid comes with an [ErrNotCommitted] from a handover whose swap has not landed, and that nobody can make any more.
 	ErrVoid = errors.New("not committed")
 	// ErrCorrupt means that stored bytes fail their checksum or make no sense.
 	ErrCorrupt = errors.New("corrupt snapshot")

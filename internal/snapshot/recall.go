@@ -3,6 +3,7 @@ package snapshot
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 )
 
@@ -45,6 +46,9 @@ func (r *Repo) Finish(ctx context.Context, id string, epoch uint64, from Owner, 
 	_, err := r.update(ctx, id, func(h *Head, _ bool) error {
 		if h.has(cut) {
 			return errDone
+		}
+		if h.heldBy(from, epoch) && h.Used == cut.Generation {
+			return fmt.Errorf("generation %d is void: %w", cut.Generation, ErrNotFound)
 		}
 		if !h.heldBy(from, epoch) || h.next() != cut.Generation {
 			return ErrFenced

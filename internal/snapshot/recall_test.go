@@ -1,11 +1,13 @@
 package snapshot
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
 
@@ -131,5 +133,36 @@ func TestARecallCanBeTakenBack(t *testing.T) {
 		if h, err := repo.Reclaim(bg, "a", 1, source); err != nil || (h.Recall != nil) != stands {
 			t.Errorf("epoch %d: got %+v, %v", epoch, h.Recall, err)
 		}
+	}
+}
+
+// The instance runs on after ErrVoid, so no leader may hand its head to another, whatever the store has by then.
+func TestALastCommitThatARecoveryRefusesIsVoidForGood(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []string{"a pack that lands again", "a host file"} {
+		store, repo, a := newActor(t)
+		a.save(t)
+		a.write("m", 0, 1000, 1)
+		u, err := a.upload(bg)
+		must(t, err)
+		landAgain, to := survivor(t, store, dataRoot), Owner{"n2", "l2"}
+		opts := CommitOptions{Handover: &to}
+		if lost == "a host file" {
+			opts.Again = func(context.Context) error { return blob.ErrFull }
+		} else {
+			must(t, store.Delete(bg, u.ref.Key))
+		}
+		mark(t, repo, "a")
+		if _, err := a.Commit(bg, u, opts); !errors.Is(err, ErrVoid) {
+			t.Errorf("without %s, the commit gives %v", lost, err)
+		}
+		landAgain()
+		if err := repo.Finish(bg, "a", 1, Owner{"n1", "l1"}, u.Kept(), to); !errors.Is(err, ErrNotFound) {
+			t.Fatalf("without %s, the leader's swap gives %v", lost, err)
+		}
+		_, err = a.Audit(bg)
+		must(t, err)
+		a.saveAgain(t)
+		headHolds(t, repo, "a", a.now)
 	}
 }

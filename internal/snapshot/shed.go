@@ -45,7 +45,7 @@ func (w *Writer) shed(ctx context.Context, hold []uint64) error {
 	})
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if err == nil && w.head.etag == before.etag && after.Epoch == w.epoch && after.Generation == before.Generation {
+	if err == nil && w.head.etag == before.etag && w.head.Used == before.Used && after.Epoch == w.epoch && after.Generation == before.Generation {
 		w.adoptLocked(after)
 	}
 	return err

@@ -177,6 +177,8 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (Hea
 		if lost, err = w.auditUpload(ctx, cur.Head, u, cur.has(mine), opts.Again); err == nil {
 			audited = cur.Recovery
 			cur, err = w.repo.swapWith(ctx, cur, with, w.Stalled, change)
+		} else if opts.Handover != nil && errors.Is(err, ErrNotCommitted) {
+			cur, err = w.void(ctx, cur, mine, err)
 		}
 	}
 	w.mu.Lock()
@@ -195,9 +197,8 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (Hea
 			w.ledger.abandon(with.PackKey)
 		}
 		w.noteLostLocked(lost)
-		// The recovery's mark has overtaken every earlier swap, and [Repo.Finish] looks for the same packs.
-		if _, isLost := errors.AsType[*LostError](err); isLost {
-			err = fmt.Errorf("%w: %w", ErrVoid, err)
+		if errors.Is(err, ErrVoid) {
+			w.head.Used = mine.Generation
 		}
 	}
 	if err != nil {
