@@ -53,6 +53,7 @@ A fourth look found six faults. Each scenario that is named here failed before i
 A fifth look checked the swap against the kernel's `swap_inode_boot_loader`, and ran every scenario with `e2fsck -n` at each restore. Three swaps leave the boot loader's inode as empty as it began, and the volume has neither
 quotas nor inline data. These held: a sparse file of 16 TiB, an empty one, a block map in place of extents, flags, a shared block of attributes and a mapping, through four restores (`odd_shapes`); 300 renamed files with no block or inode free
 (`many_without_inodes`); and a file that the host has made append-only, which takes the layer of origins. An actor cannot make a file immutable.
+On a cluster, an actor that 3e6ac60 had suspended then held 200 changed and renamed files. It kept all their bytes and numbers through a host's death, a move, and five resumes with the host killed 0.15 to 1.2 s into them; no kill was aimed between two swaps.
 
 | Fault | Fix |
 |---|---|

@@ -12,7 +12,7 @@ The first is ordinary: `find /` or `du /` holds such a directory, and every host
 | Two entries under one number for a dead process's file | `EEXIST` | The same | `polled_entries_of_a_dead_process` |
 | A write lock on such a file | `EBADF` | A stand-in gets no locks | `write_locked_entry_of_a_dead_process` |
 | A full volume whose last restore made a directory grow | The overlays could not write | They are mounted with the volume's reserve | `TestChangedHostFiles/linked_without_inodes` |
-| More deleted, changed or carried files than half the worker's `RLIMIT_NOFILE` | None was seen; each takes two descriptors | Refused by name | `TestMoreDeletedFilesThanHalfTheLimit` |
+| More deleted files or changed host files than half the worker's `RLIMIT_NOFILE` | None was seen; each takes two descriptors | Refused by name | `TestMoreDeletedFilesThanHalfTheLimit` |
 | Locks that exclude each other, on a changed host file and a later link to it, which an overlay grants | `EAGAIN` | Refused by name | `locked_links` |
 | A deleted file whose name is taken, at a path of almost 4,095 bytes | `ENAMETOOLONG` | The other waits under a shorter name | `long_deleted_name` |
 | A terminal's foreground group that emptied, and whose number leads another session | `EPERM` | It counts as empty | `foreground_that_left_the_session` |
@@ -25,6 +25,9 @@ The first is ordinary: `find /` or `du /` holds such a directory, and every host
 A pipe that `splice` had filled beyond its size failed every cut. It now comes back larger (`pipe_over_its_size`).
 
 **Cost.** One call in a restore for each held entry of the machine's. The stand-ins take inodes from those that the volume holds back.
+
+**Under walks.** An actor that ran `find`, `du` and `ls -R` over `/proc` and `/sys` came through over 100 failovers, while other volumes came and went on the machine.
+Two restores failed because an entry went between the look and the open, and the next try succeeded.
 
 **Held.** Entries of `/proc/PID/ns` and `map_files`, `O_PATH` on links and devices, and a refused connection with `SO_BINDTODEVICE`.
 

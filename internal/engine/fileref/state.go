@@ -73,9 +73,9 @@ type File struct {
 // Upper returns, during a cut, the volume's number for a file that the actor has made or changed in a system directory, or zero.
 func (f File) Upper() uint64 { return f.upper }
 
-// NeedsHandle reports whether a restore may hold a descriptor for f itself, beside those for its descriptions.
+// NeedsHandle reports whether a restore on any host holds a descriptor for f itself, beside those for its descriptions.
 func (f File) NeedsHandle() bool {
-	return f.Host != nil || f.Number != 0 || f.Ghost != 0 || f.Shared != 0 || f.System || f.Dead
+	return f.Look != nil || f.Number != 0 || f.Ghost != 0 || f.Shared != 0 || f.Gone()
 }
 
 // A Look is the permissions and the time of a host file.
