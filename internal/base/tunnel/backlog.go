@@ -3,21 +3,27 @@ package tunnel
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/stet-run/stet/internal/base/fair"
 )
 
-// freeBacklog is how much a session may have received and not yet delivered without a place.
-const freeBacklog = Window / 8
+const (
+	// freeBacklog is how much a session may have received and not yet delivered, and still take more without a place.
+	freeBacklog = Window / 8
+	// A session that waits asks for a place at each placeStep. Its reader may take nothing for stalledFor, as long as a durable reply may be held.
+	placeStep, stalledFor = time.Second, 2 * time.Minute
+)
 
-var errBacklog = fmt.Errorf("%w: its actor has too many whose reader is behind", ErrReset)
+var errBacklog = fmt.Errorf("%w: its actor has too many whose reader has stalled", ErrReset)
 
 // Backlogs returns the places for as many sessions as fit in so much memory, if each holds a Window.
 func Backlogs(memory int) *fair.Places { return &fair.Places{Total: max(memory/Window, 2048)} }
 
 type backlogKey struct{}
 
-// WithBacklogs has each [Run] under the context hold one of the places while its End is behind. One that gets none is reset.
+// WithBacklogs has each [Run] under the context hold one of the places while its End is behind.
+// One that gets none goes on at its reader's pace, and is reset if that stalls.
 func WithBacklogs(ctx context.Context, places *fair.Places, owner fair.Owner) context.Context {
 	if places == nil {
 		return ctx
@@ -32,14 +38,40 @@ type backlog struct {
 	free   func()
 }
 
-// grow takes a place if a backlog of that size needs one.
-func (b *backlog) grow(size uint64) error {
-	if size > freeBacklog && b.free == nil && b.places != nil {
-		if b.free = b.places.TryFor(b.owner); b.free == nil {
-			return errBacklog
+// mayGrow takes a place if a backlog of that size needs one to grow.
+func (b *backlog) mayGrow(size uint64) bool {
+	if size <= freeBacklog || b.places == nil {
+		return true
+	}
+	if b.free == nil {
+		b.free = b.places.TryFor(b.owner)
+	}
+	return b.free != nil
+}
+
+// awaitRoom returns once the session may take more bytes. The peer's acknowledgments wait behind those,
+// and the reader may be waiting for them, so one that has stalled cannot be waited for without end.
+func (s *session) awaitRoom() error {
+	var stalled time.Duration
+	for last := uint64(0); stalled < stalledFor; {
+		s.mu.Lock()
+		_, delivered := s.end.Offsets()
+		room := s.backlog.mayGrow(s.received - delivered)
+		s.mu.Unlock()
+		if room {
+			return nil
+		} else if delivered > last {
+			last, stalled = delivered, 0
+		}
+		select {
+		case <-s.caughtUp:
+		case <-time.After(placeStep):
+			stalled += placeStep
+		case <-s.ctx.Done():
+			return context.Cause(s.ctx)
 		}
 	}
-	return nil
+	return errBacklog
 }
 
 func (b *backlog) end() {

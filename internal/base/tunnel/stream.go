@@ -81,7 +81,8 @@ var frames = sync.Pool{New: func() any { return new([headerSize + maxPayload]byt
 //
 // With a silence above zero, a peer that is not heard for that long has failed. Both sides must give the same.
 func Run(ctx context.Context, end End, conn net.Conn, silence time.Duration) error {
-	s := &session{end: end, conn: conn, silence: silence, acks: make(chan struct{}, 1), arrivals: make(chan struct{}, 1)}
+	s := &session{end: end, conn: conn, silence: silence}
+	s.acks, s.arrivals, s.caughtUp = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	s.ctx, s.stop = context.WithCancelCause(ctx)
 	s.acked, s.received = end.Offsets()
 	s.backlog, _ = ctx.Value(backlogKey{}).(backlog)
@@ -127,9 +128,9 @@ type session struct {
 	end     End
 	conn    net.Conn
 	silence time.Duration
-	// acks wakes send, and arrivals deliver.
-	acks, arrivals chan struct{}
-	ackTimer       *time.Timer
+	// acks wakes send, arrivals deliver, and caughtUp receive.
+	acks, arrivals, caughtUp chan struct{}
+	ackTimer                 *time.Timer
 
 	parts   sync.WaitGroup
 	writing sync.Mutex // Taken before mu.
@@ -262,28 +263,42 @@ func (s *session) watchHalfOpen(end uint64) {
 	}
 }
 
-// receive never waits for anything but the peer, so that no frame is held up behind another.
+// receive waits only for the peer, so that no frame is held up behind another, unless its backlog lacks a place.
 func (s *session) receive() error {
 	r := bufio.NewReaderSize(s.conn, 1<<10)
 	for header := make([]byte, headerSize); ; {
-		if s.silence > 0 {
-			_ = s.conn.SetReadDeadline(time.Now().Add(s.silence)) // A conn that is closed fails the read too.
-		}
-		if _, err := io.ReadFull(r, header); err != nil {
-			return fmt.Errorf("hear the peer: %w", err)
+		if err := s.hear(r, header); err != nil {
+			return err
 		}
 		length := binary.BigEndian.Uint32(header[18:])
 		if length > maxPayload {
 			return fmt.Errorf("%w: a frame of %d bytes", ErrReset, length)
 		}
-		data := make([]byte, length)
-		if _, err := io.ReadFull(r, data); err != nil {
-			return fmt.Errorf("hear the peer: %w", err)
+		var data []byte
+		if length > 0 {
+			if err := s.awaitRoom(); err != nil {
+				return err
+			}
+			data = make([]byte, length)
+			if err := s.hear(r, data); err != nil {
+				return err
+			}
 		}
 		if err := s.heed(header, data); err != nil {
 			return err
 		}
 	}
+}
+
+// hear fills p, unless the peer is silent for too long.
+func (s *session) hear(r io.Reader, p []byte) error {
+	if s.silence > 0 {
+		_ = s.conn.SetReadDeadline(time.Now().Add(s.silence)) // A conn that is closed fails the read too.
+	}
+	if _, err := io.ReadFull(r, p); err != nil {
+		return fmt.Errorf("hear the peer: %w", err)
+	}
+	return nil
 }
 
 func (s *session) heed(header, data []byte) error {
@@ -315,9 +330,6 @@ func (s *session) heed(header, data []byte) error {
 	case past <= s.received: // An earlier session has brought these.
 		return nil
 	default:
-		if err := s.backlog.grow(past - delivered); err != nil {
-			return err
-		}
 		s.arrived, s.received = appendChunk(s.arrived, data[s.received-offset:]), past
 	}
 	signal(s.arrivals)
@@ -366,6 +378,7 @@ func (s *session) delivered() {
 	_, delivered := s.end.Offsets()
 	if s.received-delivered <= freeBacklog {
 		s.backlog.end()
+		signal(s.caughtUp)
 	}
 	if delivered-s.told >= ackBytes {
 		s.ackTimer.Reset(0)
