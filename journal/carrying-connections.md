@@ -82,3 +82,4 @@ owner's address from its lease record. Asking every worker whether it runs the a
 
 If a move or a kill comes between the worker's `connect` and its answer, the gateway opens the connection anew, and the actor sees the first reset before any byte. That happened to 3 of 5,803 short connections through 14 moves and 10 kills, and every client was served.
 `TestConnectionsSurviveMovesRestartsAndADrain` once failed on an error that only the actor saw, so it now allows this one for its short connections.
+Someone else checked that: a client's own connection that fails before its first byte gets no echo, which still fails the test. Only openings that no client has had pass unseen, in any number.
