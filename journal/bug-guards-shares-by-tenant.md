@@ -43,7 +43,9 @@ A window that the receiver grants would avoid both, but that is a new protocol, 
 | Question | Finding |
 |---|---|
 | Are acknowledged bytes lost without an error? | No, by reading: only delivered bytes are acknowledged, and a stream that is reset never gets its end. |
+| Does a stream that waits survive moves? | `TestConnectionsSurviveMovesRestartsAndADrain` passed with a gateway built to have no such places at all. Workers and egress nodes were not tried so. |
+| Data races | None in the tests of `tunnel`, `fair`, `gateway` and `relay`, nor in the controller's of shares and tokens. |
 | Can the answer about a token serve another, or outlive a revocation? | No, by reading. No answer is kept: each call is still authenticated, and the shared question, keyed by the whole secret, can only end calls. As before, they go on while no leader answers. With one stream for each token the leader gets four times the questions. |
-| Nodes of 3e6ac60 | They ignore the field and the header. Without those all actors count as the default tenant's, which costs only the reserve. A gateway's `Instance`, which it compares, never has a tenant. |
+| Nodes of 3e6ac60 | They ignore the field and the header. Without those all actors count as the default tenant's, which costs only the reserve. A gateway's `Instance`, which it compares, never has a tenant. `TestUpgradeLosesNothing` and `TestMixedReleasesFailOver` passed from 3e6ac60. |
 | Can a test write its machine's `nf_conntrack_max`? | No, by reading. Each caller of `network.Open` and each worker that a test starts is in a new namespace, where the file's mode is 0444. Workers within a test's process have no network. |
 | The two changed tests | The first is stricter. The stand-in of the second answers as `Set.Resume` does, and the test still wants a reset. |
