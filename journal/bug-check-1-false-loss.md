@@ -18,3 +18,6 @@ both err towards a loss. This costs a read and a swap of the head in every move'
 The tests are `TestAMoveToAWorkerThatHasJustDiedLosesNothing`, `TestAnActorThatHasRunAfterItsMoveIsLostWithItsWorker` and `TestAHandoverIsLostOnlyIfItsTargetMayHaveRunIt`. The simulator checks that nothing runs under the mark.
 
 **Left.** A target that dies between its swap and the thaw cannot be told from one that dies just after. A handover that the leader finishes sets no mark, and nor does a resume: a worker that dies while it restores is taken to have run the actor.
+
+**Attempt to break it.** Someone who did not write it looked for a way to run under the mark, which would hide a real loss, and found none. Every first thaw follows an `Accept` or a claim, which clears it. A restart recovers only instances that have run.
+A claim that was decided before the `Accept` judges the head as it is when it lands. The simulator's random faults ran with 1,500 further seeds.

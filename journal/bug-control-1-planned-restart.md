@@ -17,3 +17,6 @@ A move that picked a target which was just restarting failed, with nothing lost.
 A move to a worker that has just died takes those 10 s to fail. A source of 3e6ac60 does not tell. The test is `TestAMoveOutlastsItsTargetsRestart`.
 
 A third look read that wait, and saw that a worker whose arrivals overlap never finds such a moment: it would stop after 14 minutes with actors half loaded. After 3 minutes it now refuses those that have not been handed to it, with a failure that has the leader try another. `TestAStoppingNodeTakesOnlyWhatHasBeenHandedToIt` covers the refusal. The starvation itself was not run.
+
+**Attempt to break the move's wait.** Someone who did not write it found that its 10 s are counted once for each request, so repeated restarts do not renew them, and that a repetition begins only after the source has given up before its swap.
+`TestAMoveWaitsOutABlipOfItsOnlyTarget` was changed from the old limit to the new one, and still asks for both outcomes. `run` [lacked the same wait](bug-control-run-meets-a-blip.md).

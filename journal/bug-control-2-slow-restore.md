@@ -16,3 +16,6 @@
 
 **A move's rebuild.** The source's wait for it kept a fixed limit, which alone lets the stopped actor run again if a target answers pings and never finishes. The source now asks every 10 s whether the target's rebuild is still within its own limit, and counts that as progress.
 So a target that hangs is given up after two minutes, where it was one. One of 3e6ac60 does not answer that question, and keeps the fixed limit. The test is `TestAMoveWaitsForARebuildForAsLongAsItAdvances`.
+
+Someone who did not write that found no wait without an end: the target's word lasts only while its own limit on standing still holds, and the blackout lets the actor run between tries.
+`TestEachCallAdmitsOnlyItsRoles` got the new call with workers as its only callers, which is as strict as for `Warm`.

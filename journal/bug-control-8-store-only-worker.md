@@ -17,3 +17,5 @@
 **A recall that is no longer wanted** stood until it lapsed, after many repetitions for 17 hours: a suspension kept failing and was withdrawn, and an hour later a restart of the worker stopped the actor.
 The index now notes the epoch before the first recall is written, and whichever leader finds the wish gone takes the recall out of the head. That costs two writes to etcd. `TestAWithdrawnSuspensionStopsNothingLater` failed before.
 A worker that has already read the recall still stops the actor, saved. If the index is lost, or a controller of 3e6ac60 rewrites the record, the recall lapses as before.
+
+Someone who did not write that read the orders in which a late recall, its withdrawal and a new leader can meet, and found none that leaves the recall. The same kind of fault was in [a stuck exit](bug-control-3-stuck-last-commit.md).

@@ -7,3 +7,5 @@
 **Fix.** The worker passes on only a change. That costs nothing.
 
 **Test.** The fake instance of `test/clustertest` ends if it is told outside a handover, so no actor starts there without the fix.
+
+**Attempt to break it.** By reading, a change is passed on only at a last cut and at the thaw that undoes one, where no routine cut runs. A further run of `test/clustertest` under the detector reported no race.

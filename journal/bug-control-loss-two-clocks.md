@@ -10,4 +10,10 @@
 
 **Test.** `TestALossIsNotTimedByTwoClocks`.
 
-**Left.** The age of a checkpoint that another worker cut, in `inspect` and in the `restore` event, still compares two clocks until the next commit. Nothing is decided by it.
+**Attempt to break it.** Someone who did not write it searched the manual, clients, packages and tests of 3e6ac60 for the old wording. None quotes or parses it, and the code `aborted` and the fields of `last_loss` are as they were.
+
+**The age of a checkpoint** had the same fault. If its worker does not answer, the leader dates it from the head, so with that worker's clock ahead it looked newer than it was, just when that matters.
+Each renewal now carries the worker's clock, and the leader adds what that is ahead. A clock that is behind cannot be told from a slow renewal, and makes the age too large, which promises nothing false.
+`TestAWorkersClockMakesNoCheckpointLookNewer` failed before.
+
+**Left.** A leader that has never heard that worker, or an actor that rests, leaves only the two wall clocks: no machine that timed the cut is there to ask. `TestKnownAnAgeRestsOnTwoClocks` shows it. The `restore` event's age is such too. Nothing is decided by either.

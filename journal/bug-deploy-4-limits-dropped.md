@@ -14,3 +14,5 @@
 If the leader is that old, it reads the request first, and refuses one with controls. The test is `TestNoControlsArePassedToALeaderThatWouldDropThem`.
 
 **Left.** Such a program may call a controller of 5cecbc3 directly. No code of a later release sees that request, so no fix is possible. Unknown fields beside the `spec` of a `Run` in JSON are still ignored, as the packages send one.
+
+**Attempt to break it.** Someone who did not write it read the guard: it covers the three calls that make an actor, gives the body back whole, and forgets its answer with each leader. The later change to its test only gives the server the hook that the real one has.

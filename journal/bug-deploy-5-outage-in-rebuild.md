@@ -14,3 +14,6 @@
 each report says for how long it has had its lease and lost no instance (`calm_ms`, new; an older worker counts as calm from its first report). If that does not cover the call, the drain waits 10 s for the heads,
 and then says that the worker may be switched off but work may have been lost. A repetition that comes after the heads does not look at them again.
 `TestADrainDoesNotWaitForAnotherWorkersHead` and `TestADrainDoesNotVouchForADeadWorkerWhileAHeadIsUnread` fail without this.
+
+Someone who did not write that found no way to a false success: an actor without a record that runs on the worker still counts as remaining, and one that it has lost ends its calm.
+The first test was changed to wait until the controller listens, since a client gives up at once on a cluster that refuses every connection. Its assertions are the same, as are those of the test of a backup that was changed with it.

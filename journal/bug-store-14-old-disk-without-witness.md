@@ -75,3 +75,5 @@ With a volume of its own, or without a reboot, nothing changes. One more small s
 But such a volume can be put back under a running machine. The anchor now stays on the other volume even if it cannot be written, so that node waits for every member until it is given a `/var/lib/stet-anchors`, which was overlooked too.
 `TestAVolumeThatCanBeSwappedDoesNotVouchForItself` fails without that. By reading, these held: two clusters on one machine (an anchor is named by its disk's random ID), a wiped disk, a volume on another machine, and a return to 3e6ac60 and back.
 `TestKnownASnapshotOfAWholeMachineIsTrusted` shows what remains.
+
+`TestAMachineWithOneVolumeVouchesUntilItIsRestarted` was changed not to wait a minute for farewells. Someone who did not change it found it as strict, and that it passes with no time for them at all (11 runs).

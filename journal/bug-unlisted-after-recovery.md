@@ -10,3 +10,6 @@ Such an actor is listed, and runs again if its head says so, as after a rebuild 
 **Cost.** One read every 3 s, and one of each tombstone after a recovery. Older controllers ignore the new key.
 
 **Tests.** `TestAnActorWhoseRemovalARecoveryLosesIsListedAgain` and `TestAHeadThatARecoveryBringsBackIsListed` fail without it.
+
+**Attempt to break it.** Someone who did not write it looked for a wrong deletion or revival by this search, or by that [for late uploads](bug-deploy-7-uploads-after-rm.md). Only tombstones are swept, and their pins hold. A head that may have lost a pin
+is closed until the recovery has put that back. A new actor has its record before its head, and a removed one its tombstone before it loses its record. A deposed leader's adoption fails at its first write.

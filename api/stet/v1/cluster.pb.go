@@ -214,7 +214,9 @@ type RenewRequest struct {
 	// The highest floor that a leader has told it of.
 	Floor uint32 `protobuf:"varint,31,opt,name=floor,proto3" json:"floor,omitempty"`
 	// For how many milliseconds it has had this lease and lost no instance. Sent with a report.
-	CalmMs        int64 `protobuf:"varint,70,opt,name=calm_ms,json=calmMs,proto3" json:"calm_ms,omitempty"`
+	CalmMs int64 `protobuf:"varint,70,opt,name=calm_ms,json=calmMs,proto3" json:"calm_ms,omitempty"`
+	// Its wall clock, in milliseconds since 1970. It dates the worker's cuts.
+	ClockMs       int64 `protobuf:"varint,71,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +352,13 @@ func (x *RenewRequest) GetFloor() uint32 {
 func (x *RenewRequest) GetCalmMs() int64 {
 	if x != nil {
 		return x.CalmMs
+	}
+	return 0
+}
+
+func (x *RenewRequest) GetClockMs() int64 {
+	if x != nil {
+		return x.ClockMs
 	}
 	return 0
 }
@@ -2379,7 +2388,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x15stet/v1/cluster.proto\x12\astet.v1\x1a\x12stet/v1/stet.proto\"1\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05lease\x18\x02 \x01(\tR\x05lease\"\xd8\x03\n" +
+	"\x05lease\x18\x02 \x01(\tR\x05lease\"\xf3\x03\n" +
 	"\fRenewRequest\x12$\n" +
 	"\x05owner\x18\x01 \x01(\v2\x0e.stet.v1.OwnerR\x05owner\x12\x1b\n" +
 	"\tstore_seq\x18\x02 \x01(\x04R\bstoreSeq\x12\x18\n" +
@@ -2398,7 +2407,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x0fdisk_free_bytes\x18) \x01(\x03R\rdiskFreeBytes\x12\x14\n" +
 	"\x05level\x18\x1e \x01(\rR\x05level\x12\x14\n" +
 	"\x05floor\x18\x1f \x01(\rR\x05floor\x12\x17\n" +
-	"\acalm_ms\x18F \x01(\x03R\x06calmMs\"\x96\x01\n" +
+	"\acalm_ms\x18F \x01(\x03R\x06calmMs\x12\x19\n" +
+	"\bclock_ms\x18G \x01(\x03R\aclockMs\"\x96\x01\n" +
 	"\rRenewResponse\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12%\n" +
 	"\x0ereport_version\x18\x02 \x01(\x04R\rreportVersion\x12\x18\n" +

@@ -192,7 +192,9 @@ func (svc describeService) addHead(ctx context.Context, a *v1.Actor) {
 	}
 	a.Epoch, a.Generation, a.LastLoss, a.GenerationUnknown = h.Epoch, h.Generation, wire.LastLoss(h), false
 	if at := h.Latest().CutAt; !at.IsZero() {
-		a.CheckpointAge = durationpb.New(max(time.Since(at), 0))
+		var ahead time.Duration
+		svc.look(func(time.Duration) { ahead = svc.sched.Ahead(h.Owner.Node) })
+		a.CheckpointAge = durationpb.New(max(time.Since(at)+ahead, 0))
 	}
 	if h.State == snapshot.Exited {
 		a.State, a.Node, a.ExitCode = string(placement.StateExited), "", new(int32(h.ExitCode))

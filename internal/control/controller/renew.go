@@ -182,5 +182,6 @@ func renewalOf(m *v1.RenewRequest) placement.Renewal {
 		Owner: lease.Owner{Node: m.Owner.GetNode(), Lease: m.Owner.GetLease()}, Seq: m.StoreSeq, Address: m.Address,
 		Capacity: placement.Capacity{Memory: m.MemoryBytes, MemoryFree: m.MemoryFreeBytes, Disk: m.DiskBytes, DiskFree: m.DiskFreeBytes, CPUs: int(m.Cpus), StoreAway: m.StoreAway, Leaving: m.Leaving, Level: int(m.Level)},
 		Report:   reportOf(m.Report), Features: string(m.Features), Floor: int(m.Floor), Calm: time.Duration(m.CalmMs) * time.Millisecond,
+		Ahead: max(0, time.Until(time.UnixMilli(m.ClockMs))), // One that is behind cannot be told from a slow renewal.
 	}
 }

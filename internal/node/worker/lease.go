@@ -168,7 +168,7 @@ func (w *worker) attempt(ctx context.Context, a lease.Attempt) (lease.Verdict, e
 	req := &v1.RenewRequest{
 		Owner: &v1.Owner{Node: w.Name, Lease: a.Lease}, StoreSeq: a.Seq, Address: w.Advertise,
 		MemoryBytes: memory.total, MemoryFreeBytes: memory.free, Cpus: uint32(runtime.GOMAXPROCS(0)), StoreAway: w.storeAway.Load(),
-		Leaving: w.leaving.Load(), Level: spec.Level, Floor: w.floor.Load(),
+		Leaving: w.leaving.Load(), Level: spec.Level, Floor: w.floor.Load(), ClockMs: time.Now().UnixMilli(),
 	}
 	req.DiskBytes, req.DiskFreeBytes = w.host.Disk()
 	w.mu.Lock()
