@@ -2,6 +2,8 @@ package clustertest
 
 import (
 	"context"
+	"math"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -46,4 +48,23 @@ func TestARemovalEndsAlthoughTheStoreGoesInItsSweep(t *testing.T) {
 	c.eventually("the fork's pin is gone", func() bool {
 		return len(must(snapshot.NewRepo(c.store).Head(c.ctx, id))(t).Pins) == 0
 	})
+}
+
+// The outage outlasts the tries of one call to the store, or else the patience of a user's call.
+func TestACallOutlastsOnlyABriefOutageOfTheStore(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.run("a", "")
+	var failures atomic.Int64
+	head := "heads/" + c.inspect("a").Id
+	c.store.SetFault(func(op blobtest.Op, apply func() error) error {
+		if op.Key == head && failures.Add(-1) >= 0 {
+			return errCut
+		}
+		return apply()
+	})
+	failures.Store(8)
+	must(c.History(c.ctx, "a"))(t)
+	failures.Store(math.MaxInt64)
+	refused(t, errOf(c.History(c.ctx, "a")), connect.CodeDeadlineExceeded, "the store does not answer")
 }

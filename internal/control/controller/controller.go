@@ -103,6 +103,7 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 		return errors.New("no advertised address: give the host:port at which other controllers reach this one")
 	}
 	config.Identity.RememberRevocations(config.Dir)
+	store = markingStore{store}
 	s := &server{
 		Config: config, voter: newVoter(config), store: store, repo: snapshot.NewRepo(store),
 		peers: &http.Client{Transport: rpc.NewPool(config.Identity, pki.Controller)},

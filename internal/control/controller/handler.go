@@ -98,29 +98,28 @@ func (s *server) toLeader(w http.ResponseWriter, r *http.Request) {
 var errNotLeader = rpc.Errorf(connect.CodeUnavailable, "the controllers are changing their leader: try again")
 
 // blame turns the failure of a call that its term did not outlast into one worth
-// repeating. A timeout without a code is the store's.
-func (t *term) blame(err error) error {
+// repeating, and gives those of the store their code.
+func (t *term) blame(ctx context.Context, err error) error {
 	// At a shutdown the call's context may end before the term's.
 	if err != nil && t.ctx.Err() != nil || errors.Is(err, context.Canceled) {
 		return errNotLeader
 	}
-	if errors.Is(err, context.DeadlineExceeded) && connect.CodeOf(err) == connect.CodeUnknown {
-		return rpc.Errorf(connect.CodeDeadlineExceeded, "the store does not answer: check its nodes with stet node ls (%w)", err)
-	}
-	return err
+	return blameStore(ctx, err)
 }
 
 // WrapUnary implements connect.Interceptor.
 func (t *term) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
 		res, err := next(ctx, req)
-		return res, t.blame(err)
+		return res, t.blame(ctx, err)
 	}
 }
 
 // WrapStreamingHandler implements connect.Interceptor.
 func (t *term) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
-	return func(ctx context.Context, conn connect.StreamingHandlerConn) error { return t.blame(next(ctx, conn)) }
+	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
+		return t.blame(ctx, next(ctx, conn))
+	}
 }
 
 // WrapStreamingClient implements connect.Interceptor.

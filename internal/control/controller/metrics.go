@@ -89,7 +89,7 @@ func (svc *overviews) serveTargets(w http.ResponseWriter, r *http.Request) {
 	}
 	nodes, err := svc.fleet.nodes(r.Context())
 	if err != nil {
-		rpc.Refuse(w, r, svc.blame(err))
+		rpc.Refuse(w, r, svc.blame(r.Context(), err))
 		return
 	}
 	groups := []group{}
@@ -104,7 +104,7 @@ func (svc *overviews) serveTargets(w http.ResponseWriter, r *http.Request) {
 func (svc *overviews) serveNode(w http.ResponseWriter, r *http.Request) {
 	n, err := svc.fleet.node(r.Context(), r.PathValue("node"))
 	if err != nil {
-		rpc.Refuse(w, r, svc.blame(err))
+		rpc.Refuse(w, r, svc.blame(r.Context(), err))
 		return
 	}
 	transport := rpc.NewTransport(svc.Identity, pki.Role(n.Role))
@@ -115,7 +115,9 @@ func (svc *overviews) serveNode(w http.ResponseWriter, r *http.Request) {
 		Rewrite: func(p *httputil.ProxyRequest) {
 			p.Out.URL.Scheme, p.Out.URL.Host, p.Out.URL.Path, p.Out.URL.RawPath = "https", n.private, path, ""
 		},
-		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) { rpc.Refuse(w, r, svc.blame(silent(n, err))) },
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
+			rpc.Refuse(w, r, svc.blame(r.Context(), silent(n, err)))
+		},
 	}
 	proxy.ServeHTTP(w, r)
 }

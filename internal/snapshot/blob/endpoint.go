@@ -132,7 +132,7 @@ func (b *bucket) probe(e *endpoint) {
 func absentKey() string { return fmt.Sprint("probe/reachable-", rand.Uint32()) }
 
 // ailing reports whether a call's result casts doubt on its server. One that asks for fewer requests is well.
-func ailing(err error) bool { return !definite(err) && !slowDown(err) }
+func ailing(err error) bool { return !Definite(err) && !slowDown(err) }
 
 func (e *endpoint) observe(err error) {
 	_, answered := errors.AsType[smithy.APIError](err)

@@ -35,7 +35,7 @@ func Probe(ctx context.Context, s Store) error {
 			_, _, err := b.Get(ctx, absentKey())
 			return err
 		})
-		if !definite(err) {
+		if !Definite(err) {
 			return fmt.Errorf("probe the store: %w", err)
 		} else if b.groups() > 0 {
 			return nil // It is Stet's own, which a fleet that starts at once should not race on.

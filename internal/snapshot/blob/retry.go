@@ -47,7 +47,8 @@ func (direct) Enter(context.Context, int) (time.Duration, func(Result), error) {
 
 func (direct) PackSize() int { return 1 << 30 }
 
-func definite(err error) bool {
+// Definite reports whether err, which may be nil, is the store's answer to a call.
+func Definite(err error) bool {
 	return err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrPrecondition) || errors.Is(err, ErrFull)
 }
 
@@ -74,7 +75,7 @@ func RetryOn(ctx context.Context, link Link, size int, call func(context.Context
 			Advanced(ctx)
 		}
 		switch {
-		case definite(last):
+		case Definite(last):
 			leave(Answered)
 			return done, nil
 		case slowDown(last), ctx.Err() == nil && (limited.Err() != nil || errors.Is(last, context.DeadlineExceeded)):

@@ -50,7 +50,7 @@ func (b *bucket) swapHedged(ctx context.Context, key string, data []byte, cond C
 					first.suspect.Store(true)
 				}
 				return r.etag, nil
-			case definite(r.err):
+			case Definite(r.err):
 				refusal, giveUp = r.err, time.After(patience)
 			default:
 				unknown = r.err
@@ -66,7 +66,7 @@ func (b *bucket) swapHedged(ctx context.Context, key string, data []byte, cond C
 }
 
 func (b *bucket) noteSwap(began time.Time, err error) {
-	if definite(err) {
+	if Definite(err) {
 		b.usualSwap.Add((int64(time.Since(began)) - b.usualSwap.Load()) / 64)
 	}
 }
