@@ -20,7 +20,7 @@ A reading of the audits, repairs, read barriers, snapshots and benching found no
 
 ## Chance failures in `test/clustertest`
 
-It drew its loopback subnets without reserving them, so it could meet the store's tests on one. All now reserve theirs.
+It drew its loopback subnets without reserving them, so it could meet the store's tests on one. All now reserve theirs, which changed no assertion.
 
 `TestAForcedDrainSavesWhatItCan` once failed in a `-race` build under load, and its output was not kept. It passed 342 times in such a build, and a reading found no order of events that fails it while the worker keeps its lease.
 
@@ -33,4 +33,5 @@ Without the race detector the package passed 20 runs of 20 at a load of 80 to 70
 | A call that spans an election is told of a loss from before it began, as in `TestACallFailsAlthoughItArrivesAfterTheLoss` | A new leader [dates a loss](telling-of-losses.md) by the next instance's uptime, which the stand-in did not give | It gives that |
 | `TestOutagesStopNoActor` sees `starting` | A new leader waits 1.5 s for a worker's report | The tests wait until it has heard that worker, and then ask for the same node and epoch |
 | An actor fails over in a test that has taken its worker's store away | The process stood still for longer than the lease of 1.5 s, which is a second fault | None |
+| A 502 just after a worker's restart, in `TestReturningWorkerKeepsWhatWasNotTaken` | A stand-in's tunnels are no streams, and end with the worker. The gateway used an idle one before it had seen that. | The tests' client connects anew after a node has stopped |
 | One 502 in `TestADrainEndsWithOneInstanceOfEachWhoeverDies` | Not seen again. A reading found no way to it but a lease that ends during the request. | None |

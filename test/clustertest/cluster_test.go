@@ -136,7 +136,12 @@ func (c *cluster) start(names ...string) {
 	for _, name := range names {
 		n, done := c.nodes[name], make(chan struct{})
 		ctx, cancel := context.WithCancel(c.ctx)
-		n.stop = func() { cancel(); <-done }
+		n.stop = func() {
+			cancel()
+			<-done
+			// A fake's tunnels end with its worker, unlike a real one's. The gateway may not have seen that yet, and keeps them for this client.
+			c.http.CloseIdleConnections()
+		}
 		n.dead.Store(false)
 		go func() {
 			defer close(done)
