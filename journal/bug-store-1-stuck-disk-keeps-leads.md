@@ -18,6 +18,7 @@ The checker's new stories `store-disk-hangs` (a frozen ext4) and `store-stays-fu
 Stretched to five minutes each, with 8 actors, they did so again, and the longest was 2.9 s.
 They now last five minutes, in which two workers die. On fb7d228, with 16 actors (seeds 9951 and 9952), both kept every promise that they test, and the longest silence around a failover was 3.1 s beside the full disk and 4.1 s beside the hung one.
 No actor that was asked for checkpoints went over 12 s without one. New actors were refused beside the full disk, as the manual says of the fullest node.
+With anchors and margins, and 3 actors, both and `stores-fill-up` kept every promise that they test once more; the longest silence around a failover was 1.8 s.
 
 **Attempt to break it.** A second look put objects for a minute through all nodes, with syncs slowed to about 2 s on one, two and all three disks. Nothing was lost, but two slow disks served worse than three: one writer got nothing for 68 s.
 Benching starts an election, and a vote must be synced. With syncs longer than the election timeout none ever finished, where the old leader would have gone on. A group without a leader now gives each round three times what its fastest majority waits for its disks.

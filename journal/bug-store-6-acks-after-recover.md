@@ -36,8 +36,9 @@ An actor on an image, which had overwritten, zeroed and deleted parts of it, los
 In the library, four recoveries of a real store of five nodes with chains of forks and removed parents gave the same result.
 
 It found that a recovery could not finish on a full store, which refuses plain puts, and so left the groups closed. Its own writes are now conditional (`TestAFullStoreCanBeRecovered`, against a store that only imitates that refusal).
-The lost `rm` is `test/known/lost-rm-leaves-unlisted-actor.sh`.
+The lost `rm` is [now listed again](bug-unlisted-after-recovery.md).
 Removing such a head unasked was rejected, since a wrong listing would then destroy an actor.
 
 **Twenty more, by `test/check/recoveries.sh`,** on fb7d228: 222 kept generations that `fsck` did not name restored, as did 54 checkpoints acknowledged afterwards, and none differed. `fsck` named 65.
 One start on a damaged generation never ended: [store-18](bug-store-18-start-on-lost-blocks.md).
+Twenty more with seed 77, after that fix and with anchors, relays and margins, restored 190 and 49, and none differed. `fsck` named 53.
