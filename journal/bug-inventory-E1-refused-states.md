@@ -1,11 +1,21 @@
 # inventory E1: some ordinary states are refused
 
-**Open.** An actor in such a state runs on unsaved and cannot be moved. The error names the state, and the manual [lists them](../docs/fidelity.md#refused-by-name). Each needs a capture and a restore of its own. Only the one below was attempted.
+**Open.** An actor in such a state runs on unsaved and cannot be moved. The error names the state, and the manual [lists them](../docs/fidelity.md#refused-by-name). Each needs a capture and a restore of its own. Only the two below were attempted.
 
-**Test.** `TestKnownSomeOrdinaryStatesAreNotSaved` shows two. Neither is impossible, and neither was tried:
+**Test.** `TestKnownSomeOrdinaryStatesAreNotSaved` shows two. Neither is impossible:
 
-- A thread with its own descriptor table. Package `fds` knows tables only by process, and its restore makes its calls in each one's first thread. Such a thread would have to stand in as a process there, in a new field of the format.
-- A thread with other credentials than its debugger. For the moment of the attach the debugger would have to take on its ids, and the thread be made dumpable, in every pause.
+- A thread with its own descriptor table. Package `fds` knows tables only by process, and its restore makes its calls in each one's first thread. Such a thread would have to stand in as a process there, in a new field of the format. It was not tried.
+- A traced thread whose real, effective and saved ids differ. The kernel lets no debugger without `CAP_SYS_PTRACE` attach to it, whatever its ids. The thread itself would have to change them and back, which resets its capabilities and its parent death signal. It was not tried.
+
+## A traced process with other credentials
+
+**Cause.** A pause borrows the thread, and its debugger attaches again. The kernel refuses that once the thread has changed its user or is undumpable.
+
+**Fix.** For the attach the debugger takes on the thread's ids as its real ones. Its effective ids stay, and so do its capabilities, its dumpability and its parent death signal. The worker makes the thread dumpable just before, and the debugger leads it through the `prctl` that undoes that. The stop tries the ids on first, and refuses by name what would not work. It now checks again once the thread has stopped: one that changed its user on the way used to get the actor killed and restored.
+
+**Cost.** Such a generation needs format 4. Each traced thread costs two more calls in a pause. The thread is dumpable for a moment, in which the rest of the actor is stopped unless that stop was given up. A dumpability of 2 becomes 0, as at a restore.
+
+**Tests.** `TestATracedProcessWithOtherCredentialsIsSaved` and `TestATracedProcessWithOtherCredentialsNeedsFormat4` failed without it. `TestATracedProcessThatCouldNotBeGivenBackIsRefused` holds the refusal. Python under `strace -f`, with and without `--seccomp-bpf`, whose children kept changing their user among threads, ran through 300 cuts, 30 failovers and 150 cuts with a deadline of a few milliseconds. No cut was refused, no process found itself dumpable, and no trace showed a call of the pause's.
 
 ## A traced process with a seccomp filter
 
@@ -17,6 +27,6 @@
 
 **Tests.** `TestATracedProcessWithASeccompFilterIsSaved` and `TestStraceWithASeccompFilterFollowsAShellThroughMoves`.
 
-**Not done.** A thread with other credentials than its debugger cannot be borrowed, because the kernel would refuse to give it back. A stop at a fork, an exec or an exit, AMX, and families like `session02` were not tried.
+**Not done.** A stop at a fork, an exec or an exit, AMX, and families like `session02` were not tried.
 
 **Attempt to break it.** A Python program with threads in large writes, `MSG_WAITALL`, `epoll` and sleeps ran through 60 cuts and 6 failovers under plain `strace -f`, and under `--seccomp-bpf` with four choices of calls. No transfer was short, no wait ended early, and no trace showed a restart or a stray signal.

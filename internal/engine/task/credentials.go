@@ -3,7 +3,6 @@ package task
 import (
 	"bytes"
 	"errors"
-	"fmt"
 
 	"golang.org/x/sys/unix"
 
@@ -55,21 +54,14 @@ func (c *Credentials) query(s, more *script.Script, status tracee.Status) {
 
 // readIDs returns the ids of a thread that cannot be asked. Root is the host's id for the actor's 0.
 func readIDs(tid int, root uint32) (*Credentials, error) {
-	text, err := tracee.ReadFile(fmt.Sprintf("/proc/%d/status", tid))
+	user, group, err := tracee.ReadIDs(tid)
 	if err != nil {
 		return nil, err
 	}
-	c := new(Credentials)
-	for key, ids := range map[string]*[4]uint32{"\nUid:": &c.UIDs, "\nGid:": &c.GIDs} {
-		_, line, _ := bytes.Cut(text, []byte(key))
-		if _, err := fmt.Fscan(bytes.NewReader(line), &ids[0], &ids[1], &ids[2], &ids[3]); err != nil {
-			return nil, fmt.Errorf("parse the ids of pid %d: %w", tid, err)
-		}
-		for i := range ids {
-			ids[i] -= root
-		}
+	inside := func(i tracee.IDs) [4]uint32 {
+		return [4]uint32{i.Real - root, i.Effective - root, i.Saved - root, i.Files - root}
 	}
-	return c, nil
+	return &Credentials{UIDs: inside(user), GIDs: inside(group)}, nil
 }
 
 // apply adds the calls that give c to a thread which has every capability in all.

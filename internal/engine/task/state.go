@@ -141,9 +141,9 @@ type Filter struct {
 // Debugged reports whether a program traces any thread.
 func (s *State) Debugged() bool { return s.anyThread(func(t *Thread) bool { return t.Debug != nil }) }
 
-// NeedsFormat4 reports whether a traced thread has seccomp filters, which earlier engines would run into.
+// NeedsFormat4 reports whether a traced thread has seccomp filters or other credentials than its debugger, which earlier engines would run into.
 func (s *State) NeedsFormat4() bool {
-	return s.anyThread(func(t *Thread) bool { return t.Debug != nil && len(t.Filters) > 0 })
+	return s.anyThread(func(t *Thread) bool { return t.Debug != nil && (len(t.Filters) > 0 || t.Debug.Stranger) })
 }
 
 func (s *State) anyThread(is func(*Thread) bool) bool {

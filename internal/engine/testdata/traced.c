@@ -1,8 +1,35 @@
 // A traced process is saved in each kind of stop, and while it runs or sleeps. Its tracer sees nothing of that.
+// With the argument "user" it becomes another user, and so undumpable. With "mixed" one process does only the first, and one the second.
 #include <sys/ptrace.h>
 #include <sys/user.h>
 
 static int ends[2];
+static const char *kind = "";
+
+// who describes the caller's credentials, and what a change of them would reset.
+static void who(char text[static 4096]) {
+	char line[256];
+	int signal;
+	FILE *f = fopen("/proc/self/status", "r");
+	CHECK(f && prctl(PR_GET_PDEATHSIG, &signal) == 0);
+	sprintf(text, "%d %d\n", prctl(PR_GET_DUMPABLE) == 1, signal);
+	while (fgets(line, sizeof line, f))
+		if (strstr(line, "Uid:") || strstr(line, "Gid:") || !strncmp(line, "Cap", 3)) strcat(text, line);
+	fclose(f);
+}
+
+static void stay(const char *before) {
+	char now[4096];
+	who(now);
+	CHECK(!strcmp(now, before));
+}
+
+static void estrange(int seize) {
+	int mixed = !strcmp(kind, "mixed");
+	if (mixed ? seize : *kind) CHECK(setgid(8) == 0 && setuid(9) == 0);
+	if (mixed) CHECK(prctl(PR_SET_DUMPABLE, seize) == 0);
+	CHECK(prctl(PR_SET_PDEATHSIG, SIGWINCH) == 0);
+}
 
 static int next(pid_t child) {
 	int status;
@@ -24,18 +51,28 @@ static void quiet(pid_t child) {
 
 static void follow(int seize) {
 	const int call = SIGTRAP | 0x80;
-	volatile char *go = mmap(0, 2, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-	char c;
+	volatile char *go = mmap(0, 3, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+	char c, before[4096];
 	pid_t child = fork();
 	if (!child) {
-		for (go[1] = 1; !*go;) {}
+		for (go[1] = *kind != 0; go[1];) {}
+		estrange(seize);
+		who(before);
+		for (go[1] = go[2] = 1; !*go;) {}
 		CHECK(syscall(SYS_read, ends[0], &c, 1) == 1);
 		__asm__ volatile("int3");
 		CHECK(epoll_wait(epoll_create1(0), &(struct epoll_event){0}, 1, 1500) == 0);
+		stay(before);
 		_exit(c);
 	}
 	while (!go[1]) usleep(1000);
-	CHECK(seize ? !ptrace(PTRACE_SEIZE, child, 0, 0) && !ptrace(PTRACE_INTERRUPT, child, 0, 0) : !ptrace(PTRACE_ATTACH, child, 0, 0));
+	CHECK(!ptrace(seize ? PTRACE_SEIZE : PTRACE_ATTACH, child, 0, 0));
+	if (*kind) {
+		CHECK(seize || (next(child) == SIGSTOP && !ptrace(PTRACE_CONT, child, 0, 0)));
+		for (go[1] = 0; !go[2];) usleep(1000);
+		CHECK(seize || !syscall(SYS_tkill, child, SIGSTOP));
+	}
+	CHECK(!seize || !ptrace(PTRACE_INTERRUPT, child, 0, 0));
 	usleep(20000);
 	checkpoint(); // In a stop that the tracer has yet to hear of.
 	CHECK(next(child) == (seize ? SIGTRAP | PTRACE_EVENT_STOP << 8 : SIGSTOP));
@@ -61,8 +98,12 @@ static void follow(int seize) {
 	CHECK(waitpid(child, &status, 0) == child && status == 7 << 8);
 }
 
-int main(void) {
-	CHECK(pipe(ends) == 0);
+int main(int argc, char **argv) {
+	char before[4096];
+	if (argc > 1) kind = argv[1];
+	CHECK(pipe(ends) == 0 && prctl(PR_SET_PDEATHSIG, SIGWINCH) == 0);
+	who(before);
 	follow(0);
 	follow(1);
+	stay(before);
 }

@@ -29,6 +29,8 @@ type Debugging struct {
 	Reported bool `cbor:",omitempty"`
 	// Resume is the request under which the thread was running, or 0 if the stop is the debugger's own.
 	Resume int `cbor:",omitempty"`
+	// Stranger says that the debugger could not attach to it as they are. Only format 4 has it.
+	Stranger bool `cbor:",omitempty"`
 	// Watchpoints are the debug registers, if any is enabled.
 	Watchpoints map[int]uint64 `cbor:",omitempty"`
 }
@@ -82,7 +84,10 @@ func (s *stopper) borrow(tid int, debugger *Thread) (err error) {
 	t.NSTid = t.Status.NSTid
 	p := newProcess(s.Group, t.Status.Tgid, []*Thread{t}, newSpace(tid))
 	defer func() { p.close(); t.Process = nil }()
-	if err := l.checkReturnable(); err != nil {
+	if err := kernel.Load(); err != nil {
+		return Unsupported("it on this kernel (%v)", err)
+	}
+	if err := l.checkReturnable(); err != nil { // Before the debugger could notice anything.
 		return err
 	}
 	stray, err := l.halt()
@@ -91,6 +96,9 @@ func (s *stopper) borrow(tid int, debugger *Thread) (err error) {
 	}
 	if err == nil { // Only now is it sure not to be in the middle of an exec.
 		err = errors.Join(l.writeParking(), t.abortRseq())
+	}
+	if err == nil { // It may have changed its user on the way.
+		err = l.checkReturnable()
 	}
 	var parked unix.PtraceRegs
 	if err == nil {
@@ -110,16 +118,16 @@ func (s *stopper) borrow(tid int, debugger *Thread) (err error) {
 }
 
 // checkReturnable refuses a thread that its debugger could not take back.
-func (l *loan) checkReturnable() error {
-	if err := kernel.Load(); err != nil {
-		return Unsupported("it on this kernel (%v)", err)
-	}
-	if _, err := l.debugger.Call(unix.SYS_KCMP, l.NSTid, l.NSTid, int(AddressSpace), 0, 0); errors.Is(err, unix.EPERM) {
-		return Unsupported("it under other credentials than the debugger's")
-	} else if err != nil {
+func (l *loan) checkReturnable() (err error) {
+	if l.Debug.Stranger, err = l.isStranger(); !l.Debug.Stranger {
 		return err
 	}
-	return nil
+	var r kernel.Reader
+	if l.filters = filtersOf(&r, r.Task(l.Tid, 0), l.tracer.group.options.Filters); r.Err != nil {
+		return errGone
+	}
+	_, err = l.findDisguise()
+	return err
 }
 
 // Bits of a thread's syscall_work.

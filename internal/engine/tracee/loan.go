@@ -72,7 +72,7 @@ func (l *loan) looping() unix.PtraceRegs {
 }
 
 // giveBack has the debugger attach, and lead the thread to its stop.
-func (l *loan) giveBack() error {
+func (l *loan) giveBack() (err error) {
 	d, options := l.Debug, l.Debug.Options
 	if l.Process != nil && l.Process.made {
 		// It must not outlive a debugger that is discarded. And the restore has moved the niches.
@@ -82,16 +82,27 @@ func (l *loan) giveBack() error {
 			return err
 		}
 	}
-	if l.state == stopped {
-		if err := l.do(l.leaveParked); err != nil {
-			return err
-		}
+	var guise disguise
+	if stranger, _ := l.isStranger(); stranger { // The attach tells of any other failure.
+		guise, err = l.findDisguise()
+	}
+	if err == nil && l.state == stopped && guise.hidden {
+		err = l.reveal()
+	}
+	if err == nil && l.state == stopped {
+		err = l.do(l.leaveParked)
+	}
+	if err != nil {
+		return err
 	}
 	calls := []Call{l.request(unix.PTRACE_ATTACH, 0, 0)}
 	if d.Seized {
 		calls = []Call{l.request(unix.PTRACE_SEIZE, 0, 0), l.request(unix.PTRACE_INTERRUPT, 0, 0)}
 	}
-	calls = append(calls, l.await(unix.WNOWAIT), l.request(unix.PTRACE_SETOPTIONS, 0, options))
+	if calls = append(calls, l.await(unix.WNOWAIT)); guise.hidden {
+		calls = append(calls, l.hideAgain()...)
+	}
+	calls = append(calls, l.request(unix.PTRACE_SETOPTIONS, 0, options))
 	calls = append(calls, l.leadToStop()...)
 	for _, n := range watchRegisters {
 		if value, ok := d.Watchpoints[n]; ok {
@@ -102,7 +113,7 @@ func (l *loan) giveBack() error {
 		calls = append(calls, l.await(0))
 	}
 	l.returned = true
-	return l.debugger.Run(calls...)
+	return l.debugger.Run(slices.Concat(guise.on, calls, guise.off)...)
 }
 
 // leaveParked lets the thread go into its loop. It runs on its tracer.

@@ -120,6 +120,26 @@ func ReadStatus(tid int) (s Status, err error) {
 	return s, nil
 }
 
+// IDs are a thread's user or group ids, as the host sees them.
+type IDs struct{ Real, Effective, Saved, Files uint32 }
+
+func (i IDs) uniform() bool { return i.Real == i.Effective && i.Real == i.Saved }
+
+// ReadIDs returns those of the thread with the host's id tid.
+func ReadIDs(tid int) (user, group IDs, err error) {
+	text, err := ReadFile(procPath(tid, "status"))
+	if err != nil {
+		return user, group, err
+	}
+	for key, ids := range map[string]*IDs{"\nUid:": &user, "\nGid:": &group} {
+		_, line, _ := bytes.Cut(text, []byte(key))
+		if _, err := fmt.Fscan(bytes.NewReader(line), &ids.Real, &ids.Effective, &ids.Saved, &ids.Files); err != nil {
+			return user, group, fmt.Errorf("parse the ids of pid %d: %w", tid, err)
+		}
+	}
+	return user, group, nil
+}
+
 // Stat is what only a thread's stat file under /proc tells.
 type Stat struct {
 	Name                                   []byte
