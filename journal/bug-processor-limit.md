@@ -6,10 +6,14 @@
 
 **Cost.** The signals come up to 50 ms late, and as from a user.
 
-**Not done.** The watch ends when the worker restarts, or the process sets another limit, which it may have worked out from a clock that lacks the past. The limit then counts from that restore. A new worker knows a process's past, but not whether its limit is older than that, and a wrong guess kills it. `TestKnownProcessorLimitStartsAfresh` shows the restart.
+**A worker's restart** ended the watch, and the next generation forgot the past. The restore now leaves its watches in a note beside the sandbox's state, by the host's pid and start time, and a new worker takes them up. A process beyond its soft limit may get one more warning then. `TestALimitOnProcessorTimeOutlastsTheWorker` failed without it.
+
+**Not done.** The watch ends when the process sets another limit, which it may have worked out from a clock that lacks the past. Nothing tells which, and a wrong guess kills it. The limit then counts from that restore. `TestKnownProcessorLimitStartsAfresh` shows that.
 
 **Test.** `TestALimitOnProcessorTimeCountsTheTimeBeforeARestore`.
 
 **Attempt to break it.** A process that reads its clock by a system call, and after a restore gave its next task two seconds by that clock, was killed at its second restore: all of its past was held against the new limit. A generation now records the limit that each process had at its last restore. Older time counts only while that one stands. `TestALimitOnProcessorTimeCountsNoTimeThatItsProgramCouldNotSee` failed without it. A process that sets the very same limit again is taken to have kept it.
 
 Python under `ulimit -t 3` was killed after 3 s in all, through 35 failovers.
+
+**A second attempt,** by reading and by two moves with a restart after each, found no way to an early `SIGKILL` but that one. A process that raises only its soft limit, to within 2 s of its own clock, is taken for one that the kernel has warned. After the next restore its warning can come early by its past, which is under 2 s unless it had passed the old limit.

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"fmt"
+	"log/slog"
 	"runtime"
 	"strconv"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // The kernel holds RLIMIT_CPU against a clock that a restore starts at zero. A lower limit would
@@ -35,8 +37,8 @@ func (l *processorLimit) stands(soft, hard, own time.Duration) bool {
 // A processorWatch holds a process to its limit. It knows it by the host's id and start time.
 type processorWatch struct {
 	processorLimit
-	pid, start int
-	warnAt     time.Duration
+	HostPid, HostStart int
+	warnAt             time.Duration
 }
 
 // watchProcessorLimits does so for the restored processes that have such a limit.
@@ -45,6 +47,7 @@ func (t *Tree) watchProcessorLimits(s *state, procs map[int]*tracee.Process) {
 	for _, l := range s.Limited {
 		earlier[l.Pid] = l
 	}
+	var watches []processorWatch
 	for _, p := range s.Tasks.Processes {
 		if p.Past == nil || len(p.Threads) == 0 || len(p.Limits) == 0 || p.Limits[unix.RLIMIT_CPU].Cur == unix.RLIM_INFINITY {
 			continue
@@ -55,9 +58,29 @@ func (t *Tree) watchProcessorLimits(s *state, procs map[int]*tracee.Process) {
 			l.Past += old.Past
 		}
 		if stat, err := tracee.ReadStat(pid); err == nil {
-			t.limited = append(t.limited, l)
-			go t.watchProcessorLimit(processorWatch{l, pid, stat.Start, l.Soft})
+			watches = append(watches, processorWatch{processorLimit: l, HostPid: pid, HostStart: stat.Start})
 		}
+	}
+	if len(watches) == 0 {
+		return
+	}
+	if err := t.config.Sandbox.LeaveNote(watches); err != nil { // A full disk must not keep the actor from running.
+		slog.Warn("a restart of the worker would forget the processor time that counts against an actor's limit", "error", err)
+	}
+	t.beginWatches(watches)
+}
+
+// resumeProcessorLimits goes on with the watches that an earlier worker began, if any.
+func (t *Tree) resumeProcessorLimits() error {
+	watches, err := sandbox.ReadNote[[]processorWatch](t.config.Sandbox)
+	t.beginWatches(watches)
+	return err
+}
+
+func (t *Tree) beginWatches(watches []processorWatch) {
+	for _, w := range watches {
+		t.limited, w.warnAt = append(t.limited, w.processorLimit), w.Soft
+		go t.watchProcessorLimit(w)
 	}
 }
 
@@ -82,12 +105,12 @@ func (t *Tree) watchProcessorLimit(w processorWatch) {
 func (w *processorWatch) enforce() (left time.Duration, watched bool) {
 	const schedulerTime = 2
 	var clock unix.Timespec
-	soft, hard := readProcessorLimit(w.pid)
-	if unix.ClockGettime(^int32(w.pid)<<3|schedulerTime, &clock) != nil {
+	soft, hard := readProcessorLimit(w.HostPid)
+	if unix.ClockGettime(^int32(w.HostPid)<<3|schedulerTime, &clock) != nil {
 		return 0, false
 	}
 	own := time.Duration(clock.Nano())
-	if stat, err := tracee.ReadStat(w.pid); err != nil || stat.Start != w.start || !w.stands(soft, hard, own) {
+	if stat, err := tracee.ReadStat(w.HostPid); err != nil || stat.Start != w.HostStart || !w.stands(soft, hard, own) {
 		return 0, false
 	}
 	if soft > w.Soft { // The kernel gives the warnings now.
@@ -95,11 +118,11 @@ func (w *processorWatch) enforce() (left time.Duration, watched bool) {
 	}
 	used := w.Past + own
 	if used >= hard {
-		_ = unix.Kill(w.pid, unix.SIGKILL) // It may have ended.
+		_ = unix.Kill(w.HostPid, unix.SIGKILL) // It may have ended.
 		return 0, false
 	}
 	if used >= w.warnAt {
-		_ = unix.Kill(w.pid, unix.SIGXCPU)
+		_ = unix.Kill(w.HostPid, unix.SIGXCPU)
 		w.warnAt = used.Truncate(time.Second) + time.Second
 	}
 	return min(w.warnAt, hard) - used, true

@@ -7,13 +7,15 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/stet-run/stet/internal/engine/enginetest"
 )
 
 func TestKnownACutShortensSomeTransfers(t *testing.T) {
 	runStories(t, "testdata/known.c", "filter")
+}
+
+func TestKnownACutRestartsTheTimeoutOfRecvmmsg(t *testing.T) {
+	enginetest.RunC(t, "testdata/known.c", "receive")
 }
 
 func TestKnownSomeOrdinaryStatesAreNotSaved(t *testing.T) {
@@ -24,16 +26,7 @@ func TestKnownSomeOrdinaryStatesAreNotSaved(t *testing.T) {
 }
 
 func TestKnownProcessorLimitStartsAfresh(t *testing.T) {
-	a := enginetest.New(t)
-	out := a.StartC("testdata/known.c", "limit")
-	out.Expect("ready\n")
-	a.Move()
-	a.Detach() // As when its worker restarts.
-	a.Attach()
-	out.Send("\n")
-	if code := out.Wait(); code != 128+int(unix.SIGKILL) {
-		t.Errorf("it has outlived its limit, and ended with code %d", code)
-	}
+	enginetest.RunC(t, "testdata/known.c", "limit")
 }
 
 // The shortest of three pauses counts, so that a busy host alone does not show it.

@@ -3,6 +3,8 @@ package engine_test
 import (
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/stet-run/stet/internal/engine/enginetest"
 )
 
@@ -47,6 +49,25 @@ func TestWhatACutAcceptsOfAThreadIsRestored(t *testing.T) {
 func TestALimitOnProcessorTimeCountsTheTimeBeforeARestore(t *testing.T) {
 	needKernel(t)
 	runStories(t, "testdata/quirks.c", "processor_limit")
+}
+
+func TestALimitOnProcessorTimeOutlastsTheWorker(t *testing.T) {
+	t.Parallel()
+	needKernel(t)
+	a := enginetest.New(t)
+	out := a.StartC("testdata/quirks.c", "lasting_limit")
+	out.Expect("ready\n")
+	for range 2 { // The first new worker must save the past, and the second count it.
+		a.Move()
+		a.Detach()
+		a.Attach()
+	}
+	out.Send("\n")
+	out.Expect("alive\n")
+	out.Send("\n")
+	if code := out.Wait(); code != 128+int(unix.SIGKILL) {
+		t.Errorf("it ended with code %d", code)
+	}
 }
 
 func TestALimitOnProcessorTimeCountsNoTimeThatItsProgramCouldNotSee(t *testing.T) {

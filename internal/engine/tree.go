@@ -119,7 +119,7 @@ func Attach(c Config) (*Tree, error) {
 		sessions: map[string]*Session{}, alarms: map[int]*time.Timer{},
 	}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
-	if err := script.Steps(t.openTurnstile, t.reopenStarts, t.openSessions); err != nil {
+	if err := script.Steps(t.openTurnstile, t.reopenStarts, t.openSessions, t.resumeProcessorLimits); err != nil {
 		return nil, errors.Join(fmt.Errorf("attach to init: %w", err), t.Close())
 	}
 	return t, nil

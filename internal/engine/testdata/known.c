@@ -1,4 +1,4 @@
-// Each story is a known issue: an ordinary state that is refused, a transfer that a cut shortens, or a limit that is forgotten.
+// Each story is a known issue: an ordinary state that is refused, a transfer that a cut shortens, or a limit or timeout that is forgotten.
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/ptrace.h>
@@ -45,19 +45,37 @@ static void sockets(void) {
 	for (;;) pause();
 }
 
+// A limit that is set after a restore should count the time before it too.
 static void limit(void) {
-	CHECK(setrlimit(RLIMIT_CPU, &(struct rlimit){2, 2}) == 0);
-	while (clock() < 1.5 * CLOCKS_PER_SEC) {}
-	CHECK(dprintf(1, "ready\n") > 0 && getchar() == '\n');
-	while (clock() < 3 * CLOCKS_PER_SEC) {}
+	int status;
+	if (!fork()) {
+		while (clock() < 1.5 * CLOCKS_PER_SEC) {}
+		checkpoint();
+		CHECK(setrlimit(RLIMIT_CPU, &(struct rlimit){2, 2}) == 0);
+		while (clock() < 3 * CLOCKS_PER_SEC) {}
+		_exit(0);
+	}
+	CHECK(wait(&status) > 0 && status == SIGKILL);
+}
+
+// The first message after its timeout should end the call.
+static void receive(void) {
+	static struct mmsghdr messages[2];
+	int ends[2], status;
+	CHECK(socketpair(AF_UNIX, SOCK_DGRAM, 0, ends) == 0);
+	if (!fork()) _exit(recvmmsg(ends[0], messages, 2, 0, &(struct timespec){3}) != 1);
+	sleep(4);
+	cut();
+	CHECK(write(ends[1], "", 1) == 1 && sleep(2) == 0 && waitpid(-1, &status, WNOHANG) > 0 && status == 0);
 }
 
 int main(int argc, char **argv) {
 	static atomic_int unshared;
 	if (!strcmp(argv[1], "filter")) return transfer(), 0;
+	if (!strcmp(argv[1], "receive")) return receive(), 0;
 	if (!strcmp(argv[1], "limit")) return limit(), 0;
-	if (!strcmp(argv[1], "stranger")) { // As under strace -f su.
-		if (!fork()) _exit(ptrace(PTRACE_TRACEME, 0, 0, 0) || setuid(1) || raise(SIGUSR1));
+	if (!strcmp(argv[1], "stranger")) { // As under strace -f sudo.
+		if (!fork()) _exit(ptrace(PTRACE_TRACEME, 0, 0, 0) || seteuid(1) || raise(SIGUSR1));
 		CHECK(wait(0) > 0);
 	}
 	if (!strcmp(argv[1], "sockets")) sockets();

@@ -110,6 +110,15 @@ static void processor_limit(void) {
 	nap();
 }
 
+// It uses more than its limit only with what it had used when it said "ready", and then waits to be killed.
+static void lasting_limit(void) {
+	CHECK(setrlimit(RLIMIT_CPU, &(struct rlimit){2, 2}) == 0);
+	while (clock() < CLOCKS_PER_SEC) {}
+	CHECK(dprintf(1, "ready\n") > 0 && getchar() == '\n' && dprintf(1, "alive\n") > 0 && getchar() == '\n');
+	while (clock() < 2.3 * CLOCKS_PER_SEC) {}
+	for (;;) pause();
+}
+
 // own_time is processor time as a program without a known C library reads it, which a restore starts afresh.
 static double own_time(void) {
 	struct timespec t;
@@ -129,6 +138,6 @@ static void later_limit(void) {
 int main(int argc, char **argv) {
 	CHECK(pipe(ends) == 0);
 #define STORY(name) if (!strcmp(argv[1], #name)) return name(), 0;
-	STORY(exit_signal) STORY(base) STORY(selector) STORY(full_queue) STORY(cramped_vfork) STORY(annex) STORY(processor_limit) STORY(later_limit)
+	STORY(exit_signal) STORY(base) STORY(selector) STORY(full_queue) STORY(cramped_vfork) STORY(annex) STORY(processor_limit) STORY(later_limit) STORY(lasting_limit)
 	return 1;
 }

@@ -135,7 +135,7 @@ func destroy(dir string) (loops []string, err error) {
 	if err := releaseIDs(); err != nil {
 		return nil, err
 	}
-	return st.Loops, os.RemoveAll(filepath.Join(dir, stateFile))
+	return st.Loops, errors.Join(os.RemoveAll(filepath.Join(dir, noteFile)), os.RemoveAll(filepath.Join(dir, stateFile)))
 }
 
 // Kill sends SIGKILL to every process, frozen or not, and does not wait.
