@@ -23,3 +23,5 @@
 **A third look** broke `recvmmsg` with a timeout. The kernel looks at that only after each message, and the rest started it again when the next one came. So a call that should have returned with that message waited for another, perhaps for ever. The time that is left is known only as of the last message, so such a call now returns its count at the cut, as it did in the last release and as its caller must expect. `TestACutProlongsNoReceiptOfMessagesPastItsTimeout` hung without that.
 
 These held through cuts and moves: `recvmmsg` on UDP with and without `MSG_WAITFORONE`, `sendmmsg` on TCP, with a send timeout and to a peer that closes, `splice` in both directions until its socket's timeout, and `preadv` and `preadv2` of `/dev/zero`.
+
+**A fourth look.** With one message received, a `recvmmsg` with a timeout held through a cut and a move on UDP, and a cut on a Unix socket, and left no error in the socket. With none received it did not: the kernel restarts the call with its whole timeout, as after `SIGSTOP`. A message that should have ended the call then leaves it waiting for another. The deadline is only on the kernel's stack, and no fix was tried. `TestKnownACutRestartsTheTimeoutOfRecvmmsg` shows it.

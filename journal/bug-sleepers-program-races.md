@@ -13,3 +13,5 @@
 **Review** by someone who did not write it: the test is as strict as before. The change adds one wait and removes no check. `WNOWAIT` leaves the child a zombie, which the program still reaps with status 7 at its end. No cut came before the program's first line, so the window that the wait closes was never under test. An ignored signal during a cut has tests of its own, in `tracee/order_test.go` and `bystanders.c`.
 
 **One more of the kind.** The start of every C program under `internal/engine` that has threads, children or signals was read for such races. `fragile_crowd.c` could answer from its new thread while the first was still in `pthread_create`, and `TestAStopThatIsGivenUpWaitsForALateParent` then sends it `SIGCHLD`. That did not show in 3,600 runs without Stet, and did at once when `strace` delayed the return of that `clone3`. The new thread now waits for the first. No check has changed.
+
+**Review** of that by someone who did not write it: it is as strict as before. The crowd's checks and the tests' are unchanged, and the new thread's wait is over before it answers. Its answer now also means that the first thread is past `pthread_create`, which the test had assumed.

@@ -13,3 +13,5 @@
 **Not done.** An actor of which some thread always needs over 1.6 s to stop is not saved, and its error names that thread.
 
 **Test.** `TestACheckpointIsNotGivenUpBeforeAStopHasHadItsLongestLimit` failed without it. The original failure was not reproduced, so that this was its cause rests on its message.
+
+**Review** by someone who did not write it, by reading: the wait ends. A cut earns another only if it has raised the count of slow stops and that is under eight, and only a success lowers the count. So at most seven cuts of about 2 s follow, each with up to 1 s between. A held cut and a routine one earn none, and the caller's context ends any. No document promises a requested checkpoint a shorter time.

@@ -9,3 +9,5 @@
 **Cost.** Three system calls for each process in which a pause makes calls. The previous release restores such a generation with a vDSO that may run.
 
 **Test.** `TestStories/vdso_that_may_not_run` failed without it.
+
+**Attempt to break it.** It held through cuts and moves with a `pwritev2` and a `sendmmsg` that were cut short under `PROT_NONE`, a traced process in each kind of stop under `PROT_READ`, and a waiting `vfork` under `PROT_EXEC` alone.
