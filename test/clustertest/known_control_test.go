@@ -14,6 +14,8 @@ func TestKnownAWorkerThatDiesInAResumeLosesNothing(t *testing.T) {
 	urls, w1 := c.counting("w1", 1), c.nodes["w1"]
 	must(c.Suspend(c.ctx, "w1-0"))(t)
 	w1.host.slow.Lock()
+	defer w1.isolated.Store(false)
+	defer w1.host.slow.Unlock()
 	resumed := background(func() error { return errOf(c.Resume(c.ctx, "w1-0")) })
 	c.eventually("it is being rebuilt", func() bool { return w1.host.reading.Load() > 0 })
 	w1.isolated.Store(true)
