@@ -25,3 +25,8 @@ Each upload is judged by the room at its start, so actors that grow at the same 
 
 The first test was changed to let the third copy land between its steps. Someone who did not change it found its assertions the same, and its workload milder: it no longer meets a node that lags and so tells of more room.
 By reading, that error is what is written in a few measurements, which matters only in a store as small as the test's. The earlier form passed six runs of six at a load of 200, so its failure was not seen again.
+
+**A second attempt,** on that change, found a refusal that outlasted its cause. A writer heard of its head's pins only at a swap, and one that is refused makes none. So it still counted the pages of a fork that had been removed, and stayed unsaved.
+An idle actor likewise kept, on a short store, the replaced packs of such a fork. In both cases a writer with pins now reads its head in its next round of collection, which costs one read every 2 s at most.
+`TestRemovingAForkEndsTheRefusalsThatItCaused` and `TestAnIdleActorGivesAShortStoreWhatARemovedForkKept` fail without that.
+By reading, a small actor is refused only for what does not fit beside a sixth of its charge, whatever keeps its pages, and a remembered refusal ends after 30 s.

@@ -216,8 +216,12 @@ func (c *collector) collect(ctx context.Context) (err error) {
 	c.repo.learnMargins(ctx)
 	short, h := c.repo.store.Room(ctx) >= blob.Short, c.Head()
 	c.short.Store(short)
-	if short && h.Generation == c.generation { // A commit sheds by itself.
-		err = c.shed(ctx, c.hold())
+	cramped := short && h.Generation == c.generation // A commit sheds by itself, and shows which forks have gone.
+	if (c.refused.Swap(false) || cramped) && len(h.Pins) > 0 {
+		err = c.renewHead(func(tagged) (tagged, error) { return c.repo.read(ctx, c.id) })
+	}
+	if cramped {
+		err = errors.Join(err, c.shed(ctx, c.hold()))
 	}
 	inherited := len(slices.DeleteFunc(c.Head().manifests(), func(ref Ref) bool { return c.wrote(ref.Key) }))
 	if inherited < c.inherited {

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/spec"
@@ -162,4 +163,39 @@ func TestReplacingPagesThatStayStoredIsGrowth(t *testing.T) {
 			}
 		})
 	}
+}
+
+// An actor that is refused makes no swap, by which it would hear that the pin has gone.
+func TestRemovingAForkEndsTheRefusalsThatItCaused(t *testing.T) {
+	t.Parallel()
+	store, repo, a := crowded(t)
+	fork := forkMany(t, repo, 1)[0]
+	a.save(t)
+	c := a.collector()
+	must(t, c.collect(bg))
+	a.write("m", 0, 6*mib/page.Size, 1<<20+1)
+	store.SetRoom(blob.Ample) // A large rewrite is refused there too.
+	if _, err := a.commit(bg, CommitOptions{}); !errors.Is(err, ErrMargin) {
+		t.Fatalf("with the fork: %v", err)
+	}
+	discardActor(t, repo, fork.ID)
+	must(t, c.collect(bg))
+	a.save(t)
+	headHolds(t, repo, "a", a.now)
+}
+
+func TestAnIdleActorGivesAShortStoreWhatARemovedForkKept(t *testing.T) {
+	t.Parallel()
+	store, repo, a := newActor(t)
+	a.clock = a.clock.Add(-time.Hour)
+	must(t, a.grow(2))
+	fork := forkMany(t, repo, 1)[0]
+	a.write("m", 0, 2*mib/page.Size, 1<<20+1)
+	a.save(t)
+	store.SetRoom(blob.Short)
+	c := a.collector()
+	must(t, errors.Join(c.collect(bg), c.collect(bg))) // The second leaves no history to shed.
+	discardActor(t, repo, fork.ID)
+	must(t, c.collect(bg))
+	holdsJustWhatIsReached(t, repo, "a")
 }

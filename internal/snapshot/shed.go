@@ -33,16 +33,23 @@ func (h *Head) shed(now time.Time, hold []uint64) bool {
 
 // shed retires history by a swap that commits nothing.
 func (w *Writer) shed(ctx context.Context, hold []uint64) error {
+	return w.renewHead(func(before tagged) (tagged, error) {
+		return w.repo.swap(ctx, before, nil, func(h *Head, _ bool) error {
+			// After a commit, hold may be out of date.
+			if !h.owned() || h.Epoch != w.epoch || h.Generation != before.Generation || !h.shed(time.Now(), hold) {
+				return errDone
+			}
+			return nil
+		})
+	})
+}
+
+// renewHead adopts what renew returns for the writer's head, unless a commit or another owner has come between.
+func (w *Writer) renewHead(renew func(before tagged) (tagged, error)) error {
 	w.mu.Lock()
 	before := w.head
 	w.mu.Unlock()
-	after, err := w.repo.swap(ctx, before, nil, func(h *Head, _ bool) error {
-		// After a commit, hold may be out of date.
-		if !h.owned() || h.Epoch != w.epoch || h.Generation != before.Generation || !h.shed(time.Now(), hold) {
-			return errDone
-		}
-		return nil
-	})
+	after, err := renew(before)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if err == nil && w.head.etag == before.etag && w.head.Used == before.Used && after.Epoch == w.epoch && after.Generation == before.Generation {

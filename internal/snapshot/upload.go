@@ -87,6 +87,7 @@ func (w *Writer) Upload(ctx context.Context, cut Cut) (u *Upload, err error) {
 	})
 	if errors.Is(err, ErrMargin) {
 		base.refused = allowed
+		w.refused.Store(true)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("upload generation %d: %w", number, err)

@@ -28,8 +28,8 @@ type Writer struct {
 	// portable has it write the first format, for data that workers of any release may be given.
 	portable   bool
 	collectNow chan struct{}
-	// short is the last that Collect has heard of the store's room.
-	short atomic.Bool
+	// short is the last that Collect has heard of the store's room, and refused says that an upload has met the margin since its last round.
+	short, refused atomic.Bool
 
 	// Only Upload uses the prints.
 	prints map[string]*prints
