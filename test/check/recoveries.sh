@@ -1,6 +1,7 @@
 #!/bin/bash
 # Has a new local cluster lose two store disks at random moments under load, and recovers it each time. Every generation that
-# fsck then calls whole must restore, and so must each checkpoint that is acknowledged afterwards. It needs root, python3 and jq.
+# fsck then calls whole must restore, and so must each checkpoint that is acknowledged afterwards.
+# A checkpoint may fail only of an actor that is named as damaged. It needs root, python3 and jq.
 #
 # usage: recoveries.sh STET [ROUNDS [SEED]]
 set -uo pipefail
@@ -88,9 +89,11 @@ verify() {
   done
   if generation=$(timeout 20 "$binary" checkpoint "$1" -o json 2>"$work/refusal" | jq -e .generation); then
     restores "$1" "$generation" && new=$((new + 1))
-  else
-    echo "no checkpoint of $1 ($(stet inspect "$1" -o json | jq -r .state)): $(<"$work/refusal")"
+    return
   fi
+  echo "no checkpoint of $1 ($(stet inspect "$1" -o json | jq -r .state)): $(<"$work/refusal")"
+  # A fork that was made of a damaged generation after the recovery is named only by fsck.
+  grep "^$1 .*; lost " "$work/recovery-$round" || grep "^generation ${kept##*$'\n'}:" <<<"$problems" || wrong "nothing says that $1 has lost anything"
 }
 
 quiet up --port 0 --workers 2 || exit 2
