@@ -37,3 +37,6 @@ By the code, the rest held. `stet update` and forks cannot change `--memory`. Pl
 
 An actor can still drop the wasted pages and spend the addition on others: `TestKnownAnActorCanSpendWhatARestoreAddsToItsLimit`. Taking it back at a cut was only reasoned about. The actor can refill it between two cuts,
 and a limit below its use is refused by cgroup v1, and kills it under v2.
+
+**One restore in 3,000 of the generator's** had 287 KiB more than the actor, where it allows 256 (seed 1061068). That seed did the like before the change to layers too, with 358 KiB, and with no waste in the plan.
+The likely cause, not shown, is freed pages that the cut saved and the kernel took before the test weighed the actor, which is at its limit. On the suite's own three seeds, the most in 99 restores was 32 KiB.
