@@ -138,7 +138,7 @@ func byCommandLine(ctx context.Context, t *testing.T, u *user, kind string, url 
 		cmd.Stdin, cmd.Stdout, cmd.Stderr = bytes.NewReader(j.data), out, &complaint
 		if err := cmd.Run(); err != nil {
 			return nil, fmt.Errorf("%w: %s", err, &complaint)
-		} else if strings.Contains(complaint.String(), "went back to an earlier state") { // So exec says that it repeats output.
+		} else if strings.Contains(complaint.String(), "went back to an earlier state") && len(out.got) > len(j.data) { // So exec says that it repeats output. That excuses no loss.
 			return nil, errors.New(complaint.String())
 		} else if kind == "download" {
 			return os.ReadFile(file)

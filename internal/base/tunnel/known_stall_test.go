@@ -1,0 +1,64 @@
+//go:build known
+
+package tunnel_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stet-run/stet/internal/base/fair"
+	"github.com/stet-run/stet/internal/base/tunnel"
+)
+
+// A buffered connection takes each write at once, as a kernel's does while it has room.
+type buffered struct {
+	net.Conn
+	writes chan []byte
+}
+
+func (b buffered) Write(p []byte) (int, error) {
+	b.writes <- bytes.Clone(p)
+	return len(p), nil
+}
+
+func (b buffered) drain(ctx context.Context) {
+	for {
+		select {
+		case p := <-b.writes:
+			_, _ = b.Conn.Write(p) // Its reader learns of a failure.
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// The acknowledgments that it needs to go on writing wait behind the bytes that it has yet to read. With a place it passes.
+func TestKnownAPeerThatWritesMuchBeforeItReadsStallsWithoutAPlace(t *testing.T) {
+	for name, places := range map[string]*fair.Places{"with a place": {Total: 2}, "without": {}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				eager, late := tunnel.NewPipe(t.Context()), tunnel.NewPipe(tunnel.WithBacklogs(t.Context(), places, fair.Lone("busy")))
+				if _, err := eager.Write(make([]byte, tunnel.Window)); err != nil {
+					t.Fatal(err)
+				}
+				go io.Copy(io.Discard, eager) //nolint:errcheck // It ends with the test.
+				near, far := net.Pipe()
+				out := buffered{near, make(chan []byte, 1000)}
+				go out.drain(t.Context())
+				go tunnel.Run(eager.Context(), eager, out, 0) //nolint:errcheck // So does this.
+				go func() {
+					defer late.Reset()
+					_ = tunnel.Run(late.Context(), late, far, 0)
+				}()
+				synctest.Wait()
+				if n, err := late.Write(make([]byte, 2*tunnel.Window)); err != nil {
+					t.Errorf("its write has ended after %d KiB: %v", n>>10, err)
+				}
+			})
+		})
+	}
+}
