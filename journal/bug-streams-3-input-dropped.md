@@ -31,3 +31,7 @@ A write without an offset failed if its worker was killed, because the next migh
 A fourth look found two wrong answers, both with success.
 An attempt that was held up until its own repetition and 1,024 more writes had arrived was doubled, since all its evidence says that it is new. Only a write that has come as a repetition can have such an attempt, so the last 1,024 of those are kept besides (`TestAnAttemptThatItsRepetitionHasOvertakenIsNotDoubled`). Any finite memory has a bound; this one takes 1,024 more repeated writes to pass.
 And after any change of worker, a second handle of 3e6ac60 gave `keep t delete` again. Each note now has the last 64 bytes of the input (`TestOtherInputForAPlaceThatIsTakenIsRefusedByTheNextWorker`). Refusing all that cannot be compared would break the repetitions that the manual of 3e6ac60 allows. Both tests failed before.
+
+Someone who did not write that read the order of the remembered writes through their listing and recall, and the tail through a killed write and a worker of 3e6ac60, and found nothing new. Its two limits stay, and now have tests.
+`TestKnownAnOvertakenAttemptIsDoubledAfterManyRepeatedWrites`: the late attempt has no offset, says that it is the first, and carries the age that it had when sent. It is the same as a new write in all but its id, which a finite memory must forget.
+`TestKnownTwoHandlesWithoutRequestIDsLoseBytes`: the same bytes at the same offset are exactly the repetition that 3e6ac60 promises to leave out. Other bytes are noticed only within the tail.

@@ -41,3 +41,6 @@ Curl in HTTP/1.0 with `Expect` gets no 100, and its body did not arrive after an
 With a range of 3,000 ports, requests stood still for 52 s. A caller now leaves the closing to the node that it has called, for up to 5 s; that also holds for a worker's calls to egress nodes.
 In the same run the longest request then took 66 ms, and the gateway kept no port. Descriptors and memory came back to where they were. `TestACallerKeepsNoPortOnceItsStreamHasEnded` failed before.
 A reset in place of the close would be simpler, but could lose the last frame, and with it an orderly end.
+
+Someone who did not write that sent 200 new clients through this gateway to a worker of 3e6ac60, of which 25 left in the middle of a download. Each whole reply was exact. The gateway kept no port for the worker, and a second later had at most two descriptors more than before.
+A gateway of 3e6ac60 served the same through this worker, and kept 37 ports, so the cure needs the caller upgraded. By reading, a peer that never closes costs a descriptor for 5 s. `TestACallerKeepsNoPortOnceItsStreamHasEnded` passed 100 times on a busy machine.

@@ -14,3 +14,9 @@
 
 A later look found that the Go client's `Exec` told nobody of output that a failover had taken back, unless `Interrupted` was set. It now returns an error with the exit code (`TestAnExecWhoseOutputIsTakenBackFailsUnlessItsCallerIsWarned`, which failed before).
 The command line keeps its warning and the command's exit code. The manual of 3e6ac60 promises both, and its example agent, which prints other text after a failover, would otherwise fail.
+
+**Someone who did not write that** found no program that it breaks. `examples/agent` is unchanged since 3e6ac60, its Go driver uses `RunCommand`, and all four drivers pass a drain and a death.
+A Go program that calls `Exec` without `Interrupted` does get an error where it got a silently doubled output; the exit code still comes with it.
+That change made `TestEachClientsTransfersAreExactOrFail` weaker: the command line's warning excused any output. It now excuses only one that is too long, so lost bytes fail the test again.
+That `stet exec` exits with the command's code after such a warning stays as the manual has it.
+The test's earlier change is stricter about an upload that leaves no file. It no longer has a server exit in the middle of a reply, which no proxy could tell from a whole one without a length.
