@@ -11,3 +11,12 @@ The clients of 3e6ac60 send that request id already, so only the workers need to
 **Cost.** About 50 bytes in the notes of a named session, which older readers ignore.
 
 **Test.** `TestAnExecThatIsRepeatedWithoutACursorGetsTheSameOutput` failed before for a command without a name, one with a name and an attachment, each at once and after a move.
+
+## What someone who did not write it found
+
+**Broke: a caller without a request id.** A controller also repeats the start by itself, if the worker's connection breaks before the first message. An attachment that had no `request_id` then got none of 512 KiB, and the exit code.
+The controller's attempts now share a header, which stands in for the id only as to where the output begins. A made-up id would have refused a start that names an ended background command, which 3e6ac60 attaches to.
+Older workers ignore the header. `TestAnExecThatItsControllerRepeatsGetsAllTheOutput` failed each time before.
+
+**Held, by reading.** `Logs`, `Events`, `RunCommand`, `AttachCommand` and `WaitCommand` begin at the start if they have no cursor, so a lost message costs nothing. The file calls and the Python and TypeScript packages use only those, or an ephemeral start.
+A command remembers only its last such request. So if another caller attaches between two attempts, the first goes on after what that one had, as after any takeover.

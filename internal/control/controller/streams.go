@@ -146,14 +146,14 @@ func (s *server) Exec(ctx context.Context, user *connect.BidiStream[v1.ExecReque
 	if start.Session == "" {
 		start.Session, start.Ephemeral = rand.Text(), true
 	}
-	name := start.Name
+	name, call := start.Name, rand.Text()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// A caller that is behind learns late of a move.
 	stall := timers.NewStall(holdAfter, func() { commands{s}.keepHolding(ctx, name, start.Session) })
 	var ending error
 	try := func(address string) error {
-		attached, err := relayExec(ctx, s.worker(address), first, user, stall)
+		attached, err := relayExec(ctx, s.worker(address), call, first, user, stall)
 		if !attached {
 			return err
 		}
@@ -194,10 +194,11 @@ func (s *server) atFiles(ctx context.Context, start *v1.ExecStart, try func(addr
 	}
 }
 
-func relayExec(ctx context.Context, client stetv1connect.WorkerServiceClient, first *v1.ExecRequest, user *connect.BidiStream[v1.ExecRequest, v1.ExecResponse], stall *timers.Stall) (attached bool, _ error) {
+func relayExec(ctx context.Context, client stetv1connect.WorkerServiceClient, call string, first *v1.ExecRequest, user *connect.BidiStream[v1.ExecRequest, v1.ExecResponse], stall *timers.Stall) (attached bool, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	worker := client.Exec(ctx)
 	defer func() { cancel(); _ = worker.CloseRequest(); _ = worker.CloseResponse() }()
+	worker.RequestHeader().Set(wire.Call, call)
 	_ = worker.Send(first) // If it fails, Receive says why.
 	rpc.EndWith(ctx, worker)
 	for {

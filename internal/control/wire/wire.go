@@ -24,6 +24,9 @@ const NoOffset uint64 = 1<<64 - 1
 // Age names the header that gives a worker the most milliseconds since a WriteCommand began.
 const Age = "Stet-Age"
 
+// Call names the header that is the same in a controller's attempts at one Exec. It stands in for a request id only as to where the output begins.
+const Call = "Stet-Call"
+
 // Tenant names the header that tells a worker for whom it imports an image.
 const Tenant = "Stet-Tenant"
 

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/wire"
 	"github.com/stet-run/stet/internal/node/command"
 )
 
@@ -69,7 +71,7 @@ func (w commandService) Exec(ctx context.Context, stream *execStream) error {
 	}
 	// Whoever starts an ephemeral command is its only reader, and without a cursor has had nothing.
 	if start.Cursor == "" && (!start.Ephemeral || len(start.Args) == 0) {
-		from = a.command.Unsent(start.RequestId)
+		from = a.command.Unsent(cmp.Or(start.RequestId, stream.RequestHeader().Get(wire.Call)))
 	}
 	if err := a.send(&v1.ExecResponse{Kind: &v1.ExecResponse_Attached{Attached: a.command.ID}, Cursor: from.String(), StdinOffset: &input}); err != nil {
 		return err
