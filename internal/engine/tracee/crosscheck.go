@@ -2,6 +2,7 @@ package tracee
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -37,12 +38,24 @@ func (g *Group) CrossCheck() error {
 				}
 			}
 		}
-		return tr.rouseAny(tr.threads)
+		sleepers := slices.DeleteFunc(slices.Clone(tr.threads), func(t *Thread) bool { return t.state != asleep })
+		if err := tr.rouseAny(sleepers); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(sleepers, (*Thread).returnedByItself) {
+			return ErrWoken
+		}
+		return nil
 	}, nil)
 	if err == nil {
 		g.woken.Store(false) // That they could have woken would hide every difference.
 	}
 	return err
+}
+
+// returnedByItself reports whether a sleeper's call had ended when it was stopped, with a timeout or a packet to explain that.
+func (t *Thread) returnedByItself() bool {
+	return !t.Waiting() && (t.Sleep.exposed || t.Sleep.endsBefore(Monotonic()))
 }
 
 // SameCall reports whether two readings of a thread's registers differ only by a little in a deadline.

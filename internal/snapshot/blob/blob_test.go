@@ -49,6 +49,12 @@ func TestCallsLeaveAFailingEndpoint(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	// These go to one server each. An ordinary read that a second has outrun never hears of the first's failure.
+	for try := 0; err == nil; try++ {
+		if _, _, err = s.Get(blob.Patient(t.Context()), "key"); try == 100 {
+			t.Fatal("no call has failed")
+		}
+	}
 	for range 50 {
 		var got []byte
 		err := blob.Retry(t.Context(), 0, func(ctx context.Context) (err error) {
@@ -59,7 +65,7 @@ func TestCallsLeaveAFailingEndpoint(t *testing.T) {
 			t.Fatalf("got %q, %v", got, err)
 		}
 	}
-	if n := strayed.Load(); n > 1 {
+	if n := strayed.Load(); n != 1 {
 		t.Errorf("the failing endpoint got %d calls", n)
 	}
 }
