@@ -1,11 +1,21 @@
 # inventory E1: some ordinary states are refused
 
-**Open.** An actor in such a state runs on unsaved and cannot be moved. The error names the state, and the manual [lists them](../docs/fidelity.md#refused-by-name). Each needs a capture and a restore of its own. Only the two below were attempted.
+**Open.** An actor in such a state runs on unsaved and cannot be moved. The error names the state, and the manual [lists them](../docs/fidelity.md#refused-by-name). Each needs a capture and a restore of its own. Only the three below were attempted.
 
 **Test.** `TestKnownSomeOrdinaryStatesAreNotSaved` shows two. Neither is impossible:
 
-- A thread with its own descriptor table. Package `fds` knows tables only by process, and its restore makes its calls in each one's first thread. Such a thread would have to stand in as a process there, in a new field of the format. It was not tried.
+- Several threads that share a second descriptor table. A restore would have to clone them from one another, and it makes all threads from the first. It was not tried.
 - A traced thread whose real, effective and saved ids differ. The kernel lets no debugger without `CAP_SYS_PTRACE` attach to it, whatever its ids. The thread itself would have to change them and back, which resets its capabilities and its parent death signal. It was not tried.
+
+## A thread with its own descriptor table
+
+**Cause.** Package `fds` knew tables only by process. And a stop looked up such a thread's descriptor in its process's table, so even a refused cut could shorten its write.
+
+**Fix.** The thread stands in as a process, for its table's capture and restore and for what a stop asks about its call. At a restore it leaves its process's table with `CLOSE_RANGE_UNSHARE`.
+
+**Cost.** Such a generation needs format 4. The cut waits while any thread of that process is in a `vfork`.
+
+**Tests.** `TestAThreadKeepsItsOwnDescriptorTable`. Its write was short in a first version that changed only `fds`. Python with five such threads, each with a lock, a TCP connection, an epoll instance and an open `fdinfo` file, ran through 60 cuts and 12 failovers. Three tests used this state as their example of a refusal. Their thread now starts a second, and they check what they did before.
 
 ## A traced process with other credentials
 

@@ -23,6 +23,11 @@ func TestAProcessThatCanMapNothingIsSaved(t *testing.T) {
 	runStories(t, "testdata/cramped.c", "space", "data")
 }
 
+func TestAThreadKeepsItsOwnDescriptorTable(t *testing.T) {
+	needKernel(t)
+	runStories(t, "testdata/tables.c", "kinds", "write")
+}
+
 func TestADebuggerHearsOfAKillAfterARestore(t *testing.T) {
 	runStories(t, "testdata/killed.c", "child", "threads", "stranger")
 }

@@ -97,7 +97,7 @@ func (s *state) neededFeatures() Features {
 }
 
 func (s *state) needsFormat4() bool {
-	return s.Tasks.NeedsFormat4() || s.Memory.NeedsFormat4() || s.Files.NeedsFormat4() || s.Descriptors.Sockets.NeedsFormat4() || len(s.Descriptors.Copies(s.Files)) > 0
+	return s.Tasks.NeedsFormat4() || s.Memory.NeedsFormat4() || s.Files.NeedsFormat4() || s.Descriptors.NeedsFormat4() || len(s.Descriptors.Copies(s.Files)) > 0
 }
 
 // featuresFor returns what a stopped tree needs of another host.

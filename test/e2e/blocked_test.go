@@ -25,17 +25,21 @@ func metric(t *testing.T, c *localtest.Cluster, node, prefix string) float64 {
 	return value
 }
 
-// The program has a thread with its own descriptor table, which cannot be saved, for as long as the file
+// The program has two threads that share a second descriptor table, which cannot be saved, for as long as the file
 // called block exists. It counts in memory, and tells the count and its state in a file.
 const blocker = `
 import ctypes, os, threading, time
 held, count = False, 0
-def apart():
+def companion():
     global held
-    assert ctypes.CDLL(None).unshare(0x400) == 0  # CLONE_FILES
     held = True
     while os.path.exists("block"):
         time.sleep(0.02)
+def apart():
+    assert ctypes.CDLL(None).unshare(0x400) == 0  # CLONE_FILES
+    other = threading.Thread(target=companion)
+    other.start()
+    other.join()
 thread = threading.Thread()
 while True:
     if not thread.is_alive():

@@ -55,6 +55,13 @@ func (r *Restorer) layOut() ([]*layout, error) {
 		if l.proc == nil {
 			return nil, fmt.Errorf("no process %d for a descriptor table", t.Pid)
 		}
+		if t.Thread != 0 {
+			at := slices.IndexFunc(l.proc.Threads, func(thread *tracee.Thread) bool { return thread.NSTid == t.Thread })
+			if at < 0 {
+				return nil, fmt.Errorf("no thread %d for a descriptor table", t.Thread)
+			}
+			l.proc = l.proc.Threads[at].Apart()
+		}
 		for _, s := range t.Slots {
 			if l.add(s); !housed[s.Desc] {
 				housed[s.Desc], l.home = true, append(l.home, s.Desc)
@@ -104,7 +111,11 @@ func (l *layout) addExtras() {
 
 // install fills the table and its epoll instances.
 func (r *Restorer) install(l *layout) error {
-	if _, err := l.proc.Call(unix.SYS_CLOSE_RANGE, 0, uint32(math.MaxUint32), 0); err != nil {
+	flags := 0
+	if l.table.Thread != 0 {
+		flags = unix.CLOSE_RANGE_UNSHARE
+	}
+	if _, err := l.proc.Call(unix.SYS_CLOSE_RANGE, 0, uint32(math.MaxUint32), flags); err != nil {
 		return err
 	}
 	copies := make([]int, len(l.descs))

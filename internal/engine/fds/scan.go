@@ -20,6 +20,8 @@ type table struct {
 	tid   int // a live thread that has it
 	dir   int // that thread's fdinfo directory
 	slots []*slot
+	// thread is the actor's id of the one that has it to itself, or 0.
+	thread int
 	// addresses are those of the slots' descriptions in the kernel, while that is being read.
 	addresses []uint64
 }
@@ -51,17 +53,24 @@ func (s *slot) take() (int, error) {
 	return s.table.proc.TakeFD(s.fd)
 }
 
-// distinctTables returns each table of procs once, in the order of procs.
+// distinctTables returns each table of procs once, in the order of procs, and then those of single threads.
 func distinctTables(procs []*tracee.Process) (tables []*table, err error) {
 	shared := tracee.Sharing(tracee.Descriptors, procs)
 	for _, p := range procs {
-		for _, t := range p.Threads[1:] {
-			if !t.Shares(tracee.Descriptors, p.Threads[0]) {
-				return nil, tracee.Unsupported("a thread of pid %d with its own descriptor table", p.NSPid)
-			}
-		}
 		if shared[p] == nil {
 			tables = append(tables, &table{proc: p, tid: p.Pid, dir: -1})
+		}
+	}
+	for _, p := range procs {
+		for _, apart := range p.OwnTables() {
+			// A restore can only have the thread leave its process's table. And the others would make that process's calls in a vfork.
+			t := apart.Threads[0]
+			if slices.ContainsFunc(tables, func(other *table) bool { return t.Shares(tracee.Descriptors, other.proc.Threads[0]) }) {
+				return nil, tracee.Unsupported("threads of pid %d that share a second descriptor table", p.NSPid)
+			} else if slices.ContainsFunc(p.Threads, func(t *tracee.Thread) bool { return t.Vforked != nil }) {
+				return nil, fmt.Errorf("pid %d has a second descriptor table, and waits in a vfork: %w", p.NSPid, tracee.ErrBusy)
+			}
+			tables = append(tables, &table{proc: apart, tid: t.Tid, dir: -1, thread: t.NSTid})
 		}
 	}
 	return tables, nil

@@ -12,6 +12,8 @@
 package fds
 
 import (
+	"slices"
+
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/sockets"
 	"github.com/stet-run/stet/internal/engine/sysv"
@@ -41,8 +43,15 @@ type State struct {
 type Table struct {
 	// Pid is one of the processes that share the table.
 	Pid int
+	// Thread, if not 0, is that process's thread which has the table to itself. Only format 4 has it.
+	Thread int `cbor:",omitempty"`
 	// Slots are in order of number.
 	Slots []Slot
+}
+
+// NeedsFormat4 reports whether s has what earlier engines would restore wrongly.
+func (s *State) NeedsFormat4() bool {
+	return s.Sockets.NeedsFormat4() || slices.ContainsFunc(s.Tables, func(t Table) bool { return t.Thread != 0 })
 }
 
 // A Slot is one descriptor.

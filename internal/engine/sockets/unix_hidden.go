@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -138,7 +139,11 @@ func (c *capture) reopenPipe(file uint64, flags int, takeOther func() (int, erro
 
 func (c *capture) listDescriptions(q *queueReader) error {
 	c.described, c.pipes = map[uint64]func() (int, error){}, map[uint64]func() (int, error){}
+	tables := slices.Clone(c.procs)
 	for _, p := range c.procs {
+		tables = append(tables, p.OwnTables()...)
+	}
+	for _, p := range tables {
 		entries, err := os.ReadDir(p.Path("fd"))
 		if err != nil {
 			return err

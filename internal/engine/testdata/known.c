@@ -5,9 +5,13 @@
 
 static char bytes[1 << 20];
 
-static void *own_table(void *unshared) {
-	CHECK(unshare(CLONE_FILES) == 0);
+static void *companion(void *unshared) {
 	*(atomic_int *)unshared = 1;
+	for (;;) pause();
+}
+
+static void *own_table(void *unshared) {
+	CHECK(!unshare(CLONE_FILES) && !pthread_create(&(pthread_t){0}, 0, companion, unshared));
 	for (;;) pause();
 }
 

@@ -103,12 +103,9 @@ func (p *Process) Reserved() page.Ranges {
 
 // TakeFD returns a copy, which the caller must close, of one of the process's descriptors.
 func (p *Process) TakeFD(fd int) (int, error) {
-	pidfd, err := p.pidfd()
+	own, err := p.copyFD(fd)
 	if err == nil {
-		var own int
-		if own, err = unix.PidfdGetfd(pidfd, fd, 0); err == nil {
-			return leaveSpare(own)
-		}
+		return leaveSpare(own)
 	}
 	return -1, fmt.Errorf("take descriptor %d of pid %d: %w", fd, p.NSPid, gone(err))
 }

@@ -415,9 +415,14 @@ static void in_flight(void) {
 	FAILS(flock(OK(open("only", O_RDONLY)), LOCK_SH | LOCK_NB), EAGAIN);
 }
 
+static void *companion(void *p) {
+	refused("second descriptor table");
+	return p;
+}
+
 static void *own_table(void *p) {
-	OK(unshare(CLONE_FILES));
-	refused("own descriptor table");
+	pthread_t t;
+	CHECK(!unshare(CLONE_FILES) && !pthread_create(&t, 0, companion, 0) && !pthread_join(t, 0));
 	return p;
 }
 

@@ -1,10 +1,15 @@
 // State that cannot be saved fails the cut by name, does no harm, and is no obstacle once it is gone.
 static pthread_barrier_t gate;
 
+static void *companion(void *arg) {
+	pthread_barrier_wait(&gate);
+	pthread_barrier_wait(&gate);
+	return 0;
+}
+
 static void *apart(void *arg) {
-	CHECK(unshare(CLONE_FILES) == 0);
-	pthread_barrier_wait(&gate);
-	pthread_barrier_wait(&gate);
+	pthread_t t;
+	CHECK(!unshare(CLONE_FILES) && !pthread_create(&t, 0, companion, 0) && !pthread_join(t, 0));
 	return 0;
 }
 
@@ -26,7 +31,7 @@ int main(void) {
 	pthread_barrier_init(&gate, 0, 2);
 	pthread_create(&t, 0, apart, 0);
 	pthread_barrier_wait(&gate);
-	refused("its own descriptor table");
+	refused("second descriptor table");
 	pthread_barrier_wait(&gate);
 	pthread_join(t, 0);
 	checkpoint();
