@@ -49,3 +49,12 @@ A window that the receiver grants would avoid both, but that is a new protocol, 
 | Nodes of 3e6ac60 | They ignore the field and the header. Without those all actors count as the default tenant's, which costs only the reserve. A gateway's `Instance`, which it compares, never has a tenant. `TestUpgradeLosesNothing` and `TestMixedReleasesFailOver` passed from 3e6ac60. |
 | Can a test write its machine's `nf_conntrack_max`? | No, by reading. Each caller of `network.Open` and each worker that a test starts is in a new namespace, where the file's mode is 0444. Workers within a test's process have no network. |
 | The two changed tests | The first is stricter. The stand-in of the second answers as `Set.Resume` does, and the test still wants a reset. |
+
+## A second reader of the streams that wait
+
+**The stall needs no unusual program.** With no places on any node, `TestConnectionsSurviveMovesRestartsAndADrain` passed with direct connections, and in 2 of 4 runs with egress nodes.
+In the others it stood still. The one that was let run on, with a shorter limit, reset a single connection, and both ends were told: that of a client which had paused until an echo server's buffers were full both ways. No byte was wrong.
+`TestKnownAPeerThatWritesMuchBeforeItReadsStallsWithoutAPlace` shows it. Reading on whenever the sender waits for acknowledgments would end the stall, but any actor can bring that about, so it would end the bound too.
+
+**The changed test is as strict, together with the new ones.** `TestAnActorHasOnlyItsShareOfStreamsWhoseReaderIsBehind` fails if there is no bound, no share by actor, no giving back, or a later reset.
+It no longer shows how much a stream takes before that; `TestAStreamTakesLittleUntilAPlaceIsFree` does, and fails if that is doubled. These passed 100 times on a busy machine.
