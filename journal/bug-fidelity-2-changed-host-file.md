@@ -70,3 +70,7 @@ otherwise leaves a leaked inode, for which the next restore checks the whole vol
 
 A link that is held under the copy's own number gets that of the new copy (`TestKnownNumberOfALinkToAHostFile`). The new copy would have to get the old one's number on the volume, and
 [the attempt to choose a number](bug-fidelity-18-numbers-and-times.md) failed.
+
+**A sixth look** broke the code to check the changed tests. `numbers_after_an_exchange` does copy two files again before the third fails, and it fails if the spare name is not given back.
+`marks_without_room` reaches the marks, and fails if a mark without room is an error. It passes without the borrowed block, as did its form with an exchange, so that has no test.
+Without the spare name `rest_after_an_exchange` fails, and `rest_after_an_exchange_of_links` passes. These, `odd_shapes` and the two without inodes passed 20 times.

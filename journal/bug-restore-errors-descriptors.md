@@ -36,4 +36,22 @@ Two restores failed because an entry went between the look and the open, and the
 - An actor has no `CAP_NET_ADMIN`, so its addresses, routes and limits on sockets are a new sandbox's.
 - These depend on the host, so another worker can succeed: too few free terminals, a lower `pipe-max-size` or `RLIMIT_NOFILE`, no IPv6, no room for a carried build, and a file of the kernel's with other rights.
 - These pass: a file of the kernel's that goes between the look and the open, an ephemeral port that meets the port which it is to be refused at, and a `flock` on an eventfd, whose inode is the whole machine's.
-- A write lease on a memfd, taken through `/proc`, fails each cut with `EAGAIN`, and not by name. Nothing is acknowledged.
+
+## A second look
+
+Someone who did not write it found two faults. Each test failed before its fix.
+
+| Fault | Fix | Test |
+|---|---|---|
+| A cut opened each memfd again. That broke a write lease on it, taken through `/proc`, and the `SIGIO` ended an actor that did not catch it. Otherwise the cut failed with `EAGAIN` | The cut first reads the inode's leases in the kernel, at three or four reads for each object, and refuses by name | `write_lease_on_a_memfd` |
+| An entry that the new host lacks, and that was open for writing, failed the restore with `EISDIR` | Its stand-in is opened for reading | `TestAKernelFileThatIsOpenForWritingIsGone` |
+
+A write lease is still broken on a kernel without BTF, and if a running actor takes it between that read and the open.
+
+**Held.** Each entry that could be opened under the process's own directory (but for `fd`, `fdinfo` and `task`), `/proc/sys`, `/proc/sysvipc`, `/proc/tty` and four trees of `/sys` was held at once, and none became a stand-in.
+Live entries kept their epoll entries and locks; `/proc/net/dev`, which each look-up makes anew, was not found locked. Full pipes of packets, of a stream and of both kept their size.
+A session's leader got no stray descriptor from the refused foreground group, and a read lease on a memfd stays. By reading: `eth0` and the covers exist before the look for entries.
+The state has no new field. 3e6ac60 makes the same stand-in, and fails the restore if that has an epoll entry, a write lock or was open for writing, as it did with its own cuts of such files.
+
+The tests above passed 20 times. `TestMoreDeletedFilesThanHalfTheLimit` fails without its fix. Since it was shortened it had not asked that a count a little under the limit is accepted;
+it cuts there again, and restores only 64 files.

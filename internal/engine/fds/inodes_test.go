@@ -166,3 +166,17 @@ func TestKernelFilesThatAreGone(t *testing.T) {
 		})
 	}
 }
+
+// The new host may lack a setting or a file of pressure that the old one had. Another name in the state stands for that.
+func TestAKernelFileThatIsOpenForWritingIsGone(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	out := a.Start("/bin/sh", "-c", "exec 3<>/proc/sys/kernel/ns_last_pid; echo ready; read x; test -d /proc/self/fd/3 && ! echo 1 >&3")
+	out.Expect("ready")
+	a.Cut()
+	a.Last.State = bytes.ReplaceAll(a.Last.State, []byte("ns_last_pid"), []byte("ns_lost_pid"))
+	a.Failover()
+	a.Move()
+	out.Send("\n")
+	out.Succeed()
+}

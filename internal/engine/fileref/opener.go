@@ -248,6 +248,9 @@ func (o *Opener) OpenAll(p *tracee.Process, requests []Request) ([]int, error) {
 		if flags&unix.O_TMPFILE == unix.O_TMPFILE {
 			flags &^= unix.O_TMPFILE
 		}
+		if f.Path == nowhere { // A directory stands in for it.
+			flags &^= unix.O_ACCMODE
+		}
 		label := fmt.Sprintf("open %q", f.Path)
 		switch {
 		case asIs[i]:

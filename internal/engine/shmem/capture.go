@@ -115,8 +115,8 @@ func (s *Set) Add(fd int) (ID, error) {
 	}
 	m := &member{key: k, Object: Object{Size: uint64(st.Size), Mode: st.Mode &^ unix.S_IFMT}}
 	m.UID, m.GID = s.tracker.inside(st.Uid), s.tracker.inside(st.Gid)
-	if m.fd, err = unix.Open(selfLink(fd), unix.O_RDONLY|unix.O_NOATIME|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err != nil {
-		return 0, fmt.Errorf("open shared memory: %w", err)
+	if m.fd, err = openToRead(fd); err != nil {
+		return 0, err
 	}
 	if name, ok := strings.CutPrefix(name, "/memfd:"); ok {
 		m.Memfd = &Memfd{Name: []byte(strings.TrimSuffix(name, " (deleted)"))}

@@ -69,6 +69,7 @@ type Tracker struct {
 
 // NewTracker returns a tracker that knows no object yet.
 func NewTracker(st *stage.Stage, sb *sandbox.Sandbox) *Tracker {
+	_, _ = leaseOffsets() // too slow for a pause
 	return &Tracker{stage: st, sandbox: sb, mirrors: map[key]*mirror{}}
 }
 

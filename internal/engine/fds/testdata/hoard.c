@@ -23,6 +23,8 @@ static void deleted(void) {
 	int most = raise_limit(), fd = 0;
 	while (fd < most * 5 / 8) fd = create("f", ""), OK(unlink("f"));
 	refused("too many for the worker");
+	for (; fd > most * 5 / 16; fd--) close(fd);
+	cut();
 	for (; fd > 64; fd--) close(fd);
 	checkpoint();
 	CHECK(shows(fd, "/tmp/t/f (deleted)"));

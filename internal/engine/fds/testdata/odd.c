@@ -160,6 +160,21 @@ static void terminal_without_a_number(void) {
 	join_child(k);
 }
 
+static void write_lease_on_a_memfd(void) {
+	int made = OK(memfd_create("m", 0)), fd = OK(open(self(made), O_RDWR));
+	// So much is also copied ahead of the pause. A break of the lease would end this process with SIGIO.
+	CHECK(!close(made) && !fallocate(fd, 0, 0, 4 << 20));
+	char *at = mmap(0, 4 << 20, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+	memset(at, 'm', 4 << 20);
+	OK(fcntl(fd, F_SETLEASE, F_WRLCK));
+	refused("a write lease on shared memory");
+	CHECK(fcntl(fd, F_GETLEASE) == F_WRLCK && !fcntl(fd, F_SETLEASE, F_UNLCK) && !munmap(at, 4 << 20));
+	int reader = OK(open(self(made = OK(memfd_create("r", 0))), O_RDONLY));
+	CHECK(!close(made) && !fcntl(reader, F_SETLEASE, F_RDLCK));
+	twice();
+	CHECK(fcntl(reader, F_GETLEASE) == F_RDLCK && pread(fd, at = malloc(1), 1, 0) == 1 && *at == 'm');
+}
+
 SCENARIOS(S(polled_status_of_a_dead_process), S(foreground_that_left_the_session), S(pipe_over_its_size), S(ended_connection_to_itself), S(locked_links),
 	S(long_deleted_name), S(rights_refused_later), S(pair_turned_to_a_reused_name), S(polled_entries_of_a_dead_process),
-	S(write_locked_entry_of_a_dead_process), S(terminal_without_a_number))
+	S(write_locked_entry_of_a_dead_process), S(terminal_without_a_number), S(write_lease_on_a_memfd))
