@@ -9,4 +9,4 @@ So the five writes were lost to a death, as promise 1 allows. `successLosesNothi
 Seed 9803 met the same rule by another way. Its "move" was a repetition by request id, which got the first answer in 6 ms and did nothing. The judge counts one as a new move after the controllers go back to a backup, as they just had.
 The two lost writes were answered over 2.5 s after it, just before a crash on that worker, and `last_loss` told of them.
 
-**Open.** The rule is unchanged, and neither run was repeated. Random runs and both stories of upgrades can fail in this way. The manual does not say that such a move is no checkpoint.
+**Fix.** 97c728a no longer blames such a move, if the instance is known to have outlived it, nor a repetition that got its first answer. [Someone else has reviewed that](promise-check.md#the-rules-that-changed).

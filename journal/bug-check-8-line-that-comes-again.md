@@ -5,4 +5,4 @@
 **Cause.** The mark is in the record, after 52234 and the other undone lines. One of those, 52231, is of a request that was under way at the cut, and the restored instance printed it again after the mark.
 The rule knows lines only by their text. It took the first 52231 for the one that stands, and so wanted a mark before it. The output was right.
 
-**Open.** The rule, which is outside the repository, is unchanged, and the run was not repeated.
+**Fix.** The rule, which is outside the repository, now takes the last of equal lines for the one that stands. Every other line still needs a mark before the next that stands.

@@ -6,7 +6,7 @@ Fixes landed all through the first round, so each of its runs has its own commit
 
 No run of either lost an acknowledged generation, or had a torn cut, a second committer, wrong bytes, a false success or a stuck actor.
 Four new, smaller faults were found: check-1, check-4, check-5 and check-7 below. Fixes of the first two have landed since.
-The sections up to "Verdicts" are of the first round.
+The sections up to "Verdicts" are of the first round. [The third round](#the-third-round) has the newest verdicts.
 
 ## Runs
 
@@ -212,3 +212,77 @@ sudo go run ./test/check plant files-after-memory gateway-resends
 ## After the last change of the store
 
 Two changes of the store followed 03f29db. On 380e959, seed 9901 (70 random faults) and seed 9902 (34, in ten stories of the store) broke no rule. Neither tested promise 10.
+
+## The third round
+
+Someone who wrote none of the product, and none of the earlier checks, ran two clusters at a time while fixes landed. The load average was mostly between 100 and 600. No run was repeated.
+No run lost an acknowledged generation, or had a torn cut, a second committer, wrong bytes or a false success.
+
+| Checker | Seed | Commit | Faults | Pause, p99 | Longest silence | Result |
+|---|---|---|---|---|---|---|
+| Go | 11001 | 9dc3423 | 12 | 29 ms | 184 s | Failed: [check-9](bug-check-9-locked-file-beside-a-hung-copy.md) |
+| Go | 11004 `--direct` | 70e49c6 | 102 | 45 ms | 9.8 s | Failed: [check-10](bug-check-10-revoked-streams-end-late.md), [check-11](bug-check-11-a-freeze-shortens-transfers.md) |
+| Go | 11008 | 94e11f3 | 100 | 61 ms | 18 s | Passed |
+| Go | 11010 `--direct` | 3956979 | 101 | 55 ms | 11 s | Passed |
+| Go | 11013 | 6c197f5 | 100 | 39 ms | 5.4 s | Passed |
+| Python | 11007 | 34555b7 | 58 | 82 ms | 9.6 s | Passed |
+| Python | 11009 `--direct` | b158a5a | 51 | 86 ms | 14 s | Failed: [check-12](bug-check-12-store-error-without-a-code.md) |
+| Python, `--bandwidth 3MB` | 11015 | ccd2ad3 | 46 | 51 ms | 9.6 s | Passed |
+| Go, `errands`, `every-neighbour` and both hasty stops | 11000 | 9dc3423 | 22 | 31 ms | | Passed |
+| Go, the same | 11016 | c440f02 | 22 | 53 ms | | Failed: **C6**, as in check-3 |
+| Go, the four stories of stores' disks | 11003 | e1ab7f2 | 17 | 38 ms | 8.0 s | Passed |
+| Go, `upgrade` from 3e6ac60 | 11005 | e486750 | 13 | 52 ms | 1.8 s | Passed |
+| Go, `upgrade-reversed` | 11006 | 01d0890 | 13 | 45 ms | 1.9 s | Passed |
+| Go, four `holding` actors, and faults near the lease | 11012 | after e486750 | 40 | 50 ms | 7.1 s | Passed the new rule of check-11 |
+
+| Directed run | Commit | Result |
+|---|---|---|
+| `earlier.sh` from 3e6ac60, 5cecbc3 and ddd961b | 602a0be, 8ed5839, 94e11f3 | All opened whole, after `down` and after a kill |
+| `directed.sh` | 2de9974 | All seven kept |
+| `plant`: `listing-skips-group`, `files-after-memory`, `runs-after-last-cut`, `move-hides-loss`, `ids-ignored`, `gateway-resends`, `inspect-hides-loss` | 9dc3423 for the first; the others just after the change of check-11 | All caught |
+| Both tests of `go test ./test/check` | Six commits | Each passed 17 times of 17; 11 were of the checker as it is now |
+
+In seed 11016 two moves took 10 and 12 s, and the actor's connections timed out after 10 s of silence. Sandboxes then took up to 7.5 s to start, and 0.25 s five minutes later.
+A local move waits for one in its blackout.
+
+Two things broke no rule. While one store disk of three was full, `run` was refused for all five minutes, as in check-3.
+In seed 11010 an errand's fork was refused near a fault because its own name existed. A repetition gets that once the controllers have lost their ids, and that run wiped them, but the times were not compared.
+
+### The rules that changed
+
+**97c728a is as strict as before for every real fault.** It exempts a move from `successLosesNothing` only if that named the instance's own worker, and the instance outlived it:
+it answered a later request, or its worker failed only afterwards and the very next epoch ran elsewhere. A move that replaced it on that worker would have used that epoch.
+A loss without a fault still fails `endsHaveCauses`. A repetition that got its first answer has done nothing, since a new move gives a new epoch. It now also explains no end of an instance, which is stricter.
+The planted `move-hides-loss` and `runs-after-last-cut` are still caught.
+
+**9dc3423 adds rules and takes none away.** It had three faults: no planted bug broke its new promise, so a test failed; check-9; and check-11, whose new rule is in that file.
+Its greedy neighbour lacked six ways: a stalled input, a long `PATH`, a huge answer to a file call, writes to throwaway volumes, labels, and forks under `--cpus`. It now has 17, and what their calls got was looked at once.
+They are small, so not all reach their bounds: 100 terminals, 300 requests. Two new errands forge the gateway's headers and ask for a template's past. Forks and labels beyond `--stored`, and `hide`, are left to their own tests.
+
+The Python checker takes `generation_unknown` only near a fault of a store or controller, or a `down`, and has the rule of [check-8](bug-check-8-line-that-comes-again.md).
+
+### Verdicts of the third round
+
+| Promises | Verdict | By |
+|---|---|---|
+| B1 to B7, B9 | Held | Record. B6: at most 86 ms at p99. B7: seed 11015, and failed stores |
+| B8, B10 | Held, but **broken** on one kernel for an actor with a POSIX lock | check-9 |
+| D1 to D13, D15 | Held | Record. D11 beside each of the 17 neighbours |
+| D14, C7, F4, F6, L3, P5 | Held | `directed.sh`. P5 with a renamed feature, F6 without OpenSSL |
+| S1 to S7, S9, S10 | Held | Record. S2 without a loss of power |
+| S11 | Held for numbers | One recovery |
+| G1 to G5, G7 | Held | Record |
+| G6 | Held for a page's sandbox | The errand |
+| C6 | Still **broken** on a saturated host | Seed 11016 |
+| C1 to C5, C8 to C10 | Held | Record. No run had a recovery without an egress node (check-5), and no rule times check-7 |
+| A1 | **Broken** before eeafc2f | check-12. Two runs since have passed |
+| A2 to A16, A18 | Held | Record; `directed.sh` for A10, A13 and A15. A18 for Python |
+| A17 | Held for downloads | The errand |
+| X1 to X6, L1, L2, R1 to R4, F1 to F3, F5, F7 | Held | Record |
+| T1, T3, T5, T6 | Held | Record |
+| T2 | **Broken** before b9641fa | check-10 |
+| P1 | Held for what `held.h` has | Record |
+| P2 to P4 | Held | Record. A fence shortens transfers, which P3 does not cover: check-11 |
+| I1, U1 to U3, U5, U6 | Held | Record |
+| U4 | Held | `earlier.sh` |
+| D16, S8, S12, X7, T4, T7, T8 | Not checked in this round | Their tests are named in the first |
