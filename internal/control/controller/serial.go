@@ -115,9 +115,9 @@ func (s *indexSerial) mirror(ctx context.Context, store blob.Store) {
 }
 
 func (s *indexSerial) swap(ctx context.Context, store blob.Store) error {
-	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	read, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
-	data, etag, err := store.Get(ctx, serialObject)
+	data, etag, err := store.Get(read, serialObject)
 	if err != nil && !errors.Is(err, blob.ErrNotFound) {
 		return err
 	}
@@ -125,7 +125,9 @@ func (s *indexSerial) swap(ctx context.Context, store blob.Store) error {
 	s.witness(stored)
 	last := s.vouch()
 	if last > stored {
-		if _, err := store.Put(ctx, serialObject, strconv.AppendUint(nil, last, 10), blob.Condition{Absent: etag == "", ETag: etag}); err != nil {
+		write, cancel := context.WithTimeout(ctx, 2*reachTimeout)
+		defer cancel()
+		if _, err := store.Put(write, serialObject, strconv.AppendUint(nil, last, 10), blob.Condition{Absent: etag == "", ETag: etag}); err != nil {
 			return err
 		}
 	}
