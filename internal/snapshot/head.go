@@ -57,7 +57,7 @@ type Head struct {
 	Recall *Recall `json:"recall,omitempty"`
 	// Abandoned says that an owner has left it since the newest generation, and may have done more than that holds.
 	Abandoned bool `json:"abandoned,omitempty"`
-	// Unrun says that the owner has been handed it, and will not run it before a [Repo.Accept]. An older release drops that, and so errs towards a loss.
+	// Unrun says that the owner will not run it before a [Repo.Accept]. An older release drops that, and so errs towards a loss.
 	Unrun bool `json:"unrun,omitempty"`
 	// RollbackID is that of the rollback which made the newest generation, if one did.
 	RollbackID uint64 `json:"rollback_id,omitempty,string"`

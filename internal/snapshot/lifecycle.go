@@ -30,16 +30,17 @@ func (r *Repo) create(ctx context.Context, first Head) (Head, error) {
 // is zero. The caller must know that from runs it no longer. If the owner is not from,
 // or the actor has ended, it returns the head as it is and [ErrFenced].
 func (r *Repo) Takeover(ctx context.Context, id string, from, to Owner) (Head, error) {
-	return r.takeover(ctx, id, to, false, func(h *Head) bool { return h.Owner == from })
+	return r.takeover(ctx, id, to, false, false, func(h *Head) bool { return h.Owner == from })
 }
 
 // Claim is like [Repo.Takeover], but only from a head that stands as the caller has seen it.
 // With unrun, its owner is known never to have run the actor in that epoch, and no loss is recorded.
+// If none is, and the actor has been saved, the new owner must [Repo.Accept] it before it runs.
 func (r *Repo) Claim(ctx context.Context, seen Head, to Owner, unrun bool) (Head, error) {
-	return r.takeover(ctx, seen.ID, to, unrun, func(h *Head) bool { return h.StandsAs(seen.Token) })
+	return r.takeover(ctx, seen.ID, to, unrun, true, func(h *Head) bool { return h.StandsAs(seen.Token) })
 }
 
-func (r *Repo) takeover(ctx context.Context, id string, to Owner, unrun bool, expected func(*Head) bool) (Head, error) {
+func (r *Repo) takeover(ctx context.Context, id string, to Owner, unrun, accepts bool, expected func(*Head) bool) (Head, error) {
 	var epoch uint64
 	return r.update(ctx, id, func(h *Head, again bool) error {
 		switch {
@@ -50,17 +51,19 @@ func (r *Repo) takeover(ctx context.Context, id string, to Owner, unrun bool, ex
 		case !expected(h):
 			return ErrFenced
 		}
-		if h.owned() && !unrun && !h.Unrun {
+		lost := h.owned() && !unrun && !h.Unrun
+		if lost {
 			h.Abandoned = true
 			h.lose(h.Latest())
 		}
 		h.hand(to)
+		h.Unrun = accepts && !lost && h.owned() && h.Generation > 0
 		epoch = h.Epoch
 		return nil
 	})
 }
 
-// Accept notes that an owner is about to run the epoch that it was handed. It returns [ErrFenced] if the head is not its any more.
+// Accept notes that an owner is about to run the epoch that it was handed or has claimed. It returns [ErrFenced] if the head is not its any more.
 func (r *Repo) Accept(ctx context.Context, id string, epoch uint64, owner Owner) (Head, error) {
 	return r.update(ctx, id, func(h *Head, _ bool) error {
 		if !h.heldBy(owner, epoch) {

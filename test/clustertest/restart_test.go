@@ -106,3 +106,35 @@ func TestARunOutlastsItsWorkersRestart(t *testing.T) {
 	c.start("w1")
 	check(t, ran())
 }
+
+// The worker has the head, and is cut off before the actor has run.
+func TestAWorkerThatDiesInAResumeLosesNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	urls, w1 := c.counting("w1", 1), c.nodes["w1"]
+	must(c.Suspend(c.ctx, "w1-0"))(t)
+	w1.host.slow.Lock()
+	defer w1.isolated.Store(false)
+	defer w1.host.slow.Unlock()
+	resumed := background(func() error { return errOf(c.Resume(c.ctx, "w1-0")) })
+	c.eventually("it is being rebuilt", func() bool { return w1.host.reading.Load() > 0 })
+	w1.isolated.Store(true)
+	c.addWorker(2)
+	check(t, resumed())
+	c.expect(urls, "w2")
+	equal(t, c.inspect("w1-0").LastLoss, nil)
+}
+
+func TestAnActorThatHasRunAfterItsResumeIsLostWithItsWorker(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	urls, w1 := c.counting("w1", 1), c.nodes["w1"]
+	must(c.Suspend(c.ctx, "w1-0"))(t)
+	must(c.Resume(c.ctx, "w1-0"))(t)
+	equal(t, c.get(urls["w1-0"]+"/add"), "2")
+	w1.isolated.Store(true)
+	defer w1.isolated.Store(false)
+	c.addWorker(2)
+	c.eventually("it is back", func() bool { return strings.HasPrefix(c.where("w1-0"), "running on w2") })
+	equal(t, c.inspect("w1-0").LastLoss.GetNode(), "w1")
+}

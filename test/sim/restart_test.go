@@ -46,3 +46,49 @@ func TestANewActorWaitsForItsWorkerButNotForEver(t *testing.T) {
 		}
 	}
 }
+
+// The mark on the head is what keeps a takeover from recording a loss.
+func TestAResumeCountsAsRunOnlyFromItsThaw(t *testing.T) {
+	for seed := range *seeds / 5 {
+		s := cluster(seed, 3, 1)
+		s.FetchTime = time.Second
+		s.Do(func(sc *placement.Scheduler) { sc.Suspend("a0") })
+		s.Run(3 * time.Second)
+		s.Do(func(sc *placement.Scheduler) { sc.Resume("a0") })
+		for range 2 { // Its next worker dies too.
+			epoch := s.heads["a0"].Epoch
+			for range 300 {
+				if s.Run(100 * time.Millisecond); s.heads["a0"].Epoch > epoch {
+					break
+				}
+			}
+			s.Run(time.Duration(seed%8) * 100 * time.Millisecond)
+			h := s.heads["a0"]
+			if h.Epoch != epoch+1 || !h.unrun {
+				t.Fatalf("seed %d: while it is rebuilt, its head is %+v", seed, h)
+			}
+			s.byName[h.Owner.Node].Kill()
+		}
+		s.Run(30 * time.Second)
+		if checkSettled(t, s, seed); s.heads["a0"].unrun {
+			t.Fatalf("seed %d: it runs under the mark", seed)
+		}
+	}
+}
+
+// A leader answers calls once it is warm.
+func TestANewLeadersFirstAnswerShowsWhatRuns(t *testing.T) {
+	for seed := range *seeds / 5 {
+		s := cluster(seed, 3, 9)
+		s.KillLeader()
+		s.Run(time.Duration(seed) * 200 * time.Millisecond)
+		for s.Elect(0); !s.leader.sched.Warm(); {
+			s.Run(time.Millisecond)
+		}
+		for id, h := range s.heads {
+			if v, _ := s.leader.sched.View(s.now, id); v.State != placement.StateRunning || v.Node != h.Owner.Node || v.Epoch != 1 {
+				t.Fatalf("seed %d: %s is seen as %+v", seed, id, v)
+			}
+		}
+	}
+}

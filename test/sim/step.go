@@ -69,7 +69,10 @@ func (t *task) begin() {
 				t.sim.violate("epoch %d of %s has run, and ends without a loss", h.Epoch, t.ID)
 			}
 			h.Needs = t.Features
-			return h.Token == t.Head.Token && takeover(h.Owner, lease.Owner(t.Owner))(h)
+			lost := h.Owner.Node != "" && !t.Unrun && !h.unrun
+			taken := h.Token == t.Head.Token && takeover(h.Owner, lease.Owner(t.Owner))(h)
+			h.unrun = !lost && h.Owner.Node != "" && h.generation > 0
+			return taken
 		}, t.swapped)
 	case life.Accept:
 		t.store.swap(t.ID, func(h *head) bool {

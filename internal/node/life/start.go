@@ -81,7 +81,7 @@ func (l *life) start(o *Order) {
 			l.fail(ErrStale)
 		case l.state == Frozen && !l.plan.is(epoch, seen.Latest()):
 			l.again(ErrUnused)
-		case handed && seen.Unrun:
+		case handed && seen.Unrun && l.state == Frozen: // If that fails, the copy stays.
 			l.do(Step{Kind: Accept, Epoch: epoch, Owner: self}, swapped)
 		case handed:
 			l.launch(seen, why)
@@ -96,12 +96,28 @@ func (l *life) start(o *Order) {
 func (l *life) launch(head snapshot.Head, why Occasion) {
 	l.own(head)
 	l.node.setOffer(l.id, nil)
-	thaw := func() { l.thaw(func() { l.finish(nil) }) }
+	thaw := func() { l.accept(func() { l.thaw(func() { l.finish(nil) }) }) }
 	if l.state == Frozen {
 		thaw()
 	} else {
 		l.rebuild(Plan{Head: head, Epoch: head.Epoch, From: head.Latest(), Why: why, Final: true}, thaw)
 	}
+}
+
+// accept calls then once the head no longer says that the instance has not run. If that fails, the instance ends.
+func (l *life) accept(then func()) {
+	if !l.head.Unrun {
+		then()
+		return
+	}
+	l.do(Step{Kind: Accept, Epoch: l.head.Epoch, Owner: l.owner}, func(r Result) {
+		if r.Err != nil {
+			l.fail(r.Err)
+			return
+		}
+		l.own(r.Head)
+		then()
+	})
 }
 
 func (l *life) rebuild(plan Plan, then func()) {

@@ -17,7 +17,7 @@ const (
 	Read StepKind = "read"
 	// Claim swaps exactly Head for one that names Owner, which may be nobody, and returns that.
 	Claim StepKind = "claim"
-	// Accept swaps a head that was handed to Owner in Epoch for one that says that it may have run, and returns that.
+	// Accept swaps a head that says that Owner has not run Epoch for one that says that it may have, and returns that.
 	Accept StepKind = "accept"
 	// Reclaim swaps a head that names this worker in Epoch over to the lease of Owner, and returns it.
 	Reclaim StepKind = "reclaim"
