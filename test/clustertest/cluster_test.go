@@ -140,7 +140,9 @@ func (c *cluster) start(names ...string) {
 			cancel()
 			<-done
 			// A fake's tunnels end with its worker, unlike a real one's. The gateway may not have seen that yet, and keeps them for this client.
-			c.http.CloseIdleConnections()
+			if n.host != nil {
+				c.http.CloseIdleConnections()
+			}
 		}
 		n.dead.Store(false)
 		go func() {

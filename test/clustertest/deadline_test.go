@@ -68,3 +68,22 @@ func TestACallOutlastsOnlyABriefOutageOfTheStore(t *testing.T) {
 	failures.Store(math.MaxInt64)
 	refused(t, errOf(c.History(c.ctx, "a")), connect.CodeDeadlineExceeded, "the store does not answer")
 }
+
+// A leader reads the quotas for its first new actor.
+func TestARunOutlastsOnlyABriefOutageOfTheQuotas(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	var failures atomic.Int64
+	failures.Store(math.MaxInt64)
+	c.store.SetFault(func(op blobtest.Op, apply func() error) error {
+		if op.Key == "access/quotas" && failures.Add(-1) >= 0 {
+			return errCut
+		}
+		return apply()
+	})
+	refused(t, errOf(c.Run(c.ctx, specOf("a", "agent"), "", nil)), connect.CodeDeadlineExceeded, "the store does not answer")
+	equal(t, names(c, c.Client), "")
+	failures.Store(8)
+	c.run("a", "")
+	equal(t, failures.Load() < 0, true)
+}
