@@ -17,7 +17,11 @@ A takeover of a marked head records no loss. The source sets the mark only if th
 both err towards a loss. This costs a read and a swap of the head in every move's blackout.
 The tests are `TestAMoveToAWorkerThatHasJustDiedLosesNothing`, `TestAnActorThatHasRunAfterItsMoveIsLostWithItsWorker` and `TestAHandoverIsLostOnlyIfItsTargetMayHaveRunIt`. The simulator checks that nothing runs under the mark.
 
-**Left.** A target that dies between its swap and the thaw cannot be told from one that dies just after. A handover that the leader finishes sets no mark, and nor does a resume: a worker that dies while it restores is taken to have run the actor.
+**Left.** A target that dies between its swap and the thaw cannot be told from one that dies just after. A handover that the leader finishes sets no mark, and nor does the first start of an actor that has never been saved.
 
 **Attempt to break it.** Someone who did not write it looked for a way to run under the mark, which would hide a real loss, and found none. Every first thaw follows an `Accept` or a claim, which clears it. A restart recovers only instances that have run.
 A claim that was decided before the `Accept` judges the head as it is when it lands. The simulator's random faults ran with 1,500 further seeds.
+
+**A worker that dies in a resume** was still taken to have run the actor. A claim of a saved actor that records no loss now sets the mark too, which covers a resume, a wake, a fork, a rollback, and the next worker after one that never ran it.
+The worker clears it between the rebuild and the thaw. That adds a read and a swap to each, and none to a failover that has lost work. If the swap fails, the rebuilt copy is discarded and the leader tries again.
+`TestAWorkerThatDiesInAResumeLosesNothing` failed before. `TestAnActorThatHasRunAfterItsResumeIsLostWithItsWorker` and the simulator's `TestAResumeCountsAsRunOnlyFromItsThaw` have the other side and a second death.

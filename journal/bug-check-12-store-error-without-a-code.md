@@ -10,3 +10,5 @@
 **Cost.** A store that refuses at once, as with wrong keys, now takes 10 s to fail a call.
 
 **Test.** `TestACallOutlastsOnlyABriefOutageOfTheStore` failed before.
+
+**Attempt to break it.** Someone who did not write it added the case that had shown the bug, `Run`'s read of the quotas, and it held: `TestARunOutlastsOnlyABriefOutageOfTheQuotas`. The marking hides no other method of the store, and leaves its answers as they are.

@@ -19,3 +19,5 @@ the exit waits for it in its `Fence` step, and only the `Exit` step counted as s
 
 **A wish that was withdrawn.** Someone who did not write that fix found that a worker remembers a ForceStop for good. After a `down` and `up`, or a forced drain and an uncordon, during an outage of the store, the leader evicted the exit
 as soon as others had the store back, and the program ran again from its last generation. The leader now evicts an exit only while it still wishes to. The simulator's `TestAWithdrawnWishCostsAStuckExitNothing` failed before.
+
+A further reader followed a withdrawn wish through a change of leader, a later `rm`, rollback or suspension, and a wait for pages. None evicts an exit that an actor without the earlier wish would have kept.

@@ -16,4 +16,4 @@
 Each renewal now carries the worker's clock, and the leader adds what that is ahead. A clock that is behind cannot be told from a slow renewal, and makes the age too large, which promises nothing false.
 `TestAWorkersClockMakesNoCheckpointLookNewer` failed before.
 
-**Left.** A leader that has never heard that worker, or an actor that rests, leaves only the two wall clocks: no machine that timed the cut is there to ask. `TestKnownAnAgeRestsOnTwoClocks` shows it. The `restore` event's age is such too. Nothing is decided by either.
+**Left.** A leader that has never heard that worker, or an actor that rests, leaves only the two wall clocks: no machine that timed the cut is there to ask. `TestKnownAnAgeRestsOnTwoClocks` shows it. So it is if a silent worker has taken the actor over and not yet saved it, as the head does not say who made the cut. The `restore` event's age is such too. Nothing is decided by either.

@@ -9,3 +9,6 @@
 **Cost.** A `run` on a worker that has just died takes 10 s to fail.
 
 **Tests.** `TestARunOutlastsItsWorkersRestart` and the simulator's `TestANewActorWaitsForItsWorkerButNotForEver` failed before.
+
+**Attempt to break it.** By reading, someone who did not write it found that both waits end: the call's is counted from its start, and the actor's once in a term. A halt, a removal and a refusal by quota do not wait.
+A `run` on a full cluster takes 10 s to fail, not 1 s, while any worker is silent.

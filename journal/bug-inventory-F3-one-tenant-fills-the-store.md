@@ -30,3 +30,7 @@ By reading, that error is what is written in a few measurements, which matters o
 An idle actor likewise kept, on a short store, the replaced packs of such a fork. In both cases a writer with pins now reads its head in its next round of collection, which costs one read every 2 s at most.
 `TestRemovingAForkEndsTheRefusalsThatItCaused` and `TestAnIdleActorGivesAShortStoreWhatARemovedForkKept` fail without that.
 By reading, a small actor is refused only for what does not fit beside a sixth of its charge, whatever keeps its pages, and a remembered refusal ends after 30 s.
+
+A third reader found that the earlier form was right, and that the error is larger: the room that is told is the middle node's, so third copies that two nodes still lack count as free, and one upload can pass its margin by that much.
+That is open, and `TestKnownCopiesThatLagCountAsFreeRoom` shows it every time. The earlier form was not put back, as it meets the fault only by chance.
+No fix was built. Taking every node to hold what the fullest does would also count that one's garbage and metadata, and so refuse growth while there is room. A right fix needs each node to tell the bytes that it still lacks.

@@ -22,3 +22,8 @@ Looking at all heads after each restart was the other way, but `ls` would have h
 
 Someone who did not write that found the same gap in the other wishes. Such a backup undid a suspension or resumption that had succeeded, listed a removed actor, or repeated a rollback and so lost the work since.
 Those four calls now succeed only once the store has the count, which costs each a read and a swap. `TestNoCallSucceedsThatABackupOfEtcdCouldUndo` failed before. A cordon or a halt is not covered, as a rebuild of the index forgets those too.
+
+**Attempt to break that wait.** Someone who did not write it found that the count's read and swap shared a limit of 2 s. On a store that takes over 1 s for each, the swap was given up every time, and those calls failed after 10 s where they had worked.
+The read now has 2 s and the swap 4 s. `TestASlowAndFullStoreTakesTheCount` failed before. A store whose reads take over 2 s still fails them.
+A full store takes the count, as it is a small write with a condition, and `rm` frees the storage before it waits. While the store is away, each of those calls needed a head already, except for two cases that now fail after 10 s although they have taken effect:
+an `rm` whose store goes during its sweep, and a `resume` that only calls off a suspension. A backup could undo both, so that is left.

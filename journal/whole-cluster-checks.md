@@ -35,3 +35,14 @@ Without the race detector the package passed 20 runs of 20 at a load of 80 to 70
 | An actor fails over in a test that has taken its worker's store away | The process stood still for longer than the lease of 1.5 s, which is a second fault | None |
 | A 502 just after a worker's restart, in `TestReturningWorkerKeepsWhatWasNotTaken` | A stand-in's tunnels are no streams, and end with the worker. The gateway used an idle one before it had seen that. | The tests' client connects anew after a node has stopped |
 | One 502 in `TestADrainEndsWithOneInstanceOfEachWhoeverDies` | Not seen again. A reading found no way to it but a lease that ends during the request. | None |
+
+Someone who did not make those changes judged them so:
+
+| Change | Verdict |
+|---|---|
+| Four assertions wait until a new leader has heard the worker | Kept. The old form demanded a report within 1.5 s of an election, which nothing promises, and an epoch that is still 1 later was 1 before. What it also showed, that a leader's first answer has the workers' reports, is now the simulator's `TestANewLeadersFirstAnswerShowsWhatRuns`. After those 1.5 s an unheard worker's actor is `starting` until its head is read, and then `unreachable`. |
+| A raw call is repeated at an election | Kept. The API asks for that, only that answer is repeated, and the last is judged as before. |
+| etcd does not sync | Kept. These tests stop a controller within their process, so a sync had no effect but its time. The tests of real processes sync. |
+| A put of the test's own may time out while it fills etcd | Kept. It still fills etcd until that refuses. |
+| The stand-in tells its uptime, and recovers no instance that has ended | Kept. The real one does both. |
+| The client connects anew after any node has stopped | Narrowed to workers. A connection must outlast the controllers, and that was no longer tested here. |
