@@ -4,38 +4,26 @@ package snapshot
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"testing"
-	"time"
 
-	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
 
-// toldOnce is a store that gives every caller the same word on its room.
-type toldOnce struct {
-	*blobtest.Memory
-	free int64
+// unjudged is a store that takes what a write has asked it to leave.
+type unjudged struct{ toldOnce }
+
+func (s unjudged) Put(ctx context.Context, key string, data []byte, cond blob.Condition) (string, error) {
+	cond.Leave = 0
+	return s.toldOnce.Put(ctx, key, data, cond)
 }
 
-func (s toldOnce) Free(context.Context, time.Duration) int64 { return s.free }
-
-// All of them ask for the room before any has sent a byte, or the store does not tell it.
+// All their packs are judged before any has landed, or the store does not tell its room.
 func TestKnownActorsThatGrowAtOnceTakeTheLastRoom(t *testing.T) {
-	const size = 70 * mib
-	for name, free := range map[string]int64{"at once": size, "on another maker's store": blob.Unbounded} {
+	for name, free := range map[string]int64{"at once": 70 * mib, "on another maker's store": blob.Unbounded} {
 		store := blobtest.NewMemory()
-		store.SetSize(size)
-		repo := NewRepo(toldOnce{store, free})
-		for i := range 3 {
-			h, err := repo.Create(bg, fmt.Sprint("greedy", i), spec.Actor{}, Owner{"n1", "l1"})
-			must(t, err)
-			if err := resume(t, repo, h, model{}).grow(23); !errors.Is(err, ErrMargin) {
-				must(t, err)
-			}
-		}
+		store.SetSize(70 * mib)
+		growThree(t, NewRepo(unjudged{toldOnce{store, free}}))
 		if left := store.Free(bg, 0); left < 4*mib {
 			t.Errorf("%s, they leave %d bytes", name, left)
 		}

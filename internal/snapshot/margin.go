@@ -136,7 +136,11 @@ type allowance struct {
 	lasting sizes
 	// written bounds the bytes that the upload's pages take. More than most show that it goes beyond the limit, so that it need not take the room first.
 	written, most int64
-	at            time.Time
+	// replaced bounds those that take the place of others, and spared is by how much it may grow whatever the room.
+	replaced, spared int64
+	// margin is what the base must leave free.
+	margin int64
+	at     time.Time
 }
 
 func (w *Writer) allowance(ctx context.Context, base *Generation, cut Cut) (a allowance, _ error) {
@@ -154,10 +158,14 @@ func (w *Writer) allowance(ctx context.Context, base *Generation, cut Cut) (a al
 		a.limit = a.size + grace
 	}
 	// What it adds is taken from the free room, and widens its margin too.
-	spare := w.repo.store.Free(ctx, within) - max(a.size-inherited, w.repo.charges.of(w.id))/marginParts
+	a.margin, a.spared = max(a.size-inherited, w.repo.charges.of(w.id))/marginParts, max(0, a.limit-a.size)
+	spare := w.repo.store.Free(ctx, within) - a.margin
 	a.fair = a.size + spare/(marginParts+1)*marginParts
 	a.limit = max(a.limit, a.fair)
-	a.most, a.at = a.mostFor(base.index, cut.Changes), time.Now()
+	a.replaced, a.most, a.at = a.replacedBy(base.index, cut.Changes), math.MaxInt64, time.Now()
+	if a.size+a.written > a.limit {
+		a.most = max(0, a.limit-a.size) + a.replaced
+	}
 	// Each attempt leaves garbage for a while, which would take the room of the next.
 	if last := base.refused; a.written >= last.written && a.most-grace/4 < last.most && a.at.Sub(last.at) < refusalStands {
 		return a, ErrMargin
@@ -169,9 +177,20 @@ func (w *Writer) allowance(ctx context.Context, base *Generation, cut Cut) (a al
 	return a, nil
 }
 
-func (a allowance) mostFor(old index, changes []page.Change) int64 {
-	if a.size+a.written <= a.limit {
-		return math.MaxInt64
+// mustLeave returns the room that the store must still have once the upload has added so many bytes. Others may have taken what it was told of.
+// The pages that it replaces count as free.
+func (a allowance) mustLeave(added int64) int64 {
+	if grown := added - a.replaced; grown > a.spared {
+		return max(0, a.margin+grown/marginParts-a.replaced)
+	}
+	return 0
+}
+
+func (a allowance) replacedBy(old index, changes []page.Change) int64 {
+	// The weights are rounded down, and a frame has a few bytes of its own.
+	slack := a.written/page.Size + frameBytes
+	if a.written <= a.spared { // It fits even if it replaces nothing.
+		return slack
 	}
 	replaced := weight{packs: map[string]int64{}}
 	for name, gone := range discards(old, changes) {
@@ -184,8 +203,7 @@ func (a allowance) mostFor(old index, changes []page.Change) int64 {
 	for key := range a.lasting {
 		replaced.stored -= replaced.packs[key]
 	}
-	// The weights are rounded down, and a frame has a few bytes of its own.
-	return max(0, a.limit-a.size) + min(replaced.stored, a.size) + a.written/page.Size + frameBytes
+	return min(replaced.stored, a.size) + slack
 }
 
 // admit refuses a generation that is beyond the limit, and otherwise grants it its grace.

@@ -1,7 +1,9 @@
 package snapshot
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -198,4 +200,42 @@ func TestAnIdleActorGivesAShortStoreWhatARemovedForkKept(t *testing.T) {
 	discardActor(t, repo, fork.ID)
 	must(t, c.collect(bg))
 	holdsJustWhatIsReached(t, repo, "a")
+}
+
+// toldOnce is a store that gives every caller the same word on its room.
+type toldOnce struct {
+	*blobtest.Memory
+	free int64
+}
+
+func (s toldOnce) Free(context.Context, time.Duration) int64 { return s.free }
+
+// growThree has three actors try to take 23 MiB each.
+func growThree(t *testing.T, repo *Repo) (saved []*instance) {
+	for i := range 3 {
+		h, err := repo.Create(bg, fmt.Sprint("greedy", i), spec.Actor{}, Owner{"n1", "l1"})
+		must(t, err)
+		a := resume(t, repo, h, model{})
+		if err := a.grow(23); !errors.Is(err, ErrMargin) {
+			must(t, err)
+			saved = append(saved, a)
+		}
+	}
+	return saved
+}
+
+// All of them have asked for the room before any has sent a byte.
+func TestTheStoreKeepsTheMarginFromActorsThatWereToldOfTheSameRoom(t *testing.T) {
+	t.Parallel()
+	store := blobtest.NewMemory()
+	store.SetSize(60 * mib)
+	saved := growThree(t, NewRepo(toldOnce{store, 60 * mib}))
+	if left := store.Free(bg, 0); len(saved) != 2 || left < 13*mib {
+		t.Fatalf("%d are saved, and leave %d bytes", len(saved), left)
+	}
+	store.SetSize(47 * mib)
+	a := saved[0]
+	a.write("m", 0, 23*mib/page.Size, 1<<20+1)
+	must(t, a.grow(2)) // Neither what it replaces nor its grace needs room.
+	headHolds(t, a.repo, a.id, a.now)
 }

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pool"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 const (
@@ -41,9 +43,9 @@ type packer struct {
 	sizes   map[string]uint64
 	written map[string][]extent // in no order
 	stats   Stats
-	// overrun, if not nil, is called once more than most bytes have been added.
+	// allowed, if not nil, bounds what is added, and overrun is called once that is beyond its most.
+	allowed *allowance
 	overrun func()
-	most    uint64
 }
 
 func newPacker(ctx context.Context, repo *Repo, codec frameCodec, newKey func() string) *packer {
@@ -66,7 +68,7 @@ func (p *packer) add(stored []byte) Ref {
 	p.open = append(p.open, stored...)
 	p.sizes[p.key] += ref.Length
 	p.stats.StoredBytes += ref.Length
-	if p.overrun != nil && p.stats.StoredBytes > p.most {
+	if p.allowed != nil && int64(p.stats.StoredBytes) > p.allowed.most {
 		p.overrun()
 	}
 	if len(p.open) >= p.size {
@@ -92,6 +94,10 @@ func (p *packer) flushLocked() {
 	}
 	p.key = ""
 	p.size = min(packBytes, p.repo.uploads.PackSize())
+	var cond blob.Condition
+	if p.allowed != nil {
+		cond.Leave = p.allowed.mustLeave(int64(p.stats.StoredBytes))
+	}
 	sending := make(chan struct{})
 	begin := sync.OnceFunc(func() { close(sending) })
 	p.uploads.Go(func() error {
@@ -102,7 +108,11 @@ func (p *packer) flushLocked() {
 		if p.beside != nil {
 			copying.Go(func() { p.beside(p.ctx, key, data) })
 		}
-		return p.repo.putAnd(p.ctx, key, data, begin)
+		err := p.repo.putAnd(p.ctx, key, data, cond, begin)
+		if cond.Leave > 0 && errors.Is(err, blob.ErrFull) {
+			return ErrMargin
+		}
+		return err
 	})
 	<-sending
 }

@@ -204,14 +204,14 @@ func insist(ctx context.Context, stalled func(error), step func() error) error {
 
 // put uploads an immutable object.
 func (r *Repo) put(ctx context.Context, key string, data []byte) error {
-	return r.putAnd(ctx, key, data, func() {})
+	return r.putAnd(ctx, key, data, blob.Condition{}, func() {})
 }
 
 // putAnd is put, and calls sending at each attempt that has its turn on the link.
-func (r *Repo) putAnd(ctx context.Context, key string, data []byte, sending func()) error {
+func (r *Repo) putAnd(ctx context.Context, key string, data []byte, cond blob.Condition, sending func()) error {
 	return blob.RetryOn(ctx, r.uploads, len(data), func(ctx context.Context) error {
 		sending()
-		_, err := r.store.Put(ctx, key, data, blob.Condition{})
+		_, err := r.store.Put(ctx, key, data, cond)
 		return err
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -76,7 +77,7 @@ func (w *Writer) Upload(ctx context.Context, cut Cut) (u *Upload, err error) {
 	ctx, refuse := context.WithCancelCause(ctx)
 	defer refuse(nil)
 	_, err = w.withPacker(ctx, true, func(p *packer) (err error) {
-		p.beside, p.most, p.overrun = cut.Beside, uint64(allowed.most), func() { refuse(ErrMargin) }
+		p.beside, p.allowed, p.overrun = cut.Beside, &allowed, func() { refuse(ErrMargin) }
 		if u, err = w.pack(p, base, number, cut); err == nil {
 			err = allowed.admit(u)
 		}
@@ -86,7 +87,9 @@ func (w *Writer) Upload(ctx context.Context, cut Cut) (u *Upload, err error) {
 		return err
 	})
 	if errors.Is(err, ErrMargin) {
-		base.refused = allowed
+		if allowed.most < math.MaxInt64 { // Otherwise it had the room, until others took that.
+			base.refused = allowed
+		}
 		w.refused.Store(true)
 	}
 	if err != nil {
@@ -151,7 +154,7 @@ func (w *Writer) pack(p *packer, base *Generation, number uint64, cut Cut) (*Upl
 	if err != nil {
 		return nil, err
 	}
-	p.overrun = nil // Records are not held against an actor.
+	p.allowed = nil // Records are not held against an actor.
 	next := &Generation{repo: p.repo, index: base.index.under(change, true)}
 	dirty, c := len(base.layers), w.readyCompaction()
 	if c != nil {

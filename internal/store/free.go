@@ -70,8 +70,8 @@ func leastFree(groups [][]roster.NodeID, fills map[roster.NodeID]fill, me roster
 	return least, whole(me, 1)
 }
 
-// free returns how many more bytes of large objects the store takes now, if that is known.
-func (n *node) free() (bytes int64, known bool) {
+// Free implements s3.Backend.
+func (n *node) Free() (bytes int64, known bool) {
 	var v *vacancy
 	if mine := n.fill.Load(); mine != nil {
 		v = mine.vacancy

@@ -1,9 +1,11 @@
 package store
 
 import (
+	"errors"
 	"math"
 	"testing"
 
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/roster"
 )
 
@@ -29,4 +31,21 @@ func TestTheFreeRoomIsThatOfTheFullestGroup(t *testing.T) {
 			t.Errorf("%s: %v bytes are free, want %v", name, got, c.want)
 		}
 	}
+}
+
+func TestAClientCanAskTheStoreToLeaveRoom(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.put(0, "first", nil)
+	put := func(leave int64) error {
+		_, err := c.nodes[0].s3.Put(t.Context(), "pack", content(1, 1<<20), blob.Condition{Leave: leave})
+		return err
+	}
+	c.eventually("refuse, once the room is known", func() error {
+		if err := put(blob.Unbounded); !errors.Is(err, blob.ErrFull) {
+			return errors.Join(errors.New("the put is not refused for lack of room"), err)
+		}
+		return nil
+	})
+	c.eventually("take one that asks for little", func() error { return put(1) })
 }

@@ -174,7 +174,7 @@ func (n *node) withHints(s3 http.Handler) http.Handler {
 			w.Header().Set(blob.StreamsHeader, "1")
 		}
 		w.Header().Set(blob.RoomHeader, strconv.Itoa(int(room)))
-		if free, known := n.free(); known {
+		if free, known := n.Free(); known {
 			w.Header().Set(blob.FreeHeader, strconv.FormatInt(free, 10))
 		}
 		s3.ServeHTTP(w, req)

@@ -13,6 +13,9 @@ const RoomHeader = "Stet-Room"
 // FreeHeader is how it tells them how many more bytes of large objects the store takes.
 const FreeHeader = "Stet-Free"
 
+// LeaveHeader is how a client tells it a [Condition]'s Leave.
+const LeaveHeader = "Stet-Leave"
+
 // Unbounded is the free room of a store that does not tell.
 const Unbounded = 1 << 60
 

@@ -25,6 +25,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/time/rate"
 
 	"github.com/stet-run/stet/internal/base/cork"
@@ -146,14 +147,19 @@ func (b *bucket) put(ctx context.Context, e *endpoint, key string, data []byte, 
 	if cond.ETag != "" {
 		in.IfMatch = new(strings.Trim(cond.ETag, `"`)) // Ceph's gateway takes the quotes for part of the tag.
 	}
+	options := []func(*s3.Options){s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)}
+	leaves := cond.Leave > 0 && b.groups() > 0
+	if leaves {
+		options = append(options, s3.WithAPIOptions(smithyhttp.SetHeaderValue(LeaveHeader, fmt.Sprint(cond.Leave))))
+	}
 	err = e.call(ctx, "put", key, func(c *s3.Client) error {
-		out, err = c.PutObject(ctx, in, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
+		out, err = c.PutObject(ctx, in, options...)
 		return err
 	})
 	switch {
 	case errors.Is(err, ErrNotFound): // S3 answers If-Match on a missing key with 404.
 		err = fmt.Errorf("put %s: %w", key, ErrPrecondition)
-	case errors.Is(err, ErrFull):
+	case errors.Is(err, ErrFull) && !leaves:
 		b.room.refused()
 	}
 	return out, err

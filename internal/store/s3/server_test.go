@@ -170,8 +170,19 @@ func FuzzRequest(f *testing.F) {
 	})
 }
 
+func (recorder) Free() (int64, bool) { return 1000, true }
+
 func (recorder) Lag() time.Duration { return 0 }
 
 func (recorder) Hints() (string, blob.Room) { return "L", blob.Short }
 
 func (r recorder) Land(ctx context.Context, c catalog.Command, _ []byte) error { return r.Do(ctx, c) }
+
+func TestAPutLeavesTheRoomThatItAsksTo(t *testing.T) {
+	for leave, want := range map[string]int{"996": 200, "997": 507, "-1": 200, "much": 400} {
+		s, backend := newServer()
+		if w := exchange(s, "PUT /stet/k", blob.LeaveHeader+": "+leave, "four"); w.Code != want || (len(backend.done) > 0) != (want == 200) {
+			t.Errorf("to leave %s of 1000 bytes: %d %s after %d writes", leave, w.Code, w.Body, len(backend.done))
+		}
+	}
+}

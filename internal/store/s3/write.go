@@ -9,11 +9,13 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/catalog"
 )
 
@@ -37,7 +39,26 @@ func (q *request) putObject() error {
 	if c.Object.Header, err = q.objectHeader(); err != nil {
 		return err
 	}
+	if err := q.checkRoom(); err != nil {
+		return err
+	}
 	return q.put(c)
+}
+
+// checkRoom refuses a put that would not leave as much room as it asks to.
+func (q *request) checkRoom() error {
+	asked := q.r.Header.Get(blob.LeaveHeader)
+	if asked == "" {
+		return nil
+	}
+	leave, err := strconv.ParseInt(asked, 10, 64)
+	if err != nil {
+		return invalid(blob.LeaveHeader + " is not a number")
+	}
+	if free, known := q.backend.Free(); known && free-max(0, q.r.ContentLength) < leave {
+		return catalog.ErrFull
+	}
+	return nil
 }
 
 func (q *request) put(c catalog.Command) error {

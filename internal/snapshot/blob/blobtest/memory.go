@@ -81,7 +81,7 @@ func (m *Memory) Room(context.Context) blob.Room {
 	return m.room
 }
 
-// SetSize sets the bytes from which the store works out its free room. It refuses no write for that.
+// SetSize sets the bytes from which the store works out its free room. For that it refuses only writes that ask to leave some.
 func (m *Memory) SetSize(bytes int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -92,6 +92,10 @@ func (m *Memory) SetSize(bytes int64) {
 func (m *Memory) Free(context.Context, time.Duration) int64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	return m.freeLocked()
+}
+
+func (m *Memory) freeLocked() int64 {
 	if m.size == 0 {
 		return blob.Unbounded
 	}
@@ -129,6 +133,9 @@ func (m *Memory) Put(ctx context.Context, key string, data []byte, cond blob.Con
 		old, exists := m.objects[key]
 		if cond.Absent && exists || cond.ETag != "" && (!exists || tag(old) != cond.ETag) {
 			return blob.ErrPrecondition
+		}
+		if cond.Leave > 0 && m.freeLocked()-int64(len(data)) < cond.Leave {
+			return blob.ErrFull
 		}
 		m.objects[key] = data
 		return nil
