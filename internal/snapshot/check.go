@@ -55,11 +55,18 @@ func (r *Repo) Survey(ctx context.Context, id string) (Report, error) {
 	return r.newChecker(false).actor(ctx, id)
 }
 
+// SurveyNewest is a [Repo.Survey] of only what the actor would start from.
+func (r *Repo) SurveyNewest(ctx context.Context, id string) (Report, error) {
+	c := r.newChecker(false)
+	c.newest = true
+	return c.actor(ctx, id)
+}
+
 // A checker remembers what it has found of one actor, whose generations share most of it.
 type checker struct {
 	*Repo
-	// deep has it read all bytes.
-	deep bool
+	// deep has it read all bytes, and newest pass over the older generations.
+	deep, newest bool
 
 	verified map[Ref]bool
 	files    map[string]error
@@ -100,6 +107,9 @@ func (c *checker) actor(ctx context.Context, id string) (Report, error) {
 	}
 	usable := len(report.Problems) == 0
 	for _, k := range h.Kept {
+		if c.newest && k != h.Latest() {
+			continue
+		}
 		size, problem := c.generation(ctx, h, k)
 		if problem == nil && usable {
 			report.Generations++

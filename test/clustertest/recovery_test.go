@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
@@ -46,4 +48,19 @@ func TestAnActorOutlivesTheLossOfItsLastCommit(t *testing.T) {
 			c.expect(urls, "w2")
 		})
 	}
+}
+
+func TestASuspendedActorIsNotSaidToBeSavedInWhatARecoveryHasLost(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.run("a", "")
+	a := must(c.Suspend(c.ctx, "a"))(t)
+	check(t, errOf(snapshot.NewRepo(c.store).Mark(c.ctx, a.Id, "recovery")))
+	must(c.Save(c.ctx, "a", ""))(t)
+	for o, err := range c.store.List(c.ctx, "data/"+a.Id) {
+		check(t, err)
+		check(t, c.store.Delete(c.ctx, o.Key))
+	}
+	refused(t, errOf(c.Save(c.ctx, "a", "")), connect.CodeFailedPrecondition, "has lost part of a")
+	refused(t, errOf(c.Fork(c.ctx, "a", "b", 0)), connect.CodeFailedPrecondition, "has lost part of a")
 }

@@ -106,6 +106,9 @@ func (svc checkpointService) checkpointSince(ctx context.Context, id, label stri
 				return nil, rpc.Errorf(connect.CodeFailedPrecondition,
 					"%s lost its worker before it was suspended, and perhaps work that came after generation %d: resume it to go on from there", v.Spec.Name, h.Generation)
 			}
+			if err == nil && h.Recovery != "" {
+				err = svc.checkSurvived(ctx, h)
+			}
 			return &v1.CheckpointResponse{Generation: h.Generation, Epoch: h.Epoch}, cmp.Or(err, since.check(ctx, h))
 		}
 		if v.State != placement.StateRunning {
@@ -132,6 +135,18 @@ func (svc checkpointService) checkpointSince(ctx context.Context, id, label stri
 			return nil, err
 		}
 	}
+}
+
+// checkSurvived fails if a recovery of the store has lost part of what an actor rests in. No commit is there to find that out.
+func (svc checkpointService) checkSurvived(ctx context.Context, h snapshot.Head) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	report, err := svc.repo.WithHostFiles(svc.HostFiles).SurveyNewest(ctx, h.ID)
+	if err != nil || !report.Stuck {
+		return err
+	}
+	return rpc.Errorf(connect.CodeFailedPrecondition,
+		"a recovery of the store has lost part of %s: roll it back to a generation that stet fsck does not name (%s)", h.Spec.Name, report.Problems[0])
 }
 
 // whileStoreReached returns a context that ends once an actor's worker has lacked the store for all of our patience. End then says so.
