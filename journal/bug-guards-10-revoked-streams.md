@@ -23,3 +23,4 @@ A revocation waits at most 5 s for it, so that a hung disk holds up no later one
 
 A further look found that the file did not say whose list it was. Gateways of two clusters on one machine have the same default directory, and holders have the same names, so after a restart one refused for good the `worker-1` or `admin` that the other cluster had revoked.
 The file is now named after the authority (`TestAnotherClustersRevocationsAreNotTakenUp` failed before). `TestDeployment` left such a file in the host's `/var/lib/stet`, and now gives its gateway a directory.
+Someone else read the three tests that this changed, and found that they assert all that they did. No release wrote the file under its earlier name.

@@ -34,3 +34,9 @@ By reading, a small actor is refused only for what does not fit beside a sixth o
 A third reader found that the earlier form was right, and that the error is larger: the room that is told is the middle node's, so third copies that two nodes still lack count as free, and one upload can pass its margin by that much.
 That is open, and `TestKnownCopiesThatLagCountAsFreeRoom` shows it every time. The earlier form was not put back, as it meets the fault only by chance.
 No fix was built. Taking every node to hold what the fullest does would also count that one's garbage and metadata, and so refuse growth while there is room. A right fix needs each node to tell the bytes that it still lacks.
+
+**The store now judges each pack.** A pack that takes an actor beyond its grace says in the header `Stet-Leave` how much room must stay free, and Stet's store refuses it otherwise. 3e6ac60 ignores the header.
+On three disks with 340 MiB of room, six actors each grew by 80 MiB at once, three times over. Before, they filled the store each time, and a seventh with 3 MiB was refused in two of the three rounds. With a first draft of this, 24 MiB stayed free and it was saved in all three.
+`TestTheStoreKeepsTheMarginFromActorsThatWereToldOfTheSameRoom` and `TestAPutLeavesTheRoomThatItAsksTo` fail without it, and `TestAClientCanAskTheStoreToLeaveRoom` covers the way between.
+A cut of over 4 MiB now always works out what it replaces. Actors that are refused together may all fail where one would have fitted, until a later attempt.
+The store reserves nothing, so packs that are judged before any has landed can still take the room, and another maker's service judges none. `TestKnownActorsThatGrowAtOnceTakeTheLastRoom` now has a store that ignores the header, to stand for both.

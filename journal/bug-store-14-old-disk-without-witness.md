@@ -77,3 +77,6 @@ But such a volume can be put back under a running machine. The anchor now stays 
 `TestKnownASnapshotOfAWholeMachineIsTrusted` shows what remains.
 
 `TestAMachineWithOneVolumeVouchesUntilItIsRestarted` was changed not to wait a minute for farewells. Someone who did not change it found it as strict, and that it passes with no time for them at all (11 runs).
+
+**A second attempt** looked for a whole store that cannot start. One local cluster went through an upgrade from 3e6ac60, `down` and `up`, a kill of all three stores with another boot in their anchors, the same with one disk wiped and all anchors empty,
+and a return to 3e6ac60 and back. Each start took at most 7 s, and its actor was whole at the end. No machine was really restarted.

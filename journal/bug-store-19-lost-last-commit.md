@@ -17,3 +17,7 @@ Both have stand-in actors. A try with a real one, whose pack was deleted while i
 **Attempt to break it.** Someone who did not write it found that the proof rested on the pack staying lost. A repetition of its upload that landed late let the leader's `Finish` hand the head to the target while the source ran on.
 And a commit that was refused for a lost image or host file still ended its instance. The writer now swaps the head to use up the commit's number before it says `ErrVoid`, which covers both, and costs one swap and a gap in the numbers.
 `TestALastCommitThatARecoveryRefusesIsVoidForGood` fails without that. By reading, these held: a swap that only the lost disks had, after which the target ran (the recovery fences that head), and a leader of 3e6ac60, which has no `Finish`.
+
+**A second attempt** raced the refused commit 1,000 times against the leader's `Finish`, the pack's late landing, a second recovery's mark and the shedding of history, with random delays and lost answers. 828 ended void and 172 handed over.
+None had two owners or none, no later `Finish` passed a void number, and each void instance saved again. The simulator was not used for this, as its heads have no used numbers.
+By reading, a second recovery that loses the voiding swap, before any commit, fences the instance. That is safe, but ends an instance that the recovery says carries on.

@@ -42,3 +42,9 @@ Removing such a head unasked was rejected, since a wrong listing would then dest
 **Twenty more, by `test/check/recoveries.sh`,** on fb7d228: 222 kept generations that `fsck` did not name restored, as did 54 checkpoints acknowledged afterwards, and none differed. `fsck` named 65.
 One start on a damaged generation never ended: [store-18](bug-store-18-start-on-lost-blocks.md).
 Twenty more with seed 77, after that fix and with anchors, relays and margins, restored 190 and 49, and none differed. `fsck` named 53.
+One actor of that run was `pending`, and its checkpoint had no answer. The same seed brought that again: the recovery had fenced the actor and named its newest generation as lost, and each start failed with the missing object. That is a true answer.
+The script now fails unless the recovery or `fsck` has named an actor whose checkpoint fails.
+
+**A suspended actor was still said to be saved.** Two further runs each had one whose pack was lost. A `checkpoint` answered with the generation that it rested in, which the recovery and `fsck` had named, and which did not restore.
+That call makes no commit, so nothing looked. If the head has a recovery's mark, the leader now looks for all that the newest generation needs, and otherwise refuses. So do a `fork` that names no generation, and the sharing of an actor.
+It costs those calls a few reads and listings, in a store that has ever been recovered. `TestASuspendedActorIsNotSaidToBeSavedInWhatARecoveryHasLost` fails without it.
