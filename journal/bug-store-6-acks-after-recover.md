@@ -43,7 +43,7 @@ Removing such a head unasked was rejected, since a wrong listing would then dest
 One start on a damaged generation never ended: [store-18](bug-store-18-start-on-lost-blocks.md).
 Twenty more with seed 77, after that fix and with anchors, relays and margins, restored 190 and 49, and none differed. `fsck` named 53.
 One actor of that run was `pending`, and its checkpoint had no answer. The same seed brought that again: the recovery had fenced the actor and named its newest generation as lost, and each start failed with the missing object. That is a true answer.
-The script now fails unless the recovery or `fsck` has named an actor whose checkpoint fails.
+The script now fails unless the recovery or `fsck` has named an actor whose checkpoint fails. One that was fenced as it was being suspended is refused too, and rightly.
 
 **A suspended actor was still said to be saved.** Two further runs each had one whose pack was lost. A `checkpoint` answered with the generation that it rested in, which the recovery and `fsck` had named, and which did not restore.
 That call makes no commit, so nothing looked. If the head has a recovery's mark, the leader now looks for all that the newest generation needs, and otherwise refuses. So do a `fork` that names no generation, and the sharing of an actor.

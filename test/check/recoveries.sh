@@ -1,7 +1,8 @@
 #!/bin/bash
 # Has a new local cluster lose two store disks at random moments under load, and recovers it each time. Every generation that
 # fsck then calls whole must restore, and so must each checkpoint that is acknowledged afterwards.
-# A checkpoint may fail only of an actor that is named as damaged. It needs root, python3 and jq.
+# A checkpoint may fail only of an actor that is named as damaged, or was fenced as it was being suspended.
+# It needs root, python3 and jq.
 #
 # usage: recoveries.sh STET [ROUNDS [SEED]]
 set -uo pipefail
@@ -92,6 +93,7 @@ verify() {
     return
   fi
   echo "no checkpoint of $1 ($(stet inspect "$1" -o json | jq -r .state)): $(<"$work/refusal")"
+  grep -q "lost its worker before it was suspended" "$work/refusal" && grep "^$1 .* fenced" "$work/recovery-$round" && return
   # A fork that was made of a damaged generation after the recovery is named only by fsck.
   grep "^$1 .*; lost " "$work/recovery-$round" || grep "^generation ${kept##*$'\n'}:" <<<"$problems" || wrong "nothing says that $1 has lost anything"
 }
