@@ -48,3 +48,4 @@ The script now fails unless the recovery or `fsck` has named an actor whose chec
 **A suspended actor was still said to be saved.** Two further runs each had one whose pack was lost. A `checkpoint` answered with the generation that it rested in, which the recovery and `fsck` had named, and which did not restore.
 That call makes no commit, so nothing looked. If the head has a recovery's mark, the leader now looks for all that the newest generation needs, and otherwise refuses. So do a `fork` that names no generation, and the sharing of an actor.
 It costs those calls a few reads and listings, in a store that has ever been recovered. `TestASuspendedActorIsNotSaidToBeSavedInWhatARecoveryHasLost` fails without it.
+Eight more with that fix, each with lost data files and longer suspensions, had no wrong answer. The refusal came in them by itself.
