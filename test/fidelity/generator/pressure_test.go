@@ -40,22 +40,28 @@ func (p *pressure) apply(random *rand.Rand) string {
 // that it has in memory, and the like. A restore may add no more than slack to those pages.
 const kernelRoom, slack = 12 << 20, 256 << 10
 
-// restore moves the actor at its memory limit, and then lifts all pressure.
-func (p *pressure) restore() {
-	a := p.actor
+// move moves the actor at its memory limit, and leaves it stopped. It returns the bytes of its pages at the cut and now.
+func (p *pressure) move(afterCut func()) (had, has int64) {
+	a, before := p.actor, p.frames()
 	used, err := a.Sandbox.Cgroup().MemoryUsage()
 	p.check(err)
 	a.Limit(used)
 	a.Hold()
+	afterCut()
 	p.checkKills()
-	had := p.pages()
-	lift := a.RestoreWithin(had + kernelRoom)
+	kept, after := p.pages(), p.frames()
+	defer a.RestoreWithin(kept + kernelRoom)()
 	p.checkKills()
-	if has := p.pages(); has > had+slack {
+	// At the limit the kernel takes freed pages at any time, also between their saving and the count.
+	return kept + takenLate(before, after, p.frames()), p.pages()
+}
+
+// restore moves the actor at its memory limit, and then lifts all pressure.
+func (p *pressure) restore() {
+	if had, has := p.move(func() {}); has > had+slack {
 		p.t.Fatalf("the actor had %d KiB, and now needs %d", had>>10, has>>10)
 	}
-	lift()
-	p.check(a.Tree.Resume())
+	p.check(p.actor.Tree.Resume())
 	ask(p.press, "r", "done\n")
 	for _, program := range p.programs {
 		program.Send("\n")
