@@ -40,3 +40,7 @@ and a limit below its use is refused by cgroup v1, and kills it under v2.
 
 **One restore in 3,000 of the generator's** had 287 KiB more than the actor, where it allows 256 (seed 1061068). That seed did the like before the change to layers too, with 358 KiB, and with no waste in the plan.
 The likely cause, not shown, is freed pages that the cut saved and the kernel took before the test weighed the actor, which is at its limit. On the suite's own three seeds, the most in 99 restores was 32 KiB.
+
+**Second attempt.** Written pages of zeros might have hidden growth, had a restore left them out. Five of the wasteful programs were moved twice beside 100 MiB of them.
+Each limit rose by what the restore added or had to keep, and by at most 16 MiB more. The second move added nothing.
+`TestKnownARestoreNeedsOverTwiceTheLimit` has its old limit and check, and its restore is still killed. Its former program is now restored, in `TestBuffersThatMovedBetweenManyForksAreRestored`.

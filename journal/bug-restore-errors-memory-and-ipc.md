@@ -21,3 +21,12 @@ A host with a lower `vm.max_map_count` or a higher `vm.mmap_min_addr` fails a re
 
 **Attempt to break it.** Someone who did not write it lowered `msgmax` below a queued message. Every cut then failed with `EINVAL`, because the kernel copies no message over that limit. The pause now lifts it for the copy,
 and `TestScenes/lowered_limits` failed without that. A worker that is killed in between leaves the limit lifted. By the code, a restore has raised `RLIMIT_MEMLOCK` to its hard limit before it asks, so no lock is lost between equal hosts.
+
+**Second attempt.** Three queues with empty, small and full messages in turn came through cuts and moves under a `msgmax` of 3 and of 0, in order and with the limit unchanged. `TestScenes/lowered_limits` has only gained a limit. Two things broke, and each test failed before its fix.
+
+| How it showed | Fix | Test |
+|---|---|---|
+| The first three rows above could be given to a worker of the release before, whose restore fails on them | They need `stet_format_4`. Limits that are lowered and still hold their objects do not. The rules for `semopm`, vast segments and many mappings err towards needing it | `TestOnlyObjectsBeyondTheirLimitsNeedFormat4`, `TestOnlyAGrownOrVastAttachmentNeedsFormat4`, `TestForksThatShareVeryManyMappingsAreRestored` |
+| An unlinked queue over a lowered `msg_max` or `msgsize_max` left that limit raised after a restore | The saved limits are set after the descriptors | `TestScenes/unlinked_over_limits` |
+
+The rules were taken from the code of the release before, and not tried against its workers.

@@ -123,6 +123,7 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		{"memory", func() error { return spaces.Finish(ctx, tree.Procs, loader) }},
 		{"directories", func() error { return tree.EnterDirectories(opener) }},
 		{"descriptors", func() error { return descriptors.Restore(tree.Procs) }},
+		{"limits of queues and semaphores", func() error { return sysv.RestoreLimits(s.IPC, init) }},
 		{"directories", func() error { return tree.EnterRoots(opener) }},
 		{"shared memory", objects.Finish},
 		{"attaches", func() error { return t.returnTurnstile(init) }},

@@ -236,8 +236,7 @@ func (c *Pending) nameFiles(pt *part) error {
 	if len(pt.vmas) == 0 {
 		return errGone
 	}
-	// A restore maps a segment from its start at spare addresses, for which it has only a part of the largest gap.
-	spare := sync.OnceValue(func() uint64 { return largestGap(spansOf(pt.vmas, func(*vma) bool { return true })).Len() / 16 })
+	spare := sync.OnceValue(func() uint64 { return surelySpare(spansOf(pt.vmas, func(*vma) bool { return true })) })
 	for i := range pt.vmas {
 		v := &pt.vmas[i]
 		var err error

@@ -214,6 +214,9 @@ func (v *view) load(ctx context.Context, want page.Ranges, put func(p []byte, ad
 	})
 }
 
+// surelySpare returns how much of a segment a restore can map from its start. It has only a part of the largest gap for that.
+func surelySpare(used page.Ranges) uint64 { return largestGap(used).Len() / 16 }
+
 // largestGap returns the longest range of addresses outside used.
 func largestGap(used page.Ranges) (largest page.Range) {
 	for _, gap := range (page.Ranges{everywhere}).Subtract(used) {

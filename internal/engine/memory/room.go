@@ -39,6 +39,3 @@ func (s *State) noteRoom(has cgroup.Resident, freed int64) {
 	inUse := min(has.Extra, max(0, pages+pages/tableShare+kernels-(has.Limit-has.Extra)))
 	s.Extra, s.Excess, s.Private = has.Extra, inUse+freed, max(0, has.Private-has.Freed)
 }
-
-// NeedsFormat4 reports whether the actor may not fit in its plain limit, which is all that an earlier engine would give it.
-func (s *State) NeedsFormat4() bool { return s.Extra > 0 && s.Excess > 0 }

@@ -1,7 +1,6 @@
 package memory_test
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/prometheus/procfs"
@@ -120,7 +119,7 @@ func TestARaisedLimitEndsWithThePagesThatItWasFor(t *testing.T) {
 func TestOnlyAnActorThatUsesARaisedLimitNeedsThisRelease(t *testing.T) {
 	t.Parallel()
 	a, out := startWasteful(t, 192<<20, "freed")
-	needs := func() bool { return slices.Contains(a.Cut().Needs.VDSO, "stet_format_4") }
+	needs := func() bool { return needsFormat4(a.Cut()) }
 	if a.Move(); needs() {
 		t.Error("it needs this release within its limit")
 	}
@@ -133,5 +132,9 @@ func TestOnlyAnActorThatUsesARaisedLimitNeedsThisRelease(t *testing.T) {
 
 func TestForksThatShareVeryManyMappingsAreRestored(t *testing.T) {
 	t.Parallel()
-	enginetest.RunC(t, "testdata/scattered.c")
+	a := enginetest.New(t)
+	a.StartC("testdata/scattered.c").Serve()
+	if !needsFormat4(a.Last) {
+		t.Error("it could be given to a worker of the release before, which would run out of mappings")
+	}
 }

@@ -10,13 +10,16 @@ import (
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
-const queuesLimit, sizeLimit = "fs/mqueue/queues_max", "kernel/msgmax"
+const (
+	sizeLimit, capacityLimit, semaphoreLimits = "kernel/msgmax", "kernel/msgmnb", "kernel/sem"
+	queuesLimit, countLimit, posixSizeLimit   = "fs/mqueue/queues_max", "fs/mqueue/msg_max", "fs/mqueue/msgsize_max"
+)
 
 // highest has the limits that are saved, by their files under /proc/sys, and the most that the kernel lets each be.
 // An object outlasts a limit that is lowered below it, so a restore makes objects under these.
 var highest = map[string]string{
-	sizeLimit: "2147483647", "kernel/msgmnb": "2147483647", "kernel/sem": "2147483647 2147483647 2147483647 32768",
-	"fs/mqueue/msg_max": "65536", "fs/mqueue/msgsize_max": "16777216", queuesLimit: "2147483647",
+	sizeLimit: "2147483647", capacityLimit: "2147483647", semaphoreLimits: "2147483647 2147483647 2147483647 32768",
+	countLimit: "65536", posixSizeLimit: "16777216", queuesLimit: "2147483647",
 }
 
 // readLimits returns the values of the limits in highest. The calling thread must have joined the namespace.

@@ -67,7 +67,7 @@ func (ns *namespace) withUnlinked(queues []*POSIXQueue, open func() error) error
 	var unlinks []tracee.Call
 	for _, q := range queues {
 		// The limits may have been higher when it was made.
-		if err := errors.Join(ns.raiseLimit("fs/mqueue/msg_max", q.MaxCount), ns.raiseLimit("fs/mqueue/msgsize_max", q.MaxSize)); err != nil {
+		if err := errors.Join(ns.raiseLimit(countLimit, q.MaxCount), ns.raiseLimit(posixSizeLimit, q.MaxSize)); err != nil {
 			return err
 		}
 		if err := ns.restorePOSIXQueue(q); err != nil {

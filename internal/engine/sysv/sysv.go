@@ -57,7 +57,7 @@ func (ns *namespace) charge(n int64) error {
 }
 
 // Capture saves the namespace. Every process of the actor must be stopped and in
-// procs. It runs calls in them only if there are semaphores.
+// procs. It runs calls in them only for semaphores, and for a message over the limit.
 func Capture(sb *sandbox.Sandbox, procs []*tracee.Process) (*State, error) {
 	ns, st := &namespace{sb: sb, procs: map[int]*tracee.Process{}}, &State{}
 	for _, p := range procs {
@@ -102,12 +102,20 @@ func Restore(sb *sandbox.Sandbox, st *State, procs map[int]*tracee.Process) erro
 		for _, q := range st.POSIXQueues {
 			err = errors.Join(err, ns.restorePOSIXQueue(q))
 		}
-		return errors.Join(err, ns.setLimits(st.Limits))
+		return err
 	})
 	if err != nil {
 		return fmt.Errorf("restore IPC objects: %w", err)
 	}
 	return nil
+}
+
+// RestoreLimits follows [Restore] and [WithUnlinked], which raise the limits.
+func RestoreLimits(st *State, init *tracee.Process) error {
+	if st.empty() {
+		return nil
+	}
+	return (&namespace{procs: map[int]*tracee.Process{1: init}}).setLimits(st.Limits)
 }
 
 func (ns *namespace) inner(id uint32) int { return int(id) - ns.sb.HostID() }

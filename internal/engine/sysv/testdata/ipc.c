@@ -114,7 +114,17 @@ static void lowered_limits(void) {
 	CHECK(msgrcv(queue, &m, 100, 0, IPC_NOWAIT) == 100 && semctl(sets[1], 4, GETVAL) == 3 && mq_receive(unlinked, m.text, 16, 0) == 1);
 }
 
+// An unlinked queue is made after the others.
+static void unlinked_over_limits(void) {
+	CHECK(mq_open("/gone", O_RDWR | O_CREAT, 0600, NULL) >= 0 && !mq_unlink("/gone") && mq_open("/a", O_CREAT, 0600, NULL) >= 0);
+	set_limit("/proc/sys/fs/mqueue/msg_max", "2\n");
+	set_limit("/proc/sys/fs/mqueue/msgsize_max", "128\n");
+	checkpoint();
+	CHECK(has_limit("/proc/sys/fs/mqueue/msg_max", "2\n") && has_limit("/proc/sys/fs/mqueue/msgsize_max", "128\n"));
+}
+
 int main(int argc, char **argv) {
 	SCENE(messages) SCENE(semaphores) SCENE(posix_queue) SCENE(notification) SCENE(unlinked_queues) SCENE(lowered_limits)
+	SCENE(unlinked_over_limits)
 	return 2;
 }
