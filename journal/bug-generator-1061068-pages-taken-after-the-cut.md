@@ -7,7 +7,7 @@ Those were in the generation and not in the count, so the restore seemed to add 
 
 That run kept no such figures and did not fail again, so this is inferred from the following:
 
-- In about 120 restores of that seed the pages were also counted before the limit was set. No restore had more than that count. In some the usual count was lower, by up to 84 KiB, and `LazyFree` had fallen with it each time.
+- In 120 restores of that seed the pages were also counted before the limit was set. No restore had more than that count. In eight the usual count was lower, by up to 96 KiB, and `LazyFree` had fallen with it each time.
 - The actor sometimes held over 1 MiB of freed pages at the cut, which is enough.
 - In 210 restores of `churn` alone, six had pages that were saved and then taken. One seemed to grow by 26 KiB, and had lost 92 that way. With those counted, none grew.
 
