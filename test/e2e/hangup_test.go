@@ -16,7 +16,7 @@ func TestAClosedOutputHangsUpOnlyAnUnnamedCommand(t *testing.T) {
 	c := localtest.Start(t, "--workers=1")
 	c.Run("run", "--name", "a", "--", "sleep", "infinity")
 	for _, args := range [][]string{
-		{"a", "--", "sh", "-c", `trap 'echo >hung-up; exit' HUP; yes`},
+		{"a", "--", "sh", "-c", `exec 2>/dev/null; trap 'echo >hung-up; exit' HUP; yes`}, // The shell reports its child's end first.
 		{"a", "--", "nohup", "yes"},
 		{"--session", "kept", "a", "--", "seq", "100000000"},
 	} {
