@@ -25,7 +25,7 @@ func TestAProcessThatCanMapNothingIsSaved(t *testing.T) {
 
 func TestAThreadKeepsItsOwnDescriptorTable(t *testing.T) {
 	needKernel(t)
-	runStories(t, "testdata/tables.c", "kinds", "write")
+	runStories(t, "testdata/tables.c", "kinds", "write", "root", "crowd", "first_apart", "first_ended")
 }
 
 func TestADebuggerHearsOfAKillAfterARestore(t *testing.T) {

@@ -68,12 +68,12 @@ func (tree *Tree) EnterDirectories(files *fileref.Opener) error {
 // its saved path in them afterwards.
 func (tree *Tree) EnterRoots(files *fileref.Opener) error {
 	scripts := map[int]*script.Script{}
-	err := tree.eachLive(func(saved *Process, p *tracee.Process) error {
+	err := tree.eachLive(func(saved *Process, _ *tracee.Process) error {
 		for _, t := range saved.Threads {
 			if t.Directories == nil || t.Directories.Root == 0 {
 				continue
 			}
-			root, err := files.Open(p, t.Directories.Root, unix.O_PATH)
+			root, err := files.Open(tree.threads[t.Tid].Table(), t.Directories.Root, unix.O_PATH)
 			if err != nil {
 				return fmt.Errorf("root directory of pid %d: %w", t.Tid, err)
 			}

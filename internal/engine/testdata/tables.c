@@ -39,8 +39,56 @@ static void *writer(void *unused) {
 	return unused;
 }
 
+// It has a root of its own, and another directory at each number that its process has free.
+static void *confined(void *unused) {
+	CHECK(!unshare(CLONE_FILES | CLONE_FS) && !mkdir("jail", 0700) && !mkdir("jail/cell", 0700));
+	for (int i = 0; i < 8; i++) CHECK(open("/", O_RDONLY) >= 0);
+	CHECK(!chroot("jail") && !chdir("/cell"));
+	checkpoint();
+	CHECK(!access("/cell", F_OK) && !strcmp(getcwd(bytes, 100), "/cell") && dup(0) == 11);
+	return unused;
+}
+
+static pthread_barrier_t gate;
+
+// Each of many has a lock and an epoll instance under the same numbers, and a child with copies.
+static void *member(void *index) {
+	long n = (long)index;
+	struct flock lock = {F_WRLCK, SEEK_SET, n, 1};
+	struct epoll_event event = {EPOLLIN, {.u64 = n}};
+	eventfd_t count;
+	int status, own[2];
+	CHECK(unshare(CLONE_FILES) == 0 && pipe2(own, n & 1 ? O_CLOEXEC : 0) == 0);
+	int file = open("file", O_RDWR | O_CREAT, 0600), counter = eventfd(n + 1, 0), epoll = epoll_create1(0);
+	CHECK(!fcntl(file, F_SETLK, &lock) && !epoll_ctl(epoll, EPOLL_CTL_ADD, counter, &event));
+	pid_t child = fork();
+	if (!child) _exit(!gives(own[0], n) || fcntl(file, F_SETLK, &lock) == 0 || eventfd_read(counter, &count) || count != n + 1);
+	pthread_barrier_wait(&gate);
+	pthread_barrier_wait(&gate);
+	CHECK(epoll_wait(epoll, &event, 1, 0) == 1 && event.data.u64 == n && fcntl(own[0], F_GETFD) == (n & 1));
+	CHECK(!fcntl(file, F_GETLK, &lock) && lock.l_type == F_UNLCK);
+	CHECK(write(own[1], &n, 1) == 1 && waitpid(child, &status, 0) == child && status == 0);
+	return index;
+}
+
+static void *crowd(void *unused) {
+	enum { size = 16 };
+	pthread_t threads[size];
+	pthread_barrier_init(&gate, 0, size + 1);
+	for (long n = 0; n < size; n++) CHECK(!pthread_create(threads + n, 0, member, (void *)n));
+	pthread_barrier_wait(&gate);
+	for (int i = 0; i < 2; i++) checkpoint();
+	pthread_barrier_wait(&gate);
+	for (int n = 0; n < size; n++) pthread_join(threads[n], 0);
+	exit(0);
+}
+
 int main(int argc, char **argv) {
 	pthread_t thread;
+	if (!strcmp(argv[1], "root")) return pthread_create(&thread, 0, confined, 0) || pthread_join(thread, 0) || dup(0) != 3;
+	if (!strcmp(argv[1], "crowd")) crowd(0);
+	if (!strcmp(argv[1], "first_apart") && !pthread_create(&thread, 0, crowd, 0) && !unshare(CLONE_FILES)) pthread_join(thread, 0);
+	if (!strcmp(argv[1], "first_ended") && !pthread_create(&thread, 0, crowd, 0)) pthread_exit(0);
 	int writes = !strcmp(argv[1], "write");
 	CHECK(pipe(ends) == 0 && pthread_create(&thread, 0, writes ? writer : kinds, 0) == 0);
 	CHECK(gives(ends[0], 'p') && close(ends[1]) == 0);

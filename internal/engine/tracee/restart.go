@@ -158,7 +158,7 @@ func (t *Thread) spliceTimeout() (time.Duration, bool) {
 }
 
 func (t *Thread) socketTimeout(number uint64, option int) (time.Duration, bool) {
-	fd, err := t.table().TakeFD(int(int32(number)))
+	fd, err := t.Table().TakeFD(int(int32(number)))
 	if err != nil {
 		return 0, false
 	}

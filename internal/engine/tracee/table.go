@@ -11,8 +11,8 @@ func (t *Thread) Apart() *Process {
 	return &Process{Pid: t.Tid, Tgid: p.Tgid, NSPid: p.NSPid, Threads: []*Thread{t}, group: p.group, space: p.space, made: p.made}
 }
 
-// table returns the process or stand-in that has the thread's descriptors.
-func (t *Thread) table() *Process {
+// Table returns the process or stand-in that has the thread's descriptors.
+func (t *Thread) Table() *Process {
 	if first := t.Process.Threads[0]; t == first || t.Shares(Descriptors, first) {
 		return t.Process
 	}

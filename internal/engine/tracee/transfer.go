@@ -80,7 +80,7 @@ func (t *Thread) finishTransfer() error {
 	}
 	nr, _ := splitCall(&t.Regs)
 	r := &rest{transfer: transfers[nr], nr: nr, args: [4]uint64{t.Regs.Rdi, t.Regs.Rsi, t.Regs.Rdx, t.Regs.R10}}
-	if !r.skip(t.Process, t.Regs.Rax) || !r.wouldHaveFinished(t.table()) || t.mayEndShort(nr) {
+	if !r.skip(t.Process, t.Regs.Rax) || !r.wouldHaveFinished(t.Table()) || t.mayEndShort(nr) {
 		return nil
 	}
 	return t.enterSequel(r)
