@@ -17,6 +17,10 @@
 
 **Tests.** `TestAThreadKeepsItsOwnDescriptorTable`. Its write was short in a first version that changed only `fds`. Python with five such threads, each with a lock, a TCP connection, an epoll instance and an open `fdinfo` file, ran through 60 cuts and 12 failovers. Three tests used this state as their example of a refusal. Their thread now starts a second, and they check what they did before.
 
+**Attempt to break it,** by someone who did not write it. Such a thread that had also called `chroot` was restored with the wrong root: the restore opened the directory in the process's table, and entered whatever the thread had under that number. It now opens it in the thread's. The story `root` failed without that.
+
+These held: 100 such threads, each with a lock, an epoll instance and a forked child, also when the first thread has left the table or has ended (the stories `crowd`, `first_apart` and `first_ended`, with 16); one that slept through cuts with a TCP connection, a terminal, inotify, `flock` and a removed file, and then executed a program; and one that was a debugger. The three changed tests still demand a refusal by name, and all that they did afterwards.
+
 ## A traced process with other credentials
 
 **Cause.** A pause borrows the thread, and its debugger attaches again. The kernel refuses that once the thread has changed its user or is undumpable.
@@ -26,6 +30,8 @@
 **Cost.** Such a generation needs format 4. Each traced thread costs two more calls in a pause. The thread is dumpable for a moment, in which the rest of the actor is stopped unless that stop was given up. A dumpability of 2 becomes 0, as at a restore.
 
 **Tests.** `TestATracedProcessWithOtherCredentialsIsSaved` and `TestATracedProcessWithOtherCredentialsNeedsFormat4` failed without it. `TestATracedProcessThatCouldNotBeGivenBackIsRefused` holds the refusal. Python under `strace -f`, with and without `--seccomp-bpf`, whose children kept changing their user among threads, ran through 300 cuts, 30 failovers and 150 cuts with a deadline of a few milliseconds. No cut was refused, no process found itself dumpable, and no trace showed a call of the pause's.
+
+**Attempt to break it,** by someone who did not write it. It held. Under `strace -f`, three threads of another user's process asked every millisecond whether it was dumpable, through 60 kills of the worker and 17 of its tracing process at random moments. It never was, and its debugger kept its own real user id. The kills were not aimed at that moment, but it lies within the time in which either death kills the whole actor, which is then restored. Only in a stop that was given up can another thread run then, and a child that it forks just then would stay dumpable. That was not forced.
 
 ## A traced process with a seccomp filter
 

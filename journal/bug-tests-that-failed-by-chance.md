@@ -11,6 +11,8 @@ With a server that takes 50 ms to fail, the test failed on demand.
 
 **Fix.** The test first reads from one server at a time until a call has failed. None of the 50 ordinary reads after that may reach that server. It passes with the slow server too.
 
+**Review,** by someone who did not write it. The cause fits, and the count is stricter: exactly one call, where none or one passed. The failure now comes from a patient read, so the test no longer shows that an ordinary read's failure is remembered or retried.
+
 ## The cross-check of sleeping threads, in `TestState/waits`
 
 **How it showed.** A cut had read a sleeper in a timed `futex`. The cross-check stopped it, and found `ETIMEDOUT` in its registers.
@@ -18,4 +20,6 @@ With a server that takes 50 ms to fail, the test failed on demand.
 **Cause.** The pause took 170 ms, and the timeout came between the last look at the thread and its stop, before it had a processor again. A real cut that stops a sleeper so near its timeout is repeated.
 The cross-check, which only tests run, cancels that rule so that it can compare anything at all. The window is a few microseconds wide, and was not forced.
 
-**Fix.** The cut is repeated, and cross-checked again, if a sleeper's call has really returned and its timeout or a packet explains that. Any other difference still fails.
+**Fix.** The cut is repeated if a sleeper's call has really returned and its timeout or a packet explains that. Any other difference still fails.
+
+**Review,** by someone who did not write it, by reading. The cause fits: `rouseAny` marks such a cut as spoilt, and only the cross-check clears that mark. A sleeper that is still in its call is compared as before, and so is one that returned with nothing to explain it. Two things are lost, in that rare cut alone. Its repeat is not cross-checked, as only every other try is. And a sleeper that a packet could wake is excused whatever its call returned.
