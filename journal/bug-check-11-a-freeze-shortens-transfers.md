@@ -10,3 +10,7 @@ The rule had counted short transfers with `EINTR`, which only a tracer's death e
 With `--stop-limit 0`, as in `go test`, any fault nearby excuses it, since a slow machine can let a lease run out then. `TestVerdicts` has six cases.
 
 **Open.** A program that takes a short write for an error can fail when a fenced worker goes on.
+
+**Someone who did not write the rule** held it against P3, D6, D7, D9 and D15. With the limits on, it excuses no cut, move, restore after a death, timely restart, cut-off of up to 1 s, or outage of one role.
+One excuse was too wide, and older than this change: the death of *any* worker's tracer excused a short transfer or `EINTR`. It must now be the actor's own worker. Two new cases of `TestVerdicts` failed before, and seed 11012's record still passes.
+Two excuses stay wide. After a failover from a worker that lived, a record cannot tell the restore from a fence before the last cut. And `go test` checks short transfers only in calm.

@@ -20,3 +20,5 @@ Older workers ignore the header. `TestAnExecThatItsControllerRepeatsGetsAllTheOu
 
 **Held, by reading.** `Logs`, `Events`, `RunCommand`, `AttachCommand` and `WaitCommand` begin at the start if they have no cursor, so a lost message costs nothing. The file calls and the Python and TypeScript packages use only those, or an ephemeral start.
 A command remembers only its last such request. So if another caller attaches between two attempts, the first goes on after what that one had, as after any takeover.
+
+**A third reader found no fault in the header.** It is set before the first send, is new for each call, yields to a request id, and is never taken from the caller. It reaches only `Unsent`, so it starts and refuses nothing. The test passed 20 times.

@@ -20,3 +20,6 @@ A Go program that calls `Exec` without `Interrupted` does get an error where it 
 That change made `TestEachClientsTransfersAreExactOrFail` weaker: the command line's warning excused any output. It now excuses only one that is too long, so lost bytes fail the test again.
 That `stet exec` exits with the command's code after such a warning stays as the manual has it.
 The test's earlier change is stricter about an upload that leaves no file. It no longer has a server exit in the middle of a reply, which no proxy could tell from a whole one without a length.
+
+A third reader found that line (f8dfea8) stricter, and no cause of chance failures: after a gap the output goes on from a place no later than the reader had, so it is exact or too long.
+It still excuses an output that both repeats bytes and lacks fewer, since it compares only lengths.

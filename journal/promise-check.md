@@ -261,6 +261,24 @@ They are small, so not all reach their bounds: 100 terminals, 300 requests. Two 
 
 The Python checker takes `generation_unknown` only near a fault of a store or controller, or a `down`, and has the rule of [check-8](bug-check-8-line-that-comes-again.md).
 
+### A review of those rules, by someone who wrote none
+
+| Change | Verdict |
+|---|---|
+| Short transfers (860cd11) | Sound. An older excuse, the death of any tracer, is now narrower: [check-11](bug-check-11-a-freeze-shortens-transfers.md) |
+| The `holding` actor's locks (e486750) | No rule is weaker, and a lock that came back as the other kind would show. The load avoids check-9, so B8 and B10 stay broken there, and only the known test shows it |
+| Python, a line that comes again | Sound. An earlier copy of a line that stands now needs a mark too |
+| Python, `generation_unknown` | Too wide: it took any fault of a controller. It now takes only a pause, a hang or a cut-off, much as the Go rule. Seed 11009's record, with 25 such answers, still passes that rule. Both take a fault of one store node |
+
+**`run` beside one full disk.** A node is stuck only while a write of metadata waits. It deletes blobs meanwhile, has room for metadata again, and then decides as the fullest node.
+In seed 11020, stopped after a minute, it was stuck for 2 s, sound for 22 s with at most 8 MB free, and then stuck again. While it is sound, `run` and `fork` are refused and all actors give up their unnamed history.
+3e6ac60 documents that rule, and no promise forbids it. But the manual had since said that such a node stays stuck, which is corrected. One full disk thus does not quite count as a dead node.
+`measureRoom` could also leave out a node that is three quarters into its reserve, where its own blobs never take it. That was not tried. Leaving out each full node would be wrong: the smallest of three would never get its room back.
+
+**The fork of seed 11010.** Its name was new, and the client keeps one request id through its repetitions. `reserve` joins a record with that id, which is in etcd before the head is written.
+A new leader removes a half-made actor, and the tombstone bars a late head. So the refusal needs a record that was adopted from a head, which has no id: that is, an index that was lost or emptied as old.
+That run wiped all controllers twice, and the manual says that this loses request ids. No other cause was found by reading. The record is gone, so the times cannot be compared.
+
 ### Verdicts of the third round
 
 | Promises | Verdict | By |

@@ -176,14 +176,17 @@ func (s *subject) survive(saved map[uint64]uint64, p Promise) {
 }
 
 // cutsAreWhole requires that the program, which compares all its state in each new epoch, never complains.
-// Only the death of a tracer may interrupt one of its calls. The kernel also ends a transfer when it freezes a node that is paused or fenced.
+// Only the death of its worker's tracer may interrupt one of its calls. The kernel also ends a transfer when it freezes a node that is paused or fenced.
 func (s *subject) cutsAreWhole() {
 	var before history.Reply
 	for _, r := range s.Replies {
 		between := history.Span{Start: before.Start, End: r.End}
 		untraced := func() bool {
 			since := history.Span{Start: between.Start - lease, End: between.End}
-			return slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool { return f.Kind == history.Tracer && f.Overlaps(since) })
+			return slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {
+				// A first reply may bring the counts of a parent, which ran anywhere.
+				return f.Kind == history.Tracer && f.Overlaps(since) && (before.Epoch == 0 || slices.Contains(s.hosts(since), f.Node))
+			})
 		}
 		if r.Interrupted > before.Interrupted {
 			s.require(untraced(), Whole, r.End, "a call failed with EINTR in epoch %d", r.Epoch)

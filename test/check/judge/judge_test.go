@@ -560,10 +560,13 @@ func TestVerdicts(t *testing.T) {
 
 		{"a call is interrupted", Whole, func(s *script) { s.work(ms); last(s.a.Replies).Interrupted++ }},
 		{"the same as a tracer dies", kept, func(s *script) { s.fail(history.Tracer, "w1", ms); s.work(ms); last(s.a.Replies).Interrupted++ }},
+		{"the same as another worker's tracer dies", Whole, func(s *script) { s.fail(history.Tracer, "w2", ms); s.work(ms); last(s.a.Replies).Interrupted++ }},
 		{"the same as its worker is paused", Whole, func(s *script) { s.fail(history.Pause, "w1", ms); s.work(ms); last(s.a.Replies).Interrupted++ }},
 		{"a transfer is cut short", Whole, func(s *script) { s.shorten() }},
 		{"as its worker is paused", kept, func(s *script) { s.fail(history.Pause, "w1", ms); s.shorten() }},
 		{"as another is", Whole, func(s *script) { s.fail(history.Pause, "w2", ms); s.shorten() }},
+		{"as its tracer dies", kept, func(s *script) { s.fail(history.Tracer, "w1", ms); s.shorten() }},
+		{"as another's does", Whole, func(s *script) { s.fail(history.Tracer, "w2", ms); s.shorten() }},
 		{"as its worker loses its lease", kept, func(s *script) { s.fail(history.Isolate, "w1", 2*time.Second); s.shorten() }},
 		{"as it is restored after a death", Whole, func(s *script) { s.failover(); last(s.a.Replies).Shortened++ }},
 		{"as its worker restarts in time", Whole, func(s *script) { s.fail(history.Restart, "w1", ms); s.shorten() }},
