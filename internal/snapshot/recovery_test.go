@@ -448,3 +448,19 @@ func TestNothingIsAcknowledgedOnAnImageThatARecoveryHasLost(t *testing.T) {
 		}
 	}
 }
+
+func TestNoActorIsStoppedForARollbackToWhatARecoveryHasLost(t *testing.T) {
+	t.Parallel()
+	store, repo, a := newActor(t)
+	must(t, a.grow(20))
+	h, err := repo.Mark(bg, "a", "recovery")
+	must(t, err)
+	_, target, err := repo.PrepareRollback(bg, "a", h.Generation)
+	must(t, err)
+	m, err := repo.manifest(bg, target.Manifest)
+	must(t, err)
+	must(t, store.Delete(bg, slices.Min(m.reads(target.Manifest)))) // The first pack has only pages.
+	if _, _, err := repo.PrepareRollback(bg, "a", h.Generation); !errors.Is(err, blob.ErrNotFound) {
+		t.Fatalf("without a pack: %v", err)
+	}
+}

@@ -63,4 +63,5 @@ func TestASuspendedActorIsNotSaidToBeSavedInWhatARecoveryHasLost(t *testing.T) {
 	}
 	refused(t, errOf(c.Save(c.ctx, "a", "")), connect.CodeFailedPrecondition, "has lost part of a")
 	refused(t, errOf(c.Fork(c.ctx, "a", "b", 0)), connect.CodeFailedPrecondition, "has lost part of a")
+	refused(t, errOf(c.Suspend(c.ctx, "a")), connect.CodeFailedPrecondition, "has lost part of a")
 }

@@ -106,7 +106,7 @@ func (svc checkpointService) checkpointSince(ctx context.Context, id, label stri
 				return nil, rpc.Errorf(connect.CodeFailedPrecondition,
 					"%s lost its worker before it was suspended, and perhaps work that came after generation %d: resume it to go on from there", v.Spec.Name, h.Generation)
 			}
-			if err == nil && h.Recovery != "" {
+			if err == nil {
 				err = svc.checkSurvived(ctx, h)
 			}
 			return &v1.CheckpointResponse{Generation: h.Generation, Epoch: h.Epoch}, cmp.Or(err, since.check(ctx, h))
@@ -138,10 +138,13 @@ func (svc checkpointService) checkpointSince(ctx context.Context, id, label stri
 }
 
 // checkSurvived fails if a recovery of the store has lost part of what an actor rests in. No commit is there to find that out.
-func (svc checkpointService) checkSurvived(ctx context.Context, h snapshot.Head) error {
+func (t *term) checkSurvived(ctx context.Context, h snapshot.Head) error {
+	if h.Recovery == "" {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	report, err := svc.repo.WithHostFiles(svc.HostFiles).SurveyNewest(ctx, h.ID)
+	report, err := t.repo.WithHostFiles(t.HostFiles).SurveyNewest(ctx, h.ID)
 	if err != nil || !report.Stuck {
 		return err
 	}

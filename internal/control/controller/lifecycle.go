@@ -11,6 +11,7 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/control/controller/ledger"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/snapshot"
 )
 
 // A lifecycleService moves, suspends, resumes, rolls back and removes actors.
@@ -89,7 +90,13 @@ func (svc lifecycleService) handOver(ctx context.Context, try *attempt, name str
 	if err != nil && connect.CodeOf(err) != connect.CodeFailedPrecondition {
 		return nil, err
 	}
-	lost := svc.intact(ctx, id, since)
+	h, lost := svc.headOf(ctx, id)
+	if lost == nil {
+		lost = since.check(ctx, h)
+	}
+	if err == nil && lost == nil && h.State == snapshot.Suspended {
+		lost = svc.checkSurvived(ctx, h)
+	}
 	if connect.CodeOf(lost) == connect.CodeAborted { // That matters more than why the request failed.
 		return nil, lost
 	}
