@@ -25,3 +25,16 @@ A claim that was decided before the `Accept` judges the head as it is when it la
 **A worker that dies in a resume** was still taken to have run the actor. A claim of a saved actor that records no loss now sets the mark too, which covers a resume, a wake, a fork, a rollback, and the next worker after one that never ran it.
 The worker clears it between the rebuild and the thaw. That adds a read and a swap to each, and none to a failover that has lost work. If the swap fails, the rebuilt copy is discarded and the leader tries again.
 `TestAWorkerThatDiesInAResumeLosesNothing` failed before. `TestAnActorThatHasRunAfterItsResumeIsLostWithItsWorker` and the simulator's `TestAResumeCountsAsRunOnlyFromItsThaw` have the other side and a second death.
+
+**Attempt to break that.** Someone who did not write it found no way to run under the mark.
+
+| Tried | Found |
+|---|---|
+| The claim or the clearing swap loses its reply, lands 6 s late, or meets 6 s without the store | The resume succeeds and records no loss, and a later death records one. A clearing swap that fails costs a second rebuild. |
+| On a real cluster, a death after a resume, a rollback, a fork, and a worker's restart | Each records its loss. |
+| Store disks without a free byte | Two resumes and a failover work, and the loss is recorded. |
+| A cluster of 3e6ac60 with one new worker, which resumes the actor and dies | The old worker records the loss. |
+| A worker that goes back to 3e6ac60 under a marked head, by reading | A claim marks only its own lease, and a new process starts nothing under that. Any swap by the old release drops the mark. |
+| A failover that has lost work, by reading | The loss is in the claim itself, and `abandoned` stays until a commit. |
+
+`TestKnownAWorkerThatDiesBeforeAThawLosesNothing` shows the false losses that are left: between the swap and the thaw, and in a first start.

@@ -27,3 +27,6 @@ Those four calls now succeed only once the store has the count, which costs each
 The read now has 2 s and the swap 4 s. `TestASlowAndFullStoreTakesTheCount` failed before. A store whose reads take over 2 s still fails them.
 A full store takes the count, as it is a small write with a condition, and `rm` frees the storage before it waits. While the store is away, each of those calls needed a head already, except for two cases that now fail after 10 s although they have taken effect:
 an `rm` whose store goes during its sweep, and a `resume` that only calls off a suspension. A backup could undo both, so that is left.
+
+A further reader found that the longer limit lets no call succeed early: the count is noted only after its swap, and the call still ends after 10 s.
+A call that just misses a swap waits for two, so it can still fail where a read and a swap together take over 5 s.

@@ -46,3 +46,5 @@ Someone who did not make those changes judged them so:
 | A put of the test's own may time out while it fills etcd | Kept. It still fills etcd until that refuses. |
 | The stand-in tells its uptime, and recovers no instance that has ended | Kept. The real one does both. |
 | The client connects anew after any node has stopped | Narrowed to workers. A connection must outlast the controllers, and that was no longer tested here. |
+
+A third reader found that narrowing stricter than what it replaced, and no assertion removed with it.
