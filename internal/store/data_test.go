@@ -232,15 +232,16 @@ func TestALateCopyIsCollectedThoughTheNewsOfItWasLost(t *testing.T) {
 	c.waitBlobs(0, c.all()...)
 }
 
-// A scarceFS has no free space while full is set.
+// A scarceFS has only so many bytes left while full is set.
 type scarceFS struct {
 	vfs.FS
 	full *atomic.Bool
+	left uint64
 }
 
 func (s scarceFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	if s.full.Load() {
-		return vfs.DiskUsage{AvailBytes: blobdir.Reserve / 2}, nil
+		return vfs.DiskUsage{AvailBytes: s.left}, nil
 	}
 	return s.FS.GetDiskUsage(path)
 }
@@ -250,7 +251,7 @@ func TestFullDisks(t *testing.T) {
 	c := newCluster(t, 3)
 	var full [3]atomic.Bool
 	for i, n := range c.nodes {
-		n.env.fs = scarceFS{n.disk, &full[i]}
+		n.env.fs = scarceFS{n.disk, &full[i], blobdir.Reserve / 2}
 		c.start(i)
 	}
 	c.waitReady()
@@ -283,6 +284,33 @@ func TestFullDisks(t *testing.T) {
 	full[1].Store(false)
 	c.waitReady()
 	c.waitBlobs(3*3, 0, 1, 2)
+}
+
+// A node on a disk that something else has filled frees a few megabytes of its own, and is then not stuck.
+func TestOneSwampedDiskLeavesTheStoreItsRoom(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	var full [3]atomic.Bool
+	for i, n := range c.nodes {
+		n.env.fs = scarceFS{n.disk, &full[i], 4 << 20}
+		c.start(i)
+	}
+	c.waitReady()
+	await := func(want blob.Room) {
+		t.Helper()
+		c.eventually("tell its room", func() error {
+			_, _, _ = c.nodes[2].s3.Get(t.Context(), "absent")
+			if room := c.nodes[2].s3.Room(t.Context()); room != want {
+				return fmt.Errorf("room %d, not %d", room, want)
+			}
+			return nil
+		})
+	}
+	full[0].Store(true)
+	full[1].Store(true)
+	await(blob.Scarce)
+	full[1].Store(false)
+	await(blob.Ample)
 }
 
 // Something else takes the reserve too, on every node.

@@ -24,7 +24,7 @@ type fill struct {
 	vacancy *vacancy
 }
 
-// measureRoom notes how full this node is, and the fullest that answers. One whose disk is stuck counts only if most are.
+// measureRoom notes how full this node is, and the fullest that answers. One whose disk is stuck or swamped counts only if most are.
 func (n *node) measureRoom() {
 	blobs, free, err := n.blobs.Room()
 	if err != nil {
@@ -37,7 +37,11 @@ func (n *node) measureRoom() {
 
 	worst, room := 0.0, blob.Ample
 	members := slices.DeleteFunc(slices.Clone(n.roster.Load().Members), func(m roster.Member) bool { return !n.mesh.Alive(m.ID) || m.Leaving })
-	if sound := slices.DeleteFunc(slices.Clone(members), func(m roster.Member) bool { return n.Stuck(m.ID) }); 2*len(sound) > len(members) {
+	faulty := func(m roster.Member) bool {
+		f := n.fillOf(m.ID)
+		return n.Stuck(m.ID) || blobdir.Swamped(f.Used, f.Free)
+	}
+	if sound := slices.DeleteFunc(slices.Clone(members), faulty); 2*len(sound) > len(members) {
 		members = sound
 	}
 	for _, m := range members {

@@ -40,6 +40,9 @@ func (s *Dir) Room() (used, free int64, _ error) {
 
 func reserve(used int64) int64 { return Reserve + used/100 }
 
+// Swamped reports whether a result of [Dir.Room] lies far deeper in the reserve than blobs may go, as when something else fills the disk.
+func Swamped(used, free int64) bool { return free < -reserve(used)*3/4 }
+
 // Takes reports whether there is room to upload a blob of this size.
 func (s *Dir) Takes(size int64) bool { return s.fits(size, Upload) == nil }
 
