@@ -13,6 +13,8 @@ With a server that takes 50 ms to fail, the test failed on demand.
 
 **Review,** by someone who did not write it. The cause fits, and the count is stricter: exactly one call, where none or one passed. The failure now comes from a patient read, so the test no longer shows that an ordinary read's failure is remembered or retried.
 
+So all its reads are ordinary again. Waiting for one of them to fail hung once in 200 runs, since the failure of a second request is not returned; the test now also takes the client's probe as proof that it has heard.
+
 ## The cross-check of sleeping threads, in `TestState/waits`
 
 **How it showed.** A cut had read a sleeper in a timed `futex`. The cross-check stopped it, and found `ETIMEDOUT` in its registers.
@@ -22,4 +24,4 @@ The cross-check, which only tests run, cancels that rule so that it can compare 
 
 **Fix.** The cut is repeated if a sleeper's call has really returned and its timeout or a packet explains that. Any other difference still fails.
 
-**Review,** by someone who did not write it, by reading. The cause fits: `rouseAny` marks such a cut as spoilt, and only the cross-check clears that mark. A sleeper that is still in its call is compared as before, and so is one that returned with nothing to explain it. Two things are lost, in that rare cut alone. Its repeat is not cross-checked, as only every other try is. And a sleeper that a packet could wake is excused whatever its call returned.
+**Review,** by someone who did not write it, by reading. The cause fits: `rouseAny` marks such a cut as spoilt, and only the cross-check clears that mark. A sleeper that is still in its call is compared as before, and so is one that returned with nothing to explain it. Two things are lost, in that rare cut alone. Its repeat is not cross-checked, as only every other try is. And a sleeper that a packet could wake is excused whatever its call returned; since then `EINTR` is not.

@@ -55,7 +55,7 @@ func (g *Group) CrossCheck() error {
 
 // returnedByItself reports whether a sleeper's call had ended when it was stopped, with a timeout or a packet to explain that.
 func (t *Thread) returnedByItself() bool {
-	return !t.Waiting() && (t.Sleep.exposed || t.Sleep.endsBefore(Monotonic()))
+	return !t.Waiting() && t.Regs.Rax != interrupted && (t.Sleep.exposed || t.Sleep.endsBefore(Monotonic()))
 }
 
 // SameCall reports whether two readings of a thread's registers differ only by a little in a deadline.

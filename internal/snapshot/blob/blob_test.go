@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
@@ -36,9 +37,12 @@ func TestProbeRefusesAStoreThatIgnoresACondition(t *testing.T) {
 
 func TestCallsLeaveAFailingEndpoint(t *testing.T) {
 	var strayed atomic.Int64
+	var heard atomic.Bool // The client knows of a failure: a call has returned it, or a probe has come.
 	bad := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/b/key" {
 			strayed.Add(1)
+		} else if r.URL.Path != "/b/before" {
+			heard.Store(true)
 		}
 		w.WriteHeader(http.StatusInternalServerError)
 	}))
@@ -49,23 +53,28 @@ func TestCallsLeaveAFailingEndpoint(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	// These go to one server each. An ordinary read that a second has outrun never hears of the first's failure.
-	for try := 0; err == nil; try++ {
-		if _, _, err = s.Get(blob.Patient(t.Context()), "key"); try == 100 {
-			t.Fatal("no call has failed")
-		}
-	}
-	for range 50 {
+	read := func(key string) {
 		var got []byte
 		err := blob.Retry(t.Context(), 0, func(ctx context.Context) (err error) {
-			got, _, err = s.Get(ctx, "key")
+			if got, _, err = s.Get(ctx, key); err != nil {
+				heard.Store(true)
+			}
 			return err
 		})
 		if err != nil || string(got) != "v" {
 			t.Fatalf("got %q, %v", got, err)
 		}
 	}
-	if n := strayed.Load(); n != 1 {
+	// A read that a second server has outrun never hears of the first's failure.
+	for start := time.Now(); !heard.Load(); read("before") {
+		if time.Since(start) > time.Minute {
+			t.Fatal("no call has failed")
+		}
+	}
+	for range 50 {
+		read("key")
+	}
+	if n := strayed.Load(); n > 0 {
 		t.Errorf("the failing endpoint got %d calls", n)
 	}
 }
