@@ -40,3 +40,8 @@ On three disks with 340 MiB of room, six actors each grew by 80 MiB at once, thr
 `TestTheStoreKeepsTheMarginFromActorsThatWereToldOfTheSameRoom` and `TestAPutLeavesTheRoomThatItAsksTo` fail without it, and `TestAClientCanAskTheStoreToLeaveRoom` covers the way between.
 A cut of over 4 MiB now always works out what it replaces. Actors that are refused together may all fail where one would have fitted, until a later attempt.
 The store reserves nothing, so packs that are judged before any has landed can still take the room, and another maker's service judges none. `TestKnownActorsThatGrowAtOnceTakeTheLastRoom` now has a store that ignores the header, to stand for both.
+
+**Someone who wrote neither** tried the judging of packs and the rereading of pins, and both held. Three store nodes refused 200 packs of 8 MiB in a row, each as full and none by a broken connection, and then took 20 that asked to leave 100 MiB.
+Store nodes of 3e6ac60 took and returned packs that asked to leave more than they had. By reading: another maker's service is not sent the header; nothing is reserved, so nothing leaks; and the store asks for no more room than the writer's own check does.
+If such a service is really full, a growing actor's refusal speaks of the last room being kept. It still counts as a full store. A head that is read again is adopted only in the same epoch and generation, as in shedding.
+The known test keeps its sizes and its assertion, and fails in both cases every time. Its case "at once" is a model: it would go on failing if the store came to reserve room, and must then be replaced.

@@ -49,3 +49,9 @@ The script now fails unless the recovery or `fsck` has named an actor whose chec
 That call makes no commit, so nothing looked. If the head has a recovery's mark, the leader now looks for all that the newest generation needs, and otherwise refuses. So do a `fork` that names no generation, and the sharing of an actor.
 It costs those calls a few reads and listings, in a store that has ever been recovered. `TestASuspendedActorIsNotSaidToBeSavedInWhatARecoveryHasLost` fails without it.
 Eight more with that fix, each with lost data files and longer suspensions, had no wrong answer. The refusal came in them by itself.
+
+**Someone who did not write that fix** found it right, and two more of its kind. A `suspend` of such an actor succeeded, which says that it is saved. It now makes the same check; the actor stays suspended.
+A `rollback` read only its target's index, and so went ahead, which stops a sound actor, for a generation that lacked a pack of pages. After a recovery it now looks for the packs first. It does not look for host files, which a worker may have and store again.
+The test above, and `TestNoActorIsStoppedForARollbackToWhatARecoveryHasLost`, cover them. Both calls were seen to succeed without the change.
+By reading, and left as they are: a `fork` of a named generation or of a template is not checked, and may start and meet the loss later; a halt does not list a damaged actor that already rests;
+and the repetition of a labelled checkpoint is answered with the generation of its first attempt, even if a recovery has damaged that since. `fsck` names each such generation.
