@@ -9,3 +9,6 @@
 **Cost.** None.
 
 **Test.** `TestOneSwampedDiskLeavesTheStoreItsRoom`, which failed without the fix.
+
+**Someone who did not write it** played `store-stays-full` for two minutes (seed 11020). The node was again sound for 18 s with under 8 MB free, but no history was shed, and none of 62 errands had a failed step. The test passed 20 times.
+By reading, a swamped node still decides beside a dead one in a store of three. Of five, two can be left out though they share a group. A worker whose upload is refused there counts the store as full by itself, but actors at rest then keep their history.

@@ -19,3 +19,6 @@ The allowance, the limit of the restore and the workload are as they were.
 **What was not done.** Counting before the cut would credit the restore with freed pages that were never saved. Reclaiming them first would take them out of the cut under pressure.
 
 **Test.** `TestFreedPagesThatAreTakenAfterTheCutCountOnce` has the kernel take 4 MiB that two forks share, just after the cut. With the old count it fails: "had 172 KiB, and now has 4252". It also fails if they count twice.
+
+Someone who did not write it found it as strict about pages that lose their sharing, and the new test passed 20 times. It is wider in one way: a freed page that was dropped before its saving, and that a restore brought back for no reason, would be credited.
+The credit never exceeds what the actor held just before the cut.

@@ -7,3 +7,5 @@ Without Stet, with the shell stopped until its pipes were closed, it died so; wi
 
 **Fix.** The test's shell sends its errors there. The test still requires the trap to run. The manual names the SIGPIPE.
 Keeping the streams open for a while was not built: it would only narrow the race.
+
+Someone who did not write it read the change: the test asserts all that it did, and only a SIGHUP makes the file.

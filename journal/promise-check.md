@@ -270,10 +270,7 @@ The Python checker takes `generation_unknown` only near a fault of a store or co
 | Python, a line that comes again | Sound. An earlier copy of a line that stands now needs a mark too |
 | Python, `generation_unknown` | Too wide: it took any fault of a controller. It now takes only a pause, a hang or a cut-off, much as the Go rule. Seed 11009's record, with 25 such answers, still passes that rule. Both take a fault of one store node |
 
-**`run` beside one full disk.** A node is stuck only while a write of metadata waits. It deletes blobs meanwhile, has room for metadata again, and then decides as the fullest node.
-In seed 11020, stopped after a minute, it was stuck for 2 s, sound for 22 s with at most 8 MB free, and then stuck again. While it is sound, `run` and `fork` are refused and all actors give up their unnamed history.
-3e6ac60 documents that rule, and no promise forbids it. But the manual had since said that such a node stays stuck. One full disk thus does not quite count as a dead node.
-`measureRoom` could also leave out a node that is three quarters into its reserve, where its own blobs never take it. That was not tried. Leaving out each full node would be wrong: the smallest of three would never get its room back.
+**`run` beside one full disk** was a bug, [check-13](bug-check-13-swamped-disk.md), and is fixed. In seed 11020, stopped after a minute, the node was stuck for 2 s, sound for 22 s with at most 8 MB free, and then stuck again.
 
 **The fork of seed 11010.** Its name was new, and the client keeps one request id through its repetitions. `reserve` joins a record with that id, which is in etcd before the head is written.
 A new leader removes a half-made actor, and the tombstone bars a late head. So the refusal needs a record that was adopted from a head, which has no id: that is, an index that was lost or emptied as old.
