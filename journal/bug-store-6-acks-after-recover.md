@@ -55,3 +55,6 @@ A `rollback` read only its target's index, and so went ahead, which stops a soun
 The test above, and `TestNoActorIsStoppedForARollbackToWhatARecoveryHasLost`, cover them. Both calls were seen to succeed without the change.
 By reading, and left as they are: a `fork` of a named generation or of a template is not checked, and may start and meet the loss later; a halt does not list a damaged actor that already rests;
 and the repetition of a labelled checkpoint is answered with the generation of its first attempt, even if a recovery has damaged that since. `fsck` names each such generation.
+
+A run of twenty with seed 29206, from before those two changes, was stopped for lack of time. It had no wrong answer up to its last line: "round 18: restored 246 kept generations and 42 new ones; fsck named 87".
+Four checkpoints failed, each of an actor that the recovery had named. The nineteenth round took about three minutes, where others took under one; why was not looked into.
