@@ -52,8 +52,10 @@ Eight more with that fix, each with lost data files and longer suspensions, had 
 
 **Someone who did not write that fix** found it right, and two more of its kind. A `suspend` of such an actor succeeded, which says that it is saved. It now makes the same check; the actor stays suspended.
 A `rollback` read only its target's index, and so went ahead, which stops a sound actor, for a generation that lacked a pack of pages. After a recovery it now looks for the packs first. It does not look for host files, which a worker may have and store again.
-The test above, and `TestNoActorIsStoppedForARollbackToWhatARecoveryHasLost`, cover them. Both calls were seen to succeed without the change.
-By reading, and left as they are: a `fork` of a named generation or of a template is not checked, and may start and meet the loss later; a halt does not list a damaged actor that already rests;
+The test above, and `TestNoRollbackOrForkStartsFromWhatARecoveryHasLost`, cover them. Both calls were seen to succeed without the change.
+A `fork` of a named generation or of a template succeeded too, and now makes the rollback's check; the same test failed without that. It costs each fork of an actor that has been through a recovery a look for its packs.
+`TestANewWriterDoesNotBuildOnWhatARecoveryHasLost` made such a fork to set itself up, and now forks before it loses the pack, which leaves the same objects.
+By reading, and left as they are: a halt does not list a damaged actor that already rests;
 and the repetition of a labelled checkpoint is answered with the generation of its first attempt, even if a recovery has damaged that since. `fsck` names each such generation.
 
 A run of twenty with seed 29206, from before those two changes, was stopped for lack of time. It had no wrong answer up to its last line: "round 18: restored 246 kept generations and 42 new ones; fsck named 87".

@@ -62,6 +62,17 @@ func (r *Repo) SurveyNewest(ctx context.Context, id string) (Report, error) {
 	return c.actor(ctx, id)
 }
 
+// checkSurvival returns [blob.ErrNotFound] if a recovery of the store has lost a pack of one of h's generations.
+func (r *Repo) checkSurvival(ctx context.Context, h Head, k Kept) error {
+	if h.Recovery == "" {
+		return nil
+	}
+	if _, _, err := r.newChecker(false).content(ctx, k.Manifest); err != nil {
+		return fmt.Errorf("look for that generation after a recovery of the store: %w", err)
+	}
+	return nil
+}
+
 // A checker remembers what it has found of one actor, whose generations share most of it.
 type checker struct {
 	*Repo

@@ -41,6 +41,9 @@ func (r *Repo) Fork(ctx context.Context, id string, generation uint64, newID str
 		return Head{}, fmt.Errorf("pin: %w", err)
 	}
 	m, err := r.manifest(ctx, source.Manifest)
+	if err == nil {
+		err = r.checkSurvival(ctx, parent, source)
+	}
 	if err != nil {
 		return Head{}, err
 	}

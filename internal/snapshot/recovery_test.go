@@ -214,10 +214,10 @@ func TestANewWriterDoesNotBuildOnWhatARecoveryHasLost(t *testing.T) {
 	a.write("m", 0, 3000, 1)
 	h := a.save(t)
 	all := keys(t, store, dataPrefix("a"))
-	must(t, store.Delete(bg, all[slices.IndexFunc(all, func(key string) bool { return key != h.Latest().Manifest.Key })]))
 	mark(t, repo, "a")
 	_, err := repo.Fork(bg, "a", 0, "child", spec.Actor{})
 	must(t, err)
+	must(t, store.Delete(bg, all[slices.IndexFunc(all, func(key string) bool { return key != h.Latest().Manifest.Key })]))
 	for id, from := range map[string]Owner{"a": h.Owner, "child": {}} {
 		h, err := repo.Takeover(bg, id, from, second)
 		must(t, err)
@@ -449,7 +449,7 @@ func TestNothingIsAcknowledgedOnAnImageThatARecoveryHasLost(t *testing.T) {
 	}
 }
 
-func TestNoActorIsStoppedForARollbackToWhatARecoveryHasLost(t *testing.T) {
+func TestNoRollbackOrForkStartsFromWhatARecoveryHasLost(t *testing.T) {
 	t.Parallel()
 	store, repo, a := newActor(t)
 	must(t, a.grow(20))
@@ -457,10 +457,15 @@ func TestNoActorIsStoppedForARollbackToWhatARecoveryHasLost(t *testing.T) {
 	must(t, err)
 	_, target, err := repo.PrepareRollback(bg, "a", h.Generation)
 	must(t, err)
+	_, err = repo.Fork(bg, "a", h.Generation, "sound", spec.Actor{})
+	must(t, err)
 	m, err := repo.manifest(bg, target.Manifest)
 	must(t, err)
 	must(t, store.Delete(bg, slices.Min(m.reads(target.Manifest)))) // The first pack has only pages.
 	if _, _, err := repo.PrepareRollback(bg, "a", h.Generation); !errors.Is(err, blob.ErrNotFound) {
 		t.Fatalf("without a pack: %v", err)
+	}
+	if _, err := repo.Fork(bg, "a", h.Generation, "child", spec.Actor{}); !errors.Is(err, blob.ErrNotFound) {
+		t.Fatalf("a fork without a pack: %v", err)
 	}
 }

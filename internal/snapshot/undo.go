@@ -3,7 +3,6 @@ package snapshot
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 )
@@ -81,10 +80,8 @@ func (r *Repo) PrepareRollback(ctx context.Context, id string, generation uint64
 		if _, err := r.Open(ctx, target.Manifest); err != nil { // The actor is not stopped for a target that is damaged.
 			return err
 		}
-		if h.Recovery != "" {
-			if _, _, err := r.newChecker(false).content(ctx, target.Manifest); err != nil {
-				return fmt.Errorf("look for generation %d after a recovery of the store: %w", target.Generation, err)
-			}
+		if err := r.checkSurvival(ctx, *h, target); err != nil {
+			return err
 		}
 		h.hold(target.Generation, false, time.Now())
 		h.aside = true
