@@ -50,6 +50,22 @@ func TestKnownAFenceFailsAWait(t *testing.T) {
 	a := enginetest.New(t)
 	out := a.StartC("tracee/testdata/fragile.c", "timed")
 	out.Expect("intact\n")
+	freezeAndThaw(t, a)
+	out.Send("\n")
+	out.ExpectCount("intact\n", 2)
+}
+
+func TestKnownAFenceShortensATransfer(t *testing.T) {
+	a := enginetest.New(t)
+	out := a.StartC("testdata/known.c", "fence")
+	out.Expect("<<fence>>")
+	freezeAndThaw(t, a)
+	out.Send("\n")
+	out.Succeed()
+}
+
+func freezeAndThaw(t *testing.T, a *enginetest.Actor) {
+	t.Helper()
 	freeze := a.Sandbox.Cgroup().UnifiedPath() + "/cgroup.freeze"
 	must(t, os.WriteFile(freeze, []byte("1"), 0))
 	for frozen := false; !frozen; time.Sleep(time.Millisecond) {
@@ -59,6 +75,4 @@ func TestKnownAFenceFailsAWait(t *testing.T) {
 	}
 	time.Sleep(100 * time.Millisecond)
 	must(t, os.WriteFile(freeze, []byte("0"), 0))
-	out.Send("\n")
-	out.ExpectCount("intact\n", 2)
 }

@@ -1,4 +1,4 @@
-// Each story is a known issue: an ordinary state that is refused, a transfer that a cut shortens, or a limit or timeout that is forgotten.
+// Each story is a known issue: an ordinary state that is refused, a transfer that a cut or a fence shortens, or a limit or timeout that is forgotten.
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/ptrace.h>
@@ -25,15 +25,15 @@ static void allow_only_whole_writes(void) {
 	CHECK(!prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) && !prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){sizeof code / sizeof *code, code}));
 }
 
-static void transfer(void) {
+static void transfer(int filtered) {
 	int ends[2], status;
 	CHECK(pipe(ends) == 0);
 	if (!fork()) {
-		allow_only_whole_writes();
+		if (filtered) allow_only_whole_writes();
 		_exit(sizeof bytes != write(ends[1], bytes, sizeof bytes));
 	}
 	CHECK(close(ends[1]) == 0 && read(ends[0], bytes, 1) == 1);
-	checkpoint();
+	filtered ? checkpoint() : ask("fence");
 	while (read(ends[0], bytes, sizeof bytes) > 0) {}
 	CHECK(wait(&status) > 0 && status == 0);
 }
@@ -75,7 +75,8 @@ static void receive(void) {
 
 int main(int argc, char **argv) {
 	static atomic_int unshared;
-	if (!strcmp(argv[1], "filter")) return transfer(), 0;
+	if (!strcmp(argv[1], "filter")) return transfer(1), 0;
+	if (!strcmp(argv[1], "fence")) return transfer(0), 0;
 	if (!strcmp(argv[1], "receive")) return receive(), 0;
 	if (!strcmp(argv[1], "limit")) return limit(), 0;
 	if (!strcmp(argv[1], "stranger")) { // As under strace -f sudo.
