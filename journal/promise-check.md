@@ -301,3 +301,40 @@ That run wiped all controllers twice, and the manual says that this loses reques
 | I1, U1 to U3, U5, U6 | Held | Record |
 | U4 | Held | `earlier.sh` |
 | D16, S8, S12, X7, T4, T7, T8 | Not checked in this round | Their tests are named in the first |
+
+## The final round, at 6c0d462
+
+Someone who wrote none of the product read every run. All are of the Go checker. No rule was changed, and no run was repeated.
+
+### Nine clusters at once
+
+This was too many for 32 cores: the load average was about 750, and the eight random runs, meant for 125 faults each, were stopped after 14 minutes.
+Their partial records were judged, and **all nine failed**. None lost an acknowledged write, or had a second committer, wrong bytes, a false success or a stuck actor.
+The stop came before the checks at the end of a run, so logs, labels and `fsck` were not judged, nor the recovery from each last episode.
+
+| Seed | Faults | Acknowledged checkpoints | Failovers | Pause, p99 | Longest silence | Connections that timed out | Sleeper's requests that timed out | Other violations |
+|---|---|---|---|---|---|---|---|---|
+| 11500 | 27 | 4,015 | 38 | **331 ms** | 53 s | 28 | 3 | |
+| 11501 | 23 | 3,936 | 27 | **310 ms** | 19 s | 19 | 5 | |
+| 11502 | 26 | 3,079 | 24 | **594 ms** | 160 s | 17 | 4 | |
+| 11503 | 15 | 4,108 | 41 | **392 ms** | 28 s | 29 | 4 | One short transfer; one silence |
+| 11504 `--direct` | 24 | 3,782 | 30 | **383 ms** | 20 s | 24 | 2 | |
+| 11505 `--direct` | 18 | 3,751 | 15 | **335 ms** | 32 s | 30 | 3 | |
+| 11506 `--direct` | 21 | 3,833 | 10 | **407 ms** | 22 s | 29 | 7 | Two short transfers |
+| 11507 `--direct` | 25 | 3,596 | 17 | **499 ms** | 28 s | 19 | 3 | |
+| 11510, the stories of stores' disks; the last had only begun | 16 | 3,663 | 13 | **344 ms** | 22 s | 16 | 4 | |
+
+That is 195 faults and 259 violations, of five kinds. A sandbox took 3.9 s to start at the median and up to 12 s, where 0.3 s is usual.
+
+| Violations | What happened | Verdict |
+|---|---|---|
+| 9 of pauses | The median was 51 to 57 ms, and the longest 1.5 s. | **B6 is broken** on a saturated host, as the README says |
+| 211 of connections | In each the client gave up after 10 s of silence during a move of the actor. None was reset, had a wrong byte, or ended as if complete. Around the outbound ones the actor's datagrams ceased too, for 10 to 27 s, so it did stand still. A local move rebuilds the actor twice in its blackout. | **C6 is broken** on a saturated host, as in check-3 |
+| 35 of the sleeper | In each the client gave up, at its limit of 10 s, while the gateway held the request; the gateway would wait for 2 minutes. A restore was under way each time, and its sandbox took 3 to 10 s. Four requests reached the program, once each. Thirty never did. The run ended before the last could be told. In those 34 the next answer came 9 to 36 s after the request, with every write that had been answered. | The rule failed. Waking was slow, and nothing that had been answered was lost. No time is promised for it |
+| 1 silence in an outage of controllers | Seed 11503. A drain moved the `durable` actor while one controller had a planned restart. It stood still for 18 s, of which 7.6 s were one sandbox's start. Its next epoch sent a datagram 0.6 s before the run was stopped, too late for a reply. | The blackout of a move again. The other actors answered, so the controller's absence was not the cause |
+| 3 short transfers | The `holding` actor, in its first epoch, saw a transfer end early. | **P3 is broken**: check-14 |
+
+The silence of 160 s in seed 11502 broke no rule. Killing and starting every node for `power-cut` took 152 s, and all actors answered within 12 s of the last start.
+
+No rule caught this: seven times a worker logged "connections would not survive a restart of this worker", because the process that holds its sockets took over 2 s to answer.
+It tries again at the next connection. No connection was seen to break from it.
