@@ -60,3 +60,9 @@ and the repetition of a labelled checkpoint is answered with the generation of i
 
 A run of twenty with seed 29206, from before those two changes, was stopped for lack of time. It had no wrong answer up to its last line: "round 18: restored 246 kept generations and 42 new ones; fsck named 87".
 Four checkpoints failed, each of an actor that the recovery had named. The nineteenth round took about three minutes, where others took under one; why was not looked into.
+
+**A review of the checks of `suspend`, `rollback` and `fork`, by someone who wrote none.** By reading, none calls a sound generation damaged. They look for the packs that the manifest lists, which are those that collection keeps and `fsck` wants.
+A fork pins before it looks, and a suspension reads the head again before it complains. A rollback looks before it holds its target, but can only miss one that was retired meanwhile.
+If the store does not answer the look, the call fails with the store's error, also a `suspend` that has taken effect. A refused fork leaves its pin, which a sweep drops after an hour.
+The reordered `TestANewWriterDoesNotBuildOnWhatARecoveryHasLost` is as strict: both writers still start on a marked head without the pack, and it fails if no pack is ever found missing.
+In either order it passes if a fork's head is first written without the mark, since `settleFork` then adds it. The test of the fork was seen to fail without that check.
