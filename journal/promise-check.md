@@ -6,7 +6,7 @@ Fixes landed all through the first round, so each of its runs has its own commit
 
 No run of either lost an acknowledged generation, or had a torn cut, a second committer, wrong bytes, a false success or a stuck actor.
 Four new, smaller faults were found: check-1, check-4, check-5 and check-7 below. Fixes of the first two have landed since.
-The sections up to "Verdicts" are of the first round. [The third round](#the-third-round) has the newest verdicts.
+The sections up to "Verdicts" are of the first round. [The final round](#the-final-round-at-6c0d462) has the newest verdicts, and the faults found since are in their rounds.
 
 ## Runs
 
@@ -332,9 +332,67 @@ That is 195 faults and 259 violations, of five kinds. A sandbox took 3.9 s to st
 | 211 of connections | In each the client gave up after 10 s of silence during a move of the actor. None was reset, had a wrong byte, or ended as if complete. Around the outbound ones the actor's datagrams ceased too, for 10 to 27 s, so it did stand still. A local move rebuilds the actor twice in its blackout. | **C6 is broken** on a saturated host, as in check-3 |
 | 35 of the sleeper | In each the client gave up, at its limit of 10 s, while the gateway held the request; the gateway would wait for 2 minutes. A restore was under way each time, and its sandbox took 3 to 10 s. Four requests reached the program, once each. Thirty never did. The run ended before the last could be told. In those 34 the next answer came 9 to 36 s after the request, with every write that had been answered. | The rule failed. Waking was slow, and nothing that had been answered was lost. No time is promised for it |
 | 1 silence in an outage of controllers | Seed 11503. A drain moved the `durable` actor while one controller had a planned restart. It stood still for 18 s, of which 7.6 s were one sandbox's start. Its next epoch sent a datagram 0.6 s before the run was stopped, too late for a reply. | The blackout of a move again. The other actors answered, so the controller's absence was not the cause |
-| 3 short transfers | The `holding` actor, in its first epoch, saw a transfer end early. | **P3 is broken**: check-14 |
+| 3 short transfers | The `holding` actor saw writes end early, and lost no byte. Two came with a fence, after a planned restart that outlasted the lease. One had no fault near, and its cause was not found. | **P3 is broken** by the last: [check-14](bug-check-14-short-transfer.md) |
 
 The silence of 160 s in seed 11502 broke no rule. Killing and starting every node for `power-cut` took 152 s, and all actors answered within 12 s of the last start.
 
 No rule caught this: seven times a worker logged "connections would not survive a restart of this worker", because the process that holds its sockets took over 2 s to answer.
 It tries again at the next connection. No connection was seen to break from it.
+
+### Four clusters at once
+
+These ran to their ends on new seeds, in 16 to 17 minutes. The load average was about 150 to 200, after a first minute above that.
+
+| Seed | Faults | Acknowledged checkpoints | Failovers | Pause, p99 | Longest silence | Result |
+|---|---|---|---|---|---|---|
+| 11600 | 253 | 8,497 | 351 | 80 ms | 19 s | Passed. It had no greedy neighbour |
+| 11601 | 251 | 8,752 | 316 | 85 ms | 20 s | Passed |
+| 11602 `--direct` | 251 | 9,296 | 244 | 83 ms | 15 s | Passed |
+| 11603 `--direct` | 257 | 9,203 | 323 | 78 ms | 9.4 s | Failed once: [check-15](bug-check-15-second-loss-in-one-inspect.md), a false alarm |
+
+That is 1,012 faults, 35,748 acknowledged checkpoints and 1,234 failovers. No run lost an acknowledged write, or had a torn cut, a second committer, wrong bytes, a false success or a stuck actor.
+
+Of 838 errands, 18 had a step that failed openly, each during a fault or a `down`. Three were a `run` that was refused because its own name existed.
+Each time all three controllers were wiped or set back during the call, which loses request ids. That bears out the reading of seed 11010's fork.
+
+### Verdicts of the final round
+
+"Record" means the four whole runs, and that the nine partial ones broke nothing but what is named. "Third round" means that nothing tested it on this commit.
+The Python checker, the upgrades, `earlier.sh`, `directed.sh`, `plant` and `every-neighbour` were not run again.
+
+| Promises | Verdict | By |
+|---|---|---|
+| B1 to B5, B8, B9 | Held | Record. For B8, see the next row |
+| B10 | Held, but still **broken**, with B8, on one kernel for an actor with a POSIX lock | Record; check-9, which the load avoids |
+| B6 | **Broken** on a saturated host | The nine: 310 to 594 ms at p99. The four: 78 to 85 ms |
+| B7 | Held | Record, for failed stores and an overloaded host. A small `bandwidth`: third round |
+| D1 to D6, D8 to D10, D12, D13 | Held | Record |
+| D7, G5 | Held | Record. The rule failed once, in seed 11503, for a slow move |
+| D11 | Held | Record, beside the neighbours that the seeds drew. All 17: third round |
+| D15 | Held, but **broken** on a saturated host | Record. In seeds 11503 and 11506 a planned restart outlasted the lease and froze the actors, and seven times a worker could not have its sockets held |
+| D14, C7, F6, L3, P5 | Held in the third round | `directed.sh`, on 2de9974 |
+| S1 to S7, S9 | Held | Record. S2 without a loss of power |
+| S10 | Held | Record, for one full disk; `store-stays-full` in the partial seed 11510. No run finished `stores-fill-up` or `store-disk-hangs` |
+| S11 | Held for numbers | One recovery, in the partial seed 11510 |
+| G1 to G4, G7 | Held | Record. On the saturated host, clients gave up on held requests |
+| G6 | Held for forged headers | The errand |
+| C1 to C5, C8 to C10 | Held | Record. No run had a recovery without an egress node (check-5), and no rule times check-7, which the README lists |
+| C6 | **Broken** on a saturated host | The nine: 211 connections. None in the four |
+| A1 to A5, A7 to A9, A11, A13 to A15 | Held | Record. A1 within its limit, above. A `down` that fails: third round |
+| A6 | Held | Record. The rule failed once, wrongly: check-15 |
+| A10, A12, A16, A18, L2 | Held in the third round | The Python checker, last on ccd2ad3; `directed.sh` |
+| A17 | Held for downloads | The errand |
+| X1 to X6, L1 | Held | Record |
+| R1, R2, R4 | Held | Record |
+| R3 | Held in the four. Its rule **failed** in the nine | 35 requests were not answered within 10 s. No answered write was lost |
+| F1 to F5, F7 | Held | Record. F4 for its numbers |
+| T1 to T3, T5, T6 | Held | Record |
+| P1 | Held for what `held.h` has | Record |
+| P2, P4 | Held | Record |
+| P3 | **Broken** once on a saturated host | check-14. It held in the four |
+| I1, U1 to U3, U6 | Held | Record |
+| U4 | Held in the third round | `earlier.sh`, on 602a0be, 8ed5839 and 94e11f3 |
+| U5 | Held in the third round | Seeds 11005 and 11006, on e486750 and 01d0890 |
+| D16, S8, S12, X7, T4, T7, T8 | Not checked by any record | Their tests are named in the first round |
+
+One change of the product followed 6c0d462: a fork is refused if a recovery of the store has damaged its generation. No run here has it.
