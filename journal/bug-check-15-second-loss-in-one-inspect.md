@@ -14,4 +14,4 @@
 `lossesShow` takes the first `inspect` that begins after the new epoch's first answer, and wants the earlier loss if it still has that epoch. But an epoch stays until its successor starts, and `last_loss` is only the last.
 
 **Not fixed.** The rule was left as it is for the final runs, so the record still fails. It should pass over an answer that tells of the loss of the new epoch itself, if a fault explains that.
-It came once in 1,234 failovers. `go test ./test/check` has the same rule.
+It came once in 1,234 failovers. It needs a second loss before the first `inspect` after a failover has answered. `go test ./test/check` has the same rule, but tells one story at a time and lets the cluster mend between them.

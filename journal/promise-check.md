@@ -289,7 +289,7 @@ That run wiped all controllers twice, and the manual says that this loses reques
 | G1 to G5, G7 | Held | Record |
 | G6 | Held for a page's sandbox | The errand |
 | C6 | Still **broken** on a saturated host | Seed 11016 |
-| C1 to C5, C8 to C10 | Held | Record. No run had a recovery without an egress node (check-5), and no rule times check-7 |
+| C1 to C5, C8 to C10 | Held | Record. No run tried the fix of check-5, and no rule times check-7 |
 | A1 | **Broken** before eeafc2f | check-12. Two runs since have passed |
 | A2 to A16, A18 | Held | Record; `directed.sh` for A10, A13 and A15. A18 for Python |
 | A17 | Held for downloads | The errand |
@@ -355,6 +355,9 @@ That is 1,012 faults, 35,748 acknowledged checkpoints and 1,234 failovers. No ru
 Of 838 errands, 18 had a step that failed openly, each during a fault or a `down`. Three were a `run` that was refused because its own name existed.
 Each time all three controllers were wiped or set back during the call, which loses request ids. That bears out the reading of seed 11010's fork.
 
+One of the 18 shows a wait that no rule times and no promise bounds. In seed 11603 a client reset its connection at about the moment that the actor's worker was restarted.
+The actor had not seen the end a minute later, when its worker was killed. By reading, a worker that takes up an inbound connection waits 2 minutes for its gateway, which here had already dropped it. This was not brought about again.
+
 ### Verdicts of the final round
 
 "Record" means the four whole runs, and that the nine partial ones broke nothing but what is named. "Third round" means that nothing tested it on this commit.
@@ -376,7 +379,7 @@ The Python checker, the upgrades, `earlier.sh`, `directed.sh`, `plant` and `ever
 | S11 | Held for numbers | One recovery, in the partial seed 11510 |
 | G1 to G4, G7 | Held | Record. On the saturated host, clients gave up on held requests |
 | G6 | Held for forged headers | The errand |
-| C1 to C5, C8 to C10 | Held | Record. No run had a recovery without an egress node (check-5), and no rule times check-7, which the README lists |
+| C1 to C5, C8 to C10 | Held | Record. No run tried the fix of check-5, and no rule times check-7, which the README lists |
 | C6 | **Broken** on a saturated host | The nine: 211 connections. None in the four |
 | A1 to A5, A7 to A9, A11, A13 to A15 | Held | Record. A1 within its limit, above. A `down` that fails: third round |
 | A6 | Held | Record. The rule failed once, wrongly: check-15 |
