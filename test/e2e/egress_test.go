@@ -87,6 +87,12 @@ func TestAnEgressNodeFails(t *testing.T) {
 		if err := <-drained; err == nil || !strings.Contains(err.Error(), "its egress node") {
 			t.Errorf("the drain returned %v, want an error that names the connection", err)
 		}
+		// The worker tells of that loss for a minute, and it is no news to the next drain.
+		c.Run("node", "uncordon", "worker-1")
+		c.Run("move", "a", "--to", "worker-1")
+		if err := <-startDrain(c, "worker-1"); err != nil {
+			t.Errorf("a later drain returned %v", err)
+		}
 	})
 }
 

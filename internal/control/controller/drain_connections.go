@@ -78,7 +78,7 @@ func (d *drain) beginConnectionsLocked(now time.Duration) {
 	for _, name := range d.nodes {
 		node, _ := d.term.sched.Node(now, name)
 		for _, f := range node.Forwarded {
-			d.connections.earlier[f.Serial] = f.Lost != "" && d.partLocked(name).earlier == nil
+			d.connections.earlier[f.Serial] = f.Lost != "" && !d.repeated[name]
 		}
 	}
 }
