@@ -4,10 +4,13 @@
 
 **Cause.** A worker tells of a lost connection for a minute. A first attempt at a drain passes over those that it finds at its start, and a repetition cannot. But the attempt asked whether it was a repetition after it had stored its own mark, so it always was one.
 
-**Fix.** It asks before it stores anything.
+**What failed.** Asking before it stores anything was not enough. Someone who did not write that found that a loss between the call's start and the look at the worker, which an outage can make long, was then passed over: a false success.
+They also found that a repetition was not known as one at a worker without actors.
+
+**Fix.** The leader notes when it first hears of each loss. A drain passes over only those from before its call began, and a repetition over none. Nobody else has read this second form.
 
 **Cost.** None.
 
-**Test.** `TestAnEgressNodeFails/a_drain_says_so` now drains the worker a second time. That failed without the fix.
+**Test.** `TestAnEgressNodeFails/a_drain_says_so` now drains the worker a second time. That failed without the fix. `TestALossKeepsTheTimeOfItsFirstReport` covers the time.
 
 **Left.** By reading, a repeated drain still names the losses of the minute before it, and any drain those that a departing actor had in that minute on the worker where it lands. The drain then fails although it lost nothing.

@@ -40,8 +40,6 @@ type drain struct {
 	lost map[string]map[string]uint64
 	// blind says that it began while some actors had no record, as their heads could not be read.
 	blind bool
-	// repeated has the workers at which an earlier attempt of the call has begun.
-	repeated map[string]bool
 	// remaining holds the names of the actors that have not left, and why.
 	remaining   map[string]string
 	connections drainedConnections
@@ -62,7 +60,6 @@ func (svc drainService) Drain(ctx context.Context, req *connect.Request[v1.Drain
 	}
 	d := &drain{attempt: try, nodes: slices.Compact(slices.Sorted(slices.Values(req.Msg.Nodes))), stream: stream, residents: map[string]map[string]uint64{}}
 	deadline := startOf(ctx).latest.Add(timeout)
-	d.term.do(d.noteRepeatedLocked)
 	err = d.findLost(ctx, deadline)
 	if err == nil {
 		err = svc.cordon(ctx, try, d.nodes, req.Msg.Next, true, d.enlistLocked)
@@ -71,7 +68,7 @@ func (svc drainService) Drain(ctx context.Context, req *connect.Request[v1.Drain
 	if err != nil {
 		return err
 	}
-	d.term.do(d.beginConnectionsLocked)
+	d.term.do(func(now time.Duration) { d.beginConnectionsLocked(now, startOf(ctx).earliest) })
 	empty, err := d.await(ctx, deadline)
 	d.connections.due = true
 	if err == nil && !empty && req.Msg.Force {
@@ -84,14 +81,6 @@ func (svc drainService) Drain(ctx context.Context, req *connect.Request[v1.Drain
 		return err
 	}
 	return d.conclude(ctx, empty)
-}
-
-// noteRepeatedLocked must come before this attempt makes marks of its own.
-func (d *drain) noteRepeatedLocked(time.Duration) {
-	d.repeated = map[string]bool{}
-	for _, node := range d.nodes {
-		d.repeated[node] = d.partLocked(node).earlier != nil
-	}
 }
 
 // enlistLocked notes the actors that are on the workers now, and returns them.

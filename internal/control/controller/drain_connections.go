@@ -72,13 +72,14 @@ func (d *drain) surveyLeftLocked(now time.Duration) {
 	}
 }
 
-// beginConnectionsLocked notes the losses that are no news to this drain.
-func (d *drain) beginConnectionsLocked(now time.Duration) {
+// beginConnectionsLocked notes the losses that are no news to this drain: the leader had heard of them when the call began.
+// A repetition may not say when that was, so it passes over none.
+func (d *drain) beginConnectionsLocked(now time.Duration, began time.Time) {
 	d.connections = drainedConnections{earlier: map[uint64]bool{}, ended: map[uint64]string{}, forwarders: map[string]bool{}}
 	for _, name := range d.nodes {
 		node, _ := d.term.sched.Node(now, name)
 		for _, f := range node.Forwarded {
-			d.connections.earlier[f.Serial] = f.Lost != "" && !d.repeated[name]
+			d.connections.earlier[f.Serial] = f.Lost != "" && d.earlier == nil && now-f.Heard > time.Since(began)
 		}
 	}
 }

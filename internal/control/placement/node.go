@@ -287,7 +287,7 @@ func (s *Scheduler) report(t *tenure, r *Report) {
 	}
 	t.version, t.node.memory, t.node.cpu, t.node.hot = r.Version, 0, 0, 0
 	if t == t.node.current {
-		t.node.forwarded, t.node.forwardedAt = r.Forwarded, s.now
+		t.node.noteForwarded(s.now, r.Forwarded)
 	}
 	closed := t.closed()
 	if t.cordon, t.arriving = r.Cordon, r.Arriving; closed && !t.closed() {
