@@ -398,4 +398,13 @@ The Python checker, the upgrades, `earlier.sh`, `directed.sh`, `plant` and `ever
 | U5 | Held in the third round | Seeds 11005 and 11006, on e486750 and 01d0890 |
 | D16, S8, S12, X7, T4, T7, T8 | Not checked by any record | Their tests are named in the first round |
 
-One change of the product followed 6c0d462: a fork is refused if a recovery of the store has damaged its generation. No run here has it.
+Two changes of the product followed 6c0d462: a fork is refused if a recovery of the store has damaged its generation, and check-16. Their author ran these:
+
+| Run | Commit | Faults | Result |
+|---|---|---|---|
+| `upgrade`, seed 11612 | 0dbd452 | 9 | **Stopped by [check-16](bug-check-16-drain-reports-an-old-loss.md)** |
+| The same, with the first form of its fix | 650a8e9 | 13 | Passed |
+| `upgrade-reversed`, seed 11613 | 0dbd452 | 13 | Passed |
+| `errands,every-neighbour,gateway-hasty-stop,egress-hasty-stop`, seed 11611 | 0dbd452 | 22 | Passed |
+| `earlier.sh` from all three releases, and `directed.sh` | 0dbd452 | | Passed |
+| Five stories of drains and forwarders, seed 11620 | 22979c8 | 30 | Passed |
