@@ -25,3 +25,10 @@ The cross-check, which only tests run, cancels that rule so that it can compare 
 **Fix.** The cut is repeated if a sleeper's call has really returned and its timeout or a packet explains that. Any other difference still fails.
 
 **Review,** by someone who did not write it, by reading. The cause fits: `rouseAny` marks such a cut as spoilt, and only the cross-check clears that mark. A sleeper that is still in its call is compared as before, and so is one that returned with nothing to explain it. Two things are lost, in that rare cut alone. Its repeat is not cross-checked, as only every other try is. And a sleeper that a packet could wake is excused whatever its call returned; since then `EINTR` is not.
+
+## Still open: `test/clustertest` on a starved machine
+
+Seven of its tests failed together, within two minutes of one run of 650a8e9: `TestCallsWaitThroughAFailover`, `TestARestartWithoutTheStoreKeepsItsActorsRunning`, `TestAMoveOutlivesItsLeaderOnce`,
+`TestAShutdownDrainsAndARestartDoesNot`, `TestFailoversOutlastEtcdsQuota`, `TestLateRepetitionsChangeNothing` and `TestAGatewayFollowsAMoveThatNoControllerTellsOf`.
+A dozen other local clusters ran beside it, at a load of about 260, and the package took 128 s where it usually takes under 40.
+The messages are those of lapsed leases and a lost etcd leader. So the likely cause is that the process, which holds whole clusters with leases of 1.5 s, got too little processor time. That was not shown, and nothing has been changed.
