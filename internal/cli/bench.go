@@ -61,6 +61,9 @@ Below 1GiB of memory, rates and the worker's bandwidth shrink in proportion.
 	f.StringSliceVar(&b.languages, "workloads", []string{"c", "go", "java", "node", "python", "shell"}, "which agents to run")
 	f.StringSliceVar(&b.paces, "paces", []string{"typical", "hot"}, "idle, typical or hot, for agents that run alone")
 	f.IntVar(&b.actors, "actors", 0, "run this many agents together on one worker")
+	// This measures the full worker for which the targets are set, and changes nothing in the product. It is off because
+	// 75 agents need a large machine. Turn it on to repeat the manual's figures for that worker. See
+	// journal/reference-worker.md.
 	f.BoolVar(&b.reference, "reference", false, "run 75 agents of 200MiB together, and give the hot ones 1GiB")
 	f.StringVar(&b.Stet, "stet", "/proc/self/exe", "`path` of the binary to measure, which may be of another release")
 	f.IntVar(&b.workers, "workers", local.DefaultWorkers, "number of workers")
@@ -68,6 +71,9 @@ Below 1GiB of memory, rates and the worker's bandwidth shrink in proportion.
 	f.Var(&b.files, "files", "each agent's files")
 	f.IntVar(&b.Windows, "windows", 12, "checkpoint intervals to watch, with and without checkpoints")
 	f.IntVar(&b.Deaths, "deaths", 5, "host deaths")
+	// This measures a failover while the store and the controllers have lost a node too: typical agents lost 7.2 s at the
+	// median, against 6.5 and 7.2 without. It is off because the usual figure is for one host's death. Turn it on to
+	// measure a rack's. See journal/wave-of-rebuilds.md.
 	f.BoolVar(&b.Together, "together", false, "kill a store node and the leading controller with the worker")
 	f.IntVar(&b.Drains, "drains", 1, "drains, each followed by a cold restore, a warm resume and a fork")
 	f.DurationVar(&b.Settle, "settle", 0, "watch ages, uploads, processor time and acknowledgments for this long before the first death")

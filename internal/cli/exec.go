@@ -81,8 +81,15 @@ that is still there. 'stet command' lists, follows and ends commands.`,
 	}
 	f := cmd.Flags()
 	f.SetInterspersed(false)
+	// The next three choose how a command is attached, so their gains have no figures. See journal/command-output.md.
+	// Input is off so that a command in a script does not take the script's own. Turn it on to type or pipe to the
+	// command.
 	f.BoolVarP(&interactive, "interactive", "i", false, "pass on standard input")
+	// A terminal gives line editing and job control. It is off because it merges the two outputs and changes their bytes.
+	// Turn it on for a shell or an editor.
 	f.BoolVarP(&tty, "tty", "t", false, "give the command a terminal")
+	// A detached command outlives this call. It is off because the caller then gets no output or exit code. Turn it on for
+	// a server or a long job.
 	f.BoolVarP(&detach, "detach", "d", false, "run it in the background, and print its session")
 	f.StringVarP(&e.User, "user", "u", "", "run it as `USER[:GROUP]`")
 	f.StringArrayVarP(&e.Env, "env", "e", nil, "set `NAME=VALUE`, or pass on NAME from this environment")

@@ -105,7 +105,13 @@ func (a *app) run() *cobra.Command {
 	f.StringArrayVarP(&s.Env, "env", "e", nil, "set `NAME=VALUE`, or pass on NAME from this environment")
 	f.IntSliceVarP(&s.Ports, "port", "p", nil, "publish a `port` at a lasting URL")
 	f.DurationVar(&s.Interval, "interval", spec.DefaultInterval, "age that the last checkpoint may reach; 0 saves only on request; if not given, Stet keeps it younger where that is cheap")
+	// An actor that sleeps costs only its storage; what that saves a fleet was not measured. It is off because the actor's
+	// own timers do not wake it, and a request waits for it: a resume took 0.17 to 0.89 s (docs/performance.md). Turn it
+	// on for an actor that works only when it is asked. See journal/idle-actors.md.
 	f.DurationVar(&s.IdleAfter, "idle-after", 0, "suspend it once it has been idle for so long, and wake it on the next request")
+	// With durable replies, no failover undoes work that a client has seen. It is off because each reply waits for a
+	// checkpoint: 10 ms in place of 0.7 at the median for a small actor (docs/performance.md), and seconds for a hot one.
+	// Turn it on if callers must never see the actor forget. See journal/durable-replies.md.
 	f.BoolVar(&s.DurableReplies, "durable-replies", false, "hold each reply through the gateway until the state behind it is saved")
 	f.Var(&memory, "memory", "limit of memory")
 	f.Float64Var(&s.CPUs, "cpus", 0, "limit of processor time, in processors (default: a fair share of its worker's)")

@@ -53,6 +53,10 @@ The directory remembers the flags. On a running cluster, this ends every fault.`
 	f.StringSliceVar(&given.Deny, "deny", nil, "further `ranges` that actors may not reach")
 	f.StringSliceVar(&given.Resolvers, "resolvers", nil, "name `servers` for actors (default: the host's)")
 	f.StringVar(&given.Egress, "egress-netns", "", "`path` of a network namespace from which actors' connections leave (default: the host's)")
+	// Direct saves the egress node's hop, which cost 2.5 ms for each request and 8 ms for each connection between
+	// machines; on a local cluster the gain was not measured. It is off because a drain then waits for actors'
+	// connections, mostly until its timeout. Turn it on to rehearse a cluster that has no egress node. See
+	// journal/carrying-connections.md.
 	f.BoolVar(&given.Direct, "direct", false, "use no egress node: a worker then forwards the connections of actors that have left, and its drain waits for them")
 	f.Var(&given.Bandwidth, "bandwidth", "each worker's bytes a second for routine checkpoints")
 	f.Var(&given.StageMemory, "stage-memory", "each worker's memory for changed pages before they spill to disk")

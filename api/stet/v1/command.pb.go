@@ -137,6 +137,8 @@ type StartCommandRequest struct {
 	// If set, the command gets a terminal, which gives all its output as stdout and always takes input.
 	Terminal *TerminalSize `protobuf:"bytes,6,opt,name=terminal,proto3" json:"terminal,omitempty"`
 	// If false, the command reads /dev/null.
+	// It is off so that a command which reads does not wait for ever. Set it to write to the command; that gain has no
+	// figure. See journal/command-output.md.
 	Stdin bool `protobuf:"varint,7,opt,name=stdin,proto3" json:"stdin,omitempty"`
 	// USER or USER:GROUP, by name or number. By default the image's user, or root.
 	User string `protobuf:"bytes,8,opt,name=user,proto3" json:"user,omitempty"`
@@ -146,9 +148,13 @@ type StartCommandRequest struct {
 	// For RunCommand: as in AttachCommandRequest, if the call is a repetition.
 	Cursor string `protobuf:"bytes,10,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The answer, or for RunCommand the exit code, waits for a checkpoint, so that no failover undoes it.
+	// It is off because a short command then took 37 ms in place of 15. Set it, as the packages do, if the caller acts on
+	// the answer. See journal/sdks.md.
 	Durable bool `protobuf:"varint,11,opt,name=durable,proto3" json:"durable,omitempty"`
 	// Nobody but the caller will come back for it. Once it has had no reader for a minute, or
 	// sooner if its place is needed, it is removed as by hang_up. An id that RunCommand makes up implies it.
+	// That keeps abandoned commands from filling the actor's table, as 255 once did. It is off because the command must
+	// otherwise outlive its caller. Set it if nobody else knows the id. See journal/abandoned-commands.md.
 	Ephemeral     bool `protobuf:"varint,12,opt,name=ephemeral,proto3" json:"ephemeral,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -275,6 +281,8 @@ type CommandRequest struct {
 	// For RemoveCommand: a repetition spares a later command with the same ID.
 	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// For RemoveCommand: send SIGHUP in place of SIGKILL. What survives stays in the actor, with its streams closed.
+	// That lets the command clean up, a gain that has no figure. It is off because a command can ignore it. Set it to
+	// spare nohup jobs. See journal/abandoned-commands.md.
 	HangUp        bool `protobuf:"varint,4,opt,name=hang_up,json=hangUp,proto3" json:"hang_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -344,9 +352,11 @@ type AttachCommandRequest struct {
 	Id    string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// The last cursor received. Empty starts at the beginning of the output.
 	Cursor string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// The exit code waits for a checkpoint.
+	// The exit code waits for a checkpoint. StartCommandRequest says when to set it.
 	Durable bool `protobuf:"varint,4,opt,name=durable,proto3" json:"durable,omitempty"`
 	// The caller has started the command, which then waits for this reader whatever others do, as in RunCommand.
+	// So that reader misses nothing, a gain that has no figure. It is off because an onlooker must not hold a command up.
+	// Set it on attaching again to your own. See journal/bug-streams-8-exec-skips-output.md.
 	Owner         bool `protobuf:"varint,5,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -751,7 +761,7 @@ type WriteCommandRequest struct {
 	CloseStdin bool `protobuf:"varint,5,opt,name=close_stdin,json=closeStdin,proto3" json:"close_stdin,omitempty"`
 	// If set, the terminal's new size.
 	Resize *TerminalSize `protobuf:"bytes,6,opt,name=resize,proto3" json:"resize,omitempty"`
-	// The answer waits for a checkpoint.
+	// The answer waits for a checkpoint. StartCommandRequest says when to set it.
 	Durable bool `protobuf:"varint,7,opt,name=durable,proto3" json:"durable,omitempty"`
 	// Set it, so that the call is safe to repeat: the calls with one request_id give each byte once.
 	RequestId     string `protobuf:"bytes,8,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -896,7 +906,7 @@ type SignalCommandRequest struct {
 	Id    string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// 9, SIGKILL, by default.
 	Signal int32 `protobuf:"varint,3,opt,name=signal,proto3" json:"signal,omitempty"`
-	// The answer waits for a checkpoint.
+	// The answer waits for a checkpoint. StartCommandRequest says when to set it.
 	Durable bool `protobuf:"varint,4,opt,name=durable,proto3" json:"durable,omitempty"`
 	// Of the calls with one request_id, one sends the signal.
 	RequestId     string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`

@@ -34,6 +34,8 @@ type FileRequest struct {
 	// Equal calls with one request_id change the actor once.
 	RequestId string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The answer to a change waits for a checkpoint, so that no failover undoes it.
+	// It is off because a write of 1 KB then took 47 ms in place of 18. Set it, as the packages do, if the caller acts on
+	// the answer. See journal/sdks.md.
 	Durable bool `protobuf:"varint,5,opt,name=durable,proto3" json:"durable,omitempty"`
 	// For ListFiles: how many levels of directories to list. 1 by default.
 	Depth         uint32 `protobuf:"varint,6,opt,name=depth,proto3" json:"depth,omitempty"`

@@ -47,6 +47,9 @@ type Spec struct {
 	// If set, the actor is suspended once it has been idle for so long, and any request wakes it.
 	IdleAfter *durationpb.Duration `protobuf:"bytes,14,opt,name=idle_after,json=idleAfter,proto3" json:"idle_after,omitempty"`
 	// What the actor sends through the gateway is held until the state behind it is committed.
+	// So no failover undoes what a client has seen. It is off because each reply waits for a checkpoint: 10 ms in place of
+	// 0.7 for a small actor (docs/performance.md). Set it if callers must never see the actor forget. See
+	// journal/durable-replies.md.
 	DurableReplies bool `protobuf:"varint,15,opt,name=durable_replies,json=durableReplies,proto3" json:"durable_replies,omitempty"`
 	// The processors' worth of time that it may use. Unset gives it a fair share of its worker's.
 	Cpus float64 `protobuf:"fixed64,21,opt,name=cpus,proto3" json:"cpus,omitempty"`
@@ -1165,6 +1168,7 @@ type ExecStart struct {
 	// If set, the command gets a terminal.
 	Terminal *TerminalSize `protobuf:"bytes,6,opt,name=terminal,proto3" json:"terminal,omitempty"`
 	// If false, the command reads /dev/null.
+	// StartCommandRequest says when to set it.
 	Stdin bool `protobuf:"varint,7,opt,name=stdin,proto3" json:"stdin,omitempty"`
 	// As in StartCommandRequest.
 	User string `protobuf:"bytes,8,opt,name=user,proto3" json:"user,omitempty"`
@@ -1176,6 +1180,8 @@ type ExecStart struct {
 	Ephemeral bool `protobuf:"varint,11,opt,name=ephemeral,proto3" json:"ephemeral,omitempty"`
 	// If the actor has exited, is suspended or waits to be restored, run the command on a throwaway copy of its newest
 	// generation's files, with no network. That ends with the call.
+	// It reads the files without running the actor, a gain that has no figure. It is off because what the command writes
+	// is thrown away. Set it for a command that only reads. See journal/bug-guards-7-saved-files-fill-disk.md.
 	SavedFiles    bool `protobuf:"varint,12,opt,name=saved_files,json=savedFiles,proto3" json:"saved_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1643,6 +1649,7 @@ type LogsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Keep streaming until the actor exits or is removed.
+	// It is off so that the call ends. Set it to watch; that gain has no figure and no journal entry.
 	Follow bool `protobuf:"varint,2,opt,name=follow,proto3" json:"follow,omitempty"`
 	// Continue after the record with this cursor.
 	After         *Cursor `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
@@ -2329,6 +2336,8 @@ type UpdateRequest struct {
 	// If set, the time that it has left from now. Zero lets it live on.
 	Lifetime *durationpb.Duration `protobuf:"bytes,3,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
 	// If set, whether every tenant may fork it. A token may not set it.
+	// An actor starts unshared, because each copy has all that it holds. Share a template without secrets, so that tenants
+	// need not prepare their own; that gain was not measured. See journal/bug-guards-9-template-generation.md.
 	Shared        *bool  `protobuf:"varint,4,opt,name=shared,proto3,oneof" json:"shared,omitempty"`
 	RequestId     string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3040,6 +3049,8 @@ type DrainRequest struct {
 	// 15 minutes by default. Connections that are still forwarded then are reset, and if actors remain the call fails.
 	Timeout *durationpb.Duration `protobuf:"bytes,4,opt,name=timeout,proto3" json:"timeout,omitempty"`
 	// At the timeout, end the actors that remain, which then go on elsewhere from their last generations.
+	// That frees the worker in time; the gain was not measured. It is off because those actors can lose work. Set it if
+	// the machine will go then anyway. See journal/bug-control-8-store-only-worker.md.
 	Force         bool `protobuf:"varint,5,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -56,13 +56,20 @@ type File struct {
 	TLSCert string `yaml:"tls-cert,omitempty" for:"gateway" help:"file with the certificate for serving HTTPS"`
 	TLSKey  string `yaml:"tls-key,omitempty" for:"gateway" help:"file with its key"`
 
-	Domain         string `yaml:"domain,omitempty" for:"gateway" help:"wildcard domain under which each published port gets a host name (default: localhost if url is on the loopback)"`
-	DomainUnlisted bool   `yaml:"domain-unlisted,omitempty" for:"gateway" help:"serve a domain that is not on this release's Public Suffix List"`
+	Domain string `yaml:"domain,omitempty" for:"gateway" help:"wildcard domain under which each published port gets a host name (default: localhost if url is on the loopback)"`
+	// DomainUnlisted lets a gateway give ports host names under any domain, a gain that has no figure. It is off because
+	// browsers keep one tenant's cookies from another's scripts only under a public suffix. Turn it on if the domain was
+	// listed after this release, or if the tenants trust each other. See journal/origins.md.
+	DomainUnlisted bool `yaml:"domain-unlisted,omitempty" for:"gateway" help:"serve a domain that is not on this release's Public Suffix List"`
 
 	StopTimeout time.Duration `yaml:"stop-timeout,omitempty" for:"egress gateway" help:"how long open connections get to finish when it is asked to stop (default 5m)"`
 
-	Allow       []string      `yaml:"allow,omitempty" for:"worker" help:"private ranges that actors may reach"`
-	Deny        []string      `yaml:"deny,omitempty" for:"worker" help:"further ranges that actors may not reach"`
+	Allow []string `yaml:"allow,omitempty" for:"worker" help:"private ranges that actors may reach"`
+	Deny  []string `yaml:"deny,omitempty" for:"worker" help:"further ranges that actors may not reach"`
+	// With Egress, a drain takes only as long as its moves, and does not wait up to its timeout for actors' connections.
+	// It is off because it needs nodes that the operator runs, whose death resets many hosts' connections. It also cost
+	// 2.5 ms for each request and 8 ms for each connection. Set it wherever workers are drained while actors hold
+	// connections. See journal/carrying-connections.md.
 	Egress      []string      `yaml:"egress,omitempty" for:"worker" help:"host:port of each egress node, through which actors connect to the outside (default: from the worker itself)"`
 	Resolvers   []string      `yaml:"resolvers,omitempty" for:"worker" help:"name servers for actors (default: the host's)"`
 	Hide        []string      `yaml:"hide,omitempty" for:"worker" help:"host paths that actors must not see, beyond the node's own"`

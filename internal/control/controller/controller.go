@@ -59,6 +59,8 @@ type Etcd struct {
 	// Cert, Key and CA are paths of PEM files.
 	Cert, Key, CA string
 	// Unsynced keeps the embedded one from waiting for its disk. It is for tests, in which no machine loses its power.
+	// Those then do not wait for a busy disk; the gain was not measured. It is off, and no setting reaches it, because a
+	// power cut could undo what etcd has acknowledged. It has no journal entry.
 	Unsynced bool
 }
 
