@@ -13,5 +13,8 @@
 
 `lossesShow` takes the first `inspect` that begins after the new epoch's first answer, and wants the earlier loss if it still has that epoch. But an epoch stays until its successor starts, and `last_loss` is only the last.
 
-**Not fixed.** The rule was left as it is for the final runs, so the record still fails. It should pass over an answer that tells of the loss of the new epoch itself, if a fault explains that.
-It came once in 1,234 failovers. It needs a second loss before the first `inspect` after a failover has answered. `go test ./test/check` has the same rule, but tells one story at a time and lets the cluster mend between them.
+It came once in 1,234 failovers, and was found by the promise check itself.
+
+**Fix.** The rule passes over an answer that tells of the end of the new epoch itself. That takes all of these: it names that epoch's worker and a generation which that epoch committed, a fault explains the end, and the epoch never answers again.
+
+**Test.** "it shows the next loss" in `TestVerdicts` fails without the fix. The four rows after it each drop one condition, and are still judged broken. The record of seed 11603 was not kept, so it was not judged again.

@@ -73,11 +73,19 @@ func (s *subject) lossesShow() {
 		between := history.Span{Start: old.last.Start, End: next.first.End}
 		asked := slices.ContainsFunc(s.handovers(old.Node, between), func(h history.Handover) bool { return h.Verb == rollback })
 		v, ok := firstAfter(s.Views, next.first.End)
-		if ok && v.Epoch == next.Epoch && !asked && s.forgets(next, old) {
+		if ok && v.Epoch == next.Epoch && !asked && s.forgets(next, old) && !s.tellsOfEnd(v, next) {
 			s.require(v.Loss != nil && v.Loss.Generation >= old.Generation && v.Loss.Generation <= next.Generation, Shown, v.End,
 				"epoch %d lost work on %s and went back to generation %d, and the last loss in inspect is %v", old.Epoch, old.Node, next.Generation, v.Loss)
 		}
 	}
+}
+
+// tellsOfEnd reports whether v has the loss of l itself, which replaces an earlier one. An epoch stays until its successor starts.
+func (s *subject) tellsOfEnd(v history.View, l life) bool {
+	if v.Loss == nil || v.Loss.Node != l.Node || l.last.Start > v.End || !s.mayEnd(l.Node, history.Span{Start: l.last.Start, End: v.End}) {
+		return false
+	}
+	return slices.ContainsFunc(s.commits, func(c history.Commit) bool { return c.Generation == v.Loss.Generation && c.Epoch == l.Epoch })
 }
 
 // undoes finds the generation and the instant in a call's report of a loss.
