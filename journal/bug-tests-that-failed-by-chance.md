@@ -1,6 +1,6 @@
-# Two tests that failed by chance
+# Tests that failed by chance
 
-Each failed once in a full run at a load of 150. In both the product was right and the test was wrong.
+The first two each failed once in a full run at a load of 150. In both the product was right and the test was wrong.
 
 ## `TestCallsLeaveAFailingEndpoint`
 
@@ -26,9 +26,20 @@ The cross-check, which only tests run, cancels that rule so that it can compare 
 
 **Review,** by someone who did not write it, by reading. The cause fits: `rouseAny` marks such a cut as spoilt, and only the cross-check clears that mark. A sleeper that is still in its call is compared as before, and so is one that returned with nothing to explain it. Two things are lost, in that rare cut alone. Its repeat is not cross-checked, as only every other try is. And a sleeper that a packet could wake is excused whatever its call returned; since then `EINTR` is not.
 
-## Still open: `test/clustertest` on a starved machine
+## `test/clustertest` on a starved machine
 
 Seven of its tests failed together, within two minutes of one run of 650a8e9: `TestCallsWaitThroughAFailover`, `TestARestartWithoutTheStoreKeepsItsActorsRunning`, `TestAMoveOutlivesItsLeaderOnce`,
 `TestAShutdownDrainsAndARestartDoesNot`, `TestFailoversOutlastEtcdsQuota`, `TestLateRepetitionsChangeNothing` and `TestAGatewayFollowsAMoveThatNoControllerTellsOf`.
 A dozen other local clusters ran beside it, at a load of about 260, and the package took 128 s where it usually takes under 40.
-The messages are those of lapsed leases and a lost etcd leader. So the likely cause is that the process, which holds whole clusters with leases of 1.5 s, got too little processor time. That was not shown, and nothing has been changed.
+The messages are those of lapsed leases and a lost etcd leader.
+
+**Cause.** One process holds all the roles of these clusters, with leases of 1.5 s. A real role [raises its priority](priority.md), and this process did not: it had a part of one ordinary session's share, beside clusters whose sessions each weigh 28.
+The seven were run once each way, on two processors:
+
+| Beside them | Priority | Result |
+|---|---|---|
+| Nothing | Ordinary | Pass in 23 s |
+| 24 spinning sessions | Ordinary | Four fail, and the rest have not ended after 200 s |
+| 24 spinning sessions | As a role's | Pass in 24 s |
+
+**Fix.** The process starts a session and raises itself as a role does. No limit, timing or workload changed. The whole package then passed beside the 24 spinners.

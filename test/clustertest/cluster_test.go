@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -24,6 +25,7 @@ import (
 	"github.com/stet-run/stet/internal/base/loopback"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/pki/pkitest"
+	"github.com/stet-run/stet/internal/base/priority"
 	"github.com/stet-run/stet/internal/control/controller"
 	"github.com/stet-run/stet/internal/control/gateway"
 	"github.com/stet-run/stet/internal/node/worker"
@@ -38,6 +40,10 @@ func TestMain(m *testing.M) {
 	if os.Getenv("STET_TEST_LOG") == "" {
 		slog.SetDefault(slog.New(slog.DiscardHandler))
 	}
+	// The roles in this process need the share of processors that each takes for itself on a node: leases last 1.5 s.
+	// That takes a session of its own, and root. Without either, the tests need a quiet machine.
+	_, _ = syscall.Setsid()
+	_ = priority.Raise()
 	os.Exit(m.Run())
 }
 
