@@ -33,5 +33,12 @@ An attempt that was held up until its own repetition and 1,024 more writes had a
 And after any change of worker, a second handle of 3e6ac60 gave `keep t delete` again. Each note now has the last 64 bytes of the input (`TestOtherInputForAPlaceThatIsTakenIsRefusedByTheNextWorker`). Refusing all that cannot be compared would break the repetitions that the manual of 3e6ac60 allows. Both tests failed before.
 
 Someone who did not write that read the order of the remembered writes through their listing and recall, and the tail through a killed write and a worker of 3e6ac60, and found nothing new. Its two limits stay, and now have tests.
-`TestKnownAnOvertakenAttemptIsDoubledAfterManyRepeatedWrites`: the late attempt has no offset, says that it is the first, and carries the age that it had when sent. It is the same as a new write in all but its id, which a finite memory must forget.
+The first is mended below: the late attempt has no offset, says that it is the first, and carries the age that it had when sent. It is the same as a new write in all but its id, which a finite memory must forget.
 `TestKnownTwoHandlesWithoutRequestIDsLoseBytes`: the same bytes at the same offset are exactly the repetition that 3e6ac60 promises to leave out. Other bytes are noticed only within the tail.
+
+**The overtaken attempt is now refused.** The bound was found by someone who did not write the fix, as above. A finite memory must forget ids, but it can err to one side only: a repeated write that leaves the list goes into a Bloom filter of 64 KiB, which is listed in the log with the others.
+An unknown id that the filter may have gets `aborted`, unless its offset shows it to be newer than all that is forgotten. The packages always give one.
+The fix's author also found that a caller who sends `Stet-Waited` without `Stet-Attempt` never had a write marked as repeated, so that 1,024 later ones were enough. All of its writes now count as repeated.
+The cost is a needless `aborted` for a write without an offset: one in 5 million after 10,000 forgotten repetitions at one command, one in 3,000 after 30,000, and one in 7 after 100,000.
+`TestAnOvertakenAttemptIsRefusedOnceItsRepetitionIsForgotten` failed before, and replaces the known test. In `TestARepetitionWithoutAnOffsetThatComesTooLateIsRefused` the first attempt now says that it is one, so that it is still forgotten.
+What is left is a caller that repeats an id under `Stet-Attempt: 1`, over 1,024 writes later. A program does so if it passes its own id to two calls of the Go client.

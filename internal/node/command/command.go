@@ -85,6 +85,9 @@ type note struct {
 	// Writing is the request that is giving input, and Writes are some of those that have.
 	Writing *written  `cbor:",omitempty"`
 	Writes  []written `cbor:",omitempty"`
+	// Forgotten is the part of the command's sieve that begins at ForgottenAt.
+	Forgotten   []byte `cbor:",omitempty"`
+	ForgottenAt int    `cbor:",omitempty"`
 	// Named says that the note's worker records requests. Unnamed is the Input when one that does not last had the command.
 	Named   bool
 	Unnamed uint64 `cbor:",omitempty"`
@@ -111,20 +114,21 @@ type Command struct {
 	// unborn says that it has never run, so that its request has not been served.
 	unborn atomic.Bool
 
-	mu       sync.Mutex // guards the rest, and orders appends to the log
-	now      note
-	fullNote int64 // where the last note with Info was
-	listed   int64 // where the writes were last listed
-	unnoted  bool  // Sent has moved since the last note
-	held     bool  // the actor's last cut here has been taken
-	readers  int
-	owners   int           // among the readers
-	unread   time.Time     // since when it has had no reader here
-	unowned  time.Time     // and no owner
-	moved    time.Time     // when a reader last came, or took Sent further; zero once it has left them behind
-	writes   []written     // oldest first
-	tail     []byte        // the end of the input that has been given by its place
-	changed  chan struct{} // closed and replaced at each change
+	mu        sync.Mutex // guards the rest, and orders appends to the log
+	now       note
+	fullNote  int64 // where the last note with Info was
+	listed    int64 // where the writes were last listed
+	unnoted   bool  // Sent has moved since the last note
+	held      bool  // the actor's last cut here has been taken
+	readers   int
+	owners    int           // among the readers
+	unread    time.Time     // since when it has had no reader here
+	unowned   time.Time     // and no owner
+	moved     time.Time     // when a reader last came, or took Sent further; zero once it has left them behind
+	writes    []written     // oldest first
+	forgotten sieve         // the repeated writes that have left those
+	tail      []byte        // the end of the input that has been given by its place
+	changed   chan struct{} // closed and replaced at each change
 }
 
 // Status returns the bytes of input that the command has taken, and its exit code once it has ended.
@@ -198,6 +202,11 @@ func (c *Command) noteLocked() {
 			c.appendNote(n)
 		}
 		n.Writes, c.listed = nil, end
+		for at := 0; at < len(c.forgotten); at += sievePart {
+			part := n
+			part.Forgotten, part.ForgottenAt = c.forgotten[at:][:sievePart], at
+			c.appendNote(part)
+		}
 	}
 	if end == 0 || end-c.fullNote >= noteEvery {
 		n.Info, c.fullNote = &c.Info, end
@@ -234,6 +243,8 @@ func (c *Command) recall(ctx context.Context) error {
 		if n.Info != nil {
 			c.Info, c.fullNote, n.Info = *n.Info, r.Offset, nil
 		}
+		c.forgotten.merge(n.ForgottenAt, n.Forgotten...)
+		n.Forgotten, n.ForgottenAt = nil, 0
 		for _, w := range n.Writes {
 			c.rememberLocked(w)
 		}

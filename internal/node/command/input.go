@@ -11,6 +11,7 @@ import (
 
 const (
 	// A command remembers the newest keptWrites requests that gave it input, and as many older ones that were repeated.
+	// Repeated ones before those are in a sieve.
 	// Since its log drops what is old, it lists them again after listEvery bytes, listedWrites to a note.
 	keptWrites, listEvery, listedWrites = 1024, 4 << 20, 96
 	// keptTail is how much of the input that was given by its place is kept, to tell a repetition from other input.
@@ -72,7 +73,10 @@ func (c *Command) rememberLocked(w written) {
 	if old := len(c.writes) - keptWrites - 1; old >= 0 && !c.writes[old].Repeated {
 		c.writes = slices.Delete(c.writes, old, old+1)
 	}
-	c.writes = c.writes[max(0, len(c.writes)-2*keptWrites):]
+	if len(c.writes) > 2*keptWrites {
+		c.forgotten.add(c.writes[0].Request)
+		c.writes = c.writes[1:]
+	}
 }
 
 // tookLocked records that the command has taken n more bytes, of the request in its note if there is one.
@@ -129,7 +133,8 @@ func last(p []byte, n int) []byte { return p[max(0, len(p)-n):] }
 func (c *Command) begin(in Input) (p []byte, _ error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	w := written{Request: hashRequest(in.Request), End: c.now.Input, Repeated: in.Repeated}
+	// A caller that times its attempts and does not number them may be repeating any.
+	w := written{Request: hashRequest(in.Request), End: c.now.Input, Repeated: in.Repeated || !in.Fresh && !in.Began.IsZero()}
 	switch taken := c.now.Input; {
 	case c.now.InputInDoubt && (!c.TTY || in.Repeated): // Other keys are never sent again.
 		return nil, ErrInputInDoubt
@@ -139,12 +144,15 @@ func (c *Command) begin(in Input) (p []byte, _ error) {
 		switch i := c.findLocked(w.Request); {
 		case i >= 0:
 			known := c.writes[i]
-			if w.Len, w.Repeated = min(known.Len, len(in.Data)), in.Repeated || known.Repeated; w.Repeated != known.Repeated {
+			if w.Len, w.Repeated = min(known.Len, len(in.Data)), w.Repeated || known.Repeated; w.Repeated != known.Repeated {
 				known.Repeated, c.now.Writing = true, &known
 				c.tookLocked(0)
 				c.now.Writing = nil
 			}
-		case in.Fresh || len(in.Data) == 0:
+		case len(in.Data) == 0:
+		case c.forgotten.mayHave(w.Request) && c.mayPrecedeLocked(in.At): // An attempt that was held up looks fresh and young.
+			return nil, ErrInputForgotten
+		case in.Fresh:
 		case c.mayHaveForgottenLocked(in):
 			return nil, ErrInputForgotten
 		case in.At != nil && *in.At < c.now.Unnamed: // A worker that ignores requests has put it at that place.
@@ -170,11 +178,12 @@ func (c *Command) mayHaveForgottenLocked(in Input) bool {
 	if in.At == nil && in.Repeated && c.now.Unnamed > 0 || in.At != nil && !in.Repeated && *in.At < c.now.Unnamed {
 		return true
 	}
-	if len(c.writes) < keptWrites {
-		return false
-	}
-	oldest := c.writes[len(c.writes)-keptWrites]
-	return (in.At == nil || *in.At < oldest.End) && !oldest.seen.Before(in.Began)
+	return c.mayPrecedeLocked(in.At) && !c.writes[len(c.writes)-keptWrites].seen.Before(in.Began)
+}
+
+// mayPrecedeLocked reports whether a write with that offset, or none, could be older than the newest keptWrites.
+func (c *Command) mayPrecedeLocked(at *uint64) bool {
+	return len(c.writes) >= keptWrites && (at == nil || *at < c.writes[len(c.writes)-keptWrites].End)
 }
 
 // overlaps reports whether p, which begins so far before the end of tail, equals it where both have bytes.

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -272,7 +273,7 @@ func TestARepetitionThatComesTooLateIsRefused(t *testing.T) {
 func TestARepetitionWithoutAnOffsetThatComesTooLateIsRefused(t *testing.T) {
 	dir, late := t.TempDir(), Input{Data: []byte("once"), Request: "late", Began: time.Now().Add(-time.Second)}
 	c, s := instance(t, dir, 1, false)
-	give(t, c, late)
+	give(t, c, Input{Data: late.Data, Request: late.Request, Fresh: true})
 	for i := range keptWrites {
 		give(t, c, Input{Data: []byte("-"), Request: fmt.Sprint(i), Fresh: true})
 	}
@@ -330,5 +331,39 @@ func TestOtherInputForAPlaceThatIsTakenIsRefusedByTheNextWorker(t *testing.T) {
 	_, _, err := c.Write(t.Context(), Input{Data: []byte("do not delete"), At: new(uint64(7 * notedTail))})
 	if !errors.Is(err, ErrInputDiffers) || s.input.Len() > 0 {
 		t.Errorf("the command got %q, and the caller %v", s.input.String(), err)
+	}
+}
+
+func TestAnOvertakenAttemptIsRefusedOnceItsRepetitionIsForgotten(t *testing.T) {
+	dir := t.TempDir()
+	c, s := instance(t, dir, 1, true)
+	give(t, c, Input{Data: []byte("ab"), Request: "numbered", Repeated: true})
+	give(t, c, Input{Data: []byte("cd"), Request: "only timed", Began: time.Now().Add(-time.Minute)})
+	for i := range 3 * keptWrites {
+		give(t, c, Input{Data: []byte("-"), Request: fmt.Sprint(i), Repeated: true, Began: time.Now()})
+	}
+	arrive := func(c *Command) {
+		t.Helper()
+		for _, in := range []Input{
+			{Request: "numbered", Fresh: true}, {Request: "numbered", Fresh: true, At: new(uint64(0))}, {Request: "only timed", Began: time.Now()},
+		} {
+			in.Data = []byte("!!")
+			if _, _, err := c.Write(t.Context(), in); !errors.Is(err, ErrInputForgotten) {
+				t.Errorf("the late attempt at %q gave %v", in.Request, err)
+			}
+		}
+	}
+	arrive(c)
+	for range 2 * journalLimit >> 16 {
+		s.say(write{data: strings.Repeat("x", 1<<16)})
+	}
+	c, after := instance(t, dir, 2, true)
+	arrive(c)
+	give(t, c, Input{Data: []byte("ef"), Request: "new", Fresh: true})
+	c.forgotten.merge(0, bytes.Repeat([]byte{0xff}, sieveSize)...) // As after millions.
+	taken, _ := c.Status()
+	give(t, c, Input{Data: []byte("gh"), Request: "new, as its offset shows", At: &taken})
+	if got := strings.ReplaceAll(s.input.String()+after.input.String(), "-", ""); got != "abcdefgh" {
+		t.Errorf("the command got %q", got)
 	}
 }

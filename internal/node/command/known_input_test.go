@@ -3,24 +3,9 @@
 package command
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 )
-
-// Nothing in the attempt that was held up tells it from a new write, and the command's memory has a bound.
-func TestKnownAnOvertakenAttemptIsDoubledAfterManyRepeatedWrites(t *testing.T) {
-	c, s := instance(t, t.TempDir(), 1, true)
-	give(t, c, Input{Data: []byte("once"), Request: "held up", Repeated: true})
-	for i := range 2 * keptWrites {
-		taken, _ := c.Status()
-		give(t, c, Input{Data: []byte("-"), Request: fmt.Sprint(i), At: &taken, Repeated: i < keptWrites})
-	}
-	_, _, err := c.Write(t.Context(), Input{Data: []byte("once"), Request: "held up", Fresh: true})
-	if got := strings.ReplaceAll(s.input.String(), "-", ""); got != "once" {
-		t.Errorf("the command got %q, and the caller %v", got, err)
-	}
-}
 
 // The packages of 3e6ac60 name a write only by its offset, so a second handle's looks like a repetition of the first's.
 func TestKnownTwoHandlesWithoutRequestIDsLoseBytes(t *testing.T) {
