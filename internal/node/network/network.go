@@ -18,6 +18,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cilium/ebpf"
 	"github.com/vishvananda/netlink"
@@ -95,8 +96,9 @@ type Link struct {
 	Name  string
 	Index int
 
-	node *Node
-	slot int
+	node       *Node
+	slot       int
+	restricted atomic.Bool
 }
 
 // Open turns on forwarding, installs the rules, starts answering DNS and finds
@@ -335,13 +337,17 @@ func (l *Link) Netlink(f func(*netlink.Handle, netlink.Link) error) error {
 }
 
 // Open lets the link pass traffic. It stores the link's address as its device
-// group, which is where the rules read it from.
+// group, which is where the rules read it from. After Restrict it stores the one that is unchecked.
 func (l *Link) Open() error {
+	group := slotAddr(l.slot)
+	if l.restricted.Load() {
+		group = unchecked(l.slot)
+	}
 	l.node.opening.Lock()
 	defer l.node.opening.Unlock()
 	l.node.opened[l.slot] = true
 	return l.Netlink(func(h *netlink.Handle, link netlink.Link) error {
-		return h.LinkSetGroup(link, int(binary.NativeEndian.Uint32(slotAddr(l.slot).AsSlice())))
+		return h.LinkSetGroup(link, int(binary.NativeEndian.Uint32(group.AsSlice())))
 	})
 }
 

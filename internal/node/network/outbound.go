@@ -16,6 +16,14 @@ func linkTable(slot int) *nftables.Table {
 	return &nftables.Table{Family: nftables.TableFamilyINet, Name: linkName(slot)}
 }
 
+// unchecked is the group of a link that is restricted, and so the source that the worker's rules give to its packets.
+// Like spoiled it is a multicast address. Only the link's own table replaces it, so nothing passes without that.
+func unchecked(slot int) netip.Addr {
+	addr := slotAddr(slot).As4()
+	addr[0] = spoiled.As4()[0]
+	return netip.AddrFrom4(addr)
+}
+
 // Restrict refuses all that the actor sends outside the ranges, and with none its DNS queries too.
 // The worker's own rules still hold within them. Call it before Open.
 func (l *Link) Restrict(allow []netip.Prefix) error {
@@ -23,6 +31,7 @@ func (l *Link) Restrict(allow []netip.Prefix) error {
 	n.restricting.Lock()
 	defer n.restricting.Unlock()
 	n.restricted[l.slot] = r
+	l.restricted.Store(true)
 	if err := Enter(n.ns, func() error { return r.install(l.slot) }); err != nil {
 		return fmt.Errorf("restrict outbound traffic: %w", err)
 	}
@@ -40,7 +49,7 @@ func (r restriction) install(slot int) error {
 	conn, t := new(nftables.Conn), linkTable(slot)
 	conn.DelTable(conn.AddTable(t))
 	conn.AddTable(t)
-	// After the link's address has become the source, so that a refusal finds its way back.
+	// After the link's group has become the source. Its address follows at once, so that a refusal finds its way back.
 	chain := conn.AddChain(&nftables.Chain{
 		Table: t, Name: "outbound", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPrerouting, Priority: new(*nftables.ChainPriorityRaw + 1),
 	})
@@ -48,6 +57,8 @@ func (r restriction) install(slot int) error {
 	rule := func(parts ...exprs) {
 		conn.AddRule(&nftables.Rule{Table: t, Chain: chain, Exprs: slices.Concat(fromLink, slices.Concat(parts...))})
 	}
+	rule(matchMeta(expr.MetaKeyNFPROTO, unix.NFPROTO_IPV4), MatchAddr(Source, netip.PrefixFrom(unchecked(slot), 32)),
+		exprs{&expr.Immediate{Register: 1, Data: slotAddr(slot).AsSlice()}}, setAddr(Source))
 	if len(r.allow) > 0 {
 		for _, p := range append(slices.Clone(r.allow), netip.PrefixFrom(gateway, 32)) {
 			rule(matchMeta(expr.MetaKeyNFPROTO, unix.NFPROTO_IPV4), MatchAddr(Destination, p), exprs{&expr.Verdict{Kind: expr.VerdictAccept}})

@@ -91,3 +91,33 @@ func TestRulesThatComeBackOpenNoLinkOfAnEarlierWorker(t *testing.T) {
 	send(confined)
 	wantNone("once the rules are back")
 }
+
+func TestRemovingAnActorsOwnTableLetsNothingThrough(t *testing.T) {
+	for name, remove := range map[string]func(*nftables.Conn, *nftables.Table){"deleted": (*nftables.Conn).DelTable, "flushed": (*nftables.Conn).FlushTable} {
+		t.Run(name, func(t *testing.T) {
+			w, confined := nt.NewWorld(t), nt.Namespace(t)
+			node, err := network.Open(w.Config())
+			must(t, err)
+			confine(t, node, confined)
+			own := &nftables.Table{Family: nftables.TableFamilyINet, Name: node.Links("confined")["confined"].Name}
+			removeOwn := func() {
+				must(t, network.Enter(w.Host, func() error {
+					conn := new(nftables.Conn)
+					remove(conn, own)
+					return conn.Flush()
+				}))
+			}
+			must(t, node.Close())
+			removeOwn()
+			send, wantNone := sink(t, w.Outside, nt.Public)
+			send(confined)
+			wantNone("without a worker")
+
+			confine(t, w.Node(t), confined, netip.PrefixFrom(nt.Public, 32))
+			if name == "deleted" { // The worker puts it back.
+				removeOwn()
+			}
+			must(t, nt.Reach(confined, "tcp", echo(t, w.Outside, nt.Public), 10, patience))
+		})
+	}
+}
