@@ -34,7 +34,7 @@ Such a stream now stops reading its tunnel until its reader has caught up or a p
 All 9 clients then got every byte, and no place stayed taken, also of 3 more that left halfway. `TestAStreamWithoutAPlaceLosesNothingWhileItsReaderGoesOn` fails without the fix, and `TestAStreamTakesLittleUntilAPlaceIsFree` keeps the bound.
 `TestAnActorHasOnlyItsShareOfStreamsWhoseReaderIsBehind` now looks after those 2 minutes.
 
-**Its cost.** A stream that waits holds one frame more, and the kernel the rest of its window, so the [open bug](shared-resources.md#without-a-share) needs about half as many connections.
+**Its cost.** A stream that waits holds one frame more, and the kernel the rest of its window, so the [bug of many connections](bug-guards-unread-bytes.md) needs about half as many connections.
 Acknowledgments wait behind its data. A reader that reads only once it has written over a window can therefore stall, until a place is free or it is reset.
 A window that the receiver grants would avoid both, but that is a new protocol, and peers of 3e6ac60 would not keep to it.
 
@@ -54,7 +54,7 @@ A window that the receiver grants would avoid both, but that is a new protocol, 
 
 **The stall needs no unusual program.** With no places on any node, `TestConnectionsSurviveMovesRestartsAndADrain` passed with direct connections, and in 2 of 4 runs with egress nodes.
 In the others it stood still. The one that was let run on, with a shorter limit, reset a single connection, and both ends were told: that of a client which had paused until an echo server's buffers were full both ways. No byte was wrong.
-`TestKnownAPeerThatWritesMuchBeforeItReadsStallsWithoutAPlace` shows it. Reading on whenever the sender waits for acknowledgments would end the stall, but any actor can bring that about, so it would end the bound too.
+It has since been [mended](bug-guards-unread-bytes.md). Reading on whenever the sender waits for acknowledgments would end the stall, but any actor can bring that about, so it would end the bound too.
 
 **The changed test is as strict, together with the new ones.** `TestAnActorHasOnlyItsShareOfStreamsWhoseReaderIsBehind` fails if there is no bound, no share by actor, no giving back, or a later reset.
 It no longer shows how much a stream takes before that; `TestAStreamTakesLittleUntilAPlaceIsFree` does, and fails if that is doubled. These passed 100 times on a busy machine.

@@ -356,7 +356,7 @@ Of 838 errands, 18 had a step that failed openly, each during a fault or a `down
 Each time all three controllers were wiped or set back during the call, which loses request ids. That bears out the reading of seed 11010's fork.
 
 One of the 18 shows a wait that no rule times and no promise bounds. In seed 11603 a client reset its connection at about the moment that the actor's worker was restarted.
-The actor had not seen the end a minute later, when its worker was killed. By reading, a worker that takes up an inbound connection waits 2 minutes for its gateway, which here had already dropped it. This was not brought about again.
+The actor had not seen the end a minute later, when its worker was killed. By reading, a worker that takes up an inbound connection waits 2 minutes for its gateway, which here had already dropped it. This was not brought about again; see [check-17](bug-check-17-reset-in-a-restart.md).
 
 ### Verdicts of the final round
 

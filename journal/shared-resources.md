@@ -29,7 +29,8 @@ F is the process's limit on open files, 524,288 in the packaged units, and M its
 | Attempts to connect that are being decided | 256 each | Direct | `node/network/intercept.go` |
 | Relayed connections | F/4, fair by actor; 1,024 each through egress nodes | 503; direct | `node/relay/node.go`, `intercept.go` |
 | Their buffers | A window of 512 KiB; 16 MiB for two of an actor's | The sender waits | `base/tunnel/stream.go`, `node/relay/gate.go` |
-| Those that hold over 64 KiB and a frame for their reader | M/32 in windows and at least 2,048, fair by actor | The sender waits; reset once the reader has stalled for 2 minutes | `base/tunnel/backlog.go` |
+| Those that hold over 64 KiB and a frame for their reader | M/32 in windows and at least 2,048, fair by actor | The sender waits; with one of 3e6ac60, reset once the reader has stalled for 2 minutes | `base/tunnel/backlog.go` |
+| The heap that all of a tenant's connections hold | As much as is still free, and at least 64 MiB | The largest of its largest actor are reset | `base/tunnel/ledger.go` |
 | Compressors | Half the processors, in turn, each held for one frame or record and over no I/O | They wait | `snapshot/repo.go` |
 | Inotify's instances and watches, timers and queued signals | The kernel counts them for the actor's own user on the host | Its own calls fail | `host/sandbox/builder.go` |
 | The holder of sockets | Its lock is held over one exchange, of 2 s at most | It is replaced | `node/relay/holder.go` |
@@ -71,6 +72,7 @@ F is the process's limit on open files, 524,288 in the packaged units, and M its
 | Idle tunnels | 1,024 for an instance, for 1.5 s | Closed | `control/gateway/line.go` |
 | A connection's buffers | A window of 512 KiB each way, and 256 KiB unsent | The sender waits | `base/tunnel`, `control/gateway/listen.go` |
 | Tunnels that hold over 64 KiB and a frame for their client | M/4 in windows and at least 2,048, fair by actor | As on a worker | `base/tunnel/backlog.go` |
+| The heap that all of a tenant's connections hold | As on a worker | As on a worker | `base/tunnel/ledger.go` |
 | Tunnels that keep over 64 KiB for their actor | M/8 in windows and at least 2,048, fair by actor | The window stays at 64 KiB | `base/tunnel/pipe.go` |
 | Questions to the leader about unknown URLs | 16, for 1 s each | The request waits for the routes | `control/gateway/routes.go` |
 
@@ -81,6 +83,7 @@ F is the process's limit on open files, 524,288 in the packaged units, and M its
 | Connections, also those being made | 3F/8, fair by actor; 10 s to connect | The actor connects directly | `node/relay/egress.go` |
 | Their buffers | 512 KiB; 8 MiB for four of an actor's | The far end waits | `node/relay/egress.go` |
 | Those that hold over 64 KiB and a frame for the far end | M/4 in windows and at least 2,048, fair by actor | As on a worker | `base/tunnel/backlog.go` |
+| The heap that all of a tenant's connections hold | As on a worker | As on a worker | `base/tunnel/ledger.go` |
 | Connections without a worker | 5.5 s, or 2 minutes after a pause, or until a replacement starts | Reset | `node/relay/conn.go` |
 | The table of actors | Forgotten 1 to 2 minutes after the last use | | `node/relay/egress.go` |
 
@@ -88,7 +91,7 @@ F is the process's limit on open files, 524,288 in the packaged units, and M its
 
 | Resource | What holds it back | Can it stop another tenant? |
 |---|---|---|
-| Memory of connections that each hold little | Their number, which follows from F and the ports, not from M. Each may hold about 0.5 MiB with its sockets. One that waits for a place also leaves the rest of its window in its tunnel's sockets, which only `tcp_mem` bounds. | Yes, with tens of thousands on a small node: `TestKnownManyConnectionsThatEachHoldLittleFillANode`. A number that fits every worker's spare memory would refuse one ordinary server's idle clients. |
+| Connections' sockets, and what one takes while it is empty | Their number, which follows from F and the ports, not from M; and `tcp_mem`, for all the host's sockets. | At `tcp_mem` all connections get small buffers, and slow down. A number that fits every worker's spare memory would refuse one ordinary server's idle clients. |
 | The host's pids | 4,096 for each actor | Only with a `pid_max` that is too low for that. The manual names it as a need. |
 | The host's table of flows, for a worker in a network namespace | 16,384 for each actor | Only if the operator ignores the worker's warning. |
 | Room in the store | The largest stop first; see [F3](bug-inventory-F3-one-tenant-fills-the-store.md). | Only on another maker's store. |

@@ -5,6 +5,8 @@ import (
 	"os"
 	"runtime/debug"
 	"syscall"
+
+	"github.com/prometheus/procfs"
 )
 
 // OpenFiles returns how many descriptors the process may have, up to a million.
@@ -19,6 +21,16 @@ func Memory() int {
 	var host syscall.Sysinfo_t
 	_ = syscall.Sysinfo(&host) // It fails only for bad arguments.
 	return min(int(host.Totalram)*int(host.Unit), int(debug.SetMemoryLimit(-1)))
+}
+
+// Available returns how many bytes the host can still give without swapping, or Memory if it does not say.
+func Available() int {
+	if fs, err := procfs.NewDefaultFS(); err == nil {
+		if info, err := fs.Meminfo(); err == nil && info.MemAvailableBytes != nil {
+			return int(*info.MemAvailableBytes)
+		}
+	}
+	return Memory()
 }
 
 // Ports returns how many connections the host can make to one port of another.

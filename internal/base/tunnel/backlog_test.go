@@ -15,6 +15,27 @@ import (
 	"github.com/stet-run/stet/internal/base/tunnel"
 )
 
+// An earlier connection's frames lack the flag which says that their sender can rewind, as those of 3e6ac60 do.
+type earlier struct{ net.Conn }
+
+func (e earlier) Write(frame []byte) (int, error) {
+	frame[1] &^= 2
+	return e.Conn.Write(frame)
+}
+
+// join runs a stream until it ends, and then resets the receiver.
+func join(t *testing.T, from, to *tunnel.Pipe, rewinds bool) {
+	near, far := net.Pipe()
+	if !rewinds {
+		near = earlier{near}
+	}
+	go tunnel.Run(t.Context(), from, near, 0) //nolint:errcheck // It ends with the test.
+	go func() {
+		defer to.Reset()
+		_ = tunnel.Run(to.Context(), to, far, 0)
+	}()
+}
+
 func TestAnActorHasOnlyItsShareOfStreamsWhoseReaderIsBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		places := &fair.Places{Total: 4}
@@ -23,10 +44,7 @@ func TestAnActorHasOnlyItsShareOfStreamsWhoseReaderIsBehind(t *testing.T) {
 			t.Helper()
 			from, to := tunnel.NewPipe(t.Context()), tunnel.NewPipe(tunnel.WithBacklogs(t.Context(), places, fair.Lone(actor)))
 			go from.Write(make([]byte, size)) //nolint:errcheck // It may be reset.
-			go func() {
-				defer to.Reset()
-				_, _ = session(t.Context(), from, to, plenty, plenty)
-			}()
+			join(t, from, to, false)
 			if time.Sleep(121 * time.Second); (to.Context().Err() != nil) != wantReset {
 				t.Errorf("a stream of %s with %d unread bytes has ended with %v", actor, size, to.Context().Err())
 			}
@@ -80,10 +98,7 @@ func TestAStreamWithoutAPlaceLosesNothingWhileItsReaderGoesOn(t *testing.T) {
 				_, _ = rand.Read(sent)
 				go from.Write(sent) //nolint:errcheck // Its reader counts.
 				synctest.Wait()
-				go func() {
-					defer to.Reset()
-					_, _ = session(t.Context(), from, to, plenty, plenty)
-				}()
+				join(t, from, to, false)
 				for piece := range slices.Chunk(got, tunnel.Window/4) {
 					time.Sleep(pause)
 					if _, err := io.ReadFull(to, piece); err != nil {
@@ -120,8 +135,8 @@ func TestAStreamTakesLittleUntilAPlaceIsFree(t *testing.T) {
 		}
 		near, far := net.Pipe()
 		in := &counted{Conn: far}
-		go tunnel.Run(from.Context(), from, near, 0) //nolint:errcheck // It ends with the test.
-		go tunnel.Run(to.Context(), to, in, 0)       //nolint:errcheck // So does this.
+		go tunnel.Run(from.Context(), from, earlier{near}, 0) //nolint:errcheck // It ends with the test.
+		go tunnel.Run(to.Context(), to, in, 0)                //nolint:errcheck // So does this.
 		// The pipe has one frame, and the session another.
 		if time.Sleep(time.Minute); in.read.Load() > tunnel.Window/2+4<<10 {
 			t.Errorf("it has taken %d bytes without a place", in.read.Load())

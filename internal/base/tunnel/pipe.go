@@ -6,8 +6,10 @@ import (
 	"errors"
 	"io"
 	"net"
+	"runtime"
 	"sync"
 	"time"
+	"weak"
 
 	"github.com/stet-run/stet/internal/base/fair"
 )
@@ -26,7 +28,8 @@ type Pipe struct {
 	reset context.CancelCauseFunc
 
 	// widen, unless it is nil, must agree before out may grow past freeBacklog.
-	widen func() bool
+	widen  func() bool
+	holder *holder
 
 	mu                  sync.Mutex
 	changed             chan struct{} // Nil while nobody waits.
@@ -34,13 +37,47 @@ type Pipe struct {
 	kept, delivered     uint64
 	outEnded, inEnded   bool
 	closed, lingerBegan bool
+	// dropped says that it has given up its bytes, so that none may follow, nor an end.
+	dropped bool
 }
 
 // NewPipe returns a Pipe that is reset when ctx ends.
 func NewPipe(ctx context.Context) *Pipe {
 	p := &Pipe{}
 	p.ctx, p.reset = context.WithCancelCause(ctx)
+	self := weak.Make(p) // Its user may read on after a reset, or just forget it.
+	size := func() int { return self.Value().trim() }
+	if p.holder = enter(ctx, size, func() { self.Value().drop() }); p.holder != nil {
+		runtime.AddCleanup(p, (*holder).leave, p.holder)
+	}
 	return p
+}
+
+// trim frees the buffers that are empty, and returns the size of the rest. The pipe may be nil.
+func (p *Pipe) trim() (size int) {
+	if p == nil {
+		return 0
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed && p.ctx.Err() != nil { // It is garbage.
+		return 0
+	}
+	for _, b := range []*bytes.Buffer{&p.in, &p.out} {
+		if b.Len() == 0 {
+			*b = bytes.Buffer{}
+		}
+		size += b.Cap()
+	}
+	return size
+}
+
+// drop resets the pipe, which may be nil, and frees what has arrived too.
+func (p *Pipe) drop() {
+	if p != nil {
+		p.Reset()
+		p.change(func() { p.dropped, p.outEnded, p.in, p.out = true, false, bytes.Buffer{}, bytes.Buffer{} })
+	}
 }
 
 // Context ends when the pipe is reset, with ErrReset as its cause unless its parent has ended.
@@ -100,6 +137,8 @@ func (p *Pipe) Read(b []byte) (n int, err error) {
 		switch {
 		case p.closed:
 			err = net.ErrClosed
+		case p.dropped:
+			err = ErrReset
 		case p.in.Len() > 0:
 			n, _ = p.in.Read(b)
 			p.changeLocked()
@@ -125,8 +164,9 @@ func (p *Pipe) Readable() bool {
 
 // Write implements net.Conn.
 func (p *Pipe) Write(b []byte) (n int, err error) {
+	p.holder.grows(min(len(b), Window))
 	failure := p.when(p.ctx, func() bool {
-		if p.outEnded {
+		if p.outEnded || p.dropped {
 			err = net.ErrClosed
 			return true
 		}
@@ -222,7 +262,7 @@ func (p *Pipe) Await(ctx context.Context, offset uint64) (available uint64, err 
 func (p *Pipe) Peek(b []byte, offset uint64) int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if offset < p.kept {
+	if offset < p.kept || p.dropped {
 		return 0
 	}
 	return copy(b, p.out.Bytes()[offset-p.kept:])
@@ -247,7 +287,7 @@ func (p *Pipe) Discard(offset uint64) error {
 func (p *Pipe) Deliver(ctx context.Context, b []byte) (err error) {
 	failure := p.when(ctx, func() bool {
 		switch {
-		case p.closed:
+		case p.closed || p.dropped:
 			err = ErrReset
 		case p.in.Len() >= pipeInput:
 			return false

@@ -66,10 +66,15 @@ const (
 	kindEnd
 	kindReset
 	kindPause
+	kindRewind // asks for the bytes from its offset again
 )
 
-// flagFinished says that the frame's sender has delivered the end of the stream.
-const flagFinished = 1
+const (
+	// flagFinished says that the frame's sender has delivered the end of the stream.
+	flagFinished = 1 << iota
+	// flagRewinds says that it knows kindRewind.
+	flagRewinds
+)
 
 var frames = sync.Pool{New: func() any { return new([headerSize + maxPayload]byte) }}
 
@@ -81,7 +86,24 @@ var frames = sync.Pool{New: func() any { return new([headerSize + maxPayload]byt
 //
 // With a silence above zero, a peer that is not heard for that long has failed. Both sides must give the same.
 func Run(ctx context.Context, end End, conn net.Conn, silence time.Duration) error {
-	s := &session{end: end, conn: conn, silence: silence}
+	return (&session{end: end, conn: conn, silence: silence}).run(ctx)
+}
+
+// ErrUnheard is an ErrReset of which the peer may not know.
+var ErrUnheard = fmt.Errorf("%w, and the peer has not answered that", ErrReset)
+
+// RunHeard is Run with no silence. It gives the peer a moment to answer a reset with its own, and otherwise returns ErrUnheard.
+func RunHeard(ctx context.Context, end End, conn net.Conn) error {
+	s := &session{end: end, conn: conn, deaf: make(chan struct{})}
+	err := s.run(ctx)
+	if errors.Is(err, ErrReset) && !s.peerReset {
+		return ErrUnheard
+	}
+	return err
+}
+
+func (s *session) run(ctx context.Context) error {
+	end, conn := s.end, s.conn
 	s.acks, s.arrivals, s.caughtUp = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	s.ctx, s.stop = context.WithCancelCause(ctx)
 	s.acked, s.received = end.Offsets()
@@ -89,7 +111,13 @@ func Run(ctx context.Context, end End, conn net.Conn, silence time.Duration) err
 	s.mu.Lock()
 	s.ackTimer = time.AfterFunc(ackDelay, s.acknowledge)
 	s.mu.Unlock()
-	s.parts.Go(func() { s.stop(s.receive()) })
+	s.holder = enter(ctx, s.undelivered, func() { s.stop(errNoRoom) })
+	defer s.holder.leave()
+	s.parts.Go(func() {
+		if s.stop(s.receive()); s.deaf != nil {
+			close(s.deaf)
+		}
+	})
 	s.parts.Go(func() { s.stop(s.send()) })
 	s.parts.Go(s.deliver)
 	<-s.ctx.Done()
@@ -99,6 +127,12 @@ func Run(ctx context.Context, end End, conn net.Conn, silence time.Duration) err
 	switch {
 	case errors.Is(err, ErrReset):
 		told = s.write(kindReset, 0, nil) == nil // A peer that misses it finds the stream gone.
+		if told && s.deaf != nil {
+			select {
+			case <-s.deaf:
+			case <-time.After(lastWords):
+			}
+		}
 	case errors.Is(err, ErrPaused):
 		_ = s.write(kindPause, 0, nil) // A peer that misses it waits less long.
 	}
@@ -131,6 +165,10 @@ type session struct {
 	// acks wakes send, arrivals deliver, and caughtUp receive.
 	acks, arrivals, caughtUp chan struct{}
 	ackTimer                 *time.Timer
+	holder                   *holder
+	// deaf, unless nil, is closed when receive has returned. That sets peerReset.
+	deaf      chan struct{}
+	peerReset bool
 
 	parts   sync.WaitGroup
 	writing sync.Mutex // Taken before mu.
@@ -140,9 +178,21 @@ type session struct {
 	arrived               [][]byte // Received and not yet delivered.
 	backlog               backlog
 	endArrived            bool
+	// missing says that bytes were passed over, and have yet to come again.
+	missing bool
+	// rewind ends the present round of sending, after which the next begins at again.
+	rewind context.CancelFunc
+	again  uint64
 	// finished says that the peer's end has been delivered here, and peerFinished that ours has there.
 	finished, peerFinished, toldFinished bool
 	ackDue, broken                       bool
+}
+
+func (s *session) undelivered() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, delivered := s.end.Offsets()
+	return int(s.received - delivered)
 }
 
 var errFinished = errors.New("both directions have ended")
@@ -171,9 +221,9 @@ func (s *session) write(kind byte, offset uint64, buffer []byte) error {
 		s.ackTimer.Stop()
 	}
 	s.mu.Unlock()
-	buffer[0], buffer[1] = kind, 0
+	buffer[0], buffer[1] = kind, flagRewinds
 	if finished {
-		buffer[1] = flagFinished
+		buffer[1] |= flagFinished
 	}
 	binary.BigEndian.PutUint64(buffer[2:], offset)
 	binary.BigEndian.PutUint64(buffer[10:], delivered)
@@ -192,7 +242,7 @@ func (s *session) write(kind byte, offset uint64, buffer []byte) error {
 func (s *session) acknowledge() { _ = s.write(kindData, 0, nil) }
 
 // await returns once ready, which it calls with mu held, reports true.
-func (s *session) await(news chan struct{}, ready func() bool) error {
+func (s *session) await(ctx context.Context, news chan struct{}, ready func() bool) error {
 	for {
 		s.mu.Lock()
 		done := ready()
@@ -202,25 +252,44 @@ func (s *session) await(news chan struct{}, ready func() bool) error {
 		}
 		select {
 		case <-news:
-		case <-s.ctx.Done():
-			return context.Cause(s.ctx)
+		case <-ctx.Done():
+			return context.Cause(ctx)
 		}
 	}
 }
 
 // send returns why the session should end.
 func (s *session) send() error {
-	var sent, limit uint64
-	for {
-		room := func() bool { sent, limit = max(sent, s.acked), s.acked+Window; return sent < limit }
-		if err := s.await(s.acks, room); err != nil {
+	for narrow := uint64(0); ; narrow = narrowFor {
+		round, rewind := context.WithCancel(s.ctx)
+		s.mu.Lock()
+		from := s.again
+		s.rewind = rewind
+		s.mu.Unlock()
+		if err := s.sendFrom(round, from, from+narrow); round.Err() == nil || s.ctx.Err() != nil {
 			return err
 		}
-		available, err := s.end.Await(s.ctx, sent)
+	}
+}
+
+// sendFrom has one round. Its window is narrow until the peer has delivered up to wide.
+func (s *session) sendFrom(ctx context.Context, sent, wide uint64) error {
+	var limit uint64
+	room := func() bool {
+		if sent, limit = max(sent, s.acked), s.acked+Window; s.acked < wide {
+			limit = s.acked + freeBacklog
+		}
+		return sent < limit
+	}
+	for {
+		if err := s.await(ctx, s.acks, room); err != nil {
+			return err
+		}
+		available, err := s.end.Await(ctx, sent)
 		if errors.Is(err, ErrReset) { // The bytes before it are still owed.
-			return errors.Join(err, s.await(s.acks, func() bool { return s.acked >= sent }))
+			return errors.Join(err, s.await(ctx, s.acks, func() bool { return s.acked >= sent }))
 		} else if errors.Is(err, io.EOF) {
-			return s.sendEnd(max(sent, available))
+			return s.sendEnd(ctx, max(sent, available))
 		} else if err != nil {
 			return err
 		}
@@ -232,17 +301,17 @@ func (s *session) send() error {
 			<-s.ctx.Done() // See acknowledge.
 		}
 		frames.Put(buffer)
-		if sent += uint64(n); s.ctx.Err() != nil {
-			return context.Cause(s.ctx)
+		if sent += uint64(n); ctx.Err() != nil {
+			return context.Cause(ctx)
 		}
 	}
 }
 
-func (s *session) sendEnd(offset uint64) error {
+func (s *session) sendEnd(ctx context.Context, offset uint64) error {
 	_ = s.write(kindEnd, offset, nil) // See acknowledge.
-	s.parts.Go(func() { s.watchHalfOpen(offset) })
+	s.parts.Go(func() { s.watchHalfOpen(ctx, offset) })
 	broken := false
-	if err := s.await(s.acks, func() bool { broken = s.broken; return s.peerFinished && (s.toldFinished || broken) }); err != nil {
+	if err := s.await(ctx, s.acks, func() bool { broken = s.broken; return s.peerFinished && (s.toldFinished || broken) }); err != nil {
 		return err
 	}
 	if broken {
@@ -252,18 +321,21 @@ func (s *session) sendEnd(offset uint64) error {
 }
 
 // watchHalfOpen ends a stream whose own side has gone for good, while the peer neither sends nor ends.
-func (s *session) watchHalfOpen(end uint64) {
-	for timers.Sleep(s.ctx, halfOpenStep) == nil {
+func (s *session) watchHalfOpen(ctx context.Context, end uint64) {
+	for timers.Sleep(ctx, halfOpenStep) == nil {
 		s.mu.Lock()
 		flushed := s.peerFinished
 		s.mu.Unlock()
-		if _, err := s.end.Await(s.ctx, end); flushed && errors.Is(err, ErrReset) {
+		if !flushed { // The peer may yet ask for another round.
+			continue
+		}
+		if _, err := s.end.Await(ctx, end); errors.Is(err, ErrReset) {
 			s.stop(err)
 		}
 	}
 }
 
-// receive waits only for the peer, so that no frame is held up behind another, unless its backlog lacks a place.
+// receive waits only for the peer, so that no frame is held up behind another, unless its backlog lacks a place and the peer cannot rewind.
 func (s *session) receive() error {
 	r := bufio.NewReaderSize(s.conn, 1<<10)
 	for header := make([]byte, headerSize); ; {
@@ -274,15 +346,23 @@ func (s *session) receive() error {
 		if length > maxPayload {
 			return fmt.Errorf("%w: a frame of %d bytes", ErrReset, length)
 		}
+		rewinds := header[1]&flagRewinds != 0
 		var data []byte
 		if length > 0 {
-			if err := s.awaitRoom(); err != nil {
-				return err
+			if !rewinds {
+				if err := s.awaitRoom(); err != nil {
+					return err
+				}
 			}
+			s.holder.grows(int(length))
 			data = make([]byte, length)
 			if err := s.hear(r, data); err != nil {
 				return err
 			}
+		}
+		if rewinds && header[0] <= kindEnd && !s.takes(binary.BigEndian.Uint64(header[2:]), uint64(length)) {
+			header[0], data = kindData, nil // Its acknowledgment still counts.
+			binary.BigEndian.PutUint64(header[2:], 0)
 		}
 		if err := s.heed(header, data); err != nil {
 			return err
@@ -303,7 +383,7 @@ func (s *session) hear(r io.Reader, p []byte) error {
 
 func (s *session) heed(header, data []byte) error {
 	kind, offset, acked := header[0], binary.BigEndian.Uint64(header[2:]), binary.BigEndian.Uint64(header[10:])
-	if kind == kindReset {
+	if s.peerReset = kind == kindReset; s.peerReset {
 		return ErrReset
 	}
 	if err := s.end.Discard(acked); err != nil {
@@ -323,6 +403,10 @@ func (s *session) heed(header, data []byte) error {
 	switch past := offset + uint64(len(data)); {
 	case kind == kindPause:
 		return ErrPaused
+	case kind == kindRewind && s.rewind != nil && offset <= s.acked+Window:
+		s.again = offset
+		s.rewind()
+		return nil
 	case kind > kindPause || offset > s.received || kind == kindEnd && offset != s.received || past > delivered+Window:
 		return fmt.Errorf("%w: a frame of kind %d at offset %d, after %d bytes", ErrReset, kind, offset, s.received)
 	case kind == kindEnd:
@@ -349,7 +433,7 @@ func appendChunk(chunks [][]byte, data []byte) [][]byte {
 func (s *session) deliver() {
 	for ended := false; !ended; {
 		var chunks [][]byte
-		err := s.await(s.arrivals, func() bool {
+		err := s.await(s.ctx, s.arrivals, func() bool {
 			chunks, s.arrived, ended = s.arrived, nil, s.endArrived
 			return chunks != nil || ended
 		})

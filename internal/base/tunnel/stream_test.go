@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/tunnel"
 )
 
@@ -44,11 +45,15 @@ func session(ctx context.Context, a, b *tunnel.Pipe, budgetA, budgetB int) (errA
 const plenty = 1 << 40
 
 func TestBrokenSessionsLoseAndRepeatNothing(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				random := rand.New(rand.NewPCG(seed, 0))
-				a, b := tunnel.NewPipe(t.Context()), tunnel.NewPipe(t.Context())
+				ctx := t.Context()
+				if seed >= 20 {
+					ctx = tunnel.WithBacklogs(ctx, &fair.Places{}, fair.Lone("without a place"))
+				}
+				a, b := tunnel.NewPipe(ctx), tunnel.NewPipe(ctx)
 				var users sync.WaitGroup
 				for i, pipes := range [][2]*tunnel.Pipe{{a, b}, {b, a}} {
 					want, step := make([]byte, random.IntN(3*tunnel.Window)), 1+random.IntN(100_000)

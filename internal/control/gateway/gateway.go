@@ -112,7 +112,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer controllers.Close()
-	lasting, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	lasting, stop := context.WithCancelCause(tunnel.WithRoom(context.WithoutCancel(ctx), tunnel.FreeRoom))
 	defer stop(tunnel.ErrReset)
 	g := &gateway{
 		ctx: lasting, reset: stop, held: fair.Places{Total: maxHeld},

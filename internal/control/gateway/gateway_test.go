@@ -36,6 +36,17 @@ func front(t *testing.T, address string) *httptest.Server {
 		})
 	}))
 	t.Cleanup(worker.Close)
+	g, _ := gatewayTo(t, worker)
+	server := httptest.NewUnstartedServer(g)
+	server.Listener = clientListener{server.Listener}
+	trackClients(server.Config)
+	t.Cleanup(server.Close)
+	return server
+}
+
+// gatewayTo returns a gateway whose one actor is at a worker.
+func gatewayTo(t *testing.T, worker *httptest.Server) (*gateway, *place) {
+	ctx := t.Context()
 	g := &gateway{
 		ctx: ctx, held: fair.Places{Total: maxHeld}, origins: origins{scheme: "http", domain: "localhost"}, failures: newFailures(),
 		uploads: tunnel.Backlogs(0), tunnelTLS: worker.Client().Transport.(*http.Transport).TLSClientConfig,
@@ -44,11 +55,7 @@ func front(t *testing.T, address string) *httptest.Server {
 	p := g.newPlace(ctx, tunnel.Instance{Address: worker.Listener.Addr().String(), ID: published.Actor})
 	p.confirmed.Store(new(time.Now().Add(time.Hour)))
 	g.routes = map[string]*route{published.Actor: {tokens: tokens, place: p}}
-	server := httptest.NewUnstartedServer(g)
-	server.Listener = clientListener{server.Listener}
-	trackClients(server.Config)
-	t.Cleanup(server.Close)
-	return server
+	return g, p
 }
 
 // serve returns the URL of a gateway whose one published port is app.

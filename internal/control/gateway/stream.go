@@ -9,6 +9,9 @@ import (
 	"github.com/stet-run/stet/internal/base/tunnel"
 )
 
+// repeatedResets is how often a stream is taken up again only to tell its worker of a reset.
+const repeatedResets = 3
+
 // open returns a new connection to a port of the instance. It follows the actor through moves.
 func (p *place) open(ctx context.Context, port string) (tunnel.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, workerTimeout)
@@ -33,12 +36,17 @@ func (p *place) open(ctx context.Context, port string) (tunnel.Conn, error) {
 	pipe.Share(g.uploads, owner)
 	go func() {
 		defer pipe.Reset()
-		for at := p; ; free = g.tunnelsTo(at.Address).Take(owner) {
-			goesOn := at.carry(pipe, transport)
-			if free(); !goesOn {
+		for at, unheard := p, 0; ; free = g.tunnelsTo(at.Address).Take(owner) {
+			err := at.carry(pipe, transport)
+			free()
+			if errors.Is(err, tunnel.ErrUnheard) && unheard < repeatedResets {
+				unheard++
+				pipe.Reset()
+			} else if err == nil || errors.Is(err, tunnel.ErrReset) {
 				return
 			}
-			if at, transport = g.resume(pipe.Context(), p.ID, stream); at == nil {
+			// Also for a pipe that is reset: a worker that has missed that would wait for this gateway.
+			if at, transport = g.resume(g.ctx, p.ID, stream); at == nil {
 				return
 			}
 		}
@@ -46,13 +54,12 @@ func (p *place) open(ctx context.Context, port string) (tunnel.Conn, error) {
 	return pipe, nil
 }
 
-// carry runs a stream for as long as the place and the transport last, and reports whether it has yet to end.
-func (p *place) carry(pipe *tunnel.Pipe, transport tunnel.Conn) bool {
+// carry runs a stream for as long as the place and the transport last.
+func (p *place) carry(pipe *tunnel.Pipe, transport tunnel.Conn) error {
 	ctx, cancel := context.WithCancel(pipe.Context())
 	defer cancel()
 	defer context.AfterFunc(p.ctx, cancel)()
-	err := tunnel.Run(ctx, pipe, transport, 0)
-	return err != nil && !errors.Is(err, tunnel.ErrReset)
+	return tunnel.RunHeard(ctx, pipe, transport)
 }
 
 // resume finds the instance that has a stream now. It returns nil if none has, as after a failover.

@@ -83,7 +83,7 @@ func RunEgress(ctx context.Context, config EgressConfig) (err error) {
 	if config.Dial == nil {
 		config.Dial = dialFromHost
 	}
-	lasting, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	lasting, stop := context.WithCancelCause(tunnel.WithRoom(context.WithoutCancel(ctx), tunnel.FreeRoom))
 	e := &egress{EgressConfig: config, ctx: lasting, stopping: ctx, node: &Node{}, actors: map[string]*egressActor{}}
 	e.node.places.Total = fair.OpenFiles() * 3 / 8 // Each takes two.
 	e.node.backlogs = tunnel.Backlogs(fair.Memory() / 4)

@@ -73,7 +73,7 @@ func Open(config Config) (_ *Node, err error) {
 			return nil, fmt.Errorf("find the last worker's connections: %w", err)
 		}
 	}
-	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	n.ctx, n.stop = context.WithCancelCause(tunnel.WithRoom(context.Background(), tunnel.FreeRoom))
 	n.egress = newEgressList(n.ctx, config.Egress, config.EgressTLS)
 	var forwarding []*conn
 	for _, h := range found {

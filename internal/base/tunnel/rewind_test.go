@@ -1,14 +1,15 @@
-//go:build known
-
 package tunnel_test
 
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"io"
 	"net"
+	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/tunnel"
@@ -36,8 +37,8 @@ func (b buffered) drain(ctx context.Context) {
 	}
 }
 
-// The acknowledgments that it needs to go on writing wait behind the bytes that it has yet to read. With a place it passes.
-func TestKnownAPeerThatWritesMuchBeforeItReadsStallsWithoutAPlace(t *testing.T) {
+// The acknowledgments that it needs to go on writing come after the bytes that it has yet to read.
+func TestAPeerMayWriteMuchBeforeItReads(t *testing.T) {
 	for name, places := range map[string]*fair.Places{"with a place": {Total: 2}, "without": {}} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -61,4 +62,34 @@ func TestKnownAPeerThatWritesMuchBeforeItReadsStallsWithoutAPlace(t *testing.T) 
 			})
 		})
 	}
+}
+
+func TestAStreamWithoutAPlaceGetsItsBytesAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		from, to := tunnel.NewPipe(t.Context()), tunnel.NewPipe(tunnel.WithBacklogs(t.Context(), &fair.Places{}, fair.Lone("busy")))
+		sent := make([]byte, 16*tunnel.Window)
+		_, _ = rand.Read(sent)
+		go func() {
+			_, _ = from.Write(sent) // Its reader counts.
+			_ = from.CloseWrite()
+		}()
+		synctest.Wait()
+		near, far := net.Pipe()
+		in := &counted{Conn: far}
+		go tunnel.Run(from.Context(), from, near, 0) //nolint:errcheck // It ends with the test.
+		go tunnel.Run(to.Context(), to, in, 0)       //nolint:errcheck // So does this.
+		got := make([]byte, len(sent))
+		for piece := range slices.Chunk(got, tunnel.Window/8) {
+			time.Sleep(time.Hour)
+			if _, err := io.ReadFull(to, piece); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if rest, err := io.ReadAll(to); err != nil || len(rest) > 0 || !bytes.Equal(got, sent) {
+			t.Errorf("other bytes have arrived, and then %d more and %v", len(rest), err)
+		}
+		if carried := int(in.read.Load()); carried < len(sent)+tunnel.Window/2 || carried > len(sent)*5/4 {
+			t.Errorf("%d bytes were sent for %d, want some of them twice", carried, len(sent))
+		}
+	})
 }

@@ -1,0 +1,32 @@
+# Many connections that each held little could fill a node, and one without a place could stall
+
+Both were found by someone who checked [the shares](bug-guards-shares-by-tenant.md) and did not write them.
+
+## Memory
+
+**How it showed.** 200 streams with 60 KiB unread each needed no place, and nothing else counted them. Ten thousand could take gigabytes.
+
+**Cause.** The number of connections follows from descriptors and ports. A number that follows from memory would refuse an ordinary server's idle clients.
+
+**Fix.** A gateway, a worker and an egress node add up what each tenant's sessions and pipes hold in the heap. A tenant may hold as much as is still free, by `MemAvailable` and `GOMEMLIMIT`, and 64 MiB in any case.
+Beyond that the largest streams of its largest actor are reset, down to three quarters. Streams that hold nothing are never reset, and a node with memory to spare resets none. A pipe that gives up its bytes never ends in good order.
+
+**Cost.** One atomic addition for each frame, and a walk over all streams after at most 256 MiB have arrived, or a sixteenth of the room near the bound. The walk also frees buffers that are empty.
+
+**Left.** The sum leaves out the kernel's sockets, which `tcp_mem` bounds for the host as a whole, and what a connection takes while it is empty. No real node was filled.
+
+**Tests.** `TestManyStreamsThatEachHoldLittleKeepToTheirTenantsRoom` and `TestAPipeThatGivesUpItsBytesDoesNotEndInGoodOrder` fail without it. The first replaces the known test, whose room was a number of places.
+
+## The stall
+
+**How it showed.** A peer that wrote over a window before it read stood still, and was reset after 2 minutes, if its stream had no place.
+
+**Cause.** Such a stream stopped reading its tunnel, and the acknowledgments that it needed came after the bytes that it could not take.
+
+**Fix.** It reads on, heeds the acknowledgments, drops the bytes, and asks for them again with a new kind of frame. The sender has them, as it keeps all until they are delivered. It then keeps within 64 KiB for its next 2 MiB, so nothing more is dropped meanwhile.
+A stream without a place is no longer reset, and leaves no window in its tunnel's sockets.
+
+**Cost.** Up to a fifth more bytes between the nodes, only for a stream without a place whose reader is behind. Each frame has a flag that says that its sender can rewind. 3e6ac60 ignores it and does not set it, and with such a peer all is as before.
+
+**Tests.** `TestAPeerMayWriteMuchBeforeItReads`, which was the known test, and `TestAStreamWithoutAPlaceGetsItsBytesAgain` fail without it. `TestBrokenSessionsLoseAndRepeatNothing` has 20 more seeds without places.
+The three tests of streams that wait are unchanged but for their peer, which now lacks the flag.
