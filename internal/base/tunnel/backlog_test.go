@@ -19,6 +19,7 @@ import (
 type earlier struct{ net.Conn }
 
 func (e earlier) Write(frame []byte) (int, error) {
+	frame = bytes.Clone(frame)
 	frame[1] &^= 2
 	return e.Conn.Write(frame)
 }
