@@ -3,6 +3,7 @@
 import asyncio
 import io
 import os
+import threading
 import time
 import unittest
 import urllib.request
@@ -56,6 +57,41 @@ class Package(unittest.TestCase):
     def setUp(self) -> None:
         self.sandbox = Sandbox.create(envs={"A": "1"}, ports=[8000])
         self.addCleanup(self.sandbox.kill)
+
+    def test_waits_share_a_handle(self) -> None:
+        seen, heard = list[str](), threading.Semaphore(0)
+
+        def show(text: str) -> None:
+            seen.append(text)
+            heard.release()
+
+        cat = self.sandbox.commands.run("cat", background=True, stdin=True, on_stdout=show)
+        resting = iter(cat)
+        cat.send_stdin("0")
+        self.assertEqual(next(resting), ("0", None, None))
+        with ThreadPoolExecutor() as pool:
+            waits = [pool.submit(cat.wait) for _ in range(3)]
+            for n in "123":
+                self.assertRaises(TimeoutException, cat.wait, timeout=0.1)
+                cat.send_stdin(n)
+                self.assertTrue(heard.acquire(timeout=60))
+            cat.close_stdin()
+            self.assertEqual([w.result().stdout for w in waits], ["0123"] * 3)
+        self.assertEqual(("".join(seen), "".join(out or "" for out, _, _ in resting), cat.wait().stdout), ("123", "123", "0123"))
+
+    def test_a_cancelled_wait_leaves_the_others(self) -> None:
+        async def main() -> str:
+            cat = await (await AsyncSandbox.connect(self.sandbox.sandbox_id)).commands.run("cat", background=True, stdin=True)
+            heard = asyncio.Event()
+            first, second = asyncio.create_task(cat.wait(on_stdout=lambda _: heard.set())), asyncio.create_task(cat.wait())
+            await cat.send_stdin("a")
+            await heard.wait()
+            first.cancel()
+            await cat.send_stdin("b")
+            await cat.close_stdin()
+            return (await second).stdout
+
+        self.assertEqual(asyncio.run(main()), "ab")
 
     def test_commands(self) -> None:
         commands, seen = self.sandbox.commands, list[str]()

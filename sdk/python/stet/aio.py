@@ -74,10 +74,11 @@ class AsyncCommandHandle:
         self, on_stdout: Handler[str] | None = None, on_stderr: Handler[str] | None = None, timeout: float | None = None, on_pty: Handler[bytes] | None = None
     ) -> CommandResult:
         """Returns once the command has ended, or raises CommandExitException."""
+        reader = self._handle.reader(_in_loop(on_stdout), _in_loop(on_stderr), timeout)
         try:
-            return await _threaded(self._handle.wait)(_in_loop(on_stdout), _in_loop(on_stderr), timeout, _in_loop(on_pty))
+            return (await _threaded(self._handle.follow)(reader, _in_loop(on_pty))).checked()
         except asyncio.CancelledError:
-            self._handle.disconnect()
+            self._handle.drop(reader)
             raise
 
 

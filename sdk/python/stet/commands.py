@@ -10,7 +10,8 @@ from typing import Literal, overload
 
 from .connection import Connection, Message, new_id
 from .errors import NotFoundException, SandboxException, failure
-from .handle import Calls, CommandHandle, CommandResult, OutputHandler
+from .feed import OutputHandler
+from .handle import Calls, CommandHandle, CommandResult
 
 
 @dataclass(frozen=True)
@@ -85,7 +86,8 @@ class Commands:
             raise failure("invalid_argument", "only a background command can be given input: set background with stdin")
         if background:
             return CommandHandle(self.calls, self.calls.call("StartCommand", {**start, "stdin": stdin}), on_stdout, on_stderr, timeout, owner=True)
-        result = CommandHandle(self.calls, start, on_stdout, on_stderr, timeout).follow("RunCommand", {**start, "ephemeral": True})
+        handle = CommandHandle(self.calls, start, on_stdout, on_stderr, timeout)
+        result = handle.follow(handle.reader(), start={**start, "ephemeral": True})
         try:
             self.calls.call("RemoveCommand", {"id": start["id"]})
         except SandboxException:

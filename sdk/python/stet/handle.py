@@ -11,10 +11,9 @@ from contextlib import closing
 from dataclasses import dataclass
 
 from .connection import Connection, Message, Retries, new_id
-from .errors import KilledException, NotFoundException, SandboxException, TimeoutException, failure
+from .errors import KilledException, NotFoundException, SandboxException, TimeoutException
+from .feed import Events, Feed, Handlers, OutputHandler, Piece, Reader
 
-OutputHandler = Callable[[str], object]
-Piece = tuple[str | None, str | None, bytes | None]
 _INPUT_CHUNK = 1 << 20
 
 
@@ -56,29 +55,10 @@ class Calls:
         return self.connection.call(f"CommandService/{method}", {"name": self.name, "durable": self.durable, **fields})
 
 
-class _Output:
-    """One output of a command, from byte `start` on."""
-
-    def __init__(self) -> None:
-        self.start = 0
-        self.data = bytearray()
-        self._decoder = codecs.getincrementaldecoder("utf-8")("replace")
-
-    def add(self, piece: bytes) -> str | None:
-        self.data += piece
-        return self._decoder.decode(piece) or None
-
-    def seek(self, offset: int) -> None:
-        if self.start <= offset <= self.start + len(self.data):
-            del self.data[offset - self.start :]
-        else:
-            self.start, self.data = offset, bytearray()
-
-
 class CommandHandle:
     """A command that has been started. Iterating gives its output as (stdout, stderr, terminal), of which one is set.
 
-    Threads may share it to give input.
+    Threads may share it. A second wait joins the first, and its handlers get the output from then on.
     """
 
     def __init__(
@@ -93,12 +73,10 @@ class CommandHandle:
         self._calls, self._on_stdout, self._on_stderr, self._owner = calls, on_stdout, on_stderr, owner
         self.id: str = command["id"]
         self.pid: int = command.get("pid", 0)
-        self._terminal = command.get("terminal") is True
         self._input = int(command.get("stdinOffset", 0))
         self._writing = threading.Lock()
         self._deadline = time.monotonic() + timeout if timeout else None
-        self._cursor, self._exit_code, self._readers = "", -1, 0
-        self._stdout, self._stderr = _Output(), _Output()
+        self._feed = Feed(command.get("terminal") is True)
 
     def wait(
         self,
@@ -108,14 +86,16 @@ class CommandHandle:
         on_pty: Callable[[bytes], object] | None = None,
     ) -> CommandResult:
         """Returns once the command has ended, or raises CommandExitException. After this call's timeout it runs on."""
-        return self.follow("AttachCommand", {"owner": self._owner}, on_stdout, on_stderr, timeout, on_pty).checked()
+        return self.follow(self.reader(on_stdout, on_stderr, timeout), on_pty).checked()
 
     def __iter__(self) -> Iterator[Piece]:
-        return self._pieces("AttachCommand", {"owner": self._owner}, None)
+        with closing(self._pieces(Reader(deadline=self._deadline), None)) as pieces:
+            for piece, _ in pieces:
+                yield piece
 
     def disconnect(self) -> None:
-        """Ends a `wait` or an iteration in another thread, at the next output. The command runs on."""
-        self._readers += 1
+        """Ends each `wait` or iteration in another thread, at the next output at the latest. The command runs on."""
+        self._feed.drop()
 
     def kill(self) -> bool:
         """Kills the command and its process group, and tells whether it was running."""
@@ -148,11 +128,11 @@ class CommandHandle:
             return isinstance(error, NotFoundException)
         return False
 
-    def _events(self, method: str, fields: Message, timeout: float | None) -> Generator[Message, None, None]:
+    def _events(self, start: Message | None, deadline: float | None) -> Events:
         c, retries = self._calls, Retries()
-        deadline = min((d for d in (self._deadline, timeout and time.monotonic() + timeout) if d), default=None)
+        method, fields = ("RunCommand", start) if start else ("AttachCommand", {"owner": self._owner})
         while True:
-            request = {"name": c.name, "id": self.id, "cursor": self._cursor, "durable": c.durable, **fields}
+            request = {"name": c.name, "id": self.id, "cursor": self._feed.cursor, "durable": c.durable, **fields}
             try:
                 with closing(c.connection.stream(f"CommandService/{method}", request, deadline)) as events:
                     for event in events:
@@ -160,8 +140,6 @@ class CommandHandle:
                         yield event
                 return
             except TimeoutException:
-                if self._deadline and time.monotonic() >= self._deadline:
-                    self.kill()
                 raise
             except NotFoundException as error:
                 if self.pid and self._sandbox_is_gone():
@@ -170,37 +148,28 @@ class CommandHandle:
             except SandboxException as error:
                 retries.after(error)
 
-    def _pieces(self, method: str, fields: Message, timeout: float | None) -> Generator[Piece, None, None]:
-        reader = self._readers
-        with closing(self._events(method, fields, timeout)) as events:
-            for event in events:
-                if reader != self._readers:
-                    raise failure("canceled", "the handle was disconnected: call wait again")
-                self._cursor, self._exit_code = event.get("cursor", self._cursor), event.get("exitCode", self._exit_code)
-                if "gap" in event:
-                    self._stdout.seek(int(event.get("stdoutOffset", 0)))
-                    self._stderr.seek(int(event.get("stderrOffset", 0)))
-                raw = base64.b64decode(event.get("stdout", ""))
-                out, err = self._stdout.add(raw), self._stderr.add(base64.b64decode(event.get("stderr", "")))
-                if self._terminal and raw:
-                    yield None, None, raw
-                elif out or err:
-                    yield out, err, None
+    def _pieces(self, reader: Reader, start: Message | None) -> Generator[tuple[Piece, Handlers], None, None]:
+        try:
+            yield from self._feed.read(reader, lambda deadline: self._events(start, deadline))
+        except TimeoutException:
+            if self._deadline and time.monotonic() >= self._deadline:
+                self.kill()
+            raise
 
-    def follow(
-        self,
-        method: str,
-        fields: Message,
-        on_stdout: OutputHandler | None = None,
-        on_stderr: OutputHandler | None = None,
-        timeout: float | None = None,
-        on_pty: Callable[[bytes], object] | None = None,
-    ) -> CommandResult:
-        """Passes the events of a call to the handlers. It is for this package."""
-        on_stdout, on_stderr = on_stdout or self._on_stdout, on_stderr or self._on_stderr
+    def reader(self, on_stdout: OutputHandler | None = None, on_stderr: OutputHandler | None = None, timeout: float | None = None) -> Reader:
+        """Returns one to follow the command with. It is for this package."""
+        deadline = min((d for d in (self._deadline, timeout and time.monotonic() + timeout) if d), default=None)
+        return Reader((on_stdout or self._on_stdout, on_stderr or self._on_stderr), deadline)
+
+    def drop(self, reader: Reader) -> None:
+        """Disconnects one reader. It is for this package."""
+        self._feed.drop(reader)
+
+    def follow(self, reader: Reader, on_pty: Callable[[bytes], object] | None = None, start: Message | None = None) -> CommandResult:
+        """Passes the output to the handlers. With `start`, the same call starts the command. It is for this package."""
         text = codecs.getincrementaldecoder("utf-8")("replace")
-        with closing(self._pieces(method, fields, timeout)) as pieces:
-            for out, err, raw in pieces:
+        with closing(self._pieces(reader, start)) as pieces:
+            for (out, err, raw), (on_stdout, on_stderr) in pieces:
                 if raw and on_pty:
                     on_pty(raw)
                 out = text.decode(raw) if raw else out
@@ -208,5 +177,6 @@ class CommandHandle:
                     on_stdout(out)
                 if err and on_stderr:
                     on_stderr(err)
-        stdout, stderr = (o.data.decode(errors="replace") for o in (self._stdout, self._stderr))
-        return CommandResult(stdout, stderr, self._exit_code, self._stdout.start + self._stderr.start > 0)
+        feed = self._feed
+        stdout, stderr = (o.data.decode(errors="replace") for o in (feed.stdout, feed.stderr))
+        return CommandResult(stdout, stderr, feed.exit_code, feed.stdout.start + feed.stderr.start > 0)
