@@ -155,6 +155,14 @@ class Package(unittest.TestCase):
             commands.start(start, False, None, None, None, False)
         self.assertFalse(self.sandbox.files.exists("ran"))
 
+    def test_a_command_never_starts_after_its_timeout(self) -> None:
+        commands, start = self.sandbox.commands, start_request("touch ran", None, "", "")
+        with mock.patch.object(Connection, "stream", side_effect=TimeoutException("deadline_exceeded", "held up")):
+            self.assertRaises(TimeoutException, commands.start, start, False, None, None, 1e-9, False)
+        with suppress(CommandExitException):  # Its request arrives late.
+            commands.start(start, False, None, None, None, False)
+        self.assertFalse(self.sandbox.files.exists("ran"))
+
     def test_cancelling_kills_a_command_or_keeps_it_from_starting(self) -> None:
         async def use() -> None:
             sandbox, running = await AsyncSandbox.create(idle_after=600), asyncio.Event()

@@ -96,11 +96,10 @@ class Commands:
 
     def call_off(self, start: Message) -> None:
         """Kills the command of a request, or keeps it from starting if the request is still on its way. It is for this package."""
-        # Of the calls with one request id only the first starts a command, and this one does nothing.
-        with suppress(SandboxException):
-            self.calls.call("StartCommand", {**start, "args": ["sh", "-c", ""], "env": [], "dir": "/", "user": "", "durable": False})
+        handle = CommandHandle(self.calls, start)
+        handle.forestall(start)
         with suppress(SandboxException):  # One in the foreground is hung up in any case.
-            CommandHandle(self.calls, start).kill()
+            handle.kill()
 
     def _all(self) -> Sequence[Message]:
         commands: Sequence[Message] = self.calls.call("ListCommands", {}).get("commands", [])

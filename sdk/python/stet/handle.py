@@ -7,7 +7,7 @@ import codecs
 import threading
 import time
 from collections.abc import Callable, Generator, Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass
 
 from .connection import Connection, Message, Retries, new_id
@@ -153,8 +153,18 @@ class CommandHandle:
             yield from self._feed.read(reader, lambda deadline: self._events(start, deadline))
         except TimeoutException:
             if self._deadline and time.monotonic() >= self._deadline:
+                if start:
+                    self.forestall(start)
                 self.kill()
             raise
+
+    def forestall(self, start: Message) -> None:
+        """Keeps a request that is still on its way from starting the command after a kill. It is for this package."""
+        # Of the calls with one request id only the first starts a command. Without a shell, that has to be the real one.
+        for request in {**start, "args": ["sh", "-c", ""], "env": [], "dir": "/", "user": ""}, start:
+            with suppress(SandboxException):
+                self._calls.call("StartCommand", {**request, "ephemeral": True, "durable": False})
+                return
 
     def reader(self, on_stdout: OutputHandler | None = None, on_stderr: OutputHandler | None = None, timeout: float | None = None) -> Reader:
         """Returns one to follow the command with. It is for this package."""
