@@ -21,7 +21,7 @@ func (n *node) Upgraded() bool {
 func (n *node) Land(ctx context.Context, c catalog.Command, pack []byte) error {
 	group, err := n.groupOfAll(c)
 	if err == nil && len(pack) > 0 {
-		err = n.stageBlobs(ctx, group, &c, bytes.NewReader(pack), int64(len(pack)))
+		err = n.stageBlobs(ctx, group, &c, bytes.NewReader(pack), int64(len(pack)), 0)
 	}
 	if err != nil {
 		return blob.Unsent(err)

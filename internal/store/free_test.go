@@ -2,10 +2,19 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"math"
+	"path"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/store/blobdir"
 	"github.com/stet-run/stet/internal/store/roster"
 )
 
@@ -13,7 +22,7 @@ func TestTheFreeRoomIsThatOfTheFullestGroup(t *testing.T) {
 	t.Parallel()
 	type fills = map[roster.NodeID]fill
 	three, six := [][]roster.NodeID{{1, 2, 3}, {2, 3, 1}}, [][]roster.NodeID{{1, 2, 3}, {4, 5, 6}}
-	roomy, tight := fill{Used: 100, Free: 900}, fill{Used: 100, Free: 10}
+	roomy, tight, lagging := fill{Used: 100, Free: 900}, fill{Used: 100, Free: 10}, fill{Used: 268, Free: 72, Owed: 32}
 	for name, c := range map[string]struct {
 		groups [][]roster.NodeID
 		fills  fills
@@ -25,6 +34,8 @@ func TestTheFreeRoomIsThatOfTheFullestGroup(t *testing.T) {
 		"older nodes tell nothing":           {three, fills{1: tight}, 0, math.Inf(1)},
 		"each node holds half":               {six, fills{1: roomy, 2: roomy, 3: roomy, 4: roomy, 5: tight, 6: tight}, 0, 20},
 		"the others' news is behind":         {three, fills{1: {Used: 150, Free: 850}, 2: roomy, 3: roomy}, 80, 850},
+		"two nodes each lack a third copy":   {three, fills{1: {Used: 300, Free: 40}, 2: lagging, 3: lagging}, 0, 40},
+		"and this one has just taken those":  {three, fills{1: {Used: 300, Free: 40}, 2: lagging, 3: lagging}, 64, 40},
 		"this node holds more for some time": {three, fills{1: {Used: 900, Free: 100}, 2: roomy, 3: roomy}, 0, 900},
 	} {
 		if got, _ := leastFree(c.groups, c.fills, 1, c.lately); got != c.want {
@@ -48,4 +59,149 @@ func TestAClientCanAskTheStoreToLeaveRoom(t *testing.T) {
 		return nil
 	})
 	c.eventually("take one that asks for little", func() error { return put(1) })
+}
+
+const mib = 1 << 20
+
+// A smallDisk has room for so many bytes of blobs.
+type smallDisk struct {
+	vfs.FS
+	room atomic.Int64
+	// choosy has it fail the next large blob, and that one's repairs for as long as it is in refused.
+	choosy  atomic.Bool
+	refused sync.Map
+	// naming keeps a blob from being counted twice, or not at all, as it gets its name.
+	naming sync.Mutex
+}
+
+func (d *smallDisk) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
+	if path.Base(dir) != dataDir {
+		return d.FS.GetDiskUsage(dir)
+	}
+	d.naming.Lock()
+	defer d.naming.Unlock()
+	return vfs.DiskUsage{AvailBytes: uint64(blobdir.Reserve + d.room.Load() - d.size(dir)), TotalBytes: 1 << 40}, nil
+}
+
+func (d *smallDisk) size(name string) (bytes int64) {
+	if info, err := d.Stat(name); err == nil && !info.IsDir() {
+		return info.Size()
+	}
+	names, _ := d.List(name) // It may have been deleted.
+	for _, below := range names {
+		bytes += d.size(path.Join(name, below))
+	}
+	return bytes
+}
+
+func (d *smallDisk) Rename(from, to string) error {
+	if strings.Contains(to, "/"+dataDir+"/") && d.choosy.Swap(false) {
+		d.refused.Store(to, true)
+	}
+	if _, refused := d.refused.Load(to); refused {
+		return syscall.EIO
+	}
+	d.naming.Lock()
+	defer d.naming.Unlock()
+	return d.FS.Rename(from, to)
+}
+
+// startSmallCluster returns once each node tells of the room.
+func startSmallCluster(t *testing.T, room int64) (*cluster, []*smallDisk) {
+	c := newCluster(t, 3)
+	var disks []*smallDisk
+	for i, n := range c.nodes {
+		disks = append(disks, &smallDisk{FS: n.disk})
+		disks[i].room.Store(room)
+		n.env.fs = disks[i]
+		c.start(i)
+	}
+	c.waitReady()
+	c.waitFree(room)
+	return c, disks
+}
+
+// waitFree waits until each node tells of that much room, less a little for checksums and the reserve.
+func (c *cluster) waitFree(want int64) {
+	c.t.Helper()
+	for i, n := range c.nodes {
+		c.eventually(fmt.Sprint("the room that node ", i, " tells"), func() error {
+			_, _, _ = n.s3.Get(c.t.Context(), "absent") // Any answer tells.
+			if free := n.s3.Free(c.t.Context(), 0); free > want || free < want-mib/2 {
+				return fmt.Errorf("%d bytes, want %d", free, want)
+			}
+			return nil
+		})
+	}
+}
+
+func TestCopiesThatLagDoNotCountAsFreeRoom(t *testing.T) {
+	t.Parallel()
+	c, disks := startSmallCluster(t, 40*mib)
+	for _, i := range []int{1, 2} {
+		key := fmt.Sprint("lacked by ", i)
+		c.eventually("lose a third copy", func() error {
+			disks[i].choosy.Store(true)
+			_, err := c.nodes[0].s3.Put(t.Context(), key, content(i, 4*mib), blob.Condition{})
+			if err == nil && disks[i].choosy.Load() {
+				return errors.New("no copy has come")
+			}
+			return err
+		})
+	}
+	disks[0].room.Add(-8 * mib) // So the others' room decides.
+	c.waitFree(32 * mib)
+	for _, d := range disks {
+		d.choosy.Store(false)
+		d.refused.Clear()
+	}
+	c.waitBlobs(6, c.all()...)
+	c.waitFree(32 * mib)
+}
+
+// Each node has room for two, beside what they ask to leave. Were each to take another two, that would be six at most.
+func TestUploadsThatArriveTogetherAreNotGivenTheSameRoom(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{blobdir.Small / 2, blobdir.Small} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			t.Parallel()
+			const room = 64 * mib
+			c, _ := startSmallCluster(t, room)
+			var uploads sync.WaitGroup
+			var taken atomic.Int64
+			data, cond := content(1, size), blob.Condition{Leave: room - int64(size)*5/2}
+			for i := range 24 {
+				uploads.Go(func() {
+					if _, err := c.nodes[i%3].s3.Put(t.Context(), fmt.Sprint("pack", i), data, cond); err == nil {
+						taken.Add(1)
+					}
+				})
+			}
+			if uploads.Wait(); taken.Load() > 6 {
+				t.Errorf("%d are taken", taken.Load())
+			}
+			t.Log(taken.Load(), "are taken")
+		})
+	}
+}
+
+func TestANodeThatHasJustLostItsRoomRefusesForAll(t *testing.T) {
+	t.Parallel()
+	c, disks := startSmallCluster(t, 64*mib)
+	put := func(i int) error {
+		_, err := c.nodes[i].s3.Put(t.Context(), "pack", content(1, mib), blob.Condition{Leave: 32 * mib})
+		return err
+	}
+	c.eventually("refuse what two nodes have taken", func() error {
+		disks[1].room.Store(16 * mib)
+		defer disks[1].room.Store(64 * mib)
+		if err := put(0); !errors.Is(err, blob.ErrFull) {
+			return errors.Join(errors.New("the put is not refused for lack of room"), err)
+		}
+		return nil
+	})
+	disks[1].room.Store(16 * mib)
+	for i := range c.nodes {
+		c.eventually("do without a disk that is known to be fuller", func() error { return put(i) })
+	}
 }

@@ -97,7 +97,7 @@ func (n *node) List(ctx context.Context, q catalog.Query) (all catalog.Page, _ e
 	}
 }
 
-func (n *node) Stage(ctx context.Context, put *catalog.Command, body io.Reader, size int64) error {
+func (n *node) Stage(ctx context.Context, put *catalog.Command, body io.Reader, size, leave int64) error {
 	group, err := n.groupOf(put.Key)
 	if err != nil {
 		return err
@@ -112,14 +112,14 @@ func (n *node) Stage(ctx context.Context, put *catalog.Command, body io.Reader, 
 		_, err := io.ReadFull(body, o.Inline)
 		return err
 	}
-	return n.stageBlobs(ctx, group, put, body, size)
+	return n.stageBlobs(ctx, group, put, body, size, leave)
 }
 
-func (n *node) stageBlobs(ctx context.Context, group int, put *catalog.Command, body io.Reader, size int64) error {
+func (n *node) stageBlobs(ctx context.Context, group int, put *catalog.Command, body io.Reader, size, leave int64) error {
 	o := &put.Object
 	for o.Size = size; size > 0; size -= replicator.MaxBlob {
 		e := catalog.Extent{Blob: n.tickets.blob(group), Size: min(size, replicator.MaxBlob)}
-		holders, err := n.keeper.Write(ctx, group, e, body)
+		holders, err := n.keeper.Write(ctx, group, e, body, n.mustSpare(group, leave))
 		o.Extents, put.Holders = append(o.Extents, e), append(put.Holders, holders)
 		if err != nil {
 			for i, e := range o.Extents {

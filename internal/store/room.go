@@ -20,19 +20,22 @@ type fill struct {
 	Full bool
 	// Used and Free are the bytes behind Share. The last release does not tell them.
 	Used, Free int64
+	// Owed is the part of Free that will go to copies which the node lacks.
+	Owed int64 `cbor:",omitempty"`
 	// vacancy stays with the node that has measured it.
 	vacancy *vacancy
 }
 
 // measureRoom notes how full this node is, and the fullest that answers. One whose disk is stuck or swamped counts only if most are.
 func (n *node) measureRoom() {
+	owed := n.keeper.Owed() // First, so that a copy which arrives meanwhile is not missed.
 	blobs, free, err := n.blobs.Room()
 	if err != nil {
 		return // Writes report it.
 	}
 	used := blobs + int64(n.db.Metrics().DiskSpaceUsage())
-	mine := fill{Share: float64(used) / float64(used+max(free, 0)), Full: !n.blobs.Takes(0), Used: used, Free: free}
-	mine.vacancy = n.measureVacancy(mine, blobs)
+	mine := fill{Share: float64(used) / float64(used+max(free, 0)), Full: !n.blobs.Takes(0), Used: used, Free: free, Owed: owed}
+	mine.vacancy = n.measureVacancy(mine, blobs+owed)
 	n.fill.Store(&mine)
 
 	worst, room := 0.0, blob.Ample

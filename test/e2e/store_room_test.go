@@ -15,12 +15,10 @@ import (
 func TestATenantThatFillsTheStoreLeavesRoomForAnother(t *testing.T) {
 	t.Parallel()
 	c := localtest.New(t)
-	var disks []string
 	for i := range 3 {
 		disk := filepath.Join(c.Dir, "nodes", fmt.Sprint("store-", i+1), "data") // The metadata grows in steps that would dwarf so small a store.
 		must(t, os.MkdirAll(disk, 0o700))
 		must(t, unix.Mount("small", disk, "tmpfs", 0, "size=600m,mode=700"))
-		disks = append(disks, disk)
 		t.Cleanup(func() { must(t, unix.Unmount(disk, unix.MNT_DETACH)) })
 	}
 	c.Up("--workers", "1")
@@ -34,15 +32,6 @@ func TestATenantThatFillsTheStoreLeavesRoomForAnother(t *testing.T) {
 	}
 	var refusal error
 	for steps := 0; refusal == nil; steps++ {
-		c.Eventually(func() error { // A third copy may lag, and its node then tells of more room.
-			for _, disk := range disks {
-				var fs unix.Statfs_t
-				if must(t, unix.Statfs(disk, &fs)); int64(fs.Blocks-fs.Bfree)*fs.Bsize < int64(steps)*32<<20 {
-					return fmt.Errorf("%s lags", disk)
-				}
-			}
-			return nil
-		})
 		grow(greedy)
 		if _, refusal = greedy.Try("checkpoint", "a"); refusal != nil && steps < 7 {
 			t.Fatalf("refused while the store has room: %v", refusal)

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"path"
 	"strconv"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,12 +24,15 @@ const Small = 1 << 20
 
 // A Dir is a node's blobs. Goroutines may share it.
 type Dir struct {
-	fs      vfs.FS
-	dir     string
-	log     *segmentLog
-	serial  atomic.Uint64
-	writing atomic.Int64   // bytes promised to writes in progress
-	sizes   []atomic.Int64 // of each group's files; [Dir.List] corrects any drift
+	fs     vfs.FS
+	dir    string
+	log    *segmentLog
+	serial atomic.Uint64
+	sizes  []atomic.Int64 // of each group's files; [Dir.List] corrects any drift
+
+	// promised counts the bytes of writes in progress that the disk does not have yet. It rises only while promising is held.
+	promised  atomic.Int64
+	promising sync.Mutex
 }
 
 // Open prepares dir for so many groups, and removes what interrupted writes left there.
@@ -70,6 +74,12 @@ func SyncDir(disk vfs.FS, dir string) error {
 // Like the disk, emit may modify its argument.
 // Without room for them it fails with [catalog.ErrFull].
 func (s *Dir) Write(group int, e catalog.Extent, why Purpose, fill func(emit func(frames []byte) error) error) error {
+	err := s.promise(e.Size, why)
+	if err != nil {
+		return err
+	}
+	unwritten := Framed(e.Size)
+	defer func() { s.promised.Add(-unwritten) }()
 	if e.Size < Small {
 		r := Record{Group: group, Extent: e, Bytes: make([]byte, HeaderSize, HeaderSize+Framed(e.Size))}
 		err := fill(func(frames []byte) error {
@@ -79,16 +89,14 @@ func (s *Dir) Write(group int, e catalog.Extent, why Purpose, fill func(emit fun
 		if err != nil {
 			return err
 		}
-		return s.Append([]Record{r}, why)
+		return asFull(s.log.append(&s.log.young, []Record{r}))
 	}
-	err := s.fits(e.Size, why)
-	if err != nil {
-		return err
-	}
-	s.writing.Add(Framed(e.Size))
-	defer s.writing.Add(-Framed(e.Size))
 	tmp := path.Join(s.tmp(), strconv.FormatUint(s.serial.Add(1), 10))
-	if err = s.create(tmp, fill); err == nil {
+	err = s.create(tmp, fill, func(written int64) {
+		unwritten -= written
+		s.promised.Add(-written)
+	})
+	if err == nil {
 		err = s.fs.Rename(tmp, s.file(group, e.Blob))
 	}
 	if err == nil {
@@ -111,13 +119,14 @@ func (s *Dir) Append(records []Record, why Purpose) error {
 	return asFull(s.log.append(&s.log.young, records))
 }
 
-func (s *Dir) create(name string, fill func(func([]byte) error) error) error {
+func (s *Dir) create(name string, fill func(func([]byte) error) error, wrote func(bytes int64)) error {
 	f, err := s.fs.Create(name, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	err = fill(func(frames []byte) error {
-		_, err := f.Write(frames)
+		n, err := f.Write(frames)
+		wrote(int64(n))
 		return err
 	})
 	if err == nil {

@@ -13,13 +13,14 @@ import (
 const Reserve = 256 << 20
 
 // A Purpose says why a blob is written.
-type Purpose int
+type Purpose struct {
+	// Leave, if positive, refuses it with [catalog.ErrSpokenFor] unless so much room stays. A disk that is inside its reserve is merely full.
+	Leave  int64
+	repair bool
+}
 
-// The purposes.
-const (
-	Upload Purpose = iota
-	Repair
-)
+// The purposes that may take all of their room.
+var Upload, Repair = Purpose{}, Purpose{repair: true}
 
 // Used returns the bytes that blobs take, without asking the disk.
 func (s *Dir) Used() (total int64) {
@@ -33,9 +34,10 @@ func (s *Dir) Used() (total int64) {
 
 // Room returns the bytes that blobs take, and how many more large ones may, which is negative inside the reserve.
 func (s *Dir) Room() (used, free int64, _ error) {
+	promised := s.promised.Load() // First, so that bytes which reach the disk meanwhile are not missed.
 	usage, err := s.fs.GetDiskUsage(s.dir)
 	used = s.Used()
-	return used, int64(usage.AvailBytes) - reserve(used) - s.writing.Load(), err
+	return used, int64(usage.AvailBytes) - reserve(used) - promised, err
 }
 
 func reserve(used int64) int64 { return Reserve + used/100 }
@@ -48,13 +50,29 @@ func (s *Dir) Takes(size int64) bool { return s.fits(size, Upload) == nil }
 
 func (s *Dir) fits(size int64, why Purpose) error {
 	used, free, err := s.Room()
-	if why == Repair {
+	switch {
+	case err != nil:
+		return err
+	case why.Leave > 0 && free >= 0 && free-size < why.Leave:
+		return catalog.ErrSpokenFor
+	case why.repair:
 		free += reserve(used) / 2
-	} else if size < Small {
+	case size < Small:
 		free += reserve(used) / 4
 	}
-	if err == nil && free <= size {
+	if free <= size {
 		return catalog.ErrFull
+	}
+	return nil
+}
+
+// promise sets room aside for a blob, which no later one is then given.
+func (s *Dir) promise(size int64, why Purpose) error {
+	s.promising.Lock()
+	defer s.promising.Unlock()
+	err := s.fits(size, why)
+	if err == nil {
+		s.promised.Add(Framed(size))
 	}
 	return err
 }

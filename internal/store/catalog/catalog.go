@@ -28,6 +28,7 @@ const (
 	ErrBusy
 	ErrFull
 	ErrClosed
+	ErrSpokenFor
 )
 
 var reasons = map[Code]string{
@@ -42,6 +43,7 @@ var reasons = map[Code]string{
 	ErrBusy:         "too many requests at once",
 	ErrFull:         "store disks are full",
 	ErrClosed:       "closed until 'stet node recover' has finished",
+	ErrSpokenFor:    "the upload would not leave as much room as it asks to",
 }
 
 func (c Code) Error() string { return reasons[c] }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -69,6 +70,8 @@ type Keeper struct {
 	memory   *semaphore.Weighted // bytes of uploads in memory
 	receives *semaphore.Weighted
 	repairs  *semaphore.Weighted
+	// fetching is the part of what the node lacks for which its directory has set room aside.
+	fetching atomic.Int64
 }
 
 // New returns a keeper that works until ctx ends.

@@ -22,14 +22,23 @@ type Ledger struct {
 
 type account struct {
 	wanted  map[catalog.Ticket]want
-	epoch   int  // counts resets
-	audited bool // wanted is complete for this epoch
+	lacking int64 // the bytes of those that have no file
+	epoch   int   // counts resets
+	audited bool  // wanted is complete for this epoch
 	wake    chan struct{}
 }
 
 type want struct {
 	catalog.Extent
 	damaged bool // a file may be there, but is no good
+}
+
+// room returns how much more of the disk is taken once it is repaired.
+func (w want) room() int64 {
+	if w.damaged {
+		return 0
+	}
+	return w.Size
 }
 
 type drop struct {
@@ -55,8 +64,15 @@ func (l *Ledger) with(group int, f func(*account)) {
 
 func (a *account) add(w want) {
 	w.damaged = w.damaged || a.wanted[w.Blob].damaged
+	a.strike(w.Blob)
 	a.wanted[w.Blob] = w
+	a.lacking += w.room()
 	a.alert()
+}
+
+func (a *account) strike(blob catalog.Ticket) {
+	a.lacking -= a.wanted[blob].room()
+	delete(a.wanted, blob)
 }
 
 func (a *account) alert() {
@@ -73,7 +89,7 @@ func (l *Ledger) Applied(group int, effects catalog.Effects) {
 			a.add(want{Extent: e})
 		}
 		for _, blob := range effects.Dropped {
-			delete(a.wanted, blob)
+			a.strike(blob)
 			l.dropped = append(l.dropped, drop{group, blob, time.Now()})
 		}
 	})
@@ -93,6 +109,15 @@ func (l *Ledger) Reset(group int) {
 func (l *Ledger) Missing(group int) (n int, audited bool) {
 	l.with(group, func(a *account) { n, audited = len(a.wanted), a.audited })
 	return n, audited
+}
+
+func (l *Ledger) lacking() (bytes int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for g := range l.accounts {
+		bytes += l.accounts[g].lacking
+	}
+	return bytes
 }
 
 // report books a repair, and reports whether that is news.
@@ -115,7 +140,7 @@ func (l *Ledger) wants(group int) (all []want) {
 func (l *Ledger) settle(group int, w want) {
 	l.with(group, func(a *account) {
 		if a.wanted[w.Blob] == w {
-			delete(a.wanted, w.Blob)
+			a.strike(w.Blob)
 		}
 	})
 }

@@ -69,7 +69,7 @@ func (k *Keeper) audit(ctx context.Context, group int, orphans map[catalog.Ticke
 		return 0, err
 	}
 	if k.Host.Report(group).Replica == 0 {
-		k.Ledger.with(group, func(a *account) { clear(a.wanted) })
+		k.Ledger.with(group, func(a *account) { clear(a.wanted); a.lacking = 0 })
 		if k.Store.Excused(group) {
 			for blob := range files {
 				k.remove(group, blob)
@@ -166,6 +166,9 @@ func (k *Keeper) Lacks(group int, e catalog.Extent) (lacks bool) {
 	return lacks || !k.BlobDir.Has(group, e)
 }
 
+// Owed returns how much of the directory's room will go to copies that it lacks.
+func (k *Keeper) Owed() int64 { return max(0, k.Ledger.lacking()-k.fetching.Load()) }
+
 func (k *Keeper) restore(ctx context.Context, group int, w want) error {
 	if !w.damaged && k.BlobDir.Has(group, w.Extent) {
 		return nil
@@ -181,6 +184,8 @@ func (k *Keeper) restore(ctx context.Context, group int, w want) error {
 		return err
 	}
 	return k.BlobDir.Write(group, w.Extent, blobdir.Repair, func(emit func([]byte) error) error {
+		k.fetching.Add(w.room())
+		defer k.fetching.Add(-w.room())
 		return k.gather(ctx, group, blobdir.Whole(w.Extent), emit)
 	})
 }

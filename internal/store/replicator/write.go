@@ -55,7 +55,16 @@ type outcome struct {
 
 // Write passes on a new blob of 1 to [MaxBlob] bytes as it comes from body, and returns the replicas
 // that have synced it: all that answer, and unless it fails, [catalog.MinCopies] at least.
-func (k *Keeper) Write(ctx context.Context, group int, e catalog.Extent, body io.Reader) (holders []uint64, err error) {
+//
+// It fails with [catalog.ErrSpokenFor] if any node would be left with less room than spare gives for it. The other two
+// could each have taken different uploads, and that one would have to hold them all in the end.
+func (k *Keeper) Write(ctx context.Context, group int, e catalog.Extent, body io.Reader, spare map[roster.NodeID]int64) (holders []uint64, err error) {
+	var failures []error
+	defer func() {
+		if errors.Is(errors.Join(failures...), catalog.ErrSpokenFor) {
+			err = catalog.ErrSpokenFor
+		}
+	}()
 	record, release, err := k.borrow(ctx, blobdir.HeaderSize+blobdir.Framed(e.Size))
 	if err != nil {
 		return nil, err
@@ -77,11 +86,11 @@ func (k *Keeper) Write(ctx context.Context, group int, e catalog.Extent, body io
 		targets = k.targets(group)
 		outcomes = make(chan outcome, len(targets))
 		for _, replica := range targets {
-			copyTo(writeArgs{group, replica, e}, func(err error) { outcomes <- outcome{replica, err} })
+			copyTo(writeArgs{group, replica, e, spare[roster.NodeOf(replica)]}, func(err error) { outcomes <- outcome{replica, err} })
 		}
 	}
 	straggler := stragglerTime
-	if frames := record[blobdir.HeaderSize:]; e.Size < blobdir.Small && k.Store.Upgraded() {
+	if frames := record[blobdir.HeaderSize:]; e.Size < blobdir.Small && k.Store.Upgraded() && len(spare) == 0 { // A batch is stored whole or not at all.
 		straggler /= 3
 		if err = blobdir.Fill(frames, e.Blob, 0, body); err == nil {
 			start(func(args writeArgs, done func(error)) {
@@ -108,7 +117,6 @@ func (k *Keeper) Write(ctx context.Context, group int, e catalog.Extent, body io
 		return nil, err
 	}
 	defer time.AfterFunc(writeTimeout, cancel).Stop()
-	var failures []error
 	var patience <-chan time.Time
 	review := time.NewTicker(stragglerTime)
 	defer review.Stop()
@@ -172,6 +180,8 @@ type writeArgs struct {
 	Group   int
 	Replica uint64
 	Extent  catalog.Extent
+	// Leave is the room that must stay once the node has all its copies. The last release ignores it.
+	Leave int64 `cbor:",omitempty"`
 }
 
 func (k *Keeper) copyTo(ctx context.Context, args writeArgs, frames *io.SectionReader) error {
@@ -196,8 +206,11 @@ func (k *Keeper) keep(args writeArgs, frames io.Reader) error {
 		return catalog.ErrBusy
 	}
 	defer k.receives.Release(1)
-	span := blobdir.Whole(args.Extent)
-	return k.BlobDir.Write(args.Group, args.Extent, blobdir.Upload, func(emit func([]byte) error) error { return span.Verify(frames, emit) })
+	span, why := blobdir.Whole(args.Extent), blobdir.Upload
+	if args.Leave > 0 {
+		why.Leave = args.Leave + k.Owed()
+	}
+	return k.BlobDir.Write(args.Group, args.Extent, why, func(emit func([]byte) error) error { return span.Verify(frames, emit) })
 }
 
 // Discard deletes, where it can, the copies of a blob that was never proposed.

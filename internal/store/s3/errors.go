@@ -36,6 +36,7 @@ var translations = []struct {
 	{catalog.ErrVoid, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{catalog.ErrBusy, http.StatusServiceUnavailable, "SlowDown"},
 	{catalog.ErrFull, http.StatusInsufficientStorage, "InsufficientStorage"},
+	{catalog.ErrSpokenFor, http.StatusInsufficientStorage, "InsufficientStorage"},
 	{catalog.ErrNotFound, http.StatusNotFound, "NoSuchKey"},
 	{catalog.ErrPrecondition, http.StatusPreconditionFailed, "PreconditionFailed"},
 	{catalog.ErrNoUpload, http.StatusNotFound, "NoSuchUpload"},

@@ -43,7 +43,7 @@ func (q *request) putPart() error {
 	if err != nil || number < 1 || number > maxParts {
 		return invalid("a part's number is from 1 to 10,000")
 	}
-	return q.put(catalog.Command{Op: catalog.Put, Key: catalog.PartKey(upload, number), Upload: upload})
+	return q.put(catalog.Command{Op: catalog.Put, Key: catalog.PartKey(upload, number), Upload: upload}, 0)
 }
 
 func (q *request) completeUpload() (err error) {

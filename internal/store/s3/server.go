@@ -43,7 +43,8 @@ type Backend interface {
 	Peek(key string) (_ catalog.Object, found bool)
 	List(ctx context.Context, q catalog.Query) (catalog.Page, error)
 	// Stage reads size bytes of body into a put's object. If it succeeds, Do must follow.
-	Stage(ctx context.Context, put *catalog.Command, body io.Reader, size int64) error
+	// With a positive leave it fails unless so much room stays, whatever else is being staged.
+	Stage(ctx context.Context, put *catalog.Command, body io.Reader, size, leave int64) error
 	Do(ctx context.Context, c catalog.Command) error
 	// Land stores a pack, if it is not empty, as the object of a [catalog.Commit], and then runs that.
 	Land(ctx context.Context, c catalog.Command, pack []byte) error

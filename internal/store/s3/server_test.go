@@ -37,7 +37,7 @@ func (recorder) List(context.Context, catalog.Query) (catalog.Page, error) {
 	return catalog.Page{}, nil
 }
 
-func (recorder) Stage(_ context.Context, put *catalog.Command, body io.Reader, size int64) error {
+func (recorder) Stage(_ context.Context, put *catalog.Command, body io.Reader, size, _ int64) error {
 	var b bytes.Buffer
 	_, err := io.CopyN(&b, body, size)
 	put.Object.Inline = b.Bytes()

@@ -39,29 +39,30 @@ func (q *request) putObject() error {
 	if c.Object.Header, err = q.objectHeader(); err != nil {
 		return err
 	}
-	if err := q.checkRoom(); err != nil {
+	spare, err := q.checkRoom()
+	if err != nil {
 		return err
 	}
-	return q.put(c)
+	return q.put(c, spare)
 }
 
-// checkRoom refuses a put that would not leave as much room as it asks to.
-func (q *request) checkRoom() error {
+// checkRoom refuses a put that would not leave as much room as it asks to, and otherwise returns that.
+func (q *request) checkRoom() (int64, error) {
 	asked := q.r.Header.Get(blob.LeaveHeader)
 	if asked == "" {
-		return nil
+		return 0, nil
 	}
 	leave, err := strconv.ParseInt(asked, 10, 64)
 	if err != nil {
-		return invalid(blob.LeaveHeader + " is not a number")
+		return 0, invalid(blob.LeaveHeader + " is not a number")
 	}
 	if free, known := q.backend.Free(); known && free-max(0, q.r.ContentLength) < leave {
-		return catalog.ErrFull
+		return 0, catalog.ErrSpokenFor
 	}
-	return nil
+	return leave, nil
 }
 
-func (q *request) put(c catalog.Command) error {
+func (q *request) put(c catalog.Command, spare int64) error {
 	b, err := q.openBody(maxPut)
 	if err != nil {
 		return err
@@ -79,7 +80,7 @@ func (q *request) put(c catalog.Command) error {
 		sum = md5.New()
 		r = io.TeeReader(b, sum)
 	}
-	if err := q.backend.Stage(q.ctx, &c, r, b.size); err != nil {
+	if err := q.backend.Stage(q.ctx, &c, r, b.size, spare); err != nil {
 		return err
 	}
 	if sum != nil {
