@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -117,18 +118,23 @@ func startSmallCluster(t *testing.T, room int64) (*cluster, []*smallDisk) {
 		c.start(i)
 	}
 	c.waitReady()
-	c.waitFree(room)
+	c.waitFree(room, 1)
 	return c, disks
 }
 
-// waitFree waits until each node tells of that much room, less a little for checksums and the reserve.
-func (c *cluster) waitFree(want int64) {
+// waitFree waits until each node has told of that much room so many times running, less a little for checksums and the reserve.
+func (c *cluster) waitFree(want int64, times int) {
 	c.t.Helper()
 	for i, n := range c.nodes {
+		running := 0
 		c.eventually(fmt.Sprint("the room that node ", i, " tells"), func() error {
 			_, _, _ = n.s3.Get(c.t.Context(), "absent") // Any answer tells.
-			if free := n.s3.Free(c.t.Context(), 0); free > want || free < want-mib/2 {
+			if free := n.s3.Free(c.t.Context(), time.Hour); free > want || free < want-mib/2 {
+				running = 0
 				return fmt.Errorf("%d bytes, want %d", free, want)
+			}
+			if running++; running < times {
+				return errors.New("it does not last")
 			}
 			return nil
 		})
@@ -150,13 +156,13 @@ func TestCopiesThatLagDoNotCountAsFreeRoom(t *testing.T) {
 		})
 	}
 	disks[0].room.Add(-8 * mib) // So the others' room decides.
-	c.waitFree(32 * mib)
+	c.waitFree(32*mib, 15)      // A repair holds its room for a moment before it fails.
 	for _, d := range disks {
 		d.choosy.Store(false)
 		d.refused.Clear()
 	}
 	c.waitBlobs(6, c.all()...)
-	c.waitFree(32 * mib)
+	c.waitFree(32*mib, 1)
 }
 
 // Each node has room for two, beside what they ask to leave. Were each to take another two, that would be six at most.
@@ -180,21 +186,20 @@ func TestUploadsThatArriveTogetherAreNotGivenTheSameRoom(t *testing.T) {
 			if uploads.Wait(); taken.Load() > 6 {
 				t.Errorf("%d are taken", taken.Load())
 			}
-			t.Log(taken.Load(), "are taken")
 		})
 	}
 }
 
 func TestANodeThatHasJustLostItsRoomRefusesForAll(t *testing.T) {
 	t.Parallel()
-	c, disks := startSmallCluster(t, 64*mib)
+	c, disks := startSmallCluster(t, 4096*mib)
 	put := func(i int) error {
-		_, err := c.nodes[i].s3.Put(t.Context(), "pack", content(1, mib), blob.Condition{Leave: 32 * mib})
+		_, err := c.nodes[i].s3.Put(t.Context(), "pack", content(1, 2*maxInline), blob.Condition{Leave: 2048 * mib})
 		return err
 	}
 	c.eventually("refuse what two nodes have taken", func() error {
 		disks[1].room.Store(16 * mib)
-		defer disks[1].room.Store(64 * mib)
+		defer disks[1].room.Store(4096 * mib)
 		if err := put(0); !errors.Is(err, blob.ErrFull) {
 			return errors.Join(errors.New("the put is not refused for lack of room"), err)
 		}
@@ -204,4 +209,33 @@ func TestANodeThatHasJustLostItsRoomRefusesForAll(t *testing.T) {
 	for i := range c.nodes {
 		c.eventually("do without a disk that is known to be fuller", func() error { return put(i) })
 	}
+}
+
+// Ten thousand pins make such a head. Repairs have taken all that they may.
+func TestAFullStoreSwapsALargeHead(t *testing.T) {
+	t.Parallel()
+	c, disks := startSmallCluster(t, 64*mib)
+	c.put(0, "head", content(0, 2*mib))
+	for _, d := range disks {
+		d.room.Store(-blobdir.Reserve / 2)
+	}
+	put := func(data []byte, swap bool) error {
+		_, etag, err := c.nodes[0].s3.Get(t.Context(), "head")
+		if !swap {
+			etag = ""
+		}
+		if err == nil {
+			_, err = c.nodes[0].s3.Put(t.Context(), "head", data, blob.Condition{ETag: etag})
+		}
+		return err
+	}
+	c.eventually("refuse a plain put", func() error {
+		if err := put(content(1, 2*mib), false); !errors.Is(err, blob.ErrFull) {
+			return errors.Join(errors.New("it is not refused for lack of room"), err)
+		}
+		return nil
+	})
+	next := content(2, 2*mib)
+	c.eventually("swap", func() error { return put(next, true) })
+	c.expect(1, map[string][]byte{"head": next})
 }

@@ -15,7 +15,7 @@ import (
 // This file makes a node an s3.Backend.
 
 // maxInline is the size up to which an object lives in its metadata, and maxSwap that for one
-// which replaces a given other, as a head does. So a full store still takes any head.
+// which replaces a given other, as a head does. So a head does not wait for room among the blobs.
 const maxInline, maxSwap = 16 << 10, 1 << 20
 
 var errStarting = fmt.Errorf("%w: this node is starting", catalog.ErrUnavailable)
@@ -117,9 +117,11 @@ func (n *node) Stage(ctx context.Context, put *catalog.Command, body io.Reader, 
 
 func (n *node) stageBlobs(ctx context.Context, group int, put *catalog.Command, body io.Reader, size, leave int64) error {
 	o := &put.Object
+	// A full store takes a head that is beyond maxSwap too, or nothing could be done to make it smaller.
+	terms := replicator.Terms{Spare: n.mustSpare(group, leave), Swap: put.Op == catalog.Put && put.Condition.ETag != "" && size <= replicator.MaxBlob}
 	for o.Size = size; size > 0; size -= replicator.MaxBlob {
 		e := catalog.Extent{Blob: n.tickets.blob(group), Size: min(size, replicator.MaxBlob)}
-		holders, err := n.keeper.Write(ctx, group, e, body, n.mustSpare(group, leave))
+		holders, err := n.keeper.Write(ctx, group, e, body, terms)
 		o.Extents, put.Holders = append(o.Extents, e), append(put.Holders, holders)
 		if err != nil {
 			for i, e := range o.Extents {

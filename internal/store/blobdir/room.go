@@ -9,18 +9,19 @@ import (
 
 // Reserve is the least free space that large blobs leave alone; a hundredth of the data's size is added.
 // Small blobs may take a quarter of it, so that large ones cannot crowd them out, and repairs another.
-// The rest is for metadata: heads, leases and deletions.
+// Swaps that are too large for the metadata may take an eighth more. The rest is for metadata: heads, leases and deletions.
 const Reserve = 256 << 20
 
 // A Purpose says why a blob is written.
 type Purpose struct {
 	// Leave, if positive, refuses it with [catalog.ErrSpokenFor] unless so much room stays. A disk that is inside its reserve is merely full.
-	Leave  int64
-	repair bool
+	Leave int64
+	// eighths is how much of the reserve it may take.
+	eighths int64
 }
 
-// The purposes that may take all of their room.
-var Upload, Repair = Purpose{}, Purpose{repair: true}
+// The purposes that may take all of their room. A swap is an upload that takes the place of a given object, as a large head does.
+var Upload, Repair, Swap = Purpose{}, Purpose{eighths: 4}, Purpose{eighths: 5}
 
 // Used returns the bytes that blobs take, without asking the disk.
 func (s *Dir) Used() (total int64) {
@@ -55,8 +56,8 @@ func (s *Dir) fits(size int64, why Purpose) error {
 		return err
 	case why.Leave > 0 && free >= 0 && free-size < why.Leave:
 		return catalog.ErrSpokenFor
-	case why.repair:
-		free += reserve(used) / 2
+	case why.eighths > 0:
+		free += reserve(used) / 8 * why.eighths
 	case size < Small:
 		free += reserve(used) / 4
 	}

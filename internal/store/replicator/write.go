@@ -48,6 +48,14 @@ func (k *Keeper) borrow(ctx context.Context, size int64) (p []byte, release func
 	}, nil
 }
 
+// Terms say how much of the nodes' room an upload may take.
+type Terms struct {
+	// Spare has the room that each must keep.
+	Spare map[roster.NodeID]int64
+	// Swap lets a large blob into the reserve, as a [blobdir.Swap].
+	Swap bool
+}
+
 type outcome struct {
 	replica uint64
 	err     error
@@ -56,9 +64,9 @@ type outcome struct {
 // Write passes on a new blob of 1 to [MaxBlob] bytes as it comes from body, and returns the replicas
 // that have synced it: all that answer, and unless it fails, [catalog.MinCopies] at least.
 //
-// It fails with [catalog.ErrSpokenFor] if any node would be left with less room than spare gives for it. The other two
+// It fails with [catalog.ErrSpokenFor] if any node would be left with less room than the terms give for it. The other two
 // could each have taken different uploads, and that one would have to hold them all in the end.
-func (k *Keeper) Write(ctx context.Context, group int, e catalog.Extent, body io.Reader, spare map[roster.NodeID]int64) (holders []uint64, err error) {
+func (k *Keeper) Write(ctx context.Context, group int, e catalog.Extent, body io.Reader, terms Terms) (holders []uint64, err error) {
 	var failures []error
 	defer func() {
 		if errors.Is(errors.Join(failures...), catalog.ErrSpokenFor) {
@@ -86,11 +94,11 @@ func (k *Keeper) Write(ctx context.Context, group int, e catalog.Extent, body io
 		targets = k.targets(group)
 		outcomes = make(chan outcome, len(targets))
 		for _, replica := range targets {
-			copyTo(writeArgs{group, replica, e, spare[roster.NodeOf(replica)]}, func(err error) { outcomes <- outcome{replica, err} })
+			copyTo(writeArgs{group, replica, e, terms.Spare[roster.NodeOf(replica)], terms.Swap}, func(err error) { outcomes <- outcome{replica, err} })
 		}
 	}
 	straggler := stragglerTime
-	if frames := record[blobdir.HeaderSize:]; e.Size < blobdir.Small && k.Store.Upgraded() && len(spare) == 0 { // A batch is stored whole or not at all.
+	if frames := record[blobdir.HeaderSize:]; e.Size < blobdir.Small && k.Store.Upgraded() && len(terms.Spare) == 0 { // A batch is stored whole or not at all.
 		straggler /= 3
 		if err = blobdir.Fill(frames, e.Blob, 0, body); err == nil {
 			start(func(args writeArgs, done func(error)) {
@@ -180,8 +188,9 @@ type writeArgs struct {
 	Group   int
 	Replica uint64
 	Extent  catalog.Extent
-	// Leave is the room that must stay once the node has all its copies. The last release ignores it.
+	// Leave is the room that must stay once the node has all its copies. The last release ignores it, and Swap.
 	Leave int64 `cbor:",omitempty"`
+	Swap  bool  `cbor:",omitempty"`
 }
 
 func (k *Keeper) copyTo(ctx context.Context, args writeArgs, frames *io.SectionReader) error {
@@ -207,6 +216,9 @@ func (k *Keeper) keep(args writeArgs, frames io.Reader) error {
 	}
 	defer k.receives.Release(1)
 	span, why := blobdir.Whole(args.Extent), blobdir.Upload
+	if args.Swap {
+		why = blobdir.Swap
+	}
 	if args.Leave > 0 {
 		why.Leave = args.Leave + k.Owed()
 	}
