@@ -265,9 +265,12 @@ func (c *checker) content(ctx context.Context, ref Ref) (g *Generation, size uin
 	return g, 0, c.record(ctx, g.manifest.State, &g.State)
 }
 
+// Lost reports whether a read has failed because stored bytes are missing or altered, which trying again cannot mend.
+func Lost(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, blob.ErrNotFound) }
+
 // isDamage tells what is wrong with stored data from a store that cannot be asked.
 func isDamage(err error) bool {
-	return errors.Is(err, ErrCorrupt) || errors.Is(err, ErrNotFound) || errors.Is(err, blob.ErrNotFound)
+	return Lost(err) || errors.Is(err, ErrNotFound)
 }
 
 // readPages reads the frames of a generation that are not yet verified, and returns its size.

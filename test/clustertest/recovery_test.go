@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
 
@@ -64,4 +65,31 @@ func TestASuspendedActorIsNotSaidToBeSavedInWhatARecoveryHasLost(t *testing.T) {
 	refused(t, errOf(c.Save(c.ctx, "a", "")), connect.CodeFailedPrecondition, "has lost part of a")
 	refused(t, errOf(c.Fork(c.ctx, "a", "b", 0)), connect.CodeFailedPrecondition, "has lost part of a")
 	refused(t, errOf(c.Suspend(c.ctx, "a")), connect.CodeFailedPrecondition, "has lost part of a")
+}
+
+func TestDamageIsRefusedWithACode(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(*cluster, blob.Object) error{
+		"missing": func(c *cluster, o blob.Object) error { return c.store.Delete(c.ctx, o.Key) },
+		"altered": func(c *cluster, o blob.Object) error {
+			return errOf(c.store.Put(c.ctx, o.Key, make([]byte, o.Size), blob.Condition{}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 1, 1)
+			c.run("a", "")
+			a := must(c.Suspend(c.ctx, "a"))(t)
+			for _, o := range collect(t, c.store.List(c.ctx, "data/"+a.Id)) {
+				check(t, damage(c, o))
+			}
+			refused(t, errOf(c.Fork(c.ctx, "a", "b", a.Generation)), connect.CodeFailedPrecondition, "of a is damaged")
+			refused(t, errOf(c.Inspect(c.ctx, "b")), connect.CodeNotFound, "no actor is named b")
+			refused(t, errOf(c.Rollback(c.ctx, "a", a.Generation)), connect.CodeFailedPrecondition, "of a is damaged")
+			equal(t, c.inspect("a").Generation, a.Generation)
+
+			must(c.store.Put(c.ctx, "heads/"+a.Id, []byte("{}"), blob.Condition{}))(t)
+			refused(t, errOf(c.History(c.ctx, "a")), connect.CodeFailedPrecondition, "stored data is damaged")
+		})
+	}
 }

@@ -64,10 +64,11 @@ func (svc createService) forkOnce(ctx context.Context, try *attempt, req *v1.For
 				return errRemoved
 			}
 		}
-		return whileStoreAnswers(ctx, func(ctx context.Context) error {
+		err = whileStoreAnswers(ctx, func(ctx context.Context) error {
 			_, err := svc.repo.Fork(ctx, parent.ID, generation, id, actor)
 			return err
 		})
+		return svc.blameGeneration(ctx, parent.ID, parent.Spec.Name, generation, err)
 	})
 }
 

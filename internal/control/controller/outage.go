@@ -9,14 +9,18 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
-// This file gives a code to the calls that fail for want of the store, wherever in them that happens.
+// This file gives a code to the calls that fail for want of the store or of its data, wherever in them that happens.
 
 // blameStore returns err with a code if it has none and is the store's, as a bare timeout is.
 // The caller is to repeat a call until it has lasted for storeTimeout, and no longer.
 func blameStore(ctx context.Context, err error) error {
+	if snapshot.Lost(err) && connect.CodeOf(err) == connect.CodeUnknown {
+		return rpc.Errorf(connect.CodeFailedPrecondition, "stored data is damaged: see stet fsck (%w)", err)
+	}
 	_, failed := errors.AsType[storeError](err)
 	timedOut := errors.Is(err, context.DeadlineExceeded)
 	if !failed && !timedOut || connect.CodeOf(err) != connect.CodeUnknown {

@@ -34,12 +34,10 @@ func (svc lifecycleService) Rollback(ctx context.Context, req *connect.Request[v
 		// Stopping the actor commits once more, which would retire old generations.
 		prepare, cancel := context.WithTimeout(ctx, storeTimeout)
 		defer cancel()
-		h, target, err := svc.repo.PrepareRollback(prepare, h.ID, generation)
-		if errors.Is(err, snapshot.ErrNotFound) {
-			err = cmp.Or(checkKept(name, h, generation), err)
-		}
+		id := h.ID
+		h, target, err := svc.repo.PrepareRollback(prepare, id, generation)
 		if err != nil {
-			return nil, err
+			return nil, svc.blameGeneration(ctx, id, name, generation, err)
 		}
 		a, err := svc.change(ctx, h.ID, try, func(v placement.View) (*placement.Request, error) {
 			try.markLocked(ledger.Mark{Actor: v.ID, Generation: h.Generation, Manifest: fmt.Sprint(target.Manifest)})
@@ -66,6 +64,27 @@ func (svc lifecycleService) endRollback(ctx context.Context, try *attempt) (*v1.
 		err = rpc.Errorf(connect.CodeAborted, "the rollback of %s failed, or is too long ago to tell: see its events", a.Name)
 	}
 	return a, err
+}
+
+// blameGeneration gives a code to a failure to use one of an actor's generations, or with 0 its newest, if that is damaged or gone.
+func (t *term) blameGeneration(ctx context.Context, id, name string, generation uint64, cause error) error {
+	if !snapshot.Lost(cause) && !errors.Is(cause, snapshot.ErrNotFound) {
+		return cause
+	}
+	h, err := t.headOf(ctx, id) // One that was retired and collected meanwhile is not damaged.
+	if errors.Is(err, snapshot.ErrNotFound) {
+		return rpc.Errorf(connect.CodeFailedPrecondition, "%s is no longer in the store (%w)", name, cause)
+	} else if err != nil {
+		return err
+	}
+	generation = cmp.Or(generation, h.Generation)
+	if err := checkKept(name, h, generation); err != nil {
+		return err
+	}
+	if !snapshot.Lost(cause) {
+		return rpc.Errorf(connect.CodeAborted, "%w: try again", cause)
+	}
+	return rpc.Errorf(connect.CodeFailedPrecondition, "generation %d of %s is damaged: choose one that stet fsck does not name (%w)", generation, name, cause)
 }
 
 func checkKept(name string, h snapshot.Head, generation uint64) error {

@@ -2,7 +2,6 @@ package actor
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -12,7 +11,6 @@ import (
 	"github.com/stet-run/stet/internal/host/volume"
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 func (in *parts) openImage(ctx context.Context) (page.Space, error) {
@@ -78,7 +76,7 @@ func describeBase(ctx context.Context, disk *volume.Config, plan life.Plan, save
 	case keepsFailing(plan.Head):
 		disk.Check = volume.Always
 	}
-	if disk.Unlinked, err = read(volume.UnlinkedSpace); err != nil && !lost(err) {
+	if disk.Unlinked, err = read(volume.UnlinkedSpace); err != nil && !snapshot.Lost(err) {
 		return fmt.Errorf("read generation %d: %w", plan.From.Generation, err)
 	}
 	return nil
@@ -88,9 +86,4 @@ func describeBase(ctx context.Context, disk *volume.Config, plan life.Plan, save
 func keepsFailing(h snapshot.Head) bool {
 	n := len(h.Losses)
 	return h.Abandoned && n >= 3 && h.RanSince(h.Losses[n-3]) < time.Minute
-}
-
-// lost reports whether trying again cannot mend a failure to read the store.
-func lost(err error) bool {
-	return errors.Is(err, snapshot.ErrCorrupt) || errors.Is(err, blob.ErrNotFound)
 }

@@ -52,7 +52,7 @@ func (in builder) build(ctx context.Context, plan life.Plan, saved *snapshot.Gen
 			return err
 		}
 	}
-	disk.Base, disk.Lost, disk.Fetched = in.base(saved), lost, func() { blob.Advanced(ctx) }
+	disk.Base, disk.Lost, disk.Fetched = in.base(saved), snapshot.Lost, func() { blob.Advanced(ctx) }
 	if err := errors.Join(describeBase(ctx, &disk, plan, saved), in.writeRunDir()); err != nil {
 		return err
 	}
@@ -172,7 +172,7 @@ func (in builder) attach() error {
 		return err
 	}
 	in.record.Started = cmp.Or(in.record.Started, time.Now()) // An earlier release kept none.
-	if in.volume, err = volume.Attach(in.path(volumeDir), volume.Source{Base: in.base(nil), Image: in.openImage, Lost: lost}); err != nil {
+	if in.volume, err = volume.Attach(in.path(volumeDir), volume.Source{Base: in.base(nil), Image: in.openImage, Lost: snapshot.Lost}); err != nil {
 		return err
 	}
 	if in.sandbox, err = sandbox.Attach(in.path(sandboxDir)); err != nil {

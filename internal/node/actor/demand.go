@@ -76,7 +76,7 @@ func (in builder) restoreTree(ctx context.Context, saved *snapshot.Generation, s
 		release(err)
 		in.loading.Done()
 	}
-	d.Passing = func(err error) bool { return !lost(err) }
+	d.Passing = func(err error) bool { return !snapshot.Lost(err) }
 	d.Ended = func(err error) {
 		if err != nil && in.ctx.Err() == nil {
 			loads.failed.Store(in.ID(), nil)
