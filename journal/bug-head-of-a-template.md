@@ -14,3 +14,15 @@ so the last release collects and checks it as it is. A relay that has had no pin
 **Attempt to break it.** Someone who did not write it ran 120 random histories with 2 direct pins and relays of 3: racing forks, forks of forks, removals and sweeps, with calls cut short, replies lost, stalls of two hours,
 and 863 relays lost or taken back by recoveries. All 16,634 checks of a living fork found it whole and pinned, and nothing was left once all were removed.
 On a cluster, 3e6ac60 removed a template and 67 of its 68 forks; the relayed one that was left passed its `fsck`, and then restored whole on an empty worker of this release. `TestKnownForksOfManyGenerationsMakeALargeHead` shows what remains.
+
+## A head that is large all the same
+
+Found by the reader above: forks of many different generations, and forks of 3e6ac60, get no relay.
+
+**Fix.** The head is left as it is, and the store takes it. A put with `If-Match` of up to 16 MiB may go five eighths into the reserve, one more than repairs, which may have used all of theirs.
+It replaces an object, so the room comes back after 3 s. That also serves the heads that exist already.
+
+**Cost.** One optional field between nodes, which 3e6ac60 ignores, so two of a head's three nodes must be upgraded. Metadata is sure of three eighths of the reserve, where it had half.
+The eighth is 32 MiB, or about twenty swaps of a head with 10,000 pins in 3 s. Further ones are refused until their predecessors are deleted. A head of over 16 MiB, which takes 100,000 such forks, is still refused by a full store.
+
+**Test.** `TestAFullStoreSwapsALargeHead` fails without it. It replaces `TestKnownForksOfManyGenerationsMakeALargeHead`, which measured the head's size and tried no store.

@@ -45,3 +45,34 @@ The store reserves nothing, so packs that are judged before any has landed can s
 Store nodes of 3e6ac60 took and returned packs that asked to leave more than they had. By reading: another maker's service is not sent the header; nothing is reserved, so nothing leaks; and the store asks for no more room than the writer's own check does.
 If such a service is really full, a growing actor's refusal speaks of the last room being kept. It still counts as a full store. A head that is read again is adopted only in the same epoch and generation, as in shedding.
 The known test keeps its sizes and its assertion, and fails in both cases every time. Its case "at once" is a model: it would go on failing if the store came to reserve room, and must then be replaced.
+
+## Copies that lag, and packs that arrive together
+
+Both were found by readers of the fixes above, and are now closed on Stet's own store.
+
+**Copies that lag.** Each node's ledger adds up the bytes that it lacks, and the gossip tells them (`Owed`). They count as stored. A repair that is under way is left out, as its room is set aside already.
+
+**Packs that arrive together.** The node that takes a pack passes on what it must leave. Each holder judges that by its own disk and sets the room aside, in one step, before it takes a byte. No news is involved.
+One holder's refusal fails the put: with a majority alone, three nodes with room for two packs each could take three packs between them. So that one fuller disk refuses nobody, it is asked for as much less as the gossip says that it lacks.
+Bytes of a write in progress were counted both as promised and as on the disk, which would now have refused too early. They are counted once.
+
+**Cost.** A lock around one `statfs` for each large blob. A pack of under 1 MiB that asks to leave room travels outside the batches, with a sync of its own; only growth beyond the grace has those.
+Three optional fields and one code between nodes. Nothing on disk changes. A node of 3e6ac60 ignores the fields, judges nothing, and is never sent the code.
+
+**Tests.** Each was seen to fail with its part of the fix taken out, and passed 20 runs of 20 at a load of about 100.
+
+| Test | Without the fix |
+|---|---|
+| `TestCopiesThatLagDoNotCountAsFreeRoom` | 36 MiB are told where 32 will be left |
+| `TestUploadsThatArriveTogetherAreNotGivenTheSameRoom` | 16 and 22 of 24 puts are taken where two fit. With it, 0 to 2 in ten runs. The test allows six, which no order of events can pass. |
+| `TestANodeThatHasJustLostItsRoomRefusesForAll` | Two holders are enough |
+
+`TestAWriteInProgressHoldsItsRoom` has the rule of one disk. `TestATenantThatFillsTheStoreLeavesRoomForAnother` has its earlier, harder workload again, and passed 20 runs of 20.
+The first forms of two of these tests passed without the fix, on a repair's passing hold on room and on the test's own garbage, and were sharpened.
+
+On a local cluster with 340 MiB of room, six actors that each grew by 80 MiB at once left at least 8 MiB, and 7 MiB before this change. A small one was saved every time, in three rounds each.
+So that workload shows no gain, and no loss: workers' windows already space its packs out.
+
+**Left.** The grace of 4 MiB and rewriting are not judged, by design. A refusal that comes over 0.75 s after two copies is not waited for.
+Another maker's service cannot be helped by reserving: S3 has no call that tells of room, and its first word on that is a refusal, when the room has gone. An operator would have to configure its size, and someone to count all objects. That is a new setting, and was not built.
+`TestKnownActorsTakeTheLastRoomOfAnotherMakersStore` is the half of the earlier known test that shows it.

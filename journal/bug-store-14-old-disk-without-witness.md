@@ -80,3 +80,6 @@ But such a volume can be put back under a running machine. The anchor now stays 
 
 **A second attempt** looked for a whole store that cannot start. One local cluster went through an upgrade from 3e6ac60, `down` and `up`, a kill of all three stores with another boot in their anchors, the same with one disk wiped and all anchors empty,
 and a return to 3e6ac60 and back. Each start took at most 7 s, and its actor was whole at the end. No machine was really restarted.
+
+**A further look at the known test** found nothing left to build. Its two histories are those of "Why the store alone cannot close the rest", with the anchor taken back too, and the table above has the places outside the machine.
+A client's memory would pass this one test, since the client that wrote also reads there, and would fail any other reader. Waiting for every member after each power cut would close it, and break "serves while one is down".

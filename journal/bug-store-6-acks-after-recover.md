@@ -66,3 +66,6 @@ A fork pins before it looks, and a suspension reads the head again before it com
 If the store does not answer the look, the call fails with the store's error, also a `suspend` that has taken effect. A refused fork leaves its pin, which a sweep drops after an hour.
 The reordered `TestANewWriterDoesNotBuildOnWhatARecoveryHasLost` is as strict: both writers still start on a marked head without the pack, and it fails if no pack is ever found missing.
 In either order it passes if a fork's head is first written without the mark, since `settleFork` then adds it. The test of the fork was seen to fail without that check.
+
+**Twenty on 13a12f8** (seed 29206, at a load of up to 150): 239 kept generations that `fsck` did not name restored, as did 53 checkpoints acknowledged afterwards, and none differed. `fsck` named 85.
+An earlier run of that seed had been ended in round 19, and a hung `exec` was suspected. Its logs show none: to their last line a probe was forked, asked and removed every 12 to 15 s. Building each sandbox took 3 to 7 s on that starved machine.
