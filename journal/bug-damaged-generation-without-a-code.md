@@ -1,11 +1,11 @@
 # A fork or rollback of a damaged generation had the code `unknown`
 
-Found in a check of the recovery, by someone who did not write it.
+It was left over from an earlier check. Who found it is not recorded.
 
 **Cause.** Only a store that does not answer was given a code. Its answer that an object is missing, and a failed checksum, came through bare. Such a failure was also not kept for a repetition with the same request id.
 
 **Fix.** Both calls give `failed_precondition`, as a checkpoint of a damaged actor and a fork that cannot start already did, and name the generation. They first read the head again: a generation that was retired meanwhile gives `not_found`,
-and a fork that a recovery has undone gives `aborted`. Any other call that meets damaged data, such as `History` of a damaged head or `Logs` of a damaged generation, gets `failed_precondition` from the leader's interceptor.
+and a fork that a recovery has undone gives `aborted`. Any other call that meets damaged data, such as `History` of a damaged head or `Logs` of a damaged generation, gets `failed_precondition` too.
 
 **Cost.** One read of the head for each such failure.
 

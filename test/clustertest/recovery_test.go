@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
@@ -87,6 +88,7 @@ func TestDamageIsRefusedWithACode(t *testing.T) {
 			refused(t, errOf(c.Inspect(c.ctx, "b")), connect.CodeNotFound, "no actor is named b")
 			refused(t, errOf(c.Rollback(c.ctx, "a", a.Generation)), connect.CodeFailedPrecondition, "of a is damaged")
 			equal(t, c.inspect("a").Generation, a.Generation)
+			refused(t, c.Logs(c.ctx, "a", false, func(*v1.Record) error { return nil }), connect.CodeFailedPrecondition, "stored data is damaged")
 
 			must(c.store.Put(c.ctx, "heads/"+a.Id, []byte("{}"), blob.Condition{}))(t)
 			refused(t, errOf(c.History(c.ctx, "a")), connect.CodeFailedPrecondition, "stored data is damaged")

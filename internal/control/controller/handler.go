@@ -104,7 +104,7 @@ func (t *term) blame(ctx context.Context, err error) error {
 	if err != nil && t.ctx.Err() != nil || errors.Is(err, context.Canceled) {
 		return errNotLeader
 	}
-	return blameStore(ctx, err)
+	return blameStore(ctx, blameDamage(err))
 }
 
 // WrapUnary implements connect.Interceptor.

@@ -18,9 +18,6 @@ import (
 // blameStore returns err with a code if it has none and is the store's, as a bare timeout is.
 // The caller is to repeat a call until it has lasted for storeTimeout, and no longer.
 func blameStore(ctx context.Context, err error) error {
-	if snapshot.Lost(err) && connect.CodeOf(err) == connect.CodeUnknown {
-		return rpc.Errorf(connect.CodeFailedPrecondition, "stored data is damaged: see stet fsck (%w)", err)
-	}
 	_, failed := errors.AsType[storeError](err)
 	timedOut := errors.Is(err, context.DeadlineExceeded)
 	if !failed && !timedOut || connect.CodeOf(err) != connect.CodeUnknown {
@@ -31,6 +28,14 @@ func blameStore(ctx context.Context, err error) error {
 		code = connect.CodeUnavailable
 	}
 	return rpc.Errorf(code, "the store does not answer: check its nodes with stet node ls (%w)", err)
+}
+
+// blameDamage returns err with a code if it has none and comes of stored data that is missing or altered.
+func blameDamage(err error) error {
+	if !snapshot.Lost(err) || connect.CodeOf(err) != connect.CodeUnknown {
+		return err
+	}
+	return rpc.Errorf(connect.CodeFailedPrecondition, "stored data is damaged: see stet fsck (%w)", err)
 }
 
 // A storeError is a failure of a call to the store that is no answer to it.

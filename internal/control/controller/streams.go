@@ -88,7 +88,7 @@ func (s *server) records(ctx context.Context, req *v1.LogsRequest, stream *conne
 		case at.Rest == read.GetRest() && at.Epoch == read.GetEpoch():
 			err = timers.Sleep(ctx, restPoll)
 		default:
-			read, err = at, s.replay(ctx, at.Id, space, after, send)
+			read, err = at, blameDamage(s.replay(ctx, at.Id, space, after, send))
 			if !req.Follow || at.Rest == string(placement.StateExited) {
 				return err
 			}
