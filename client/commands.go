@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/timers"
@@ -28,7 +29,7 @@ type Result struct {
 	Truncated bool
 }
 
-// RunCommand runs a command to its end, again if a failover undoes its start, and collects
+// RunCommand runs a command to its end, again if a failover undoes its start but not if a rollback does, and collects
 // its output. It also passes each event to watch, if that is not nil. Set req.Durable
 // so that no later failover undoes the command.
 func (c *Client) RunCommand(ctx context.Context, req *v1.StartCommandRequest, watch func(*v1.CommandEvent)) (r Result, err error) {
@@ -36,8 +37,8 @@ func (c *Client) RunCommand(ctx context.Context, req *v1.StartCommandRequest, wa
 	if req.Id == "" {
 		req.Id, req.Ephemeral = rand.Text()[:12], true
 	}
-	open := func(ctx context.Context, cursor string) (*connect.ServerStreamForClient[v1.CommandEvent], error) {
-		req.Cursor = cursor
+	open := func(ctx context.Context, cursor string, started *timestamppb.Timestamp) (*connect.ServerStreamForClient[v1.CommandEvent], error) {
+		req.Cursor, req.Started = cursor, cmp.Or(started, req.Started)
 		return c.commands.RunCommand(ctx, connect.NewRequest(req))
 	}
 	stall, release := c.holdWhenStalled(ctx, req.Name, req.Id)
@@ -72,25 +73,27 @@ func (c *Client) holdWhenStalled(ctx context.Context, name, id string) (_ *timer
 // AttachCommand passes a command's events after a cursor to emit, up to its exit code,
 // which it returns. An empty cursor is the beginning of the output.
 func (c *Client) AttachCommand(ctx context.Context, name, id, cursor string, emit func(*v1.CommandEvent) error) (exitCode int, err error) {
-	return c.events(ctx, func(ctx context.Context, cursor string) (*connect.ServerStreamForClient[v1.CommandEvent], error) {
-		return c.commands.AttachCommand(ctx, connect.NewRequest(&v1.AttachCommandRequest{Name: name, Id: id, Cursor: cursor}))
+	return c.events(ctx, func(ctx context.Context, cursor string, started *timestamppb.Timestamp) (*connect.ServerStreamForClient[v1.CommandEvent], error) {
+		return c.commands.AttachCommand(ctx, connect.NewRequest(&v1.AttachCommandRequest{Name: name, Id: id, Cursor: cursor, Started: started}))
 	}, cursor, emit)
 }
 
 // events follows a command, and opens its stream again at the last cursor after a break.
-func (c *Client) events(ctx context.Context, open func(ctx context.Context, cursor string) (*connect.ServerStreamForClient[v1.CommandEvent], error),
+func (c *Client) events(ctx context.Context, open func(ctx context.Context, cursor string, started *timestamppb.Timestamp) (*connect.ServerStreamForClient[v1.CommandEvent], error),
 	cursor string, emit func(*v1.CommandEvent) error,
 ) (exitCode int, err error) {
+	var started *timestamppb.Timestamp
 	err = c.retryStream(ctx, func(served *bool) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		stream, err := open(ctx, cursor)
+		stream, err := open(ctx, cursor, started)
 		if err != nil {
 			return err
 		}
 		defer func() { cancel(); stream.Close() }()
 		for stream.Receive() {
 			cursor, exitCode, *served = cmp.Or(stream.Msg().Cursor, cursor), int(stream.Msg().GetExitCode()), true
+			started = cmp.Or(stream.Msg().GetAttached().GetStarted(), started)
 			if err := emit(stream.Msg()); err != nil {
 				return localError{err}
 			}

@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
@@ -134,6 +135,7 @@ type session struct {
 	Exec
 	requestID string
 	ephemeral bool
+	started   *timestamppb.Timestamp // Tells its command from an earlier one with that name.
 	input     chan inputRead
 	// kept is the newest input, keptBytes of it, which ends at the place end of the command's whole input.
 	kept           [][]byte
@@ -160,14 +162,14 @@ func (s *session) attach(ctx context.Context, c *Client, served *bool) error {
 	send := func(r *v1.ExecRequest) { _ = stream.Send(r) }
 	send(&v1.ExecRequest{Kind: &v1.ExecRequest_Start{Start: &v1.ExecStart{
 		Name: s.Actor, Session: s.Session, RequestId: s.requestID, Args: s.Args, Env: s.Env, Dir: s.Dir, Terminal: s.Terminal, Stdin: s.Stdin != nil,
-		User: s.User, Cursor: s.Cursor, Ephemeral: s.ephemeral, SavedFiles: s.SavedFiles,
+		User: s.User, Cursor: s.Cursor, Ephemeral: s.ephemeral, SavedFiles: s.SavedFiles, Started: s.started,
 	}}})
 	rpc.EndWith(ctx, stream)
 	first, err := stream.Receive()
 	if err != nil {
 		return err
 	}
-	s.Args, *served = nil, true // It has started, and must never start again.
+	s.Args, s.started, *served = nil, first.Started, true // It has started, and must never start again.
 	if err := s.resume(first); err != nil {
 		return localError{err}
 	}

@@ -30,9 +30,10 @@ type Command struct {
 	// At most their first 1 KiB.
 	Args []string `protobuf:"bytes,2,rep,name=args,proto3" json:"args,omitempty"`
 	// As the actor sees it.
-	Pid      int32                  `protobuf:"varint,3,opt,name=pid,proto3" json:"pid,omitempty"`
-	Terminal bool                   `protobuf:"varint,4,opt,name=terminal,proto3" json:"terminal,omitempty"`
-	Started  *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=started,proto3" json:"started,omitempty"`
+	Pid      int32 `protobuf:"varint,3,opt,name=pid,proto3" json:"pid,omitempty"`
+	Terminal bool  `protobuf:"varint,4,opt,name=terminal,proto3" json:"terminal,omitempty"`
+	// Tells it from any other command that has had its ID.
+	Started *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=started,proto3" json:"started,omitempty"`
 	// Set once it has ended. 128+N after signal N.
 	ExitCode *int32 `protobuf:"varint,6,opt,name=exit_code,json=exitCode,proto3,oneof" json:"exit_code,omitempty"`
 	// The bytes of input that it has taken.
@@ -144,6 +145,7 @@ type StartCommandRequest struct {
 	User string `protobuf:"bytes,8,opt,name=user,proto3" json:"user,omitempty"`
 	// Of the calls with one request_id, one starts a command, even if that has been removed since.
 	// If a failover undoes the start, a stream or a repeated call makes it again.
+	// If a rollback does, a stream that has had a message fails with not_found.
 	RequestId string `protobuf:"bytes,9,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// For RunCommand: as in AttachCommandRequest, if the call is a repetition.
 	Cursor string `protobuf:"bytes,10,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -155,7 +157,9 @@ type StartCommandRequest struct {
 	// sooner if its place is needed, it is removed as by hang_up. An id that RunCommand makes up implies it.
 	// That keeps abandoned commands from filling the actor's table, as 255 once did. It is off because the command must
 	// otherwise outlive its caller. Set it if nobody else knows the id. See journal/abandoned-commands.md.
-	Ephemeral     bool `protobuf:"varint,12,opt,name=ephemeral,proto3" json:"ephemeral,omitempty"`
+	Ephemeral bool `protobuf:"varint,12,opt,name=ephemeral,proto3" json:"ephemeral,omitempty"`
+	// For RunCommand: as in AttachCommandRequest, if the call is a repetition. A command of this request_id passes too.
+	Started       *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=started,proto3" json:"started,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +278,13 @@ func (x *StartCommandRequest) GetEphemeral() bool {
 	return false
 }
 
+func (x *StartCommandRequest) GetStarted() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Started
+	}
+	return nil
+}
+
 type CommandRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -283,7 +294,9 @@ type CommandRequest struct {
 	// For RemoveCommand: send SIGHUP in place of SIGKILL. What survives stays in the actor, with its streams closed.
 	// That lets the command clean up, a gain that has no figure. It is off because a command can ignore it. Set it to
 	// spare nohup jobs. See journal/abandoned-commands.md.
-	HangUp        bool `protobuf:"varint,4,opt,name=hang_up,json=hangUp,proto3" json:"hang_up,omitempty"`
+	HangUp bool `protobuf:"varint,4,opt,name=hang_up,json=hangUp,proto3" json:"hang_up,omitempty"`
+	// As in AttachCommandRequest.
+	Started       *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=started,proto3" json:"started,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +359,13 @@ func (x *CommandRequest) GetHangUp() bool {
 	return false
 }
 
+func (x *CommandRequest) GetStarted() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Started
+	}
+	return nil
+}
+
 type AttachCommandRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -357,7 +377,9 @@ type AttachCommandRequest struct {
 	// The caller has started the command, which then waits for this reader whatever others do, as in RunCommand.
 	// So that reader misses nothing, a gain that has no figure. It is off because an onlooker must not hold a command up.
 	// Set it on attaching again to your own. See journal/bug-streams-8-exec-skips-output.md.
-	Owner         bool `protobuf:"varint,5,opt,name=owner,proto3" json:"owner,omitempty"`
+	Owner bool `protobuf:"varint,5,opt,name=owner,proto3" json:"owner,omitempty"`
+	// If set, it is that of the Command which is meant. Another with its ID, as after a failover, gives not_found.
+	Started       *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=started,proto3" json:"started,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,6 +447,13 @@ func (x *AttachCommandRequest) GetOwner() bool {
 		return x.Owner
 	}
 	return false
+}
+
+func (x *AttachCommandRequest) GetStarted() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Started
+	}
+	return nil
 }
 
 type CommandEvent struct {
@@ -764,7 +793,9 @@ type WriteCommandRequest struct {
 	// The answer waits for a checkpoint. StartCommandRequest says when to set it.
 	Durable bool `protobuf:"varint,7,opt,name=durable,proto3" json:"durable,omitempty"`
 	// Set it, so that the call is safe to repeat: the calls with one request_id give each byte once.
-	RequestId     string `protobuf:"bytes,8,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId string `protobuf:"bytes,8,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// As in AttachCommandRequest.
+	Started       *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=started,proto3" json:"started,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -855,6 +886,13 @@ func (x *WriteCommandRequest) GetRequestId() string {
 	return ""
 }
 
+func (x *WriteCommandRequest) GetStarted() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Started
+	}
+	return nil
+}
+
 type WriteCommandResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The bytes of input that the command has taken in all.
@@ -909,7 +947,9 @@ type SignalCommandRequest struct {
 	// The answer waits for a checkpoint. StartCommandRequest says when to set it.
 	Durable bool `protobuf:"varint,4,opt,name=durable,proto3" json:"durable,omitempty"`
 	// Of the calls with one request_id, one sends the signal.
-	RequestId     string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// As in AttachCommandRequest.
+	Started       *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=started,proto3" json:"started,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -979,6 +1019,13 @@ func (x *SignalCommandRequest) GetRequestId() string {
 	return ""
 }
 
+func (x *SignalCommandRequest) GetStarted() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Started
+	}
+	return nil
+}
+
 var File_stet_v1_command_proto protoreflect.FileDescriptor
 
 const file_stet_v1_command_proto_rawDesc = "" +
@@ -993,7 +1040,7 @@ const file_stet_v1_command_proto_rawDesc = "" +
 	"\texit_code\x18\x06 \x01(\x05H\x00R\bexitCode\x88\x01\x01\x12!\n" +
 	"\fstdin_offset\x18\a \x01(\x04R\vstdinOffsetB\f\n" +
 	"\n" +
-	"_exit_code\"\xbd\x02\n" +
+	"_exit_code\"\xf3\x02\n" +
 	"\x13StartCommandRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
@@ -1008,19 +1055,22 @@ const file_stet_v1_command_proto_rawDesc = "" +
 	"\x06cursor\x18\n" +
 	" \x01(\tR\x06cursor\x12\x18\n" +
 	"\adurable\x18\v \x01(\bR\adurable\x12\x1c\n" +
-	"\tephemeral\x18\f \x01(\bR\tephemeral\"l\n" +
+	"\tephemeral\x18\f \x01(\bR\tephemeral\x124\n" +
+	"\astarted\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\astarted\"\xa2\x01\n" +
 	"\x0eCommandRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x17\n" +
-	"\ahang_up\x18\x04 \x01(\bR\x06hangUp\"\x82\x01\n" +
+	"\ahang_up\x18\x04 \x01(\bR\x06hangUp\x124\n" +
+	"\astarted\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\astarted\"\xb8\x01\n" +
 	"\x14AttachCommandRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x18\n" +
 	"\adurable\x18\x04 \x01(\bR\adurable\x12\x14\n" +
-	"\x05owner\x18\x05 \x01(\bR\x05owner\"\x8f\x02\n" +
+	"\x05owner\x18\x05 \x01(\bR\x05owner\x124\n" +
+	"\astarted\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\astarted\"\x8f\x02\n" +
 	"\fCommandEvent\x12.\n" +
 	"\battached\x18\x01 \x01(\v2\x10.stet.v1.CommandH\x00R\battached\x12\x18\n" +
 	"\x06stdout\x18\x02 \x01(\fH\x00R\x06stdout\x12\x18\n" +
@@ -1039,7 +1089,7 @@ const file_stet_v1_command_proto_rawDesc = "" +
 	"\x13ListCommandsRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"D\n" +
 	"\x14ListCommandsResponse\x12,\n" +
-	"\bcommands\x18\x01 \x03(\v2\x10.stet.v1.CommandR\bcommands\"\x80\x02\n" +
+	"\bcommands\x18\x01 \x03(\v2\x10.stet.v1.CommandR\bcommands\"\xb6\x02\n" +
 	"\x13WriteCommandRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
@@ -1050,17 +1100,19 @@ const file_stet_v1_command_proto_rawDesc = "" +
 	"\x06resize\x18\x06 \x01(\v2\x15.stet.v1.TerminalSizeR\x06resize\x12\x18\n" +
 	"\adurable\x18\a \x01(\bR\adurable\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\b \x01(\tR\trequestIdB\t\n" +
+	"request_id\x18\b \x01(\tR\trequestId\x124\n" +
+	"\astarted\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\astartedB\t\n" +
 	"\a_offset\"9\n" +
 	"\x14WriteCommandResponse\x12!\n" +
-	"\fstdin_offset\x18\x01 \x01(\x04R\vstdinOffset\"\x8b\x01\n" +
+	"\fstdin_offset\x18\x01 \x01(\x04R\vstdinOffset\"\xc1\x01\n" +
 	"\x14SignalCommandRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
 	"\x06signal\x18\x03 \x01(\x05R\x06signal\x12\x18\n" +
 	"\adurable\x18\x04 \x01(\bR\adurable\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\tR\trequestId2\xf6\x04\n" +
+	"request_id\x18\x05 \x01(\tR\trequestId\x124\n" +
+	"\astarted\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\astarted2\xf6\x04\n" +
 	"\x0eCommandService\x12>\n" +
 	"\fStartCommand\x12\x1c.stet.v1.StartCommandRequest\x1a\x10.stet.v1.Command\x12C\n" +
 	"\n" +
@@ -1104,32 +1156,37 @@ var file_stet_v1_command_proto_goTypes = []any{
 var file_stet_v1_command_proto_depIdxs = []int32{
 	11, // 0: stet.v1.Command.started:type_name -> google.protobuf.Timestamp
 	12, // 1: stet.v1.StartCommandRequest.terminal:type_name -> stet.v1.TerminalSize
-	0,  // 2: stet.v1.CommandEvent.attached:type_name -> stet.v1.Command
-	0,  // 3: stet.v1.ListCommandsResponse.commands:type_name -> stet.v1.Command
-	12, // 4: stet.v1.WriteCommandRequest.resize:type_name -> stet.v1.TerminalSize
-	1,  // 5: stet.v1.CommandService.StartCommand:input_type -> stet.v1.StartCommandRequest
-	1,  // 6: stet.v1.CommandService.RunCommand:input_type -> stet.v1.StartCommandRequest
-	3,  // 7: stet.v1.CommandService.AttachCommand:input_type -> stet.v1.AttachCommandRequest
-	2,  // 8: stet.v1.CommandService.HoldCommand:input_type -> stet.v1.CommandRequest
-	2,  // 9: stet.v1.CommandService.WaitCommand:input_type -> stet.v1.CommandRequest
-	6,  // 10: stet.v1.CommandService.ListCommands:input_type -> stet.v1.ListCommandsRequest
-	8,  // 11: stet.v1.CommandService.WriteCommand:input_type -> stet.v1.WriteCommandRequest
-	10, // 12: stet.v1.CommandService.SignalCommand:input_type -> stet.v1.SignalCommandRequest
-	2,  // 13: stet.v1.CommandService.RemoveCommand:input_type -> stet.v1.CommandRequest
-	0,  // 14: stet.v1.CommandService.StartCommand:output_type -> stet.v1.Command
-	4,  // 15: stet.v1.CommandService.RunCommand:output_type -> stet.v1.CommandEvent
-	4,  // 16: stet.v1.CommandService.AttachCommand:output_type -> stet.v1.CommandEvent
-	0,  // 17: stet.v1.CommandService.HoldCommand:output_type -> stet.v1.Command
-	5,  // 18: stet.v1.CommandService.WaitCommand:output_type -> stet.v1.WaitCommandResponse
-	7,  // 19: stet.v1.CommandService.ListCommands:output_type -> stet.v1.ListCommandsResponse
-	9,  // 20: stet.v1.CommandService.WriteCommand:output_type -> stet.v1.WriteCommandResponse
-	0,  // 21: stet.v1.CommandService.SignalCommand:output_type -> stet.v1.Command
-	0,  // 22: stet.v1.CommandService.RemoveCommand:output_type -> stet.v1.Command
-	14, // [14:23] is the sub-list for method output_type
-	5,  // [5:14] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	11, // 2: stet.v1.StartCommandRequest.started:type_name -> google.protobuf.Timestamp
+	11, // 3: stet.v1.CommandRequest.started:type_name -> google.protobuf.Timestamp
+	11, // 4: stet.v1.AttachCommandRequest.started:type_name -> google.protobuf.Timestamp
+	0,  // 5: stet.v1.CommandEvent.attached:type_name -> stet.v1.Command
+	0,  // 6: stet.v1.ListCommandsResponse.commands:type_name -> stet.v1.Command
+	12, // 7: stet.v1.WriteCommandRequest.resize:type_name -> stet.v1.TerminalSize
+	11, // 8: stet.v1.WriteCommandRequest.started:type_name -> google.protobuf.Timestamp
+	11, // 9: stet.v1.SignalCommandRequest.started:type_name -> google.protobuf.Timestamp
+	1,  // 10: stet.v1.CommandService.StartCommand:input_type -> stet.v1.StartCommandRequest
+	1,  // 11: stet.v1.CommandService.RunCommand:input_type -> stet.v1.StartCommandRequest
+	3,  // 12: stet.v1.CommandService.AttachCommand:input_type -> stet.v1.AttachCommandRequest
+	2,  // 13: stet.v1.CommandService.HoldCommand:input_type -> stet.v1.CommandRequest
+	2,  // 14: stet.v1.CommandService.WaitCommand:input_type -> stet.v1.CommandRequest
+	6,  // 15: stet.v1.CommandService.ListCommands:input_type -> stet.v1.ListCommandsRequest
+	8,  // 16: stet.v1.CommandService.WriteCommand:input_type -> stet.v1.WriteCommandRequest
+	10, // 17: stet.v1.CommandService.SignalCommand:input_type -> stet.v1.SignalCommandRequest
+	2,  // 18: stet.v1.CommandService.RemoveCommand:input_type -> stet.v1.CommandRequest
+	0,  // 19: stet.v1.CommandService.StartCommand:output_type -> stet.v1.Command
+	4,  // 20: stet.v1.CommandService.RunCommand:output_type -> stet.v1.CommandEvent
+	4,  // 21: stet.v1.CommandService.AttachCommand:output_type -> stet.v1.CommandEvent
+	0,  // 22: stet.v1.CommandService.HoldCommand:output_type -> stet.v1.Command
+	5,  // 23: stet.v1.CommandService.WaitCommand:output_type -> stet.v1.WaitCommandResponse
+	7,  // 24: stet.v1.CommandService.ListCommands:output_type -> stet.v1.ListCommandsResponse
+	9,  // 25: stet.v1.CommandService.WriteCommand:output_type -> stet.v1.WriteCommandResponse
+	0,  // 26: stet.v1.CommandService.SignalCommand:output_type -> stet.v1.Command
+	0,  // 27: stet.v1.CommandService.RemoveCommand:output_type -> stet.v1.Command
+	19, // [19:28] is the sub-list for method output_type
+	10, // [10:19] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_command_proto_init() }

@@ -1182,7 +1182,9 @@ type ExecStart struct {
 	// generation's files, with no network. That ends with the call.
 	// It reads the files without running the actor, a gain that has no figure. It is off because what the command writes
 	// is thrown away. Set it for a command that only reads. See journal/bug-guards-7-saved-files-fill-disk.md.
-	SavedFiles    bool `protobuf:"varint,12,opt,name=saved_files,json=savedFiles,proto3" json:"saved_files,omitempty"`
+	SavedFiles bool `protobuf:"varint,12,opt,name=saved_files,json=savedFiles,proto3" json:"saved_files,omitempty"`
+	// To attach again: that of the first message. Another command with the session's name then gives not_found.
+	Started       *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=started,proto3" json:"started,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1299,6 +1301,13 @@ func (x *ExecStart) GetSavedFiles() bool {
 		return x.SavedFiles
 	}
 	return false
+}
+
+func (x *ExecStart) GetStarted() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Started
+	}
+	return nil
 }
 
 type ExecRequest struct {
@@ -1467,7 +1476,9 @@ type ExecResponse struct {
 	// Set in the first message: the bytes of input that the command has taken in all.
 	StdinOffset *uint64 `protobuf:"varint,9,opt,name=stdin_offset,json=stdinOffset,proto3,oneof" json:"stdin_offset,omitempty"`
 	// Set on a gap: the bytes of output that are left out, since they are no longer kept.
-	Skipped       uint64 `protobuf:"varint,10,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	Skipped uint64 `protobuf:"varint,10,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	// Set in the first message: as in Command.
+	Started       *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=started,proto3" json:"started,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1591,6 +1602,13 @@ func (x *ExecResponse) GetSkipped() uint64 {
 		return x.Skipped
 	}
 	return 0
+}
+
+func (x *ExecResponse) GetStarted() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Started
+	}
+	return nil
 }
 
 type isExecResponse_Kind interface {
@@ -4221,7 +4239,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"6\n" +
 	"\fTerminalSize\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\rR\x04rows\x12\x12\n" +
-	"\x04cols\x18\x02 \x01(\rR\x04cols\"\xc4\x02\n" +
+	"\x04cols\x18\x02 \x01(\rR\x04cols\"\xfa\x02\n" +
 	"\tExecStart\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asession\x18\x02 \x01(\tR\asession\x12\x12\n" +
@@ -4237,7 +4255,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	" \x01(\tR\trequestId\x12\x1c\n" +
 	"\tephemeral\x18\v \x01(\bR\tephemeral\x12\x1f\n" +
 	"\vsaved_files\x18\f \x01(\bR\n" +
-	"savedFiles\"\xdd\x01\n" +
+	"savedFiles\x124\n" +
+	"\astarted\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\astarted\"\xdd\x01\n" +
 	"\vExecRequest\x12*\n" +
 	"\x05start\x18\x01 \x01(\v2\x12.stet.v1.ExecStartH\x00R\x05start\x12\x16\n" +
 	"\x05stdin\x18\x02 \x01(\fH\x00R\x05stdin\x12!\n" +
@@ -4246,7 +4265,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x06resize\x18\x04 \x01(\v2\x15.stet.v1.TerminalSizeH\x00R\x06resize\x12\x18\n" +
 	"\x06signal\x18\x05 \x01(\x05H\x00R\x06signal\x12\x14\n" +
 	"\x04done\x18\x06 \x01(\bH\x00R\x04doneB\x06\n" +
-	"\x04kind\"\xc5\x02\n" +
+	"\x04kind\"\xfb\x02\n" +
 	"\fExecResponse\x12\x1c\n" +
 	"\battached\x18\x01 \x01(\tH\x00R\battached\x12\x18\n" +
 	"\x06stdout\x18\x02 \x01(\fH\x00R\x06stdout\x12\x18\n" +
@@ -4258,7 +4277,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x06cursor\x18\b \x01(\tR\x06cursor\x12&\n" +
 	"\fstdin_offset\x18\t \x01(\x04H\x01R\vstdinOffset\x88\x01\x01\x12\x18\n" +
 	"\askipped\x18\n" +
-	" \x01(\x04R\askippedB\x06\n" +
+	" \x01(\x04R\askipped\x124\n" +
+	"\astarted\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\astartedB\x06\n" +
 	"\x04kindB\x0f\n" +
 	"\r_stdin_offset\"`\n" +
 	"\vLogsRequest\x12\x12\n" +
@@ -4591,92 +4611,94 @@ var file_stet_v1_stet_proto_depIdxs = []int32{
 	2,  // 22: stet.v1.ListResponse.actors:type_name -> stet.v1.Actor
 	2,  // 23: stet.v1.InspectResponse.actor:type_name -> stet.v1.Actor
 	14, // 24: stet.v1.ExecStart.terminal:type_name -> stet.v1.TerminalSize
-	15, // 25: stet.v1.ExecRequest.start:type_name -> stet.v1.ExecStart
-	14, // 26: stet.v1.ExecRequest.resize:type_name -> stet.v1.TerminalSize
-	19, // 27: stet.v1.LogsRequest.after:type_name -> stet.v1.Cursor
-	74, // 28: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
-	19, // 29: stet.v1.Record.cursor:type_name -> stet.v1.Cursor
-	2,  // 30: stet.v1.MoveResponse.actor:type_name -> stet.v1.Actor
-	2,  // 31: stet.v1.SuspendResponse.actor:type_name -> stet.v1.Actor
-	2,  // 32: stet.v1.ResumeResponse.actor:type_name -> stet.v1.Actor
-	68, // 33: stet.v1.ForkRequest.labels:type_name -> stet.v1.ForkRequest.LabelsEntry
-	73, // 34: stet.v1.ForkRequest.lifetime:type_name -> google.protobuf.Duration
-	73, // 35: stet.v1.UpdateRequest.lifetime:type_name -> google.protobuf.Duration
-	2,  // 36: stet.v1.UpdateResponse.actor:type_name -> stet.v1.Actor
-	2,  // 37: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
-	2,  // 38: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
-	74, // 39: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
-	36, // 40: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
-	40, // 41: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
-	73, // 42: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
-	69, // 43: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
-	70, // 44: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
-	71, // 45: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
-	72, // 46: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
-	74, // 47: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
-	57, // 48: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
-	57, // 49: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
-	5,  // 50: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
-	6,  // 51: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
-	8,  // 52: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
-	10, // 53: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
-	12, // 54: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	16, // 55: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
-	18, // 56: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
-	18, // 57: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
-	21, // 58: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
-	23, // 59: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
-	25, // 60: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
-	27, // 61: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
-	29, // 62: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
-	30, // 63: stet.v1.StetService.Update:input_type -> stet.v1.UpdateRequest
-	33, // 64: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
-	35, // 65: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
-	38, // 66: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
-	41, // 67: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
-	43, // 68: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
-	45, // 69: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
-	47, // 70: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
-	49, // 71: stet.v1.StetService.Revoke:input_type -> stet.v1.RevokeRequest
-	51, // 72: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
-	53, // 73: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
-	55, // 74: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
-	58, // 75: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
-	60, // 76: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
-	62, // 77: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
-	7,  // 78: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
-	7,  // 79: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
-	9,  // 80: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
-	11, // 81: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
-	13, // 82: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	17, // 83: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
-	20, // 84: stet.v1.StetService.Logs:output_type -> stet.v1.Record
-	20, // 85: stet.v1.StetService.Events:output_type -> stet.v1.Record
-	22, // 86: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
-	24, // 87: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
-	26, // 88: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
-	28, // 89: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
-	32, // 90: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
-	31, // 91: stet.v1.StetService.Update:output_type -> stet.v1.UpdateResponse
-	34, // 92: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
-	37, // 93: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
-	39, // 94: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
-	42, // 95: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
-	44, // 96: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
-	46, // 97: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
-	48, // 98: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
-	50, // 99: stet.v1.StetService.Revoke:output_type -> stet.v1.RevokeResponse
-	52, // 100: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
-	54, // 101: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
-	56, // 102: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
-	59, // 103: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
-	61, // 104: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
-	63, // 105: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
-	78, // [78:106] is the sub-list for method output_type
-	50, // [50:78] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	74, // 25: stet.v1.ExecStart.started:type_name -> google.protobuf.Timestamp
+	15, // 26: stet.v1.ExecRequest.start:type_name -> stet.v1.ExecStart
+	14, // 27: stet.v1.ExecRequest.resize:type_name -> stet.v1.TerminalSize
+	74, // 28: stet.v1.ExecResponse.started:type_name -> google.protobuf.Timestamp
+	19, // 29: stet.v1.LogsRequest.after:type_name -> stet.v1.Cursor
+	74, // 30: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
+	19, // 31: stet.v1.Record.cursor:type_name -> stet.v1.Cursor
+	2,  // 32: stet.v1.MoveResponse.actor:type_name -> stet.v1.Actor
+	2,  // 33: stet.v1.SuspendResponse.actor:type_name -> stet.v1.Actor
+	2,  // 34: stet.v1.ResumeResponse.actor:type_name -> stet.v1.Actor
+	68, // 35: stet.v1.ForkRequest.labels:type_name -> stet.v1.ForkRequest.LabelsEntry
+	73, // 36: stet.v1.ForkRequest.lifetime:type_name -> google.protobuf.Duration
+	73, // 37: stet.v1.UpdateRequest.lifetime:type_name -> google.protobuf.Duration
+	2,  // 38: stet.v1.UpdateResponse.actor:type_name -> stet.v1.Actor
+	2,  // 39: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
+	2,  // 40: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
+	74, // 41: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
+	36, // 42: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
+	40, // 43: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
+	73, // 44: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
+	69, // 45: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
+	70, // 46: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
+	71, // 47: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
+	72, // 48: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
+	74, // 49: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
+	57, // 50: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
+	57, // 51: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
+	5,  // 52: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
+	6,  // 53: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
+	8,  // 54: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
+	10, // 55: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
+	12, // 56: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	16, // 57: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
+	18, // 58: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
+	18, // 59: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
+	21, // 60: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
+	23, // 61: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
+	25, // 62: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
+	27, // 63: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
+	29, // 64: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
+	30, // 65: stet.v1.StetService.Update:input_type -> stet.v1.UpdateRequest
+	33, // 66: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
+	35, // 67: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
+	38, // 68: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
+	41, // 69: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
+	43, // 70: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
+	45, // 71: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
+	47, // 72: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
+	49, // 73: stet.v1.StetService.Revoke:input_type -> stet.v1.RevokeRequest
+	51, // 74: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
+	53, // 75: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
+	55, // 76: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
+	58, // 77: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
+	60, // 78: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
+	62, // 79: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
+	7,  // 80: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
+	7,  // 81: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
+	9,  // 82: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
+	11, // 83: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
+	13, // 84: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	17, // 85: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
+	20, // 86: stet.v1.StetService.Logs:output_type -> stet.v1.Record
+	20, // 87: stet.v1.StetService.Events:output_type -> stet.v1.Record
+	22, // 88: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
+	24, // 89: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
+	26, // 90: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
+	28, // 91: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
+	32, // 92: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
+	31, // 93: stet.v1.StetService.Update:output_type -> stet.v1.UpdateResponse
+	34, // 94: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
+	37, // 95: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
+	39, // 96: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
+	42, // 97: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
+	44, // 98: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
+	46, // 99: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
+	48, // 100: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
+	50, // 101: stet.v1.StetService.Revoke:output_type -> stet.v1.RevokeResponse
+	52, // 102: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
+	54, // 103: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
+	56, // 104: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
+	59, // 105: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
+	61, // 106: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
+	63, // 107: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
+	80, // [80:108] is the sub-list for method output_type
+	52, // [52:80] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_stet_proto_init() }

@@ -14,6 +14,7 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/wire"
 )
 
 // commands passes the calls of the CommandService on to the actor's worker.
@@ -55,6 +56,9 @@ func (c commands) WaitCommand(ctx context.Context, req *connect.Request[v1.Comma
 	asked := attempt > 1 || attempt == 0 && waited >= servedAfter
 	err := c.throughSuspensions(ctx, &req.Msg.Name, func() bool { return asked }, func(address string) error {
 		asked = true
+		if err := c.pin(ctx, address, req.Msg); err != nil {
+			return err
+		}
 		res, err := c.client(address).WaitCommand(ctx, connect.NewRequest(req.Msg))
 		if err == nil {
 			msg = res.Msg
@@ -62,6 +66,23 @@ func (c commands) WaitCommand(ctx context.Context, req *connect.Request[v1.Comma
 		return err
 	})
 	return connect.NewResponse(msg), err
+}
+
+// pin makes a request mean the command that has its ID now, and no other that a restore may bring back.
+func (c commands) pin(ctx context.Context, address string, req *v1.CommandRequest) error {
+	if req.Started != nil {
+		return nil
+	}
+	list, err := c.client(address).ListCommands(ctx, connect.NewRequest(&v1.ListCommandsRequest{Name: req.Name}))
+	if err != nil {
+		return err
+	}
+	for _, found := range list.Msg.Commands {
+		if found.Id == req.Id {
+			req.Started = found.Started
+		}
+	}
+	return nil
 }
 
 // HoldCommand implements the API.
@@ -120,19 +141,20 @@ func (c commands) RunCommand(ctx context.Context, req *connect.Request[v1.StartC
 	if req.Msg.Id == "" {
 		req.Msg.Id, req.Msg.Ephemeral = rand.Text()[:12], true
 	}
-	return c.follow(ctx, req.Msg, &v1.AttachCommandRequest{Name: req.Msg.Name, Id: req.Msg.Id, Cursor: req.Msg.Cursor, Durable: req.Msg.Durable, Owner: true}, user.Send, always)
+	return c.follow(ctx, req.Msg, &v1.AttachCommandRequest{Name: req.Msg.Name, Id: req.Msg.Id, Cursor: req.Msg.Cursor, Durable: req.Msg.Durable, Owner: true}, true, user.Send, always)
 }
 
 // AttachCommand implements the API.
 func (c commands) AttachCommand(ctx context.Context, req *connect.Request[v1.AttachCommandRequest], user *connect.ServerStream[v1.CommandEvent]) error {
-	return c.follow(ctx, nil, req.Msg, user.Send, always)
+	return c.follow(ctx, nil, req.Msg, false, user.Send, always)
 }
 
 func always() bool { return true }
 
 // follow streams a command's events wherever the actor goes. If start is not nil it first starts the command.
 // A reader that has been attached waits out a suspension, if it is patient.
-func (c commands) follow(ctx context.Context, start *v1.StartCommandRequest, attach *v1.AttachCommandRequest, send func(*v1.CommandEvent) error, patient func() bool) error {
+// A command that a failover has undone is started again, and so is one that a rollback has, unless it changes something.
+func (c commands) follow(ctx context.Context, start *v1.StartCommandRequest, attach *v1.AttachCommandRequest, changes bool, send func(*v1.CommandEvent) error, patient func() bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	name, attached := attach.Name, false
@@ -148,7 +170,11 @@ func (c commands) follow(ctx context.Context, start *v1.StartCommandRequest, att
 		var events *connect.ServerStreamForClient[v1.CommandEvent]
 		if start != nil && (!attached || start.RequestId != "") { // A failover may have undone the start.
 			start.Name, start.Cursor = attach.Name, attach.Cursor
-			events, err = c.client(address).RunCommand(ctx, connect.NewRequest(start))
+			call := connect.NewRequest(start)
+			if start.Started = cmp.Or(attach.Started, start.Started); changes {
+				call.Header().Set(wire.RolledBack, "refuse")
+			}
+			events, err = c.client(address).RunCommand(ctx, call)
 		} else {
 			events, err = c.client(address).AttachCommand(ctx, connect.NewRequest(attach))
 		}
@@ -158,8 +184,10 @@ func (c commands) follow(ctx context.Context, start *v1.StartCommandRequest, att
 		defer func() { cancel(); events.Close() }()
 		for events.Receive() {
 			e := events.Msg()
-			if e.GetAttached() != nil && attached {
-				continue
+			if found := e.GetAttached(); found != nil {
+				if attach.Started = found.Started; attached {
+					continue
+				}
 			}
 			attached, attach.Cursor = true, cmp.Or(e.Cursor, attach.Cursor)
 			if err := stall.Do(func() error { return send(e) }); err != nil {

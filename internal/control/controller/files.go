@@ -95,7 +95,7 @@ func (f files) script(req *v1.FileRequest, text string, changes bool) (*script, 
 // run passes the script's standard output to out, and returns its failure.
 func (s *script) run(ctx context.Context, out func([]byte) error) error {
 	exit, name := 0, s.start.Name
-	err := s.follow(ctx, s.start, &v1.AttachCommandRequest{Name: name, Id: s.start.Id, Owner: true}, func(e *v1.CommandEvent) error {
+	err := s.follow(ctx, s.start, &v1.AttachCommandRequest{Name: name, Id: s.start.Id, Owner: true}, s.changes, func(e *v1.CommandEvent) error {
 		if exit = int(e.GetExitCode()); e.GetGap() != "" {
 			return connect.NewWireError(connect.CodeAborted, errUndone)
 		}
@@ -109,6 +109,9 @@ func (s *script) run(ctx context.Context, out func([]byte) error) error {
 	}
 	if err == nil || !s.changes { // A change is left to finish, for its repetition.
 		go s.free(name)
+	}
+	if refusal, ok := errors.AsType[*connect.Error](err); ok && refusal.Meta().Get(wire.RolledBack) != "" {
+		return rpc.Errorf(connect.CodeAborted, "%.200q: a rollback has undone the call, and it was not made again", s.path)
 	}
 	if errors.Is(err, errUndone) {
 		return connect.NewError(connect.CodeUnavailable, errUndone)

@@ -27,6 +27,9 @@ const Age = "Stet-Age"
 // Call names the header that is the same in a controller's attempts at one Exec. It stands in for a request id only as to where the output begins.
 const Call = "Stet-Call"
 
+// RolledBack names the header that bars a worker from starting a RunCommand's command again if a rollback has undone it, and the metadata of that refusal.
+const RolledBack = "Stet-Rolled-Back"
+
 // Tenant names the header that tells a worker for whom it imports an image.
 const Tenant = "Stet-Tenant"
 

@@ -42,6 +42,19 @@ type Cursor struct {
 // Offsets returns the bytes of each output that come before the cursor.
 func (c Cursor) Offsets() (stdout, stderr uint64) { return c.at[0].Len, c.at[1].Len }
 
+// Epoch returns one in which the reader's command existed, or 0.
+func (c Cursor) Epoch() uint64 { return c.epoch }
+
+// Dated returns the cursor of a reader that attaches with from, which has an epoch even before any output.
+func (c *Command) Dated(from Cursor) Cursor {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if from == (Cursor{}) {
+		from.epoch = c.now.Epoch
+	}
+	return from
+}
+
 // cursorBytes is a cursor as it travels.
 type cursorBytes struct {
 	Epoch uint64

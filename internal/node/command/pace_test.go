@@ -137,3 +137,32 @@ func TestASessionStandsOnlyForTheSameCommand(t *testing.T) {
 		}
 	}
 }
+
+func TestALookAtARunningCommandDoesNotCostItsExitCode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var next *script
+		set := NewSet(t.Context(), Config{Dir: t.TempDir(), Epoch: 1, Fail: func(err error) { t.Error(err) }, Spawn: func(context.Context, Spec) (Process, error) { return next, nil }})
+		defer set.Close()
+		run := func(id string, meanwhile func(*Command)) {
+			next = &script{writes: make(chan write)}
+			c, err := set.Start(Spec{ID: id, Args: []string{"x"}, Background: true})
+			if err != nil {
+				t.Fatal(err)
+			}
+			meanwhile(c)
+			close(next.writes)
+			time.Sleep(time.Millisecond)
+		}
+		for n := range maxEnded {
+			run(fmt.Sprint(n), func(*Command) {})
+		}
+		run("build", func(c *Command) {
+			next.say(write{data: "begun"})
+			readFor(t, c, time.Second)
+		})
+		run("another", func(*Command) {})
+		if set.Get("build") == nil || set.Get("1") != nil {
+			t.Errorf("the newest but one is kept: %v, and the oldest: %v", set.Get("build") != nil, set.Get("1") != nil)
+		}
+	})
+}

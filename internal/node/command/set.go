@@ -46,6 +46,8 @@ type Spec struct {
 	Ephemeral bool
 	// Request, if not empty, is a request id. Of the specs with the same, one is run.
 	Request string
+	// Undone says that a rollback has come since the request was served. Its command may be found, but is not run again.
+	Undone bool
 }
 
 // Config describes the commands of one instance of an actor.
@@ -266,14 +268,21 @@ func (c *Command) run() {
 // ErrTaken means that an ID belongs to a command that cannot stand for the one asked for.
 var ErrTaken = errors.New("the session is taken")
 
+// ErrUndone refuses to run a command again that a rollback has undone.
+var ErrUndone = errors.New("a rollback has undone the command, and it was not run again")
+
+// Serves reports whether that request has started the command.
+func (c *Command) Serves(request string) bool {
+	return request != "" && bytes.Equal(c.Request, hashRequest(request))
+}
+
 // standsFor returns [ErrTaken] if spec's caller would mistake c's outcome for that of its own command.
 func (c *Command) standsFor(spec Spec) error {
-	request := hashRequest(spec.Request)
 	switch _, exit := c.Status(); {
-	case request != nil && bytes.Equal(request, c.Request):
+	case c.Serves(spec.Request):
 	case c.Args != nil && !slices.Equal(c.Args, abridge(spec.Args)), c.Digest != nil && !bytes.Equal(c.Digest, spec.digest()):
 		return fmt.Errorf("%w: %s is another command", ErrTaken, c.ID)
-	case request != nil && c.Background && exit != nil:
+	case spec.Request != "" && c.Background && exit != nil:
 		return fmt.Errorf("%w: %s has ended with code %d", ErrTaken, c.ID, *exit)
 	}
 	return nil
@@ -285,7 +294,7 @@ func (s *Set) Start(spec Spec) (*Command, error) {
 	s.starting.Lock()
 	defer s.starting.Unlock()
 	for _, c := range s.List() {
-		if (c.ID == spec.ID || c.Request != nil && bytes.Equal(c.Request, hashRequest(spec.Request))) && c.stillborn() {
+		if (c.ID == spec.ID || c.Serves(spec.Request)) && c.stillborn() {
 			c.unborn.Store(true)
 			if err := s.removeLocked(c); err != nil {
 				return nil, err
@@ -300,6 +309,9 @@ func (s *Set) Start(spec Spec) (*Command, error) {
 	}
 	if c, err := s.repeated(hashRequest(spec.Request)); c != nil || err != nil {
 		return c, err
+	}
+	if spec.Undone {
+		return nil, ErrUndone
 	}
 	if err := s.makeRoomLocked(); err != nil {
 		return nil, err
@@ -361,6 +373,7 @@ func (s *Set) removeLocked(c *Command, signals ...syscall.Signal) error {
 }
 
 // retire frees the process of a command that has ended, and the oldest such commands beyond the limits.
+// Those whose owner has had the exit code in the foreground go first.
 func (s *Set) retire(ended *Command) {
 	_ = ended.process.Forget() // It fails only as the instance ends, and the next one tries again.
 	var read, unread []*Command
@@ -370,7 +383,7 @@ func (s *Set) retire(ended *Command) {
 		c.mu.Lock()
 		switch {
 		case c.now.Exit == nil || c.readers > 0 || c == ended || slices.Contains(spared, c):
-		case c.now.SentTo > 0 && c.now.Sent == c.now.At:
+		case c.now.Delivered:
 			read, size = append(read, c), size+min(c.journal.End(), journalLimit)
 		default:
 			unread, size = append(unread, c), size+min(c.journal.End(), journalLimit)

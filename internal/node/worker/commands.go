@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
 	"github.com/stet-run/stet/internal/node/command"
+	"github.com/stet-run/stet/internal/snapshot"
 )
 
 const (
@@ -36,12 +38,13 @@ const (
 type commandService struct{ *worker }
 
 // startCommand starts a command, or finds the one with its ID. If its request has run before, it returns the instance with the error.
-func (w commandService) startCommand(req *v1.StartCommandRequest, background bool) (*running, *command.Command, error) {
-	return w.find(req.Name).startCommand(req, background)
-}
-
-func (r *running) startCommand(req *v1.StartCommandRequest, background bool) (*running, *command.Command, error) {
+// Unless seen is 0 the caller has had the command in that epoch, and a rollback since then bars another start.
+func (r *running) startCommand(req *v1.StartCommandRequest, background bool, seen uint64) (*running, *command.Command, error) {
 	if !r.live() {
+		return nil, nil, errGone
+	}
+	losses := r.losses.Load()
+	if seen != 0 && losses == nil {
 		return nil, nil, errGone
 	}
 	defer r.use()()
@@ -50,12 +53,21 @@ func (r *running) startCommand(req *v1.StartCommandRequest, background bool) (*r
 	}
 	s := command.Spec{ID: req.Id, Args: req.Args, Env: req.Env, Dir: req.Dir, User: req.User, Stdin: req.Stdin, TTY: req.Terminal != nil, Background: background, Request: req.RequestId}
 	s.Ephemeral = req.Ephemeral
+	s.Undone = seen != 0 && slices.ContainsFunc(*losses, func(l snapshot.Loss) bool { return l.Requested() && l.Epoch >= seen })
 	s.Rows, s.Cols = size(req.Terminal)
 	c, err := r.Commands().Start(s)
 	if ran, ok := errors.AsType[*command.RanError](err); ok {
 		refusal := connect.NewError(connect.CodeAlreadyExists, ran)
 		refusal.Meta().Set(wire.ExitCode, strconv.Itoa(ran.Exit))
 		return r, nil, refusal
+	}
+	if errors.Is(err, command.ErrUndone) {
+		refusal := connect.NewError(connect.CodeNotFound, err)
+		refusal.Meta().Set(wire.RolledBack, "yes")
+		return nil, nil, refusal
+	}
+	if err == nil && !c.Serves(req.RequestId) && !isMeant(c, req.Started) {
+		return nil, nil, errNoSession(req.Id)
 	}
 	if errors.Is(err, command.ErrTaken) {
 		return nil, nil, rpc.Errorf(connect.CodeAlreadyExists, "%w; free the name with stet command rm, or choose another", err)
@@ -75,15 +87,24 @@ func (r *running) startCommand(req *v1.StartCommandRequest, background bool) (*r
 	return r, c, nil
 }
 
-func (w commandService) findCommand(actor, id string) (*running, *command.Command, error) {
+// isMeant reports whether c is the command that began at that time, if the caller gives one. A restore can bring back an earlier one with the same ID.
+func isMeant(c *command.Command, started *timestamppb.Timestamp) bool {
+	return started == nil || started.AsTime().Equal(c.StartTime())
+}
+
+func errNoSession(id string) error {
+	return rpc.Errorf(connect.CodeNotFound, "the actor has no session %.80s: the command was removed, or began after the generation that the actor was restored from", id)
+}
+
+func (w commandService) findCommand(actor, id string, started *timestamppb.Timestamp) (*running, *command.Command, error) {
 	r := w.find(actor)
 	if !r.live() || r.Err() != nil {
 		return nil, nil, errGone
 	}
 	defer r.use()()
 	c := r.Commands().Get(id)
-	if c == nil {
-		return nil, nil, rpc.Errorf(connect.CodeNotFound, "the actor has no session %.80s: the command was removed, or began after the generation that the actor was restored from", id)
+	if c == nil || !isMeant(c, started) {
+		return nil, nil, errNoSession(id)
 	}
 	return r, c, nil
 }
@@ -144,7 +165,7 @@ func checkSignal(signal int32) error {
 
 // StartCommand implements the API.
 func (w commandService) StartCommand(ctx context.Context, req *connect.Request[v1.StartCommandRequest]) (*connect.Response[v1.Command], error) {
-	r, c, err := w.startCommand(req.Msg, true)
+	r, c, err := w.find(req.Msg.Name).startCommand(req.Msg, true, 0)
 	if r != nil {
 		err = cmp.Or(r.secure(ctx, req.Msg.Durable), err)
 	}
@@ -160,7 +181,11 @@ func (w commandService) RunCommand(ctx context.Context, req *connect.Request[v1.
 	if err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	r, c, err := w.startCommand(req.Msg, false)
+	var seen uint64
+	if req.Header().Get(wire.RolledBack) != "" {
+		seen = from.Epoch()
+	}
+	r, c, err := w.find(req.Msg.Name).startCommand(req.Msg, false, seen)
 	if err != nil && r != nil {
 		return cmp.Or(r.secure(ctx, req.Msg.Durable), err)
 	} else if err != nil {
@@ -176,7 +201,7 @@ func (w commandService) AttachCommand(ctx context.Context, req *connect.Request[
 	if err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	r, c, err := w.findCommand(req.Msg.Name, req.Msg.Id)
+	r, c, err := w.findCommand(req.Msg.Name, req.Msg.Id, req.Msg.Started)
 	if err != nil {
 		return err
 	}
@@ -186,7 +211,7 @@ func (w commandService) AttachCommand(ctx context.Context, req *connect.Request[
 
 // HoldCommand implements the API.
 func (w commandService) HoldCommand(ctx context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.Command], error) {
-	r, c, err := w.findCommand(req.Msg.Name, req.Msg.Id)
+	r, c, err := w.findCommand(req.Msg.Name, req.Msg.Id, req.Msg.Started)
 	if err != nil {
 		return nil, err
 	}
@@ -199,6 +224,7 @@ func (w commandService) HoldCommand(ctx context.Context, req *connect.Request[v1
 
 func (r *running) streamCommand(ctx context.Context, c *command.Command, role command.Role, from command.Cursor, durable bool, stream *connect.ServerStream[v1.CommandEvent]) error {
 	// By its cursor a reader that comes back shows that it was attached, even if it has had no output.
+	from = c.Dated(from)
 	if err := stream.Send(&v1.CommandEvent{Kind: &v1.CommandEvent_Attached{Attached: describeCommand(c)}, Cursor: from.String()}); err != nil {
 		return err
 	}
@@ -223,7 +249,7 @@ func (r *running) streamCommand(ctx context.Context, c *command.Command, role co
 
 // WaitCommand implements the API.
 func (w commandService) WaitCommand(ctx context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.WaitCommandResponse], error) {
-	r, c, err := w.findCommand(req.Msg.Name, req.Msg.Id)
+	r, c, err := w.findCommand(req.Msg.Name, req.Msg.Id, req.Msg.Started)
 	if err != nil {
 		return nil, err
 	}
@@ -262,7 +288,7 @@ func (w commandService) WriteCommand(ctx context.Context, req *connect.Request[v
 	if len(m.Stdin) > maxInputBytes {
 		return nil, rpc.Errorf(connect.CodeInvalidArgument, "%d bytes of input are too many for one call: send at most %d", len(m.Stdin), maxInputBytes)
 	}
-	r, c, err := w.findCommand(m.Name, m.Id)
+	r, c, err := w.findCommand(m.Name, m.Id, m.Started)
 	if err != nil {
 		return nil, err
 	}
@@ -302,7 +328,7 @@ func (w commandService) SignalCommand(ctx context.Context, req *connect.Request[
 		return nil, err
 	}
 	m := req.Msg
-	r, before, err := w.onCommand(m.Name, m.Id, m.RequestId, func(_ *running, c *command.Command) error { return c.Signal(unix.Signal(signal)) })
+	r, before, err := w.onCommand(m.Name, m.Id, m.RequestId, m.Started, func(_ *running, c *command.Command) error { return c.Signal(unix.Signal(signal)) })
 	if err != nil {
 		return nil, err
 	}
@@ -311,7 +337,7 @@ func (w commandService) SignalCommand(ctx context.Context, req *connect.Request[
 
 // RemoveCommand implements the API.
 func (w commandService) RemoveCommand(_ context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.Command], error) {
-	_, before, err := w.onCommand(req.Msg.Name, req.Msg.Id, req.Msg.RequestId, func(r *running, c *command.Command) error {
+	_, before, err := w.onCommand(req.Msg.Name, req.Msg.Id, req.Msg.RequestId, req.Msg.Started, func(r *running, c *command.Command) error {
 		if req.Msg.HangUp {
 			return r.Commands().HangUp(c)
 		}
@@ -321,7 +347,7 @@ func (w commandService) RemoveCommand(_ context.Context, req *connect.Request[v1
 }
 
 // onCommand acts on a command once for each request, and describes it as it was before. A repetition gives only its ID.
-func (w commandService) onCommand(actor, id, request string, act func(*running, *command.Command) error) (*running, *v1.Command, error) {
+func (w commandService) onCommand(actor, id, request string, started *timestamppb.Timestamp, act func(*running, *command.Command) error) (*running, *v1.Command, error) {
 	r, before := w.find(actor), &v1.Command{Id: id}
 	if !r.live() {
 		return nil, nil, errGone
@@ -329,7 +355,7 @@ func (w commandService) onCommand(actor, id, request string, act func(*running, 
 	var refusal error
 	err := r.Commands().Once(request, func() error {
 		var c *command.Command
-		if _, c, refusal = w.findCommand(actor, id); refusal != nil {
+		if _, c, refusal = w.findCommand(actor, id, started); refusal != nil {
 			return refusal
 		}
 		before = describeCommand(c)

@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
@@ -37,7 +38,7 @@ func (w commandService) Exec(ctx context.Context, stream *execStream) error {
 	}
 	a := &attachment{stream: stream, done: make(chan struct{})}
 	if len(start.GetArgs()) == 0 {
-		a.running, a.command, err = w.findCommand(start.GetName(), start.GetSession())
+		a.running, a.command, err = w.findCommand(start.GetName(), start.GetSession(), start.GetStarted())
 	} else {
 		r := w.find(start.Name)
 		if start.SavedFiles {
@@ -50,7 +51,7 @@ func (w commandService) Exec(ctx context.Context, stream *execStream) error {
 		a.running, a.command, err = r.startCommand(&v1.StartCommandRequest{
 			Name: start.Name, Id: start.Session, Args: start.Args, Env: start.Env, Dir: start.Dir, Terminal: start.Terminal, Stdin: start.Stdin, User: start.User,
 			RequestId: start.RequestId, Ephemeral: start.Ephemeral,
-		}, false)
+		}, false, 0)
 	}
 	if err != nil {
 		return err
@@ -73,7 +74,7 @@ func (w commandService) Exec(ctx context.Context, stream *execStream) error {
 	if start.Cursor == "" && (!start.Ephemeral || len(start.Args) == 0) {
 		from = a.command.Unsent(cmp.Or(start.RequestId, stream.RequestHeader().Get(wire.Call)))
 	}
-	if err := a.send(&v1.ExecResponse{Kind: &v1.ExecResponse_Attached{Attached: a.command.ID}, Cursor: from.String(), StdinOffset: &input}); err != nil {
+	if err := a.send(&v1.ExecResponse{Kind: &v1.ExecResponse_Attached{Attached: a.command.ID}, Cursor: from.String(), StdinOffset: &input, Started: timestamppb.New(a.command.StartTime())}); err != nil {
 		return err
 	}
 	return a.serve(ctx, from)

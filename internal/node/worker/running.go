@@ -44,6 +44,8 @@ type running struct {
 
 	// attached has the attachment of each command that has one.
 	attached sync.Map
+	// losses are those of its head, from its first thaw on.
+	losses atomic.Pointer[[]snapshot.Loss]
 }
 
 func newRunning(ctx context.Context, in Instance) *running {

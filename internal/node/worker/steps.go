@@ -136,6 +136,7 @@ func (l *lives) thaw(ctx context.Context, r *running, head snapshot.Head) error 
 	w := l.worker
 	t := w.currentTenure()
 	r.Carry(nil)
+	r.losses.Store(&head.Losses)
 	if err := r.Thaw(ctx, head); err != nil {
 		return err
 	}

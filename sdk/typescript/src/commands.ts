@@ -64,6 +64,7 @@ interface Command {
   args?: string[];
   exitCode?: number;
   stdinOffset?: string;
+  started?: string;
 }
 
 type Event = Partial<Record<"stdout" | "stderr" | "gap" | "cursor" | "stdoutOffset" | "stderrOffset", string>> & { exitCode?: number };
@@ -100,6 +101,8 @@ class Output {
 export class CommandHandle {
   readonly id: string;
   readonly pid: number;
+  /** Names the command in a request. After a failover its id alone may be an earlier one's. */
+  private readonly which: Pick<Command, "id" | "started">;
   private input: number;
   private writing: Promise<unknown> = Promise.resolve();
   private watching?: Promise<CommandResult>;
@@ -116,6 +119,7 @@ export class CommandHandle {
     private readonly owner = false,
   ) {
     [this.id, this.pid, this.input] = [command.id, command.pid, Number(command.stdinOffset ?? 0)];
+    this.which = { id: command.id, started: command.started };
   }
 
   /** Resolves once the command has ended, or throws a CommandExitError. After a timeout it runs on. A second call joins the first, with its own options. */
@@ -132,7 +136,7 @@ export class CommandHandle {
   /** Kills the command and its process group, and tells whether it was running. */
   async kill(options?: NoOptions): Promise<boolean> {
     checkOptions(options, {});
-    return call<Command>(this.target, "SignalCommand", { id: this.id, requestId: newId() }).then((c) => c.exitCode === undefined, falseIfMissing);
+    return call<Command>(this.target, "SignalCommand", { ...this.which, requestId: newId() }).then((c) => c.exitCode === undefined, falseIfMissing);
   }
 
   /** Gives input to a command that was started with `stdin`. */
@@ -154,7 +158,7 @@ export class CommandHandle {
   /** Writes take turns, and all fail after one has. Each goes at the end, unless a failover has undone what came before. */
   private write(fields: object): Promise<unknown> {
     return (this.writing = this.writing.then(async () => {
-      const request = { id: this.id, requestId: newId(), offset: this.input, ...fields };
+      const request = { ...this.which, requestId: newId(), offset: this.input, ...fields };
       this.input = Number((await call<Pick<Command, "stdinOffset">>(this.target, "WriteCommand", request)).stdinOffset ?? 0);
     }));
   }
@@ -189,7 +193,7 @@ export class CommandHandle {
     const { signal } = (this.stop = new AbortController());
     let exitCode = -1;
     await retry(async (served) => {
-      const request = { name, durable, id: this.id, cursor: this.cursor, ...fields };
+      const request = { name, durable, ...this.which, cursor: this.cursor, ...fields };
       for await (const event of connection.stream<Event>(`CommandService/${method}`, request, signal)) {
         signal.throwIfAborted(); // A later stream may have taken over.
         served();

@@ -1,0 +1,18 @@
+# clients-4: after a failover, `exec --session` gave the exit code of an earlier command
+
+Found by an independent tester of the clients.
+
+**How it showed.** Two steps ran under one session name, and the host died as the second began. The restored generation still had the first. `exec` attached to that and exited 0, for a command that never ran.
+
+**Cause.** Every call that came back to a command knew it by its name alone.
+
+**Fix.** A command's `started`, which a restore keeps, tells it from its namesakes. `Exec`, `AttachCommand`, `RunCommand`, `WaitCommand`, `WriteCommand`, `SignalCommand` and `RemoveCommand` take it, and give `not_found` for another command.
+The Go client's streams and the packages' handles pass it. A controller learns it by itself for the streams and waits that it follows to another worker.
+
+**Cost.** One field in each request, which 3e6ac60 ignores. A `WaitCommand` without it takes one more call to the worker.
+
+**Left.** `Exec` of an earlier client, and a call that has only a name and is repeated by its caller, mean whichever command has that name by then.
+
+**Only reasoned about.** In the cursor it would have served earlier clients too, but a worker of 3e6ac60 refuses a longer one, which would end every `exec` that moves there in an upgrade.
+
+**Test.** `TestACommandThatARollbackHasUndoneIsNotRunAgainNorMistakenForAnother` fails without it, for `Exec`, `RunCommand`, `AttachCommand` and `WriteCommand`.
