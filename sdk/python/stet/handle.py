@@ -72,6 +72,8 @@ class CommandHandle:
     ) -> None:
         self._calls, self._on_stdout, self._on_stderr, self._owner = calls, on_stdout, on_stderr, owner
         self.id: str = command["id"]
+        # After a failover its id alone may be an earlier command's.
+        self._which = {key: command[key] for key in ("id", "started") if key in command}
         self.pid: int = command.get("pid", 0)
         self._input = int(command.get("stdinOffset", 0))
         self._writing = threading.Lock()
@@ -119,7 +121,7 @@ class CommandHandle:
             self._call("WriteCommand", {"closeStdin": True, "requestId": new_id(), "offset": self._input})
 
     def _call(self, method: str, fields: Message) -> Message:
-        return self._calls.call(method, {"id": self.id, **fields})
+        return self._calls.call(method, {**self._which, **fields})
 
     def _sandbox_is_gone(self) -> bool:
         try:
@@ -132,7 +134,7 @@ class CommandHandle:
         c, retries = self._calls, Retries()
         method, fields = ("RunCommand", start) if start else ("AttachCommand", {"owner": self._owner})
         while True:
-            request = {"name": c.name, "id": self.id, "cursor": self._feed.cursor, "durable": c.durable, **fields}
+            request = {"name": c.name, **self._which, "cursor": self._feed.cursor, "durable": c.durable, **fields}
             try:
                 with closing(c.connection.stream(f"CommandService/{method}", request, deadline)) as events:
                     for event in events:
