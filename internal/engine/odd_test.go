@@ -28,6 +28,11 @@ func TestAThreadKeepsItsOwnDescriptorTable(t *testing.T) {
 	runStories(t, "testdata/tables.c", "kinds", "write", "root", "crowd", "first_apart", "first_ended")
 }
 
+func TestASecondDescriptorTableStaysShared(t *testing.T) {
+	needKernel(t)
+	runStories(t, "testdata/tables.c", "chain", "child")
+}
+
 func TestADebuggerHearsOfAKillAfterARestore(t *testing.T) {
 	runStories(t, "testdata/killed.c", "child", "threads", "stranger")
 }

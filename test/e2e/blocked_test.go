@@ -25,28 +25,19 @@ func metric(t *testing.T, c *localtest.Cluster, node, prefix string) float64 {
 	return value
 }
 
-// The program has two threads that share a second descriptor table, which cannot be saved, for as long as the file
+// The program has a TCP socket that is connected to itself, which cannot be saved, for as long as the file
 // called block exists. It counts in memory, and tells the count and its state in a file.
 const blocker = `
-import ctypes, os, threading, time
-held, count = False, 0
-def companion():
-    global held
-    held = True
-    while os.path.exists("block"):
-        time.sleep(0.02)
-def apart():
-    assert ctypes.CDLL(None).unshare(0x400) == 0  # CLONE_FILES
-    other = threading.Thread(target=companion)
-    other.start()
-    other.join()
-thread = threading.Thread()
+import os, socket, time
+held, count = None, 0
 while True:
-    if not thread.is_alive():
-        held = False
-        if os.path.exists("block"):
-            thread = threading.Thread(target=apart)
-            thread.start()
+    blocked = os.path.exists("block")
+    if blocked and not held:
+        held = socket.socket()
+        held.bind(("127.0.0.1", 0))
+        held.connect(held.getsockname())
+    elif held and not blocked:
+        held = held.close()
     count += 1
     print(count)
     with open("new", "w") as f:
@@ -65,7 +56,7 @@ func TestStateThatCannotBeSavedShowsEverywhereUntilItGoes(t *testing.T) {
 	of := func(name string) float64 { return metric(t, c, "worker-1", "stet_actor_"+name+`{actor="a"`) }
 	shows := func(want bool, args ...string) {
 		t.Helper()
-		if out := c.Run(args...); strings.Contains(out, "descriptor table") != want {
+		if out := c.Run(args...); strings.Contains(out, "connected to itself") != want {
 			t.Errorf("%v says:\n%s", args, out)
 		}
 	}
@@ -82,8 +73,8 @@ func TestStateThatCannotBeSavedShowsEverywhereUntilItGoes(t *testing.T) {
 		t.Errorf("the metrics hide it:\n%s", c.Run("node", "metrics", "worker-1"))
 	}
 	for _, verb := range []string{"checkpoint", "move", "suspend"} {
-		if _, err := c.Try(verb, "a"); err == nil || !strings.Contains(err.Error(), "descriptor table") {
-			t.Errorf("%s: got %v, want a refusal that names the thread", verb, err)
+		if _, err := c.Try(verb, "a"); err == nil || !strings.Contains(err.Error(), "connected to itself") {
+			t.Errorf("%s: got %v, want a refusal that names the socket", verb, err)
 		}
 	}
 	if now := c.Inspect("a"); now.State != "running" || now.Epoch != before.Epoch || now.Generation != before.Generation || of("checkpoint_age_seconds") <= age {

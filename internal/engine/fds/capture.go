@@ -141,7 +141,7 @@ func (t *Tracker) Capture(procs []*tracee.Process, files *fileref.Table) (*State
 		return nil, err
 	}
 	for _, t := range tables {
-		saved := Table{Pid: t.proc.NSPid, Thread: t.thread, Slots: make([]Slot, 0, len(t.slots))}
+		saved := Table{Pid: t.proc.NSPid, Thread: t.thread, Others: t.others, Slots: make([]Slot, 0, len(t.slots))}
 		for _, s := range t.slots {
 			locks, err := parseLocks(s.info.rest, true)
 			if err != nil {

@@ -111,11 +111,7 @@ func (l *layout) addExtras() {
 
 // install fills the table and its epoll instances.
 func (r *Restorer) install(l *layout) error {
-	flags := 0
-	if l.table.Thread != 0 {
-		flags = unix.CLOSE_RANGE_UNSHARE
-	}
-	if _, err := l.proc.Call(unix.SYS_CLOSE_RANGE, 0, uint32(math.MaxUint32), flags); err != nil {
+	if _, err := l.proc.Call(unix.SYS_CLOSE_RANGE, 0, uint32(math.MaxUint32), 0); err != nil {
 		return err
 	}
 	copies := make([]int, len(l.descs))

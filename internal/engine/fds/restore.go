@@ -54,8 +54,8 @@ func Prepare(s *State, init *tracee.Process, opener *fileref.Opener) (*Restorer,
 func none(n int) []int { return slices.Repeat([]int{-1}, n) }
 
 // Restore replaces the descriptor table of each process, by the actor's pid. The
-// processes must have their threads, mappings and groups, and still be root with all
-// capabilities and the sandbox's root. It changes their user for a moment, which
+// processes must have their threads, which share tables as saved, their mappings and groups,
+// and still be root with all capabilities and the sandbox's root. It changes their user for a moment, which
 // resets the dumpable flag and the parent death signal.
 //
 // Afterwards, closing a file in one of them can drop a lock, and file watchers see all.

@@ -20,8 +20,9 @@ type table struct {
 	tid   int // a live thread that has it
 	dir   int // that thread's fdinfo directory
 	slots []*slot
-	// thread is the actor's id of the one that has it to itself, or 0.
+	// thread and others are as in a Table.
 	thread int
+	others []int
 	// addresses are those of the slots' descriptions in the kernel, while that is being read.
 	addresses []uint64
 }
@@ -53,7 +54,7 @@ func (s *slot) take() (int, error) {
 	return s.table.proc.TakeFD(s.fd)
 }
 
-// distinctTables returns each table of procs once, in the order of procs, and then those of single threads.
+// distinctTables returns each table of procs once, in the order of procs, and then those that only later threads have.
 func distinctTables(procs []*tracee.Process) (tables []*table, err error) {
 	shared := tracee.Sharing(tracee.Descriptors, procs)
 	for _, p := range procs {
@@ -63,17 +64,31 @@ func distinctTables(procs []*tracee.Process) (tables []*table, err error) {
 	}
 	for _, p := range procs {
 		for _, apart := range p.OwnTables() {
-			// A restore can only have the thread leave its process's table. And the others would make that process's calls in a vfork.
-			t := apart.Threads[0]
-			if slices.ContainsFunc(tables, func(other *table) bool { return t.Shares(tracee.Descriptors, other.proc.Threads[0]) }) {
-				return nil, tracee.Unsupported("threads of pid %d that share a second descriptor table", p.NSPid)
-			} else if slices.ContainsFunc(p.Threads, func(t *tracee.Thread) bool { return t.Vforked != nil }) {
+			if slices.ContainsFunc(p.Threads, func(t *tracee.Thread) bool { return t.Vforked != nil }) { // The others would make that process's calls.
 				return nil, fmt.Errorf("pid %d has a second descriptor table, and waits in a vfork: %w", p.NSPid, tracee.ErrBusy)
 			}
-			tables = append(tables, &table{proc: apart, tid: t.Tid, dir: -1, thread: t.NSTid})
+			t := apart.Threads[0]
+			switch at := slices.IndexFunc(tables, func(other *table) bool { return t.Shares(tracee.Descriptors, other.proc.Threads[0]) }); {
+			case at < 0:
+				tables = append(tables, &table{proc: apart, tid: t.Tid, dir: -1, thread: t.NSTid})
+			case tables[at].comesFrom(p):
+				tables[at].others = append(tables[at].others, t.NSTid)
+			default:
+				return nil, tracee.Unsupported("pid %d, which shares a second descriptor table with pid %d but did not start it", p.NSPid, tables[at].proc.NSPid)
+			}
 		}
 	}
 	return tables, nil
+}
+
+// comesFrom reports whether a restore can make the table in one of p's threads, and hand it down from there.
+func (t *table) comesFrom(p *tracee.Process) bool {
+	if t.thread != 0 {
+		return t.proc.Tgid == p.Tgid
+	}
+	return slices.ContainsFunc(p.Threads, func(parent *tracee.Thread) bool {
+		return slices.Contains(parent.Children, t.proc.Tgid) && parent.Shares(tracee.Descriptors, t.proc.Threads[0])
+	})
 }
 
 // list fills t.slots with numbers that may be open. Listing a directory of /proc is

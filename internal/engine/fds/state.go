@@ -12,8 +12,6 @@
 package fds
 
 import (
-	"slices"
-
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/sockets"
 	"github.com/stet-run/stet/internal/engine/sysv"
@@ -43,15 +41,30 @@ type State struct {
 type Table struct {
 	// Pid is one of the processes that share the table.
 	Pid int
-	// Thread, if not 0, is that process's thread which has the table to itself. Only format 4 has it.
-	Thread int `cbor:",omitempty"`
+	// Thread, if not 0, is that process's thread which has this table while its first has another.
+	// Others are further such threads, of that process or its parent. Only format 4 has these.
+	Thread int   `cbor:",omitempty"`
+	Others []int `cbor:",omitempty"`
 	// Slots are in order of number.
 	Slots []Slot
 }
 
 // NeedsFormat4 reports whether s has what earlier engines would restore wrongly.
 func (s *State) NeedsFormat4() bool {
-	return s.Sockets.NeedsFormat4() || slices.ContainsFunc(s.Tables, func(t Table) bool { return t.Thread != 0 })
+	return s.Sockets.NeedsFormat4() || len(s.SecondTables()) > 0
+}
+
+// SecondTables numbers, from 1 on, the table of each thread that does not have that of its process's first.
+func (s *State) SecondTables() map[int]int {
+	numbers := map[int]int{}
+	for i, t := range s.Tables {
+		for _, tid := range append([]int{t.Thread}, t.Others...) {
+			if tid != 0 {
+				numbers[tid] = i + 1
+			}
+		}
+	}
+	return numbers
 }
 
 // A Slot is one descriptor.

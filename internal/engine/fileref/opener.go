@@ -163,7 +163,7 @@ func (o *Opener) Chdir(t *tracee.Thread, id ID) error {
 	if f := o.File(id); f.Dead {
 		return o.withStandIn(f, func(dir, entry string) error { return t.Run(tracee.NewCall(unix.SYS_CHDIR, dir+entry)) })
 	}
-	fd, err := o.Open(t.Process, id, unix.O_PATH)
+	fd, err := o.Open(t.Table(), id, unix.O_PATH)
 	if err != nil {
 		return err
 	}

@@ -12,8 +12,6 @@ import (
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
-const threadFlags = unix.CLONE_VM | unix.CLONE_FILES | unix.CLONE_SIGHAND | unix.CLONE_THREAD | unix.CLONE_SYSVSEM
-
 const lastSignal = 64
 
 // A Tree is a process tree that is being restored.
@@ -24,23 +22,24 @@ type Tree struct {
 	state    *State
 	saved    map[int]*Process
 	threads  map[int]*tracee.Thread
+	tables   map[int]int
 	init     *tracee.Process
 	ceilings []unix.Rlimit
 }
 
 // Build makes the saved processes and threads under a new init, with their ids, sessions
 // and groups. They are stopped copies of init, with all its capabilities and descriptors.
-// Of their registers only Rip is set so far.
+// Of their registers only Rip is set so far. tables numbers the descriptor table of each thread that does not have its first's.
 // It calls founded for each new session before its leader has any child in it, and
 // copying before each [Fork] that copies an address space. It passes ending the pids of the zombies while they still live.
-func Build(state *State, init *tracee.Process, founded, copying func(*tracee.Process) error, ending func(pids map[int]bool) error) (*Tree, error) {
+func Build(state *State, tables map[int]int, init *tracee.Process, founded, copying func(*tracee.Process) error, ending func(pids map[int]bool) error) (*Tree, error) {
 	steps, err := plan(state.Processes, state.order)
 	if err != nil {
 		return nil, err
 	}
 	tree := &Tree{
 		Procs: map[int]*tracee.Process{initPid: init}, threads: map[int]*tracee.Thread{initPid: init.Threads[0]},
-		state: state, saved: map[int]*Process{}, init: init,
+		state: state, saved: map[int]*Process{}, tables: tables, init: init,
 	}
 	for _, p := range state.Processes {
 		tree.saved[p.Pid] = p
@@ -157,24 +156,7 @@ func (tree *Tree) fork(from *tracee.Process, saved *Process) error {
 	if err := errors.Join(first.Process.MoveScratch(saved.Scratch), run(&s, first)); err != nil {
 		return err
 	}
-	for i, t := range saved.Threads {
-		if t.Tid == saved.Pid {
-			first.Regs.Rip = t.Regs.Rip
-			continue
-		}
-		source, flags := first, uint64(threadFlags)
-		if t.DirectoriesOf != 0 {
-			source = tree.threads[t.DirectoriesOf]
-		}
-		if t.DirectoriesOf != 0 || i == 0 {
-			flags |= unix.CLONE_FS
-		}
-		if tree.threads[t.Tid], err = source.Clone(flags, t.Tid); err != nil {
-			return err
-		}
-		tree.threads[t.Tid].Regs.Rip = t.Regs.Rip
-	}
-	return nil
+	return tree.cloneThreads(first, saved)
 }
 
 func (tree *Tree) bury(saved *Process) error {

@@ -83,8 +83,81 @@ static void *crowd(void *unused) {
 	exit(0);
 }
 
+// Each link of a chain unshares what its step says, starts the next, leaves a thread like itself, and ends.
+// So the threads that are left have their ids in the reverse order, and share in every way with one another.
+static const int steps[] = {CLONE_FILES, 0, CLONE_FS, 0, CLONE_FILES, CLONE_FS, CLONE_FILES | CLONE_FS, 0};
+enum { LINKS = sizeof steps / sizeof *steps };
+static struct link { long n; int table, directories; } links[LINKS];
+
+static void *hold(void *argument) {
+	struct link *l = argument;
+	char name[16];
+	sprintf(name, "/d%d", l->directories);
+	pthread_barrier_wait(&gate);
+	pthread_barrier_wait(&gate);
+	CHECK(lseek(50, 0, SEEK_CUR) == l->table && !strcmp(getcwd((char[16]){}, 16), name));
+	// What it does now shows to all that share with it, and to no other.
+	CHECK(dup2(50, 100 + l->n) == 100 + l->n);
+	pthread_barrier_wait(&gate);
+	for (int n = 0; n < LINKS; n++) CHECK((fcntl(100 + n, F_GETFD) == 0) == (links[n].table == l->table));
+	for (int n = 0; n < LINKS; n++) {
+		if (n == l->n) umask(n);
+		pthread_barrier_wait(&gate);
+		for (int turn = 0; turn < LINKS; turn++) {
+			if (turn == l->n) {
+				int mask = umask(0);
+				umask(mask);
+				CHECK((mask == n) == (links[n].directories == l->directories));
+			}
+			pthread_barrier_wait(&gate);
+		}
+	}
+	return 0;
+}
+
+static void *link_up(void *argument) {
+	struct link *l = argument;
+	pthread_t next, copy;
+	char name[16];
+	if (l->n) l->table = l[-1].table, l->directories = l[-1].directories;
+	CHECK(unshare(steps[l->n]) == 0);
+	if (steps[l->n] & CLONE_FILES) CHECK(dup2(memfd_create("", 0), 50) == 50 && lseek(50, l->table = l->n + 1, SEEK_SET) > 0);
+	if (steps[l->n] & CLONE_FS) l->directories = l->n + 1;
+	sprintf(name, "/d%d", l->directories);
+	CHECK((mkdir(name, 0700) == 0 || errno == EEXIST) && chdir(name) == 0);
+	if (l->n + 1 < LINKS) CHECK(!pthread_create(&next, 0, link_up, l + 1) && !pthread_join(next, 0));
+	CHECK(!pthread_create(&copy, 0, hold, l) && !pthread_detach(copy));
+	return 0;
+}
+
+static int chain(void) {
+	pthread_t thread;
+	pthread_barrier_init(&gate, 0, LINKS + 1);
+	for (int n = 0; n < LINKS; n++) links[n].n = n;
+	CHECK(!pthread_create(&thread, 0, link_up, links) && !pthread_join(thread, 0));
+	pthread_barrier_wait(&gate);
+	for (int i = 0; i < 2; i++) checkpoint();
+	for (int i = 0; i < 2 + LINKS * (LINKS + 1); i++) pthread_barrier_wait(&gate);
+	return fcntl(50, F_GETFD) >= 0;
+}
+
+static int heir(void *unused) { return !gives(ends[0], 'p') || dup2(ends[0], 60) != 60; }
+
+// It shares its table with a process that it has started.
+static void *testator(void *unused) {
+	static char stack[1 << 16];
+	int status;
+	CHECK(unshare(CLONE_FILES) == 0 && pipe(ends) == 0);
+	pid_t child = clone(heir, stack + sizeof stack, CLONE_FILES | SIGCHLD, 0);
+	for (int i = 0; i < 2; i++) checkpoint();
+	CHECK(write(ends[1], "pq", 2) == 2 && waitpid(child, &status, 0) == child && status == 0 && gives(60, 'q'));
+	return unused;
+}
+
 int main(int argc, char **argv) {
 	pthread_t thread;
+	if (!strcmp(argv[1], "chain")) return chain();
+	if (!strcmp(argv[1], "child")) return pthread_create(&thread, 0, testator, 0) || pthread_join(thread, 0) || dup(0) != 3;
 	if (!strcmp(argv[1], "root")) return pthread_create(&thread, 0, confined, 0) || pthread_join(thread, 0) || dup(0) != 3;
 	if (!strcmp(argv[1], "crowd")) crowd(0);
 	if (!strcmp(argv[1], "first_apart") && !pthread_create(&thread, 0, crowd, 0) && !unshare(CLONE_FILES)) pthread_join(thread, 0);

@@ -415,21 +415,8 @@ static void in_flight(void) {
 	FAILS(flock(OK(open("only", O_RDONLY)), LOCK_SH | LOCK_NB), EAGAIN);
 }
 
-static void *companion(void *p) {
-	refused("second descriptor table");
-	return p;
-}
-
-static void *own_table(void *p) {
-	pthread_t t;
-	CHECK(!unshare(CLONE_FILES) && !pthread_create(&t, 0, companion, 0) && !pthread_join(t, 0));
-	return p;
-}
-
 static void refusals(void) {
 	char name[200] = {0};
-	pthread_t t;
-	CHECK(!pthread_create(&t, 0, own_table, 0) && !pthread_join(t, 0));
 	memset(name, 'd', sizeof name - 1);
 	for (int i = 0; i < 25; i++) CHECK(!mkdir(name, 0755) && !chdir(name));
 	int deep = create("f", "");
