@@ -66,7 +66,7 @@ type Cut struct {
 const (
 	// A stop lets go after firstLimit, whatever the late threads lack: under overload a cut is
 	// delayed, and the actor is not. So that it is not delayed for ever, the limit doubles
-	// with each attempt that fails after the first shortAttempts, up to lastLimit.
+	// with each attempt that fails after the first shortAttempts, up to lastLimit. From then on the late threads go first.
 	firstLimit, lastLimit = 50 * time.Millisecond, 1600 * time.Millisecond
 	shortAttempts         = 3
 	// A stop gives threads nudging to leave the vDSO. A cut that someone has asked for then tries again for vdsoPatience,
@@ -114,7 +114,7 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 			t.waste.note(time.Now(), c.paused, err)
 		}
 		if err == nil {
-			t.slowStops = 0
+			t.slowStops, t.tardy = 0, nil
 		} else if errors.Is(err, tracee.ErrSlow) {
 			t.slowStops = weigh(t.slowStops, time.Since(tried))
 		}
@@ -183,7 +183,13 @@ func (c *cutter) stopAll(ctx context.Context, held bool, wanted func(tid int) bo
 	if held {
 		c.stopping.Daring = tracee.StopAll
 	}
+	if c.stopping.Tardy = nil; c.stopping.Limit == lastLimit {
+		c.stopping.Tardy = c.tardy
+	}
 	p, err := c.stop(ctx, 0, c.stopping)
+	if slow, ok := errors.AsType[*tracee.SlowError](err); ok {
+		c.tardy = slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.stopping.Tardy, slow.Tids))))
+	}
 	if errors.Is(err, tracee.ErrSlow) {
 		c.count(c.stopping.Limit)
 		c.slowStops++

@@ -14,8 +14,8 @@ func TestKnownACutShortensSomeTransfers(t *testing.T) {
 	runStories(t, "testdata/known.c", "filter")
 }
 
-func TestKnownACutRestartsTheTimeoutOfRecvmmsg(t *testing.T) {
-	enginetest.RunC(t, "testdata/known.c", "receive")
+func TestKnownAThreadThatIsVeryLateIsNotSaved(t *testing.T) {
+	must(t, cutLatecomer(t, 15*time.Second))
 }
 
 func TestKnownSomeOrdinaryStatesAreNotSaved(t *testing.T) {
@@ -53,15 +53,6 @@ func TestKnownAFenceFailsAWait(t *testing.T) {
 	freezeAndThaw(t, a)
 	out.Send("\n")
 	out.ExpectCount("intact\n", 2)
-}
-
-func TestKnownAFenceShortensATransfer(t *testing.T) {
-	a := enginetest.New(t)
-	out := a.StartC("testdata/known.c", "fence")
-	out.Expect("<<fence>>")
-	freezeAndThaw(t, a)
-	out.Send("\n")
-	out.Succeed()
 }
 
 func freezeAndThaw(t *testing.T, a *enginetest.Actor) {

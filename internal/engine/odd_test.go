@@ -48,7 +48,7 @@ func TestACutEndsNoRareTransferEarly(t *testing.T) {
 
 func TestACutProlongsNoReceiptOfMessagesPastItsTimeout(t *testing.T) {
 	needKernel(t)
-	runStories(t, "testdata/transfers.c", "timed")
+	runStories(t, "testdata/transfers.c", "timed", "overdue", "early")
 }
 
 func TestWhatACutAcceptsOfAThreadIsRestored(t *testing.T) {

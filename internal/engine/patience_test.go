@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -59,6 +60,36 @@ func TestACheckpointIsNotGivenUpBeforeAStopHasHadItsLongestLimit(t *testing.T) {
 	}
 	unlock()
 	a.Cut()
+}
+
+func TestAThreadThatIsLaterThanTheLongestLimitIsSaved(t *testing.T) {
+	t.Parallel()
+	must(t, cutLatecomer(t, 2*time.Second))
+}
+
+// cutLatecomer makes checkpoints of an actor with a thread that cannot stop until a stop has waited so long for it.
+func cutLatecomer(t *testing.T, delay time.Duration) (err error) {
+	a := enginetest.New(t)
+	a.StartC("testdata/latecomer.c").Expect("running\n")
+	pids, _ := tracee.Walk(a.Sandbox.Pid())
+	unlock := lockPipe(t, pids[1], 9)
+	ctx, cancel := context.WithCancel(t.Context())
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer cancel()
+	watching.Go(func() {
+		for since, tracer := time.Now(), 0; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+			if status, _ := tracee.ReadStatus(pids[1]); status.TracerPid == 0 || status.TracerPid != tracer {
+				since, tracer = time.Now(), status.TracerPid
+			} else if time.Since(since) > delay {
+				unlock()
+			}
+		}
+	})
+	for again, began, cuts := true, time.Now(), 1; again; again, cuts = engine.WorthAnotherCut(err, began, cuts), cuts+1 {
+		_, err = a.Tree.Cut(ctx, engine.CutOptions{MayBeLong: true})
+	}
+	return err
 }
 
 // lockPipe holds the lock of a process's pipe, with a splice that waits, and returns once the process waits for that.

@@ -57,7 +57,8 @@ type Tree struct {
 	memory    *memory.Tracker
 	shared    *shmem.Tracker
 	files     *fds.Tracker
-	slowStops int // Since the last cut.
+	slowStops int   // Since the last cut.
+	tardy     []int // The threads that the last of those waited for.
 	tasks     task.Memo
 	caution   caution
 	lastPause time.Duration
@@ -68,6 +69,7 @@ type Tree struct {
 
 	tracing  chan struct{}         // Holds a token while any thread of the actor is traced.
 	roster   tracee.Roster         // Belongs to whoever has the token.
+	failures failures              // So does this.
 	load     atomic.Pointer[load]  // Of a restore on demand.
 	delicate atomic.Pointer[pause] // See AwaitPause.
 	streams  gate                  // Shut while the whole tree is stopped.
@@ -235,6 +237,7 @@ func (t *Tree) stop(ctx context.Context, tid int, options tracee.Options) (_ *pa
 		}
 	default:
 		p.Group, err = tracee.StopThread(ctx, tid, t.describe(options))
+		err = t.noteStop(err)
 	}
 	if err != nil {
 		p.unlock()
@@ -269,7 +272,7 @@ func (p *pause) stopWhole(ctx context.Context, options tracee.Options) (err erro
 		}
 	}
 	p.Group, err = tracee.Stop(ctx, t.config.Sandbox.Pid(), options)
-	return err
+	return t.noteStop(err)
 }
 
 // checkRunnable returns an error if the actor's threads could not run injected calls.

@@ -62,22 +62,10 @@ static void limit(void) {
 	CHECK(wait(&status) > 0 && status == SIGKILL);
 }
 
-// The first message after its timeout should end the call.
-static void receive(void) {
-	static struct mmsghdr messages[2];
-	int ends[2], status;
-	CHECK(socketpair(AF_UNIX, SOCK_DGRAM, 0, ends) == 0);
-	if (!fork()) _exit(recvmmsg(ends[0], messages, 2, 0, &(struct timespec){3}) != 1);
-	sleep(4);
-	cut();
-	CHECK(write(ends[1], "", 1) == 1 && sleep(2) == 0 && waitpid(-1, &status, WNOHANG) > 0 && status == 0);
-}
-
 int main(int argc, char **argv) {
 	static atomic_int unshared;
 	if (!strcmp(argv[1], "filter")) return transfer(1), 0;
 	if (!strcmp(argv[1], "fence")) return transfer(0), 0;
-	if (!strcmp(argv[1], "receive")) return receive(), 0;
 	if (!strcmp(argv[1], "limit")) return limit(), 0;
 	if (!strcmp(argv[1], "stranger")) { // As under strace -f sudo.
 		if (!fork()) _exit(ptrace(PTRACE_TRACEME, 0, 0, 0) || seteuid(1) || raise(SIGUSR1));

@@ -7,14 +7,18 @@ static int ends[2], numbers[count];
 static struct iovec vectors[count];
 static struct mmsghdr messages[count];
 
-// interrupt saves the actor while the child sleeps.
-static void interrupt(pid_t child) {
+static void await_sleep(pid_t child) {
 	char path[32], text[256];
 	sprintf(path, "/proc/%d/status", child);
 	for (*text = 0; !strstr(text, "(sleeping)"); usleep(1000)) {
 		int fd = open(path, O_RDONLY);
 		CHECK(read(fd, memset(text, 0, sizeof text), sizeof text - 1) > 0 && close(fd) == 0 && !strstr(text, "(zombie)"));
 	}
+}
+
+// interrupt saves the actor while the child sleeps.
+static void interrupt(pid_t child) {
+	await_sleep(child);
 	checkpoint();
 }
 
@@ -66,6 +70,19 @@ static void receive_for_a_time(void) {
 	CHECK(sleep(1) == 0 && write(ends[1], &(int){8}, sizeof(int)) > 0);
 }
 
+// The call has no message at the cut. The first ends it if its time is up by then, and otherwise does not.
+static void receive_nothing_for(struct timespec timeout, int wanted) {
+	CHECK(socketpair(AF_UNIX, SOCK_DGRAM, 0, ends) == 0);
+	pid_t child = fork();
+	if (!child) _exit(write(ends[0], "", 1) != 1 || recvmmsg(ends[0], messages, 2, 0, &timeout) != wanted || (wanted == 1 && (timeout.tv_sec || timeout.tv_nsec)));
+	CHECK(read(ends[1], got, 1) == 1);
+	await_sleep(child);
+	usleep(1500000);
+	checkpoint();
+	await_sleep(child);
+	for (int i = 0; i < wanted; i++) CHECK(write(ends[1], "", 1) == 1);
+}
+
 // A socket with a timeout makes the kernel fail a call that it would otherwise restart.
 static void wait_in(const char *call) {
 	int sink[2];
@@ -86,6 +103,8 @@ int main(int argc, char **argv) {
 	else if (!strcmp(argv[1], "sendmmsg")) send_messages();
 	else if (!strcmp(argv[1], "recvmmsg")) receive_messages();
 	else if (!strcmp(argv[1], "timed")) receive_for_a_time();
+	else if (!strcmp(argv[1], "overdue")) receive_nothing_for((struct timespec){0, 500000000}, 1);
+	else if (!strcmp(argv[1], "early")) receive_nothing_for((struct timespec){3600}, 2);
 	else wait_in(argv[1]);
 	CHECK(wait(&status) > 0 && status == 0);
 }

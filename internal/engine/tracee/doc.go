@@ -13,8 +13,8 @@
 // therefore spreads its threads over a few tracer threads, which end with it.
 // Exported methods may be called from any goroutine.
 //
-// Lock order: a tracer runs one job at a time, and a job may take stopper.threadsMu and
-// then space.mu.
+// Lock order: a tracer runs one job at a time, and a job may take stopper.threadsMu, or
+// Group.lonely and then space.mu.
 package tracee
 
 import (
@@ -27,6 +27,12 @@ var ErrBusy = errors.New("the actor is busy")
 
 // ErrSlow marks a stop that ran past its limit. It wraps [ErrBusy].
 var ErrSlow = fmt.Errorf("%w", ErrBusy)
+
+// A SlowError has the host's ids of the threads that a stop waited for in vain. It wraps [ErrSlow].
+type SlowError struct{ Tids []int }
+
+func (*SlowError) Error() string { return ErrSlow.Error() }
+func (*SlowError) Unwrap() error { return ErrSlow }
 
 // errGone is the error for a thread that was killed while it was held.
 var errGone = fmt.Errorf("thread was killed: %w", ErrBusy)

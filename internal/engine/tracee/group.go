@@ -39,6 +39,7 @@ type Group struct {
 	brakes brakes
 	loans  []*loan // Belongs to whoever stops or releases the group.
 	naps   map[int]nap
+	lonely sync.Mutex // Held to rescue a thread that has no Process.
 
 	mu      sync.Mutex
 	adopted []*Process
@@ -193,6 +194,7 @@ func (g *Group) unmapScratches() error {
 // Release lets every thread go on, and returns the alarms that their waits need. The
 // processes from [Process.Fork] stay until they are killed.
 func (g *Group) Release() ([]Alarm, error) {
+	_ = g.onTracers((*tracer).rescueRest, nil) // It fails only in a group that is released.
 	err := errors.Join(g.Tidy(), g.settleLoans())
 	for _, p := range g.Procs {
 		if slices.ContainsFunc(p.Threads, func(t *Thread) bool { return t.lost && t.filtered() }) {
@@ -207,6 +209,8 @@ func (g *Group) Release() ([]Alarm, error) {
 			if t.state == asleep {
 				t.noteAlarm()
 				continue
+			} else if t.state == running && t.seized() {
+				t.warnOfStraggler()
 			}
 			t.keep = t.keep && !g.astray.Load()
 			if t.state == stopped && !t.keep && !t.lost {

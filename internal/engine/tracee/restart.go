@@ -260,6 +260,23 @@ func (t *Thread) keepCountdown(c countdown, mark tag) {
 	t.Regs.Orig_rax = joinCall(uint32(t.Regs.Orig_rax), timedTag(now, left))
 }
 
+// awaitsFirstMessage reports whether the thread goes back to a recvmmsg that has a timeout of its own.
+func (t *Thread) awaitsFirstMessage() bool {
+	nr, _ := splitCall(&t.Regs)
+	return nr == unix.SYS_RECVMMSG && t.Regs.R8 != 0 && t.Waiting()
+}
+
+// keepReceiptDeadline takes the time that such a call has waited off that timeout. The kernel does so itself when the call returns messages.
+func (t *Thread) keepReceiptDeadline(n nap) {
+	if t.settled || !t.awaitsFirstMessage() {
+		return
+	}
+	if timeout, ok := t.timespec(t.Regs.R8); ok {
+		left := n.left(timeout, t.switches)
+		_, _ = t.Process.WriteAt(Words(uint64(left/time.Second), uint64(left%time.Second)), int64(t.Regs.R8)) // Otherwise it ends late.
+	}
+}
+
 // Waiting reports whether the stop found the thread in a call that it goes back to.
 func (t *Thread) Waiting() bool { return rewound(t.Regs).Rip != t.Regs.Rip }
 
@@ -307,15 +324,17 @@ func (t *Thread) Portable() (unix.PtraceRegs, error) {
 	return regs, nil
 }
 
-// unwind undoes the kernel's preparation for restart_syscall in a thread that has not made
-// that call yet. A copy of it would otherwise call into state that its kernel lacks.
+// unwind covers a thread that the kernel has set back to make its call again, and that has not done so yet.
+//
+// If that is restart_syscall, it undoes this. A copy of the thread would otherwise call into state that its kernel lacks.
+// A thread that has yet to leave the kernel still names any other call, whose number in RAX would pass for its result.
+// A call that has returned is where RCX says.
 func (t *Thread) unwind() {
-	var next [2]byte
-	if uint32(t.Regs.Rax) != unix.SYS_RESTART_SYSCALL {
-		return
-	}
-	if _, err := t.Process.ReadAt(next[:], int64(t.Regs.Rip)); err == nil && next == [2]byte{0x0f, 0x05} {
-		t.Regs.Orig_rax, t.Regs.Rax, t.Regs.Rip = t.Regs.Rax, restartNoHand, t.Regs.Rip+2
+	switch r := &t.Regs; {
+	case uint32(r.Rax) == unix.SYS_RESTART_SYSCALL && t.isSyscall(r.Rip):
+		r.Orig_rax, r.Rax, r.Rip = r.Rax, restartNoHand, r.Rip+2
+	case r.Rax == r.Orig_rax && r.Rip != r.Rcx && t.isSyscall(r.Rip):
+		r.Orig_rax = noSyscall
 	}
 }
 

@@ -347,10 +347,13 @@ func (s *stopper) unblock(late []*Thread) error {
 	return s.onTracers(func(tr *tracer) error {
 		tr.reap() // An exec waits for its killed siblings.
 		for _, t := range borrowers {
-			if t.tracer == tr && t.state == stopped && t.Debug == nil {
-				if err := tr.detach(t); err != nil {
-					return err
-				}
+			if t.tracer != tr || t.state != stopped || t.Debug != nil {
+				continue
+			}
+			if s.rescue(t); t.lost {
+				return fmt.Errorf("a call in the child of a vfork has not returned: %w", ErrBusy)
+			} else if err := tr.detach(t); err != nil {
+				return err
 			}
 		}
 		return nil

@@ -2,6 +2,7 @@ package tracee
 
 import (
 	"bytes"
+	"log/slog"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -100,8 +101,11 @@ func (t *Thread) enterSequel(r *rest) error {
 	regs := t.Regs
 	if regs.Rip != afterRest {
 		record, err := t.newRecord()
-		if err != nil || record == 0 {
+		if err != nil {
 			return err
+		} else if record == 0 {
+			slog.Warn("a transfer ends short, because its process has no room for the rest", "host_tid", t.Tid, "pid", t.NSTid)
+			return nil
 		}
 		regs.R15, regs.Rbx = record, 0
 	}

@@ -3,9 +3,9 @@ package tracee
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -25,6 +25,8 @@ type Options struct {
 	// Lead, unless it is 0, is a thread that is mostly inside the vDSO. It gets Leading to leave that before any other is stopped.
 	Lead    int
 	Leading time.Duration
+	// Tardy lists threads that were late for an earlier stop. They get up to ten seconds before any other is stopped.
+	Tardy []int
 	// ClockOffset is the tree's monotonic clock less the caller's.
 	ClockOffset time.Duration
 	// Filters is the number of seccomp filters that are not the programs' own.
@@ -106,14 +108,21 @@ func stop(ctx context.Context, root int, tids []int, depths map[int]int, o Optio
 		return nil, fmt.Errorf("stop pid %d: %w", root, errGone)
 	}
 	defer s.brakes.release()
-	tids = s.leaveSleepers(tids)
+	if len(o.Tardy) == 0 {
+		tids = s.leaveSleepers(tids)
+	} else {
+		s.calmUntil = math.MaxInt64
+	}
 	if s.untouched {
 		s.addTracer(new(relay))
 	} else if err := s.startTracers(min(1+len(tids)/threadsPerTracer, usualTracers, runtime.GOMAXPROCS(0))); err != nil {
 		return nil, err
 	}
-	var err error
-	if s.naps, err = s.observe(tids); err == nil {
+	tids, err := s.awaitTardy(tids)
+	if err == nil {
+		s.naps, err = s.observe(tids)
+	}
+	if err == nil {
 		err = s.leadOut(tids)
 	}
 	if err == nil {
@@ -221,7 +230,7 @@ func (s *stopper) converge(tids []int, whole bool) error {
 			if len(late) == 0 {
 				break
 			}
-			if err := s.checkLimit(s.Began, late[0].Tid); err != nil {
+			if err := s.checkLimit(s.Began, ids(late)...); err != nil {
 				return err
 			}
 			if err := s.unblock(late); err != nil {
@@ -250,16 +259,16 @@ func (s *stopper) converge(tids []int, whole bool) error {
 	}
 }
 
-// checkLimit returns an error if the stop should no longer wait for the thread.
-func (s *stopper) checkLimit(since time.Time, tid int) error {
+// checkLimit returns an error if the stop should no longer wait for the threads.
+func (s *stopper) checkLimit(since time.Time, tids ...int) error {
 	waited := time.Since(since)
 	if err := s.ctx.Err(); err != nil || waited < s.options.Limit {
 		return err
 	}
-	status, _ := ReadStatus(tid)
-	where, _ := ReadFile(procPath(tid, "wchan"))
+	status, _ := ReadStatus(tids[0])
+	where, _ := ReadFile(procPath(tids[0], "wchan"))
 	return fmt.Errorf("pid %d (state %c, in %s) did not stop in %v: %w",
-		status.NSTid, cmp.Or(status.State, 'X'), where, waited.Round(time.Millisecond), ErrSlow)
+		status.NSTid, cmp.Or(status.State, 'X'), where, waited.Round(time.Millisecond), &SlowError{tids})
 }
 
 func ids(threads []*Thread) (tids []int) {
@@ -443,82 +452,6 @@ func (s *stopper) assemble() {
 		p.space = first.space
 		p.space.users.Add(1)
 	}
-}
-
-// settle completes what is known of stopped threads, and readies them for injected calls.
-func (tr *tracer) settle(threads []*Thread, naps map[int]nap) error {
-	const dispatchSize, rseqSize = 32, 24
-	threads = slices.DeleteFunc(threads, func(t *Thread) bool { return t.state == vforking || t.state == asleep })
-	answers, err := tr.askEach(threads, func(list []operation, t *Thread) []operation {
-		return append(list,
-			t.operation(unix.PTRACE_GETREGS, 0, regsBytes(&t.Regs)), // An exec by another thread may have replaced the one that was caught.
-			t.operation(unix.PTRACE_GETSIGMASK, 8, make([]byte, 8)),
-			t.operation(unix.PTRACE_GET_RSEQ_CONFIGURATION, rseqSize, make([]byte, rseqSize)),
-			t.operation(unix.PTRACE_GET_SYSCALL_USER_DISPATCH_CONFIG, dispatchSize, make([]byte, dispatchSize)))
-	})
-	var changes []operation
-	for i := 0; err == nil && i < len(threads); i++ {
-		t, mask, rseq, dispatch := threads[i], answers[i][1].buf, answers[i][2].buf, answers[i][3].buf
-		t.Mask, t.Rseq = le.Uint64(mask), Rseq{le.Uint64(rseq), le.Uint32(rseq[8:]), le.Uint32(rseq[12:])}
-		before := t.Regs
-		if err = t.checkInjectable(dispatch); err == nil && !t.ownStop() {
-			err = t.hideStop(naps[t.Tid])
-		}
-		if err == nil && t.Regs != before {
-			changes = append(changes, t.operation(unix.PTRACE_SETREGS, 0, regsBytes(&t.Regs)))
-		}
-	}
-	return cmp.Or(err, tr.ask(changes...))
-}
-
-// hideStop changes the thread's Regs so that the stop does not show in what it was doing.
-func (t *Thread) hideStop(n nap) error {
-	if t.unwind(); t.Regs.Orig_rax == noSyscall {
-		return t.abortRseq()
-	}
-	err := t.finishTransfer()
-	t.keepDeadline(n)
-	t.keepWaiting()
-	t.markSeen()
-	return err
-}
-
-// rescue settles a thread of a failed stop if its call would otherwise end short, lose its tag or start its timeout again.
-func (s *stopper) rescue(t *Thread) {
-	nr, mark := splitCall(&t.Regs)
-	untagged := waits[nr].failsOnStop && mark == 0 && s.naps[t.Tid].ends != 0
-	if !t.leavingTransfer() && t.Regs.Rax != restartBlock && !untagged || t.lost {
-		return
-	}
-	if t.Process != nil {
-		_ = t.tracer.settle([]*Thread{t}, s.naps) // After an error the thread is as after SIGSTOP.
-		return
-	}
-	s.threadsMu.Lock()
-	defer s.threadsMu.Unlock()
-	_ = s.alone(t, func() error { return nil })
-}
-
-// alone lets f make calls in a stopped thread, even if the group has not been assembled. Nothing is
-// known then of who shares its memory, so only one such thread may go at a time.
-func (g *Group) alone(t *Thread, f func() error) (err error) {
-	if t.Process != nil {
-		return f()
-	}
-	t.Status, _ = ReadStatus(t.Tid) // Settling tells of one that is gone.
-	t.NSTid, t.switches = t.Status.NSTid, t.Status.VoluntarySwitches
-	p := newProcess(g, t.Status.Tgid, []*Thread{t}, newSpace(t.Tid))
-	defer func() {
-		if !t.lost {
-			err = errors.Join(err, t.do(t.unmapScratch))
-		}
-		p.close()
-		t.Process = nil
-	}()
-	if err := t.do(func() error { return t.tracer.settle([]*Thread{t}, g.naps) }); err != nil {
-		return err
-	}
-	return f()
 }
 
 // giveUp lets go after a failed stop. The threads that are about to stop get time to do

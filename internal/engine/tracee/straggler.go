@@ -3,9 +3,26 @@ package tracee
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
+
+// awaitTardy stops those of tids that [Options.Tardy] names, while all the others run. It returns the tree's threads as they are then.
+func (s *stopper) awaitTardy(tids []int) ([]int, error) {
+	tardy := slices.DeleteFunc(slices.Clone(s.options.Tardy), func(tid int) bool { return !slices.Contains(tids, tid) })
+	if len(tardy) == 0 {
+		return tids, nil
+	}
+	s.wakings++
+	err := s.seize(tardy, nil, false)
+	for b := newBackoff(); err == nil && len(s.inState(running)) > 0 && b.elapsed() < stragglerLimit && s.ctx.Err() == nil; b.wait() {
+		err = s.onTracers((*tracer).gather, nil)
+	}
+	_, tids, s.depths = s.roster.walk(s.root)
+	s.roster.describeSleeps(s.options.ClockOffset)
+	return tids, err
+}
 
 // worthWaiting reports whether a failed stop should wait for a thread that it has interrupted.
 // An interrupt cannot be taken back, and only a thread that stops can have it hidden.

@@ -54,6 +54,7 @@ type Thread struct {
 	jobMoved   bool        // That has changed since the tree stopped.
 	unseen     bool        // It is in restart_syscall, and was not seen asleep there.
 	cloned     int         // The host's id of its latest clone.
+	settled    bool        // The stop is hidden from its call.
 	lost       bool        // It runs injected code, and nobody waits for it.
 	unfiltered bool        // Its seccomp filters are suspended.
 	keep       bool        // It stays stopped after the group's release.

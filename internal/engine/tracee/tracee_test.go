@@ -40,7 +40,7 @@ type victim struct {
 	output *bufio.Reader
 }
 
-func startVictim(t *testing.T, source string) *victim {
+func startVictim(t *testing.T, source string, args ...string) *victim {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "victim")
 	program := enginetest.CompileC(t, source)
@@ -48,7 +48,7 @@ func startVictim(t *testing.T, source string) *victim {
 	err := os.WriteFile(path, program, 0o700)
 	syscall.ForkLock.RUnlock()
 	must(t, err)
-	cmd := exec.Command(path)
+	cmd := exec.Command(path, args...)
 	input, err := cmd.StdinPipe()
 	must(t, err)
 	output, w, err := os.Pipe()

@@ -175,7 +175,7 @@ func (r *rest) wouldHaveFinished(p *Process) bool {
 	if r.form == bare {
 		return true
 	}
-	fd, err := p.TakeFD(int(int32(r.args[0])))
+	fd, err := p.copyFD(int(int32(r.args[0])))
 	if err != nil {
 		return false
 	}
@@ -201,7 +201,7 @@ func (r *rest) wouldHaveFinished(p *Process) bool {
 
 // fileHasMore reports whether sendfile has stopped before the end of its file.
 func (r *rest) fileHasMore(p *Process) bool {
-	fd, err := p.TakeFD(int(int32(r.args[1])))
+	fd, err := p.copyFD(int(int32(r.args[1])))
 	if err != nil {
 		return false
 	}

@@ -2,21 +2,27 @@ package fence
 
 import (
 	"context"
+	"log/slog"
+	"math"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 const (
-	// mendLimit bounds the mending of an actor's waits, and mendPatience how long that holds up its thaw.
+	// mendLimit bounds the mending of an actor's calls, and mendPatience how long that holds up its thaw.
 	mendLimit, mendPatience = 30 * time.Second, 100 * time.Millisecond
+	// finishLimit bounds for how long after that it holds a process.
+	finishLimit = 10 * time.Second
 )
 
-// A mending hides a freeze from the waits that it has failed, beside the watchdog's loop.
+// A mending hides a freeze from the calls that it has ended, beside the watchdog's loop.
 type mending struct {
-	cancel func()
-	done   chan struct{}
+	// The first is closed when the thaw is due, the second once that need wait no more, and the third when it waits no more.
+	due, ready, over chan struct{}
+	cancel           func()
 }
 
 // mendings has one for each actor that the watchdog has frozen.
@@ -28,24 +34,49 @@ func (all mendings) begin(e *entry) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), mendLimit)
-	m, cgroup := mending{cancel, make(chan struct{})}, filepath.Dir(e.freezer())
+	m, cgroup := mending{make(chan struct{}), make(chan struct{}), make(chan struct{}), cancel}, filepath.Dir(e.freezer())
 	all[e.Actor] = m
+	go slog.Warn("froze an actor whose lease has ended", "actor", filepath.Base(cgroup)) // Nothing may wait for the disk.
 	go func() {
-		defer close(m.done)
-		tracee.MendFrozen(ctx, threadsOf(cgroup))
+		ready := sync.OnceFunc(func() { close(m.ready) })
+		defer ready()
+		tids := threadsOf(cgroup)
+		transferring := tracee.MendFrozen(ctx, tids)
+		if len(transferring) == 0 {
+			return
+		}
+		filters := fewestFilters(tids)
+		<-m.due
+		ctx, cancel := context.WithTimeout(context.Background(), finishLimit)
+		defer cancel()
+		tracee.FinishFrozen(ctx, transferring, filters, ready, m.over)
 	}()
 }
 
-// end ends an actor's, if it has one. It gives that until a time on the clock of Now to finish.
-func (all mendings) end(actor digest, until time.Duration) {
-	m, begun := all[actor]
-	if !begun {
-		return
+// fewestFilters returns how many seccomp filters are the sandbox's own, since its init has no others.
+func fewestFilters(tids []int) int {
+	fewest := math.MaxInt
+	for _, tid := range tids {
+		if status, err := tracee.ReadStatus(tid); err == nil {
+			fewest = min(fewest, status.SeccompFilters)
+		}
 	}
-	select {
-	case <-m.done:
-	case <-time.After(until - Now()):
+	return fewest
+}
+
+// end readies the mendings of those actors for their thaw. It gives them until a time on the clock of Now.
+func (all mendings) end(actors []digest, until time.Duration) {
+	for _, actor := range actors {
+		close(all[actor].due)
 	}
-	m.cancel()
-	delete(all, actor)
+	for _, actor := range actors {
+		m := all[actor]
+		select {
+		case <-m.ready:
+		case <-time.After(until - Now()):
+		}
+		m.cancel()
+		close(m.over)
+		delete(all, actor)
+	}
 }

@@ -3,9 +3,12 @@ package fence
 import (
 	"errors"
 	"fmt"
+	"io"
 	"log"
 	"os"
+	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -16,7 +19,20 @@ import (
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
+const longWrite = 4 << 20
+
 func init() {
+	// The writer fails if its one write ends short.
+	reexec.Register("writer", func() {
+		runtime.LockOSThread()
+		n, err := 0, unix.PthreadSigmask(unix.SIG_BLOCK, &unix.Sigset_t{Val: [16]uint64{^uint64(0)}}, nil)
+		if err == nil {
+			n, err = unix.Write(1, make([]byte, longWrite))
+		}
+		if n != longWrite {
+			log.Fatal("wrote ", n, err)
+		}
+	})
 	// The waiter says which thread waits for its input, and fails if that wait does.
 	reexec.Register("waiter", func() {
 		runtime.LockOSThread()
@@ -61,4 +77,54 @@ func TestAFenceFailsNoWaitWithoutATimeout(t *testing.T) {
 		r.admit("live", time.Hour)
 	}
 	must(t, errors.Join(input.Close(), actor.Wait()))
+}
+
+// ownActor returns the entry of an actor in the rig's cgroup, of which its watchdog knows nothing.
+func (r *rig) ownActor(deadline time.Duration) entry {
+	e := entry{Deadline: deadline}
+	copy(e.Cgroup[:], r.cgroup)
+	return e
+}
+
+func TestAFenceShortensNoWrite(t *testing.T) {
+	r := newRig(t)
+	group, err := os.Open(r.cgroup)
+	must(t, err)
+	defer group.Close()
+	actor := reexec.Command("writer")
+	actor.Stderr, actor.SysProcAttr = os.Stderr, &syscall.SysProcAttr{UseCgroupFD: true, CgroupFD: int(group.Fd())}
+	output, err := actor.StdoutPipe()
+	must(t, errors.Join(err, actor.Start()))
+	defer func() { _ = errors.Join(actor.Process.Kill(), actor.Wait()) }()
+	e, frozen, got := r.ownActor(0), mendings{}, int64(0)
+	for range 3 { // The first needs a call to make room for the rest, and the others find that rest.
+		n, err := io.CopyN(io.Discard, output, longWrite/4)
+		got += n
+		must(t, err)
+		eventually(t, "the last mending has let go", func() bool {
+			return !slices.ContainsFunc(threadsOf(r.cgroup), func(tid int) bool {
+				status, _ := tracee.ReadStatus(tid)
+				return status.TracerPid != 0
+			})
+		})
+		setFrozen(&e, "1")
+		frozen.begin(&e)
+		eventually(t, "the actor is frozen", r.frozen)
+		frozen.end([]digest{e.Actor}, Now()+time.Hour)
+		setFrozen(&e, "0")
+	}
+	n, err := io.Copy(io.Discard, output)
+	if must(t, errors.Join(err, actor.Wait())); got+n != longWrite {
+		t.Errorf("got %d bytes", got+n)
+	}
+}
+
+// On a busy host the watchdog can stand still after it has read the table, while the lease is renewed.
+func TestAnOldReadingOfTheTableFreezesNoActor(t *testing.T) {
+	r := newRig(t)
+	asOf := Now() - time.Second
+	_, wake := apply(map[uint32]entry{1: r.ownActor(asOf + time.Millisecond)}, asOf, nil, mendings{})
+	if told, _ := os.ReadFile(filepath.Join(r.cgroup, "cgroup.freeze")); string(told) != "0\n" || wake > Now() {
+		t.Errorf("the freezer says %q, and the table is read again in %v", told, wake-Now())
+	}
 }

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"os/signal"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/cilium/ebpf"
@@ -74,12 +76,13 @@ func watch() error {
 		if err := table.Lookup(watchdogKey, &duty); err != nil || duty.Actor != token {
 			return err
 		}
+		asOf := Now()
 		actors, err := readTable(table)
 		if err != nil {
 			return err
 		}
 		var wake time.Duration
-		thawed, wake = apply(actors, thawed, frozen)
+		thawed, wake = apply(actors, asOf, thawed, frozen)
 		if asked {
 			_, _ = unix.Write(workerFD, []byte{0}) // a worker that has left is noticed by the next read
 		}
@@ -96,25 +99,21 @@ func watch() error {
 	}
 }
 
-// apply freezes every actor whose deadline has passed, and thaws the others
-// unless it has done so before. It returns the actors that are thawed now, and
-// when to look again.
-func apply(actors map[uint32]entry, before map[uint32]digest, frozen mendings) (thawed map[uint32]digest, wake time.Duration) {
+// apply freezes every actor whose deadline had passed before the table was read, at asOf.
+// A later one may have been moved since. It thaws those whose deadline is still ahead, unless it
+// has done so before. It returns the actors that are thawed now, and when to look again.
+func apply(actors map[uint32]entry, asOf time.Duration, before map[uint32]digest, frozen mendings) (thawed map[uint32]digest, wake time.Duration) {
 	thawed, wake = map[uint32]digest{}, Now()+longestSleep
 	over := map[digest]bool{}
 	for _, e := range actors {
-		if e.Deadline > Now() {
+		if e.Deadline > asOf {
 			wake = min(wake, e.Deadline)
 		} else if over[e.Actor] = true; setFrozen(&e, "1") {
 			frozen.begin(&e)
 		}
 	}
 	until := min(wake, Now()+mendPatience) // No deadline passes meanwhile.
-	for actor := range frozen {
-		if !over[actor] {
-			frozen.end(actor, until)
-		}
-	}
+	frozen.end(slices.DeleteFunc(slices.Collect(maps.Keys(frozen)), func(actor digest) bool { return over[actor] }), until)
 	for key, e := range actors {
 		if e.Deadline <= Now() { // If that is new, the wake is due at once.
 			continue
