@@ -51,6 +51,11 @@ func TestATracedProcessWithOtherCredentialsIsSaved(t *testing.T) {
 	runStories(t, "testdata/traced.c", "user", "mixed")
 }
 
+func TestATracedProcessWhoseIDsDifferIsSaved(t *testing.T) {
+	needKernel(t)
+	runStories(t, "testdata/traced.c", "effective", "sudo", "files")
+}
+
 func TestATracedProcessThatCouldNotBeGivenBackIsRefused(t *testing.T) {
 	t.Parallel()
 	needKernel(t)

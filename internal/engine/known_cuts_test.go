@@ -20,7 +20,7 @@ func TestKnownAThreadThatIsVeryLateIsNotSaved(t *testing.T) {
 
 func TestKnownSomeOrdinaryStatesAreNotSaved(t *testing.T) {
 	t.Parallel()
-	for _, story := range []string{"table", "stranger"} {
+	for _, story := range []string{"nested", "stranger"} {
 		t.Run(story, func(t *testing.T) { enginetest.RunC(t, "testdata/known.c", story) })
 	}
 }

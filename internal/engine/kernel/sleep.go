@@ -32,6 +32,16 @@ func (s Stack) Registers() []byte {
 	return nil
 }
 
+// Holds reports whether the stack has that address, in whose lowest bits a call may keep flags.
+func (s Stack) Holds(address uint64) bool {
+	for i := 0; i+8 <= len(s.data); i += 8 {
+		if binary.NativeEndian.Uint64(s.data[i:])&^7 == address {
+			return true
+		}
+	}
+	return false
+}
+
 var sleeperQuery = sync.OnceValue(func() (q struct {
 	*Query
 	queued, expires, clock, base, bases Column

@@ -1,19 +1,9 @@
-// Each story is a known issue: an ordinary state that is refused, a transfer that a cut or a fence shortens, or a limit or timeout that is forgotten.
+// Each story is a known issue: an ordinary state that is refused, a transfer that a cut shortens, or a limit that is forgotten.
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/ptrace.h>
 
 static char bytes[1 << 20];
-
-static void *companion(void *unshared) {
-	*(atomic_int *)unshared = 1;
-	for (;;) pause();
-}
-
-static void *own_table(void *unshared) {
-	CHECK(!unshare(CLONE_FILES) && !pthread_create(&(pthread_t){0}, 0, companion, unshared));
-	for (;;) pause();
-}
 
 // allow_only_whole_writes fails every write of another length, as the rest of one would be.
 static void allow_only_whole_writes(void) {
@@ -25,15 +15,15 @@ static void allow_only_whole_writes(void) {
 	CHECK(!prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) && !prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){sizeof code / sizeof *code, code}));
 }
 
-static void transfer(int filtered) {
+static void transfer(void) {
 	int ends[2], status;
 	CHECK(pipe(ends) == 0);
 	if (!fork()) {
-		if (filtered) allow_only_whole_writes();
+		allow_only_whole_writes();
 		_exit(sizeof bytes != write(ends[1], bytes, sizeof bytes));
 	}
 	CHECK(close(ends[1]) == 0 && read(ends[0], bytes, 1) == 1);
-	filtered ? checkpoint() : ask("fence");
+	checkpoint();
 	while (read(ends[0], bytes, sizeof bytes) > 0) {}
 	CHECK(wait(&status) > 0 && status == 0);
 }
@@ -63,16 +53,19 @@ static void limit(void) {
 }
 
 int main(int argc, char **argv) {
-	static atomic_int unshared;
-	if (!strcmp(argv[1], "filter")) return transfer(1), 0;
-	if (!strcmp(argv[1], "fence")) return transfer(0), 0;
+	if (!strcmp(argv[1], "filter")) return transfer(), 0;
 	if (!strcmp(argv[1], "limit")) return limit(), 0;
-	if (!strcmp(argv[1], "stranger")) { // As under strace -f sudo.
-		if (!fork()) _exit(ptrace(PTRACE_TRACEME, 0, 0, 0) || seteuid(1) || raise(SIGUSR1));
+	if (!strcmp(argv[1], "stranger")) { // It has no right to set its ids again.
+		if (!fork()) _exit(ptrace(PTRACE_TRACEME, 0, 0, 0) || setresuid(1, 2, 2) || raise(SIGUSR1));
 		CHECK(wait(0) > 0);
 	}
 	if (!strcmp(argv[1], "sockets")) sockets();
-	if (!strcmp(argv[1], "table"))
-		for (pthread_create(&(pthread_t){0}, 0, own_table, &unshared); !unshared;) usleep(1000);
+	if (!strcmp(argv[1], "nested")) { // As under strace -f gdb.
+		if (!fork()) {
+			if (!fork()) _exit(ptrace(PTRACE_TRACEME, 0, 0, 0) || raise(SIGUSR1));
+			_exit(wait(0) < 0 || ptrace(PTRACE_TRACEME, 0, 0, 0) || raise(SIGUSR1));
+		}
+		CHECK(wait(0) > 0);
+	}
 	cut();
 }

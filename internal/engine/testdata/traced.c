@@ -1,5 +1,7 @@
 // A traced process is saved in each kind of stop, and while it runs or sleeps. Its tracer sees nothing of that.
 // With the argument "user" it becomes another user, and so undumpable. With "mixed" one process does only the first, and one the second.
+// With "effective", "sudo" and "files" its real, effective and saved ids differ.
+#include <sys/fsuid.h>
 #include <sys/ptrace.h>
 #include <sys/user.h>
 
@@ -26,7 +28,10 @@ static void stay(const char *before) {
 
 static void estrange(int seize) {
 	int mixed = !strcmp(kind, "mixed");
-	if (mixed ? seize : *kind) CHECK(setgid(8) == 0 && setuid(9) == 0);
+	if (!strcmp(kind, "effective")) CHECK(setegid(8) == 0 && seteuid(9) == 0);
+	else if (!strcmp(kind, "sudo")) CHECK(!setresgid(8, 7, 6) && !setresuid(9, 0, seize ? 0 : 5) && !prctl(PR_SET_DUMPABLE, seize));
+	else if (!strcmp(kind, "files")) CHECK(!setresuid(0, 0, 9) && setfsuid(4) == 0 && setfsgid(3) == 0);
+	else if (mixed ? seize : *kind) CHECK(setgid(8) == 0 && setuid(9) == 0);
 	if (mixed) CHECK(prctl(PR_SET_DUMPABLE, seize) == 0);
 	CHECK(prctl(PR_SET_PDEATHSIG, SIGWINCH) == 0);
 }

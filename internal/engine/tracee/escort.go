@@ -140,8 +140,8 @@ func (e *escort) end(ctx context.Context) (err error) {
 	return err
 }
 
-// hideIgnored drops the signal of a thread that stands still for one which it ignores, and has it finish the
-// transfer which that has cut short. Only because the thread is traced has the signal reached it at all.
+// hideIgnored drops the signal of a thread that stands still for one which it ignores, and hides that from
+// the transfer or sleep which it has interrupted. Only because the thread is traced has the signal reached it at all.
 func (e *escort) hideIgnored(c *charge) error {
 	const byDefault = 1<<(unix.SIGCHLD-1) | 1<<(unix.SIGURG-1) | 1<<(unix.SIGWINCH-1) | 1<<(unix.SIGCONT-1)
 	t := &Thread{Tid: c.Tid, tracer: e.tracer, state: stopped}
@@ -149,7 +149,7 @@ func (e *escort) hideIgnored(c *charge) error {
 	if err != nil || (status.Ignored|byDefault)&^status.Caught&(1<<(c.signal-1)) == 0 {
 		return err
 	}
-	if err := t.getRegs(&t.Regs); err != nil || !t.leavingTransfer() {
+	if err := t.getRegs(&t.Regs); err != nil || !t.leavingTransfer() && t.Regs.Rax != restartBlock {
 		return err
 	}
 	c.signal = 0

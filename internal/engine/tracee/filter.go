@@ -78,3 +78,10 @@ func (t *Thread) lets(f filters, nr uint32, after uint64, args [4]uint64, regs u
 	verdict := f.judge(regs)
 	return verdict == allowed || verdict == logged || verdict == traced && t.Debug != nil && t.Debug.Options&unix.PTRACE_O_TRACESECCOMP != 0
 }
+
+// mayRestart reports whether the thread's filters let it go on with its call through restart_syscall, which no program makes itself.
+func (t *Thread) mayRestart() bool {
+	f, err := t.ownFilters()
+	r := t.Regs
+	return err == nil && t.lets(f, unix.SYS_RESTART_SYSCALL, r.Rip, [4]uint64{r.Rdi, r.Rsi, r.Rdx, r.R10}, r)
+}

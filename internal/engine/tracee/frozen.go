@@ -12,20 +12,26 @@ import (
 )
 
 // MendFrozen hides a cgroup's freeze from those of its threads whose waits it has failed, and that had no timeout.
-// Any other would start its timeout again, which is worse than EINTR for most programs. No thread runs its program for it.
+// Any other would start its timeout again, which is worse than EINTR for most programs. But a sleep does so if
+// a seccomp filter beyond the first so many objects to its continuation. No thread runs its program for it.
 // It passes over those that something traces, and returns those that are for [FinishFrozen].
-func MendFrozen(ctx context.Context, tids []int) (transferring []int) {
-	traceFrozen(ctx, func(tr *tracer) {
+func MendFrozen(ctx context.Context, tids []int, filters int) (transferring []int) {
+	traceFrozen(ctx, filters, func(tr *tracer) {
 		for _, tid := range tids {
 			nr, endless := frozenCall(ctx, tid)
 			_, moves := transfers[nr]
 			t := &Thread{Tid: tid, tracer: tr}
-			if !endless && !moves || t.hold() != nil {
+			if slices.Contains(blockCalls[1:], nr) {
+				t.Status, _ = ReadStatus(tid) // One that has gone has no filters.
+			}
+			if !endless && !moves && !t.filtered() || t.hold() != nil {
 				continue
 			}
-			if t.awaitHeld() == nil && undoInterruption(&t.Regs) && endless && t.jobStop == 0 {
+			switch held := t.awaitHeld() == nil && t.jobStop == 0; {
+			case held && endless && undoInterruption(&t.Regs), held && t.Regs.Rax == restartBlock && !t.mayRestart():
+				t.Regs.Rax = restartNoHand
 				_ = t.setRegs(&t.Regs) // It may have been killed.
-			} else if t.leavingTransfer() {
+			case held && t.leavingTransfer():
 				transferring = append(transferring, tid)
 			}
 			_ = t.ptrace(unix.PTRACE_DETACH, 0) // Likewise.
@@ -38,8 +44,7 @@ func MendFrozen(ctx context.Context, tids []int) (transferring []int) {
 // holds their processes, and then calls held, after which the cgroup should thaw. It holds no more once thawed is closed.
 // It passes over a thread with more seccomp filters than so many, which that call could meet if the caller died.
 func FinishFrozen(ctx context.Context, tids []int, filters int, held func(), thawed <-chan struct{}) {
-	traceFrozen(ctx, func(tr *tracer) {
-		tr.group.options.Filters = filters
+	traceFrozen(ctx, filters, func(tr *tracer) {
 		// A process is held whole, so that no other tracer makes a call or a record in it meanwhile.
 		whole := map[int]bool{}
 		var threads []*Thread
@@ -77,9 +82,9 @@ func clockOffset(tid int) time.Duration {
 }
 
 // traceFrozen runs f as the only job of a tracer, whose end frees all that it still holds.
-func traceFrozen(ctx context.Context, f func(*tracer)) {
+func traceFrozen(ctx context.Context, filters int, f func(*tracer)) {
 	_ = helper.OnOwnThread(func() error {
-		tr := &tracer{group: &Group{ctx: ctx}, port: direct{}, holder: unix.Gettid()}
+		tr := &tracer{group: &Group{ctx: ctx, options: Options{Filters: filters}}, port: direct{}, holder: unix.Gettid()}
 		tr.runner.Store(int64(tr.holder))
 		f(tr)
 		return nil

@@ -87,7 +87,7 @@ func (l *loan) giveBack() (err error) {
 		guise, err = l.findDisguise()
 	}
 	if err == nil && l.state == stopped && guise.hidden {
-		err = l.reveal()
+		err = l.reveal(guise)
 	}
 	if err == nil && l.state == stopped {
 		err = l.do(l.leaveParked)
@@ -100,7 +100,7 @@ func (l *loan) giveBack() (err error) {
 		calls = []Call{l.request(unix.PTRACE_SEIZE, 0, 0), l.request(unix.PTRACE_INTERRUPT, 0, 0)}
 	}
 	if calls = append(calls, l.await(unix.WNOWAIT)); guise.hidden {
-		calls = append(calls, l.hideAgain()...)
+		calls = append(calls, l.hideAgain(guise)...)
 	}
 	calls = append(calls, l.request(unix.PTRACE_SETOPTIONS, 0, options))
 	calls = append(calls, l.leadToStop()...)
@@ -113,7 +113,10 @@ func (l *loan) giveBack() (err error) {
 		calls = append(calls, l.await(0))
 	}
 	l.returned = true
-	return l.debugger.Run(slices.Concat(guise.on, calls, guise.off)...)
+	if err := l.debugger.Run(slices.Concat(guise.on, calls, guise.off)...); err != nil || guise.mixed == nil {
+		return err
+	}
+	return l.checkHidden(guise.mixed)
 }
 
 // leaveParked lets the thread go into its loop. It runs on its tracer.

@@ -86,6 +86,8 @@ var (
 	endlessWait = wait{true, 0, func(*Thread) (time.Duration, bool) { return 0, false }}
 	receiveWait = wait{true, unix.EAGAIN, func(t *Thread) (time.Duration, bool) { return t.socketTimeout(t.Regs.Rdi, unix.SO_RCVTIMEO) }}
 	sendWait    = wait{true, unix.EAGAIN, func(t *Thread) (time.Duration, bool) { return t.socketTimeout(t.Regs.Rdi, unix.SO_SNDTIMEO) }}
+	// A stop does not fail a terminal's read, but the kernel restarts its timeout just the same.
+	terminalWait = wait{true, 0, (*Thread).terminalTimeout}
 )
 
 var waits = map[uint32]wait{
@@ -170,6 +172,21 @@ func (t *Thread) socketTimeout(number uint64, option int) (time.Duration, bool) 
 	return time.Duration(tv.Nano()), tv.Nano() > 0
 }
 
+// terminalTimeout returns that of a read which has no bytes yet.
+func (t *Thread) terminalTimeout() (time.Duration, bool) {
+	fd, err := t.Table().copyFD(int(int32(t.Regs.Rdi)))
+	if err != nil {
+		return 0, false
+	}
+	defer unix.Close(fd)
+	var st unix.Stat_t
+	if unix.Fstat(fd, &st) != nil || st.Mode&unix.S_IFMT != unix.S_IFCHR {
+		return 0, false
+	}
+	least, timeout, ok := rawModes(fd)
+	return timeout, ok && least == 0 && timeout > 0
+}
+
 // undoInterruption makes a call that has just failed with EINTR restart, unless a
 // handler runs after all. It reports whether it changed regs.
 func undoInterruption(regs *unix.PtraceRegs) bool {
@@ -203,8 +220,12 @@ func (t *Thread) keepDeadline(n nap) {
 		return
 	}
 	w, known := waits[original]
+	onTerminal := regs.Rax == restartSys && (original == unix.SYS_READ || original == unix.SYS_READV || original == unix.SYS_PREADV2)
+	if onTerminal {
+		w = terminalWait
+	}
 	throughBlock := regs.Rax == restartBlock || nr == unix.SYS_RESTART_SYSCALL && regs.Rax == restartNoHand
-	if !known || !throughBlock && (regs.Rax != restartNoHand || !w.failsOnStop && mark == 0) {
+	if !known || !throughBlock && !onTerminal && (regs.Rax != restartNoHand || !w.failsOnStop && mark == 0) {
 		return
 	}
 	now := t.Process.group.now()
@@ -227,7 +248,11 @@ func (t *Thread) keepDeadline(n nap) {
 				mark |= tag(kind) << tagKindBit
 			}
 		}
-		nr, regs.Rax = unix.SYS_RESTART_SYSCALL, restartNoHand
+		if regs.Rax = restartNoHand; nr == unix.SYS_RESTART_SYSCALL || t.mayRestart() {
+			nr = unix.SYS_RESTART_SYSCALL
+		} else if mark&tagTimed != 0 { // It starts again, as in a copy of the thread.
+			mark |= tagAlarm
+		}
 	}
 	regs.Orig_rax = joinCall(nr, mark)
 }
@@ -387,7 +412,7 @@ func (a Alarm) Due() (due, early bool) {
 // noteAlarm records the alarm, if any, that the thread needs once it is detached.
 func (t *Thread) noteAlarm() {
 	_, mark := splitCall(&t.Regs)
-	if t.Regs.Rax != restartNoHand || t.Regs.Orig_rax == noSyscall || mark&tagAlarm == 0 {
+	if t.Regs.Rax != restartNoHand && t.Regs.Rax != restartSys || t.Regs.Orig_rax == noSyscall || mark&tagAlarm == 0 {
 		return
 	}
 	s, _, err := t.readStatus()

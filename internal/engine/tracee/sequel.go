@@ -19,21 +19,34 @@ import (
 // a transfer that has moved nothing yet, where the original call returns its count.
 
 const (
-	sequelPage = scratchHint - 16*page.Size
-	// Records lie below that page. One whose thread never comes back, as after a jump out
+	// Records lie below the page of code. One whose thread never comes back, as after a jump out
 	// of a handler, stays in use.
 	recordSize, mostRecords = 5 * page.Size, 4096
 	recordMark              = "stetrest"
+	usualSequel             = scratchHint - 16*page.Size
 )
+
+// sequelPages are the places for the code. A process uses the first that its program has left free.
+// The sanitizers of threads and memory reserve the usual one, and leave the next to the program.
+var sequelPages = [...]uint64{usualSequel, 0x7e90_e6ff_0000, 0x5670_e6ff_0000}
 
 // Annex is where a restore may leave code and data of its own in a process.
 const (
-	Annex     = sequelPage - mostRecords*recordSize - 2*AnnexSize
+	Annex     = usualSequel - mostRecords*recordSize - 2*AnnexSize
 	AnnexSize = 64 * page.Size
 )
 
 // Sequels is where a process may have the sequel, its records and the annex, which the engine reads and writes.
-var Sequels = page.Ranges{{Start: Annex, End: sequelPage + page.Size}}
+var Sequels = func() page.Ranges {
+	all := page.Ranges{{Start: Annex, End: usualSequel}}
+	for _, at := range sequelPages {
+		all = all.Union(page.Ranges{{Start: at - mostRecords*recordSize, End: at + page.Size}})
+	}
+	return all
+}()
+
+// sequelAt reports whether addr is at that offset in one of sequelPages.
+func sequelAt(addr, offset uint64) bool { return slices.Contains(sequelPages[:], addr-offset) }
 
 // The offsets in a record.
 const (
@@ -54,10 +67,10 @@ var (
 	callRegisters  = [...]register{rax, rdi, rsi, rdx, r10}
 )
 
-// The sequel's code, and the addresses that follow its two system calls.
+// The sequel's code, which runs anywhere, and the offsets that follow its two system calls.
 var sequelCode, afterWait, afterRest = func() ([]byte, uint64, uint64) {
 	const load, test = 0x8b, 0x85
-	p := program{base: sequelPage}
+	var p program
 	field := func(opcode byte, r, base register, offset int) {
 		p.emit(0x48|byte(r>>3)<<2|byte(base>>3), opcode, 0x40|byte(r&7)<<3|byte(base&7), byte(offset))
 	}
@@ -99,15 +112,16 @@ var sequelCode, afterWait, afterRest = func() ([]byte, uint64, uint64) {
 // it leaves them alone. Until they are set, nothing that it writes changes the result.
 func (t *Thread) enterSequel(r *rest) error {
 	regs := t.Regs
-	if regs.Rip != afterRest {
-		record, err := t.newRecord()
+	code, again := regs.Rip-afterRest, sequelAt(regs.Rip, afterRest)
+	if !again {
+		at, record, err := t.newRecord()
 		if err != nil {
 			return err
 		} else if record == 0 {
 			slog.Warn("a transfer ends short, because its process has no room for the rest", "host_tid", t.Tid, "pid", t.NSTid)
 			return nil
 		}
-		regs.R15, regs.Rbx = record, 0
+		code, regs.R15, regs.Rbx = at, record, 0
 	}
 	record, args := regs.R15, r.args
 	count := uint64(len(r.vectors) / vectorSize)
@@ -122,8 +136,9 @@ func (t *Thread) enterSequel(r *rest) error {
 		wait[2] = record + uint64(recordTimeout)
 	}
 	filters, err := t.ownFilters()
-	if err == nil && !t.lets(filters, r.nr, afterRest, args, regs) {
-		if regs.Rip != afterRest {
+	polls := r.ready != 0 && t.lets(filters, unix.SYS_PPOLL, code+afterWait, wait, regs)
+	if err == nil && (!t.lets(filters, r.nr, code+afterRest, args, regs) || r.mustPoll && !polls) {
+		if !again {
 			_, err = t.Process.WriteAt([]byte{0}, int64(record)+recordInUse)
 		}
 		return err
@@ -139,47 +154,50 @@ func (t *Thread) enterSequel(r *rest) error {
 	}
 	// It looks like an interrupted call. So if a handler runs, the transfer ends short after all.
 	regs.Rbx, regs.Rax = regs.Rbx+regs.Rax, restartNoHand
-	regs.Rip, regs.Orig_rax = afterRest, uint64(r.nr)
-	if r.ready != 0 && t.lets(filters, unix.SYS_PPOLL, afterWait, wait, regs) { // Otherwise it waits in the transfer itself.
-		regs.Rip, regs.Orig_rax, args = afterWait, unix.SYS_PPOLL, wait
+	regs.Rip, regs.Orig_rax = code+afterRest, uint64(r.nr)
+	if polls { // Otherwise it waits in the transfer itself.
+		regs.Rip, regs.Orig_rax, args = code+afterWait, unix.SYS_PPOLL, wait
 	}
 	regs.Rdi, regs.Rsi, regs.Rdx, regs.R10 = args[0], args[1], args[2], args[3]
 	t.Regs = regs
 	return nil
 }
 
-// newRecord returns the address of a record that holds the thread's registers, or 0 if
-// the process has no room for it or for the code.
-func (t *Thread) newRecord() (uint64, error) {
-	p := t.Process
-	p.space.mu.Lock()
-	defer p.space.mu.Unlock()
-	code := make([]byte, len(sequelCode))
-	if ok, err := t.readOrMap(code, sequelPage, page.Size, unix.PROT_EXEC, sequelCode); !ok {
+// newRecord returns the addresses of the code and of a record that holds the thread's registers.
+// The second is 0 if the process has no room for them.
+func (t *Thread) newRecord() (code, record uint64, err error) {
+	t.Process.space.mu.Lock()
+	defer t.Process.space.mu.Unlock()
+	for _, code = range sequelPages {
+		if record, err = t.newRecordLocked(code); record != 0 || err != nil {
+			break
+		}
+	}
+	return code, record, err
+}
+
+func (t *Thread) newRecordLocked(code uint64) (uint64, error) {
+	if ok, err := t.readOrMap(make([]byte, len(sequelCode)), code, page.Size, unix.PROT_EXEC, sequelCode); !ok {
 		return 0, err
 	}
 	for n := range uint64(mostRecords) {
-		addr, head := sequelPage-(n+1)*recordSize, make([]byte, recordSaved)
+		addr, head := code-(n+1)*recordSize, make([]byte, recordSaved)
 		if ok, err := t.readOrMap(head, addr, recordSize, unix.PROT_WRITE, []byte(recordMark)); !ok {
 			return 0, err
 		}
 		if r := &t.Regs; head[recordInUse] == 0 {
-			_, err := p.WriteAt(Words(1, r.Rip, r.Rdi, r.Rsi, r.Rdx, r.R10, r.Rbx, r.R15), int64(addr)+recordInUse)
+			_, err := t.Process.WriteAt(Words(1, r.Rip, r.Rdi, r.Rsi, r.Rdx, r.R10, r.Rbx, r.R15), int64(addr)+recordInUse)
 			return addr, err
 		}
 	}
 	return 0, nil
 }
 
-// readOrMap fills head from addr, and reports whether the memory there is ours, which
-// begins with mark. If there is none, it maps it.
+// readOrMap fills head from addr, and reports whether the memory there is ours, which begins with mark.
+// If there is none, it maps it. What a worker has mapped and died before it marked counts as the program's.
 func (t *Thread) readOrMap(head []byte, addr, size uint64, protection int, mark []byte) (bool, error) {
 	if _, err := t.Process.ReadAt(head, int64(addr)); err == nil {
-		if len(bytes.Trim(head, "\x00")) > 0 {
-			return bytes.HasPrefix(head, mark), nil
-		}
-		_, err = t.Process.WriteAt(mark, int64(addr)) // A worker has died between mapping and marking it.
-		return err == nil, err
+		return bytes.HasPrefix(head, mark), nil
 	}
 	r, err := t.stepLocked(NewCall(unix.SYS_MMAP, addr, size, unix.PROT_READ|protection,
 		unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_FIXED_NOREPLACE, -1, 0))

@@ -39,6 +39,8 @@ func (tr *tracer) settle(threads []*Thread, naps map[int]nap) error {
 func (t *Thread) hideStop(n nap) error {
 	if t.unwind(); t.Regs.Orig_rax == noSyscall {
 		return t.abortRseq()
+	} else if t.endIfFileIsLost() {
+		return nil
 	}
 	err := t.finishTransfer()
 	t.keepReceiptDeadline(n)
@@ -52,7 +54,7 @@ func (t *Thread) hideStop(n nap) error {
 func (g *Group) rescue(t *Thread) {
 	nr, mark := splitCall(&t.Regs)
 	untagged := waits[nr].failsOnStop && mark == 0 && g.naps[t.Tid].ends != 0
-	if t.settled || t.lost || !t.leavingTransfer() && t.Regs.Rax != restartBlock && !untagged && !t.awaitsFirstMessage() {
+	if t.settled || t.lost || !t.leavingTransfer() && t.Regs.Rax != restartBlock && !untagged && !t.awaitsFirstMessage() && !t.mayHaveLostItsFile() {
 		return
 	}
 	var err error

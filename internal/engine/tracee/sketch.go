@@ -63,7 +63,9 @@ func (q *pulseQuery) read(tid int, address uint64, room []byte) (kernel.Row, pul
 type taskView struct {
 	pulse, home, sketch, sleep pulseQuery
 
-	homeNamespace kernel.Column
+	table *kernel.Query
+
+	homeNamespace, slots kernel.Column
 
 	ids, tracing, levels, inner, namespace, counts, signals, caps kernel.Column // Of a sketch.
 	shares, children, timerList, timers, alarm, quirks            kernel.Column
@@ -75,6 +77,8 @@ type taskView struct {
 var tasks = sync.OnceValue(func() *taskView {
 	v := &taskView{pulse: newPulseQuery(), home: newPulseQuery(), sketch: newPulseQuery(), sleep: newPulseQuery()}
 	v.homeNamespace = v.home.Add("thread_pid.level", "thread_pid.numbers.1.ns")
+	v.table = kernel.NewQuery("task_struct")
+	v.slots = v.table.Add("files.fdt.fd", "files.fdt.max_fds")
 	q := v.sketch
 	v.ids, v.tracing = q.Add("tgid", "real_parent.tgid"), q.Add("ptrace", "parent.pid")
 	v.levels = q.Add("thread_pid.level", "signal.pids.1.level", "signal.pids.2.level", "signal.pids.3.level")
@@ -93,7 +97,7 @@ var tasks = sync.OnceValue(func() *taskView {
 	v.segments = q.Add("thread.fsbase", "thread.gsbase", "thread.ds", "thread.es", "thread.fsindex", "thread.gsindex")
 	v.rseq = q.Add("rseq.usrptr|rseq", "rseq.len|rseq_len", "rseq.sig|rseq_sig")
 	for _, err := range []error{
-		v.pulse.Prepare(), v.home.Prepare(), v.sketch.Prepare(), v.sleep.Prepare(),
+		v.pulse.Prepare(), v.home.Prepare(), v.sketch.Prepare(), v.sleep.Prepare(), v.table.Prepare(),
 		kernel.Offsets(map[string]*uint64{"task_struct.children": &v.childrenAt, "signal_struct.posix_timers": &v.timerListAt}),
 	} {
 		if err != nil {

@@ -125,9 +125,9 @@ func kindOfRead(tid int, number, flags uint64) (_ sleepKind, known bool) {
 	return kind, st.Mode&unix.S_IFMT == 0 // Such as an eventfd.
 }
 
-// sleepOf describes the sleep of the thread tid, which had that pulse, or returns nil.
+// sleepOf describes the sleep of the thread tid, which had that pulse, and its grip. Either may be nil.
 // offset is the tree's monotonic clock less the caller's.
-func sleepOf(tid int, p pulse, offset time.Duration) *Sleep {
+func sleepOf(tid int, p pulse, offset time.Duration) (*Sleep, *grip) {
 	const userCS64, trapFlag, selector, compatCall = 0x33, 0x100, 0xffff, 2
 	v := tasks()
 	var r kernel.Reader
@@ -139,20 +139,23 @@ func sleepOf(tid int, p pulse, offset time.Duration) *Sleep {
 	regs.Cs, regs.Ss = regs.Cs&selector, regs.Ss&selector
 	copy(regsBytes(regs)[21*8:], row.Bytes(v.segments))
 	if now != p || r.Err != nil || regs.Cs != userCS64 || !settable(regs) || regs.Eflags&trapFlag != 0 || int64(regs.Rax) != -int64(unix.ENOSYS) || row.Word(v.stack, 2)&compatCall != 0 {
-		return nil // The last two tell a SYSCALL instruction from a fault and from INT 0x80.
+		return nil, nil // The last two tell a SYSCALL instruction from a fault and from INT 0x80.
 	}
 	nr, mark := splitCall(regs)
 	if s.tagged = mark != 0; nr == unix.SYS_RESTART_SYSCALL {
 		if nr = blockCalls[mark>>tagKindBit%tag(len(blockCalls))]; nr == 0 {
-			return nil
+			return nil, nil
 		}
 	}
 	kind, known := kindOf(tid, nr, regs)
 	if known && kind.timeout != never {
 		s.deadline, known = deadlineOf(&r, stack)
 	}
-	if !known || r.Err != nil || !p.lasts(tid) {
-		return nil
+	hold := gripOf(tid, p.address, nr, regs, stack)
+	if r.Err != nil || !p.lasts(tid) {
+		return nil, nil
+	} else if !known {
+		return nil, hold
 	}
 	s.exposed, s.Mask = kind.exposed, row.Word(v.masks, 0)
 	if nr == unix.SYS_RT_SIGTIMEDWAIT {
@@ -163,7 +166,7 @@ func sleepOf(tid int, p pulse, offset time.Duration) *Sleep {
 	s.fragile = kind.restart == restartNoHand && waits[nr].failsOnStop
 	s.interrupt(nr, mark, kind, offset)
 	s.Regs, _ = (&Thread{Regs: *regs}).Portable() // Its only error is for a call that is not known.
-	return s
+	return s, hold
 }
 
 func deadlineOf(r *kernel.Reader, stack kernel.Stack) (deadline time.Duration, found bool) {

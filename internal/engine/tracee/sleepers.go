@@ -57,6 +57,7 @@ type Roster struct {
 type sighting struct {
 	*sketch
 	sleep *Sleep // nil unless it was in one.
+	grip  *grip  // nil unless it slept on a file, beside other threads.
 	fresh bool   // That began since the stop before.
 	// restless counts the stops that will still include it, since it has woken in a pause.
 	restless int
@@ -68,7 +69,7 @@ func (seen *sighting) follow(old *sighting) {
 		return
 	}
 	if seen.restless = max(old.restless-1, 0); old.pulse == seen.pulse {
-		seen.sleep = old.sleep
+		seen.sleep, seen.grip = old.sleep, old.grip
 	}
 }
 
@@ -136,7 +137,9 @@ func (r *Roster) describeSleeps(offset time.Duration) {
 	}
 	_ = parallel.Each(tids, sleepersShare, func(tid int) error {
 		seen := r.threads[tid]
-		seen.sleep = sleepOf(tid, seen.pulse, offset)
+		if seen.sleep, seen.grip = sleepOf(tid, seen.pulse, offset); seen.status.Threads == 1 {
+			seen.grip = nil
+		}
 		seen.fresh = seen.sleep != nil && !seen.sleep.tagged
 		return nil
 	})
@@ -245,7 +248,8 @@ func (s *stopper) surveySleepers() (woken []int) {
 	_ = parallel.Each(s.sleepers, sleepersShare, func(t *Thread) error {
 		k := sketchOf(t.Tid, t.sketch.address)
 		children, err := k.children(t.Tid)
-		if err != nil || !s.mayLeave(t.Tid, k, t.Sleep) || s.exposed(k, t.Sleep) && !s.exposed(t.sketch, t.Sleep) {
+		_, replaced := s.roster.threads[t.Tid].grip.check()
+		if err != nil || replaced || !s.mayLeave(t.Tid, k, t.Sleep) || s.exposed(k, t.Sleep) && !s.exposed(t.sketch, t.Sleep) {
 			t.state = ended
 			return nil
 		}

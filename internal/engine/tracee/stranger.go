@@ -5,16 +5,85 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/kernel"
 )
 
 // A program goes on being traced when it changes its user or stops being dumpable, but the kernel would not
 // let its debugger attach anew. To give such a thread back, the debugger takes on its ids as the real ones,
 // which touches none of its capabilities, and the thread is dumpable until the attach is over.
+// One whose real, effective and saved ids differ also has them all the same for that time.
 
 // A disguise is what a debugger needs to attach to a thread. The zero value is none.
 type disguise struct {
 	on, off []Call
-	hidden  bool // The thread is not dumpable.
+	hidden  bool // The thread is not dumpable, or will not be once it has levelled its ids.
+	mixed   *mixture
+}
+
+// A mixture is a thread's ids, as the actor numbers them, if the real, effective and saved ones differ.
+type mixture struct {
+	uids, gids IDs
+	root       uint32 // The host's id for its 0.
+	status     Status
+	// A change of ids resets these.
+	dumpable, parentDeath uint64
+}
+
+// common returns the id that all three can become. Root's keeps the capabilities.
+func (i IDs) common(root uint32) uint32 {
+	if i.Effective == root || i.Saved == root {
+		return root
+	}
+	return i.Real
+}
+
+func (i IDs) inside(root uint32) IDs {
+	return IDs{i.Real - root, i.Effective - root, i.Saved - root, i.Files - root}
+}
+
+// An ownCall is one that the thread makes itself: its number and arguments.
+type ownCall [4]uint64
+
+// capabilitiesSize is that of the header for capset and of two of its sets. They lie in front of the parking code.
+const capabilitiesSize = 8 + 2*24
+
+func (m *mixture) capabilities() []byte {
+	b := le.AppendUint64(nil, unix.LINUX_CAPABILITY_VERSION_3)
+	for _, effective := range []uint64{m.status.CapPermitted, m.status.CapEffective} {
+		for _, shift := range []int{0, 32} {
+			for _, set := range []uint64{effective, m.status.CapPermitted, m.status.CapInheritable} {
+				b = le.AppendUint32(b, uint32(set>>shift))
+			}
+		}
+	}
+	return b
+}
+
+// revealing returns the thread's calls that let its debugger attach, and hiding those that undo them.
+func (l *loan) revealing(d disguise) (revealing, hiding []ownCall) {
+	dumpable := func(is uint64) ownCall { return ownCall{unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, is} }
+	m := d.mixed
+	if m == nil {
+		return []ownCall{dumpable(1)}, []ownCall{dumpable(0)}
+	}
+	header := l.parking - capabilitiesSize
+	raise, lower := ownCall{unix.SYS_CAPSET, header, header + 8}, ownCall{unix.SYS_CAPSET, header, header + 32}
+	set := func(nr uint64, ids ...uint32) ownCall {
+		c := ownCall{nr}
+		for i, id := range ids {
+			c[1+i] = uint64(id)
+		}
+		return c
+	}
+	u, g, uid, gid := m.uids, m.gids, m.uids.common(0), m.gids.common(0)
+	// A change of the effective user, or of the one for files, may change the effective capabilities.
+	return []ownCall{raise, set(unix.SYS_SETRESGID, gid, gid, gid), set(unix.SYS_SETRESUID, uid, uid, uid), raise, dumpable(1)},
+		[]ownCall{
+			set(unix.SYS_SETRESGID, g.Real, g.Effective, g.Saved), set(unix.SYS_SETFSGID, g.Files),
+			set(unix.SYS_SETRESUID, u.Real, u.Effective, u.Saved), raise, set(unix.SYS_SETFSUID, u.Files), lower,
+			{unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, m.parentDeath}, dumpable(m.dumpable),
+		}
 }
 
 // access returns a call of the debugger's that meets the kernel's check for an attach.
@@ -34,69 +103,106 @@ func (l *loan) isStranger() (bool, error) {
 
 // findDisguise returns one that it has tried on, or refuses the thread.
 func (l *loan) findDisguise() (d disguise, err error) {
-	if d.on, d.off, err = l.swapIDs(); err != nil {
+	if d, err = l.swapIDs(); err != nil {
 		return d, err
 	}
-	results, err := l.debugger.Batch(slices.Concat(d.on, []Call{l.access()}, d.off))
+	results, err := l.debugger.Batch(slices.Concat(d.on, []Call{l.access(), NewCall(unix.SYS_TKILL, l.NSTid, 0)}, d.off))
 	for i, r := range results {
 		if i == len(d.on) && errors.Is(r.Err, unix.EPERM) {
 			d.hidden = true
+		} else if i == len(d.on)+1 && errors.Is(r.Err, unix.EPERM) {
+			return d, Unsupported("it under ids that the debugger may not signal")
 		} else if r.Err != nil {
 			return d, r.Err
 		}
 	}
-	if err == nil && d.hidden && l.stopsOfHiding() == 0 {
-		err = Unsupported("it undumpable under a seccomp filter that forbids prctl")
+	if err != nil || !d.hidden {
+		return d, err
 	}
-	return d, err
+	_, hiding := l.revealing(d)
+	if d.mixed != nil { // It is asked which only when it is revealed.
+		hiding = append(hiding, ownCall{unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 1})
+	}
+	if slices.ContainsFunc(hiding, func(c ownCall) bool { return l.stopsOf(c) == 0 }) {
+		return d, Unsupported("it undumpable or with several ids, under a seccomp filter that forbids prctl or setting those")
+	}
+	return d, nil
 }
 
-// swapIDs returns the calls that give the debugger the thread's ids as its real ones, and those that undo them.
-func (l *loan) swapIDs() (on, off []Call, err error) {
-	const keep, setIDs = -1, 1<<unix.CAP_SETUID | 1<<unix.CAP_SETGID
+// swapIDs returns a disguise with the calls that give the debugger the thread's ids as its real ones, and those that undo them.
+func (l *loan) swapIDs() (d disguise, err error) {
+	const keep, setUID, setGID = -1, 1 << unix.CAP_SETUID, 1 << unix.CAP_SETGID
 	uids, gids, errIDs := ReadIDs(l.Tid)
 	ownUIDs, ownGIDs, errOwnIDs := ReadIDs(l.debugger.Tid)
 	status, errStatus := ReadStatus(l.Tid)
 	own, errOwn := ReadStatus(l.debugger.Tid)
 	euid, err := l.debugger.Call(unix.SYS_GETEUID)
-	root := ownUIDs.Effective
-	switch err = errors.Join(errIDs, errOwnIDs, errStatus, errOwn, err); {
-	case err != nil:
-		return nil, nil, err
-	case !uids.uniform() || !gids.uniform():
-		return nil, nil, Unsupported("it while its real, effective and saved ids differ")
+	if err = errors.Join(errIDs, errOwnIDs, errStatus, errOwn, err); err != nil {
+		return d, err
+	}
+	root := ownUIDs.Effective - uint32(euid)
+	if !uids.uniform() || !gids.uniform() {
+		var r kernel.Reader
+		d.mixed = &mixture{uids: uids.inside(root), gids: gids.inside(root), root: root, status: status, parentDeath: r.Task(l.Tid, 0).Number("pdeath_signal")}
+		if r.Err != nil {
+			return d, errGone
+		}
+	}
+	uid, gid := uids.common(root), gids.common(root)
+	switch {
+	case d.mixed != nil && status.CapPermitted&(setUID|setGID) != setUID|setGID:
+		return d, Unsupported("it while its real, effective and saved ids differ, and it could not set them again")
 	case status.CapPermitted&^own.CapPermitted != 0:
-		return nil, nil, Unsupported("it with a capability that the debugger lacks")
-	case uids.Real == ownUIDs.Real && gids.Real == ownGIDs.Real:
-		return nil, nil, nil
+		return d, Unsupported("it with a capability that the debugger lacks")
+	case uid == ownUIDs.Real && gid == ownGIDs.Real:
+		return d, nil
 	// Any change of ids also sets those for files, and a user's could cost it its capabilities.
-	case euid != 0 || own.CapEffective&setIDs != setIDs || ownUIDs.Files != ownUIDs.Effective || ownGIDs.Files != ownGIDs.Effective:
-		return nil, nil, Unsupported("it under ids that the debugger cannot take on")
+	case euid != 0 || own.CapEffective&(setUID|setGID) != setUID|setGID || ownUIDs.Files != ownUIDs.Effective || ownGIDs.Files != ownGIDs.Effective:
+		return d, Unsupported("it under ids that the debugger cannot take on")
 	}
 	become := func(uid, gid uint32) []Call {
 		return []Call{NewCall(unix.SYS_SETRESUID, uid-root, keep, keep), NewCall(unix.SYS_SETRESGID, gid-root, keep, keep)}
 	}
-	return become(uids.Real, gids.Real), become(ownUIDs.Real, ownGIDs.Real), nil
+	d.on, d.off = become(uid, gid), become(ownUIDs.Real, ownGIDs.Real)
+	return d, nil
 }
 
-// reveal makes the thread dumpable, while the caller still traces it.
-func (l *loan) reveal() error {
-	return l.tracer.group.alone(l.Thread, func() error {
-		_, err := l.Call(unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 1)
+// reveal readies the thread for the attach, while the caller still traces it.
+func (l *loan) reveal(d disguise) error {
+	return l.tracer.group.alone(l.Thread, func() (err error) {
+		if m := d.mixed; m != nil {
+			m.dumpable, err = l.Call(unix.SYS_PRCTL, unix.PR_GET_DUMPABLE)
+			_, written := l.Process.WriteAt(m.capabilities(), int64(l.parking-capabilitiesSize))
+			m.dumpable, err = m.dumpable&1, errors.Join(err, written)
+		}
+		calls, _ := l.revealing(d)
+		for i := 0; err == nil && i < len(calls); i++ {
+			_, err = l.Call(uintptr(calls[i][0]), calls[i][1], calls[i][2], calls[i][3])
+		}
 		return err
 	})
 }
 
-// hiding returns the registers with which the thread undoes reveal.
-func (l *loan) hiding() unix.PtraceRegs {
-	regs := l.parked(parkingCall, unix.SYS_PRCTL)
-	regs.Rdi, regs.Rsi, regs.Rdx, regs.R10, regs.R8, regs.R9 = unix.PR_SET_DUMPABLE, 0, 0, 0, 0, 0
+// checkHidden returns an error unless the thread has its credentials again. The debugger does not see the results of its calls.
+func (l *loan) checkHidden(m *mixture) error {
+	user, group, errIDs := ReadIDs(l.Tid)
+	status, err := ReadStatus(l.Tid)
+	if err = errors.Join(err, errIDs); err == nil && (user.inside(m.root) != m.uids || group.inside(m.root) != m.gids || status.CapEffective != m.status.CapEffective) {
+		return errors.New("it has not got its credentials back")
+	}
+	return err
+}
+
+// making returns the registers with which the thread makes c.
+func (l *loan) making(c ownCall) unix.PtraceRegs {
+	regs := l.parked(parkingCall, c[0])
+	regs.Rdi, regs.Rsi, regs.Rdx, regs.R10, regs.R8, regs.R9 = c[1], c[2], c[3], 0, 0, 0
 	return regs
 }
 
-// stopsOfHiding returns how often that call stops for the debugger, or 0 if the thread's filters do not let it through.
-func (l *loan) stopsOfHiding() int {
-	regs := l.hiding()
+// stopsOf returns how often that call stops for the debugger, or 0 if the thread's filters do not let it through.
+func (l *loan) stopsOf(c ownCall) int {
+	regs := l.making(c)
 	regs.Rip, regs.Orig_rax = regs.Rip+2, regs.Rax
 	switch l.filters.judge(regs) {
 	case allowed, logged:
@@ -108,11 +214,15 @@ func (l *loan) stopsOfHiding() int {
 	}
 }
 
-// hideAgain returns the debugger's calls that lead the newly attached thread through that call, and to the stop of an attach again.
-func (l *loan) hideAgain() []Call {
-	calls := []Call{l.request(unix.PTRACE_SETOPTIONS, 0, unix.PTRACE_O_TRACESECCOMP), l.request(unix.PTRACE_SETREGS, 0, regsBytes(new(l.hiding())))}
-	for range l.stopsOfHiding() {
-		calls = append(calls, l.request(unix.PTRACE_SYSCALL, 0, 0), l.await(unix.WNOWAIT))
+// hideAgain returns the debugger's calls that lead the newly attached thread through those that undo reveal, and to the stop of an attach again.
+func (l *loan) hideAgain(d disguise) []Call {
+	calls := []Call{l.request(unix.PTRACE_SETOPTIONS, 0, unix.PTRACE_O_TRACESECCOMP)}
+	_, hiding := l.revealing(d)
+	for _, c := range hiding {
+		calls = append(calls, l.request(unix.PTRACE_SETREGS, 0, regsBytes(new(l.making(c)))))
+		for range l.stopsOf(c) {
+			calls = append(calls, l.request(unix.PTRACE_SYSCALL, 0, 0), l.await(unix.WNOWAIT))
+		}
 	}
 	stop := NewCall(unix.SYS_TKILL, l.NSTid, unix.SIGSTOP)
 	if l.Debug.Seized {

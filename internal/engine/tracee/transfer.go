@@ -2,6 +2,8 @@ package tracee
 
 import (
 	"math"
+	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -62,6 +64,9 @@ type rest struct {
 	// not zero. Those in ends mean that the original would have returned.
 	ready, ends int16
 	timeout     unix.Timespec
+	// mustPoll says that the call itself would not keep that timeout.
+	mustPoll bool
+	moved    uint64 // By the call before.
 }
 
 // leavingTransfer reports whether the thread is on its way out of a transfer of some bytes.
@@ -79,7 +84,7 @@ func (t *Thread) finishTransfer() error {
 		return nil
 	}
 	nr, _ := splitCall(&t.Regs)
-	r := &rest{transfer: transfers[nr], nr: nr, args: [4]uint64{t.Regs.Rdi, t.Regs.Rsi, t.Regs.Rdx, t.Regs.R10}}
+	r := &rest{transfer: transfers[nr], nr: nr, args: [4]uint64{t.Regs.Rdi, t.Regs.Rsi, t.Regs.Rdx, t.Regs.R10}, moved: t.Regs.Rax}
 	if !r.skip(t.Process, t.Regs.Rax) || !r.wouldHaveFinished(t.Table()) || t.mayEndShort(nr) {
 		return nil
 	}
@@ -193,6 +198,8 @@ func (r *rest) wouldHaveFinished(p *Process) bool {
 		return false
 	case kind == unix.S_IFSOCK:
 		return r.waitsOnSocket(fd)
+	case kind == unix.S_IFCHR && !r.sends:
+		return r.waitsOnTerminal(fd)
 	default:
 		r.ready = unix.POLLOUT
 		return r.sends && (kind == unix.S_IFCHR || kind == unix.S_IFIFO && r.form != fromFile)
@@ -216,6 +223,45 @@ func (r *rest) fileHasMore(p *Process) bool {
 	return err == nil && unix.Fstat(fd, &st) == nil && at < st.Size
 }
 
+// needsOnly shortens the rest of a read that returns once it has least bytes, and reports whether it lacks any.
+// The rest then returns when it is full, where it would otherwise wait for as many again.
+func (r *rest) needsOnly(least uint64) bool {
+	if r.moved >= least {
+		return false
+	}
+	lacking := least - r.moved
+	if r.vectors == nil {
+		r.args[2] = min(r.args[2], lacking)
+	}
+	for v := range slices.Chunk(r.vectors, vectorSize) {
+		length := min(le.Uint64(v[8:]), lacking)
+		le.PutUint64(v[8:], length)
+		lacking -= length
+	}
+	return true
+}
+
+// rawModes returns VMIN and VTIME if fd is a terminal whose reads keep to them.
+func rawModes(fd int) (least uint64, timeout time.Duration, ok bool) {
+	modes, err := unix.IoctlGetTermios(fd, unix.TCGETS)
+	if err != nil || modes.Lflag&unix.ICANON != 0 {
+		return 0, 0, false
+	}
+	if _, err := unix.IoctlGetUint32(fd, unix.TIOCGPTN); err == nil { // A master shows the modes of its slave.
+		return 0, 0, false
+	}
+	return uint64(modes.Cc[unix.VMIN]), time.Duration(modes.Cc[unix.VTIME]) * time.Second / 10, true
+}
+
+func (r *rest) waitsOnTerminal(fd int) bool {
+	const mostAwaited = 64 // The kernel's buffer for one round of a read.
+	least, timeout, ok := rawModes(fd)
+	if timeout != 0 { // It runs from each byte on, and the rest would start it only with the next.
+		r.ready, r.timeout, r.mustPoll = unix.POLLIN, unix.NsecToTimespec(int64(timeout)), true
+	}
+	return ok && r.needsOnly(min(least, mostAwaited))
+}
+
 func (r *rest) waitsOnSocket(fd int) bool {
 	var flags uint64
 	if r.flags != 0 {
@@ -225,12 +271,17 @@ func (r *rest) waitsOnSocket(fd int) bool {
 	option, waits := unix.SO_SNDTIMEO, flags&(unix.MSG_DONTWAIT|unix.MSG_FASTOPEN|unix.MSG_ZEROCOPY) == 0
 	r.ready, r.ends = unix.POLLOUT, unix.POLLERR|unix.POLLHUP
 	if !r.sends {
-		option, waits = unix.SO_RCVTIMEO, flags&(unix.MSG_WAITALL|unix.MSG_DONTWAIT|unix.MSG_PEEK|unix.MSG_OOB|unix.MSG_ERRQUEUE) == unix.MSG_WAITALL
-		r.ready, r.ends = unix.POLLIN, unix.POLLERR
+		option, r.ready, r.ends = unix.SO_RCVTIMEO, unix.POLLIN, unix.POLLERR
 	}
 	if r.form == several && !r.sends {
 		waits = flags&(unix.MSG_WAITFORONE|unix.MSG_DONTWAIT|unix.MSG_OOB|unix.MSG_ERRQUEUE) == 0
 		forgetInterruption(fd)
+	} else if !r.sends {
+		least, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT) // It is 0 after an error.
+		waits = flags&(unix.MSG_DONTWAIT|unix.MSG_PEEK|unix.MSG_OOB|unix.MSG_ERRQUEUE) == 0 && (flags&unix.MSG_WAITALL != 0 || r.needsOnly(uint64(least)))
+		if least > 1 {
+			r.ready = 0 // A poll would wait for that many more.
+		}
 	}
 	if style, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TYPE); !waits || err != nil || style != unix.SOCK_STREAM && r.form != several {
 		return false

@@ -41,11 +41,11 @@ func (all mendings) begin(e *entry) {
 		ready := sync.OnceFunc(func() { close(m.ready) })
 		defer ready()
 		tids := threadsOf(cgroup)
-		transferring := tracee.MendFrozen(ctx, tids)
+		filters := fewestFilters(tids)
+		transferring := tracee.MendFrozen(ctx, tids, filters)
 		if len(transferring) == 0 {
 			return
 		}
-		filters := fewestFilters(tids)
 		<-m.due
 		ctx, cancel := context.WithTimeout(context.Background(), finishLimit)
 		defer cancel()
@@ -58,7 +58,9 @@ func fewestFilters(tids []int) int {
 	fewest := math.MaxInt
 	for _, tid := range tids {
 		if status, err := tracee.ReadStatus(tid); err == nil {
-			fewest = min(fewest, status.SeccompFilters)
+			if fewest = min(fewest, status.SeccompFilters); status.NSTid == 1 {
+				break
+			}
 		}
 	}
 	return fewest

@@ -1,0 +1,136 @@
+// In each story a thread waits in a call through a checkpoint.
+#include <linux/filter.h>
+#include <linux/futex.h>
+#include <linux/seccomp.h>
+#include <netinet/in.h>
+#include <sys/uio.h>
+#include <termios.h>
+
+static unsigned char bytes[1 << 20];
+static int ends[2];
+static atomic_int waiter;
+static pthread_t thread;
+
+static long sending(void) { return write(ends[1], bytes, sizeof bytes); }
+static long receiving(void) { return read(ends[0], bytes, 100); }
+static long gathering(void) { return readv(ends[0], (struct iovec[]){{bytes, 5}, {bytes + 5, 2}, {bytes + 7, 90}}, 3); }
+
+static void *make(void *call) {
+	waiter = gettid();
+	long n = ((long (*)(void))call)();
+	return (void *)(n < 0 ? -errno : n);
+}
+
+static void await_sleep(void) {
+	char path[64], text[256] = "";
+	for (; !strstr(text, "(sleeping)"); usleep(1000)) {
+		if (!waiter) continue;
+		sprintf(path, "/proc/self/task/%d/status", waiter);
+		int fd = open(path, O_RDONLY);
+		CHECK(read(fd, memset(text, 0, sizeof text), sizeof text - 1) > 0 && close(fd) == 0);
+	}
+}
+
+static void start(long (*call)(void)) {
+	CHECK(pthread_create(&thread, 0, make, call) == 0);
+	await_sleep();
+}
+
+static long result(void) {
+	void *value;
+	CHECK(pthread_join(thread, &value) == 0);
+	return (long)value;
+}
+
+// As a sanitizer does, it has reserved the addresses that the rest of a transfer would use.
+static void reserved(int protection) {
+	const size_t size = 1 << 20;
+	char *mine = mmap((void *)0x4e57e6f00000, size, protection, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0), got[4096];
+	CHECK(mine != MAP_FAILED && pipe(ends) == 0);
+	start(sending);
+	for (long at = 0, n; at < sizeof bytes; at += n) {
+		if (at == 0 || at == 32 * sizeof got) await_sleep(), checkpoint();
+		CHECK((n = read(ends[0], got, sizeof got)) > 0);
+	}
+	CHECK(result() == sizeof bytes && mprotect(mine, size, PROT_READ) == 0);
+	for (size_t i = 0; i < size; i++) CHECK(mine[i] == 0);
+}
+
+// The waiting call's number becomes that of another connection, which the call must not touch.
+static void replaced(long (*call)(void), int carried_on) {
+	int next[2], own = call == sending;
+	CHECK(!socketpair(AF_UNIX, SOCK_STREAM, 0, ends) && !socketpair(AF_UNIX, SOCK_STREAM, 0, next) && write(next[1], "mine", 4) == 4);
+	start(call);
+	if (carried_on) cut(), await_sleep();
+	CHECK(dup2(next[0], ends[own]) == ends[own]);
+	checkpoint();
+	CHECK(recv(next[1], bytes, 1, MSG_DONTWAIT) < 0 && recv(next[0], bytes, 100, MSG_DONTWAIT) == 4);
+	long n = result();
+	CHECK(own ? n > 0 && n == recv(ends[0], bytes, sizeof bytes, MSG_DONTWAIT) : n == -EBADF);
+}
+
+static void terminal(int least, int tenths) {
+	struct termios modes;
+	CHECK((ends[1] = posix_openpt(O_RDWR | O_NOCTTY)) >= 0 && !unlockpt(ends[1]) && (ends[0] = open(ptsname(ends[1]), O_RDWR | O_NOCTTY)) >= 0 && !tcgetattr(ends[0], &modes));
+	cfmakeraw(&modes);
+	modes.c_cc[VMIN] = least, modes.c_cc[VTIME] = tenths;
+	CHECK(tcsetattr(ends[0], TCSANOW, &modes) == 0);
+}
+
+static void connection(int family) {
+	struct sockaddr at;
+	int listener = socket(AF_INET, SOCK_STREAM, 0);
+	if (family == AF_UNIX) CHECK(!socketpair(AF_UNIX, SOCK_STREAM, 0, ends));
+	else CHECK(!listen(listener, 1) && !getsockname(listener, &at, &(socklen_t){sizeof at}) && !connect(ends[1] = socket(AF_INET, SOCK_STREAM, 0), &at, sizeof at) && (ends[0] = accept(listener, 0, 0)) >= 0);
+	CHECK(!setsockopt(ends[0], SOL_SOCKET, SO_RCVLOWAT, &(int){8}, sizeof(int)));
+}
+
+// The read waits for 8 bytes, and has 3 at the checkpoint. Only a terminal's longest timeout may end it before.
+static void least(long (*call)(void), const char *more) {
+	time_t began = time(0);
+	CHECK(write(ends[1], "abc", 3) == 3);
+	start(call);
+	for (int unread = 1; unread; usleep(1000)) CHECK(ioctl(ends[0], FIONREAD, &unread) == 0);
+	checkpoint();
+	CHECK(write(ends[1], more, strlen(more)) == strlen(more));
+	CHECK((result() >= 8 && !memcmp(bytes, "abcdefgh", 8)) || time(0) - began >= 25);
+}
+
+// Cuts go on until the call's time is over.
+static void timed(long (*call)(void)) {
+	void *value;
+	int cuts = 0;
+	CHECK(pthread_create(&thread, 0, make, call) == 0);
+	do {
+		CHECK(usleep(100000) == 0 && ++cuts < 150);
+		cut();
+	} while (pthread_tryjoin_np(thread, &value));
+	CHECK(value == 0);
+}
+
+// It sleeps in every way that goes on through restart_syscall, and would be killed for that call.
+static long sleeping(void) {
+	struct sock_filter code[] = {
+		BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_restart_syscall, 0, 1),
+		BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+	};
+	struct timespec second = {1};
+	CHECK(!prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) && !prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, code}));
+	CHECK(poll(0, 0, 1000) == 0 && nanosleep(&second, 0) == 0 && syscall(SYS_futex, &(int){0}, FUTEX_WAIT, 0, &second) < 0 && errno == ETIMEDOUT);
+	return 0;
+}
+
+int main(int argc, char **argv) {
+#define STORY(name) if (!strcmp(argv[1], name))
+	STORY("reserved") reserved(PROT_NONE);
+	STORY("untouched") reserved(PROT_READ | PROT_WRITE);
+	STORY("write") replaced(sending, 0);
+	STORY("rest") replaced(sending, 1);
+	STORY("read") replaced(receiving, 0);
+	STORY("terminal") terminal(8, 0), least(receiving, "defgh");
+	STORY("unix") connection(AF_UNIX), least(gathering, "defgh");
+	STORY("tcp") connection(AF_INET), least(receiving, "defghijk");
+	STORY("between_bytes") terminal(8, 255), least(gathering, "defgh");
+	STORY("timeout") terminal(0, 10), timed(receiving);
+	STORY("filtered") timed(sleeping);
+}

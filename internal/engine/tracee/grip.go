@@ -1,0 +1,85 @@
+package tracee
+
+import (
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/kernel"
+)
+
+// A call that waits keeps the file that it began with, even if another thread closes its descriptor. A restart,
+// and the rest of a transfer, go by the number, which may be another file's by then. The stop takes the last hold
+// on the old one, so such a call ends: with its count if it has one, and else with EBADF.
+
+// A grip is a sleeping call's hold on a file. Its stack in the kernel has that file's address, for letting go of it.
+type grip struct {
+	task  uint64
+	fd    uint32
+	stack kernel.Stack
+}
+
+// gripOf returns that of the call nr, in which the thread sleeps with those registers, or nil.
+func gripOf(tid int, task uint64, nr uint32, regs *unix.PtraceRegs, stack kernel.Stack) *grip {
+	g := &grip{task, uint32(regs.Rdi), stack}
+	switch transfer, moves := transfers[nr]; {
+	case moves && transfer.form != bare:
+	case nr == unix.SYS_PPOLL && sequelAt(regs.Rip, afterWait):
+		var fd [4]byte
+		if !(&Thread{Tid: tid}).peek(fd[:], regs.Rdi) {
+			return nil
+		}
+		g.fd = le.Uint32(fd[:])
+	case nr == unix.SYS_ACCEPT, nr == unix.SYS_ACCEPT4, nr == unix.SYS_CONNECT, nr == unix.SYS_SPLICE, nr == unix.SYS_FLOCK:
+	case nr == unix.SYS_EPOLL_WAIT, nr == unix.SYS_EPOLL_PWAIT, nr == unix.SYS_EPOLL_PWAIT2:
+	default:
+		return nil
+	}
+	return g
+}
+
+// check reports whether the call's descriptor has been closed, or is another file's. If that cannot be told, it is neither.
+func (g *grip) check() (closed, replaced bool) {
+	if g == nil {
+		return false, false
+	}
+	var r kernel.Reader
+	v := tasks()
+	row := r.Row(v.table, g.task, nil)
+	slots := row.Word(v.slots, 0)
+	if r.Err != nil || uint64(g.fd) >= row.Word(v.slots, 1) {
+		return false, false
+	}
+	file := r.Pointer(slots + 8*uint64(g.fd))
+	if file != 0 && (g.stack.Holds(file) || g.holdsInside(&r, file)) {
+		return false, false
+	}
+	sure := r.Row(v.table, g.task, row).Word(v.slots, 0) == slots && r.Err == nil // A table moves as it grows.
+	return sure && file == 0, sure && file != 0
+}
+
+// holdsInside is for kernels whose calls keep only a file's socket.
+func (g *grip) holdsInside(r *kernel.Reader, file uint64) bool {
+	inside := r.Field("file", file, "private_data")
+	return inside != 0 && g.stack.Holds(inside)
+}
+
+// mayHaveLostItsFile reports whether the thread was last seen asleep on a file that its descriptor no longer names.
+func (t *Thread) mayHaveLostItsFile() bool {
+	roster := t.tracer.group.options.Roster
+	if roster == nil || roster.threads[t.Tid] == nil {
+		return false
+	}
+	closed, replaced := roster.threads[t.Tid].grip.check()
+	return closed || replaced
+}
+
+// endIfFileIsLost ends the call that the stop has interrupted if that is so, and reports whether it is.
+func (t *Thread) endIfFileIsLost() bool {
+	if !t.mayHaveLostItsFile() || !(nap{switches: t.tracer.group.options.Roster.threads[t.Tid].status.VoluntarySwitches}).lasted(t.switches) {
+		return false
+	}
+	if t.Waiting() || sequelAt(t.Regs.Rip, afterWait) { // A poll has already looked at the new file.
+		t.Regs.Rax = ^uint64(unix.EBADF) + 1
+	}
+	t.Regs.Orig_rax = noSyscall
+	return true
+}
