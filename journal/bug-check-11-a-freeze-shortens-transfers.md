@@ -9,8 +9,12 @@ The rule had counted short transfers with `EINTR`, which only a tracer's death e
 **Change of the rule.** They are counted apart. The rule for `EINTR` is as it was. A short transfer is also excused if the actor's own worker was paused, or may have been without a lease and did not die.
 With `--stop-limit 0`, as in `go test`, any fault nearby excuses it, since a slow machine can let a lease run out then. `TestVerdicts` has six cases.
 
-**Open.** A program that takes a short write for an error can fail when a fenced worker goes on.
-
 **Someone who did not write the rule** held it against P3, D6, D7, D9 and D15. With the limits on, it excuses no cut, move, restore after a death, timely restart, cut-off of up to 1 s, or outage of one role.
 One excuse was too wide, and older than this change: the death of *any* worker's tracer excused a short transfer or `EINTR`. It must now be the actor's own worker. Two new cases of `TestVerdicts` failed before, and seed 11012's record still passes.
 Two excuses stay wide. After a failover from a worker that lived, a record cannot tell the restore from a fence before the last cut. And `go test` checks short transfers only in calm.
+
+**Fix.** After a freeze the watchdog notes the threads that are leaving a transfer. Just before the thaw it holds their processes whole, so that no other tracer works in them, and sends each on to the rest as a stop would. The call that maps the sequel runs as soon as the cgroup thaws.
+`TestAFenceShortensNoWrite` fails without it, and replaces `TestKnownAFenceShortensATransfer`.
+
+**What stays.** The thaw waits 100 ms at most, since a late thaw is worse. A process that something traces cannot be held. A thread with its own seccomp filter is passed over, because that call would meet the filter if the watchdog died. So the checker's excuse stays.
+Holding the threads from the freeze on would need no patience, but then a killed actor could not end until the watchdog had reaped it, and a new watchdog could not take over.

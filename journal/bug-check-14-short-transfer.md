@@ -8,13 +8,27 @@
 | 11506 | 4m17s | 3 | The same, with 5.8 s and 3.0 s | The fence |
 | 11506 | 10m56s | 1 | No fault within a minute, no late renewal, no thaw and no long pause. The actor stood still for 273 ms, two of its neighbours for 126 and 113 ms. The cut of that time reported a pause of 39 ms | **Not found** |
 
-**The first two** are [check-11](bug-check-11-a-freeze-shortens-transfers.md). With its limits on, the checker rightly excuses no planned restart. With them off, as in `go test`, it excuses both.
-`TestKnownAFenceShortensATransfer` now shows it, and passes without the freeze.
+Found by the checker.
 
-**The third is open, and has no test,** since nothing has brought it back. It also breaks the rule with the limits off. It is the only such case in nine runs at that load, with 5,535 generations of this actor.
-A stop that was given up may be the cause, but nothing shows that: a failed stop is not logged, and the witness does not say which of its transfers ended.
+**The first two** are [check-11](bug-check-11-a-freeze-shortens-transfers.md), which is now mended.
 
-**What failed to show it.** A program with 6 or 12 long writes to pipes, Unix streams and TCP connections shared two processors with its tracer, at a load of about 200.
-It went through 3,049 stops with random limits and daring, of which 2,518 failed, and 260 cuts. No write ended short. Reading the stop, its rescue, the sequel and the injected calls found no way either.
+**The third** was the only such case in nine runs at that load, with 5,535 generations of this actor. Its cause cannot be proved from those records. One defect fits them all, and is fixed.
 
-No rule and no product code has changed.
+**Likely cause.** The watchdog read the table of deadlines, and then held those against the clock. If it stood still in between, it froze actors whose lease had been renewed in time, and thawed them at its next reading.
+The worker logs only a late renewal, and the watchdog logged nothing. A thaw waits up to 100 ms for the mending of waits, which is how long the two neighbours stood still. A freeze ends only those writes that are not waiting in the sequel's `ppoll`, so one of three fits too.
+
+**Fix.** The watchdog reads the clock first, and freezes only for a deadline that had passed by then. For a later one it reads the table again at once. It logs each freeze. `TestAnOldReadingOfTheTableFreezesNoActor` fails without that.
+
+**Stops that give up** are now logged, once a second at most, and so is each thread from which a stop could not be hidden. Every way to give up was followed:
+
+| Way | Before | Now |
+|---|---|---|
+| The limit, a census, a refusal, the worker's death after any request | Held | `TestAStopThatIsGivenUpAnywhereShortensNoWrite`, `TestAWorkerThatDiesAnywhereShortensNoWrite` |
+| An error while sleepers are stopped for a call; a thread that waits for a sibling when patience ends, or stops just then; the child of a `vfork` that is let run | Let go unsettled | The release settles whatever is left. Found by reading; no test forces these |
+| The worker is within 512 of its limit on descriptors | The rest was not made | It uses the spare ones for that moment. Found by reading |
+| A thread that does not stop in 10 s, or in 1 s after a cancellation | Silent | Still ends short, with a warning. An interrupt cannot be taken back |
+| The deputy is killed | Short | [Cannot be mended](bug-inventory-A7-given-up-stop.md) |
+
+That reading also found [a way to lose a byte](bug-restart-taken-for-a-count.md).
+
+**What did not show it.** A program with long writes to pipes, Unix streams and TCP connections went through 3,049 stops and 260 cuts, and later through 12,315 stops with random limits and daring, of which 7,743 failed, and 278 cuts. No write ended short. No watchdog took part in those.

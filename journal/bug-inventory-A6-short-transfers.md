@@ -24,4 +24,8 @@
 
 These held through cuts and moves: `recvmmsg` on UDP with and without `MSG_WAITFORONE`, `sendmmsg` on TCP, with a send timeout and to a peer that closes, `splice` in both directions until its socket's timeout, and `preadv` and `preadv2` of `/dev/zero`.
 
-**A fourth look.** With one message received, a `recvmmsg` with a timeout held through a cut and a move on UDP, and a cut on a Unix socket, and left no error in the socket. With none received it did not: the kernel restarts the call with its whole timeout, as after `SIGSTOP`. A message that should have ended the call then leaves it waiting for another. The deadline is only on the kernel's stack, and no fix was tried. `TestKnownACutRestartsTheTimeoutOfRecvmmsg` shows it.
+**A fourth look.** With one message received, a `recvmmsg` with a timeout held through a cut and a move on UDP, and a cut on a Unix socket, and left no error in the socket. With none received it did not: the kernel restarts the call with its whole timeout, as after `SIGSTOP`. A message that should have ended the call then leaves it waiting for another.
+The stop now takes the length of the sleep, as it does for other waits, off the call's `timespec`, which the kernel overwrites anyway when messages come. Pauses are not counted. The story `overdue` of `TestACutProlongsNoReceiptOfMessagesPastItsTimeout` hung without that.
+
+**Why the filter's case cannot be fixed.** The kernel has no way to go on with a call that has returned a count, so the rest is a new call, and a filter cannot be removed or outvoted. Only a tracer that stays attached can suspend it, for all the calls of that thread, and it would have to outlive workers and follow the actor through restores.
+A thread whose tracer died would meet the filter in the middle of the rest, and might be killed. The short count is the lesser harm.

@@ -21,3 +21,6 @@
 **A killed deputy** cannot be mended. The interrupt has made the call fail before the tracer can change its registers, and the kernel lets the thread go the moment that the tracer dies. No second tracer can be attached to take over.
 
 **Attempt to break the fence's mending.** It held through eight freezes, with cuts and restores between them, of 140 threads in `epoll_wait`, `epoll_pwait`, `epoll_pwait2`, `sigwaitinfo`, `semop` and `poll`. A stopped job stayed stopped, and a signal that came during a freeze still ended its wait. Those threads took 7 to 73 ms, so a thaw that follows at once can come before several hundred are mended. The rest then fail as before.
+
+**Why a wait with a timeout still fails at a fence.** The freezer has the call return `EINTR`, and its timer is gone before anyone may look. The deadline could be read from the kernel shortly before the lease ends. But a restarted call has only its original argument, so something must stop the thread again at that deadline.
+That is the worker's alarm, and a fence is exactly when there may be no worker. Without it every such timer would be late by up to its whole length, where the program now repeats the call with the right one. The watchdog would have to become a second keeper of alarms, with BTF, and that was not built.

@@ -1,11 +1,30 @@
 # inventory E1: some ordinary states are refused
 
-**Open.** An actor in such a state runs on unsaved and cannot be moved. The error names the state, and the manual [lists them](../docs/fidelity.md#refused-by-name). Each needs a capture and a restore of its own. Only the three below were attempted.
+**Open.** An actor in such a state runs on unsaved and cannot be moved. The error names the state, and the manual [lists them](../docs/fidelity.md#refused-by-name). Each needs a capture and a restore of its own. Only those below were attempted.
 
-**Test.** `TestKnownSomeOrdinaryStatesAreNotSaved` shows two. Neither is impossible:
+**Test.** `TestKnownSomeOrdinaryStatesAreNotSaved` shows two:
 
-- Several threads that share a second descriptor table. A restore would have to clone them from one another, and it makes all threads from the first. It was not tried.
-- A traced thread whose real, effective and saved ids differ. The kernel lets no debugger without `CAP_SYS_PTRACE` attach to it, whatever its ids. The thread itself would have to change them and back, which resets its capabilities and its parent death signal. It was not tried.
+- A debugger that is itself traced, as under `strace -f gdb`. Its thread would have to be borrowed before it could lend its own, and be given back last. It was not tried.
+- A traced thread whose real, effective and saved ids differ, and that lacks the capabilities to set them. The kernel lets no debugger without `CAP_SYS_PTRACE` attach to it, and once it had made them the same it could never have the others again.
+
+## Threads that share a second descriptor table
+
+**Cause.** A restore made every thread with its process's table, and could only have one leave that.
+
+**Fix.** A table lists its threads, and each is cloned from one that has its table and its directories already. The pairs of those that threads hold form no cycle, so there is always an order for that. A child process that shares such a table is forked from its parent thread, as before.
+A thread that shares one with any other process is still refused.
+
+**Tests.** `TestASecondDescriptorTableStaysShared` failed without it. Three tests used this state as their refusal: `TestState/refusals` now has the one that is left, `TestRefusalsNameTheirCause` keeps its other, and `TestStateThatCannotBeSavedShowsEverywhereUntilItGoes` has a socket that is connected to itself.
+
+## A traced thread whose ids differ
+
+**Cause.** No debugger without `CAP_SYS_PTRACE` can attach again to a thread whose real, effective and saved ids differ, as after `seteuid` or in `sudo`.
+
+**Fix.** The thread makes them the same before the attach, and root's if one is, so that it keeps its capabilities. Its debugger then leads it through the calls that give back its ids, those for files, its effective capabilities, its parent death signal and its dumpability. The worker compares the result, and kills the actor for a restore if it differs.
+
+**Cost.** Six more calls of the thread's before the attach and eight after it, in each pause.
+
+**Test.** `TestATracedProcessWhoseIDsDifferIsSaved` failed without it.
 
 ## A thread with its own descriptor table
 

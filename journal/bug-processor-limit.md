@@ -19,3 +19,6 @@ Python under `ulimit -t 3` was killed after 3 s in all, through 35 failovers.
 **A second attempt,** by reading and by two moves with a restart after each, found no way to an early `SIGKILL` but that one. A process that raises only its soft limit, to within 2 s of its own clock, is taken for one that the kernel has warned. After the next restore its warning can come early by its past, which is under 2 s unless it had passed the old limit.
 
 **A third attempt,** on the note and by reading alone, found nothing. It is replaced in one step and goes with its sandbox, and a watch ends if its pid has another start time. A worker of 3e6ac60 leaves no note, so the limit of a process that it restored counts from that restore, as it did.
+
+**Why a new limit cannot count the past.** Two programs can make the very same `setrlimit` call after a restore. One means 2 s in all, and the other 2 s from a clock that it read by a system call, which starts afresh. The state that a worker can see is the same for both, and the first wants a kill where the second must have none.
+Only a kernel clock that can be set would make them agree, and there is none. So the limit errs on the side of the process's life.

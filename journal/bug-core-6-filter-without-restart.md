@@ -1,0 +1,12 @@
+# core-6: a checkpoint kills a sleeper whose filter lacks `restart_syscall`
+
+Found by an independent tester of the core.
+
+**Cause.** An interrupted `poll`, `nanosleep` or timed futex goes on through `restart_syscall`, which meets the program's filter.
+
+**Fix.** The stop runs the filters on that call. If they object, the original call starts again and ends by an alarm, as in a restored thread. The same now holds for an ignored signal during a load.
+After a fence the watchdog starts such a call again too, with its whole timeout. Those two ways have no test.
+
+**Cost.** One request for each filter, the first time that a filtered thread is stopped in such a call.
+
+**Test.** `TestACutMakesNoSleeperMeetItsFilter` fails without it.
