@@ -26,9 +26,10 @@ was 'ready' until the end. Otherwise, for what happened while it was away:
 
   - Checkpoints are lost, though they were acknowledged, and those that build on
     them are damaged. Each actor that has such a one is named.
-  - A run, fork, rollback, suspend or rm is undone, and so is a change to images
-    or a new API token. A revoked token stays so. If the controllers cannot say
-    which those are, all tokens are revoked.
+  - A run, fork, rollback, exit or rm is undone, and so is a change to images or
+    quotas, or a new API token. A revoked token stays so. If the controllers
+    cannot say which those are, all tokens are revoked.
+  - An update or a suspension stands if the controllers have kept their data.
 
 A running actor carries on if its head agrees with it, or has nothing whole to go
 back to, and saves again what the store has lost of it. Any other whose head is in
@@ -118,7 +119,14 @@ func (a *app) rebuildStore(ctx context.Context, admin *store.Admin, addr string,
 	}
 	if err == nil && damage.Covers(s3.Bucket, token.Key) {
 		var ended []token.Token
-		ended, err = token.NewRing(bucket).RevokeOthers(ctx, tokens)
+		ring := token.NewRing(bucket)
+		ended, err = ring.RevokeOthers(ctx, tokens)
+		kept, _ := ring.Known()
+		for _, id := range tokens {
+			if err == nil && !slices.ContainsFunc(kept, func(t token.Token) bool { return t.ID == id }) {
+				a.Warn("token %s is lost, and ends within seconds: create another", id)
+			}
+		}
 		for _, t := range ended {
 			a.Warn("revoked token %s of %s, which is not known to be valid", t.ID, t.Tenant)
 			r.Revoked = append(r.Revoked, t.ID)
@@ -193,9 +201,9 @@ func knownActors(ctx context.Context) (map[string]rescue.Instance, error) {
 		if err != nil {
 			return known, err
 		}
-		in := rescue.Instance{Name: m.Name}
+		in := rescue.Instance{Name: m.Name, Epoch: m.Epoch, Generation: m.Generation}
 		if (m.State == "running" || m.State == "moving") && m.Usage != nil { // Usage comes from the instance itself.
-			in.Node, in.Epoch, in.Generation = m.Node, m.Epoch, m.Generation
+			in.Node = m.Node
 		}
 		known[m.Id] = in
 	}

@@ -11,18 +11,23 @@ const Skipped = 1_000_000
 // Skip is for a head whose newest writes the store may have lost. It fences every instance, and
 // moves the numbers past any that those writes can have used. The newest generation that is left
 // becomes the newest again under its new number. The owner stays, so that a takeover waits for its lease.
-func (r *Repo) Skip(ctx context.Context, id string) (Head, error) {
+//
+// Epoch and generation are the highest that the caller knows of, or 0. They tell of earlier skips that were lost too.
+func (r *Repo) Skip(ctx context.Context, id string, epoch, generation uint64) (Head, error) {
 	return r.update(ctx, id, func(h *Head, _ bool) error {
 		if h.State == Removed {
 			return errDone
 		}
+		used := max(h.Generation, h.Used)
+		behind := max(max(epoch, h.Epoch)-h.Epoch, max(generation, used)-used)
+		by := Skipped + (behind+Skipped/2)/Skipped*Skipped
 		// The lost writes may have begun any of the skipped epochs, on any worker.
-		h.Epoch += Skipped - 1
+		h.Epoch += by - 1
 		h.lose(h.Latest())
 		loss := &h.Losses[len(h.Losses)-1]
 		loss.Node = cmp.Or(loss.Node, "an unknown worker")
 		h.Epoch++
-		h.Used = max(h.Generation, h.Used) + Skipped - 1
+		h.Used = used + by - 1
 		if latest := h.Latest(); h.Generation > 0 {
 			latest.Name = ""
 			h.push(latest)

@@ -22,7 +22,7 @@ import (
 // measureEvery is for how long a tenant's stored bytes are taken as known.
 const measureEvery = 5 * time.Second
 
-// A quotaService holds tenants to their limits. Only a leader changes those, so it reads them once.
+// A quotaService holds tenants to their limits. Only a leader changes those, so it reads them once, and after a recovery of the store.
 type quotaService struct {
 	term *term
 	// turns has a key for each tenant's measure, and "/" for the limits.
@@ -97,6 +97,10 @@ func (svc *quotaService) all(ctx context.Context) (map[string]quota.Amounts, err
 	if all := svc.limits.Load(); all != nil {
 		return *all, nil
 	}
+	return svc.load(ctx)
+}
+
+func (svc *quotaService) load(ctx context.Context) (map[string]quota.Amounts, error) {
 	return svc.refresh(ctx, func(ctx context.Context) (map[string]quota.Amounts, error) { return quota.Load(ctx, svc.term.store) })
 }
 

@@ -6,7 +6,6 @@ import (
 	"connectrpc.com/connect"
 
 	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
-	"github.com/stet-run/stet/internal/control/controller/token"
 )
 
 // services is all that the leader does around its term's loop, one part for each job.
@@ -28,7 +27,7 @@ func (t *term) serve() http.Handler {
 	describe := describeService{t}
 	all := services{
 		t, createService{lifecycleService{describe}, checkpointService{t}, imageService{t}, roomKeeper{t}},
-		checkpointService{t}, haltService{t}, imageService{t}, nodeService{t}, drainService{t}, leaseService{t}, tokenService{t, token.NewRing(t.store)},
+		checkpointService{t}, haltService{t}, imageService{t}, nodeService{t}, drainService{t}, leaseService{t}, tokenService{t, t.ring},
 		updateService{describe, checkpointService{t}},
 	}
 	go reaper{t}.run()

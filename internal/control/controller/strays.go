@@ -19,8 +19,7 @@ const (
 	// straysAnyway is for an upload whose worker has had no lease since it was given up.
 	straysAnyway = 6 * time.Hour
 	// straysRest is how many times as long as a search has taken the next is put off.
-	straysRest   = 20
-	recoveryPoll = 3 * time.Second
+	straysRest = 20
 )
 
 // collectStrays deletes the uploads that have landed after their actor's removal. Their worker does that too, if it lives
@@ -31,7 +30,7 @@ func (t *term) collectStrays() {
 	}
 	for timers.Sleep(t.ctx, snapshot.StrayTime) == nil {
 		began := time.Now()
-		err := t.search(t.repo.Holders(t.ctx))
+		err := t.search(t.repo.Holders(t.ctx), nil)
 		if timers.Sleep(t.ctx, min(straysRest*time.Since(began), time.Hour)) != nil {
 			return
 		}
@@ -48,31 +47,9 @@ func (t *term) collectStrays() {
 	}
 }
 
-// followRecoveries lists again the actors whose removal a recovery of the store has undone. Searched names the last that was followed.
-func (t *term) followRecoveries(searched string) {
-	if await(t.ctx, t.usable) != nil {
-		return
-	}
-	for rest := recoveryPoll; timers.Sleep(t.ctx, rest) == nil; {
-		began := time.Now()
-		ctx, cancel := context.WithTimeout(t.ctx, storeTimeout)
-		last, err := t.repo.LastRecovery(ctx)
-		cancel()
-		if rest = recoveryPoll; err != nil || last == searched {
-			continue
-		}
-		if err := t.search(t.repo.IDs(t.ctx)); err != nil {
-			slog.Warn("cannot look for the actors that a recovery has brought back", "error", err)
-			rest += time.Since(began)
-			continue
-		}
-		searched = last
-		t.do(func(time.Duration) { t.next.entries = append(t.next.entries, entry{key: recoveryKey, value: last}) })
-	}
-}
-
 // search takes each ID that the scheduler does not know. It frees a removed actor's storage, and returns once any other has its record.
-func (t *term) search(ids iter.Seq2[string, error]) error {
+// Those that the scheduler knows go to visit, unless that is nil.
+func (t *term) search(ids iter.Seq2[string, error], visit func(id string) error) error {
 	var group errgroup.Group
 	group.SetLimit(16)
 	for id, err := range ids {
@@ -84,6 +61,8 @@ func (t *term) search(ids iter.Seq2[string, error]) error {
 				}
 				return t.settleStray(id)
 			})
+		} else if visit != nil {
+			group.Go(func() error { return visit(id) })
 		}
 	}
 	return group.Wait()

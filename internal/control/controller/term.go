@@ -5,10 +5,12 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/controller/token"
 	"github.com/stet-run/stet/internal/control/placement"
 )
 
@@ -32,6 +34,9 @@ type term struct {
 	requests requests
 	checks   *checker
 	quotas   *quotaService
+	ring     *token.Ring
+	// followed names the last recovery of the store since which all heads have been looked at.
+	followed atomic.Pointer[string]
 	// headTurns orders the changes that users make to one head, by its actor's ID.
 	headTurns turns
 
@@ -72,7 +77,8 @@ func (s *server) lead(ctx context.Context, revision int64) error {
 		watchers: map[*routeWatcher]bool{}, members: map[string]*presence{}, epochs: epochLog{}, serial: newIndexSerial(x),
 		leasesChanged: make(chan struct{}, 1),
 	}
-	t.quotas, t.lifetimes.start = &quotaService{term: t}, t.start
+	t.quotas, t.ring, t.lifetimes.start = &quotaService{term: t}, token.NewRing(t.store), t.start
+	t.followed.Store(&x.recovery)
 	for _, r := range x.Actors {
 		t.lifetimes.note(r)
 	}
@@ -85,7 +91,7 @@ func (s *server) lead(ctx context.Context, revision int64) error {
 	go t.keepTime()
 	go t.tellFollowers()
 	go t.collectStrays()
-	go t.followRecoveries(x.recovery)
+	go t.followRecoveries()
 	if vouched := s.vouched.Load(); vouched != 0 {
 		t.serial.witness(vouched)
 	}

@@ -151,7 +151,7 @@ func (u *update) store(seen snapshot.Head) error {
 		if err := confirm(); err != nil {
 			return h.Spec, err
 		}
-		return u.apply(h.Spec)
+		return u.apply(t.specOf(h))
 	})
 	if errors.Is(err, snapshot.ErrNotFound) {
 		return errRemoved

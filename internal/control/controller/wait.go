@@ -159,7 +159,9 @@ func (t *term) headOf(ctx context.Context, id string) (snapshot.Head, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	return t.repo.Head(ctx, id)
+	h, err := t.repo.Head(ctx, id)
+	h.Spec = t.specOf(h)
+	return h, err
 }
 
 // actorsLocked gives the actors of a tenant, or with all set those of every tenant, from the first whose name comes after the given one.

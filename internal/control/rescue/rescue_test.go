@@ -103,3 +103,24 @@ func TestEveryActorThatHasLostSomethingIsNamed(t *testing.T) {
 		}
 	})
 }
+
+// Of an actor that runs nowhere, the controllers know only the epoch.
+func TestASecondRecoveryFromOneBackupUsesNoNumberTwice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, store, all := t.Context(), blobtest.NewMemory(), func(string) bool { return true }
+		repo := snapshot.NewRepo(store)
+		w, _, err := repo.NewWriter(ctx, must(repo.Create(ctx, "a", spec.Actor{Name: "a"}, snapshot.Owner{Node: "a", Lease: "1"})))
+		must(must(w, err).Commit(ctx, must(w.Upload(ctx, snapshot.Cut{At: time.Now()})), snapshot.CommitOptions{}))
+		backup, _, err := store.Get(ctx, "heads/a")
+		var last snapshot.Head
+		for range 3 {
+			must(store.Put(ctx, "heads/a", must(backup, err), blob.Condition{}))
+			must(rescue.Fence(ctx, store, all, map[string]rescue.Instance{"a": {Epoch: last.Epoch}}))
+			h := must(repo.Head(ctx, "a"))
+			if h.Epoch < last.Epoch+snapshot.Skipped/2 || h.Generation < last.Generation+snapshot.Skipped/2 {
+				t.Fatalf("epoch %d and generation %d follow %d and %d", h.Epoch, h.Generation, last.Epoch, last.Generation)
+			}
+			last = h
+		}
+	})
+}

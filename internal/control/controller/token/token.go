@@ -158,19 +158,25 @@ func (r *Ring) update(ctx context.Context, change func([]Token) ([]Token, error)
 		if tokens, etag, err = r.read(ctx); err != nil {
 			return nil, fmt.Errorf("read tokens: %w", err)
 		}
+		r.note(tokens) // Also if the change fails.
 		if change == nil {
-			break
+			return tokens, nil
 		}
 		tokens = slices.DeleteFunc(tokens, func(t Token) bool { return !t.Revoked.IsZero() && time.Since(t.Revoked) > keepRevoked })
 		if tokens, err = change(tokens); err != nil {
 			return nil, err
 		}
 		if err = r.write(ctx, tokens, etag); err == nil {
-			break
+			r.note(tokens)
+			return tokens, nil
 		} else if !errors.Is(err, blob.ErrPrecondition) {
 			return nil, fmt.Errorf("write tokens: %w", err)
 		}
 	}
+}
+
+// note takes the tokens as they are stored.
+func (r *Ring) note(tokens []Token) {
 	tenants := map[string]string{}
 	for _, t := range tokens {
 		for _, h := range t.Hashes {
@@ -179,7 +185,6 @@ func (r *Ring) update(ctx context.Context, change func([]Token) ([]Token, error)
 	}
 	r.tenants.Store(&tenants)
 	r.valid.Store(new(slices.DeleteFunc(slices.Clone(tokens), revoked)))
-	return tokens, nil
 }
 
 func (r *Ring) read(ctx context.Context) (tokens []Token, etag string, _ error) {

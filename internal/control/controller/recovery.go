@@ -1,0 +1,92 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+// This file makes what the leader remembers agree with the store again, once a recovery has taken back some of its writes.
+
+const recoveryPoll = 3 * time.Second
+
+// followRecoveries goes over the tokens, the quotas and all heads after each recovery.
+func (t *term) followRecoveries() {
+	if await(t.ctx, t.usable) != nil {
+		return
+	}
+	for rest := recoveryPoll; timers.Sleep(t.ctx, rest) == nil; {
+		began := time.Now()
+		ctx, cancel := context.WithTimeout(t.ctx, storeTimeout)
+		last, err := t.repo.LastRecovery(ctx)
+		cancel()
+		if rest = recoveryPoll; err != nil || last == *t.followed.Load() {
+			continue
+		}
+		if err := errors.Join(t.rereadAccess(), t.search(t.repo.IDs(t.ctx), t.mend)); err != nil {
+			slog.Warn("cannot look for what a recovery has taken back", "error", err)
+			rest += time.Since(began)
+			continue
+		}
+		t.followed.Store(&last)
+		t.do(func(time.Duration) { t.next.entries = append(t.next.entries, entry{key: recoveryKey, value: last}) })
+	}
+}
+
+func (t *term) rereadAccess() error {
+	ctx, cancel := context.WithTimeout(t.ctx, storeTimeout)
+	defer cancel()
+	_, tokensErr := t.ring.List(ctx)
+	_, quotasErr := t.quotas.load(ctx)
+	return errors.Join(tokensErr, quotasErr)
+}
+
+// specOf returns the spec of a head, with the updates that a recovery may have taken out of it. The index has all that were acknowledged.
+func (t *term) specOf(h snapshot.Head) spec.Actor {
+	a := h.Spec
+	if h.Recovery == "" || h.Recovery == *t.followed.Load() {
+		return a
+	}
+	t.look(func(now time.Duration) {
+		if v, ok := t.sched.View(now, h.ID); ok && v.Phase != "" && v.Phase != placement.Removed {
+			a.Ports, a.Lifetime, a.Expires, a.Shared = v.Spec.Ports, v.Spec.Lifetime, v.Spec.Expires, v.Spec.Shared
+		}
+	})
+	return a
+}
+
+// mend compares an actor's record with its head. What was wished for it stands, and what it has reached is as the head says.
+func (t *term) mend(id string) error {
+	ctx, cancel := context.WithTimeout(t.ctx, time.Minute)
+	defer cancel()
+	end, err := t.headTurns.take(ctx, id)
+	if err != nil {
+		return err
+	}
+	defer end()
+	var v placement.View
+	t.look(func(now time.Duration) { v, _ = t.sched.View(now, id) }) // First, so that only a loss puts the head behind it.
+	h, err := t.repo.Head(ctx, id)
+	if err == nil && h.State != snapshot.Removed && h.Recovery != "" && h.Epoch < v.Epoch { // An earlier recovery was lost too.
+		h, err = t.repo.Skip(ctx, id, v.Epoch, 0)
+	}
+	if was, is := h.Spec, t.specOf(h); err == nil &&
+		(!slices.Equal(was.Ports, is.Ports) || was.Lifetime != is.Lifetime || !was.Expires.Equal(is.Expires) || was.Shared != is.Shared) {
+		h, err = t.repo.Respec(ctx, id, func(h snapshot.Head) (spec.Actor, error) {
+			return t.specOf(h), t.sync(ctx) // A leader that has been replaced must not undo its successor's update.
+		})
+	}
+	if errors.Is(err, snapshot.ErrNotFound) || errors.Is(err, snapshot.ErrCorrupt) { // That is for fsck.
+		return nil
+	} else if err == nil {
+		t.do(func(time.Duration) { t.sched.Recovered(id, phases[h.State]) })
+	}
+	return err
+}

@@ -1,0 +1,142 @@
+package clustertest
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+)
+
+// keep returns a function that puts an object back as it is now, as a recovery from an older disk does.
+func (c *cluster) keep(key string) (takeBack func()) {
+	data, _, err := c.store.Get(c.ctx, key)
+	if errors.Is(err, blob.ErrNotFound) {
+		return func() { check(c.t, c.store.Delete(c.ctx, key)) }
+	}
+	check(c.t, err)
+	return func() { must(c.store.Put(c.ctx, key, data, blob.Condition{}))(c.t) }
+}
+
+// recoverHead does to a head what a recovery does that has heard nothing from the controllers.
+func (c *cluster) recoverHead(id string) {
+	repo := snapshot.NewRepo(c.store)
+	must(repo.Mark(c.ctx, id, "recovery"))(c.t)
+	must(repo.Skip(c.ctx, id, 0, 0))(c.t)
+}
+
+func (c *cluster) announceRecovery() {
+	check(c.t, snapshot.NewRepo(c.store).Announce(c.ctx, "recovery"))
+}
+
+func (c *cluster) storedHead(id string) snapshot.Head {
+	return must(snapshot.NewRepo(c.store).Head(c.ctx, id))(c.t)
+}
+
+func TestAnUpdateOutlivesARecoveryThatLosesIt(t *testing.T) {
+	t.Parallel()
+	for name, early := range map[string]bool{"the leader puts it back": false, "another update comes first": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 1, 1)
+			c.run("a", "")
+			id := must(c.Suspend(c.ctx, "a"))(t).Id
+			must(c.Update(c.ctx, &v1.UpdateRequest{Name: "a", Shared: new(true)}))(t)
+			must(c.Update(c.ctx, lifetime("a", time.Hour)))(t)
+			takeBack := c.keep("heads/" + id)
+			must(c.Update(c.ctx, &v1.UpdateRequest{Name: "a", Shared: new(false), Publish: []uint32{9000}}))(t)
+			expires := must(c.Update(c.ctx, lifetime("a", 10*time.Hour)))(t).Expires.AsTime()
+			takeBack()
+			c.recoverHead(id)
+			if early {
+				equal(t, must(c.Update(c.ctx, &v1.UpdateRequest{Name: "a", Publish: []uint32{9001}}))(t).Expires.AsTime(), expires)
+			} else {
+				c.announceRecovery()
+			}
+			c.eventually("the head has it again", func() bool {
+				s := c.storedHead(id).Spec
+				return !s.Shared && s.Expires.Equal(expires) && s.Lifetime == 10*time.Hour && slices.Contains(s.Ports, 9000)
+			})
+		})
+	}
+}
+
+func TestAnActorWhoseExitARecoveryLosesGoesOn(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.run("a", "")
+	a := c.inspect("a")
+	must(c.Checkpoint(c.ctx, "a", ""))(t)
+	takeBack := c.keep("heads/" + a.Id)
+	c.get(a.Urls[httpPort] + "/exit")
+	c.eventually("the leader knows of the exit", func() bool {
+		return connect.CodeOf(errOf(c.Resume(c.ctx, "a"))) == connect.CodeFailedPrecondition
+	})
+	takeBack()
+	c.recoverHead(a.Id)
+	c.announceRecovery()
+	c.eventually("it runs again", func() bool { return c.inspect("a").State == "running" })
+}
+
+// Otherwise it would run once the controllers had lost their disks.
+func TestASuspensionThatARecoveryLosesIsStoredAgain(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.run("a", "")
+	id := c.inspect("a").Id
+	must(c.Checkpoint(c.ctx, "a", ""))(t)
+	takeBack := c.keep("heads/" + id)
+	must(c.Suspend(c.ctx, "a"))(t)
+	takeBack()
+	c.recoverHead(id)
+	c.announceRecovery()
+	c.eventually("the head rests", func() bool { return c.storedHead(id).State == snapshot.Suspended })
+}
+
+func TestAnActorRunsAfterASecondRecoveryFromOneBackup(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.run("a", "")
+	id := must(c.Suspend(c.ctx, "a"))(t).Id
+	takeBack := c.keep("heads/" + id)
+	c.recoverHead(id)
+	must(c.Resume(c.ctx, "a"))(t)
+	before := must(c.Suspend(c.ctx, "a"))(t)
+	takeBack()
+	c.recoverHead(id)
+	c.announceRecovery()
+	c.eventually("its numbers are new", func() bool {
+		h := c.storedHead(id)
+		return h.Epoch > before.Epoch && h.Generation > before.Generation
+	})
+	equal(t, must(c.Resume(c.ctx, "a"))(t).State, "running")
+}
+
+func TestTheLeaderForgetsTheTokensAndQuotasThatARecoveryLoses(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	tokens, quotas := c.keep("access/tokens"), c.keep("access/quotas")
+	refuses := func(list func() error) bool { return connect.CodeOf(list()) == connect.CodeUnauthenticated }
+	lose := func() (id string, call func() error) {
+		user, id, _ := c.tenant("t")
+		call = func() error { return errOf(user.Quotas(c.ctx)) }
+		check(t, call())
+		tokens()
+		return id, call
+	}
+	id, call := lose()
+	refused(t, c.RevokeToken(c.ctx, id), connect.CodeNotFound, "no token has that ID")
+	c.eventually("a token that is said not to exist is refused", func() bool { return refuses(call) })
+
+	_, call = lose()
+	must(c.SetQuota(c.ctx, "t", &v1.Amounts{Actors: 1}))(t)
+	quotas()
+	c.announceRecovery()
+	c.eventually("the token is refused", func() bool { return refuses(call) })
+	c.eventually("the quota is gone", func() bool { return len(must(c.Quotas(c.ctx))(t)) == 0 })
+}
