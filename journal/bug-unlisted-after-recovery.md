@@ -7,6 +7,8 @@
 **Fix.** The leader reads `recovery` every 3 s. If that differs from the name in its index, it adopts each living head that it does not know, sweeps each tombstone, and then notes the name.
 Such an actor is listed, and runs again if its head says so, as after a rebuild of the index.
 
+It now also [compares the heads that it does know](bug-operator-1-leader-remembers-what-a-recovery-lost.md).
+
 **Cost.** One read every 3 s, and one of each tombstone after a recovery. Older controllers ignore the new key.
 
 **Tests.** `TestAnActorWhoseRemovalARecoveryLosesIsListedAgain` and `TestAHeadThatARecoveryBringsBackIsListed` fail without it.

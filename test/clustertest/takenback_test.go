@@ -3,6 +3,8 @@ package clustertest
 import (
 	"errors"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
 
 // keep returns a function that puts an object back as it is now, as a recovery from an older disk does.
@@ -139,4 +142,28 @@ func TestTheLeaderForgetsTheTokensAndQuotasThatARecoveryLoses(t *testing.T) {
 	c.announceRecovery()
 	c.eventually("the token is refused", func() bool { return refuses(call) })
 	c.eventually("the quota is gone", func() bool { return len(must(c.Quotas(c.ctx))(t)) == 0 })
+}
+
+func TestARemovalWhoseTombstoneARecoveryLosesEnds(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.run("a", "")
+	id := must(c.Suspend(c.ctx, "a"))(t).Id
+	takeBack := c.keep("heads/" + id)
+	var sweeps atomic.Int64
+	c.store.SetFault(func(op blobtest.Op, apply func() error) error {
+		if op.Verb == "list" && strings.HasPrefix(op.Key, "data/"+id) {
+			sweeps.Add(1)
+			return errCut
+		}
+		return apply()
+	})
+	removal := background(func() error { return c.Remove(c.ctx, "a") })
+	c.eventually("it is being swept", func() bool { return sweeps.Load() > 0 })
+	takeBack()
+	c.recoverHead(id)
+	c.announceRecovery()
+	c.eventually("it has a tombstone again", func() bool { return c.storedHead(id).State == snapshot.Removed })
+	c.store.SetFault(nil)
+	check(t, removal())
 }

@@ -85,8 +85,16 @@ func (t *term) mend(id string) error {
 	}
 	if errors.Is(err, snapshot.ErrNotFound) || errors.Is(err, snapshot.ErrCorrupt) { // That is for fsck.
 		return nil
-	} else if err == nil {
-		t.do(func(time.Duration) { t.sched.Recovered(id, phases[h.State]) })
+	} else if err != nil {
+		return err
 	}
-	return err
+	var known bool
+	t.do(func(now time.Duration) {
+		t.sched.Recovered(id, phases[h.State])
+		_, known = t.sched.View(now, id)
+	})
+	if !known { // Its removal has ended meanwhile.
+		return t.settleStray(id)
+	}
+	return nil
 }

@@ -11,7 +11,9 @@ func (s *Scheduler) Recovered(id string, head Phase) {
 	case a.Phase == Suspended:
 		s.setPhase(a, Suspending)
 	case a.buried && head != Removed:
-		a.buried = false
+		if a.buried = false; a.command != nil && a.command.Kind == Sweep {
+			s.abandon(a) // Its success would have the actor forgotten.
+		}
 	default:
 		return
 	}

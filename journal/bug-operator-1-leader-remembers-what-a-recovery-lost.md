@@ -1,0 +1,26 @@
+# operator-1: a `publish` deleted an actor whose longer lifetime a recovery had lost
+
+Found by an independent tester of the operator's tools.
+
+**How it showed.** After `node recover` the index had the new spec and the head the old one. `inspect` showed the new lifetime until the next update copied the head's into the index, and the actor was then removed.
+
+**Cause.** After a recovery the leader looked only at the heads that it did not know. Nothing that it remembered was compared with the store.
+
+**Fix** (`controller/recovery.go`). It now goes over all that it remembers. What a user wished stands, and what an actor has reached is as its head says.
+
+| The leader remembers | After a recovery |
+|---|---|
+| Lifetime, ports and sharing | Written back into the head. Until then, each read of a head that has a newer recovery's mark takes them from the index, so no update, expiry or fork goes by the old ones. |
+| A suspension, or a removal that has not ended | Stored again |
+| An exit | Forgotten ([operator-4](bug-operator-4-lost-exit.md)) |
+| A higher epoch | The head skips past it ([operator-3](bug-operator-3-second-recovery-from-one-backup.md)) |
+| Tokens and quotas | Read again, so lost ones are gone at once and not at some later change of leader ([operator-2](bug-operator-2-lost-token-works-on.md)) |
+| Revoked bundles | Were written back already |
+
+**Not chosen.** To have `node recover` write the specs back. It works without the controllers too, and they may return with their index afterwards.
+
+**Cost.** One read of every head after a recovery, and after a rebuild of the index of a store that has ever had one. An update that lands without an answer in those seconds may be undone. No format changes.
+
+**Left.** If the controllers lose their data between the loss of the disks and that pass, the update has no copy left.
+
+**Tests.** `TestAnUpdateOutlivesARecoveryThatLosesIt`, `TestASuspensionThatARecoveryLosesIsStoredAgain` and `TestARemovalWhoseTombstoneARecoveryLosesEnds` fail without it. The tester's script passes.
