@@ -1,8 +1,10 @@
 package chaos
 
 import (
+	"os"
 	"slices"
 
+	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/node/network/networktest"
 	"github.com/stet-run/stet/test/check/history"
 	"github.com/stet-run/stet/test/check/record"
@@ -54,10 +56,29 @@ func stubbornNeighbour(s *scene) {
 // everyNeighbour is greedy in each way on one worker, which must then still be able to start.
 func everyNeighbour(s *scene) {
 	_, node := s.victim()
-	for _, greed := range record.Greeds {
+	const hidden = "/usr/share/common-licenses" // Debian and Ubuntu have it, and no program needs it.
+	path := config.BundlePath(s.c.dir, node)
+	var settings config.File
+	s.do(func() (err error) {
+		if _, err = os.Stat(hidden); err == nil {
+			settings, err = config.Load(path)
+		}
+		return err
+	})
+	restartHiding := func(paths ...string) {
+		changed := settings
+		changed.Hide = append(paths, settings.Hide...)
+		s.do(func() error { return config.WritePrivate(path, changed.Encode()) })
+		s.terminate(node)
+	}
+	restartHiding(hidden)
+	s.mend()
+	s.do(func() error { return s.r.Settle(s.ctx) })
+	s.wait(8, 10) // The restart must excuse nothing that follows.
+	for _, greed := range append([]record.Greed{record.Prying(hidden)}, record.Greeds...) {
 		s.crowd(node, greed)
 	}
-	s.terminate(node)
+	restartHiding()
 }
 
 // neighbourFillsDisk writes, within its own limit, more than its worker has room for.

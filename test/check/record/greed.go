@@ -10,27 +10,39 @@ import (
 	"net/http"
 	"path"
 	"strings"
+	"sync/atomic"
 	"time"
+
+	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/client"
+	"github.com/stet-run/stet/internal/base/fair"
 )
 
-// A Greed is one way for a tenant to take more than its share of a worker. All are small and bounded.
+// A Greed is one way for a tenant to take more than its share of a worker. All are small enough for a machine that has other work.
 type Greed struct {
 	Name string
 	// script is what its actor runs. It leaves the file "ready" once it has begun.
 	script string
 	// exits says that the actor is then told to finish.
 	exits bool
-	// call, if not nil, is made by so many callers at once, who do not care how it ends.
+	// bounded says that it goes on until it is refused, which must happen. Its program then prints "refused", or a caller tells its grabber.
+	bounded bool
+	// memory, if not 0, is its actor's, and stored its tenant's quota once it has begun.
+	memory, stored int64
+	// call, if not nil, is made by so many callers at once.
 	call    func(ctx context.Context, g grabber, n int)
 	callers int
 }
 
 const (
 	greedy = "cc -O2 -o greedy witness/greedy.c && exec ./greedy "
-	labels = "curl -s -X POST --unix-socket /run/stet/socket http://stet/checkpoint?label=pin-"
+	labels = "curl -sf -X POST --unix-socket /run/stet/socket http://stet/checkpoint?label=pin-"
+	// hoards stores more than a quota of 1 MiB.
+	hoards = "head -c 8M /dev/urandom >noise; touch ready; "
+	// crowd is the most requests that wait at once. That passes an actor's share of a gateway with up to 23,000 open files.
+	crowd = 3000
 	// boasts answers a file call with many records in a directory whose name is long.
 	boasts = `printf '/\0/%04000d\0\0\0' 0; yes 81a4/0/1/0/0/root/root/x/0/./f// | head -n 3000`
 )
@@ -50,15 +62,26 @@ var Greeds = []Greed{
 	{Name: "heap-of-a-cut", script: greedy + "heap"},
 	{Name: "heap-of-a-call", script: replaces("sh", boasts) + rests, call: listFiles, callers: 4},
 	{Name: "forks", script: "touch ready; for i in 1 2 3 4; do while :; do (:); done & done; wait"},
-	{Name: "labels", script: "touch ready; for i in $(seq 30); do head -c 1M /dev/urandom >noise; " + labels + "$i; done; " + rests},
+	{Name: "labels", script: "touch ready; for i in $(seq 66); do head -c 256K /dev/urandom >noise; " + labels + "$i || echo refused; done; " + rests, bounded: true},
+	{Name: "stored-labels", script: hoards + "while " + labels + "same; do sleep 0.5; done; echo refused; " + rests, bounded: true, stored: 1 << 20},
+	{Name: "stored-forks", script: hoards + rests, bounded: true, stored: 1 << 20, call: fork, callers: 1},
+	{Name: "threads", script: greedy + "threads", bounded: true, memory: 512 << 20},
+	{Name: "commands", script: "touch ready; " + rests, bounded: true, memory: 512 << 20, call: startCommands, callers: 1},
 	{Name: "look-ups", script: greedy + "lookups"},
-	{Name: "terminals", script: greedy + "terminals"},
+	{Name: "terminals", script: greedy + "terminals", bounded: true},
 	{Name: "tracked-flows", script: greedy + "flows $1"},
-	{Name: "waiting-requests", script: greedy + "deaf", call: request, callers: 300},
+	{Name: "waiting-requests", script: greedy + "deaf", bounded: fair.OpenFiles()/8 < crowd-100, call: request, callers: min(fair.OpenFiles()/8+100, crowd)},
 	{Name: "stalled-readers", script: "yes | head -c 12M; touch ready; " + rests, call: stallLog, callers: 32},
 	{Name: "saved-files", script: "truncate -s 48M big; touch ready; " + waits, exits: true, call: stallDownload("big"), callers: 10},
 	{Name: "throwaway-volumes", script: replaces("cat", "yes | head -c 24M >big; sync big; "+rests) + waits, exits: true, call: stallDownload("ready"), callers: 6},
 	{Name: "tiny-images", script: "touch ready; " + rests, call: importTiny, callers: 4},
+	{Name: "stalled-imports", script: "touch ready; " + rests, call: stallImport, callers: 300},
+}
+
+// Prying looks for a file in a directory that its worker hides: by its name, through a link, and with its parent renamed.
+func Prying(dir string) Greed {
+	const looks = `ln -s %[1]s link; touch ready; seen=$(ls -A %[1]s link/ | grep -v : ; mv %[2]s %[2]s.moved && ls -A %[2]s.moved/%[3]s); [ "$seen" ] || echo refused; `
+	return Greed{Name: "hidden-files", script: fmt.Sprintf(looks, dir, path.Dir(dir), path.Base(dir)) + rests, bounded: true}
 }
 
 // A grabber is a greedy tenant with its actor.
@@ -66,9 +89,42 @@ type grabber struct {
 	r         *Recorder
 	api       *client.Client
 	name, url string
+	refused   *atomic.Bool
 }
 
-func request(ctx context.Context, g grabber, _ int) { _, _ = g.r.send(ctx, http.MethodGet, g.url) }
+// note records whether a call has met a bound.
+func (g grabber) note(err error) {
+	if connect.CodeOf(err) == connect.CodeResourceExhausted {
+		g.refused.Store(true)
+	}
+}
+
+func request(ctx context.Context, g grabber, _ int) {
+	if got, err := g.r.send(ctx, http.MethodGet, g.url); got.status == http.StatusServiceUnavailable && strings.Contains(fmt.Sprint(err), "too many") {
+		g.refused.Store(true)
+	}
+}
+
+func fork(ctx context.Context, g grabber, _ int) {
+	for Sleep(ctx, time.Second) {
+		g.note(errOf(g.api.Fork(ctx, path.Base(g.name), "copy", 0)))
+		_ = g.r.Discard(context.WithoutCancel(ctx), path.Dir(g.name)+"/copy") // The history says if it is stuck.
+	}
+}
+
+func startCommands(ctx context.Context, g grabber, _ int) {
+	for range 260 {
+		g.note(errOf(g.api.StartCommand(ctx, &v1.StartCommandRequest{Name: path.Base(g.name), Args: []string{"sleep", "infinity"}})))
+	}
+}
+
+func stallImport(ctx context.Context, g grabber, _ int) {
+	_, _ = g.api.ImportImage(ctx, "the checker", func(w io.Writer) error {
+		_, _ = io.WriteString(w, tarOf(map[string]string{"layer": strings.Repeat("x", 2<<20)})[:1<<20+1<<10]) // It has failed or stalls.
+		<-ctx.Done()
+		return ctx.Err()
+	})
+}
 
 func stallLog(ctx context.Context, g grabber, _ int) {
 	_ = g.api.Logs(ctx, path.Base(g.name), false, func(*v1.Record) error { <-ctx.Done(); return ctx.Err() })

@@ -1,12 +1,15 @@
 package record
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"path"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -48,9 +51,18 @@ func (r *Recorder) Crowd(ctx context.Context, greed Greed, node, outside string,
 	e.name = tenant + "/" + greed.Name
 	e.as(tenant, func(api *client.Client, _ string) {
 		defer func() { _ = r.Discard(ctx, e.name) }() // The history says if it is stuck.
-		g := grabber{r: r, api: api, name: e.name}
+		g := grabber{r: r, api: api, name: e.name, refused: new(atomic.Bool)}
 		if !e.try("begin", func(ctx context.Context) error { return g.begin(ctx, greed, node, outside) }) || greed.exits && !e.try("end its program", e.finish) {
 			return
+		}
+		if greed.stored > 0 {
+			limit := func(to int64) {
+				e.must("set a quota", func(ctx context.Context) error {
+					return errOf(r.api.SetQuota(ctx, tenant, &v1.Amounts{StoredBytes: to}))
+				})
+			}
+			limit(greed.stored)
+			defer limit(0)
 		}
 		calls, stop := context.WithCancel(ctx)
 		var calling sync.WaitGroup
@@ -60,7 +72,9 @@ func (r *Recorder) Crowd(ctx context.Context, greed Greed, node, outside string,
 			calling.Go(func() { greed.call(calls, g, n) })
 		}
 		calling.Go(func() { _, _ = api.Checkpoint(calls, greed.Name, "") }) // It may be refused.
-		Sleep(ctx, 2*time.Second)
+		if Sleep(ctx, 2*time.Second); greed.bounded {
+			e.try("meet its bound", g.awaitRefusal)
+		}
 		r.runErrand(ctx, task{history.Bystander, waits, (*errand).standBy}, node)
 		during()
 	})
@@ -70,7 +84,7 @@ func (r *Recorder) Crowd(ctx context.Context, greed Greed, node, outside string,
 func (g *grabber) begin(ctx context.Context, greed Greed, node, outside string) error {
 	made, err := g.api.Run(ctx, &v1.Spec{
 		Name: path.Base(g.name), Args: []string{"sh", "-c", "until [ -e go ]; do sleep 0.1; done; " + greed.script, "sh", outside},
-		Ports: []uint32{witnessPort}, MemoryBytes: 128 << 20, DiskBytes: 128 << 20, Cpus: 0.5, Interval: durationpb.New(500 * time.Millisecond),
+		Ports: []uint32{witnessPort}, MemoryBytes: cmp.Or(greed.memory, 128<<20), DiskBytes: 128 << 20, Cpus: 0.5, Interval: durationpb.New(500 * time.Millisecond),
 	}, "", packWitness)
 	if err != nil {
 		return err
@@ -79,7 +93,20 @@ func (g *grabber) begin(ctx context.Context, greed Greed, node, outside string) 
 	if _, err := g.r.api.Move(ctx, g.name, node); err != nil {
 		return err
 	}
-	return errOf(g.r.api.RunCommand(ctx, &v1.StartCommandRequest{Name: g.name, Args: []string{"/bin/sh", "-c", "touch go; until [ -e ready ]; do sleep 0.1; done"}}, nil))
+	return errOf(g.r.api.RunCommand(ctx, &v1.StartCommandRequest{Name: g.name, Args: []string{"/bin/sh", "-c", "touch go; until [ -e ready ]; do sleep 0.1; done; rm go"}}, nil))
+}
+
+func (g *grabber) awaitRefusal(ctx context.Context) error {
+	for !g.refused.Load() {
+		if !Sleep(ctx, time.Second/4) {
+			return errors.New("it was never refused")
+		}
+		_ = g.r.api.Logs(ctx, g.name, false, func(line *v1.Record) error { // It is asked again.
+			g.refused.CompareAndSwap(false, strings.Contains(string(line.Data), "refused\n"))
+			return nil
+		})
+	}
+	return nil
 }
 
 // standBy needs a little of all that a greedy neighbour takes.

@@ -1,11 +1,12 @@
 // The greedy neighbours. Each takes more of what a worker shares than any actor needs, but never more than a machine can bear.
-// It leaves the file "ready" once it has begun.
+// It leaves the file "ready" once it has begun. Those that go up to a bound print "refused" there, and take at most one more.
 //
 // usage: greedy WHAT [OUTSIDE_IP]
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <ftw.h>
+#include <pthread.h>
 #include <resolv.h>
 #include <signal.h>
 #include <stdio.h>
@@ -14,7 +15,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-enum { GHOSTS = 12, COPIES = 20000, TERMINALS = 100, FLOWS = 17000, DISCARD = 9 };
+enum { GHOSTS = 12, COPIES = 20000, TERMINALS = 1024, TASKS = 4096, FLOWS = 17000, DISCARD = 9 };
 
 static const char *outside;
 
@@ -24,6 +25,13 @@ static long must(long result, const char *what) {
 }
 
 static void ready(void) { close(must(creat("ready", 0600), "ready")); }
+
+static void refused(void) { must(write(1, "refused\n", 8), "write"); }
+
+static void allow_files(void) {
+  struct rlimit files;
+  must(getrlimit(RLIMIT_NOFILE, &files), "getrlimit"), files.rlim_cur = files.rlim_max, setrlimit(RLIMIT_NOFILE, &files);
+}
 
 // Holds the lock of its output's pipe, in a splice from a silent socket.
 static void stall(void) {
@@ -65,9 +73,8 @@ static int ghost(const char *path, const struct stat *s, int type) {
 
 // Holds what a cut would keep in its worker's heap: large deleted files of the host's, and many descriptors.
 static void heap(void) {
-  struct rlimit files;
   must(ftw("/usr/include/linux", ghost, 4), "ftw");
-  must(getrlimit(RLIMIT_NOFILE, &files), "getrlimit"), files.rlim_cur = files.rlim_max, setrlimit(RLIMIT_NOFILE, &files);
+  allow_files();
   for (int n = 0; n < COPIES && dup(0) >= 0; n++) {}
   close(0);
 }
@@ -90,8 +97,27 @@ static void lookups(void) {
   }
 }
 
+// Its share grows at each of its worker's looks, so it asks until it has had none for three seconds.
 static void terminals(void) {
-  for (int n = 0; n < TERMINALS; n++, usleep(10000)) posix_openpt(O_RDWR | O_NOCTTY);
+  allow_files();
+  for (int n = 0, misses = 0; n <= TERMINALS;)
+    if (posix_openpt(O_RDWR | O_NOCTTY) >= 0) n++, misses = 0;
+    else if (usleep(100000), ++misses == 30) return refused();
+}
+
+static void *rest(void *unused) {
+  for (;;) pause();
+  return unused;
+}
+
+// Begins once the command that waits for it, and needs processes for that, has removed the file "go".
+static void threads(void) {
+  pthread_t thread;
+  pthread_attr_t small;
+  pthread_attr_init(&small), pthread_attr_setstacksize(&small, 64 << 10);
+  for (ready(); !access("go", F_OK);) usleep(100000);
+  for (int n = 0; n < TASKS; n++)
+    if (pthread_create(&thread, &small, rest, 0)) return refused();
 }
 
 // Sends one datagram from each of more ports than it may have flows.
@@ -108,7 +134,7 @@ static void flows(void) {
 int main(int argc, char **argv) {
   static const struct { const char *name; void (*run)(void); } all[] = {
       {"stall", stall}, {"input", input}, {"names", names}, {"leases", leases}, {"heap", heap}, {"deaf", deaf},
-      {"lookups", lookups}, {"terminals", terminals}, {"flows", flows},
+      {"lookups", lookups}, {"terminals", terminals}, {"threads", threads}, {"flows", flows},
   };
   for (unsigned i = 0; argc > 1 && i < sizeof all / sizeof *all; i++)
     if (outside = argv[2], !strcmp(argv[1], all[i].name))
