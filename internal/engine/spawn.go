@@ -16,6 +16,9 @@ import (
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
+// ErrSessions refuses a command for which the actor has no place.
+var ErrSessions = fmt.Errorf("the actor has %d sessions, which is the limit: end one first", stub.Slots)
+
 // A Command is a program to run in the actor.
 type Command struct {
 	// Args[0] is looked up in the PATH of Env, unless it has a slash.
@@ -82,7 +85,7 @@ func (t *Tree) freeSlot(id string) (int, error) {
 			return index, err
 		}
 	}
-	return 0, fmt.Errorf("the actor has %d sessions, which is the limit: end one first", stub.Slots)
+	return 0, ErrSessions
 }
 
 // launch forks the command, loads its program, and notes its pid and streams in record.

@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"fmt"
+	"sync"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -76,5 +78,40 @@ func TestACommandThatARollbackHasUndoneIsNotRunAgainNorMistakenForAnother(t *tes
 	}
 	if runs := c.Run("exec", "a", "--", "sh", "-c", "wc -l <runs"); runs != "4\n" {
 		t.Errorf("the step has run %q times, and 4 times by the checkpoint", runs)
+	}
+}
+
+func TestAReaderKeepsNothingOfABranchThatARollForwardHasLeft(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1")
+	c.Run("run", "--name", "a", "--interval", "0", "--", "sleep", "infinity")
+	api, ctx := c.Client(), t.Context()
+	var heard screen
+	attached, ended := make(chan struct{}), make(chan string, 1)
+	go func() {
+		once := sync.OnceFunc(func() { close(attached) })
+		defer once()
+		result, err := api.RunCommand(ctx, &v1.StartCommandRequest{Name: "a", Id: "cat", Args: []string{"cat"}, Stdin: true}, func(e *v1.CommandEvent) {
+			once()
+			_, _ = heard.Write(e.GetStdout())
+		})
+		ended <- fmt.Sprintf("%s%v", result.Stdout, err)
+	}()
+	<-attached
+	say := func(text string) {
+		_, err := api.WriteCommand(ctx, &v1.WriteCommandRequest{Name: "a", Id: "cat", Stdin: []byte(text), CloseStdin: text == ""})
+		must(t, err)
+		heard.await(c, text)
+	}
+	for _, label := range []string{"first", "second"} {
+		say(label + " ")
+		c.Run("checkpoint", "a", "--label", label)
+	}
+	c.Run("rollback", "a", "first")
+	say("another branch")
+	c.Run("rollback", "a", "second")
+	say("")
+	if got, want := <-ended, "first second <nil>"; got != want {
+		t.Errorf("the result is %q, want %q", got, want)
 	}
 }

@@ -37,6 +37,14 @@ type Cursor struct {
 	// epoch is the last in which the command is known to have written that output.
 	epoch uint64
 	at    position
+	// branched says that a rollback has come since that epoch. It does not travel.
+	branched bool
+}
+
+// Branched returns the cursor for a command that may since have been put on another branch of its past.
+func (c Cursor) Branched() Cursor {
+	c.branched = true
+	return c
 }
 
 // Offsets returns the bytes of each output that come before the cursor.
@@ -77,5 +85,5 @@ func ParseCursor(text string) (Cursor, error) {
 	if n, _ := binary.Decode(raw, binary.LittleEndian, &b); err != nil || n == 0 || n != len(raw) {
 		return Cursor{}, errors.New("invalid cursor: pass one that came with the command's output")
 	}
-	return Cursor{b.Epoch, b.At}, nil
+	return Cursor{epoch: b.Epoch, at: b.At}, nil
 }

@@ -44,7 +44,7 @@ func (c *Command) Unsent(request string) Cursor {
 	if hash := hashRequest(request); hash == nil || !bytes.Equal(hash, c.now.Taken.Request) {
 		c.now.Taken = taking{Request: hash, At: c.now.Sent} // Any note of a later Sent has it.
 	}
-	return Cursor{c.now.Epoch, c.now.Taken.At}
+	return Cursor{epoch: c.now.Epoch, at: c.now.Taken.At}
 }
 
 // A taking is where a request began to read that had no cursor.
@@ -226,6 +226,9 @@ func (r *reader) takeNote(data []byte) error {
 	}
 	if r.restored == nil && n.Epoch > r.cursor.epoch {
 		r.restored = &n.At
+		if r.cursor.branched && r.epoch != r.cursor.epoch { // The log lacks the cursor's epoch, so nothing says where the two part.
+			r.restored = &position{}
+		}
 	}
 	r.placed, r.at, r.epoch = true, n.At, n.Epoch
 	var lost uint64

@@ -43,8 +43,7 @@ func (r *running) startCommand(req *v1.StartCommandRequest, background bool, see
 	if !r.live() {
 		return nil, nil, errGone
 	}
-	losses := r.losses.Load()
-	if seen != 0 && losses == nil {
+	if seen != 0 && r.losses.Load() == nil {
 		return nil, nil, errGone
 	}
 	defer r.use()()
@@ -53,7 +52,7 @@ func (r *running) startCommand(req *v1.StartCommandRequest, background bool, see
 	}
 	s := command.Spec{ID: req.Id, Args: req.Args, Env: req.Env, Dir: req.Dir, User: req.User, Stdin: req.Stdin, TTY: req.Terminal != nil, Background: background, Request: req.RequestId}
 	s.Ephemeral = req.Ephemeral
-	s.Undone = seen != 0 && slices.ContainsFunc(*losses, func(l snapshot.Loss) bool { return l.Requested() && l.Epoch >= seen })
+	s.Undone = seen != 0 && r.rolledBack(seen)
 	s.Rows, s.Cols = size(req.Terminal)
 	c, err := r.Commands().Start(s)
 	if ran, ok := errors.AsType[*command.RanError](err); ok {
@@ -75,6 +74,9 @@ func (r *running) startCommand(req *v1.StartCommandRequest, background bool, see
 	if errors.Is(err, command.ErrNoRoom) {
 		return nil, nil, rpc.Errorf(connect.CodeResourceExhausted, "%w: end some, remove files, or move the actor", err)
 	}
+	if errors.Is(err, engine.ErrSessions) {
+		return nil, nil, connect.NewError(connect.CodeResourceExhausted, err)
+	}
 	if errors.Is(err, tracee.ErrBusy) || errors.Is(err, engine.ErrClosed) || errors.Is(err, sandbox.ErrGone) { // As when the actor is just exiting.
 		return nil, nil, r.explain(connect.CodeUnavailable, err)
 	}
@@ -85,6 +87,20 @@ func (r *running) startCommand(req *v1.StartCommandRequest, background bool, see
 		return nil, nil, r.explain(connect.CodeInvalidArgument, err)
 	}
 	return r, c, nil
+}
+
+// rolledBack reports whether a user's rollback may have ended that epoch or a later one.
+func (r *running) rolledBack(since uint64) bool {
+	losses := r.losses.Load()
+	return losses == nil || slices.ContainsFunc(*losses, func(l snapshot.Loss) bool { return l.Requested() && l.Epoch >= since })
+}
+
+// read is [command.Command.Read] for a cursor that a caller has brought.
+func (r *running) read(ctx context.Context, c *command.Command, role command.Role, from command.Cursor, emit func(command.Event) error) (int, error) {
+	if r.rolledBack(from.Epoch()) {
+		from = from.Branched()
+	}
+	return c.Read(ctx, role, from, emit)
 }
 
 // isMeant reports whether c is the command that began at that time, if the caller gives one. A restore can bring back an earlier one with the same ID.
@@ -228,7 +244,7 @@ func (r *running) streamCommand(ctx context.Context, c *command.Command, role co
 	if err := stream.Send(&v1.CommandEvent{Kind: &v1.CommandEvent_Attached{Attached: describeCommand(c)}, Cursor: from.String()}); err != nil {
 		return err
 	}
-	code, err := c.Read(ctx, role, from, func(e command.Event) error {
+	code, err := r.read(ctx, c, role, from, func(e command.Event) error {
 		m := &v1.CommandEvent{Kind: &v1.CommandEvent_Stdout{Stdout: e.Data}, Cursor: e.Cursor.String()}
 		if e.Gap != "" {
 			m.Kind = &v1.CommandEvent_Gap{Gap: e.Gap}

@@ -109,7 +109,7 @@ func (a *attachment) serve(ctx context.Context, from command.Cursor) error {
 	go a.receive(input)
 	var wg sync.WaitGroup
 	wg.Go(func() { a.copyInput(copying, input) })
-	code, err := a.command.Read(copying, command.Owner, from, a.sendOutput)
+	code, err := a.running.read(copying, a.command, command.Owner, from, a.sendOutput)
 	stop()
 	wg.Wait() // All input that was written is acknowledged before the last message.
 
