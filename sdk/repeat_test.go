@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -93,5 +94,46 @@ func TestCommandsAndFileCallsTakeEffectOnce(t *testing.T) {
 		if err := c.Files("a").Write(ctx, path, strings.NewReader("x"), 1); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("writing %q gave %v", path, err)
 		}
+	}
+}
+
+// put writes a file through the API, and returns its refusal, if any.
+func put(t *testing.T, u *user, query, body string) string {
+	out, err := u.run(t.Context(), "bash", "-c", `curl -sS --cacert "$STET_CA" -H "Authorization: Bearer $STET_API_KEY" -X PUT -d "$1" "${STET_API_URL%%,*}/stet.v1.FileService/Content?$0"`, query, body)
+	check(t, err)
+	return out
+}
+
+func TestARepeatedWriteIsSavedAndMadeOnce(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, "--workers=1")
+	u.tenant.Run("run", "--name", "a", "--interval", "0", "-e", "PATH=/app/bin:/usr/bin:/bin", "--", "sleep", "infinity")
+	sh := func(script string) string { return u.Run("exec", "acme/a", "--", "sh", "-c", script) }
+	c := u.tenant.Client()
+
+	// The write is called off just after its rename.
+	sh(`mkdir bin; printf '#!/bin/sh\n/bin/mv "$@"; echo x >>/app/renames; [ -e /app/told ] || { : >/app/told; kill -TERM 0; }' >bin/mv; chmod +x bin/mv`)
+	const query = "name=a&path=f&request_id=1&durable=true"
+	put(t, u, query, "one")
+
+	// Once its script is gone, nothing tells whether the first try had its checkpoint.
+	u.Eventually(func() error {
+		commands, err := c.Commands(t.Context(), "a")
+		if slices.ContainsFunc(commands, func(c *v1.Command) bool { return strings.HasPrefix(c.Id, "file-") }) {
+			return errors.New("the script is still kept")
+		}
+		return err
+	})
+	sh("echo unsaved >g")
+	generation := func() uint64 {
+		a, err := c.Inspect(t.Context(), "a")
+		check(t, err)
+		return a.Generation
+	}
+	if before, refusal := generation(), put(t, u, query, "one"); refusal != "" || generation() == before {
+		t.Errorf("the repetition gave %q, with no checkpoint after generation %d", refusal, before)
+	}
+	if got := sh("cat renames f"); got != "x\none" {
+		t.Errorf("the two tries left %q", got)
 	}
 }

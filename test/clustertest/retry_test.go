@@ -4,10 +4,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
@@ -23,6 +25,32 @@ func (c *cluster) summary() (s string) {
 	}
 	states, _ := c.states()
 	return s + states["w1"] + states["w2"]
+}
+
+func TestALargeActorsCallsGetTheirFirstAnswers(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	api := stetv1connect.NewStetServiceClient(c.as(pki.Admin, "admin", pki.Controller), "https://"+c.controllers[0])
+	s := specOf("a", "agent")
+	s.Args, s.Labels = append(s.Args, strings.Repeat("x", 100<<10)), map[string]string{"k": "v"}
+	must(c.Run(c.ctx, s, "", nil))(t)
+	suspend := func() *v1.Actor {
+		return must(api.Suspend(c.ctx, connect.NewRequest(&v1.SuspendRequest{Name: "a", RequestId: "1"})))(t).Msg.Actor
+	}
+	first := suspend()
+	must(c.Resume(c.ctx, "a"))(t)
+	must(c.Update(c.ctx, &v1.UpdateRequest{Name: "a", Publish: []uint32{10}}))(t)
+	for range 2 {
+		if again := suspend(); !proto.Equal(again, first) {
+			t.Errorf("got %.900v, want %.900v", again, first)
+		}
+		c.kill("c1")
+		c.start("c1")
+		c.awaitReady()
+	}
+	check(t, c.Remove(c.ctx, "a"))
+	again := suspend()
+	equal(t, again.Id+again.State, first.Id+"suspended")
 }
 
 // Each call is made, and undone by a later one. Its repetition must then change nothing: in the

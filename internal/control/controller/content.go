@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -32,6 +33,8 @@ if [ -e "$f" ]; then (umask 077; : >"$t") && { chown "$(stat -c %u:%g "$f")" "$t
 e=$?; rm -f "$t"; exit $e`
 	// onHangUp goes before that. The worker hangs up a write whose controller has gone without calling it off, and closes its outputs.
 	onHangUp = `t=; trap 'rm -f "$t"; exit 143' HUP; trap : PIPE; `
+	// pastRecall goes before the rename, so that a script which has made that never ends as one that was called off.
+	pastRecall = `trap '' TERM HUP && `
 	// exitAbandoned ends a write that was called off, and has changed nothing. One that was hung up is remembered as killed.
 	exitAbandoned, exitHungUp = 128 + int(syscall.SIGTERM), 128 + int(syscall.SIGKILL)
 	// maxWrites bounds the attempts at one request that may be called off.
@@ -123,18 +126,26 @@ func (f files) write(ctx context.Context, req *v1.FileRequest, metadata []string
 		return err
 	}
 	id, durable := s.start.Id, s.start.Durable
-	s.start.Stdin, s.start.Durable, s.start.Ephemeral, s.start.Args[2] = true, false, true, onHangUp+s.start.Args[2]
-	for n := range maxWrites {
+	s.start.Stdin, s.start.Durable, s.start.Ephemeral = true, false, true
+	// The key of the request depends on the text, and must be the same in every release.
+	s.start.Args[2] = onHangUp + strings.TrimSuffix(s.start.Args[2], renameStep) + pastRecall + renameStep
+	for n := 0; n < maxWrites; {
 		s.start.Name, s.start.Id = req.Name, fmt.Sprint(id, "-", n)
 		s.start.RequestId = s.start.Id
 		started, err := s.StartCommand(ctx, connect.NewRequest(s.start))
-		if exit, ok := pastExit(err); ok && (exit == exitAbandoned || exit == exitHungUp) || err == nil && int(started.Msg.GetExitCode()) == exitAbandoned {
+		exit, past := pastExit(err)
+		if past && (exit == exitAbandoned || exit == exitHungUp) || err == nil && int(started.Msg.GetExitCode()) == exitAbandoned {
+			n++
+			continue
+		}
+		if past && durable && !s.start.Durable { // No script is left to wait for, so this answer must wait for the checkpoint.
+			s.start.Durable = true
 			continue
 		}
 		if err != nil {
 			return s.outcome(0, err)
 		}
-		exit, err := s.feed(ctx, req.Name, body, durable)
+		exit, err = s.feed(ctx, req.Name, body, durable)
 		if err == nil {
 			go s.free(req.Name)
 		} else {

@@ -76,16 +76,23 @@ func (svc describeService) Inspect(ctx context.Context, req *connect.Request[v1.
 
 // conclude describes an actor once what is known of it is in the index.
 func (svc describeService) conclude(ctx context.Context, v placement.View) (*v1.Actor, error) {
-	// A leader that has lost its index learns of the gateways only as they announce themselves.
-	for len(v.Spec.Ports) > 0 && svc.gateway().Address == "" && time.Since(svc.start) < present {
-		if err := timers.Sleep(ctx, again); err != nil {
-			return nil, err
-		}
+	if err := svc.awaitGateway(ctx, v); err != nil {
+		return nil, err
 	}
 	if err := svc.sync(ctx); err != nil {
 		return nil, err
 	}
 	return svc.describe(ctx, v)[0], ctx.Err()
+}
+
+// awaitGateway lets a leader that has lost its index hear of the gateway for an actor's URLs, which announces itself.
+func (t *term) awaitGateway(ctx context.Context, v placement.View) error {
+	for len(v.Spec.Ports) > 0 && t.gateway().Address == "" && time.Since(t.start) < present {
+		if err := timers.Sleep(ctx, again); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // describe adds to views what the actors' workers know, or else what their heads say.

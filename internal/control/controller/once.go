@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -23,8 +22,6 @@ const (
 	// requestKeys lie outside the index, so that a new leader grants leases before it has read them.
 	requestKeys  = "/stet/v1/requests/"
 	maxRequestID = 128
-	// maxAnswer bounds the answers that are kept. A larger one is made anew from the call's mark.
-	maxAnswer = 2 << 10
 )
 
 // requests is what a term knows of the calls that carry a request id.
@@ -178,12 +175,9 @@ func once[T any, Res interface {
 	}
 	defer end()
 	res := Res(new(T))
-	switch answer := a.entry.Answer; {
-	case answer != nil && answer.Code != 0:
-		err = connect.NewError(connect.Code(answer.Code), errors.New(string(answer.Body)))
-	case answer != nil:
-		err = proto.Unmarshal(answer.Body, res)
-	default:
+	if a.entry.Answer != nil {
+		err = t.replay(ctx, a.entry.Answer, res)
+	} else {
 		res, err = serve(a)
 		if a.entry.Answer = answerOf(res, err); a.entry.Key == "" || a.entry.Answer == nil || err != nil && ctx.Err() != nil {
 			return connect.NewResponse((*T)(res)), err
@@ -191,18 +185,4 @@ func once[T any, Res interface {
 		t.do(func(time.Duration) { a.saveLocked() })
 	}
 	return connect.NewResponse((*T)(res)), cmp.Or(t.sync(ctx), err)
-}
-
-// answerOf returns nil for an outcome that is not final, or too large to keep.
-func answerOf(res proto.Message, err error) *ledger.Answer {
-	switch code := connect.CodeOf(err); {
-	case err == nil:
-		if body, err := proto.Marshal(res); err == nil && len(body) <= maxAnswer {
-			return &ledger.Answer{Body: body}
-		}
-	case code == connect.CodeInvalidArgument, code == connect.CodeNotFound, code == connect.CodeAlreadyExists,
-		code == connect.CodeFailedPrecondition, code == connect.CodeAborted:
-		return &ledger.Answer{Code: uint32(code), Body: fmt.Appendf(nil, "%.500s", rpc.Message(err))}
-	}
-	return nil
 }

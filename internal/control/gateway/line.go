@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	// idleTimeout is below that of common servers, so that none closes a tunnel just as a request enters it.
+	// idleTimeout is below that of common servers, so that none closes a tunnel just as a request enters it. It counts from
+	// the last request: the server counts from its reply, which may then have waited long for a checkpoint or a slow client.
 	idleTimeout = 1500 * time.Millisecond
 	maxIdle     = 1024
 	// yieldAfter is how long a new line may go unanswered before the idle ones to its port are closed.
@@ -30,6 +31,8 @@ type line struct {
 	sender sender
 	// used says that it has carried a request before.
 	used bool
+	// asked is when its last request began.
+	asked time.Time
 	// limit bounds a reply's header.
 	limit io.LimitedReader
 	in    *bufio.Reader
@@ -50,7 +53,7 @@ func (p *place) line(ctx context.Context, port string, from sender) (*line, erro
 }
 
 func newLine(conn tunnel.Conn, port string, from sender) *line {
-	l := &line{Conn: conn, port: port, sender: from, limit: io.LimitedReader{R: conn}}
+	l := &line{Conn: conn, port: port, sender: from, asked: time.Now(), limit: io.LimitedReader{R: conn}}
 	l.in = bufio.NewReader(&l.limit)
 	l.listen()
 	return l
@@ -120,7 +123,8 @@ type idleLine struct {
 func (s *idleLines) keep(l *line) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.lines) >= maxIdle {
+	left := idleTimeout - time.Since(l.asked)
+	if len(s.lines) >= maxIdle || left <= 0 {
 		l.Close()
 		return
 	}
@@ -132,7 +136,7 @@ func (s *idleLines) keep(l *line) {
 		case <-idle.taken:
 		case <-spoke:
 		case <-l.sender.gone:
-		case <-time.After(idleTimeout):
+		case <-time.After(left):
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -151,6 +155,7 @@ func (s *idleLines) take(port string, from sender) *line {
 		if l.port == port && l.sender == from && !l.hasSpoken() {
 			s.lines = slices.Delete(s.lines, i, i+1)
 			close(l.taken)
+			l.asked = time.Now()
 			return l.line
 		}
 	}

@@ -116,6 +116,29 @@ func TestAnIdleLineServesItsSenderUntilThatGoesOrAnotherWaits(t *testing.T) {
 	})
 }
 
+func TestALineIsIdleFromItsRequestOnHoweverLateTheReplyCame(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var idle idleLines
+		from := sender{client: &client{}}
+		l := newLine(tunnel.NewPipe(t.Context()), "80", from)
+		reused := func(held, rest time.Duration) bool {
+			time.Sleep(held)
+			idle.keep(l)
+			time.Sleep(rest)
+			return idle.take("80", from) == l
+		}
+		for range 3 {
+			if !reused(idleTimeout/3, idleTimeout/3) {
+				t.Fatal("a line in steady use was closed")
+			}
+		}
+		if reused(idleTimeout*2/3, idleTimeout*2/3) {
+			t.Error("a request entered a line that its server may have closed")
+		}
+		l.Close()
+	})
+}
+
 func TestWhatASloppyServerOwesOneRequestReachesNoOther(t *testing.T) {
 	late := countedReply("another's")
 	length := fmt.Sprintf("Content-Length: %d\r\n\r\n", len(late))

@@ -47,6 +47,8 @@ type Mark struct {
 type Answer struct {
 	Code uint32 `json:"code,omitempty"`
 	Body []byte `json:"body,omitempty"`
+	// Abridged says that the actor in Body lacks the parts that are large and never change.
+	Abridged bool `json:"abridged,omitempty"`
 }
 
 // A Ledger is not safe for concurrent use.
