@@ -56,7 +56,7 @@ F is the process's limit on open files, 524,288 in the packaged units, and M its
 | Listings of files | 80 MiB each; two large ones for a tenant | Refused; they wait | `control/controller/listings.go` |
 | The term's lock, in a listing of actors | 10,000 looked at for a page | The page ends | `control/controller/describe.go` |
 | The turn at a head | One caller for each actor, and then a rest | Its other callers wait | `control/controller/turns.go` |
-| Remembered requests | 50,000, each with an answer of up to 2 KiB | The oldest of the tenant with the most is dropped | `control/controller/once.go`, `ledger` |
+| Remembered requests | 50,000, each with an answer of about 2 KiB at most; 256 KiB for an admin's `Halt` and `Wake` | The oldest of the tenant with the most is dropped | `control/controller/once.go`, `ledger` |
 | Measures of stored bytes | One at a time for a tenant, good for 5 s | Its callers wait | `control/controller/quotas.go` |
 | Actors, their memory and stored bytes | The tenant's quota, if it has one | Refused | `control/controller/quota` |
 | Tokens | 10,000, which only admins make | Refused | `control/controller/token` |

@@ -104,11 +104,15 @@ func (a *app) copyOut(ctx context.Context, c *client.Client, from, to location) 
 		ctx, stop = signal.NotifyContext(ctx, unix.SIGHUP)
 		defer stop()
 	}
+	source := "./" + name
+	if strings.HasSuffix(from.path, "/") { // It means the directory that a link leads to, and tar would drop it.
+		source += "/."
+	}
 	r, w := io.Pipe()
 	defer r.Close()
 	go func() {
 		out := io.MultiWriter(w, a.meter())
-		w.CloseWithError(runCopy(ctx, c, client.Exec{Actor: from.actor, Dir: dir, Args: []string{"tar", "-cf", "-", "./" + name}, SavedFiles: true, Stdout: out}))
+		w.CloseWithError(runCopy(ctx, c, client.Exec{Actor: from.actor, Dir: dir, Args: []string{"tar", "-cf", "-", source}, SavedFiles: true, Stdout: out}))
 	}()
 	return archive.Unpack(r, name, dest, inside, a.skipped)
 }

@@ -144,6 +144,15 @@ func TestExec(t *testing.T) {
 	must(t, cmd.Wait())
 }
 
+func TestAnyUserCanHaveATerminal(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1")
+	c.Run("run", "--name=a", "--interval=0", "sleep", "infinity")
+	if got := strings.TrimSpace(c.Run("exec", "-t", "-u", "1000", "a", "--", "sh", "-c", `stat -c %u:%g "$(tty)"`)); got != "1000:5" {
+		t.Errorf("the terminal belongs to %s", got)
+	}
+}
+
 func TestCopy(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, "--workers=1")
@@ -164,6 +173,11 @@ func TestCopy(t *testing.T) {
 	wantTree(dest + "/app")
 	c.Run("cp", "a:.", dest+"/contents")
 	wantTree(dest + "/contents")
+	c.Run("exec", "a", "--", "ln", "-s", "/app", "/tmp/latest")
+	c.Run("cp", "a:/tmp/latest/", dest)
+	wantTree(dest + "/latest")
+	c.Run("cp", "a:/app/", dest+"/slash")
+	wantTree(dest + "/slash")
 	c.Run("cp", src, "a:/tmp")
 	c.Run("cp", src, "a:/tmp/renamed")
 	c.Run("cp", src+"/.", "a:/tmp/src")

@@ -31,6 +31,21 @@ await test("a stream that is served never runs out of patience", async (t) => {
   await sandbox.kill();
 });
 
+await test("a command never starts after its timeout", async (t) => {
+  const connection = new Connection();
+  const sandbox = await Sandbox.create({ connection });
+  const held = t.mock.method(connection, "stream", async function* () {
+    yield await new Promise(() => undefined);
+  });
+  await assert.rejects(sandbox.commands.run("touch ran", { timeoutMs: 1 }), TimeoutError);
+  const [procedure, request] = held.mock.calls[0]?.arguments ?? [];
+  assert.ok(procedure && request);
+  t.mock.restoreAll();
+  for await (const event of connection.stream(procedure, request)) assert.ok(event); // Its request arrives late.
+  assert.equal(await sandbox.files.exists("ran"), false);
+  await sandbox.kill();
+});
+
 await withSandbox("commands", async ({ commands, sandboxId }) => {
   let seen = "";
   const line = String.raw`printf "$A$B$PWD\303"; sleep .05; printf "\251"; echo e >&2`;

@@ -16,6 +16,7 @@ import (
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/timers"
 )
 
 // leaderTTL is the seconds for which a dead leader keeps its place. Safety does not depend on it.
@@ -100,6 +101,7 @@ func (s *server) oneTerm(ctx context.Context) error {
 				end(errors.New("etcd has a new leader"))
 			}
 		}()
+		go func() { end(s.awaitHeadless(ctx)) }()
 	}
 	call, cancel := context.WithTimeout(ctx, etcdTimeout)
 	defer cancel()
@@ -117,6 +119,20 @@ func (s *server) oneTerm(ctx context.Context) error {
 		s.setLeader(string(res.Kvs[0].Value), nil)
 	}
 	return s.awaitChange(ctx, res.Header.Revision)
+}
+
+// awaitHeadless returns once the embedded etcd has had no leader for as long as a dead one keeps its place.
+// It tells only of a new leader, and its watches go on without any.
+func (s *server) awaitHeadless(ctx context.Context) error {
+	for led := time.Now(); time.Since(led) < leaderTTL*time.Second; {
+		if err := timers.Sleep(ctx, 200*time.Millisecond); err != nil {
+			return err
+		}
+		if s.raft.Leader() != 0 {
+			led = time.Now()
+		}
+	}
+	return errors.New("etcd has no leader")
 }
 
 // awaitChange returns when the leader's key changes after revision.

@@ -95,7 +95,7 @@ func mountKernelDirs() error {
 			unix.Unshare(unix.CLONE_NEWIPC), // It comes with a file system.
 			mountAt("proc", dirs[0], "proc", inert|unix.MS_NODEV, ""),
 			mountAt("sysfs", dirs[1], "sysfs", inert|unix.MS_NODEV|unix.MS_RDONLY, ""),
-			mountAt("devpts", dirs[2], "devpts", inert, "newinstance,"+share.TerminalOptions(share.MaxTerminals)),
+			mountAt("devpts", dirs[2], "devpts", inert, "newinstance,"+share.TerminalOptions(share.MaxTerminals, 0)),
 			mountAt("mqueue", dirs[3], "mqueue", inert|unix.MS_NODEV, ""))
 		if err != nil || try == tries || !slices.ContainsFunc(dirs, hasPoolDevice) {
 			return err

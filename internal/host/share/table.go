@@ -37,6 +37,8 @@ type Actor struct {
 	Group *cgroup.Group
 	// Init is the pid of its first process.
 	Init int
+	// HostID is that of its root on the host.
+	HostID int
 	// Terminals opens the root of its devpts mount.
 	Terminals func() (*os.File, error)
 }

@@ -13,8 +13,12 @@ import (
 // MaxTerminals is the most that an actor can open, and what its restore may.
 const MaxTerminals = 1024
 
-// TerminalOptions returns those of a devpts mount for so many terminals.
-func TerminalOptions(most int) string { return fmt.Sprint("ptmxmode=0666,mode=0620,gid=5,max=", most) }
+// TerminalOptions returns those of a devpts mount for so many terminals. The kernel takes a group's number
+// as the caller's, so rootID is what the actor's group 0 is to the caller.
+func TerminalOptions(most, rootID int) string {
+	const tty = 5
+	return fmt.Sprintf("ptmxmode=0666,mode=0620,gid=%d,max=%d", rootID+tty, most)
+}
 
 // terminalLimit returns how many terminals one of so many actors may have, when the host has free ones for them all.
 // It leaves twice as many as it has. The last ones are kept for actors that have few. Of the
@@ -56,7 +60,7 @@ func (m *member) limitTerminals(free, actors int) error {
 	if err != nil || limit == m.terminals {
 		return err
 	}
-	if err = reconfigure(dir, TerminalOptions(limit)); err == nil {
+	if err = reconfigure(dir, TerminalOptions(limit, m.HostID)); err == nil {
 		m.terminals = limit
 	}
 	return err

@@ -34,11 +34,11 @@ func TestGreedyActorsLeaveTerminalsToTheOthers(t *testing.T) {
 
 func TestAnActorGetsNoMoreTerminalsThanItsShare(t *testing.T) {
 	dir := t.TempDir()
-	if err := devnum.Guard(func() error { return unix.Mount("devpts", dir, "devpts", 0, TerminalOptions(MaxTerminals)) }); err != nil {
+	if err := devnum.Guard(func() error { return unix.Mount("devpts", dir, "devpts", 0, TerminalOptions(MaxTerminals, 0)) }); err != nil {
 		t.Fatal(err)
 	}
 	defer func() { _ = unix.Unmount(dir, unix.MNT_DETACH) }()
-	m := &member{Actor: Actor{Terminals: func() (*os.File, error) { return os.Open(dir) }}}
+	m := &member{Actor: Actor{HostID: 7000, Terminals: func() (*os.File, error) { return os.Open(dir) }}}
 	for _, step := range []struct{ free, want int }{{9, 3}, {0, 0}, {12, 2}} {
 		if err := m.limitTerminals(step.free, 1); err != nil {
 			t.Fatal(err)
@@ -56,5 +56,9 @@ func TestAnActorGetsNoMoreTerminalsThanItsShare(t *testing.T) {
 		if opened != step.want {
 			t.Errorf("with %d free it opened %d more", step.free, opened)
 		}
+	}
+	var st unix.Stat_t
+	if err := unix.Stat(dir+"/0", &st); err != nil || st.Gid != 7005 {
+		t.Errorf("a terminal's group is %d, not the actor's tty: %v", st.Gid, err)
 	}
 }

@@ -248,11 +248,20 @@ export class Commands {
     }
     const handle = new CommandHandle(this.target, { id, pid: 0 });
     const result = await handle.join("RunCommand", { ...start, ephemeral: true }, options).catch(async (error: unknown) => {
-      if (error instanceof TimeoutError) await handle.kill();
+      if (error instanceof TimeoutError) await this.forestall(start).then(() => handle.kill());
       throw error;
     });
     await call(this.target, "RemoveCommand", { id }).catch(() => undefined); // The sandbox drops old output by itself.
     return checked(result);
+  }
+
+  /** Keeps a request that is still on its way from starting its command after a kill. */
+  private async forestall(start: object): Promise<void> {
+    // Of the calls with one request id only the first starts a command. Without a shell, that has to be the real one.
+    const send = (fields: object) => call(this.target, "StartCommand", { ...start, ...fields, ephemeral: true, durable: false });
+    await send({ args: ["sh", "-c", ""], env: [], dir: "/", user: "" })
+      .catch(() => send({}))
+      .catch(() => undefined);
   }
 
   private async all(): Promise<Command[]> {

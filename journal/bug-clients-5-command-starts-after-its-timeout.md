@@ -1,0 +1,13 @@
+# clients-5: a command started after its timeout had been raised
+
+**Found by** an independent tester of the clients.
+
+**How it showed.** With the worker stalled for 0.7 s, `run(..., timeout=0.3)` raised, and the command then ran to its end: 24 of 24.
+
+**Cause.** The kill overtook the start, and found nothing. [A cancellation](bug-streams-16-cancelled-command-runs.md) already guarded against that, and a timeout did not, in either package.
+
+**Fix.** Both first start an empty command under the same request id, so that a late request starts nothing. In an image without `sh` they send the real start, and kill that.
+
+**Cost.** One more call at each timeout.
+
+**Tests.** "A command never starts after its timeout", for each package in `TestPackagesAndTheirManuals`, fails without the fix. The tester's script gives 0 of 12.
