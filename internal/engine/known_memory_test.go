@@ -17,6 +17,14 @@ func TestKnownANewMappingIsNotJoinedToItsNeighbour(t *testing.T) {
 	enginetest.RunC(t, "testdata/neighbour.c")
 }
 
+func TestKnownAThreadsTimeTakesAGettid(t *testing.T) {
+	enginetest.RunC(t, "testdata/later_filter.c", "own_thread")
+}
+
+func TestKnownAnInterruptedClockReadingMixesTwoHosts(t *testing.T) {
+	enginetest.RunC(t, "testdata/interrupted_vdso.c")
+}
+
 // Node draws many of them from OpenSSL at once, and keeps them.
 func TestKnownNodeRepeatsUUIDsAfterAFailover(t *testing.T) {
 	a := enginetest.New(t)

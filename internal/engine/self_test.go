@@ -19,6 +19,34 @@ func TestProcessorTimeNeverGoesBack(t *testing.T) {
 	}
 }
 
+func TestAHandlerReturnsIntoAFunctionThatReadsAClock(t *testing.T) {
+	t.Parallel()
+	needKernel(t)
+	for name, c := range map[string]struct {
+		how   string
+		flags []string
+	}{
+		"nested":             {"nested", nil},
+		"on other stacks":    {"switched", nil},
+		"static":             {"switched", []string{"-static"}},
+		"short instructions": {"unknown", []string{"-static", "testdata/short_start.c"}},
+		"reserved addresses": {"reserved", nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := enginetest.New(t)
+			a.Install("/app/program", enginetest.CompileC(t, "testdata/interrupted_clock.c", c.flags...))
+			a.Start("/app/program", c.how).Serve()
+		})
+	}
+}
+
+func TestReadingProcessorTimeMakesNoOtherCall(t *testing.T) {
+	t.Parallel()
+	needKernel(t)
+	enginetest.RunC(t, "testdata/later_filter.c")
+}
+
 func TestProcessorTimeOfAGoProgramNeverGoesBack(t *testing.T) {
 	t.Parallel()
 	needKernel(t)

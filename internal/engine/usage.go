@@ -40,13 +40,11 @@ func carryUsage(ctx context.Context, s *state, procs map[int]*tracee.Process, op
 			continue
 		}
 		var users cputime.Users
+		var threads []*task.Thread
 		for _, pid := range space.Pids {
-			stacks, err := signalStacks(ctx, saved[pid], src, space.Space)
-			if err != nil {
-				return fmt.Errorf("pid %d: %w", pid, err)
-			}
-			users.Threads, users.SignalStacks = append(users.Threads, procs[pid].Threads...), append(users.SignalStacks, stacks...)
+			users.Threads, threads = append(users.Threads, procs[pid].Threads...), append(threads, saved[pid].Threads...)
 		}
+		users.Stacks = func(all bool) ([]byte, error) { return stackTops(ctx, threads, space.Space, src, all) }
 		// The program may have unmapped the table, or truncated the library. Its clocks then start afresh.
 		if err := cputime.Carry(p, users, lib, *past); err != nil && !errors.Is(err, unix.EIO) {
 			return fmt.Errorf("pid %d: %w", p.NSPid, err)
@@ -55,21 +53,25 @@ func carryUsage(ctx context.Context, s *state, procs map[int]*tracee.Process, op
 	return nil
 }
 
-// signalStacks reads the frames of the handlers that run on signal stacks, as Go's do. The process may not have those pages yet.
-func signalStacks(ctx context.Context, p *task.Process, src page.Source, space string) (frames []byte, _ error) {
-	const deepest = 64 << 10 // Twice the size of Go's.
-	for _, t := range p.Threads {
-		if t.AltStack == nil {
+// stackTops reads what may be the frames of running handlers: on signal stacks, as Go's are, or on all. The process may not have those pages yet.
+func stackTops(ctx context.Context, threads []*task.Thread, space string, src page.Source, all bool) (frames []byte, _ error) {
+	const deepest = 64 << 10 // Twice the size of Go's signal stack.
+	for _, t := range threads {
+		top, used := t.Regs.Rsp&^7, uint64(0)
+		if all {
+			used = deepest
+		}
+		if t.AltStack != nil {
+			if base, size := binary.LittleEndian.Uint64(t.AltStack), binary.LittleEndian.Uint64(t.AltStack[16:]); top-base < size {
+				used = min(size-(top-base), deepest) &^ 7
+			}
+		}
+		if used == 0 || top > math.MaxInt64 {
 			continue
 		}
-		base, size, top := binary.LittleEndian.Uint64(t.AltStack), binary.LittleEndian.Uint64(t.AltStack[16:]), t.Regs.Rsp&^7
-		if top-base >= size || top > math.MaxInt64 {
-			continue
-		}
-		used := min(size-(top-base), deepest) &^ 7
 		pages := make([]byte, page.Ceil(top+used)-page.Floor(top))
 		if err := src.Space(space).Read(ctx, pages, page.Floor(top)); err != nil {
-			return nil, fmt.Errorf("read a signal stack: %w", err)
+			return nil, fmt.Errorf("read a stack: %w", err)
 		}
 		frames = append(frames, pages[top%page.Size:][:used]...)
 	}

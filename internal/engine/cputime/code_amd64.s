@@ -1,7 +1,6 @@
 #include "go_asm.h"
 #include "textflag.h"
 
-#define SYS_getpid 39
 #define SYS_getrusage 98
 #define SYS_times 100
 #define SYS_gettid 186
@@ -11,6 +10,9 @@
 // copied an entry to R9, R10 and R11. It starts again if that count has changed.
 #define BEGIN MOVQ $const_restoresAt, R8; MOVQ (R8), R8
 #define AGAIN_IF_RESTORED MOVQ $const_restoresAt, AX; CMPQ R8, (AX); JNE start
+
+// SELF sets AX to the id of the restored process, or to 0 in a fork of it. A filter that has come since may forbid asking the kernel.
+#define SELF MOVQ $const_selfAt, AX; MOVQ (AX), AX
 
 // FIND copies the entry whose key is in DX, or zeros.
 #define FIND(loop, found) \
@@ -88,11 +90,15 @@ start:
 identify:
 	TESTL DX, DX
 	JNZ  read
-	MOVL $SYS_getpid, AX
+	SELF
 	CMPL R9, $const_ofProcess
-	JEQ  2(PC)
+	JEQ  identified
+	TESTL AX, AX
+	JZ   identified
 	MOVL $SYS_gettid, AX
 	SYSCALL
+
+identified:
 	MOVL AX, DX
 
 read:
@@ -115,17 +121,19 @@ plain:
 TEXT ·getrusage(SB), NOSPLIT|NOFRAME, $0-0
 start:
 	BEGIN
-	MOVL $SYS_getpid, AX
+	SELF
 	MOVL $const_ofProcess, R9
 	TESTL DI, DI
 	JEQ  read
 	MOVL $const_ofChildren, R9
 	JLT  read
-	MOVL $SYS_gettid, AX
 	MOVL $const_ofThread, R9
+	TESTL AX, AX
+	JZ   read
+	MOVL $SYS_gettid, AX
+	SYSCALL
 
 read:
-	SYSCALL
 	LEAQ (R9)(AX*4), DX
 	MOVL $SYS_getrusage, AX
 	SYSCALL
@@ -154,8 +162,7 @@ start:
 	JZ   done
 	CMPQ AX, $-14 // EFAULT
 	JEQ  done
-	MOVL $SYS_getpid, AX
-	SYSCALL
+	SELF
 	LEAQ const_ofProcess(AX*4), DX
 	FIND(next, found)
 	MOVQ DX, R9

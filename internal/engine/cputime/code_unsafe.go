@@ -24,7 +24,7 @@ func addresses() (clock, usage, ticks, plain, bare, golang unsafe.Pointer)
 const endMark = stub.EndMark //nolint:unused // Assembly uses it.
 
 // machineCode returns the replacements, and where each starts. A saved thread may be anywhere
-// in them, so a release that does more than add to them must use another mark and address.
+// in them, so a release that does more than add to them must put them at another address.
 var machineCode = sync.OnceValues(func() (code []byte, starts [6]int) {
 	clock, usage, ticks, plain, bare, golang := addresses()
 	for i, start := range []unsafe.Pointer{clock, usage, ticks, plain, bare, golang} {

@@ -2,7 +2,6 @@ package cputime
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -61,17 +60,15 @@ func (l Library) WithGo(address uint64) Library {
 
 // divertGo makes Go's function jump to goCall, unless the process has other code there,
 // or a signal handler may return to the middle of the jump. That leaves it to the next restore.
-func divertGo(p *tracee.Process, users Users, function, to uint64, replacements [3]uint64) error {
+func divertGo(p *tracee.Process, a annex, users Users, function, to uint64, replacements [3]uint64) error {
 	jump, have := slices.Concat([]byte{0x48, 0xba}, tracee.Words(to), []byte{0xff, 0xe2}), make([]byte, len(goSyscall)) // through RDX
 	if _, err := p.ReadAt(have, int64(function)); err != nil || !bytes.Equal(have, goSyscall) {
 		return nil //nolint:nilerr // An earlier restore has done it, or the file has been changed under the program.
 	}
-	for word := range slices.Chunk(users.SignalStacks, 8) {
-		if at := binary.LittleEndian.Uint64(word) - function; at > 0 && at < jumpSize {
-			return nil
-		}
+	if blocked, err := users.mayReturnInto(function, false); err != nil || blocked {
+		return err
 	}
-	if _, err := p.WriteAt(tracee.Words(function+jumpSize, replacements[0], replacements[1], replacements[2]), goSyscallAt); err != nil {
+	if _, err := p.WriteAt(tracee.Words(function+jumpSize, replacements[0], replacements[1], replacements[2]), int64(a.at(goSyscallAt))); err != nil {
 		return err
 	}
 	for _, t := range users.Threads {

@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"debug/elf"
 	"fmt"
-	"io"
 	"maps"
+	"math"
 	"os"
 	"regexp"
 	"slices"
 	"sync"
 
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/elffile"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -23,6 +24,7 @@ type Library struct {
 	functions [3]uint64 // In the order of machineCode's. A static program has only those that it uses.
 	syscall   uint64    // It sets errno, which the replacements cannot.
 	errno     uint64    // Without that function, its offset from the thread pointer.
+	spare     uint64    // Unused bytes after its code, for a jump for each function. It may be 0.
 	golang    uint64    // Where a Go program makes its own calls.
 }
 
@@ -43,8 +45,8 @@ func ReadObject(path string, isLibrary bool) (o Object) {
 	defer file.Close()
 	if isLibrary {
 		var l Library
-		if findFunctions(file, jumpSize, l.byName()) == nil {
-			o.library = l
+		if f, err := elffile.New(file); err == nil && findFunctions(f, jumpSize, l.byName()) == nil {
+			o.library = l.withSpare(f)
 		}
 		return o
 	}
@@ -80,7 +82,20 @@ func ReadStatic(path string) (o Object) {
 	if l.functions == [3]uint64{} || l.syscall == 0 && l.errno == 0 {
 		return o
 	}
-	return Object{true, l}
+	return Object{true, l.withSpare(f)}
+}
+
+// withSpare returns l with the end of the last page of its code as its spare bytes, if that is unused. Package reseed may use what comes before.
+func (l Library) withSpare(f *elffile.File) Library {
+	const size, leastUnused = uint64(len(l.functions) * jumpSize), 64
+	for _, p := range f.Progs {
+		end := p.Off + p.Filesz
+		if p.Type == elf.PT_LOAD && p.Flags&elf.PF_X != 0 && p.Filesz == p.Memsz && p.Filesz < math.MaxInt32 &&
+			slices.Max(l.functions[:])-p.Off < p.Filesz && page.Ceil(end)-end >= leastUnused {
+			l.spare = page.Ceil(end) - size
+		}
+	}
+	return l
 }
 
 func (l *Library) byName() map[string]*uint64 {
@@ -91,6 +106,11 @@ func (l *Library) byName() map[string]*uint64 {
 func (o Object) At(start, end, offset uint64) (l Library, ok bool) {
 	if l = o.library; l == (Library{}) {
 		return l, false
+	}
+	if l.spare != 0 && l.spare-offset < end-start {
+		l.spare += start - offset
+	} else {
+		l.spare = 0
 	}
 	for _, at := range []*uint64{&l.functions[0], &l.functions[1], &l.functions[2], &l.syscall} {
 		if *at == 0 {
@@ -104,11 +124,7 @@ func (o Object) At(start, end, offset uint64) (l Library, ok bool) {
 }
 
 // findFunctions sets each variable to the offset of its function, which must have room for so many bytes.
-func findFunctions(file io.ReaderAt, room uint64, wanted map[string]*uint64) error {
-	f, err := elffile.New(file)
-	if err != nil {
-		return err
-	}
+func findFunctions(f *elffile.File, room uint64, wanted map[string]*uint64) error {
 	locate(f, f.Symbols(elf.SHT_DYNSYM, slices.Collect(maps.Keys(wanted))...), room, wanted)
 	for name, to := range wanted {
 		if *to == 0 {
@@ -130,8 +146,12 @@ func locate(f *elffile.File, symbols []elffile.Symbol, room uint64, wanted map[s
 
 var vdsoOffset = sync.OnceValues(func() (offset uint64, err error) {
 	image, err := tracee.VDSO()
+	if err != nil {
+		return 0, err
+	}
+	f, err := elffile.New(bytes.NewReader(image))
 	if err == nil {
-		err = findFunctions(bytes.NewReader(image), 0, map[string]*uint64{"__vdso_clock_gettime": &offset})
+		err = findFunctions(f, 0, map[string]*uint64{"__vdso_clock_gettime": &offset})
 	}
 	return offset, err
 })

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/cputime"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -39,7 +40,7 @@ type lazySpace struct {
 // for a page: those of a stop, and those of anyone who reads the program's arguments.
 func (r *restorer) mayWait(m *Mapping) bool {
 	l := &r.Layout
-	direct := tracee.Sequels.Union(page.Ranges{{Start: l.ArgStart, End: l.ArgEnd}, {Start: l.EnvStart, End: l.EnvEnd}})
+	direct := tracee.Sequels.Union(cputime.Places).Union(page.Ranges{{Start: l.ArgStart, End: l.ArgEnd}, {Start: l.EnvStart, End: l.EnvEnd}})
 	return m.Kind == Anonymous && m.Flags&(Droppable|WipeOnFork|GrowsDown|Locked) == 0 && !m.meets(r.inherited.mappings) && !m.meets(direct)
 }
 
