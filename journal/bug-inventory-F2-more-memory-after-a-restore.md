@@ -9,8 +9,8 @@ The story `orphans_and_daemons_stay_shared` and `TestOrphansOfSeveralProcessesSt
 **Freed pages.** What a cut may leave is 16 MiB near the limit. The kernel's count lags by about that much on a large host, so a pause cannot ask for less.
 
 **What cannot be shared or dropped.**
-- Pages that were moved between two forks while their old place was written: see [shared-after-forks.md](shared-after-forks.md).
-- What the bounded search misses, versions beyond 64 at one address, and mappings beyond 60,000.
+- Pages in a mapping that was joined from several of one origin: see the last section.
+- What the bounded search misses, and mappings beyond 60,000.
 - Freed pages that forks share, which `MADV_PAGEOUT` passes over. Reclaiming the whole group would take them, but its cache of files too, and has no end under cgroup v1 while the actor reads.
 
 The plan of a restore bounds the first two, and the cut counts the third. The restore raises the actor's limit by their sum (`memory/room.go`), so the actor keeps the room that it had.
@@ -21,15 +21,14 @@ The sandbox's state file keeps that through a worker's restart. The next cut rec
 **Cost.** An actor that arranges such waste can come to use twice its `--memory`, which neither its quota nor placement counts. An ordinary family may get 16 MiB, by which the kernel's count can be out.
 The state has three more fields. A worker of the release before takes the room away if it attaches.
 
-**What is left.** The limit is no more than doubled, for an actor could otherwise multiply its memory. `TestKnownARestoreNeedsOverTwiceTheLimit` refills a buffer and moves all its earlier versions anew between six forks, and its restore is killed.
-Matching mappings by content would mend that program, but not one that puts pages of several versions in one mapping: see [shared-after-forks.md](shared-after-forks.md).
+**The cap.** The limit is no more than doubled, for an actor could otherwise multiply its memory.
 
 **Attempt to break it.** Someone who did not write it found four faults. Each test failed before its fix.
 
 | How it showed | Fix | Test |
 |---|---|---|
 | Families that needed no more memory got more. A buffer that was moved and replaced before four forks, as `realloc` and `malloc` do, got 160 MiB for 64. Forks with pages that were equal by chance got 45 | The waste counts only as far as the pages that the restore loads exceed those that the actor had | `TestARestoreThatTakesNoMoreMemoryAddsLittleToTheLimit` |
-| A program that moved and refilled a buffer between six forks was killed in each restore. Each fork had its buffers in other layers, so each got its own copies | Mappings that relatives have in the same place go in one layer, which leaves one more copy of each version | `TestBuffersThatMovedBetweenManyForksAreRestored` |
+| A program that moved and refilled a buffer between six forks was killed in each restore. Each fork had its buffers in other layers, so each got its own copies | Mappings that relatives have in the same place go in one layer, which leaves one more copy of each version | Replaced: see the last section |
 | The addition outlasted its pages, also in forks and copies of a template | A restore keeps no more of it than the actor has private pages | `TestARaisedLimitEndsWithThePagesThatItWasFor` |
 | An actor that used the addition could be placed on a worker of the release before, which gives it the plain limit | It then needs `stet_format_4` | `TestOnlyAnActorThatUsesARaisedLimitNeedsThisRelease` |
 
@@ -43,4 +42,27 @@ The likely cause, not shown, is freed pages that the cut saved and the kernel to
 
 **Second attempt.** Written pages of zeros might have hidden growth, had a restore left them out. Five of the wasteful programs were moved twice beside 100 MiB of them.
 Each limit rose by what the restore added or had to keep, and by at most 16 MiB more. The second move added nothing.
-`TestKnownARestoreNeedsOverTwiceTheLimit` has its old limit and check, and its restore is still killed. Its former program is now restored, in `TestBuffersThatMovedBetweenManyForksAreRestored`.
+
+## Matching mappings by content
+
+**How it showed.** The known test, by the first fix's author: a program refilled a buffer, and moved all its earlier versions anew, between six forks. Each restore was killed.
+Reading the code showed a plainer way to the same end: hundreds of versions of one buffer, each in a few long-lived children.
+
+**Fix.**
+
+- Where a process has an origin twice, the restore hashes the mappings concerned, and gathers those with the most pages in common in one layer (`bonds.go`, `layers.go`). Their addresses no longer count.
+- A mapping that was joined from pages of several versions fits no one layer. If the copies would pass the cap, it is restored in parts (`seams.go`). That costs a `mremap` over it, where the restore might have been killed.
+- Any number of versions at one address is routed, in place of 64.
+
+**Cost.** Those mappings are read once more, and a plan with parts is made twice. Nothing is stored, so older generations gain too.
+
+**Tests.** The four programs of `TestBuffersThatMovedBetweenManyForksStayShared` check their bytes and need no addition. Before, each got one, or was killed. The old known test's program is one of them.
+`TestARestoredActorHasTheRoomThatItHad` now uses a program that still needs an addition.
+Sixteen random families that move, exchange, discard and write parts of six buffers kept their bytes through two restores, with and without parts. Parts took the addition from between 5 and 19 MiB to zero in thirteen, and to 8 at most in the rest.
+
+**Left.** A process may have 65,530 mappings, so parts end at 30,000 (`TestKnownARestoreNeedsOverTwiceTheLimit`, whose program has that many beforehand). The kernel joins only parts that one process has made,
+so a whole mapping would take repeating the program's moves in the parent before each fork. That was not built. Nor does anything bound what the search for an order misses.
+
+**Spending the addition.** Moved buffers and many versions no longer bring one, and the copies between layers are now counted exactly. It stays for freed pages and joined mappings, and cannot be tied to its pages.
+A cgroup of their own for the extra copies would take the addition back when they are dropped. But each is an ordinary page of the process, which can overwrite it in place with no new charge, so the actor would still hold that much more of its own data.
+Only a page that stays shared has its write charged, and a restore that could share it would need no addition. This was reasoned, and not built.

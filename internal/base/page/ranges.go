@@ -68,6 +68,12 @@ func (s Ranges) Union(t Ranges) Ranges {
 	return out
 }
 
+// Meets reports whether s has any byte of r, which is not empty.
+func (s Ranges) Meets(r Range) bool {
+	i := s.firstEndingAfter(r.Start)
+	return i < len(s) && s[i].Start < r.End
+}
+
 // Intersect returns the bytes that are in both s and t.
 func (s Ranges) Intersect(t Ranges) (out Ranges) {
 	for _, r := range t {

@@ -77,6 +77,8 @@ type Actor struct {
 	Memory int64
 	// Tasks, if not zero, is the limit on the processes and threads of each later sandbox.
 	Tasks int
+	// Timeout begins as [Timeout]. A test whose steps take seconds on an idle host raises it.
+	Timeout time.Duration
 	// HostFiles may be replaced before a restore.
 	HostFiles *fileref.Cache
 	// Source, if not nil, is where each restore loads memory from, on demand.
@@ -105,7 +107,7 @@ func NewOnDisk(t testing.TB, size int64) *Actor {
 	t.Helper()
 	// The path of a test's own directory can be too long for a socket.
 	dir, err := os.MkdirTemp("", dirPrefix)
-	a := &Actor{t: t, id: newID(t), disk: size, dir: dir, HostFiles: hostFiles, outputs: map[string]*Output{}}
+	a := &Actor{t: t, id: newID(t), disk: size, dir: dir, HostFiles: hostFiles, Timeout: Timeout, outputs: map[string]*Output{}}
 	a.must(err)
 	t.Cleanup(func() {
 		a.Kill()
@@ -127,7 +129,7 @@ func (a *Actor) must(err error) {
 }
 
 func (a *Actor) context() (context.Context, context.CancelFunc) {
-	return context.WithTimeout(context.Background(), Timeout)
+	return context.WithTimeout(context.Background(), a.Timeout)
 }
 
 // SandboxDir returns the directory from which another process can attach to the sandbox.

@@ -88,7 +88,7 @@ func (o *Output) Serve() {
 				a.must(errors.New("the program asked for nothing"))
 			}
 			return
-		case time.Since(began) > Timeout:
+		case time.Since(began) > a.Timeout:
 			a.must(errors.New("the program hangs"))
 		}
 	}

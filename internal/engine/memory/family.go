@@ -67,7 +67,6 @@ type share struct {
 
 // Rebuild plans a restore whose tree is built from init, and chooses the order of its forks. The addresses in taken are kept free.
 func (t *Tracker) Rebuild(ctx context.Context, state *State, site Site, lineage Lineage, taken page.Ranges) (*Rebuild, error) {
-	b := &Rebuild{Site: site, tracker: t, state: state, shares: make([]share, len(state.Spaces))}
 	vmas, err := readMaps(site.Init.Path("maps"))
 	if err != nil {
 		return nil, err
@@ -78,29 +77,51 @@ func (t *Tracker) Rebuild(ctx context.Context, state *State, site Site, lineage 
 	}
 	free := largestGap(page.Normalize(used))
 	free.Start = page.Floor(free.Start + free.Len()/4) // A heap or the scratch memory may begin at its edge.
-	var patterns []*pattern
-	b.estate, b.waste, err = layOut(ctx, state, site, free)
-	if b.estate != nil {
-		patterns, err = compare(ctx, b.views)
-	}
+	has, err := t.cgroup.Resident()
 	if err != nil {
-		return nil, fmt.Errorf("compare the memory of forks: %w", err)
-	} else if b.estate == nil {
-		return b, nil
+		return nil, err
+	}
+	b, seams, err := t.planRebuild(ctx, state, site, lineage, free)
+	if limit := has.Limit - has.Extra; err == nil && limit > 0 && b.need() > limit && len(slices.Concat(seams...)) > 0 {
+		for i := range state.Spaces {
+			state.Spaces[i].part(seams[i])
+		}
+		b, _, err = t.planRebuild(ctx, state, site, lineage, free)
+	}
+	if err != nil || b.estate == nil {
+		return b, err
+	}
+	// Huge pages would fill the gaps between shared pages. Each process gets its own setting later.
+	return b, site.Init.Run(tracee.NewCall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 1))
+}
+
+// planRebuild plans with the mappings as they are, and also returns the seams at which to part them to share more.
+func (t *Tracker) planRebuild(ctx context.Context, state *State, site Site, lineage Lineage, free page.Range) (*Rebuild, [][]seam, error) {
+	b := &Rebuild{Site: site, tracker: t, state: state, shares: make([]share, len(state.Spaces))}
+	layers, apart, seams, err := findLayers(ctx, state, site)
+	if err != nil {
+		return nil, nil, fmt.Errorf("match the mappings of forks: %w", err)
+	}
+	b.estate, b.waste = layOut(state, site.Source, layers, free)
+	if b.waste += apart; b.estate == nil {
+		return b, seams, nil
+	}
+	patterns, err := compare(ctx, b.views)
+	if err != nil {
+		return nil, nil, fmt.Errorf("compare the memory of forks: %w", err)
 	}
 	tree, err := arrange(state, lineage, patterns)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	tree.assign(b.views, patterns)
 	b.planBequests(tree)
 	for _, p := range patterns {
 		r := tree.route(p.holdings)
-		b.waste += tree.waste(p) + p.untold
+		b.waste += tree.waste(p)
 		b.spared += uint64(len(r.heirs)-len(r.loads)) * p.size
 	}
-	// Huge pages would fill the gaps between shared pages. Each process gets its own setting later.
-	return b, site.Init.Run(tracee.NewCall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 1))
+	return b, seams, nil
 }
 
 // planBequests works out where each plot is mapped, and who inherits it.

@@ -9,9 +9,9 @@ import (
 	"github.com/stet-run/stet/internal/engine/memory"
 )
 
-// Each of its forks gets its own copy of all that was moved before it, and a restore no more than doubles a limit.
+// Its forks have too many mappings for any to be restored in parts, so each gets its own copies, and a restore no more than doubles a limit.
 func TestKnownARestoreNeedsOverTwiceTheLimit(t *testing.T) {
-	a, _ := startWasteful(t, 224<<20, "shuffles", "5")
+	a, _ := startWasteful(t, 176<<20, "mixes", "24", "30000")
 	a.Cut()
 	a.Failover()
 	expectNoKills(t, a)

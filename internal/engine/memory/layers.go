@@ -3,11 +3,9 @@ package memory
 import (
 	"cmp"
 	"context"
-	"math/rand/v2"
+	"iter"
 	"slices"
-	"sync"
-
-	"github.com/zeebo/xxh3"
+	"sort"
 
 	"github.com/stet-run/stet/internal/base/page"
 )
@@ -15,109 +13,174 @@ import (
 // Two mappings of one process have the same origin when it has moved pages away, and has kept or filled
 // their old place. Both can be cut from one plot, as long as only one needs what the plot has there.
 
-// A layer is parcels of one stock that can be cut from the same plots. Those of a process come largest first.
+// A layer is parcels of one stock that can be cut from the same plots. Those of a process that overlap come largest first.
 type layer struct {
 	stock   stock
 	parcels []parcel
 }
 
-// findContested returns the origins that some process has in several parcels.
-func findContested(parcels []parcel) page.Ranges {
-	origins := map[int][]page.Range{}
-	for _, p := range parcels {
-		origins[p.space] = append(origins[p.space], p.origin())
+// stack puts parcels in layers, those with the same pages together, wherever they have been moved.
+// Only within a layer can a page be shared, and apart is the bytes of the further copies.
+func stack(ctx context.Context, s stock, parcels []parcel) (layers []layer, apart uint64, _ error) {
+	plain, parcels := splitOffContested(parcels)
+	layers = []layer{{s, plain}}
+	bonds, err := findBonds(ctx, parcels)
+	if err != nil {
+		return nil, 0, err
 	}
-	var all []page.Range
-	for _, own := range origins {
-		twice, _ := overlaps(own)
-		all = append(all, twice...)
-	}
-	return page.Normalize(all)
-}
-
-// dropUnshared takes from parcels the contested pages that no other process has.
-func dropUnshared(ctx context.Context, parcels []parcel, contested page.Ranges) error {
-	type version struct {
-		origin uint64
-		hash   xxh3.Uint128
-	}
-	const several = -1
-	seed := rand.Uint64()
-	held, holder := make([][]version, len(parcels)), map[version]int{}
-	for i, p := range parcels {
-		want, by := contested.Intersect(p.pages), p.Start-p.origin().Start
-		if len(want) == 0 {
-			continue
-		}
-		var mu sync.Mutex
-		err := p.saved.Load(ctx, shift(want, by), func(data []byte, addr uint64) error {
-			mu.Lock()
-			defer mu.Unlock()
-			for one := range slices.Chunk(data, page.Size) {
-				held[i], addr = append(held[i], version{addr - by, xxh3.Hash128Seed(one, seed)}), addr+page.Size
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-		for _, v := range held[i] {
-			if other, ok := holder[v]; ok && other != p.space {
-				holder[v] = several
-			} else {
-				holder[v] = p.space
+	slices.SortStableFunc(bonds, func(b, c *bond) int { return cmp.Compare(c.size, b.size) })
+	k := newKinship(parcels)
+	for _, vague := range []bool{false, true} {
+		for _, b := range bonds {
+			if b.vague == vague && ctx.Err() == nil {
+				k.join(b.parcels)
 			}
 		}
 	}
+	var order []int
 	for i := range parcels {
-		var alone []page.Range
-		for _, v := range held[i] {
-			if holder[v] != several {
-				alone = append(alone, page.Range{Start: v.origin, End: v.origin + page.Size})
-			}
+		if len(parcels[i].pages) > 0 {
+			order = append(order, i)
 		}
-		parcels[i].pages = parcels[i].pages.Subtract(page.Normalize(alone))
 	}
-	return nil
-}
-
-// stack puts each parcel in the first layer where no larger one of its process has a page in its way.
-// Those that several processes have in the same place stay together, for only one layer's pages can be shared.
-func stack(s stock, parcels []parcel, contested page.Ranges) (layers []layer) {
-	type place struct{ space, layer int }
-	covered, needed := map[place]page.Ranges{}, map[place]page.Ranges{} // within contested
-	for _, alike := range groupAlike(parcels) {
-		n, span := 0, contested.Intersect(page.Ranges{alike[0].origin()})
-		for slices.ContainsFunc(alike, func(p parcel) bool { return len(needed[place{p.space, n}].Intersect(span)) > 0 }) {
-			n++
+	slices.SortFunc(order, k.compare)
+	k.join(order)
+	layerOf := map[int]int{}
+	for _, i := range order {
+		n, ok := layerOf[k.clan[i]]
+		if !ok {
+			n, layerOf[k.clan[i]] = len(layerOf), len(layerOf)
 		}
 		if n == len(layers) {
 			layers = append(layers, layer{stock: s})
 		}
-		for _, p := range alike {
-			if at := (place{p.space, n}); len(span) > 0 {
-				p.inner = len(covered[at].Intersect(span)) > 0
-				covered[at], needed[at] = covered[at].Union(span), needed[at].Union(span.Intersect(p.pages))
-			}
-			layers[n].parcels = append(layers[n].parcels, p)
+		for j := range k.overlapping(i) {
+			parcels[i].inner = parcels[i].inner || k.clan[j] == k.clan[i] && k.compare(j, i) < 0
 		}
+		layers[n].parcels = append(layers[n].parcels, parcels[i])
 	}
-	return layers
+	for _, b := range bonds {
+		clans := map[int]bool{}
+		for _, i := range b.parcels {
+			clans[k.clan[i]] = true
+		}
+		apart += uint64(len(clans)-1) * b.size
+	}
+	return layers, apart, ctx.Err()
 }
 
-// groupAlike groups the parcels that have pages by their addresses and origin, largest first.
-func groupAlike(parcels []parcel) (groups [][]parcel) {
-	index := map[[2]page.Range]int{}
+// splitOffContested separates the parcels that lead, through any that they overlap, to an origin which some process has twice.
+func splitOffContested(parcels []parcel) (plain, contested []parcel) {
+	bySpace := map[int][]page.Range{}
 	for _, p := range parcels {
-		if len(p.pages) == 0 {
+		bySpace[p.space] = append(bySpace[p.space], p.origin())
+	}
+	var all, twice []page.Range
+	for _, own := range bySpace {
+		again, _ := overlaps(own)
+		all, twice = append(all, own...), append(twice, again...)
+	}
+	if len(twice) == 0 {
+		return parcels, nil
+	}
+	seeds := page.Normalize(twice)
+	runs := slices.DeleteFunc(page.Normalize(all), func(r page.Range) bool { return !seeds.Meets(r) })
+	for _, p := range parcels {
+		if runs.Meets(p.origin()) {
+			contested = append(contested, p)
+		} else {
+			plain = append(plain, p)
+		}
+	}
+	return plain, contested
+}
+
+// A kinship gathers parcels in clans, each of which can be a layer. All of them go by their index.
+type kinship struct {
+	parcels []parcel
+	clan    []int   // of each parcel
+	members [][]int // of each clan
+	bySpace map[int][]extent
+}
+
+// An extent is a parcel in a list by origin, with the farthest that it and those before it reach.
+type extent struct {
+	parcel int
+	origin page.Range
+	reach  uint64
+}
+
+func newKinship(parcels []parcel) *kinship {
+	k := &kinship{parcels: parcels, bySpace: map[int][]extent{}}
+	for i, p := range parcels {
+		k.clan, k.members = append(k.clan, i), append(k.members, []int{i})
+		if len(p.pages) > 0 {
+			k.bySpace[p.space] = append(k.bySpace[p.space], extent{parcel: i, origin: p.origin()})
+		}
+	}
+	for _, own := range k.bySpace {
+		slices.SortFunc(own, func(e, f extent) int { return cmp.Compare(e.origin.Start, f.origin.Start) })
+		for i := range own {
+			own[i].reach = max(own[i].origin.End, own[max(i-1, 0)].reach)
+		}
+	}
+	return k
+}
+
+// compare puts larger parcels first.
+func (k *kinship) compare(i, j int) int {
+	return cmp.Or(cmp.Compare(k.parcels[j].span().Len(), k.parcels[i].span().Len()), i-j)
+}
+
+// overlapping yields the other parcels of the same process that have an origin in common with one.
+func (k *kinship) overlapping(i int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		own, r := k.bySpace[k.parcels[i].space], k.parcels[i].origin()
+		for n := sort.Search(len(own), func(n int) bool { return own[n].reach > r.Start }); n < len(own) && own[n].origin.Start < r.End; n++ {
+			if own[n].parcel != i && own[n].origin.End > r.Start && !yield(own[n].parcel) {
+				return
+			}
+		}
+	}
+}
+
+// rivals returns the clans that one cannot join, because the larger of two parcels of a process has a page where the smaller would lie.
+func (k *kinship) rivals(clan int) map[int]bool {
+	found := map[int]bool{}
+	for _, i := range k.members[clan] {
+		for j := range k.overlapping(i) {
+			outer, inner := i, j
+			if k.compare(i, j) > 0 {
+				outer, inner = j, i
+			}
+			if !found[k.clan[j]] && k.parcels[outer].pages.Meets(k.parcels[inner].origin()) {
+				found[k.clan[j]] = true
+			}
+		}
+	}
+	return found
+}
+
+// join has the clan of each of some parcels join that of the first before it which is no rival.
+func (k *kinship) join(parcels []int) {
+	var kept []int
+	for _, i := range parcels {
+		clan := k.clan[i]
+		if slices.Contains(kept, clan) {
 			continue
 		}
-		key := [2]page.Range{p.span(), p.origin()}
-		if _, ok := index[key]; !ok {
-			index[key], groups = len(groups), append(groups, nil)
+		n := -1
+		if len(kept) > 0 {
+			rivals := k.rivals(clan)
+			n = slices.IndexFunc(kept, func(other int) bool { return !rivals[other] })
 		}
-		groups[index[key]] = append(groups[index[key]], p)
+		if n < 0 {
+			kept = append(kept, clan)
+			continue
+		}
+		for _, member := range k.members[clan] {
+			k.clan[member] = kept[n]
+		}
+		k.members[kept[n]], k.members[clan] = append(k.members[kept[n]], k.members[clan]...), nil
 	}
-	slices.SortStableFunc(groups, func(g, h []parcel) int { return cmp.Compare(h[0].span().Len(), g[0].span().Len()) })
-	return groups
 }

@@ -57,19 +57,55 @@ type route struct {
 
 type load struct{ fork, space int }
 
-// maxVersions bounds the shared versions at one address, so that a set of them is one word.
-const maxVersions = 64
+// A versionSet has a bit for each version.
+type versionSet []uint64
+
+func versionSets(count, highest int) []versionSet {
+	words := highest/64 + 1
+	return slices.AppendSeq(make([]versionSet, 0, count), slices.Chunk(make(versionSet, count*words), words))
+}
+
+func (s versionSet) has(version int) bool { return s[version/64]>>(version%64)&1 != 0 }
+
+// first returns the lowest version, or -1.
+func (s versionSet) first() int {
+	for i, word := range s {
+		if word != 0 {
+			return i*64 + bits.TrailingZeros64(word)
+		}
+	}
+	return -1
+}
+
+func (s versionSet) size() (n int) {
+	for _, word := range s {
+		n += bits.OnesCount64(word)
+	}
+	return n
+}
+
+// highest returns the highest version that is held.
+func highest(holdings []holding) (version int) {
+	for _, h := range holdings {
+		version = max(version, h.version)
+	}
+	return version
+}
 
 // wants returns the versions that each node is best made with, and those that both sides of each fork want.
-func (tree *pedigree) wants(holdings []holding) (wants, both []uint64) {
-	wants, both = make([]uint64, tree.nodes), make([]uint64, len(tree.forks))
+func (tree *pedigree) wants(holdings []holding) (wants, both []versionSet) {
+	sets := versionSets(tree.nodes+len(tree.forks), highest(holdings))
+	wants, both = sets[:tree.nodes], sets[tree.nodes:]
 	for _, h := range holdings {
-		wants[tree.leaves[h.space]] = 1 << h.version
+		wants[tree.leaves[h.space]][h.version/64] = 1 << (h.version % 64)
 	}
 	for i, f := range slices.Backward(tree.forks) {
-		both[i] = wants[f.parent] & wants[f.child]
-		if wants[f.parent] |= wants[f.child]; both[i] != 0 {
-			wants[f.parent] = both[i]
+		for n, word := range wants[f.child] {
+			both[i][n] = wants[f.parent][n] & word
+			wants[f.parent][n] |= word
+		}
+		if both[i].first() >= 0 {
+			copy(wants[f.parent], both[i])
 		}
 	}
 	return wants, both
@@ -78,31 +114,32 @@ func (tree *pedigree) wants(holdings []holding) (wants, both []uint64) {
 // route returns the fewest loads that give each holder its version. That is Fitch's rule for
 // the fewest mutations in a tree: a fork takes a version that both of its sides want.
 func (tree *pedigree) route(holdings []holding) (r route) {
-	var source [maxVersions]int
+	source := make([]int, highest(holdings)+1)
 	for _, h := range holdings {
 		source[h.version] = h.space
 	}
 	_, both := tree.wants(holdings)
-	has := make([]uint64, tree.nodes)
+	has := slices.Repeat([]int{-1}, tree.nodes)
 	for i, f := range tree.forks {
-		if both[i] != 0 && has[f.parent]&both[i] == 0 {
-			version := bits.TrailingZeros64(both[i])
-			has[f.parent], r.loads = 1<<version, append(r.loads, load{i, source[version]})
+		if version := both[i].first(); version >= 0 && (has[f.parent] < 0 || !both[i].has(has[f.parent])) {
+			has[f.parent], r.loads = version, append(r.loads, load{i, source[version]})
 		}
 		has[f.child] = has[f.parent]
 	}
 	for _, h := range holdings {
-		if has[tree.leaves[h.space]] == 1<<h.version {
+		if has[tree.leaves[h.space]] == h.version {
 			r.heirs = append(r.heirs, h.space)
 		}
 	}
 	return r
 }
 
+// hashesAtOnce bounds the memory that a comparison takes.
+const hashesAtOnce = 1 << 20
+
 // compare reads the pages of each view, and finds those that are equal. Going by
 // content needs nothing of a cut, and also serves generations that earlier releases saved.
 func compare(ctx context.Context, views []*view) (patterns []*pattern, _ error) {
-	const hashesAtOnce = 1 << 20
 	var all []page.Range
 	for _, v := range views {
 		all = append(all, v.pages...)
@@ -136,7 +173,7 @@ func compare(ctx context.Context, views []*view) (patterns []*pattern, _ error) 
 		}
 		for run, r := range window {
 			for addr := r.Start; addr < r.End; addr += page.Size {
-				holdings, untold := versions(hashes, first[run]+(addr-r.Start)/page.Size)
+				holdings := versions(hashes, first[run]+(addr-r.Start)/page.Size)
 				key := keyOf(holdings)
 				p := known[key]
 				if p == nil { // Most pages go as another did.
@@ -144,7 +181,6 @@ func compare(ctx context.Context, views []*view) (patterns []*pattern, _ error) 
 					known[key], patterns = p, append(patterns, p)
 				}
 				p.pages, p.size = p.pages.Append(page.Range{Start: addr, End: addr + page.Size}), p.size+page.Size
-				p.untold += untold * page.Size
 			}
 		}
 	}
@@ -154,13 +190,13 @@ func compare(ctx context.Context, views []*view) (patterns []*pattern, _ error) 
 func keyOf(holdings []holding) string {
 	var key []byte
 	for _, h := range holdings {
-		key = append(binary.AppendUvarint(key, uint64(h.space)), byte(h.version))
+		key = binary.AppendUvarint(binary.AppendUvarint(key, uint64(h.space)), uint64(h.version))
 	}
 	return string(key)
 }
 
-// versions returns who holds the nth page in common with another, and how many copies it has left out. The zero hash is no page.
-func versions(hashes [][]xxh3.Uint128, n uint64) (holdings []holding, untold uint64) {
+// versions returns who holds the nth page in common with another. The zero hash is no page.
+func versions(hashes [][]xxh3.Uint128, n uint64) (holdings []holding) {
 	firsts := map[xxh3.Uint128]holding{}
 	count := 0
 	for space, h := range hashes {
@@ -173,15 +209,13 @@ func versions(hashes [][]xxh3.Uint128, n uint64) (holdings []holding, untold uin
 			firsts[h[n]] = holding{space, -1}
 		case first.version >= 0:
 			holdings = append(holdings, holding{space, first.version})
-		case count < maxVersions:
+		default:
 			firsts[h[n]] = holding{first.space, count}
 			holdings = append(holdings, holding{first.space, count}, holding{space, count})
 			count++
-		default:
-			untold++
 		}
 	}
-	return holdings, untold
+	return holdings
 }
 
 // assign routes the pages of each pattern.

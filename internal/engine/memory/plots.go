@@ -47,6 +47,7 @@ type parcel struct {
 	pages page.Ranges // by their origin, and once it has a place, by that
 	// inner says that it lies in the plot over a larger one of its process, which has no use for the pages there.
 	inner bool
+	seams []uint64 // by their origin
 	// place is its address in its plot.
 	place page.Range
 	plot  page.Range
@@ -92,30 +93,34 @@ type estate struct {
 	views []*view
 }
 
-// layOut makes plots in the free range for the pages that several relatives have of one origin.
-// It returns nil if those are few. Apart is at most the bytes that cannot be shared, for lying in different layers or for want of a plot.
-func layOut(ctx context.Context, state *State, site Site, free page.Range) (_ *estate, apart uint64, _ error) {
-	e := &estate{views: make([]*view, len(state.Spaces))}
-	for i := range e.views {
-		e.views[i] = &view{saved: site.Source.Space(state.Spaces[i].Space)}
-	}
+// findLayers returns the layers of all stocks, the bytes that lie in more than one, and the seams of each saved address space.
+func findLayers(ctx context.Context, state *State, site Site) (layers []layer, apart uint64, seams [][]seam, _ error) {
+	seams = make([][]seam, len(state.Spaces))
 	excluded := Droppable
 	if site.Forked {
 		excluded |= WipeOnFork
 	}
-	var layers []layer
 	for s, parcels := range findParcels(state, site.Source, excluded) {
-		contested := findContested(parcels)
-		if err := dropUnshared(ctx, parcels, contested); err != nil {
-			return nil, 0, err
+		stacked, copies, err := stack(ctx, s, parcels)
+		if err != nil {
+			return nil, 0, nil, err
 		}
-		stacked := stack(s, parcels, contested)
-		for _, l := range stacked[min(1, len(stacked)):] {
-			for _, p := range l.parcels {
-				apart += p.pages.Len()
+		layers, apart = append(layers, stacked...), apart+copies
+		for i := 0; i < len(stacked) && copies > 0; i++ {
+			for _, p := range stacked[i].parcels {
+				seams[p.space] = append(seams[p.space], p.ownSeams()...)
 			}
 		}
-		layers = append(layers, stacked...)
+	}
+	return layers, apart, seams, nil
+}
+
+// layOut makes plots in the free range for the pages that several relatives have of one origin.
+// It returns nil if those are few. Apart is at most the bytes that cannot be shared for want of a plot.
+func layOut(state *State, src page.Source, layers []layer, free page.Range) (_ *estate, apart uint64) {
+	e := &estate{views: make([]*view, len(state.Spaces))}
+	for i := range e.views {
+		e.views[i] = &view{saved: src.Space(state.Spaces[i].Space)}
 	}
 	var sum uint64
 	slices.SortFunc(layers, func(k, l layer) int { return len(k.parcels) - len(l.parcels) }) // Scattered pages are the first to go without.
@@ -159,14 +164,14 @@ func layOut(ctx context.Context, state *State, site Site, free page.Range) (_ *e
 		}
 	}
 	if sum < worthSharing {
-		return nil, apart, nil
+		return nil, apart
 	}
 	for _, v := range e.views {
 		v.pages = page.Normalize(v.pages)
 		v.byAddress = slices.SortedFunc(slices.Values(v.parcels), func(p, q parcel) int { return cmp.Compare(p.Start, q.Start) })
 		slices.Reverse(v.parcels)
 	}
-	return e, apart, nil
+	return e, apart
 }
 
 // overlaps sorts all. It returns what lies in several of them, and the bytes that they have beyond one copy.

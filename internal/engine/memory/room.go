@@ -7,14 +7,18 @@ import "github.com/stet-run/stet/internal/host/cgroup"
 
 // Extra returns the bytes that the restored actor is due beyond its limit.
 func (b *Rebuild) Extra() int64 {
-	s := b.state
-	// Pages that are equal by chance, or since an earlier restore, count as waste and yet were apart before.
-	need := s.Excess + min(int64(b.waste), b.growth())
-	if need < worthArranging {
-		need = 0
-	}
 	// What was added before was for private pages, and goes when they do.
-	return max(need, min(s.Extra, s.Private))
+	return max(b.need(), min(b.state.Extra, b.state.Private))
+}
+
+// need returns at most how far the restored actor must go beyond its limit.
+func (b *Rebuild) need() int64 {
+	// Pages that are equal by chance, or since an earlier restore, count as waste and yet were apart before.
+	need := b.state.Excess + min(int64(b.waste), b.growth())
+	if need < worthArranging {
+		return 0
+	}
+	return need
 }
 
 // growth returns at most how much more private memory the restored actor has than it had at the cut.

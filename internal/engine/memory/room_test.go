@@ -1,19 +1,25 @@
 package memory_test
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/procfs"
 
+	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
+
+// slowSteps only ends a test that hangs. These programs' steps take seconds, and ten times as long on a busy host.
+const slowSteps = 10 * time.Minute
 
 // startWasteful runs wasteful.c within a limit.
 func startWasteful(t *testing.T, limit int64, args ...string) (*enginetest.Actor, *enginetest.Output) {
 	a := enginetest.New(t)
 	a.Install("/app/program", enginetest.CompileC(t, "testdata/wasteful.c"))
-	a.Memory = limit
+	a.Memory, a.Timeout = limit, slowSteps
 	a.Move()
 	out := a.Start(append([]string{"/app/program"}, args...)...)
 	out.Expect("ready\n")
@@ -57,7 +63,7 @@ func TestOrphansOfSeveralProcessesStayShared(t *testing.T) {
 
 // Each program has 64 MiB at most that the kernel cannot take, and 48 more fit in its limit.
 func TestARestoredActorHasTheRoomThatItHad(t *testing.T) {
-	for _, args := range [][]string{{"freed"}, {"moves", "1"}} {
+	for _, args := range [][]string{{"freed"}, {"mixes", "4", "0"}} {
 		t.Run(args[0], func(t *testing.T) {
 			t.Parallel()
 			const limit = 136 << 20
@@ -80,14 +86,19 @@ func TestARestoredActorHasTheRoomThatItHad(t *testing.T) {
 	}
 }
 
-// Each buffer takes one more copy, and not one for each later fork, which would be over twice the limit.
-func TestBuffersThatMovedBetweenManyForksAreRestored(t *testing.T) {
-	t.Parallel()
-	a, out := startWasteful(t, 224<<20, "moves", "5")
-	a.Move()
-	out.Send("1\n")
-	out.Expect("filled\n")
-	expectNoKills(t, a)
+func TestBuffersThatMovedBetweenManyForksStayShared(t *testing.T) {
+	for args, limit := range map[string]int64{"moves 5": 224 << 20, "shuffles 5": 224 << 20, "mixes 12 0": 112 << 20, "versions": 224 << 20} {
+		t.Run(args, func(t *testing.T) {
+			t.Parallel()
+			a, out := startWasteful(t, limit, strings.Fields(args)...)
+			a.Move()
+			if expectNoKills(t, a); extraMemory(t, a) > 0 {
+				t.Errorf("its limit has risen by %d KiB", extraMemory(t, a)>>10)
+			}
+			out.Send("-1\n")
+			out.Expect("right\n")
+		})
+	}
 }
 
 func TestARestoreThatTakesNoMoreMemoryAddsLittleToTheLimit(t *testing.T) {
@@ -133,7 +144,14 @@ func TestOnlyAnActorThatUsesARaisedLimitNeedsThisRelease(t *testing.T) {
 func TestForksThatShareVeryManyMappingsAreRestored(t *testing.T) {
 	t.Parallel()
 	a := enginetest.New(t)
-	a.StartC("testdata/scattered.c").Serve()
+	a.Timeout = slowSteps
+	out := a.StartC("testdata/scattered.c")
+	out.Expect("<<checkpoint>>")
+	_, err := a.TryCut(engine.CutOptions{MayBeLong: true}, true) // A busy host would refuse a routine one.
+	check(t, err)
+	a.Move()
+	out.Send("\n")
+	out.Succeed()
 	if !needsFormat4(a.Last) {
 		t.Error("it could be given to a worker of the release before, which would run out of mappings")
 	}

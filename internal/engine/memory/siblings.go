@@ -3,7 +3,6 @@ package memory
 import (
 	"cmp"
 	"maps"
-	"math/bits"
 	"slices"
 
 	"github.com/stet-run/stet/internal/base/page"
@@ -172,7 +171,7 @@ func (a *arranger) improve() bool {
 			var together, others []int
 			var first, last int
 			for _, f := range tree.forks {
-				if wants[f.child] != 1<<version {
+				if w := wants[f.child]; !w.has(version) || w.size() > 1 {
 					others = append(others, f.childPid)
 					continue
 				}
@@ -198,16 +197,13 @@ type pattern struct {
 	holdings []holding
 	pages    page.Ranges
 	size     uint64
-	// untold is the bytes of further copies, of versions beyond maxVersions.
-	untold uint64
 }
 
 func (p *pattern) versions() int {
-	var all uint64
-	for _, h := range p.holdings {
-		all |= 1 << h.version
+	if len(p.holdings) == 0 {
+		return 0
 	}
-	return bits.OnesCount64(all)
+	return highest(p.holdings) + 1
 }
 
 // waste returns the bytes that a pattern's pages take beyond one copy of each version.

@@ -1,8 +1,6 @@
 package memory
 
 import (
-	"sort"
-
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/fileref"
 )
@@ -56,10 +54,7 @@ type Mapping struct {
 
 func (m *Mapping) span() page.Range { return page.Range{Start: m.Start, End: m.End} }
 
-func (m *Mapping) meets(s page.Ranges) bool {
-	i := sort.Search(len(s), func(i int) bool { return s[i].End > m.Start })
-	return i < len(s) && s[i].Start < m.End
-}
+func (m *Mapping) meets(s page.Ranges) bool { return s.Meets(m.span()) }
 
 // A Kind says what is behind a mapping.
 type Kind uint8

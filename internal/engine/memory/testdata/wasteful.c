@@ -1,5 +1,5 @@
 // wasteful WHAT leaves pages that forks share in a way which is hard to repeat. Then, for each line, it fills that many more MiB.
-// For a 0 it gives up all its memory and children.
+// For a 0 it gives up all its memory and children, and for a -1 its children first check their buffers.
 enum { SIZE = 32 << 20 };
 
 static char *filled(size_t size) {
@@ -19,8 +19,44 @@ static void orphan(void) {
 	CHECK(waitpid(child, 0, 0) == child);
 }
 
+static int release[2];
+
+static uint64_t digest(char **buffers, int count, long size) {
+	uint64_t sum = 0;
+	for (int b = 0; b < count; b++)
+		for (long at = 0; at < size; at += 4096) sum = sum * 1099511628211 + buffers[b][at];
+	return sum;
+}
+
+// keeper makes a child that checks some buffers once it is released.
+static void keeper(char **buffers, int count, long size) {
+	uint64_t before = digest(buffers, count, size);
+	char c;
+	if (fork()) return;
+	CHECK(close(release[1]) == 0 && read(release[0], &c, 1) == 0);
+	_exit(digest(buffers, count, size) != before);
+}
+
+static char *move(char *from, size_t size, char *to, int how) {
+	CHECK(mremap(from, size, size, MREMAP_MAYMOVE | MREMAP_FIXED | how, to) == to);
+	return to;
+}
+
+// mix makes buffers of one origin. Before each fork it deals their stripes out anew, and the kernel joins those of each buffer.
+static void mix(char *p, long size) {
+	enum { BUFFERS = 4, FORKS = 8, STRIPE = 128 << 10 };
+	char *buffers[BUFFERS], *to = mmap(0, (FORKS + 2) * BUFFERS * 2 * size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+	for (int b = 0; b < BUFFERS; b++) buffers[b] = move(memset(p, 2 + b, size), size, to += 2 * size, MREMAP_DONTUNMAP);
+	for (int n = 0; n < FORKS; n++, keeper(buffers, BUFFERS, size)) {
+		for (long at = 0; at < size; at += STRIPE)
+			for (int b = 0, by = rand(); b < BUFFERS; b++) move(buffers[b] + at, STRIPE, to + (1 + (b + by % BUFFERS) % BUFFERS) * 2 * size + at, 0);
+		for (int b = 0; b < BUFFERS; b++) buffers[b] = to += 2 * size;
+	}
+}
+
 int main(int argc, char **argv) {
 	char c, *p = filled(SIZE + 4096);
+	CHECK(pipe(release) == 0);
 	if (!strcmp(argv[1], "freed")) {
 		CHECK(madvise(filled(2 * SIZE), 2 * SIZE, MADV_FREE) == 0);
 		idler();
@@ -30,13 +66,22 @@ int main(int argc, char **argv) {
 		char *room = mmap(0, (moves + 1) * (moves + 1) * 2L * SIZE, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
 		CHECK(mremap(p, SIZE + 4096, SIZE + 4096, MREMAP_MAYMOVE | MREMAP_FIXED, room) == room);
 		char *moved[moves + 1], *to = room + (moves + 1) * (moves + 1) * 2L * SIZE;
-		idler();
-		for (int n = 0; n < moves; n++, idler()) {
-			for (int i = 0; i < n && shuffles; i++) moved[i] = mremap(moved[i], SIZE, SIZE, MREMAP_MAYMOVE | MREMAP_FIXED, to -= 2 * SIZE);
-			moved[n] = mremap(room, SIZE, SIZE, MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP, to -= 2 * SIZE);
-			CHECK(moved[n] == to);
+		moved[0] = room;
+		keeper(moved, 1, SIZE);
+		for (int n = 0; n < moves; n++, moved[n] = room, keeper(moved, n + 1, SIZE)) {
+			for (int i = 0; i < n && shuffles; i++) moved[i] = move(moved[i], SIZE, to -= 2 * SIZE, 0);
+			moved[n] = move(room, SIZE, to -= 2 * SIZE, MREMAP_DONTUNMAP);
 			memset(room, 2 + n, SIZE);
 		}
+	} else if (!strcmp(argv[1], "mixes")) {
+		// It has buffers of so many MiB, and so many other mappings.
+		for (int n = atoi(argv[3]); n > 0; n--) CHECK(mmap(0, 4096, n % 2 ? PROT_READ : PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != MAP_FAILED);
+		mix(p, atol(argv[2]) << 20);
+	} else if (!strcmp(argv[1], "versions")) {
+		// Each version of a small buffer stays in two children.
+		enum { SMALL = 128 << 10 };
+		CHECK(munmap(p + SMALL, SIZE + 4096 - SMALL) == 0);
+		for (int n = 0; n < 72; n++) memset(p, 2 + n, SMALL), keeper(&p, 1, SMALL), keeper(&p, 1, SMALL);
 	} else if (!strcmp(argv[1], "grows")) {
 		// As realloc and malloc do: a buffer moves, and another takes its place. Only then are there forks.
 		char *to = mmap(0, SIZE + 4096, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -64,7 +109,13 @@ int main(int argc, char **argv) {
 		}
 	}
 	dprintf(1, "ready\n");
-	for (int more; scanf("%d", &more) == 1 && more > 0; dprintf(1, "filled\n")) filled((size_t)more << 20);
+	int more = 0;
+	for (; scanf("%d", &more) == 1 && more > 0; dprintf(1, "filled\n")) filled((size_t)more << 20);
+	if (more < 0) {
+		close(release[1]);
+		for (int status; wait(&status) > 0;) CHECK(status == 0);
+		dprintf(1, "right\n");
+	}
 	for (kill(-1, SIGKILL); wait(0) > 0;) {}
 	execlp("sh", "sh", "-c", "echo small; exec cat", NULL);
 }
