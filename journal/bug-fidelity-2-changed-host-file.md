@@ -62,11 +62,7 @@ On a cluster, an actor that 3e6ac60 had suspended then held 200 changed and rena
 | Held files that had exchanged names renumbered the rest (`rest_after_an_exchange`, which failed before) | One goes by a spare name until the others are done |
 | Nobody may remove an SELinux label, so on such a host each of these restores would fail | The label is left alone. This was found by reading, and has no test |
 
-The loosened tests ask all that this kernel shows without a restore, apart from a link's own number. `marks_without_room` and `numbers_after_an_exchange` now reach the marks with a file below its old name.
-
-**Left.** The rest is still renumbered if a file's old directory is removed (`TestKnownAHostFileFromARemovedDirectoryRenumbersTheOthers`), if it lies below its old name, or if the search passes 10,000 names.
-A second, redirected directory would reach the host's file. But an overlay refuses two directories on one lower one, so only a complete search makes that safe. It could not be removed through the overlay, and
-otherwise leaves a leaked inode, for which the next restore checks the whole volume. That was only reasoned about.
+The loosened tests ask all that this kernel shows without a restore, apart from a link's own number.
 
 A link that is held under the copy's own number gets that of the new copy (`TestKnownNumberOfALinkToAHostFile`). The new copy would have to get the old one's number on the volume, and
 [the attempt to choose a number](bug-fidelity-18-numbers-and-times.md) failed.
@@ -74,3 +70,15 @@ A link that is held under the copy's own number gets that of the new copy (`Test
 **A sixth look** broke the code to check the changed tests. `numbers_after_an_exchange` does copy two files again before the third fails, and it fails if the spare name is not given back.
 `marks_without_room` reaches the marks, and fails if a mark without room is an error. It passes without the borrowed block, as did its form with an exchange, so that has no test.
 Without the spare name `rest_after_an_exchange` fails, and `rest_after_an_exchange_of_links` passes. These, `odd_shapes` and the two without inodes passed 20 times.
+
+**A removed directory, and a file below its old name.** Both were left open by the looks above, and each renumbered the rest. Their scenarios failed before the fix.
+
+| Case | Fix | Scenario |
+|---|---|---|
+| The file lies below its own old name, or another's | It goes by a name at the top of the system directory until all are copied, as files that had exchanged names did | `rest_beside_buried_files` |
+| Its old directory is removed | After a complete search of the upper layer, the host's directories that nothing shows are searched. A redirected directory stands in for the one that has the file. It is then moved out of the layer, and removed at the next start: the overlay keeps hold of it, so a removal would leak its inode | `rest_after_many_lost_their_directory` |
+
+That costs an inode and a block for each such directory. A disk without those takes the layer of origins. `marks_without_room` and `numbers_after_an_exchange` had reached the marks with a file
+below its old name. They now do with one that the host has made private, and check that they did.
+
+**Left.** The rest is still renumbered if the search passes 10,000 names (`TestKnownAMovedHostFileAmongVeryManyRenumbersTheOthers`). Each look may wait for the store, and only saving the host's path in the cut would spare the search for a source; a link's names would still need it.

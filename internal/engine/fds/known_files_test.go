@@ -10,7 +10,7 @@ import (
 
 const knownFiles = "testdata/known.c"
 
-func TestKnownAHostFileFromARemovedDirectoryRenumbersTheOthers(t *testing.T) {
+func TestKnownAMovedHostFileAmongVeryManyRenumbersTheOthers(t *testing.T) {
 	enginetest.RunC(t, knownFiles, "renumbered")
 }
 

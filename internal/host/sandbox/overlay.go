@@ -73,7 +73,7 @@ func (a *assembly) mountSystemDirs() error {
 		return err
 	}
 	defer root.Close()
-	if err := root.RemoveAll("." + ballast); err != nil {
+	if err := errors.Join(root.RemoveAll("."+ballast), root.RemoveAll("."+retired)); err != nil {
 		return err
 	}
 	defer func() {

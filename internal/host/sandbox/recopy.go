@@ -81,6 +81,17 @@ func (s *Sandbox) recopyAll(copies []*recopy) (err error) {
 	if len(copies) == 0 {
 		return nil
 	}
+	// They stay on the volume, so they get none of the room that it holds back.
+	for _, r := range copies {
+		if r.lostDir == "" {
+			continue
+		}
+		retire, e := s.standIn(r)
+		if e != nil {
+			return e
+		}
+		defer func() { err = cmp.Or(retire(), err) }()
+	}
 	room, err := volume.BeginRevival(s.Root())
 	if err != nil {
 		return err
@@ -106,6 +117,7 @@ type slot struct {
 	dir         *os.File
 	was         unix.Stat_t // of dir
 	name, aside string
+	top         string // its system directory
 }
 
 func (s *Sandbox) openSlot(name, aside string) (*slot, error) {
@@ -120,7 +132,7 @@ func (s *Sandbox) openSlot(name, aside string) (*slot, error) {
 	}
 	defer top.Close()
 	parent, name := path.Split(strings.TrimPrefix(name, m.Path))
-	l := &slot{name: name, aside: aside}
+	l := &slot{name: name, aside: aside, top: m.Path}
 	if l.dir, err = openAt(top, "."+parent, unix.O_PATH|unix.O_DIRECTORY, plainly); err != nil {
 		return nil, err
 	}
@@ -237,14 +249,19 @@ func (s *Sandbox) copyUp(r *recopy) (_ *os.File, err error) {
 		return nil, errNoRecopy
 	}
 	if r.names[0] != r.source {
-		err = s.inDirOf(r.source, func(from int, old string) error {
-			return s.inDirOf(r.names[0], func(to int, name string) error { return unix.Renameat(from, old, to, name) })
-		})
+		err = s.rename(r.source, r.names[0])
 	}
 	if err != nil || !r.is(file) {
 		return nil, errNoRecopy
 	}
 	return file, nil
+}
+
+// rename moves one of the actor's names, through the overlay.
+func (s *Sandbox) rename(from, to string) error {
+	return s.inDirOf(from, func(oldDir int, old string) error {
+		return s.inDirOf(to, func(dir int, base string) error { return unix.Renameat(oldDir, old, dir, base) })
+	})
 }
 
 // link gives f, which is r, a further name. Most kernels show the copy's own number under such

@@ -16,9 +16,11 @@ type recopy struct {
 	own    unix.Stat_t
 	// source would lead to the host's file, but for what the upper layer has there: the copy, a whiteout or a later file.
 	source string
+	// lostDir, if the actor has removed the directory of that file, is its path in the lower layers.
+	lostDir string
 	// names are all those of the copy. The first is among held, under which it is open with that number.
 	names, held []string
-	// inTheWay are those of the names that are the sources of later copies.
+	// inTheWay are those of the names that are the sources of later copies, or lie below any source.
 	inTheWay []string
 }
 
@@ -87,11 +89,14 @@ type search struct {
 	// byInode has the copies by their numbers in the volume, and byNumber by those that they are to keep.
 	byInode, byNumber map[uint64]*recopy
 	complete          int
+	// covered are the host's paths whose names the upper layer has, and shown the directories that are merged with one of its own.
+	covered []string
+	shown   map[string]bool
 }
 
 // note adds a file of the upper layer to the copies of which it is a name or the source. below is that of its directory.
 func (s *search) note(name, below string) {
-	var own, host unix.Stat_t
+	var own unix.Stat_t
 	if unix.Lstat(s.at(name), &own) != nil {
 		return
 	}
@@ -99,12 +104,24 @@ func (s *search) note(name, below string) {
 		r.names = append(r.names, name)
 		s.count(r)
 	}
-	if below != "" && unix.Lstat(below+"/"+path.Base(name), &host) == nil && host.Nlink == 1 {
-		if r := s.byNumber[s.high|host.Ino]; r != nil && r.source == "" {
-			r.source = name
-			s.count(r)
+	if below == "" {
+		return
+	}
+	if r := s.sourceless(below + "/" + path.Base(name)); r != nil {
+		r.source = name
+		s.count(r)
+	}
+}
+
+// sourceless returns the copy of a host's file, if it has no source yet.
+func (s *search) sourceless(onHost string) *recopy {
+	var st unix.Stat_t
+	if unix.Lstat(onHost, &st) == nil && st.Nlink == 1 {
+		if r := s.byNumber[s.high|st.Ino]; r != nil && r.source == "" {
+			return r
 		}
 	}
+	return nil
 }
 
 // count follows each addition to r.
@@ -118,7 +135,7 @@ func (s *search) count(r *recopy) {
 func (u upperLayer) trace(copies []Copy) (found []*recopy, all bool) {
 	type place struct{ dir, below string }
 	var queue []place
-	s := search{upperLayer: u, byInode: map[uint64]*recopy{}, byNumber: map[uint64]*recopy{}}
+	s := search{upperLayer: u, byInode: map[uint64]*recopy{}, byNumber: map[uint64]*recopy{}, shown: map[string]bool{}}
 	for _, c := range copies {
 		r, name := &recopy{number: c.Number}, string(c.Path)
 		if unix.Lstat(u.at(name), &r.own) != nil || r.own.Mode&unix.S_IFMT != unix.S_IFREG {
@@ -141,17 +158,32 @@ func (u upperLayer) trace(copies []Copy) (found []*recopy, all bool) {
 		if seen[at.dir] {
 			continue
 		}
-		seen[at.dir] = true
+		seen[at.dir], s.shown[at.below] = true, true
 		entries, _ := os.ReadDir(u.at(at.dir))
 		for _, e := range entries[:min(len(entries), mostLooks+len(found)-looks)] {
 			name := at.dir + "/" + e.Name()
 			if s.note(name, at.below); e.IsDir() {
 				queue = append(queue, place{name, u.merged(name, at.below)})
 			}
+			if at.below != "" {
+				s.covered = append(s.covered, at.below+"/"+e.Name())
+			}
 		}
 		looks += len(entries)
 	}
+	if len(queue) == 0 && looks <= mostLooks {
+		s.findLost(2 * mostLooks)
+	}
 	return found, s.complete == len(found)
+}
+
+func isBelow(name string, sources map[string]*recopy) bool {
+	for dir := path.Dir(name); dir != "/"; dir = path.Dir(dir) {
+		if sources[dir] != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // inTurn puts each copy before the one that has taken its source's name. Where they form a circle, it notes the name that is in the way.
@@ -160,6 +192,15 @@ func inTurn(copies []*recopy) (sorted []*recopy) {
 	for _, r := range copies {
 		bySource[r.source] = r
 	}
+	for _, r := range copies {
+		for _, name := range r.names {
+			if name != r.source && isBelow(name, bySource) {
+				r.inTheWay = append(r.inTheWay, name)
+			}
+		}
+	}
+	// The overlay must not have seen the directory that is in a source's place.
+	slices.SortStableFunc(copies, func(q, r *recopy) int { return strings.Count(q.source, "/") - strings.Count(r.source, "/") })
 	begun := map[*recopy]bool{}
 	var add func(r *recopy)
 	add = func(r *recopy) {
@@ -168,7 +209,7 @@ func inTurn(copies []*recopy) (sorted []*recopy) {
 		}
 		begun[r] = true
 		for _, name := range r.names {
-			if add(bySource[name]); bySource[name] != nil && name != r.source {
+			if add(bySource[name]); bySource[name] != nil && name != r.source && !slices.Contains(r.inTheWay, name) {
 				r.inTheWay = append(r.inTheWay, name)
 			}
 		}

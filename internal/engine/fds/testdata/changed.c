@@ -179,15 +179,39 @@ static void bury(const char *name, const char *below) { CHECK(!rename(name, "z")
 
 static void exchange(const char *one, const char *other) { OK(renameat2(AT_FDCWD, one, AT_FDCWD, other, RENAME_EXCHANGE)); }
 
-// Two are copied again before the third is found to be impossible.
+// renumbered reports whether an unchanged file has another number, which shows that the copies were marked.
+static int renumbered(struct stat c) { return status(OK(open("c", O_RDONLY))).st_ino != c.st_ino; }
+
+// One lies below its old name, and two below each other's.
+static void rest_beside_buried_files(void) {
+	int a = hold("a"), b = OK(open("b", O_RDWR)), f = OK(open("f", O_RDWR));
+	struct stat second = status(b), third = status(f);
+	bury("a", "a/old");
+	CHECK(!rename("b", "y") && !rename("f", "z") && !mkdir("b", 0755) && !mkdir("f", 0755) && !rename("y", "f/b") && !rename("z", "b/f"));
+	rest_stays(a, "a/old", "a/old");
+	keeps(b, "f/b", second), keeps(f, "b/f", third);
+	CHECK(!system("! ls -A . /usr | grep stet"));
+}
+
+static void rest_after_many_lost_their_directory(void) {
+	int a = hold("crowd/0"), b = OK(open("crowd/1", O_RDWR));
+	struct stat second = status(b), top, now;
+	CHECK(!rename("crowd/0", "y") && !rename("crowd/1", "z") && !system("rm -r crowd") && !mkdir("crowd", 0755) && !stat("/usr", &top));
+	rest_stays(a, "y", "y");
+	keeps(b, "z", second);
+	CHECK(!system("! ls -A . /usr | grep stet") && !rmdir("crowd") && !stat("/usr", &now));
+	CHECK(now.st_nlink == top.st_nlink && !memcmp(&now.st_mtim, &top.st_mtim, sizeof now.st_mtim));
+}
+
+// Two are copied again before the third, which the host has made private, is found to be impossible.
 static void numbers_after_an_exchange(void) {
-	int a = hold("a"), b = OK(open("b", O_RDWR | O_TRUNC)), third = OK(open("program", O_RDONLY));
-	struct stat first = status(a), second = status(b), last = status(third);
+	int a = hold("a"), b = OK(open("b", O_RDWR | O_TRUNC)), third = OK(open("f", O_RDWR));
+	struct stat first = status(a), second = status(b), last = status(third), c = status(OK(open("c", O_PATH)));
 	put(a, "first"), put(b, "second");
-	exchange("a", "b"), bury("program", "program/old");
+	exchange("a", "b");
 	checkpoint(), checkpoint();
-	keeps(a, "b", first), keeps(b, "a", second), keeps(third, "program/old", last);
-	CHECK(gives(OK(open("b", O_RDONLY)), "first") && gives(OK(open("a", O_RDONLY)), "second") && !system("! ls -A | grep stet"));
+	keeps(a, "b", first), keeps(b, "a", second), keeps(third, "f", last);
+	CHECK(gives(OK(open("b", O_RDONLY)), "first") && gives(OK(open("a", O_RDONLY)), "second") && !system("! ls -A . /usr | grep stet") && renumbered(c));
 }
 
 // Three go round, and one has a further name.
@@ -199,7 +223,7 @@ static void rest_after_an_exchange(void) {
 	OK(link("b", "other"));
 	rest_stays(a, "b", "other");
 	keeps(b, "program", second), keeps(third, "a", last);
-	CHECK(gives(OK(open("program", O_RDONLY)), "second") && !system("! ls -A | grep stet"));
+	CHECK(gives(OK(open("program", O_RDONLY)), "second") && !system("! ls -A . /usr | grep stet"));
 	CHECK(!unlink("a") && !unlink("b") && !unlink("program") && access("a", F_OK) && access("b", F_OK) && access("program", F_OK));
 }
 
@@ -211,7 +235,7 @@ static void rest_after_an_exchange_of_links(void) {
 	CHECK(!rename("a", "y") && !rename("b", "z") && !link("y", "b") && !link("z", "a"));
 	rest_stays(a, "y", "b");
 	keeps(b, "z", second);
-	CHECK(gives(OK(open("a", O_RDONLY)), "second") && !system("! ls -A | grep stet"));
+	CHECK(gives(OK(open("a", O_RDONLY)), "second") && !system("! ls -A . /usr | grep stet"));
 }
 
 static void rest_beside_a_large_file(void) {
@@ -468,21 +492,21 @@ static void fill(int filler) {
 }
 
 // A new copy, or the mark on one that cannot be made again, has to fit beside the actor's own attributes on a disk that is full.
-static void without_room(off_t length, int buried) {
+static void without_room(off_t length, int marked) {
 	static char b[1 << 16];
 	await_cuts();
 	int a = OK(open("a", O_RDWR)), other = OK(open("b", O_RDWR)), filler = create("/tmp/filler", "");
 	struct stat first = status(a);
 	OK(fallocate(a, 0, 0, length));
-	if (buried) bury("a", "a/old");
+	struct stat c = status(OK(open("c", O_PATH)));
 	OK(fsetxattr(a, "user.a", b, 32, 0));
 	for (int size = 4096, n = 0; size >= 0; size--)
 		while (sprintf(b, "user.%d", n++), !fsetxattr(other, b, b, size, 0)) {}
 	fill(filler);
 	long listed = flistxattr(other, b, sizeof b);
 	checkpoint(), checkpoint();
-	keeps(a, buried ? "a/old" : "a", first);
-	CHECK(flistxattr(other, b, sizeof b) == listed);
+	keeps(a, "a", first);
+	CHECK(flistxattr(other, b, sizeof b) == listed && renumbered(c) == marked);
 }
 
 static void numbers_without_room(void) { without_room(8192, 0); }
@@ -559,7 +583,8 @@ int main(int argc, char **argv) {
 		S(rest_after_a_rename), S(rest_after_a_rotation), S(rest_after_a_link), S(rest_after_a_directory_moved), S(numbers_after_an_exchange),
 		S(leased_and_deleted), S(reserve), S(rename_without_room), S(packed_attributes), S(rights), S(rest_beside_a_large_file), S(rest_beside_many_files),
 		S(many_leases), S(rest_after_a_succession), S(rest_after_a_directory_took_the_name), S(rest_after_a_package_was_replaced), S(rest_beside_a_deep_tree),
-		S(rest_after_an_exchange), S(rest_after_an_exchange_of_links), S(odd_shapes), S(many_without_inodes), S(linked_without_inodes)};
+		S(rest_after_an_exchange), S(rest_after_an_exchange_of_links), S(odd_shapes), S(many_without_inodes), S(linked_without_inodes),
+		S(rest_beside_buried_files), S(rest_after_many_lost_their_directory)};
 	OK(chdir(dir = argv[2]));
 	for (unsigned i = 0; i < sizeof all / sizeof *all; i++)
 		if (!strcmp(argv[1], all[i].name)) return all[i].run(), 0;

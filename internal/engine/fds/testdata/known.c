@@ -16,7 +16,7 @@ static int bound(void) {
 }
 
 static void renumbered(void) {
-	CHECK(open("/usr/include/arpa/inet.h", O_RDWR) > 0 && !rename("/usr/include/arpa/inet.h", "/usr/inet.h") && !system("rm -r /usr/include/arpa"));
+	CHECK(open("/usr/include/arpa/inet.h", O_RDWR) > 0 && !rename("/usr/include/arpa/inet.h", "/usr/inet.h") && !system("cd /usr && seq 10001 | xargs touch"));
 	ino_t was = named("/usr/lib").st_ino;
 	checkpoint();
 	CHECK(named("/usr/lib").st_ino == was);
