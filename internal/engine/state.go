@@ -97,8 +97,12 @@ func (s *state) neededFeatures() Features {
 }
 
 func (s *state) needsFormat4() bool {
-	return s.Tasks.NeedsFormat4() || s.Memory.NeedsFormat4(s.Shared) || s.Files.NeedsFormat4() || s.Descriptors.NeedsFormat4() ||
-		len(s.Descriptors.Copies(s.Files)) > 0 || s.IPC.NeedsFormat4(len(s.Descriptors.Queues))
+	members := map[int]fds.Member{}
+	for _, p := range s.Tasks.Processes {
+		members[p.Pid] = fds.Member{Session: p.Session, Zombie: len(p.Threads) == 0}
+	}
+	return s.Tasks.NeedsFormat4() || s.Memory.NeedsFormat4(s.Shared) || s.Files.NeedsFormat4() ||
+		s.Descriptors.NeedsFormat4(s.Files, members) || s.IPC.NeedsFormat4(len(s.Descriptors.Queues))
 }
 
 // featuresFor returns what a stopped tree needs of another host.

@@ -272,7 +272,7 @@ func (c *capture) describe(d *description) (err error) {
 	if err := c.describeKind(d, fd, &st); err != nil {
 		return err
 	}
-	d.Node, err = nodeOf(d, fd, &st)
+	d.Node, err = c.nodeOf(d, fd, &st)
 	return err
 }
 

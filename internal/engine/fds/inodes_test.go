@@ -18,6 +18,13 @@ import (
 	"github.com/stet-run/stet/internal/host/volume"
 )
 
+// beyondFormat3 lists the scenarios whose last cut the release before cannot restore.
+var beyondFormat3 = []string{
+	"watch_lasts_with_its_socket", "watched_socket", "watched_deleted_socket", "entries_of_a_zombie", "every_entry_of_a_zombie", "every_entry_of_a_live_process",
+	"listed_and_removed", "long_deleted_name", "write_locked_entry_of_a_dead_process", "polled_entries_of_a_dead_process", "polled_status_of_a_dead_process",
+	"foreground_that_left_the_session", "pair_turned_to_a_reused_name", "ended_connection_to_itself", "rights_refused_later", "acls_of_new_inodes",
+}
+
 // runScenarios serves each scenario that a C file lists.
 func runScenarios(t *testing.T, file string) {
 	source, err := os.ReadFile(file)
@@ -29,6 +36,9 @@ func runScenarios(t *testing.T, file string) {
 			a := enginetest.New(t)
 			a.Install("/app/program", program)
 			a.Start("/app/program", string(m[1])).Serve()
+			if slices.Contains(beyondFormat3, string(m[1])) && !slices.Contains(a.Last.Needs.VDSO, "stet_format_4") {
+				t.Error("it could be given to a worker of the release before")
+			}
 		})
 	}
 }
@@ -43,6 +53,7 @@ func TestChangedHostFiles(t *testing.T) {
 		"leased_and_deleted", "reserve", "rename_without_room", "packed_attributes", "rights", "large_without_room", "rest_beside_a_large_file",
 		"rest_beside_many_files", "many_leases", "rest_after_a_succession", "rest_after_a_directory_took_the_name", "rest_after_a_package_was_replaced",
 		"rest_beside_a_deep_tree", "rest_after_an_exchange", "rest_after_an_exchange_of_links", "odd_shapes", "many_without_inodes", "linked_without_inodes",
+		"rest_beside_buried_files", "rest_after_many_lost_their_directory",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -51,7 +62,7 @@ func TestChangedHostFiles(t *testing.T) {
 				check(t, os.WriteFile(dir+"/new", content, 0o755))
 				check(t, os.Rename(dir+"/new", dir+"/"+name))
 			}
-			for _, name := range []string{"a", "b", "c"} {
+			for _, name := range []string{"a", "b", "c", "f"} {
 				install(name, bytes.Repeat([]byte("o"), 8192))
 			}
 			if strings.Contains(name, "many") || strings.Contains(name, "package_") || name == "odd_shapes" {
@@ -82,6 +93,9 @@ func TestChangedHostFiles(t *testing.T) {
 				install("a", []byte("another host's"))
 				install("program", program)
 				a.Failover()
+			}
+			if private := map[string]string{"numbers_after_an_exchange": "/f", "marks_without_room": "/a"}[name]; private != "" {
+				check(t, os.Chmod(dir+private, 0o600)) // It can no longer be copied.
 			}
 			out.Serve()
 		})

@@ -17,14 +17,14 @@ type Node struct {
 }
 
 // nodeOf returns nil for a description of any other inode.
-func nodeOf(d *description, fd int, st *unix.Stat_t) (n *Node, err error) {
+func (c *capture) nodeOf(d *description, fd int, st *unix.Stat_t) (n *Node, err error) {
 	memfd := d.Kind == KindFile && shmem.OnDevice(st.Dev)
 	if !memfd && d.Kind != KindPipe && (d.Kind != KindTerminal || unix.Major(st.Rdev) != slaveMajor) {
 		return nil, nil
 	}
 	n = timesOf(st)
 	if memfd {
-		n.Xattrs, err = fileref.ReadXattrs(fd)
+		n.Xattrs, err = fileref.ReadXattrs(c.sb, fd)
 	}
 	return n, err
 }
@@ -44,7 +44,7 @@ func (r *Restorer) restoreNodes() error {
 		if err := unix.UtimesNanoAt(r.copies[i], "", times, unix.AT_EMPTY_PATH); err != nil {
 			return fmt.Errorf("set the times of a description of kind %d: %w", d.Kind, err)
 		}
-		if err := n.Xattrs.Write(r.copies[i]); err != nil {
+		if err := n.Xattrs.Write(r.sb, r.copies[i]); err != nil {
 			return err
 		}
 	}

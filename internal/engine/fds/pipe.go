@@ -2,6 +2,7 @@ package fds
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -111,34 +112,38 @@ func (c *capture) capturePipes() error {
 	return err
 }
 
-func (p *livePipe) openReader() (int, error) {
-	if p.reader != nil {
-		return p.reader.slot.take()
-	}
-	// What was left unread waits for the next reader to open it.
-	writer, err := p.ends[0].slot.take()
-	if err != nil {
-		return -1, err
-	}
-	defer unix.Close(writer)
-	return unix.Open(fileref.SelfLink(writer), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
-}
-
-// peek reads the content from a duplicate of the pipe's buffers.
+// peek copies the content, and leaves it in the pipe.
 func (p *livePipe) peek() error {
-	if p.reader == nil && p.FIFO == 0 {
-		return nil // nobody can read it, and a reader of ours would hide that from the writers
-	}
-	source, err := p.openReader()
+	end, err := cmp.Or(p.reader, p.ends[0]).slot.take()
 	if err != nil {
 		return err
 	}
-	defer unix.Close(source)
+	defer unix.Close(end)
 	var spare [2]int
 	if err := unix.Pipe2(spare[:], unix.O_CLOEXEC|unix.O_NONBLOCK); err != nil {
 		return err
 	}
 	defer closeAll(spare[:])
+	if p.reader != nil {
+		return p.copyOut(end, spare)
+	}
+	// What was left unread waits for the next reader to open it. One of ours would wake the writers, and spare them an EPIPE.
+	if pieces, packets, ok := readBuffers(end, p.unread); ok {
+		p.Data, p.Packets = pieces, p.Packets || packets
+		return p.makeRoom(spare[1])
+	} else if p.FIFO == 0 {
+		return nil
+	}
+	reader, err := unix.Open(fileref.SelfLink(end), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(reader)
+	return p.copyOut(reader, spare)
+}
+
+// copyOut reads the content from a duplicate of the pipe's buffers.
+func (p *livePipe) copyOut(source int, spare [2]int) error {
 	if _, err := unix.FcntlInt(uintptr(spare[1]), unix.F_SETPIPE_SZ, p.Capacity); err != nil {
 		return err
 	}

@@ -49,11 +49,6 @@ type Table struct {
 	Slots []Slot
 }
 
-// NeedsFormat4 reports whether s has what earlier engines would restore wrongly.
-func (s *State) NeedsFormat4() bool {
-	return s.Sockets.NeedsFormat4() || len(s.SecondTables()) > 0
-}
-
 // SecondTables numbers, from 1 on, the table of each thread that does not have that of its process's first.
 func (s *State) SecondTables() map[int]int {
 	numbers := map[int]int{}

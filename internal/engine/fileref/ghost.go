@@ -49,7 +49,8 @@ func (t *Table) addGhost(id ID, fd int, st *unix.Stat_t, name string, place sand
 	var err error
 	switch {
 	case kind == unix.S_IFDIR, g.Linkable:
-		g.Xattrs, err = ReadXattrs(fd)
+		g.Xattrs, err = ReadXattrs(t.sb, fd)
+		g.Xattrs = g.Xattrs.Exactly()
 	case place == sandbox.OnVolume:
 		g.Handle, err = handleOf(fd)
 	case place == sandbox.OnOverlay && st.Nlink > 0 && ino != 0:

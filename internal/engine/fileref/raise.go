@@ -146,7 +146,7 @@ func (o *Opener) furnish(g Ghost, handle int) error {
 			return err
 		}
 	}
-	if err := g.Xattrs.Write(handle); err != nil {
+	if err := g.Xattrs.Write(o.sb, handle); err != nil {
 		return err
 	}
 	lent, err := o.init.GiveFDs([]int{handle})

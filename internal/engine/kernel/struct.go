@@ -39,6 +39,9 @@ func (r *Reader) Struct(name string, address uint64) Struct {
 	return Struct{address, r, name, r.Block(address, r.field(name, "").size)}
 }
 
+// Size returns its bytes, which is how far apart those of an array are.
+func (s Struct) Size() int { return len(s.data) }
+
 // Block is like Bytes, and quicker for over a few hundred.
 func (r *Reader) Block(address uint64, size int) []byte {
 	const largest = 64 << 20 // A size that was read from a structure as it was freed can be anything.

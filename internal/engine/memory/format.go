@@ -1,13 +1,26 @@
 package memory
 
 import (
+	"slices"
+
+	"golang.org/x/sys/unix"
+
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/shmem"
 )
 
 // NeedsFormat4 reports whether an earlier engine may fail to restore s with those objects, or give it too little memory.
 func (s *State) NeedsFormat4(shared *shmem.State) bool {
-	return s.Extra > 0 && s.Excess > 0 || s.hasOddAttachment(shared) || s.mayNeedTooManyPlots()
+	return s.Extra > 0 && s.Excess > 0 || s.hasOddAttachment(shared) || s.mayNeedTooManyPlots() || s.protectsVDSO()
+}
+
+// protectsVDSO reports whether a program has changed the protection of its vDSO.
+func (s *State) protectsVDSO() bool {
+	return slices.ContainsFunc(s.Spaces, func(as AddressSpace) bool {
+		return slices.ContainsFunc(as.Mappings, func(m Mapping) bool {
+			return m.Kind == Special && isVDSOCode(m) && m.Prot != unix.PROT_READ|unix.PROT_EXEC
+		})
+	})
 }
 
 // hasOddAttachment reports whether an attachment could not be cut from its whole segment at spare addresses.

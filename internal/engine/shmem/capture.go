@@ -64,7 +64,7 @@ func (t *Tracker) Ahead(ctx context.Context, pids []int) error {
 		s.addAllIn(fmt.Sprintf("/proc/%d/map_files/", pid))
 		s.addAllIn(fmt.Sprintf("/proc/%d/fd/", pid))
 	}
-	_ = s.update(nil) // an object may shrink under it; Capture repeats any lasting error
+	_ = s.update(nil, false) // an object may shrink under it; Capture repeats any lasting error
 	return ctx.Err()
 }
 
@@ -139,13 +139,13 @@ func (s *Set) Capture(writes *Writes) error {
 	if err := s.addSegments(); err != nil {
 		return fmt.Errorf("System V shared memory: %w", err) //nolint:staticcheck // a proper name
 	}
-	if err := s.update(writes); err != nil {
+	if err := s.update(writes, true); err != nil {
 		return fmt.Errorf("shared memory: %w", err)
 	}
 	return nil
 }
 
-func (s *Set) update(writes *Writes) error {
+func (s *Set) update(writes *Writes, inPause bool) error {
 	var g errgroup.Group
 	g.SetLimit(runtime.GOMAXPROCS(0))
 	views := 0
@@ -163,7 +163,9 @@ func (s *Set) update(writes *Writes) error {
 		s.hashed += suspects.Intersect(page.Ranges{{End: m.Size}}).Len()
 		g.Go(func() error {
 			err := mirror.update(s.tracker.stage, m.fd, m.Size, mapped, suspects)
-			mirror.recent = err == nil
+			if mirror.recent = err == nil; m.Memfd != nil && inPause {
+				m.Memfd.Reserved = reserved(m.fd, mirror.data)
+			}
 			return err
 		})
 	}

@@ -44,6 +44,8 @@ type mirror struct {
 	view []byte
 	// recent says that it has been updated since the last Ahead began.
 	recent bool
+	// data are the pages that were no holes at the last update.
+	data page.Ranges
 }
 
 func newMirror(space string) *mirror { return &mirror{space: space, chunks: map[uint64]*hashes{}} }
@@ -95,6 +97,7 @@ func (m *mirror) update(st *stage.Stage, fd int, size uint64, mapped bool, suspe
 	if err != nil {
 		return err
 	}
+	m.data = data
 	for _, r := range data {
 		for n := r.Start / chunkSize; n*chunkSize < r.End; n++ {
 			m.chunk(n)

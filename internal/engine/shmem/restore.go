@@ -146,6 +146,11 @@ func fill(ctx context.Context, init *tracee.Process, fd int, object *Object, m *
 		}
 		left = left.Subtract(page.Ranges{window})
 	}
+	if object.Memfd != nil && len(object.Memfd.Reserved) > 0 {
+		if err := reserve(init, fd, object.Memfd.Reserved); err != nil {
+			return err
+		}
+	}
 	return init.Run(tracee.NewCall(unix.SYS_CLOSE, fd))
 }
 

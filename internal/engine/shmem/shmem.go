@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/host/sandbox"
 	"github.com/stet-run/stet/internal/host/stage"
 )
@@ -44,6 +45,8 @@ type Object struct {
 type Memfd struct {
 	Name  []byte
 	Seals int
+	// Reserved are the holes that fallocate has given pages.
+	Reserved page.Ranges `cbor:",omitempty"`
 }
 
 // Segment is what only a System V segment has.

@@ -15,9 +15,10 @@ package sockets
 
 import (
 	"net/netip"
-	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/fileref"
 )
 
 // OutsideMark is the SO_MARK of every socket that the worker opens in an
@@ -105,12 +106,9 @@ type File struct {
 	Links [][]byte `cbor:",omitempty"`
 	// Times are those of its last access and modification.
 	Times []unix.Timespec `cbor:",omitempty"`
-}
-
-// NeedsFormat4 reports whether s has something that earlier releases refused to save, and would not restore.
-func (s *State) NeedsFormat4() bool {
-	return s != nil && (slices.ContainsFunc(s.Unix, func(u *Unix) bool { return u.File != nil && len(u.File.Links) > 0 }) ||
-		slices.ContainsFunc(s.UDP, func(u *UDP) bool { return len(u.Bounces) > 0 || u.hearsGroup() }))
+	// Inode is its number, during a cut.
+	Inode  uint64         `cbor:"-"`
+	Xattrs fileref.Xattrs `cbor:",omitempty"`
 }
 
 // A Message is a datagram, or a run of stream bytes, queued at a Unix socket.

@@ -62,6 +62,9 @@ func (r *Restored) bindPath(fd int, name string, f *File) (int, error) {
 		return -1, err
 	}
 	files, err := take(r.init(), inner)
+	if err == nil && f != nil {
+		err = f.Xattrs.Write(r.sb, files[0])
+	}
 	if err != nil {
 		closeAll(files)
 		return -1, err

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -107,11 +108,13 @@ func (c *capture) boundFile(fd int, id uint64, connected bool) (*File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("find bound file: %w", err)
 	}
-	f := &File{Path: []byte(names[0]), Mode: st.Mode &^ unix.S_IFMT, UID: c.innerID(st.Uid), GID: c.innerID(st.Gid), Times: []unix.Timespec{st.Atim, st.Mtim}}
+	f := &File{Path: []byte(names[0]), Inode: st.Ino, Mode: st.Mode &^ unix.S_IFMT, UID: c.innerID(st.Uid), GID: c.innerID(st.Gid), Times: []unix.Timespec{st.Atim, st.Mtim}}
 	for _, name := range names[1:] {
 		f.Links = append(f.Links, []byte(name))
 	}
-	return f, nil
+	f.Xattrs, err = fileref.ReadXattrs(c.sb, file)
+	f.Xattrs = f.Xattrs.Exactly()
+	return f, err
 }
 
 func fdPath(fd int) string { return "/proc/self/fd/" + strconv.Itoa(fd) }

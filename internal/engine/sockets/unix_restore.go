@@ -264,7 +264,7 @@ func (r *Restored) restoreUnixListener(l *Unix) error {
 	if len(l.Waiting) > 0 {
 		// A connection inherits these when it is made.
 		for _, o := range localOptions {
-			if on, set := l.option(o.level, o.name); set && (o.name != soPassRights || !r.awaitsRights(l)) {
+			if on, set := l.option(o.level, o.name); set && (o.name != soPassRights || !l.awaitsRights(r.unix)) {
 				if err := setInt(r.fds[l.ID], o.name, on); err != nil {
 					return err
 				}
@@ -285,9 +285,9 @@ func (r *Restored) restoreUnixListener(l *Unix) error {
 }
 
 // awaitsRights reports whether descriptors wait in a connection of a listener's, which was then made while that took them.
-func (r *Restored) awaitsRights(l *Unix) bool {
-	return slices.ContainsFunc(l.Waiting, func(id uint64) bool {
-		return slices.ContainsFunc(r.unix[id].Outbound, func(m Message) bool { return len(m.Passed) > 0 })
+func (u *Unix) awaitsRights(byID map[uint64]*Unix) bool {
+	return slices.ContainsFunc(u.Waiting, func(id uint64) bool {
+		return slices.ContainsFunc(byID[id].Outbound, func(m Message) bool { return len(m.Passed) > 0 })
 	})
 }
 

@@ -417,6 +417,7 @@ func (c *capturer) signals(p *tracee.Process) error {
 			return err
 		}
 	}
+	saved.noteFired(p)
 	saved.noteWallTimers(p.Pid)
 	saved.noteDistantAlarm(p)
 	return nil

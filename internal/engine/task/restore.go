@@ -104,7 +104,7 @@ func (tree *Tree) Finish(cut Clocks, now func() Clocks) error {
 		return err
 	}
 	if err := tree.withEndingClock(func(clock int32) error {
-		return tree.allLive(func(saved *Process, p *tracee.Process) error { return tree.finishProcess(saved, p, clock) })
+		return tree.allLive(func(saved *Process, p *tracee.Process) error { return tree.finishProcess(saved, p, clock, cut, now()) })
 	}); err != nil {
 		return err
 	}
@@ -177,7 +177,7 @@ func (tree *Tree) stopJob(saved *Process, p *tracee.Process) (err error) {
 	return nil
 }
 
-func (tree *Tree) finishProcess(saved *Process, p *tracee.Process, endingClock int32) error {
+func (tree *Tree) finishProcess(saved *Process, p *tracee.Process, endingClock int32, cut, now Clocks) error {
 	first := p.Threads[0]
 	if saved.OOMScoreAdjust != nil {
 		err := os.WriteFile(p.Path("oom_score_adj"), []byte(strconv.Itoa(*saved.OOMScoreAdjust)), 0)
@@ -192,7 +192,7 @@ func (tree *Tree) finishProcess(saved *Process, p *tracee.Process, endingClock i
 	}
 	var s script.Script
 	saved.applyActions(&s)
-	queue(&s, saved.Pid, 0, saved.Pending)
+	saved.queue(&s, 0, saved.Pending, cut, now)
 	s.Add("subreaper", unix.SYS_PRCTL, unix.PR_SET_CHILD_SUBREAPER, flag(saved.Subreaper))
 	for command := uint64(1); command != 0; command <<= 1 {
 		if saved.Membarrier&command != 0 {
@@ -217,14 +217,14 @@ func (tree *Tree) finishProcess(saved *Process, p *tracee.Process, endingClock i
 		}
 	}
 	for _, t := range saved.Threads {
-		if err := tree.finishThread(saved, t, common); err != nil {
+		if err := tree.finishThread(saved, t, common, cut, now); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (tree *Tree) finishThread(p *Process, saved *Thread, commonFilters int) error {
+func (tree *Tree) finishThread(p *Process, saved *Thread, commonFilters int, cut, now Clocks) error {
 	const robustListSize = 24
 	t := tree.threads[saved.Tid]
 	var s script.Script
@@ -240,7 +240,7 @@ func (tree *Tree) finishThread(p *Process, saved *Thread, commonFilters int) err
 	if saved.AltStack != nil {
 		s.Add("signal stack", unix.SYS_SIGALTSTACK, saved.AltStack, nil)
 	}
-	queue(&s, p.Pid, saved.Tid, saved.Pending)
+	p.queue(&s, saved.Tid, saved.Pending, cut, now)
 	addFilters(&s, saved.Filters[commonFilters:], 0)
 	if saved.NoNewPrivs {
 		s.Add("no new privileges", unix.SYS_PRCTL, unix.PR_SET_NO_NEW_PRIVS, 1)

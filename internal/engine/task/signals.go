@@ -90,14 +90,22 @@ func listPending(infos []tracee.Siginfo, bare uint64) (pending [][]byte) {
 
 // queue adds the calls by which a thread sends signals to itself or, if tid is 0, by
 // which the first thread sends them to its process. Nobody else may choose the siginfo.
-func queue(s *script.Script, pid, tid int, pending [][]byte) {
+func (p *Process) queue(s *script.Script, tid int, pending [][]byte, cut, now Clocks) {
+	fired := map[int32]bool{}
 	for _, saved := range pending {
+		if id, ok := timerOf(saved); ok && !fired[id] {
+			if t := p.timer(id); t != nil && t.Fired && int(t.Thread) == tid {
+				t.fire(s, cut, now)
+				fired[id] = true
+				continue
+			}
+		}
 		var info tracee.Siginfo
 		copy(info[:], saved)
 		if tid == 0 {
-			s.Add("pending signals", unix.SYS_RT_SIGQUEUEINFO, pid, info.Signal(), info[:])
+			s.Add("pending signals", unix.SYS_RT_SIGQUEUEINFO, p.Pid, info.Signal(), info[:])
 		} else {
-			s.Add("pending signals", unix.SYS_RT_TGSIGQUEUEINFO, pid, tid, info.Signal(), info[:])
+			s.Add("pending signals", unix.SYS_RT_TGSIGQUEUEINFO, p.Pid, tid, info.Signal(), info[:])
 		}
 	}
 }

@@ -27,6 +27,8 @@ type Timer struct {
 	Due time.Duration `cbor:",omitempty"`
 	// Ended says that it counted the processor time of a task that is gone. The other fields then describe one that is silent.
 	Ended bool `cbor:",omitempty"`
+	// Fired says that the first pending signal which names it is its own.
+	Fired bool `cbor:",omitempty"`
 }
 
 const (
@@ -128,21 +130,22 @@ func (p *Process) createTimers(t *tracee.Thread, ended int32) error {
 	return run(&s, t)
 }
 
+func onWall(clock int32) bool { return clock == unix.CLOCK_REALTIME || clock == unix.CLOCK_TAI }
+
 // noteWallTimers finds the timers that were set for a time on the wall clock. No call tells
 // those from the ones that were set for a span on it. Without the kernel's types, all count as spans.
 func (p *Process) noteWallTimers(tid int) {
-	onWall := func(clock int32) bool { return clock == unix.CLOCK_REALTIME || clock == unix.CLOCK_TAI }
 	if !slices.ContainsFunc(p.Timers, func(t Timer) bool { return onWall(t.Clock) }) {
 		return
 	}
 	var r kernel.Reader
 	for _, k := range r.Task(tid, 0).Follow("signal", "signal_struct").List("posix_timers", "k_itimer", "list") {
-		i, found := slices.BinarySearchFunc(p.Timers, int32(k.Number("it_id")), func(t Timer, id int32) int { return int(t.ID - id) })
-		if !found || !onWall(p.Timers[i].Clock) || isZero(p.Timers[i].Setting[16:]) {
+		t := p.timer(int32(k.Number("it_id")))
+		if t == nil || !onWall(t.Clock) || isZero(t.Setting[16:]) {
 			continue
 		}
 		if base := k.Follow("it.real.timer.base", "hrtimer_clock_base"); onWall(int32(base.Number("clockid"))) && r.Err == nil {
-			p.Timers[i].Due = time.Duration(k.Number("it.real.timer._softexpires"))
+			t.Due = time.Duration(k.Number("it.real.timer._softexpires"))
 		}
 	}
 }
@@ -185,21 +188,33 @@ func (p *Process) armTimers(s *script.Script, cut, now Clocks) {
 		s.Add("interval timers", unix.SYS_SETITIMER, which, setting, nil)
 	}
 	for _, t := range p.Timers {
-		flags, setting, left := 0, t.Setting, span(t.Setting[16:], 1)
-		switch {
-		case t.Ended:
+		if t.Ended || t.Fired {
 			continue
-		case left == 0:
-		case t.Due != 0:
-			flags, setting = unix.TIMER_ABSTIME, withValue(setting, t.Due, 1)
-		case t.Clock == unix.CLOCK_MONOTONIC:
-			flags, setting = unix.TIMER_ABSTIME, withValue(setting, cut.Monotonic+left, 1)
-		case t.Clock == unix.CLOCK_BOOTTIME:
-			flags, setting = unix.TIMER_ABSTIME, withValue(setting, cut.Boottime+left, 1)
-		case t.Clock == unix.CLOCK_REALTIME || t.Clock == unix.CLOCK_TAI:
-			setting = withValue(setting, left-(now.Monotonic-cut.Monotonic), 1)
+		}
+		flags, setting := 0, t.Setting
+		if !isZero(setting[16:]) {
+			next, absolute := t.nextExpiry(cut, now)
+			if setting = withValue(setting, next, 1); absolute {
+				flags = unix.TIMER_ABSTIME
+			}
 		}
 		s.Add("timers", unix.SYS_TIMER_SETTIME, t.ID, flags, setting, nil)
+	}
+}
+
+// nextExpiry returns a time on the clock of an armed timer, or else a span from now.
+func (t *Timer) nextExpiry(cut, now Clocks) (_ time.Duration, absolute bool) {
+	switch left := span(t.Setting[16:], 1); {
+	case t.Due != 0:
+		return t.Due, true
+	case t.Clock == unix.CLOCK_MONOTONIC:
+		return cut.Monotonic + left, true
+	case t.Clock == unix.CLOCK_BOOTTIME:
+		return cut.Boottime + left, true
+	case onWall(t.Clock):
+		return left - (now.Monotonic - cut.Monotonic), false
+	default:
+		return left, false
 	}
 }
 

@@ -1,5 +1,6 @@
 // States that a cut accepts, and that a restore cannot simply make again.
 #include "kinds.h"
+#include <sys/xattr.h>
 #include <netinet/in.h>
 #include <pty.h>
 #include <sys/file.h>
@@ -175,6 +176,57 @@ static void write_lease_on_a_memfd(void) {
 	CHECK(fcntl(reader, F_GETLEASE) == F_RDLCK && pread(fd, at = malloc(1), 1, 0) == 1 && *at == 'm');
 }
 
+static void pipes_without_readers(void) {
+	static char sent[60000], got[sizeof sent];
+	int bytes[2], packets[2], poller = OK(epoll_create1(0));
+	struct epoll_event event = {EPOLLOUT | EPOLLET};
+	for (unsigned i = 0; i < sizeof sent; i++) sent[i] = i % 251;
+	signal(SIGPIPE, SIG_IGN);
+	CHECK(!pipe(bytes) && !pipe2(packets, O_DIRECT) && write(bytes[1], sent, sizeof sent) == sizeof sent && read(bytes[0], got, sizeof got) == sizeof got);
+	CHECK(write(bytes[1], sent, sizeof sent) == sizeof sent && read(bytes[0], got, 9) == 9);
+	put(packets[1], "a"), put(packets[1], "bc"), close(bytes[0]), close(packets[0]);
+	CHECK(!epoll_ctl(poller, EPOLL_CTL_ADD, bytes[1], &event) && epoll_wait(poller, &event, 1, 0) == 1);
+	cut();
+	CHECK(epoll_wait(poller, &event, 1, 0) == 0);
+	twice();
+	FAILS(write(bytes[1], "x", 1), EPIPE);
+	int a = OK(open(self(bytes[1]), O_RDONLY | O_NONBLOCK)), b = OK(open(self(packets[1]), O_RDONLY | O_NONBLOCK));
+	CHECK(read(a, got + 9, sizeof got - 9) == sizeof got - 9 && !memcmp(sent, got, sizeof sent) && gives(b, "a") && gives(b, "bc"));
+}
+
+static void reserved_pages_of_a_memfd(void) {
+	int fd = OK(memfd_create("m", MFD_ALLOW_SEALING));
+	CHECK(!fallocate(fd, 0, 8192, 300 << 10) && pwrite(fd, "x", 1, 40000) == 1 && !fallocate(fd, FALLOC_FL_KEEP_SIZE, 1L << 40, 12288));
+	OK(fcntl(fd, F_ADD_SEALS, F_SEAL_GROW | F_SEAL_WRITE));
+	struct stat was = status(fd);
+	twice();
+	CHECK(status(fd).st_blocks == was.st_blocks && status(fd).st_size == was.st_size && lseek(fd, 0, SEEK_DATA) == 36864);
+}
+
+// Each of these inodes is made anew, in a directory that would now give it another ACL.
+static void acls_of_new_inodes(void) {
+	const char *access = "system.posix_acl_access", *inherited = "system.posix_acl_default";
+	uint32_t acl[] = {2, 0x60001, -1, 0x60002, 100, 4, -1, 0x60010, -1, 0x20, -1}, other[11], got[11];
+	int dir = OK(mkdir("d", 0700) ?: open("d", O_RDONLY));
+	char *paths[2][4];
+	for (int has = 0; has < 2; has++) {
+		struct sockaddr_un name = {AF_UNIX, {'d', '/', '0' + has}};
+		OK(bind(OK(socket(AF_UNIX, SOCK_STREAM, 0)), (void *)&name, sizeof name));
+		paths[has][0] = strdup(name.sun_path), paths[has][1] = self(OK(open("d", O_TMPFILE | O_RDWR, 0600))), paths[has][2] = self(OK(memfd_create("m", 0)));
+		paths[has][3] = self(OK(mkdir("d/gone", 0700) ?: open("d/gone", O_RDONLY)));
+		for (int i = 0; i < 4 && has; i++) OK(setxattr(paths[has][i], access, acl, sizeof acl, 0));
+		OK(rmdir("d/gone"));
+	}
+	memcpy(other, acl, sizeof acl), other[4] = 200;
+	OK(fsetxattr(dir, inherited, other, sizeof other, 0));
+	twice();
+	for (int i = 0; i < 4; i++) {
+		FAILS(getxattr(paths[0][i], access, got, sizeof got), ENODATA);
+		CHECK(getxattr(paths[1][i], access, got, sizeof got) == sizeof acl && !memcmp(got, acl, sizeof acl));
+	}
+}
+
 SCENARIOS(S(polled_status_of_a_dead_process), S(foreground_that_left_the_session), S(pipe_over_its_size), S(ended_connection_to_itself), S(locked_links),
 	S(long_deleted_name), S(rights_refused_later), S(pair_turned_to_a_reused_name), S(polled_entries_of_a_dead_process),
-	S(write_locked_entry_of_a_dead_process), S(terminal_without_a_number), S(write_lease_on_a_memfd))
+	S(write_locked_entry_of_a_dead_process), S(terminal_without_a_number), S(write_lease_on_a_memfd), S(pipes_without_readers),
+	S(reserved_pages_of_a_memfd), S(acls_of_new_inodes))

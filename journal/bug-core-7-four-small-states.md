@@ -1,0 +1,17 @@
+# core-7: a move changed four small states
+
+Found by an independent tester of the core.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A timer's pending signal was delivered after `timer_delete`, and killed the process | It came back as a plain signal | The timer is set for its last expiry, and sends it again in its turn. A signal that was already void at the cut, which also came back, is dropped | `TestState/fired_timers` |
+| A listening socket's file lost its ACL | Only `user.` attributes were saved, and none of a socket | ACLs are saved with the actor's ids for every inode that is made anew: also a removed directory, a file from `O_TMPFILE` and a memfd. One that the new inode has from its directory is taken away | `acls_of_new_inodes` |
+| A memfd lost what `fallocate` had set aside | A seek takes those pages for holes | If the block count shows any, `cachestat` finds them, and init sets them aside again | `reserved_pages_of_a_memfd` |
+| A pipe with only a writer lost its bytes | `/dev/fd` can open a reader | They are read from the kernel's memory, also for a FIFO. A reader of the worker's would wake the writers at each cut | `pipes_without_readers` |
+
+The last three are in `TestWhatACutAcceptsOfDescriptorsIsRestored`. Each test failed without its fix.
+
+**Cost.** A restore waits 50 µs for each such timer. A generation with such an ACL needs format 4, since the release before would set it with the host's ids or not at all. That release restores the other three as it did.
+
+**Left.** Only a time in the past makes a timer send at once and keep its rhythm. So a repeating one for a span on the wall clock becomes one for a time on it, and one on processor time gets a new phase.
+Reserved pages that have gone to swap are not found.
