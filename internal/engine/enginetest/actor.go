@@ -69,6 +69,8 @@ type Actor struct {
 	Store   *Store
 	Last    *engine.Cut
 	Written uint64
+	// First is the first committed cut.
+	First *engine.Cut
 	// Method is used for every cut.
 	Method memory.Method
 	// Later says that the monotonic clock runs on between a cut and its restore.
@@ -241,7 +243,7 @@ func (a *Actor) commit(cut *engine.Cut, files *volume.Cut, outputs map[string][]
 		return err
 	}
 	a.Stage.Committed()
-	a.Last, a.saved = cut, outputs
+	a.First, a.Last, a.saved = cmp.Or(a.First, cut), cut, outputs
 	return nil
 }
 
