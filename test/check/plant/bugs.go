@@ -95,7 +95,7 @@ var Bugs = []Bug{
 		"internal/snapshot/collect.go", "c.repo.store.Room(ctx) >= blob.Short", "false",
 	}}},
 	{"forks-share-nothing", judge.Restorable, history.Cramped, times(2, "calm"), []Edit{{
-		"internal/engine/memory/family.go", "if b.estate != nil {", "if b.estate = nil; false {",
+		"internal/engine/memory/family.go", "b.waste += apart; b.estate == nil", "b.waste, b.estate = b.waste+apart, nil; true",
 	}}},
 	{"image-removed-in-use", judge.Restorable, history.Imaged, times(1, "calm"), []Edit{{
 		"internal/control/controller/images.go", `users[e.Build]; user != ""`, "users[e.Build]; false",
