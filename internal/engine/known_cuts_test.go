@@ -14,6 +14,14 @@ func TestKnownACutShortensSomeTransfers(t *testing.T) {
 	runStories(t, "testdata/known.c", "filter")
 }
 
+func TestKnownAStaticProgramSkipsCleanupsInTheRestOfATransfer(t *testing.T) {
+	serveCancelled(t, "-static")
+}
+
+func TestKnownTheRestOfATransferGoesByNumber(t *testing.T) {
+	runStories(t, "testdata/waiters.c", "astray")
+}
+
 func TestKnownAThreadThatIsVeryLateIsNotSaved(t *testing.T) {
 	must(t, cutLatecomer(t, 15*time.Second))
 }

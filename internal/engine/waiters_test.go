@@ -1,6 +1,10 @@
 package engine_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stet-run/stet/internal/engine/enginetest"
+)
 
 func TestTheRestOfATransferLeavesAProgramsMappingsAlone(t *testing.T) {
 	runStories(t, "testdata/waiters.c", "reserved", "untouched")
@@ -22,4 +26,15 @@ func TestACutRestartsNoTimeoutOfATerminal(t *testing.T) {
 
 func TestACutMakesNoSleeperMeetItsFilter(t *testing.T) {
 	runStories(t, "testdata/waiters.c", "filtered")
+}
+
+func TestAThreadThatIsCancelledInTheRestOfATransferRunsItsCleanups(t *testing.T) {
+	t.Parallel()
+	serveCancelled(t)
+}
+
+func serveCancelled(t *testing.T, flags ...string) {
+	a := enginetest.New(t)
+	a.Install("/app/cancelled", enginetest.CompileC(t, "testdata/cancelled.c", append(flags, "-fexceptions")...))
+	a.Start("/app/cancelled").Serve()
 }

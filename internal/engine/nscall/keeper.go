@@ -56,7 +56,7 @@ func NewJob[In, Out any](name string, f func(in In, fds []int) (Out, error)) Job
 	return Job[In, Out]{name}
 }
 
-// Run does the job behind the shield, on copies of the descriptors.
+// Run does the job behind the shield, on copies of the descriptors. If the keeper dies in it, so does the actor.
 func (j Job[In, Out]) Run(shield Shield, in In, fds ...int) (out Out, err error) {
 	asking.Lock()
 	defer asking.Unlock()
@@ -112,7 +112,12 @@ func serve(conn *os.File) {
 		if len(fds) == 0 || cbor.NewDecoder(conn).Decode(&req) != nil {
 			return
 		}
+		redeem := func() {}
+		if len(fds) > req.Own {
+			redeem = tracee.Pledge(fds[req.Own])
+		}
 		out, err := jobs[req.Job](req.In, fds[:min(req.Own, len(fds))])
+		redeem()
 		for _, fd := range fds {
 			unix.Close(fd)
 		}

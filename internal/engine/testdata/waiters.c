@@ -69,6 +69,15 @@ static void replaced(long (*call)(void), int carried_on) {
 	CHECK(own ? n > 0 && n == recv(ends[0], bytes, sizeof bytes, MSG_DONTWAIT) : n == -EBADF);
 }
 
+// A known issue: the old connection gets ready before another checkpoint has seen that its number is taken.
+static void astray(void) {
+	int next[2];
+	CHECK(!socketpair(AF_UNIX, SOCK_STREAM, 0, ends) && !socketpair(AF_UNIX, SOCK_STREAM, 0, next));
+	start(sending);
+	cut(), await_sleep();
+	CHECK(dup2(next[0], ends[1]) == ends[1] && close(ends[0]) == 0 && poll(&(struct pollfd){next[1], POLLIN}, 1, 2000) == 0);
+}
+
 static void terminal(int least, int tenths) {
 	struct termios modes;
 	CHECK((ends[1] = posix_openpt(O_RDWR | O_NOCTTY)) >= 0 && !unlockpt(ends[1]) && (ends[0] = open(ptsname(ends[1]), O_RDWR | O_NOCTTY)) >= 0 && !tcgetattr(ends[0], &modes));
@@ -127,6 +136,7 @@ int main(int argc, char **argv) {
 	STORY("write") replaced(sending, 0);
 	STORY("rest") replaced(sending, 1);
 	STORY("read") replaced(receiving, 0);
+	STORY("astray") signal(SIGPIPE, SIG_IGN), astray();
 	STORY("terminal") terminal(8, 0), least(receiving, "defgh");
 	STORY("unix") connection(AF_UNIX), least(gathering, "defgh");
 	STORY("tcp") connection(AF_INET), least(receiving, "defghijk");

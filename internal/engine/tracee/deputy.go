@@ -67,8 +67,17 @@ type ward struct {
 // A guardian is one of the deputy's tracers.
 type guardian struct {
 	tracer
-	wards  map[int]*ward
-	clones map[int]bool // The other threads that it holds.
+	wards         map[int]*ward
+	clones        map[int]bool // The other threads that it holds.
+	root, pledges int
+}
+
+// enforcePledges kills the tree if an errand has died. While one lives, the worker sends no request, and the connection does not end.
+func (g *guardian) enforcePledges() {
+	if g.pledges != 0 && g.root != 0 {
+		_ = unix.Kill(g.root, unix.SIGKILL) // It may have ended.
+	}
+	g.pledges = 0
 }
 
 // serve is one tracer. Its thread ends with it, which frees all that it holds.
@@ -84,7 +93,12 @@ func (e *estate) serve(conn int) {
 	defer messages.Put(room)
 	var list []operation
 	for got := receive(conn, message[:]); got != nil; got = receive(conn, message[:]) {
-		switch list = parseRequests(list[:0], got, room[:]); list[0].op {
+		if list = parseRequests(list[:0], got, room[:]); list[0].op == opPledge {
+			g.pledges += int(list[0].data)
+			continue
+		}
+		g.enforcePledges()
+		switch list[0].op {
 		case opEnd:
 			e.parked.Done()
 			e.mended.Done()
@@ -92,7 +106,7 @@ func (e *estate) serve(conn int) {
 		case opBegin:
 			r := &list[0]
 			e.described.Do(func() { e.options = Options{ClockOffset: time.Duration(r.addr), Filters: int(r.data)} })
-			r.result = g.holder
+			r.result, g.root = g.holder, r.tid
 		case opRest:
 			if !holdsAny() {
 				list[0].result, e.described = 1, sync.Once{}
@@ -107,6 +121,7 @@ func (e *estate) serve(conn int) {
 		}
 		_ = send(conn, appendReplies(message[:0], list)) // The next read tells of the worker's death.
 	}
+	g.enforcePledges()
 	if root := e.staked.Load(); root != 0 {
 		_ = unix.Kill(int(root), unix.SIGKILL) // It may have ended.
 	}

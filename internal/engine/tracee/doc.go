@@ -4,7 +4,7 @@
 // the tracing for it: see deputy.go. Programs outlive the death of that one too.
 // A thread is only
 // ever pointed at code that ends by putting its signal mask and registers back,
-// and nothing is written to the program's own memory. That code lies in the unused
+// and none of it is written to the program's own memory. That code lies in the unused
 // tail of the vDSO, or in a scratch mapping that lasts until the release.
 //
 // A stop does not show in the results of system calls: see restart.go, transfer.go and order.go.

@@ -22,7 +22,7 @@ func gripOf(tid int, task uint64, nr uint32, regs *unix.PtraceRegs, stack kernel
 	g := &grip{task, uint32(regs.Rdi), stack}
 	switch transfer, moves := transfers[nr]; {
 	case moves && transfer.form != bare:
-	case nr == unix.SYS_PPOLL && sequelAt(regs.Rip, afterWait):
+	case nr == unix.SYS_PPOLL && placeOf(tid, regs).waiting:
 		var fd [4]byte
 		if !(&Thread{Tid: tid}).peek(fd[:], regs.Rdi) {
 			return nil
@@ -77,7 +77,7 @@ func (t *Thread) endIfFileIsLost() bool {
 	if !t.mayHaveLostItsFile() || !(nap{switches: t.tracer.group.options.Roster.threads[t.Tid].status.VoluntarySwitches}).lasted(t.switches) {
 		return false
 	}
-	if t.Waiting() || sequelAt(t.Regs.Rip, afterWait) { // A poll has already looked at the new file.
+	if t.Waiting() || placeOf(t.Tid, &t.Regs).waiting { // A poll has already looked at the new file.
 		t.Regs.Rax = ^uint64(unix.EBADF) + 1
 	}
 	t.Regs.Orig_rax = noSyscall

@@ -32,10 +32,12 @@ const (
 	// The registers in the buffer are followed by those, and the signal mask, that the thread is to go on with.
 	// Any options in data are set first.
 	opDivert
-	// opBegin has the tree's clock offset in addr and its count of filters in data. It returns the tracer's id.
+	// opBegin has the tree's clock offset in addr and its count of filters in data, and its root as tid. It returns the tracer's id.
 	opBegin
 	// opStake has tid killed if the caller dies, or nothing for 0.
 	opStake
+	// opPledge adds data, 1 or -1, to the errands that are under way. It comes from those, and has no reply: see [Pledge].
+	opPledge
 	// opRest readies the only tracer of a group for another, unless it still holds something. It returns 1 if so.
 	opRest
 	// opEnd ends the tracer, and has no reply.
@@ -121,7 +123,7 @@ func dial(n int, o Options) (relays []*relay, err error) {
 	}
 	for _, r := range relays {
 		if err == nil {
-			r.tid, err = askOne(r, request{op: opBegin, addr: uintptr(o.ClockOffset), data: uintptr(o.Filters)}, nil)
+			r.tid, err = askOne(r, request{op: opBegin, tid: o.root, addr: uintptr(o.ClockOffset), data: uintptr(o.Filters)}, nil)
 		}
 	}
 	if err != nil {

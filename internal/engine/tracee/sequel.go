@@ -2,6 +2,7 @@ package tracee
 
 import (
 	"bytes"
+	"cmp"
 	"log/slog"
 	"slices"
 
@@ -45,9 +46,6 @@ var Sequels = func() page.Ranges {
 	return all
 }()
 
-// sequelAt reports whether addr is at that offset in one of sequelPages.
-func sequelAt(addr, offset uint64) bool { return slices.Contains(sequelPages[:], addr-offset) }
-
 // The offsets in a record.
 const (
 	recordInUse   = 8
@@ -67,10 +65,19 @@ var (
 	callRegisters  = [...]register{rax, rdi, rsi, rdx, r10}
 )
 
-// The sequel's code, which runs anywhere, and the offsets that follow its two system calls.
-var sequelCode, afterWait, afterRest = func() ([]byte, uint64, uint64) {
-	const load, test = 0x8b, 0x85
+// A variant is a copy of the sequel, by the offsets in its page that follow its two system calls.
+type variant struct{ afterWait, afterRest uint64 }
+
+// The sequel's code runs anywhere. Earlier releases know only this plain variant: see gate.go for the other.
+var sequelCode, plainly = func() ([]byte, variant) {
 	var p program
+	v := p.sequel(func() { p.emit(0x0f, 0x05) }, func() {}) // SYSCALL
+	return p.text, v
+}()
+
+// sequel emits a variant, whose system calls are what syscall emits, and which runs leave on its way out.
+func (p *program) sequel(syscall, leave func()) (v variant) {
+	const load, test = 0x8b, 0x85
 	field := func(opcode byte, r, base register, offset int) {
 		p.emit(0x48|byte(r>>3)<<2|byte(base>>3), opcode, 0x40|byte(r&7)<<3|byte(base&7), byte(offset))
 	}
@@ -80,24 +87,25 @@ var sequelCode, afterWait, afterRest = func() ([]byte, uint64, uint64) {
 		exits = append(exits, len(p.text))
 	}
 	call := func() (after uint64) {
-		p.emit(0x0f, 0x05) // SYSCALL
+		syscall()
 		after = p.here()
 		p.emit(0x48, 0x85, 0xc0) // TEST RAX, RAX
 		exitIf(0x7e)             // JLE: an error counts as no more bytes.
 		return after
 	}
-	waited := call()
+	v.afterWait = call()
 	field(load, rcx, r15, recordPoll)
 	field(test, rcx, r15, recordEnds)
 	exitIf(0x75) // JNZ
 	for i, r := range callRegisters {
 		field(load, r, r15, recordCall+8*i)
 	}
-	moved := call()
+	v.afterRest = call()
 	p.emit(0x48, 0x01, 0xc3) // ADD RBX, RAX
 	for _, from := range exits {
 		p.text[from-1] = byte(len(p.text) - from)
 	}
+	leave()
 	p.emit(0x48, 0x89, 0xd8) // MOV RAX, RBX
 	p.emit(0x4d, 0x89, 0xfb) // MOV R11, R15
 	for i, r := range savedRegisters {
@@ -105,23 +113,54 @@ var sequelCode, afterWait, afterRest = func() ([]byte, uint64, uint64) {
 	}
 	p.emit(0x41, 0xc6, 0x43, recordInUse, 0) // MOV BYTE [R11+recordInUse], 0
 	p.emit(0xff, 0xe1)                       // JMP RCX
-	return p.text, waited, moved
-}()
+	return v
+}
+
+// A place is where a thread is in the sequel, at the end of one of its system calls.
+type place struct {
+	code    uint64 // The address of the page, or 0 if it is in none.
+	waiting bool   // That call is the wait.
+	gate    uint64 // The address that follows its system calls, or 0 in the plain variant.
+}
+
+// placeOf returns that of the thread tid, which has those registers.
+func placeOf(tid int, regs *unix.PtraceRegs) place {
+	for _, code := range sequelPages {
+		if at := regs.Rip - code; at == plainly.afterWait || at == plainly.afterRest {
+			return place{code: code, waiting: at == plainly.afterWait}
+		} else if code-regs.R15 <= mostRecords*recordSize && atGate(tid, regs, code) {
+			return place{code, regs.Rbx&gateWaits != 0, regs.Rip}
+		}
+	}
+	return place{}
+}
+
+// returnsTo returns the address that follows the thread's system call there.
+func (p place) returnsTo(waiting bool) uint64 {
+	if waiting {
+		return cmp.Or(p.gate, p.code+plainly.afterWait)
+	}
+	return cmp.Or(p.gate, p.code+plainly.afterRest)
+}
 
 // enterSequel sets the thread's registers to make r. If the process has no room for that, or its filters refuse it,
 // it leaves them alone. Until they are set, nothing that it writes changes the result.
 func (t *Thread) enterSequel(r *rest) error {
 	regs := t.Regs
-	code, again := regs.Rip-afterRest, sequelAt(regs.Rip, afterRest)
+	at := placeOf(t.Tid, &regs)
+	again := at.code != 0
 	if !again {
-		at, record, err := t.newRecord()
+		code, record, err := t.newRecord()
 		if err != nil {
 			return err
 		} else if record == 0 {
 			slog.Warn("a transfer ends short, because its process has no room for the rest", "host_tid", t.Tid, "pid", t.NSTid)
 			return nil
 		}
-		code, regs.R15, regs.Rbx = at, record, 0
+		at.code, regs.R15, regs.Rbx = code, record, 0
+		if at.gate = t.openGate(code); at.gate != 0 {
+			regs.Rsp -= gateFrame
+		}
 	}
 	record, args := regs.R15, r.args
 	count := uint64(len(r.vectors) / vectorSize)
@@ -136,8 +175,8 @@ func (t *Thread) enterSequel(r *rest) error {
 		wait[2] = record + uint64(recordTimeout)
 	}
 	filters, err := t.ownFilters()
-	polls := r.ready != 0 && t.lets(filters, unix.SYS_PPOLL, code+afterWait, wait, regs)
-	if err == nil && (!t.lets(filters, r.nr, code+afterRest, args, regs) || r.mustPoll && !polls) {
+	polls := r.ready != 0 && t.lets(filters, unix.SYS_PPOLL, at.returnsTo(true), wait, regs)
+	if err == nil && (!t.lets(filters, r.nr, at.returnsTo(false), args, regs) || r.mustPoll && !polls) {
 		if !again {
 			_, err = t.Process.WriteAt([]byte{0}, int64(record)+recordInUse)
 		}
@@ -154,9 +193,11 @@ func (t *Thread) enterSequel(r *rest) error {
 	}
 	// It looks like an interrupted call. So if a handler runs, the transfer ends short after all.
 	regs.Rbx, regs.Rax = regs.Rbx+regs.Rax, restartNoHand
-	regs.Rip, regs.Orig_rax = code+afterRest, uint64(r.nr)
+	regs.Rip, regs.Orig_rax = at.returnsTo(polls), uint64(r.nr)
 	if polls { // Otherwise it waits in the transfer itself.
-		regs.Rip, regs.Orig_rax, args = code+afterWait, unix.SYS_PPOLL, wait
+		if regs.Orig_rax, args = unix.SYS_PPOLL, wait; at.gate != 0 {
+			regs.Rbx |= gateWaits
+		}
 	}
 	regs.Rdi, regs.Rsi, regs.Rdx, regs.R10 = args[0], args[1], args[2], args[3]
 	t.Regs = regs

@@ -28,7 +28,7 @@ type shield struct {
 // Shield runs f, during which the death of the tracer would leave every thread of the
 // group asleep for another second. That lets a process which outlives the caller put back
 // what f has it change for a moment. If the deputy lives, it holds the threads besides until no
-// process has the descriptor latch any more. That is -1 if the deputy holds none.
+// process has the descriptor latch any more. That is -1 for a group that does without the deputy.
 //
 // It returns [ErrExposed] if the stop has left alone a sleeper that could wake meanwhile.
 // Calls in the group's processes wait until f returns, so f must make none. Shields may
@@ -55,6 +55,18 @@ func (p *Process) Shield(f func(latch int) error) (err error) {
 		return err
 	}
 	return f(p.group.latch())
+}
+
+// Pledge is for the process that has a shield's latch. If that dies before it has called redeem, the tree is killed and
+// so restored: what it had taken out of a queue is gone.
+func Pledge(latch int) (redeem func()) {
+	tell := func(change int) {
+		message := appendHeader(nil, [5]int{opPledge, 0, 0, change})
+		for errors.Is(unix.Send(latch, message, unix.MSG_NOSIGNAL), unix.EINTR) { // A deputy that has died kills nothing.
+		}
+	}
+	tell(1)
+	return func() { tell(-1) }
 }
 
 // latch returns the connection to one of the deputy's tracers. They learn of the worker's death from its end, and wait for each other.
@@ -90,6 +102,7 @@ func (g *Group) raiseShield() (lower func() error, err error) {
 	for _, tr := range g.tracers {
 		tr.start(func() (err error) {
 			var threads, diverted []*Thread
+			err = tr.connect()
 			for _, t := range tr.threads {
 				if t.Process != nil && !t.Process.made && t.state == stopped && err == nil {
 					threads, err = append(threads, t), t.mapScratch()

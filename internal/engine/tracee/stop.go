@@ -51,6 +51,8 @@ type Options struct {
 	Wanted func(tid int) bool
 	// Expected, if set, is a generous guess at the length of the pause. A tree that will sleep for that long may not be stopped at all.
 	Expected time.Duration
+
+	root int
 }
 
 const (
@@ -103,6 +105,7 @@ type stopper struct {
 }
 
 func stop(ctx context.Context, root int, tids []int, depths map[int]int, o Options) (*Group, error) {
+	o.root = root
 	s := &stopper{Group: &Group{ctx: ctx, root: root, options: o}, namespace: pidNamespace(root), threads: map[int]*Thread{}, roster: cmp.Or(o.Roster, new(Roster)), depths: depths, debugged: map[int]bool{}}
 	if s.namespace == "" {
 		return nil, fmt.Errorf("stop pid %d: %w", root, errGone)
