@@ -6,7 +6,10 @@
 
 **Cost.** One more descriptor with each job, so a requeue takes one client fewer. A keeper that hangs after the worker's death holds that actor until it is killed.
 
-**Not done.** An errand that is killed with the worker puts nothing back: no process is left that knows the queue. A sleeper that the stop left alone still wakes at its own timeout.
+**A keeper that is killed** in a job puts nothing back, with or without the worker: no process is left that knows the queue. It now tells the deputy when a job begins and ends, and the deputy kills an actor whose job did not end, which is then restored. `TestAnActorDiesWithAKeeperThatHoldsItsQueue` fails without that.
+If the deputy is killed in the same instant, nobody is left to do so, and `TestKnownAnActorOutlivesAllItsHelpers` shows that. The kernel could kill a traced actor with its deputy, but would then do so for the deputy's death alone.
+
+**Not done.** An errand that is a list of calls gives no such word. A sleeper that the stop left alone still wakes at its own timeout.
 
 **Tests.** `TestShieldLastsAsLongAsASlowErrand` and `TestKeeperFinishesWithoutItsCaller`. They replace `TestKnownASlowErrandOutlastsTheShield`, which had no errand and demanded ten seconds.
 

@@ -8,7 +8,7 @@
 
 **Cost.** A filtered thread that is leaving a transfer costs one request for each filter. Without `ppoll`, a handler with `SA_RESTART` lets the rest go on where the original call would have returned its count.
 
-**Not done.** A filter that refuses the rest leaves the short count. So does an ignored signal that wakes one thread during a load and is taken by another. `splice` and the other calls that may return short anyway are unchanged.
+**Not done.** A filter that refuses the rest leaves the short count. So does an ignored signal that wakes one thread in a transfer during a load and is taken by another. `splice` and the other calls that may return short anyway are unchanged.
 
 **Tests.** `TestACutShortensNoWriteThatAFilterLetsGoOn` and `TestAnIgnoredSignalShortensNoWriteDuringALoad` each fail without their fix.
 

@@ -103,8 +103,12 @@ func TestAProgramReadsItselfThroughProcDuringALoad(t *testing.T) {
 	finishLazy(out)
 }
 
-func TestAnIgnoredSignalShortensNoWriteDuringALoad(t *testing.T) {
-	a, out := startLazy(t, "ignored", stuck)
+func TestAnIgnoredSignalShortensNoWriteDuringALoad(t *testing.T) { signalDuringALoad(t, "ignored") }
+
+func TestAnIgnoredSignalFailsNoWaitDuringALoad(t *testing.T) { signalDuringALoad(t, "stolen") }
+
+func signalDuringALoad(t *testing.T, story string) {
+	a, out := startLazy(t, story, stuck)
 	out.Expect("<<signalled>>")
 	time.Sleep(settleTime)
 	a.Source.Stuck.Store(false)

@@ -112,6 +112,35 @@ static void ignored(void) {
 	CHECK(pthread_join(thread, 0) == 0);
 }
 
+static void *await_input(void *unused) {
+	int epoll = epoll_create1(0);
+	struct epoll_event event = {EPOLLIN};
+	CHECK(epoll_ctl(epoll, EPOLL_CTL_ADD, ends[0], &event) == 0 && epoll_wait(epoll, &event, 1, -1) == 1);
+	return unused;
+}
+
+// It has a timer send its process a signal that is ignored, and is often the one to take it.
+static void *pester(void *unused) {
+	sigset_t set;
+	CHECK(signal(SIGALRM, SIG_IGN) != SIG_ERR && !sigemptyset(&set) && !sigaddset(&set, SIGALRM) && !pthread_sigmask(SIG_BLOCK, &set, 0));
+	for (int i = 0; i < 30; i++) {
+		ualarm(20, 0);
+		for (int tries = 0; tries < 5 && sigtimedwait(&set, 0, &(struct timespec){0}) < 0; tries++) {}
+	}
+	ualarm(0, 0);
+	ask("signalled");
+	CHECK(write(ends[1], "", 1) == 1);
+	return unused;
+}
+
+// A signal that it ignores wakes one thread, and another takes it.
+static void stolen(void) {
+	pthread_t threads[17];
+	CHECK(pipe(ends) == 0);
+	for (int i = 0; i < 17; i++) CHECK(pthread_create(threads + i, 0, i < 16 ? await_input : pester, 0) == 0);
+	for (int i = 0; i < 17; i++) CHECK(pthread_join(threads[i], 0) == 0);
+}
+
 static void sweep(void) {
 	puts("reading");
 	expect(0, PAGES);
@@ -130,6 +159,7 @@ int main(int argc, char **argv) {
 	if (!strcmp(argv[1], "grow")) grow();
 	if (!strcmp(argv[1], "peek")) peek();
 	if (!strcmp(argv[1], "ignored")) ignored();
+	if (!strcmp(argv[1], "stolen")) stolen();
 	if (!strcmp(argv[1], "sweep")) sweep();
 	ask("done");
 	return 0;

@@ -52,15 +52,19 @@ type escort struct {
 	*tracer
 	gate    Gate // Nil once no thread is to go on.
 	charges map[int]*charge
+	// signalled says that a thread has met a signal without a handler. Only because it is traced is one that it ignores queued at all.
+	signalled bool
 }
 
 // A charge is an escorted thread.
 type charge struct {
 	*Thread
-	pid    int // Of its process, once it has made a call.
-	where  whereabouts
-	signal unix.Signal      // The one that it stands still to take.
-	undone *unix.PtraceRegs // Its registers as it began a call that is being skipped.
+	pid      int // Of its process, once it has made a call.
+	where    whereabouts
+	call     uint32           // The last that it has begun.
+	recalled bool             // The escort's end has interrupted that.
+	signal   unix.Signal      // The one that it stands still to take.
+	undone   *unix.PtraceRegs // Its registers as it began a call that is being skipped.
 }
 
 type whereabouts int
@@ -119,13 +123,14 @@ func (e *escort) follow(ctx context.Context, done func() bool) error {
 func (e *escort) end(ctx context.Context) (err error) {
 	e.gate = nil
 	for _, c := range e.charges {
-		if c.where == inProgram {
+		// The next such signal could fail a wait when no tracer is left to hide that.
+		if c.recalled = c.where == inCall && e.signalled && isBareWait(c.call); c.recalled || c.where == inProgram {
 			_ = c.ptrace(unix.PTRACE_INTERRUPT, 0) // One that is gone reports that.
 		}
 	}
 	err = e.follow(ctx, func() bool {
 		for _, c := range e.charges {
-			if c.where == inProgram || c.undone != nil {
+			if c.where == inProgram || c.undone != nil || c.recalled && c.where == inCall {
 				return false
 			}
 		}
@@ -172,6 +177,12 @@ func (e *escort) handle(c *charge, event event) error {
 		return c.setRegs(&regs)
 	case event.isSyscall() && from == inProgram:
 		return e.admit(c)
+	case event.isSyscall() && waits[c.call].failsOnStop: // A sibling may have taken the signal that has woken it.
+		if undone, err := c.undoFailure(); err != nil {
+			return err
+		} else if undone && e.gate != nil { // The interrupt takes it through the kernel's code for signals, which restarts its call.
+			return errors.Join(c.ptrace(unix.PTRACE_INTERRUPT, 0), c.proceed(inProgram, 0))
+		}
 	case event.isClone() && e.gate != nil:
 		return c.proceed(inCall, 0)
 	case event.isTrap() && unix.Signal(event.status&0xff) != unix.SIGTRAP: // A job control stop.
@@ -183,10 +194,9 @@ func (e *escort) handle(c *charge, event event) error {
 		}
 		if status.Caught&(1<<(sig-1)) == 0 {
 			// It would end or stop the process, or else is ignored and only reported to a tracer.
-			if err := c.getRegs(&c.Regs); err != nil || !undoInterruption(&c.Regs) {
-				return err
-			}
-			return c.setRegs(&c.Regs)
+			e.signalled = true
+			_, err := c.undoFailure()
+			return err
 		}
 	}
 	if e.gate == nil {
@@ -194,6 +204,23 @@ func (e *escort) handle(c *charge, event event) error {
 	}
 	c.signal = 0
 	return c.proceed(inProgram, sig)
+}
+
+// undoFailure has a call that has just failed with EINTR restart unless a handler runs, and reports whether it had.
+func (c *charge) undoFailure() (bool, error) {
+	if err := c.getRegs(&c.Regs); err != nil || !undoInterruption(&c.Regs) {
+		return false, err
+	}
+	return true, c.setRegs(&c.Regs)
+}
+
+// isBareWait reports whether any wake fails the call, and a restart loses nothing but the time that it has waited.
+func isBareWait(nr uint32) bool {
+	switch nr {
+	case unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT, unix.SYS_EPOLL_PWAIT2, unix.SYS_RT_SIGTIMEDWAIT, unix.SYS_SEMOP, unix.SYS_SEMTIMEDOP:
+		return true
+	}
+	return false
 }
 
 // admit lets a thread make the call at whose start it has stopped, or else sets it back to before that.
@@ -208,6 +235,7 @@ func (e *escort) admit(c *charge) error {
 			return err
 		}
 	}
+	c.call = le.Uint32(info[24:])
 	var args [6]uint64
 	for i := range args {
 		args[i] = le.Uint64(info[32+8*i:])

@@ -20,3 +20,9 @@ func TestKnownAKilledDeputyFailsAWait(t *testing.T) {
 		v.check(fmt.Sprint("after request ", step))
 	}
 }
+
+func TestKnownAnActorOutlivesAllItsHelpers(t *testing.T) {
+	if killInAJob(t, "all") {
+		t.Error("the program runs on without what the keeper had taken")
+	}
+}

@@ -16,12 +16,20 @@ import (
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
-// killing is a job that kills the worker, the keeper, both or neither.
+// killing is a job that kills the worker, the keeper, both, all with the deputy, or nobody.
 var killing = nscall.NewJob("killing", func(who string, _ []int) (none struct{}, err error) {
-	if who == "worker" || who == "both" {
+	if who == "all" {
+		helpers, _ := tracee.Walk(os.Getppid())
+		for _, pid := range helpers[1:] {
+			if pid != os.Getpid() {
+				err = unix.Kill(pid, unix.SIGKILL)
+			}
+		}
+	}
+	if who != "nobody" && who != "keeper" {
 		err = unix.Kill(os.Getppid(), unix.SIGKILL)
 	}
-	if who == "keeper" || who == "both" {
+	if who != "nobody" && who != "worker" {
 		err = unix.Kill(os.Getpid(), unix.SIGKILL)
 	}
 	return none, err
@@ -42,21 +50,24 @@ func init() {
 	})
 }
 
+// killInAJob reports whether a program runs on after that job.
+func killInAJob(t *testing.T, who string) (lives bool) {
+	v := startVictim(t, "testdata/childless.c")
+	cmd := reexec.Command("doomed-keeper", strconv.Itoa(v.pid), who)
+	cmd.SysProcAttr = nil
+	_ = cmd.Run() // It may be killed.
+	v.awaitUntraced()
+	_, _ = v.input.Write([]byte("\n")) // It may have no reader.
+	line, _ := v.output.ReadString('\n')
+	return line == "intact\n"
+}
+
 func TestAnActorDiesWithAKeeperThatHoldsItsQueue(t *testing.T) {
-	for who, dies := range map[string]bool{"nobody": false, "worker": false, "keeper": true, "both": true} {
+	for who, want := range map[string]bool{"nobody": true, "worker": true, "keeper": false, "both": false} {
 		t.Run(who, func(t *testing.T) {
 			t.Parallel()
-			v := startVictim(t, "testdata/childless.c")
-			cmd := reexec.Command("doomed-keeper", strconv.Itoa(v.pid), who)
-			cmd.SysProcAttr = nil
-			_ = cmd.Run() // It may be killed.
-			if v.awaitUntraced(); !dies {
-				v.check("after the job")
-				return
-			}
-			_, _ = v.input.Write([]byte("\n")) // It should have no reader.
-			if line, _ := v.output.ReadString('\n'); line != "" {
-				t.Errorf("the program runs on, and says %q", line)
+			if lives := killInAJob(t, who); lives != want {
+				t.Errorf("the program runs on: %t", lives)
 			}
 		})
 	}

@@ -1,0 +1,16 @@
+# core-3: `pthread_cancel` in the rest of a transfer skips destructors
+
+Found by an independent tester of the core: a `lock_guard`'s mutex stayed locked.
+
+**Cause.** The unwinder finds no description of the sequel's page, and gives up there.
+
+**Options.** Only a loaded object, or a call into the program's libgcc, can supply one. libgcc does know the bytes that end a signal handler, but placed behind the sequel's `SYSCALL` they would be run. The handler of the cancellation cannot be wrapped, as glibc installs it at the first `pthread_cancel`. Blocking its signal would make the cancellation wait for the transfer.
+
+**Fix.** The sequel makes its calls at a `SYSCALL; RET` in the C library, which is described. The thread returns through a `RET` that follows `ADD RSP, 8`. An unwinder looks a return address up one byte early, so it skips one word more than the processor does, and comes to those bytes and to a `ucontext` with the program's registers.
+Backtraces, and collectors that scan stacks, gain the same. The plain code stays at the start of the page, so the last release can go on with such a thread.
+
+**Cost.** The frame takes 200 bytes below the red zone. Finding the two places reads a few pages of the library, once for each call that is carried on.
+
+**Open.** A static program keeps the plain sequel: its code cannot be told from Go's, whose stacks have no such room. `TestKnownAStaticProgramSkipsCleanupsInTheRestOfATransfer` shows it. So does a signal in the few instructions between two calls.
+
+**Test.** `TestAThreadThatIsCancelledInTheRestOfATransferRunsItsCleanups` fails without the fix.
