@@ -9,7 +9,7 @@ The call cannot be kept: nothing but the call holds the old file, and no system 
 
 **Cost.** Two reads of the kernel in a pause for each thread that sleeps on a file beside other threads. It needs BTF.
 
-**Not done.** A thread that is not asleep just before the stop is not checked, nor is one whose process shares its table only with another. The sequel waits in `ppoll`, which looks the number up again when it wakes.
+**Not done.** A thread that is not asleep just before the stop is not checked, nor is one whose process shares its table only with another. Except on a Unix socket, the sequel waits in `ppoll`, which looks the number up again when it wakes.
 So if the close comes after a cut and the old file gets ready before the next, the rest still goes astray. Waiting in the transfer itself would let a handler with `SA_RESTART` prolong every carried write. `TestKnownTheRestOfATransferGoesByNumber` shows it.
 
 **Test.** `TestAWaitingCallDoesNotGoOnWithAnotherFile` fails without the fix.

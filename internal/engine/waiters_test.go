@@ -12,7 +12,11 @@ func TestTheRestOfATransferLeavesAProgramsMappingsAlone(t *testing.T) {
 
 func TestAWaitingCallDoesNotGoOnWithAnotherFile(t *testing.T) {
 	needKernel(t)
-	runStories(t, "testdata/waiters.c", "write", "rest", "read")
+	runStories(t, "testdata/waiters.c", "write", "rest", "pipe", "read")
+}
+
+func TestAShutdownEndsTheRestOfAWrite(t *testing.T) {
+	runStories(t, "testdata/waiters.c", "own_end", "far_end")
 }
 
 func TestACutShortensNoReadThatWaitsForMoreBytes(t *testing.T) {

@@ -69,13 +69,25 @@ static void replaced(long (*call)(void), int carried_on) {
 	CHECK(own ? n > 0 && n == recv(ends[0], bytes, sizeof bytes, MSG_DONTWAIT) : n == -EBADF);
 }
 
-// A known issue: the old connection gets ready before another checkpoint has seen that its number is taken.
-static void astray(void) {
+// The number becomes another pipe's while the rest waits. It is a known issue if no checkpoint sees that before the old one is ready.
+static void astray(int seen) {
 	int next[2];
-	CHECK(!socketpair(AF_UNIX, SOCK_STREAM, 0, ends) && !socketpair(AF_UNIX, SOCK_STREAM, 0, next));
+	CHECK(signal(SIGPIPE, SIG_IGN) != SIG_ERR && !pipe(ends) && !pipe(next));
 	start(sending);
 	cut(), await_sleep();
-	CHECK(dup2(next[0], ends[1]) == ends[1] && close(ends[0]) == 0 && poll(&(struct pollfd){next[1], POLLIN}, 1, 2000) == 0);
+	CHECK(dup2(next[1], ends[1]) == ends[1]);
+	if (seen) checkpoint();
+	CHECK(close(ends[0]) == 0 && (!seen || result() > 0) && poll(&(struct pollfd){next[0], POLLIN}, 1, seen ? 0 : 2000) == 0);
+}
+
+// A shutdown at either end has the write return its count, and raises no SIGPIPE.
+static void shut(int end, int how) {
+	CHECK(!socketpair(AF_UNIX, SOCK_STREAM, 0, ends));
+	start(sending);
+	checkpoint(), await_sleep();
+	CHECK(shutdown(ends[end], how) == 0);
+	long n = result();
+	CHECK(n > 0 && n == recv(ends[0], bytes, sizeof bytes, MSG_DONTWAIT));
 }
 
 static void terminal(int least, int tenths) {
@@ -136,7 +148,10 @@ int main(int argc, char **argv) {
 	STORY("write") replaced(sending, 0);
 	STORY("rest") replaced(sending, 1);
 	STORY("read") replaced(receiving, 0);
-	STORY("astray") signal(SIGPIPE, SIG_IGN), astray();
+	STORY("astray") astray(0);
+	STORY("pipe") astray(1);
+	STORY("own_end") shut(1, SHUT_WR);
+	STORY("far_end") shut(0, SHUT_RD);
 	STORY("terminal") terminal(8, 0), least(receiving, "defgh");
 	STORY("unix") connection(AF_UNIX), least(gathering, "defgh");
 	STORY("tcp") connection(AF_INET), least(receiving, "defghijk");

@@ -18,6 +18,7 @@ import (
 //
 // The sequel waits in ppoll, not in the transfer. A handler with SA_RESTART would restart
 // a transfer that has moved nothing yet, where the original call returns its count.
+// That is the price where a poll would miss what the call waits for.
 
 const (
 	// Records lie below the page of code. One whose thread never comes back, as after a jump out

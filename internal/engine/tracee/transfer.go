@@ -66,6 +66,7 @@ type rest struct {
 	timeout     unix.Timespec
 	// mustPoll says that the call itself would not keep that timeout.
 	mustPoll bool
+	local    bool   // It is on a Unix socket.
 	moved    uint64 // By the call before.
 }
 
@@ -88,7 +89,29 @@ func (t *Thread) finishTransfer() error {
 	if !r.skip(t.Process, t.Regs.Rax) || !r.wouldHaveFinished(t.Table()) || t.mayEndShort(nr) {
 		return nil
 	}
+	if direct := r.withoutPoll(); direct != nil {
+		before := t.Regs
+		if err := t.enterSequel(direct); err != nil || t.Regs != before {
+			return err
+		}
+	}
 	return t.enterSequel(r)
+}
+
+// withoutPoll returns a rest that waits in the call itself if r sends to a Unix socket, whose poll shows no shutdown for
+// writing. That is a sendmsg, since the original would raise no SIGPIPE once it has moved some bytes.
+func (r *rest) withoutPoll() *rest {
+	if !r.local || !r.sends || r.form != plain && r.form != vectored && r.form != inMessage {
+		return nil
+	}
+	direct := &rest{transfer: transfers[unix.SYS_SENDMSG], nr: unix.SYS_SENDMSG, args: [4]uint64{r.args[0], 0, unix.MSG_NOSIGNAL}, vectors: r.vectors}
+	if r.flags != 0 {
+		direct.args[2] |= r.args[r.flags]
+	}
+	if r.form == plain {
+		direct.vectors = Words(r.args[1], r.args[2])
+	}
+	return direct
 }
 
 // mayEndShort reports whether the last two arguments of a call, which its rest would inherit, let it return early.
@@ -286,6 +309,8 @@ func (r *rest) waitsOnSocket(fd int) bool {
 	if style, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TYPE); !waits || err != nil || style != unix.SOCK_STREAM && r.form != several {
 		return false
 	}
+	family, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN) // It is 0 after an error.
+	r.local = family == unix.AF_UNIX
 	timeout, err := unix.GetsockoptTimeval(fd, unix.SOL_SOCKET, option)
 	if err == nil {
 		r.timeout = unix.Timespec{Sec: timeout.Sec, Nsec: timeout.Usec * 1000}
