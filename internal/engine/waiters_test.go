@@ -42,3 +42,8 @@ func serveCancelled(t *testing.T, flags ...string) {
 	a.Install("/app/cancelled", enginetest.CompileC(t, "testdata/cancelled.c", append(flags, "-fexceptions")...))
 	a.Start("/app/cancelled").Serve()
 }
+
+func TestAUnixConnectTimesOutAsItWouldHave(t *testing.T) {
+	needKernel(t)
+	runStories(t, "testdata/waiters.c", "connect")
+}

@@ -141,6 +141,15 @@ static long sleeping(void) {
 	return 0;
 }
 
+// Its listener's backlog is full.
+static long connecting(void) {
+	struct sockaddr at = {AF_UNIX, "\0full"};
+	int listener = socket(AF_UNIX, SOCK_STREAM, 0), client = socket(AF_UNIX, SOCK_STREAM, 0);
+	CHECK(!bind(listener, &at, sizeof at) && !listen(listener, 0) && !connect(socket(AF_UNIX, SOCK_STREAM, 0), &at, sizeof at));
+	CHECK(!setsockopt(client, SOL_SOCKET, SO_SNDTIMEO, &(struct timeval){1}, sizeof(struct timeval)) && connect(client, &at, sizeof at) < 0 && errno == EAGAIN);
+	return 0;
+}
+
 int main(int argc, char **argv) {
 #define STORY(name) if (!strcmp(argv[1], name))
 	STORY("reserved") reserved(PROT_NONE);
@@ -157,5 +166,6 @@ int main(int argc, char **argv) {
 	STORY("tcp") connection(AF_INET), least(receiving, "defghijk");
 	STORY("between_bytes") terminal(8, 255), least(gathering, "defgh");
 	STORY("timeout") terminal(0, 10), timed(receiving);
+	STORY("connect") timed(connecting);
 	STORY("filtered") timed(sleeping);
 }

@@ -172,6 +172,20 @@ func (t *Thread) socketTimeout(number uint64, option int) (time.Duration, bool) 
 	return time.Duration(tv.Nano()), tv.Nano() > 0
 }
 
+func (t *Thread) onUnixSocket() bool {
+	fd, err := t.Table().copyFD(int(int32(t.Regs.Rdi)))
+	if err != nil {
+		return false
+	}
+	defer unix.Close(fd)
+	return isUnixSocket(fd)
+}
+
+func isUnixSocket(fd int) bool {
+	family, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
+	return err == nil && family == unix.AF_UNIX
+}
+
 // terminalTimeout returns that of a read which has no bytes yet.
 func (t *Thread) terminalTimeout() (time.Duration, bool) {
 	fd, err := t.Table().copyFD(int(int32(t.Regs.Rdi)))
@@ -238,6 +252,9 @@ func (t *Thread) keepDeadline(n nap) {
 		mark |= tagAlarm
 	}
 	if mark&tagAlarm != 0 && mark.left(now) <= 0 {
+		if original == unix.SYS_CONNECT && t.onUnixSocket() { // Nothing goes on without it there.
+			w.expired = unix.EAGAIN
+		}
 		regs.Rax, regs.Orig_rax = -uint64(w.expired), noSyscall
 		return
 	}

@@ -309,8 +309,7 @@ func (r *rest) waitsOnSocket(fd int) bool {
 	if style, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TYPE); !waits || err != nil || style != unix.SOCK_STREAM && r.form != several {
 		return false
 	}
-	family, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN) // It is 0 after an error.
-	r.local = family == unix.AF_UNIX
+	r.local = isUnixSocket(fd)
 	timeout, err := unix.GetsockoptTimeval(fd, unix.SOL_SOCKET, option)
 	if err == nil {
 		r.timeout = unix.Timespec{Sec: timeout.Sec, Nsec: timeout.Usec * 1000}
