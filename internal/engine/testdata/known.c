@@ -1,4 +1,4 @@
-// Each story is a known issue: an ordinary state that is refused, a transfer that a cut shortens, or a limit that is forgotten.
+// Each story is a known issue: an ordinary state that is refused, a transfer that a cut shortens, a limit that is forgotten, or a remainder that is written.
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/ptrace.h>
@@ -52,8 +52,19 @@ static void limit(void) {
 	CHECK(wait(&status) > 0 && status == SIGKILL);
 }
 
+// A sleep that ends by itself should leave its remainder alone.
+static void remainder_of_sleep(void) {
+	int status;
+	struct timespec t = {3};
+	if (!fork()) _exit(nanosleep(&t, &t) || t.tv_sec != 3);
+	sleep(1);
+	checkpoint(), cut();
+	CHECK(wait(&status) > 0 && status == 0);
+}
+
 int main(int argc, char **argv) {
 	if (!strcmp(argv[1], "filter")) return transfer(), 0;
+	if (!strcmp(argv[1], "remainder")) return remainder_of_sleep(), 0;
 	if (!strcmp(argv[1], "limit")) return limit(), 0;
 	if (!strcmp(argv[1], "stranger")) { // It has no right to set its ids again.
 		if (!fork()) _exit(ptrace(PTRACE_TRACEME, 0, 0, 0) || setresuid(1, 2, 2) || raise(SIGUSR1));
