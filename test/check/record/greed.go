@@ -63,7 +63,7 @@ var Greeds = []Greed{
 	{Name: "heap-of-a-call", script: replaces("sh", boasts) + rests, call: listFiles, callers: 4},
 	{Name: "forks", script: "touch ready; for i in 1 2 3 4; do while :; do (:); done & done; wait"},
 	{Name: "labels", script: "touch ready; for i in $(seq 66); do head -c 256K /dev/urandom >noise; " + labels + "$i || echo refused; done; " + rests, bounded: true},
-	{Name: "stored-labels", script: hoards + "while " + labels + "same; do sleep 0.5; done; echo refused; " + rests, bounded: true, stored: 1 << 20},
+	{Name: "stored-labels", script: hoards + "until " + labels + "same -w %{http_code} | grep -q 403$; do sleep 0.5; done; echo refused; " + rests, bounded: true, stored: 1 << 20},
 	{Name: "stored-forks", script: hoards + rests, bounded: true, stored: 1 << 20, call: fork, callers: 1},
 	{Name: "threads", script: greedy + "threads", bounded: true, memory: 512 << 20},
 	{Name: "commands", script: "touch ready; " + rests, bounded: true, memory: 512 << 20, call: startCommands, callers: 1},
