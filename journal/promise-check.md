@@ -257,7 +257,9 @@ The planted `move-hides-loss` and `runs-after-last-cut` are still caught.
 
 **9dc3423 adds rules and takes none away.** It had three faults: no planted bug broke its new promise, so a test failed; check-9; and check-11, whose new rule is in that file.
 Its greedy neighbour lacked six ways: a stalled input, a long `PATH`, a huge answer to a file call, writes to throwaway volumes, labels, and forks under `--cpus`. It now has 17, and what their calls got was looked at once.
-They are small, so not all reach their bounds: 100 terminals, 300 requests. Two new errands forge the gateway's headers and ask for a template's past. Forks and labels beyond `--stored`, and `hide`, are left to their own tests.
+They are small, so not all reach their bounds: 100 terminals, 300 requests. Two new errands forge the gateway's headers and ask for a template's past. Forks and labels beyond `--stored`, and `hide`, were left to their own tests.
+There are now 23. Terminals, threads, commands, labels, labels and forks beyond `--stored`, and a look into a hidden directory go on until they are refused, which must happen; so do waiting requests, where a node has under 23,000 open files. That found [check-18](bug-check-18-keeper-runs-out-of-descriptors.md).
+None reaches the bounds on a node's memory or on a controller's calls, which would take gigabytes.
 
 The Python checker takes `generation_unknown` only near a fault of a store or controller, or a `down`, and has the rule of [check-8](bug-check-8-line-that-comes-again.md).
 

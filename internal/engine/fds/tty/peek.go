@@ -2,6 +2,7 @@ package tty
 
 import (
 	"errors"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -54,7 +55,7 @@ type sight struct {
 }
 
 var peekJob = nscall.NewJob("terminal", func(known hints, ends []int) (s sight, err error) {
-	ends = append(ends, -1)
+	ends = append(slices.Clip(ends), -1) // The keeper has a further descriptor behind them.
 	err = Pair{ends[0], ends[1]}.withSlave(func(p Pair) (err error) {
 		_, s.Full, err = p.inspect()
 		if s.Full = s.Full || known.Full; s.Full && !known.Flows {
