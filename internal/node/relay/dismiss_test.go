@@ -70,3 +70,15 @@ func TestAReplacementEndsTheWaitOfAnEgressNode(t *testing.T) {
 		})
 	}
 }
+
+// An instance that is being ended is not heard, so a session that notices that first tells the egress node to wait.
+func TestTheEndOfAnInstanceEndsTheWaitOfAnEgressNode(t *testing.T) {
+	far, worker := leftWaiting(t.Context(), t)
+	node, err := Open(worker)
+	check(t, err)
+	defer node.Close()
+	set := node.NewSet("a", 1, heardActor{}, false, nil)
+	set.Start()
+	set.End()
+	expectReset(t, far, longPatience/8)
+}

@@ -334,6 +334,9 @@ func (s *Set) End() {
 		s.carry.Close()
 		s.carry = nil
 	}
+	if s.running && s.node.ctx.Err() == nil { // A session that found the instance silent has told its egress node to wait.
+		go s.node.egress.dismiss(s.id, s.epoch+1)
+	}
 	if s.running && s.durable {
 		time.AfterFunc(tunnel.LastReplies, func() { s.reset(tunnel.ErrReset) })
 	} else {

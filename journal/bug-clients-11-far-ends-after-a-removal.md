@@ -1,0 +1,13 @@
+# clients-11: after `rm` or `suspend`, far ends behind an egress node waited two minutes
+
+Found by an independent tester of the clients.
+
+**How it showed.** Of 10 far ends, none was reset within 10 s of a removal, and one of a suspension. All were after 120 s.
+
+**Cause.** The instance ends before its connections do. A session whose socket woke in between found it silent, and told the egress node to wait, as for a lapse of its lease. No session was then left for the reset.
+
+**Fix.** When an instance ends whose connections were running, and so were not packed for a move, its worker dismisses that epoch at the egress nodes, as a replacement would. A worker that is itself stopping does not.
+
+**Cost.** One request to each egress node at each such end, off its path. One of 3e6ac60 ignores it.
+
+**Test.** `TestTheEndOfAnInstanceEndsTheWaitOfAnEgressNode` fails without it.
