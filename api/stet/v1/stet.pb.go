@@ -1732,7 +1732,9 @@ type Cursor struct {
 	Offset    int64                  `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
 	UnixNanos int64                  `protobuf:"varint,2,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
 	// That of the last start or restore which the log names before this place, or 0.
-	Epoch         *uint64 `protobuf:"varint,3,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
+	Epoch *uint64 `protobuf:"varint,3,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
+	// The last few of those, oldest first. They show where the log parts from one that a rollback brings back.
+	Branches      []*Branch `protobuf:"bytes,4,rep,name=branches,proto3" json:"branches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1788,6 +1790,67 @@ func (x *Cursor) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *Cursor) GetBranches() []*Branch {
+	if x != nil {
+		return x.Branches
+	}
+	return nil
+}
+
+// A Branch is the mark of a start or restore in a log.
+type Branch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The end of the record before it.
+	Offset        int64 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	UnixNanos     int64 `protobuf:"varint,2,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Branch) Reset() {
+	*x = Branch{}
+	mi := &file_stet_v1_stet_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Branch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Branch) ProtoMessage() {}
+
+func (x *Branch) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Branch.ProtoReflect.Descriptor instead.
+func (*Branch) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Branch) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Branch) GetUnixNanos() int64 {
+	if x != nil {
+		return x.UnixNanos
+	}
+	return 0
+}
+
 type Record struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1802,7 +1865,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_stet_v1_stet_proto_msgTypes[20]
+	mi := &file_stet_v1_stet_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1877,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[20]
+	mi := &file_stet_v1_stet_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1890,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{20}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Record) GetName() string {
@@ -1875,7 +1938,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[21]
+	mi := &file_stet_v1_stet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +1950,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[21]
+	mi := &file_stet_v1_stet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +1963,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{21}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RemoveRequest) GetName() string {
@@ -1925,7 +1988,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[22]
+	mi := &file_stet_v1_stet_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2000,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[22]
+	mi := &file_stet_v1_stet_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2013,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{22}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{23}
 }
 
 type MoveRequest struct {
@@ -1965,7 +2028,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[23]
+	mi := &file_stet_v1_stet_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2040,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[23]
+	mi := &file_stet_v1_stet_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2053,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{23}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MoveRequest) GetName() string {
@@ -2023,7 +2086,7 @@ type MoveResponse struct {
 
 func (x *MoveResponse) Reset() {
 	*x = MoveResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[24]
+	mi := &file_stet_v1_stet_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2098,7 @@ func (x *MoveResponse) String() string {
 func (*MoveResponse) ProtoMessage() {}
 
 func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[24]
+	mi := &file_stet_v1_stet_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2111,7 @@ func (x *MoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
 func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{24}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MoveResponse) GetActor() *Actor {
@@ -2068,7 +2131,7 @@ type SuspendRequest struct {
 
 func (x *SuspendRequest) Reset() {
 	*x = SuspendRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[25]
+	mi := &file_stet_v1_stet_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2143,7 @@ func (x *SuspendRequest) String() string {
 func (*SuspendRequest) ProtoMessage() {}
 
 func (x *SuspendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[25]
+	mi := &file_stet_v1_stet_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2156,7 @@ func (x *SuspendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendRequest.ProtoReflect.Descriptor instead.
 func (*SuspendRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{25}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SuspendRequest) GetName() string {
@@ -2119,7 +2182,7 @@ type SuspendResponse struct {
 
 func (x *SuspendResponse) Reset() {
 	*x = SuspendResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[26]
+	mi := &file_stet_v1_stet_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2194,7 @@ func (x *SuspendResponse) String() string {
 func (*SuspendResponse) ProtoMessage() {}
 
 func (x *SuspendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[26]
+	mi := &file_stet_v1_stet_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2207,7 @@ func (x *SuspendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendResponse.ProtoReflect.Descriptor instead.
 func (*SuspendResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{26}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SuspendResponse) GetActor() *Actor {
@@ -2164,7 +2227,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[27]
+	mi := &file_stet_v1_stet_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2239,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[27]
+	mi := &file_stet_v1_stet_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2252,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{27}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ResumeRequest) GetName() string {
@@ -2215,7 +2278,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[28]
+	mi := &file_stet_v1_stet_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2227,7 +2290,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[28]
+	mi := &file_stet_v1_stet_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2240,7 +2303,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{28}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ResumeResponse) GetActor() *Actor {
@@ -2269,7 +2332,7 @@ type ForkRequest struct {
 
 func (x *ForkRequest) Reset() {
 	*x = ForkRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[29]
+	mi := &file_stet_v1_stet_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2344,7 @@ func (x *ForkRequest) String() string {
 func (*ForkRequest) ProtoMessage() {}
 
 func (x *ForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[29]
+	mi := &file_stet_v1_stet_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2357,7 @@ func (x *ForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
 func (*ForkRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{29}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ForkRequest) GetName() string {
@@ -2364,7 +2427,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[30]
+	mi := &file_stet_v1_stet_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2439,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[30]
+	mi := &file_stet_v1_stet_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2452,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{30}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UpdateRequest) GetName() string {
@@ -2436,7 +2499,7 @@ type UpdateResponse struct {
 
 func (x *UpdateResponse) Reset() {
 	*x = UpdateResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[31]
+	mi := &file_stet_v1_stet_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2511,7 @@ func (x *UpdateResponse) String() string {
 func (*UpdateResponse) ProtoMessage() {}
 
 func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[31]
+	mi := &file_stet_v1_stet_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2524,7 @@ func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateResponse.ProtoReflect.Descriptor instead.
 func (*UpdateResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{31}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *UpdateResponse) GetActor() *Actor {
@@ -2480,7 +2543,7 @@ type ForkResponse struct {
 
 func (x *ForkResponse) Reset() {
 	*x = ForkResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[32]
+	mi := &file_stet_v1_stet_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +2555,7 @@ func (x *ForkResponse) String() string {
 func (*ForkResponse) ProtoMessage() {}
 
 func (x *ForkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[32]
+	mi := &file_stet_v1_stet_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +2568,7 @@ func (x *ForkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkResponse.ProtoReflect.Descriptor instead.
 func (*ForkResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{32}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ForkResponse) GetActor() *Actor {
@@ -2526,7 +2589,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[33]
+	mi := &file_stet_v1_stet_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2601,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[33]
+	mi := &file_stet_v1_stet_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2614,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{33}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RollbackRequest) GetName() string {
@@ -2584,7 +2647,7 @@ type RollbackResponse struct {
 
 func (x *RollbackResponse) Reset() {
 	*x = RollbackResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[34]
+	mi := &file_stet_v1_stet_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2659,7 @@ func (x *RollbackResponse) String() string {
 func (*RollbackResponse) ProtoMessage() {}
 
 func (x *RollbackResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[34]
+	mi := &file_stet_v1_stet_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2672,7 @@ func (x *RollbackResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackResponse.ProtoReflect.Descriptor instead.
 func (*RollbackResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{34}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RollbackResponse) GetActor() *Actor {
@@ -2628,7 +2691,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[35]
+	mi := &file_stet_v1_stet_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2640,7 +2703,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[35]
+	mi := &file_stet_v1_stet_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2653,7 +2716,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{35}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *HistoryRequest) GetName() string {
@@ -2674,7 +2737,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_stet_v1_stet_proto_msgTypes[36]
+	mi := &file_stet_v1_stet_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2749,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[36]
+	mi := &file_stet_v1_stet_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2762,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{36}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Generation) GetGeneration() uint64 {
@@ -2733,7 +2796,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[37]
+	mi := &file_stet_v1_stet_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2745,7 +2808,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[37]
+	mi := &file_stet_v1_stet_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2758,7 +2821,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{37}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *HistoryResponse) GetGenerations() []*Generation {
@@ -2777,7 +2840,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[38]
+	mi := &file_stet_v1_stet_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +2852,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[38]
+	mi := &file_stet_v1_stet_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +2865,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{38}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CheckRequest) GetName() string {
@@ -2824,7 +2887,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[39]
+	mi := &file_stet_v1_stet_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +2899,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[39]
+	mi := &file_stet_v1_stet_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +2912,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{39}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CheckResponse) GetGenerations() uint64 {
@@ -2894,7 +2957,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_stet_v1_stet_proto_msgTypes[40]
+	mi := &file_stet_v1_stet_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +2969,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[40]
+	mi := &file_stet_v1_stet_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +2982,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{40}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Node) GetName() string {
@@ -2986,7 +3049,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[41]
+	mi := &file_stet_v1_stet_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3061,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[41]
+	mi := &file_stet_v1_stet_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3074,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{41}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{42}
 }
 
 type ListNodesResponse struct {
@@ -3023,7 +3086,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[42]
+	mi := &file_stet_v1_stet_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3035,7 +3098,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[42]
+	mi := &file_stet_v1_stet_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3048,7 +3111,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{42}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -3076,7 +3139,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[43]
+	mi := &file_stet_v1_stet_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3088,7 +3151,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[43]
+	mi := &file_stet_v1_stet_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3101,7 +3164,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{43}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DrainRequest) GetNodes() []string {
@@ -3159,7 +3222,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[44]
+	mi := &file_stet_v1_stet_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3171,7 +3234,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[44]
+	mi := &file_stet_v1_stet_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3184,7 +3247,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{44}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DrainResponse) GetRemaining() uint32 {
@@ -3239,7 +3302,7 @@ type UncordonRequest struct {
 
 func (x *UncordonRequest) Reset() {
 	*x = UncordonRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[45]
+	mi := &file_stet_v1_stet_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3251,7 +3314,7 @@ func (x *UncordonRequest) String() string {
 func (*UncordonRequest) ProtoMessage() {}
 
 func (x *UncordonRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[45]
+	mi := &file_stet_v1_stet_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3264,7 +3327,7 @@ func (x *UncordonRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UncordonRequest.ProtoReflect.Descriptor instead.
 func (*UncordonRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{45}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *UncordonRequest) GetNodes() []string {
@@ -3289,7 +3352,7 @@ type UncordonResponse struct {
 
 func (x *UncordonResponse) Reset() {
 	*x = UncordonResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[46]
+	mi := &file_stet_v1_stet_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3301,7 +3364,7 @@ func (x *UncordonResponse) String() string {
 func (*UncordonResponse) ProtoMessage() {}
 
 func (x *UncordonResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[46]
+	mi := &file_stet_v1_stet_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3314,7 +3377,7 @@ func (x *UncordonResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UncordonResponse.ProtoReflect.Descriptor instead.
 func (*UncordonResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{46}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{47}
 }
 
 type RemoveNodeRequest struct {
@@ -3327,7 +3390,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[47]
+	mi := &file_stet_v1_stet_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3339,7 +3402,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[47]
+	mi := &file_stet_v1_stet_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3352,7 +3415,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{47}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -3377,7 +3440,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[48]
+	mi := &file_stet_v1_stet_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3389,7 +3452,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[48]
+	mi := &file_stet_v1_stet_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3402,7 +3465,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{48}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{49}
 }
 
 type RevokeRequest struct {
@@ -3416,7 +3479,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[49]
+	mi := &file_stet_v1_stet_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3428,7 +3491,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[49]
+	mi := &file_stet_v1_stet_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3441,7 +3504,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{49}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RevokeRequest) GetRole() string {
@@ -3473,7 +3536,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[50]
+	mi := &file_stet_v1_stet_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3485,7 +3548,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[50]
+	mi := &file_stet_v1_stet_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3498,7 +3561,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{50}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{51}
 }
 
 type ScrubNodeRequest struct {
@@ -3510,7 +3573,7 @@ type ScrubNodeRequest struct {
 
 func (x *ScrubNodeRequest) Reset() {
 	*x = ScrubNodeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[51]
+	mi := &file_stet_v1_stet_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3522,7 +3585,7 @@ func (x *ScrubNodeRequest) String() string {
 func (*ScrubNodeRequest) ProtoMessage() {}
 
 func (x *ScrubNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[51]
+	mi := &file_stet_v1_stet_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3535,7 +3598,7 @@ func (x *ScrubNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubNodeRequest.ProtoReflect.Descriptor instead.
 func (*ScrubNodeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{51}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ScrubNodeRequest) GetName() string {
@@ -3555,7 +3618,7 @@ type ScrubNodeResponse struct {
 
 func (x *ScrubNodeResponse) Reset() {
 	*x = ScrubNodeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[52]
+	mi := &file_stet_v1_stet_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3567,7 +3630,7 @@ func (x *ScrubNodeResponse) String() string {
 func (*ScrubNodeResponse) ProtoMessage() {}
 
 func (x *ScrubNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[52]
+	mi := &file_stet_v1_stet_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3580,7 +3643,7 @@ func (x *ScrubNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubNodeResponse.ProtoReflect.Descriptor instead.
 func (*ScrubNodeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{52}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ScrubNodeResponse) GetDamaged() uint64 {
@@ -3599,7 +3662,7 @@ type HaltRequest struct {
 
 func (x *HaltRequest) Reset() {
 	*x = HaltRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[53]
+	mi := &file_stet_v1_stet_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3611,7 +3674,7 @@ func (x *HaltRequest) String() string {
 func (*HaltRequest) ProtoMessage() {}
 
 func (x *HaltRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[53]
+	mi := &file_stet_v1_stet_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3624,7 +3687,7 @@ func (x *HaltRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HaltRequest.ProtoReflect.Descriptor instead.
 func (*HaltRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{53}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *HaltRequest) GetRequestId() string {
@@ -3644,7 +3707,7 @@ type HaltResponse struct {
 
 func (x *HaltResponse) Reset() {
 	*x = HaltResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[54]
+	mi := &file_stet_v1_stet_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3656,7 +3719,7 @@ func (x *HaltResponse) String() string {
 func (*HaltResponse) ProtoMessage() {}
 
 func (x *HaltResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[54]
+	mi := &file_stet_v1_stet_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3669,7 +3732,7 @@ func (x *HaltResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HaltResponse.ProtoReflect.Descriptor instead.
 func (*HaltResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{54}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *HaltResponse) GetUnsaved() map[string]string {
@@ -3688,7 +3751,7 @@ type WakeRequest struct {
 
 func (x *WakeRequest) Reset() {
 	*x = WakeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[55]
+	mi := &file_stet_v1_stet_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3700,7 +3763,7 @@ func (x *WakeRequest) String() string {
 func (*WakeRequest) ProtoMessage() {}
 
 func (x *WakeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[55]
+	mi := &file_stet_v1_stet_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3713,7 +3776,7 @@ func (x *WakeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeRequest.ProtoReflect.Descriptor instead.
 func (*WakeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{55}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *WakeRequest) GetRequestId() string {
@@ -3733,7 +3796,7 @@ type WakeResponse struct {
 
 func (x *WakeResponse) Reset() {
 	*x = WakeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[56]
+	mi := &file_stet_v1_stet_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3745,7 +3808,7 @@ func (x *WakeResponse) String() string {
 func (*WakeResponse) ProtoMessage() {}
 
 func (x *WakeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[56]
+	mi := &file_stet_v1_stet_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3758,7 +3821,7 @@ func (x *WakeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeResponse.ProtoReflect.Descriptor instead.
 func (*WakeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{56}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *WakeResponse) GetPending() map[string]string {
@@ -3780,7 +3843,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_stet_v1_stet_proto_msgTypes[57]
+	mi := &file_stet_v1_stet_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3792,7 +3855,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[57]
+	mi := &file_stet_v1_stet_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3805,7 +3868,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{57}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Token) GetId() string {
@@ -3849,7 +3912,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[58]
+	mi := &file_stet_v1_stet_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3861,7 +3924,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[58]
+	mi := &file_stet_v1_stet_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3874,7 +3937,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{58}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *CreateTokenRequest) GetTenant() string {
@@ -3909,7 +3972,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[59]
+	mi := &file_stet_v1_stet_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3921,7 +3984,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[59]
+	mi := &file_stet_v1_stet_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3934,7 +3997,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{59}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *CreateTokenResponse) GetToken() *Token {
@@ -3961,7 +4024,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[60]
+	mi := &file_stet_v1_stet_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3973,7 +4036,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[60]
+	mi := &file_stet_v1_stet_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3986,7 +4049,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{60}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListTokensRequest) GetTenant() string {
@@ -4005,7 +4068,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[61]
+	mi := &file_stet_v1_stet_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4017,7 +4080,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[61]
+	mi := &file_stet_v1_stet_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4030,7 +4093,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{61}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -4049,7 +4112,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[62]
+	mi := &file_stet_v1_stet_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4061,7 +4124,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[62]
+	mi := &file_stet_v1_stet_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4074,7 +4137,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{62}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -4092,7 +4155,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[63]
+	mi := &file_stet_v1_stet_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4104,7 +4167,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[63]
+	mi := &file_stet_v1_stet_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4117,7 +4180,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{63}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{64}
 }
 
 var File_stet_v1_stet_proto protoreflect.FileDescriptor
@@ -4284,13 +4347,18 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\vLogsRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06follow\x18\x02 \x01(\bR\x06follow\x12%\n" +
-	"\x05after\x18\x03 \x01(\v2\x0f.stet.v1.CursorR\x05after\"d\n" +
+	"\x05after\x18\x03 \x01(\v2\x0f.stet.v1.CursorR\x05after\"\x91\x01\n" +
 	"\x06Cursor\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\x12\x19\n" +
-	"\x05epoch\x18\x03 \x01(\x04H\x00R\x05epoch\x88\x01\x01B\b\n" +
-	"\x06_epoch\"\xa1\x01\n" +
+	"\x05epoch\x18\x03 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12+\n" +
+	"\bbranches\x18\x04 \x03(\v2\x0f.stet.v1.BranchR\bbranchesB\b\n" +
+	"\x06_epoch\"?\n" +
+	"\x06Branch\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x1d\n" +
+	"\n" +
+	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\"\xa1\x01\n" +
 	"\x06Record\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x16\n" +
@@ -4507,7 +4575,7 @@ func file_stet_v1_stet_proto_rawDescGZIP() []byte {
 	return file_stet_v1_stet_proto_rawDescData
 }
 
-var file_stet_v1_stet_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
+var file_stet_v1_stet_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
 var file_stet_v1_stet_proto_goTypes = []any{
 	(*Spec)(nil),                  // 0: stet.v1.Spec
 	(*Outbound)(nil),              // 1: stet.v1.Outbound
@@ -4529,176 +4597,178 @@ var file_stet_v1_stet_proto_goTypes = []any{
 	(*ExecResponse)(nil),          // 17: stet.v1.ExecResponse
 	(*LogsRequest)(nil),           // 18: stet.v1.LogsRequest
 	(*Cursor)(nil),                // 19: stet.v1.Cursor
-	(*Record)(nil),                // 20: stet.v1.Record
-	(*RemoveRequest)(nil),         // 21: stet.v1.RemoveRequest
-	(*RemoveResponse)(nil),        // 22: stet.v1.RemoveResponse
-	(*MoveRequest)(nil),           // 23: stet.v1.MoveRequest
-	(*MoveResponse)(nil),          // 24: stet.v1.MoveResponse
-	(*SuspendRequest)(nil),        // 25: stet.v1.SuspendRequest
-	(*SuspendResponse)(nil),       // 26: stet.v1.SuspendResponse
-	(*ResumeRequest)(nil),         // 27: stet.v1.ResumeRequest
-	(*ResumeResponse)(nil),        // 28: stet.v1.ResumeResponse
-	(*ForkRequest)(nil),           // 29: stet.v1.ForkRequest
-	(*UpdateRequest)(nil),         // 30: stet.v1.UpdateRequest
-	(*UpdateResponse)(nil),        // 31: stet.v1.UpdateResponse
-	(*ForkResponse)(nil),          // 32: stet.v1.ForkResponse
-	(*RollbackRequest)(nil),       // 33: stet.v1.RollbackRequest
-	(*RollbackResponse)(nil),      // 34: stet.v1.RollbackResponse
-	(*HistoryRequest)(nil),        // 35: stet.v1.HistoryRequest
-	(*Generation)(nil),            // 36: stet.v1.Generation
-	(*HistoryResponse)(nil),       // 37: stet.v1.HistoryResponse
-	(*CheckRequest)(nil),          // 38: stet.v1.CheckRequest
-	(*CheckResponse)(nil),         // 39: stet.v1.CheckResponse
-	(*Node)(nil),                  // 40: stet.v1.Node
-	(*ListNodesRequest)(nil),      // 41: stet.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),     // 42: stet.v1.ListNodesResponse
-	(*DrainRequest)(nil),          // 43: stet.v1.DrainRequest
-	(*DrainResponse)(nil),         // 44: stet.v1.DrainResponse
-	(*UncordonRequest)(nil),       // 45: stet.v1.UncordonRequest
-	(*UncordonResponse)(nil),      // 46: stet.v1.UncordonResponse
-	(*RemoveNodeRequest)(nil),     // 47: stet.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),    // 48: stet.v1.RemoveNodeResponse
-	(*RevokeRequest)(nil),         // 49: stet.v1.RevokeRequest
-	(*RevokeResponse)(nil),        // 50: stet.v1.RevokeResponse
-	(*ScrubNodeRequest)(nil),      // 51: stet.v1.ScrubNodeRequest
-	(*ScrubNodeResponse)(nil),     // 52: stet.v1.ScrubNodeResponse
-	(*HaltRequest)(nil),           // 53: stet.v1.HaltRequest
-	(*HaltResponse)(nil),          // 54: stet.v1.HaltResponse
-	(*WakeRequest)(nil),           // 55: stet.v1.WakeRequest
-	(*WakeResponse)(nil),          // 56: stet.v1.WakeResponse
-	(*Token)(nil),                 // 57: stet.v1.Token
-	(*CreateTokenRequest)(nil),    // 58: stet.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),   // 59: stet.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),     // 60: stet.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),    // 61: stet.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),    // 62: stet.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),   // 63: stet.v1.RevokeTokenResponse
-	nil,                           // 64: stet.v1.Spec.LabelsEntry
-	nil,                           // 65: stet.v1.Actor.UrlsEntry
-	nil,                           // 66: stet.v1.Actor.OriginsEntry
-	nil,                           // 67: stet.v1.ListRequest.LabelsEntry
-	nil,                           // 68: stet.v1.ForkRequest.LabelsEntry
-	nil,                           // 69: stet.v1.DrainResponse.WaitingEntry
-	nil,                           // 70: stet.v1.DrainResponse.LostEntry
-	nil,                           // 71: stet.v1.HaltResponse.UnsavedEntry
-	nil,                           // 72: stet.v1.WakeResponse.PendingEntry
-	(*durationpb.Duration)(nil),   // 73: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 74: google.protobuf.Timestamp
+	(*Branch)(nil),                // 20: stet.v1.Branch
+	(*Record)(nil),                // 21: stet.v1.Record
+	(*RemoveRequest)(nil),         // 22: stet.v1.RemoveRequest
+	(*RemoveResponse)(nil),        // 23: stet.v1.RemoveResponse
+	(*MoveRequest)(nil),           // 24: stet.v1.MoveRequest
+	(*MoveResponse)(nil),          // 25: stet.v1.MoveResponse
+	(*SuspendRequest)(nil),        // 26: stet.v1.SuspendRequest
+	(*SuspendResponse)(nil),       // 27: stet.v1.SuspendResponse
+	(*ResumeRequest)(nil),         // 28: stet.v1.ResumeRequest
+	(*ResumeResponse)(nil),        // 29: stet.v1.ResumeResponse
+	(*ForkRequest)(nil),           // 30: stet.v1.ForkRequest
+	(*UpdateRequest)(nil),         // 31: stet.v1.UpdateRequest
+	(*UpdateResponse)(nil),        // 32: stet.v1.UpdateResponse
+	(*ForkResponse)(nil),          // 33: stet.v1.ForkResponse
+	(*RollbackRequest)(nil),       // 34: stet.v1.RollbackRequest
+	(*RollbackResponse)(nil),      // 35: stet.v1.RollbackResponse
+	(*HistoryRequest)(nil),        // 36: stet.v1.HistoryRequest
+	(*Generation)(nil),            // 37: stet.v1.Generation
+	(*HistoryResponse)(nil),       // 38: stet.v1.HistoryResponse
+	(*CheckRequest)(nil),          // 39: stet.v1.CheckRequest
+	(*CheckResponse)(nil),         // 40: stet.v1.CheckResponse
+	(*Node)(nil),                  // 41: stet.v1.Node
+	(*ListNodesRequest)(nil),      // 42: stet.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),     // 43: stet.v1.ListNodesResponse
+	(*DrainRequest)(nil),          // 44: stet.v1.DrainRequest
+	(*DrainResponse)(nil),         // 45: stet.v1.DrainResponse
+	(*UncordonRequest)(nil),       // 46: stet.v1.UncordonRequest
+	(*UncordonResponse)(nil),      // 47: stet.v1.UncordonResponse
+	(*RemoveNodeRequest)(nil),     // 48: stet.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),    // 49: stet.v1.RemoveNodeResponse
+	(*RevokeRequest)(nil),         // 50: stet.v1.RevokeRequest
+	(*RevokeResponse)(nil),        // 51: stet.v1.RevokeResponse
+	(*ScrubNodeRequest)(nil),      // 52: stet.v1.ScrubNodeRequest
+	(*ScrubNodeResponse)(nil),     // 53: stet.v1.ScrubNodeResponse
+	(*HaltRequest)(nil),           // 54: stet.v1.HaltRequest
+	(*HaltResponse)(nil),          // 55: stet.v1.HaltResponse
+	(*WakeRequest)(nil),           // 56: stet.v1.WakeRequest
+	(*WakeResponse)(nil),          // 57: stet.v1.WakeResponse
+	(*Token)(nil),                 // 58: stet.v1.Token
+	(*CreateTokenRequest)(nil),    // 59: stet.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),   // 60: stet.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),     // 61: stet.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),    // 62: stet.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),    // 63: stet.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),   // 64: stet.v1.RevokeTokenResponse
+	nil,                           // 65: stet.v1.Spec.LabelsEntry
+	nil,                           // 66: stet.v1.Actor.UrlsEntry
+	nil,                           // 67: stet.v1.Actor.OriginsEntry
+	nil,                           // 68: stet.v1.ListRequest.LabelsEntry
+	nil,                           // 69: stet.v1.ForkRequest.LabelsEntry
+	nil,                           // 70: stet.v1.DrainResponse.WaitingEntry
+	nil,                           // 71: stet.v1.DrainResponse.LostEntry
+	nil,                           // 72: stet.v1.HaltResponse.UnsavedEntry
+	nil,                           // 73: stet.v1.WakeResponse.PendingEntry
+	(*durationpb.Duration)(nil),   // 74: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 75: google.protobuf.Timestamp
 }
 var file_stet_v1_stet_proto_depIdxs = []int32{
-	73, // 0: stet.v1.Spec.interval:type_name -> google.protobuf.Duration
-	73, // 1: stet.v1.Spec.idle_after:type_name -> google.protobuf.Duration
-	73, // 2: stet.v1.Spec.lifetime:type_name -> google.protobuf.Duration
-	64, // 3: stet.v1.Spec.labels:type_name -> stet.v1.Spec.LabelsEntry
+	74, // 0: stet.v1.Spec.interval:type_name -> google.protobuf.Duration
+	74, // 1: stet.v1.Spec.idle_after:type_name -> google.protobuf.Duration
+	74, // 2: stet.v1.Spec.lifetime:type_name -> google.protobuf.Duration
+	65, // 3: stet.v1.Spec.labels:type_name -> stet.v1.Spec.LabelsEntry
 	1,  // 4: stet.v1.Spec.outbound:type_name -> stet.v1.Outbound
-	73, // 5: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
-	65, // 6: stet.v1.Actor.urls:type_name -> stet.v1.Actor.UrlsEntry
-	66, // 7: stet.v1.Actor.origins:type_name -> stet.v1.Actor.OriginsEntry
+	74, // 5: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
+	66, // 6: stet.v1.Actor.urls:type_name -> stet.v1.Actor.UrlsEntry
+	67, // 7: stet.v1.Actor.origins:type_name -> stet.v1.Actor.OriginsEntry
 	0,  // 8: stet.v1.Actor.spec:type_name -> stet.v1.Spec
-	74, // 9: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
+	75, // 9: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
 	4,  // 10: stet.v1.Actor.usage:type_name -> stet.v1.Usage
 	3,  // 11: stet.v1.Actor.last_loss:type_name -> stet.v1.Loss
-	74, // 12: stet.v1.Actor.expires:type_name -> google.protobuf.Timestamp
-	74, // 13: stet.v1.Loss.time:type_name -> google.protobuf.Timestamp
-	74, // 14: stet.v1.Loss.cut_time:type_name -> google.protobuf.Timestamp
-	73, // 15: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
-	73, // 16: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
-	73, // 17: stet.v1.Usage.uptime:type_name -> google.protobuf.Duration
+	75, // 12: stet.v1.Actor.expires:type_name -> google.protobuf.Timestamp
+	75, // 13: stet.v1.Loss.time:type_name -> google.protobuf.Timestamp
+	75, // 14: stet.v1.Loss.cut_time:type_name -> google.protobuf.Timestamp
+	74, // 15: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
+	74, // 16: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
+	74, // 17: stet.v1.Usage.uptime:type_name -> google.protobuf.Duration
 	0,  // 18: stet.v1.RunRequest.spec:type_name -> stet.v1.Spec
 	5,  // 19: stet.v1.RunArchiveRequest.run:type_name -> stet.v1.RunRequest
 	2,  // 20: stet.v1.RunResponse.actor:type_name -> stet.v1.Actor
-	67, // 21: stet.v1.ListRequest.labels:type_name -> stet.v1.ListRequest.LabelsEntry
+	68, // 21: stet.v1.ListRequest.labels:type_name -> stet.v1.ListRequest.LabelsEntry
 	2,  // 22: stet.v1.ListResponse.actors:type_name -> stet.v1.Actor
 	2,  // 23: stet.v1.InspectResponse.actor:type_name -> stet.v1.Actor
 	14, // 24: stet.v1.ExecStart.terminal:type_name -> stet.v1.TerminalSize
-	74, // 25: stet.v1.ExecStart.started:type_name -> google.protobuf.Timestamp
+	75, // 25: stet.v1.ExecStart.started:type_name -> google.protobuf.Timestamp
 	15, // 26: stet.v1.ExecRequest.start:type_name -> stet.v1.ExecStart
 	14, // 27: stet.v1.ExecRequest.resize:type_name -> stet.v1.TerminalSize
-	74, // 28: stet.v1.ExecResponse.started:type_name -> google.protobuf.Timestamp
+	75, // 28: stet.v1.ExecResponse.started:type_name -> google.protobuf.Timestamp
 	19, // 29: stet.v1.LogsRequest.after:type_name -> stet.v1.Cursor
-	74, // 30: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
-	19, // 31: stet.v1.Record.cursor:type_name -> stet.v1.Cursor
-	2,  // 32: stet.v1.MoveResponse.actor:type_name -> stet.v1.Actor
-	2,  // 33: stet.v1.SuspendResponse.actor:type_name -> stet.v1.Actor
-	2,  // 34: stet.v1.ResumeResponse.actor:type_name -> stet.v1.Actor
-	68, // 35: stet.v1.ForkRequest.labels:type_name -> stet.v1.ForkRequest.LabelsEntry
-	73, // 36: stet.v1.ForkRequest.lifetime:type_name -> google.protobuf.Duration
-	73, // 37: stet.v1.UpdateRequest.lifetime:type_name -> google.protobuf.Duration
-	2,  // 38: stet.v1.UpdateResponse.actor:type_name -> stet.v1.Actor
-	2,  // 39: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
-	2,  // 40: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
-	74, // 41: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
-	36, // 42: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
-	40, // 43: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
-	73, // 44: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
-	69, // 45: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
-	70, // 46: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
-	71, // 47: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
-	72, // 48: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
-	74, // 49: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
-	57, // 50: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
-	57, // 51: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
-	5,  // 52: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
-	6,  // 53: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
-	8,  // 54: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
-	10, // 55: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
-	12, // 56: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	16, // 57: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
-	18, // 58: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
-	18, // 59: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
-	21, // 60: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
-	23, // 61: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
-	25, // 62: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
-	27, // 63: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
-	29, // 64: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
-	30, // 65: stet.v1.StetService.Update:input_type -> stet.v1.UpdateRequest
-	33, // 66: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
-	35, // 67: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
-	38, // 68: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
-	41, // 69: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
-	43, // 70: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
-	45, // 71: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
-	47, // 72: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
-	49, // 73: stet.v1.StetService.Revoke:input_type -> stet.v1.RevokeRequest
-	51, // 74: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
-	53, // 75: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
-	55, // 76: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
-	58, // 77: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
-	60, // 78: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
-	62, // 79: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
-	7,  // 80: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
-	7,  // 81: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
-	9,  // 82: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
-	11, // 83: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
-	13, // 84: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	17, // 85: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
-	20, // 86: stet.v1.StetService.Logs:output_type -> stet.v1.Record
-	20, // 87: stet.v1.StetService.Events:output_type -> stet.v1.Record
-	22, // 88: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
-	24, // 89: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
-	26, // 90: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
-	28, // 91: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
-	32, // 92: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
-	31, // 93: stet.v1.StetService.Update:output_type -> stet.v1.UpdateResponse
-	34, // 94: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
-	37, // 95: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
-	39, // 96: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
-	42, // 97: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
-	44, // 98: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
-	46, // 99: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
-	48, // 100: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
-	50, // 101: stet.v1.StetService.Revoke:output_type -> stet.v1.RevokeResponse
-	52, // 102: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
-	54, // 103: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
-	56, // 104: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
-	59, // 105: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
-	61, // 106: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
-	63, // 107: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
-	80, // [80:108] is the sub-list for method output_type
-	52, // [52:80] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	20, // 30: stet.v1.Cursor.branches:type_name -> stet.v1.Branch
+	75, // 31: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
+	19, // 32: stet.v1.Record.cursor:type_name -> stet.v1.Cursor
+	2,  // 33: stet.v1.MoveResponse.actor:type_name -> stet.v1.Actor
+	2,  // 34: stet.v1.SuspendResponse.actor:type_name -> stet.v1.Actor
+	2,  // 35: stet.v1.ResumeResponse.actor:type_name -> stet.v1.Actor
+	69, // 36: stet.v1.ForkRequest.labels:type_name -> stet.v1.ForkRequest.LabelsEntry
+	74, // 37: stet.v1.ForkRequest.lifetime:type_name -> google.protobuf.Duration
+	74, // 38: stet.v1.UpdateRequest.lifetime:type_name -> google.protobuf.Duration
+	2,  // 39: stet.v1.UpdateResponse.actor:type_name -> stet.v1.Actor
+	2,  // 40: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
+	2,  // 41: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
+	75, // 42: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
+	37, // 43: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
+	41, // 44: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
+	74, // 45: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
+	70, // 46: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
+	71, // 47: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
+	72, // 48: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
+	73, // 49: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
+	75, // 50: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
+	58, // 51: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
+	58, // 52: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
+	5,  // 53: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
+	6,  // 54: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
+	8,  // 55: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
+	10, // 56: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
+	12, // 57: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	16, // 58: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
+	18, // 59: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
+	18, // 60: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
+	22, // 61: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
+	24, // 62: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
+	26, // 63: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
+	28, // 64: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
+	30, // 65: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
+	31, // 66: stet.v1.StetService.Update:input_type -> stet.v1.UpdateRequest
+	34, // 67: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
+	36, // 68: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
+	39, // 69: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
+	42, // 70: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
+	44, // 71: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
+	46, // 72: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
+	48, // 73: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
+	50, // 74: stet.v1.StetService.Revoke:input_type -> stet.v1.RevokeRequest
+	52, // 75: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
+	54, // 76: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
+	56, // 77: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
+	59, // 78: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
+	61, // 79: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
+	63, // 80: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
+	7,  // 81: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
+	7,  // 82: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
+	9,  // 83: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
+	11, // 84: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
+	13, // 85: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	17, // 86: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
+	21, // 87: stet.v1.StetService.Logs:output_type -> stet.v1.Record
+	21, // 88: stet.v1.StetService.Events:output_type -> stet.v1.Record
+	23, // 89: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
+	25, // 90: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
+	27, // 91: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
+	29, // 92: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
+	33, // 93: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
+	32, // 94: stet.v1.StetService.Update:output_type -> stet.v1.UpdateResponse
+	35, // 95: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
+	38, // 96: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
+	40, // 97: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
+	43, // 98: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
+	45, // 99: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
+	47, // 100: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
+	49, // 101: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
+	51, // 102: stet.v1.StetService.Revoke:output_type -> stet.v1.RevokeResponse
+	53, // 103: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
+	55, // 104: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
+	57, // 105: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
+	60, // 106: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
+	62, // 107: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
+	64, // 108: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
+	81, // [81:109] is the sub-list for method output_type
+	53, // [53:81] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_stet_proto_init() }
@@ -4726,14 +4796,14 @@ func file_stet_v1_stet_proto_init() {
 		(*ExecResponse_Gap)(nil),
 	}
 	file_stet_v1_stet_proto_msgTypes[19].OneofWrappers = []any{}
-	file_stet_v1_stet_proto_msgTypes[30].OneofWrappers = []any{}
+	file_stet_v1_stet_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_stet_proto_rawDesc), len(file_stet_v1_stet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   73,
+			NumMessages:   74,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

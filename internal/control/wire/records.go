@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -35,6 +36,50 @@ func epochOf(r outlog.Record) (uint64, bool) {
 // A Log passes a log's records to each, from its start. With follow it then waits for more, if it can.
 type Log func(follow bool, each func(outlog.Record) error) error
 
+// maxBranches is how many marks a cursor names.
+const maxBranches = 4
+
+// A lineage collects the marks of a log as it is read.
+type lineage struct {
+	branches   []*v1.Branch
+	first, end int64
+}
+
+func (l *lineage) add(r outlog.Record) (epoch uint64, marks bool) {
+	if l.end == 0 {
+		l.first, l.end = r.Offset, r.Offset
+	}
+	if epoch, marks = epochOf(r); marks {
+		l.branches = append(l.branches, &v1.Branch{Offset: l.end, UnixNanos: r.Time.UnixNano()})
+	}
+	l.end = r.Next
+	return epoch, marks
+}
+
+// parting returns an offset up to which the log is that of a reader who has had those marks, if it lacks the last of them.
+// That may be a branch which a rollback has left for another, whose records are older than the reader's and still new to it.
+func (l *lineage) parting(had []*v1.Branch) (offset int64, lacks bool) {
+	missing := func(b *v1.Branch, from []*v1.Branch) bool {
+		return b.Offset >= l.first && !slices.ContainsFunc(from, func(o *v1.Branch) bool { return o.UnixNanos == b.UnixNanos })
+	}
+	if len(had) == 0 || !missing(had[len(had)-1], l.branches) {
+		return 0, false
+	}
+	var known int64 // The reader has forgotten its marks before this.
+	if len(had) >= maxBranches {
+		if known = had[0].Offset; missing(had[0], l.branches) {
+			return 0, true
+		}
+	}
+	offset = had[slices.IndexFunc(had, func(b *v1.Branch) bool { return missing(b, l.branches) })].Offset
+	for _, b := range l.branches {
+		if b.Offset >= known && missing(b, had) {
+			offset = min(offset, b.Offset)
+		}
+	}
+	return offset, true
+}
+
 var errEnough = errors.New("enough")
 
 // unseen returns the offset at which the records begin that a reader at the cursor has not had.
@@ -44,6 +89,7 @@ var errEnough = errors.New("enough")
 // so times decide only if there is nothing else: the marks are no longer kept, or the cursor names no epoch.
 func (log Log) unseen(after *v1.Cursor) (int64, error) {
 	byEpoch, byTime, marked, found := after.Offset, after.Offset, false, false
+	var seen lineage
 	err := log(false, func(r outlog.Record) error {
 		nanos := r.Time.UnixNano()
 		if found = nanos == after.UnixNanos && (r.Next == after.Offset || r.Offset == after.Offset); found || r.Offset >= after.Offset {
@@ -52,18 +98,21 @@ func (log Log) unseen(after *v1.Cursor) (int64, error) {
 		if nanos > after.UnixNanos {
 			byTime = min(byTime, r.Offset)
 		}
-		if epoch, ok := epochOf(r); ok && epoch > after.GetEpoch() {
+		if epoch, ok := seen.add(r); ok && epoch > after.GetEpoch() {
 			byEpoch, marked = min(byEpoch, r.Offset), true
 		} else if ok { // Any higher epoch before this one was that of a fork's parent.
 			byEpoch, marked = after.Offset, true
 		}
 		return nil
 	})
+	parting, parted := seen.parting(after.Branches)
 	switch {
 	case err != nil && !errors.Is(err, errEnough):
 		return 0, err
 	case found:
 		return after.Offset, nil
+	case parted && (parting > 0 || seen.end >= after.Offset || byEpoch < after.Offset): // Otherwise it is only the store's copy, which is behind.
+		return parting, nil
 	case marked && after.Epoch != nil:
 		return byEpoch, nil
 	}
@@ -80,8 +129,9 @@ func (log Log) Send(space string, after *v1.Cursor, follow bool, send func(*v1.R
 	}
 	next, epoch := after.GetOffset(), after.GetEpoch()
 	var passed int64 // the end of the last record that the reader has seen
+	var seen lineage
 	return log(follow, func(r outlog.Record) error {
-		if begun, ok := epochOf(r); ok {
+		if begun, ok := seen.add(r); ok {
 			epoch = begun
 		}
 		if r.Offset < from {
@@ -89,7 +139,7 @@ func (log Log) Send(space string, after *v1.Cursor, follow bool, send func(*v1.R
 			return nil
 		}
 		cursor := func(offset int64) *v1.Cursor {
-			return &v1.Cursor{Offset: offset, UnixNanos: r.Time.UnixNano(), Epoch: new(epoch)}
+			return &v1.Cursor{Offset: offset, UnixNanos: r.Time.UnixNano(), Epoch: new(epoch), Branches: seen.branches[max(0, len(seen.branches)-maxBranches):]}
 		}
 		var notice []byte
 		// Records follow one another, apart from the unused end of a page.

@@ -53,12 +53,20 @@ func TestAReaderGoesOnWhateverTheWorkersClocksShow(t *testing.T) {
 			had, now []outlog.Record
 			want     string
 		}{
-			"a move":                {saved, then(saved, 1000+2*skew, "3d"), "3d"},
-			"a failover":            {then(saved, 1000+skew, "defgh"), then(saved, 1000+2*skew, "3x"), "!3x"},
-			"a failover and a move": {then(saved, 1000+skew, "defgh"), then(then(saved, 1000+2*skew, "3x"), 1000+3*skew, "4yzzz"), "!3x4yzzz"},
-			"a rollback":            {saved, then(saved[:1], 1000+2*skew, "3x"), "!3x"},
-			"the store is behind":   {then(saved, 1000+skew, "de"), saved, ""},
-			"a fork's failover":     {then(fork, 1000+skew, "defg"), then(fork, 1000+2*skew, "2x"), "!2x"},
+			"a move":                 {saved, then(saved, 1000+2*skew, "3d"), "3d"},
+			"a failover":             {then(saved, 1000+skew, "defgh"), then(saved, 1000+2*skew, "3x"), "!3x"},
+			"a failover and a move":  {then(saved, 1000+skew, "defgh"), then(then(saved, 1000+2*skew, "3x"), 1000+3*skew, "4yzzz"), "!3x4yzzz"},
+			"a rollback":             {saved, then(saved[:1], 1000+2*skew, "3x"), "!3x"},
+			"a roll forward":         {then(saved, 1000+2*skew, "3wxyz"), then(then(saved, 1000+skew, "de"), 1000+3*skew, "4f"), "!de4f"},
+			"one to a longer log":    {then(saved, 1000+2*skew, "3x"), then(then(saved, 1000+skew, "def"), 1000+3*skew, "4"), "!def4"},
+			"one past a move":        {then(then(saved, 1000+2*skew, "3w"), 1000+3*skew, "4xy"), then(then(saved, 1000+skew, "def"), 1000+4*skew, "5"), "!def5"},
+			"one to an older branch": {then(saved, 1000+3*skew, "4wx"), then(then(saved[:3], 1000+2*skew, "3de"), 1000+4*skew, "5"), "!3de5"},
+			"one past many moves":    {then(saved, 1000+2*skew, "34567x"), then(then(saved, 1000+skew, "de"), 1000+3*skew, "8"), "!ab2cde8"},
+			"a second failover":      {then(saved, 1000+2*skew, "3wx"), then(saved, 1000+3*skew, "4y"), "!4y"},
+			"the store lacks a move": {then(saved, 1000+2*skew, "3x"), saved, ""},
+			"the store lacks many":   {then(saved, 1000+2*skew, "34567x"), saved, ""},
+			"the store is behind":    {then(saved, 1000+skew, "de"), saved, ""},
+			"a fork's failover":      {then(fork, 1000+skew, "defg"), then(fork, 1000+2*skew, "2x"), "!2x"},
 		} {
 			_, cursor := hear(t, try.had, nil)
 			if got, _ := hear(t, try.now, cursor); got != try.want {
