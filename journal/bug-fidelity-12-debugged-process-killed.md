@@ -6,7 +6,7 @@
 
 **Fix.** If SIGKILL has ended all threads of a process under a debugger of the tree, it is saved as one zombie with `Exited.Debugger`. The restore has that thread attach before it kills the process, so the debugger hears of the end first, even if it is not the parent.
 
-**Cost.** The debugger hears of the process's end, but no longer of each other thread's. The field is additive: 3e6ac60 restores a plain zombie, which only a debugger that is not its parent would miss.
+**Cost.** The debugger hears of the process's end, but no longer of each other thread's. Such a generation needs format 4: 3e6ac60 would restore a plain zombie, which a debugger that is not its parent misses.
 
 **Not done.** The documented refusals: gdb at `catch fork`, `strace` on a stopped job, and `strace -f su`. An exit or another fatal signal that a debugger has not waited for still counts as passing.
 
