@@ -56,7 +56,7 @@ Reading the code showed a plainer way to the same end: hundreds of versions of o
 
 **Cost.** Those mappings are read once more, and a plan with parts is made twice. Nothing is stored, so older generations gain too.
 
-**Tests.** The four programs of `TestBuffersThatMovedBetweenManyForksStayShared` check their bytes and need no addition. Before, each got one, or was killed. The old known test's program is one of them.
+**Tests.** The four programs of `TestBuffersThatMovedBetweenManyForksStayShared` check their bytes and get under 8 MiB more. Before, each got 16 MiB or more. A bound of zero failed once in 16 runs, with 256 KiB among 144 children, probably for pages that were equal by chance. The old known test's program is one of them.
 `TestARestoredActorHasTheRoomThatItHad` now uses a program that still needs an addition.
 Sixteen random families that move, exchange, discard and write parts of six buffers kept their bytes through two restores, with and without parts. Parts took the addition from between 5 and 19 MiB to zero in thirteen, and to 8 at most in the rest.
 

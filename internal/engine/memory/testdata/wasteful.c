@@ -79,9 +79,9 @@ int main(int argc, char **argv) {
 		mix(p, atol(argv[2]) << 20);
 	} else if (!strcmp(argv[1], "versions")) {
 		// Each version of a small buffer stays in two children.
-		enum { SMALL = 128 << 10 };
+		enum { SMALL = 1 << 20 };
 		CHECK(munmap(p + SMALL, SIZE + 4096 - SMALL) == 0);
-		for (int n = 0; n < 72; n++) memset(p, 2 + n, SMALL), keeper(&p, 1, SMALL), keeper(&p, 1, SMALL);
+		for (int n = 0; n < 80; n++) memset(p, 2 + n, SMALL), keeper(&p, 1, SMALL), keeper(&p, 1, SMALL);
 	} else if (!strcmp(argv[1], "grows")) {
 		// As realloc and malloc do: a buffer moves, and another takes its place. Only then are there forks.
 		char *to = mmap(0, SIZE + 4096, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
