@@ -11,3 +11,6 @@ Found by an independent tester of the clients.
 **Cost.** One request to each egress node at each such end, off its path. One of 3e6ac60 ignores it.
 
 **Test.** `TestTheEndOfAnInstanceEndsTheWaitOfAnEgressNode` fails without it.
+
+**Without an egress node.** The same tester saw a forwarded connection outlast a suspension that was followed by a resumption. By reading it is the same pause, and the forwarder then takes the later epoch for an heir.
+The worker now also calls the forwarder for each such stream, and resets it. `TestTheEndOfAnInstanceEndsTheWaitOfAForwarder` fails without that. The tester's own run was not repeated.

@@ -36,6 +36,31 @@ func (s *Set) callForwarder(ctx context.Context, c *conn, last error) (net.Conn,
 	})
 }
 
+// resetForwardersLocked resets, in the background, the instance's streams at the workers that forward them.
+// The head does not tell those of its end if a later instance runs by the time that they look.
+func (s *Set) resetForwardersLocked() {
+	streams := map[string][]string{}
+	for _, c := range s.conns {
+		if c.Role == outbound && !c.Egress {
+			streams[c.Forwarder] = append(streams[c.Forwarder], c.Stream)
+		}
+	}
+	for address, streams := range streams {
+		go func() {
+			ctx, cancel := context.WithTimeout(s.node.ctx, longPatience)
+			defer cancel()
+			forwarder := tunnel.Instance{Address: address, ID: s.id, Epoch: s.epoch}
+			for _, stream := range streams {
+				if transport, err := forwarder.ResumeForwarded(ctx, s.node.config.TLS, stream, hostSilence); err == nil {
+					tunnel.Refuse(transport)
+				} else if !errors.Is(err, tunnel.ErrReset) {
+					return // It finds out by itself.
+				}
+			}
+		}()
+	}
+}
+
 // pursue repeats call, which gives the forwarder's host so long to answer, for as long as that may help.
 func (s *Set) pursue(ctx context.Context, egress bool, last error, call func(reach time.Duration) (net.Conn, error)) (net.Conn, error) {
 	heard := time.Now()

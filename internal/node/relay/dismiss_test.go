@@ -13,6 +13,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/pki/pkitest"
 	"github.com/stet-run/stet/internal/base/tunnel"
+	"github.com/stet-run/stet/internal/engine/sockets"
 )
 
 func listen(t *testing.T) net.Listener {
@@ -78,6 +79,28 @@ func TestTheEndOfAnInstanceEndsTheWaitOfAnEgressNode(t *testing.T) {
 	check(t, err)
 	defer node.Close()
 	set := node.NewSet("a", 1, heardActor{}, false, nil)
+	set.Start()
+	set.End()
+	expectReset(t, far, longPatience/8)
+}
+
+type silentActor struct{ heardActor }
+
+func (silentActor) Heard() bool                { return false }
+func (silentActor) AwaitPause(context.Context) {}
+
+// The egress node stands in for the worker on which the connection was made, and gets no dismissal.
+func TestTheEndOfAnInstanceEndsTheWaitOfAForwarder(t *testing.T) {
+	far, worker := leftWaiting(t.Context(), t)
+	node, err := Open(Config{TLS: worker.EgressTLS})
+	check(t, err)
+	defer node.Close()
+	toActor, err := net.Dial("tcp", listen(t).Addr().String())
+	check(t, err)
+	fd, err := release(toActor)
+	check(t, err)
+	note := record{Role: outbound, Stream: "stream", Actor: "a", Epoch: 2, Forwarder: worker.Egress[0]}.encode()
+	set := node.NewSet("a", 2, silentActor{}, false, []sockets.End{{FD: fd, Note: note}})
 	set.Start()
 	set.End()
 	expectReset(t, far, longPatience/8)

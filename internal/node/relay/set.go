@@ -334,8 +334,9 @@ func (s *Set) End() {
 		s.carry.Close()
 		s.carry = nil
 	}
-	if s.running && s.node.ctx.Err() == nil { // A session that found the instance silent has told its egress node to wait.
+	if s.running && s.node.ctx.Err() == nil { // A session that found the instance silent has told its peer to wait.
 		go s.node.egress.dismiss(s.id, s.epoch+1)
+		s.resetForwardersLocked()
 	}
 	if s.running && s.durable {
 		time.AfterFunc(tunnel.LastReplies, func() { s.reset(tunnel.ErrReset) })
