@@ -12,6 +12,7 @@ Found by an independent tester of the operator's tools.
 |---|---|
 | Lifetime, ports and sharing | Written back into the head. Until then, each read of a head that has a newer recovery's mark takes them from the index, so no update, expiry or fork goes by the old ones. |
 | A suspension, or a removal that has not ended | Stored again |
+| The name `NAME-ID` of a removed actor that has come back to find its own taken | Written into its head. Otherwise a rebuild of the index could give it the name of its successor, as the same tester suspected. |
 | An exit | Forgotten ([operator-4](bug-operator-4-lost-exit.md)) |
 | A higher epoch | The head skips past it ([operator-3](bug-operator-3-second-recovery-from-one-backup.md)) |
 | Tokens and quotas | Read again, so lost ones are gone at once and not at some later change of leader ([operator-2](bug-operator-2-lost-token-works-on.md)) |
@@ -23,4 +24,4 @@ Found by an independent tester of the operator's tools.
 
 **Left.** If the controllers lose their data between the loss of the disks and that pass, the update has no copy left.
 
-**Tests.** `TestAnUpdateOutlivesARecoveryThatLosesIt`, `TestASuspensionThatARecoveryLosesIsStoredAgain` and `TestARemovalWhoseTombstoneARecoveryLosesEnds` fail without it. The tester's script passes.
+**Tests.** `TestAnUpdateOutlivesARecoveryThatLosesIt`, `TestASuspensionThatARecoveryLosesIsStoredAgain`, `TestAnActorThatComesBackUnderAnotherNameKeepsThat` and `TestARemovalWhoseTombstoneARecoveryLosesEnds` fail without it. The tester's script passes.

@@ -12,3 +12,6 @@ If the controllers did not answer then, the leader [skips the head itself](bug-o
 **Left.** A leader remembers the epochs that it has seen in its term. If none remembers, nothing outside the backup tells of the first recovery, and numbers repeat; the actor then runs. Only the wall clock could tell, and no number rests on it.
 
 **Tests.** `TestASecondRecoveryFromOneBackupUsesNoNumberTwice` and `TestAnActorRunsAfterASecondRecoveryFromOneBackup` fail without it. The tester's script passes.
+
+**Open beside it.** The same tester once saw generations used again, and no `last_loss`, after a cold backup of all three store nodes was put back. No recovery runs then, and the store cannot tell that from a restart.
+The controllers could, and would have to fence all heads while the store serves, which `node recover` does only on closed groups. That was neither reproduced nor built. The manual now says to put back one node and recover.

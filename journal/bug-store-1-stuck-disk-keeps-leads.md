@@ -23,3 +23,10 @@ With anchors and margins, and 3 actors, both and `stores-fill-up` kept every pro
 **Attempt to break it.** A second look put objects for a minute through all nodes, with syncs slowed to about 2 s on one, two and all three disks. Nothing was lost, but two slow disks served worse than three: one writer got nothing for 68 s.
 Benching starts an election, and a vote must be synced. With syncs longer than the election timeout none ever finished, where the old leader would have gone on. A group without a leader now gives each round three times what its fastest majority waits for its disks.
 The longest gap went from 68 to 22 s with two slow disks, and from 11 to 2.6 s with one; with three it stayed at 36 s (one run each, on a loaded machine). `TestSlowDisksElectALeaderInPlaceOfAStuckOne` fails without it.
+
+**With room set aside for uploads,** `store-stays-full` and `store-disk-hangs`, five minutes each, and `stores-fill-up` kept every promise that they test, twice, at a load of 100 to 240.
+
+| Commit | Seeds | Longest silence around a failover, beside the full disk | Beside the hung one |
+|---|---|---|---|
+| Before the fixes of operator-1 to 4 | 30101 to 30103 | 2.8 s | 2.4 s |
+| 59e1543 | 30111 to 30113 | 6.6 s | 1.9 s |

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/stet-run/stet/internal/base/spec"
@@ -12,7 +13,10 @@ func (r *Repo) Respec(ctx context.Context, id string, change func(Head) (spec.Ac
 		if h.State == Removed {
 			return ErrNotFound
 		}
-		h.Spec, err = change(*h)
+		name := h.Spec.Name
+		if h.Spec, err = change(*h); h.Spec.Name != name {
+			h.FirstName = cmp.Or(h.FirstName, name)
+		}
 		h.aside = true
 		return err
 	})

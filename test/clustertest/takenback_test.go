@@ -167,3 +167,25 @@ func TestARemovalWhoseTombstoneARecoveryLosesEnds(t *testing.T) {
 	c.store.SetFault(nil)
 	check(t, removal())
 }
+
+// Of two heads with one name, a rebuild of the index would give it to whichever it read first.
+func TestAnActorThatComesBackUnderAnotherNameKeepsThat(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.run("a", "")
+	old := must(c.Suspend(c.ctx, "a"))(t).Id
+	takeBack := c.keep("heads/" + old)
+	check(t, c.Remove(c.ctx, "a"))
+	c.run("a", "")
+	heir := c.inspect("a").Id
+	takeBack()
+	c.recoverHead(old)
+	c.announceRecovery()
+	c.eventually("its head has another name", func() bool { return c.storedHead(old).Spec.Name == "a-"+old })
+	equal(t, c.storedHead(old).FirstName, "a")
+	c.wipe("c1")
+	c.start("c1")
+	c.awaitReady()
+	equal(t, c.inspect("a").Id, heir)
+	equal(t, c.inspect("a-"+old).Id, old)
+}

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -57,6 +58,7 @@ func (t *term) specOf(h snapshot.Head) spec.Actor {
 	t.look(func(now time.Duration) {
 		if v, ok := t.sched.View(now, h.ID); ok && v.Phase != "" && v.Phase != placement.Removed {
 			a.Ports, a.Lifetime, a.Expires, a.Shared = v.Spec.Ports, v.Spec.Lifetime, v.Spec.Expires, v.Spec.Shared
+			a.Name = v.Spec.Name // It has a new one if it has come back to find its own taken.
 		}
 	})
 	return a
@@ -78,7 +80,7 @@ func (t *term) mend(id string) error {
 		h, err = t.repo.Skip(ctx, id, v.Epoch, 0)
 	}
 	if was, is := h.Spec, t.specOf(h); err == nil &&
-		(!slices.Equal(was.Ports, is.Ports) || was.Lifetime != is.Lifetime || !was.Expires.Equal(is.Expires) || was.Shared != is.Shared) {
+		(!slices.Equal(was.Ports, is.Ports) || was.Lifetime != is.Lifetime || !was.Expires.Equal(is.Expires) || was.Shared != is.Shared || was.Name != is.Name) {
 		h, err = t.repo.Respec(ctx, id, func(h snapshot.Head) (spec.Actor, error) {
 			return t.specOf(h), t.sync(ctx) // A leader that has been replaced must not undo its successor's update.
 		})
@@ -93,8 +95,8 @@ func (t *term) mend(id string) error {
 		t.sched.Recovered(id, phases[h.State])
 		_, known = t.sched.View(now, id)
 	})
-	if !known { // Its removal has ended meanwhile.
-		return t.settleStray(id)
+	if !known && h.State != snapshot.Removed {
+		return fmt.Errorf("%s has come back as its removal ended", id) // The next search adopts it.
 	}
 	return nil
 }

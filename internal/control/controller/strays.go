@@ -48,7 +48,7 @@ func (t *term) collectStrays() {
 }
 
 // search takes each ID that the scheduler does not know. It frees a removed actor's storage, and returns once any other has its record.
-// Those that the scheduler knows go to visit, unless that is nil.
+// Every ID then goes to visit, unless that is nil.
 func (t *term) search(ids iter.Seq2[string, error], visit func(id string) error) error {
 	var group errgroup.Group
 	group.SetLimit(16)
@@ -59,7 +59,10 @@ func (t *term) search(ids iter.Seq2[string, error], visit func(id string) error)
 				if err != nil {
 					return err
 				}
-				return t.settleStray(id)
+				if err := t.settleStray(id); err != nil || visit == nil {
+					return err
+				}
+				return visit(id)
 			})
 		} else if visit != nil {
 			group.Go(func() error { return visit(id) })
