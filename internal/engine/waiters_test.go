@@ -19,6 +19,10 @@ func TestAShutdownEndsTheRestOfAWrite(t *testing.T) {
 	runStories(t, "testdata/waiters.c", "own_end", "far_end")
 }
 
+func TestACutEndsNoCallForTheFileOfTheCallBefore(t *testing.T) {
+	runStories(t, "testdata/waiters.c", "moving_on")
+}
+
 func TestACutShortensNoReadThatWaitsForMoreBytes(t *testing.T) {
 	needKernel(t)
 	runStories(t, "testdata/waiters.c", "terminal", "unix", "tcp", "between_bytes")

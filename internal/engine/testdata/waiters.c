@@ -150,6 +150,32 @@ static long connecting(void) {
 	return 0;
 }
 
+static atomic_int over;
+
+// Its own number names a socket and /dev/zero by turns. The same call waits on the one, and keeps busy on the other.
+static void *alternating(void *polls) {
+	static char room[4 << 20];
+	int files[2], number = open("/dev/zero", O_RDONLY);
+	CHECK(!socketpair(AF_UNIX, SOCK_STREAM, 0, files) && !setsockopt(files[0], SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){0, 1000}, sizeof(struct timeval)));
+	files[1] = dup(number);
+	for (volatile int turn = 0; !over; turn ^= 1) {
+		CHECK(dup2(files[turn], number) == number);
+		for (int i = 0; polls && turn && i < 2000; i++) CHECK(poll(0, 0, 0) == 0);
+		long n = read(number, room, sizeof room);
+		CHECK(turn ? n == sizeof room : n < 0 && errno == EAGAIN);
+	}
+	return 0;
+}
+
+// A stop sees some of these threads asleep, and finds them in their next call.
+static void moving_on(void) {
+	pthread_t threads[4];
+	for (long i = 0; i < 4; i++) CHECK(pthread_create(threads + i, 0, alternating, (void *)(i % 2)) == 0);
+	for (int i = 0; i < 30; i++) cut();
+	over = 1;
+	for (int i = 0; i < 4; i++) CHECK(pthread_join(threads[i], 0) == 0);
+}
+
 int main(int argc, char **argv) {
 #define STORY(name) if (!strcmp(argv[1], name))
 	STORY("reserved") reserved(PROT_NONE);
@@ -161,6 +187,7 @@ int main(int argc, char **argv) {
 	STORY("pipe") astray(1);
 	STORY("own_end") shut(1, SHUT_WR);
 	STORY("far_end") shut(0, SHUT_RD);
+	STORY("moving_on") moving_on();
 	STORY("terminal") terminal(8, 0), least(receiving, "defgh");
 	STORY("unix") connection(AF_UNIX), least(gathering, "defgh");
 	STORY("tcp") connection(AF_INET), least(receiving, "defghijk");

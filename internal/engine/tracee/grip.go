@@ -12,14 +12,16 @@ import (
 
 // A grip is a sleeping call's hold on a file. Its stack in the kernel has that file's address, for letting go of it.
 type grip struct {
-	task  uint64
+	pulse pulse
+	site  callSite
 	fd    uint32
 	stack kernel.Stack
+	lost  bool // At the last look.
 }
 
 // gripOf returns that of the call nr, in which the thread sleeps with those registers, or nil.
-func gripOf(tid int, task uint64, nr uint32, regs *unix.PtraceRegs, stack kernel.Stack) *grip {
-	g := &grip{task, uint32(regs.Rdi), stack}
+func gripOf(tid int, p pulse, nr uint32, regs *unix.PtraceRegs, stack kernel.Stack) *grip {
+	g := &grip{pulse: p, site: siteOf(regs), fd: uint32(regs.Rdi), stack: stack}
 	switch transfer, moves := transfers[nr]; {
 	case moves && transfer.form != bare:
 	case nr == unix.SYS_PPOLL && placeOf(tid, regs).waiting:
@@ -38,12 +40,9 @@ func gripOf(tid int, task uint64, nr uint32, regs *unix.PtraceRegs, stack kernel
 
 // check reports whether the call's descriptor has been closed, or is another file's. If that cannot be told, it is neither.
 func (g *grip) check() (closed, replaced bool) {
-	if g == nil {
-		return false, false
-	}
 	var r kernel.Reader
 	v := tasks()
-	row := r.Row(v.table, g.task, nil)
+	row := r.Row(v.table, g.pulse.address, nil)
 	slots := row.Word(v.slots, 0)
 	if r.Err != nil || uint64(g.fd) >= row.Word(v.slots, 1) {
 		return false, false
@@ -52,7 +51,7 @@ func (g *grip) check() (closed, replaced bool) {
 	if file != 0 && (g.stack.Holds(file) || g.holdsInside(&r, file)) {
 		return false, false
 	}
-	sure := r.Row(v.table, g.task, row).Word(v.slots, 0) == slots && r.Err == nil // A table moves as it grows.
+	sure := r.Row(v.table, g.pulse.address, row).Word(v.slots, 0) == slots && r.Err == nil // A table moves as it grows.
 	return sure && file == 0, sure && file != 0
 }
 
@@ -62,13 +61,36 @@ func (g *grip) holdsInside(r *kernel.Reader, file uint64) bool {
 	return inside != 0 && g.stack.Holds(inside)
 }
 
-// mayHaveLostItsFile reports whether the thread was last seen asleep on a file that its descriptor no longer names.
+// look notes what has become of the descriptor while the thread tid still sleeps. Once it has woken, it may have closed that itself.
+func (g *grip) look(tid int) (replaced bool) {
+	if g == nil {
+		return false
+	}
+	closed, replaced := g.check()
+	g.lost = (closed || replaced) && g.pulse.lasts(tid)
+	return replaced
+}
+
+// A callSite tells calls apart, but not a call from its repetition, unless that has a tag.
+type callSite [6]uint64
+
+func siteOf(r *unix.PtraceRegs) callSite {
+	return callSite{r.Orig_rax, r.Rip, r.Rsp, r.Rdi, r.Rsi, r.Rdx}
+}
+
+// mayHaveLostItsFile reports whether the stopped thread is where it was last seen asleep, on a file that its descriptor no longer names.
 func (t *Thread) mayHaveLostItsFile() bool {
 	roster := t.tracer.group.options.Roster
 	if roster == nil || roster.threads[t.Tid] == nil {
 		return false
 	}
-	closed, replaced := roster.threads[t.Tid].grip.check()
+	g := roster.threads[t.Tid].grip
+	if g == nil || g.site != siteOf(&t.Regs) {
+		return false
+	} else if _, mark := splitCall(&t.Regs); mark == 0 {
+		return g.lost
+	}
+	closed, replaced := g.check()
 	return closed || replaced
 }
 

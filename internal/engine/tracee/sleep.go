@@ -151,7 +151,7 @@ func sleepOf(tid int, p pulse, offset time.Duration) (*Sleep, *grip) {
 	if known && kind.timeout != never {
 		s.deadline, known = deadlineOf(&r, stack)
 	}
-	hold := gripOf(tid, p.address, nr, regs, stack)
+	hold := gripOf(tid, p, nr, regs, stack)
 	if r.Err != nil || !p.lasts(tid) {
 		return nil, nil
 	} else if !known {

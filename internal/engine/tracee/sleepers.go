@@ -127,20 +127,23 @@ func (r *Roster) walk(root int) (pids, tids []int, depths map[int]int) {
 	return pids, tids, depths
 }
 
-// describeSleeps finds out what the threads that have fallen asleep since the last stop wait for.
+// describeSleeps finds out what the threads that have fallen asleep since the last stop wait for, and looks at every grip.
 func (r *Roster) describeSleeps(offset time.Duration) {
 	var tids []int
 	for tid, seen := range r.threads {
-		if seen.state == interruptible && seen.sleep == nil {
+		if seen.state == interruptible && (seen.sleep == nil || seen.grip != nil) {
 			tids = append(tids, tid)
 		}
 	}
 	_ = parallel.Each(tids, sleepersShare, func(tid int) error {
 		seen := r.threads[tid]
-		if seen.sleep, seen.grip = sleepOf(tid, seen.pulse, offset); seen.status.Threads == 1 {
-			seen.grip = nil
+		if seen.sleep == nil {
+			if seen.sleep, seen.grip = sleepOf(tid, seen.pulse, offset); seen.status.Threads == 1 {
+				seen.grip = nil
+			}
+			seen.fresh = seen.sleep != nil && !seen.sleep.tagged
 		}
-		seen.fresh = seen.sleep != nil && !seen.sleep.tagged
+		seen.grip.look(tid)
 		return nil
 	})
 }
@@ -248,7 +251,7 @@ func (s *stopper) surveySleepers() (woken []int) {
 	_ = parallel.Each(s.sleepers, sleepersShare, func(t *Thread) error {
 		k := sketchOf(t.Tid, t.sketch.address)
 		children, err := k.children(t.Tid)
-		_, replaced := s.roster.threads[t.Tid].grip.check()
+		replaced := s.roster.threads[t.Tid].grip.look(t.Tid)
 		if err != nil || replaced || !s.mayLeave(t.Tid, k, t.Sleep) || s.exposed(k, t.Sleep) && !s.exposed(t.sketch, t.Sleep) {
 			t.state = ended
 			return nil
