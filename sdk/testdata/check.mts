@@ -46,6 +46,22 @@ await test("a command never starts after its timeout", async (t) => {
   await sandbox.kill();
 });
 
+await test("a slow handler has its command held", { timeout: 120_000 }, async (t) => {
+  type Request = (...args: unknown[]) => unknown;
+  const connection = new Connection() as Connection & { request: Request };
+  const sandbox = await Sandbox.create({ connection });
+  const request = connection.request.bind(connection);
+  const holding = new Promise<AbortSignal>((resolve) => {
+    t.mock.method(connection, "request", (...args: unknown[]) => {
+      if (String(args[1]).endsWith("/HoldCommand")) resolve(args[4] as AbortSignal);
+      return request(...args);
+    });
+  });
+  await sandbox.commands.run("echo", { onStdout: () => holding });
+  assert.ok((await holding).aborted);
+  await sandbox.kill();
+});
+
 await withSandbox("commands", async ({ commands, sandboxId }) => {
   let seen = "";
   const line = String.raw`printf "$A$B$PWD\303"; sleep .05; printf "\251"; echo e >&2`;

@@ -79,6 +79,25 @@ class Package(unittest.TestCase):
             self.assertEqual([w.result().stdout for w in waits], ["0123"] * 3)
         self.assertEqual(("".join(seen), "".join(out or "" for out, _, _ in resting), cat.wait().stdout), ("123", "123", "0123"))
 
+    def test_a_slow_handler_has_its_command_held(self) -> None:
+        call, holding, outcomes, ended = Connection.call, threading.Event(), list[str](), threading.Event()
+
+        def watched(connection: Connection, procedure: str, message: Message) -> Message:
+            if not procedure.endswith("/HoldCommand"):
+                return call(connection, procedure, message)
+            holding.set()
+            try:
+                return call(connection, procedure, message)
+            except SandboxException as error:
+                outcomes.append(error.code)
+                ended.set()
+                raise
+
+        with mock.patch.object(Connection, "call", watched):
+            self.sandbox.commands.run("echo", on_stdout=lambda _: self.assertTrue(holding.wait(60)))
+        self.assertTrue(ended.wait(60))
+        self.assertIn(outcomes[0], ("canceled", "not_found"))
+
     def test_a_cancelled_wait_leaves_the_others(self) -> None:
         async def main() -> str:
             cat = await (await AsyncSandbox.connect(self.sandbox.sandbox_id)).commands.run("cat", background=True, stdin=True)

@@ -18,7 +18,8 @@ func TestAFollowerThatIsLeftAloneIsNotHealthy(t *testing.T) {
 	}
 	monitor := c.as(pki.Monitor, "m", pki.Controller)
 	healthy := func() bool {
-		res := must(monitor.Get("https://" + c.controllers[left] + rpc.HealthPath))(t) //nolint:bodyclose // The next line does.
+		res, err := monitor.Get("https://" + c.controllers[left] + rpc.HealthPath)
+		check(t, err)
 		defer res.Body.Close()
 		return res.StatusCode == http.StatusOK
 	}

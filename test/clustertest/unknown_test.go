@@ -20,6 +20,18 @@ func TestInspectSaysWhenItDoesNotKnowTheGeneration(t *testing.T) {
 	equal(t, c.inspect("a").GenerationUnknown, true)
 }
 
+func TestAnActorIsShownAsExitedOnlyWithItsCode(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.get(c.run("a", "") + "/exit")
+	c.eventually("the leader knows of its exit", func() bool { return must(c.Overview(c.ctx))(t).States["exited"] == 1 })
+	c.store.SetFault(func(blobtest.Op, func() error) error { return errCut })
+	a := c.inspect("a")
+	equal(t, a.State == "exited" && a.ExitCode == nil, false)
+	c.store.SetFault(nil)
+	equal(t, c.inspect("a").GetExitCode(), 3)
+}
+
 func TestACallThatOutlastsItsLeaderIsAnsweredByTheNext(t *testing.T) {
 	t.Parallel()
 	endpoint := outsideEtcd(t, 0)

@@ -7,8 +7,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-
-	"github.com/stet-run/stet/internal/base/pki"
 )
 
 // Down saves the actors if save is set, and then removes everything that the
@@ -36,9 +34,6 @@ func Down(ctx context.Context, dir string, save bool, r Reporter) error {
 
 // halt saves and stops the actors, first mending whatever that depends on.
 func (c *cluster) halt(ctx context.Context, hub *os.File, r Reporter) error {
-	if !slices.ContainsFunc(nodesOf(pki.Worker, c.Workers), func(n node) bool { return c.group(n.name).Populated() }) {
-		return nil
-	}
 	if err := c.launch(ctx, hub, published(), nil, r); err != nil {
 		return err
 	}

@@ -218,6 +218,40 @@ func TestDownSavesActorsWhateverHasFailed(t *testing.T) {
 	downLeavesNothing(t, c)
 }
 
+func TestDownNamesWhatTheLastWorkerHasLost(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1")
+	c.Run("run", "--name=a", "--interval=0", "--", "sleep", "infinity")
+	c.Run("checkpoint", "a")
+	c.Run("fault", "kill", "worker-1")
+	if _, err := c.Try("down"); err == nil || !strings.Contains(err.Error(), "a was not saved") {
+		t.Errorf("down gave %v", err)
+	}
+	c.Run("up")
+	if a := c.Inspect("a"); a.State != "running" {
+		t.Errorf("it is %+v", a)
+	}
+}
+
+func TestTheWorkOfAWorkerThatDoesNotAnswerIsAtRisk(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1", "--lease=5s")
+	c.Run("run", "--name=a", "--interval=0", "--", "sleep", "infinity")
+	c.Run("checkpoint", "a")
+	c.Run("fault", "isolate", "worker-1", "--from=controller")
+	api := c.Client()
+	c.Eventually(func() error {
+		o, err := api.Overview(t.Context())
+		if err != nil || o.States["unreachable"] == 0 || len(o.Actors) == 0 || o.Actors[0].CheckpointAge == nil {
+			return fmt.Errorf("the overview is %v, %w", o, err)
+		}
+		if age := o.Actors[0].CheckpointAge.AsDuration(); o.Risk.GetOldest().AsDuration() != age || o.Risk.GetUnsaved().AsDuration() != age {
+			t.Errorf("an actor has %v unsaved, and the risk is %v", age, o.Risk)
+		}
+		return nil
+	})
+}
+
 func TestOutbound(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, "--workers=1", "--allow=10.0.0.0/8")

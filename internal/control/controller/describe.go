@@ -195,6 +195,9 @@ func (svc describeService) addHead(ctx context.Context, a *v1.Actor) {
 	h, err := svc.repo.Head(ctx, a.Id)
 	if err != nil {
 		a.GenerationUnknown, a.LastError = true, "its generation is not known: "+err.Error()
+		if a.State == string(placement.StateExited) { // Whoever reads that takes a missing exit code for 0.
+			a.State, a.Reason = string(placement.StateUnreachable), "it has ended, and only the store has its exit code"
+		}
 		return
 	}
 	a.Epoch, a.Generation, a.LastLoss, a.GenerationUnknown = h.Epoch, h.Generation, wire.LastLoss(h), false

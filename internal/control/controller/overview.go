@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -60,6 +61,7 @@ func (svc *overviews) overview(ctx context.Context) (*v1.OverviewResponse, error
 		a.Urls, a.Origins, a.Spec = nil, nil, nil
 	}
 
+	heldUp, answered := slices.Clone(res.Actors), map[string]bool{}
 	var mu sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(128)
@@ -75,6 +77,7 @@ func (svc *overviews) overview(ctx context.Context) (*v1.OverviewResponse, error
 			if part, err := worker.Overview(ctx, connect.NewRequest(&v1.OverviewRequest{})); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
+				answered[n.Name] = true
 				entry.Risk, res.Risk = part.Msg.Risk, status.Add(res.Risk, part.Msg.Risk)
 				res.Actors = status.Worst(append(res.Actors, part.Msg.Actors...))
 			}
@@ -82,6 +85,11 @@ func (svc *overviews) overview(ctx context.Context) (*v1.OverviewResponse, error
 		})
 	}
 	_ = group.Wait() // A worker that does not answer is shown without figures.
+	for _, a := range heldUp {
+		if a.State == string(placement.StateUnreachable) && !answered[a.Node] {
+			res.Risk = status.Add(res.Risk, &v1.Risk{Unsaved: a.CheckpointAge, Oldest: a.CheckpointAge})
+		}
+	}
 	return res, ctx.Err()
 }
 

@@ -7,12 +7,13 @@ import codecs
 import threading
 import time
 from collections.abc import Callable, Generator, Iterator
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext, suppress
 from dataclasses import dataclass
 
 from .connection import Connection, Message, Retries, new_id
 from .errors import KilledException, NotFoundException, SandboxException, TimeoutException
 from .feed import Events, Feed, Handlers, OutputHandler, Piece, Reader
+from .hold import Hold
 
 _INPUT_CHUNK = 1 << 20
 
@@ -180,15 +181,17 @@ class CommandHandle:
     def follow(self, reader: Reader, on_pty: Callable[[bytes], object] | None = None, start: Message | None = None) -> CommandResult:
         """Passes the output to the handlers. With `start`, the same call starts the command. It is for this package."""
         text = codecs.getincrementaldecoder("utf-8")("replace")
-        with closing(self._pieces(reader, start)) as pieces:
+        holds = (start or self._owner) and (on_pty or any(reader.handlers))
+        with closing(self._pieces(reader, start)) as pieces, closing(Hold(lambda: self._call("HoldCommand", {}))) as hold:
             for (out, err, raw), (on_stdout, on_stderr) in pieces:
-                if raw and on_pty:
-                    on_pty(raw)
-                out = text.decode(raw) if raw else out
-                if out and on_stdout:
-                    on_stdout(out)
-                if err and on_stderr:
-                    on_stderr(err)
+                with hold.handling() if holds else nullcontext():
+                    if raw and on_pty:
+                        on_pty(raw)
+                    out = text.decode(raw) if raw else out
+                    if out and on_stdout:
+                        on_stdout(out)
+                    if err and on_stderr:
+                        on_stderr(err)
         feed = self._feed
         stdout, stderr = (o.data.decode(errors="replace") for o in (feed.stdout, feed.stderr))
         return CommandResult(stdout, stderr, feed.exit_code, feed.stdout.start + feed.stderr.start > 0)

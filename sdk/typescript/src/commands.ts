@@ -1,7 +1,8 @@
 import { StringDecoder } from "node:string_decoder";
 
-import { type Connection, newId, retry } from "./connection.js";
+import { collect, type Connection, newId, retry } from "./connection.js";
 import { failure, falseIfMissing, SandboxError, TimeoutError } from "./errors.js";
+import { Hold } from "./hold.js";
 import { checkOptions, type NoOptions, refuse } from "./options.js";
 
 const inputChunk = 1 << 20;
@@ -192,14 +193,20 @@ export class CommandHandle {
     const { connection, name, durable } = this.target;
     const { signal } = (this.stop = new AbortController());
     let exitCode = -1;
+    const hold = new Hold(async (until) => {
+      const body = Buffer.from(JSON.stringify({ name, ...this.which }));
+      await collect(connection.request("POST", "/stet.v1.CommandService/HoldCommand", "application/json", body, until));
+    }, signal);
+    const owner = this.owner || method === "RunCommand";
+    const tell = (handler: "onStdout" | "onStderr", text: string) => (owner ? hold.handling(() => this.tell(handler, text)) : this.tell(handler, text));
     await retry(async (served) => {
       const request = { name, durable, ...this.which, cursor: this.cursor, ...fields };
       for await (const event of connection.stream<Event>(`CommandService/${method}`, request, signal)) {
         signal.throwIfAborted(); // A later stream may have taken over.
         served();
         [this.cursor, exitCode] = [event.cursor ?? this.cursor, event.exitCode ?? exitCode];
-        if (event.stdout) await this.tell("onStdout", this.stdout.add(event.stdout));
-        if (event.stderr) await this.tell("onStderr", this.stderr.add(event.stderr));
+        if (event.stdout) await tell("onStdout", this.stdout.add(event.stdout));
+        if (event.stderr) await tell("onStderr", this.stderr.add(event.stderr));
         if (event.gap) {
           this.stdout.seek(Number(event.stdoutOffset ?? 0));
           this.stderr.seek(Number(event.stderrOffset ?? 0));

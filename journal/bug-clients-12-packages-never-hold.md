@@ -1,0 +1,13 @@
+# clients-12: a controller's restart killed a command that a package read slowly
+
+**Found by** an independent tester of the clients.
+
+**How it showed.** A handler took 20 KB a second of 40 MB while the controllers restarted. The client was still reading its socket's buffer a minute later, and the command was hung up half done.
+
+**Cause.** [The fix for slow readers](bug-streams-7-slow-reader.md) needs the client to hold the command, since the controller's hold ends with it. Only the Go client did.
+
+**Fix.** Both packages call `HoldCommand` for a command of their own, once its handlers have taken a second in all.
+
+**Cost.** One more connection for such a caller, and in Python a thread for each wait whose handlers are called.
+
+**Tests.** "A slow handler has its command held", for each package in `TestPackagesAndTheirManuals`, fails without the fix. The tester's script passes.

@@ -1,0 +1,13 @@
+# record-6: an exited actor was shown without its exit code
+
+**Found by** an independent tester who checked a record against the promises.
+
+**How it showed.** While the store did not answer, `inspect` gave `exited` and no code, which Go's getter reads as 0. The job had failed.
+
+**Cause.** The state comes from the index, and the code only from the head.
+
+**Fix.** Such an actor is `unreachable` until its head can be read, and its reason says that it has ended. Keeping the code in the index would leave the same gap for every actor that ended under 3e6ac60.
+
+**Cost.** A caller that waits for `exited` also waits for the store.
+
+**Test.** `TestAnActorIsShownAsExitedOnlyWithItsCode` fails without the fix.
