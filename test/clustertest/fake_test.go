@@ -38,8 +38,10 @@ const (
 
 // A fakeHost runs fake actors, which commit for real.
 type fakeHost struct {
-	dir  string
-	repo *snapshot.Repo
+	// deadlines are by lease, and for a reprieve by actor.
+	deadlines sync.Map
+	dir       string
+	repo      *snapshot.Repo
 	// broken makes every start fail, and unsavable every checkpoint.
 	broken, unsavable atomic.Bool
 	// storeless cuts its worker off from the store alone.
@@ -63,10 +65,26 @@ type fakeHost struct {
 	leases sync.Map
 }
 
-func (h *fakeHost) Disk() (size, spare int64)          { return 0, 0 }
-func (h *fakeHost) SetFloor(int)                       {}
-func (h *fakeHost) CPU() (f engine.Features)           { return f }
-func (h *fakeHost) Extend(string, time.Duration) error { return nil }
+func (h *fakeHost) Disk() (size, spare int64) { return 0, 0 }
+func (h *fakeHost) SetFloor(int)              {}
+func (h *fakeHost) CPU() (f engine.Features)  { return f }
+func (h *fakeHost) Extend(lease string, deadline time.Duration) error {
+	h.deadlines.Store(lease, deadline)
+	return nil
+}
+
+func (h *fakeHost) Reprieve(id string, deadline time.Duration) error { return h.Extend(id, deadline) }
+
+func (h *fakeHost) Deadline(id string) (latest time.Duration) {
+	if lease, admitted := h.leases.Load(id); admitted {
+		for _, key := range []any{lease, id} {
+			if deadline, ok := h.deadlines.Load(key); ok {
+				latest = max(latest, deadline.(time.Duration))
+			}
+		}
+	}
+	return latest
+}
 
 func (h *fakeHost) Note() string {
 	note, _ := h.note.Load().(string)

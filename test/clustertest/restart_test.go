@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
 
@@ -61,6 +62,34 @@ func TestARestartWithoutTheStoreKeepsItsActorsRunning(t *testing.T) {
 	w1.host.storeless.Store(false)
 	c.eventually("it has its head again", func() bool { return c.inspect("w1-0").LastError == "" && c.where("w1-0") == "running on w1 in epoch 1" })
 	check(t, errOf(c.Checkpoint(c.ctx, "w1-0", "")))
+}
+
+func TestARestartWithoutTheHeadsKeepsItsActorsRunning(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2)
+	urls, w1 := c.counting("w1", 3), c.nodes["w1"]
+	c.store.SetFault(func(op blobtest.Op, apply func() error) error {
+		if strings.HasPrefix(op.Key, "heads/") {
+			return errCut
+		}
+		return apply()
+	})
+	for range 2 {
+		w1.stop()
+		c.start("w1")
+		c.expect(urls, "w1")
+	}
+	last := fence.Now() + lease.TTL // No grant of an earlier lease lasts longer.
+	for name := range urls {
+		id := c.inspect(name).Id
+		c.eventually("it outlasts the lease that its head names", func() bool { return fence.Now() > last && w1.host.Deadline(id) > fence.Now() })
+	}
+	c.expect(urls, "w1")
+	c.store.SetFault(nil)
+	for name := range urls {
+		c.eventually("it is saved again", func() bool { return errOf(c.Checkpoint(c.ctx, name, "")) == nil })
+		equal(t, c.where(name), "running on w1 in epoch 1")
+	}
 }
 
 func TestARestartWaitsForAnActorThatIsOnItsWay(t *testing.T) {

@@ -124,6 +124,8 @@ func (hollowHost) Disk() (size, spare int64)                          { return 0
 func (hollowHost) Detach() error                                      { return nil }
 func (hollowHost) Note() string                                       { return "" }
 func (hollowHost) SetNote(string) error                               { return nil }
+func (hollowHost) Deadline(string) time.Duration                      { return 0 }
+func (hollowHost) Reprieve(string, time.Duration) error               { return nil }
 func (hollowHost) Admitted(_, _ string) bool                          { return false }
 func (hollowHost) SetFloor(int)                                       {}
 func (hollowHost) CPU() engine.Features                               { return localCPU() }

@@ -60,6 +60,15 @@ func (r *run) carryOut() {
 	if ready.Changed {
 		r.changed()
 	}
+	for _, p := range ready.Reprieves {
+		if in := r.instances[p.ID]; in != nil {
+			if in.deadline() <= r.clock() {
+				r.sim.Freezes++
+			}
+			in.reprieve = max(in.reprieve, p.Until)
+			r.sim.checkThaw(in)
+		}
+	}
 	for _, s := range ready.Steps {
 		t := &task{run: r, Step: s}
 		r.tasks[s] = t

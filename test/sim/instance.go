@@ -15,6 +15,8 @@ type instance struct {
 	id, lease string
 	epoch     uint64
 	from      snapshot.Ref
+	// reprieve is until when the fence lets it run whatever that lease.
+	reprieve time.Duration
 	// thawed says that it has been let run, and open that it can commit.
 	thawed, open, rehearsal, warmed bool
 	// cut is set while it is stopped for a handover.
@@ -36,8 +38,10 @@ type lastCut struct {
 }
 
 func (in *instance) live() bool {
-	return in.thawed && in.cut == nil && in.worker.clock() < in.worker.fence[in.lease]
+	return in.thawed && in.cut == nil && in.worker.clock() < in.deadline()
 }
+
+func (in *instance) deadline() time.Duration { return max(in.worker.fence[in.lease], in.reprieve) }
 
 // starved reports whether its worker would call it so.
 func (in *instance) starved() bool {
@@ -66,11 +70,11 @@ func (in *instance) release() {
 
 func (in *instance) thaw(lease string) {
 	w, s := in.worker, in.worker.sim
-	if in.thawed && in.lease != "" && in.lease != lease && w.fence[in.lease] <= w.clock() {
+	if in.thawed && in.lease != "" && in.lease != lease && in.deadline() <= w.clock() {
 		s.Freezes++
 	}
 	first, epoch := !in.thawed, life.Epoch{ID: in.id, Epoch: in.epoch}
-	in.thawed, in.lease, in.warmed = true, lease, false
+	in.thawed, in.lease, in.reprieve, in.warmed = true, lease, 0, false
 	in.release()
 	s.checkThaw(in)
 	if !first || !in.live() {

@@ -86,7 +86,7 @@ func (s *Sim) Elect(pause time.Duration) {
 			return slices.DeleteFunc(strings.Fields(needs), func(f string) bool { return slices.Contains(strings.Fields(have), f) })
 		},
 	})}
-	s.leader, l.store = l, storeClient{s, &l.process, new(time.Duration)}
+	s.leader, l.store = l, storeClient{s, &l.process, new(time.Duration), nil}
 	if !x.complete {
 		for _, id := range slices.Sorted(maps.Keys(s.heads)) {
 			l.sched.Discover(id)

@@ -22,4 +22,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	} {
 		plant.Expect(t, bug.name, plant.Edit{File: dir + bug.file, Old: bug.old, New: bug.new}, "NeverTwo|AMove|ACopy", bug.caught)
 	}
+	for name, edit := range map[string]plant.Edit{
+		"a kept actor is given away":   {File: "internal/control/placement/keep.go", Old: "slices.Contains(t.kept, a.ID)", New: "t == nil"},
+		"the leader's word comes late": {File: dir + "keep.go", Old: " || n.now >= max(l.safeUntil, l.vouchedUntil)", New: ""},
+	} {
+		plant.Expect(t, name, edit, "AKeptActor", "its head names|may still run|is removed, and runs")
+	}
 }

@@ -44,6 +44,8 @@ type Sim struct {
 	Hot func(id string) bool
 	// StoreDownUntil is the end of an outage of the store.
 	StoreDownUntil time.Duration
+	// HeadDownUntil has, by actor, the end of an outage of the part of the store that its head is in.
+	HeadDownUntil map[string]time.Duration
 
 	// Violations lists the broken invariants.
 	Violations []string
@@ -93,7 +95,8 @@ type head struct {
 // New returns a cluster with a leader and no workers.
 func New(seed uint64) *Sim {
 	s := &Sim{
-		rand: rand.New(rand.NewPCG(seed, 1)), byName: map[string]*Worker{},
+		HeadDownUntil: map[string]time.Duration{},
+		rand:          rand.New(rand.NewPCG(seed, 1)), byName: map[string]*Worker{},
 		heads: map[string]*head{}, records: map[string]lease.Record{}, instances: map[string][]*instance{},
 		lastCuts: map[snapshot.Ref]*lastCut{}, ran: map[life.Epoch]bool{}, removed: map[string]*leader{},
 	}

@@ -181,7 +181,7 @@ func (t *task) onInstance() {
 			t.later(100*time.Millisecond, t.onInstance)
 			return
 		}
-		in.lease = ""
+		in.lease, in.reprieve = "", 0
 		t.fail(nil)
 	case life.Commit:
 		t.handOver(in)

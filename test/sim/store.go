@@ -16,20 +16,28 @@ var errTimeout = errors.New("timeout")
 
 // A storeClient is one process's way to the store.
 type storeClient struct {
-	sim      *Sim
-	from     *process
-	cutUntil *time.Duration
+	sim  *Sim
+	from *process
+	// headsCutUntil, if not nil, counts for heads only.
+	cutUntil, headsCutUntil *time.Duration
 }
 
-func storeCall[T any](c storeClient, serve func() T, done func(T, bool)) {
-	cut := func() time.Duration { return max(c.sim.StoreDownUntil, *c.cutUntil) }
+// storeCall is about the head of id, or else about a lease.
+func storeCall[T any](c storeClient, id string, serve func() T, done func(T, bool)) {
+	cut := func() time.Duration {
+		until := max(c.sim.StoreDownUntil, c.sim.HeadDownUntil[id], *c.cutUntil)
+		if id != "" && c.headsCutUntil != nil {
+			return max(until, *c.headsCutUntil)
+		}
+		return until
+	}
 	call(c.sim, c.from, nil, cut, storeTimeout, func(reply func(T)) { reply(serve()) }, done)
 }
 
 // update is lease.Update.
 func (c storeClient) update(node string, apply func(lease.Record) (lease.Record, bool), done func(lease.Record, bool, error)) {
 	records := c.sim.records
-	storeCall(c, func() lease.Record { return records[node] }, func(old lease.Record, ok bool) {
+	storeCall(c, "", func() lease.Record { return records[node] }, func(old lease.Record, ok bool) {
 		next, write := apply(old)
 		switch {
 		case !ok:
@@ -37,7 +45,7 @@ func (c storeClient) update(node string, apply func(lease.Record) (lease.Record,
 		case !write:
 			done(old, false, nil)
 		default:
-			storeCall(c, func() bool {
+			storeCall(c, "", func() bool {
 				swap := records[node] == old
 				if swap {
 					records[node] = next
@@ -58,7 +66,7 @@ func (c storeClient) update(node string, apply func(lease.Record) (lease.Record,
 }
 
 func (c storeClient) read(id string, done func(head, bool)) {
-	storeCall(c, func() head {
+	storeCall(c, id, func() head {
 		if h := c.sim.heads[id]; h != nil {
 			return *h
 		}
@@ -75,7 +83,7 @@ func (c storeClient) swap(id string, change func(*head) bool, done func(head, pl
 		case !change(&h):
 			done(h, placement.Stale)
 		default:
-			storeCall(c, func() bool { return c.sim.put(id, h) }, func(swapped, ok bool) {
+			storeCall(c, id, func() bool { return c.sim.put(id, h) }, func(swapped, ok bool) {
 				switch {
 				case !ok:
 					done(h, placement.Failed)

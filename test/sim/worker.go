@@ -22,6 +22,8 @@ type Worker struct {
 	Memory   int64
 	// These are the ends of partitions. A deaf worker renews, and gets no commands.
 	ControllersCutUntil, StoreCutUntil, DeafUntil time.Duration
+	// HeadsCutUntil ends a partition from the heads alone.
+	HeadsCutUntil time.Duration
 	// Ahead is how far its wall clock is ahead of the controllers'.
 	Ahead time.Duration
 
@@ -116,13 +118,13 @@ func (w *Worker) Restart() {
 		life: life.New(w.Name, 32), tasks: map[*life.Step]*task{}, callers: map[*life.Order]func(life.Reply){},
 	}
 	r.holder.Inherit(w.clock(), w.bequest)
-	w.run, r.store = r, storeClient{w.sim, &r.process, &w.StoreCutUntil}
+	w.run, r.store = r, storeClient{w.sim, &r.process, &w.StoreCutUntil, &w.HeadsCutUntil}
 	for _, id := range w.Actors() {
 		if in := w.instances[id]; in.thawed {
 			in.open = false
 			in.release()
 			w.sim.checkThaw(in)
-			r.life.Recovered(w.clock(), id, in.epoch)
+			r.life.Recovered(w.clock(), id, in.epoch, in.deadline())
 		} else {
 			w.drop(id) // A frozen copy dies with the process.
 		}
@@ -185,7 +187,7 @@ func (r *run) changed() {
 
 func (r *run) report() *placement.Report {
 	state := r.life.Report()
-	report := &placement.Report{Lease: state.Lease, Version: r.version, Cordon: &state.Cordon}
+	report := &placement.Report{Lease: state.Lease, Version: r.version, Cordon: &state.Cordon, Kept: state.Kept}
 	for _, e := range state.Stuck {
 		report.Stuck = append(report.Stuck, placement.Stuck{ID: e.ID, Epoch: e.Epoch, Cut: e.Cut.Manifest.Key, To: lease.Owner(e.To)})
 	}
@@ -257,7 +259,7 @@ func (r *run) renew(a lease.Attempt) {
 		Owner: r.owner(), Seq: a.Seq, Address: r.Name, Features: r.Features,
 		Capacity: placement.Capacity{Memory: r.Memory, MemoryFree: r.Memory - int64(len(r.instances))*ActorMemory, CPUs: 64, StoreAway: r.storeAway()},
 	}
-	if r.known != r.version {
+	if r.known != r.version || r.life.Keeps() {
 		if req.Report = r.report(); req.Report.Lease != a.Lease {
 			req.Report = nil
 		}
@@ -271,6 +273,9 @@ func (r *run) renew(a lease.Attempt) {
 				r.done(a, lease.Closed)
 			case ok && a.Lease == r.lease:
 				r.life.SetCordon(cordon, res.cordon)
+				if req.Report != nil {
+					r.life.Vouched(r.clock(), a.Sent, a.Lease, req.Report.Kept)
+				}
 				r.carryOut()
 				if r.known = res.version; r.known == 0 {
 					r.changed()
@@ -304,6 +309,9 @@ func (r *run) done(a lease.Attempt, v lease.Verdict) {
 		r.life.SetLease(r.clock(), id, r.fence[id])
 	} else if v == lease.Granted && r.life.Report().Lease == "" {
 		r.life.Inherit(id, slices.DeleteFunc(r.Actors(), func(actor string) bool { return r.instances[actor].lease != id }))
+	}
+	if r.holder.Inherited() {
+		r.life.SetLease(r.clock(), "", r.fence[id])
 	}
 	r.tick()
 }

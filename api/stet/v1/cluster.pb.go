@@ -374,7 +374,9 @@ type RenewResponse struct {
 	// The level that every worker has which is given actors. Unset means 1.
 	Floor uint32 `protobuf:"varint,30,opt,name=floor,proto3" json:"floor,omitempty"`
 	// Not 0 while the worker is cordoned, and different for each cordon. It then takes no further actor.
-	Cordon        uint64 `protobuf:"varint,60,opt,name=cordon,proto3" json:"cordon,omitempty"`
+	Cordon uint64 `protobuf:"varint,60,opt,name=cordon,proto3" json:"cordon,omitempty"`
+	// The leader heeds the report's `kept`. One of an earlier release does not.
+	Keeps         bool `protobuf:"varint,61,opt,name=keeps,proto3" json:"keeps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +446,13 @@ func (x *RenewResponse) GetCordon() uint64 {
 	return 0
 }
 
+func (x *RenewResponse) GetKeeps() bool {
+	if x != nil {
+		return x.Keeps
+	}
+	return false
+}
+
 // A Report lists every actor that a worker runs under one lease.
 type Report struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -458,8 +467,10 @@ type Report struct {
 	// The cordon that the worker keeps to, or 0. A worker of an earlier release leaves it unset.
 	Cordon *uint64 `protobuf:"varint,60,opt,name=cordon,proto3,oneof" json:"cordon,omitempty"`
 	// Under a cordon: the actors that it took on before, and that may yet run here, each with the epoch that it would have.
-	Arriving      []*Report_Instance `protobuf:"bytes,61,rep,name=arriving,proto3" json:"arriving,omitempty"`
-	Stuck         []*Report_Stuck    `protobuf:"bytes,62,rep,name=stuck,proto3" json:"stuck,omitempty"`
+	Arriving []*Report_Instance `protobuf:"bytes,61,rep,name=arriving,proto3" json:"arriving,omitempty"`
+	Stuck    []*Report_Stuck    `protobuf:"bytes,62,rep,name=stuck,proto3" json:"stuck,omitempty"`
+	// The actors that may run here although their heads name an earlier lease. They are not given away while this one lasts.
+	Kept          []string `protobuf:"bytes,63,rep,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,6 +564,13 @@ func (x *Report) GetArriving() []*Report_Instance {
 func (x *Report) GetStuck() []*Report_Stuck {
 	if x != nil {
 		return x.Stuck
+	}
+	return nil
+}
+
+func (x *Report) GetKept() []string {
+	if x != nil {
+		return x.Kept
 	}
 	return nil
 }
@@ -2408,13 +2426,14 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x05level\x18\x1e \x01(\rR\x05level\x12\x14\n" +
 	"\x05floor\x18\x1f \x01(\rR\x05floor\x12\x17\n" +
 	"\acalm_ms\x18F \x01(\x03R\x06calmMs\x12\x19\n" +
-	"\bclock_ms\x18G \x01(\x03R\aclockMs\"\x96\x01\n" +
+	"\bclock_ms\x18G \x01(\x03R\aclockMs\"\xac\x01\n" +
 	"\rRenewResponse\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12%\n" +
 	"\x0ereport_version\x18\x02 \x01(\x04R\rreportVersion\x12\x18\n" +
 	"\adrained\x18\x03 \x01(\bR\adrained\x12\x14\n" +
 	"\x05floor\x18\x1e \x01(\rR\x05floor\x12\x16\n" +
-	"\x06cordon\x18< \x01(\x04R\x06cordon\"\xb2\x06\n" +
+	"\x06cordon\x18< \x01(\x04R\x06cordon\x12\x14\n" +
+	"\x05keeps\x18= \x01(\bR\x05keeps\"\xc6\x06\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x126\n" +
@@ -2424,7 +2443,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\tforwarded\x18\x14 \x03(\v2\x19.stet.v1.Report.ForwardedR\tforwarded\x12\x1b\n" +
 	"\x06cordon\x18< \x01(\x04H\x00R\x06cordon\x88\x01\x01\x124\n" +
 	"\barriving\x18= \x03(\v2\x18.stet.v1.Report.InstanceR\barriving\x12+\n" +
-	"\x05stuck\x18> \x03(\v2\x15.stet.v1.Report.StuckR\x05stuck\x1a\xd3\x01\n" +
+	"\x05stuck\x18> \x03(\v2\x15.stet.v1.Report.StuckR\x05stuck\x12\x12\n" +
+	"\x04kept\x18? \x03(\tR\x04kept\x1a\xd3\x01\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +

@@ -160,7 +160,7 @@ func (svc leaseService) RenewAll(ctx context.Context, req *connect.Request[v1.Re
 // grant returns the answer to send after a sync, or nil if the lease's record must be read first.
 func (svc leaseService) grant(r placement.Renewal) *v1.RenewResponse {
 	var state lease.State
-	res := &v1.RenewResponse{}
+	res := &v1.RenewResponse{Keeps: true}
 	svc.do(func(now time.Duration) {
 		state, res.ReportVersion = svc.sched.Renew(now, r)
 		res.Floor, res.Cordon = uint32(svc.sched.Floor()), svc.sched.CordonOf(r.Owner.Node)

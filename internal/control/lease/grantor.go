@@ -132,9 +132,10 @@ func (g *Grantor) Observe(now time.Duration, o Owner, r Record) {
 	switch {
 	case !r.Holds(o.Lease):
 		g.open--
+		// A worker that has opened another lease is given all the time to move its actors there. If an earlier
+		// leader has closed this one, it may have done so although the record does not show it: a recovery can lose that write.
+		l.sealed, l.ends = r.Lease == o.Lease && l.state == Listed, l.heard+wait
 		g.change(l, Closing)
-		// A worker that has opened another lease is given all the time to move its actors there.
-		l.sealed, l.ends = r.Lease == o.Lease, l.heard+wait
 		g.timers.Set(l, l.ends)
 		// A seal from before this moment may have been forgotten in time for a grant.
 		l.closed, l.said = now, nil

@@ -78,6 +78,8 @@ type tenure struct {
 	watched *time.Duration
 	// spent has the epochs that it will never run again, by ID.
 	spent map[string]Instance
+	// kept is from its last report.
+	kept []string
 	// silent says that it has missed renewals, and covered that its actors may have standbys for that.
 	silent, covered bool
 	// involved holds the actors with a command that this lease carries out or receives.
@@ -124,6 +126,8 @@ type Report struct {
 	Version   uint64
 	Instances []Instance
 	Forwarded []Forwarded
+	// Kept lists the actors that may run there although their heads name an earlier lease of the worker.
+	Kept []string
 	// Spent lists the epochs that have ended for good, although their heads may still name the lease.
 	Spent []Instance
 	// Standbys lists the instances elsewhere for which it keeps a frozen successor.
@@ -211,7 +215,7 @@ func (s *Scheduler) tenure(o lease.Owner) *tenure {
 // drained reports whether a drain has left a lease nothing to run, so that its worker is expected to fall silent.
 func (s *Scheduler) drained(o lease.Owner) bool {
 	t := s.terms[o]
-	return t != nil && t.node.draining() && len(s.unseen)+len(t.running)+len(t.held)+len(t.involved)+len(s.arriving(t)) == 0
+	return t != nil && t.node.draining() && len(s.unseen)+len(t.running)+len(t.held)+len(t.kept)+len(t.involved)+len(s.arriving(t)) == 0
 }
 
 // answers reports whether the worker behind a lease should take a command.
@@ -327,6 +331,7 @@ func (s *Scheduler) report(t *tenure, r *Report) {
 	for _, in := range r.Standbys {
 		s.inherit(t, in)
 	}
+	s.setKept(t, r.Kept)
 	t.spent = make(map[string]Instance, len(r.Spent))
 	for _, in := range r.Spent {
 		t.spent[in.ID] = in
@@ -370,6 +375,7 @@ func (s *Scheduler) end(t *tenure) {
 	}
 	t.node.tenures = slices.DeleteFunc(t.node.tenures, func(o *tenure) bool { return o == t })
 	s.expiry.Set(t.node, s.now+Remembered)
+	s.setKept(t, nil)
 	for _, a := range t.involved.sorted() {
 		if a.command.worker == t {
 			s.abandon(a)

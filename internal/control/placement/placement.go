@@ -95,6 +95,8 @@ type Scheduler struct {
 	nodeList []*node
 	expiry   timers.Queue[*node]
 	terms    map[lease.Owner]*tenure
+	// keepers has those that have not ended and keep any actor.
+	keepers []*tenure
 	// awaited holds the listed leases that have not reported in this term.
 	awaited       map[lease.Owner]bool
 	began, warmAt time.Duration

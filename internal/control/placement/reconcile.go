@@ -172,6 +172,11 @@ func (s *Scheduler) follow(a *actor, h *Head) {
 		s.prompt(a, t, h)
 		return
 	}
+	if k := s.keeper(a); k != nil {
+		s.hold(a, k)
+		s.stall(a, k.node.Name+" has it and has yet to reach its head")
+		return
+	}
 	s.hold(a, nil)
 	unrun := t != nil && t.spent[a.ID].Epoch == h.Epoch && t.spent[a.ID].Unrun
 	switch {
@@ -262,6 +267,9 @@ func (s *Scheduler) remove(a *actor) {
 			s.hold(a, last)
 		}
 		a.lastOwner = lease.Owner{}
+	}
+	if k := s.keeper(a); k != nil && a.at == nil && a.holder == nil {
+		s.hold(a, k)
 	}
 	t := cmp.Or(a.at, a.holder)
 	switch {

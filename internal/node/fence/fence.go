@@ -104,6 +104,29 @@ func (f *Fence) Extend(lease string, deadline time.Duration) error {
 	return failed
 }
 
+// Deadline returns until when an actor may run, or 0.
+func (f *Fence) Deadline(id string) time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if key, ok := f.keyLocked(sha256.Sum256([]byte(id))); ok {
+		return f.actors[key].Deadline
+	}
+	return 0
+}
+
+// Reprieve is Extend for one actor, whatever its lease. It holds until the actor is admitted again.
+func (f *Fence) Reprieve(id string, deadline time.Duration) error {
+	defer f.watchdog.nudge()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	key, ok := f.keyLocked(sha256.Sum256([]byte(id)))
+	if e := f.actors[key]; ok && e.Deadline < deadline {
+		e.Deadline = deadline
+		return f.putLocked(key, e)
+	}
+	return nil
+}
+
 // Admit lets an actor run and talk while, and only while, the lease's deadline
 // is ahead. Cgroup is its directory in the unified hierarchy, and link is nil
 // if it has no network. Admitting an actor again moves it to the new lease. On

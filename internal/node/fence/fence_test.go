@@ -176,6 +176,21 @@ func TestAnActorRunsOnlyWhileItsOwnLeaseLasts(t *testing.T) {
 	r.wantSilent()
 }
 
+func TestAReprieveHoldsUntilTheNextAdmission(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.admit("over", -time.Second)
+	r.wantFenced()
+	until := Now() + time.Hour
+	must(t, errors.Join(r.Reprieve("a", until), r.Reprieve("a", 1), r.Reprieve("gone", until)))
+	r.wantRunning()
+	if a, gone := r.Deadline("a"), r.Deadline("gone"); a != until || gone != 0 {
+		t.Fatalf("the deadlines are %v and %v, and should be %v and 0", a, gone, until)
+	}
+	must(t, r.Admit("a", r.cgroup, r.link, "over"))
+	r.wantFenced()
+}
+
 func TestTheFenceLetsNothingPastAMissingFirewall(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)

@@ -22,7 +22,7 @@ func (l *life) stop(o *Order) {
 		l.again(ErrUnused)
 	case l.state == Gone:
 		l.giveUp(o)
-	case l.state == Fenced && l.node.inherited != "" && l.plan.Epoch == o.Epoch && o.Kind == ForceStop:
+	case l.state == Fenced && (l.node.inherited != "" || l.kept() == keptHeard) && l.plan.Epoch == o.Epoch && o.Kind == ForceStop:
 		(&handover{life: l}).abort(errUnopened)
 	case l.state != Running || l.plan.Epoch != o.Epoch || !l.node.grants(l.owner.Lease):
 		l.finish(ErrStale)

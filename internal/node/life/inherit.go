@@ -16,5 +16,5 @@ func (n *Node) Inherit(lease string, ids []string) {
 
 // stranded reports whether the instance can run only once the store answers, while an inherited lease keeps it here.
 func (l *life) stranded() bool {
-	return l.state == Fenced && l.node.inherited != "" && l.owner.Lease != l.node.inherited
+	return l.state == Fenced && l.node.inherited != "" && l.owner.Lease != l.node.inherited && l.kept() == notKept
 }

@@ -26,7 +26,7 @@ const (
 	Frozen
 	// Running has the head, under the open lease.
 	Running
-	// Fenced has a head that names an earlier lease. It runs until that ends, and takes no orders.
+	// Fenced has a head that names an earlier lease. It runs until that ends or for as long as it is kept, and takes no orders.
 	Fenced
 	// HandingOver is on its way to another worker, and Suspending to the store alone.
 	HandingOver
@@ -70,6 +70,7 @@ type instance struct {
 	// head is as it was when it last took owner, which is zero until the instance has the head.
 	head  snapshot.Head
 	owner snapshot.Owner
+	custody
 	// open says that it can commit.
 	open bool
 	// preparedBy is the order that has made a frozen copy, which is kept until expiry.
@@ -139,7 +140,7 @@ func (l *life) decide() bool {
 	case l.cause != nil:
 		l.end()
 	case l.state == Running && l.owner != n.self:
-		l.become(Fenced)
+		l.fence()
 	case l.state == Fenced && n.self.Lease != "" && due:
 		l.rebind()
 	case l.state == Running && !l.open && due:
@@ -257,6 +258,7 @@ func (l *life) end() {
 		if was.owner.Node != "" && !exited && !errors.Is(was.cause, ErrHandedOver) && !errors.Is(was.cause, snapshot.ErrFenced) {
 			l.spent, l.node.ready.Changed = was.plan.Epoch, true
 		}
+		l.node.ready.Changed = l.node.ready.Changed || was.keeping != notKept
 		l.state, l.instance, l.retryAt = Gone, instance{}, 0
 		switch {
 		case was.ended != nil:

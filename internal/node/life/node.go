@@ -14,7 +14,6 @@
 package life
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -51,6 +50,8 @@ type Ready struct {
 	// Canceled holds earlier steps that should give up.
 	Canceled []*Step
 	Replies  []Reply
+	// Reprieves must be passed to the fence before any further step begins.
+	Reprieves []Reprieve
 	// Changed says that the Report may differ.
 	Changed bool
 }
@@ -78,16 +79,17 @@ func (n *Node) sorted() []*life {
 	return all
 }
 
-// Recovered adds an instance that an earlier process has left.
-func (n *Node) Recovered(now time.Duration, id string, epoch uint64) {
+// Recovered adds an instance that an earlier process has left, and that the fence lets run until deadline.
+func (n *Node) Recovered(now time.Duration, id string, epoch uint64, deadline time.Duration) {
 	n.now = now
 	l := n.life(id)
 	l.ran = epoch
-	l.state, l.instance = Fenced, instance{plan: Plan{Epoch: epoch}, owner: snapshot.Owner{Node: n.self.Node}}
+	l.instance = instance{plan: Plan{Epoch: epoch}, owner: snapshot.Owner{Node: n.self.Node}, custody: custody{safeUntil: deadline}}
+	l.fence()
 	l.advance()
 }
 
-// SetLease says which lease is open, if any, and until when it is granted.
+// SetLease says which lease is open, if any, and until when it is granted. With none, that is the inherited one's deadline.
 func (n *Node) SetLease(now time.Duration, lease string, deadline time.Duration) {
 	n.now, n.deadline = now, deadline
 	if lease == n.self.Lease {
@@ -95,7 +97,7 @@ func (n *Node) SetLease(now time.Duration, lease string, deadline time.Duration)
 	}
 	n.self.Lease, n.inherited = lease, ""
 	for _, l := range n.sorted() {
-		l.retryAt = 0
+		l.retryAt, l.vouchedUntil = 0, 0
 		l.callOff()
 		l.advance()
 	}
@@ -154,6 +156,7 @@ func (n *Node) Ready(now time.Duration) Ready {
 		n.waiting = n.waiting[1:]
 		l.advance()
 	}
+	n.keep()
 	ready := n.ready
 	n.ready = Ready{}
 	return ready
@@ -174,9 +177,11 @@ type Spent struct {
 
 // A Report is what the leader should know of a node.
 type Report struct {
-	// Running has the instances whose heads name Lease, the open one.
+	// Running has the instances whose heads name Lease, the open one, and those of Kept that have waited long for that.
 	Lease   string
 	Running []Epoch
+	// Kept has the actors that may run here although their heads name an earlier lease.
+	Kept []string
 	// Spent has the epochs that have ended here, although their heads may still name this worker.
 	Spent []Spent
 	// Standbys has the epochs elsewhere for which a frozen successor waits here.
@@ -190,11 +195,15 @@ type Report struct {
 
 // Report describes the node.
 func (n *Node) Report() Report {
-	self := snapshot.Owner{Node: n.self.Node, Lease: cmp.Or(n.self.Lease, n.inherited)}
+	self := snapshot.Owner{Node: n.self.Node, Lease: n.renewed()}
 	r := Report{Lease: self.Lease, Cordon: n.cordon, Arriving: n.arriving()}
 	for _, l := range n.sorted() {
+		kept := l.kept()
+		if kept != notKept {
+			r.Kept = append(r.Kept, l.id)
+		}
 		switch {
-		case l.state.thawed() && l.owner == self:
+		case l.state.thawed() && l.owner == self || kept == keptHeard:
 			r.Running = append(r.Running, Epoch{l.id, l.plan.Epoch})
 			if l.stuck() {
 				s := Stuck{ID: l.id, Epoch: l.plan.Epoch}

@@ -31,6 +31,8 @@ type Host interface {
 	Follow(ids []string)
 	AddPack(id, key string, pack []byte) error
 	Extend(lease string, deadline time.Duration) error
+	Deadline(id string) time.Duration
+	Reprieve(id string, deadline time.Duration) error
 	Note() string
 	SetNote(note string) error
 	Admitted(id, lease string) bool

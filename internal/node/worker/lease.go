@@ -18,6 +18,7 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/node/fence"
+	"github.com/stet-run/stet/internal/node/life"
 )
 
 // A tenure is one lease of this worker. The lease "" stands for the time without one.
@@ -139,6 +140,7 @@ func (w *worker) applyLease(id string, deadline time.Duration, inherited bool) e
 		defer w.lives.setLease(id, time.Duration(t.deadline.Load()))
 	} else if t.live() {
 		defer w.inherited.grant()
+		defer w.lives.setLease("", time.Duration(t.deadline.Load()))
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -148,6 +150,23 @@ func (w *worker) applyLease(id string, deadline time.Duration, inherited bool) e
 		old.end()
 	}
 	return nil
+}
+
+// reprieve lets an instance run on whose head names an earlier lease. The caller holds w.mu.
+func (w *worker) reprieve(r *running, p life.Reprieve) {
+	if err := w.host.Reprieve(p.ID, p.Until); err != nil {
+		slog.Warn("cannot extend the fence", "actor", p.ID, "error", err)
+		return
+	}
+	thawedHere := r.described.Load()
+	if (p.Heard || thawedHere) && r.reprieved.Swap(int64(p.Until)) == 0 && !thawedHere {
+		w.inherited.vouch()
+		go func() {
+			if !r.described.Load() {
+				r.connections.Start()
+			}
+		}()
+	}
 }
 
 func (w *worker) attempt(ctx context.Context, a lease.Attempt) (lease.Verdict, error) {
@@ -173,7 +192,7 @@ func (w *worker) attempt(ctx context.Context, a lease.Attempt) (lease.Verdict, e
 	req.DiskBytes, req.DiskFreeBytes = w.host.Disk()
 	w.mu.Lock()
 	cordon := w.lives.node.Cordon()
-	if w.known != w.version && w.tenure.lease == a.Lease {
+	if (w.known != w.version || w.lives.node.Keeps()) && w.tenure.lease == a.Lease {
 		req.Report = w.reportLocked()
 		req.CalmMs = time.Since(w.calm.since).Milliseconds()
 	}
@@ -194,7 +213,12 @@ func (w *worker) attempt(ctx context.Context, a lease.Attempt) (lease.Verdict, e
 	case res.Msg.Closed:
 		return lease.Closed, nil
 	}
-	w.lives.tell(func(time.Duration) { w.lives.node.SetCordon(cordon, res.Msg.Cordon) })
+	w.lives.tell(func(now time.Duration) {
+		w.lives.node.SetCordon(cordon, res.Msg.Cordon)
+		if res.Msg.Keeps {
+			w.lives.node.Vouched(now, a.Sent, a.Lease, req.Report.GetKept())
+		}
+	})
 	w.drained.Store(res.Msg.Drained)
 	if res.Msg.Floor > w.floor.Load() {
 		w.floor.Store(res.Msg.Floor)

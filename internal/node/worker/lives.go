@@ -52,6 +52,9 @@ func (l *lives) tell(events func(now time.Duration)) {
 	now := fence.Now()
 	events(now)
 	ready := l.node.Ready(now)
+	for _, p := range ready.Reprieves {
+		w.reprieve(l.built[p.ID], p)
+	}
 	for _, s := range ready.Steps {
 		ctx, cancel := context.WithCancel(w.ctx)
 		l.cancels[s] = cancel
@@ -113,7 +116,7 @@ func (l *lives) setLease(id string, deadline time.Duration) {
 func (l *lives) recovered(in Instance) {
 	r := l.add(in)
 	l.worker.adopt(r)
-	l.tell(func(now time.Duration) { l.node.Recovered(now, in.ID(), r.epoch) })
+	l.tell(func(now time.Duration) { l.node.Recovered(now, in.ID(), r.epoch, l.worker.host.Deadline(in.ID())) })
 	go l.watch(r)
 }
 

@@ -54,7 +54,7 @@ func (u *usage) heat(s actor.Status, interval time.Duration) (hot, known bool) {
 func (w *worker) reportLocked() *v1.Report {
 	state := w.lives.node.Report()
 	w.calm.note(state)
-	report := &v1.Report{Lease: state.Lease, Version: w.version, Forwarded: w.reportForwarded(), Cordon: &state.Cordon}
+	report := &v1.Report{Lease: state.Lease, Version: w.version, Forwarded: w.reportForwarded(), Cordon: &state.Cordon, Kept: state.Kept}
 	for _, s := range state.Stuck {
 		stuck := &v1.Report_Stuck{Id: s.ID, Epoch: s.Epoch, To: &v1.Owner{Node: s.To.Node, Lease: s.To.Lease}}
 		if s.Cut.Generation != 0 {

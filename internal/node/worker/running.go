@@ -14,6 +14,7 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/sockets"
+	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
@@ -32,8 +33,10 @@ type running struct {
 	// endCommit is set once its last commit has begun.
 	endCommit atomic.Pointer[context.CancelCauseFunc]
 	// tenure is the lease that its head names, or nil until that is one of this process.
-	tenure   atomic.Pointer[tenure]
-	lastLoss atomic.Pointer[v1.Loss]
+	tenure atomic.Pointer[tenure]
+	// reprieved is until when it may act whatever that lease.
+	reprieved atomic.Int64
+	lastLoss  atomic.Pointer[v1.Loss]
 	// described is set once its status and lastLoss are its head's. Those of a recovered instance are not known until then.
 	described atomic.Bool
 	usage     usage // Guarded by worker.mu.
@@ -84,7 +87,9 @@ func (w *worker) find(id string) *running {
 }
 
 // live reports whether the instance may act and be heard at this instant. R may be nil.
-func (r *running) live() bool { return r != nil && r.ctx.Err() == nil && r.tenure.Load().live() }
+func (r *running) live() bool {
+	return r != nil && r.ctx.Err() == nil && (r.tenure.Load().live() || int64(fence.Now()) < r.reprieved.Load())
+}
 
 // explain turns the failure of a call on an instance into errGone if the
 // instance is ending or frozen, and otherwise gives it code. A lease is live a moment before its actors thaw.

@@ -205,6 +205,7 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 		select {
 		case <-probed:
 		case <-w.inherited.granted: // The last worker has checked the store.
+		case <-w.inherited.vouched:
 		case <-ctx.Done():
 			return nil
 		}
