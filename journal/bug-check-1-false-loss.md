@@ -17,7 +17,7 @@ A takeover of a marked head records no loss. The source sets the mark only if th
 both err towards a loss. This costs a read and a swap of the head in every move's blackout.
 The tests are `TestAMoveToAWorkerThatHasJustDiedLosesNothing`, `TestAnActorThatHasRunAfterItsMoveIsLostWithItsWorker` and `TestAHandoverIsLostOnlyIfItsTargetMayHaveRunIt`. The simulator checks that nothing runs under the mark.
 
-**Left.** A target that dies between its swap and the thaw cannot be told from one that dies just after. A handover that the leader finishes sets no mark, and nor does the first start of an actor that has never been saved.
+**Left.** A target that dies between its swap and the thaw cannot be told from one that dies just after. A handover that the leader finishes sets no mark.
 
 **Attempt to break it.** Someone who did not write it looked for a way to run under the mark, which would hide a real loss, and found none. Every first thaw follows an `Accept` or a claim, which clears it. A restart recovers only instances that have run.
 A claim that was decided before the `Accept` judges the head as it is when it lands. The simulator's random faults ran with 1,500 further seeds.
@@ -37,4 +37,8 @@ The worker clears it between the rebuild and the thaw. That adds a read and a sw
 | A worker that goes back to 3e6ac60 under a marked head, by reading | A claim marks only its own lease, and a new process starts nothing under that. Any swap by the old release drops the mark. |
 | A failover that has lost work, by reading | The loss is in the claim itself, and `abandoned` stays until a commit. |
 
-`TestKnownAWorkerThatDiesBeforeAThawLosesNothing` shows the false losses that are left: between the swap and the thaw, and in a first start.
+**A first start** now sets the mark too, as the program is launched only by the thaw. That adds a read and a swap to each `run`. `TestAWorkerThatDiesInAFirstStartLosesNothing` failed before.
+
+**Why the rest has no fix.** `TestKnownAWorkerThatDiesBeforeAThawLosesNothing` cuts a worker off between its swap and its thaw. The two happen on different machines, so one comes first, and a worker that dies between them leaves
+the same store and the same messages as one that dies just after both. With the swap first, a loss is told that did not happen. With the thaw first, one that did happen is hidden, which is worse.
+A further note, to anyone, only moves that gap. So does holding the actor's traffic until the swap: the gap is then before its release.

@@ -17,3 +17,6 @@ Each renewal now carries the worker's clock, and the leader adds what that is ah
 `TestAWorkersClockMakesNoCheckpointLookNewer` failed before.
 
 **Left.** A leader that has never heard that worker, or an actor that rests, leaves only the two wall clocks: no machine that timed the cut is there to ask. `TestKnownAnAgeRestsOnTwoClocks` shows it. So it is if a silent worker has taken the actor over and not yet saved it, as the head does not say who made the cut. The `restore` event's age is such too. Nothing is decided by either.
+
+**Why that has no fix.** An age needs one clock that was read at the cut and can be read now, or a chain of clocks that were compared while both ran. A monotonic clock ends with its machine, and each of these cases can outlast every machine that ran at the cut.
+Only wall clocks span that. To store each worker's offset in the index, or to take the store's date of the head, would swap one pair of wall clocks for another: the old leader's and the new one's, or those of two store nodes.

@@ -35,7 +35,7 @@ func (r *Repo) Takeover(ctx context.Context, id string, from, to Owner) (Head, e
 
 // Claim is like [Repo.Takeover], but only from a head that stands as the caller has seen it.
 // With unrun, its owner is known never to have run the actor in that epoch, and no loss is recorded.
-// If none is, and the actor has been saved, the new owner must [Repo.Accept] it before it runs.
+// If none is, the new owner must [Repo.Accept] it before it runs.
 func (r *Repo) Claim(ctx context.Context, seen Head, to Owner, unrun bool) (Head, error) {
 	return r.takeover(ctx, seen.ID, to, unrun, true, func(h *Head) bool { return h.StandsAs(seen.Token) })
 }
@@ -57,7 +57,7 @@ func (r *Repo) takeover(ctx context.Context, id string, to Owner, unrun, accepts
 			h.lose(h.Latest())
 		}
 		h.hand(to)
-		h.Unrun = accepts && !lost && h.owned() && h.Generation > 0
+		h.Unrun = accepts && !lost && h.owned()
 		epoch = h.Epoch
 		return nil
 	})

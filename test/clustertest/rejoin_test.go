@@ -2,6 +2,7 @@ package clustertest
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -55,5 +56,41 @@ func TestALogThatWasBegunOnAGuessIsReplaced(t *testing.T) {
 	c.start("c1", "c2", "c3")
 	c.awaitReady()
 	c.kill("c1")
+	equal(t, c.whereOnceHeard("a", "w1"), "running on w1 in epoch 1")
+}
+
+func TestAControllerThatIsPutBackFromABackupJoinsAnew(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	c.run("a", "w1")
+	follower := "c1"
+	if _, leader := c.states(); leader == follower {
+		follower = "c2"
+	}
+	n, backup := c.nodes[follower], t.TempDir()
+	dir := filepath.Join(n.dir, "etcd")
+	c.kill(follower)
+	check(t, os.CopyFS(backup, os.DirFS(dir)))
+	c.start(follower)
+	c.awaitReady()
+	// If the leader changes meanwhile, the first copy only lags. The second is that of a member which has been replaced.
+	for _, restore := range []bool{true, false, true} {
+		if c.wipe(follower); restore {
+			check(t, os.CopyFS(dir, os.DirFS(backup)))
+		}
+		run := n.run
+		n.run = func(ctx context.Context) error { // As its unit does.
+			if err := run(ctx); !errors.Is(err, controller.ErrOutdated) {
+				return err
+			}
+			return run(ctx)
+		}
+		c.start(follower)
+		c.awaitReady()
+		c.kill(follower)
+		n.run = run
+	}
+	c.start(follower)
+	c.awaitReady()
 	equal(t, c.whereOnceHeard("a", "w1"), "running on w1 in epoch 1")
 }

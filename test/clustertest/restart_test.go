@@ -85,10 +85,11 @@ func TestARestartWithoutTheHeadsKeepsItsActorsRunning(t *testing.T) {
 		c.eventually("it outlasts the lease that its head names", func() bool { return fence.Now() > last && w1.host.Deadline(id) > fence.Now() })
 	}
 	c.expect(urls, "w1")
+	c.eventually("it is shown to run", func() bool { return c.where("w1-0") == "running on w1 in epoch 1" })
 	c.store.SetFault(nil)
 	for name := range urls {
-		c.eventually("it is saved again", func() bool { return errOf(c.Checkpoint(c.ctx, name, "")) == nil })
-		equal(t, c.where(name), "running on w1 in epoch 1")
+		c.eventually("it has its head again", func() bool { return c.inspect(name).LastError == "" && c.where(name) == "running on w1 in epoch 1" })
+		check(t, errOf(c.Checkpoint(c.ctx, name, "")))
 	}
 }
 
@@ -152,6 +153,21 @@ func TestAWorkerThatDiesInAResumeLosesNothing(t *testing.T) {
 	check(t, resumed())
 	c.expect(urls, "w2")
 	equal(t, c.inspect("w1-0").LastLoss, nil)
+}
+
+func TestAWorkerThatDiesInAFirstStartLosesNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	w1 := c.nodes["w1"]
+	w1.host.slow.Lock()
+	defer w1.isolated.Store(false)
+	defer w1.host.slow.Unlock()
+	background(func() error { return errOf(c.Run(c.ctx, specOf("a", "agent"), "", nil)) })
+	c.eventually("it is being built", func() bool { return w1.host.reading.Load() > 0 })
+	c.addWorker(2)
+	w1.isolated.Store(true)
+	c.eventually("it runs", func() bool { return strings.HasPrefix(c.where("a"), "running on w2") })
+	equal(t, c.inspect("a").LastLoss, nil)
 }
 
 func TestAnActorThatHasRunAfterItsResumeIsLostWithItsWorker(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 	"github.com/stet-run/stet/internal/node/network/networktest"
 )
@@ -89,9 +90,14 @@ func TestAnEgressNodeFails(t *testing.T) {
 		}
 		// The worker tells of that loss for a minute, and it is no news to the next drain.
 		c.Run("node", "uncordon", "worker-1")
-		c.Run("move", "a", "--to", "worker-1")
-		if err := <-startDrain(c, "worker-1"); err != nil {
-			t.Errorf("a later drain returned %v", err)
+		if err := <-startDrain(c, "worker-2"); err != nil {
+			t.Errorf("a drain that takes the actor back returned %v", err)
+		}
+		c.Run("node", "uncordon", "worker-2")
+		for _, which := range []string{"a later drain", "its repetition"} {
+			if err := c.Client().DrainWith(t.Context(), &v1.DrainRequest{Nodes: []string{"worker-1"}, RequestId: "later"}, nil); err != nil {
+				t.Errorf("%s returned %v", which, err)
+			}
 		}
 	})
 }

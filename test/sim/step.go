@@ -71,7 +71,7 @@ func (t *task) begin() {
 			h.Needs = t.Features
 			lost := h.Owner.Node != "" && !t.Unrun && !h.unrun
 			taken := h.Token == t.Head.Token && takeover(h.Owner, lease.Owner(t.Owner))(h)
-			h.unrun = !lost && h.Owner.Node != "" && h.generation > 0
+			h.unrun = !lost && h.Owner.Node != ""
 			return taken
 		}, t.swapped)
 	case life.Accept:

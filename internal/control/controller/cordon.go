@@ -13,7 +13,6 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/controller/ledger"
 	"github.com/stet-run/stet/internal/control/lease"
-	"github.com/stet-run/stet/internal/control/placement"
 )
 
 // A drainService empties workers.
@@ -21,7 +20,7 @@ type drainService struct{ *term }
 
 // cordon changes all the named workers and puts next in line, or does nothing.
 // In the first case it calls before, if that is not nil, with the lock held.
-func (svc drainService) cordon(ctx context.Context, try *attempt, names, next []string, on bool, before func(time.Duration) []placement.View) (err error) {
+func (svc drainService) cordon(ctx context.Context, try *attempt, names, next []string, on bool, before func(time.Duration)) (err error) {
 	if len(names) == 0 {
 		return rpc.Errorf(connect.CodeInvalidArgument, "no node is named: name at least one worker")
 	}

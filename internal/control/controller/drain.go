@@ -62,13 +62,15 @@ func (svc drainService) Drain(ctx context.Context, req *connect.Request[v1.Drain
 	deadline := startOf(ctx).latest.Add(timeout)
 	err = d.findLost(ctx, deadline)
 	if err == nil {
-		err = svc.cordon(ctx, try, d.nodes, req.Msg.Next, true, d.enlistLocked)
+		err = svc.cordon(ctx, try, d.nodes, req.Msg.Next, true, func(now time.Duration) {
+			d.passOverLocked(now, startOf(ctx).earliest, d.enlistLocked(now))
+		})
 	}
 	end()
 	if err != nil {
 		return err
 	}
-	d.term.do(func(now time.Duration) { d.beginConnectionsLocked(now, startOf(ctx).earliest) })
+	d.term.do(func(time.Duration) { d.beginConnectionsLocked() })
 	empty, err := d.await(ctx, deadline)
 	d.connections.due = true
 	if err == nil && !empty && req.Msg.Force {

@@ -11,6 +11,7 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/controller/ledger"
 	"github.com/stet-run/stet/internal/control/placement"
 )
 
@@ -19,7 +20,8 @@ const resetTime = 10 * time.Second
 
 // drainedConnections follows the connections that a drain's workers forward. The zero value is ready.
 type drainedConnections struct {
-	// earlier holds those that had been lost before the drain began, and ended describes the others.
+	// passed lists and earlier holds those that had been lost before the drain began, and ended describes the others.
+	passed  []uint64
 	earlier map[uint64]bool
 	ended   map[uint64]string
 	// due says that the deadline has passed, and early lists what was lost before.
@@ -72,15 +74,37 @@ func (d *drain) surveyLeftLocked(now time.Duration) {
 	}
 }
 
-// beginConnectionsLocked notes the losses that are no news to this drain: the leader had heard of them when the call began.
-// A repetition may not say when that was, so it passes over none.
-func (d *drain) beginConnectionsLocked(now time.Duration, began time.Time) {
-	d.connections = drainedConnections{earlier: map[uint64]bool{}, ended: map[uint64]string{}, forwarders: map[string]bool{}}
-	for _, name := range d.nodes {
+// connectionsPart is the part of a drain whose mark has the losses that it passes over. No worker has that name.
+const connectionsPart = "/connections"
+
+// passOverLocked notes the losses that are no news to this drain: the leader had heard of them when the call began. They are
+// those of its workers, and those of its residents wherever they may land. A repetition may not say when that was, so they are stored.
+func (d *drain) passOverLocked(now time.Duration, began time.Time, residents []placement.View) {
+	resides := map[string]bool{}
+	for _, v := range residents {
+		resides[v.Spec.Name] = true
+	}
+	for _, name := range d.term.sched.Nodes() {
 		node, _ := d.term.sched.Node(now, name)
 		for _, f := range node.Forwarded {
-			d.connections.earlier[f.Serial] = f.Lost != "" && d.earlier == nil && now-f.Heard > time.Since(began)
+			if f.Lost != "" && now-f.Heard > time.Since(began) && (resides[f.Actor] || slices.Contains(d.nodes, name)) {
+				d.connections.passed = append(d.connections.passed, f.Serial)
+			}
 		}
+	}
+	if len(d.connections.passed) > 0 {
+		d.partLocked(connectionsPart).markLocked(ledger.Mark{Passed: d.connections.passed})
+	}
+}
+
+func (d *drain) beginConnectionsLocked() {
+	c := &d.connections
+	if mark := d.partLocked(connectionsPart).earlier; mark != nil {
+		c.passed = mark.Passed
+	}
+	c.earlier, c.ended, c.forwarders = map[uint64]bool{}, map[uint64]string{}, map[string]bool{}
+	for _, serial := range c.passed {
+		c.earlier[serial] = true
 	}
 }
 

@@ -50,7 +50,8 @@ func (s *server) openEtcd(ctx context.Context, group *errgroup.Group) (func(), e
 	}
 	logging := zap.NewProductionConfig()
 	logging.Level, logging.DisableStacktrace = zap.NewAtomicLevelAt(zap.ErrorLevel), true
-	logger, err := logging.Build()
+	outdated := newOutdatedWatch()
+	logger, err := logging.Build(outdated.options()...)
 	if err != nil {
 		return nil, err
 	}
@@ -79,8 +80,13 @@ func (s *server) openEtcd(ctx context.Context, group *errgroup.Group) (func(), e
 	stopped := errors.New("etcd has stopped: see the log above")
 	select {
 	case <-e.Server.ReadyNotify():
+	case <-outdated.found:
+		go stop() // It waits for Raft, which may never go on.
+		return nil, cmp.Or(s.leaveMark(outdatedMark), ErrOutdated)
 	case <-e.Server.StopNotify():
-		stop()
+		if stop(); len(outdated.found) > 0 {
+			return nil, cmp.Or(s.leaveMark(outdatedMark), ErrOutdated)
+		}
 		return nil, stopped
 	case <-ctx.Done():
 		stop()

@@ -23,8 +23,9 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 )
 
-// Empty files beside etcd's data. The first says that the others have agreed to that log's beginning, the second that it has been part of a quorum.
-const admittedMark, joinedMark = "admitted", "joined"
+// Empty files beside etcd's data. The first says that the others have agreed to that log's beginning, the second that it has been part of a quorum,
+// and the third that it has proved to be an earlier copy.
+const admittedMark, joinedMark, outdatedMark = "admitted", "joined", "outdated"
 
 func (s *server) hasMark(name string) bool {
 	_, err := os.Stat(filepath.Join(s.Dir, "etcd", name))
@@ -44,9 +45,10 @@ func (s *server) leaveMark(name string) error {
 }
 
 // admit returns once this controller may start etcd. Raft allows no member to forget what it has promised, so one with
-// an empty disk waits until the others have made it a new member, or until most of them say that they are new too.
+// an empty or outdated disk waits until the others have made it a new member, or until most of them say that they are new too.
 func (s *server) admit(ctx context.Context, config *embed.Config) error {
-	if wal.Exist(datadir.ToWALDir(config.Dir)) && (s.hasMark(admittedMark) || s.hasMark(joinedMark)) {
+	outdated := s.hasMark(outdatedMark)
+	if !outdated && wal.Exist(datadir.ToWALDir(config.Dir)) && (s.hasMark(admittedMark) || s.hasMark(joinedMark)) {
 		return nil
 	}
 	var members string
@@ -63,6 +65,8 @@ func (s *server) admit(ctx context.Context, config *embed.Config) error {
 	}
 	if members != "" {
 		config.InitialCluster, config.ClusterState = members, embed.ClusterStateFlagExisting
+	}
+	if members != "" || outdated {
 		if err := os.RemoveAll(config.Dir); err != nil { // Any log there is that of the member which has been replaced.
 			return err
 		}

@@ -14,7 +14,8 @@
 // seals most of those voters, and waits out only what they and the store have granted.
 //
 // A process that cannot open a lease, because the store is away, renews its predecessor's with the
-// controllers meanwhile: see [Bequest].
+// controllers meanwhile: see [Bequest]. Actors whose heads cannot follow a change of lease are kept by package life, which
+// relies on every leader waiting a whole grant for a lease that it finds replaced.
 //
 // [Holder], [Grantor] and [Voter] are the three sides, as state machines without I/O. Their
 // times are readings of a monotonic clock, and are never compared between machines.

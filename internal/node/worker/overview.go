@@ -47,7 +47,12 @@ func (w statusService) Overview(context.Context, *connect.Request[v1.OverviewReq
 
 // shows reports whether to tell of an instance. One that lacks its head is left out, unless it has to run on like that.
 func (w statusService) shows(r *running) bool {
-	return r.ctx.Err() == nil && (r.described.Load() || w.storeAway.Load() && r.live())
+	return r.ctx.Err() == nil && (r.described.Load() || w.headless(r) && r.live())
+}
+
+// headless reports whether an instance that has outlived the last worker has to do without its head.
+func (w statusService) headless(r *running) bool {
+	return !r.described.Load() && (w.storeAway.Load() || r.reprieved.Load() != 0)
 }
 
 // describe returns the fields that the instance knows.
@@ -75,7 +80,7 @@ func (w statusService) status(r *running) actor.Status {
 	s := r.Status()
 	if w.storeAway.Load() && s.Waiting {
 		s.LastError = "it waits for its pages, and its worker cannot reach the store"
-	} else if w.storeAway.Load() && !r.described.Load() {
+	} else if w.headless(r) {
 		s.LastError = "it is not being saved: its worker has not reached the store since a restart"
 	}
 	return s

@@ -30,6 +30,8 @@ type Mark struct {
 	// Since is the first epoch whose loss falls within the call, and Residents has that for each actor of a drained worker.
 	Since     uint64            `json:"since,omitempty"`
 	Residents map[string]uint64 `json:"residents,omitempty"`
+	// Passed has the serials of the connections that had been lost before a drain began.
+	Passed []uint64 `json:"passed,omitempty"`
 	// Manifest names the state that a rollback commits again.
 	Manifest string `json:"manifest,omitempty"`
 	// Update names an update, and Expires is the end of the lifetime that it gives.

@@ -1,0 +1,17 @@
+# operator-7: one controller that was put back from a backup panicked at every start
+
+**Found by** an independent tester of the operator's tools.
+
+**How it showed.** `panic: tocommit(24) is out of range`, while the other two controllers ran.
+
+**Cause.** Any directory with a log and a mark was trusted. Raft's leader knew that this member had got further, and Raft panics at that. A copy from before the member was replaced stopped etcd at every start.
+
+**Fix.** The controller takes either message in etcd's log as proof, leaves the mark `outdated`, and ends with an error. Its next start, which its unit makes, joins as with an empty disk.
+
+**Tried.** To ask the others before etcd starts, only by reading: etcd has no call that tells how far its leader takes a member to be. To carry on in the same process would leak that server, whose Raft can never stop.
+
+**Cost.** One more start. It depends on the wording of two messages of etcd, which the test holds.
+
+**Limit.** If Raft's leader has changed since, nobody knows that the member had got further, and it catches up as one that lags.
+
+**Test.** `TestAControllerThatIsPutBackFromABackupJoinsAnew` panics without the fix. The tester's script passes.
