@@ -13,6 +13,6 @@ They also found that a repetition was not known as one at a worker without actor
 
 **Test.** `TestAnEgressNodeFails/a_drain_says_so` now drains the worker a second time. That failed without the fix. `TestALossKeepsTheTimeOfItsFirstReport` covers the time.
 
-**Two more cases**, found by the fix's author by reading. A repeated drain still named the losses of the minute before it, and any drain those that a departing actor had in that minute on the worker where it landed.
+**Two more cases**, found by the fix's author by reading. A repeated drain still named the losses of the minute before it, and any drain those that a departing actor had in that minute on the worker where it landed. The first failed the call, and the second only listed the connection.
 The first attempt now also passes over its residents' earlier losses on every worker, and stores the list with its mark, from which a repetition takes it.
 The same test now takes the actor back with a drain, and repeats another with its request id. Both failed before.

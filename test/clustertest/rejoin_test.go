@@ -8,6 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/control/controller"
 )
@@ -71,26 +74,26 @@ func TestAControllerThatIsPutBackFromABackupJoinsAnew(t *testing.T) {
 	dir := filepath.Join(n.dir, "etcd")
 	c.kill(follower)
 	check(t, os.CopyFS(backup, os.DirFS(dir)))
-	c.start(follower)
-	c.awaitReady()
-	// If the leader changes meanwhile, the first copy only lags. The second is that of a member which has been replaced.
-	for _, restore := range []bool{true, false, true} {
-		if c.wipe(follower); restore {
-			check(t, os.CopyFS(dir, os.DirFS(backup)))
+	run := n.run
+	n.run = func(ctx context.Context) error { // As its unit does.
+		if err := run(ctx); !errors.Is(err, controller.ErrOutdated) {
+			return err
 		}
-		run := n.run
-		n.run = func(ctx context.Context) error { // As its unit does.
-			if err := run(ctx); !errors.Is(err, controller.ErrOutdated) {
-				return err
-			}
-			return run(ctx)
-		}
-		c.start(follower)
-		c.awaitReady()
-		c.kill(follower)
-		n.run = run
+		return run(ctx)
 	}
-	c.start(follower)
-	c.awaitReady()
+	serves := func() {
+		c.start(follower)
+		api := c.plainClient(c.controllers[follower[1]-'1'], true)
+		c.eventually("it serves", func() bool {
+			return errOf(api.Inspect(c.ctx, connect.NewRequest(&v1.InspectRequest{Name: "a"}))) == nil
+		})
+	}
+	serves()
+	for range 2 { // The second time, the copy is that of a member which has been replaced.
+		c.wipe(follower)
+		check(t, os.CopyFS(dir, os.DirFS(backup)))
+		serves()
+	}
+	c.kill("c3") // It is needed for a quorum.
 	equal(t, c.whereOnceHeard("a", "w1"), "running on w1 in epoch 1")
 }

@@ -90,15 +90,17 @@ func TestAnEgressNodeFails(t *testing.T) {
 		}
 		// The worker tells of that loss for a minute, and it is no news to the next drain.
 		c.Run("node", "uncordon", "worker-1")
-		if err := <-startDrain(c, "worker-2"); err != nil {
-			t.Errorf("a drain that takes the actor back returned %v", err)
-		}
-		c.Run("node", "uncordon", "worker-2")
-		for _, which := range []string{"a later drain", "its repetition"} {
-			if err := c.Client().DrainWith(t.Context(), &v1.DrainRequest{Nodes: []string{"worker-1"}, RequestId: "later"}, nil); err != nil {
-				t.Errorf("%s returned %v", which, err)
+		drain := func(which, node string) {
+			var ended []string
+			req := &v1.DrainRequest{Nodes: []string{node}, RequestId: node}
+			if err := c.Client().DrainWith(t.Context(), req, func(p *v1.DrainResponse) { ended = p.Ended }); err != nil || len(ended) > 0 {
+				t.Errorf("%s returned %v, and names %q", which, err, ended)
 			}
 		}
+		drain("a drain that takes the actor back", "worker-2")
+		c.Run("node", "uncordon", "worker-2")
+		drain("a later drain", "worker-1")
+		drain("its repetition", "worker-1")
 	})
 }
 
