@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/cli/local"
@@ -59,6 +62,7 @@ It needs STET_DIR, and is safe to repeat.
 			if len(damage.Survivors) == 0 {
 				return a.say(recovery{Actors: []rescue.Outcome{}, Dropped: []string{}, Revoked: []string{}}, "every group of the store has a quorum: there is nothing to recover")
 			}
+			a.Step("asking the controllers")
 			known, err := knownActors(ctx)
 			if err != nil {
 				a.Warn("the controllers do not say which actors run, so all that are in doubt will be fenced: %v", err)
@@ -196,11 +200,24 @@ func knownActors(ctx context.Context) (map[string]rescue.Instance, error) {
 		return nil, err
 	}
 	defer c.Close()
+	return instancesOf(ctx, c.List)
+}
+
+// listPatience is how long a recovery waits for the next actor. The client would wait without end for controllers
+// that have all restarted, and those wait for the store.
+const listPatience = 30 * time.Second
+
+func instancesOf(ctx context.Context, list func(context.Context) iter.Seq2[*v1.Actor, error]) (map[string]rescue.Instance, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(listPatience, func() { cancel(fmt.Errorf("they have listed none for %v", listPatience)) })
+	defer silence.Stop()
 	known := map[string]rescue.Instance{}
-	for m, err := range c.List(ctx) {
+	for m, err := range list(ctx) {
 		if err != nil {
 			return known, err
 		}
+		silence.Reset(listPatience)
 		in := rescue.Instance{Name: m.Name, Epoch: m.Epoch, Generation: m.Generation}
 		if (m.State == "running" || m.State == "moving") && m.Usage != nil { // Usage comes from the instance itself.
 			in.Node = m.Node
