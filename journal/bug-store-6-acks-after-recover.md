@@ -69,3 +69,6 @@ In either order it passes if a fork's head is first written without the mark, si
 
 **Twenty on 13a12f8** (seed 29206, at a load of up to 150): 239 kept generations that `fsck` did not name restored, as did 53 checkpoints acknowledged afterwards, and none differed. `fsck` named 85.
 An earlier run of that seed had been ended in round 19, and a hung `exec` was suspected. Its logs show none: to their last line a probe was forked, asked and removed every 12 to 15 s. Building each sandbox took 3 to 7 s on that starved machine.
+
+**Twenty on 5069f79** (seed 30202, at a load of up to 220), with the fixes of operator-1 to 4: 243 kept generations restored, as did 48 new checkpoints, and none differed. `fsck` named 95.
+Three runs on the commits just before it were ended by hand after 10, 5 and 7 clean rounds, for a newer build or to spare the machine.
