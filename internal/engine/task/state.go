@@ -141,13 +141,6 @@ type Filter struct {
 // Debugged reports whether a program traces any thread.
 func (s *State) Debugged() bool { return s.anyThread(func(t *Thread) bool { return t.Debug != nil }) }
 
-// NeedsFormat4 reports whether a traced thread has seccomp filters or other credentials than its debugger, which earlier engines would run into,
-// or a debugger has yet to hear of a zombie, for which it would wait for ever there.
-func (s *State) NeedsFormat4() bool {
-	return s.anyThread(func(t *Thread) bool { return t.Debug != nil && (len(t.Filters) > 0 || t.Debug.Stranger) }) ||
-		slices.ContainsFunc(s.Processes, func(p *Process) bool { return p.Exited != nil && p.Exited.Debugger != 0 })
-}
-
 func (s *State) anyThread(is func(*Thread) bool) bool {
 	return slices.ContainsFunc(s.Processes, func(p *Process) bool { return slices.ContainsFunc(p.Threads, is) })
 }
