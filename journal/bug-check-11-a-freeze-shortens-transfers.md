@@ -18,3 +18,5 @@ Two excuses stay wide. After a failover from a worker that lived, a record canno
 
 **What stays.** The thaw waits 100 ms at most, since a late thaw is worse. A process that something traces cannot be held. A thread with its own seccomp filter is passed over, because that call would meet the filter if the watchdog died. So the checker's excuse stays.
 Holding the threads from the freeze on would need no patience, but then a killed actor could not end until the watchdog had reaped it, and a new watchdog could not take over.
+
+**Attempt to break it,** by an independent tester: it held. A process of about 60 threads, which checked the results and data of 35 kinds of wait and transfer, went through 367 generations, six moves, three killed workers and four fences of 4 to 5 s. No transfer ended short. The new tests passed 150 times.

@@ -32,3 +32,5 @@ The worker logs only a late renewal, and the watchdog logged nothing. A thaw wai
 That reading also found [a way to lose a byte](bug-restart-taken-for-a-count.md).
 
 **What did not show it.** A program with long writes to pipes, Unix streams and TCP connections went through 3,049 stops and 260 cuts, and later through 12,315 stops with random limits and daring, of which 7,743 failed, and 278 cuts. No write ended short. No watchdog took part in those.
+
+**Attempt to break it,** by an independent tester: it held through the run of [check-11](bug-check-11-a-freeze-shortens-transfers.md), and the tests of stops that give up passed 40 times. The watchdog also logs its freeze at the end of each move, where nothing is wrong.

@@ -9,3 +9,5 @@ Found by an independent tester of the core: a program under ThreadSanitizer died
 **Cost.** A worker that dies between mapping and marking spends one of the three. With none left the count stands, with a warning.
 
 **Test.** `TestTheRestOfATransferLeavesAProgramsMappingsAlone` fails without it.
+
+**Attempt to break it,** by an independent tester: it held. The first case passes, and the new test passed 12 times.

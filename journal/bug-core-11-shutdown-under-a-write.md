@@ -11,3 +11,5 @@ Found by an independent tester of the core.
 **Not done.** `sendfile`, `sendmmsg`, `pwritev2` and a thread whose filter refuses `sendmsg` still poll.
 
 **Test.** `TestAShutdownEndsTheRestOfAWrite` hangs without the fix.
+
+**Attempt to break it,** by an independent tester: it held. The first case passes, and `write`, `writev` and `sendfile` to Unix sockets kept their counts and data through 367 generations, six moves and four fences.

@@ -14,3 +14,5 @@ Backtraces, and collectors that scan stacks, gain the same. The plain code stays
 **Open.** A static program keeps the plain sequel: its code cannot be told from Go's, whose stacks have no such room. `TestKnownAStaticProgramSkipsCleanupsInTheRestOfATransfer` shows it. So does a signal in the few instructions between two calls.
 
 **Test.** `TestAThreadThatIsCancelledInTheRestOfATransferRunsItsCleanups` fails without the fix.
+
+**Attempt to break it,** by an independent tester: it held. The first case passes, and writes, `sendfile` and `MSG_WAITALL` through the C library kept their data through 367 generations and six moves.

@@ -13,3 +13,5 @@ The call cannot be kept: nothing but the call holds the old file, and no system 
 So if the close comes after a cut and the old file gets ready before the next, the rest still goes astray. Waiting in the transfer itself would let a handler with `SA_RESTART` prolong every carried write. `TestKnownTheRestOfATransferGoesByNumber` shows it.
 
 **Test.** `TestAWaitingCallDoesNotGoOnWithAnotherFile` fails without the fix.
+
+**Attempt to break it,** by an independent tester: it broke plain use. See [the call after a close](bug-the-call-after-a-close.md). With that fixed, no call lost a file that it still had, in 35 kinds of wait through 367 generations.

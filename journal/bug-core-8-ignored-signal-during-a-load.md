@@ -11,3 +11,9 @@ Found by an independent tester of the core.
 **Not done.** The very first such signal can still come in the moment in which the escort ends.
 
 **Test.** `TestAnIgnoredSignalFailsNoWaitDuringALoad`.
+
+**Attempt to break it,** by an independent tester: with an ignored signal each 0.3 ms, `epoll_wait` still failed in about one resumption in 12. The escort let go of a thread that stood still for such a signal while its leader was still traced, so the next one was queued and woke it.
+Such a thread now waits for the release, in which a leader that is at rest goes first. `TestAnIgnoredSignalIsDroppedOnceAThreadGoesOnFromALoad` fails without that. The same program then held through 25 resumptions.
+
+**Open,** found by the same tester, and also in 3e6ac60. A transfer that such a signal wakes ends short if a sibling takes the signal: `TestKnownAnIgnoredSignalShortensATransferDuringALoad`. Nothing at that call's end tells it from one that a timeout or a handler has ended, and no fix was tried.
+A program with that rate of signals and a thread that keeps forking still saw `EINTR` once in 20 resumptions. The likely cause is that a leader which sleeps in a call cannot be let go before the others.

@@ -29,3 +29,5 @@ The stop now takes the length of the sleep, as it does for other waits, off the 
 
 **Why the filter's case cannot be fixed.** The kernel has no way to go on with a call that has returned a count, so the rest is a new call, and a filter cannot be removed or outvoted. Only a tracer that stays attached can suspend it, for all the calls of that thread, and it would have to outlive workers and follow the actor through restores.
 A thread whose tracer died would meet the filter in the middle of the rest, and might be killed. The short count is the lesser harm.
+
+**Attempt to break it,** by an independent tester: `recvmmsg` with a timeout of its own neither failed nor hung through 367 generations and six moves. A load can still [shorten a transfer](bug-core-8-ignored-signal-during-a-load.md).

@@ -65,3 +65,6 @@ These held: 100 such threads, each with a lock, an epoll instance and a forked c
 **Not done.** A stop at a fork, an exec or an exit, AMX, and families like `session02` were not tried.
 
 **Attempt to break it.** A Python program with threads in large writes, `MSG_WAITALL`, `epoll` and sleeps ran through 60 cuts and 6 failovers under plain `strace -f`, and under `--seccomp-bpf` with four choices of calls. No transfer was short, no wait ended early, and no trace showed a restart or a stray signal.
+
+**Attempt to break it,** by an independent tester: both new states held. Three pairs of threads with second tables wrote, polled and accepted through 367 generations and six moves. Python under `strace -f` kept changing its effective ids, and had the same ids, capabilities, dumpability and parent death signal through 121 generations and five moves.
+The three changed tests are as strict: each still has a cut refused by name, and the state that they dropped is now saved and tested.

@@ -11,3 +11,5 @@ It was a known issue without a test.
 **Open.** A thread that needs over 11.6 s every time. One in the middle of the kernel has no state that could be saved, and a longer wait would hold up its commands for as long. `TestKnownAThreadThatIsVeryLateIsNotSaved` shows it.
 
 **Test.** `TestAThreadThatIsLaterThanTheLongestLimitIsSaved` fails without the fix.
+
+**Attempt to break it,** by an independent tester, by reading and by 12 runs of its test: nothing was found.

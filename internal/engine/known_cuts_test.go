@@ -14,6 +14,10 @@ func TestKnownACutShortensSomeTransfers(t *testing.T) {
 	runStories(t, "testdata/known.c", "filter")
 }
 
+func TestKnownAnIgnoredSignalShortensATransferDuringALoad(t *testing.T) {
+	signalDuringALoad(t, "writers")
+}
+
 func TestKnownACutWritesTheRemainderOfASleep(t *testing.T) {
 	enginetest.RunC(t, "testdata/known.c", "remainder")
 }

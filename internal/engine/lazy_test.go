@@ -107,6 +107,14 @@ func TestAnIgnoredSignalShortensNoWriteDuringALoad(t *testing.T) { signalDuringA
 
 func TestAnIgnoredSignalFailsNoWaitDuringALoad(t *testing.T) { signalDuringALoad(t, "stolen") }
 
+func TestAnIgnoredSignalMakesNoSleeperMeetItsFilterDuringALoad(t *testing.T) {
+	signalDuringALoad(t, "filtered")
+}
+
+func TestAnIgnoredSignalIsDroppedOnceAThreadGoesOnFromALoad(t *testing.T) {
+	signalDuringALoad(t, "overtaking")
+}
+
 func signalDuringALoad(t *testing.T, story string) {
 	a, out := startLazy(t, story, stuck)
 	out.Expect("<<signalled>>")

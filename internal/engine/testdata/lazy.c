@@ -1,4 +1,7 @@
 // Each story runs just after a restore on demand, while most of its memory is still missing.
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+
 enum { PAGE = 4096, PAGES = 8192, SIZE = PAGE * PAGES, WORDS = PAGE / 8, PART = 64 };
 
 static volatile uint64_t *memory;
@@ -119,6 +122,37 @@ static void *await_input(void *unused) {
 	return unused;
 }
 
+static void *poll_input(void *unused) {
+	CHECK(poll(&(struct pollfd){ends[0], POLLIN}, 1, -1) == 1);
+	return unused;
+}
+
+static void *drain_after_input(void *from) {
+	static char taken[4096];
+	poll_input(0);
+	while (read((long)from, taken, sizeof taken) > 0) {}
+	return 0;
+}
+
+// A known issue: the signal wakes this thread in its write, and another takes it.
+static void *write_until_input(void *unused) {
+	static char bytes[1 << 18];
+	sigset_t all, before;
+	int own[2];
+	pthread_t reader;
+	CHECK(!pipe(own) && !sigfillset(&all) && !pthread_sigmask(SIG_BLOCK, &all, &before) && !pthread_create(&reader, 0, drain_after_input, (void *)(long)own[0]));
+	CHECK(!pthread_sigmask(SIG_SETMASK, &before, 0) && write(own[1], bytes, sizeof bytes) == sizeof bytes && !close(own[1]) && !pthread_join(reader, 0));
+	return unused;
+}
+
+static void forbid_restarts(void) {
+	struct sock_filter code[] = {
+		BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_restart_syscall, 0, 1),
+		BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+	};
+	CHECK(!prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) && !prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, code}));
+}
+
 // It has a timer send its process a signal that is ignored, and is often the one to take it.
 static void *pester(void *unused) {
 	sigset_t set;
@@ -134,11 +168,38 @@ static void *pester(void *unused) {
 }
 
 // A signal that it ignores wakes one thread, and another takes it.
-static void stolen(void) {
+static void stolen(void *(*await)(void *)) {
 	pthread_t threads[17];
 	CHECK(pipe(ends) == 0);
-	for (int i = 0; i < 17; i++) CHECK(pthread_create(threads + i, 0, i < 16 ? await_input : pester, 0) == 0);
+	for (int i = 0; i < 17; i++) CHECK(pthread_create(threads + i, 0, i < 16 ? await : pester, 0) == 0);
 	for (int i = 0; i < 17; i++) CHECK(pthread_join(threads[i], 0) == 0);
+}
+
+static atomic_int stage;
+
+// It stands still for its first signal until the load is over. The second is for the leader, and is queued if that is still traced.
+static void *overtake(void *unused) {
+	sigset_t set;
+	CHECK(!sigemptyset(&set) && !sigaddset(&set, SIGWINCH) && !pthread_sigmask(SIG_BLOCK, &set, 0));
+	pid_t pid = getpid(), tid = gettid();
+	while (stage != 1) usleep(1000);
+	stage = 2;
+	CHECK(!syscall(SYS_tgkill, pid, tid, SIGURG) && !kill(pid, SIGWINCH) && !sigpending(&set) && !sigismember(&set, SIGWINCH));
+	stage = 3;
+	return unused;
+}
+
+static void *announce(void *unused) {
+	while (stage < 2) usleep(1000);
+	ask("signalled");
+	return unused;
+}
+
+static void overtaking(void) {
+	pthread_t threads[2];
+	CHECK(!pthread_create(threads, 0, overtake, 0) && !pthread_create(threads + 1, 0, announce, 0));
+	for (stage = 1; stage != 3;) {}
+	CHECK(!pthread_join(threads[0], 0) && !pthread_join(threads[1], 0));
 }
 
 static void sweep(void) {
@@ -152,6 +213,7 @@ int main(int argc, char **argv) {
 	memory = mmap(NULL, SIZE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
 	for (long i = 0; i < PAGES; i++) at(i)[0] = i + 1, at(i)[WORDS - 1] = ~i;
 	if (!strcmp(argv[1], "grow")) CHECK(munmap(address(PAGES / 2), SIZE / 2) == 0);
+	if (!strcmp(argv[1], "filtered")) forbid_restarts();
 	ask("ready");
 	if (!strcmp(argv[1], "discard")) discard();
 	if (!strcmp(argv[1], "forks")) forks();
@@ -159,7 +221,10 @@ int main(int argc, char **argv) {
 	if (!strcmp(argv[1], "grow")) grow();
 	if (!strcmp(argv[1], "peek")) peek();
 	if (!strcmp(argv[1], "ignored")) ignored();
-	if (!strcmp(argv[1], "stolen")) stolen();
+	if (!strcmp(argv[1], "stolen")) stolen(await_input);
+	if (!strcmp(argv[1], "filtered")) stolen(poll_input);
+	if (!strcmp(argv[1], "writers")) stolen(write_until_input);
+	if (!strcmp(argv[1], "overtaking")) overtaking();
 	if (!strcmp(argv[1], "sweep")) sweep();
 	ask("done");
 	return 0;

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -59,7 +60,7 @@ type escort struct {
 // A charge is an escorted thread.
 type charge struct {
 	*Thread
-	pid      int // Of its process, once it has made a call.
+	pid      int // Of its process. For a new thread it is 0 until that has made a call.
 	where    whereabouts
 	call     uint32           // The last that it has begun.
 	recalled bool             // The escort's end has interrupted that.
@@ -84,7 +85,7 @@ func (e *escort) start(t *Thread) error {
 	case t.Regs.Rip == 0:
 		return fmt.Errorf("pid %d has no program", t.NSTid)
 	}
-	c := &charge{Thread: t, where: atRest}
+	c := &charge{Thread: t, pid: t.Process.Tgid, where: atRest}
 	e.charges[t.Tid] = c
 	if err := errors.Join(t.putBack(), t.ptrace(unix.PTRACE_SETOPTIONS, escortOptions)); err != nil || t.jobStop != 0 {
 		return err
@@ -124,7 +125,7 @@ func (e *escort) end(ctx context.Context) (err error) {
 	e.gate = nil
 	for _, c := range e.charges {
 		// The next such signal could fail a wait when no tracer is left to hide that.
-		if c.recalled = c.where == inCall && e.signalled && isBareWait(c.call); c.recalled || c.where == inProgram {
+		if c.recalled = c.where == inCall && e.signalled && (isBareWait(c.call) || c.inFilteredSleep()); c.recalled || c.where == inProgram {
 			_ = c.ptrace(unix.PTRACE_INTERRUPT, 0) // One that is gone reports that.
 		}
 	}
@@ -137,16 +138,28 @@ func (e *escort) end(ctx context.Context) (err error) {
 		return true
 	})
 	for _, c := range e.charges {
-		if c.signal != 0 && err == nil { // The tracer's end would drop it.
+		if c.signal != 0 && err == nil {
 			_ = e.hideIgnored(c) // After an error the short count stands.
+		}
+		if c.signal != 0 && err == nil { // The tracer's end would drop it.
 			err = unlessGone(c.ptrace(unix.PTRACE_DETACH, uintptr(c.signal)))
+		} else if e.signalled && c.where == atRest && c.Tid == c.pid && c.state == running {
+			e.leaders = append(e.leaders, c.Thread)
 		}
 	}
 	return err
 }
 
-// hideIgnored drops the signal of a thread that stands still for one which it ignores, and hides that from
-// the transfer or sleep which it has interrupted. Only because the thread is traced has the signal reached it at all.
+// releaseLeaders lets go of those that an escort has left at rest. While one is traced, an
+// ignored signal for its process can wake any thread that has gone on.
+func (tr *tracer) releaseLeaders() {
+	for _, t := range tr.leaders {
+		_ = t.ptrace(unix.PTRACE_DETACH, 0) // It may have been killed.
+	}
+}
+
+// hideIgnored drops the signal of a thread that stands still for one which it ignores, and has it finish the
+// transfer which that has cut short. Only because the thread is traced has the signal reached it at all.
 func (e *escort) hideIgnored(c *charge) error {
 	const byDefault = 1<<(unix.SIGCHLD-1) | 1<<(unix.SIGURG-1) | 1<<(unix.SIGWINCH-1) | 1<<(unix.SIGCONT-1)
 	t := &Thread{Tid: c.Tid, tracer: e.tracer, state: stopped}
@@ -154,10 +167,10 @@ func (e *escort) hideIgnored(c *charge) error {
 	if err != nil || (status.Ignored|byDefault)&^status.Caught&(1<<(c.signal-1)) == 0 {
 		return err
 	}
-	if err := t.getRegs(&t.Regs); err != nil || !t.leavingTransfer() && t.Regs.Rax != restartBlock {
+	c.signal = 0
+	if err := t.getRegs(&t.Regs); err != nil || !t.leavingTransfer() {
 		return err
 	}
-	c.signal = 0
 	return e.group.alone(t, func() error { return nil })
 }
 
@@ -182,6 +195,10 @@ func (e *escort) handle(c *charge, event event) error {
 			return err
 		} else if undone && e.gate != nil { // The interrupt takes it through the kernel's code for signals, which restarts its call.
 			return errors.Join(c.ptrace(unix.PTRACE_INTERRUPT, 0), c.proceed(inProgram, 0))
+		}
+	case event.isSyscall() && slices.Contains(blockCalls[1:], c.call):
+		if err := c.avoidRestartCall(); err != nil {
+			return err
 		}
 	case event.isClone() && e.gate != nil:
 		return c.proceed(inCall, 0)
@@ -212,6 +229,24 @@ func (c *charge) undoFailure() (bool, error) {
 		return false, err
 	}
 	return true, c.setRegs(&c.Regs)
+}
+
+// inFilteredSleep reports whether the thread has filters of its own, and its last call may go on through restart_syscall.
+func (c *charge) inFilteredSleep() bool {
+	if !slices.Contains(blockCalls[1:], c.call) {
+		return false
+	}
+	c.Status, _ = ReadStatus(c.Tid) // One that has gone has no filters.
+	return c.filtered()
+}
+
+// avoidRestartCall has such a call start again if it was interrupted, and the filters object to that.
+func (c *charge) avoidRestartCall() error {
+	if err := c.getRegs(&c.Regs); err != nil || c.Regs.Rax != restartBlock || !c.inFilteredSleep() || c.mayRestart() {
+		return err
+	}
+	c.Regs.Rax = restartNoHand
+	return c.setRegs(&c.Regs)
 }
 
 // isBareWait reports whether any wake fails the call, and a restart loses nothing but the time that it has waited.
