@@ -55,6 +55,8 @@ type fakeHost struct {
 	// slow, while it is locked, holds up all that reads a generation, and reading counts those.
 	slow    sync.RWMutex
 	reading atomic.Int32
+	// beforeCheckpoint, if set, is called before the next checkpoint that is asked for.
+	beforeCheckpoint atomic.Pointer[func()]
 	// While they are locked, a worker that stops waits for its actors' memory, and to let go of them.
 	loading, detaching sync.Mutex
 
@@ -288,6 +290,9 @@ func (in *fakeInstance) save(ctx context.Context, opts snapshot.CommitOptions) (
 }
 
 func (in *fakeInstance) Checkpoint(ctx context.Context, name string) (uint64, error) {
+	if wait := in.host.beforeCheckpoint.Swap(nil); wait != nil {
+		(*wait)()
+	}
 	return in.save(ctx, snapshot.CommitOptions{Name: name})
 }
 

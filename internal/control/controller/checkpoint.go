@@ -44,6 +44,14 @@ func (svc checkpointService) Checkpoint(ctx context.Context, req *connect.Reques
 		if err != nil {
 			return nil, err
 		}
+		// A call goes on after its caller has left, and must not then take the label from a later one that has returned.
+		if req.Msg.Label != "" {
+			end, err := svc.takeTurn(ctx, "label "+id+" "+req.Msg.Label)
+			if err != nil {
+				return nil, err
+			}
+			defer end()
+		}
 		if req.Msg.RequestId == "" {
 			return svc.checkpointSince(ctx, id, req.Msg.Label, since)
 		}

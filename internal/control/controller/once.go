@@ -143,21 +143,31 @@ func (t *term) attempt(ctx context.Context, req request) (_ *attempt, end func()
 	if a.entry.Key, err = requestKey(a.entry.Tenant, req); err != nil {
 		return nil, nil, err
 	}
-	key, mine := a.entry.Key, make(chan struct{})
+	if end, err = t.takeTurn(ctx, a.entry.Key); err != nil {
+		return nil, nil, err
+	}
+	t.look(func(time.Duration) {
+		if e, ok := t.requests.ledger.Get(a.entry.Key); ok {
+			a.entry, a.earlier = e, e.Mark
+		}
+	})
+	return a, end, nil
+}
+
+// takeTurn returns once the ledger is loaded and no other call has the key. The caller must call end.
+func (t *term) takeTurn(ctx context.Context, key string) (end func(), err error) {
+	mine := make(chan struct{})
 	for other := t.requests.loaded; other != nil; {
 		if err := await(ctx, other); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		t.do(func(time.Duration) {
 			if other = t.requests.serving[key]; other == nil {
 				t.requests.serving[key] = mine
-				if e, ok := t.requests.ledger.Get(key); ok {
-					a.entry, a.earlier = e, e.Mark
-				}
 			}
 		})
 	}
-	return a, func() {
+	return func() {
 		t.do(func(time.Duration) { delete(t.requests.serving, key) })
 		close(mine)
 	}, nil
