@@ -14,7 +14,7 @@ exited 0 when the source died in the middle, with a file's last write gone. A `c
 | Record clean handovers, and suspect all else | Reasoned only. A worker of the last release drops fields that it does not know, so every drain of a rolling upgrade would fail. |
 | The takeover's own swap records the loss | Kept. It is atomic with the loss, any leader can read it, and it costs no write. |
 
-A head keeps its last four losses. A call notes the actor's epoch when it arrives, in its request's mark, and fails if a loss has that epoch or a later one.
+A head keeps its last five losses. A call notes the actor's epoch when it arrives, in its request's mark, and fails if a loss has that epoch or a later one.
 A routine checkpoint reads no head: the worker's answer has its epoch, and an unchanged epoch proves that nothing was lost.
 
 A drain stores one mark for each worker with the actors that it saw there, since the next leader cannot tell who has left. One mark for the

@@ -6,7 +6,7 @@ import (
 )
 
 // maxLosses bounds the losses that a head remembers.
-const maxLosses = 4
+const maxLosses = 5
 
 // A Loss records that an epoch ended, and the actor went on from an earlier state than it may have reached.
 type Loss struct {
@@ -37,7 +37,7 @@ func (h Head) RanSince(l Loss) time.Duration { return h.Ran - l.Ran }
 
 // lose records that the present epoch ends and the actor goes back to k.
 // An owner that finds the actor abandoned and never commits adds nothing to what was lost,
-// so its record is the first to make room. The last loss that nobody asked for always stays.
+// so its record is the first to make room. The last loss that nobody asked for always stays, and so does the last rollback.
 func (h *Head) lose(k Kept) {
 	losses := append(slices.Clone(h.Losses), h.lossTo(k))
 	if len(losses) > maxLosses {
@@ -45,8 +45,11 @@ func (h *Head) lose(k Kept) {
 		if last := len(losses) - 1; losses[last-1].Generation == losses[last-2].Generation {
 			drop = last - 1
 		}
-		if !losses[drop].Requested() && !slices.ContainsFunc(losses[drop+1:], func(l Loss) bool { return !l.Requested() }) {
-			drop = slices.IndexFunc(losses, func(l Loss) bool { return l != losses[drop] })
+		followed := func(i int) bool {
+			return slices.ContainsFunc(losses[i+1:], func(l Loss) bool { return l.Requested() == losses[i].Requested() })
+		}
+		for i := 0; !followed(drop); i++ {
+			drop = i
 		}
 		losses = slices.Delete(losses, drop, drop+1)
 	}
