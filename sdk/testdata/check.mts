@@ -46,6 +46,30 @@ await test("a command never starts after its timeout", async (t) => {
   await sandbox.kill();
 });
 
+await test("a timeout waits only once for a sandbox that is unreachable", async (t) => {
+  const connection = new Connection();
+  const sandbox = await Sandbox.create({ connection });
+  t.mock.method(connection, "stream", async function* () {
+    yield await new Promise(() => undefined);
+  });
+  const calls = t.mock.method(connection, "call", () => Promise.reject(new TimeoutError("deadline_exceeded", "it is unreachable")));
+  await assert.rejects(sandbox.commands.run("touch ran", { timeoutMs: 1 }), TimeoutError);
+  assert.equal(calls.mock.callCount(), 1);
+  t.mock.restoreAll();
+  await sandbox.kill();
+});
+
+await test("a sandbox has ended also if its exit code is not known", async (t) => {
+  const connection = new Connection();
+  const sandbox = await Sandbox.create({ connection });
+  for (const node of [undefined, "worker-1"]) {
+    t.mock.method(connection, "call", () => Promise.resolve({ actor: { name: "a", state: "unreachable", node } }));
+    assert.equal(await sandbox.isRunning(), node !== undefined);
+    t.mock.restoreAll();
+  }
+  await sandbox.kill();
+});
+
 await test("a slow handler has its command held", { timeout: 120_000 }, async (t) => {
   type Request = (...args: unknown[]) => unknown;
   const connection = new Connection() as Connection & { request: Request };

@@ -182,6 +182,25 @@ class Package(unittest.TestCase):
             commands.start(start, False, None, None, None, False)
         self.assertFalse(self.sandbox.files.exists("ran"))
 
+    def test_a_timeout_waits_only_once_for_a_sandbox_that_is_unreachable(self) -> None:
+        silence = TimeoutException("deadline_exceeded", "it is unreachable")
+        with mock.patch.object(Connection, "stream", side_effect=silence), mock.patch.object(Connection, "call", side_effect=silence) as call:
+            self.assertRaises(TimeoutException, self.sandbox.commands.run, "touch ran", timeout=1e-9)
+        self.assertEqual(call.call_count, 1)
+
+    def test_a_repetition_without_a_request_id_starts_nothing(self) -> None:
+        connection, start = Connection(), {"name": self.sandbox.sandbox_id, "id": "step", "args": ["sleep", "infinity"]}
+        repetition = {**start, "started": connection.call("CommandService/StartCommand", start)["started"]}
+        self.assertIn("attached", next(connection.stream("CommandService/RunCommand", repetition)))
+        connection.call("CommandService/RemoveCommand", start)
+        self.assertRaises(NotFoundException, next, connection.stream("CommandService/RunCommand", repetition))
+        self.assertEqual(self.sandbox.commands.list(), [])
+
+    def test_a_sandbox_has_ended_also_if_its_exit_code_is_not_known(self) -> None:
+        for fields, running in (dict[str, str](), False), ({"node": "worker-1"}, True):
+            with mock.patch.object(Connection, "call", return_value={"actor": {"name": "a", "state": "unreachable", **fields}}):
+                self.assertEqual(self.sandbox.is_running(), running)
+
     def test_cancelling_kills_a_command_or_keeps_it_from_starting(self) -> None:
         async def use() -> None:
             sandbox, running = await AsyncSandbox.create(idle_after=600), asyncio.Event()

@@ -50,6 +50,12 @@ func (r *running) startCommand(req *v1.StartCommandRequest, background bool, see
 	if err := cmp.Or(spec.ValidateName(req.Id), spec.ValidateCommand(req.Args, req.Env)); err != nil {
 		return nil, nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
+	if req.Started != nil && req.RequestId == "" { // Only by a request id could a new command pass for the one that is meant.
+		if c := r.Commands().Get(req.Id); c != nil && isMeant(c, req.Started) {
+			return r, c, nil
+		}
+		return nil, nil, errNoSession(req.Id)
+	}
 	s := command.Spec{ID: req.Id, Args: req.Args, Env: req.Env, Dir: req.Dir, User: req.User, Stdin: req.Stdin, TTY: req.Terminal != nil, Background: background, Request: req.RequestId}
 	s.Ephemeral = req.Ephemeral
 	s.Undone = seen != 0 && r.rolledBack(seen)

@@ -97,7 +97,8 @@ class Commands:
     def call_off(self, start: Message) -> None:
         """Kills the command of a request, or keeps it from starting if the request is still on its way. It is for this package."""
         handle = CommandHandle(self.calls, start)
-        handle.forestall(start)
+        with suppress(SandboxException):
+            handle.forestall(start)
         with suppress(SandboxException):  # One in the foreground is hung up in any case.
             handle.kill()
 

@@ -7,7 +7,7 @@ import codecs
 import threading
 import time
 from collections.abc import Callable, Generator, Iterator
-from contextlib import closing, nullcontext, suppress
+from contextlib import closing, nullcontext
 from dataclasses import dataclass
 
 from .connection import Connection, Message, Retries, new_id
@@ -165,9 +165,12 @@ class CommandHandle:
         """Keeps a request that is still on its way from starting the command after a kill. It is for this package."""
         # Of the calls with one request id only the first starts a command. Without a shell, that has to be the real one.
         for request in {**start, "args": ["sh", "-c", ""], "env": [], "dir": "/", "user": ""}, start:
-            with suppress(SandboxException):
+            try:
                 self._calls.call("StartCommand", {**request, "ephemeral": True, "durable": False})
                 return
+            except SandboxException as error:
+                if error.code in ("unavailable", "deadline_exceeded"):  # Each further call would wait as long.
+                    raise
 
     def reader(self, on_stdout: OutputHandler | None = None, on_stderr: OutputHandler | None = None, timeout: float | None = None) -> Reader:
         """Returns one to follow the command with. It is for this package."""

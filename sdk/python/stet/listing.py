@@ -45,7 +45,9 @@ def info(actor: Message) -> SandboxInfo:
     urls, origins = ({int(port): url for port, url in actor.get(kind, {}).items()} for kind in ("urls", "origins"))
     generation = None if actor.get("generationUnknown") else int(actor.get("generation", 0))
     epoch, labels = int(actor.get("epoch", 0)), actor.get("spec", {}).get("labels", {})
-    return SandboxInfo(actor["name"], actor["state"], epoch, generation, urls, origins, labels, moment(actor.get("created")), moment(actor.get("expires")))
+    # One that is unreachable on no worker has ended. Only its exit code is not known, which this leaves out.
+    state = "exited" if actor["state"] == "unreachable" and not actor.get("node") else actor["state"]
+    return SandboxInfo(actor["name"], state, epoch, generation, urls, origins, labels, moment(actor.get("created")), moment(actor.get("expires")))
 
 
 @dataclass(frozen=True)

@@ -266,9 +266,15 @@ export class Commands {
   private async forestall(start: object): Promise<void> {
     // Of the calls with one request id only the first starts a command. Without a shell, that has to be the real one.
     const send = (fields: object) => call(this.target, "StartCommand", { ...start, ...fields, ephemeral: true, durable: false });
-    await send({ args: ["sh", "-c", ""], env: [], dir: "/", user: "" })
-      .catch(() => send({}))
-      .catch(() => undefined);
+    for (const fields of [{ args: ["sh", "-c", ""], env: [], dir: "/", user: "" }, {}]) {
+      try {
+        await send(fields);
+        return;
+      } catch (error) {
+        // Each further call would wait as long.
+        if (error instanceof SandboxError && ["unavailable", "deadline_exceeded"].includes(error.code)) throw error;
+      }
+    }
   }
 
   private async all(): Promise<Command[]> {

@@ -67,6 +67,7 @@ const createKinds = {
 interface Actor {
   name: string;
   state: string;
+  node?: string;
   epoch?: string;
   generation?: string;
   generationUnknown?: boolean;
@@ -76,10 +77,12 @@ interface Actor {
   expires?: string;
 }
 
-function info({ name, state, epoch, generation, generationUnknown, urls = {}, origins = {}, spec, expires }: Actor): SandboxInfo {
+function info({ name, state, node, epoch, generation, generationUnknown, urls = {}, origins = {}, spec, expires }: Actor): SandboxInfo {
   const [metadata, endAt] = [spec?.labels ?? {}, expires ? new Date(expires) : undefined];
   const known = generationUnknown ? undefined : Number(generation ?? 0);
-  return { sandboxId: name, state, epoch: Number(epoch ?? 0), generation: known, urls, origins, metadata, endAt };
+  // One that is unreachable on no worker has ended. Only its exit code is not known, which this leaves out.
+  const ended = state === "unreachable" && !node;
+  return { sandboxId: name, state: ended ? "exited" : state, epoch: Number(epoch ?? 0), generation: known, urls, origins, metadata, endAt };
 }
 
 function duration(ms = 0): string {
