@@ -18,3 +18,5 @@ It came once in 1,234 failovers, and was found by the promise check itself.
 **Fix.** The rule passes over an answer that tells of the end of the new epoch itself. That takes all of these: it names that epoch's worker and a generation which that epoch committed, a fault explains the end, and the epoch never answers again.
 
 **Test.** "it shows the next loss" in `TestVerdicts` fails without the fix. The four rows after it each drop one condition, and are still judged broken. The record of seed 11603 was not kept, so it was not judged again.
+
+**Attempt to break it,** by an independent tester. The rule lets pass only answers that name the new epoch's own end, and the script moved to its own file unchanged. Dropping each condition in turn failed a row, except for the commit's epoch. "That names an earlier epoch's generation" now covers that.

@@ -14,3 +14,6 @@ That serves all three clients as they are, also when they repeat the call at ano
 **Left.** A call of which the caller has heard nothing, such as an upload or a `StartCommand` that waits to be durable, can still take effect after the rollback. To its caller that is a call which came later.
 
 **Test.** `TestACommandThatARollbackHasUndoneIsNotRunAgainNorMistakenForAnother` fails without it.
+
+**Attempt to break it,** by an independent tester. The case passes. The command was refused after a rollback of a suspended actor, and after one that a suspension followed. It ran again after a failover of an actor with earlier rollbacks, and of its fork. It ran once through restarts of the worker and of all controllers.
+One way broke it: [the head could forget the rollback](bug-a-forgotten-rollback.md).

@@ -11,3 +11,5 @@
 **Cost.** One more connection for such a caller, and in Python a thread for each wait whose handlers are called.
 
 **Tests.** "A slow handler has its command held", for each package in `TestPackagesAndTheirManuals`, fails without the fix. The tester's script passes.
+
+**Attempt to break it,** by an independent tester. The case passes. By reading, an iteration over a background command's handle is not held, which costs output but never the command. That was not run.

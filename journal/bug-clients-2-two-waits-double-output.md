@@ -11,3 +11,5 @@
 **Cost.** Output waits in memory a second time for an iteration that is neither continued nor dropped, while another reader goes on.
 
 **Tests.** `test_waits_share_a_handle` and `test_a_cancelled_wait_leaves_the_others`, in `TestPackagesAndTheirManuals`, fail without the fix. The tester's script passes.
+
+**Attempt to break it,** by an independent tester. The case passes. In 206 random histories of input, checkpoints, rollbacks and pauses, about half had two waits beside timed ones on one handle. Every result equalled a fresh reading.

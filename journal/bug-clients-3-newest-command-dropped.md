@@ -11,3 +11,5 @@ Found by an independent tester of the clients.
 **Cost.** A background command that has been read to its end now outlasts older ones that have not.
 
 **Test.** `TestALookAtARunningCommandDoesNotCostItsExitCode` fails without it.
+
+**Attempt to break it,** by an independent tester. The case passes, and reading the change gave no lead.

@@ -16,3 +16,6 @@ The Go client's streams and the packages' handles pass it. A controller learns i
 **Only reasoned about.** In the cursor it would have served earlier clients too, but a worker of 3e6ac60 refuses a longer one, which would end every `exec` that moves there in an upgrade.
 
 **Test.** `TestACommandThatARollbackHasUndoneIsNotRunAgainNorMistakenForAnother` fails without it, for `Exec`, `RunCommand`, `AttachCommand` and `WriteCommand`.
+
+**Attempt to break it,** by an independent tester. The case passes. The Python package and `exec`, of this release and of 3e6ac60, gave the right results through moves at each step of an upgrade, in both orders.
+One wrong answer was found: [a repetition without a request id](bug-a-repetition-starts-a-command.md).

@@ -11,3 +11,6 @@
 **Cost.** One more call at each timeout.
 
 **Tests.** "A command never starts after its timeout", for each package in `TestPackagesAndTheirManuals`, fails without the fix. The tester's script gives 0 of 12.
+
+**Attempt to break it,** by an independent tester. The case passes, and a timeout also kills its command on a cluster of 3e6ac60. But with the sandbox unreachable, a timeout of 4 s was raised after 233 s, where 3e6ac60 took 81 s: each of three calls waited in full, and the second was the real start.
+Both packages now stop at the first call that gets no answer. "A timeout waits only once", for each, failed before.

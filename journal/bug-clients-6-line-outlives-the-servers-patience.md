@@ -11,3 +11,5 @@
 **Cost.** After a request that takes 1.5 s or more, the next gets a new connection to the actor.
 
 **Test.** `TestALineIsIdleFromItsRequestOnHoweverLateTheReplyCame` fails without the fix.
+
+**Attempt to break it,** by an independent tester. The case passes, and reading the change gave no lead.

@@ -9,3 +9,5 @@
 **Fix.** The worker gives the host's number for the actor's group 5.
 
 **Tests.** `TestAnyUserCanHaveATerminal` and the end of `TestAnActorGetsNoMoreTerminalsThanItsShare` fail without the fix. The latter had used only the host's namespace.
+
+**Attempt to break it,** by an independent tester. The case passes. Terminals of three users had group 5 after a move, a worker's restart, a fork and a resumption, and so had one that stayed open. So had a new one after an upgrade in place from 3e6ac60.

@@ -11,3 +11,5 @@ Found by an independent tester of the clients.
 **Cost.** A plain rollback to a generation of an earlier epoch also repeats all output after its warning, if the command does not write the same again. A cursor has no room for the place where its epoch began, since 3e6ac60 refuses a longer one.
 
 **Test.** `TestAReaderKeepsNothingOfABranchThatARollForwardHasLeft` fails without it.
+
+**Attempt to break it,** by an independent tester. The case passes. In 206 random histories of both outputs, with rollbacks to any label and pauses, every result equalled a fresh reading. It rests on the head's losses, which [could forget a rollback](bug-a-forgotten-rollback.md).

@@ -11,3 +11,5 @@
 **Cost.** It then starts the stores and controllers that are down, as it does beside a live worker. `--no-save` skips that.
 
 **Test.** `TestDownNamesWhatTheLastWorkerHasLost` fails without the fix.
+
+**Attempt to break it,** by an independent tester. The case passes. With only suspended and exited actors, `down` named no loss and took seconds, with all workers dead and with all stores and controllers dead too.

@@ -11,3 +11,5 @@
 **What is left.** It reads 50 heads at most, so with more such actors the totals are too low. The page gives their number. Reading all would take up to 150,000 reads for each refresh in a wide partition.
 
 **Test.** `TestTheWorkOfAWorkerThatDoesNotAnswerIsAtRisk` fails without the fix.
+
+**Attempt to break it,** by an independent tester. The case passes. Exited actors whose heads could not be read added nothing to the totals.

@@ -11,3 +11,5 @@
 **Cost.** Such a repetition takes a checkpoint.
 
 **Test.** `TestARepeatedWriteIsSavedAndMadeOnce` fails without the fix.
+
+**Attempt to break it,** by an independent tester. Both cases pass. By reading, a worker of 3e6ac60 also waits for a checkpoint before it refuses a durable start.

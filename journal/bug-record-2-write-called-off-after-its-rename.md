@@ -11,3 +11,5 @@
 **What is left,** by reading. A script that is killed outright between its rename and its exit, as for want of memory, still counts as one that changed nothing. So does one that is hung up there, which takes seconds without any controller.
 
 **Test.** `TestARepeatedWriteIsSavedAndMadeOnce` has an `mv` that sends the signal, and fails without the fix.
+
+**Attempt to break it,** by an independent tester. The case passes, with 400 writes. Reading the script's traps gave no lead.

@@ -12,3 +12,5 @@ Keeping all whole would let one tenant put 50,000 times 128 KiB into etcd.
 **Cost.** If the actor has been removed, the repetition's answer lacks those parts. So does one from a controller of 3e6ac60 during an upgrade.
 
 **Test.** `TestALargeActorsCallsGetTheirFirstAnswers` fails without the fix.
+
+**Attempt to break it,** by an independent tester. The case passes. By reading, no `Update` changes a part that is taken from the actor, other than its ports, which are filtered.

@@ -11,3 +11,6 @@
 **Cost.** A caller that waits for `exited` also waits for the store.
 
 **Test.** `TestAnActorIsShownAsExitedOnlyWithItsCode` fails without the fix.
+
+**Attempt to break it,** by an independent tester. The first case still fails, since it wants the code itself; the answer is no longer a false one. But `is_running` and `isRunning` took `unreachable` for running, and so said true of a sandbox that had ended.
+Both packages now give `exited` for an actor that is unreachable on no worker, since they show no exit code. "A sandbox has ended also if its exit code is not known" tests each. The packages of 3e6ac60 say true until the store is back.

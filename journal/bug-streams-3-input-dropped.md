@@ -42,3 +42,6 @@ The fix's author also found that a caller who sends `Stet-Waited` without `Stet-
 The cost is a needless `aborted` for a write without an offset: one in 5 million after 10,000 forgotten repetitions at one command, one in 3,000 after 30,000, and one in 7 after 100,000.
 `TestAnOvertakenAttemptIsRefusedOnceItsRepetitionIsForgotten` failed before, and replaces the known test. In `TestARepetitionWithoutAnOffsetThatComesTooLateIsRefused` the first attempt now says that it is one, so that it is still forgotten.
 What is left is a caller that repeats an id under `Stet-Attempt: 1`, over 1,024 writes later. A program does so if it passes its own id to two calls of the Go client.
+
+**Attempt to break it,** by an independent tester. The filter was read, and not run on a cluster. Its listing, its recall and the order of the checks gave no lead.
+`TestARepetitionWithoutAnOffsetThatComesTooLateIsRefused` is as strict: its first attempt would now be kept as a repeated one, and only as a first attempt does it still reach the refusal by age.

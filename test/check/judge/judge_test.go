@@ -188,6 +188,12 @@ func TestVerdicts(t *testing.T) {
 		{"that has no cause", Shown, func(s *script) { s.loseAgain(history.Loss{Node: "w2", Generation: 2}, s.checkpoint) }},
 		{"that names another worker", Shown, func(s *script) { s.loseAgain(history.Loss{Node: "w1", Generation: 2}, s.saveAndDie) }},
 		{"that names a generation which never was", Shown, func(s *script) { s.loseAgain(history.Loss{Node: "w2", Generation: 3}, s.saveAndDie) }},
+		{"that names an earlier epoch's generation", Shown, func(s *script) {
+			s.checkpoint()
+			s.hand("drain")
+			s.restore("w1")
+			s.loseAgain(history.Loss{Node: "w2", Generation: 1}, s.saveAndDie)
+		}},
 		{"that instance runs on", Shown, func(s *script) {
 			s.loseAgain(history.Loss{Node: "w2", Generation: 2}, s.saveAndDie)
 			s.work(ms)
