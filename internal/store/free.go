@@ -31,13 +31,21 @@ func (n *node) measureVacancy(mine fill, blobs int64) *vacancy {
 	}
 	fills := map[roster.NodeID]fill{}
 	for _, m := range r.Members {
-		if f := n.fillOf(m.ID); f.Used > 0 && n.mesh.Alive(m.ID) {
-			fills[m.ID] = f
+		if n.mesh.Alive(m.ID) {
+			fills[m.ID] = n.fillOf(m.ID)
 		}
 	}
 	fills[n.me.ID] = mine
 	v.free, v.scale = leastFree(holdersOf(r), fills, n.me.ID, blobs-slices.Min(v.blobs))
 	return v
+}
+
+// room returns what the node has left once it has all its copies. One that does not tell, as of the last release, is taken to have plenty.
+func (f fill) room() float64 {
+	if f.Used == 0 {
+		return math.Inf(1)
+	}
+	return float64(f.Free - f.Owed)
 }
 
 func holdersOf(r *roster.Roster) [][]roster.NodeID {
@@ -71,7 +79,7 @@ func leastFree(groups [][]roster.NodeID, fills map[roster.NodeID]fill, me roster
 		for _, node := range holders {
 			if f, known := fills[node]; known {
 				untold := min(max(0, whole(me, fills[me].Used+fills[me].Owed)-whole(node, f.Used+f.Owed)), whole(me, lately))
-				free = append(free, whole(node, f.Free-f.Owed)-untold)
+				free = append(free, f.room()*scales[node]-untold)
 			}
 		}
 		if slices.Sort(free); len(free) >= catalog.MinCopies {
@@ -89,8 +97,8 @@ func (n *node) mustSpare(group int, leave int64) map[roster.NodeID]int64 {
 	}
 	groups, fills := holdersOf(n.roster.Load()), map[roster.NodeID]fill{}
 	for _, node := range groups[group] {
-		if f := n.fillOf(node); f.Used > 0 && n.mesh.Alive(node) {
-			fills[node] = f
+		if n.mesh.Alive(node) {
+			fills[node] = n.fillOf(node)
 		}
 	}
 	return shareOut(leave, groups[group], scalesOf(groups), fills)
@@ -100,12 +108,12 @@ func (n *node) mustSpare(group int, leave int64) map[roster.NodeID]int64 {
 func shareOut(leave int64, holders []roster.NodeID, scales map[roster.NodeID]float64, fills map[roster.NodeID]fill) map[roster.NodeID]int64 {
 	rooms, spare := map[roster.NodeID]float64{}, map[roster.NodeID]int64{}
 	for node, f := range fills {
-		rooms[node] = float64(f.Free-f.Owed) * scales[node]
+		rooms[node] = f.room() * scales[node]
 	}
 	sorted := slices.Sorted(maps.Values(rooms))
 	for _, node := range holders {
 		asked := float64(min(leave, blob.Unbounded))
-		if room, known := rooms[node]; known && len(sorted) >= catalog.MinCopies {
+		if room, known := rooms[node]; known && !math.IsInf(room, 1) && len(sorted) >= catalog.MinCopies {
 			asked -= max(0, sorted[len(sorted)-catalog.MinCopies]-room)
 		}
 		spare[node] = int64(max(0, asked) / scales[node])
