@@ -26,3 +26,6 @@ It replaces an object, so the room comes back after 3 s. That also serves the he
 The eighth is 32 MiB, or about twenty swaps of a head with 10,000 pins in 3 s. Further ones are refused until their predecessors are deleted. A head of over 16 MiB, which takes 100,000 such forks, is still refused by a full store.
 
 **Test.** `TestAFullStoreSwapsALargeHead` fails without it. It replaces `TestKnownForksOfManyGenerationsMakeALargeHead`, which measured the head's size and tried no store.
+
+**Attempt to break it,** by an independent tester. It held. Three real store nodes on small disks were filled until they took no blob. They refused a plain put of 2 MiB and a swap of 17 MiB, and took 40 swaps of 2 MiB in a row, each read back whole. That ran twice.
+Swaps with a wrong tag take the eighth too, for some seconds: after twelve of 8 MiB, further ones were refused as full.

@@ -76,3 +76,8 @@ So that workload shows no gain, and no loss: workers' windows already space its 
 **Left.** The grace of 4 MiB and rewriting are not judged, by design. A refusal that comes over 0.75 s after two copies is not waited for.
 Another maker's service cannot be helped by reserving: S3 has no call that tells of room, and its first word on that is a refusal, when the room has gone. An operator would have to configure its size, and someone to count all objects. That is a new setting, and was not built.
 `TestKnownActorsTakeTheLastRoomOfAnotherMakersStore` is the half of the earlier known test that shows it.
+
+**Attempt to break it,** by an independent tester. Two actors grew at once on disks with 74, 544 and 544 MiB of room, while the nodes went from 3e6ac60 to this release one by one, and one was away for a while.
+With all three upgraded, the full disk refused nobody while the others were up, growth stopped at the margin, and all was whole. Beside older nodes, [it did refuse](bug-a-full-disk-beside-older-nodes.md).
+The new tests passed 40 runs of 40 at a load of up to 200. The table's two rows with lagging copies have the numbers of the known test that they replace, and ask for exactly 40 bytes where that asked for at most 40, though of another node.
+`TestCopiesThatLagDoNotCountAsFreeRoom` asks every node, so together they are as strict.

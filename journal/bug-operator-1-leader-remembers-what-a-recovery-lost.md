@@ -25,3 +25,8 @@ Found by an independent tester of the operator's tools.
 **Left.** If the controllers lose their data between the loss of the disks and that pass, the update has no copy left.
 
 **Tests.** `TestAnUpdateOutlivesARecoveryThatLosesIt`, `TestASuspensionThatARecoveryLosesIsStoredAgain`, `TestAnActorThatComesBackUnderAnotherNameKeepsThat` and `TestARemovalWhoseTombstoneARecoveryLosesEnds` fail without it. The tester's script passes.
+
+**Attempt to break it,** by an independent tester. It held. The four first cases pass. On a local cluster with 21 actors, the survivor missed three `publish`, three new lifetimes, an end of sharing, suspensions, resumptions, moves, rollbacks, a fork,
+two exits, two removals whose names were used again (one a tenant's, of the greatest length) and a revocation. That ran three times: with the controllers up, down during the recovery, and restarted right after it.
+All was as the manual says, also after the controllers had then lost their data, and the published ports answered. An index from a backup, older than an update that the store had, was not written into the heads, with an earlier recovery or without.
+The new tests passed 25 runs of 25 at a load of up to 200. Beside this, [the command waited without end](bug-recovery-waits-for-restarted-controllers.md) for controllers that had all restarted.

@@ -11,3 +11,5 @@ Found by an independent tester of the operator's tools.
 **Cost.** Two reads. A lost token still works for the 3 s in which the leader has not looked, unless it is revoked.
 
 **Test.** `TestTheLeaderForgetsTheTokensAndQuotasThatARecoveryLoses` fails without it. The tester's script passes.
+
+**Attempt to break it,** by an independent tester. The first case passes. [The wider trial](bug-operator-1-leader-remembers-what-a-recovery-lost.md) lost a revocation, and that token stayed refused in all three runs. By reading, reads and changes of the tokens take turns, so no older read is believed.

@@ -9,3 +9,5 @@ Found by an independent tester of the operator's tools.
 **Cost.** The job does its last work again, as after a failover.
 
 **Test.** `TestAnActorWhoseExitARecoveryLosesGoesOn` fails without it. The tester's script passes.
+
+**Attempt to break it,** by an independent tester. The first case passes. In [the wider trial](bug-operator-1-leader-remembers-what-a-recovery-lost.md) two jobs whose exits were lost ran again, one from a suspension. One whose exit had survived kept its code and did not run, and so did one whose rollback was lost.

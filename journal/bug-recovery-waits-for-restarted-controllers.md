@@ -10,6 +10,6 @@ Found by an independent tester of the store's fixes. 3e6ac60 has it too.
 
 **Not chosen.** A final error from the leader. Other calls rightly wait there for a store that is starting.
 
-**Cost.** Such a recovery takes 40 s longer than one without controllers. As there, it fences all actors that are in doubt and revokes all tokens.
+**Cost.** Such a recovery waits for 40 s. As one without controllers does, it fences all actors that are in doubt and revokes all tokens.
 
 **Tests.** `TestARecoveryWaitsForSlowControllersButNotForSilentOnes` fails without the limit. On a local cluster the recovery now ends after 49 s. 3e6ac60 had done nothing after 150 s, and this release, before the fix, after 200 s.
