@@ -95,7 +95,7 @@ func TestAWriterThatARecoveryHasFencedDeletesNothing(t *testing.T) {
 			}
 			must(t, a.findGarbage(bg))
 			goBack()
-			_, err := repo.Skip(bg, "a", 0, 0)
+			_, err := repo.Skip(bg, "a")
 			must(t, err)
 			act(a)
 			headHolds(t, repo, "a", wanted)
@@ -273,7 +273,7 @@ func TestAnInstanceThatIsAheadOfItsHeadCanCatchUp(t *testing.T) {
 
 func TestSkipMovesPastTheNumbersOfAHeadThatHadNoGeneration(t *testing.T) {
 	_, repo, _ := newActor(t)
-	h, err := repo.Skip(bg, "a", 0, 0)
+	h, err := repo.Skip(bg, "a")
 	must(t, err)
 	h, err = repo.Takeover(bg, "a", h.Owner, second)
 	must(t, err)

@@ -8,18 +8,24 @@ import (
 // Skipped is how far [Repo.Skip] moves an actor's epoch and generation.
 const Skipped = 1_000_000
 
+// Numbers are an epoch and a generation that an actor has reached.
+type Numbers struct{ Epoch, Generation uint64 }
+
 // Skip is for a head whose newest writes the store may have lost. It fences every instance, and
 // moves the numbers past any that those writes can have used. The newest generation that is left
 // becomes the newest again under its new number. The owner stays, so that a takeover waits for its lease.
 //
-// Epoch and generation are the highest that the caller knows of, or 0. They tell of earlier skips that were lost too.
-func (r *Repo) Skip(ctx context.Context, id string, epoch, generation uint64) (Head, error) {
+// Numbers that the caller has seen tell of earlier skips that were lost too.
+func (r *Repo) Skip(ctx context.Context, id string, seen ...Numbers) (Head, error) {
 	return r.update(ctx, id, func(h *Head, _ bool) error {
 		if h.State == Removed {
 			return errDone
 		}
 		used := max(h.Generation, h.Used)
-		behind := max(max(epoch, h.Epoch)-h.Epoch, max(generation, used)-used)
+		var behind uint64
+		for _, n := range seen {
+			behind = max(behind, max(n.Epoch, h.Epoch)-h.Epoch, max(n.Generation, used)-used)
+		}
 		by := Skipped + (behind+Skipped/2)/Skipped*Skipped
 		// The lost writes may have begun any of the skipped epochs, on any worker.
 		h.Epoch += by - 1

@@ -77,7 +77,7 @@ func TestASkipIsALossOfEveryEpochBeforeIt(t *testing.T) {
 	repo := NewRepo(blobtest.NewMemory())
 	_, err := repo.Create(bg, "a", spec.Actor{}, Owner{Node: "w", Lease: "1"})
 	must(t, err)
-	h, err := repo.Skip(bg, "a", 0, 0)
+	h, err := repo.Skip(bg, "a")
 	must(t, err)
 	if len(h.Losses) != 1 || h.Losses[0].Requested() || h.Losses[0].Epoch != h.Epoch-1 || h.Epoch != 1+Skipped {
 		t.Errorf("in epoch %d the head remembers %+v", h.Epoch, h.Losses)

@@ -68,7 +68,7 @@ func TestAHeadThatARecoveryBringsBackIsListed(t *testing.T) {
 	c.kill("c1")
 	must(c.store.Put(c.ctx, "heads/"+id, head, blob.Condition{}))(t)
 	repo := snapshot.NewRepo(c.store)
-	must(repo.Skip(c.ctx, id, 0, 0))(t)
+	must(repo.Skip(c.ctx, id))(t)
 	check(t, repo.Announce(c.ctx, "recovery"))
 	c.start("c1")
 	c.awaitReady()

@@ -30,7 +30,7 @@ func (c *cluster) keep(key string) (takeBack func()) {
 func (c *cluster) recoverHead(id string) {
 	repo := snapshot.NewRepo(c.store)
 	must(repo.Mark(c.ctx, id, "recovery"))(c.t)
-	must(repo.Skip(c.ctx, id, 0, 0))(c.t)
+	must(repo.Skip(c.ctx, id))(c.t)
 }
 
 func (c *cluster) announceRecovery() {

@@ -77,7 +77,7 @@ func (t *term) mend(id string) error {
 	t.look(func(now time.Duration) { v, _ = t.sched.View(now, id) }) // First, so that only a loss puts the head behind it.
 	h, err := t.repo.Head(ctx, id)
 	if err == nil && h.State != snapshot.Removed && h.Recovery != "" && h.Epoch < v.Epoch { // An earlier recovery was lost too.
-		h, err = t.repo.Skip(ctx, id, v.Epoch, 0)
+		h, err = t.repo.Skip(ctx, id, snapshot.Numbers{Epoch: v.Epoch})
 	}
 	if was, is := h.Spec, t.specOf(h); err == nil &&
 		(!slices.Equal(was.Ports, is.Ports) || was.Lifetime != is.Lifetime || !was.Expires.Equal(is.Expires) || was.Shared != is.Shared || was.Name != is.Name) {

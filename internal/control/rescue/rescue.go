@@ -154,7 +154,7 @@ func (r *recovery) settle(ctx context.Context, id string) error {
 		_, err = r.repo.CatchUp(ctx, id, in.Epoch, in.Generation)
 	default:
 		o.Fenced = true
-		_, err = r.repo.Skip(ctx, id, in.Epoch, in.Generation)
+		_, err = r.repo.Skip(ctx, id, snapshot.Numbers{Epoch: in.Epoch, Generation: in.Generation})
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
