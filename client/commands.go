@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
 )
 
@@ -117,10 +118,16 @@ func (c *Client) Commands(ctx context.Context, name string) ([]*v1.Command, erro
 // WriteCommand gives a command input, and returns how much it has taken in all.
 // Without an offset in req the input goes at the end, once, so goroutines may write side by side.
 func (c *Client) WriteCommand(ctx context.Context, req *v1.WriteCommandRequest) (uint64, error) {
+	own := req.RequestId != ""
 	if req.Offset == nil { // An id would change what an offset means.
 		req = identified(proto.CloneOf(req))
 	}
-	res, err := callAsItIs(ctx, c, c.commands.WriteCommand, req)
+	res, err := callAsItIs(ctx, c, func(ctx context.Context, call *connect.Request[v1.WriteCommandRequest]) (*connect.Response[v1.WriteCommandResponse], error) {
+		if own {
+			call.Header().Set(rpc.ReusableHeader, "yes")
+		}
+		return c.commands.WriteCommand(ctx, call)
+	}, req)
 	return res.GetStdinOffset(), err
 }
 

@@ -126,6 +126,34 @@ func TestAWriteThatTheCommandHasForgottenIsNotDoubled(t *testing.T) {
 	}
 }
 
+func TestAnIDThatIsPassedToTwoCallsDoublesNoWrite(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1")
+	c.Run("run", "--name", "a", "--", "sleep", "infinity")
+	api, ctx := c.Client(), t.Context()
+	_, err := api.StartCommand(ctx, &v1.StartCommandRequest{Name: "a", Id: "job", Args: []string{"tr", "-d", "."}, Stdin: true})
+	must(t, err)
+	write := &v1.WriteCommandRequest{Name: "a", Id: "job", RequestId: "r", Stdin: []byte("x")}
+	_, err = api.WriteCommand(ctx, write)
+	must(t, err)
+	var others errgroup.Group
+	others.SetLimit(8)
+	for range 1100 {
+		others.Go(func() error {
+			_, err := api.WriteCommand(ctx, &v1.WriteCommandRequest{Name: "a", Id: "job", Stdin: []byte(".")})
+			return err
+		})
+	}
+	must(t, others.Wait())
+	for _, w := range []*v1.WriteCommandRequest{write, {Name: "a", Id: "job", RequestId: "s", Stdin: []byte("y"), CloseStdin: true}} {
+		_, err = api.WriteCommand(ctx, w)
+		must(t, err)
+	}
+	if end, err := api.WaitCommand(ctx, "a", "job"); string(end.GetStdout()) != "xy" {
+		t.Errorf("the command got %q, %v", end.GetStdout(), err)
+	}
+}
+
 func TestAWriteWithoutAnOffsetOutlastsItsWorker(t *testing.T) {
 	t.Parallel()
 	c := localtest.New(t)

@@ -13,6 +13,8 @@ const (
 	waitedHeader = "Stet-Waited"
 	// attemptHeader numbers the requests of a call, from 1.
 	attemptHeader = "Stet-Attempt"
+	// ReusableHeader says that a later call may have the same request id, and claim to be its first attempt.
+	ReusableHeader = "Stet-Reusable"
 )
 
 type beganKey struct{}

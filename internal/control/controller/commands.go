@@ -27,10 +27,9 @@ func (c commands) client(address string) api.CommandServiceClient {
 	return api.NewCommandServiceClient(c.workers, "https://"+address, throughStops)
 }
 
-func relayCommand[Req, Res any](ctx context.Context, c commands, name *string, req *Req,
-	method func(api.CommandServiceClient, context.Context, *connect.Request[Req]) (*connect.Response[Res], error),
-) (*connect.Response[Res], error) {
+func relayCommand[Req, Res any](ctx context.Context, c commands, name *string, request string, req *Req, method commandMethod[Req, Res]) (*connect.Response[Res], error) {
 	var msg *Res
+	actor := *name
 	err := c.atWorker(ctx, name, func(address string) error {
 		res, err := method(c.client(address), ctx, connect.NewRequest(req))
 		if err == nil {
@@ -38,13 +37,16 @@ func relayCommand[Req, Res any](ctx context.Context, c commands, name *string, r
 		}
 		return err
 	})
+	if suspendedUnder(request, err) {
+		msg, err = recall(ctx, c, actor, name, req, method, err)
+	}
 	return connect.NewResponse(msg), err
 }
 
 // StartCommand implements the API.
 func (c commands) StartCommand(ctx context.Context, req *connect.Request[v1.StartCommandRequest]) (*connect.Response[v1.Command], error) {
 	req.Msg.Id = cmp.Or(req.Msg.Id, rand.Text()[:12])
-	return relayCommand(ctx, c, &req.Msg.Name, req.Msg, api.CommandServiceClient.StartCommand)
+	return relayCommand(ctx, c, &req.Msg.Name, req.Msg.RequestId, req.Msg, api.CommandServiceClient.StartCommand)
 }
 
 // WaitCommand implements the API.
@@ -122,18 +124,18 @@ func (c commands) keepHolding(ctx context.Context, name, id string) {
 
 // ListCommands implements the API.
 func (c commands) ListCommands(ctx context.Context, req *connect.Request[v1.ListCommandsRequest]) (*connect.Response[v1.ListCommandsResponse], error) {
-	return relayCommand(ctx, c, &req.Msg.Name, req.Msg, api.CommandServiceClient.ListCommands)
+	return relayCommand(ctx, c, &req.Msg.Name, "", req.Msg, api.CommandServiceClient.ListCommands)
 }
 
 // SignalCommand implements the API.
 func (c commands) SignalCommand(ctx context.Context, req *connect.Request[v1.SignalCommandRequest]) (*connect.Response[v1.Command], error) {
 	req.Msg.RequestId = cmp.Or(req.Msg.RequestId, rand.Text()) // The relay repeats calls too.
-	return relayCommand(ctx, c, &req.Msg.Name, req.Msg, api.CommandServiceClient.SignalCommand)
+	return relayCommand(ctx, c, &req.Msg.Name, req.Msg.RequestId, req.Msg, api.CommandServiceClient.SignalCommand)
 }
 
 // RemoveCommand implements the API.
 func (c commands) RemoveCommand(ctx context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.Command], error) {
-	return relayCommand(ctx, c, &req.Msg.Name, req.Msg, api.CommandServiceClient.RemoveCommand)
+	return relayCommand(ctx, c, &req.Msg.Name, req.Msg.RequestId, req.Msg, api.CommandServiceClient.RemoveCommand)
 }
 
 // RunCommand implements the API.
@@ -141,20 +143,21 @@ func (c commands) RunCommand(ctx context.Context, req *connect.Request[v1.StartC
 	if req.Msg.Id == "" {
 		req.Msg.Id, req.Msg.Ephemeral = rand.Text()[:12], true
 	}
-	return c.follow(ctx, req.Msg, &v1.AttachCommandRequest{Name: req.Msg.Name, Id: req.Msg.Id, Cursor: req.Msg.Cursor, Durable: req.Msg.Durable, Owner: true}, true, user.Send, always)
+	attach := &v1.AttachCommandRequest{Name: req.Msg.Name, Id: req.Msg.Id, Cursor: req.Msg.Cursor, Durable: req.Msg.Durable, Owner: true}
+	return c.streamStart(ctx, &attach.Name, req.Msg.RequestId, func(started bool) error {
+		return c.follow(ctx, req.Msg, attach, true, user.Send, func(attached bool) bool { return attached || started })
+	})
 }
 
 // AttachCommand implements the API.
 func (c commands) AttachCommand(ctx context.Context, req *connect.Request[v1.AttachCommandRequest], user *connect.ServerStream[v1.CommandEvent]) error {
-	return c.follow(ctx, nil, req.Msg, false, user.Send, always)
+	return c.follow(ctx, nil, req.Msg, false, user.Send, func(attached bool) bool { return attached })
 }
 
-func always() bool { return true }
-
 // follow streams a command's events wherever the actor goes. If start is not nil it first starts the command.
-// A reader that has been attached waits out a suspension, if it is patient.
+// It waits out a suspension if patient says so, which is told whether the reader has been attached.
 // A command that a failover has undone is started again, and so is one that a rollback has, unless it changes something.
-func (c commands) follow(ctx context.Context, start *v1.StartCommandRequest, attach *v1.AttachCommandRequest, changes bool, send func(*v1.CommandEvent) error, patient func() bool) error {
+func (c commands) follow(ctx context.Context, start *v1.StartCommandRequest, attach *v1.AttachCommandRequest, changes bool, send func(*v1.CommandEvent) error, patient func(attached bool) bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	name, attached := attach.Name, false
@@ -163,7 +166,7 @@ func (c commands) follow(ctx context.Context, start *v1.StartCommandRequest, att
 			c.keepHolding(ctx, name, attach.Id)
 		}
 	})
-	underWay := func() bool { return (attached || attach.Cursor != "") && patient() }
+	underWay := func() bool { return patient(attached || attach.Cursor != "") }
 	return c.throughSuspensions(ctx, &attach.Name, underWay, func(address string) (err error) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"strconv"
 	"strings"
@@ -145,18 +146,32 @@ func (f files) write(ctx context.Context, req *v1.FileRequest, metadata []string
 		if err != nil {
 			return s.outcome(0, err)
 		}
-		exit, err = s.feed(ctx, req.Name, body, durable)
+		counted := &io.LimitedReader{R: body, N: math.MaxInt64}
+		if exit, err = s.feed(ctx, req.Name, counted, durable); errors.Is(err, errSuspended) {
+			exit, err = s.recallExit(ctx, req.Name, err, func(saved *v1.Command) bool { return endsAt(counted, int64(saved.StdinOffset)) })
+		}
+		code, removed := pastExit(err)
+		if removed {
+			exit, err = code, nil
+		}
 		if err == nil {
 			go s.free(req.Name)
 		} else {
 			go s.callOff(req.Name)
 		}
-		if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodeOutOfRange || exit == exitAbandoned {
+		if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodeOutOfRange || exit == exitAbandoned || exit == exitHungUp && removed {
 			return connect.NewError(connect.CodeUnavailable, errUndone)
 		}
 		return s.outcome(exit, err)
 	}
 	return rpc.Errorf(connect.CodeAborted, "the write has broken off %d times: check the connection, and send a new request id", maxWrites)
+}
+
+// endsAt reports whether body, whose limit was the largest, has exactly size bytes in all. It reads on to find that out.
+func endsAt(body *io.LimitedReader, size int64) bool {
+	read := math.MaxInt64 - body.N
+	more, _ := io.CopyN(io.Discard, body, size-read+1) // If the caller has left, nobody hears the answer.
+	return read+more == size
 }
 
 func (s *script) callOff(name string) {

@@ -103,7 +103,10 @@ func (s *script) run(ctx context.Context, out func([]byte) error) error {
 		s.passed += len(e.GetStdout())
 		s.sum.Write(e.GetStdout())
 		return out(e.GetStdout())
-	}, func() bool { return s.passed > 0 })
+	}, func(bool) bool { return s.passed > 0 })
+	if s.changes && errors.Is(err, errSuspended) {
+		return s.outcome(s.recallExit(ctx, name, err, func(*v1.Command) bool { return true }))
+	}
 	if errors.Is(err, errExited) && !s.changes {
 		return s.outcome(s.runOnSaved(ctx, name, out))
 	}
@@ -117,6 +120,21 @@ func (s *script) run(ctx context.Context, out func([]byte) error) error {
 		return connect.NewError(connect.CodeUnavailable, errUndone)
 	}
 	return s.outcome(exit, err)
+}
+
+// recallExit returns the script's exit code in a suspended actor, or refusal if it will change nothing.
+// If it has not ended, goesOn says whether it may make its change once the actor is resumed.
+func (s *script) recallExit(ctx context.Context, name string, refusal error, goesOn func(*v1.Command) bool) (int, error) {
+	saved, err := s.recallStart(ctx, name, s.start.RequestId, refusal)
+	switch {
+	case err != nil:
+		return 0, err
+	case saved.ExitCode != nil:
+		return int(*saved.ExitCode), nil
+	case goesOn(saved):
+		return 0, errUnfinished
+	}
+	return 0, refusal
 }
 
 // runOnSaved runs the script on the files that an actor has left at its exit. It leaves out the

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/control/wire"
 )
@@ -22,11 +23,13 @@ type write struct {
 	fresh, repeated bool
 	// began is zero if that is not known.
 	began time.Time
+	// reusable is as [rpc.ReusableHeader] says.
+	reusable bool
 }
 
 func newWrite(req *connect.Request[v1.WriteCommandRequest]) *write {
 	attempt := rpc.Attempt(req.Header())
-	w := &write{WriteCommandRequest: req.Msg, fresh: attempt == 1, repeated: attempt > 1}
+	w := &write{WriteCommandRequest: req.Msg, fresh: attempt == 1, repeated: attempt > 1, reusable: req.Header().Get(rpc.ReusableHeader) != ""}
 	waited, timed := rpc.Waited(&http.Request{Header: req.Header()})
 	if w.Offset == nil && w.RequestId == "" { // The rest of a write that is cut short may come after another's.
 		w.RequestId, w.fresh, w.repeated, timed = rand.Text(), true, false, true
@@ -41,6 +44,9 @@ func (w *write) request() *connect.Request[v1.WriteCommandRequest] {
 	call := connect.NewRequest(w.WriteCommandRequest)
 	if w.fresh {
 		call.Header().Set(wire.Fresh, "yes")
+	}
+	if w.reusable {
+		call.Header().Set(rpc.ReusableHeader, "yes")
 	}
 	if w.repeated {
 		call.Header().Set(wire.Repeated, "yes")
@@ -74,6 +80,7 @@ func (w *write) failed(err error) error {
 
 // WriteCommand implements the API.
 func (c commands) WriteCommand(ctx context.Context, req *connect.Request[v1.WriteCommandRequest]) (*connect.Response[v1.WriteCommandResponse], error) {
+	name, request := req.Msg.Name, req.Msg.RequestId // Only the caller's own id makes the call safe to repeat.
 	w, res := newWrite(req), &v1.WriteCommandResponse{}
 	err := c.atWorker(ctx, &w.Name, func(address string) error {
 		reply, err := c.client(address).WriteCommand(ctx, w.request())
@@ -83,5 +90,8 @@ func (c commands) WriteCommand(ctx context.Context, req *connect.Request[v1.Writ
 		res = reply.Msg
 		return nil
 	})
+	if suspendedUnder(request, err) {
+		res, err = recall(ctx, c, name, &w.Name, w.WriteCommandRequest, api.CommandServiceClient.WriteCommand, err)
+	}
 	return connect.NewResponse(res), err
 }

@@ -164,7 +164,9 @@ func (s *server) Exec(ctx context.Context, user *connect.BidiStream[v1.ExecReque
 	}
 	switch {
 	case !start.SavedFiles:
-		err = s.throughSuspensions(ctx, &start.Name, func() bool { return len(start.Args) == 0 && start.Cursor != "" }, try)
+		err = commands{s}.streamStart(ctx, &start.Name, start.RequestId, func(started bool) error {
+			return s.throughSuspensions(ctx, &start.Name, func() bool { return started || len(start.Args) == 0 && start.Cursor != "" }, try)
+		})
 	case len(start.Args) > 0:
 		err = s.atFiles(ctx, start, try)
 	default: // Saved files have no command to go on with.

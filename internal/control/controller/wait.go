@@ -109,8 +109,9 @@ func settled(v placement.View) (bool, error) {
 }
 
 var (
-	errExited  = errors.New("has exited")
-	errRemoved = rpc.Errorf(connect.CodeNotFound, "the actor has been removed")
+	errExited    = errors.New("has exited")
+	errSuspended = errors.New("is suspended")
+	errRemoved   = rpc.Errorf(connect.CodeNotFound, "the actor has been removed")
 )
 
 // errAtRest explains that a call needs a running actor.
@@ -118,7 +119,7 @@ func errAtRest(name string, state placement.State) error {
 	if state == placement.StateExited {
 		return rpc.Errorf(connect.CodeFailedPrecondition, "%s %w: see its logs, then roll it back or remove it", name, errExited)
 	}
-	return rpc.Errorf(connect.CodeFailedPrecondition, "%s is suspended: resume it first", name)
+	return rpc.Errorf(connect.CodeFailedPrecondition, "%s %w: resume it first", name, errSuspended)
 }
 
 // request begins a request once the actor has no other, and waits for its end.

@@ -139,7 +139,7 @@ func (c *Command) Status() (input uint64, exit *int) {
 }
 
 // StartTime returns when the command was started.
-func (c *Command) StartTime() time.Time { return time.Unix(0, c.Started) }
+func (i Info) StartTime() time.Time { return time.Unix(0, i.Started) }
 
 func (c *Command) wakeLocked() {
 	close(c.changed)
@@ -232,31 +232,29 @@ func (c *Command) check(err error) {
 	}
 }
 
-// recall rebuilds the command's state from its log.
-func (c *Command) recall(ctx context.Context) error {
-	return c.journal.Follow(ctx, 0, false, func(r outlog.Record) error {
-		if r.Stream != outlog.System {
-			c.now.At[index(r.Stream)].add(r.Data)
-			return nil
-		}
-		n, err := decodeNote(r.Data)
-		if n.Info != nil {
-			c.Info, c.fullNote, n.Info = *n.Info, r.Offset, nil
-		}
-		c.forgotten.merge(n.ForgottenAt, n.Forgotten...)
-		n.Forgotten, n.ForgottenAt = nil, 0
-		for _, w := range n.Writes {
-			c.rememberLocked(w)
-		}
-		if n.Writes = nil; n.Writing != nil {
-			c.rememberLocked(*n.Writing)
-		}
-		if !n.Named {
-			n.Unnamed = n.Input
-		}
-		c.now, c.tail = n, n.Tail
-		return err
-	})
+// learn brings the command's state up to the next record of its log.
+func (c *Command) learn(r outlog.Record) error {
+	if r.Stream != outlog.System {
+		c.now.At[index(r.Stream)].add(r.Data)
+		return nil
+	}
+	n, err := decodeNote(r.Data)
+	if n.Info != nil {
+		c.Info, c.fullNote, n.Info = *n.Info, r.Offset, nil
+	}
+	c.forgotten.merge(n.ForgottenAt, n.Forgotten...)
+	n.Forgotten, n.ForgottenAt = nil, 0
+	for _, w := range n.Writes {
+		c.rememberLocked(w)
+	}
+	if n.Writes = nil; n.Writing != nil {
+		c.rememberLocked(*n.Writing)
+	}
+	if !n.Named {
+		n.Unnamed = n.Input
+	}
+	c.now, c.tail = n, n.Tail
+	return err
 }
 
 func decodeNote(data []byte) (n note, err error) {

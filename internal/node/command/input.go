@@ -42,6 +42,8 @@ type Input struct {
 	At *uint64
 	// Fresh says that no worker has taken any of Data, and Repeated that one has had it. With neither, nobody knows.
 	Fresh, Repeated bool
+	// Reusable says that a repetition may come as Fresh.
+	Reusable bool
 	// Began, if not zero, is a time before which no worker had it.
 	Began time.Time
 }
@@ -134,7 +136,7 @@ func (c *Command) begin(in Input) (p []byte, _ error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// A caller that times its attempts and does not number them may be repeating any.
-	w := written{Request: hashRequest(in.Request), End: c.now.Input, Repeated: in.Repeated || !in.Fresh && !in.Began.IsZero()}
+	w := written{Request: hashRequest(in.Request), End: c.now.Input, Repeated: in.Repeated || in.Reusable || !in.Fresh && !in.Began.IsZero()}
 	switch taken := c.now.Input; {
 	case c.now.InputInDoubt && (!c.TTY || in.Repeated): // Other keys are never sent again.
 		return nil, ErrInputInDoubt

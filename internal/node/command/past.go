@@ -78,13 +78,20 @@ func (s *Set) repeated(request []byte) (*Command, error) {
 	if past == nil {
 		return nil, nil
 	}
-	return nil, past.Follow(context.Background(), 0, false, func(r outlog.Record) error {
+	return nil, past.Follow(context.Background(), 0, false, findPast(request))
+}
+
+// findPast returns what ends a reading of the past with a [*RanError] at that request.
+func findPast(request []byte) func(outlog.Record) error {
+	return func(r outlog.Record) error {
 		if exit, ok := bytes.CutPrefix(r.Data, request); ok && len(exit) == 1 {
 			return &RanError{int(exit[0])}
 		}
 		return nil
-	})
+	}
 }
+
+func hashOnce(request string) []byte { return hashRequest("once " + request) }
 
 // Once calls do, unless it has succeeded for that request before. An empty request is always new.
 func (s *Set) Once(request string, do func() error) error {
@@ -93,7 +100,7 @@ func (s *Set) Once(request string, do func() error) error {
 	}
 	s.serving.Lock()
 	defer s.serving.Unlock()
-	hash := hashRequest("once " + request)
+	hash := hashOnce(request)
 	_, err := s.repeated(hash)
 	if _, done := errors.AsType[*RanError](err); done {
 		return nil

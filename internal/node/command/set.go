@@ -129,7 +129,7 @@ func (s *Set) open(ctx context.Context, name string, saved page.Space) error {
 		err = c.journal.Load(ctx, saved)
 	}
 	if err == nil {
-		err = c.recall(ctx)
+		err = c.journal.Follow(ctx, 0, false, c.learn)
 	}
 	if err != nil || c.ID == "" { // A worker may die before the first note.
 		c.journal.Close()

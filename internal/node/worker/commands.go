@@ -62,9 +62,7 @@ func (r *running) startCommand(req *v1.StartCommandRequest, background bool, see
 	s.Rows, s.Cols = size(req.Terminal)
 	c, err := r.Commands().Start(s)
 	if ran, ok := errors.AsType[*command.RanError](err); ok {
-		refusal := connect.NewError(connect.CodeAlreadyExists, ran)
-		refusal.Meta().Set(wire.ExitCode, strconv.Itoa(ran.Exit))
-		return r, nil, refusal
+		return r, nil, errRan(ran)
 	}
 	if errors.Is(err, command.ErrUndone) {
 		refusal := connect.NewError(connect.CodeNotFound, err)
@@ -112,6 +110,12 @@ func (r *running) read(ctx context.Context, c *command.Command, role command.Rol
 // isMeant reports whether c is the command that began at that time, if the caller gives one. A restore can bring back an earlier one with the same ID.
 func isMeant(c *command.Command, started *timestamppb.Timestamp) bool {
 	return started == nil || started.AsTime().Equal(c.StartTime())
+}
+
+func errRan(ran *command.RanError) *connect.Error {
+	refusal := connect.NewError(connect.CodeAlreadyExists, ran)
+	refusal.Meta().Set(wire.ExitCode, strconv.Itoa(ran.Exit))
+	return refusal
 }
 
 func errNoSession(id string) error {
@@ -169,11 +173,10 @@ func size(t *v1.TerminalSize) (rows, cols uint16) {
 	return uint16(min(t.GetRows(), math.MaxUint16)), uint16(min(t.GetCols(), math.MaxUint16))
 }
 
-func describeCommand(c *command.Command) *v1.Command {
-	input, exit := c.Status()
-	m := &v1.Command{Id: c.ID, Args: c.Args, Pid: int32(c.Pid), Terminal: c.TTY, Started: timestamppb.New(c.StartTime()), StdinOffset: input}
-	if exit != nil {
-		m.ExitCode = new(int32(*exit))
+func describeCommand(c *command.Snapshot) *v1.Command {
+	m := &v1.Command{Id: c.ID, Args: c.Args, Pid: int32(c.Pid), Terminal: c.TTY, Started: timestamppb.New(c.StartTime()), StdinOffset: c.Input}
+	if c.Exit != nil {
+		m.ExitCode = new(int32(*c.Exit))
 	}
 	return m
 }
@@ -187,6 +190,9 @@ func checkSignal(signal int32) error {
 
 // StartCommand implements the API.
 func (w commandService) StartCommand(ctx context.Context, req *connect.Request[v1.StartCommandRequest]) (*connect.Response[v1.Command], error) {
+	if recalls(req) {
+		return w.recallStart(ctx, req.Msg)
+	}
 	r, c, err := w.find(req.Msg.Name).startCommand(req.Msg, true, 0)
 	if r != nil {
 		err = cmp.Or(r.secure(ctx, req.Msg.Durable), err)
@@ -194,7 +200,7 @@ func (w commandService) StartCommand(ctx context.Context, req *connect.Request[v
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(describeCommand(c)), nil
+	return connect.NewResponse(describeCommand(c.Snapshot())), nil
 }
 
 // RunCommand implements the API.
@@ -247,7 +253,7 @@ func (w commandService) HoldCommand(ctx context.Context, req *connect.Request[v1
 func (r *running) streamCommand(ctx context.Context, c *command.Command, role command.Role, from command.Cursor, durable bool, stream *connect.ServerStream[v1.CommandEvent]) error {
 	// By its cursor a reader that comes back shows that it was attached, even if it has had no output.
 	from = c.Dated(from)
-	if err := stream.Send(&v1.CommandEvent{Kind: &v1.CommandEvent_Attached{Attached: describeCommand(c)}, Cursor: from.String()}); err != nil {
+	if err := stream.Send(&v1.CommandEvent{Kind: &v1.CommandEvent_Attached{Attached: describeCommand(c.Snapshot())}, Cursor: from.String()}); err != nil {
 		return err
 	}
 	code, err := r.read(ctx, c, role, from, func(e command.Event) error {
@@ -299,7 +305,7 @@ func (w commandService) ListCommands(_ context.Context, req *connect.Request[v1.
 	}
 	res := &v1.ListCommandsResponse{}
 	for _, c := range r.Commands().List() {
-		res.Commands = append(res.Commands, describeCommand(c))
+		res.Commands = append(res.Commands, describeCommand(c.Snapshot()))
 	}
 	return connect.NewResponse(res), nil
 }
@@ -309,6 +315,9 @@ func (w commandService) WriteCommand(ctx context.Context, req *connect.Request[v
 	m := req.Msg
 	if len(m.Stdin) > maxInputBytes {
 		return nil, rpc.Errorf(connect.CodeInvalidArgument, "%d bytes of input are too many for one call: send at most %d", len(m.Stdin), maxInputBytes)
+	}
+	if recalls(req) {
+		return w.recallWrite(ctx, m)
 	}
 	r, c, err := w.findCommand(m.Name, m.Id, m.Started)
 	if err != nil {
@@ -350,6 +359,9 @@ func (w commandService) SignalCommand(ctx context.Context, req *connect.Request[
 		return nil, err
 	}
 	m := req.Msg
+	if recalls(req) {
+		return w.recallOnce(ctx, m.Name, m.Id, m.RequestId)
+	}
 	r, before, err := w.onCommand(m.Name, m.Id, m.RequestId, m.Started, func(_ *running, c *command.Command) error { return c.Signal(unix.Signal(signal)) })
 	if err != nil {
 		return nil, err
@@ -358,7 +370,10 @@ func (w commandService) SignalCommand(ctx context.Context, req *connect.Request[
 }
 
 // RemoveCommand implements the API.
-func (w commandService) RemoveCommand(_ context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.Command], error) {
+func (w commandService) RemoveCommand(ctx context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.Command], error) {
+	if recalls(req) {
+		return w.recallOnce(ctx, req.Msg.Name, req.Msg.Id, req.Msg.RequestId)
+	}
 	_, before, err := w.onCommand(req.Msg.Name, req.Msg.Id, req.Msg.RequestId, req.Msg.Started, func(r *running, c *command.Command) error {
 		if req.Msg.HangUp {
 			return r.Commands().HangUp(c)
@@ -380,7 +395,7 @@ func (w commandService) onCommand(actor, id, request string, started *timestampp
 		if _, c, refusal = w.findCommand(actor, id, started); refusal != nil {
 			return refusal
 		}
-		before = describeCommand(c)
+		before = describeCommand(c.Snapshot())
 		return act(r, c)
 	})
 	return r, before, cmp.Or(refusal, r.commandError(err))

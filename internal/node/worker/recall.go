@@ -1,0 +1,77 @@
+package worker
+
+import (
+	"context"
+	"errors"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/wire"
+	"github.com/stet-run/stet/internal/node/command"
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+// recalls reports whether a call only asks what has come of its request in the actor's newest generation.
+func recalls(req connect.AnyRequest) bool { return req.Header().Get(wire.Recall) != "" }
+
+// recall answers such a call with what ask finds.
+func recall[Res any](ctx context.Context, repo *snapshot.Repo, actor string, ask func(command.Record) (*Res, error)) (*connect.Response[Res], error) {
+	var res *Res
+	var saved *snapshot.Generation
+	head, err := repo.Head(ctx, actor)
+	if err == nil {
+		saved, err = repo.Open(ctx, head.Latest().Manifest)
+	}
+	if err == nil {
+		res, err = ask(command.Record{Saved: saved})
+	}
+	if err == nil {
+		return connect.NewResponse(res), nil
+	}
+	var refusal *connect.Error
+	switch ran, hasRun := errors.AsType[*command.RanError](err); {
+	case hasRun:
+		refusal = errRan(ran)
+	case errors.Is(err, errUnfinished):
+		refusal = connect.NewError(connect.CodeAborted, err)
+	case errors.Is(err, command.ErrUnserved), errors.Is(err, snapshot.ErrCorrupt): // A damaged generation cannot be resumed.
+		refusal = connect.NewError(connect.CodeFailedPrecondition, err)
+	default:
+		refusal = connect.NewError(connect.CodeUnavailable, errors.New("read the saved commands: "+text(rpc.Message(err))))
+	}
+	refusal.Meta().Set(wire.Recall, "yes")
+	return nil, refusal
+}
+
+var errUnfinished = errors.New("the request has been served in part")
+
+func (w commandService) recallStart(ctx context.Context, m *v1.StartCommandRequest) (*connect.Response[v1.Command], error) {
+	return recall(ctx, w.repo, m.Name, func(r command.Record) (*v1.Command, error) {
+		c, err := r.Started(ctx, m.RequestId)
+		if err != nil {
+			return nil, err
+		}
+		return describeCommand(c), nil
+	})
+}
+
+func (w commandService) recallOnce(ctx context.Context, actor, id, request string) (*connect.Response[v1.Command], error) {
+	return recall(ctx, w.repo, actor, func(r command.Record) (*v1.Command, error) {
+		return &v1.Command{Id: id}, r.Done(ctx, request)
+	})
+}
+
+func (w commandService) recallWrite(ctx context.Context, m *v1.WriteCommandRequest) (*connect.Response[v1.WriteCommandResponse], error) {
+	return recall(ctx, w.repo, m.Name, func(r command.Record) (*v1.WriteCommandResponse, error) {
+		c, taken, err := r.Written(ctx, m.Id, m.RequestId)
+		if err != nil {
+			return nil, err
+		}
+		if taken < len(m.Stdin) || m.CloseStdin && c.Exit == nil { // No note tells of the input's end.
+			return nil, errUnfinished
+		}
+		return &v1.WriteCommandResponse{StdinOffset: c.Input}, nil
+	})
+}

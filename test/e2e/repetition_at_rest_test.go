@@ -1,0 +1,106 @@
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/cli/local/localtest"
+)
+
+func TestASuspendedActorAnswersARepetition(t *testing.T) {
+	t.Parallel()
+	tenant := localtest.Start(t, "--workers=1").Tenant("acme")
+	tenant.Run("run", "--name", "a", "--", "sleep", "infinity")
+	api, ctx := tenant.Client(), t.Context()
+	send := func(call, message string) string {
+		method := http.MethodPost
+		if strings.Contains(call, "Content") {
+			method = http.MethodPut
+		}
+		body, err := request(ctx, tenant, method, "/stet.v1."+call, strings.NewReader(message), "Content-Type", "application/json")
+		if err != nil {
+			return err.Error()
+		}
+		defer body.Close()
+		answer, err := io.ReadAll(body)
+		return fmt.Sprint("ok ", strings.ReplaceAll(string(answer), " ", ""), err)
+	}
+	// In each message @ stands for the request id.
+	calls := []struct{ call, message, want string }{
+		{"CommandService/StartCommand", `{"name":"a","id":"job","args":["sh","-c","echo ran >>runs; cat >input"],"stdin":true,"requestId":"@1"}`, `"id":"job"`},
+		{"CommandService/StartCommand", `{"name":"a","id":"loud","args":["sh","-c","seq 300000; exit 7"],"requestId":"@2"}`, `"exitCode":7`},
+		{"CommandService/StartCommand", `{"name":"a","id":"gone","args":["sleep","infinity"],"requestId":"@3"}`, "has ended with code 137"},
+		{"CommandService/RemoveCommand", `{"name":"a","id":"gone","requestId":"@4"}`, `"id":"gone"`},
+		{"CommandService/SignalCommand", `{"name":"a","id":"job","signal":18,"requestId":"@5"}`, `"id":"job"`},
+		{"CommandService/WriteCommand", `{"name":"a","id":"job","stdin":"eAo=","requestId":"@6"}`, `"stdinOffset":"2"`},
+		{"FileService/Content?name=a&path=note&request_id=@7", "put\n", "ok "},
+		{"FileService/RenameFile", `{"name":"a","path":"note","to":"moved","requestId":"@8"}`, "ok "},
+		{"FileService/RenameFile", `{"name":"a","path":"missing","to":"moved","requestId":"@9"}`, "no such file"},
+	}
+	sendAs := func(i int, id string) string {
+		return send(strings.ReplaceAll(calls[i].call, "@", id), strings.ReplaceAll(calls[i].message, "@", id))
+	}
+	for i := range calls {
+		if got := sendAs(i, "first"); !strings.HasPrefix(got, "ok ") && !strings.Contains(got, calls[i].want) {
+			t.Fatalf("%s gave %s", calls[i].call, got)
+		}
+	}
+	tenant.Run("command", "wait", "a", "loud")
+	// The mv of this call has made its change, and is suspended before its end.
+	tenant.Run("exec", "a", "--", "sh", "-c", `printf '#!/bin/sh\n/bin/mv "$@"; until [ -e /app/go ]; do sleep 0.05; done\n' >/usr/local/bin/mv; chmod +x /usr/local/bin/mv`)
+	unfinished := map[string]string{
+		"FileService/RenameFile":                               `{"name":"a","path":"moved","to":"kept","requestId":"slow"}`,
+		"FileService/Content?name=a&path=late&request_id=slow": "late\n",
+	}
+	interrupted := make(chan string, len(unfinished))
+	for call, message := range unfinished {
+		go func() { interrupted <- send(call, message) }()
+	}
+	tenant.Run("exec", "a", "--", "sh", "-c", "until [ -e kept ] && [ -e late ]; do sleep 0.05; done")
+	tenant.Run("suspend", "a")
+
+	for i, c := range calls {
+		if got := sendAs(i, "first"); !strings.Contains(got, c.want) {
+			t.Errorf("the repetition of %s %s gave %s, want %s", c.call, c.message, got, c.want)
+		}
+		if got := sendAs(i, "other"); !strings.Contains(got, "is suspended") {
+			t.Errorf("a new %s gave %s", c.call, got)
+		}
+	}
+	for call, message := range unfinished {
+		for _, got := range []string{<-interrupted, send(call, message)} {
+			if !strings.Contains(got, "in the middle of the call") {
+				t.Errorf("an unfinished change gave %s", got)
+			}
+		}
+	}
+	if _, err := api.RunCommand(ctx, &v1.StartCommandRequest{Name: "a", Args: []string{"true"}}, nil); !strings.Contains(fmt.Sprint(err), "is suspended") {
+		t.Errorf("a new RunCommand gave %v", err)
+	}
+	if _, err := api.RunCommand(ctx, &v1.StartCommandRequest{Name: "a", Id: "gone", Args: []string{"sleep", "infinity"}, RequestId: "first3"}, nil); !strings.Contains(fmt.Sprint(err), "code 137") {
+		t.Errorf("the repetition of a RunCommand whose command is removed gave %v", err)
+	}
+	ran := make(chan string, 1)
+	go func() {
+		r, err := api.RunCommand(ctx, &v1.StartCommandRequest{Name: "a", Id: "loud", Args: []string{"sh", "-c", "seq 300000; exit 7"}, RequestId: "first2"}, nil)
+		ran <- fmt.Sprint(r.ExitCode, err)
+	}()
+
+	tenant.Run("resume", "a")
+	tenant.Run("exec", "a", "--", "touch", "go")
+	for call, message := range unfinished {
+		if got := send(call, message); !strings.HasPrefix(got, "ok ") {
+			t.Errorf("after the resumption %s gave %s", call, got)
+		}
+	}
+	if got := <-ran; got != "7 <nil>" {
+		t.Errorf("the repetition of a RunCommand gave %s", got)
+	}
+	if got := tenant.Run("exec", "a", "--", "cat", "runs", "kept", "late"); got != "ran\nput\nlate\n" {
+		t.Errorf("the actor holds %q", got)
+	}
+}
