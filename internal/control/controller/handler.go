@@ -46,6 +46,7 @@ func (s *server) handler() http.Handler {
 	allow(api.ControlServiceAuthenticateProcedure, leader, pki.Controller)
 	allow(clockPath, leader, pki.Controller)
 	allow(rpc.RevokedPath, http.HandlerFunc(s.serveRevoked), pki.Egress, pki.Gateway)
+	allow(rpc.EndedPattern, http.HandlerFunc(s.serveEnded), pki.Egress)
 	allow(reachPath, http.HandlerFunc(s.serveReach), pki.Controller)
 	allow(api.ControlServiceRejoinProcedure, connect.NewUnaryHandler(api.ControlServiceRejoinProcedure, s.Rejoin, handlerOptions), pki.Controller)
 	s.monitor(mux, leader)

@@ -39,7 +39,7 @@ type EgressConfig struct {
 	Listen   string
 	Listener net.Listener
 	Identity *pki.Identity
-	// Controllers are the host:port addresses at which it learns of revoked workers.
+	// Controllers are the host:port addresses at which it learns of revoked workers, and of instances that have ended.
 	Controllers []string
 	// Dir, unless empty, keeps the revocations from one run to the next.
 	Dir string
@@ -89,6 +89,7 @@ func RunEgress(ctx context.Context, config EgressConfig) (err error) {
 	e.node.backlogs = tunnel.Backlogs(fair.Memory() / 4)
 	config.Identity.RememberRevocations(config.Dir)
 	go rpc.WatchRevocations(lasting, config.Identity, config.Controllers)
+	go e.watchOrphans()
 	mux := http.NewServeMux()
 	mux.HandleFunc(tunnel.ConnectPattern, e.serveConnect)
 	mux.HandleFunc(tunnel.ForwardPattern, e.serveResume)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -14,7 +13,6 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/relay"
-	"github.com/stet-run/stet/internal/snapshot"
 )
 
 // openRelay takes over the connections that the last worker has left.
@@ -29,8 +27,7 @@ func (w *worker) openRelay() (err error) {
 	config.Lost = func(ctx context.Context, id string, epoch uint64) bool {
 		ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 		defer cancel()
-		h, err := w.repo.Head(ctx, id)
-		return err == nil && (h.State != snapshot.Active || slices.ContainsFunc(h.Losses, func(l snapshot.Loss) bool { return l.Epoch >= epoch }))
+		return w.repo.Ended(ctx, id, epoch)
 	}
 	w.relay, err = relay.Open(config)
 	return err
