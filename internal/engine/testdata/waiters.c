@@ -12,6 +12,7 @@ static atomic_int waiter;
 static pthread_t thread;
 
 static long sending(void) { return write(ends[1], bytes, sizeof bytes); }
+static long spreading(void) { return pwritev2(ends[1], &(struct iovec){bytes, sizeof bytes}, 1, -1, 0); }
 static long receiving(void) { return read(ends[0], bytes, 100); }
 static long gathering(void) { return readv(ends[0], (struct iovec[]){{bytes, 5}, {bytes + 5, 2}, {bytes + 7, 90}}, 3); }
 
@@ -81,9 +82,9 @@ static void astray(int seen) {
 }
 
 // A shutdown at either end has the write return its count, and raises no SIGPIPE.
-static void shut(int end, int how) {
+static void shut(long (*call)(void), int end, int how) {
 	CHECK(!socketpair(AF_UNIX, SOCK_STREAM, 0, ends));
-	start(sending);
+	start(call);
 	checkpoint(), await_sleep();
 	CHECK(shutdown(ends[end], how) == 0);
 	long n = result();
@@ -185,8 +186,9 @@ int main(int argc, char **argv) {
 	STORY("read") replaced(receiving, 0);
 	STORY("astray") astray(0);
 	STORY("pipe") astray(1);
-	STORY("own_end") shut(1, SHUT_WR);
-	STORY("far_end") shut(0, SHUT_RD);
+	STORY("own_end") shut(sending, 1, SHUT_WR);
+	STORY("far_end") shut(sending, 0, SHUT_RD);
+	STORY("pwritev2") alarm(10), shut(spreading, 1, SHUT_WR);
 	STORY("moving_on") moving_on();
 	STORY("terminal") terminal(8, 0), least(receiving, "defgh");
 	STORY("unix") connection(AF_UNIX), least(gathering, "defgh");
