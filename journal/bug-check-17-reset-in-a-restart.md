@@ -10,6 +10,6 @@ Found by [the promise check](promise-check.md), with seed 11603.
 
 **Cost.** One more handshake for a reset whose answer is late, three at most.
 
-**Left.** The wait remains if the gateway itself ends before the worker is back.
+**Left.** The wait remains if the gateway itself ends before the worker is back. `TestKnownAnActorWaitsTwoMinutesForAGatewayThatHasEnded` shows it.
 
 **Test.** Both cases of `TestAWorkerThatRestartsHearsOfAClientsReset` fail without the fix. Its worker is a stand-in.

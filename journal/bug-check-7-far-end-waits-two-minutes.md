@@ -10,9 +10,13 @@ The replacement's first connection would have ended it, but a node that is stopp
 
 **Cost.** A new request, `POST /dismiss`, to each egress node at each such start, off its path. A node of 3e6ac60 answers 404, and a worker of 3e6ac60 sends none.
 
-**What is left.** The two minutes remain if no replacement starts, or if the stopping node's name no longer leads to it. An egress node cannot read a head. `TestKnownAFarEndWaitsTwoMinutesIfNoReplacementStarts` shows it.
-No byte is lost or wrong meanwhile, and a move has a target that fits, so it takes a second fault. Two fixes were thought through, and neither was built:
+**If no replacement starts,** or the stopping node's name no longer leads to it, nobody tells it. So an egress node now asks a controller, every 4 s, about each instance whose connections have waited that long.
+The controller reads the head, and applies the rule by which a forwarding worker resets: the actor is not active, or has lost that epoch or a later one. That costs a read of the head each time; a controller of 3e6ac60 answers 404.
+`TestAFarEndIsResetOnceItsActorCannotComeBack` fails without it.
+
+**What is left.** While the head still names the dead worker, because no other takes the actor, the two minutes remain. `TestKnownAFarEndWaitsTwoMinutesIfNoReplacementStarts` shows an egress node that hears nothing.
+No byte is lost or wrong meanwhile, and it takes a second fault. Two fixes were thought through, and neither was built:
 - A shorter wait that the source keeps renewing. It would reset connections that a slow target now takes over, and would not cover the target's death or a planned restart.
-- A question to the controllers. They also give up on a worker that is only slow to restart, and that may still take its actors and their connections back.
+- Going by the leader's view of the worker. It also gives up on a worker that is only slow to restart, and that may still take its actors and their connections back.
 
 **Test.** `TestAReplacementEndsTheWaitOfAnEgressNode` in `internal/node/relay` fails without the fix.

@@ -8,7 +8,7 @@ Found by an independent tester of the core.
 
 **Cost.** A handler with `SA_RESTART` does not end it until it has moved a byte, just as it would not end a write that found the socket full.
 
-**Not done.** `sendfile`, `sendmmsg`, `pwritev2` and a thread whose filter refuses `sendmsg` still poll.
+**Not done.** `sendfile`, `sendmmsg`, `pwritev2` and a thread whose filter refuses `sendmsg` still poll. `TestKnownAShutdownDoesNotEndSomeTransfers` shows it.
 
 **Test.** `TestAShutdownEndsTheRestOfAWrite` hangs without the fix.
 

@@ -23,7 +23,7 @@ Found by the reader above: forks of many different generations, and forks of 3e6
 It replaces an object, so the room comes back after 3 s. That also serves the heads that exist already.
 
 **Cost.** One optional field between nodes, which 3e6ac60 ignores, so two of a head's three nodes must be upgraded. Metadata is sure of three eighths of the reserve, where it had half.
-The eighth is 32 MiB, or about twenty swaps of a head with 10,000 pins in 3 s. Further ones are refused until their predecessors are deleted. A head of over 16 MiB, which takes 100,000 such forks, is still refused by a full store.
+The eighth is 32 MiB, or about twenty swaps of a head with 10,000 pins in 3 s. Further ones are refused until their predecessors are deleted. A head of over 16 MiB, which takes 100,000 such forks, is still refused by a full store (`TestKnownAFullStoreRefusesAVeryLargeHead`).
 
 **Test.** `TestAFullStoreSwapsALargeHead` fails without it. It replaces `TestKnownForksOfManyGenerationsMakeALargeHead`, which measured the head's size and tried no store.
 

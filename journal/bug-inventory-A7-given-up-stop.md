@@ -23,4 +23,10 @@
 **Attempt to break the fence's mending.** It held through eight freezes, with cuts and restores between them, of 140 threads in `epoll_wait`, `epoll_pwait`, `epoll_pwait2`, `sigwaitinfo`, `semop` and `poll`. A stopped job stayed stopped, and a signal that came during a freeze still ended its wait. Those threads took 7 to 73 ms, so a thaw that follows at once can come before several hundred are mended. The rest then fail as before.
 
 **Why a wait with a timeout still fails at a fence.** The freezer has the call return `EINTR`, and its timer is gone before anyone may look. The deadline could be read from the kernel shortly before the lease ends. But a restarted call has only its original argument, so something must stop the thread again at that deadline.
-That is the worker's alarm, and a fence is exactly when there may be no worker. Without it every such timer would be late by up to its whole length, where the program now repeats the call with the right one. The watchdog would have to become a second keeper of alarms, with BTF, and that was not built.
+That is the worker's alarm, and a fence is exactly when there may be no worker. Without it every such timer would be late by up to its whole length, where the program now repeats the call with the right one.
+
+**An attempt to give the watchdog alarms** was dropped. For `epoll_wait` alone, it read when each sleep began just before the freeze, from `/proc` as a stop does without BTF. It restarted the call with a tag, and stopped the thread again at the deadline.
+A wait of 3 s then ended on time through a fence, in 5 runs of 5. But the reading has to come before the freeze, which overwrites what it reads, and so lets the actor run past its lease.
+It took 17 ms for 140 waiting threads and 69 ms for 1,000 (medians; at most 125 ms, under a load of 64 on 32 processors), and comes for one actor after another. A late fence is worse than an `EINTR`.
+Not tried: reading shortly before the deadline, which misses the waits that begin after that, as those of a busy event loop do. The alarm's stop can also meet the worker's, and a new watchdog would lack the alarms.
+The known test now runs a real watchdog, and checks the wait's length. It had frozen the cgroup by itself, so that no fix could have passed it.

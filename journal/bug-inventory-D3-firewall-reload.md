@@ -18,7 +18,7 @@
 **An actor's own table.** The fix's author noted that removing only `stet-N` lifted `--outbound`. A restricted link's group, which the worker's rule makes the source, is now a multicast address too, and only the first rule of `stet-N` replaces it.
 That costs one rule. `TestRemovingAnActorsOwnTableLetsNothingThrough` fails without it. A table that is emptied and not deleted stays so, with its actor cut off, until the worker restarts: reading every actor's rules four times a second would cost too much.
 
-**What is left.** Removing single rules by their handles is not covered.
+**What is left.** Removing single rules by their handles is not covered. `TestKnownDeletingSingleRulesLiftsARestriction` shows it.
 
 **Tests.** Those in `internal/node/network/reload_test.go`, and `TestTheFenceLetsNothingPastAMissingFirewall`. All fail without the fix.
 

@@ -9,11 +9,11 @@ If the controllers did not answer then, the leader [skips the head itself](bug-o
 
 **Cost.** In that second case an instance may run for some seconds under numbers that were used, and is then fenced.
 
-**Left.** A leader remembers the epochs that it has seen in its term. If none remembers, nothing outside the backup tells of the first recovery, and numbers repeat; the actor then runs. Only the wall clock could tell, and no number rests on it.
+**Left.** A leader remembers the epochs that it has seen in its term. If none remembers, nothing outside the backup tells of the first recovery, and numbers repeat; the actor then runs. Only the wall clock could tell, and no number rests on it. `TestKnownAForgottenRecoverysNumbersAreUsedAgain` shows it.
 
 **Tests.** `TestASecondRecoveryFromOneBackupUsesNoNumberTwice` and `TestAnActorRunsAfterASecondRecoveryFromOneBackup` fail without it. The tester's script passes.
 
 **Open beside it.** The same tester once saw generations used again, and no `last_loss`, after a cold backup of all three store nodes was put back. No recovery runs then, and the store cannot tell that from a restart.
-The controllers could, and would have to fence all heads while the store serves, which `node recover` does only on closed groups. That was neither reproduced nor built. The manual now says to put back one node and recover.
+The controllers could, and would have to fence all heads while the store serves, which `node recover` does only on closed groups. That was not built. `cold-backup-of-all-store-nodes.sh` reproduces it. The manual now says to put back one node and recover.
 
 **Attempt to break it,** by an independent tester. The first case passes, and ends in epoch 2,000,001. In [the wider trial](bug-operator-1-leader-remembers-what-a-recovery-lost.md) the leader fenced none of the actors that were to carry on, also after a rebuild of the index.

@@ -1,13 +1,26 @@
-# record-5: a repeated call is refused for a suspended actor, though its first try stands
+# record-5: a repeated call was refused for a suspended actor, though its first try stood
 
-Found by an independent tester, with a record of what clients saw. **Open.**
+Found by an independent tester, with a record of what clients saw.
 
-**How it shows.** A start of a command or a change of a file takes effect, its answer is lost, another caller suspends the actor, and the call is repeated. It gets `failed_precondition`.
-Nothing happens twice if the caller resumes the actor and keeps the id. With a fresh one, as the packages make, it does.
+**How it showed.** A start of a command or a change of a file took effect, its answer was lost, another caller suspended the actor, and the call was repeated. It got `failed_precondition`.
+A caller that resumed the actor and called anew, with a fresh id as the packages make, did it twice.
 
-**Cause.** These ids are kept in the actor, and a controller refuses a call on a suspended actor without asking a worker.
+**Cause.** These ids are kept in the actor, and a controller refused a call on a suspended actor without asking a worker.
 
-**Only reasoned about.** Waiting for the resumption, as a repeated `WaitCommand` does, would hang each call that is repeated for another reason, such as a controller that was down.
-The answer needs a worker to open the commands of a saved generation, as it does its files. That was not built.
+**Fix.** Before it refuses a call that has a request id, the controller passes it to any worker with the header `Stet-Recall`. That worker changes nothing, and reads the notes of the commands from the newest generation.
 
-**Test.** `test/known/repetition-at-rest.sh`.
+| The generation has | The call gets |
+|---|---|
+| Nothing of the request | The refusal |
+| A start, signal, removal, write or file change that is complete | The first outcome. A file change that failed has its exit code in place of its message |
+| The command of a `RunCommand` or `Exec` | A wait for the resumption, as a reader that was attached does |
+| A file change or write that may go on after a resumption | `unavailable`, also in its first try. An upload that lacks some of its body is refused |
+
+**Cost.** Such a refusal reads the generation's index and about 512 KiB of each command's log at most, or all of one log for a write. It waits for the store.
+
+**Left.** The refusal stands if no worker is up, if the one that is asked is of 3e6ac60, and for a write that the command has forgotten or that has no bytes. An actor that has exited is not asked about.
+`repetition-without-a-worker.sh` shows the first.
+
+**Not chosen.** Waiting for the resumption would hang each call that is repeated for another reason, such as a controller that was down.
+
+**Test.** `TestASuspendedActorAnswersARepetition` fails without it, and replaces `repetition-at-rest.sh`. It has no `Exec`, and no worker of 3e6ac60.

@@ -3,7 +3,6 @@
 package engine_test
 
 import (
-	"os"
 	"testing"
 	"time"
 
@@ -59,27 +58,4 @@ func TestKnownACrowdIsPausedForLong(t *testing.T) {
 			}
 		})
 	}
-}
-
-// The watchdog mends only waits without a timeout.
-func TestKnownAFenceFailsAWait(t *testing.T) {
-	a := enginetest.New(t)
-	out := a.StartC("tracee/testdata/fragile.c", "timed")
-	out.Expect("intact\n")
-	freezeAndThaw(t, a)
-	out.Send("\n")
-	out.ExpectCount("intact\n", 2)
-}
-
-func freezeAndThaw(t *testing.T, a *enginetest.Actor) {
-	t.Helper()
-	freeze := a.Sandbox.Cgroup().UnifiedPath() + "/cgroup.freeze"
-	must(t, os.WriteFile(freeze, []byte("1"), 0))
-	for frozen := false; !frozen; time.Sleep(time.Millisecond) {
-		var err error
-		frozen, err = a.Sandbox.Cgroup().Frozen()
-		must(t, err)
-	}
-	time.Sleep(100 * time.Millisecond)
-	must(t, os.WriteFile(freeze, []byte("0"), 0))
 }
