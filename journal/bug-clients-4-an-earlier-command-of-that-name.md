@@ -11,7 +11,7 @@ The Go client's streams and the packages' handles pass it. A controller learns i
 
 **Cost.** One field in each request, which 3e6ac60 ignores. A `WaitCommand` without it takes one more call to the worker.
 
-**Left.** `Exec` of an earlier client, and a call that has only a name and is repeated by its caller, mean whichever command has that name by then.
+**Left.** `Exec` of an earlier client, and a call that has only a name and is repeated by its caller, mean whichever command has that name by then. `repeated-wait-finds-a-namesake.sh` shows it.
 
 **Only reasoned about.** In the cursor it would have served earlier clients too, but a worker of 3e6ac60 refuses a longer one, which would end every `exec` that moves there in an upgrade.
 

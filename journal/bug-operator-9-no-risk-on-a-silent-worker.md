@@ -8,7 +8,7 @@
 
 **Fix.** They include the ages that the overview already reads from unreachable actors' heads.
 
-**What is left.** It reads 50 heads at most, so with more such actors the totals are too low. The page gives their number. Reading all would take up to 150,000 reads for each refresh in a wide partition.
+**What is left.** It reads 50 heads at most, so with more such actors the totals are too low (`TestKnownTheTotalsLeaveOutManyUnreachableActors`). The page gives their number. Reading all would take up to 150,000 reads for each refresh in a wide partition.
 
 **Test.** `TestTheWorkOfAWorkerThatDoesNotAnswerIsAtRisk` fails without the fix.
 

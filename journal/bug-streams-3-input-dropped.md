@@ -41,7 +41,8 @@ An unknown id that the filter may have gets `aborted`, unless its offset shows i
 The fix's author also found that a caller who sends `Stet-Waited` without `Stet-Attempt` never had a write marked as repeated, so that 1,024 later ones were enough. All of its writes now count as repeated.
 The cost is a needless `aborted` for a write without an offset: one in 5 million after 10,000 forgotten repetitions at one command, one in 3,000 after 30,000, and one in 7 after 100,000.
 `TestAnOvertakenAttemptIsRefusedOnceItsRepetitionIsForgotten` failed before, and replaces the known test. In `TestARepetitionWithoutAnOffsetThatComesTooLateIsRefused` the first attempt now says that it is one, so that it is still forgotten.
-What is left is a caller that repeats an id under `Stet-Attempt: 1`, over 1,024 writes later. A program does so if it passes its own id to two calls of the Go client.
+That left a caller that repeats an id under `Stet-Attempt: 1`, over 1,024 writes later, as a program does that passes its own id to two calls of the Go client.
+That client now marks such an id with `Stet-Reusable`, and the write is remembered as a repeated one, at the cost above. `TestAnIDThatIsPassedToTwoCallsDoublesNoWrite` fails without it.
 
 **Attempt to break it,** by an independent tester. The filter was read, and not run on a cluster. Its listing, its recall and the order of the checks gave no lead.
 `TestARepetitionWithoutAnOffsetThatComesTooLateIsRefused` is as strict: its first attempt would now be kept as a repeated one, and only as a first attempt does it still reach the refusal by age.

@@ -330,6 +330,7 @@ func (w commandService) WriteCommand(ctx context.Context, req *connect.Request[v
 	var start, end uint64
 	if err == nil {
 		in := command.Input{Data: m.Stdin, Request: m.RequestId, At: m.Offset, Fresh: req.Header().Get(wire.Fresh) != ""}
+		in.Reusable = req.Header().Get(rpc.ReusableHeader) != ""
 		if in.Repeated = req.Header().Get(wire.Repeated) != ""; in.Repeated && m.GetOffset() == wire.NoOffset {
 			in.At = nil
 		}

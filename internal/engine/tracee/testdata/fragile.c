@@ -1,11 +1,10 @@
 // Answers each line of input, unless its second thread's epoll_wait has failed.
 static atomic_int waiter;
-static int timeout;
 
 static void *wait_for_ever(void *unused) {
 	int epoll = epoll_create1(0);
 	waiter = gettid();
-	CHECK(epoll_wait(epoll, &(struct epoll_event){0}, 1, timeout) > 0);
+	CHECK(epoll_wait(epoll, &(struct epoll_event){0}, 1, -1) > 0);
 	return unused;
 }
 
@@ -18,8 +17,7 @@ static void await_sleep(void) {
 	}
 }
 
-int main(int argc, char **argv) {
-	timeout = argc > 1 ? 3600000 : -1;
+int main(void) {
 	CHECK(pthread_create(&(pthread_t){0}, 0, wait_for_ever, 0) == 0);
 	char c;
 	do await_sleep();
