@@ -12,6 +12,7 @@ stet exec a -- sh -c 'printf "%s\n" "#!/bin/sh" "$1" >/usr/local/bin/mv; chmod +
 first=$(put)
 [[ $(stet exec a -- cat note) == put ]] || broken "the first try gave $first"
 stet exec a -- sh -c 'echo later >note' || broken "the later write"
+# shellcheck disable=SC2317 # within calls it.
 replaced() { put; [[ $(stet exec a -- cat note) != later ]]; }
 within 3 replaced && wrong "the first try took effect and gave $first, and its repetition has replaced a later write"
 right "the later write stands"
