@@ -10,3 +10,16 @@ and a fork that a recovery has undone gives `aborted`. Any other call that meets
 **Cost.** One read of the head for each such failure.
 
 **Test.** `TestDamageIsRefusedWithACode` failed before, with missing and with altered packs.
+
+## A false report of damage
+
+Found by an independent tester's **attempt to break it**, who raced `logs`, `fork`, `rollback`, `history` and `cp` of suspended actors with `resume` and `rm`. The others held.
+In 34 rounds of six readers each, `logs` said 55 times that stored data is damaged, though nothing was.
+
+**Cause.** It reads the newest generation, which nothing keeps for it. A missing pack was taken for damage. Before the fix above, that call failed too, as `unknown`.
+
+**Fix.** It reads the head again. If the actor has a newer generation, the log goes on from its cursor, wherever the actor now is. If it was removed, a follower ends, and any other reader gets `not_found`.
+
+**Cost.** One read of the head for each such failure.
+
+**Test.** `TestALogThatIsCollectedUnderItsReaderIsNotDamaged` fails without it. The race now gave no such report in 29 rounds.

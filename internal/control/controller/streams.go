@@ -15,6 +15,7 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/control/wire"
+	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
 
@@ -89,7 +90,12 @@ func (s *server) records(ctx context.Context, req *v1.LogsRequest, stream *conne
 			err = timers.Sleep(ctx, restPoll)
 		default:
 			read, err = at, blameDamage(s.replay(ctx, at.Id, space, after, send))
-			if !req.Follow || at.Rest == string(placement.StateExited) {
+			switch {
+			case errors.Is(err, errSuperseded):
+				read, err = nil, nil
+			case errors.Is(err, errRemoved) && req.Follow:
+				return nil
+			case !req.Follow || at.Rest == string(placement.StateExited):
 				return err
 			}
 		}
@@ -99,6 +105,8 @@ func (s *server) records(ctx context.Context, req *v1.LogsRequest, stream *conne
 	}
 }
 
+var errSuperseded = errors.New("the generation was collected while it was read")
+
 // replay passes on the records of a log in an actor's newest generation.
 func (s *server) replay(ctx context.Context, id, space string, after *v1.Cursor, send func(*v1.Record) error) error {
 	brief, cancel := context.WithTimeout(ctx, storeTimeout)
@@ -107,14 +115,30 @@ func (s *server) replay(ctx context.Context, id, space string, after *v1.Cursor,
 	if err != nil {
 		return err
 	}
+	if head.State == snapshot.Removed {
+		return errRemoved
+	}
 	generation, err := s.repo.Open(brief, head.Latest().Manifest)
-	if err != nil {
+	if err == nil {
+		err = wire.Log(func(_ bool, each func(outlog.Record) error) error {
+			return outlog.Replay(ctx, generation.Space(space), 0, each)
+		}).Send(space, after, false, send)
+	}
+	if !snapshot.Lost(err) {
 		return err
 	}
-	log := wire.Log(func(_ bool, each func(outlog.Record) error) error {
-		return outlog.Replay(ctx, generation.Space(space), 0, each)
-	})
-	return log.Send(space, after, false, send)
+	// Nothing keeps a generation for its reader, so what is missing is damage only if that is still the newest.
+	brief, cancel = context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	switch now, headErr := s.repo.Head(brief, id); {
+	case headErr != nil:
+		return headErr
+	case now.State == snapshot.Removed:
+		return errRemoved
+	case now.Latest().Manifest != head.Latest().Manifest:
+		return errSuperseded
+	}
+	return err
 }
 
 func relayLog(ctx context.Context, method recordsMethod, worker stetv1connect.WorkerServiceClient, req *v1.LogsRequest, send func(*v1.Record) error) error {
