@@ -2,9 +2,11 @@ package fence
 
 import (
 	"context"
+	"crypto/sha256"
 	"log/slog"
 	"math"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,7 +38,11 @@ func (all mendings) begin(e *entry) {
 	ctx, cancel := context.WithTimeout(context.Background(), mendLimit)
 	m, cgroup := mending{make(chan struct{}), make(chan struct{}), make(chan struct{}), cancel}, filepath.Dir(e.freezer())
 	all[e.Actor] = m
-	go slog.Warn("froze an actor whose lease has ended", "actor", filepath.Base(cgroup)) // Nothing may wait for the disk.
+	if name := filepath.Base(cgroup); e.Lease == sha256.Sum256(nil) { // Nothing may wait for the disk.
+		go slog.Info("froze an actor for a handover", "actor", name)
+	} else {
+		go slog.Warn("froze an actor whose lease has ended", "actor", name)
+	}
 	go func() {
 		ready := sync.OnceFunc(func() { close(m.ready) })
 		defer ready()
@@ -47,6 +53,9 @@ func (all mendings) begin(e *entry) {
 			return
 		}
 		<-m.due
+		// The id of a thread that was killed meanwhile may be a stranger's by now.
+		left := threadsOf(cgroup)
+		transferring = slices.DeleteFunc(transferring, func(tid int) bool { return !slices.Contains(left, tid) })
 		ctx, cancel := context.WithTimeout(context.Background(), finishLimit)
 		defer cancel()
 		tracee.FinishFrozen(ctx, transferring, filters, ready, m.over)
