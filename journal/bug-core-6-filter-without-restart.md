@@ -13,3 +13,5 @@ After a fence the watchdog starts such a call again too, with its whole timeout.
 
 **Attempt to break it,** by an independent tester: it held through cuts, moves and fences, with `poll`, `nanosleep` and both kinds of timed futex. During a load it did not. An ignored signal that woke the sleeper, and that a sibling took, killed the process at the first resumption.
 The escort now looks at the result of each such call, and brings filtered sleepers to rest before it ends. `TestAnIgnoredSignalMakesNoSleeperMeetItsFilterDuringALoad` fails without that.
+
+**Attempt to break it,** by an independent tester of that second fix: it held. The case went through 10 resumptions, and filtered threads in `poll`, `nanosleep`, `futex` and `select` through 20, with an ignored signal each millisecond.

@@ -17,3 +17,6 @@ Such a thread now waits for the release, in which a leader that is at rest goes 
 
 **Open,** found by the same tester, and also in 3e6ac60. A transfer that such a signal wakes ends short if a sibling takes the signal: `TestKnownAnIgnoredSignalShortensATransferDuringALoad`. Nothing at that call's end tells it from one that a timeout or a handler has ended, and no fix was tried.
 A program with that rate of signals and a thread that keeps forking still saw `EINTR` once in 20 resumptions. The likely cause is that a leader which sleeps in a call cannot be let go before the others.
+
+**Attempt to break it,** by an independent tester of that second fix: it held. Without its writer, the case went through 25 resumptions. With it, it met the open short write at the twelfth.
+Twelve threads in `epoll_wait`, `sigtimedwait`, sleeps and timed reads went through 20 loads with an ignored signal each millisecond. No wait failed, no sleep ended early, and no queued signal with a handler was lost or doubled.

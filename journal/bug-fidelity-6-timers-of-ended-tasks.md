@@ -15,3 +15,5 @@ helper process, which it then ends. So they are dead in the same way: they can b
 `TestAnActorAtItsLimitOfTasksIsRestored` failed without that. The generator's `family.c` always has such a timer.
 
 **Earlier workers.** 3e6ac60 would restore a live timer in its place, so such a state needs format 4.
+
+**Attempt to break it,** by an independent tester, among workers of both releases: the timer was kept from the earlier worker, [as every actor is](bug-placement-ignores-the-gates.md), and gave `ESRCH` after a move to an upgraded one.

@@ -10,3 +10,5 @@ Threads that read, closed their socket and went on got `EBADF` from `poll`, or a
 **Cost.** One more look for each such sleeper, before the pause. If a call that no stop has seen yet loses its descriptor between that look and the stop, it goes on by its number.
 
 **Test.** `TestACutEndsNoCallForTheFileOfTheCallBefore` fails without it.
+
+**Attempt to break it,** by an independent tester: it held. The first case gave no wrong result in 284 generations. Nor did a thread that reads with a timeout, closes and opens the same numbers again, in 137 generations with 20 loads.
