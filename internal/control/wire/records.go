@@ -106,12 +106,13 @@ func (log Log) unseen(after *v1.Cursor) (int64, error) {
 		return nil
 	})
 	parting, parted := seen.parting(after.Branches)
+	reaches := errors.Is(err, errEnough) || seen.end >= after.Offset // The reader's place may be in the unused end of a page.
 	switch {
 	case err != nil && !errors.Is(err, errEnough):
 		return 0, err
 	case found:
 		return after.Offset, nil
-	case parted && (parting > 0 || seen.end >= after.Offset || byEpoch < after.Offset): // Otherwise it is only the store's copy, which is behind.
+	case parted && (parting > 0 || reaches || byEpoch < after.Offset): // Otherwise it is only the store's copy, which is behind.
 		return parting, nil
 	case marked && after.Epoch != nil:
 		return byEpoch, nil

@@ -75,3 +75,15 @@ func TestAReaderGoesOnWhateverTheWorkersClocksShow(t *testing.T) {
 		}
 	}
 }
+
+func TestAReaderWhosePlaceIsInAPagesUnusedEndGetsTheOtherBranch(t *testing.T) {
+	_, cursor := hear(t, then(nil, 2000, "2wx"), nil)
+	now := then(then(nil, 1000, "abc"), 3000, "3")
+	for i := 2; i < len(now); i++ {
+		now[i].Offset += 4096 - 200
+		now[i].Next += 4096 - 200
+	}
+	if got, _ := hear(t, now, cursor); got != "!abc3" {
+		t.Errorf("heard %q, not %q", got, "!abc3")
+	}
+}
