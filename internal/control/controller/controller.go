@@ -117,7 +117,7 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 	defer s.workers.CloseIdleConnections()
 	s.setLeader("", nil)
 
-	l, err := (&net.ListenConfig{Control: rpc.Thin}).Listen(ctx, "tcp", config.Listen)
+	l, err := rpc.Listen(ctx, config.Listen, rpc.Thin)
 	if err != nil {
 		return err
 	}
