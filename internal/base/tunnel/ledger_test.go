@@ -73,3 +73,28 @@ func TestAPipeThatGivesUpItsBytesDoesNotEndInGoodOrder(t *testing.T) {
 		t.Errorf("got %d bytes and %v, want a reset", len(got), err)
 	}
 }
+
+// What the streams that were reset have left in their pipes would otherwise take the room of the rest.
+func TestStreamsThatAreResetGiveBackTheirRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const room = 16 << 20
+		ctx := tunnel.WithRoom(t.Context(), func(int) int { return room })
+		var all []*tunnel.Pipe
+		for range 200 {
+			from, to := tunnel.NewPipe(t.Context()), tunnel.NewPipe(ctx)
+			_, _ = from.Write(make([]byte, tunnel.Window))
+			join(t, from, to, true)
+			synctest.Wait()
+			all = append(all, to)
+		}
+		held := 0
+		for _, p := range all {
+			if p.Context().Err() == nil {
+				held += tunnel.Window
+			}
+		}
+		if held > room+room/8 || held < room/2 {
+			t.Errorf("the streams that go on hold %d KiB, and there is room for %d", held>>10, room>>10)
+		}
+	})
+}

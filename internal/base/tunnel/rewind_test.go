@@ -93,3 +93,27 @@ func TestAStreamWithoutAPlaceGetsItsBytesAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestStreamsThatCanRewindTakeOnlyTheirShareOfPlacesAndGiveThemBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		places := &fair.Places{Total: 4}
+		var all []*tunnel.Pipe
+		for i, actor := range []string{"greedy", "greedy", "greedy", "other"} {
+			from, to := tunnel.NewPipe(t.Context()), tunnel.NewPipe(tunnel.WithBacklogs(t.Context(), places, fair.Lone(actor)))
+			_, _ = from.Write(make([]byte, tunnel.Window)) // Its reader counts.
+			join(t, from, to, true)
+			all = append(all, to)
+			if time.Sleep(time.Hour); places.Used() != []int{1, 2, 2, 3}[i] {
+				t.Errorf("%d streams have %d places", i+1, places.Used())
+			}
+		}
+		for _, to := range all {
+			if _, err := io.ReadFull(to, make([]byte, tunnel.Window)); err != nil {
+				t.Error(err)
+			}
+		}
+		if synctest.Wait(); places.Used() != 0 {
+			t.Errorf("%d places are taken once all have caught up", places.Used())
+		}
+	})
+}

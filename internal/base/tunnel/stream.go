@@ -111,7 +111,7 @@ func (s *session) run(ctx context.Context) error {
 	s.mu.Lock()
 	s.ackTimer = time.AfterFunc(ackDelay, s.acknowledge)
 	s.mu.Unlock()
-	s.holder = enter(ctx, s.undelivered, func() { s.stop(errNoRoom) })
+	s.holder = enter(ctx, s.undelivered, s.shed)
 	defer s.holder.leave()
 	s.parts.Go(func() {
 		if s.stop(s.receive()); s.deaf != nil {
@@ -193,6 +193,14 @@ func (s *session) undelivered() int {
 	defer s.mu.Unlock()
 	_, delivered := s.end.Offsets()
 	return int(s.received - delivered)
+}
+
+// shed resets the stream. A pipe gives up its bytes too, which would otherwise take the room of streams that go on.
+func (s *session) shed() {
+	s.stop(errNoRoom)
+	if p, ok := s.end.(*Pipe); ok {
+		p.drop()
+	}
 }
 
 var errFinished = errors.New("both directions have ended")
