@@ -13,3 +13,5 @@ Found by [the promise check](promise-check.md), with seed 11603.
 **Left.** The wait remains if the gateway itself ends before the worker is back. `TestKnownAnActorWaitsTwoMinutesForAGatewayThatHasEnded` shows it.
 
 **Test.** Both cases of `TestAWorkerThatRestartsHearsOfAClientsReset` fail without the fix. Its worker is a stand-in.
+
+**Attempt to break it,** by an independent tester. It held. Clients reset 300 connections, one every 25 ms, during three restarts of the worker and two moves. The actor had seen each reset by the end of the fault.

@@ -10,3 +10,5 @@ It needs no greed: a shell's terminal is looked at in each cut.
 **Fix.** The job appends to a copy. No other job changes its list.
 
 **Test.** `TestALookAtATerminalLeavesNoDescriptorInTheKeeper` fails without it.
+
+**Attempt to break it,** by an independent tester. It held. Through 60 checkpoints of an actor with ten busy terminals, the descriptors of none of the worker's processes grew.

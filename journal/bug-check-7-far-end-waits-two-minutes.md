@@ -20,3 +20,5 @@ No byte is lost or wrong meanwhile, and it takes a second fault. Two fixes were 
 - Going by the leader's view of the worker. It also gives up on a worker that is only slow to restart, and that may still take its actors and their connections back.
 
 **Test.** `TestAReplacementEndsTheWaitOfAnEgressNode` in `internal/node/relay` fails without the fix.
+
+**Attempt to break it,** by an independent tester, for the egress node's question. After a rollback, the connections of the next instance lasted through two planned restarts and two moves. A wait of over 4 s for a living instance was checked only by reading.

@@ -14,3 +14,6 @@ Found by an independent tester of the clients.
 
 **Without an egress node.** The same tester saw a forwarded connection outlast a suspension that was followed by a resumption. By reading it is the same pause, and the forwarder then takes the later epoch for an heir.
 The worker now also calls the forwarder for each such stream, and resets it. `TestTheEndOfAnInstanceEndsTheWaitOfAForwarder` fails without that. The tester's own run was not repeated.
+
+**Attempt to break it,** by an independent tester. It held. Ten far ends, half of them writing, were reset at once in each of seven sequences of moves, restarts, suspensions, rollbacks and removals, with an egress node and without.
+A resumed actor could connect again. Healthy outbound connections lost nothing through moves, drains and restarts, also beside nodes of 3e6ac60.

@@ -30,3 +30,20 @@ A stream without a place is no longer reset, and leaves no window in its tunnel'
 
 **Tests.** `TestAPeerMayWriteMuchBeforeItReads`, which was the known test, and `TestAStreamWithoutAPlaceGetsItsBytesAgain` fail without it. `TestBrokenSessionsLoseAndRepeatNothing` has 20 more seeds without places.
 The three tests of streams that wait are unchanged but for their peer, which now lacks the flag.
+
+## The check
+
+**Attempt to break it,** by an independent tester. Clients and far ends compared every byte, and where each stream ended, through moves, drains and restarts.
+
+| Run | Result |
+|---|---|
+| 1,200 stalled downloads at a gateway with 1,024 places for them, beside 12 busy clients | All whole |
+| A build without any places: about 3,200 connections and 3,200 rewinds, with durable replies, an egress node and forwarding | All whole |
+| Nodes of 3e6ac60 and new ones, mixed both ways: about 2,800 connections | All whole |
+| The 1,200 at a gateway with a `GOMEMLIMIT` of 400 MiB | It stayed under 440 MiB, no stream that was cut off ended in good order, and another actor lost none |
+
+**Found: too many were reset.** In the last run only 33 were left. A session that was reset left its pipe's bytes, which then took the room of streams that went on.
+The pipe now gives them up too, and 256 are left. `TestStreamsThatAreResetGiveBackTheirRoom` fails without that. The same runs showed that [a client's socket had no bound](bug-unsent-bytes-at-a-gateway.md).
+
+The three changed tests assert what they did, but only for a peer of 3e6ac60. `TestStreamsThatCanRewindTakeOnlyTheirShareOfPlacesAndGiveThemBack` checks the share for today's.
+The test of the room has the known test's load, and is given its room: no test shows that a node sets one.

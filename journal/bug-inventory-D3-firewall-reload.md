@@ -24,3 +24,6 @@ That costs one rule. `TestRemovingAnActorsOwnTableLetsNothingThrough` fails with
 
 **Attempt to break it.** It held on a worker of 3e6ac60 that was replaced in place under running actors: `TestUpgradeInPlaceKeepsActorsConnectedAndFiltered` with `-old`. They keep their network and their refusals, and three flushes let nothing through.
 With 3e6ac60 on both sides, datagrams reach the host. A link that the old worker only kept for forwarding gets no new program, but no actor is behind it. The program needs nothing of the kernel that the fence did not.
+
+**Attempt to break it,** by an independent tester, for an actor's own table. It held. The table was deleted 30 times, before and after a restart of the worker, while the actor sent 200 datagrams a second to a forbidden address.
+None arrived, and its allowed traffic came back each time. Such an actor's connections also lasted through moves, drains and restarts.

@@ -84,7 +84,8 @@ F is the process's limit on open files, 524,288 in the packaged units, and M its
 | Their buffers | 512 KiB; 8 MiB for four of an actor's | The far end waits | `node/relay/egress.go` |
 | Those that hold over 64 KiB and a frame for the far end | M/4 in windows and at least 2,048, fair by actor | As on a worker | `base/tunnel/backlog.go` |
 | The heap that all of a tenant's connections hold | As on a worker | As on a worker | `base/tunnel/ledger.go` |
-| Connections without a worker | 5.5 s, or 2 minutes after a pause, or until a replacement starts | Reset | `node/relay/conn.go` |
+| Connections without a worker | 5.5 s, or 2 minutes after a pause, or until their instance is known to have ended | Reset | `node/relay/conn.go` |
+| Questions to controllers about those | 16 at a time, one for an instance every 4 s | They wait | `node/relay/orphans.go` |
 | The table of actors | Forgotten 1 to 2 minutes after the last use | | `node/relay/egress.go` |
 
 ## Without a share
@@ -97,6 +98,7 @@ F is the process's limit on open files, 524,288 in the packaged units, and M its
 | Room in the store | The largest stop first; see [F3](bug-inventory-F3-one-tenant-fills-the-store.md). | Only on another maker's store. |
 | Network bandwidth, and processors without `--cpus` | The kernel's fairness. | It slows them. |
 | The rate of a tenant's calls, and its followers of resting actors, which each ask the leader five times a second | The number at once. | It slows their calls. Leases are also renewed in the store, so no work is lost. |
+| Streams that a gateway takes up again, if only to repeat a reset | 2 minutes for each try. They take no place while they wait. | No: tenants cannot make a worker go away. |
 | Forwarded connections | They take no place: an actor leaves at most its 16,384 flows at each move. | Tenants cannot ask for moves. |
 | An egress node's ports towards one far end | The kernel's range. | No: actors then connect directly. |
 
@@ -105,3 +107,5 @@ F is the process's limit on open files, 524,288 in the packaged units, and M its
 Someone who wrote none of the earlier fixes compared the rows with the constants and call sites in the code, and searched the tree for semaphores, channels used as slots, limits of groups and maps that grow.
 That is by reading. The rows on locks that are not held (forks, shares, the holder) and on the disk rest on their cases, and all 22 of `guards`, the two of streams-6 and that of known-2 passed.
 No number was wrong. What the list missed or excused is now in it, and is [fixed](bug-guards-shares-by-tenant.md). A second reader compared their rows with the code, and found the numbers right. Tunnels to a worker of the second release take no place among the ports.
+
+An independent tester then compared the rows on connections with the code, and the gateway's with a running one. Its bound on unsent bytes [had no effect](bug-unsent-bytes-at-a-gateway.md), and two rows were missing. The 21 scripts among the cases of `guards` passed.
