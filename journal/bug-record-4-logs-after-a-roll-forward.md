@@ -15,4 +15,4 @@ Found by an independent tester, with a record of what clients saw.
 **Attempt to break it,** by an independent tester. A follower was compared with `logs` after each of 71 random rollbacks, moves and suspensions, and lacked lines after two.
 If the branches parted at the log's beginning, or over four restores ago, and the reader's place lay in the unused end of a page, the log was taken for the store's copy, which is behind.
 A record beyond that place now shows that it is not. `TestAReaderWhosePlaceIsInAPagesUnusedEndGetsTheOtherBranch` fails without that.
-The first 42 steps of the same run, with one of the two, then lacked no line.
+The same random run then lacked no line.
