@@ -44,10 +44,7 @@ The seven were run once each way, on two processors:
 
 **Fix.** The process starts a session and raises itself as a role does. No limit, timing or workload changed. The whole package then passed beside the 24 spinners.
 
-**Review,** by an independent tester, by reading. The change to `test/clustertest` touches no assertion, limit or workload. In its own session the process no longer gets a terminal's Ctrl-C, and ends at `go test`'s timeout at the latest.
-
-`TestADrainDoesNotWaitForAnotherWorkersHead` failed in 5 of 24 runs with "work may have been lost". Its drain began about 0.1 s after the worker's first report, and a call's start is known only to within its connection's age, up to 3 s.
-The leader was right not to vouch for the time before that report. The test now lets the worker run for 3 s first, and asserts the same.
-
 **Not all of it.** After that, `TestLateRepetitionsChangeNothing` failed once more, beside seven other clusters at a load of 200: a call was told that the leader was changing. It took 63 s in place of 2.
 In that minute three of the package's etcds, which sync nothing, let calls time out, and another package's cluster took 75 s to start. So the machine stalled for seconds, perhaps on its disk, which was not measured. The test is unchanged.
+
+`TestADrainDoesNotWaitForAnotherWorkersHead` failed in 5 of 24 runs with "work may have been lost". It was given a wait of 3 s, which has been taken out again: the fault was [the leader's](bug-a-held-call-stays-in-doubt.md).

@@ -28,8 +28,6 @@ func TestADrainDoesNotWaitForAnotherWorkersHead(t *testing.T) {
 	c.run("hidden", "w2")
 	urls := c.counting("w1", 1)
 	must(c.Suspend(c.ctx, "hidden"))(t)
-	// A call's start is known only to within a slow handshake, and the worker vouches for nothing before its first report.
-	time.Sleep(3 * time.Second)
 	c.hideHead("hidden")
 	c.start("c1")
 	c.eventually("it listens", func() bool { // The call is to begin before the leader has heard from the worker.

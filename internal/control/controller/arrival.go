@@ -38,6 +38,8 @@ var losslessCalls = []string{
 // been held up on its way for any time, but was sent after its connection was made.
 type callStart struct {
 	earliest, latest time.Time
+	// arrived is when this request did.
+	arrived time.Time
 	// timed says that the caller tells for how long it has been trying, so that a repetition can narrow the span.
 	timed bool
 	// reconnect ends the caller's connection after the reply.
@@ -70,7 +72,8 @@ func timeCalls(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		quietSince := r.Context().Value(quietSinceKey{}).(*time.Time)
 		waited, timed := rpc.Waited(r)
-		began := callStart{quietSince.Add(-waited), time.Now().Add(-waited), timed, setOnce(w, "Connection", "close")}
+		now := time.Now()
+		began := callStart{quietSince.Add(-waited), now.Add(-waited), now, timed, setOnce(w, "Connection", "close")}
 		h.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callStartKey{}, began)))
 		if r.ProtoMajor == 1 { // Its requests take turns.
 			*quietSince = time.Now()
@@ -125,7 +128,7 @@ func (t *term) takeStart(h http.Handler) http.Handler {
 				rpc.Refuse(w, r, errNotLeader)
 				return
 			}
-			began := callStart{t.start.Add(earliest), t.start.Add(latest), timed, setOnce(w, reconnectHeader, "1")}
+			began := callStart{t.start.Add(earliest), t.start.Add(latest), time.Now(), timed, setOnce(w, reconnectHeader, "1")}
 			r = r.WithContext(context.WithValue(r.Context(), callStartKey{}, began))
 		}
 		h.ServeHTTP(w, r)

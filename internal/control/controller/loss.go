@@ -15,7 +15,7 @@ import (
 const (
 	// A failover's last slack, in which the actor already runs again or is about to, is no part of it.
 	slack = 100 * time.Millisecond
-	// A call that is in doubt after lastDoubt is not repeated for a span that any new connection may have.
+	// A request that comes after lastDoubt of its call is not repeated for a span that any new connection may have.
 	lastDoubt, slowHandshake = 5 * time.Second, 3 * time.Second
 )
 
@@ -122,7 +122,7 @@ func (t *term) firstLoss(ctx context.Context, h snapshot.Head, counts func(snaps
 
 // narrow fails a call if its repetition, on a new connection, would tell better when it began.
 func (c callStart) narrow() error {
-	if !c.timed || time.Since(c.latest) > lastDoubt && c.latest.Sub(c.earliest) < slowHandshake {
+	if !c.timed || c.arrived.Sub(c.latest) > lastDoubt && c.latest.Sub(c.earliest) < slowHandshake {
 		return nil
 	}
 	c.reconnect()
