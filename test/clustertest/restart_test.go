@@ -183,3 +183,27 @@ func TestAnActorThatHasRunAfterItsResumeIsLostWithItsWorker(t *testing.T) {
 	c.eventually("it is back", func() bool { return strings.HasPrefix(c.where("w1-0"), "running on w2") })
 	equal(t, c.inspect("w1-0").LastLoss.GetNode(), "w1")
 }
+
+// The store's first answer to the stopping worker is lost, as it can be while some of its nodes are down.
+func TestAStoppingWorkerLeavesItsKeptActorsALongGrant(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.counting("w1", 1)
+	w1, id := c.nodes["w1"], c.inspect("w1-0").Id
+	var failOnce atomic.Bool
+	c.store.SetFault(func(op blobtest.Op, apply func() error) error {
+		if strings.HasPrefix(op.Key, "heads/") || op == (blobtest.Op{Verb: "put", Key: "leases/w1"}) && failOnce.Swap(false) {
+			return errCut
+		}
+		return apply()
+	})
+	w1.stop()
+	c.start("w1")
+	last := fence.Now() + lease.TTL // No grant of an earlier lease lasts longer.
+	c.eventually("it outlasts the lease that its head names", func() bool { return fence.Now() > last && w1.host.Deadline(id) > fence.Now() })
+	failOnce.Store(true)
+	w1.stop()
+	if left := w1.host.Deadline(id) - fence.Now(); left <= lease.DefaultTerm {
+		t.Errorf("the next worker has %v to find it", left)
+	}
+}

@@ -81,6 +81,21 @@ func (n *Node) Vouched(now, sent time.Duration, under string, kept []string) {
 	}
 }
 
+// Prolong is SetLease for a node that takes no more steps, and so ignores any other lease.
+func (n *Node) Prolong(now time.Duration, lease string, deadline time.Duration) {
+	if lease == n.self.Lease {
+		n.SetLease(now, lease, deadline)
+	}
+}
+
+// Reprieves is Ready for such a node.
+func (n *Node) Reprieves() []Reprieve {
+	n.keep()
+	reprieves := n.ready.Reprieves
+	n.ready.Reprieves = nil
+	return reprieves
+}
+
 // keep passes the lease's deadline on to the instances that it covers.
 func (n *Node) keep() {
 	for _, l := range n.actors {

@@ -106,16 +106,23 @@ func (w *worker) holdLease(ctx context.Context) error {
 	}
 }
 
+// lingerAgain spaces the requests for a last grant. While some store nodes are down, any one may go to such a node.
+const lingerAgain = 100 * time.Millisecond
+
 // linger gets a long grant, under which the actors run on until the next worker has a lease. It gives up after a while.
 func (w *worker) linger(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, lease.DefaultTerm)
 	defer cancel()
 	enough := fence.Now() + lease.TTL
-	select {
-	case w.lingers <- struct{}{}:
-	case <-ctx.Done():
-	}
+	var askAt time.Duration
 	for len(w.all()) > 0 && w.currentTenure().deadline.Load() < int64(enough) && ctx.Err() == nil {
+		if now := fence.Now(); now >= askAt {
+			askAt = now + lingerAgain
+			select {
+			case w.lingers <- struct{}{}:
+			case <-ctx.Done():
+			}
+		}
 		_ = timers.Sleep(ctx, 5*time.Millisecond)
 	}
 }
@@ -213,12 +220,10 @@ func (w *worker) attempt(ctx context.Context, a lease.Attempt) (lease.Verdict, e
 	case res.Msg.Closed:
 		return lease.Closed, nil
 	}
-	w.lives.tell(func(now time.Duration) {
-		w.lives.node.SetCordon(cordon, res.Msg.Cordon)
-		if res.Msg.Keeps {
-			w.lives.node.Vouched(now, a.Sent, a.Lease, req.Report.GetKept())
-		}
-	})
+	w.lives.tell(func(time.Duration) { w.lives.node.SetCordon(cordon, res.Msg.Cordon) })
+	if kept := req.Report.GetKept(); res.Msg.Keeps && len(kept) > 0 {
+		w.lives.vouched(a, kept)
+	}
 	w.drained.Store(res.Msg.Drained)
 	if res.Msg.Floor > w.floor.Load() {
 		w.floor.Store(res.Msg.Floor)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/life"
 )
@@ -110,6 +111,30 @@ func (l *lives) submit(call context.Context, o *life.Order) (life.Reply, error) 
 // setLease passes on the worker's lease and its deadline.
 func (l *lives) setLease(id string, deadline time.Duration) {
 	l.tell(func(now time.Duration) { l.node.SetLease(now, id, deadline) })
+	l.tellStopped(func(now time.Duration) { l.node.Prolong(now, id, deadline) })
+}
+
+// vouched passes on a grant from a leader that heeds the kept actors.
+func (l *lives) vouched(a lease.Attempt, kept []string) {
+	event := func(now time.Duration) { l.node.Vouched(now, a.Sent, a.Lease, kept) }
+	l.tell(event)
+	l.tellStopped(event)
+}
+
+// tellStopped passes a grant to the machine of a worker that is stopping, whose kept actors must last until the next one has found them.
+func (l *lives) tellStopped(grant func(now time.Duration)) {
+	w := l.worker
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.ctx.Err() == nil {
+		return
+	}
+	grant(fence.Now())
+	for _, p := range l.node.Reprieves() {
+		if err := w.host.Reprieve(p.ID, p.Until); err != nil {
+			slog.Warn("cannot extend the fence", "actor", p.ID, "error", err)
+		}
+	}
 }
 
 // recovered takes charge of an instance that the last worker has left.
