@@ -44,7 +44,9 @@ The seven were run once each way, on two processors:
 
 **Fix.** The process starts a session and raises itself as a role does. No limit, timing or workload changed. The whole package then passed beside the 24 spinners.
 
-**Not all of it.** After that, `TestLateRepetitionsChangeNothing` failed once more, beside seven other clusters at a load of 200: a call was told that the leader was changing. It took 63 s in place of 2.
-In that minute three of the package's etcds, which sync nothing, let calls time out, and another package's cluster took 75 s to start. So the machine stalled for seconds, perhaps on its disk, which was not measured. The test is unchanged.
+**Review,** by an independent tester, by reading. The change to `test/clustertest` touches no assertion, limit or workload. In its own session the process no longer gets a terminal's Ctrl-C, and ends at `go test`'s timeout at the latest.
 
 `TestADrainDoesNotWaitForAnotherWorkersHead` failed in 5 of 24 runs with "work may have been lost". It was given a wait of 3 s, which has been taken out again: the fault was [the leader's](bug-a-held-call-stays-in-doubt.md).
+
+**Not all of it.** After the change of priority, `TestLateRepetitionsChangeNothing` failed once more, beside seven other clusters at a load of 200: a call was told that the leader was changing. It took 63 s in place of 2.
+In that minute three of the package's etcds, which sync nothing, let calls time out, and another package's cluster took 75 s to start. So the machine stalled for seconds, perhaps on its disk, which was not measured. The test is unchanged.
