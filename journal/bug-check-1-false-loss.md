@@ -42,3 +42,6 @@ The worker clears it between the rebuild and the thaw. That adds a read and a sw
 **Why the rest has no fix.** `TestKnownAWorkerThatDiesBeforeAThawLosesNothing` cuts a worker off between its swap and its thaw. The two happen on different machines, so one comes first, and a worker that dies between them leaves
 the same store and the same messages as one that dies just after both. With the swap first, a loss is told that did not happen. With the thaw first, one that did happen is hidden, which is worse.
 A further note, to anyone, only moves that gap. So does holding the actor's traffic until the swap: the gap is then before its release.
+
+**Attempt to break it,** by an independent tester, for the first start. A worker was paused at 20 moments of a `run`, of a program that sends a datagram at once. All five that were heard from that worker showed a loss.
+Four that were taken over unheard showed none, and two showed one, as they would after the swap. The other nine had not begun there or failed for their `--node`. The rewritten traces of `test/sim` have the same events in the same order, up to 10 ms later.

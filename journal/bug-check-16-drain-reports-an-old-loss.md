@@ -16,3 +16,6 @@ They also found that a repetition was not known as one at a worker without actor
 **Two more cases**, found by the fix's author by reading. A repeated drain still named the losses of the minute before it, and any drain those that a departing actor had in that minute on the worker where it landed. The first failed the call, and the second only listed the connection.
 The first attempt now also passes over its residents' earlier losses on every worker, and stores the list with its mark, from which a repetition takes it.
 The same test now takes the actor back with a drain, and repeats another with its request id. Both failed before.
+
+**Attempt to break it,** by an independent tester, by reading and with five runs of the test. It is stricter than before: it still drains the first worker again, and now also demands that no connection is named.
+By reading, a client whose connection to the API is older than such a loss is still told of it, and is not asked to repeat on a new one.

@@ -12,3 +12,6 @@ A worker takes labels in order, but a call that waits at the leader, as for a fr
 **Cost.** Such calls no longer overlap, and one without a request id also waits for a new leader to read the ids.
 
 **Test.** `TestACallThatWasGivenUpTakesNoLabelFromALaterOne` fails without the fix.
+
+**Attempt to break it,** by an independent tester. Six times, three calls for a label were given up while the worker was paused, and a fourth returned. The label stayed with the fourth.
+By reading, a call that is given up while it waits for its turn ends there, and the two kinds of turn are always taken in the same order.

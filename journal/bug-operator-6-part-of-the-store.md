@@ -30,3 +30,8 @@ To prolong the old lease as a whole would hold up the actors that it names and n
 
 **A slow restart** is the part that no worker can mend. A swap that is slow on a saturated host no longer freezes anything, but the next process must still have found its actors and renewed within the last grant of 5 s.
 Until then nobody can tell it from a dead host, so a longer grant would lengthen that failover by as much. `TestKnownASlowRestartOutlastsItsLease` shows it.
+
+**Attempt to break it,** by an independent tester, on five store nodes in network namespaces. Six actors each sent a numbered datagram every 50 ms, under checkpoints and durable replies.
+In each of 20 rounds two store nodes died and a worker was restarted. Then that worker was cut off from the controllers or the store, paused, killed or stopped again, or the leader was killed or paused.
+Six rounds began on 3e6ac60, with its store nodes and one of its controllers throughout. No actor was heard from two workers, and none of 2,964 acknowledged states was lost. Under the old leader the actors froze, as before.
+A kept actor answered `exec` and the gateway, and held its durable replies. `checkpoint`, `move` and `suspend` waited. [A second restart froze it](bug-a-restart-freezes-kept-actors.md).

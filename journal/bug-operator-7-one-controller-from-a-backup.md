@@ -15,3 +15,6 @@
 **Limit.** If Raft's leader has changed since, nobody knows that the member had got further, and it catches up as one that lags.
 
 **Test.** `TestAControllerThatIsPutBackFromABackupJoinsAnew` panics without the fix. The tester's script passes.
+
+**Attempt to break it,** by an independent tester. Seven restores of one controller, the leader among them, each ended with a working cluster after one or two starts.
+When both followers are put back within moments, while the leader still remembers them, both count as outdated and no quorum is left to take them in. The log says to empty all directories, as for two lost disks.
