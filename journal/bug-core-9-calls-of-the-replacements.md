@@ -15,3 +15,5 @@ The new code lies in the second half of the page, and the first stays as an earl
 
 **Left.** The restored process itself still calls `gettid` for a thread's own time (`TestKnownAThreadsTimeTakesAGettid`). The thread pointer would need no call, but the C library gives
 an ended thread's to the next, which would then start with the other's time, and Go's threads keep their id nowhere that is documented. That was only reasoned about.
+
+**Attempt to break it,** by an independent tester. The first case passes. Forks of restored processes began their clocks at zero, and a wrong argument still set `errno`, in the programs of [core-2](bug-core-2-interrupted-clock-reading.md). Nothing was found.

@@ -82,3 +82,5 @@ That costs an inode and a block for each such directory. A disk without those ta
 below its old name. They now do with one that the host has made private, and check that they did.
 
 **Left.** The rest is still renumbered if the search passes 10,000 names (`TestKnownAMovedHostFileAmongVeryManyRenumbersTheOthers`). Each look may wait for the store, and only saving the host's path in the cut would spare the search for a source; a link's names would still need it.
+
+**Attempt to break it,** by an independent tester. Twelve random runs opened, wrote, renamed, exchanged, linked and buried host files, and removed and renamed their directories, between four moves each. Names, bytes, times and the numbers of held and unchanged files stayed. `marks_without_room` and `numbers_after_an_exchange` ask what they did, and now also that the marks were reached. They and the new scenarios passed 8 times.

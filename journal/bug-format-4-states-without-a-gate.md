@@ -20,3 +20,5 @@ The gates for raised limits, attachments, many mappings and IPC objects were rea
 **Cost.** More generations stay on upgraded workers. A zombie's `stat` and `status`, which monitors hold, need no gate.
 
 **Test.** The scenarios in `beyondFormat3` check the gate, which each lacked. The gates for the vDSO, `TCP_FASTOPEN` and the device have no test.
+
+**Attempt to break it,** by an independent tester. On a cluster with a worker of 3e6ac60 the gates hardly count: even `sleep` could not be moved to that worker, and suspended actors waited while only it was free. A head lists all features of the worker that cut it, unless a thread was in the vDSO, and a move asks for those of its source. That is the safe side, and each look has found states without a gate, so it stays, and the manual now says so. The other direction held.

@@ -17,6 +17,10 @@ func TestKnownANewMappingIsNotJoinedToItsNeighbour(t *testing.T) {
 	enginetest.RunC(t, "testdata/neighbour.c")
 }
 
+func TestKnownOneMremapCannotMoveSeveralMappings(t *testing.T) {
+	enginetest.RunC(t, "testdata/several_mappings.c")
+}
+
 func TestKnownAThreadsTimeTakesAGettid(t *testing.T) {
 	enginetest.RunC(t, "testdata/later_filter.c", "own_thread")
 }

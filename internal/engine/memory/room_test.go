@@ -41,22 +41,25 @@ func extraMemory(t *testing.T, a *enginetest.Actor) int64 {
 	return has.Extra
 }
 
+// weigh returns the MiB that the actor's processes have, with each shared page counted once.
+func weigh(t *testing.T, a *enginetest.Actor) (sum uint64) {
+	t.Helper()
+	for _, pid := range processes(a) {
+		proc, err := procfs.NewProc(pid)
+		check(t, err)
+		rollup, err := proc.ProcSMapsRollup()
+		check(t, err)
+		sum += rollup.Pss
+	}
+	return sum >> 20
+}
+
 func TestOrphansOfSeveralProcessesStayShared(t *testing.T) {
 	t.Parallel()
 	a, _ := startWasteful(t, 512<<20, "orphans")
-	weigh := func() (sum uint64) {
-		for _, pid := range processes(a) {
-			proc, err := procfs.NewProc(pid)
-			check(t, err)
-			rollup, err := proc.ProcSMapsRollup()
-			check(t, err)
-			sum += rollup.Pss
-		}
-		return sum >> 20
-	}
-	before := weigh()
+	before := weigh(t, a)
 	a.Move()
-	if after, extra := weigh(), extraMemory(t, a); after > before+8 || extra > 0 {
+	if after, extra := weigh(t, a), extraMemory(t, a); after > before+8 || extra > 0 {
 		t.Errorf("the actor needed %d MiB, and now has %d, and %d bytes beyond its limit", before, after, extra)
 	}
 }
@@ -91,10 +94,14 @@ func TestBuffersThatMovedBetweenManyForksStayShared(t *testing.T) {
 		t.Run(args, func(t *testing.T) {
 			t.Parallel()
 			a, out := startWasteful(t, limit, strings.Fields(args)...)
+			before := weigh(t, a)
 			a.Move()
 			const most = 8 << 20 // Each child has a few pages of its own, which count as copies if they are equal by chance.
 			if expectNoKills(t, a); extraMemory(t, a) > most {
 				t.Errorf("its limit has risen by %d KiB", extraMemory(t, a)>>10)
+			}
+			if after := weigh(t, a); after > before+most>>20 {
+				t.Errorf("it needed %d MiB, and now has %d", before, after)
 			}
 			out.Send("-1\n")
 			out.Expect("right\n")

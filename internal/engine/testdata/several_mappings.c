@@ -1,0 +1,9 @@
+// Since Linux 6.17 one mremap can move mappings that the kernel has not joined.
+int main(void) {
+	enum { SIZE = 8 << 20, ANON = MAP_PRIVATE | MAP_ANONYMOUS, MOVE = MREMAP_MAYMOVE | MREMAP_FIXED };
+	char *p = mmap(0, 4 * SIZE, PROT_READ | PROT_WRITE, ANON, -1, 0), *to = p + 2 * SIZE;
+	memset(p, 1, 2 * SIZE);
+	CHECK(mprotect(p, SIZE, PROT_READ) == 0);
+	cut();
+	CHECK(mremap(p, 2 * SIZE, 2 * SIZE, MOVE, to) == to);
+}
