@@ -13,6 +13,7 @@ A thread that a routine cut [leaves inside the vDSO](bug-known-4-clock-reader.md
 |---|---|
 | Start the call again, or correct its result | Its arguments are in registers that differ with each build of the vDSO, and a handler's frame can be anywhere in memory |
 | Keep the old offset readable | Both calls read it from one page of the kernel's, which a namespace cannot change |
+| Leave a stand-in with the old offset at the vDSO's address, as for another kernel's | The frame may be anywhere, so each restore of each process would add a copy and a jump, and a stand-in takes no thread that is inside |
 | Have the replacement of `clock_gettime` check for a restore, as for processor time | It is put in by the first restore, after the call began |
 | Step the thread out at the cut | A tracer's death would then kill the program, and it does not reach a handler's frame |
 

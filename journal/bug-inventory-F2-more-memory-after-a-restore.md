@@ -66,3 +66,14 @@ so a whole mapping would take repeating the program's moves in the parent before
 **Spending the addition.** Moved buffers and many versions no longer bring one, and the copies between layers are now counted exactly. It stays for freed pages and joined mappings, and cannot be tied to its pages.
 A cgroup of their own for the extra copies would take the addition back when they are dropped. But each is an ordinary page of the process, which can overwrite it in place with no new charge, so the actor would still hold that much more of its own data.
 Only a page that stays shared has its write charged, and a restore that could share it would need no addition. This was reasoned, and not built.
+
+**Attempt to break it,** by an independent tester. Random families that move, exchange, discard and write parts of six buffers kept their bytes through three moves each on a cluster. Five under a tight limit lost processes, and outgrow it without a restore too.
+They also showed that [one `mremap` cannot move several mappings](bug-mremap-of-several-mappings.md), and two faults:
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| 38 processes with 600 mappings each, all of one origin, took 40 s to restore | Each bond looked at every member of its clans for rivals | Only the smaller of two clans is looked at, and a rivalry is remembered (`TestJoiningLargeClansTakesNoTimeForEachMember`, which failed before). It takes 14 s, much of it to read the mappings one by one |
+| `TestBuffersThatMovedBetweenManyForksStayShared` passed on a build that shares only 64 versions | It read only the plan's own estimate | It also weighs the processes. That build goes from 85 MiB to 98, and the real one to 81 |
+
+The `versions` case once failed with an addition of 256 KiB. A build that printed the waste showed one page of the stack, of which the children hold 5 to 16 versions in no order, with 24 to 200 KiB of copies in six runs. Its 160 children can waste only 640 KiB on each such page, so the bound of 8 MiB is not left to chance.
+`TestARestoredActorHasTheRoomThatItHad` fails with its new program if nothing is added, and the planted bug `forks-share-nothing` is still caught.

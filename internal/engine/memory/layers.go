@@ -101,6 +101,7 @@ type kinship struct {
 	clan    []int   // of each parcel
 	members [][]int // of each clan
 	bySpace map[int][]extent
+	known   map[[2]int]bool // pairs of clans that have been found to be rivals
 }
 
 // An extent is a parcel in a list by origin, with the farthest that it and those before it reach.
@@ -111,7 +112,7 @@ type extent struct {
 }
 
 func newKinship(parcels []parcel) *kinship {
-	k := &kinship{parcels: parcels, bySpace: map[int][]extent{}}
+	k := &kinship{parcels: parcels, bySpace: map[int][]extent{}, known: map[[2]int]bool{}}
 	for i, p := range parcels {
 		k.clan, k.members = append(k.clan, i), append(k.members, []int{i})
 		if len(p.pages) > 0 {
@@ -144,21 +145,59 @@ func (k *kinship) overlapping(i int) iter.Seq[int] {
 	}
 }
 
-// rivals returns the clans that one cannot join, because the larger of two parcels of a process has a page where the smaller would lie.
-func (k *kinship) rivals(clan int) map[int]bool {
-	found := map[int]bool{}
-	for _, i := range k.members[clan] {
-		for j := range k.overlapping(i) {
-			outer, inner := i, j
-			if k.compare(i, j) > 0 {
-				outer, inner = j, i
-			}
-			if !found[k.clan[j]] && k.parcels[outer].pages.Meets(k.parcels[inner].origin()) {
-				found[k.clan[j]] = true
+// rivals yields the clans that one cannot join, because the larger of two parcels of a process has a page where the smaller would lie.
+// It may yield one several times.
+func (k *kinship) rivals(clan int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for _, i := range k.members[clan] {
+			for j := range k.overlapping(i) {
+				outer, inner := i, j
+				if k.compare(i, j) > 0 {
+					outer, inner = j, i
+				}
+				if k.parcels[outer].pages.Meets(k.parcels[inner].origin()) && !yield(k.clan[j]) {
+					return
+				}
 			}
 		}
 	}
-	return found
+}
+
+// bySize returns two clans, the smaller first.
+func (k *kinship) bySize(a, b int) (smaller, larger int) {
+	if len(k.members[a]) > len(k.members[b]) {
+		return b, a
+	}
+	return a, b
+}
+
+// areRivals looks only at the smaller of two clans, and remembers a yes: clans only grow.
+func (k *kinship) areRivals(a, b int) bool {
+	pair := [2]int{min(a, b), max(a, b)}
+	if k.known[pair] {
+		return true
+	}
+	smaller, larger := k.bySize(a, b)
+	for rival := range k.rivals(smaller) {
+		if rival == larger {
+			k.known[pair] = true
+			return true
+		}
+	}
+	return false
+}
+
+// firstAlly returns the index of the first of some other clans that is no rival of one, or -1.
+func (k *kinship) firstAlly(clan int, others []int) int {
+	const few = 8 // Beyond that, one look at the whole clan takes less than one for each.
+	if len(others) <= few {
+		return slices.IndexFunc(others, func(other int) bool { return !k.areRivals(clan, other) })
+	}
+	rivals := map[int]bool{}
+	for rival := range k.rivals(clan) {
+		rivals[rival] = true
+	}
+	return slices.IndexFunc(others, func(other int) bool { return !rivals[other] })
 }
 
 // join has the clan of each of some parcels join that of the first before it which is no rival.
@@ -169,18 +208,15 @@ func (k *kinship) join(parcels []int) {
 		if slices.Contains(kept, clan) {
 			continue
 		}
-		n := -1
-		if len(kept) > 0 {
-			rivals := k.rivals(clan)
-			n = slices.IndexFunc(kept, func(other int) bool { return !rivals[other] })
-		}
+		n := k.firstAlly(clan, kept)
 		if n < 0 {
 			kept = append(kept, clan)
 			continue
 		}
-		for _, member := range k.members[clan] {
-			k.clan[member] = kept[n]
+		smaller, larger := k.bySize(clan, kept[n])
+		for _, member := range k.members[smaller] {
+			k.clan[member] = larger
 		}
-		k.members[kept[n]], k.members[clan] = append(k.members[kept[n]], k.members[clan]...), nil
+		kept[n], k.members[larger], k.members[smaller] = larger, append(k.members[larger], k.members[smaller]...), nil
 	}
 }
