@@ -16,6 +16,6 @@ Otherwise the top 64 KiB of each thread's stack are searched, and a function tha
 
 **Test.** `TestAHandlerReturnsIntoAFunctionThatReadsAClock` holds a handler at each of the first four instructions of the three functions. All five forms failed without the fix.
 
-**Left.** The search misses a frame on a stack that no thread is on, where a library has short first instructions. Nothing tests that. Replacing a single short instruction has no room for a jump, and reading all memory would end loads on demand.
+**Left.** The search misses a frame on a stack that no thread is on, where a library has short first instructions. `TestKnownAHandlerOnAnotherStackReturnsIntoAJump` shows the crash. Replacing a single short instruction has no room for a jump, and reading all memory would end loads on demand.
 
 **Attempt to break it,** by an independent tester. Three processes of two threads read six clocks, two of them under a slow handler, through six restores each: dynamic, static, and under ThreadSanitizer and AddressSanitizer. The dynamic and static ones also came from a worker of 3e6ac60 that had put in its own jumps, and the dynamic one and a Go program went through failovers. No reading went back and nothing crashed. The way back to such a worker was not tried, since [placement refuses it](bug-format-4-states-without-a-gate.md). The tests passed 10 times.

@@ -13,7 +13,7 @@ The last three are in `TestWhatACutAcceptsOfDescriptorsIsRestored`. Each test fa
 
 **Cost.** A restore waits 50 µs for each such timer. A generation with such an ACL needs format 4, since the release before would set it with the host's ids or not at all. That release restores the other three as it did.
 
-**Left.** Only a time in the past makes a timer send at once and keep its rhythm. So a repeating one for a span on the wall clock becomes one for a time on it, and one on processor time gets a new phase.
+**Left.** Only a time in the past makes a timer send at once and keep its rhythm. So a repeating one for a span on the wall clock becomes one for a time on it, and one on processor time gets a new phase (`TestKnownAFiredTimerOnProcessorTimeGetsANewPhase`).
 Reserved pages that have gone to swap are not found.
 
 **Attempt to break it,** by an independent tester. 72 timers on six clocks, single and repeating, for threads and processes, with signals that were often pending, went through 15 restores and six failovers, also under a seccomp filter and in a stopped job. None fell silent or fired twice. 45 sockets, `O_TMPFILE` files and removed directories on five file systems kept their modes, owners, times and ACLs. Seven pipes without readers kept their bytes, also full ones and those that `splice` and `vmsplice` had filled. A memfd of 1 GiB that was set aside and half written kept its blocks. Nothing was found.
