@@ -11,3 +11,5 @@ Found by an independent tester of the store's fixes. No release had it.
 **Cost.** Until all three nodes of a group are upgraded, its room may be told too high, where 3e6ac60 kept none back. So it may for a moment, until a node that has started is heard of.
 
 **Tests.** `TestOneFullDiskBesideOlderNodesRefusesNobody` and two rows of `TestTheFreeRoomIsThatOfTheFullestGroup` fail without it. The same upgrade on a local cluster now refuses none of 14 checkpoints, where it refused 3.
+
+**Attempt to break it,** by an independent tester. It held. That upgrade was run again, and refused none of its 14 checkpoints. With all three nodes upgraded, checkpoints were refused only while a roomy node was away, or once the roomy disks were nearly full too. `fsck` found all whole.

@@ -23,3 +23,6 @@ In 34 rounds of six readers each, `logs` said 55 times that stored data is damag
 **Cost.** One read of the head for each such failure.
 
 **Test.** `TestALogThatIsCollectedUnderItsReaderIsNotDamaged` fails without it. The race now gave no such report in 29 rounds.
+
+**Attempt to break it,** by another independent tester. It held. 168 readers of numbered lines, half of them slow and a third following, raced `resume`, a second `suspend` and `rm` in 28 rounds.
+None heard of damage, or got a line twice or out of order. Without `-f`, each that was cut short failed, and said that the actor was gone.

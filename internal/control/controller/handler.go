@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httputil"
+	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -112,6 +114,10 @@ func (t *term) blame(ctx context.Context, err error) error {
 func (t *term) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
 		res, err := next(ctx, req)
+		// A client would repeat so slow a refusal without end. Nodes are meant to, as they hold streams and requests meanwhile.
+		if errors.Is(err, errComparing) && time.Since(t.start) > patience && !strings.HasPrefix(req.Spec().Procedure, "/"+api.ControlServiceName+"/") {
+			err = connect.NewError(connect.CodeDeadlineExceeded, errComparing)
+		}
 		return res, t.blame(ctx, err)
 	}
 }

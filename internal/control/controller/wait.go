@@ -40,10 +40,12 @@ func (t *term) awaitIndex(ctx context.Context, stage chan struct{}) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	if await(ctx, stage) != nil {
-		return rpc.Errorf(connect.CodeUnavailable, "the controllers are still comparing their index with the store: check that it is up")
+		return connect.NewError(connect.CodeUnavailable, errComparing)
 	}
 	return nil
 }
+
+var errComparing = errors.New("the controllers are still comparing their index with the store: check that it is up")
 
 // lookup returns the actor that has a name.
 func (t *term) lookup(ctx context.Context, name string) (v placement.View, err error) {

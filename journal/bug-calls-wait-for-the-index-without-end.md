@@ -1,0 +1,15 @@
+# Calls waited without end for a leader that could not read the store
+
+Found by an independent tester of the store's fixes, and shown by another.
+
+**How it showed.** All controllers restarted while the store was down. `stet ls` and `stet inspect` said nothing until they were interrupted.
+
+**Cause.** The leader waits 10 s for the store, and then answers `unavailable`. Every client takes so long an attempt as served, and tries again.
+
+**Fix.** Once its term has lasted 75 s, such a leader answers a user's call with `deadline_exceeded` and the same reason. That serves the clients of every release.
+
+**Not chosen.** Counting from the call's start, which reaches the leader for only a few calls. Ending the calls of nodes too: gateways and attached commands are meant to outlast an outage.
+
+**Cost.** If an index takes over 75 s to rebuild, calls fail meanwhile that used to wait. Drains, logs, commands and files still wait until the store is back: `test/known/logs-wait-for-the-store.sh`.
+
+**Tests.** `TestAUsersCallDoesNotWaitForTheIndexWithoutEnd` fails without it. On a local cluster `ls`, `inspect`, `run` and `checkpoint` each ended after 71 s with the reason, and `node recover` then succeeded.
