@@ -50,3 +50,11 @@ The seven were run once each way, on two processors:
 
 **Not all of it.** After the change of priority, `TestLateRepetitionsChangeNothing` failed once more, beside seven other clusters at a load of 200: a call was told that the leader was changing. It took 63 s in place of 2.
 In that minute three of the package's etcds, which sync nothing, let calls time out, and another package's cluster took 75 s to start. So the machine stalled for seconds, perhaps on its disk, which was not measured. The test is unchanged.
+
+## `TestARepairKeepsThePlacesInDirectories`
+
+**How it showed.** "The entries of plain have moved", once, at a load of 150.
+
+**Cause.** The test read each directory with one `getdents`, which returns early when a signal is pending, and Go signals its own threads. Under a stream of signals, 131 of 3,000 such reads of 2,000 names were short. That this was the failure is inferred: the test printed no lengths.
+
+**Fix.** It reads to the end, and compares the same bytes.

@@ -158,9 +158,13 @@ func dirents(t *testing.T, dir string) []byte {
 	check(t, err)
 	defer f.Close()
 	entries := make([]byte, 1<<20)
-	n, err := unix.Getdents(int(f.Fd()), entries)
-	check(t, err)
-	return entries[:n]
+	for n := 0; ; { // A signal cuts a call short.
+		more, err := unix.Getdents(int(f.Fd()), entries[n:])
+		if check(t, err); more == 0 {
+			return entries[:n]
+		}
+		n += more
+	}
 }
 
 func TestARepairChangesNothingThatIsSound(t *testing.T) {
