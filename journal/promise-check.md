@@ -410,3 +410,8 @@ Two changes of the product followed 6c0d462: a fork is refused if a recovery of 
 | `errands,every-neighbour,gateway-hasty-stop,egress-hasty-stop`, seed 11611 | 0dbd452 | 22 | Passed |
 | `earlier.sh` from all three releases, and `directed.sh` | 0dbd452 | | Passed |
 | Five stories of drains and forwarders, seed 11620 | 22979c8 | 30 | Passed |
+
+## Earlier releases' data, at 81d6445
+
+An independent tester ran `earlier.sh` from each of 3e6ac60, 5cecbc3 and ddd961b, on 26cd2a0 and again on 81d6445. No run was repeated.
+All six passed: every actor opened whole, both after `down` and after a kill of every node. So U4 held.
