@@ -98,6 +98,17 @@ class Package(unittest.TestCase):
         self.assertTrue(ended.wait(60))
         self.assertIn(outcomes[0], ("canceled", "not_found"))
 
+    def test_a_slow_iteration_has_its_command_held(self) -> None:
+        call, holding = Connection.call, threading.Event()
+
+        def watched(connection: Connection, procedure: str, message: Message) -> Message:
+            if procedure.endswith("/HoldCommand"):
+                holding.set()
+            return call(connection, procedure, message)
+
+        with mock.patch.object(Connection, "call", watched):
+            self.assertEqual([holding.wait(60) for _ in self.sandbox.commands.run("echo", background=True)], [True])
+
     def test_a_cancelled_wait_leaves_the_others(self) -> None:
         async def main() -> str:
             cat = await (await AsyncSandbox.connect(self.sandbox.sandbox_id)).commands.run("cat", background=True, stdin=True)

@@ -30,8 +30,8 @@ const (
 	journalLimit, maxAhead = 22 << 20, 4 << 20
 	// A full note is written after this many bytes of log.
 	noteEvery = 256 << 10
-	// grace is how long a command waits for an owner who has left before it lets other readers take it
-	// further, and how long a background command waits for another reader who takes nothing.
+	// grace is how long a command waits for an owner who has left before it goes on or lets other readers
+	// take it further, and how long a background command waits for another reader who takes nothing.
 	grace = 10 * time.Second
 )
 
@@ -98,6 +98,8 @@ type note struct {
 	Exit   *int   `cbor:",omitempty"`
 	// Delivered says that such a reader has come to the exit code.
 	Delivered bool `cbor:",omitempty"`
+	// Owned says that a background command has had an owner, and has not given up waiting for one.
+	Owned bool `cbor:",omitempty"`
 }
 
 // A Command is one that runs or has ended. Goroutines may share it.
@@ -118,7 +120,7 @@ type Command struct {
 	now       note
 	fullNote  int64 // where the last note with Info was
 	listed    int64 // where the writes were last listed
-	unnoted   bool  // Sent has moved since the last note
+	unnoted   bool  // Sent or Owned has changed since the last note
 	held      bool  // the actor's last cut here has been taken
 	readers   int
 	owners    int           // among the readers
@@ -311,7 +313,12 @@ func (c *Command) roomLocked() (bool, time.Time) {
 		return true, time.Time{}
 	case !c.Background || c.owners > 0:
 		return false, time.Time{}
-	case c.readers > 0 && time.Since(c.moved) < grace:
+	case c.now.Owned && time.Since(c.unowned) < grace:
+		return false, c.unowned.Add(grace)
+	case c.now.Owned: // An onlooker has its full time from now.
+		c.now.Owned, c.unnoted, c.moved = false, true, time.Now()
+	}
+	if c.readers > 0 && time.Since(c.moved) < grace {
 		return false, c.moved.Add(grace)
 	}
 	c.moved = time.Time{}

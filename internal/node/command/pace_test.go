@@ -72,6 +72,61 @@ func TestABackgroundCommandLeavesAStalledOnlookerBehind(t *testing.T) {
 	})
 }
 
+// visit has an owner come and leave.
+func visit(t *testing.T, c *Command) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := c.Hold(ctx); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatal(err)
+	}
+}
+
+func TestABackgroundCommandWaitsForItsOwnerToComeBack(t *testing.T) {
+	for _, event := range []string{"break", "onlooker", "new worker"} {
+		t.Run(event, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				dir := t.TempDir()
+				c, s := instance(t, dir, 1, true)
+				switch visit(t, c); event {
+				case "onlooker":
+					go c.Read(t.Context(), Onlooker, Cursor{}, ignore) //nolint:errcheck // It ends with the command.
+				case "new worker":
+					c.set.Close()
+					time.Sleep(time.Minute)
+					c, s = instance(t, dir, 2, true)
+				}
+				all, run := flood(s)
+				go run()
+				time.Sleep(grace / 2)
+				var h heard
+				if h.all(t, c); h.out[0].String() != string(all) || len(h.gaps) > 0 {
+					t.Errorf("%d of %d bytes, with gaps %q", h.out[0].Len(), len(all), h.gaps)
+				}
+			})
+		})
+	}
+}
+
+func TestABackgroundCommandWaitsOnlyOnceForAnOwnerThatIsGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		c, s := instance(t, dir, 1, true)
+		visit(t, c)
+		began := time.Now()
+		for epoch := range uint64(2) {
+			for range 2 * maxAhead >> 16 {
+				s.say(write{data: string(make([]byte, 64<<10))})
+			}
+			synctest.Wait()
+			c.set.Close()
+			c, s = instance(t, dir, 2+epoch, true)
+		}
+		if waited := time.Since(began); waited != grace {
+			t.Errorf("it has waited for %v", waited)
+		}
+	})
+}
+
 func TestAHeldCommandIsNotHungUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		set := sleepers(t.Context(), t, t.TempDir())

@@ -111,7 +111,7 @@ func (c *Command) Hold(ctx context.Context) error {
 
 // pacesLocked reports whether the command may go on as r reads.
 func (c *Command) pacesLocked(r *reader) bool {
-	return r.role == Owner || c.owners == 0 && (c.Background || time.Since(c.unowned) >= grace)
+	return r.role == Owner || c.owners == 0 && (c.Background && !c.now.Owned || time.Since(c.unowned) >= grace)
 }
 
 // deliver records that r has come to the exit code.
@@ -129,6 +129,9 @@ func (c *Command) countReader(role Role, change int) {
 	c.readers, c.unread = c.readers+change, time.Now()
 	if role == Owner {
 		c.owners, c.unowned = c.owners+change, c.unread
+		if c.Background && !c.now.Owned && c.now.Exit == nil {
+			c.now.Owned, c.unnoted = true, true
+		}
 	}
 	if change > 0 {
 		c.moved = c.unread

@@ -92,9 +92,10 @@ class CommandHandle:
         return self.follow(self.reader(on_stdout, on_stderr, timeout), on_pty).checked()
 
     def __iter__(self) -> Iterator[Piece]:
-        with closing(self._pieces(Reader(deadline=self._deadline), None)) as pieces:
+        with closing(self._pieces(Reader(deadline=self._deadline), None)) as pieces, self._hold() as hold:
             for piece, _ in pieces:
-                yield piece
+                with hold.handling() if self._owner else nullcontext():
+                    yield piece
 
     def disconnect(self) -> None:
         """Ends each `wait` or iteration in another thread, at the next output at the latest. The command runs on."""
@@ -123,6 +124,9 @@ class CommandHandle:
 
     def _call(self, method: str, fields: Message) -> Message:
         return self._calls.call(method, {**self._which, **fields})
+
+    def _hold(self) -> closing[Hold]:
+        return closing(Hold(lambda: self._call("HoldCommand", {})))
 
     def _sandbox_is_gone(self) -> bool:
         try:
@@ -185,7 +189,7 @@ class CommandHandle:
         """Passes the output to the handlers. With `start`, the same call starts the command. It is for this package."""
         text = codecs.getincrementaldecoder("utf-8")("replace")
         holds = (start or self._owner) and (on_pty or any(reader.handlers))
-        with closing(self._pieces(reader, start)) as pieces, closing(Hold(lambda: self._call("HoldCommand", {}))) as hold:
+        with closing(self._pieces(reader, start)) as pieces, self._hold() as hold:
             for (out, err, raw), (on_stdout, on_stderr) in pieces:
                 with hold.handling() if holds else nullcontext():
                     if raw and on_pty:
