@@ -61,6 +61,21 @@ func TestRoundTrip(t *testing.T) {
 	}
 }
 
+func TestADateBeyondTheNanosecondsOfAnInt64IsKept(t *testing.T) {
+	src, dest := t.TempDir(), filepath.Join(t.TempDir(), "copy")
+	late := unix.Timespec{Sec: 10413792000} // In 2300. A file system that ends earlier cuts both dates alike.
+	if err := errors.Join(os.WriteFile(src+"/late", nil, 0o600), unix.UtimesNano(src+"/late", []unix.Timespec{late, late})); err != nil {
+		t.Fatal(err)
+	}
+	var stream bytes.Buffer
+	if err := errors.Join(Pack(&stream, src, "top", nil), Unpack(&stream, "top", dest, true, nil)); err != nil {
+		t.Fatal(err)
+	}
+	if got, want := describe(dest)["/late"], describe(src)["/late"]; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
 func TestNoStreamChangesAnythingOutsideItsDestination(t *testing.T) {
 	parent := t.TempDir()
 	rapid.Check(t, func(t *rapid.T) {

@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // ErrChanged ends a whole stream in which files changed while they were read, as a log does.
@@ -91,7 +93,12 @@ type item struct {
 }
 
 func (it *item) stamp() error {
-	return errors.Join(os.Chmod(it.at, it.mode), os.Chtimes(it.at, time.Time{}, it.time))
+	// os.Chtimes goes by nanoseconds, which end in 2262.
+	times := []unix.Timespec{{Nsec: unix.UTIME_OMIT}, {Sec: it.time.Unix(), Nsec: int64(it.time.Nanosecond())}}
+	if err := unix.UtimesNano(it.at, times); err != nil {
+		return &fs.PathError{Op: "chtimes", Path: it.at, Err: err}
+	}
+	return os.Chmod(it.at, it.mode)
 }
 
 func (it *item) finish() error {
