@@ -437,3 +437,24 @@ func (d rest) Read([]byte) (int, error) {
 	time.Sleep(time.Duration(d))
 	return 0, io.EOF
 }
+
+// curl takes an answer that comes before the end of its upload for a failure.
+func TestARepeatedUploadOfUnknownLengthIsReadToItsEnd(t *testing.T) {
+	t.Parallel()
+	tenant := localtest.Start(t, "--workers=1").Tenant("acme")
+	tenant.Run("run", "--name", "a", "--", "sleep", "infinity")
+	for attempt, data := range slices.Repeat([][]byte{seeded(1, large)}, 3) {
+		r, w := io.Pipe()
+		var upload errgroup.Group
+		upload.Go(func() error {
+			_, err := w.Write(data)
+			return errors.Join(err, w.Close())
+		})
+		answer, err := content(t.Context(), tenant, http.MethodPut, "name=a&path=file&request_id=r", r)
+		must(t, err)
+		must(t, errors.Join(answer.Close(), r.Close()))
+		if err := upload.Wait(); err != nil {
+			t.Fatalf("attempt %d was answered before its end: %v", attempt+1, err)
+		}
+	}
+}

@@ -61,7 +61,7 @@ func (f files) serveContent(w http.ResponseWriter, r *http.Request) {
 		err = f.transfer(w, r, req, compressed)
 	}
 	// An answer that comes before the body's end resets the stream, which curl takes for a failure.
-	if r.ContentLength > 0 && (err == nil || r.ContentLength <= writeChunk) {
+	if err == nil && r.Method == http.MethodPut || r.ContentLength > 0 && r.ContentLength <= writeChunk {
 		_, _ = io.Copy(io.Discard, r.Body) // If the caller has left, nobody hears the answer.
 	}
 	if err != nil {
