@@ -11,3 +11,5 @@
 **Cost.** One more record in a head. A node of 3e6ac60 that records a loss can still drop the rollback.
 
 **Test.** `TestTheLastUnaskedLossStays` now wants the last rollback too, in every order of eight losses, and fails without the fix.
+
+**Attempt to break it,** by an independent tester. The case's six sequences pass. The test still wants all that it did, with the new bound of five, and passed 20 times.

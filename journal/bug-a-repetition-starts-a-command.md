@@ -9,3 +9,5 @@
 **Fix.** Such a call only looks for its command.
 
 **Test.** `test_a_repetition_without_a_request_id_starts_nothing`, in `TestPackagesAndTheirManuals`, fails without the fix.
+
+**Attempt to break it,** by an independent tester. Its test passes on a cluster, and reading the change found nothing.

@@ -22,3 +22,5 @@ No byte is lost or wrong meanwhile, and it takes a second fault. Two fixes were 
 **Test.** `TestAReplacementEndsTheWaitOfAnEgressNode` in `internal/node/relay` fails without the fix.
 
 **Attempt to break it,** by an independent tester, for the egress node's question. After a rollback, the connections of the next instance lasted through two planned restarts and two moves. A wait of over 4 s for a living instance was checked only by reading.
+
+**Another attempt,** by a second independent tester. A worker was cut off from the controllers and the store for 18 s, and then ran its instance on. The far end's connection lasted. The new test passed five times.

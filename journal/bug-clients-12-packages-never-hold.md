@@ -13,3 +13,5 @@
 **Tests.** "A slow handler has its command held", for each package in `TestPackagesAndTheirManuals`, fails without the fix. The tester's script passes.
 
 **Attempt to break it,** by an independent tester. The case passes. By reading, an iteration over a background command's handle is not held, which costs output but never the command. That was not run.
+
+**Another attempt,** by a second independent tester. That iteration did lose output, and so did a handler: see [an owner that is cut off](bug-an-owner-that-is-cut-off.md).

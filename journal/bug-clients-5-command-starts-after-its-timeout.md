@@ -14,3 +14,5 @@
 
 **Attempt to break it,** by an independent tester. The case passes, and a timeout also kills its command on a cluster of 3e6ac60. But with the sandbox unreachable, a timeout of 4 s was raised after 233 s, where 3e6ac60 took 81 s: each of three calls waited in full, and the second was the real start.
 Both packages now stop at the first call that gets no answer. "A timeout waits only once", for each, failed before.
+
+**Another attempt,** by a second independent tester. After the change that stops at the first call without an answer, none of the case's 12 commands ran past its timeout. The wait for an unreachable sandbox was checked only by the packages' tests.

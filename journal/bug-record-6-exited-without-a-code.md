@@ -14,3 +14,5 @@
 
 **Attempt to break it,** by an independent tester. The first case still fails, since it wants the code itself; the answer is no longer a false one. But `is_running` and `isRunning` took `unreachable` for running, and so said true of a sandbox that had ended.
 Both packages now give `exited` for an actor that is unreachable on no worker, since they show no exit code. "A sandbox has ended also if its exit code is not known" tests each. The packages of 3e6ac60 say true until the store is back.
+
+**Another attempt,** by a second independent tester. With two stores dead, an exited actor is `unreachable` with no node, which the packages now read as `exited`. By reading, every other `unreachable` names a node.

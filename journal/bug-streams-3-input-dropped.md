@@ -46,3 +46,5 @@ That client now marks such an id with `Stet-Reusable`, and the write is remember
 
 **Attempt to break it,** by an independent tester. The filter was read, and not run on a cluster. Its listing, its recall and the order of the checks gave no lead.
 `TestARepetitionWithoutAnOffsetThatComesTooLateIsRefused` is as strict: its first attempt would now be kept as a repeated one, and only as a first attempt does it still reach the refusal by age.
+
+**Another attempt,** by a second independent tester. For `Stet-Reusable`, its test passed five times, and reading the change found nothing.
