@@ -43,11 +43,13 @@ const maxBranches = 4
 type lineage struct {
 	branches   []*v1.Branch
 	first, end int64
+	// firstNanos is the time of the oldest record.
+	firstNanos int64
 }
 
 func (l *lineage) add(r outlog.Record) (epoch uint64, marks bool) {
 	if l.end == 0 {
-		l.first, l.end = r.Offset, r.Offset
+		l.first, l.end, l.firstNanos = r.Offset, r.Offset, r.Time.UnixNano()
 	}
 	if epoch, marks = epochOf(r); marks {
 		l.branches = append(l.branches, &v1.Branch{Offset: l.end, UnixNanos: r.Time.UnixNano()})
@@ -78,6 +80,17 @@ func (l *lineage) parting(had []*v1.Branch) (offset int64, lacks bool) {
 		}
 	}
 	return offset, true
+}
+
+// foreign reports whether the log's oldest record is not in the past of a reader at the cursor, so that they have parted before it.
+// In that past the instance of the last mark before it wrote that record, so only the times of one worker are compared.
+func (l *lineage) foreign(after *v1.Cursor) bool {
+	for i, b := range slices.Backward(after.Branches) {
+		if l.first > 0 && b.Offset <= l.first {
+			return l.firstNanos < b.UnixNanos || i == len(after.Branches)-1 && l.firstNanos > after.UnixNanos
+		}
+	}
+	return false
 }
 
 var errEnough = errors.New("enough")
@@ -112,6 +125,8 @@ func (log Log) unseen(after *v1.Cursor) (int64, error) {
 		return 0, err
 	case found:
 		return after.Offset, nil
+	case seen.foreign(after):
+		return 0, nil
 	case parted && (parting > 0 || reaches || byEpoch < after.Offset): // Otherwise it is only the store's copy, which is behind.
 		return parting, nil
 	case marked && after.Epoch != nil:

@@ -87,3 +87,29 @@ func TestAReaderWhosePlaceIsInAPagesUnusedEndGetsTheOtherBranch(t *testing.T) {
 		t.Errorf("heard %q, not %q", got, "!abc3")
 	}
 }
+
+func TestAReaderGetsTheOtherBranchIfThePartingIsNoLongerKept(t *testing.T) {
+	for _, skew := range []int64{100, -100} {
+		common := then(nil, 1000, "a")
+		first, second := then(common, 1000, "bcdefg"), then(common, 1000+skew, "2vwxy")
+		moved := then(second[:4], 1000-skew, "3xy")
+		for name, try := range map[string]struct {
+			had, now []outlog.Record
+			want     string
+		}{
+			"a roll forward":         {second, then(first, 1000, "3"), "!defg3"},
+			"one to a shorter log":   {second, then(first[:4], 1000, "3"), "!d3"},
+			"one past a move":        {then(then(common, 1200, "2vw"), 1000+skew, "3x"), then(first, 1000, "4"), "!defg4"},
+			"a failover":             {second, then(second[:4], 1000-skew, "3z"), "!3z"},
+			"one after a move":       {moved, then(moved[:6], 1000, "4z"), "!4z"},
+			"one that keeps nothing": {second, then(second[:3], 1000-skew, "3z"), "!3z"},
+			"the store is behind":    {second, second[:5], ""},
+			"the store lacks a move": {moved, moved[:4], ""},
+		} {
+			_, cursor := hear(t, try.had, nil)
+			if got, _ := hear(t, try.now[3:], cursor); got != try.want {
+				t.Errorf("%s, with a clock %d s ahead: heard %q, not %q", name, skew, got, try.want)
+			}
+		}
+	}
+}
