@@ -47,3 +47,7 @@ The pipe now gives them up too, and 256 are left. `TestStreamsThatAreResetGiveBa
 
 The three changed tests assert what they did, but only for a peer of 3e6ac60. `TestStreamsThatCanRewindTakeOnlyTheirShareOfPlacesAndGiveThemBack` checks the share for today's.
 The test of the room has the known test's load, and is given its room: no test shows that a node sets one.
+
+**Attempt to break it,** by a second independent tester, for the pipe's bytes. It held. The last run left 255 of the 1,200, and another actor lost none of 630.
+At a gateway with 300 MiB, 1,800 downloads in HTTP stalled, half of them through a move: with a length, in chunks, and in HTTP/1.0 with neither. 320 came whole, and each of the others could tell that it was cut off. The next 100 all came whole, and the gateway's descriptors were given back.
+The two new tests passed 200 times.

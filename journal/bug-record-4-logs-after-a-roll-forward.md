@@ -16,3 +16,12 @@ Found by an independent tester, with a record of what clients saw.
 If the branches parted at the log's beginning, or over four restores ago, and the reader's place lay in the unused end of a page, the log was taken for the store's copy, which is behind.
 A record beyond that place now shows that it is not. `TestAReaderWhosePlaceIsInAPagesUnusedEndGetsTheOtherBranch` fails without that.
 The same random run then lacked no line.
+
+**Attempt to break it,** by a second independent tester. The same run, with another seed, lacked no line in 75 steps. Readers of logs and of events then went on from old cursors, after any number of rollbacks, moves, suspensions and restarts: none of 5,200 reads lacked or repeated a record.
+
+**Found: a parting that is no longer kept.** If the branch that came back had printed over 18 MiB since the parting, the follower lacked what lay before its own place: 2,915 lines, in 2 runs of 2. A mark from before the oldest record was taken to be in the log's past.
+In the reader's past, the instance of that mark wrote the oldest record. So if that record is older than the mark, or newer than the reader's place in the same instance, the reader now gets the whole log.
+`TestAReaderGetsTheOtherBranchIfThePartingIsNoLongerKept` fails without that. Followers of both releases' commands got 25 MB once each, through moves, a rollback, a suspension and a failover.
+
+**Left.** A reader that took up its stream when its own branch no longer kept the mark either has nothing to compare: `TestKnownARollForwardBetweenTwoLongLogsSkipsLines`. It would take a name for the branch in each page of the log.
+Two workers' clocks that differ by more than the time between the branches can also hide such a parting.

@@ -12,3 +12,7 @@ It refuses the controller's `TCP_THIN_LINEAR_TIMEOUTS`, and that error was ignor
 **Cost.** A client that asks for Multipath TCP gets plain TCP. More of a stalled download waits in the gateway's heap, where it is counted.
 
 **Test.** `TestAClientsSocketHoldsLittleThatIsUnsent` fails without it, on a kernel with Multipath TCP.
+
+**Attempt to break it,** by an independent tester, who read the options of each listening and accepted TCP socket of a running cluster. It held.
+The gateway's clients have the bound, the controller's callers have thin timeouts, and etcd's peers have their 5 s. The worker's resolver still listens with Multipath TCP, and its one option, `IP_FREEBIND`, is in effect. The other listeners with Multipath TCP set none.
+Of 900 stalled downloads none had over 264 KiB unsent. About 2,000 connections were whole through moves, drains and restarts. The test passed 200 times, and fails without the fix.

@@ -10,6 +10,7 @@ F is the process's limit on open files, 524,288 in the packaged units, and M its
 | An actor's memory, tasks and disk | `--memory`, 4,096, `--disk` | Its own calls fail, or its process is killed | `host/cgroup`, `host/volume` |
 | The disk, among actors' volumes | What is free, less a reserve; the largest give way | `ENOSPC` | `node/actor/disk.go` |
 | Copies of saved files, for reading | 16, fair by tenant; on disk, the room for further actors | The call waits a minute; the copy is ended | `node/worker/browse.go`, `node/actor/disk.go` |
+| Calls that read a suspended actor's saved commands | 16, fair by tenant, each with about 20 MiB | The call waits a minute | `node/worker/recall.go` |
 | Warm copies | 2 minutes unused; those of suspended actors 32 GiB and a quarter of the room, fetched one at a time | Dropped | `node/actor/warm.go` |
 | Copies of images | 10 minutes unused, or until the disk is short | Dropped | `node/actor/image.go` |
 | Memory for staged pages | `stage-memory`; two writes of the rest at a time | Pages spill to the disk | `host/stage/budget.go` |
@@ -18,7 +19,7 @@ F is the process's limit on open files, 524,288 in the packaged units, and M its
 | The lock on forks | Taken after the gate and the token, and given back by a stop of over 50 ms. A restore holds it briefly | | `engine/fds`, `engine/fileref/scaffold.go`, `host/devnum`; see [guards-1](bug-guards-1-one-actor-stops-all-cuts.md) |
 | Descriptors and heap in a cut | F/16 processes; files by F and by the actor's memory limit | That cut is refused by name | `engine/crowd.go`, `engine/fds` |
 | Loads of memory on demand | 2 busy actors | Others are loaded whole | `node/actor/demand.go` |
-| Background loads | One for every 8 processors | They wait | `node/actor/wave.go` |
+| Background loads | One for every 8 processors, and at least one | They wait | `node/actor/wave.go` |
 | The turn to save a host file | One actor for each content, for one upload | Others wait, until their context ends | `node/actor/hostfiles.go` |
 | The table of shares | Its lock is held over no system call | | `host/share/table.go` |
 | Terminals | 1,024 each, and a third of its own and the free ones | `open` fails | `host/share/terminals.go` |
@@ -35,13 +36,13 @@ F is the process's limit on open files, 524,288 in the packaged units, and M its
 | Inotify's instances and watches, timers and queued signals | The kernel counts them for the actor's own user on the host | Its own calls fail | `host/sandbox/builder.go` |
 | The holder of sockets | Its lock is held over one exchange, of 2 s at most | It is replaced | `node/relay/holder.go` |
 | Callers on an actor's own socket | 32 each | They wait | `node/actor/socket.go` |
-| Commands | 255 running for each actor, each with 22 MiB of journal; 256 ended, with 64 MiB | Refused; the oldest are dropped | `node/command` |
+| Commands | 255 running for each actor, each with 22 MiB of journal; past the fourth, only if the disk has room for that; 256 ended, with 64 MiB | Refused; the oldest are dropped | `node/command` |
 | Input that waits for a command | 1 MiB and 65 messages for each stream | The caller waits | `node/worker/exec.go` |
 | Output and events | 16 MiB and 1 MiB each | The oldest are dropped | `node/actor/builder.go` |
 | A controller's connection | 1,000 streams, with a window that covers them all | Another is dialled | `base/rpc/server.go`, `pool.go` |
 | Calls to import | 256 for each tenant, of which 4 read | Refused; they wait | `node/worker/imports.go` |
 | Places to unpack | 8; 2 for a tenant; 2 for all tenants' second images | It waits, and ends one that has had 10 minutes | `node/worker/builds.go` |
-| Memory and disk of an import | 256 MiB of names, a window of 128 MiB; the room for further actors | Refused | `host/image`, `node/worker/imports.go` |
+| Memory and disk of an import | 256 MiB of names, a window of 128 MiB; 64 GiB, and the room for further actors less 256 MiB | Refused | `host/image`, `node/worker/imports.go` |
 
 ## A controller
 
@@ -56,7 +57,7 @@ F is the process's limit on open files, 524,288 in the packaged units, and M its
 | Listings of files | 80 MiB each; two large ones for a tenant | Refused; they wait | `control/controller/listings.go` |
 | The term's lock, in a listing of actors | 10,000 looked at for a page | The page ends | `control/controller/describe.go` |
 | The turn at a head | One caller for each actor, and then a rest | Its other callers wait | `control/controller/turns.go` |
-| Remembered requests | 50,000, each with an answer of about 2 KiB at most; 256 KiB for an admin's `Halt` and `Wake` | The oldest of the tenant with the most is dropped | `control/controller/once.go`, `ledger` |
+| Remembered requests | 50,000, for an hour, each with an answer of about 2 KiB at most; 256 KiB for an admin's `Halt` and `Wake` | The oldest of the tenant with the most is dropped | `control/controller/once.go`, `ledger` |
 | Measures of stored bytes | One at a time for a tenant, good for 5 s | Its callers wait | `control/controller/quotas.go` |
 | Actors, their memory and stored bytes | The tenant's quota, if it has one | Refused | `control/controller/quota` |
 | Tokens | 10,000, which only admins make | Refused | `control/controller/token` |
@@ -95,6 +96,8 @@ F is the process's limit on open files, 524,288 in the packaged units, and M its
 | Connections' sockets, and what one takes while it is empty | Their number, which follows from F and the ports, not from M; and `tcp_mem`, for all the host's sockets. | At `tcp_mem` all connections get small buffers, and slow down. A number that fits every worker's spare memory would refuse one ordinary server's idle clients. |
 | The host's pids | 4,096 for each actor | Only with a `pid_max` that is too low for that. The manual names it as a need. |
 | The host's table of flows, for a worker in a network namespace | 16,384 for each actor | Only if the operator ignores the worker's warning. |
+| Starts and restores from the store on one worker | Two for each processor and at least 8, in the order of their coming (`node/life/start.go`). | It delays their starts, resumptions and failovers. |
+| A store node's requests and memory | 2,048 requests; 512 MiB of commits with a pack, 64 MiB of others and 512 MiB of uploads; past those it answers that it is busy (`store/s3`, `store/replicator`). Only nodes call it, within their windows. | It slows their checkpoints. Swaps of heads and leases wait for no pack. |
 | Room in the store | The largest stop first; see [F3](bug-inventory-F3-one-tenant-fills-the-store.md). | Only on another maker's store. |
 | Network bandwidth, and processors without `--cpus` | The kernel's fairness. | It slows them. |
 | The rate of a tenant's calls, and its followers of resting actors, which each ask the leader five times a second | The number at once. | It slows their calls. Leases are also renewed in the store, so no work is lost. |
@@ -109,3 +112,6 @@ That is by reading. The rows on locks that are not held (forks, shares, the hold
 No number was wrong. What the list missed or excused is now in it, and is [fixed](bug-guards-shares-by-tenant.md). A second reader compared their rows with the code, and found the numbers right. Tunnels to a worker of the second release take no place among the ports.
 
 An independent tester then compared the rows on connections with the code, and the gateway's with a running one. Its bound on unsent bytes [had no effect](bug-unsent-bytes-at-a-gateway.md), and two rows were missing. The 21 scripts among the cases of `guards` passed.
+
+Another independent tester compared the rows that are not about connections with the constants and call sites, and searched again for semaphores, slots and places. No number was wrong, and four rows lacked a condition.
+Three resources were missing, and one of them [had no bound](bug-saved-commands-fill-a-worker.md), which a running cluster showed. The rest is by reading, and did not follow every path under the three locks.

@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/timers"
@@ -44,22 +45,12 @@ func (w commandService) browse(ctx context.Context, id string) (_ *running, end 
 func (w commandService) rebuildFiles(ctx context.Context, id string) (_ Instance, free func(), _ error) {
 	ctx, cancel := context.WithTimeout(ctx, browsePatience+transferTimeout(0))
 	defer cancel()
-	head, err := w.repo.Head(ctx, id)
+	head, free, err := w.headInPlace(ctx, &w.browsers, id)
 	if err != nil {
 		return nil, nil, err
 	}
-	tenant := spec.Tenant(head.Spec.Name)
-	if free = w.browsers.Try(tenant); free == nil {
-		if free, err = w.awaitBrowser(ctx, tenant); err != nil {
-			return nil, nil, err
-		}
-		head, err = w.repo.Head(ctx, id) // It may have changed meanwhile.
-	}
-	var in Instance
-	if err == nil {
-		head.ID = "files-" + snapshot.NewID() // It must not get in the way of the actor's own instances.
-		in, err = w.host.Rebuild(ctx, life.Plan{Head: head, From: head.Latest(), Why: life.Browse})
-	}
+	head.ID = "files-" + snapshot.NewID() // It must not get in the way of the actor's own instances.
+	in, err := w.host.Rebuild(ctx, life.Plan{Head: head, From: head.Latest(), Why: life.Browse})
 	if err != nil {
 		free()
 	}
@@ -68,14 +59,24 @@ func (w commandService) rebuildFiles(ctx context.Context, id string) (_ Instance
 
 var errBrowsersTaken = errors.New("too many calls are reading the files of actors that do not run: finish or end some")
 
-func (w commandService) awaitBrowser(ctx context.Context, tenant string) (free func(), _ error) {
-	ctx, cancel := context.WithTimeout(ctx, browsePatience)
-	defer cancel()
-	for free == nil {
-		if timers.Sleep(ctx, 20*time.Millisecond) != nil {
-			return nil, errBrowsersTaken
-		}
-		free = w.browsers.Try(tenant)
+// headInPlace returns an actor's head once its tenant has one of the places. The caller calls free.
+func (w commandService) headInPlace(ctx context.Context, places *fair.Places, id string) (head snapshot.Head, free func(), err error) {
+	if head, err = w.repo.Head(ctx, id); err != nil {
+		return head, nil, err
 	}
-	return free, nil
+	tenant := spec.Tenant(head.Spec.Name)
+	if free = places.Try(tenant); free != nil {
+		return head, free, nil
+	}
+	waiting, cancel := context.WithTimeout(ctx, browsePatience)
+	defer cancel()
+	for ; free == nil; free = places.Try(tenant) {
+		if timers.Sleep(waiting, 20*time.Millisecond) != nil {
+			return head, nil, errBrowsersTaken
+		}
+	}
+	if head, err = w.repo.Head(ctx, id); err != nil { // It may have changed meanwhile.
+		free()
+	}
+	return head, free, err
 }

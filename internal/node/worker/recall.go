@@ -13,16 +13,20 @@ import (
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
+// maxRecallers bounds the calls that read saved commands at once, each with about 20 MiB. One tenant can have half.
+const maxRecallers = 16
+
 // recalls reports whether a call only asks what has come of its request in the actor's newest generation.
 func recalls(req connect.AnyRequest) bool { return req.Header().Get(wire.Recall) != "" }
 
 // recall answers such a call with what ask finds.
-func recall[Res any](ctx context.Context, repo *snapshot.Repo, actor string, ask func(command.Record) (*Res, error)) (*connect.Response[Res], error) {
+func recall[Res any](ctx context.Context, w commandService, actor string, ask func(command.Record) (*Res, error)) (*connect.Response[Res], error) {
 	var res *Res
 	var saved *snapshot.Generation
-	head, err := repo.Head(ctx, actor)
+	head, free, err := w.headInPlace(ctx, &w.recallers, actor)
 	if err == nil {
-		saved, err = repo.Open(ctx, head.Latest().Manifest)
+		defer free()
+		saved, err = w.repo.Open(ctx, head.Latest().Manifest)
 	}
 	if err == nil {
 		res, err = ask(command.Record{Saved: saved})
@@ -48,7 +52,7 @@ func recall[Res any](ctx context.Context, repo *snapshot.Repo, actor string, ask
 var errUnfinished = errors.New("the request has been served in part")
 
 func (w commandService) recallStart(ctx context.Context, m *v1.StartCommandRequest) (*connect.Response[v1.Command], error) {
-	return recall(ctx, w.repo, m.Name, func(r command.Record) (*v1.Command, error) {
+	return recall(ctx, w, m.Name, func(r command.Record) (*v1.Command, error) {
 		c, err := r.Started(ctx, m.RequestId)
 		if err != nil {
 			return nil, err
@@ -58,13 +62,13 @@ func (w commandService) recallStart(ctx context.Context, m *v1.StartCommandReque
 }
 
 func (w commandService) recallOnce(ctx context.Context, actor, id, request string) (*connect.Response[v1.Command], error) {
-	return recall(ctx, w.repo, actor, func(r command.Record) (*v1.Command, error) {
+	return recall(ctx, w, actor, func(r command.Record) (*v1.Command, error) {
 		return &v1.Command{Id: id}, r.Done(ctx, request)
 	})
 }
 
 func (w commandService) recallWrite(ctx context.Context, m *v1.WriteCommandRequest) (*connect.Response[v1.WriteCommandResponse], error) {
-	return recall(ctx, w.repo, m.Name, func(r command.Record) (*v1.WriteCommandResponse, error) {
+	return recall(ctx, w, m.Name, func(r command.Record) (*v1.WriteCommandResponse, error) {
 		c, taken, err := r.Written(ctx, m.Id, m.RequestId)
 		if err != nil {
 			return nil, err

@@ -1,0 +1,49 @@
+package worker
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stet-run/stet/internal/base/fair"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/node/command"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+)
+
+func TestATenantReadsSavedCommandsAFewAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const calls = 100
+		w := commandService{&worker{repo: snapshot.NewRepo(blobtest.NewMemory()), recallers: fair.Places{Total: maxRecallers}}}
+		var reading atomic.Int64
+		proceed, answers := make(chan struct{}), make(chan error)
+		call := func(tenant string, times int, want int64) {
+			id := snapshot.NewID()
+			if _, err := w.repo.Create(t.Context(), id, spec.Actor{Name: tenant + "/a"}, snapshot.Owner{Node: "w", Lease: "1"}); err != nil {
+				t.Fatal(err)
+			}
+			for range times {
+				go func() {
+					_, err := recall(t.Context(), w, id, func(command.Record) (*int, error) {
+						reading.Add(1)
+						<-proceed
+						return new(0), nil
+					})
+					answers <- err
+				}()
+			}
+			if synctest.Wait(); reading.Load() != want {
+				t.Errorf("after the calls of %s, %d read at once, want %d", tenant, reading.Load(), want)
+			}
+		}
+		call("greedy", calls, maxRecallers/2)
+		call("other", 1, maxRecallers/2+1)
+		close(proceed)
+		for range calls + 1 {
+			if err := <-answers; err != nil {
+				t.Error(err)
+			}
+		}
+	})
+}
