@@ -82,6 +82,9 @@ func TestAnEgressNodeFails(t *testing.T) {
 			}
 			return nil
 		})
+		early := c.Client()
+		_, err := early.Nodes(t.Context())
+		must(t, err)
 		c.Run("fault", "kill", "egress-1")
 		awaitOutput(c, seen)
 		c.Run("node", "uncordon", "worker-2")
@@ -101,6 +104,9 @@ func TestAnEgressNodeFails(t *testing.T) {
 		c.Run("node", "uncordon", "worker-2")
 		drain("a later drain", "worker-1")
 		drain("its repetition", "worker-1")
+		if err := early.Drain(t.Context(), []string{"worker-1"}, func(*v1.DrainResponse) {}); err != nil {
+			t.Errorf("a drain by a client that had connected before the loss returned %v", err)
+		}
 	})
 }
 

@@ -77,9 +77,9 @@ func (d *drain) surveyLeftLocked(now time.Duration) {
 // connectionsPart is the part of a drain whose mark has the losses that it passes over. No worker has that name.
 const connectionsPart = "/connections"
 
-// passOverLocked notes the losses that are no news to this drain: the leader had heard of them when the call began. They are
-// those of its workers, and those of its residents wherever they may land. A repetition may not say when that was, so they are stored.
-func (d *drain) passOverLocked(now time.Duration, began time.Time, residents []placement.View) {
+// lostBeforeLocked returns the losses that the leader had heard of at a time. They are those of the drain's workers, and those of
+// its residents wherever they may land.
+func (d *drain) lostBeforeLocked(now time.Duration, began time.Time, residents []placement.View) (serials []uint64) {
 	resides := map[string]bool{}
 	for _, v := range residents {
 		resides[v.Spec.Name] = true
@@ -88,11 +88,28 @@ func (d *drain) passOverLocked(now time.Duration, began time.Time, residents []p
 		node, _ := d.term.sched.Node(now, name)
 		for _, f := range node.Forwarded {
 			if f.Lost != "" && now-f.Heard > time.Since(began) && (resides[f.Actor] || slices.Contains(d.nodes, name)) {
-				d.connections.passed = append(d.connections.passed, f.Serial)
+				serials = append(serials, f.Serial)
 			}
 		}
 	}
-	if len(d.connections.passed) > 0 {
+	return serials
+}
+
+// doubtsConnections reports whether a connection was lost at a time when the call may or may not have begun.
+func (d *drain) doubtsConnections(began callStart) (doubt bool) {
+	d.term.look(func(now time.Duration) {
+		var residents []placement.View
+		for _, node := range d.nodes {
+			residents = append(residents, d.term.sched.Residents(now, node)...)
+		}
+		doubt = len(d.lostBeforeLocked(now, began.earliest, residents)) < len(d.lostBeforeLocked(now, began.latest, residents))
+	})
+	return doubt
+}
+
+// passOverLocked notes the losses that are no news to this drain. A repetition may not say when it began, so they are stored.
+func (d *drain) passOverLocked(now time.Duration, began time.Time, residents []placement.View) {
+	if d.connections.passed = d.lostBeforeLocked(now, began, residents); len(d.connections.passed) > 0 {
 		d.partLocked(connectionsPart).markLocked(ledger.Mark{Passed: d.connections.passed})
 	}
 }

@@ -30,6 +30,12 @@ func (d *drain) findLost(ctx context.Context, deadline time.Time) error {
 			return err
 		}
 	}
+	if d.doubtsConnections(began) {
+		began.reconnect() // So a caller that does not repeat calls hears of it once.
+		if err := began.narrow(); err != nil {
+			return err
+		}
+	}
 	err := d.readLost(ctx)
 	if err != nil && connect.CodeOf(err) == connect.CodeUnknown && time.Now().Before(deadline) { // A drain outwaits the store.
 		return rpc.Errorf(connect.CodeUnavailable, "the drain has not begun, as the store does not answer: %w", err)

@@ -1,0 +1,13 @@
+# A drain by a client that had connected earlier failed for a connection that was lost before the call
+
+**Found by** an independent tester of [check-16](bug-check-16-drain-reports-an-old-loss.md)'s fix, by reading. Another showed it on a running cluster.
+
+**How it showed.** A Go client made a call, an egress node was killed, and later that client drained the worker. The drain ended with "connections were lost", although it had lost none.
+
+**Cause.** A call counts from when its connection was made. A rollback within that span gets `unavailable`, so that the client repeats the call on a new connection. A lost connection within it did not.
+
+**Fix.** It does, before the drain stores anything. A caller that sends no `Stet-Waited` still gets `aborted`, and its connection is closed, as after a rollback.
+
+**Cost.** A repetition of such a drain. Nobody else has read the fix.
+
+**Test.** `TestAnEgressNodeFails/a_drain_says_so` now ends with such a drain, which failed without the fix. It asserts all that it did before.
