@@ -13,3 +13,6 @@ But those 5 s included the time for which the leader held the request, 7 s while
 **Cost.** At most one more repetition of a call that is in doubt.
 
 **Test.** `TestACallInDoubtIsRepeatedHoweverLongTheLeaderHasHeldIt` fails without the fix. The drain's test has no wait any more, and passed 108 of 108 runs, 18 at a time.
+
+**Attempt to break it,** by an independent tester. In 24 rounds a drain or a checkpoint began while the controllers had no quorum, in half of them with empty directories. Each ended within 10 s.
+All 12 calls during which the worker died told of the loss, and none of the 12 that came after such a death did. Four of those were drains that [did not find their worker](bug-an-empty-worker-is-unknown-to-a-new-index.md). The drain's test passed 8 of 8 runs.

@@ -19,3 +19,4 @@ The same test now takes the actor back with a drain, and repeats another with it
 
 **Attempt to break it,** by an independent tester, by reading and with five runs of the test. It is stricter than before: it still drains the first worker again, and now also demands that no connection is named.
 By reading, a client whose connection to the API is older than such a loss is still told of it, and is not asked to repeat on a new one.
+That [has been fixed](bug-a-drain-on-an-old-connection.md).

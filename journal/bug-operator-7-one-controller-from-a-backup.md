@@ -18,3 +18,6 @@
 
 **Attempt to break it,** by an independent tester. Seven restores of one controller, the leader among them, each ended with a working cluster after one or two starts.
 When both followers are put back within moments, while the leader still remembers them, both count as outdated and no quorum is left to take them in. The log says to empty all directories, as for two lost disks.
+
+**That stays open.** Two members that have forgotten their promises are no quorum, as with two lost disks. Another independent tester followed the log's advice once: the cluster was ready 6 s later, and both actors had kept their state and epoch.
+The actor that was asked had answered without a leader too. `TestKnownTwoControllersFromBackupsLeaveNoQuorum` failed in 5 of 6 runs.

@@ -58,3 +58,5 @@ In that minute three of the package's etcds, which sync nothing, let calls time 
 **Cause.** The test read each directory with one `getdents`, which returns early when a signal is pending, and Go signals its own threads. Under a stream of signals, 131 of 3,000 such reads of 2,000 names were short. That this was the failure is inferred: the test printed no lengths.
 
 **Fix.** It reads to the end, and compares the same bytes.
+
+**Review,** by an independent tester, by reading and with five runs. It is as strict: it still compares every entry with its place, and a short read can no longer hide the later ones.
