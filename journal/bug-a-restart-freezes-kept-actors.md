@@ -17,4 +17,4 @@
 
 **Attempt to break it,** by an independent tester, on five store nodes in network namespaces. Six actors each sent a numbered datagram every 50 ms. The first case passed.
 In each of 18 rounds two store nodes died, and a worker was restarted and then stopped for 9 s or more. As it stopped, it was cut off from the controllers or the store, let back in, or paused, or the leader was killed. The store came back, so that others took over.
-Eight rounds had kept actors. Six others began on 3e6ac60, with its store nodes and one of its controllers throughout. No actor was heard from two workers at once: at least 0.26 s lay between them. None of 2,541 acknowledged states was lost. The test passed 8 of 8 runs.
+Eight rounds had kept actors. Six others began on 3e6ac60, with its store nodes and one of its controllers throughout. No actor was heard from two workers at once: at least 0.25 s lay between them. None of 2,541 acknowledged states was lost. The test passed 8 of 8 runs.
