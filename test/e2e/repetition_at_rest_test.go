@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 )
@@ -102,5 +104,18 @@ func TestASuspendedActorAnswersARepetition(t *testing.T) {
 	}
 	if got := tenant.Run("exec", "a", "--", "cat", "runs", "kept", "late"); got != "ran\nput\nlate\n" {
 		t.Errorf("the actor holds %q", got)
+	}
+}
+
+func TestACallOnASuspendedActorBlamesAStoreThatIsDown(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1")
+	c.Run("run", "--name", "a", "--", "sleep", "infinity")
+	c.Run("suspend", "a")
+	c.Run("fault", "kill", "store-2")
+	c.Run("fault", "kill", "store-3")
+	_, err := c.Client().StartCommand(t.Context(), &v1.StartCommandRequest{Name: "a", Args: []string{"true"}})
+	if connect.CodeOf(err) != connect.CodeDeadlineExceeded || !strings.Contains(err.Error(), "a is suspended, and Stet cannot tell") {
+		t.Errorf("the start gave %v", err)
 	}
 }

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"errors"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -26,6 +27,7 @@ func suspendedUnder(request string, err error) bool {
 // It returns refusal if nothing has, or if no worker can tell.
 func recall[Req, Res any](ctx context.Context, c commands, name string, id *string, req *Req, method commandMethod[Req, Res], refusal error) (res *Res, _ error) {
 	actor, outcome := &v1.ExecStart{Name: name}, refusal
+	began := time.Now()
 	err := c.atFiles(ctx, actor, func(address string) error {
 		*id = actor.Name
 		call := connect.NewRequest(req)
@@ -40,6 +42,8 @@ func recall[Req, Res any](ctx context.Context, c commands, name string, id *stri
 		case answer.Meta().Get(wire.Recall) == "", answer.Code() == connect.CodeFailedPrecondition: // The former is of an earlier release.
 		case answer.Code() == connect.CodeAborted:
 			outcome = errUnfinished
+		case time.Since(began) > storeTimeout: // The refusal would be final, and this is not.
+			outcome = rpc.Errorf(connect.CodeDeadlineExceeded, "%s is suspended, and Stet cannot tell whether it has had this call before: check the store with stet node ls (%s)", name, answer.Message())
 		default:
 			return err
 		}
