@@ -109,6 +109,35 @@ class Package(unittest.TestCase):
         with mock.patch.object(Connection, "call", watched):
             self.assertEqual([holding.wait(60) for _ in self.sandbox.commands.run("echo", background=True)], [True])
 
+    def test_a_disconnect_lets_go_of_a_resting_iteration(self) -> None:
+        call, stream = Connection.call, Connection.stream
+        holding, released, detached = threading.Event(), threading.Event(), threading.Event()
+        cat = self.sandbox.commands.run("echo; cat", background=True, stdin=True)
+
+        def held(connection: Connection, procedure: str, message: Message) -> Message:
+            holding.set()
+            try:
+                return call(connection, procedure, message)
+            finally:
+                released.set()
+
+        def attached(connection: Connection, procedure: str, message: Message, deadline: float | None) -> Iterator[Message]:
+            try:
+                yield from stream(connection, procedure, message, deadline)
+            finally:
+                detached.set()
+
+        with mock.patch.object(Connection, "call", held), mock.patch.object(Connection, "stream", attached):
+            resting = iter(cat)
+            next(resting)
+            self.assertTrue(holding.wait(60))
+            cat.disconnect()
+            self.assertTrue(detached.is_set())
+            self.assertTrue(released.wait(60))
+        self.assertRaises(SandboxException, next, resting)
+        cat.close_stdin()
+        self.assertEqual(cat.wait().stdout, "\n")
+
     def test_a_cancelled_wait_leaves_the_others(self) -> None:
         async def main() -> str:
             cat = await (await AsyncSandbox.connect(self.sandbox.sandbox_id)).commands.run("cat", background=True, stdin=True)

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 
 from .connection import Message
 from .errors import TimeoutException, failure
+from .hold import Hold
 
 OutputHandler = Callable[[str], object]
 Piece = tuple[str | None, str | None, bytes | None]
@@ -50,6 +51,7 @@ class Reader:
     due: deque[tuple[Piece, Handlers]] = field(default_factory=deque)
     ended: bool = False
     dropped: bool = False
+    hold: Hold | None = None
 
     def listens(self) -> bool:
         """Tells whether it takes further output."""
@@ -74,6 +76,10 @@ class Feed:
         with self._changed:
             for r in [reader] if reader else self._readers:
                 r.dropped = True
+                if r.hold:
+                    r.hold.close()
+            if not self._fetching and all(r.dropped for r in self._readers):  # An iteration may never come back.
+                self._detach()
             self._changed.notify_all()
 
     def read(self, reader: Reader, attach: Callable[[float | None], Events]) -> Generator[tuple[Piece, Handlers], None, None]:

@@ -92,7 +92,8 @@ class CommandHandle:
         return self.follow(self.reader(on_stdout, on_stderr, timeout), on_pty).checked()
 
     def __iter__(self) -> Iterator[Piece]:
-        with closing(self._pieces(Reader(deadline=self._deadline), None)) as pieces, self._hold() as hold:
+        reader = Reader(deadline=self._deadline)
+        with closing(self._pieces(reader, None)) as pieces, self._hold(reader) as hold:
             for piece, _ in pieces:
                 with hold.handling() if self._owner else nullcontext():
                     yield piece
@@ -125,8 +126,9 @@ class CommandHandle:
     def _call(self, method: str, fields: Message) -> Message:
         return self._calls.call(method, {**self._which, **fields})
 
-    def _hold(self) -> closing[Hold]:
-        return closing(Hold(lambda: self._call("HoldCommand", {})))
+    def _hold(self, reader: Reader) -> closing[Hold]:
+        reader.hold = Hold(lambda: self._call("HoldCommand", {}))
+        return closing(reader.hold)
 
     def _sandbox_is_gone(self) -> bool:
         try:
@@ -189,7 +191,7 @@ class CommandHandle:
         """Passes the output to the handlers. With `start`, the same call starts the command. It is for this package."""
         text = codecs.getincrementaldecoder("utf-8")("replace")
         holds = (start or self._owner) and (on_pty or any(reader.handlers))
-        with closing(self._pieces(reader, start)) as pieces, self._hold() as hold:
+        with closing(self._pieces(reader, start)) as pieces, self._hold(reader) as hold:
             for (out, err, raw), (on_stdout, on_stderr) in pieces:
                 with hold.handling() if holds else nullcontext():
                     if raw and on_pty:
