@@ -11,3 +11,6 @@
 **Left.** A refusal does not wait for a body of unknown length or over 1 MiB, so curl may report a stream error in its place.
 
 **Test.** `TestARepeatedUploadOfUnknownLengthIsReadToItsEnd` fails without the fix.
+
+**Attempt to break it,** by an independent tester. It held. curl repeated piped uploads of 20 MB, plain and compressed, and empty ones, over HTTP/2 and HTTP/1.1, and once more after a suspension. All 18 tries got 200, and the files were whole.
+The refusal of a large piped upload still came as a broken connection.

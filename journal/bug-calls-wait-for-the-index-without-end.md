@@ -13,3 +13,5 @@ Found by an independent tester of the store's fixes, and shown by another.
 **Cost.** If an index takes over 75 s to rebuild, calls fail meanwhile that used to wait. Drains, logs, commands and files still wait until the store is back: `test/known/logs-wait-for-the-store.sh`.
 
 **Tests.** `TestAUsersCallDoesNotWaitForTheIndexWithoutEnd` fails without it. On a local cluster `ls`, `inspect`, `run` and `checkpoint` each ended after 71 s with the reason, and `node recover` then succeeded.
+
+**Attempt to break it,** by an independent tester. It held. `ls`, `inspect`, `resume`, `suspend`, `rm` and the `ls` of 3e6ac60 each failed after 83 s at most, and a call of the Python package after 44 s. Once the store was back, calls succeeded at once.
