@@ -13,3 +13,7 @@
 **Left.** A command that writes over 16 MiB before its handle first waits loses the start, as the manual says.
 
 **Tests.** `TestABackgroundCommandWaitsForItsOwnerToComeBack` and `TestABackgroundCommandWaitsOnlyOnceForAnOwnerThatIsGone` fail without the fix. `test_a_slow_iteration_has_its_command_held` covers the package; the program above gets all of its output only with both changes.
+
+**Attempt to break it,** by an independent tester. It held. A slow iteration got all 63 MB through a restart of the controllers, a restart of its worker, and a move in each direction.
+After a `break` the command ended 11 s later, and one that nobody read did not wait. Fifty iterations left no thread behind. The package's test fails without the fix, and passed 20 times with it.
+A move to a worker of 3e6ac60 was not tried, as that could not restore the actor. One [older bug](bug-a-disconnect-beside-a-resting-iteration.md) turned up.
