@@ -9,3 +9,6 @@
 **Fix.** Dropping a reader ends its hold, and the stream if no other reader is left. The command now ends 10 s later.
 
 **Test.** `test_a_disconnect_lets_go_of_a_resting_iteration` fails without the fix.
+
+**Attempt to break it,** by an independent tester. It held. 64 handles were each disconnected six times beside a resting iteration, with other threads that iterated, waited or disconnected from a handler. A last `wait` gave each one's whole output, and none of the 384 calls took half a second.
+So did a `wait` after each of 15 cancelled asynchronous ones. The first case ended after 11 s, and the test passed 15 times.

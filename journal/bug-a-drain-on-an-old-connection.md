@@ -8,6 +8,9 @@
 
 **Fix.** It does, before the drain stores anything. A caller that sends no `Stet-Waited` still gets `aborted`, and its connection is closed, as after a rollback.
 
-**Cost.** A repetition of such a drain. Nobody else has read the fix.
+**Cost.** A repetition of such a drain.
 
 **Test.** `TestAnEgressNodeFails/a_drain_says_so` now ends with such a drain, which failed without the fix. It asserts all that it did before.
+
+**Attempt to break it,** by an independent tester. It held. In two runs, 22 drains by Go clients that had connected before a loss succeeded, four at a time among them. A loss during such a client's drain was still reported both times.
+The changed test only gained a check. It passed four times, and fails without the fix. A caller that sends no `Stet-Waited` was not tried.

@@ -11,3 +11,6 @@ Found by an independent tester, who compared [the list of bounds](shared-resourc
 **Cost.** A tenant's ninth call on a worker waits. Three workers together now grew by 1.0 GiB for 120 calls and 1.4 GiB for 300, garbage included. The 300 were answered in 3 s.
 
 **Test.** `TestATenantReadsSavedCommandsAFewAtATime` fails if a call does not keep its place.
+
+**Attempt to break it,** by an independent tester. It held, and the first case grew by 956 MiB. One worker answered bursts of 100 and 200 repetitions rightly, also beside 20 copies out and across a resumption.
+After about 200 calls that were broken off, and after an outage of the store, 100 calls took a second as before, so places were given back. The test passed 200 times.
