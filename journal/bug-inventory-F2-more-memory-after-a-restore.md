@@ -77,3 +77,6 @@ They also showed that [one `mremap` cannot move several mappings](bug-mremap-of-
 
 The `versions` case once failed with an addition of 256 KiB. A build that printed the waste showed one page of the stack, of which the children hold 5 to 16 versions in no order, with 24 to 200 KiB of copies in six runs. Its 160 children can waste only 640 KiB on each such page, so the bound of 8 MiB is not left to chance.
 `TestARestoredActorHasTheRoomThatItHad` fails with its new program if nothing is added, and the planted bug `forks-share-nothing` is still caught.
+
+**Attempt to break it,** by an independent tester of the faster search for rivals: it held. The old and the new `join` made the same clans from 30,000 random sets of parcels. They can differ if a parcel without pages is joined, which the last join leaves out.
+Six random families (seeds from 1073000) kept their memory through 120 restores. The time of a large family's restore was not measured again.
