@@ -19,7 +19,9 @@ var (
 	first    = flag.Uint64("seed", 0, "the first seed")
 	seeds    = flag.Uint64("seeds", 3, "how many seeds to run")
 	restores = flag.Int("restores", 8, "restores for each seed")
-	pressed  = flag.Bool("pressure", false, "restore under pressure every time, and not half of the time")
+	// Pressure doubles the restores that are made under it; what more that finds was not measured. It is off so that a
+	// run also has plain restores. Turn it on for the manual's figure. See journal/fidelity-suites-rerun.md.
+	pressed = flag.Bool("pressure", false, "restore under pressure every time, and not half of the time")
 )
 
 func TestMain(m *testing.M) {
