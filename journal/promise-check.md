@@ -415,3 +415,32 @@ Two changes of the product followed 6c0d462: a fork is refused if a recovery of 
 
 An independent tester ran `earlier.sh` from each of 3e6ac60, 5cecbc3 and ddd961b, on 26cd2a0 and again on 81d6445. No run was repeated.
 All six passed: every actor opened whole, both after `down` and after a kill of every node. So U4 held.
+
+## An independent check, at 13a12f8
+
+An independent tester used the Go checker, the Python one, and a new one outside the repository, `race.py`. Its clients race on the same actors, break calls off and repeat them late,
+while nodes fail and hosts shut down. Other work kept the load average between 100 and 240.
+
+| Checker | Seeds | Faults | Failed rules |
+|---|---|---|---|
+| `race.py` | 12100 to 12105 | 200 | record-3 to record-6, below |
+| Go, at random | 12000, 12002 `--direct` | 201 | None |
+| Go, the stories of stores' disks | 12004 | 17 | Pauses: **105 ms** at p99 |
+| Go, `upgrade` from 3e6ac60 | 12005 `--direct` | 24 | None |
+| Go, 17 neighbours and the hasty stops | 12007 | 22 | None |
+| Python | 12001 `--direct`, 12006 `--bandwidth 3MB` | 84 | 12006: pauses of **124 ms** at p99. 12001: 21 complaints about answers that rightly said that the generation was not known |
+| Stores join and leave under load | 12200 | 16, with 8 joins and 8 removals | None |
+
+`directed.sh`, `earlier.sh` from 3e6ac60 and 34 of the cases passed. Seed 12003 has no verdict: it was stopped when it passed 5 GB of disk.
+
+| Promises | Verdict at 13a12f8 |
+|---|---|
+| A1 | **Broken**: [record-2](bug-record-2-write-called-off-after-its-rename.md), [record-3](bug-record-3-large-answers-not-kept.md), [record-5](bug-record-5-repetition-at-rest.md) |
+| A12 | **Broken** while the store does not answer: [record-6](bug-record-6-exited-without-a-code.md) |
+| A16 | **Broken**: [record-1](bug-record-1-repeated-write-not-saved.md), which also reaches the packages of A18 |
+| L2 | **Broken**: [record-4](bug-record-4-logs-after-a-roll-forward.md) |
+| B6 | **Broken** on a saturated host, as known. In the other runs 36 to 89 ms |
+| S12 | Not checked |
+| All others | Held. Not tried were a loss of power (S2), named zones (S7), a recovery's refusals and tokens (S11), browsers (G6), TypeScript (A18), revoked bundles at workers (T4), most of T8, and the reverse order of U5. D14 and P1 to P5 held only for the few kinds of state that the checkers' programs have |
+
+The six bugs have had fixes since. Their files say what is left.

@@ -1,5 +1,17 @@
 # The reproductions of the bugs of 3e6ac60
 
-All 178 cases that were written against 3e6ac60, or against earlier releases, passed on 0dbd452 in one run, seven at a time, at a load of up to 330 on 32 cores. One change of the product followed: check-16.
-They had all passed on b619972 too. On 548d0bf, `exit-stuck-without-store` failed: see control-3.
+There are 178 cases, written against 3e6ac60 or against earlier releases. Each run had seven at a time, on 32 cores.
 A case that passes does not close its bug's whole kind: each bug's file says what is left, and the README lists what is open.
+
+## At d6c919e
+
+Someone who wrote none of the product ran all 178 once, at a load of 40 to 585. **177 passed, none failed, and one could not run.** None was repeated.
+
+`restart-with-one-store-down` ended with "only 1 restarts were quick", so it has no verdict. It judges only restarts that take under 500 ms, and needs 8 of its 20.
+The one that it judged caused no failover. It is one of ten cases that should run alone, but all ten shared the machine with other work, and this one with the four clusters of [the promise check](promise-check.md#the-check-at-e2fea18).
+
+The cases were not run on e2fea18, which then changed drains, calls on a suspended actor, `logs -f` and the Python package.
+
+## Earlier
+
+All 178 passed on 0dbd452 in one run, at a load of up to 330. They had all passed on b619972 too. On 548d0bf, `exit-stuck-without-store` failed: see control-3.
