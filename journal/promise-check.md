@@ -6,7 +6,7 @@ Fixes landed all through the first round, so each of its runs has its own commit
 
 No run of either lost an acknowledged generation, or had a torn cut, a second committer, wrong bytes, a false success or a stuck actor.
 Four new, smaller faults were found: check-1, check-4, check-5 and check-7 below. Fixes of the first two have landed since.
-The sections up to "Verdicts" are of the first round. [The final round](#the-final-round-at-6c0d462) has the newest verdicts, and the faults found since are in their rounds.
+The sections up to "Verdicts" are of the first round. [The check at e2fea18](#the-check-at-e2fea18) has the newest verdicts, and the faults found since are in their rounds.
 
 ## Runs
 
@@ -444,3 +444,77 @@ while nodes fail and hosts shut down. Other work kept the load average between 1
 | All others | Held. Not tried were a loss of power (S2), named zones (S7), a recovery's refusals and tokens (S11), browsers (G6), TypeScript (A18), revoked bundles at workers (T4), most of T8, and the reverse order of U5. D14 and P1 to P5 held only for the few kinds of state that the checkers' programs have |
 
 The six bugs have had fixes since. Their files say what is left.
+
+## The check at e2fea18
+
+Someone who wrote none of the product ran this after the last fixes. No rule was changed, and no run was repeated.
+
+### Four clusters at once
+
+The load average was 114 to 252. Each run was meant for 250 faults, and **all four were stopped after 18 minutes**, by a time limit that the tester had set.
+Their records were judged and broke no rule. The stop came before the checks at the end of a run, so logs, labels and `fsck` were not judged, nor the recovery from each last episode.
+
+| Seed | Faults | Acknowledged checkpoints | Failovers | Pause, p99 | Longest silence | Violations |
+|---|---|---|---|---|---|---|
+| 13110 | 248 | 9,068 | 239 | 86 ms | 20 s | None |
+| 13111 | 233 | 9,119 | 226 | 88 ms | 22 s | None |
+| 13112 `--direct` | 250 | 8,527 | 365 | 89 ms | 16 s | None. It had no greedy neighbour |
+| 13113 `--direct` | 214 | 9,436 | 267 | 87 ms | 15 s | None |
+
+That is 945 faults, 36,150 acknowledged checkpoints and 1,097 failovers. The longest pause was 173 ms.
+
+Of 753 errands, 26 had a step that failed openly, each near a fault. In four, all three controllers were wiped or set back during the errand, which loses request ids.
+Three of those were a `run` or `fork` that was refused because its own name existed. In the fourth, in seed 13112, a repeated suspension or resumption got another answer than its first. The judge allows that there.
+
+### Just before, at d6c919e
+
+These ran to their ends, one at a time, beside [the cases](shared-cases.md). They were not run on e2fea18, which then changed drains, calls on a suspended actor, `logs -f` and the Python package.
+
+| Run | Seed | Faults | Pause, p99 | Result |
+|---|---|---|---|---|
+| `upgrade` from 3e6ac60 | 13101 | 13 | 37 ms | Passed |
+| `upgrade-reversed` | 13102 | 13 | 40 ms | Passed |
+| `every-neighbour` | 13103 | 25 | 32 ms | Passed |
+| `race.py`, for 200 s | 13100 | 37 | | Failed, with two complaints |
+
+- One of 123 exited actors was `unreachable`, with no exit code, while two stores were dead. The script wants the code; this is the answer that the fix of [record-6](bug-record-6-exited-without-a-code.md) gives. Its logs and file were whole.
+- The script raised a `KeyError` in one story, whose fault was therefore not injected. It reads a table that it never fills.
+
+The rules that had failed at 13a12f8 for A1 and L2 held: 323 repetitions got their first answer, 87 of them a large one, none of 18 refused calls had taken effect, and 7 followed logs were right.
+
+### Verdicts at e2fea18
+
+"Record" means the four runs on e2fea18. "Held" means that no rule failed. It does not overrule a known issue in the README, and these runs try few of those.
+
+| Promises | Verdict | By |
+|---|---|---|
+| B1, B3 to B5, B9 | Held | Record |
+| B2, U1, U3 | Held | Record, for restored states. `fsck` only at d6c919e |
+| B6 | Held in these runs; still **broken** on a saturated host | Record: 86 to 89 ms at p99. The rounds at 6c0d462 and 13a12f8 |
+| B7 | Held for failed stores | Record. A small `bandwidth`: last at 13a12f8 |
+| B8, B10 | Held; still **broken** on one kernel for an actor with a POSIX lock | Record: at most 22 s. check-9, which the load avoids |
+| D1 to D10, D12, D13 | Held | Record |
+| D11 | Held | Record, beside the neighbours that three seeds drew. All 23 at d6c919e |
+| D15, C6 | Held in these runs; still **broken** on a saturated host | Record. The README lists both |
+| D16 | Held at d6c919e | `race.py`: 10 shutdowns, with a stand-in for `systemctl` |
+| S1 to S7, S9 | Held | Record. S2 without a loss of power, S7 without named zones |
+| S10 | Held for one full disk | Record |
+| G1 to G5, G7 | Held | Record |
+| G6 | Held for forged headers | Record |
+| C1 to C5, C8 to C10 | Held | Record. No rule times the two-minute waits that the README lists |
+| A1 | Held while the controllers keep their disks | Record, and the four errands above. Racing calls at d6c919e |
+| A2 to A9, A11, A13 to A15 | Held | Record. No `down` that fails was tried |
+| A10, A16, L1, L2 | Held at d6c919e | `race.py`; L1 also in the three Go runs |
+| A12 | Held at d6c919e, but the exit code is not shown while the store is away | `race.py`, whose rule **failed** once for that |
+| A17 | Held | Record, for downloads. `race.py` at d6c919e: 128 copies |
+| X1 to X6, R1 to R4 | Held | Record |
+| F1 to F4, F7 | Held | Record. F4 for its numbers |
+| F5 | Held at d6c919e | The three Go runs; `race.py` |
+| T1 to T3, T5, T6 | Held | Record |
+| T4, T7, T8 | Held in part at d6c919e | `race.py`: T4 at controllers, T7, and of T8 a private address outside `allow` |
+| P1 | Held for what `held.h` has | Record |
+| P2 to P4, I1, U2, U6 | Held | Record |
+| U5 | Held at d6c919e | Both orders |
+| U4 | Not checked here | It held at 81d6445, above |
+| D14, S8, S11, C7, A18, X7, L3, F6, P5 | Not checked here | Last at 13a12f8, within the limits named there |
+| S12 | Not checked by any record | Its tests are named in the first round |
