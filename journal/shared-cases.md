@@ -5,12 +5,14 @@ A case that passes does not close its bug's whole kind: each bug's file says wha
 
 ## At d6c919e
 
-Someone who wrote none of the product ran all 178 once, at a load of 40 to 585. **177 passed, none failed, and one could not run.** None was repeated.
+Someone who wrote none of the product ran all 178 once, at a load of 40 to 585. **177 passed, none failed, and one could not run.**
 
-`restart-with-one-store-down` ended with "only 1 restarts were quick", so it has no verdict. It judges only restarts that take under 500 ms, and needs 8 of its 20.
+`restart-with-one-store-down` ended with "only 1 restarts were quick", so that run has no verdict. It judges only restarts that take under 500 ms, and needs 8 of its 20.
 The one that it judged caused no failover. It is one of ten cases that should run alone, but all ten shared the machine with other work, and this one with the four clusters of [the promise check](promise-check.md#the-check-at-e2fea18).
 
-The cases were not run on e2fea18, which then changed drains, calls on a suspended actor, `logs -f` and the Python package.
+It was run once more, on e2fea18 after those clusters had stopped, and passed: no failover in 12 restarts.
+
+No other case was repeated, or run on e2fea18, which then changed drains, calls on a suspended actor, `logs -f` and the Python package.
 
 ## Earlier
 
