@@ -466,6 +466,11 @@ That is 945 faults, 36,150 acknowledged checkpoints and 1,097 failovers. The lon
 Of 753 errands, 26 had a step that failed openly, each near a fault. In four, all three controllers were wiped or set back during the errand, which loses request ids.
 Three of those were a `run` or `fork` that was refused because its own name existed. In the fourth, in seed 13112, a repeated suspension or resumption got another answer than its first. The judge allows that there.
 
+### One more, to its end
+
+Seed 13114, with `--faults 70`, then ran to its end and passed, with logs, labels and `fsck`. It had 75 faults, 2,702 acknowledged checkpoints and 50 failovers, and no greedy neighbour.
+Pauses were 61 ms at p99, and the longest silence 6.6 s. The five runs together have **1,020 faults** and no violation.
+
 ### Just before, at d6c919e
 
 These ran to their ends, one at a time, beside [the cases](shared-cases.md). They were not run on e2fea18, which then changed drains, calls on a suspended actor, `logs -f` and the Python package.
@@ -484,13 +489,13 @@ The rules that had failed at 13a12f8 for A1 and L2 held: 323 repetitions got the
 
 ### Verdicts at e2fea18
 
-"Record" means the four runs on e2fea18. "Held" means that no rule failed. It does not overrule a known issue in the README, and these runs try few of those.
+"Record" means the five runs on e2fea18. "Held" means that no rule failed. It does not overrule a known issue in the README, and these runs try few of those.
 
 | Promises | Verdict | By |
 |---|---|---|
 | B1, B3 to B5, B9 | Held | Record |
-| B2, U1, U3 | Held | Record, for restored states. `fsck` only at d6c919e |
-| B6 | Held in these runs; still **broken** on a saturated host | Record: 86 to 89 ms at p99. The rounds at 6c0d462 and 13a12f8 |
+| B2, U1, U3 | Held | Record, for restored states. `fsck` only in seed 13114 and at d6c919e |
+| B6 | Held in these runs; still **broken** on a saturated host | Record: 61 to 89 ms at p99. The rounds at 6c0d462 and 13a12f8 |
 | B7 | Held for failed stores | Record. A small `bandwidth`: last at 13a12f8 |
 | B8, B10 | Held; still **broken** on one kernel for an actor with a POSIX lock | Record: at most 22 s. check-9, which the load avoids |
 | D1 to D10, D12, D13 | Held | Record |
@@ -504,12 +509,12 @@ The rules that had failed at 13a12f8 for A1 and L2 held: 323 repetitions got the
 | C1 to C5, C8 to C10 | Held | Record. No rule times the two-minute waits that the README lists |
 | A1 | Held while the controllers keep their disks | Record, and the four errands above. Racing calls at d6c919e |
 | A2 to A9, A11, A13 to A15 | Held | Record. No `down` that fails was tried |
-| A10, A16, L1, L2 | Held at d6c919e | `race.py`; L1 also in the three Go runs |
+| A10, A16, L2 | Held at d6c919e | `race.py` |
 | A12 | Held at d6c919e, but the exit code is not shown while the store is away | `race.py`, whose rule **failed** once for that |
 | A17 | Held | Record, for downloads. `race.py` at d6c919e: 128 copies |
 | X1 to X6, R1 to R4 | Held | Record |
 | F1 to F4, F7 | Held | Record. F4 for its numbers |
-| F5 | Held at d6c919e | The three Go runs; `race.py` |
+| F5, L1 | Held | Seed 13114, and the runs at d6c919e |
 | T1 to T3, T5, T6 | Held | Record |
 | T4, T7, T8 | Held in part at d6c919e | `race.py`: T4 at controllers, T7, and of T8 a private address outside `allow` |
 | P1 | Held for what `held.h` has | Record |
