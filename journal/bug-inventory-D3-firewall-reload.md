@@ -15,10 +15,14 @@
 
 **Cost.** One more filter at each `Connect`, and a few instructions for each packet; neither was measured. While the rules are missing, actors' packets are lost.
 
-**An actor's own table.** The fix's author noted that removing only `stet-N` lifted `--outbound`. A restricted link's group, which the worker's rule makes the source, is now a multicast address too, and only the first rule of `stet-N` replaces it.
+**An actor's own table.** The fix's author noted that removing only `stet-N` lifted `--outbound`. A restricted link's group, which the worker's rule makes the source, is now a multicast address too, and only `stet-N` replaces it.
 That costs one rule. `TestRemovingAnActorsOwnTableLetsNothingThrough` fails without it. A table that is emptied and not deleted stays so, with its actor cut off, until the worker restarts: reading every actor's rules four times a second would cost too much.
 
-**What is left.** Removing single rules by their handles is not covered. `TestKnownDeletingSingleRulesLiftsARestriction` shows it.
+**Single rules.** The same author noted that deleting the refusals of `stet-N` by their handles lifted `--outbound`: the first rule had already made the source good.
+Now only an allowed range leads to that rule, and each refusal replaces the source in the rule that refuses. So no set of deletions lets more through. It costs one chain, and no rule.
+`TestDeletingAnActorsOwnRulesLetsNothingThrough` failed without it.
+
+**What is left.** Whoever edits the worker's own table, `stet`, can take out its refusals of the host and of private ranges, as root can add a rule that accepts. That does not lift `--outbound`.
 
 **Tests.** Those in `internal/node/network/reload_test.go`, and `TestTheFenceLetsNothingPastAMissingFirewall`. All fail without the fix.
 

@@ -49,23 +49,25 @@ func (r restriction) install(slot int) error {
 	conn, t := new(nftables.Conn), linkTable(slot)
 	conn.DelTable(conn.AddTable(t))
 	conn.AddTable(t)
-	// After the link's group has become the source. Its address follows at once, so that a refusal finds its way back.
-	chain := conn.AddChain(&nftables.Chain{
+	// It comes after the link's group has become the source. That is replaced only once a packet's fate is known,
+	// so one that meets no rule goes nowhere. A refusal needs the link's address to find its way back.
+	outbound := conn.AddChain(&nftables.Chain{
 		Table: t, Name: "outbound", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPrerouting, Priority: new(*nftables.ChainPriorityRaw + 1),
 	})
-	fromLink := matchMeta(expr.MetaKeyIIF, binary.NativeEndian.AppendUint32(nil, uint32(r.link))...)
-	rule := func(parts ...exprs) {
+	allowed := conn.AddChain(&nftables.Chain{Table: t, Name: "allowed"})
+	fromLink := slices.Concat(matchMeta(expr.MetaKeyIIF, binary.NativeEndian.AppendUint32(nil, uint32(r.link))...), matchMeta(expr.MetaKeyNFPROTO, unix.NFPROTO_IPV4))
+	rule := func(chain *nftables.Chain, parts ...exprs) {
 		conn.AddRule(&nftables.Rule{Table: t, Chain: chain, Exprs: slices.Concat(fromLink, slices.Concat(parts...))})
 	}
-	rule(matchMeta(expr.MetaKeyNFPROTO, unix.NFPROTO_IPV4), MatchAddr(Source, netip.PrefixFrom(unchecked(slot), 32)),
-		exprs{&expr.Immediate{Register: 1, Data: slotAddr(slot).AsSlice()}}, setAddr(Source))
+	checked := slices.Concat(exprs{&expr.Immediate{Register: 1, Data: slotAddr(slot).AsSlice()}}, setAddr(Source))
+	rule(allowed, MatchAddr(Source, netip.PrefixFrom(unchecked(slot), 32)), checked)
 	if len(r.allow) > 0 {
 		for _, p := range append(slices.Clone(r.allow), netip.PrefixFrom(gateway, 32)) {
-			rule(matchMeta(expr.MetaKeyNFPROTO, unix.NFPROTO_IPV4), MatchAddr(Destination, p), exprs{&expr.Verdict{Kind: expr.VerdictAccept}})
+			rule(outbound, MatchAddr(Destination, p), exprs{&expr.Verdict{Kind: expr.VerdictGoto, Chain: allowed.Name}})
 		}
 	}
-	rule(matchProto(unix.IPPROTO_TCP), exprs{&expr.Reject{Type: unix.NFT_REJECT_TCP_RST}})
-	rule(exprs{&expr.Reject{Type: unix.NFT_REJECT_ICMPX_UNREACH, Code: unix.NFT_REJECT_ICMPX_ADMIN_PROHIBITED}})
+	rule(outbound, matchProto(unix.IPPROTO_TCP), checked, exprs{&expr.Reject{Type: unix.NFT_REJECT_TCP_RST}})
+	rule(outbound, checked, exprs{&expr.Reject{Type: unix.NFT_REJECT_ICMPX_UNREACH, Code: unix.NFT_REJECT_ICMPX_ADMIN_PROHIBITED}})
 	return conn.Flush()
 }
 

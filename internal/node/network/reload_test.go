@@ -2,6 +2,7 @@ package network_test
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"os"
@@ -120,4 +121,52 @@ func TestRemovingAnActorsOwnTableLetsNothingThrough(t *testing.T) {
 			must(t, nt.Reach(confined, "tcp", echo(t, w.Outside, nt.Public), 10, patience))
 		})
 	}
+}
+
+// Each rule goes alone, and then all that follow it, as if they had been deleted by their handles.
+func TestDeletingAnActorsOwnRulesLetsNothingThrough(t *testing.T) {
+	for name, allow := range map[string][]netip.Prefix{"none": nil, "some": {netip.PrefixFrom(nt.Public.Next(), 32)}} {
+		t.Run(name, func(t *testing.T) {
+			w, confined := nt.NewWorld(t), nt.Namespace(t)
+			link, err := w.Node(t).Connect("confined", confined)
+			must(t, err)
+			must(t, errors.Join(link.Restrict(allow), link.Open()))
+			send, wantNone := sink(t, w.Outside, nt.Public)
+			// without deletes some of its rules, puts them back once a datagram has been sent, and returns how many it has.
+			without := func(from, to int) (count int) {
+				must(t, network.Enter(w.Host, func() error {
+					conn := new(nftables.Conn)
+					rules, err := rulesOf(conn, link.Name)
+					count = len(rules)
+					for _, r := range rules[from:to] {
+						err = errors.Join(err, conn.DelRule(r))
+					}
+					return errors.Join(err, conn.Flush())
+				}))
+				send(confined)
+				wantNone(fmt.Sprintf("without the rules [%d:%d]", from, to))
+				must(t, link.Restrict(allow))
+				return count
+			}
+			for i, count := 0, without(0, 0); i < count; i++ {
+				without(i, i+1)
+				without(i, count)
+			}
+		})
+	}
+}
+
+func rulesOf(conn *nftables.Conn, table string) (all []*nftables.Rule, _ error) {
+	chains, err := conn.ListChains()
+	for _, chain := range chains {
+		if chain.Table.Name == table && err == nil {
+			var rules []*nftables.Rule
+			rules, err = conn.GetRules(chain.Table, chain)
+			all = append(all, rules...)
+		}
+	}
+	if err == nil && len(all) == 0 {
+		err = errors.New("no rules")
+	}
+	return all, err
 }
