@@ -18,6 +18,7 @@ F is the process's limit on open files, 524,288 in the packaged units, and M its
 | Windows to the store | 64 MiB up and 256 MiB down. Jobs of up to 4 MiB wait for no larger one | Transfers wait, and fail after 45 s without progress | `node/sched/window.go`, `link.go` |
 | The lock on forks | Taken after the gate and the token, and given back by a stop of over 50 ms. A restore holds it briefly | | `engine/fds`, `engine/fileref/scaffold.go`, `host/devnum`; see [guards-1](bug-guards-1-one-actor-stops-all-cuts.md) |
 | Descriptors and heap in a cut | F/16 processes; files by F and by the actor's memory limit | That cut is refused by name | `engine/crowd.go`, `engine/fds` |
+| Starts and restores from the store | Two for each processor and at least 8, first for the tenant with the fewest. As many again, fair by tenant, for those that have two fewer than another | They wait | `node/life/places.go` |
 | Loads of memory on demand | 2 busy actors | Others are loaded whole | `node/actor/demand.go` |
 | Background loads | One for every 8 processors, and at least one | They wait | `node/actor/wave.go` |
 | The turn to save a host file | One actor for each content, for one upload | Others wait, until their context ends | `node/actor/hostfiles.go` |
@@ -96,7 +97,6 @@ F is the process's limit on open files, 524,288 in the packaged units, and M its
 | Connections' sockets, and what one takes while it is empty | Their number, which follows from F and the ports, not from M; and `tcp_mem`, for all the host's sockets. | At `tcp_mem` all connections get small buffers, and slow down. A number that fits every worker's spare memory would refuse one ordinary server's idle clients. |
 | The host's pids | 4,096 for each actor | Only with a `pid_max` that is too low for that. The manual names it as a need. |
 | The host's table of flows, for a worker in a network namespace | 16,384 for each actor | Only if the operator ignores the worker's warning. |
-| Starts and restores from the store on one worker | Two for each processor and at least 8, in the order of their coming (`node/life/start.go`). | It delays their starts, resumptions and failovers. |
 | A store node's requests and memory | 2,048 requests; 512 MiB of commits with a pack, 64 MiB of others and 512 MiB of uploads; past those it answers that it is busy (`store/s3`, `store/replicator`). Only nodes call it, within their windows. | It slows their checkpoints. Swaps of heads and leases wait for no pack. |
 | Room in the store | The largest stop first; see [F3](bug-inventory-F3-one-tenant-fills-the-store.md). | Only on another maker's store. |
 | Network bandwidth, and processors without `--cpus` | The kernel's fairness. | It slows them. |

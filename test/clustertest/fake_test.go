@@ -55,6 +55,8 @@ type fakeHost struct {
 	// slow, while it is locked, holds up all that reads a generation, and reading counts those.
 	slow    sync.RWMutex
 	reading atomic.Int32
+	// large does the same as slow, for the actors whose command is "large".
+	large sync.RWMutex
 	// beforeCheckpoint, if set, is called before the next checkpoint that is asked for.
 	beforeCheckpoint atomic.Pointer[func()]
 	// While they are locked, a worker that stops waits for its actors' memory, and to let go of them.
@@ -167,6 +169,11 @@ func (h *fakeHost) Rebuild(ctx context.Context, plan life.Plan) (worker.Instance
 	}
 	if err := h.read(ctx); err != nil {
 		return nil, err
+	}
+	if head.Spec.Args[0] == "large" {
+		if err := h.pass(ctx, &h.large); err != nil {
+			return nil, err
+		}
 	}
 	if _, cursed := h.cursed.Load(head.ID); cursed || h.broken.Load() {
 		return nil, errors.New("the disk is on fire")
@@ -382,15 +389,17 @@ func (h *fakeHost) Warm(context.Context, string) error { return nil }
 
 func (h *fakeHost) Follow([]string) {}
 
-func (h *fakeHost) read(ctx context.Context) error {
+func (h *fakeHost) read(ctx context.Context) error { return h.pass(ctx, &h.slow) }
+
+func (h *fakeHost) pass(ctx context.Context, gate *sync.RWMutex) error {
 	h.reading.Add(1)
 	defer h.reading.Add(-1)
-	for !h.slow.TryRLock() {
+	for !gate.TryRLock() {
 		if err := timers.Sleep(ctx, time.Millisecond); err != nil {
 			return err
 		}
 	}
-	h.slow.RUnlock()
+	gate.RUnlock()
 	return nil
 }
 

@@ -41,3 +41,29 @@ func TestColdStartsQueueAndMovesDoNot(t *testing.T) {
 	}
 	c.expect(moved, "w1")
 }
+
+func TestOneTenantsSlowStartsHoldUpNoOthersFailover(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	acme, _, _ := c.tenant("acme")
+	must(acme.Run(c.ctx, specOf("a", "agent"), "", nil))(t)
+	must(acme.Checkpoint(c.ctx, "a", ""))(t)
+	c.addWorker(2)
+	c.awaitReady()
+	host, slots := c.nodes["w2"].host, int32(max(8, 2*runtime.GOMAXPROCS(0)))
+	host.large.Lock()
+	var calls []func() error
+	for i := range slots + 5 {
+		calls = append(calls, background(func() error { return errOf(c.Run(c.ctx, specOf(fmt.Sprint("a", i), "large"), "w2", nil)) }))
+	}
+	c.eventually("one tenant has all the slots", func() bool { return host.reading.Load() >= slots })
+	c.kill("w1")
+	c.eventually("the other's actor fails over", func() bool {
+		a := c.inspect("acme/a")
+		return a.Node == "w2" && a.State == "running"
+	})
+	host.large.Unlock()
+	for _, wait := range calls {
+		check(t, wait())
+	}
+}

@@ -21,7 +21,7 @@ func (r *run) command(c placement.Command, reply func(placement.Result)) {
 		return
 	}
 	o := &life.Order{
-		Kind: orderKinds[c.Kind], ID: c.ID, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken, Handed: c.From == c.To, Unrun: c.Unrun,
+		Kind: orderKinds[c.Kind], ID: c.ID, Tenant: c.Tenant, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken, Handed: c.From == c.To, Unrun: c.Unrun,
 		To: snapshot.Owner(c.To), ToAddress: c.ToAddress, IfIdle: c.IfIdle,
 	}
 	r.submit(o, func(res life.Reply) {

@@ -658,7 +658,9 @@ type StartRequest struct {
 	// The head names the worker's lease already, as after a move.
 	Handed bool `protobuf:"varint,5,opt,name=handed,proto3" json:"handed,omitempty"`
 	// The head's owner has said that it never ran that epoch.
-	Unrun         bool `protobuf:"varint,50,opt,name=unrun,proto3" json:"unrun,omitempty"`
+	Unrun bool `protobuf:"varint,50,opt,name=unrun,proto3" json:"unrun,omitempty"`
+	// The actor's tenant, by which the worker shares its restores.
+	Tenant        string `protobuf:"bytes,6,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -735,6 +737,13 @@ func (x *StartRequest) GetUnrun() bool {
 	return false
 }
 
+func (x *StartRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
 type PrepareRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -745,7 +754,9 @@ type PrepareRequest struct {
 	// The generation that a move has uploaded and not committed, as JSON. If empty, the head's newest.
 	Cut []byte `protobuf:"bytes,4,opt,name=cut,proto3" json:"cut,omitempty"`
 	// End the copy that an otherwise equal request has made.
-	Drop          bool `protobuf:"varint,5,opt,name=drop,proto3" json:"drop,omitempty"`
+	Drop bool `protobuf:"varint,5,opt,name=drop,proto3" json:"drop,omitempty"`
+	// As in StartRequest.
+	Tenant        string `protobuf:"bytes,6,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -813,6 +824,13 @@ func (x *PrepareRequest) GetDrop() bool {
 		return x.Drop
 	}
 	return false
+}
+
+func (x *PrepareRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
 }
 
 type StopRequest struct {
@@ -2468,7 +2486,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x02to\x18\x04 \x01(\v2\x0e.stet.v1.OwnerR\x02toB\t\n" +
 	"\a_cordon\"\x17\n" +
 	"\x15ResetForwardedRequest\"\x18\n" +
-	"\x16ResetForwardedResponse\"\x97\x01\n" +
+	"\x16ResetForwardedResponse\"\xaf\x01\n" +
 	"\fStartRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x1d\n" +
@@ -2476,13 +2494,15 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"head_token\x18\x03 \x01(\tR\theadToken\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06handed\x18\x05 \x01(\bR\x06handed\x12\x14\n" +
-	"\x05unrun\x182 \x01(\bR\x05unrun\"r\n" +
+	"\x05unrun\x182 \x01(\bR\x05unrun\x12\x16\n" +
+	"\x06tenant\x18\x06 \x01(\tR\x06tenant\"\x8a\x01\n" +
 	"\x0ePrepareRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03cut\x18\x04 \x01(\fR\x03cut\x12\x12\n" +
-	"\x04drop\x18\x05 \x01(\bR\x04drop\"\x94\x02\n" +
+	"\x04drop\x18\x05 \x01(\bR\x04drop\x12\x16\n" +
+	"\x06tenant\x18\x06 \x01(\tR\x06tenant\"\x94\x02\n" +
 	"\vStopRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +

@@ -73,9 +73,11 @@ func (t *term) commandWorker(ctx context.Context, c placement.Command) placement
 	var err error
 	switch c.Kind {
 	case placement.Prepare, placement.Drop:
-		res, err = t.worker(c.Address).Prepare(ctx, connect.NewRequest(&v1.PrepareRequest{Id: c.ID, Lease: c.To.Lease, Epoch: c.Epoch, Drop: c.Kind == placement.Drop}))
+		res, err = t.worker(c.Address).Prepare(ctx, connect.NewRequest(&v1.PrepareRequest{Id: c.ID, Tenant: c.Tenant, Lease: c.To.Lease, Epoch: c.Epoch, Drop: c.Kind == placement.Drop}))
 	case placement.Start:
-		res, err = t.worker(c.Address).Start(ctx, connect.NewRequest(&v1.StartRequest{Id: c.ID, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken, Handed: c.From == c.To, Unrun: c.Unrun}))
+		res, err = t.worker(c.Address).Start(ctx, connect.NewRequest(&v1.StartRequest{
+			Id: c.ID, Tenant: c.Tenant, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken, Handed: c.From == c.To, Unrun: c.Unrun,
+		}))
 	default:
 		to := &v1.Owner{Node: c.To.Node, Lease: c.To.Lease}
 		mode := stopModes[c.Kind]

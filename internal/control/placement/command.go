@@ -3,6 +3,7 @@ package placement
 import (
 	"time"
 
+	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/lease"
 )
 
@@ -64,6 +65,8 @@ type Command struct {
 	From, To             lease.Owner
 	HeadToken, ToAddress string
 	RollbackID           uint64
+	// Tenant is the actor's, if the command brings that to a worker.
+	Tenant string
 	// IfIdle makes a Stop fail if the actor is busy, which is no error of the actor's.
 	IfIdle bool
 	// Unrun tells a Start or a Release that From never ran the head's epoch, so that nothing is lost.
@@ -126,7 +129,7 @@ func (s *Scheduler) post(a *actor, c Command) Command {
 	}
 	if c.target != nil {
 		c.To, c.ToAddress, c.memory, c.hot = c.target.owner, c.target.node.Address, a.need().memory, a.hot
-		c.disk, c.slots = a.disk, a.slots()
+		c.disk, c.slots, c.Tenant = a.disk, a.slots(), spec.Tenant(a.Spec.Name)
 	}
 	if a.head != nil {
 		c.HeadToken = a.head.Token

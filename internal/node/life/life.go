@@ -55,8 +55,9 @@ type life struct {
 	step  *Step
 	order *Order
 	queue []*Order
-	// placed says that it holds one of the node's places for a cold restore.
+	// placed says that it holds one of the node's places for a cold restore, and tenant for whom it holds or awaits that.
 	placed bool
+	tenant string
 	// spent is an epoch that has ended here, while its head may still name this worker.
 	spent uint64
 	// ran is the last epoch that may have run here. It is kept for as long as its head may name this worker.

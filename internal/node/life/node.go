@@ -31,10 +31,8 @@ type Node struct {
 	timers        timers.Queue[*life]
 	// inherited is the earlier process's lease, while that stands in for an open one.
 	inherited string
-	// places counts the cold restores that may yet begin, and waiting holds those that found none.
-	places  int
-	waiting []*life
-	ready   Ready
+	places    places
+	ready     Ready
 	// cordon is not 0 while no actor may be added. Offers has, by actor, the Prepare of each move that may yet end here.
 	cordon    uint64
 	offers    map[string]*Order
@@ -56,10 +54,13 @@ type Ready struct {
 	Changed bool
 }
 
-// New returns a node with no lease and no actors, which restores up to coldStarts from the store at once.
+// New returns a node with no lease and no actors, which restores up to coldStarts of one tenant's from the store at once.
 // A crowd that shares a slow store would all run out of time together.
 func New(name string, coldStarts int) *Node {
-	return &Node{self: snapshot.Owner{Node: name}, places: coldStarts, actors: map[string]*life{}, offers: map[string]*Order{}}
+	return &Node{
+		self: snapshot.Owner{Node: name}, places: places{usual: coldStarts, held: map[string]int{}},
+		actors: map[string]*life{}, offers: map[string]*Order{},
+	}
 }
 
 func (n *Node) life(id string) *life {
@@ -151,11 +152,7 @@ func (n *Node) Ready(now time.Duration) Ready {
 	for id, ok := n.offerEnds.Pop(now); ok; id, ok = n.offerEnds.Pop(now) {
 		n.setOffer(id, nil)
 	}
-	for n.places > 0 && len(n.waiting) > 0 {
-		l := n.waiting[0]
-		n.waiting = n.waiting[1:]
-		l.advance()
-	}
+	n.places.fill()
 	n.keep()
 	ready := n.ready
 	n.ready = Ready{}

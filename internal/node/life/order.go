@@ -37,6 +37,8 @@ type Order struct {
 	ID, Lease string
 	Epoch     uint64
 	HeadToken string
+	// Tenant is the actor's, for a Start or a Prepare.
+	Tenant string
 	// Handed says that the head names Lease already.
 	Handed bool
 	// Unrun says that the head's owner has reported its epoch as spent without having run it.
@@ -143,7 +145,7 @@ func (l *life) kill(o *Order) {
 // begin carries out the first order that waits, and reports whether it could.
 func (l *life) begin() bool {
 	o := l.queue[0]
-	if l.needsPlace(o) && !l.takePlace() {
+	if l.needsPlace(o) && !l.takePlace(o.Tenant) {
 		return false
 	}
 	l.order, l.queue = o, l.queue[1:]

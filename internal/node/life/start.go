@@ -14,31 +14,6 @@ const (
 	secondChance = 2 * time.Second
 )
 
-// needsPlace reports whether o would restore from the store. A move has its state here already, and its actor is stopped.
-func (l *life) needsPlace(o *Order) bool {
-	return l.state == Gone && (o.Kind == Start && !o.Handed || o.Kind == Prepare && o.Cut.Generation == 0)
-}
-
-func (l *life) takePlace() bool {
-	n := l.node
-	if n.places == 0 {
-		if !slices.Contains(n.waiting, l) {
-			n.waiting = append(n.waiting, l)
-		}
-		return false
-	}
-	n.places--
-	l.placed = true
-	return true
-}
-
-func (l *life) leavePlace() {
-	if l.placed {
-		l.placed = false
-		l.node.places++
-	}
-}
-
 func (l *life) start(o *Order) {
 	self := l.node.self
 	switch {

@@ -25,7 +25,7 @@ type orders struct{ *lives }
 // Start implements the API.
 func (s orders) Start(ctx context.Context, req *connect.Request[v1.StartRequest]) (*connect.Response[v1.Outcome], error) {
 	m := req.Msg
-	return s.obey(ctx, &life.Order{Kind: life.Start, ID: m.Id, Lease: m.Lease, Epoch: m.Epoch, HeadToken: m.HeadToken, Handed: m.Handed, Unrun: m.Unrun})
+	return s.obey(ctx, &life.Order{Kind: life.Start, ID: m.Id, Tenant: m.Tenant, Lease: m.Lease, Epoch: m.Epoch, HeadToken: m.HeadToken, Handed: m.Handed, Unrun: m.Unrun})
 }
 
 // Stop implements the API.
@@ -48,7 +48,7 @@ func (s orders) Stop(ctx context.Context, req *connect.Request[v1.StopRequest]) 
 // Prepare implements the API.
 func (s orders) Prepare(ctx context.Context, req *connect.Request[v1.PrepareRequest]) (*connect.Response[v1.Outcome], error) {
 	m := req.Msg
-	o := &life.Order{Kind: life.Prepare, ID: m.Id, Lease: m.Lease, Epoch: m.Epoch}
+	o := &life.Order{Kind: life.Prepare, ID: m.Id, Tenant: m.Tenant, Lease: m.Lease, Epoch: m.Epoch}
 	if m.Drop {
 		o.Kind = life.Drop
 	}

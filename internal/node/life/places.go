@@ -1,0 +1,75 @@
+package life
+
+import (
+	"cmp"
+	"slices"
+)
+
+// places bounds the restores from the store that are under way, and shares them among tenants.
+//
+// A tenant that is alone gets all the usual ones. Its restores may take minutes and cannot be taken back, so there are as many again
+// in reserve, for tenants that have fewer than another. See journal/bug-guards-starts-delay-failovers.md.
+type places struct {
+	usual, used int
+	// held counts them by tenant.
+	held map[string]int
+	// waiting has the actors that found none, in the order of their coming. Freed says that one has been left since those last asked.
+	waiting []*life
+	freed   bool
+}
+
+// admits reports whether a tenant may have a further place.
+func (p *places) admits(tenant string) bool {
+	if p.used < p.usual {
+		return true
+	}
+	own, most := p.held[tenant], 0
+	for _, held := range p.held {
+		most = max(most, held)
+	}
+	return own+1 < most && own < 2*p.usual-p.used // So it leaves half of the reserve to the next.
+}
+
+// fill gives the places that have been left to those who wait, and first to the tenant that has the fewest.
+func (p *places) fill() {
+	for p.freed && len(p.waiting) > 0 {
+		l := slices.MinFunc(p.waiting, func(a, b *life) int { return cmp.Compare(p.held[a.tenant], p.held[b.tenant]) })
+		if !p.admits(l.tenant) {
+			break
+		}
+		p.waiting = slices.DeleteFunc(p.waiting, func(other *life) bool { return other == l })
+		l.advance()
+	}
+	p.freed = false
+}
+
+// needsPlace reports whether o would restore from the store. A move has its state here already, and its actor is stopped.
+func (l *life) needsPlace(o *Order) bool {
+	return l.state == Gone && (o.Kind == Start && !o.Handed || o.Kind == Prepare && o.Cut.Generation == 0)
+}
+
+func (l *life) takePlace(tenant string) bool {
+	p := &l.node.places
+	if l.tenant = tenant; !p.admits(tenant) {
+		if !slices.Contains(p.waiting, l) {
+			p.waiting = append(p.waiting, l)
+		}
+		return false
+	}
+	p.used++
+	p.held[tenant]++
+	l.placed = true
+	return true
+}
+
+func (l *life) leavePlace() {
+	if !l.placed {
+		return
+	}
+	p := &l.node.places
+	l.placed, p.freed = false, true
+	p.used--
+	if p.held[l.tenant]--; p.held[l.tenant] == 0 {
+		delete(p.held, l.tenant)
+	}
+}
