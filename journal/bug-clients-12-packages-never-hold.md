@@ -10,7 +10,9 @@
 
 **Cost.** One more connection for such a caller, and in Python a thread for each wait whose handlers are called.
 
-**Tests.** "A slow handler has its command held", for each package in `TestPackagesAndTheirManuals`, fails without the fix. The tester's script passes.
+**Tests.** "A slow handler has its command held", for each package in `TestPackagesAndTheirManuals`. The tester's script passes.
+At first only a timeout of the whole run was seen without the fix. Each was later run by itself, with the hold taken out of its package. Python's failed its assertion after 60 s.
+TypeScript's timed out after 120 s and then kept its process from ending, so its message was never shown. It now fails after 60 s with "the command was not held". With the fix each passes in under 2 s.
 
 **Attempt to break it,** by an independent tester. The case passes. By reading, an iteration over a background command's handle is not held, which costs output but never the command. That was not run.
 

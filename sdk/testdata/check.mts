@@ -70,12 +70,13 @@ await test("a sandbox has ended also if its exit code is not known", async (t) =
   await sandbox.kill();
 });
 
-await test("a slow handler has its command held", { timeout: 120_000 }, async (t) => {
+await test("a slow handler has its command held", async (t) => {
   type Request = (...args: unknown[]) => unknown;
   const connection = new Connection() as Connection & { request: Request };
   const sandbox = await Sandbox.create({ connection });
   const request = connection.request.bind(connection);
-  const holding = new Promise<AbortSignal>((resolve) => {
+  const holding = new Promise<AbortSignal>((resolve, reject) => {
+    setTimeout(reject, 60_000, new Error("the command was not held")).unref();
     t.mock.method(connection, "request", (...args: unknown[]) => {
       if (String(args[1]).endsWith("/HoldCommand")) resolve(args[4] as AbortSignal);
       return request(...args);
