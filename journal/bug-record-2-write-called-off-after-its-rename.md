@@ -8,7 +8,7 @@
 
 **Fix.** The script ignores SIGTERM and SIGHUP from just before the rename, so its exit code is that of the rename. The request's key is made from the old text, and so is the same across an upgrade.
 
-**What is left** (`write-killed-after-its-rename.sh`). A script that is killed outright between its rename and its exit, as for want of memory, still counts as one that changed nothing. So does one that is hung up there, which takes seconds without any controller.
+**What was left.** A script that was killed outright after its rename: see [its own entry](bug-a-write-killed-after-its-rename.md).
 
 **Test.** `TestARepeatedWriteIsSavedAndMadeOnce` has an `mv` that sends the signal, and fails without the fix.
 

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/client"
 )
 
 // A brokenFile fails once, after its first megabytes.
@@ -117,13 +118,7 @@ func TestARepeatedWriteIsSavedAndMadeOnce(t *testing.T) {
 	put(t, u, query, "one")
 
 	// Once its script is gone, nothing tells whether the first try had its checkpoint.
-	u.Eventually(func() error {
-		commands, err := c.Commands(t.Context(), "a")
-		if slices.ContainsFunc(commands, func(c *v1.Command) bool { return strings.HasPrefix(c.Id, "file-") }) {
-			return errors.New("the script is still kept")
-		}
-		return err
-	})
+	awaitScriptsGone(t, u, c)
 	sh("echo unsaved >g")
 	generation := func() uint64 {
 		a, err := c.Inspect(t.Context(), "a")
@@ -136,4 +131,33 @@ func TestARepeatedWriteIsSavedAndMadeOnce(t *testing.T) {
 	if got := sh("cat renames f"); got != "x\none" {
 		t.Errorf("the two tries left %q", got)
 	}
+}
+
+func TestAWriteThatIsKilledAfterItsRenameIsNotMadeAgain(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, "--workers=2")
+	u.tenant.Run("run", "--name", "a", "-e", "PATH=/app/bin:/usr/bin:/bin", "--", "sleep", "infinity")
+	sh := func(script string) string { return u.Run("exec", "acme/a", "--", "sh", "-c", script) }
+	c := u.tenant.Client()
+	sh(`mkdir bin; printf '#!/bin/sh\n/bin/mv "$@"; rm "$0"; kill -9 $PPID' >bin/mv; chmod +x bin/mv`)
+	const query = "name=a&path=f&request_id=1"
+	first := put(t, u, query, "one")
+	if got := sh("cat f; printf later >f"); got != "one" || !strings.Contains(first, "may have replaced the file") {
+		t.Errorf("the first try gave %q, and left %q", first, got)
+	}
+	awaitScriptsGone(t, u, c)
+	u.Run("move", "acme/a")
+	if again, got := put(t, u, query, "one"), sh("cat f"); again != first || got != "later" {
+		t.Errorf("the repetition gave %q, and left %q", again, got)
+	}
+}
+
+func awaitScriptsGone(t *testing.T, u *user, c *client.Client) {
+	u.Eventually(func() error {
+		commands, err := c.Commands(t.Context(), "a")
+		if slices.ContainsFunc(commands, func(c *v1.Command) bool { return strings.HasPrefix(c.Id, "file-") }) {
+			return errors.New("the script is still kept")
+		}
+		return err
+	})
 }

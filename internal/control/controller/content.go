@@ -17,6 +17,7 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/wire"
 )
 
 const (
@@ -37,7 +38,7 @@ e=$?; rm -f "$t"; exit $e`
 	// pastRecall goes before the rename, so that a script which has made that never ends as one that was called off.
 	pastRecall = `trap '' TERM HUP && `
 	// exitAbandoned ends a write that was called off, and has changed nothing. One that was hung up is remembered as killed.
-	exitAbandoned, exitHungUp = 128 + int(syscall.SIGTERM), 128 + int(syscall.SIGKILL)
+	exitAbandoned, exitKilled = 128 + int(syscall.SIGTERM), 128 + int(syscall.SIGKILL)
 	// maxWrites bounds the attempts at one request that may be called off.
 	maxWrites  = 32
 	writeChunk = 1 << 20
@@ -134,8 +135,8 @@ func (f files) write(ctx context.Context, req *v1.FileRequest, metadata []string
 		s.start.Name, s.start.Id = req.Name, fmt.Sprint(id, "-", n)
 		s.start.RequestId = s.start.Id
 		started, err := s.StartCommand(ctx, connect.NewRequest(s.start))
-		exit, past := pastExit(err)
-		if past && (exit == exitAbandoned || exit == exitHungUp) || err == nil && int(started.Msg.GetExitCode()) == exitAbandoned {
+		_, past := pastExit(err)
+		if changedNothing(err) || err == nil && int(started.Msg.GetExitCode()) == exitAbandoned {
 			n++
 			continue
 		}
@@ -144,14 +145,15 @@ func (f files) write(ctx context.Context, req *v1.FileRequest, metadata []string
 			continue
 		}
 		if err != nil {
-			return s.outcome(0, err)
+			return s.writeOutcome(0, err)
 		}
 		counted := &io.LimitedReader{R: body, N: math.MaxInt64}
-		if exit, err = s.feed(ctx, req.Name, counted, durable); errors.Is(err, errSuspended) {
+		exit, err := s.feed(ctx, req.Name, counted, durable)
+		if errors.Is(err, errSuspended) {
 			exit, err = s.recallExit(ctx, req.Name, err, func(saved *v1.Command) bool { return endsAt(counted, int64(saved.StdinOffset)) })
 		}
-		code, removed := pastExit(err)
-		if removed {
+		undone := changedNothing(err)
+		if code, removed := pastExit(err); removed {
 			exit, err = code, nil
 		}
 		if err == nil {
@@ -159,12 +161,27 @@ func (f files) write(ctx context.Context, req *v1.FileRequest, metadata []string
 		} else {
 			go s.callOff(req.Name)
 		}
-		if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodeOutOfRange || exit == exitAbandoned || exit == exitHungUp && removed {
+		if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodeOutOfRange || exit == exitAbandoned || undone {
 			return connect.NewError(connect.CodeUnavailable, errUndone)
 		}
-		return s.outcome(exit, err)
+		return s.writeOutcome(exit, err)
 	}
 	return rpc.Errorf(connect.CodeAborted, "the write has broken off %d times: check the connection, and send a new request id", maxWrites)
+}
+
+// changedNothing reports whether err is a worker's refusal to run a write's script again that cannot have reached its rename.
+func changedNothing(err error) bool {
+	refusal, _ := errors.AsType[*connect.Error](err)
+	exit, past := pastExit(err)
+	return past && (exit == exitAbandoned || exit == exitKilled && refusal.Meta().Get(wire.KilledLate) == "")
+}
+
+// writeOutcome is outcome for a write, whose script may have been killed on either side of its rename.
+func (s *script) writeOutcome(exit int, err error) error {
+	if code, past := pastExit(err); past && code == exitKilled || err == nil && exit == exitKilled {
+		return rpc.Errorf(connect.CodeAborted, "%.200q: the write was killed, as for want of memory, and may have replaced the file: read it, or write it with a new request id", s.path)
+	}
+	return s.outcome(exit, err)
 }
 
 // endsAt reports whether body, whose limit was the largest, has exactly size bytes in all. It reads on to find that out.

@@ -44,3 +44,6 @@ func Image(e snapshot.ImageEntry) *v1.Image {
 
 // ExitCode names the header in which a worker that refuses to run a request's command again says how it ended.
 const ExitCode = "Stet-Exit-Code"
+
+// KilledLate names the header in which it adds that the command was killed or removed after the end of its input.
+const KilledLate = "Stet-Killed-Late"

@@ -80,6 +80,8 @@ type note struct {
 	Input uint64
 	// InputInDoubt says that the command may have taken more than Input.
 	InputInDoubt bool `cbor:",omitempty"`
+	// InputEnded says that it may have read the end of its input.
+	InputEnded bool `cbor:",omitempty"`
 	// Tail is the end of Input, if that was given by its place.
 	Tail []byte `cbor:",omitempty"`
 	// Writing is the request that is giving input, and Writes are some of those that have.
@@ -326,7 +328,15 @@ func (c *Command) roomLocked() (bool, time.Time) {
 }
 
 // CloseInput ends the command's input.
-func (c *Command) CloseInput() error { return c.whileRunning(Process.CloseInput) }
+func (c *Command) CloseInput() error {
+	c.mu.Lock()
+	if !c.now.InputEnded && c.now.Exit == nil { // The note comes first, so that no cut has the end without it.
+		c.now.InputEnded = true
+		c.noteLocked()
+	}
+	c.mu.Unlock()
+	return c.whileRunning(Process.CloseInput)
+}
 
 // Resize sets the size of the command's terminal, if it has one.
 func (c *Command) Resize(rows, cols uint16) error {

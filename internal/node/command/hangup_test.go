@@ -91,3 +91,25 @@ func TestAnAbandonedCommandYieldsItsPlace(t *testing.T) {
 		}
 	})
 }
+
+func TestThePastSaysWhetherAHangUpCameAfterTheInputsEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, fed := range []bool{false, true} {
+			dir, spec := t.TempDir(), Spec{ID: "s", Args: []string{"x"}, Stdin: true, Request: "r"}
+			ctx, end := context.WithCancel(t.Context())
+			c, err := sleepers(ctx, t, dir).Start(spec)
+			if err == nil && fed {
+				err = c.CloseInput()
+			}
+			end()
+			next := sleepers(t.Context(), t, dir)
+			if err := errors.Join(err, next.Recover(), next.Adopt([]Process{&sleeper{id: "s"}}), next.HangUp(next.Get("s"))); err != nil {
+				t.Fatal(err)
+			}
+			_, err = next.Start(spec)
+			if ran, ok := errors.AsType[*RanError](err); !ok || *ran != (RanError{Exit: exitKilled, KilledLate: fed}) {
+				t.Errorf("with its input ended: %v, the repetition gave %#v", fed, err)
+			}
+		}
+	})
+}

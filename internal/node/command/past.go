@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -18,6 +19,7 @@ const (
 	pastName  = "past"
 	pastSpace = "tape/past-commands"
 	// pastLimit holds over 8,000 records: a request's hash, then an exit code.
+	// One with a further byte, which earlier releases pass over, goes before that of a command that was killed after its input's end.
 	pastLimit   = 256 << 10
 	requestSize = 16
 	// exitKilled stands for a command that was removed while it ran.
@@ -25,7 +27,11 @@ const (
 )
 
 // A RanError says that the command of a request has run, and that its output is no longer kept.
-type RanError struct{ Exit int }
+type RanError struct {
+	Exit int
+	// KilledLate says that it was killed or removed after the end of its input.
+	KilledLate bool
+}
 
 func (e *RanError) Error() string {
 	return fmt.Sprintf("the command of this request id has ended with code %d, and its output is no longer kept", e.Exit)
@@ -84,8 +90,8 @@ func (s *Set) repeated(request []byte) (*Command, error) {
 // findPast returns what ends a reading of the past with a [*RanError] at that request.
 func findPast(request []byte) func(outlog.Record) error {
 	return func(r outlog.Record) error {
-		if exit, ok := bytes.CutPrefix(r.Data, request); ok && len(exit) == 1 {
-			return &RanError{int(exit[0])}
+		if exit, ok := bytes.CutPrefix(r.Data, request); ok && len(exit) > 0 {
+			return &RanError{Exit: int(exit[0]), KilledLate: len(exit) > 1}
 		}
 		return nil
 	}
@@ -120,15 +126,20 @@ func (s *Set) rememberLocked(c *Command) error {
 	if c.Request == nil || c.unborn.Load() {
 		return nil
 	}
-	if _, exit := c.Status(); exit != nil {
-		return s.recordLocked(c.Request, *exit)
+	c.mu.Lock()
+	exit, fed := *cmp.Or(c.now.Exit, new(exitKilled)), c.now.InputEnded
+	c.mu.Unlock()
+	if exit == exitKilled && fed {
+		if err := s.recordLocked(c.Request, exitKilled, 1); err != nil {
+			return err
+		}
 	}
-	return s.recordLocked(c.Request, exitKilled)
+	return s.recordLocked(c.Request, byte(exit))
 }
 
-func (s *Set) recordLocked(request []byte, exit int) error {
+func (s *Set) recordLocked(request []byte, outcome ...byte) error {
 	if err := s.openPastLocked(); err != nil {
 		return err
 	}
-	return s.past.Append(outlog.System, append(bytes.Clone(request), byte(exit)))
+	return s.past.Append(outlog.System, append(bytes.Clone(request), outcome...))
 }

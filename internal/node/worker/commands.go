@@ -115,6 +115,9 @@ func isMeant(c *command.Command, started *timestamppb.Timestamp) bool {
 func errRan(ran *command.RanError) *connect.Error {
 	refusal := connect.NewError(connect.CodeAlreadyExists, ran)
 	refusal.Meta().Set(wire.ExitCode, strconv.Itoa(ran.Exit))
+	if ran.KilledLate {
+		refusal.Meta().Set(wire.KilledLate, "yes")
+	}
 	return refusal
 }
 
