@@ -23,8 +23,7 @@ The same random run then lacked no line.
 In the reader's past, the instance of that mark wrote the oldest record. So if that record is older than the mark, or newer than the reader's place in the same instance, the reader now gets the whole log.
 `TestAReaderGetsTheOtherBranchIfThePartingIsNoLongerKept` fails without that. Followers of both releases' commands got 25 MB once each, through moves, a rollback, a suspension and a failover.
 
-**Left.** A reader that took up its stream when its own branch no longer kept the mark either has nothing to compare: `TestKnownARollForwardBetweenTwoLongLogsSkipsLines`. It would take a name for the branch in each page of the log.
-Two workers' clocks that differ by more than the time between the branches can also hide such a parting.
+**Left then.** A reader that took up its stream when its own branch no longer kept the mark either had nothing to compare: see [its own entry](bug-a-roll-forward-between-long-logs.md).
 
 **Attempt to break it,** by a third independent tester, for the parting that is no longer kept. It held. Three followers, one of 3e6ac60 and one paused at times, read 84 MB through a move, a suspension, two rollbacks, a failover and a roll forward.
 None lacked a line that stood, and none got one twice until the roll forward gave the kept log again, after a notice. The first case passed, and the test 200 times.

@@ -1733,7 +1733,8 @@ type Cursor struct {
 	UnixNanos int64                  `protobuf:"varint,2,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
 	// That of the last start or restore which the log names before this place, or 0.
 	Epoch *uint64 `protobuf:"varint,3,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
-	// The last few of those, oldest first. They show where the log parts from one that a rollback brings back.
+	// The last few of those, oldest first, counting the reader's first record as one.
+	// They show where the log parts from one that a rollback brings back.
 	Branches      []*Branch `protobuf:"bytes,4,rep,name=branches,proto3" json:"branches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1801,8 +1802,10 @@ func (x *Cursor) GetBranches() []*Branch {
 type Branch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The end of the record before it.
-	Offset        int64 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
-	UnixNanos     int64 `protobuf:"varint,2,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	Offset    int64 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	UnixNanos int64 `protobuf:"varint,2,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	// The time of the record before it, or 0.
+	PreviousNanos int64 `protobuf:"varint,3,opt,name=previous_nanos,json=previousNanos,proto3" json:"previous_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1847,6 +1850,13 @@ func (x *Branch) GetOffset() int64 {
 func (x *Branch) GetUnixNanos() int64 {
 	if x != nil {
 		return x.UnixNanos
+	}
+	return 0
+}
+
+func (x *Branch) GetPreviousNanos() int64 {
+	if x != nil {
+		return x.PreviousNanos
 	}
 	return 0
 }
@@ -4354,11 +4364,12 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\x12\x19\n" +
 	"\x05epoch\x18\x03 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12+\n" +
 	"\bbranches\x18\x04 \x03(\v2\x0f.stet.v1.BranchR\bbranchesB\b\n" +
-	"\x06_epoch\"?\n" +
+	"\x06_epoch\"f\n" +
 	"\x06Branch\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x1d\n" +
 	"\n" +
-	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\"\xa1\x01\n" +
+	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\x12%\n" +
+	"\x0eprevious_nanos\x18\x03 \x01(\x03R\rpreviousNanos\"\xa1\x01\n" +
 	"\x06Record\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x16\n" +

@@ -43,18 +43,34 @@ const maxBranches = 4
 type lineage struct {
 	branches   []*v1.Branch
 	first, end int64
-	// firstNanos is the time of the oldest record.
-	firstNanos int64
+	// firstNanos and lastNanos are the times of the oldest and the newest record.
+	firstNanos, lastNanos int64
 }
 
-func (l *lineage) add(r outlog.Record) (epoch uint64, marks bool) {
+// add takes in the next record. With anchor it counts as a mark, even if it is none.
+func (l *lineage) add(r outlog.Record, anchor bool) (epoch uint64, marks bool) {
 	if l.end == 0 {
 		l.first, l.end, l.firstNanos = r.Offset, r.Offset, r.Time.UnixNano()
 	}
-	if epoch, marks = epochOf(r); marks {
-		l.branches = append(l.branches, &v1.Branch{Offset: l.end, UnixNanos: r.Time.UnixNano()})
+	if epoch, marks = epochOf(r); marks || anchor {
+		l.branches = append(l.branches, &v1.Branch{Offset: l.end, UnixNanos: r.Time.UnixNano(), PreviousNanos: l.lastNanos})
 	}
-	l.end = r.Next
+	l.end, l.lastNanos = r.Next, r.Time.UnixNano()
+	return epoch, marks
+}
+
+// begin is add for the oldest record of a log that is sent to a reader at the cursor.
+// The reader keeps the marks that the log no longer has. If it has none of this branch, the record stands for one.
+func (l *lineage) begin(r outlog.Record, after *v1.Cursor) (epoch uint64, marks bool) {
+	epoch, marks = l.add(r, true)
+	kept := slices.DeleteFunc(slices.Clone(after.GetBranches()), func(b *v1.Branch) bool { return b.Offset > l.first })
+	if len(kept) == 0 || l.first == 0 || l.foreign(after) {
+		return epoch, marks
+	}
+	if marks && kept[len(kept)-1].UnixNanos != l.firstNanos {
+		kept = append(kept, l.branches...)
+	}
+	l.branches = kept
 	return epoch, marks
 }
 
@@ -67,15 +83,12 @@ func (l *lineage) parting(had []*v1.Branch) (offset int64, lacks bool) {
 	if len(had) == 0 || !missing(had[len(had)-1], l.branches) {
 		return 0, false
 	}
-	var known int64 // The reader has forgotten its marks before this.
-	if len(had) >= maxBranches {
-		if known = had[0].Offset; missing(had[0], l.branches) {
-			return 0, true
-		}
+	if missing(had[0], l.branches) { // The reader has had nothing before this, or has forgotten those marks.
+		return 0, true
 	}
 	offset = had[slices.IndexFunc(had, func(b *v1.Branch) bool { return missing(b, l.branches) })].Offset
 	for _, b := range l.branches {
-		if b.Offset >= known && missing(b, had) {
+		if b.Offset >= had[0].Offset && missing(b, had) {
 			offset = min(offset, b.Offset)
 		}
 	}
@@ -85,10 +98,12 @@ func (l *lineage) parting(had []*v1.Branch) (offset int64, lacks bool) {
 // foreign reports whether the log's oldest record is not in the past of a reader at the cursor, so that they have parted before it.
 // In that past the instance of the last mark before it wrote that record, so only the times of one worker are compared.
 func (l *lineage) foreign(after *v1.Cursor) bool {
-	for i, b := range slices.Backward(after.Branches) {
+	until := after.UnixNanos
+	for _, b := range slices.Backward(after.Branches) {
 		if l.first > 0 && b.Offset <= l.first {
-			return l.firstNanos < b.UnixNanos || i == len(after.Branches)-1 && l.firstNanos > after.UnixNanos
+			return l.firstNanos < b.UnixNanos || until != 0 && l.firstNanos > until
 		}
+		until = b.PreviousNanos
 	}
 	return false
 }
@@ -111,7 +126,8 @@ func (log Log) unseen(after *v1.Cursor) (int64, error) {
 		if nanos > after.UnixNanos {
 			byTime = min(byTime, r.Offset)
 		}
-		if epoch, ok := seen.add(r); ok && epoch > after.GetEpoch() {
+		anchor := len(after.Branches) > 0 && after.Branches[0].Offset == r.Offset && after.Branches[0].UnixNanos == nanos
+		if epoch, ok := seen.add(r, anchor); ok && epoch > after.GetEpoch() {
 			byEpoch, marked = min(byEpoch, r.Offset), true
 		} else if ok { // Any higher epoch before this one was that of a fork's parent.
 			byEpoch, marked = after.Offset, true
@@ -147,7 +163,14 @@ func (log Log) Send(space string, after *v1.Cursor, follow bool, send func(*v1.R
 	var passed int64 // the end of the last record that the reader has seen
 	var seen lineage
 	return log(follow, func(r outlog.Record) error {
-		if begun, ok := seen.add(r); ok {
+		var begun uint64
+		var marks bool
+		if seen.end == 0 {
+			begun, marks = seen.begin(r, after)
+		} else {
+			begun, marks = seen.add(r, false)
+		}
+		if marks {
 			epoch = begun
 		}
 		if r.Offset < from {

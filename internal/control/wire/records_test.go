@@ -1,6 +1,11 @@
 package wire
 
 import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -23,15 +28,18 @@ func then(records []outlog.Record, second int64, letters string) []outlog.Record
 	return records
 }
 
-// hear returns a letter for each record that is sent, and ! for a notice.
-func hear(t *testing.T, records []outlog.Record, after *v1.Cursor) (heard string, _ *v1.Cursor) {
-	log := Log(func(_ bool, each func(outlog.Record) error) (err error) {
+func logOf(records []outlog.Record) Log {
+	return func(_ bool, each func(outlog.Record) error) (err error) {
 		for i := 0; i < len(records) && err == nil; i++ {
 			err = each(records[i])
 		}
 		return err
-	})
-	err := log.Send(outlog.LogSpace, after, false, func(r *v1.Record) error {
+	}
+}
+
+// hear returns a letter for each record that is sent, and ! for a notice.
+func hear(t *testing.T, records []outlog.Record, after *v1.Cursor) (heard string, _ *v1.Cursor) {
+	err := logOf(records).Send(outlog.LogSpace, after, false, func(r *v1.Record) error {
 		text := strings.TrimSpace(string(r.Data))
 		if after = r.Cursor; strings.HasPrefix(text, "rolled back") {
 			text = "!"
@@ -109,6 +117,78 @@ func TestAReaderGetsTheOtherBranchIfThePartingIsNoLongerKept(t *testing.T) {
 			_, cursor := hear(t, try.had, nil)
 			if got, _ := hear(t, try.now[3:], cursor); got != try.want {
 				t.Errorf("%s, with a clock %d s ahead: heard %q, not %q", name, skew, got, try.want)
+			}
+		}
+	}
+}
+
+func TestAReaderThatHasHadNoMarkGetsTheOtherBranch(t *testing.T) {
+	common := then(nil, 1000, "a")
+	_, cursor := hear(t, then(common, 2000, "2vwxy")[3:], nil)
+	if got, _ := hear(t, then(then(common, 1000, "bcdefg"), 3000, "3")[3:], cursor); got != "!defg3" {
+		t.Errorf("heard %q, not %q", got, "!defg3")
+	}
+}
+
+// An actor prints, and is restored to any of its earlier states. Its log keeps the newest records, and a reader comes back now and then.
+func TestAReaderLacksNoLineThroughRandomRestores(t *testing.T) {
+	for seed := range uint64(600) {
+		random := rand.New(rand.NewPCG(seed, 0)) //nolint:gosec // The runs are to be the same each time.
+		keeps, forward := 4+random.IntN(20), seed%2 == 0
+		var log []outlog.Record
+		var states [][]outlog.Record
+		var cursor *v1.Cursor
+		had, epoch := map[int64]int64{}, 1 // the time of the record that the reader has at each offset
+		from := int64(-1)                  // what lies before this was no longer kept when the reader came
+		linked := true                     // The reader has had the oldest record each time, so no failover may repeat any.
+		write := func(step int, stream outlog.Stream, data string) {
+			at := int64(len(log)) * 4096
+			log = append(slices.Clip(log), outlog.Record{Offset: at, Next: at + 4096, Time: time.Unix(int64(1+step), at), Stream: stream, Data: []byte(data)})
+		}
+		for step := range 40 {
+			switch random.IntN(4) {
+			case 0:
+				if len(states) > 0 && forward {
+					log = states[random.IntN(len(states))]
+				} else if len(states) > 0 {
+					log = states[len(states)-1]
+				}
+				epoch++
+				write(step, outlog.System, fmt.Sprint("restored generation 7 on w, epoch ", epoch))
+			case 1:
+				states = append(states, log)
+			default:
+				for range random.IntN(8) {
+					write(step, outlog.Stdout, "x")
+				}
+			}
+			kept := log[max(0, len(log)-keeps):]
+			if len(kept) == 0 || random.IntN(3) == 0 {
+				continue
+			}
+			if from < 0 {
+				from = kept[0].Offset
+			} else if had[kept[0].Offset] != kept[0].Time.UnixNano() {
+				from, linked = max(from, kept[0].Offset), false
+			}
+			err := logOf(kept).Send(outlog.LogSpace, cursor, false, func(r *v1.Record) error {
+				if cursor = r.Cursor; !bytes.HasPrefix(r.Data, []byte("skipped")) && !bytes.HasPrefix(r.Data, []byte("rolled back")) {
+					at := cursor.Offset - 4096
+					if had[at] == cursor.UnixNanos && !forward && linked {
+						t.Fatalf("seed %d, step %d: the record at %d came twice", seed, step, at)
+					}
+					maps.DeleteFunc(had, func(offset, _ int64) bool { return offset > at }) // They were undone.
+					had[at] = cursor.UnixNanos
+				}
+				return nil
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, r := range kept {
+				if r.Offset >= from && had[r.Offset] != r.Time.UnixNano() {
+					t.Fatalf("seed %d, step %d: the reader lacks the record at %d", seed, step, r.Offset)
+				}
 			}
 		}
 	}
