@@ -1,11 +1,17 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/base/rpc"
 )
 
@@ -30,4 +36,40 @@ func TestAStreamThatIsServedNeverRunsOutOfPatience(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A rollingBack has one command. The first wait breaks, and a rollback then brings back an earlier one with its ID, which has ended.
+type rollingBack struct {
+	stetv1connect.CommandServiceClient
+	started int64
+}
+
+func (r *rollingBack) ListCommands(context.Context, *connect.Request[v1.ListCommandsRequest]) (*connect.Response[v1.ListCommandsResponse], error) {
+	return connect.NewResponse(&v1.ListCommandsResponse{Commands: []*v1.Command{{Id: "step", Started: &timestamppb.Timestamp{Seconds: r.started}}}}), nil
+}
+
+func (r *rollingBack) WaitCommand(_ context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.WaitCommandResponse], error) {
+	switch {
+	case req.Msg.Started != nil && req.Msg.Started.Seconds != r.started:
+		return nil, connect.NewWireError(connect.CodeNotFound, errors.New("no such command"))
+	case r.started > 1:
+		r.started = 1
+		return nil, connect.NewWireError(connect.CodeUnavailable, errors.New("broken"))
+	}
+	return connect.NewResponse(&v1.WaitCommandResponse{ExitCode: 7}), nil
+}
+
+func TestARepeatedWaitGetsNoEarlierCommandOfItsName(t *testing.T) {
+	controllers, err := rpc.NewControllers(anonymous{}, []string{"127.0.0.1:1"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	actor := &rollingBack{started: 2}
+	c := &Client{controllers: transport{Controllers: controllers}, commands: actor}
+	if end, err := c.WaitCommand(t.Context(), "a", "step"); connect.CodeOf(err) != connect.CodeNotFound || actor.started != 1 {
+		t.Errorf("the wait for a command that never ended gave %v, %v", end, err)
+	}
+	if end, err := c.WaitCommand(t.Context(), "a", "step"); end.GetExitCode() != 7 {
+		t.Errorf("a new wait gave %v, %v", end, err)
+	}
 }

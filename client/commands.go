@@ -44,7 +44,9 @@ func (c *Client) RunCommand(ctx context.Context, req *v1.StartCommandRequest, wa
 	}
 	stall, release := c.holdWhenStalled(ctx, req.Name, req.Id)
 	defer release()
+	var ended *timestamppb.Timestamp
 	r.ExitCode, err = c.events(ctx, open, "", func(e *v1.CommandEvent) error {
+		ended = cmp.Or(e.GetAttached().GetStarted(), ended)
 		if r.Stdout, r.Stderr = append(r.Stdout, e.GetStdout()...), append(r.Stderr, e.GetStderr()...); e.GetGap() != "" {
 			r.Truncated = r.Truncated || e.StdoutOffset > uint64(len(r.Stdout)) || e.StderrOffset > uint64(len(r.Stderr))
 			r.Stdout, r.Stderr = r.Stdout[:min(e.StdoutOffset, uint64(len(r.Stdout)))], r.Stderr[:min(e.StderrOffset, uint64(len(r.Stderr)))]
@@ -55,7 +57,7 @@ func (c *Client) RunCommand(ctx context.Context, req *v1.StartCommandRequest, wa
 		return stall.Do(func() error { watch(e); return nil })
 	})
 	if err == nil {
-		_ = c.RemoveCommand(ctx, req.Name, req.Id) // The actor drops old output by itself.
+		_, _ = call(ctx, c, c.commands.RemoveCommand, &v1.CommandRequest{Name: req.Name, Id: req.Id, Started: ended}) // The actor drops old output by itself.
 	}
 	return r, err
 }
@@ -105,8 +107,19 @@ func (c *Client) events(ctx context.Context, open func(ctx context.Context, curs
 }
 
 // WaitCommand returns a command's exit code and the end of its output, once it has ended.
+// It means the command that has the ID now, and no earlier one that a failover or rollback brings back.
 func (c *Client) WaitCommand(ctx context.Context, name, id string) (*v1.WaitCommandResponse, error) {
-	return call(ctx, c, c.commands.WaitCommand, &v1.CommandRequest{Name: name, Id: id})
+	commands, err := c.Commands(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	req := &v1.CommandRequest{Name: name, Id: id, Started: &timestamppb.Timestamp{}} // No command began then.
+	for _, found := range commands {
+		if found.Id == id {
+			req.Started = found.Started
+		}
+	}
+	return call(ctx, c, c.commands.WaitCommand, req)
 }
 
 // Commands lists an actor's commands, oldest first.

@@ -11,7 +11,12 @@ The Go client's streams and the packages' handles pass it. A controller learns i
 
 **Cost.** One field in each request, which 3e6ac60 ignores. A `WaitCommand` without it takes one more call to the worker.
 
-**Left.** `Exec` of an earlier client, and a call that has only a name and is repeated by its caller, mean whichever command has that name by then. `repeated-wait-finds-a-namesake.sh` shows it.
+**A wait by name.** `stet command wait` and the Go client's `WaitCommand` repeated their call with only the name. They now look up `started` first, which takes one more call. `TestARepeatedWaitGetsNoEarlierCommandOfItsName` fails without that.
+The removal at the end of the Go client's `RunCommand` gives it too.
+
+**Left.** `Exec` of an earlier client, and a call that has only a name and is repeated by a caller of its own making, mean whichever command has that name by then. `repeated-wait-finds-a-namesake.sh` shows it.
+No server can mend that. A failover leaves no trace of the later command, so the repetition and the actor are the same as if the first try had meant the earlier one, and there the answer is right.
+Refusing every repeated wait after a restore would break those callers, whom the manual of 3e6ac60 tells to repeat.
 
 **Only reasoned about.** In the cursor it would have served earlier clients too, but a worker of 3e6ac60 refuses a longer one, which would end every `exec` that moves there in an upgrade.
 
