@@ -8,7 +8,9 @@
 
 **Fix.** They include the ages that the overview already reads from unreachable actors' heads.
 
-**What is left.** It reads 50 heads at most, so with more such actors the totals are too low (`TestKnownTheTotalsLeaveOutManyUnreachableActors`). The page gives their number. Reading all would take up to 150,000 reads for each refresh in a wide partition.
+**More than 50 actors,** found by the fix's author. The overview read only the 50 heads that it shows, so the totals were too low. It now reads up to 1,000, as one page of `ls` does.
+Reading all would take up to 150,000 reads for each refresh in a wide partition. So `status` and the page give the number of unreachable actors that are not counted: those beyond that, and those whose heads cannot be read.
+`TestTheTotalsHaveMoreUnreachableActorsThanAreShown` fails without that.
 
 **Test.** `TestTheWorkOfAWorkerThatDoesNotAnswerIsAtRisk` fails without the fix.
 

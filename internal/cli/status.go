@@ -68,6 +68,9 @@ func writeOverview(w io.Writer, o *v1.OverviewResponse) {
 	}
 	row(w, "Oldest unsaved work:", status.Span(o.Risk.GetOldest()))
 	row(w, "Work at risk, all actors:", status.Span(o.Risk.GetUnsaved()))
+	if o.Uncounted > 0 {
+		row(w, "Unreachable and not counted:", o.Uncounted)
+	}
 	row(w, "Longest last pause:", status.Span(o.Risk.GetPause()))
 	row(w, "Cannot be saved:", o.Risk.GetBlocked())
 	for _, n := range o.Nodes {

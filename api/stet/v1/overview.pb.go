@@ -191,8 +191,10 @@ type OverviewResponse struct {
 	States map[string]uint32 `protobuf:"bytes,1,rep,name=states,proto3" json:"states,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Risk   *Risk             `protobuf:"bytes,2,opt,name=risk,proto3" json:"risk,omitempty"`
 	// Up to 50 actors without their URLs: first those with a problem, then those saved longest ago.
-	Actors        []*Actor        `protobuf:"bytes,3,rep,name=actors,proto3" json:"actors,omitempty"`
-	Nodes         []*NodeOverview `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Actors []*Actor        `protobuf:"bytes,3,rep,name=actors,proto3" json:"actors,omitempty"`
+	Nodes  []*NodeOverview `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The unreachable actors that risk leaves out: those whose heads cannot be read, and any beyond 1,000.
+	Uncounted     uint32 `protobuf:"varint,5,opt,name=uncounted,proto3" json:"uncounted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +257,13 @@ func (x *OverviewResponse) GetNodes() []*NodeOverview {
 	return nil
 }
 
+func (x *OverviewResponse) GetUncounted() uint32 {
+	if x != nil {
+		return x.Uncounted
+	}
+	return 0
+}
+
 var File_stet_v1_overview_proto protoreflect.FileDescriptor
 
 const file_stet_v1_overview_proto_rawDesc = "" +
@@ -268,12 +277,13 @@ const file_stet_v1_overview_proto_rawDesc = "" +
 	"\ablocked\x18\x04 \x01(\rR\ablocked\"T\n" +
 	"\fNodeOverview\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.stet.v1.NodeR\x04node\x12!\n" +
-	"\x04risk\x18\x02 \x01(\v2\r.stet.v1.RiskR\x04risk\"\x84\x02\n" +
+	"\x04risk\x18\x02 \x01(\v2\r.stet.v1.RiskR\x04risk\"\xa2\x02\n" +
 	"\x10OverviewResponse\x12=\n" +
 	"\x06states\x18\x01 \x03(\v2%.stet.v1.OverviewResponse.StatesEntryR\x06states\x12!\n" +
 	"\x04risk\x18\x02 \x01(\v2\r.stet.v1.RiskR\x04risk\x12&\n" +
 	"\x06actors\x18\x03 \x03(\v2\x0e.stet.v1.ActorR\x06actors\x12+\n" +
-	"\x05nodes\x18\x04 \x03(\v2\x15.stet.v1.NodeOverviewR\x05nodes\x1a9\n" +
+	"\x05nodes\x18\x04 \x03(\v2\x15.stet.v1.NodeOverviewR\x05nodes\x12\x1c\n" +
+	"\tuncounted\x18\x05 \x01(\rR\tuncounted\x1a9\n" +
 	"\vStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x012R\n" +

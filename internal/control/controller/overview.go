@@ -57,11 +57,13 @@ func (svc *overviews) overview(ctx context.Context) (*v1.OverviewResponse, error
 		}
 	})
 	res.Actors = svc.describe(ctx, svc.heldUp(res.States)...)
+	res.Uncounted = max(res.States[string(placement.StateUnreachable)], maxPage) - maxPage
 	for _, a := range res.Actors {
 		a.Urls, a.Origins, a.Spec = nil, nil, nil
 	}
 
 	heldUp, answered := slices.Clone(res.Actors), map[string]bool{}
+	res.Actors = status.Worst(res.Actors)
 	var mu sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(128)
@@ -86,24 +88,32 @@ func (svc *overviews) overview(ctx context.Context) (*v1.OverviewResponse, error
 	}
 	_ = group.Wait() // A worker that does not answer is shown without figures.
 	for _, a := range heldUp {
-		if a.State == string(placement.StateUnreachable) && !answered[a.Node] {
+		switch {
+		case a.State != string(placement.StateUnreachable) || answered[a.Node]:
+		case a.GenerationUnknown:
+			res.Uncounted++
+		default:
 			res.Risk = status.Add(res.Risk, &v1.Risk{Unsaved: a.CheckpointAge, Oldest: a.CheckpointAge})
 		}
 	}
 	return res, ctx.Err()
 }
 
-// heldUp returns some of the actors that wait to run or cannot be reached. It looks only if states counts any.
+// heldUp returns some of the actors that wait to run, and up to a page of those that cannot be reached. It looks for no more than states counts.
 func (svc *overviews) heldUp(states map[string]uint32) (views []placement.View) {
-	want := min(int(states[string(placement.StatePending)]+states[string(placement.StateUnreachable)]), status.MaxActors)
+	want := map[placement.State]uint32{
+		placement.StatePending:     min(states[string(placement.StatePending)], status.MaxActors),
+		placement.StateUnreachable: min(states[string(placement.StateUnreachable)], maxPage),
+	}
 	// A page at a time, so that renewals of leases do not wait.
-	for after, more := "", true; more && len(views) < want; {
+	for after, more := "", true; more && want[placement.StatePending]+want[placement.StateUnreachable] > 0; {
 		svc.look(func(now time.Duration) {
 			page := svc.sched.Page(after, maxPage)
 			for _, id := range page {
 				v, _ := svc.sched.View(now, id)
-				if after = v.Spec.Name; len(views) < want && (v.State == placement.StatePending || v.State == placement.StateUnreachable) {
+				if after = v.Spec.Name; want[v.State] > 0 {
 					views = append(views, v)
+					want[v.State]--
 				}
 			}
 			more = len(page) == maxPage

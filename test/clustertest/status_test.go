@@ -1,21 +1,21 @@
-//go:build known
-
 package clustertest
 
 import (
 	"context"
 	"fmt"
 	"testing"
-	"time"
 
+	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/control/status"
 	"github.com/stet-run/stet/internal/node/worker"
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
-func TestKnownTheTotalsLeaveOutManyUnreachableActors(t *testing.T) {
-	const actors = 2 * status.MaxActors
+func TestTheTotalsHaveMoreUnreachableActorsThanAreShown(t *testing.T) {
+	t.Parallel()
+	const hidden = 5
+	const actors = status.MaxActors + hidden
 	c := newCluster(t, 1, 0)
 	// This worker keeps the store when it is isolated, and so its lease.
 	n := &node{host: &fakeHost{dir: t.TempDir(), instances: map[string]*fakeInstance{}, repo: snapshot.NewRepo(c.store)}}
@@ -33,12 +33,24 @@ func TestKnownTheTotalsLeaveOutManyUnreachableActors(t *testing.T) {
 	}
 	n.isolated.Store(true)
 	defer n.isolated.Store(false)
-	c.eventually("they are unreachable", func() bool { return must(c.Overview(c.ctx))(t).States["unreachable"] == actors })
-	var unsaved time.Duration
-	for i := range actors {
-		unsaved += c.inspect(fmt.Sprint("a", i)).CheckpointAge.AsDuration()
+	var o *v1.OverviewResponse
+	awaitUncounted := func(want uint32) {
+		c.eventually(fmt.Sprint("they are unreachable, with ", want, " not counted"), func() bool {
+			o = must(c.Overview(c.ctx))(t)
+			return o.States["unreachable"] == actors && o.Uncounted == want
+		})
 	}
-	if shown := must(c.Overview(c.ctx))(t).Risk.GetUnsaved().AsDuration(); shown < unsaved {
-		t.Errorf("the actors had %v unsaved in all, and then the total was %v", unsaved, shown)
+	awaitUncounted(0)
+	equal(t, len(o.Actors), status.MaxActors)
+	rest := o.Risk.GetUnsaved().AsDuration()
+	for _, a := range o.Actors {
+		rest -= a.CheckpointAge.AsDuration()
 	}
+	if oldest := o.Risk.GetOldest().AsDuration(); rest <= 0 || rest > hidden*oldest {
+		t.Errorf("the total has %v for the %d that are not shown, and the oldest work is %v", rest, hidden, oldest)
+	}
+
+	c.nodes["c1"].isolated.Store(true)
+	defer c.nodes["c1"].isolated.Store(false)
+	awaitUncounted(actors)
 }
