@@ -68,6 +68,21 @@ class _Socket(ssl.SSLSocket):
         return self._patiently(lambda: ssl.SSLSocket.send(self, *args, **options))
 
 
+class _Reply(http.client.HTTPResponse):
+    """Raises if the connection ends before the reply does, which its base class takes for the reply's end."""
+
+    def begin(self) -> None:
+        super().begin()
+        if self.length is None and not self.chunked:  # A controller gives one or the other, so its headers were cut off.
+            raise http.client.IncompleteRead(b"")
+
+    def read(self, amt: int | None = None) -> bytes:
+        data = super().read(amt)
+        if amt and len(data) < amt and self.length:
+            raise http.client.IncompleteRead(data, self.length)
+        return data
+
+
 class Retries:
     """Paces the attempts at one call."""
 
@@ -180,6 +195,7 @@ class Connection:
         for _ in self._addresses:
             index = self._first
             link = http.client.HTTPConnection(*self._addresses[index], blocksize=1 << 20)
+            link.response_class = _Reply
             try:
                 link.sock = self._dial(index)
                 return index, link
