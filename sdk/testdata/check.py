@@ -10,6 +10,7 @@ import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from typing import Any, cast
 from unittest import mock
 
 from stet import (
@@ -324,6 +325,9 @@ class Package(unittest.TestCase):
             self.assertTrue(b"".join(files.read("d/b", "stream", gzip=gzip)) == data)
             with files.read("d/b", "stream", gzip=gzip) as stream:
                 self.assertTrue(data.startswith(next(iter(stream))))
+            self.assertRaisesRegex(SandboxException, "was closed", list, stream)
+            stream = files.read("d/b", "stream", gzip=gzip)
+            self.assertTrue(next(iter(stream)) + b"".join(stream) == data)
             self.assertRaises(FileNotFoundException, files.read, "none", "stream", gzip=gzip)
         run("ln -s d/b link; chown 4321 d/b")
         self.assertEqual([(e.path, e.permissions[0], e.owner) for e in files.list("d", 2)], [("/app/d/\n", "d", "root"), ("/app/d/\n/a", "-", "root"), ("/app/d/b", "-", "4321")])
@@ -400,6 +404,8 @@ class Package(unittest.TestCase):
             sandbox.rollback("one")
             self.assertEqual((sandbox.files.read("n"), labelled.files.read("n")), ("1", "1"))
         self.assertRaises(NotFoundException, sandbox.fork, generation="two")
+        self.assertRaisesRegex(SandboxException, "invalid generation", sandbox.rollback, None)
+        self.assertRaises(SandboxException, list, Sandbox.list(query=SandboxQuery(metadata=cast(Any, {"user": None}))))
         self.assertRaises(AuthenticationException, Connection, api_key="stet_A\nstet_B")
         self.assertRaises(NotFoundException, copy.files.exists, "n")
         self.assertRaises(NotFoundException, sandbox.get_url, 1)

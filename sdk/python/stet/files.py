@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import builtins
 import io
+import itertools
 import posixpath
 import shutil
 import tempfile
@@ -28,19 +29,34 @@ _WRITES_AT_ONCE = 8
 _ANY_DEPTH = 4096
 
 
+def _pieces(source: IO[bytes] | GzipFile, opened: ExitStack) -> Iterator[bytes]:
+    """Gives empty pieces after the file's end, so it ends only if it has failed."""
+    with opened:  # It turns a break into the right exception.
+        while piece := source.read(_PIECE):
+            yield piece
+    yield from itertools.repeat(b"")
+
+
 class FileStream:
-    """The pieces of a file. A failover in the middle raises "unavailable"."""
+    """The pieces of a file. A loop goes on where the last one stopped. A failover in the middle raises "unavailable"."""
 
     def __init__(self, source: IO[bytes] | GzipFile, opened: ExitStack) -> None:
-        self._source, self._opened = source, opened
+        self._pieces, self._opened, self._closed = _pieces(source, opened), opened, False
 
     def __iter__(self) -> Iterator[bytes]:
-        with self._opened:  # It turns a break into the right exception.
-            while piece := self._source.read(_PIECE):
-                yield piece
+        return self
+
+    def __next__(self) -> bytes:
+        piece = None if self._closed else next(self._pieces, None)
+        if piece is None or self._closed:  # Another thread may have closed it meanwhile.
+            raise failure("canceled", "the stream was closed, or has failed: read the file again")
+        if not piece:
+            raise StopIteration
+        return piece
 
     def close(self) -> None:
         """Leaves the rest unread."""
+        self._closed = True
         self._opened.__exit__(GeneratorExit, GeneratorExit(), None)
 
     def __enter__(self) -> FileStream:

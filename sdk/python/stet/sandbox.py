@@ -131,6 +131,8 @@ class Sandbox:
     def _number(self, generation: int | str) -> int:
         if isinstance(generation, int):
             return generation
+        if not isinstance(generation, str):
+            raise failure("invalid_argument", f"invalid generation {generation!r}: give a number or a label")
         for kept in self._call("History").get("generations", []):
             if kept.get("label") == generation:
                 return int(kept["generation"])

@@ -4,23 +4,29 @@ import { failure } from "./errors.js";
 export type NoOptions = Record<string, never>;
 
 /** The type of an option's value, or the values that it may have. A number is finite and not negative. */
-type Kind = "any" | "boolean" | "function" | "number" | "object" | "string" | readonly string[];
+type Kind = "any" | "boolean" | "function" | "number" | "object" | "plain object of strings" | "string" | readonly string[];
 
 /** Throws the error for input that cannot be honoured. */
 export function refuse(why: string): never {
   throw failure("invalid_argument", why);
 }
 
+/** Tells whether all that a value holds is in its properties. A Map's entries are not. */
+function isPlain(value: unknown): value is object {
+  return typeof value === "object" && value !== null && !(Symbol.iterator in value);
+}
+
 function fits(value: unknown, kind: Kind): boolean {
   if (typeof kind !== "string") return kind.some((allowed) => allowed === value);
   if (kind === "number") return typeof value === "number" && Number.isFinite(value) && value >= 0;
+  if (kind === "plain object of strings") return isPlain(value) && Object.values(value).every((text) => typeof text === "string");
   return kind === "any" || typeof value === kind;
 }
 
 /** Refuses the options that a call would otherwise ignore or misread. JavaScript has no compiler to do so. */
 export function checkOptions(options: unknown, kinds: Record<string, Kind>): void {
   if (options === undefined) return;
-  if (typeof options !== "object" || options === null) refuse("options must be an object");
+  if (!isPlain(options)) refuse("options must be a plain object");
   for (const [name, value] of Object.entries(options)) {
     if (value === undefined) continue;
     const kind = Object.hasOwn(kinds, name) ? kinds[name] : undefined;

@@ -60,7 +60,7 @@ const createKinds = {
   idleAfterMs: "number",
   timeoutMs: "number",
   cpus: "number",
-  metadata: "object",
+  metadata: "plain object of strings",
   allowInternetAccess: "boolean",
 } as const;
 
@@ -143,7 +143,7 @@ export class Sandbox {
   /** Lists the tenant's sandboxes, in the order of their ids. A query leaves those that have all of its metadata. */
   static async list(options: Pick<ConnectOptions, "connection"> & { query?: { metadata?: Record<string, string> } } = {}): Promise<SandboxInfo[]> {
     checkOptions(options, { connection: "object", query: "object" });
-    checkOptions(options.query, { metadata: "object" });
+    checkOptions(options.query, { metadata: "plain object of strings" });
     const { connection = new Connection() } = options;
     const all: SandboxInfo[] = [];
     let pageToken: string | undefined;
@@ -174,6 +174,7 @@ export class Sandbox {
   /** Has the sandbox killed so long from now. With 0 it lives on. */
   async setTimeout(timeoutMs: number, options?: NoOptions): Promise<void> {
     checkOptions({ timeoutMs, ...options }, { timeoutMs: "number" });
+    if (typeof timeoutMs !== "number") refuse("give a timeout, or 0 for none");
     await this.call("Update", { lifetime: duration(timeoutMs) });
   }
 
@@ -206,6 +207,7 @@ export class Sandbox {
 
   private async numberOf(generation: number | string): Promise<number> {
     if (typeof generation === "number") return generation;
+    if (typeof generation !== "string") refuse(`invalid generation ${String(generation)}: give a number or a label`);
     const { generations = [] } = await this.call<{ generations?: { generation: string; label?: string }[] }>("History");
     const kept = generations.find(({ label }) => label === generation);
     if (!kept) throw failure("not_found", `${this.sandboxId} keeps no generation with the label "${generation}"`);
