@@ -48,7 +48,7 @@ func TestCommandsAndFileCallsTakeEffectOnce(t *testing.T) {
 			curl("FileService/RemoveFile", "--json", `{"name": "a", "path": "removed", "requestId": "1"}`) +
 			curl("FileService/RenameFile", "--json", `{"name": "a", "path": "missing", "to": "renamed", "requestId": "1"}`)
 	}
-	sh("echo >removed; echo >private; chmod 640 private; ln -s private link")
+	sh("echo >removed; echo >private; chmod 6750 private; ln -s private link")
 	_, err = c.RunCommand(ctx, count, nil)
 	check(t, err)
 	first := calls()
@@ -86,7 +86,7 @@ func TestCommandsAndFileCallsTakeEffectOnce(t *testing.T) {
 		t.Fatalf("got %d bytes of %d", len(got), len(data))
 	}
 	u.Eventually(func() error {
-		if left := sh("stat -c %a private; ls -A"); left != "640\ncount\nlink\nmissing\nprivate\nremoved\nwritten\n" {
+		if left := sh("stat -c %a private; ls -A"); left != "6750\ncount\nlink\nmissing\nprivate\nremoved\nwritten\n" {
 			return errors.New(left)
 		}
 		return nil

@@ -35,6 +35,8 @@ if [ -e "$f" ]; then (umask 077; : >"$t") && { chown "$(stat -c %u:%g "$f")" "$t
 e=$?; rm -f "$t"; exit $e`
 	// onHangUp goes before that. The worker hangs up a write whose controller has gone without calling it off, and closes its outputs.
 	onHangUp = `t=; trap 'rm -f "$t"; exit 143' HUP; trap : PIPE; `
+	// setIDStep goes after the filling, which has cleared the set-id bits. They come back only for the same owner.
+	setIDStep = `if { [ -u "$f" ] || [ -g "$f" ]; } && [ "$(stat -c %u:%g "$f")" = "$(stat -c %u:%g "$t")" ]; then chmod "$(stat -c %a "$f")" "$t"; fi && `
 	// pastRecall goes before the rename, so that a script which has made that never ends as one that was called off.
 	pastRecall = `trap '' TERM HUP && `
 	// exitAbandoned ends a write that was called off, and has changed nothing. One that was hung up is remembered as killed.
@@ -130,7 +132,7 @@ func (f files) write(ctx context.Context, req *v1.FileRequest, metadata []string
 	id, durable := s.start.Id, s.start.Durable
 	s.start.Stdin, s.start.Durable, s.start.Ephemeral = true, false, true
 	// The key of the request depends on the text, and must be the same in every release.
-	s.start.Args[2] = onHangUp + strings.TrimSuffix(s.start.Args[2], renameStep) + pastRecall + renameStep
+	s.start.Args[2] = onHangUp + strings.TrimSuffix(s.start.Args[2], renameStep) + setIDStep + pastRecall + renameStep
 	for n := 0; n < maxWrites; {
 		s.start.Name, s.start.Id = req.Name, fmt.Sprint(id, "-", n)
 		s.start.RequestId = s.start.Id
