@@ -86,6 +86,7 @@ func (c *Client) events(ctx context.Context, open func(ctx context.Context, curs
 	cursor string, emit func(*v1.CommandEvent) error,
 ) (exitCode int, err error) {
 	var started *timestamppb.Timestamp
+	ctx = rpc.WithBegan(ctx)
 	err = c.retryStream(ctx, func(served *bool) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
 )
 
@@ -108,6 +109,7 @@ func (c *Client) records(ctx context.Context, method recordsMethod, name string,
 }
 
 func (c *Client) stream(ctx context.Context, method recordsMethod, req *v1.LogsRequest, emit func(*v1.Record) error) error {
+	ctx = rpc.WithBegan(ctx)
 	return c.retryStream(ctx, func(served *bool) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()

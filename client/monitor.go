@@ -40,6 +40,7 @@ func (c *Client) fromNode(ctx context.Context, node, path string) ([]byte, error
 
 // plain makes a request that is no RPC, and returns the reply's body. Content, if not nil, gives that of each attempt.
 func (c *Client) plain(ctx context.Context, method, path string, content func() io.Reader) (body []byte, err error) {
+	ctx = rpc.WithBegan(ctx)
 	err = c.retry(ctx, func() error {
 		req, err := http.NewRequestWithContext(ctx, method, rpc.ControllersURL+path, nil)
 		if err != nil {

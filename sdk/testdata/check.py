@@ -28,7 +28,7 @@ from stet import (
     TimeoutException,
 )
 from stet.commands import start_request
-from stet.connection import Cancellation, Message
+from stet.connection import Attempts, Cancellation, Message
 from stet.handle import Calls, CommandHandle
 
 
@@ -122,9 +122,9 @@ class Package(unittest.TestCase):
             finally:
                 released.set()
 
-        def attached(connection: Connection, procedure: str, message: Message, deadline: float | None) -> Iterator[Message]:
+        def attached(connection: Connection, procedure: str, message: Message, deadline: float | None, attempts: Attempts) -> Iterator[Message]:
             try:
-                yield from stream(connection, procedure, message, deadline)
+                yield from stream(connection, procedure, message, deadline, attempts)
             finally:
                 detached.set()
 

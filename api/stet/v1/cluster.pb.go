@@ -11,6 +11,7 @@ package stetv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -1859,8 +1860,10 @@ type LocateRequest struct {
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Id   string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// Count an actor that is pending as at rest, and let one that is asleep sleep on.
-	Pending       bool `protobuf:"varint,3,opt,name=pending,proto3" json:"pending,omitempty"`
-	Reader        bool `protobuf:"varint,4,opt,name=reader,proto3" json:"reader,omitempty"`
+	Pending bool `protobuf:"varint,3,opt,name=pending,proto3" json:"pending,omitempty"`
+	Reader  bool `protobuf:"varint,4,opt,name=reader,proto3" json:"reader,omitempty"`
+	// It is for a user's call that has had no answer yet, and so does not wait without end for the leader's index.
+	Impatient     bool `protobuf:"varint,5,opt,name=impatient,proto3" json:"impatient,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1919,6 +1922,13 @@ func (x *LocateRequest) GetPending() bool {
 func (x *LocateRequest) GetReader() bool {
 	if x != nil {
 		return x.Reader
+	}
+	return false
+}
+
+func (x *LocateRequest) GetImpatient() bool {
+	if x != nil {
+		return x.Impatient
 	}
 	return false
 }
@@ -2094,7 +2104,9 @@ type LocateResponse struct {
 	// Unset by earlier releases.
 	Route *Route `protobuf:"bytes,5,opt,name=route,proto3" json:"route,omitempty"`
 	// If asked for, and the actor does not run: the address of a worker that can open its saved files.
-	Reader        string `protobuf:"bytes,6,opt,name=reader,proto3" json:"reader,omitempty"`
+	Reader string `protobuf:"bytes,6,opt,name=reader,proto3" json:"reader,omitempty"`
+	// For how long the actor has existed. Set only if it was created in this leader's term.
+	Age           *durationpb.Duration `protobuf:"bytes,7,opt,name=age,proto3" json:"age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2169,6 +2181,13 @@ func (x *LocateResponse) GetReader() string {
 		return x.Reader
 	}
 	return ""
+}
+
+func (x *LocateResponse) GetAge() *durationpb.Duration {
+	if x != nil {
+		return x.Age
+	}
+	return nil
 }
 
 type Report_Instance struct {
@@ -2421,7 +2440,7 @@ var File_stet_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x15stet/v1/cluster.proto\x12\astet.v1\x1a\x12stet/v1/stet.proto\"1\n" +
+	"\x15stet/v1/cluster.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x12stet/v1/stet.proto\"1\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\"\xf3\x03\n" +
@@ -2578,25 +2597,27 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x13WatchRoutesResponse\x12&\n" +
 	"\x06routes\x18\x01 \x03(\v2\x0e.stet.v1.RouteR\x06routes\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12\x16\n" +
-	"\x06steady\x18\x03 \x01(\bR\x06steady\"e\n" +
+	"\x06steady\x18\x03 \x01(\bR\x06steady\"\x83\x01\n" +
 	"\rLocateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
 	"\apending\x18\x03 \x01(\bR\apending\x12\x16\n" +
-	"\x06reader\x18\x04 \x01(\bR\x06reader\"\x1d\n" +
+	"\x06reader\x18\x04 \x01(\bR\x06reader\x12\x1c\n" +
+	"\timpatient\x18\x05 \x01(\bR\timpatient\"\x1d\n" +
 	"\vDozeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x0e\n" +
 	"\fDozeResponse\"'\n" +
 	"\x11AdmitLabelRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
-	"\x12AdmitLabelResponse\"\xa2\x01\n" +
+	"\x12AdmitLabelResponse\"\xcf\x01\n" +
 	"\x0eLocateResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04rest\x18\x04 \x01(\tR\x04rest\x12$\n" +
 	"\x05route\x18\x05 \x01(\v2\x0e.stet.v1.RouteR\x05route\x12\x16\n" +
-	"\x06reader\x18\x06 \x01(\tR\x06reader2\x94\x04\n" +
+	"\x06reader\x18\x06 \x01(\tR\x06reader\x12+\n" +
+	"\x03age\x18\a \x01(\v2\x19.google.protobuf.DurationR\x03age2\x94\x04\n" +
 	"\x0eControlService\x126\n" +
 	"\x05Renew\x12\x15.stet.v1.RenewRequest\x1a\x16.stet.v1.RenewResponse\x12J\n" +
 	"\vWatchRoutes\x12\x1b.stet.v1.WatchRoutesRequest\x1a\x1c.stet.v1.WatchRoutesResponse0\x01\x129\n" +
@@ -2677,12 +2698,13 @@ var file_stet_v1_cluster_proto_goTypes = []any{
 	(*Report_Stuck)(nil),           // 37: stet.v1.Report.Stuck
 	nil,                            // 38: stet.v1.Route.TokensEntry
 	(*Actor)(nil),                  // 39: stet.v1.Actor
-	(*CheckpointRequest)(nil),      // 40: stet.v1.CheckpointRequest
-	(*ExecRequest)(nil),            // 41: stet.v1.ExecRequest
-	(*LogsRequest)(nil),            // 42: stet.v1.LogsRequest
-	(*CheckpointResponse)(nil),     // 43: stet.v1.CheckpointResponse
-	(*ExecResponse)(nil),           // 44: stet.v1.ExecResponse
-	(*Record)(nil),                 // 45: stet.v1.Record
+	(*durationpb.Duration)(nil),    // 40: google.protobuf.Duration
+	(*CheckpointRequest)(nil),      // 41: stet.v1.CheckpointRequest
+	(*ExecRequest)(nil),            // 42: stet.v1.ExecRequest
+	(*LogsRequest)(nil),            // 43: stet.v1.LogsRequest
+	(*CheckpointResponse)(nil),     // 44: stet.v1.CheckpointResponse
+	(*ExecResponse)(nil),           // 45: stet.v1.ExecResponse
+	(*Record)(nil),                 // 46: stet.v1.Record
 }
 var file_stet_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: stet.v1.RenewRequest.owner:type_name -> stet.v1.Owner
@@ -2701,52 +2723,53 @@ var file_stet_v1_cluster_proto_depIdxs = []int32{
 	38, // 13: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
 	27, // 14: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
 	27, // 15: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
-	2,  // 16: stet.v1.Report.Stuck.to:type_name -> stet.v1.Owner
-	3,  // 17: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
-	26, // 18: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
-	29, // 19: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
-	30, // 20: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
-	32, // 21: stet.v1.ControlService.AdmitLabel:input_type -> stet.v1.AdmitLabelRequest
-	20, // 22: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
-	22, // 23: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
-	24, // 24: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
-	8,  // 25: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
-	9,  // 26: stet.v1.WorkerService.Prepare:input_type -> stet.v1.PrepareRequest
-	10, // 27: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
-	11, // 28: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
-	13, // 29: stet.v1.WorkerService.Advancing:input_type -> stet.v1.AdvancingRequest
-	15, // 30: stet.v1.WorkerService.Follow:input_type -> stet.v1.FollowRequest
-	18, // 31: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
-	6,  // 32: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
-	40, // 33: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	41, // 34: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
-	42, // 35: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
-	42, // 36: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
-	4,  // 37: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
-	28, // 38: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
-	34, // 39: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
-	31, // 40: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
-	33, // 41: stet.v1.ControlService.AdmitLabel:output_type -> stet.v1.AdmitLabelResponse
-	21, // 42: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
-	23, // 43: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
-	25, // 44: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
-	17, // 45: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
-	17, // 46: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
-	17, // 47: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
-	12, // 48: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
-	14, // 49: stet.v1.WorkerService.Advancing:output_type -> stet.v1.AdvancingResponse
-	16, // 50: stet.v1.WorkerService.Follow:output_type -> stet.v1.FollowResponse
-	19, // 51: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
-	7,  // 52: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
-	43, // 53: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	44, // 54: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
-	45, // 55: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
-	45, // 56: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
-	37, // [37:57] is the sub-list for method output_type
-	17, // [17:37] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	40, // 16: stet.v1.LocateResponse.age:type_name -> google.protobuf.Duration
+	2,  // 17: stet.v1.Report.Stuck.to:type_name -> stet.v1.Owner
+	3,  // 18: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
+	26, // 19: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
+	29, // 20: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
+	30, // 21: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
+	32, // 22: stet.v1.ControlService.AdmitLabel:input_type -> stet.v1.AdmitLabelRequest
+	20, // 23: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
+	22, // 24: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
+	24, // 25: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
+	8,  // 26: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
+	9,  // 27: stet.v1.WorkerService.Prepare:input_type -> stet.v1.PrepareRequest
+	10, // 28: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
+	11, // 29: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
+	13, // 30: stet.v1.WorkerService.Advancing:input_type -> stet.v1.AdvancingRequest
+	15, // 31: stet.v1.WorkerService.Follow:input_type -> stet.v1.FollowRequest
+	18, // 32: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
+	6,  // 33: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
+	41, // 34: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	42, // 35: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
+	43, // 36: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
+	43, // 37: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
+	4,  // 38: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
+	28, // 39: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
+	34, // 40: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
+	31, // 41: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
+	33, // 42: stet.v1.ControlService.AdmitLabel:output_type -> stet.v1.AdmitLabelResponse
+	21, // 43: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
+	23, // 44: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
+	25, // 45: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
+	17, // 46: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
+	17, // 47: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
+	17, // 48: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
+	12, // 49: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
+	14, // 50: stet.v1.WorkerService.Advancing:output_type -> stet.v1.AdvancingResponse
+	16, // 51: stet.v1.WorkerService.Follow:output_type -> stet.v1.FollowResponse
+	19, // 52: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
+	7,  // 53: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
+	44, // 54: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	45, // 55: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
+	46, // 56: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
+	46, // 57: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
+	38, // [38:58] is the sub-list for method output_type
+	18, // [18:38] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_cluster_proto_init() }

@@ -42,6 +42,8 @@ type callStart struct {
 	arrived time.Time
 	// timed says that the caller tells for how long it has been trying, so that a repetition can narrow the span.
 	timed bool
+	// attempt is the number of this request among those of its call, or 0 if the caller does not say.
+	attempt uint64
 	// reconnect ends the caller's connection after the reply.
 	reconnect func()
 }
@@ -73,7 +75,7 @@ func timeCalls(h http.Handler) http.Handler {
 		quietSince := r.Context().Value(quietSinceKey{}).(*time.Time)
 		waited, timed := rpc.Waited(r)
 		now := time.Now()
-		began := callStart{quietSince.Add(-waited), now.Add(-waited), now, timed, setOnce(w, "Connection", "close")}
+		began := callStart{quietSince.Add(-waited), now.Add(-waited), now, timed, rpc.Attempt(r.Header), setOnce(w, "Connection", "close")}
 		h.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callStartKey{}, began)))
 		if r.ProtoMajor == 1 { // Its requests take turns.
 			*quietSince = time.Now()
@@ -128,7 +130,7 @@ func (t *term) takeStart(h http.Handler) http.Handler {
 				rpc.Refuse(w, r, errNotLeader)
 				return
 			}
-			began := callStart{t.start.Add(earliest), t.start.Add(latest), time.Now(), timed, setOnce(w, reconnectHeader, "1")}
+			began := callStart{t.start.Add(earliest), t.start.Add(latest), time.Now(), timed, rpc.Attempt(r.Header), setOnce(w, reconnectHeader, "1")}
 			r = r.WithContext(context.WithValue(r.Context(), callStartKey{}, began))
 		}
 		h.ServeHTTP(w, r)

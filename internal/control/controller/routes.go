@@ -121,7 +121,7 @@ func (t *term) Locate(ctx context.Context, req *connect.Request[v1.LocateRequest
 	if connect.CodeOf(err) == connect.CodeNotFound {
 		return nil, cmp.Or(t.sync(ctx), err) // A leader that has been replaced would not know of a new actor.
 	}
-	res := &v1.LocateResponse{Id: v.ID, Address: v.Address, Epoch: v.Epoch, Route: routeOf(v)}
+	res := &v1.LocateResponse{Id: v.ID, Address: v.Address, Epoch: v.Epoch, Route: routeOf(v), Age: ageOf(v)}
 	if v.State != placement.StateRunning {
 		res.Rest = string(v.State)
 		if req.Msg.Reader && err == nil {

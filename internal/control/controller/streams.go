@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -40,7 +41,11 @@ func ask[Req, Res any](ctx context.Context, s *server, method func(stetv1connect
 
 // locate asks the leader where an actor is. From then on req holds its ID.
 func (s *server) locate(ctx context.Context, req *v1.LocateRequest) (*v1.LocateResponse, error) {
+	asked := time.Now()
 	res, _, err := ask(ctx, s, stetv1connect.ControlServiceClient.Locate, req)
+	if err == nil && req.Id == "" {
+		err = checkNamesake(ctx, asked, req.Name, res)
+	}
 	if err == nil {
 		req.Id = res.Id
 	}
@@ -69,6 +74,7 @@ func (s *server) records(ctx context.Context, req *v1.LogsRequest, stream *conne
 	p := pursuit{server: s, lasting: true}
 	var read *v1.LocateResponse // The rest in which the store was last read.
 	for where := (&v1.LocateRequest{Name: req.Name, Pending: true}); ; {
+		where.Impatient = where.Id == "" && !req.Follow
 		at, err := s.locate(ctx, where)
 		switch {
 		case where.Id != "" && connect.CodeOf(err) == connect.CodeNotFound:
@@ -206,6 +212,7 @@ func (s *server) Exec(ctx context.Context, user *connect.BidiStream[v1.ExecReque
 func (s *server) atFiles(ctx context.Context, start *v1.ExecStart, try func(address string) error) error {
 	p := pursuit{server: s}
 	for where := (&v1.LocateRequest{Name: start.Name, Pending: true, Reader: true}); ; {
+		where.Impatient = where.Id == ""
 		at, err := s.locate(ctx, where)
 		if err != nil {
 			return err

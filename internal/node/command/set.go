@@ -48,6 +48,8 @@ type Spec struct {
 	Request string
 	// Undone says that a rollback has come since the request was served. Its command may be found, but is not run again.
 	Undone bool
+	// Seen, if not 0, is an epoch in which the caller has had the command. Only in a later one can it have been undone.
+	Seen uint64
 }
 
 // Config describes the commands of one instance of an actor.
@@ -271,6 +273,9 @@ var ErrTaken = errors.New("the session is taken")
 // ErrUndone refuses to run a command again that a rollback has undone.
 var ErrUndone = errors.New("a rollback has undone the command, and it was not run again")
 
+// ErrStranger refuses to run a command that its caller has had from another actor.
+var ErrStranger = errors.New("the command was not run again, since this actor has never had it: an earlier actor of that name may have been removed")
+
 // Serves reports whether that request has started the command.
 func (c *Command) Serves(request string) bool {
 	return request != "" && bytes.Equal(c.Request, hashRequest(request))
@@ -312,6 +317,9 @@ func (s *Set) Start(spec Spec) (*Command, error) {
 	}
 	if spec.Undone {
 		return nil, ErrUndone
+	}
+	if spec.Seen >= s.config.Epoch && spec.Seen != 0 {
+		return nil, ErrStranger
 	}
 	if err := s.makeRoomLocked(); err != nil {
 		return nil, err

@@ -58,7 +58,7 @@ func (r *running) startCommand(req *v1.StartCommandRequest, background bool, see
 	}
 	s := command.Spec{ID: req.Id, Args: req.Args, Env: req.Env, Dir: req.Dir, User: req.User, Stdin: req.Stdin, TTY: req.Terminal != nil, Background: background, Request: req.RequestId}
 	s.Ephemeral = req.Ephemeral
-	s.Undone = seen != 0 && r.rolledBack(seen)
+	s.Seen, s.Undone = seen, seen != 0 && r.rolledBack(seen)
 	s.Rows, s.Cols = size(req.Terminal)
 	c, err := r.Commands().Start(s)
 	if ran, ok := errors.AsType[*command.RanError](err); ok {
@@ -68,6 +68,9 @@ func (r *running) startCommand(req *v1.StartCommandRequest, background bool, see
 		refusal := connect.NewError(connect.CodeNotFound, err)
 		refusal.Meta().Set(wire.RolledBack, "yes")
 		return nil, nil, refusal
+	}
+	if errors.Is(err, command.ErrStranger) {
+		return nil, nil, connect.NewError(connect.CodeNotFound, err)
 	}
 	if err == nil && !c.Serves(req.RequestId) && !isMeant(c, req.Started) {
 		return nil, nil, errNoSession(req.Id)

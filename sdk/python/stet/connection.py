@@ -144,8 +144,8 @@ class Cancellation:
 _cancellation: ContextVar[Cancellation | None] = ContextVar("cancellation", default=None)
 
 
-class _Attempts:
-    """The requests of one call."""
+class Attempts:
+    """The requests of one call. By their count and age, a repetition is kept from a new sandbox of the same name."""
 
     def __init__(self) -> None:
         self.began, self._count = time.monotonic(), 0
@@ -208,7 +208,7 @@ class Connection:
 
     @contextmanager
     def request(
-        self, method: str, path: str, body: bytes | IO[bytes] | None, kind: str, deadline: float | None = None, call: _Attempts | None = None
+        self, method: str, path: str, body: bytes | IO[bytes] | None, kind: str, deadline: float | None = None, call: Attempts | None = None
     ) -> Iterator[http.client.HTTPResponse]:
         """Makes one attempt and gives its reply. A break, also while the reply is read, raises "unavailable"."""
         index, link = self._take()
@@ -257,7 +257,7 @@ class Connection:
 
     def call(self, procedure: str, message: Message, timeout: float | None = None) -> Message:
         """Makes a unary call, such as "StetService/Inspect", and repeats it while it fails in passing."""
-        body, call = json.dumps(message).encode(), _Attempts()
+        body, call = json.dumps(message).encode(), Attempts()
         deadline = call.began + timeout if timeout else None
 
         def attempt() -> Message:
@@ -267,11 +267,11 @@ class Connection:
 
         return self.retry(attempt)
 
-    def stream(self, procedure: str, message: Message, deadline: float | None = None) -> Generator[Message, None, None]:
+    def stream(self, procedure: str, message: Message, deadline: float | None = None, call: Attempts | None = None) -> Generator[Message, None, None]:
         """Makes one attempt at a call that streams its answer."""
         data = json.dumps(message).encode()
         body = struct.pack(">BI", 0, len(data)) + data
-        with self.request("POST", f"/stet.v1.{procedure}", body, "application/connect+json", deadline) as reply:
+        with self.request("POST", f"/stet.v1.{procedure}", body, "application/connect+json", deadline, call) as reply:
             while True:
                 flags, size = struct.unpack(">BI", _read(reply, 5))
                 answer = json.loads(_read(reply, size))

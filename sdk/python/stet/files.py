@@ -16,7 +16,7 @@ from typing import IO, Literal, overload
 from urllib.parse import urlencode
 
 from .commands import pairs
-from .connection import Connection, Message, new_id
+from .connection import Attempts, Connection, Message, new_id
 from .entries import Data, EntryInfo, FileType, WriteEntry, WriteInfo, entry
 from .errors import FileNotFoundException, NotFoundException, SandboxException, failure
 from .watch import WatchHandle
@@ -99,9 +99,9 @@ class Filesystem:
             self._starts[start] = self.get_info(start).path
         return posixpath.join(self._starts[start], *(part for part in rest.split("/") if part not in ("", ".")))
 
-    def _open(self, path: str, gzip: bool) -> FileStream:
+    def _open(self, path: str, gzip: bool, call: Attempts) -> FileStream:
         opened = ExitStack()
-        reply = opened.enter_context(self._connection.request("GET", self._content(path, gzip), None, _BYTES))
+        reply = opened.enter_context(self._connection.request("GET", self._content(path, gzip), None, _BYTES, call=call))
         return FileStream(GzipFile(fileobj=reply) if gzip else reply, opened)
 
     @overload
@@ -117,10 +117,11 @@ class Filesystem:
         """Returns a file's contents. With `gzip` they travel compressed."""
         if format not in ("text", "bytes", "stream"):
             raise failure("invalid_argument", f"invalid format {format!r}: give text, bytes or stream")
+        call = Attempts()
         with self._about_a_file():
             if format == "stream":
-                return self._connection.retry(lambda: self._open(path, gzip))
-            data = self._connection.retry(lambda: b"".join(self._open(path, gzip)))
+                return self._connection.retry(lambda: self._open(path, gzip, call))
+            data = self._connection.retry(lambda: b"".join(self._open(path, gzip, call)))
         return data if format == "bytes" else data.decode()
 
     def write(self, path: str, data: Data, *, metadata: Mapping[str, str] | None = None, gzip: bool = False, use_octet_stream: bool = True) -> WriteInfo:
@@ -132,11 +133,11 @@ class Filesystem:
             raise failure("invalid_argument", "contents always travel as an octet stream: leave use_octet_stream out")
         url = self._content(path, gzip) + "".join("&" + urlencode({"metadata": pair}) for pair in pairs("metadata", metadata))
         with _repeatable(data, gzip) as source:
-            start = source.tell()
+            start, call = source.tell(), Attempts()
 
             def attempt() -> None:
                 source.seek(start)
-                with self._connection.request("PUT", url, source, _BYTES):
+                with self._connection.request("PUT", url, source, _BYTES, call=call):
                     pass
 
             self._connection.retry(attempt)

@@ -10,7 +10,7 @@ from collections.abc import Callable, Generator, Iterator
 from contextlib import closing, nullcontext
 from dataclasses import dataclass
 
-from .connection import Connection, Message, Retries, new_id
+from .connection import Attempts, Connection, Message, Retries, new_id
 from .errors import KilledException, NotFoundException, SandboxException, TimeoutException
 from .feed import Events, Feed, Handlers, OutputHandler, Piece, Reader
 from .hold import Hold
@@ -138,12 +138,12 @@ class CommandHandle:
         return False
 
     def _events(self, start: Message | None, deadline: float | None) -> Events:
-        c, retries = self._calls, Retries()
+        c, retries, call = self._calls, Retries(), Attempts()
         method, fields = ("RunCommand", start) if start else ("AttachCommand", {"owner": self._owner})
         while True:
             request = {"name": c.name, **self._which, "cursor": self._feed.cursor, "durable": c.durable, **fields}
             try:
-                with closing(c.connection.stream(f"CommandService/{method}", request, deadline)) as events:
+                with closing(c.connection.stream(f"CommandService/{method}", request, deadline, call)) as events:
                     for event in events:
                         retries.renew()
                         yield event

@@ -1,6 +1,6 @@
 import { StringDecoder } from "node:string_decoder";
 
-import { collect, type Connection, newId, retry } from "./connection.js";
+import { Attempts, collect, type Connection, newId, retry } from "./connection.js";
 import { failure, falseIfMissing, SandboxError, TimeoutError } from "./errors.js";
 import { Hold } from "./hold.js";
 import { checkOptions, type NoOptions, refuse } from "./options.js";
@@ -199,9 +199,10 @@ export class CommandHandle {
     }, signal);
     const owner = this.owner || method === "RunCommand";
     const tell = (handler: "onStdout" | "onStderr", text: string) => (owner ? hold.handling(() => this.tell(handler, text)) : this.tell(handler, text));
+    const attempts = new Attempts();
     await retry(async (served) => {
       const request = { name, durable, ...this.which, cursor: this.cursor, ...fields };
-      for await (const event of connection.stream<Event>(`CommandService/${method}`, request, signal)) {
+      for await (const event of connection.stream<Event>(`CommandService/${method}`, request, signal, attempts)) {
         signal.throwIfAborted(); // A later stream may have taken over.
         served();
         [this.cursor, exitCode] = [event.cursor ?? this.cursor, event.exitCode ?? exitCode];

@@ -44,6 +44,12 @@ export function newId(): string {
   return randomBytes(12).toString("hex");
 }
 
+/** The requests of one call. By their count and age, a repetition is kept from a new sandbox of the same name. */
+export class Attempts {
+  readonly began = performance.now();
+  count = 0;
+}
+
 /** Repeats an attempt while it fails in passing. One that has had a message calls `served`, which renews the patience. */
 export async function retry<T>(attempt: (served: () => void) => Promise<T>): Promise<T> {
   for (let failures = 0, since = performance.now(); ; failures++) {
@@ -95,7 +101,7 @@ export class Connection {
    * Makes one attempt, and yields the pieces of its reply. A break throws "unavailable".
    * @internal
    */
-  async *request(method: string, path: string, type: string, body?: Uint8Array, signal?: AbortSignal, call?: { began: number; attempts: number }): AsyncGenerator<Buffer> {
+  async *request(method: string, path: string, type: string, body?: Uint8Array, signal?: AbortSignal, call?: Attempts): AsyncGenerator<Buffer> {
     const index = this.first;
     const at = this.addresses[index] as Address;
     const headers = { Authorization: `Bearer ${this.key}`, "Content-Type": type, "Content-Length": body?.length ?? 0 };
@@ -113,7 +119,7 @@ export class Connection {
         if (!socket.authorized) await Promise.race([once(socket, "secureConnect"), once(sent, "close")]);
         if (sent.destroyed) throw new Error("the connection has closed");
         sent.setHeader("Stet-Waited", Math.round(performance.now() - call.began));
-        sent.setHeader("Stet-Attempt", ++call.attempts);
+        sent.setHeader("Stet-Attempt", ++call.count);
       }
       // In one write, all of a large body would be encrypted before any is sent.
       if (body && body.length > pieceSize) Readable.from(slices(body)).pipe(sent);
@@ -138,20 +144,20 @@ export class Connection {
   /** Makes a unary call, such as "StetService/Inspect", and repeats it while it fails in passing. */
   async call<Answer>(procedure: string, message: object): Promise<Answer> {
     const body = Buffer.from(JSON.stringify(message));
-    const call = { began: performance.now(), attempts: 0 };
+    const call = new Attempts();
     const reply = await retry(() => collect(this.request("POST", `/stet.v1.${procedure}`, "application/json", body, undefined, call)));
     return JSON.parse(reply.toString()) as Answer;
   }
 
   /** Makes one attempt at a call that streams its answer. */
-  async *stream<Answer>(procedure: string, message: object, signal?: AbortSignal): AsyncGenerator<Answer> {
+  async *stream<Answer>(procedure: string, message: object, signal?: AbortSignal, call?: Attempts): AsyncGenerator<Answer> {
     const body = Buffer.concat([Buffer.alloc(5), Buffer.from(JSON.stringify(message))]);
     body.writeUInt32BE(body.length - 5, 1);
     let end: { error?: Refusal } = { error: { code: "unavailable", message: "the stream broke off" } };
     let pieces: Buffer[] = [];
     let [have, need] = [0, 5];
     const index = this.first;
-    for await (const piece of this.request("POST", `/stet.v1.${procedure}`, "application/connect+json", body, signal)) {
+    for await (const piece of this.request("POST", `/stet.v1.${procedure}`, "application/connect+json", body, signal, call)) {
       pieces.push(piece);
       if ((have += piece.length) < need) continue;
       let rest = Buffer.concat(pieces);

@@ -1,7 +1,7 @@
 import { types } from "node:util";
 
 import type { Target } from "./commands.js";
-import { collect, newId, retry } from "./connection.js";
+import { Attempts, collect, newId, retry } from "./connection.js";
 import { falseIfMissing } from "./errors.js";
 import { checkOptions, type NoOptions, refuse } from "./options.js";
 
@@ -45,7 +45,8 @@ export class Filesystem {
     const { connection, name, durable } = this.target;
     if (typeof path !== "string") refuse("a path must be a string");
     const query = new URLSearchParams({ name, path, durable: String(durable), request_id: newId() }).toString();
-    return retry(() => collect(connection.request(method, `/stet.v1.FileService/Content?${query}`, "application/octet-stream", body)));
+    const call = new Attempts();
+    return retry(() => collect(connection.request(method, `/stet.v1.FileService/Content?${query}`, "application/octet-stream", body, undefined, call)));
   }
 
   /** Gives a file's contents. */

@@ -1,0 +1,162 @@
+package sdk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/client"
+)
+
+// A flakyLink leads to a controller. Its connections can lose all replies from some moment on, and then break.
+type flakyLink struct {
+	net.Listener
+	conns sync.Map // each has an *atomic.Bool that mutes it
+}
+
+func newFlakyLink(t *testing.T, to string) *flakyLink {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	t.Cleanup(func() { l.Close() })
+	link := &flakyLink{Listener: l}
+	go func() {
+		for in, err := l.Accept(); err == nil; in, err = l.Accept() {
+			go link.carry(in, to)
+		}
+	}()
+	return link
+}
+
+func (l *flakyLink) carry(in net.Conn, to string) {
+	defer in.Close()
+	out, err := net.Dial("tcp", to)
+	if err != nil {
+		return
+	}
+	defer out.Close()
+	var muted atomic.Bool
+	l.conns.Store(in, &muted)
+	go func() { _, _ = io.Copy(out, in); out.Close() }()
+	for buf := make([]byte, 32<<10); err == nil; {
+		var n int
+		if n, err = out.Read(buf); !muted.Load() {
+			_, _ = in.Write(buf[:n]) // If the caller has left, the copy above ends it.
+		}
+	}
+}
+
+// mute returns what breaks the connections that it has muted.
+func (l *flakyLink) mute() (cut func()) {
+	var conns []net.Conn
+	for conn, muted := range l.conns.Range {
+		muted.(*atomic.Bool).Store(true)
+		conns = append(conns, conn.(net.Conn))
+	}
+	return func() {
+		for _, conn := range conns {
+			conn.Close()
+		}
+	}
+}
+
+const (
+	namesakePython = `
+import sys, stet
+from concurrent.futures import ThreadPoolExecutor
+a = stet.Sandbox.connect("a")
+with ThreadPoolExecutor(3) as pool:
+    calls = [pool.submit(a.commands.run, sys.argv[1]), pool.submit(a.files.write, "python", ""), pool.submit(a.files.make_dir, "python.d")]
+sys.exit(", ".join(f"{n}: {c.exception()!r}" for n, c in enumerate(calls) if not isinstance(c.exception(), stet.NotFoundException)) or None)`
+	namesakeNode = `
+import assert from "node:assert/strict";
+import { NotFoundError, Sandbox } from "stet";
+const a = await Sandbox.connect("a");
+await Promise.all([a.commands.run(process.argv[1]), a.files.write("node", ""), a.files.makeDir("node.d")].map((c) => assert.rejects(c, NotFoundError)));`
+)
+
+// Each client has calls under way, and hears nothing while their actor is replaced by another of its name.
+func TestNoRepetitionReachesANewActorOfTheSameName(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, "--workers=1")
+	env := map[string]string{}
+	for _, entry := range u.env {
+		name, value, _ := strings.Cut(entry, "=")
+		env[name] = value
+	}
+	controller, _, _ := strings.Cut(strings.TrimPrefix(env["STET_API_URL"], "https://"), ",")
+	link := newFlakyLink(t, controller)
+	ca, err := os.ReadFile(env["STET_CA"])
+	check(t, err)
+	c, err := client.New(client.Config{Controllers: []string{link.Addr().String()}, Token: env["STET_API_KEY"], CA: ca})
+	check(t, err)
+	defer c.Close()
+	create := func(greeting string) {
+		u.tenant.Run("run", "--name", "a", "-e", "PATH=/app/bin:/usr/bin:/bin", "--", "sh", "-c", "echo "+greeting+"; exec sleep infinity")
+	}
+	sh := func(script string) string { return u.tenant.Run("exec", "a", "--", "sh", "-c", script) }
+
+	// In the first actor every call gets stuck, and says so.
+	create("first")
+	sh(`mkdir bin; printf '#!/bin/sh\necho >>/app/stuck; exec sleep infinity' >bin/mv; chmod +x bin/mv; cp bin/mv bin/mkdir; : >stuck`)
+	const step, stuckCalls = "mkdir ran-$$", 9
+	ctx, heard := t.Context(), make(chan struct{}, 1)
+	var calls sync.WaitGroup
+	t.Cleanup(calls.Wait)
+	refused := func(what string, call func() error) {
+		calls.Go(func() {
+			if err := call(); connect.CodeOf(err) != connect.CodeNotFound {
+				t.Errorf("%s gave %v, want not_found", what, err)
+			}
+		})
+	}
+	refused("a command", func() error {
+		_, err := c.RunCommand(ctx, &v1.StartCommandRequest{Name: "a", Args: []string{"sh", "-c", step}}, nil)
+		return err
+	})
+	refused("a write", func() error { return c.Files("a").Write(ctx, "go", strings.NewReader(""), 0) })
+	refused("a new directory", func() error { return c.Files("a").MakeDir(ctx, "go.d") })
+	calls.Go(func() {
+		defer close(heard)
+		err := c.Logs(ctx, "a", true, func(r *v1.Record) error {
+			if string(r.Data) != "first\n" {
+				return errors.New("the line " + string(r.Data))
+			}
+			heard <- struct{}{}
+			return nil
+		})
+		if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+			t.Errorf("a follower of the log got %v", err)
+		}
+	})
+	for _, program := range [][]string{{"python3", "-c", namesakePython}, {"node", "--input-type=module", "-e", namesakeNode}} {
+		calls.Go(func() {
+			if _, err := u.run(ctx, append(append([]string{"STET_API_URL=https://" + link.Addr().String()}, program...), step)...); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	sh(fmt.Sprintf(`until [ $(wc -l <stuck) = %d ]; do sleep 0.05; done`, stuckCalls))
+	<-heard
+	time.Sleep(5 * time.Second) // The calls must look older than the next actor, even if a repetition is slow to arrive.
+
+	cut := link.mute()
+	u.tenant.Run("rm", "a")
+	create("second")
+	u.tenant.Run("suspend", "a") // Its epoch is now later than any that the callers have seen.
+	u.tenant.Run("resume", "a")
+	cut()
+	calls.Wait()
+	if left := sh("ls"); left != "" {
+		t.Errorf("the new actor has %q", left)
+	}
+}
