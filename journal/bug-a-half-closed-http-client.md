@@ -8,4 +8,6 @@
 
 **Not built.** Passing the half close on. Nothing tells it from a full close, so each request whose client has left would keep its line until the actor answers, and keep that actor awake.
 
+A second reading of the gateway found another cost. A request that is held during a move or a failover is dropped when its client leaves. It would then be delivered, beside the client's own repetition. Nothing was built or run.
+
 **Test.** `half-closed-http-client.sh` is expected to fail.

@@ -10,7 +10,7 @@
 
 **Not chosen.** The refusal at once. It is final, and an earlier try of the call may stand.
 
-**Cost.** A call that has waited a minute for its turn to read saved commands gets the same answer.
+**Cost.** A call that has waited a minute for its turn to read saved commands gets the same code. Its message blamed the store too, and now says that too many calls are waiting. `TestACallThatGetsNoPlaceSaysSo` has the worker's part, and fails without that.
 
 **Test.** `TestACallOnASuspendedActorBlamesAStoreThatIsDown` fails without the fix.
 

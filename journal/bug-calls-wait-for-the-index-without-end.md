@@ -10,7 +10,10 @@ Found by an independent tester of the store's fixes, and shown by another.
 
 **Not chosen.** Counting from the call's start, which reaches the leader for only a few calls. Ending the calls of nodes too: gateways and attached commands are meant to outlast an outage.
 
-**Cost.** If an index takes over 75 s to rebuild, calls fail meanwhile that used to wait. Drains, logs, commands and files still wait until the store is back: `test/known/logs-wait-for-the-store.sh`.
+**Cost.** If an index takes over 75 s to rebuild, calls fail meanwhile that used to wait.
+
+**Drains, logs, commands and files** at first still waited. A drain now ends in the same way. For the others a controller tells the leader that the call has had no answer yet.
+So `logs -f`, an attached command and a repeated wait outlast the outage as before. On a local cluster `logs` was silent for over 100 s without this, and ended with the reason with it. The test below has the leader's part.
 
 **Tests.** `TestAUsersCallDoesNotWaitForTheIndexWithoutEnd` fails without it. On a local cluster `ls`, `inspect`, `run` and `checkpoint` each ended after 71 s with the reason, and `node recover` then succeeded.
 

@@ -18,8 +18,10 @@ A caller that resumed the actor and called anew, with a fresh id as the packages
 
 **Cost.** Such a refusal reads the generation's index and about 512 KiB of each command's log at most, or all of one log for a write. It waits for the store.
 
-**Left.** The refusal stands if no worker is up, if the one that is asked is of 3e6ac60, and for a write that the command has forgotten or that has no bytes. An actor that has exited is not asked about.
-`repetition-without-a-worker.sh` shows the first.
+**With no worker up** the call got the refusal too. It now gets `deadline_exceeded`, which is not final, unless it has `Stet-Attempt: 1`. `TestARepetitionIsNotRefusedForGoodWhileNoWorkerIsUp` fails without that.
+
+**Left.** The refusal stands if the worker that is asked is of 3e6ac60, and for a write that the command has forgotten or that has no bytes. An actor that has exited is not asked about.
+`repetition-after-an-exit.sh` shows the last. None of these was tried: the first ends with the upgrade, and an exited actor cannot be resumed, so a new call cannot do the work twice.
 
 **Not chosen.** Waiting for the resumption would hang each call that is repeated for another reason, such as a controller that was down.
 

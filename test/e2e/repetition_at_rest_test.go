@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -117,5 +118,38 @@ func TestACallOnASuspendedActorBlamesAStoreThatIsDown(t *testing.T) {
 	_, err := c.Client().StartCommand(t.Context(), &v1.StartCommandRequest{Name: "a", Args: []string{"true"}})
 	if connect.CodeOf(err) != connect.CodeDeadlineExceeded || !strings.Contains(err.Error(), "a is suspended, and Stet cannot tell") {
 		t.Errorf("the start gave %v", err)
+	}
+}
+
+func TestARepetitionIsNotRefusedForGoodWhileNoWorkerIsUp(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1")
+	tenant := c.Tenant("acme")
+	tenant.Run("run", "--name", "a", "--", "sleep", "infinity")
+	start := func(attempt string) string {
+		message := strings.NewReader(`{"name":"a","id":"job","args":["true"],"requestId":"r"}`)
+		body, err := request(t.Context(), tenant, http.MethodPost, "/stet.v1.CommandService/StartCommand", message, "Content-Type", "application/json", "Stet-Attempt", attempt)
+		if err != nil {
+			return err.Error()
+		}
+		body.Close()
+		return "ok"
+	}
+	if got := start("1"); got != "ok" {
+		t.Fatal(got)
+	}
+	tenant.Run("suspend", "a")
+	c.Run("fault", "kill", "worker-1")
+	c.Eventually(func() error {
+		var nodes []struct{ Name, State string }
+		if c.JSON(&nodes, "node", "ls"); !slices.Contains(nodes, struct{ Name, State string }{"worker-1", "down"}) {
+			return fmt.Errorf("the nodes are %v", nodes)
+		}
+		return nil
+	})
+	for attempt, want := range map[string]string{"1": "resume it first", "2": "cannot tell", "": "cannot tell"} {
+		if got := start(attempt); !strings.Contains(got, want) {
+			t.Errorf("attempt %q gave %s, want %s", attempt, got, want)
+		}
 	}
 }

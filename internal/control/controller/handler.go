@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	v1 "github.com/stet-run/stet/api/stet/v1"
 	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
@@ -114,18 +115,34 @@ func (t *term) blame(ctx context.Context, err error) error {
 func (t *term) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
 		res, err := next(ctx, req)
-		// A client would repeat so slow a refusal without end. Nodes are meant to, as they hold streams and requests meanwhile.
-		if errors.Is(err, errComparing) && time.Since(t.start) > patience && !strings.HasPrefix(req.Spec().Procedure, "/"+api.ControlServiceName+"/") {
-			err = connect.NewError(connect.CodeDeadlineExceeded, errComparing)
+		if where, _ := req.Any().(*v1.LocateRequest); where.GetImpatient() || isUsers(req.Spec()) {
+			err = t.losePatience(err)
 		}
 		return res, t.blame(ctx, err)
 	}
 }
 
+func isUsers(call connect.Spec) bool {
+	return !strings.HasPrefix(call.Procedure, "/"+api.ControlServiceName+"/")
+}
+
+// losePatience ends a call that has long waited for the index. A client would repeat so slow a refusal without end.
+// Nodes and readers that are attached are meant to, as they hold streams and requests meanwhile.
+func (t *term) losePatience(err error) error {
+	if errors.Is(err, errComparing) && time.Since(t.start) > patience {
+		return connect.NewError(connect.CodeDeadlineExceeded, errComparing)
+	}
+	return err
+}
+
 // WrapStreamingHandler implements connect.Interceptor.
 func (t *term) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-		return t.blame(ctx, next(ctx, conn))
+		err := next(ctx, conn)
+		if isUsers(conn.Spec()) {
+			err = t.losePatience(err)
+		}
+		return t.blame(ctx, err)
 	}
 }
 

@@ -68,6 +68,7 @@ func (s *server) atWorker(ctx context.Context, name *string, try func(address st
 func (s *server) throughSuspensions(ctx context.Context, name *string, underWay func() bool, try func(address string) error) error {
 	p := pursuit{server: s, lasting: true}
 	for where := (&v1.LocateRequest{Name: *name}); ; {
+		where.Impatient = where.Id == "" && !underWay()
 		at, err := s.locate(ctx, where)
 		over := false
 		switch rest := placement.State(at.GetRest()); {

@@ -24,7 +24,7 @@ func suspendedUnder(request string, err error) bool {
 }
 
 // recall has a worker look in a suspended actor's generation for what has come of req, in which it sets id to the actor's.
-// It returns refusal if nothing has, or if no worker can tell.
+// It returns refusal if nothing has, or if the worker is of an earlier release.
 func recall[Req, Res any](ctx context.Context, c commands, name string, id *string, req *Req, method commandMethod[Req, Res], refusal error) (res *Res, _ error) {
 	actor, outcome := &v1.ExecStart{Name: name}, refusal
 	began := time.Now()
@@ -42,8 +42,10 @@ func recall[Req, Res any](ctx context.Context, c commands, name string, id *stri
 		case answer.Meta().Get(wire.Recall) == "", answer.Code() == connect.CodeFailedPrecondition: // The former is of an earlier release.
 		case answer.Code() == connect.CodeAborted:
 			outcome = errUnfinished
-		case time.Since(began) > storeTimeout: // The refusal would be final, and this is not.
-			outcome = rpc.Errorf(connect.CodeDeadlineExceeded, "%s is suspended, and Stet cannot tell whether it has had this call before: check the store with stet node ls (%s)", name, answer.Message())
+		case answer.Code() == connect.CodeResourceExhausted:
+			outcome = errCannotTell(name, answer.Message())
+		case time.Since(began) > storeTimeout:
+			outcome = errCannotTell(name, "check the store with stet node ls ("+answer.Message()+")")
 		default:
 			return err
 		}
@@ -52,7 +54,16 @@ func recall[Req, Res any](ctx context.Context, c commands, name string, id *stri
 	if err != nil && connect.CodeOf(err) != connect.CodeFailedPrecondition {
 		return nil, err
 	}
+	// The leader has found no worker to ask. Only a call that says that it is the first can be refused for good.
+	if start, _ := ctx.Value(callStartKey{}).(callStart); connect.IsWireError(err) && start.attempt != 1 {
+		return nil, errCannotTell(name, "no worker can look: check them with stet node ls")
+	}
 	return res, outcome
+}
+
+// errCannotTell stands for a refusal, which would be final.
+func errCannotTell(name, why string) error {
+	return rpc.Errorf(connect.CodeDeadlineExceeded, "%s is suspended, and Stet cannot tell whether it has had this call before: %s", name, why)
 }
 
 // recallStart is recall for the start of a command.

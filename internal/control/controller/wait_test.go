@@ -20,12 +20,12 @@ func TestAUsersCallDoesNotWaitForTheIndexWithoutEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		leader := &term{ctx: t.Context(), start: time.Now(), warm: make(chan struct{}), indexed: make(chan struct{})}
 		close(leader.warm)
-		expect := func(procedure string, code connect.Code) {
+		expect := func(procedure, message string, code connect.Code) {
 			t.Helper()
-			h := connect.NewUnaryHandler(procedure, func(ctx context.Context, _ *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error) {
+			h := connect.NewUnaryHandler(procedure, func(ctx context.Context, _ *connect.Request[v1.LocateRequest]) (*connect.Response[v1.ListResponse], error) {
 				return nil, leader.informed(ctx)
 			}, connect.WithInterceptors(leader))
-			w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, procedure, strings.NewReader("{}"))
+			w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, procedure, strings.NewReader(message))
 			r.Header.Set("Content-Type", "application/json")
 			h.ServeHTTP(w, r)
 			if got := w.Body.String(); !strings.Contains(got, code.String()) || !strings.Contains(got, "comparing their index") {
@@ -33,9 +33,23 @@ func TestAUsersCallDoesNotWaitForTheIndexWithoutEnd(t *testing.T) {
 			}
 		}
 		for range patience / storeTimeout {
-			expect(api.StetServiceListProcedure, connect.CodeUnavailable)
+			expect(api.StetServiceListProcedure, "{}", connect.CodeUnavailable)
 		}
-		expect(api.StetServiceListProcedure, connect.CodeDeadlineExceeded)
-		expect(api.ControlServiceLocateProcedure, connect.CodeUnavailable)
+		expect(api.StetServiceListProcedure, "{}", connect.CodeDeadlineExceeded)
+		expect(api.ControlServiceLocateProcedure, "{}", connect.CodeUnavailable)
+		expect(api.ControlServiceLocateProcedure, `{"impatient": true}`, connect.CodeDeadlineExceeded)
+
+		for procedure, code := range map[string]connect.Code{
+			api.StetServiceDrainProcedure: connect.CodeDeadlineExceeded, api.ControlServiceWatchRoutesProcedure: connect.CodeUnavailable,
+		} {
+			h := connect.NewServerStreamHandler(procedure, func(ctx context.Context, _ *connect.Request[v1.DrainRequest], _ *connect.ServerStream[v1.DrainResponse]) error {
+				return leader.informed(ctx)
+			}, connect.WithInterceptors(leader))
+			w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, procedure, strings.NewReader("\x00\x00\x00\x00\x02{}"))
+			r.Header.Set("Content-Type", "application/connect+json")
+			if h.ServeHTTP(w, r); !strings.Contains(w.Body.String(), code.String()) {
+				t.Errorf("%s gets %q, want %v", procedure, w.Body, code)
+			}
+		}
 	})
 }

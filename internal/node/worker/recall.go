@@ -40,6 +40,8 @@ func recall[Res any](ctx context.Context, w commandService, actor string, ask fu
 		refusal = errRan(ran)
 	case errors.Is(err, errUnfinished):
 		refusal = connect.NewError(connect.CodeAborted, err)
+	case errors.Is(err, errBrowsersTaken):
+		refusal = connect.NewError(connect.CodeResourceExhausted, errors.New("too many calls on suspended actors are waiting for their turn: make fewer at once"))
 	case errors.Is(err, command.ErrUnserved), errors.Is(err, snapshot.ErrCorrupt): // A damaged generation cannot be resumed.
 		refusal = connect.NewError(connect.CodeFailedPrecondition, err)
 	default:

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"connectrpc.com/connect"
+
 	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/node/command"
@@ -44,6 +46,22 @@ func TestATenantReadsSavedCommandsAFewAtATime(t *testing.T) {
 			if err := <-answers; err != nil {
 				t.Error(err)
 			}
+		}
+	})
+}
+
+func TestACallThatGetsNoPlaceSaysSo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, id := commandService{&worker{repo: snapshot.NewRepo(blobtest.NewMemory()), recallers: fair.Places{Total: maxRecallers}}}, snapshot.NewID()
+		if _, err := w.repo.Create(t.Context(), id, spec.Actor{Name: "acme/a"}, snapshot.Owner{Node: "w", Lease: "1"}); err != nil {
+			t.Fatal(err)
+		}
+		for range maxRecallers {
+			w.recallers.Try("acme")
+		}
+		_, err := recall(t.Context(), w, id, func(command.Record) (*int, error) { return new(0), nil })
+		if connect.CodeOf(err) != connect.CodeResourceExhausted {
+			t.Errorf("the call gave %v", err)
 		}
 	})
 }
