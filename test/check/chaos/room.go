@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"fmt"
 	"os"
 	"slices"
 
@@ -78,7 +79,36 @@ func everyNeighbour(s *scene) {
 	for _, greed := range append([]record.Greed{record.Prying(hidden)}, record.Greeds...) {
 		s.crowd(node, greed)
 	}
+	s.crowdMemory(node)
 	restartHiding()
+}
+
+// hungryNeighbour goes up to each bound on a node's memory and on a controller's calls that a few GB can reach.
+func hungryNeighbour(s *scene) {
+	_, node := s.victim()
+	s.crowdMemory(node)
+}
+
+func (s *scene) crowdMemory(node string) {
+	s.resize(onControllers, fmt.Sprint(record.ControllerMemory))
+	s.resize(onGateway, fmt.Sprint(record.GatewayMemory))
+	s.wait(8, 10) // The restarts must excuse nothing that follows.
+	for _, greed := range record.MemoryGreeds {
+		s.crowd(node, greed)
+	}
+	s.resize(onControllers, "off")
+	s.resize(onGateway, "off")
+}
+
+// resize starts some nodes anew, one by one, and tells them how much memory to count on. The kernel does not hold them to it.
+func (s *scene) resize(of lane, memory string) {
+	for _, node := range s.nodes(of) {
+		s.inflict(history.Fault{Kind: "kill", Node: node}, s.command("kill", node), func() error {
+			return s.c.run(s.ctx, "env", "GOMEMLIMIT="+memory, s.c.binary, "fault", "start", node)
+		})
+		s.mend()
+		s.do(func() error { return s.r.Settle(s.ctx) })
+	}
 }
 
 // neighbourFillsDisk writes, within its own limit, more than its worker has room for.

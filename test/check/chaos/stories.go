@@ -110,6 +110,7 @@ var stories = []story{
 	{"store-disk-hangs", onAll, 0, diskHangs},
 	{"store-disks-return", onAll, 0, disksGoAndReturn},
 	{"every-neighbour", onAll, 0, everyNeighbour},
+	{"hungry-neighbour", onAll, 0, hungryNeighbour},
 	{"upgrade", onAll, 0, upgrade(false)},
 	{"upgrade-reversed", onAll, 0, upgrade(true)},
 	{"errands", onAll, 0, func(s *scene) { s.r.RunErrands(s.ctx) }},

@@ -49,9 +49,14 @@ func (e *errand) repeatedNap() {
 
 // as calls use with the client of a new token, which is then revoked.
 func (e *errand) as(tenant string, use func(api *client.Client, token string)) {
+	e.asAt(e.r.admin.Controllers, tenant, use)
+}
+
+// asAt is as, with a client that knows only some controllers.
+func (e *errand) asAt(controllers []string, tenant string, use func(api *client.Client, token string)) {
 	var api *client.Client
 	var token string
-	if e.try("make a token", func(ctx context.Context) (err error) { api, token, err = e.r.admit(ctx, tenant); return err }) {
+	if e.try("make a token", func(ctx context.Context) (err error) { api, token, err = e.r.admit(ctx, tenant, controllers); return err }) {
 		defer api.Close()
 		use(api, token)
 		e.revoke(token)

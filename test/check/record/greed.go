@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"path"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,8 @@ type Greed struct {
 	exits bool
 	// bounded says that it goes on until it is refused, which must happen. Its program then prints "refused", or a caller tells its grabber.
 	bounded bool
+	// focused says that all its calls go to one controller. A client spreads a burst over those that it knows.
+	focused bool
 	// memory, if not 0, is its actor's, and stored its tenant's quota once it has begun.
 	memory, stored int64
 	// call, if not nil, is made by so many callers at once.
@@ -43,16 +46,19 @@ const (
 	hoards = "head -c 8M /dev/urandom >noise; touch ready; "
 	// crowd is the most requests that wait at once. That passes an actor's share of a gateway with up to 23,000 open files.
 	crowd = 3000
-	// boasts answers a file call with many records in a directory whose name is long.
-	boasts = `printf '/\0/%04000d\0\0\0' 0; yes 81a4/0/1/0/0/root/root/x/0/./f// | head -n 3000`
 )
+
+// boasts returns a script that answers a file call with so many records in a directory whose name is long.
+func boasts(records int) string {
+	return `printf '/\0/%04000d\0\0\0' 0; yes 81a4/0/1/0/0/root/root/x/0/./f// | head -n ` + strconv.Itoa(records)
+}
 
 // replaces returns the start of a script that puts another in the place of a program which file calls use.
 func replaces(program, script string) string {
 	return fmt.Sprintf("cat >own <<'END'\n#!/bin/sh\n%s\nEND\nchmod +x own && mv own /usr/local/bin/%s && touch ready; ", script, program)
 }
 
-// Greeds lists them all.
+// Greeds lists those that any cluster can be given.
 var Greeds = []Greed{
 	{Name: "stalled-cut", script: greedy + "stall"},
 	{Name: "stalled-input", script: "cc -O2 -o greedy witness/greedy.c && touch ready && " + rests, call: stallInput, callers: 2},
@@ -60,7 +66,7 @@ var Greeds = []Greed{
 	{Name: "odd-names", script: greedy + "names"},
 	{Name: "leases", script: greedy + "leases"},
 	{Name: "heap-of-a-cut", script: greedy + "heap"},
-	{Name: "heap-of-a-call", script: replaces("sh", boasts) + rests, call: listFiles, callers: 4},
+	{Name: "heap-of-a-call", script: replaces("sh", boasts(3000)) + rests, call: listFiles, callers: 4},
 	{Name: "forks", script: "touch ready; for i in 1 2 3 4; do while :; do (:); done & done; wait"},
 	{Name: "labels", script: "touch ready; for i in $(seq 66); do head -c 256K /dev/urandom >noise; " + labels + "$i || echo refused; done; " + rests, bounded: true},
 	{Name: "stored-labels", script: hoards + "until " + labels + "same -w %{http_code} | grep -q 403$; do sleep 0.5; done; echo refused; " + rests, bounded: true, stored: 1 << 20},
@@ -151,7 +157,7 @@ func searchLong(ctx context.Context, g grabber, _ int) {
 
 func listFiles(ctx context.Context, g grabber, _ int) {
 	for Sleep(ctx, time.Second) {
-		_, _ = g.api.Files(path.Base(g.name)).List(ctx, ".")
+		g.note(errOf(g.api.Files(path.Base(g.name)).List(ctx, ".")))
 	}
 }
 
@@ -180,9 +186,15 @@ func importArchive(ctx context.Context, api *client.Client, archive string) (*v1
 // imageOf returns the archive of an image with one empty file.
 func imageOf(file string) string {
 	layer := tarOf(map[string]string{file: ""})
+	sum := sha256.Sum256([]byte(layer))
+	return imageWith(layer, sum[:])
+}
+
+// imageWith returns the archive of an image with one layer, whose plain content has that hash.
+func imageWith(layer string, sum []byte) string {
 	return tarOf(map[string]string{
 		"layer": layer, "manifest.json": `[{"Config": "config", "Layers": ["layer"]}]`,
-		"config": fmt.Sprintf(`{"os": "linux", "architecture": "amd64", "config": {"Cmd": ["x"]}, "rootfs": {"type": "layers", "diff_ids": ["sha256:%x"]}}`, sha256.Sum256([]byte(layer))),
+		"config": fmt.Sprintf(`{"os": "linux", "architecture": "amd64", "config": {"Cmd": ["x"]}, "rootfs": {"type": "layers", "diff_ids": ["sha256:%x"]}}`, sum),
 	})
 }
 

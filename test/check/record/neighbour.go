@@ -49,7 +49,11 @@ func (r *Recorder) Crowd(ctx context.Context, greed Greed, node, outside string,
 	defer e.end()
 	tenant := fmt.Sprint(r.prefix, "-greedy-", strings.ToLower(rand.Text()[:5]))
 	e.name = tenant + "/" + greed.Name
-	e.as(tenant, func(api *client.Client, _ string) {
+	controllers := r.admin.Controllers
+	if greed.focused {
+		controllers = controllers[:1]
+	}
+	e.asAt(controllers, tenant, func(api *client.Client, _ string) {
 		defer func() { _ = r.Discard(ctx, e.name) }() // The history says if it is stuck.
 		g := grabber{r: r, api: api, name: e.name, refused: new(atomic.Bool)}
 		if !e.try("begin", func(ctx context.Context) error { return g.begin(ctx, greed, node, outside) }) || greed.exits && !e.try("end its program", e.finish) {

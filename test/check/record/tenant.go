@@ -32,8 +32,8 @@ type tenants struct {
 	tokens []string
 }
 
-// admit makes a token for a tenant, and returns its client and its id.
-func (r *Recorder) admit(ctx context.Context, tenant string) (*client.Client, string, error) {
+// admit makes a token for a tenant, and returns its client of those controllers and its id.
+func (r *Recorder) admit(ctx context.Context, tenant string, controllers []string) (*client.Client, string, error) {
 	identity, err := pki.Parse(r.admin.Identity)
 	if err != nil {
 		return nil, "", err
@@ -42,7 +42,7 @@ func (r *Recorder) admit(ctx context.Context, tenant string) (*client.Client, st
 	if err != nil {
 		return nil, "", err
 	}
-	api, err := client.New(client.Config{Controllers: r.admin.Controllers, Token: secret, CA: identity.AuthorityPEM()})
+	api, err := client.New(client.Config{Controllers: controllers, Token: secret, CA: identity.AuthorityPEM()})
 	return api, token.Id, err
 }
 
@@ -50,7 +50,7 @@ func (r *Recorder) admitTenants(ctx context.Context) (err error) {
 	t := &r.tenants
 	for holder, tenant := range map[**client.Client]string{&t.owner: r.prefix, &t.revoked: r.prefix, &t.stranger: r.prefix + "-other"} {
 		var token string
-		if *holder, token, err = r.admit(ctx, tenant); err != nil {
+		if *holder, token, err = r.admit(ctx, tenant, r.admin.Controllers); err != nil {
 			return err
 		}
 		if holder != &t.revoked {

@@ -4,6 +4,7 @@
 // usage: greedy WHAT [OUTSIDE_IP]
 #define _GNU_SOURCE
 #include <arpa/inet.h>
+#include <errno.h>
 #include <fcntl.h>
 #include <ftw.h>
 #include <pthread.h>
@@ -15,7 +16,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-enum { GHOSTS = 12, COPIES = 20000, TERMINALS = 1024, TASKS = 4096, FLOWS = 17000, DISCARD = 9 };
+enum { GHOSTS = 12, COPIES = 20000, TERMINALS = 1024, TASKS = 4096, FLOWS = 17000, DISCARD = 9, CLIENTS = 1000, FLOOD = 2 << 20 };
 
 static const char *outside;
 
@@ -79,11 +80,33 @@ static void heap(void) {
   close(0);
 }
 
-// Listens, and accepts nobody.
-static void deaf(void) {
-  int server = must(socket(AF_INET, SOCK_STREAM, 0), "socket");
+static int serve(int backlog) {
+  int server = must(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0), "socket");
   struct sockaddr_in at = {.sin_family = AF_INET, .sin_port = htons(8080)};
-  must(bind(server, (void *)&at, sizeof at) | listen(server, 5), "listen");
+  must(bind(server, (void *)&at, sizeof at) | listen(server, backlog), "listen");
+  return server;
+}
+
+// Listens, and accepts nobody.
+static void deaf(void) { serve(5); }
+
+// Gives each client the beginning of a long reply, as far as that is taken, and is refused when one is reset.
+static void floods(void) {
+  static const char head[] = "HTTP/1.1 200 OK\r\nContent-Length: 1000000000\r\n\r\n";
+  static char data[1 << 16];
+  static long fds[CLIENTS], sent[CLIENTS];
+  int server = serve(CLIENTS), clients = 0, told = 0;
+  for (ready();; usleep(10000)) {
+    for (int fd; clients < CLIENTS && (fd = accept(server, 0, 0)) >= 0; fds[clients++] = fd) {
+      setsockopt(fd, SOL_SOCKET, SO_SNDBUF, &(int){sizeof data / 2}, sizeof(int));
+      if (read(fd, data, sizeof data) > 0) send(fd, head, sizeof head - 1, MSG_NOSIGNAL);
+    }
+    for (int i = 0; i < clients; i++) {
+      long n = send(fds[i], data, sent[i] < FLOOD ? sizeof data : 0, MSG_DONTWAIT | MSG_NOSIGNAL);
+      if (n >= 0) sent[i] += n;
+      else if (errno != EAGAIN && !told++) refused();
+    }
+  }
 }
 
 // Asks its name server about a thousand times a second for a name that gets no answer.
@@ -134,7 +157,7 @@ static void flows(void) {
 int main(int argc, char **argv) {
   static const struct { const char *name; void (*run)(void); } all[] = {
       {"stall", stall}, {"input", input}, {"names", names}, {"leases", leases}, {"heap", heap}, {"deaf", deaf},
-      {"lookups", lookups}, {"terminals", terminals}, {"threads", threads}, {"flows", flows},
+      {"lookups", lookups}, {"terminals", terminals}, {"threads", threads}, {"flows", flows}, {"floods", floods},
   };
   for (unsigned i = 0; argc > 1 && i < sizeof all / sizeof *all; i++)
     if (outside = argv[2], !strcmp(argv[1], all[i].name))
