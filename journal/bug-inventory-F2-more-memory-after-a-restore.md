@@ -34,8 +34,7 @@ The state has three more fields. A worker of the release before takes the room a
 
 By the code, the rest held. `stet update` and forks cannot change `--memory`. Placement goes by the memory in use, so it sees the addition once that is filled, but not before the restore that makes it. The cap is on the sum, so no number of restores passes it.
 
-An actor can still drop the wasted pages and spend the addition on others: `TestKnownAnActorCanSpendWhatARestoreAddsToItsLimit`. Taking it back at a cut was only reasoned about. The actor can refill it between two cuts,
-and a limit below its use is refused by cgroup v1, and kills it under v2.
+An actor can still drop the wasted pages and spend the addition on others: `TestKnownAnActorCanSpendWhatARestoreAddsToItsLimit`. [Taking it back failed](#taking-the-addition-back).
 
 **One restore in 3,000 of the generator's** had 287 KiB more than the actor, where it allows 256 (seed 1061068). That seed did the like before the change to layers too, with 358 KiB, and with no waste in the plan.
 The likely cause, not shown, is freed pages that the cut saved and the kernel took before the test weighed the actor, which is at its limit. On the suite's own three seeds, the most in 99 restores was 32 KiB.
@@ -80,3 +79,20 @@ The `versions` case once failed with an addition of 256 KiB. A build that printe
 
 **Attempt to break it,** by an independent tester of the faster search for rivals: it held. The old and the new `join` made the same clans from 30,000 random sets of parcels. They can differ if a parcel without pages is joined, which the last join leaves out.
 Six random families (seeds from 1073000) kept their memory through 120 restores. The time of a large family's restore was not measured again.
+
+**The `versions` case had become weaker,** as someone who did not write it found. With 128 KiB buffers and no addition allowed, it caught two versions of 72 that were not shared. With 1 MiB and 8 MiB, it passes on a build that shares only 72 of 80.
+`TestEachVersionOfABufferIsRestoredOnce` counts the page frames behind the buffers alone, and wants exactly 80 MiB. No page of a stack is among them. It fails on that build, and on one that shares 79.
+
+## Taking the addition back
+
+Someone who did not write the fixes built this, and did not keep it. In each pause the addition was lowered to the private memory that the actor then had, as a restore does. Each actor had a limit of 136 MiB, and a restore had added 63.
+
+| The actor | Result |
+|---|---|
+| Drops the wasted pages, is cut, and fills 150 MiB | It is killed, as it should be |
+| The same, with no cut in between, as in the known test | It fills them, and no later cut can take them back |
+| Overwrites the wasted pages in place, is cut twice, and fills 110 MiB more | It holds 174 MiB of its own data. Without the restore it is killed |
+
+The last never lowers its use, so no rule about when to lower the limit can help. The kernel charges nothing for a write to a page that a process has, and the program may make that write.
+The only cure is a restore that needs no addition. For freed pages, a cut would have to tell which of a fork's shared pages are freed. For joined mappings, a restore would have to repeat the program's moves. Neither was built.
+Granting no addition kills innocent actors in each restore, which is the bug that this entry began with. And the attempt has a risk of its own: a limit below the use is refused by cgroup v1 and kills under v2, and the kernel's count lags.

@@ -115,3 +115,20 @@ An independent tester then compared the rows on connections with the code, and t
 
 Another independent tester compared the rows that are not about connections with the constants and call sites, and searched again for semaphores, slots and places. No number was wrong, and four rows lacked a condition.
 Three resources were missing, and one of them [had no bound](bug-saved-commands-fill-a-worker.md), which a running cluster showed. The rest is by reading, and did not follow every path under the three locks.
+
+## The greedy neighbour
+
+The checker's story `every-neighbour` has 28 kinds. Five go on until a bound on memory or calls refuses them, and fail the run if none does. `hungry-neighbour` has those alone.
+For them the story starts the controllers with a `GOMEMLIMIT` of 4 GiB and the gateway with 256 MiB, as the bounds of a large host would take tens of GB.
+
+| Neighbour | The bound that it meets |
+|---|---|
+| `huge-listings` | 80 MiB for a listing, at a controller |
+| `heavy-calls` | 512 uploads and unread streams, at a controller |
+| `open-calls` | 16,384 calls, at a controller, which then had 1.5 GB |
+| `unread-bytes` | The heap that a tenant's connections hold, at a gateway |
+| `names-of-an-image` | 256 MiB of names, at a worker |
+
+Seed 14001 passed, with 21 actors, no failover and 4,866 acknowledged checkpoints. In a first try `open-calls` was never refused: a client spreads a burst over all controllers, and each has its own bound.
+
+No neighbour reaches a worker's or an egress node's bounds on connections' memory, `stage-memory`, the places for saved commands or those for restores. Those rest on their own tests.
