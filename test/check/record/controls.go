@@ -56,7 +56,10 @@ func (e *errand) as(tenant string, use func(api *client.Client, token string)) {
 func (e *errand) asAt(controllers []string, tenant string, use func(api *client.Client, token string)) {
 	var api *client.Client
 	var token string
-	if e.try("make a token", func(ctx context.Context) (err error) { api, token, err = e.r.admit(ctx, tenant, controllers); return err }) {
+	if e.try("make a token", func(ctx context.Context) (err error) {
+		api, token, err = e.r.admit(ctx, tenant, controllers)
+		return err
+	}) {
 		defer api.Close()
 		use(api, token)
 		e.revoke(token)
