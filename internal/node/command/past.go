@@ -118,6 +118,9 @@ func (s *Set) Once(request string, do func() error) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.ctx.Err() != nil { // The file may be the next instance's.
+		return nil
+	}
 	return s.recordLocked(hash, 0)
 }
 

@@ -365,6 +365,9 @@ func (s *Set) removeLocked(c *Command, signals ...syscall.Signal) error {
 	if s.Get(c.ID) != c {
 		return nil // Its pid may be another's by now.
 	}
+	if err := c.awaitThaw(); err != nil {
+		return err
+	}
 	for _, sig := range signals {
 		if err := c.Signal(sig); err != nil {
 			return err
@@ -376,8 +379,20 @@ func (s *Set) removeLocked(c *Command, signals ...syscall.Signal) error {
 			return err
 		}
 	}
-	s.drop(c)
+	for !s.drop(c) {
+		if err := c.awaitThaw(); err != nil {
+			return err
+		}
+	}
 	return nil
+}
+
+// awaitThaw returns once a change to the command would be in the actor's next cut, or fails because there is none.
+func (c *Command) awaitThaw() error {
+	if c.await(c.set.ctx, func() bool { return !c.held }) == nil {
+		c.mu.Unlock()
+	}
+	return context.Cause(c.set.ctx)
 }
 
 // retire frees the process of a command that has ended, and the oldest such commands beyond the limits.
@@ -414,12 +429,16 @@ func (s *Set) awaited() []*Command {
 	return found[max(0, len(found)-maxRunning):]
 }
 
-func (s *Set) drop(c *Command) {
+// drop reports false after the actor's last cut here. That holds the command, and its files may be the next instance's.
+func (s *Set) drop(c *Command) bool {
 	c.cancel(ErrRemoved)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.commands[c.ID] != c {
-		return
+		return true
+	}
+	if c.held || s.ctx.Err() != nil {
+		return false
 	}
 	delete(s.commands, c.ID)
 	s.dropped = true
@@ -429,6 +448,7 @@ func (s *Set) drop(c *Command) {
 	if _, inCut := s.marks[c]; !inCut {
 		c.journal.Close()
 	}
+	return true
 }
 
 func (c *Command) removeFiles() error {
