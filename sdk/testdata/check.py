@@ -3,6 +3,9 @@
 import asyncio
 import io
 import os
+import socket
+import subprocess
+import sys
 import threading
 import time
 import unittest
@@ -384,6 +387,31 @@ class Package(unittest.TestCase):
                 await asyncio.sleep(0.05)
 
         asyncio.run(use())
+
+    def test_a_timeout_holds_while_no_controller_answers(self) -> None:
+        with socket.socket() as closed:
+            closed.bind(("127.0.0.1", 0))
+            sandbox = Sandbox("a", Connection(api_url=f"https://127.0.0.1:{closed.getsockname()[1]}"), True)
+            self.assertRaises(TimeoutException, sandbox.get_info, request_timeout=0.2)
+
+    def test_a_command_that_has_ended_outlasts_its_timeout(self) -> None:
+        handle = self.sandbox.commands.run("echo done", background=True, timeout=0.001)
+        self.sandbox.commands.connect(handle.id).wait()
+        self.assertEqual(handle.wait().stdout, "done\n")
+
+    def test_a_cancelled_wait_lets_its_program_exit(self) -> None:
+        program = """
+import asyncio, sys, stet
+async def main():
+    sandbox, heard = await stet.AsyncSandbox.connect(sys.argv[1]), asyncio.Event()
+    handle = await sandbox.commands.run("echo begun; sleep infinity", background=True)
+    waits = [asyncio.create_task(handle.wait(lambda _: heard.set())) for _ in range(2)]
+    await heard.wait()
+    await sandbox.files.exists(".")  # By then a thread waits for more.
+    for wait in waits:
+        wait.cancel()
+asyncio.run(main())"""
+        subprocess.run([sys.executable, "-c", program, self.sandbox.sandbox_id], check=True, timeout=60)
 
     def test_saved_states(self) -> None:
         sandbox = self.sandbox

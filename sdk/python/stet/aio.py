@@ -75,10 +75,12 @@ class AsyncCommandHandle:
     ) -> CommandResult:
         """Returns once the command has ended, or raises CommandExitException."""
         reader = self._handle.reader(_in_loop(on_stdout), _in_loop(on_stderr), timeout)
+        follow, cancellation = functools.partial(self._handle.follow, reader, _in_loop(on_pty)), Cancellation()
         try:
-            return (await _threaded(self._handle.follow)(reader, _in_loop(on_pty))).checked()
+            return (await _threaded(lambda: cancellation.run(follow))()).checked()
         except asyncio.CancelledError:
             self._handle.drop(reader)
+            cancellation.cancel()
             raise
 
 

@@ -127,12 +127,16 @@ class Cancellation:
             if self._socket is not None:
                 socket.socket.shutdown(self._socket, socket.SHUT_RDWR)  # Below TLS, whose state is the other thread's.
 
+    def check(self) -> None:
+        """Raises once the calls have been cancelled."""
+        if self._cancelled:
+            raise failure("canceled", "the call was cancelled")
+
     @contextmanager
     def attempt(self, sock: socket.socket) -> Iterator[None]:
         """Surrounds the use of a socket."""
         with self._lock:
-            if self._cancelled:
-                raise failure("canceled", "the call was cancelled")
+            self.check()
             self._socket = sock
         try:
             yield
@@ -179,14 +183,14 @@ class Connection:
         """Drops the connections that are not in use."""
         _close_all(self._idle)
 
-    def _dial(self, index: int) -> _Socket:
-        with socket.create_connection(self._addresses[index], _SILENCE) as plain:
+    def _dial(self, index: int, deadline: float | None) -> _Socket:
+        with socket.create_connection(self._addresses[index], _time_left(deadline)) as plain:
             plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             plain.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
             secure = self._tls.wrap_socket(plain, server_hostname=_SERVER_NAME)
         return cast(_Socket, secure)
 
-    def _take(self) -> tuple[int, http.client.HTTPConnection]:
+    def _take(self, deadline: float | None) -> tuple[int, http.client.HTTPConnection]:
         try:
             return self._idle.pop()
         except IndexError:
@@ -197,7 +201,7 @@ class Connection:
             link = http.client.HTTPConnection(*self._addresses[index], blocksize=1 << 20)
             link.response_class = _Reply
             try:
-                link.sock = self._dial(index)
+                link.sock = self._dial(index, deadline)
                 return index, link
             except OSError as cause:
                 causes.append(cause)
@@ -211,12 +215,13 @@ class Connection:
         self, method: str, path: str, body: bytes | IO[bytes] | None, kind: str, deadline: float | None = None, call: Attempts | None = None
     ) -> Iterator[http.client.HTTPResponse]:
         """Makes one attempt and gives its reply. A break, also while the reply is read, raises "unavailable"."""
-        index, link = self._take()
+        index, link = self._take(deadline)
         sock = cast(_Socket, link.sock)
 
         def on_silence() -> None:
+            (_cancellation.get() or Cancellation()).check()  # The thread that reads may be another than the one that asked.
             sock.settimeout(_time_left(deadline))
-            self._dial(index).close()
+            self._dial(index, deadline).close()
 
         try:
             sock.on_silence = on_silence

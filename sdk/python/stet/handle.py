@@ -79,6 +79,7 @@ class CommandHandle:
         self._input = int(command.get("stdinOffset", 0))
         self._writing = threading.Lock()
         self._deadline = time.monotonic() + timeout if timeout else None
+        self._expiring, self._expired = threading.Lock(), False
         self._feed = Feed(command.get("terminal") is True)
 
     def wait(
@@ -161,11 +162,16 @@ class CommandHandle:
         try:
             yield from self._feed.read(reader, lambda deadline: self._events(start, deadline))
         except TimeoutException:
-            if self._deadline and time.monotonic() >= self._deadline:
-                if start:
-                    self.forestall(start)
-                self.kill()
-            raise
+            if not self._deadline or time.monotonic() < self._deadline:
+                raise
+            if start:
+                self.forestall(start)
+            with self._expiring:
+                self._expired = self.kill() or self._expired
+            if start or self._expired:
+                raise
+            reader.deadline = None  # It had ended by itself, while nobody waited.
+            yield from self._feed.read(reader, lambda deadline: self._events(None, deadline))
 
     def forestall(self, start: Message) -> None:
         """Keeps a request that is still on its way from starting the command after a kill. It is for this package."""
