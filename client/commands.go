@@ -45,8 +45,9 @@ func (c *Client) RunCommand(ctx context.Context, req *v1.StartCommandRequest, wa
 	stall, release := c.holdWhenStalled(ctx, req.Name, req.Id)
 	defer release()
 	var ended *timestamppb.Timestamp
+	cursor := ""
 	r.ExitCode, err = c.events(ctx, open, "", func(e *v1.CommandEvent) error {
-		ended = cmp.Or(e.GetAttached().GetStarted(), ended)
+		ended, cursor = cmp.Or(e.GetAttached().GetStarted(), ended), cmp.Or(e.Cursor, cursor)
 		if r.Stdout, r.Stderr = append(r.Stdout, e.GetStdout()...), append(r.Stderr, e.GetStderr()...); e.GetGap() != "" {
 			r.Truncated = r.Truncated || e.StdoutOffset > uint64(len(r.Stdout)) || e.StderrOffset > uint64(len(r.Stderr))
 			r.Stdout, r.Stderr = r.Stdout[:min(e.StdoutOffset, uint64(len(r.Stdout)))], r.Stderr[:min(e.StderrOffset, uint64(len(r.Stderr)))]
@@ -57,9 +58,25 @@ func (c *Client) RunCommand(ctx context.Context, req *v1.StartCommandRequest, wa
 		return stall.Do(func() error { watch(e); return nil })
 	})
 	if err == nil {
-		_, _ = call(ctx, c, c.commands.RemoveCommand, &v1.CommandRequest{Name: req.Name, Id: req.Id, Started: ended}) // The actor drops old output by itself.
+		c.free(ctx, &v1.AttachCommandRequest{Name: req.Name, Id: req.Id, Cursor: cursor, Started: ended}, !req.Ephemeral)
 	}
 	return r, err
+}
+
+// free removes a command that has been read to its end. If its ID may be used again, that waits out a suspension, as a reader does.
+func (c *Client) free(ctx context.Context, end *v1.AttachCommandRequest, named bool) {
+	attach := func(ctx context.Context, _ string, _ *timestamppb.Timestamp) (*connect.ServerStreamForClient[v1.CommandEvent], error) {
+		return c.commands.AttachCommand(ctx, connect.NewRequest(end))
+	}
+	for range maxUnfreed {
+		_, err := call(ctx, c, c.commands.RemoveCommand, &v1.CommandRequest{Name: end.Name, Id: end.Id, Started: end.Started})
+		if !named || connect.CodeOf(err) != connect.CodeFailedPrecondition {
+			return // The actor drops old output by itself.
+		}
+		if _, err := c.events(ctx, attach, "", func(*v1.CommandEvent) error { return nil }); err != nil {
+			return
+		}
+	}
 }
 
 // holdWhenStalled holds a command, until release is called, once its caller has spent some time on the output. Such a
@@ -149,6 +166,25 @@ func (c *Client) WriteCommand(ctx context.Context, req *v1.WriteCommandRequest) 
 func (c *Client) SignalCommand(ctx context.Context, name, id string, signal int) error {
 	_, err := call(ctx, c, c.commands.SignalCommand, &v1.SignalCommandRequest{Name: name, Id: id, Signal: int32(signal)})
 	return err
+}
+
+// keepSignalling sends a signal until it has arrived or is found invalid, and then gives the outcome. It gives none once ctx has ended.
+func (c *Client) keepSignalling(ctx context.Context, req *v1.SignalCommandRequest) <-chan error {
+	outcome := make(chan error, 1)
+	go func() {
+		for ; ctx.Err() == nil; _ = timers.Sleep(ctx, 100*time.Millisecond) { // If the command has gone, its reader is told.
+			if _, err := call(ctx, c, c.commands.SignalCommand, req); err == nil || connect.CodeOf(err) == connect.CodeInvalidArgument {
+				outcome <- err
+				return
+			}
+		}
+	}()
+	return outcome
+}
+
+// isGone reports whether a call has failed because its command no longer exists, or its actor has exited.
+func isGone(err error) bool {
+	return connect.CodeOf(err) == connect.CodeNotFound || connect.CodeOf(err) == connect.CodeFailedPrecondition
 }
 
 // RemoveCommand kills a command if it runs, and frees its ID and output.

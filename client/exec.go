@@ -26,6 +26,8 @@ const (
 	maxUnacked  = 16
 	// keptInput is how much acknowledged input is kept, to be sent again after a failover.
 	keptInput = 64 << 20
+	// maxUnfreed bounds the attachments that confirm one exit code.
+	maxUnfreed = 20
 )
 
 // Exec describes a command to run inside an actor, or a session to attach to.
@@ -80,15 +82,21 @@ func (c *Client) Exec(ctx context.Context, e Exec) (exitCode int, err error) {
 	var release func()
 	s.stall, release = c.holdWhenStalled(ctx, s.Actor, s.Session)
 	defer release()
-	for s.exitCode == nil {
+	for !s.over {
 		var last error
 		err := c.retryStream(ctx, func(served *bool) error { last = s.attach(ctx, c, served); return last })
 		if _, ours := errors.AsType[localError](last); ours && s.ephemeral {
 			// If this fails too, the worker does it later.
 			_, _ = call(ctx, c, c.commands.RemoveCommand, &v1.CommandRequest{Name: s.Actor, Id: s.Session, HangUp: true})
 		}
-		if err != nil {
+		if err == nil {
+			continue
+		}
+		if _, ours := errors.AsType[localError](last); ours || s.exitCode == nil {
 			return 0, err
+		}
+		if s.over = true; !isGone(err) {
+			s.interrupt(fmt.Sprintf("the session %s may not have been freed (%v): remove it before you use its name again", s.Session, err))
 		}
 	}
 	switch {
@@ -144,16 +152,19 @@ type session struct {
 	unsent, unacked [][]byte
 	attached        bool
 	inputEOF        bool
-	broken          bool // The last attachment ended without a last message.
-	exitCode        *int32
-	skipped         uint64 // The bytes of output that were no longer kept.
-	untold          string // The last interruption, if there is no Interrupted.
+	broken          bool                       // The last attachment ended without a last message.
+	exitCode        *int32                     // Not nil if that is the last that has come.
+	over            bool                       // The exit code has come, and nothing is left to free.
+	unfreed         int                        // How often the exit code has come.
+	signals         []*v1.SignalCommandRequest // Those that may not have arrived.
+	skipped         uint64                     // The bytes of output that were no longer kept.
+	untold          string                     // The last interruption, if there is no Interrupted.
 	stall           *timers.Stall
 }
 
 type execStream = connect.BidiStreamForClient[v1.ExecRequest, v1.ExecResponse]
 
-// attach serves one stream. It returns nil if the command ended or the actor moved.
+// attach serves one stream. It returns nil if the command has ended or the actor has moved.
 func (s *session) attach(ctx context.Context, c *Client, served *bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	stream := c.api.Exec(ctx)
@@ -162,7 +173,7 @@ func (s *session) attach(ctx context.Context, c *Client, served *bool) error {
 	send := func(r *v1.ExecRequest) { _ = stream.Send(r) }
 	send(&v1.ExecRequest{Kind: &v1.ExecRequest_Start{Start: &v1.ExecStart{
 		Name: s.Actor, Session: s.Session, RequestId: s.requestID, Args: s.Args, Env: s.Env, Dir: s.Dir, Terminal: s.Terminal, Stdin: s.Stdin != nil,
-		User: s.User, Cursor: s.Cursor, Ephemeral: s.ephemeral, SavedFiles: s.SavedFiles, Started: s.started,
+		User: s.User, Cursor: s.Cursor, Ephemeral: s.ephemeral, SavedFiles: s.SavedFiles, Started: s.started, Confirms: !s.ephemeral,
 	}}})
 	rpc.EndWith(ctx, stream)
 	first, err := stream.Receive()
@@ -174,14 +185,24 @@ func (s *session) attach(ctx context.Context, c *Client, served *bool) error {
 		return localError{err}
 	}
 	s.broken = true
+	onCopy := s.SavedFiles
 
-	acks, ended := make(chan uint32, 2*maxUnacked), make(chan error, 1)
+	acks, had, ended := make(chan uint32, 2*maxUnacked), make(chan string, 1), make(chan error, 1)
 	go func() {
 		defer close(acks)
-		ended <- s.receive(stream, acks)
+		ended <- s.receive(stream, acks, had)
 	}()
-	var inputErr error
+	confirm := func(cursor string) {
+		if first.Confirms {
+			send(&v1.ExecRequest{Kind: &v1.ExecRequest_Had{Had: cursor}})
+		}
+	}
+	var ourErr error
+	var signalled <-chan error
 	for closed := false; ; {
+		if signalled == nil && len(s.signals) > 0 {
+			signalled = c.keepSignalling(ctx, s.signals[0])
+		}
 		for ; s.canSend(); s.unsent = s.unsent[1:] {
 			s.unacked = append(s.unacked, s.unsent[0])
 			send(&v1.ExecRequest{Kind: &v1.ExecRequest_Stdin{Stdin: s.unsent[0]}})
@@ -197,22 +218,40 @@ func (s *session) attach(ctx context.Context, c *Client, served *bool) error {
 		case read := <-input:
 			s.take(read.data)
 			if s.inputEOF = errors.Is(read.err, io.EOF); read.err != nil && !s.inputEOF {
-				inputErr = localError{fmt.Errorf("read input: %w", read.err)}
+				ourErr = localError{fmt.Errorf("read input: %w", read.err)}
 				cancel()
 			}
 		case s.Terminal = <-s.Resize:
 			send(&v1.ExecRequest{Kind: &v1.ExecRequest_Resize{Resize: s.Terminal}})
 		case sig := <-s.Signals:
-			send(&v1.ExecRequest{Kind: &v1.ExecRequest_Signal{Signal: int32(sig)}})
+			if onCopy { // Only the stream reaches a copy of the files.
+				send(&v1.ExecRequest{Kind: &v1.ExecRequest_Signal{Signal: int32(sig)}})
+			} else {
+				s.signals = append(s.signals, identified(&v1.SignalCommandRequest{Name: s.Actor, Id: s.Session, Started: s.started, Signal: int32(sig)}))
+			}
+		case err := <-signalled:
+			if s.signals, signalled = s.signals[1:], nil; err != nil {
+				ourErr = err
+				cancel()
+			}
+		case cursor := <-had:
+			confirm(cursor)
 		case n, ok := <-acks:
 			if ok {
 				s.acknowledge(int(n))
 				continue
 			}
-			err := cmp.Or(inputErr, <-ended)
-			if s.broken = err != nil; s.exitCode != nil {
+			err := cmp.Or(ourErr, <-ended)
+			if len(had) > 0 {
+				confirm(<-had)
+			}
+			if s.broken = err != nil; err == nil && s.exitCode != nil {
 				send(&v1.ExecRequest{Kind: &v1.ExecRequest_Done{Done: true}})
-				_, _ = stream.Receive() // The stream ends once the session is freed.
+				answer, _ := stream.Receive()
+				s.over = answer.GetFreed() || !first.Confirms || onCopy
+				if s.unfreed++; !s.over && s.unfreed >= maxUnfreed {
+					return errors.New("its worker does not free it")
+				}
 			}
 			return err
 		}
@@ -290,12 +329,13 @@ func (s *session) write(w io.Writer, p []byte) error {
 }
 
 // receive handles the stream's messages up to its last.
-func (s *session) receive(stream *execStream, acks chan<- uint32) error {
+func (s *session) receive(stream *execStream, acks chan<- uint32, had chan string) error {
 	for {
 		msg, err := stream.Receive()
 		if err != nil {
 			return err
 		}
+		s.exitCode = nil // A failover has taken the command back, if it had ended.
 		s.Cursor = cmp.Or(msg.Cursor, s.Cursor)
 		switch kind := msg.Kind.(type) {
 		case *v1.ExecResponse_Gap:
@@ -316,6 +356,13 @@ func (s *session) receive(stream *execStream, acks chan<- uint32) error {
 		}
 		if err != nil {
 			return localError{fmt.Errorf("write output: %w", err)}
+		}
+		if msg.Cursor != "" {
+			select {
+			case <-had: // The newer one covers it.
+			default:
+			}
+			had <- msg.Cursor
 		}
 	}
 }

@@ -1184,7 +1184,10 @@ type ExecStart struct {
 	// is thrown away. Set it for a command that only reads. See journal/bug-guards-7-saved-files-fill-disk.md.
 	SavedFiles bool `protobuf:"varint,12,opt,name=saved_files,json=savedFiles,proto3" json:"saved_files,omitempty"`
 	// To attach again: that of the first message. Another command with the session's name then gives not_found.
-	Started       *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=started,proto3" json:"started,omitempty"`
+	Started *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=started,proto3" json:"started,omitempty"`
+	// The caller sends had as output arrives, so the next caller gets what a broken connection has swallowed, and is sent freed.
+	// It is off because it takes those messages. Set it for a named session. See journal/bug-sdk-8-output-that-never-arrived.md.
+	Confirms      bool `protobuf:"varint,14,opt,name=confirms,proto3" json:"confirms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1310,6 +1313,13 @@ func (x *ExecStart) GetStarted() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *ExecStart) GetConfirms() bool {
+	if x != nil {
+		return x.Confirms
+	}
+	return false
+}
+
 type ExecRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -1320,6 +1330,7 @@ type ExecRequest struct {
 	//	*ExecRequest_Resize
 	//	*ExecRequest_Signal
 	//	*ExecRequest_Done
+	//	*ExecRequest_Had
 	Kind          isExecRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1416,6 +1427,15 @@ func (x *ExecRequest) GetDone() bool {
 	return false
 }
 
+func (x *ExecRequest) GetHad() string {
+	if x != nil {
+		if x, ok := x.Kind.(*ExecRequest_Had); ok {
+			return x.Had
+		}
+	}
+	return ""
+}
+
 type isExecRequest_Kind interface {
 	isExecRequest_Kind()
 }
@@ -1439,12 +1459,18 @@ type ExecRequest_Resize struct {
 }
 
 type ExecRequest_Signal struct {
+	// It is lost if the actor is just leaving its worker. SignalCommand follows the actor.
 	Signal int32 `protobuf:"varint,5,opt,name=signal,proto3,oneof"`
 }
 
 type ExecRequest_Done struct {
-	// Confirms the exit code, which frees the session.
+	// Confirms the exit code, which frees the session unless the actor has left its worker, or a minute has passed.
 	Done bool `protobuf:"varint,6,opt,name=done,proto3,oneof"`
+}
+
+type ExecRequest_Had struct {
+	// The cursor of the last output that has been passed on.
+	Had string `protobuf:"bytes,7,opt,name=had,proto3,oneof"`
 }
 
 func (*ExecRequest_Start) isExecRequest_Kind() {}
@@ -1459,6 +1485,8 @@ func (*ExecRequest_Signal) isExecRequest_Kind() {}
 
 func (*ExecRequest_Done) isExecRequest_Kind() {}
 
+func (*ExecRequest_Had) isExecRequest_Kind() {}
+
 type ExecResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -1470,6 +1498,7 @@ type ExecResponse struct {
 	//	*ExecResponse_ExitCode
 	//	*ExecResponse_Moved
 	//	*ExecResponse_Gap
+	//	*ExecResponse_Freed
 	Kind isExecResponse_Kind `protobuf_oneof:"kind"`
 	// The place after this message. Set in the first message, and on output and gaps.
 	Cursor string `protobuf:"bytes,8,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -1478,7 +1507,9 @@ type ExecResponse struct {
 	// Set on a gap: the bytes of output that are left out, since they are no longer kept.
 	Skipped uint64 `protobuf:"varint,10,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	// Set in the first message: as in Command.
-	Started       *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=started,proto3" json:"started,omitempty"`
+	Started *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=started,proto3" json:"started,omitempty"`
+	// Set in the first message, if the start has confirms and the worker's release knows that.
+	Confirms      bool `protobuf:"varint,13,opt,name=confirms,proto3" json:"confirms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1583,6 +1614,15 @@ func (x *ExecResponse) GetGap() string {
 	return ""
 }
 
+func (x *ExecResponse) GetFreed() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*ExecResponse_Freed); ok {
+			return x.Freed
+		}
+	}
+	return false
+}
+
 func (x *ExecResponse) GetCursor() string {
 	if x != nil {
 		return x.Cursor
@@ -1609,6 +1649,13 @@ func (x *ExecResponse) GetStarted() *timestamppb.Timestamp {
 		return x.Started
 	}
 	return nil
+}
+
+func (x *ExecResponse) GetConfirms() bool {
+	if x != nil {
+		return x.Confirms
+	}
+	return false
 }
 
 type isExecResponse_Kind interface {
@@ -1649,6 +1696,11 @@ type ExecResponse_Gap struct {
 	Gap string `protobuf:"bytes,7,opt,name=gap,proto3,oneof"`
 }
 
+type ExecResponse_Freed struct {
+	// Answers done, for a caller that confirms. If it does not come, attach again and repeat done.
+	Freed bool `protobuf:"varint,12,opt,name=freed,proto3,oneof"`
+}
+
 func (*ExecResponse_Attached) isExecResponse_Kind() {}
 
 func (*ExecResponse_Stdout) isExecResponse_Kind() {}
@@ -1662,6 +1714,8 @@ func (*ExecResponse_ExitCode) isExecResponse_Kind() {}
 func (*ExecResponse_Moved) isExecResponse_Kind() {}
 
 func (*ExecResponse_Gap) isExecResponse_Kind() {}
+
+func (*ExecResponse_Freed) isExecResponse_Kind() {}
 
 type LogsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4312,7 +4366,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"6\n" +
 	"\fTerminalSize\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\rR\x04rows\x12\x12\n" +
-	"\x04cols\x18\x02 \x01(\rR\x04cols\"\xfa\x02\n" +
+	"\x04cols\x18\x02 \x01(\rR\x04cols\"\x96\x03\n" +
 	"\tExecStart\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asession\x18\x02 \x01(\tR\asession\x12\x12\n" +
@@ -4329,7 +4383,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\tephemeral\x18\v \x01(\bR\tephemeral\x12\x1f\n" +
 	"\vsaved_files\x18\f \x01(\bR\n" +
 	"savedFiles\x124\n" +
-	"\astarted\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\astarted\"\xdd\x01\n" +
+	"\astarted\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\astarted\x12\x1a\n" +
+	"\bconfirms\x18\x0e \x01(\bR\bconfirms\"\xf1\x01\n" +
 	"\vExecRequest\x12*\n" +
 	"\x05start\x18\x01 \x01(\v2\x12.stet.v1.ExecStartH\x00R\x05start\x12\x16\n" +
 	"\x05stdin\x18\x02 \x01(\fH\x00R\x05stdin\x12!\n" +
@@ -4337,8 +4392,9 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"closeStdin\x12/\n" +
 	"\x06resize\x18\x04 \x01(\v2\x15.stet.v1.TerminalSizeH\x00R\x06resize\x12\x18\n" +
 	"\x06signal\x18\x05 \x01(\x05H\x00R\x06signal\x12\x14\n" +
-	"\x04done\x18\x06 \x01(\bH\x00R\x04doneB\x06\n" +
-	"\x04kind\"\xfb\x02\n" +
+	"\x04done\x18\x06 \x01(\bH\x00R\x04done\x12\x12\n" +
+	"\x03had\x18\a \x01(\tH\x00R\x03hadB\x06\n" +
+	"\x04kind\"\xaf\x03\n" +
 	"\fExecResponse\x12\x1c\n" +
 	"\battached\x18\x01 \x01(\tH\x00R\battached\x12\x18\n" +
 	"\x06stdout\x18\x02 \x01(\fH\x00R\x06stdout\x12\x18\n" +
@@ -4347,11 +4403,13 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\texit_code\x18\x05 \x01(\x05H\x00R\bexitCode\x12\x16\n" +
 	"\x05moved\x18\x06 \x01(\bH\x00R\x05moved\x12\x12\n" +
 	"\x03gap\x18\a \x01(\tH\x00R\x03gap\x12\x16\n" +
+	"\x05freed\x18\f \x01(\bH\x00R\x05freed\x12\x16\n" +
 	"\x06cursor\x18\b \x01(\tR\x06cursor\x12&\n" +
 	"\fstdin_offset\x18\t \x01(\x04H\x01R\vstdinOffset\x88\x01\x01\x12\x18\n" +
 	"\askipped\x18\n" +
 	" \x01(\x04R\askipped\x124\n" +
-	"\astarted\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\astartedB\x06\n" +
+	"\astarted\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\astarted\x12\x1a\n" +
+	"\bconfirms\x18\r \x01(\bR\bconfirmsB\x06\n" +
 	"\x04kindB\x0f\n" +
 	"\r_stdin_offset\"`\n" +
 	"\vLogsRequest\x12\x12\n" +
@@ -4796,6 +4854,7 @@ func file_stet_v1_stet_proto_init() {
 		(*ExecRequest_Resize)(nil),
 		(*ExecRequest_Signal)(nil),
 		(*ExecRequest_Done)(nil),
+		(*ExecRequest_Had)(nil),
 	}
 	file_stet_v1_stet_proto_msgTypes[17].OneofWrappers = []any{
 		(*ExecResponse_Attached)(nil),
@@ -4805,6 +4864,7 @@ func file_stet_v1_stet_proto_init() {
 		(*ExecResponse_ExitCode)(nil),
 		(*ExecResponse_Moved)(nil),
 		(*ExecResponse_Gap)(nil),
+		(*ExecResponse_Freed)(nil),
 	}
 	file_stet_v1_stet_proto_msgTypes[19].OneofWrappers = []any{}
 	file_stet_v1_stet_proto_msgTypes[31].OneofWrappers = []any{}

@@ -96,8 +96,10 @@ type note struct {
 	// Sent is the furthest that a reader who sets the pace has come, and SentTo the log's offset there.
 	Sent   position
 	SentTo int64
-	Taken  taking `cbor:",omitzero"`
-	Exit   *int   `cbor:",omitempty"`
+	// Confirmed, if not nil, is where a reader that confirms what arrives has got to, short of Sent.
+	Confirmed *position `cbor:",omitempty"`
+	Taken     taking    `cbor:",omitzero"`
+	Exit      *int      `cbor:",omitempty"`
 	// Delivered says that such a reader has come to the exit code.
 	Delivered bool `cbor:",omitempty"`
 	// Owned says that a background command has had an owner, and has not given up waiting for one.
@@ -122,8 +124,8 @@ type Command struct {
 	now       note
 	fullNote  int64 // where the last note with Info was
 	listed    int64 // where the writes were last listed
-	unnoted   bool  // Sent or Owned has changed since the last note
-	held      bool  // the actor's last cut here has been taken
+	unnoted   bool  // Sent, Confirmed or Owned has changed since the last note
+	held      bool  // the actor's last cut here has been taken; changes need Set.mu too
 	readers   int
 	owners    int           // among the readers
 	unread    time.Time     // since when it has had no reader here

@@ -25,6 +25,10 @@ func (p *prefix) add(data []byte) {
 // A position is a place in standard output and in standard error.
 type position [2]prefix
 
+func (p position) covers(other position) bool {
+	return p[0].Len >= other[0].Len && p[1].Len >= other[1].Len
+}
+
 func index(s outlog.Stream) int {
 	if s == outlog.Stderr {
 		return 1
@@ -39,6 +43,8 @@ type Cursor struct {
 	at    position
 	// branched says that a rollback has come since that epoch. It does not travel.
 	branched bool
+	// confirming says that the reader confirms what arrives. It does not travel either.
+	confirming bool
 }
 
 // Branched returns the cursor for a command that may since have been put on another branch of its past.

@@ -42,7 +42,7 @@ func (c *Command) Unsent(request string) Cursor {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if hash := hashRequest(request); hash == nil || !bytes.Equal(hash, c.now.Taken.Request) {
-		c.now.Taken = taking{Request: hash, At: c.now.Sent} // Any note of a later Sent has it.
+		c.now.Taken = taking{Request: hash, At: c.hadLocked()} // Any note of a later Sent has it.
 	}
 	return Cursor{epoch: c.now.Epoch, at: c.now.Taken.At}
 }
@@ -152,6 +152,7 @@ func (c *Command) claim(ctx context.Context, r *reader) error {
 		if !c.moved.IsZero() || c.journal.End()-r.next < maxAhead {
 			c.moved = time.Now()
 		}
+		c.sendingLocked(r)
 		c.unnoted = c.unnoted || c.now.Sent != r.at
 		c.now.Sent, c.now.SentTo = r.at, r.next
 		c.wakeLocked()
@@ -200,7 +201,7 @@ type reader struct {
 
 // ahead reports whether the cursor covers output that the log has not shown yet.
 func (r *reader) ahead() bool {
-	return r.cursor.at[0].Len > r.at[0].Len || r.cursor.at[1].Len > r.at[1].Len
+	return !r.at.covers(r.cursor.at)
 }
 
 func (r *reader) take(record outlog.Record) error {

@@ -36,7 +36,7 @@ func (w commandService) Exec(ctx context.Context, stream *execStream) error {
 	if err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	a := &attachment{stream: stream, done: make(chan struct{})}
+	a := &attachment{stream: stream, confirms: start.GetConfirms(), done: make(chan struct{})}
 	if len(start.GetArgs()) == 0 {
 		a.running, a.command, err = w.findCommand(start.GetName(), start.GetSession(), start.GetStarted())
 	} else {
@@ -61,6 +61,7 @@ func (w commandService) Exec(ctx context.Context, stream *execStream) error {
 	defer a.cancel(nil)
 	if other, ok := a.running.attached.Swap(a.command, a); ok {
 		other.(*attachment).cancel(errDisplaced)
+		a.command.AwaitConfirmed(ctx)
 	}
 	defer a.running.attached.CompareAndDelete(a.command, a)
 	if start.Terminal != nil {
@@ -74,7 +75,13 @@ func (w commandService) Exec(ctx context.Context, stream *execStream) error {
 	if start.Cursor == "" && (!start.Ephemeral || len(start.Args) == 0) {
 		from = a.command.Unsent(cmp.Or(start.RequestId, stream.RequestHeader().Get(wire.Call)))
 	}
-	if err := a.send(&v1.ExecResponse{Kind: &v1.ExecResponse_Attached{Attached: a.command.ID}, Cursor: from.String(), StdinOffset: &input, Started: timestamppb.New(a.command.StartTime())}); err != nil {
+	if a.confirms {
+		a.command.Confirm(from)
+		from = from.Confirming()
+	}
+	if err := a.send(&v1.ExecResponse{
+		Kind: &v1.ExecResponse_Attached{Attached: a.command.ID}, Cursor: from.String(), StdinOffset: &input, Started: timestamppb.New(a.command.StartTime()), Confirms: a.confirms,
+	}); err != nil {
 		return err
 	}
 	return a.serve(ctx, from)
@@ -85,6 +92,8 @@ type attachment struct {
 	running *running
 	command *command.Command
 	cancel  context.CancelCauseFunc
+	// confirms is as in the start.
+	confirms bool
 	// done is closed when the client confirms the exit code.
 	done chan struct{}
 
@@ -119,8 +128,9 @@ func (a *attachment) serve(ctx context.Context, from command.Cursor) error {
 		}
 		select {
 		case <-a.done:
-			if !a.command.Background {
-				_ = a.running.Commands().Remove(a.command) // If the actor has just left, the command is retired there.
+			// If the actor has left, the caller comes again or the command is retired there.
+			if (a.command.Background || a.running.Commands().Remove(a.command) == nil) && a.confirms {
+				return a.send(&v1.ExecResponse{Kind: &v1.ExecResponse_Freed{Freed: true}})
 			}
 		case <-ctx.Done():
 		case <-time.After(time.Minute):
@@ -136,6 +146,9 @@ func (a *attachment) serve(ctx context.Context, from command.Cursor) error {
 	}
 	switch {
 	case ctx.Err() != nil:
+		if errors.Is(context.Cause(ctx), errDisplaced) {
+			a.command.AwaitConfirmed(a.running.ctx)
+		}
 		return context.Cause(ctx)
 	case a.running.handedOver.Load():
 		return a.send(&v1.ExecResponse{Kind: &v1.ExecResponse_Moved{Moved: true}})
@@ -170,6 +183,13 @@ func (a *attachment) receive(input chan<- *v1.ExecRequest) {
 				return
 			}
 			_ = a.command.Signal(unix.Signal(kind.Signal))
+		case *v1.ExecRequest_Had:
+			had, err := command.ParseCursor(kind.Had)
+			if err != nil {
+				a.cancel(connect.NewError(connect.CodeInvalidArgument, err))
+				return
+			}
+			a.command.Confirm(had)
 		case *v1.ExecRequest_Done:
 			close(a.done)
 			return
