@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -17,6 +18,7 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/control/wire"
 )
 
@@ -61,7 +63,7 @@ func (f files) serveContent(w http.ResponseWriter, r *http.Request) {
 		err = scope{}.in(r.Context(), req)
 	}
 	if err == nil {
-		err = f.transfer(w, r, req, compressed)
+		resetIfBroken(r, func() { err = f.transfer(w, r, req, compressed) })
 	}
 	// An answer that comes before the body's end resets the stream, which curl takes for a failure.
 	if err == nil && r.Method == http.MethodPut || r.ContentLength > 0 && r.ContentLength <= writeChunk {
@@ -71,6 +73,30 @@ func (f files) serveContent(w http.ResponseWriter, r *http.Request) {
 		r.Header.Set("Content-Type", "application/json") // Whatever the body was, this is the form of the refusal.
 		rpc.Refuse(w, r, err)
 	}
+}
+
+// resetIfBroken calls reply. Only the connection's end ends a reply of HTTP/1.0, so that is a reset if reply panics or this process dies.
+func resetIfBroken(r *http.Request, reply func()) {
+	conn, ok := r.Context().Value(connKey{}).(net.Conn)
+	if !ok || r.ProtoAtLeast(1, 1) {
+		reply()
+		return
+	}
+	linger := func(seconds int) {
+		if tcp, ok := tunnel.Innermost(conn).(*net.TCPConn); ok {
+			_ = tcp.SetLinger(seconds) // It fails only if already closed.
+		}
+	}
+	whole := false
+	defer func() {
+		if !whole {
+			tunnel.Abort(conn)
+		}
+	}()
+	linger(0)
+	reply()
+	linger(-1)
+	whole = true
 }
 
 func (f files) transfer(w http.ResponseWriter, r *http.Request, req *v1.FileRequest, compressed bool) error {
