@@ -1,10 +1,13 @@
 package e2e
 
 import (
+	"errors"
 	"strconv"
 	"testing"
 	"time"
 
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 	"github.com/stet-run/stet/internal/node/network/networktest"
 )
@@ -66,4 +69,32 @@ func TestAnActorThatWorksOrWaitsForAnAnswerStaysAwake(t *testing.T) {
 		}
 	}
 	c.Await("rests", suspended)
+}
+
+func TestAnAttachedReaderDoesNotUndoASuspension(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "1")
+	c.Run("run", "--name", "a", "--idle-after", "1h", "--", "sleep", "infinity")
+	api, ctx := c.Client(), t.Context()
+	step := []string{"sh", "-c", "echo begun; until [ -e end ]; do sleep 0.05; done"}
+	var executed, ran screen
+	ended := make(chan error, 2)
+	go func() {
+		_, err := api.Exec(ctx, client.Exec{Actor: "a", Args: step, Stdout: &executed})
+		ended <- err
+	}()
+	go func() {
+		_, err := api.RunCommand(ctx, &v1.StartCommandRequest{Name: "a", Args: step}, func(e *v1.CommandEvent) { _, _ = ran.Write(e.GetStdout()) })
+		ended <- err
+	}()
+	executed.await(c, "begun")
+	ran.await(c, "begun")
+	epoch := c.Inspect("a").Epoch
+	c.Run("suspend", "a")
+	time.Sleep(2 * time.Second) // Nothing is to happen.
+	if now := c.Inspect("a"); !suspended(now) || now.Epoch != epoch {
+		t.Errorf("its readers have woken it: %+v", now)
+	}
+	c.Run("exec", "a", "--", "touch", "end") // A new call does.
+	must(t, errors.Join(<-ended, <-ended))
 }

@@ -1863,7 +1863,9 @@ type LocateRequest struct {
 	Pending bool `protobuf:"varint,3,opt,name=pending,proto3" json:"pending,omitempty"`
 	Reader  bool `protobuf:"varint,4,opt,name=reader,proto3" json:"reader,omitempty"`
 	// It is for a user's call that has had no answer yet, and so does not wait without end for the leader's index.
-	Impatient     bool `protobuf:"varint,5,opt,name=impatient,proto3" json:"impatient,omitempty"`
+	Impatient bool `protobuf:"varint,5,opt,name=impatient,proto3" json:"impatient,omitempty"`
+	// It is for a reader that was attached before, which wakes no actor that a user has suspended.
+	Attached      bool `protobuf:"varint,6,opt,name=attached,proto3" json:"attached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1929,6 +1931,13 @@ func (x *LocateRequest) GetReader() bool {
 func (x *LocateRequest) GetImpatient() bool {
 	if x != nil {
 		return x.Impatient
+	}
+	return false
+}
+
+func (x *LocateRequest) GetAttached() bool {
+	if x != nil {
+		return x.Attached
 	}
 	return false
 }
@@ -2597,13 +2606,14 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x13WatchRoutesResponse\x12&\n" +
 	"\x06routes\x18\x01 \x03(\v2\x0e.stet.v1.RouteR\x06routes\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12\x16\n" +
-	"\x06steady\x18\x03 \x01(\bR\x06steady\"\x83\x01\n" +
+	"\x06steady\x18\x03 \x01(\bR\x06steady\"\x9f\x01\n" +
 	"\rLocateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
 	"\apending\x18\x03 \x01(\bR\apending\x12\x16\n" +
 	"\x06reader\x18\x04 \x01(\bR\x06reader\x12\x1c\n" +
-	"\timpatient\x18\x05 \x01(\bR\timpatient\"\x1d\n" +
+	"\timpatient\x18\x05 \x01(\bR\timpatient\x12\x1a\n" +
+	"\battached\x18\x06 \x01(\bR\battached\"\x1d\n" +
 	"\vDozeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x0e\n" +
 	"\fDozeResponse\"'\n" +

@@ -54,7 +54,11 @@ type (
 	quietSinceKey struct{}
 )
 
-func startOf(ctx context.Context) callStart { return ctx.Value(callStartKey{}).(callStart) }
+// startOf gives the zero value for a call of the controller's own.
+func startOf(ctx context.Context) callStart {
+	start, _ := ctx.Value(callStartKey{}).(callStart)
+	return start
+}
 
 // noteConnection is a server's ConnContext. The kernel may have taken a connection long before this process did.
 func noteConnection(ctx context.Context, c net.Conn) context.Context {

@@ -24,7 +24,7 @@ func ageOf(v placement.View) *durationpb.Duration {
 
 // checkNamesake refuses a repetition whose call is older than the actor that the leader has found, when it was asked then.
 func checkNamesake(ctx context.Context, asked time.Time, name string, found *v1.LocateResponse) error {
-	start, _ := ctx.Value(callStartKey{}).(callStart) // The controller's own calls have none.
+	start := startOf(ctx)
 	waited := asked.Sub(start.latest)
 	// The hundredth is for clocks that run at different rates.
 	if start.attempt <= 1 || found.Age == nil || found.Age.AsDuration() >= waited-waited/100 {

@@ -69,6 +69,7 @@ func (s *server) throughSuspensions(ctx context.Context, name *string, underWay 
 	p := pursuit{server: s, lasting: true}
 	for where := (&v1.LocateRequest{Name: *name}); ; {
 		where.Impatient = where.Id == "" && !underWay()
+		where.Attached = underWay() && (where.Id != "" || startOf(ctx).attempt > 1)
 		at, err := s.locate(ctx, where)
 		over := false
 		switch rest := placement.State(at.GetRest()); {

@@ -55,7 +55,7 @@ func recall[Req, Res any](ctx context.Context, c commands, name string, id *stri
 		return nil, err
 	}
 	// The leader has found no worker to ask. Only a call that says that it is the first can be refused for good.
-	if start, _ := ctx.Value(callStartKey{}).(callStart); connect.IsWireError(err) && start.attempt != 1 {
+	if connect.IsWireError(err) && startOf(ctx).attempt != 1 {
 		return nil, errCannotTell(name, "no worker can look: check them with stet node ls")
 	}
 	return res, outcome

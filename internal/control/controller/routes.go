@@ -116,6 +116,9 @@ func (t *term) Locate(ctx context.Context, req *connect.Request[v1.LocateRequest
 			done, err := settled(v)
 			return done || v.State == placement.StatePending, err
 		}
+		if req.Msg.Attached && v.Paused {
+			return settled(v)
+		}
 		return t.wakeLocked(v)
 	})
 	if connect.CodeOf(err) == connect.CodeNotFound {

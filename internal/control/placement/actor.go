@@ -43,6 +43,8 @@ type Record struct {
 	Recalled uint64 `json:"recalled,omitempty"`
 	// IfIdle says that a suspension is called off unless the actor is still idle.
 	IfIdle bool `json:"if_idle,omitempty"`
+	// Paused says that a user has asked for its present suspension.
+	Paused bool `json:"paused,omitempty"`
 	// FirstNode, if set, is where it is to start. Started says that it has been seen to run.
 	FirstNode string `json:"first_node,omitempty"`
 	Started   bool   `json:"started,omitempty"`
@@ -180,6 +182,7 @@ func (s *Scheduler) setPhase(a *actor, p Phase) {
 		return
 	}
 	a.Phase, a.IfIdle = p, a.IfIdle && p == Suspending
+	a.Paused = a.Paused && (p == Suspending || p == Suspended)
 	if p == Removed && s.byName[a.Spec.Name] == a {
 		s.names.Delete(a.Spec.Name)
 		delete(s.byName, a.Spec.Name)

@@ -151,7 +151,8 @@ func (s *Scheduler) Doze(id string) *Request {
 func (s *Scheduler) suspend(id string, ifIdle bool) *Request {
 	a := s.actors[id]
 	// No idle actor takes back a suspension that a user has asked for.
-	if ifIdle = ifIdle && (a.Phase == Running || a.IfIdle); a.IfIdle != ifIdle {
+	ifIdle = ifIdle && (a.Phase == Running || a.IfIdle)
+	if a.Paused = !ifIdle; a.IfIdle != ifIdle {
 		if a.IfIdle = ifIdle; a.Phase == Suspending {
 			s.save(a)
 		}
@@ -167,6 +168,7 @@ func (s *Scheduler) Rollback(id string, generation uint64) *Request {
 	a := s.actors[id]
 	r := &Request{kind: rollback, before: a.Phase}
 	a.Rollback, a.RollbackID, a.Phase, a.IfIdle = generation, max(a.RollbackID+1, uint64(s.now)), Running, false
+	a.Paused = false
 	s.save(a)
 	return s.begin(id, r, Running)
 }

@@ -1,0 +1,15 @@
+# A reader that was attached woke an actor that a user had just suspended
+
+**Found by** an independent tester of the clients.
+
+**How it showed.** An actor had `--idle-after`, and somebody followed one of its commands. `suspend` succeeded, and the actor ran again at once.
+
+**Cause.** The reader's stream looked for the actor again, and the leader wakes such an actor for every call.
+
+**Fix.** The actor's record says whether a user has asked for the suspension. If so, a stream that goes on, or the repetition of one that was attached, waits as for any other actor. A new call still wakes it.
+
+**Not chosen.** Letting no attached reader wake an actor. One that fell asleep while its reader's connection was broken would never go on.
+
+**Cost.** One field in the index, which 3e6ac60 ignores. An `exec` of 3e6ac60 does not number its requests, so it still wakes the actor, and so does any reader under a leader of that release.
+
+**Test.** `TestAnAttachedReaderDoesNotUndoASuspension` fails without the fix.
