@@ -124,7 +124,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer g.probes.CloseIdleConnections()
 	g.tunnelTLS.NextProtos = []string{"http/1.1"}
-	l, err := rpc.Listen(ctx, config.Listen, boundUnsent)
+	l, err := rpc.Listen(ctx, config.Listen, clientOptions)
 	if err != nil {
 		return err
 	}

@@ -10,11 +10,13 @@ import (
 	"github.com/stet-run/stet/internal/base/tunnel"
 )
 
-// boundUnsent keeps a client that has stopped reading from holding megabytes of the host's socket memory.
-// Bytes in flight do not count, so it slows nobody.
-func boundUnsent(_, _ string, raw syscall.RawConn) (err error) {
+// clientOptions keeps a client that has stopped reading from holding megabytes of the host's socket memory.
+// Bytes in flight do not count, so it slows nobody. It also has urgent bytes read with the others, and not dropped.
+func clientOptions(_, _ string, raw syscall.RawConn) (err error) {
 	closed := raw.Control(func(fd uintptr) {
-		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, tunnel.Window/2)
+		err = errors.Join(
+			unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, tunnel.Window/2),
+			unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_OOBINLINE, 1))
 	})
 	return errors.Join(closed, err)
 }

@@ -18,7 +18,11 @@ type counters struct {
 }
 
 // count reads the counters of a socket that nothing uses meanwhile.
+// From then on the socket has urgent bytes in line with the others, for one that is not hides all behind it from a count.
 func count(fd int) (counters, error) {
+	if err := unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_OOBINLINE, 1); err != nil {
+		return counters{}, err
+	}
 	for {
 		before, errBefore := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
 		unread, errIn := unix.IoctlGetInt(fd, unix.SIOCINQ)

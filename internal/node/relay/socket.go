@@ -95,7 +95,6 @@ func (s *socket) undoOptions() error {
 		return errors.Join(
 			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF, -1),
 			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1),
-			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_OOBINLINE, 1),
 			unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_CORK, 0))
 	})
 }
@@ -187,6 +186,12 @@ func (s *socket) Discard(offset uint64) error {
 	for s.kept < offset {
 		err := s.control(func(fd int) error {
 			n, _, err := unix.Recvfrom(fd, skipped[:min(offset-s.kept, uint64(len(skipped)))], unix.MSG_TRUNC)
+			if errors.Is(err, unix.EAGAIN) {
+				// A read that begins at an urgent byte gives way to any signal.
+				if unread, _ := unix.IoctlGetInt(fd, unix.SIOCINQ); unread > 0 {
+					return nil
+				}
+			}
 			if err == nil && n == 0 {
 				err = io.ErrUnexpectedEOF
 			}
