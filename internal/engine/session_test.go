@@ -195,3 +195,31 @@ func TestReadOutputEndsWithTheCommand(t *testing.T) {
 		t.Errorf("read %v, then %v", got, err)
 	}
 }
+
+func TestATerminalThatWasClosedForAWhileStillGivesOutput(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	const script = "exec </dev/null >/dev/null 2>&1; touch /closed; until [ -e /go ]; do sleep 0.05; done; echo Password: >/dev/tty; until [ -e /end ]; do sleep 0.05; done"
+	s, err := a.Tree.Spawn(t.Context(), "s", engine.Command{Args: []string{"sh", "-c", script}, Env: enginetest.Env, TTY: true})
+	must(t, err)
+	a.Run("sh", "-c", "until [ -e /closed ]; do sleep 0.05; done")
+	var got string
+	read := func(ctx context.Context) error {
+		buf := make([]byte, 100)
+		return s.ReadOutput(ctx, buf, func(n int, _ bool) error { got += string(buf[:n]); return nil })
+	}
+	brief, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	if err := read(brief); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("while the command has its terminal closed, a read gives %v", err)
+	}
+	a.Cut()
+	a.Run("touch", "/go")
+	for got != "Password:\r\n" {
+		must(t, read(t.Context()))
+	}
+	a.Run("touch", "/end")
+	if err := read(t.Context()); !errors.Is(err, io.EOF) {
+		t.Errorf("after its end, a read gives %v", err)
+	}
+}

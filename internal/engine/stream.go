@@ -16,6 +16,9 @@ import (
 // can hold, so only the output of processes that were left behind is cut short.
 const lateLimit = 2 << 20
 
+// reopeningStep is how often a terminal that nobody has open is read.
+const reopeningStep = 100 * time.Millisecond
+
 // A Conduit makes the single calls that move a session's bytes. None may wait for the stream to be ready.
 type Conduit interface {
 	Read(fd int, stderr bool, p []byte) (int, error)
@@ -54,7 +57,7 @@ func (s *Session) Copy(ctx context.Context, stdout, stderr io.Writer) error {
 
 // ReadOutput reads once from either output into p, and calls deliver before any cut can fall.
 // It gives io.EOF once no process holds the outputs, or the command has ended and they are
-// empty. A terminal has only the one output.
+// empty. A terminal has only the one output, which the command can open again for as long as it runs.
 func (s *Session) ReadOutput(ctx context.Context, p []byte, deliver func(n int, stderr bool) error) error {
 	if s.late.Load() > lateLimit {
 		return io.EOF
@@ -96,6 +99,9 @@ func (s *Session) read(ctx context.Context, until <-chan struct{}, p []byte, del
 				if !readable(fd) { // Unlike a read, that takes no lock of the actor's.
 					return unix.EAGAIN
 				}
+				if s.tty && until != nil && !last && deserted(fd) { // A read of a terminal is costly.
+					return unix.EIO
+				}
 				if n, err = s.conduit.Read(fd, f == s.stderr, p); n > 0 {
 					delivery = deliver(n, f == s.stderr)
 				}
@@ -106,17 +112,38 @@ func (s *Session) read(ctx context.Context, until <-chan struct{}, p []byte, del
 				return delivery
 			case errors.Is(err, unix.EAGAIN):
 				open = append(open, f)
-			case err != nil && !errors.Is(err, unix.EIO): // A terminal ends with EIO.
+			case err != nil && !errors.Is(err, unix.EIO): // That is a terminal which nobody has open.
 				return err
 			}
 		}
-		if last || len(open) == 0 {
-			return io.EOF
+		var err error
+		switch {
+		case last:
+			err = io.EOF
+		case len(open) > 0:
+			err = s.await(ctx, until, unix.EPOLLIN, open...)
+		case s.tty && until != nil:
+			err = s.awaitReopening(ctx, until)
+		default:
+			err = io.EOF
 		}
-		if err := s.await(ctx, until, unix.EPOLLIN, open...); err != nil {
+		if err != nil {
 			return err
 		}
 	}
+}
+
+// awaitReopening waits for a while. A terminal that nobody has open counts as ready, so no event tells of its next output.
+func (s *Session) awaitReopening(ctx context.Context, until <-chan struct{}) error {
+	select {
+	case <-time.After(reopeningStep):
+	case <-until:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-s.ctx.Done():
+		return context.Cause(s.ctx)
+	}
+	return nil
 }
 
 // WriteInput writes to the command's input, never during a pause, and returns exactly how
@@ -229,4 +256,11 @@ func awaitReadable(f *os.File) {
 func readable(fd int) bool {
 	n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
 	return n != 0
+}
+
+// deserted reports whether a terminal is empty, and nobody has it open.
+func deserted(master int) bool {
+	fds := []unix.PollFd{{Fd: int32(master), Events: unix.POLLIN}}
+	_, _ = unix.Poll(fds, 0) // Then the read tells.
+	return fds[0].Revents == unix.POLLHUP
 }
