@@ -17,8 +17,9 @@ import (
 const (
 	// pipeInput is how much a Pipe takes ahead of its reader.
 	pipeInput = 64 << 10
-	// closedFor is how long a Pipe that is closed waits for its peer's end.
-	closedFor = time.Minute
+	// A Pipe that is closed waits for its peer's end: for closedFor once the peer has passed on its last bytes,
+	// and for unflushedFor once the peer only has them, since a reset drops them there.
+	closedFor, unflushedFor = time.Minute, 10 * time.Minute
 )
 
 // A Pipe is an End in memory, which its user sees as a connection without deadlines.
@@ -31,12 +32,14 @@ type Pipe struct {
 	widen  func() bool
 	holder *holder
 
-	mu                  sync.Mutex
-	changed             chan struct{} // Nil while nobody waits.
-	out, in             bytes.Buffer
-	kept, delivered     uint64
-	outEnded, inEnded   bool
-	closed, lingerBegan bool
+	mu                sync.Mutex
+	changed           chan struct{} // Nil while nobody waits.
+	out, in           bytes.Buffer
+	kept, delivered   uint64
+	outEnded, inEnded bool
+	closed, flushed   bool
+	// linger is the wait for the peer's end that has begun last.
+	linger time.Duration
 	// dropped says that it has given up its bytes, so that none may follow, nor an end.
 	dropped bool
 }
@@ -117,9 +120,13 @@ func (p *Pipe) changeLocked() {
 		close(p.changed)
 		p.changed = nil
 	}
-	if p.closed && p.out.Len() == 0 && !p.lingerBegan {
-		p.lingerBegan = true
-		timer := time.AfterFunc(closedFor, p.Reset)
+	wait := unflushedFor
+	if p.flushed {
+		wait = closedFor
+	}
+	if p.closed && p.out.Len() == 0 && p.linger != wait {
+		p.linger = wait
+		timer := time.AfterFunc(wait, p.Reset)
 		context.AfterFunc(p.ctx, func() { timer.Stop() })
 	}
 }
@@ -308,4 +315,4 @@ func (p *Pipe) Finish(context.Context) error {
 }
 
 // Flushed implements End.
-func (*Pipe) Flushed() {}
+func (p *Pipe) Flushed() { p.change(func() { p.flushed = true }) }
