@@ -31,4 +31,3 @@ of the packages. [sdks.md](sdks.md) has its cost.
 ## Limits
 
 Emptying the controllers' disks loses the ledger. A rollback whose answer was lost, repeated after its generation has expired, reports `aborted` even if it worked.
-A cut can fall between a signal and its record, so a failover can double a signal.

@@ -21,3 +21,9 @@ func (s *Session) BeginForget(ended int) error {
 		return errors.Join(s.tree.writeSlot(s.index, record), endStreams(init, []int32{record.Stdout, record.Stderr, record.Stdin}[:ended]...))
 	})
 }
+
+// EndWatch does to a session what the closing of its tree does first.
+func (s *Session) EndWatch() {
+	s.cancel(ErrClosed)
+	<-s.done
+}

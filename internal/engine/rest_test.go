@@ -40,7 +40,7 @@ func TestAnActorIsUnchangedUntilSomethingReachesIt(t *testing.T) {
 	for name, change := range map[string]func(){
 		"input":            func() { out.Send("\n") },
 		"unread input":     func() { deaf.Send("x") },
-		"a blocked signal": func() { must(t, out.Session().SignalGroup(unix.SIGUSR1)) },
+		"a blocked signal": func() { must(t, out.Session().SignalGroup(unix.SIGUSR1, noNote)) },
 		"a command":        func() { a.Run("true") },
 		"a restore":        a.Failover,
 	} {

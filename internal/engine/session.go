@@ -186,15 +186,19 @@ func (s *Session) Wait(ctx context.Context) (int, error) {
 }
 
 // SignalGroup sends sig to the command's process group. It does nothing once the command has ended.
-func (s *Session) SignalGroup(sig unix.Signal) error {
+// It calls note just before and just after, and no cut falls between the two.
+func (s *Session) SignalGroup(sig unix.Signal, note func(sent bool) error) error {
 	return s.tree.inInit(s.tree.ctx, func(init *tracee.Process) error {
-		if isClosed(s.done) {
+		if isClosed(s.done) && (s.err == nil || errors.Is(s.err, errForgotten)) { // Else only the watch has ended.
 			return nil
 		}
-		if _, err := init.Call(unix.SYS_KILL, -s.pid, int(sig)); !errors.Is(err, unix.ESRCH) {
+		if err := note(false); err != nil {
 			return err
 		}
-		return nil
+		if _, err := init.Call(unix.SYS_KILL, -s.pid, int(sig)); err != nil && !errors.Is(err, unix.ESRCH) {
+			return err
+		}
+		return note(true)
 	})
 }
 

@@ -79,7 +79,7 @@ func TestSessionsOutliveWorkersAndHosts(t *testing.T) {
 	a.Attach()
 	a.Move()
 	counter.Send("two\n")
-	must(t, errors.Join(counter.Session().CloseInput(), killed.Session().SignalGroup(unix.SIGTERM)))
+	must(t, errors.Join(counter.Session().CloseInput(), killed.Session().SignalGroup(unix.SIGTERM, noNote)))
 	a.Move()
 	counter.Expect("2\n")
 	if got := fmt.Sprint(ended.Wait(), unseen.Wait(), killed.Wait(), counter.Wait()); got != "3 4 143 0" {

@@ -2,6 +2,7 @@ package clustertest
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"sync/atomic"
@@ -77,4 +78,25 @@ func TestAnExecThatItsControllerRepeatsGetsAllTheOutput(t *testing.T) {
 	}
 	check(t, stream.Send(&v1.ExecRequest{Kind: &v1.ExecRequest_Done{Done: true}}))
 	equal(t, got, size)
+}
+
+func TestTheEndOfInputAndASignalOutlastAFreeze(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.run("a", "w1")
+	controllers := must(rpc.NewControllers(c.issue(pki.Admin, "admin"), c.controllers))(t)
+	defer controllers.Close()
+	for code, req := range map[int32]*v1.ExecRequest{
+		7:   {Kind: &v1.ExecRequest_CloseStdin{CloseStdin: true}},
+		130: {Kind: &v1.ExecRequest_Signal{Signal: 2}},
+	} {
+		stream := stetv1connect.NewStetServiceClient(controllers, rpc.ControllersURL).Exec(c.ctx)
+		check(t, stream.Send(&v1.ExecRequest{Kind: &v1.ExecRequest_Start{Start: &v1.ExecStart{Name: "a", Session: fmt.Sprint("frozen-", code), Args: []string{"cat"}, Stdin: true}}}))
+		rpc.EndWith(c.ctx, stream)
+		must(stream.Receive())(t)
+		check(t, stream.Send(req))
+		equal(t, must(stream.Receive())(t).GetExitCode(), code)
+		check(t, stream.Send(&v1.ExecRequest{Kind: &v1.ExecRequest_Done{Done: true}}))
+		_, _ = stream.CloseRequest(), stream.CloseResponse()
+	}
 }

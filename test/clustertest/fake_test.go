@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -497,6 +498,8 @@ type fakeSession struct {
 	Closed bool
 	Note   string
 	Code   int
+
+	changes atomic.Int32
 }
 
 func (in *fakeInstance) Commands() *command.Set { return in.commands }
@@ -522,7 +525,11 @@ func (s *fakeSession) when(ctx context.Context, try func() bool) error {
 	}
 }
 
+// change fails twice if the session's name begins with "frozen".
 func (s *fakeSession) change(f func()) error {
+	if strings.HasPrefix(s.Name, "frozen") && s.changes.Add(1) <= 2 {
+		return engine.ErrFrozen
+	}
 	return s.when(s.in.ctx, func() bool { f(); return true })
 }
 
@@ -536,7 +543,7 @@ func (s *fakeSession) Resize(rows, cols uint16) error {
 	return s.change(func() { s.Note += fmt.Sprintf("%dx%d ", rows, cols) })
 }
 
-func (s *fakeSession) SignalGroup(sig syscall.Signal) error {
+func (s *fakeSession) SignalGroup(sig syscall.Signal, _ func(bool) error) error {
 	return s.change(func() { s.Closed, s.Code = true, 128+int(sig) })
 }
 

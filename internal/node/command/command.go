@@ -49,7 +49,7 @@ type Process interface {
 	WriteInputNoting(ctx context.Context, p []byte, wrote func(n int)) (int, error)
 	CloseInput() error
 	Resize(rows, cols uint16) error
-	SignalGroup(sig syscall.Signal) error
+	SignalGroup(sig syscall.Signal, note func(sent bool) error) error
 	Wait(ctx context.Context) (int, error)
 	Forget() error
 }
@@ -343,11 +343,6 @@ func (c *Command) CloseInput() error {
 // Resize sets the size of the command's terminal, if it has one.
 func (c *Command) Resize(rows, cols uint16) error {
 	return c.whileRunning(func(p Process) error { return p.Resize(rows, cols) })
-}
-
-// Signal sends sig to the command's process group.
-func (c *Command) Signal(sig syscall.Signal) error {
-	return c.whileRunning(func(p Process) error { return p.SignalGroup(sig) })
 }
 
 // whileRunning does nothing, and does not fail, once the command has ended.

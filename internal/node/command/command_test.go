@@ -27,15 +27,15 @@ type script struct {
 	input  bytes.Buffer
 }
 
-func (*script) ID() string                        { return "s" }
-func (*script) Pid() int                          { return 2 }
-func (*script) TTY() bool                         { return false }
-func (*script) CloseInput() error                 { return nil }
-func (*script) Resize(_, _ uint16) error          { return nil }
-func (*script) SignalGroup(syscall.Signal) error  { return nil }
-func (*script) Wait(context.Context) (int, error) { return 3, nil }
-func (*script) Through(engine.Conduit)            {}
-func (*script) Forget() error                     { return nil }
+func (*script) ID() string                                         { return "s" }
+func (*script) Pid() int                                           { return 2 }
+func (*script) TTY() bool                                          { return false }
+func (*script) CloseInput() error                                  { return nil }
+func (*script) Resize(_, _ uint16) error                           { return nil }
+func (*script) SignalGroup(syscall.Signal, func(bool) error) error { return nil }
+func (*script) Wait(context.Context) (int, error)                  { return 3, nil }
+func (*script) Through(engine.Conduit)                             {}
+func (*script) Forget() error                                      { return nil }
 
 func (s *script) WriteInputNoting(_ context.Context, p []byte, wrote func(int)) (int, error) {
 	wrote(len(p))

@@ -53,8 +53,7 @@ func (c *Command) hangUpWhenAbandoned() {
 		if _, exit := c.Status(); exit != nil {
 			return
 		}
-		if c.unreadFor() >= abandonAfter {
-			_ = c.set.HangUp(c) // It fails only as the instance ends, and the next one tries again.
+		if c.unreadFor() >= abandonAfter && (c.set.HangUp(c) == nil || timers.Sleep(c.ctx, time.Second) != nil) { // The actor may be frozen.
 			return
 		}
 	}

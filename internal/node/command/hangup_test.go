@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/stet-run/stet/internal/engine"
 )
 
 // A sleeper is a silent process that notes a hangup.
@@ -16,11 +18,15 @@ type sleeper struct {
 	script
 	id     string
 	hungUp atomic.Bool
+	frozen atomic.Bool
 }
 
 func (s *sleeper) ID() string { return s.id }
 
-func (s *sleeper) SignalGroup(sig syscall.Signal) error {
+func (s *sleeper) SignalGroup(sig syscall.Signal, _ func(bool) error) error {
+	if s.frozen.Load() {
+		return engine.ErrFrozen
+	}
 	s.hungUp.CompareAndSwap(false, sig == syscall.SIGHUP)
 	return nil
 }
@@ -110,6 +116,22 @@ func TestThePastSaysWhetherAHangUpCameAfterTheInputsEnd(t *testing.T) {
 			if ran, ok := errors.AsType[*RanError](err); !ok || *ran != (RanError{Exit: exitKilled, KilledLate: fed}) {
 				t.Errorf("with its input ended: %v, the repetition gave %#v", fed, err)
 			}
+		}
+	})
+}
+
+func TestAHangUpOutlastsAFreeze(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, err := sleepers(t.Context(), t, t.TempDir()).Start(Spec{ID: "s", Ephemeral: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		p := c.process.(*sleeper)
+		p.frozen.Store(true)
+		time.Sleep(2 * abandonAfter)
+		p.frozen.Store(false)
+		if time.Sleep(abandonAfter); !p.hungUp.Load() {
+			t.Error("it was never hung up")
 		}
 	})
 }

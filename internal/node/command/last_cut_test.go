@@ -47,6 +47,7 @@ func TestARemovalAfterTheLastCutStandsOnlyIfThatIsCalledOff(t *testing.T) {
 func TestASetThatHasEndedTouchesNoFiles(t *testing.T) {
 	c, end := endedCommand(t)
 	end()
+	c.set.Close()
 	_ = c.set.Once("signal", func() error { return nil })
 	if err := c.set.Remove(c); err == nil {
 		t.Error("the removal succeeded")

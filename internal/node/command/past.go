@@ -107,18 +107,30 @@ func (s *Set) Once(request string, do func() error) error {
 	s.serving.Lock()
 	defer s.serving.Unlock()
 	hash := hashOnce(request)
-	_, err := s.repeated(hash)
-	if _, done := errors.AsType[*RanError](err); done {
-		return nil
-	} else if err != nil {
+	if done, err := s.inPast(hash); done || err != nil {
 		return err
 	}
 	if err := do(); err != nil {
 		return err
 	}
+	if done, _ := s.inPast(hash); done { // A signal makes its own record. A second one does no harm.
+		return nil
+	}
+	return s.record(hash)
+}
+
+func (s *Set) inPast(hash []byte) (bool, error) {
+	_, err := s.repeated(hash)
+	if _, found := errors.AsType[*RanError](err); found {
+		return true, nil
+	}
+	return false, err
+}
+
+func (s *Set) record(hash []byte) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.ctx.Err() != nil { // The file may be the next instance's.
+	if s.closed { // The file may be the next instance's.
 		return nil
 	}
 	return s.recordLocked(hash, 0)

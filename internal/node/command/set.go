@@ -79,6 +79,7 @@ type Set struct {
 	pastMark *outlog.Mark
 	// dropped says that a command has been removed since the last cut.
 	dropped bool
+	closed  bool
 }
 
 // NewSet returns an empty set, which works until ctx ends.
@@ -525,6 +526,9 @@ func (s *Set) Settle(committed bool) {
 
 // Close lets go of the logs, after the set's context has ended.
 func (s *Set) Close() {
+	s.mu.Lock()
+	s.closed = true
+	s.mu.Unlock()
 	if past := s.pastLog(); past != nil {
 		past.Close()
 	}

@@ -150,7 +150,7 @@ func (r *running) commandError(err error) error {
 		return connect.NewError(connect.CodeNotFound, err)
 	case errors.Is(err, command.ErrInputUndone):
 		return connect.NewError(connect.CodeOutOfRange, err)
-	case errors.Is(err, command.ErrInputDiffers), errors.Is(err, command.ErrInputForgotten):
+	case errors.Is(err, command.ErrInputDiffers), errors.Is(err, command.ErrInputForgotten), errors.Is(err, command.ErrSignalInDoubt):
 		return connect.NewError(connect.CodeAborted, err)
 	case errors.Is(err, command.ErrInputClosed):
 		return r.explain(connect.CodeFailedPrecondition, err)
@@ -369,7 +369,7 @@ func (w commandService) SignalCommand(ctx context.Context, req *connect.Request[
 	if recalls(req) {
 		return w.recallOnce(ctx, m.Name, m.Id, m.RequestId)
 	}
-	r, before, err := w.onCommand(m.Name, m.Id, m.RequestId, m.Started, func(_ *running, c *command.Command) error { return c.Signal(unix.Signal(signal)) })
+	r, before, err := w.onCommand(m.Name, m.Id, m.RequestId, m.Started, func(_ *running, c *command.Command) error { return c.SignalFor(m.RequestId, unix.Signal(signal)) })
 	if err != nil {
 		return nil, err
 	}

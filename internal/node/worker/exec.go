@@ -13,8 +13,11 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/control/wire"
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/node/command"
 )
 
@@ -115,7 +118,7 @@ func (a *attachment) serve(ctx context.Context, from command.Cursor) error {
 	defer stop()
 	defer context.AfterFunc(a.running.ctx, stop)()
 	input := make(chan *v1.ExecRequest, maxInputMessages)
-	go a.receive(input)
+	go a.receive(copying, input)
 	var wg sync.WaitGroup
 	wg.Go(func() { a.copyInput(copying, input) })
 	code, err := a.running.read(copying, a.command, command.Owner, from, a.sendOutput)
@@ -167,7 +170,7 @@ func (a *attachment) sendOutput(e command.Event) error {
 }
 
 // receive handles the client's messages. Input is queued, so that a signal can overtake it.
-func (a *attachment) receive(input chan<- *v1.ExecRequest) {
+func (a *attachment) receive(ctx context.Context, input chan<- *v1.ExecRequest) {
 	for {
 		req, err := a.stream.Receive()
 		if err != nil {
@@ -182,7 +185,13 @@ func (a *attachment) receive(input chan<- *v1.ExecRequest) {
 				a.cancel(err)
 				return
 			}
-			_ = a.command.Signal(unix.Signal(kind.Signal))
+			insist(ctx, func() error {
+				err := a.command.Signal(unix.Signal(kind.Signal))
+				if errors.Is(err, engine.ErrFrozen) || errors.Is(err, tracee.ErrBusy) { // Nothing was sent.
+					return err
+				}
+				return nil
+			})
 		case *v1.ExecRequest_Had:
 			had, err := command.ParseCursor(kind.Had)
 			if err != nil {
@@ -213,7 +222,7 @@ func (a *attachment) copyInput(ctx context.Context, input <-chan *v1.ExecRequest
 			return
 		}
 		if req.GetCloseStdin() {
-			_ = a.command.CloseInput() // It may have been closed before a move.
+			insist(ctx, a.command.CloseInput)
 			continue
 		}
 		start, end, err := a.command.Write(ctx, command.Input{Data: req.GetStdin()})
@@ -226,4 +235,9 @@ func (a *attachment) copyInput(ctx context.Context, input <-chan *v1.ExecRequest
 			return
 		}
 	}
+}
+
+// insist repeats what a frozen or busy actor refuses. If ctx ends first, the output says why.
+func insist(ctx context.Context, try func() error) {
+	_ = retry.Do(ctx, 10*time.Millisecond, time.Second, try)
 }
