@@ -7,7 +7,6 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
@@ -152,14 +151,7 @@ func TestOnlyAnActorThatUsesARaisedLimitNeedsThisRelease(t *testing.T) {
 func TestForksThatShareVeryManyMappingsAreRestored(t *testing.T) {
 	t.Parallel()
 	a := enginetest.New(t)
-	a.Timeout = slowSteps
-	out := a.StartC("testdata/scattered.c")
-	out.Expect("<<checkpoint>>")
-	_, err := a.TryCut(engine.CutOptions{MayBeLong: true}, true) // A busy host would refuse a routine one.
-	check(t, err)
-	a.Move()
-	out.Send("\n")
-	out.Succeed()
+	a.StartC("testdata/scattered.c").Serve()
 	if !needsFormat4(a.Last) {
 		t.Error("it could be given to a worker of the release before, which would run out of mappings")
 	}
