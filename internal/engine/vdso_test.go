@@ -9,6 +9,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/task"
@@ -51,6 +52,22 @@ func TestACutLetsThreadsLeaveTheVDSO(t *testing.T) {
 	// Nine in ten would be without the nudges. Their number is bounded, so a few may be.
 	if inside > 10 {
 		t.Errorf("%d of 40 cuts are inside the vDSO", inside)
+	}
+}
+
+func TestAClockReadingThatARestoreInterruptsIsOfOneHost(t *testing.T) {
+	t.Parallel()
+	for name, clock := range map[string]int{"fine": unix.CLOCK_MONOTONIC, "coarse": unix.CLOCK_MONOTONIC_COARSE} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := enginetest.New(t)
+			out := a.StartC("testdata/stopped_vdso.c", strconv.Itoa(clock))
+			out.Expect("<<stopped>>")
+			a.Cut()
+			a.Failover()
+			out.Send("\n")
+			out.Succeed()
+		})
 	}
 }
 

@@ -1,0 +1,44 @@
+// No clock goes back in a call that a restore finds at whichever instruction. Each child stops at another.
+#include <ucontext.h>
+
+enum { TRAP_FLAG = 0x100, MOST = 400 };
+static volatile int steps, *returned;
+
+static long long now(clockid_t clock) {
+	struct timespec t;
+	CHECK(clock_gettime(clock, &t) == 0);
+	return t.tv_sec * 1000000000LL + t.tv_nsec;
+}
+
+// The stop is blocked until this has returned, so it leaves no frame.
+static void stepped(int signal, siginfo_t *info, void *context) {
+	if (steps-- > 0) return;
+	((ucontext_t *)context)->uc_mcontext.gregs[REG_EFL] &= ~TRAP_FLAG;
+	raise(SIGTSTP);
+}
+
+static void child(clockid_t clock) {
+	CHECK(setpgid(0, 0) == 0);
+	long long before = now(clock);
+	__asm__ volatile("sub $128, %%rsp; pushfq; orq %0, (%%rsp); popfq; lea 128(%%rsp), %%rsp" ::"i"(TRAP_FLAG) : "memory");
+	long long read = now(clock);
+	*returned = 1;
+	while (steps >= 0) {}
+	CHECK(before <= read && read <= now(clock));
+	_exit(0);
+}
+
+int main(int argc, char **argv) {
+	struct sigaction action = {.sa_sigaction = stepped, .sa_flags = SA_SIGINFO};
+	pid_t children[MOST];
+	int count = 0, status;
+	CHECK(sigaddset(&action.sa_mask, SIGTSTP) == 0 && sigaction(SIGTRAP, &action, 0) == 0);
+	returned = mmap(0, sizeof *returned, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+	for (; !*returned && count < MOST; count++) {
+		steps = count;
+		if ((children[count] = fork()) == 0) child(atoi(argv[1]));
+		CHECK(waitpid(children[count], &status, WUNTRACED) > 0 && WIFSTOPPED(status));
+	}
+	ask("stopped");
+	for (int i = 0; i < count; i++) CHECK(kill(children[i], SIGCONT) == 0 && waitpid(children[i], &status, 0) > 0 && status == 0);
+}
