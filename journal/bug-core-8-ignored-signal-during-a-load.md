@@ -15,8 +15,22 @@ Found by an independent tester of the core.
 **Attempt to break it,** by an independent tester: with an ignored signal each 0.3 ms, `epoll_wait` still failed in about one resumption in 12. The escort let go of a thread that stood still for such a signal while its leader was still traced, so the next one was queued and woke it.
 Such a thread now waits for the release, in which a leader that is at rest goes first. `TestAnIgnoredSignalIsDroppedOnceAThreadGoesOnFromALoad` fails without that. The same program then held through 25 resumptions.
 
-**Open,** found by the same tester, and also in 3e6ac60. A transfer that such a signal wakes ends short if a sibling takes the signal: `TestKnownAnIgnoredSignalShortensATransferDuringALoad`. Nothing at that call's end tells it from one that a timeout or a handler has ended, and no fix was tried.
+The same tester found that a transfer which such a signal wakes ends short if a sibling takes the signal, also in 3e6ac60: see below.
 A program with that rate of signals and a thread that keeps forking still saw `EINTR` once in 20 resumptions. The likely cause is that a leader which sleeps in a call cannot be let go before the others.
 
-**Attempt to break it,** by an independent tester of that second fix: it held. Without its writer, the case went through 25 resumptions. With it, it met the open short write at the twelfth.
+**Attempt to break it,** by an independent tester of that second fix: it held. Without its writer, the case went through 25 resumptions. With it, it met that short write at the twelfth.
 Twelve threads in `epoll_wait`, `sigtimedwait`, sleeps and timed reads went through 20 loads with an ignored signal each millisecond. No wait failed, no sleep ended early, and no queued signal with a handler was lost or doubled.
+
+## Transfers
+
+**Fix.** The kernel's mark on a woken thread outlasts the signal. At the end of a transfer the escort reads it. If it is set, no handler is due and the call would have gone on, the thread stands still until the load is over,
+and then makes the rest as after any stop (`tracee/woken.go`). If the escort has seen such a signal, its end also brings sleeping writes and reads with `MSG_WAITALL` to rest.
+
+The rest goes by number, so the escort counts each `close`, `dup2` and `dup3`. A transfer whose number has changed hands keeps its short count. Before, a thread that took the signal itself went on with the new file.
+
+**Cost.** One read of the kernel for each transfer during a load. Without BTF the count stays short.
+
+**Tests.** `TestAnIgnoredSignalThatASiblingTakesShortensNoWriteDuringALoad` failed in five runs of five without the fix, and `TestAWriteThatALoadCutsShortDoesNotGoOnWithAnotherFile` without the count of closes.
+A program with numbered bytes on a pipe and two Unix sockets, four threads in `epoll_wait` and an ignored signal each 0.3 ms had 24 short transfers in 200 loads before, and none after.
+
+**Left.** The first such signal can still come as the escort ends, and so can one for a transfer that is not asleep just then. With a thread that keeps forking, that program showed neither that nor `EINTR` in 200 more loads. No test shows it.

@@ -13,10 +13,6 @@ func TestKnownACutShortensSomeTransfers(t *testing.T) {
 	runStories(t, "testdata/known.c", "filter")
 }
 
-func TestKnownAnIgnoredSignalShortensATransferDuringALoad(t *testing.T) {
-	signalDuringALoad(t, "writers")
-}
-
 func TestKnownACutWritesTheRemainderOfASleep(t *testing.T) {
 	enginetest.RunC(t, "testdata/known.c", "remainder")
 }

@@ -107,6 +107,14 @@ func TestAnIgnoredSignalShortensNoWriteDuringALoad(t *testing.T) { signalDuringA
 
 func TestAnIgnoredSignalFailsNoWaitDuringALoad(t *testing.T) { signalDuringALoad(t, "stolen") }
 
+func TestAnIgnoredSignalThatASiblingTakesShortensNoWriteDuringALoad(t *testing.T) {
+	signalDuringALoad(t, "writers")
+}
+
+func TestAWriteThatALoadCutsShortDoesNotGoOnWithAnotherFile(t *testing.T) {
+	signalDuringALoad(t, "replaced")
+}
+
 func TestAnIgnoredSignalMakesNoSleeperMeetItsFilterDuringALoad(t *testing.T) {
 	signalDuringALoad(t, "filtered")
 }

@@ -134,7 +134,7 @@ static void *drain_after_input(void *from) {
 	return 0;
 }
 
-// A known issue: the signal wakes this thread in its write, and another takes it.
+// The signal wakes this thread in its write, and another takes it.
 static void *write_until_input(void *unused) {
 	static char bytes[1 << 18];
 	sigset_t all, before;
@@ -142,6 +142,31 @@ static void *write_until_input(void *unused) {
 	pthread_t reader;
 	CHECK(!pipe(own) && !sigfillset(&all) && !pthread_sigmask(SIG_BLOCK, &all, &before) && !pthread_create(&reader, 0, drain_after_input, (void *)(long)own[0]));
 	CHECK(!pthread_sigmask(SIG_SETMASK, &before, 0) && write(own[1], bytes, sizeof bytes) == sizeof bytes && !close(own[1]) && !pthread_join(reader, 0));
+	return unused;
+}
+
+static atomic_int unready;
+
+static void *replace_and_drain(void *own) {
+	static char taken[4096];
+	int from = ((int *)own)[0], to = ((int *)own)[1];
+	long sum = 0;
+	CHECK(poll(&(struct pollfd){from, POLLIN}, 1, -1) == 1 && dup2(open("/dev/null", O_WRONLY), to) == to);
+	unready--;
+	poll_input(0);
+	for (long n; (n = read(from, taken, sizeof taken)) > 0;) sum += n;
+	return (void *)sum;
+}
+
+// The same, but by then the number names another file, which must get none of the bytes.
+static void *write_to_replaced(void *unused) {
+	static char bytes[1 << 18];
+	int own[2];
+	void *taken;
+	pthread_t reader;
+	CHECK(!pipe(own) && !pthread_create(&reader, 0, replace_and_drain, own));
+	long written = write(own[1], bytes, sizeof bytes);
+	CHECK(!pthread_join(reader, &taken) && written == (long)taken);
 	return unused;
 }
 
@@ -157,6 +182,7 @@ static void forbid_restarts(void) {
 static void *pester(void *unused) {
 	sigset_t set;
 	CHECK(signal(SIGALRM, SIG_IGN) != SIG_ERR && !sigemptyset(&set) && !sigaddset(&set, SIGALRM) && !pthread_sigmask(SIG_BLOCK, &set, 0));
+	while (unready) usleep(1000);
 	for (int i = 0; i < 30; i++) {
 		ualarm(20, 0);
 		for (int tries = 0; tries < 5 && sigtimedwait(&set, 0, &(struct timespec){0}) < 0; tries++) {}
@@ -224,6 +250,7 @@ int main(int argc, char **argv) {
 	if (!strcmp(argv[1], "stolen")) stolen(await_input);
 	if (!strcmp(argv[1], "filtered")) stolen(poll_input);
 	if (!strcmp(argv[1], "writers")) stolen(write_until_input);
+	if (!strcmp(argv[1], "replaced")) atomic_fetch_add(&unready, 16), stolen(write_to_replaced);
 	if (!strcmp(argv[1], "overtaking")) overtaking();
 	if (!strcmp(argv[1], "sweep")) sweep();
 	ask("done");

@@ -19,15 +19,16 @@ type Gate func(pid int, nr uint64, args [6]uint64) bool
 
 // Escort starts the threads from [Thread.Clone], and returns once until is closed or ctx ends.
 // Meanwhile each of their system calls has to pass the gate. A thread stands still until the
-// group's release, which must follow, if its call does not pass or it meets a signal for which it
-// has no handler. The gate must refuse whatever makes a process or executes a program.
+// group's release, which must follow, if its call does not pass, or it meets a signal for which it
+// has no handler, or one that a sibling takes cuts its transfer short.
+// The gate must refuse whatever makes a process or executes a program.
 // After an error the release may interrupt calls. Precondition: the group is [Options.Direct].
 func (g *Group) Escort(ctx context.Context, gate Gate, until <-chan struct{}) error {
 	if err := g.Tidy(); err != nil {
 		return err
 	}
 	return g.onTracers(func(tr *tracer) error {
-		e := &escort{tracer: tr, gate: gate, charges: map[int]*charge{}}
+		e := &escort{tracer: tr, gate: gate, charges: map[int]*charge{}, closes: map[descriptor]int{}}
 		for _, t := range tr.threads {
 			if err := unlessGone(e.start(t)); err != nil {
 				return err
@@ -55,6 +56,7 @@ type escort struct {
 	charges map[int]*charge
 	// signalled says that a thread has met a signal without a handler. Only because it is traced is one that it ignores queued at all.
 	signalled bool
+	closes    map[descriptor]int // How often each has been closed or replaced.
 }
 
 // A charge is an escorted thread.
@@ -66,6 +68,9 @@ type charge struct {
 	recalled bool             // The escort's end has interrupted that.
 	signal   unix.Signal      // The one that it stands still to take.
 	undone   *unix.PtraceRegs // Its registers as it began a call that is being skipped.
+	errand   errand           // Its last call, if that is a transfer.
+	cutShort bool             // It stands still at the end of that, and has the rest to make.
+	task     uint64           // The address of its task_struct, once that has been needed.
 }
 
 type whereabouts int
@@ -124,8 +129,9 @@ func (e *escort) follow(ctx context.Context, done func() bool) error {
 func (e *escort) end(ctx context.Context) (err error) {
 	e.gate = nil
 	for _, c := range e.charges {
-		// The next such signal could fail a wait when no tracer is left to hide that.
-		if c.recalled = c.where == inCall && e.signalled && (isBareWait(c.call) || c.inFilteredSleep()); c.recalled || c.where == inProgram {
+		// The next such signal could fail a wait, or shorten a transfer, when no tracer is left to hide that.
+		c.recalled = c.where == inCall && e.signalled && (isBareWait(c.call) || c.inFilteredSleep() || e.waitsToMoveAll(c))
+		if c.recalled || c.where == inProgram {
 			_ = c.ptrace(unix.PTRACE_INTERRUPT, 0) // One that is gone reports that.
 		}
 	}
@@ -140,6 +146,8 @@ func (e *escort) end(ctx context.Context) (err error) {
 	for _, c := range e.charges {
 		if c.signal != 0 && err == nil {
 			_ = e.hideIgnored(c) // After an error the short count stands.
+		} else if c.cutShort && err == nil {
+			_ = e.carryOn(c) // Likewise.
 		}
 		if c.signal != 0 && err == nil { // The tracer's end would drop it.
 			err = unlessGone(c.ptrace(unix.PTRACE_DETACH, uintptr(c.signal)))
@@ -162,14 +170,23 @@ func (tr *tracer) releaseLeaders() {
 // transfer which that has cut short. Only because the thread is traced has the signal reached it at all.
 func (e *escort) hideIgnored(c *charge) error {
 	const byDefault = 1<<(unix.SIGCHLD-1) | 1<<(unix.SIGURG-1) | 1<<(unix.SIGWINCH-1) | 1<<(unix.SIGCONT-1)
-	t := &Thread{Tid: c.Tid, tracer: e.tracer, state: stopped}
 	status, err := ReadStatus(c.Tid)
 	if err != nil || (status.Ignored|byDefault)&^status.Caught&(1<<(c.signal-1)) == 0 {
 		return err
 	}
 	c.signal = 0
+	return e.carryOn(c)
+}
+
+// carryOn has a thread that is at rest finish the transfer, if any, that it is leaving.
+func (e *escort) carryOn(c *charge) error {
+	t := &Thread{Tid: c.Tid, tracer: e.tracer, state: stopped}
 	if err := t.getRegs(&t.Regs); err != nil || !t.leavingTransfer() {
 		return err
+	}
+	if !e.keepsItsFile(c) { // The count stands, also if a stop comes before the thread has run.
+		t.Regs.Orig_rax = noSyscall
+		return t.setRegs(&t.Regs)
 	}
 	return e.group.alone(t, func() error { return nil })
 }
@@ -190,6 +207,9 @@ func (e *escort) handle(c *charge, event event) error {
 		return c.setRegs(&regs)
 	case event.isSyscall() && from == inProgram:
 		return e.admit(c)
+	case event.isSyscall() && e.wokenInVain(c):
+		c.cutShort, e.signalled = true, true
+		return nil
 	case event.isSyscall() && waits[c.call].failsOnStop: // A sibling may have taken the signal that has woken it.
 		if undone, err := c.undoFailure(); err != nil {
 			return err
@@ -276,6 +296,7 @@ func (e *escort) admit(c *charge) error {
 		args[i] = le.Uint64(info[32+8*i:])
 	}
 	if e.gate != nil && le.Uint32(info[4:]) == unix.AUDIT_ARCH_X86_64 && e.gate(c.pid, le.Uint64(info[24:]), args) {
+		e.noteCall(c, args)
 		return c.proceed(inCall, 0)
 	}
 	var regs unix.PtraceRegs

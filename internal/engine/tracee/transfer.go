@@ -81,12 +81,8 @@ func (t *Thread) leavingTransfer() bool {
 // it. Where a filter of the program's own would object to that, the short count stands,
 // as it does after SIGSTOP.
 func (t *Thread) finishTransfer() error {
-	if !t.leavingTransfer() {
-		return nil
-	}
-	nr, _ := splitCall(&t.Regs)
-	r := &rest{transfer: transfers[nr], nr: nr, args: [4]uint64{t.Regs.Rdi, t.Regs.Rsi, t.Regs.Rdx, t.Regs.R10}, moved: t.Regs.Rax}
-	if !r.skip(t.Process, t.Regs.Rax) || !r.wouldHaveFinished(t.Table()) || t.mayEndShort(nr) {
+	r := t.restOfTransfer()
+	if r == nil {
 		return nil
 	}
 	if direct := r.withoutPoll(); direct != nil {
@@ -96,6 +92,19 @@ func (t *Thread) finishTransfer() error {
 		}
 	}
 	return t.enterSequel(r)
+}
+
+// restOfTransfer returns what is left of a transfer that would not have ended by itself, or nil.
+func (t *Thread) restOfTransfer() *rest {
+	if !t.leavingTransfer() {
+		return nil
+	}
+	nr, _ := splitCall(&t.Regs)
+	r := &rest{transfer: transfers[nr], nr: nr, args: [4]uint64{t.Regs.Rdi, t.Regs.Rsi, t.Regs.Rdx, t.Regs.R10}, moved: t.Regs.Rax}
+	if !r.skip(t.Process, t.Regs.Rax) || !r.wouldHaveFinished(t.Table()) || t.mayEndShort(nr) {
+		return nil
+	}
+	return r
 }
 
 // withoutPoll returns a rest that waits in the call itself if r sends to a Unix socket, whose poll shows no shutdown for

@@ -1,0 +1,79 @@
+package tracee
+
+import (
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/kernel"
+)
+
+// An ignored signal wakes one thread of an escorted process, and another may take it. The first then leaves its
+// transfer with a short count, and meets no signal. This file tells such a transfer from one that has ended by itself.
+
+// A descriptor is a number in the process with the host's id pid.
+type descriptor struct {
+	pid    int
+	number int32
+}
+
+// An errand is a transfer that an escorted thread has begun.
+type errand struct {
+	on       descriptor
+	closes   int  // How often that had been closed by then.
+	movesAll bool // If it blocks, it waits until all its bytes have moved.
+}
+
+// noteCall hears of each call that has passed the gate.
+func (e *escort) noteCall(c *charge, args [6]uint64) {
+	first := descriptor{c.pid, int32(args[0])}
+	switch c.call {
+	case unix.SYS_CLOSE:
+		e.closes[first]++
+	case unix.SYS_DUP2, unix.SYS_DUP3:
+		e.closes[descriptor{c.pid, int32(args[1])}]++
+	}
+	t := transfers[c.call]
+	c.errand = errand{first, e.closes[first], t.form != several && (t.sends || t.flags != 0 && args[t.flags]&unix.MSG_WAITALL != 0)}
+}
+
+// keepsItsFile reports whether the number by which a restart or a rest would go still names the transfer's file.
+func (e *escort) keepsItsFile(c *charge) bool {
+	return c.call == unix.SYS_GETRANDOM || e.closes[c.errand.on] == c.errand.closes
+}
+
+// waitsToMoveAll reports whether the thread sleeps in a transfer that any wake could cut short.
+func (e *escort) waitsToMoveAll(c *charge) bool {
+	if !c.errand.movesAll || !e.keepsItsFile(c) {
+		return false
+	}
+	status, _ := ReadStatus(c.Tid) // One that has gone does not sleep.
+	return status.State == 'S'
+}
+
+// wokenInVain reports whether a thread at the end of a call was woken from a transfer, and has no handler to run.
+// After any error the short count stands.
+func (e *escort) wokenInVain(c *charge) bool {
+	if _, moves := transfers[c.call]; !moves || !c.toldOfSignal() {
+		return false
+	}
+	t := &Thread{Tid: c.Tid, tracer: e.tracer, state: stopped}
+	if t.getRegs(&t.Regs) != nil || !t.leavingTransfer() {
+		return false
+	}
+	if s, err := ReadStatus(c.Tid); err != nil || (s.Pending|s.SharedPending)&^s.Blocked&s.Caught != 0 {
+		return false
+	}
+	defer newProcess(e.group, c.pid, []*Thread{t}, newSpace(t.Tid)).close()
+	return !e.keepsItsFile(c) || t.restOfTransfer() != nil
+}
+
+// toldOfSignal reports whether the kernel has marked the thread to look for signals. The mark outlasts a signal that another has taken.
+func (c *charge) toldOfSignal() bool {
+	const marks = 1<<1 | 1<<2 // TIF_SIGPENDING is one of these, by the kernel's release.
+	var r kernel.Reader
+	if c.task == 0 {
+		if task := r.FindTask(c.Tid); r.Err == nil {
+			c.task = task
+		}
+	}
+	return r.Field("task_struct", c.task, "thread_info.flags")&marks != 0
+}
