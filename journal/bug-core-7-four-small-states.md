@@ -17,3 +17,14 @@ The last three are in `TestWhatACutAcceptsOfDescriptorsIsRestored`. Each test fa
 Reserved pages that have gone to swap are not found.
 
 **Attempt to break it,** by an independent tester. 72 timers on six clocks, single and repeating, for threads and processes, with signals that were often pending, went through 15 restores and six failovers, also under a seccomp filter and in a stopped job. None fell silent or fired twice. 45 sockets, `O_TMPFILE` files and removed directories on five file systems kept their modes, owners, times and ACLs. Seven pipes without readers kept their bytes, also full ones and those that `splice` and `vmsplice` had filled. A memfd of 1 GiB that was set aside and half written kept its blocks. Nothing was found.
+
+**Attempt at the phase,** with a small program on Linux 7.3. The last expiry lies before the zero of the new clock, and each way to name it failed:
+
+| Setting | Result |
+|---|---|
+| A negative time | `EINVAL` |
+| A time that would wrap round to it | No signal |
+| Fire at once, then set the right time | The signal is void |
+| Fire at once, with the time left as the interval | The next expiry is right, and all later ones are wrong |
+
+What remains is a plain signal beside a timer with the right phase, which is the first bug above. A next expiry that is late by less than one interval does less harm.

@@ -11,5 +11,7 @@
 **Attempt to break it.** A second look had eight processes of `family.c` keep writing past the end of a memfd, which was right in 240 restores. `TestKnownDevShmLosesBytesPastTheEnd` shows the rest.
 Reading those bytes in the pause would not mend it, since any earlier writeback clears them too.
 
-**Why the rest stays** (only reasoned about). ext4 clears those bytes in the mapped page itself at each writeback, which the kernel starts on its own while the program runs. Nothing that a cut does can come before that.
+**Why the rest stays.** ext4 clears those bytes in the mapped page itself at each writeback, which the kernel starts on its own while the program runs. Nothing that a cut does can come before that.
 Only tmpfs keeps them. There `/dev/shm` would count against `--memory` in place of `--disk`, so that programs which follow the last release's manual could be killed, and its files would lose their inode numbers.
+
+A small program confirmed the first step on plain ext4, without Stet: one `sync_file_range` turned such a byte to zero in the running program's own mapping. A cut flushes ahead while the actor runs, so no reading of those bytes can be sure to come between a write and that.
