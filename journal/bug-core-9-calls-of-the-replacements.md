@@ -14,6 +14,9 @@ The new code lies in the second half of the page, and the first stays as an earl
 **Test.** `TestReadingProcessorTimeMakesNoOtherCall` failed without it.
 
 **Left.** The restored process itself still calls `gettid` for a thread's own time (`TestKnownAThreadsTimeTakesAGettid`). The thread pointer would need no call, but the C library gives
-an ended thread's to the next, which would then start with the other's time, and Go's threads keep their id nowhere that is documented. That was only reasoned about.
+an ended thread's to the next, which would then start with the other's time, and Go's threads keep their id nowhere that is documented.
 
 **Attempt to break it,** by an independent tester. The first case passes. Forks of restored processes began their clocks at zero, and a wrong argument still set `errno`, in the programs of [core-2](bug-core-2-interrupted-clock-reading.md). Nothing was found.
+
+**Attempt at the rest.** A build read the thread's id from glibc's own record of it, behind the thread pointer, and the known test passed. But a thread that `clone` has made without a pointer of its own then began with its parent's 500 ms, where it is right today.
+It would also need that offset for each C library, and leave Go as it is. A wrong reading in a program that has no filter is too high a price, so it was dropped.
