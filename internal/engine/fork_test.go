@@ -1,6 +1,8 @@
 package engine_test
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -45,4 +47,15 @@ func TestCopiesOfACutDrawTheirOwnNumbersFromOpenSSL(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALibcryptoThatIsBeingLoadedSurvivesARestore(t *testing.T) {
+	t.Parallel()
+	const source = "testdata/starting_crypto.c"
+	a, library := enginetest.New(t), filepath.Join(t.TempDir(), "libcrypto.so")
+	code := enginetest.CompileC(t, source, "-shared", "-fPIC", "-Wl,-z,lazy,-soname,libcrypto.so")
+	must(t, os.WriteFile(library, code, 0o600))
+	a.Install("/app/libcrypto.so", code)
+	a.Install("/app/program", enginetest.CompileC(t, source, "-DMAIN", library, "-Wl,-rpath,/app"))
+	a.Start("/app/program").Serve()
 }

@@ -46,6 +46,8 @@ type Hook struct {
 	spare uint64
 	// slot holds the address of getpid, or else operand is that of a jump to it.
 	slot, operand uint64
+	// unrelocated is what the file has in the slot.
+	unrelocated []byte
 }
 
 // Find returns the hook in the file at path, which the actor knows by name, or nil if it has none.
@@ -70,6 +72,7 @@ func Find(path, name string) *Hook {
 	}
 	if libraryName.MatchString(name) {
 		h.slot = importSlot(f, "getpid")
+		h.unrelocated = wordAt(f, h.slot)
 	} else {
 		h.operand = onlyJump(f, "openssl_get_fork_id")
 	}
@@ -97,6 +100,27 @@ func importSlot(f *elffile.File, name string) uint64 {
 		}
 	}
 	return 0
+}
+
+// wordAt returns what the file has at one of its addresses, or nil.
+func wordAt(f *elffile.File, address uint64) []byte {
+	word := make([]byte, 8)
+	for _, p := range f.Progs {
+		if p.Type == elf.PT_LOAD && address-p.Vaddr < p.Filesz && p.ReaderAt != nil {
+			if _, err := p.ReadAt(word, int64(address-p.Vaddr)); err == nil {
+				return word
+			}
+		}
+	}
+	return nil
+}
+
+// awaitsLoader reports whether the slot at that address is still as in the file. The loader would add its
+// base to whatever is written there, and the library has drawn nothing yet.
+func (h *Hook) awaitsLoader(p *tracee.Process, where uint64) bool {
+	word := make([]byte, 8)
+	_, err := p.ReadAt(word, int64(where))
+	return err == nil && bytes.Equal(word, h.unrelocated)
 }
 
 // onlyJump returns the address of the operand in a function that does nothing but jump to another, or 0.
@@ -145,7 +169,7 @@ func (h *Hook) Salt(p *tracee.Process, mappings []memory.Mapping) error {
 		// A program may map a part of its code a second time.
 		if !slices.ContainsFunc(mappings, func(o memory.Mapping) bool {
 			return where >= o.Start && where+uint64(len(value)) <= o.End && where-o.Start+o.Offset == offsetOf(own)
-		}) {
+		}) || h.awaitsLoader(p, where) {
 			continue
 		}
 		// A thread may be inside the code of an earlier restore, which differs only in the salt.
