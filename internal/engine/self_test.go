@@ -47,6 +47,12 @@ func TestReadingProcessorTimeMakesNoOtherCall(t *testing.T) {
 	enginetest.RunC(t, "testdata/later_filter.c")
 }
 
+func TestARestoreLeavesRoomForASanitizerThatHasYetToStart(t *testing.T) {
+	t.Parallel()
+	needKernel(t)
+	enginetest.RunC(t, "testdata/starting_sanitizer.c")
+}
+
 func TestProcessorTimeOfAGoProgramNeverGoesBack(t *testing.T) {
 	t.Parallel()
 	needKernel(t)

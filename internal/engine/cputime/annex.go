@@ -66,7 +66,7 @@ func findAnnex(p *tracee.Process) (annex, error) {
 			return annex(r.Start), annex(r.Start).complete(p)
 		}
 	}
-	for _, r := range Places {
+	for _, r := range slices.Backward(Places) { // A sanitizer that has yet to start would object to the first.
 		if err := mapAt(p, r.Start, r.Len()); err == nil {
 			return annex(r.Start), annex(r.Start).wipeOnFork(p)
 		} else if !errors.Is(err, errForeign) {
