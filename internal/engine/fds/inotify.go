@@ -29,6 +29,8 @@ type Inotify struct {
 	Watches []Watch `cbor:",omitempty"`
 	// Events wait to be read.
 	Events []notify.Event `cbor:",omitempty"`
+	// NextWD is the number that the next watch gets, if the host has shown that.
+	NextWD int `cbor:",omitempty"`
 }
 
 // A Watch is on the inode that either Handle or File names.
@@ -65,7 +67,7 @@ func (p *patience) wait(unread int, now time.Time) bool {
 
 func (d *description) describeInotify(fd int) (err error) {
 	notify.Load()
-	d.Kind, d.Inotify = KindInotify, &Inotify{}
+	d.Kind, d.Inotify = KindInotify, &Inotify{NextWD: notify.NextWD(fd)}
 	d.unread, err = notify.Unread(fd)
 	return err
 }
@@ -295,8 +297,9 @@ func (r *Restorer) restoreWatches(socks *sockets.Restored) error {
 	return err
 }
 
-// lastWD returns the highest number that a watch has, or that an unread event still names.
-func (in *Inotify) lastWD() (wd int) {
+// lastWD returns the highest number that a watch has had, as far as the cut could tell.
+func (in *Inotify) lastWD() int {
+	wd := in.NextWD - 1
 	for _, w := range in.Watches {
 		wd = max(wd, w.WD)
 	}

@@ -119,6 +119,17 @@ func Inodes(instance int, wds map[int]bool) (map[int]Inode, error) {
 	return found, nil
 }
 
+// NextWD returns the watch descriptor that an instance hands out next, or 0 if the kernel does not show that.
+func NextWD(instance int) int {
+	var r kernel.Reader
+	file := r.File(instance)
+	next := r.Field("fsnotify_group", r.Field("file", file, "private_data"), "inotify_data.idr.idr_next")
+	if r.File(instance) != file { // Our own descriptor table may have moved.
+		return 0
+	}
+	return int(next)
+}
+
 type walk struct {
 	*reader
 	kernel.Reader

@@ -177,6 +177,16 @@ static void ended_watch(void) {
 	CHECK(inotify_add_watch(fd, ".", IN_CREATE) > ended);
 }
 
+// Nor that of one whose end has been read, as libuv may still know it by that.
+static void forgotten_watch(void) {
+	char event[64];
+	int fd = OK(inotify_init1(IN_NONBLOCK));
+	for (int wd = 1; wd < 4; wd++) {
+		CHECK(inotify_add_watch(fd, ".", IN_CREATE) == wd && !inotify_rm_watch(fd, wd) && read(fd, event, sizeof event) > 0);
+		checkpoint();
+	}
+}
+
 // A restore repeats only so many events. The short queue stays whole, and the others say that they lost some.
 static void neglected_watchers(void) {
 	int fds[7];
@@ -430,6 +440,6 @@ SCENARIOS(S(watch_lasts_with_its_socket), S(entries_of_descriptors), S(every_ent
 	S(watched_namesakes), S(watched_system_namesakes), S(every_entry_of_a_zombie), S(every_entry_of_a_reaped_process),
 	S(every_entry_of_an_ended_thread), S(in_a_zombie), S(in_the_network_of_a_reaped_process), S(watched_pipe), S(signalfd_of_a_stranger),
 	S(locked_without_its_number), S(watched_ghosts), S(watched_kernel_files), S(entries_of_an_ended_leader),
-	S(linked_socket), S(in_a_reaped_process), S(ended_watch), S(neglected_watchers), S(signalfd_of_a_child),
+	S(linked_socket), S(in_a_reaped_process), S(ended_watch), S(forgotten_watch), S(neglected_watchers), S(signalfd_of_a_child),
 	S(linked_into_a_successor), S(listed_and_removed), S(connected_without_tmp), S(entries_of_a_zombie), S(watched_parent), S(watched_system_parent),
 	S(watched_working_directory), S(watched_socket), S(watched_deleted_socket))

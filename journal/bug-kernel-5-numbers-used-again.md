@@ -1,0 +1,15 @@
+# kernel-5: numbers of removed objects were given out again
+
+Found by an independent tester of the kernel's state.
+
+**How it showed.** Node watched a file that was then deleted. After a move its next watch got the same number, and both watchers reported the new file under the old name.
+
+**Cause.** A restore went on from the highest number in use, where Linux goes on from the last that it gave out.
+
+**Fix.** A cut reads each inotify instance's next number from the kernel's memory. Without BTF, and for older generations, a restore does as before.
+
+**Cost.** Four reads of the kernel in a pause for each instance.
+
+**Test.** `TestAFileIsItsInode/forgotten_watch` failed without it.
+
+**Open.** The ids of removed System V objects and POSIX timers can come again too (`TestKnownARemovedQueuesNumberIsUsedAgain`). That shows only in a program which uses an id after its removal. No fix was tried.
