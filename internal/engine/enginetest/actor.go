@@ -75,6 +75,8 @@ type Actor struct {
 	Method memory.Method
 	// Later says that the monotonic clock runs on between a cut and its restore.
 	Later bool
+	// Away is added to the time since the boot at each restore.
+	Away time.Duration
 	// Memory, if not zero, is the limit of each later sandbox.
 	Memory int64
 	// Tasks, if not zero, is the limit on the processes and threads of each later sandbox.
@@ -271,7 +273,7 @@ func (a *Actor) Reboot() {
 	a.rewindOutputs()
 	needs, err := engine.Describe(a.Last.State)
 	a.must(err)
-	if a.Later {
+	if needs.Boottime += a.Away; a.Later {
 		needs = needs.Later()
 	}
 	base := a.Store.Space(volume.Space)

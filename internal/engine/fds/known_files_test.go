@@ -21,3 +21,17 @@ func TestKnownNumberOfASocketFile(t *testing.T) { enginetest.RunC(t, knownFiles,
 func TestKnownNumberOfALinkToAHostFile(t *testing.T) {
 	enginetest.RunC(t, knownFiles, "link_number")
 }
+
+func TestKnownAHalfReadFileOfProcGoesOnInAnotherText(t *testing.T) {
+	enginetest.RunC(t, knownFiles, "half_read")
+}
+
+func TestKnownARemovedQueuesNumberIsUsedAgain(t *testing.T) {
+	enginetest.RunC(t, knownFiles, "queue_number")
+}
+
+func TestKnownARestoreChangesThreeSmallStates(t *testing.T) {
+	for _, name := range []string{"reserved_port", "peer_groups", "early_close"} {
+		t.Run(name, func(t *testing.T) { enginetest.RunC(t, knownFiles, name) })
+	}
+}

@@ -83,7 +83,7 @@ func (c *capture) captureTimerfd(fd int, earlier string) (*Timerfd, error) {
 }
 
 func (t *Timerfd) start(fd int, sb *sandbox.Sandbox) error {
-	var value time.Duration
+	value, ticks := time.Duration(0), t.Ticks
 	if t.Next != 0 {
 		value = t.Next - t.now(sb)
 		if t.Flags&unix.TFD_TIMER_ABSTIME != 0 {
@@ -92,12 +92,15 @@ func (t *Timerfd) start(fd int, sb *sandbox.Sandbox) error {
 				return err
 			}
 			value += time.Duration(ours.Nano())
+		} else if value <= 0 && t.Interval > 0 { // The kernel counts past periods only from a time, not from a span.
+			missed := -value/t.Interval + 1
+			value, ticks = value+missed*t.Interval, ticks+uint64(missed)
 		}
 		value = max(value, 1)
 	}
 	spec := unix.ItimerSpec{Interval: unix.NsecToTimespec(int64(t.Interval)), Value: unix.NsecToTimespec(int64(value))}
-	if err := unix.TimerfdSettime(fd, t.Flags, &spec, nil); err != nil || t.Ticks == 0 {
+	if err := unix.TimerfdSettime(fd, t.Flags, &spec, nil); err != nil || ticks == 0 {
 		return err
 	}
-	return setTicks(fd, t.Ticks)
+	return setTicks(fd, ticks)
 }

@@ -125,7 +125,8 @@ func (r *Restored) restoreUDP() error {
 		return cmp.Or(
 			count(b.Failed)-count(a.Failed), // while nothing is bound to the port that refused
 			count(b.Local.Addr().IsUnspecified())-count(a.Local.Addr().IsUnspecified()),
-			b.Family-a.Family)
+			b.Family-a.Family,
+			count(a.Remote.IsValid())-count(b.Remote.IsValid())) // or it would take its peer's datagrams from a socket on the same port
 	})
 	shut := slices.ContainsFunc(order, (*UDP).hearsGroup)
 	open := func(u *UDP) error {

@@ -1,5 +1,8 @@
 // Each scenario shows a known issue, and is expected to fail.
 #include "kinds.h"
+#include <grp.h>
+#include <netinet/in.h>
+#include <sys/inotify.h>
 #include <sys/resource.h>
 #include <sys/un.h>
 
@@ -45,4 +48,51 @@ static void link_number(void) {
 	CHECK(status(fd).st_ino == was);
 }
 
-SCENARIOS(S(renumbered), S(change_time), S(socket_number), S(link_number))
+// What is left of a text of /proc goes with its first part.
+static void half_read(void) {
+	char text[64];
+	int fd = OK(open("/proc/self/status", O_RDONLY));
+	CHECK(!prctl(PR_SET_NAME, "first") && read(fd, text, 7) == 7 && !prctl(PR_SET_NAME, "other"));
+	checkpoint();
+	CHECK(read(fd, text, sizeof text) > 0 && !strncmp(text, "irst\n", 5));
+}
+
+static void queue_number(void) {
+	int id = OK(syscall(SYS_msgget, 0, 0600));
+	OK(syscall(SYS_msgctl, id, 0, 0)); // IPC_RMID
+	checkpoint();
+	CHECK(OK(syscall(SYS_msgget, 0, 0600)) != id);
+}
+
+static void reserved_port(void) {
+	struct sockaddr_in at = {AF_INET, htons(7001)};
+	OK(bind(OK(socket(AF_INET, SOCK_STREAM, 0)), &at, sizeof at));
+	checkpoint();
+	int other = OK(socket(AF_INET, SOCK_STREAM, 0));
+	OK(setsockopt(other, SOL_SOCKET, SO_REUSEADDR, &(int){1}, sizeof(int)));
+	FAILS(bind(other, &at, sizeof at), EADDRINUSE);
+}
+
+static void peer_groups(void) {
+	int ends[2];
+	gid_t groups[8] = {5, 6};
+	socklen_t size = sizeof groups;
+	CHECK(!setgroups(2, groups) && !socketpair(AF_UNIX, SOCK_STREAM, 0, ends));
+	checkpoint();
+	CHECK(!getsockopt(ends[0], SOL_SOCKET, SO_PEERGROUPS, groups, &size) && size == 2 * sizeof *groups);
+}
+
+static void early_close(void) {
+	char event[64];
+	int file = create("f", "x"), watcher = OK(inotify_init1(IN_NONBLOCK));
+	CHECK(mmap(0, 4096, PROT_WRITE, MAP_SHARED, file, 0) != MAP_FAILED && !close(file));
+	child k = fork_child();
+	if (!k.pid) pause_child(k), _exit(0);
+	OK(inotify_add_watch(watcher, "f", IN_CLOSE_WRITE));
+	checkpoint();
+	join_child(k);
+	FAILS(read(watcher, event, sizeof event), EAGAIN);
+}
+
+SCENARIOS(S(half_read), S(queue_number), S(reserved_port), S(peer_groups), S(early_close),
+	S(renumbered), S(change_time), S(socket_number), S(link_number))

@@ -1,0 +1,22 @@
+# kernel-6: a restore changed five small states
+
+Found by an independent tester of the kernel's state.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A repeating timerfd for a span lost the periods of the time away, and its phase | An overdue one was set for 1 ns | The restore counts those periods, and sets it for the next | `TestAnOverdueTimerfdCountsItsPeriods` |
+| A queued datagram went to a newer socket on its port, which was connected to its sender | That one was made first | Unconnected sockets are made and filled first | `TestScenes/inet/session_socket` |
+
+Both tests failed without their fixes.
+
+**Open,** with `TestKnownARestoreChangesThreeSmallStates`. No fix was tried, and the obstacles were only reasoned about.
+
+| State | Obstacle |
+|---|---|
+| A socket with `SO_REUSEADDR` can bind the port of one that was bound without it and does not listen | A restore binds every socket with that option, since connections may share the port, and the port remembers it. A wrong exception would fail the restore |
+| `SO_PEERGROUPS` is empty | The groups are not saved |
+| `IN_CLOSE_WRITE` comes when the first of several forks drops a shared mapping of a closed file | Each process maps a description of its own |
+
+The same tester saw these once each, and none was followed up: a checkpoint sent `SIGIO` for a terminal's unread input; `setpgid` on a child that had executed succeeded after a move;
+`PR_SET_MEMORY_MERGE`, `PR_FUTEX_HASH`, a slice from `sched_setattr` and a terminal's column were reset; a refused socket lost its bound address; a UDP socket kept its automatic port through a disconnect;
+and cuts were refused for unread `MSG_ZEROCOPY` notices, a terminal's unread status in packet mode, and an `O_PATH` descriptor of a pipe.
