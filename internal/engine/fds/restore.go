@@ -272,6 +272,8 @@ func (r *Restorer) configure() error {
 			err = d.Timerfd.start(fd, r.sb)
 		case d.Cursor != nil:
 			err = d.Cursor.seek(fd)
+		case d.MapsLine != nil:
+			err = seek(fd, d.MapsLine.offset(fd), r.opener.File(d.File))
 		case d.Kind == KindFile && d.Pos != 0 && !r.describes(&d):
 			err = seek(fd, d.Pos, r.opener.File(d.File))
 		}

@@ -105,6 +105,7 @@ type Desc struct {
 	Node   *Node `cbor:",omitempty"`
 
 	Cursor   *Cursor      `cbor:",omitempty"`
+	MapsLine *MapsLine    `cbor:",omitempty"`
 	File     fileref.ID   `cbor:",omitempty"`
 	Pipe     *PipeEnd     `cbor:",omitempty"`
 	Socket   uint64       `cbor:",omitempty"` // its inode in State.Sockets

@@ -187,6 +187,31 @@ static void forgotten_watch(void) {
 	}
 }
 
+// A list of mappings goes on with whole lines, each once, wherever it was left. The restore adds some for the clock.
+static void half_read_maps(void) {
+	enum { COPIES = 120, STEP = 23, ROOM = 1 << 14 };
+	static char texts[COPIES][ROOM];
+	int fds[COPIES], sizes[COPIES];
+	CHECK(clock() >= 0);
+	for (int i = 0; i < COPIES; i++) {
+		fds[i] = OK(open("/proc/self/maps", O_RDONLY));
+		sizes[i] = OK(read(fds[i], texts[i], i ? i * STEP : ROOM));
+	}
+	while (read(fds[0], texts[0], ROOM) > 0) {}
+	checkpoint(), checkpoint();
+	CHECK(read(fds[0], texts[0], ROOM) == 0);
+	for (int i = 1; i < COPIES; i++) {
+		for (int n; (n = OK(read(fds[i], texts[i] + sizes[i], ROOM - 1 - sizes[i])));) sizes[i] += n;
+		CHECK(strstr(texts[i], " [stack]\n"));
+		unsigned long start, end, last = 0;
+		for (char *line = strtok(texts[i], "\n"); line; line = strtok(0, "\n"), last = end) {
+			int name = 0;
+			CHECK(sscanf(line, "%lx-%lx %*4[rwxps-] %*8x %*x:%*x %*u %n", &start, &end, &name) == 2 && name && start >= last && end > start);
+			CHECK(!line[name] || line[name] == '[' || !access(line + name, F_OK));
+		}
+	}
+}
+
 // A restore repeats only so many events. The short queue stays whole, and the others say that they lost some.
 static void neglected_watchers(void) {
 	int fds[7];
@@ -440,6 +465,7 @@ SCENARIOS(S(watch_lasts_with_its_socket), S(entries_of_descriptors), S(every_ent
 	S(watched_namesakes), S(watched_system_namesakes), S(every_entry_of_a_zombie), S(every_entry_of_a_reaped_process),
 	S(every_entry_of_an_ended_thread), S(in_a_zombie), S(in_the_network_of_a_reaped_process), S(watched_pipe), S(signalfd_of_a_stranger),
 	S(locked_without_its_number), S(watched_ghosts), S(watched_kernel_files), S(entries_of_an_ended_leader),
-	S(linked_socket), S(in_a_reaped_process), S(ended_watch), S(forgotten_watch), S(neglected_watchers), S(signalfd_of_a_child),
+	S(linked_socket), S(in_a_reaped_process), S(ended_watch), S(forgotten_watch), S(half_read_maps),
+	S(neglected_watchers), S(signalfd_of_a_child),
 	S(linked_into_a_successor), S(listed_and_removed), S(connected_without_tmp), S(entries_of_a_zombie), S(watched_parent), S(watched_system_parent),
 	S(watched_working_directory), S(watched_socket), S(watched_deleted_socket))
