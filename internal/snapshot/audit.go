@@ -49,7 +49,8 @@ func (w *Writer) Audit(ctx context.Context) (whole bool, _ error) {
 	known, base := w.head.Head, w.base
 	w.mu.Unlock()
 	if !w.owns(cur.Head) || cur.next() != known.next() {
-		return false, ErrFenced
+		_, err := w.fenced(ctx, cur)
+		return false, err
 	}
 	if cur.Recovery == "" {
 		return true, nil

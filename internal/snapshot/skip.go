@@ -21,28 +21,59 @@ func (r *Repo) Skip(ctx context.Context, id string, seen ...Numbers) (Head, erro
 		if h.State == Removed {
 			return errDone
 		}
-		used := max(h.Generation, h.Used)
-		var behind uint64
-		for _, n := range seen {
-			behind = max(behind, max(n.Epoch, h.Epoch)-h.Epoch, max(n.Generation, used)-used)
-		}
-		by := Skipped + (behind+Skipped/2)/Skipped*Skipped
-		// The lost writes may have begun any of the skipped epochs, on any worker.
-		h.Epoch += by - 1
-		h.lose(h.Latest())
-		loss := &h.Losses[len(h.Losses)-1]
-		loss.Node = cmp.Or(loss.Node, "an unknown worker")
-		h.Epoch++
-		h.Used = used + by - 1
-		if latest := h.Latest(); h.Generation > 0 {
-			latest.Name = ""
-			h.push(latest)
-		} else {
-			h.Used++
-		}
-		h.Abandoned, h.Unrun = h.owned(), false
+		h.skip(seen...)
 		return nil
 	})
+}
+
+// HeadPast returns an actor's head, given numbers that it is known to have had before the call. Those never go back,
+// so a head that lacks them has lost writes, as when the store was put back from a backup. It then does a [Repo.Skip] first, and says so.
+func (r *Repo) HeadPast(ctx context.Context, id string, reached Numbers) (_ Head, skipped bool, _ error) {
+	cur, err := r.existing(ctx, id)
+	if err != nil || !cur.behind(reached) {
+		return cur.Head, false, err
+	}
+	cur, err = r.pass(ctx, cur, nil, reached)
+	return cur.Head, err == nil, err
+}
+
+// pass skips a head for as long as it is behind. So those who find that at the same time skip it once.
+func (r *Repo) pass(ctx context.Context, cur tagged, stalled func(error), reached Numbers) (tagged, error) {
+	return r.swap(ctx, cur, stalled, func(h *Head, _ bool) error {
+		if !h.behind(reached) {
+			return errDone
+		}
+		h.skip(reached)
+		return nil
+	})
+}
+
+// behind reports whether h would use one of the numbers again. A tombstone uses none, nor does a head that is missing.
+func (h Head) behind(reached Numbers) bool {
+	return h.State != "" && h.State != Removed && (h.Epoch < reached.Epoch || h.next() <= reached.Generation)
+}
+
+func (h *Head) skip(seen ...Numbers) {
+	used := max(h.Generation, h.Used)
+	var behind uint64
+	for _, n := range seen {
+		behind = max(behind, max(n.Epoch, h.Epoch)-h.Epoch, max(n.Generation, used)-used)
+	}
+	by := Skipped + (behind+Skipped/2)/Skipped*Skipped
+	// The lost writes may have begun any of the skipped epochs, on any worker.
+	h.Epoch += by - 1
+	h.lose(h.Latest())
+	loss := &h.Losses[len(h.Losses)-1]
+	loss.Node = cmp.Or(loss.Node, "an unknown worker")
+	h.Epoch++
+	h.Used = used + by - 1
+	if latest := h.Latest(); h.Generation > 0 {
+		latest.Name = ""
+		h.push(latest)
+	} else {
+		h.Used++
+	}
+	h.Abandoned, h.Unrun = h.owned(), false
 }
 
 // CatchUp is for a head that has lost commits of the instance that still runs in its epoch, up to generation.

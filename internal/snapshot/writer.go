@@ -181,6 +181,9 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (Hea
 			cur, err = w.void(ctx, cur, mine, err)
 		}
 	}
+	if errors.Is(err, ErrFenced) {
+		cur, err = w.fenced(ctx, cur)
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.troubled = errors.Is(err, ErrNotCommitted)
@@ -205,6 +208,13 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (Hea
 		return cur.Head, fmt.Errorf("commit generation %d: %w", mine.Generation, err)
 	}
 	return cur.Head, nil
+}
+
+// fenced returns [ErrFenced] for a head that the writer cannot commit to. One that has lost the writer's commits
+// is first moved past their numbers, which nobody else may remember.
+func (w *Writer) fenced(ctx context.Context, cur tagged) (tagged, error) {
+	cur, err := w.repo.pass(ctx, cur, w.Stalled, Numbers{Epoch: w.epoch, Generation: w.Head().Generation})
+	return cur, errors.Join(ErrFenced, err)
 }
 
 // owns reports whether the writer's instance is the one that may commit to h.

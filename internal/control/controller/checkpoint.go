@@ -134,6 +134,7 @@ func (svc checkpointService) checkpointSince(ctx context.Context, id, label stri
 			return nil, cause
 		}
 		if err == nil {
+			svc.reach(id, res.Msg.Epoch, res.Msg.Generation)
 			if res.Msg.Epoch != v.Epoch {
 				err = svc.intact(ctx, id, since)
 			}

@@ -192,7 +192,7 @@ func (svc describeService) addStatus(ctx context.Context, address string, actors
 }
 
 func (svc describeService) addHead(ctx context.Context, a *v1.Actor) {
-	h, err := svc.repo.Head(ctx, a.Id)
+	h, err := svc.storedHead(ctx, a.Id)
 	if err != nil {
 		a.GenerationUnknown, a.LastError = true, "its generation is not known: "+err.Error()
 		if a.State == string(placement.StateExited) { // Whoever reads that takes a missing exit code for 0.

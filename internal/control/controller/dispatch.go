@@ -161,7 +161,7 @@ func (t *term) commandStore(ctx context.Context, c placement.Command) (r placeme
 }
 
 func (t *term) readHead(ctx context.Context, id string) (*placement.Head, error) {
-	h, err := t.repo.Head(ctx, id)
+	h, err := t.storedHead(ctx, id)
 	if errors.Is(err, snapshot.ErrNotFound) {
 		err = nil
 	}

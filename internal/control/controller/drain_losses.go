@@ -131,7 +131,7 @@ func (t *term) eachHead(ctx context.Context, ids []string, f func(snapshot.Head)
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 			defer cancel()
-			h, err := t.repo.Head(ctx, id)
+			h, err := t.storedHead(ctx, id)
 			if errors.Is(err, snapshot.ErrNotFound) || errors.Is(err, snapshot.ErrCorrupt) { // It is being created, or can run nowhere.
 				return nil
 			} else if err != nil {

@@ -14,7 +14,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
-// This file makes what the leader remembers agree with the store again, once a recovery has taken back some of its writes.
+// This file makes what the leader remembers agree with the store again, once a recovery or a backup has taken back some of its writes.
 
 const recoveryPoll = 3 * time.Second
 
@@ -64,6 +64,30 @@ func (t *term) specOf(h snapshot.Head) spec.Actor {
 	return a
 }
 
+// storedHead reads a head. One that is behind the numbers which the leader remembers, as after a backup of the store
+// was put back, records that loss and is moved past them first.
+func (t *term) storedHead(ctx context.Context, id string) (snapshot.Head, error) {
+	var reached placement.Numbers
+	t.look(func(time.Duration) { reached = t.sched.Reached(id) }) // First, so that only a loss puts the head behind them.
+	h, skipped, err := t.repo.HeadPast(ctx, id, snapshot.Numbers(reached))
+	if err != nil {
+		return h, err
+	}
+	if skipped {
+		slog.Warn("the store has lost an actor's newest writes", "actor", id, "epoch", reached.Epoch, "generation", reached.Generation)
+		t.do(func(time.Duration) { t.sched.Recovered(id, phases[h.State]) })
+	}
+	t.reach(id, h.Epoch, h.Generation)
+	return h, nil
+}
+
+// reach remembers numbers that an actor's head has had. That gives the scheduler nothing to do.
+func (t *term) reach(id string, epoch, generation uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.sched.Reach(id, placement.Numbers{Epoch: epoch, Generation: generation})
+}
+
 // mend compares an actor's record with its head. What was wished for it stands, and what it has reached is as the head says.
 func (t *term) mend(id string) error {
 	ctx, cancel := context.WithTimeout(t.ctx, time.Minute)
@@ -73,12 +97,7 @@ func (t *term) mend(id string) error {
 		return err
 	}
 	defer end()
-	var v placement.View
-	t.look(func(now time.Duration) { v, _ = t.sched.View(now, id) }) // First, so that only a loss puts the head behind it.
-	h, err := t.repo.Head(ctx, id)
-	if err == nil && h.State != snapshot.Removed && h.Recovery != "" && h.Epoch < v.Epoch { // An earlier recovery was lost too.
-		h, err = t.repo.Skip(ctx, id, snapshot.Numbers{Epoch: v.Epoch})
-	}
+	h, err := t.storedHead(ctx, id)
 	if was, is := h.Spec, t.specOf(h); err == nil &&
 		(!slices.Equal(was.Ports, is.Ports) || was.Lifetime != is.Lifetime || !was.Expires.Equal(is.Expires) || was.Shared != is.Shared || was.Name != is.Name) {
 		h, err = t.repo.Respec(ctx, id, func(h snapshot.Head) (spec.Actor, error) {

@@ -162,7 +162,7 @@ func (t *term) headOf(ctx context.Context, id string) (snapshot.Head, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	h, err := t.repo.Head(ctx, id)
+	h, err := t.storedHead(ctx, id)
 	h.Spec = t.specOf(h)
 	return h, err
 }

@@ -54,6 +54,8 @@ type Record struct {
 	Update string `json:"update,omitempty"`
 	// Level is what that change needs of a worker, until Spec is known to be the head's.
 	Level int `json:"level,omitempty"`
+	// Reached is what its head is known to have had. It is stored when the actor comes to rest, and with any other change.
+	Reached Numbers `json:"reached,omitzero"`
 }
 
 // A Head is what the scheduler needs of an actor's head.
@@ -76,6 +78,8 @@ type Head struct {
 type actor struct {
 	Record
 	dirty, queued bool
+	// further says that Reached has risen since the record was saved.
+	further bool
 
 	// at is the lease under which a worker reports it, in epoch.
 	at *tenure
@@ -190,7 +194,10 @@ func (s *Scheduler) setPhase(a *actor, p Phase) {
 	s.save(a)
 }
 
-func (s *Scheduler) save(a *actor) { s.write(Write{Actor: new(a.Record)}) }
+func (s *Scheduler) save(a *actor) {
+	a.further = false
+	s.write(Write{Actor: new(a.Record)})
+}
 
 // forget drops an actor of which nothing is left.
 func (s *Scheduler) forget(a *actor) {

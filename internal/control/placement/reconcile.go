@@ -234,7 +234,9 @@ func (a *actor) firstNode() string {
 func (s *Scheduler) rest(a *actor, p Phase) {
 	a.reason, a.failures = "", 0
 	s.leave(a, nil)
-	s.setPhase(a, p)
+	if s.setPhase(a, p); a.further { // A halt changes no phase.
+		s.save(a)
+	}
 }
 
 // prompt has the live lease that a head names run the actor or give it up.
