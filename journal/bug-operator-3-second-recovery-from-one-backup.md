@@ -13,7 +13,6 @@ If the controllers did not answer then, the leader [skips the head itself](bug-o
 
 **Tests.** `TestASecondRecoveryFromOneBackupUsesNoNumberTwice` and `TestAnActorRunsAfterASecondRecoveryFromOneBackup` fail without it. The tester's script passes.
 
-**Open beside it.** The same tester once saw generations used again, and no `last_loss`, after a cold backup of all three store nodes was put back. No recovery runs then, and the store cannot tell that from a restart.
-The controllers could, and would have to fence all heads while the store serves, which `node recover` does only on closed groups. That was not built. `cold-backup-of-all-store-nodes.sh` reproduces it. The manual now says to put back one node and recover.
+**Beside it,** the same tester saw numbers used again after [a cold backup of all store nodes](bug-a-cold-backup-of-all-store-nodes.md).
 
 **Attempt to break it,** by an independent tester. The first case passes, and ends in epoch 2,000,001. In [the wider trial](bug-operator-1-leader-remembers-what-a-recovery-lost.md) the leader fenced none of the actors that were to carry on, also after a rebuild of the index.

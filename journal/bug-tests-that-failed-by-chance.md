@@ -49,7 +49,17 @@ The seven were run once each way, on two processors:
 `TestADrainDoesNotWaitForAnotherWorkersHead` failed in 5 of 24 runs with "work may have been lost". It was given a wait of 3 s, which has been taken out again: the fault was [the leader's](bug-a-held-call-stays-in-doubt.md).
 
 **Not all of it.** After the change of priority, `TestLateRepetitionsChangeNothing` failed once more, beside seven other clusters at a load of 200: a call was told that the leader was changing. It took 63 s in place of 2.
-In that minute three of the package's etcds, which sync nothing, let calls time out, and another package's cluster took 75 s to start. So the machine stalled for seconds, perhaps on its disk, which was not measured. The test is unchanged.
+In that minute three of the package's etcds, which sync nothing, let calls time out, and another package's cluster took 75 s to start. So the machine stalled for seconds, perhaps on its disk, which was not measured.
+
+**Its cause** was the test's. A stall of over 3 s lets the leader's place lapse, and a call that is under way is rightly told to try again. The test called without the client's repetitions, and took that for the call's answer.
+The controllers do not stay without a leader. With the test's process stopped for 4 to 20 s, the next term began within a second of its going on, and three real controllers that were stopped that long answered after 0.07 to 0.36 s.
+So the minute was the machine's. The test now repeats a call that gets `unavailable`, under the same id, and compares the cluster's state once the workers are heard again. Its calls and assertions are the same.
+
+| One stop of 5 s, at a random moment | Failures |
+|---|---|
+| Before | 14 of 36, with the messages of all three earlier failures |
+| With the repetitions | 3 of 48: a worker was still `unreachable`, or `draining` for `drained` |
+| With both | 0 of 60 |
 
 ## `TestARepairKeepsThePlacesInDirectories`
 

@@ -50,14 +50,3 @@ func TestKnownTwoControllersFromBackupsLeaveNoQuorum(t *testing.T) {
 		t.Errorf("%d controllers were outdated, and a new actor gets: %v", outdated.Load(), err)
 	}
 }
-
-// No head names the worker, and its first renewal comes half a second after the new leader answers.
-func TestKnownAnEmptyWorkerIsUnknownToANewIndex(t *testing.T) {
-	c := newCluster(t, 1, 1)
-	c.wipe("c1")
-	c.nodes["w1"].isolated.Store(true)
-	c.start("c1")
-	c.eventually("it leads", func() bool { _, leader := c.states(); return leader != "" })
-	time.AfterFunc(500*time.Millisecond, func() { c.nodes["w1"].isolated.Store(false) })
-	check(t, c.Drain(c.ctx, []string{"w1"}, nil))
-}

@@ -97,3 +97,24 @@ func TestAControllerThatIsPutBackFromABackupJoinsAnew(t *testing.T) {
 	c.kill("c3") // It is needed for a quorum.
 	equal(t, c.whereOnceHeard("a", "w1"), "running on w1 in epoch 1")
 }
+
+// No head names w2, and the new leader hears of it only after the call has come.
+func TestANewIndexWaitsForAnEmptyWorker(t *testing.T) {
+	t.Parallel()
+	for name, call := range map[string]func(*cluster) error{
+		"drain": func(c *cluster) error { return c.Drain(c.ctx, []string{"w2"}, nil) },
+		"move":  func(c *cluster) error { return errOf(c.Move(c.ctx, "a", "w2")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 1, 2)
+			c.run("a", "w1")
+			c.wipe("c1")
+			c.nodes["w2"].isolated.Store(true)
+			c.start("c1")
+			c.eventually("it leads", func() bool { _, leader := c.states(); return leader != "" })
+			time.AfterFunc(500*time.Millisecond, func() { c.nodes["w2"].isolated.Store(false) })
+			check(t, call(c))
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package clustertest
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -18,19 +19,41 @@ import (
 	"github.com/stet-run/stet/internal/control/controller/ledger"
 )
 
-// summary describes all that a call can change.
+// summary describes all that a call can change. After a stall of the machine, it waits for the workers to be heard again.
 func (c *cluster) summary() (s string) {
-	for _, a := range collect(c.t, c.List(c.ctx)) {
-		s += fmt.Sprintln(a.Name, a.Id, a.State, a.Node, a.Epoch, a.Generation)
-	}
-	states, _ := c.states()
-	return s + states["w1"] + states["w2"]
+	c.eventually("the workers are heard", func() bool {
+		s = ""
+		for _, a := range collect(c.t, c.List(c.ctx)) {
+			s += fmt.Sprintln(a.Name, a.Id, a.State, a.Node, a.Epoch, a.Generation)
+		}
+		states, leader := c.states()
+		s += states["w1"] + states["w2"]
+		heard := func(name string) bool {
+			return c.nodes[name] == nil || states[name] == "ready" || states[name] == "drained"
+		}
+		return leader != "" && heard("w1") && heard("w2") && !strings.Contains(s, "unreachable")
+	})
+	return s
+}
+
+// repeatingAPI leaves request ids to its caller. It repeats a call that is told to try again, as any is when a stall of the machine ends the leader's term.
+func (c *cluster) repeatingAPI() stetv1connect.StetServiceClient {
+	repeat := connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, req connect.AnyRequest) (res connect.AnyResponse, err error) {
+			c.eventually("a leader answers", func() bool {
+				res, err = next(ctx, req)
+				return connect.CodeOf(err) != connect.CodeUnavailable
+			})
+			return res, err
+		}
+	})
+	return stetv1connect.NewStetServiceClient(c.as(pki.Admin, "admin", pki.Controller), "https://"+c.controllers[0], connect.WithInterceptors(repeat))
 }
 
 func TestALargeActorsCallsGetTheirFirstAnswers(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 1)
-	api := stetv1connect.NewStetServiceClient(c.as(pki.Admin, "admin", pki.Controller), "https://"+c.controllers[0])
+	api := c.repeatingAPI()
 	s := specOf("a", "agent")
 	s.Args, s.Labels = append(s.Args, strings.Repeat("x", 100<<10)), map[string]string{"k": "v"}
 	must(c.Run(c.ctx, s, "", nil))(t)
@@ -59,7 +82,7 @@ func TestLateRepetitionsChangeNothing(t *testing.T) {
 	t.Parallel()
 	endpoint := outsideEtcd(t, 0)
 	c := newCluster(t, 1, 2, endpoint)
-	api := stetv1connect.NewStetServiceClient(c.as(pki.Admin, "admin", pki.Controller), "https://"+c.controllers[0])
+	api := c.repeatingAPI()
 	c.run("a", "w1")
 	c.run("doomed", "w1")
 	first := must(c.Checkpoint(c.ctx, "a", "first"))(t)
@@ -106,9 +129,12 @@ func TestLateRepetitionsChangeNothing(t *testing.T) {
 			return say(api.Halt(c.ctx, connect.NewRequest(&v1.HaltRequest{RequestId: id})))
 		}, func() error { return errOf(c.Wake(c.ctx)) }},
 		{"drain", func() string {
-			stream := must(api.Drain(c.ctx, connect.NewRequest(&v1.DrainRequest{Nodes: []string{"w1"}, RequestId: id})))(t)
-			for stream.Receive() {
-			}
+			c.eventually("a leader answers", func() bool {
+				stream := must(api.Drain(c.ctx, connect.NewRequest(&v1.DrainRequest{Nodes: []string{"w1"}, RequestId: id})))(t)
+				for stream.Receive() {
+				}
+				return connect.CodeOf(stream.Err()) != connect.CodeUnavailable
+			})
 			return "" // A stream's answer is not kept.
 		}, func() error { return c.Uncordon(c.ctx, []string{"w1"}) }},
 		{"uncordon", func() string {

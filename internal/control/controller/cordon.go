@@ -27,6 +27,9 @@ func (svc drainService) cordon(ctx context.Context, try *attempt, names, next []
 	if err := svc.awaitIndex(ctx, svc.usable); err != nil {
 		return err
 	}
+	if err := svc.awaitWorkers(ctx, slices.Concat(names, next)...); err != nil {
+		return err
+	}
 	svc.do(func(now time.Duration) {
 		if try.earlier != nil {
 			return

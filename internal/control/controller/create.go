@@ -130,6 +130,9 @@ func (svc createService) create(ctx context.Context, try *attempt, actor spec.Ac
 	if err := svc.room.checkStoreRoom(ctx); err != nil {
 		return nil, err
 	}
+	if err := svc.awaitWorkers(ctx, node); err != nil {
+		return nil, err
+	}
 	actor.URLSecret, actor.Expires = rand.Text(), expiry(actor.Lifetime)
 	id, fresh, err := svc.reserve(ctx, placement.Record{Spec: actor, RequestID: requestID, Created: time.Now(), FirstNode: node}, parent)
 	if err != nil {

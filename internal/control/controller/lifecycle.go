@@ -107,6 +107,9 @@ func (svc lifecycleService) handOver(ctx context.Context, try *attempt, name str
 func (svc lifecycleService) Move(ctx context.Context, req *connect.Request[v1.MoveRequest]) (*connect.Response[v1.MoveResponse], error) {
 	node := req.Msg.Node
 	return once(ctx, svc.term, req.Msg, func(try *attempt) (*v1.MoveResponse, error) {
+		if err := svc.awaitWorkers(ctx, node); err != nil {
+			return nil, err
+		}
 		a, err := svc.handOver(ctx, try, req.Msg.Name, func(v placement.View, since uint64) (*placement.Request, error) {
 			switch {
 			case try.earlier != nil && v.Epoch > try.earlier.Epoch:

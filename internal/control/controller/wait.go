@@ -5,12 +5,15 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/snapshot"
 )
@@ -41,6 +44,23 @@ func (t *term) awaitIndex(ctx context.Context, stage chan struct{}) error {
 	defer cancel()
 	if await(ctx, stage) != nil {
 		return connect.NewError(connect.CodeUnavailable, errComparing)
+	}
+	return nil
+}
+
+// awaitWorkers lets a leader that has lost its index hear of the named workers: no head names one that is empty. The name "" is any.
+func (t *term) awaitWorkers(ctx context.Context, names ...string) error {
+	for time.Since(t.start) < lease.TTL {
+		var unknown bool
+		t.look(func(now time.Duration) {
+			unknown = slices.ContainsFunc(names, func(name string) bool { _, ok := t.sched.Node(now, name); return !ok && name != "" })
+		})
+		if !unknown {
+			break
+		}
+		if err := timers.Sleep(ctx, again); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -1,0 +1,33 @@
+# A cold backup of all store nodes used numbers again, and told of no loss
+
+Found by an independent tester of the operator's tools.
+
+**How it showed.** All three store nodes were put back from one backup. An actor went on from the older state without a `last_loss`, and committed under generations that had been acknowledged.
+If the leader had seen a higher epoch, it passed over the new instance, and the actor stayed `starting`.
+
+**Cause.** To the store that is a restart, so no recovery runs. Others knew better, and nobody compared.
+
+**Fix.** A head's numbers never go back, so one that is behind numbers which it had before the read began has lost writes. Whoever finds that skips it, as a recovery does, which records the loss.
+The swap asks again whether it is behind, so a stale read skips nothing, and two who find it skip once.
+
+| Who | Remembers | Compares |
+|---|---|---|
+| The leader | The highest epoch and generation of the heads that it has read, the checkpoints that it has acknowledged and the workers' reports. They go into the actor's record when it comes to rest. | At each read of a head: a start, `inspect` or `ls` of an actor at rest, a fork, a rollback |
+| A running instance | Its epoch and its last commit | When a commit is refused |
+
+**Cost.** No further call to the store. A halt writes each actor's record once more. The field `reached` is new, and 3e6ac60 drops it.
+
+**Not chosen.** Reasoned only:
+
+| Option | Why not |
+|---|---|
+| Tell from `control/serial` that the whole store has gone back, and fence every head | It changes only with the index, so it misses a store that lost only commits. Controllers that were once pointed at another bucket would fence every running actor. |
+| Mark every head once one is found behind | That would also mend specs and lost host files. But it would bring removed actors and revoked tokens back unasked, where `node recover` names the first and revokes the second. |
+| Store each new epoch in the index | Each failover would write a record for each actor, also to an etcd that is nearly full. |
+
+**Left.** An idle instance notices only at its next commit. If the controllers have lost their disks or come from the same backup, or if a running actor's instance and the leader have both ended, nothing that is left tells the backup from the newest state.
+`cold-backup-of-all-store-nodes.sh` now shows that. Updates, removals and host files that the backup lacks are not mended, so the manual still says to put back one node and recover.
+
+**Tests.** `TestAnActorAtRestOutlivesABackupOfTheStore`, `TestAnActorThatRanThroughABackupOfTheStoreUsesNoGenerationTwice` and `TestAnActorWhoseExitABackupOfTheStoreLacksGoesOn` fail without it in each of their five cases.
+`TestOnlyAHeadThatIsBehindIsSkippedAndOnlyOnce` has the rule. The tester's script passed. On a local cluster, a busy, an idle and a suspended actor had no loss after a plain `down` and `up`, and each had one, and new numbers,
+after a backup was put back between the two. So had the two that ran, after one was put back under them. In the rest of `test/clustertest` the leader skipped one head, in the test of a second recovery.
