@@ -50,3 +50,14 @@ func TestKnownTwoControllersFromBackupsLeaveNoQuorum(t *testing.T) {
 		t.Errorf("%d controllers were outdated, and a new actor gets: %v", outdated.Load(), err)
 	}
 }
+
+// Only the index and the gateway itself know where URLs begin.
+func TestKnownANewIndexShowsNoURLsWithoutItsGateway(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	url := c.run("a", "")
+	c.kill("g")
+	c.wipe("c1")
+	c.start("c1")
+	c.eventually("it leads", func() bool { _, leader := c.states(); return leader != "" })
+	equal(t, c.inspect("a").Urls[httpPort], url)
+}

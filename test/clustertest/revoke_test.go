@@ -1,6 +1,7 @@
 package clustertest
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"net/http"
@@ -90,4 +91,25 @@ func TestAControllerWithoutTheStoreLearnsOfRevocations(t *testing.T) {
 	c.nodes[fmt.Sprint("c", follower+1)].isolated.Store(true)
 	check(t, c.Revoke(c.ctx, "admin", "leaver"))
 	c.eventually("it is refused", func() bool { return connect.CodeOf(errOf(leaver.Nodes(c.ctx))) == connect.CodeUnauthenticated })
+}
+
+// Store nodes learn of revocations only from the store.
+func TestARestartedControllerStoresTheRevocationsThatARecoveryLoses(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	lists := map[string]string{pki.RevokedWorkersKey: "worker", pki.RevokedOthersKey: "admin"}
+	for _, role := range lists {
+		check(t, c.Revoke(c.ctx, role, "old"))
+	}
+	c.kill("c1")
+	stored := map[string]string{}
+	for key := range lists {
+		data, _, err := c.store.Get(c.ctx, key)
+		check(t, cmp.Or(err, c.store.Delete(c.ctx, key)))
+		stored[key] = string(data)
+	}
+	c.start("c1")
+	for key, want := range stored {
+		c.eventually("the store has "+key+" again", func() bool { data, _, _ := c.store.Get(c.ctx, key); return string(data) == want })
+	}
 }

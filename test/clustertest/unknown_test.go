@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -58,4 +59,17 @@ func TestACallThatOutlastsItsLeaderIsAnsweredByTheNext(t *testing.T) {
 	c.eventually("the next term begins", func() bool { return len(must(etcd.Leases(c.ctx))(t).Leases) > 0 })
 	close(deposed)
 	equal(t, unknown(), false)
+}
+
+func TestAnActorThatWasNeverSavedIsAtRisk(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.run("a", "")
+	started := time.Now()
+	c.nodes["w1"].isolated.Store(true)
+	defer c.nodes["w1"].isolated.Store(false)
+	least := time.Since(started)
+	if a := c.inspect("a"); a.Usage != nil || a.Generation != 0 || a.CheckpointAge.AsDuration() < least {
+		t.Errorf("after %v it is %v", least, a)
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,10 +38,15 @@ type RevocationList map[string]int64
 
 // Revocation returns a list that revokes all that has been issued to a holder by now, and that list's key.
 func Revocation(role Role, node string) (key string, list RevocationList) {
-	if key = RevokedOthersKey; role == Worker {
-		key = RevokedWorkersKey
+	holder := string(role) + "/" + node
+	return keyOf(holder), RevocationList{holder: time.Now().Unix()}
+}
+
+func keyOf(holder string) string {
+	if strings.HasPrefix(holder, string(Worker)+"/") {
+		return RevokedWorkersKey
 	}
-	return key, RevocationList{string(role) + "/" + node: time.Now().Unix()}
+	return RevokedOthersKey
 }
 
 // ParseRevocations reads a stored list. No data is an empty one.
@@ -153,6 +159,13 @@ func (id *Identity) Revoked() RevocationList {
 	id.revoked.mu.RLock()
 	defer id.revoked.mu.RUnlock()
 	return maps.Clone(id.revoked.list)
+}
+
+// RevokedUnder returns the part of that which belongs in the stored list with a key.
+func (id *Identity) RevokedUnder(key string) RevocationList {
+	list := id.Revoked()
+	maps.DeleteFunc(list, func(holder string, _ int64) bool { return keyOf(holder) != key })
+	return list
 }
 
 // merge returns the watches that the list may concern.

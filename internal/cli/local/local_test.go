@@ -233,6 +233,56 @@ func TestDownNamesWhatTheLastWorkerHasLost(t *testing.T) {
 	}
 }
 
+func TestACopyOfTheDirectoryLeavesTheOriginalsActorsAlone(t *testing.T) {
+	t.Parallel()
+	c, copied := localtest.Start(t, "--workers=1", "--lease=5s"), localtest.New(t)
+	c.Run("run", "--name=a", "--interval=0", "--", "sleep", "infinity")
+	c.Run("exec", "a", "--", "sh", "-c", "echo unsaved > note")
+	must(t, filepath.WalkDir(c.Dir, func(path string, _ fs.DirEntry, _ error) error {
+		if !slices.Contains([]string{"local.json", "sandbox.json", "volume.json"}, filepath.Base(path)) {
+			return nil
+		}
+		to := copied.Dir + strings.TrimPrefix(path, c.Dir)
+		data, err := os.ReadFile(path)
+		return errors.Join(err, os.MkdirAll(filepath.Dir(to), 0o700), os.WriteFile(to, data, 0o600))
+	}))
+	copied.Run("down")
+	if got, a := c.Run("exec", "a", "--", "cat", "note"), c.Inspect("a"); got != "unsaved\n" || a.Epoch != 1 {
+		t.Errorf("the note reads %q, and the actor is %+v", got, a)
+	}
+}
+
+func TestWorkStaysAtRiskThroughARestartWithoutTheStore(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1", "--lease=5s")
+	c.Run("run", "--name=a", "--interval=0", "--", "sleep", "infinity")
+	asked := time.Now()
+	c.Run("checkpoint", "a")
+	saved := time.Now()
+	c.Run("fault", "kill", "store-1")
+	c.Run("fault", "kill", "store-2")
+	c.Run("fault", "restart", "worker-1")
+	api := c.Client()
+	c.Eventually(func() error {
+		least := time.Since(saved)
+		o, err := api.Overview(t.Context())
+		if err != nil || o.Risk.GetBlocked() == 0 {
+			return fmt.Errorf("the overview is %v, %w", o, err)
+		}
+		// An overview is used again for some milliseconds.
+		if age := o.Risk.Oldest.AsDuration(); age < least/2 || age > time.Since(asked) {
+			t.Errorf("the last cut was %v to %v ago, and the risk is %v", least, time.Since(asked), o.Risk)
+		}
+		return nil
+	})
+	c.Eventually(func() error {
+		if metrics, err := c.Try("node", "metrics", "worker-1"); !strings.Contains(metrics, "\nstet_actor_checkpoint_age_seconds") {
+			return fmt.Errorf("the metrics lack its age: %w", err)
+		}
+		return nil
+	})
+}
+
 func TestTheWorkOfAWorkerThatDoesNotAnswerIsAtRisk(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, "--workers=1", "--lease=5s")

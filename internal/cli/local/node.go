@@ -84,6 +84,10 @@ func (c *cluster) powerOff(n node) error {
 	if n.role != pki.Worker {
 		return c.group(n.name).destroy()
 	}
+	// A directory that was copied names the original's actors.
+	if err := c.destroyAll(n, "sandbox.json", func(dir string) error { return sandbox.Disown(dir, c.cgroupName()) }); err != nil {
+		return err
+	}
 	g, remains := c.group(n.name), sandbox.Outlast(c.dirsWith(n, "sandbox.json"))
 	// The volumes go side by side, and while the actors are still dying. Their successors wait for their device numbers.
 	err := g.destroy(func() {

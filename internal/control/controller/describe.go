@@ -205,6 +205,8 @@ func (svc describeService) addHead(ctx context.Context, a *v1.Actor) {
 		var ahead time.Duration
 		svc.look(func(time.Duration) { ahead = svc.sched.Ahead(h.Owner.Node) })
 		a.CheckpointAge = durationpb.New(max(time.Since(at)+ahead, 0))
+	} else if a.Created != nil && h.Owner != (snapshot.Owner{}) && !h.Unrun { // All that it has done is unsaved.
+		a.CheckpointAge = durationpb.New(max(time.Since(a.Created.AsTime()), 0))
 	}
 	if h.State == snapshot.Exited {
 		a.State, a.Node, a.ExitCode = string(placement.StateExited), "", new(int32(h.ExitCode))

@@ -50,7 +50,7 @@ func (s *server) revoke(ctx context.Context, role pki.Role, name string) error {
 	return timers.Sleep(ctx, min(time.Until(nextSecond), time.Second))
 }
 
-// storeRevocations makes a stored list and known the same, and has this controller refuse all on it.
+// storeRevocations adds known to a stored list, and has this controller refuse all on it.
 func (s *server) storeRevocations(ctx context.Context, key string, known pki.RevocationList) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
@@ -71,7 +71,6 @@ func (s *server) storeRevocations(ctx context.Context, key string, known pki.Rev
 				return err
 			}
 		}
-		known.Merge(stored)
 		s.Identity.Revoke(stored)
 		return nil
 	})
@@ -79,9 +78,8 @@ func (s *server) storeRevocations(ctx context.Context, key string, known pki.Rev
 
 // watchRevocations keeps up with one list, and writes back what a recovery of the store has lost of it.
 func (s *server) watchRevocations(ctx context.Context, key string) {
-	known := pki.RevocationList{}
 	for ok := true; ok; ok = timers.Sleep(ctx, recheck) == nil {
-		_ = s.storeRevocations(ctx, key, known) // What is known stands.
+		_ = s.storeRevocations(ctx, key, s.Identity.RevokedUnder(key)) // What is known stands.
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -135,7 +134,7 @@ func destroy(dir string) (loops []string, err error) {
 	if err := releaseIDs(); err != nil {
 		return nil, err
 	}
-	return st.Loops, errors.Join(os.RemoveAll(filepath.Join(dir, noteFile)), os.RemoveAll(filepath.Join(dir, stateFile)))
+	return st.Loops, forget(dir)
 }
 
 // Kill sends SIGKILL to every process, frozen or not, and does not wait.

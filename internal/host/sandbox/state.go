@@ -1,7 +1,11 @@
 package sandbox
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/stet-run/stet/internal/base/statefile"
 	"github.com/stet-run/stet/internal/host/cgroup"
@@ -30,4 +34,18 @@ func (st state) save(dir string) error { return statefile.Save(filepath.Join(dir
 
 func loadState(dir string) (state, error) {
 	return statefile.Load[state](filepath.Join(dir, stateFile))
+}
+
+// Disown forgets the sandbox that dir names, unless that is below a cgroup with the given name, and leaves it running.
+// It is for a directory that may be a copy of another's.
+func Disown(dir, owner string) error {
+	st, err := loadState(dir)
+	if err != nil || slices.Contains(strings.Split(st.Cgroup.Unified, "/"), owner) {
+		return nil //nolint:nilerr // Destroy tells of a file that cannot be read.
+	}
+	return forget(dir)
+}
+
+func forget(dir string) error {
+	return errors.Join(os.RemoveAll(filepath.Join(dir, noteFile)), os.RemoveAll(filepath.Join(dir, stateFile)))
 }

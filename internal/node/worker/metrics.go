@@ -65,8 +65,10 @@ func (w statusService) readMetrics(report monitor.Report) {
 		if loss := r.lastLoss.Load(); loss != nil {
 			report(lossMetric, float64(loss.Time.Seconds), spec.Name, r.ID())
 		}
-		if r.described.Load() { // Otherwise it has outlived the last worker, and its head is yet to be read.
+		if w.shows(r) {
 			report(ageMetric, max(0, time.Since(cmp.Or(s.CutAt, time.Now())).Seconds()), spec.Name, r.ID())
+		}
+		if r.described.Load() { // Otherwise it has outlived the last worker, and its head is yet to be read.
 			report(generationMetric, float64(s.Generation), spec.Name, r.ID())
 		}
 		for metric, value := range map[monitor.Metric]float64{
