@@ -218,8 +218,9 @@ func instancesOf(ctx context.Context, list func(context.Context) iter.Seq2[*v1.A
 			return known, err
 		}
 		silence.Reset(listPatience)
-		in := rescue.Instance{Name: m.Name, Epoch: m.Epoch, Generation: m.Generation}
-		if (m.State == "running" || m.State == "moving") && m.Usage != nil { // Usage comes from the instance itself.
+		in := rescue.Instance{Name: m.Name, Epoch: m.Epoch, Generation: m.Generation, Headless: m.GenerationUnknown}
+		// Usage comes from the instance itself. Without its head it gives the last generation that its worker has noted, if any.
+		if (m.State == "running" || m.State == "moving") && m.Usage != nil && (!in.Headless || in.Generation > 0) {
 			in.Node = m.Node
 		}
 		known[m.Id] = in

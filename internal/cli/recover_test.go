@@ -2,11 +2,13 @@ package cli_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 // The survivor missed a revocation and a move, so the head of that actor names an instance that was replaced.
@@ -123,4 +125,88 @@ func TestActorsThatOutliveARecoverySaveAgainWhatItHasLost(t *testing.T) {
 	if out := c.Run("logs", "idle"); !strings.Contains(out, "started") {
 		t.Errorf("its output is %q", out)
 	}
+}
+
+// addFile has an actor write a file that its sums cover, and saves it.
+func addFile(c *localtest.Cluster, actor, file string) uint64 {
+	c.Run("exec", actor, "--", "sh", "-c", "head -c 1M /dev/urandom >$0; sha1sum $0 >>sums; sync", file)
+	return c.Checkpoint(actor)
+}
+
+// expectFenced fails unless an actor has gone back to the first of its files, whole, under new numbers.
+func expectFenced(t *testing.T, c *localtest.Cluster, actor string) {
+	t.Helper()
+	c.Eventually(func() error { _, err := c.Try("checkpoint", actor); return err })
+	c.Run("suspend", actor)
+	c.Run("resume", actor)
+	files, err := c.Try("exec", actor, "--", "sha1sum", "-c", "sums")
+	if a := c.Inspect(actor); err != nil || files != "first: OK\n" || a.RestoredFrom < snapshot.Skipped {
+		t.Errorf("it is %+v, with %q: %v", a, files, err)
+	}
+}
+
+// The new process has never seen the heads that the lost disks had.
+func TestARecoveryAfterAWorkersRestartFencesOnlyWhatHasLostCommits(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1", "--lease=5s")
+	for _, name := range []string{"ahead", "level"} {
+		c.Run("run", "--name", name, "--interval=0", "--", "sleep", "infinity")
+		addFile(c, name, "first")
+	}
+	c.Run("exec", "level", "--", "sh", "-c", "echo unsaved > note")
+	c.AwaitReady()
+	c.Run("fault", "kill", "store-1")
+	addFile(c, "ahead", "second")
+	addFile(c, "ahead", "third")
+	c.Run("fault", "wipe", "store-2")
+	c.Run("fault", "wipe", "store-3")
+	c.Run("fault", "restart", "worker-1")
+	api := c.Client()
+	c.Eventually(func() error {
+		if o, err := api.Overview(t.Context()); err != nil || o.Risk.GetBlocked() < 2 {
+			return fmt.Errorf("the overview is %v, %w", o, err)
+		}
+		return nil
+	})
+	for _, node := range []string{"store-1", "store-2", "store-3"} {
+		c.Run("fault", "start", node)
+	}
+	c.Eventually(func() error {
+		if _, err := c.Try("node", "recover"); err == nil || !strings.Contains(err.Error(), "24 of the store's 24 groups") {
+			return errors.Join(err, errors.New("no plan"))
+		}
+		return nil
+	})
+	if out := strings.Join(strings.Fields(c.Run("node", "recover", "--accept-loss")), " "); !strings.Contains(out, "fenced level") || !strings.Contains(out, "carries on") {
+		t.Errorf("it said: %s", out)
+	}
+	expectFenced(t, c, "ahead")
+	c.Checkpoint("level")
+	if note := c.Run("exec", "level", "--", "cat", "note"); note != "unsaved\n" {
+		t.Errorf("the actor whose head was right has %q", note)
+	}
+}
+
+// Its volume gives only the blocks that have changed since the commit which the head lacks.
+func TestARestartedWorkerBuildsOnNoHeadThatHasLostItsCommits(t *testing.T) {
+	t.Parallel()
+	c, ctx := localtest.Start(t, "--workers=1", "--lease=5s"), t.Context()
+	c.Run("run", "--name=a", "--interval=0", "--", "sleep", "infinity")
+	addFile(c, "a", "first")
+	c.Run("checkpoint", "a", "--label=kept")
+	var a struct{ ID string }
+	c.JSON(&a, "inspect", "a")
+	store, key := storeOf(t, c), "heads/"+a.ID
+	backup, _, err := store.Get(ctx, key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// It commits by itself, so that the leader knows no better than the head.
+	c.Run("exec", "a", "--", "sh", "-c", `for f in second third; do head -c 1M /dev/urandom >$f; sha1sum $f >>sums; sync
+		curl -fsS -X POST --unix-socket /run/stet/socket http://stet/checkpoint || exit; done`)
+	if _, err := store.Put(ctx, key, backup, blob.Condition{}); err != nil {
+		t.Fatal(err)
+	}
+	c.Run("fault", "restart", "worker-1")
+	expectFenced(t, c, "a")
 }

@@ -128,3 +128,16 @@ func TestDeadNodesAreRemovedAndAControllerIsReplaced(t *testing.T) {
 	c.eventually("the removals outlast c1", func() bool { return maps.Equal(states(), want) })
 	c.eventually("a runs on w2", func() bool { a := c.inspect("a"); return a.State == "running" && a.Node == "w2" })
 }
+
+func TestAControllerThatANewIndexHasNeverHeardCanBeRemoved(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0)
+	c.wipe("c1", "c2", "c3")
+	c.start("c1", "c2")
+	states := func() map[string]string { states, _ := c.states(); return states }
+	want := map[string]string{"c1": "ready", "c2": "ready", "c3": "down", "g": "ready"}
+	c.eventually("it is listed", func() bool { return maps.Equal(states(), want) })
+	check(t, c.RemoveNode(c.ctx, "c3"))
+	delete(want, "c3")
+	c.eventually("it has no vote", func() bool { return maps.Equal(states(), want) })
+}

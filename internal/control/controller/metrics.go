@@ -94,7 +94,9 @@ func (svc *overviews) serveTargets(w http.ResponseWriter, r *http.Request) {
 	}
 	groups := []group{}
 	for _, n := range nodes {
-		groups = append(groups, group{[]string{n.private}, map[string]string{"node": n.Name, "role": n.Role}})
+		if n.Role != string(pki.Controller) || n.private != "" { // One that has never been heard has no address.
+			groups = append(groups, group{[]string{n.private}, map[string]string{"node": n.Name, "role": n.Role}})
+		}
 	}
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(groups) // It fails only if the caller is gone.

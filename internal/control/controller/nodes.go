@@ -139,6 +139,7 @@ func (svc nodeService) indexedNodes(ctx context.Context) (nodes []node, _ error)
 			}
 			nodes = append(nodes, node{n, cmp.Or(m.Peer, m.Address)})
 		}
+		nodes = append(nodes, svc.unheardVotersLocked()...)
 		for _, name := range svc.sched.Nodes() {
 			v, _ := svc.sched.Node(now, name)
 			nodes = append(nodes, node{&v1.Node{
@@ -148,6 +149,19 @@ func (svc nodeService) indexedNodes(ctx context.Context) (nodes []node, _ error)
 		}
 	})
 	return nodes, nil
+}
+
+// unheardVotersLocked returns the controllers that have a vote in the embedded etcd, and have not been up since the index began.
+func (svc nodeService) unheardVotersLocked() (nodes []node) {
+	if svc.raft == nil {
+		return nil
+	}
+	for _, m := range svc.raft.Cluster().Members() {
+		if m.Name != "" && m.Name != svc.Name && svc.members[m.Name] == nil {
+			nodes = append(nodes, node{Node: &v1.Node{Name: m.Name, Role: string(pki.Controller), State: "down", Detail: "it has a vote, and has never been heard"}})
+		}
+	}
+	return nodes
 }
 
 // storeNodes asks each store node in the configuration, and each that those know of.

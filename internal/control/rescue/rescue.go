@@ -37,6 +37,8 @@ const (
 type Instance struct {
 	Name, Node        string
 	Epoch, Generation uint64
+	// Headless says that its worker has restarted and not read its head since. It can then commit only on top of Generation.
+	Headless bool
 }
 
 func (in Instance) owns(h snapshot.Head) bool {
@@ -150,7 +152,7 @@ func (r *recovery) settle(ctx context.Context, id string) error {
 	case !inDoubt && o.Lost == "":
 		return nil
 	case !inDoubt, in.owns(h) && h.Generation >= in.Generation:
-	case in.owns(h) && report.Stuck: // The instance is the only whole copy.
+	case in.owns(h) && report.Stuck && !in.Headless: // The instance is the only whole copy.
 		_, err = r.repo.CatchUp(ctx, id, in.Epoch, in.Generation)
 	default:
 		o.Fenced = true

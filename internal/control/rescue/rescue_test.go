@@ -105,6 +105,21 @@ func TestEveryActorThatHasLostSomethingIsNamed(t *testing.T) {
 }
 
 // Of an actor that runs nowhere, the controllers know only the epoch.
+// Such an instance has no writer that could find what it must save again.
+func TestAnInstanceWithoutItsHeadDoesNotCatchUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, store := t.Context(), blobtest.NewMemory()
+		repo := snapshot.NewRepo(store)
+		w, _, err := repo.NewWriter(ctx, must(repo.Create(ctx, "a", spec.Actor{Name: "a"}, snapshot.Owner{Node: "a", Lease: "1"})))
+		h := must(must(w, err).Commit(ctx, must(w.Upload(ctx, snapshot.Cut{At: time.Now()})), snapshot.CommitOptions{}))
+		must(0, store.Delete(ctx, h.Latest().Manifest.Key))
+		known := map[string]rescue.Instance{"a": {Name: "a", Node: "a", Epoch: 1, Generation: 2, Headless: true}}
+		if got := must(rescue.Fence(ctx, store, func(string) bool { return true }, known)); len(got) != 1 || !got[0].Fenced {
+			t.Errorf("got %+v", got)
+		}
+	})
+}
+
 func TestASecondRecoveryFromOneBackupUsesNoNumberTwice(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, store, all := t.Context(), blobtest.NewMemory(), func(string) bool { return true }

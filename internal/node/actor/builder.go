@@ -171,10 +171,8 @@ func (in builder) attach() error {
 	if err := json.Unmarshal(data, &in.record); err != nil {
 		return err
 	}
-	in.record.Started = cmp.Or(in.record.Started, time.Now())  // An earlier release kept none.
-	if info, err := os.Stat(in.path(recordFile)); err == nil { // Its first thaw takes the head's instead.
-		in.updateStatus(func(s *Status) { s.CutAt = info.ModTime() })
-	}
+	in.record.Started = cmp.Or(in.record.Started, time.Now()) // An earlier release kept none.
+	in.recallCommit()
 	if in.volume, err = volume.Attach(in.path(volumeDir), volume.Source{Base: in.base(nil), Image: in.openImage, Lost: snapshot.Lost}); err != nil {
 		return err
 	}

@@ -122,7 +122,7 @@ func (in *saver) cutAndCommit(ctx context.Context, writer *snapshot.Writer, req 
 		s.StoredBytes += upload.StoredBytes
 	})
 	in.committedCut.Store(upload.Generation)
-	in.keepCutTime(c.At)
+	in.noteCommit(upload.Generation, c.At)
 	in.event("commit", "generation %d: paused %v, cut in %v, stored %d of %d changed bytes in %v", upload.Generation,
 		round(c.Pause), round(captured.Sub(began)), upload.StoredBytes, upload.ChangedBytes, round(time.Since(captured)))
 	return saved{generation: upload.Generation, head: head, stats: upload.Stats, pause: c.Pause}

@@ -63,7 +63,7 @@ func (in *Instance) Thaw(ctx context.Context, head snapshot.Head) error {
 		now := time.Now()
 		cutAt := now.Add(-max(0, now.Sub(cmp.Or(latest.CutAt, in.record.Started, now))))
 		in.updateStatus(func(s *Status) { s.Generation, s.CutAt = latest.Generation, cutAt })
-		in.keepCutTime(cutAt)
+		in.noteCommit(latest.Generation, cutAt)
 	}
 	if in.departure == nil {
 		return nil

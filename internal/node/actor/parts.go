@@ -58,6 +58,8 @@ type parts struct {
 	tree         *engine.Tree
 	logs, events *outlog.Log
 	commands     *command.Set
+	// recalled is the last generation that an earlier worker has noted for it, or 0.
+	recalled uint64
 	// confined applies its limits, once.
 	confined func() error
 

@@ -1,7 +1,6 @@
 package actor
 
 import (
-	"os"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/timers"
@@ -13,11 +12,6 @@ func (in *saver) Status() Status {
 		in.resting()
 	}
 	return in.readStatus()
-}
-
-// keepCutTime dates the instance's record by its last committed cut, for a next worker that cannot read the head.
-func (in *saver) keepCutTime(at time.Time) {
-	_ = os.Chtimes(in.path(recordFile), time.Time{}, at) // That worker then tells of more unsaved work.
 }
 
 // resting reports whether the last commit still holds all of the actor, and if so sets its age to zero.

@@ -18,12 +18,15 @@ const (
 )
 
 // Open readies the instance to commit to head, which names it, and has it saved from then on.
-// It returns [snapshot.ErrFenced] if the actor has been taken over.
+// It returns [snapshot.ErrFenced] if the actor has been taken over, or if the head has lost commits of the instance.
 func (in *saver) Open(ctx context.Context, head snapshot.Head) error {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
 	writer, _, err := in.host.repo.WithCache(in.cache()).NewWriter(ctx, head)
 	if err != nil {
+		return err
+	}
+	if err := in.checkBase(ctx, writer.Head()); err != nil {
 		return err
 	}
 	writer.Stalled = func(err error) {

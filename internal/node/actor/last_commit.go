@@ -1,0 +1,52 @@
+package actor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+// This file tells the next worker of an instance's last commit, which the head may be unable to, or may have lost.
+
+// commitFile holds its generation, in an instance's directory. The time of the record is that of its cut.
+const commitFile = "committed"
+
+// noteCommit comes before the volume hears of the commit, and before its acknowledgment.
+func (in *parts) noteCommit(generation uint64, cutAt time.Time) {
+	f, err := os.OpenFile(in.path(commitFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err == nil { // It is overwritten in place, which a full disk allows and no crash leaves half done.
+		_, err = fmt.Fprintf(f, "%020d", max(generation, in.recalled))
+		err = errors.Join(err, f.Close(), os.Chtimes(in.path(recordFile), time.Time{}, cutAt))
+	}
+	if err != nil && in.ctx.Err() == nil {
+		slog.Warn("cannot note a commit for the next worker", "id", in.ID(), "error", err)
+	}
+}
+
+// recallCommit gives an attached instance the status that it has until its head is read. An earlier release has noted nothing.
+func (in *parts) recallCommit() {
+	data, _ := os.ReadFile(in.path(commitFile))
+	in.recalled, _ = strconv.ParseUint(string(data), 10, 64)
+	in.updateStatus(func(s *Status) { s.Generation = in.recalled })
+	if info, err := os.Stat(in.path(recordFile)); err == nil {
+		in.updateStatus(func(s *Status) { s.CutAt = info.ModTime() })
+	}
+}
+
+// checkBase fences an instance whose head has lost commits that an earlier worker made. Its volume gives only
+// what has changed since the last of those, which must not be laid over an older generation.
+func (in *parts) checkBase(ctx context.Context, head snapshot.Head) error {
+	if head.Generation >= in.recalled {
+		return nil
+	}
+	if _, _, err := in.host.repo.HeadPast(ctx, in.ID(), snapshot.Numbers{Generation: in.recalled}); err != nil {
+		return err
+	}
+	return fmt.Errorf("the store has lost generation %d: %w", in.recalled, snapshot.ErrFenced)
+}
