@@ -9,7 +9,11 @@ If the controllers did not answer then, the leader [skips the head itself](bug-o
 
 **Cost.** In that second case an instance may run for some seconds under numbers that were used, and is then fenced.
 
-**Left.** A leader remembers the epochs that it has seen in its term. If none remembers, nothing outside the backup tells of the first recovery, and numbers repeat; the actor then runs. Only the wall clock could tell, and no number rests on it. `TestKnownAForgottenRecoverysNumbersAreUsedAgain` shows it.
+**Left.** A leader remembers the numbers that it has seen in its term, and the index those of actors at rest. If none remembers, nothing outside the backup tells of the first recovery, and numbers repeat; the actor then runs. `TestKnownAForgottenRecoverysNumbersAreUsedAgain` shows it.
+
+**The wall clock** is all that differs between the two recoveries, so that was built: a skip went at least to the Unix time in milliseconds. The known test then passed, and it was not kept.
+Every recovery would take epochs to 1.8 trillion, where the released manual says that they rise by a million, and two tests of that failed. Programs hand the epoch to other services as a fencing token, and one that keeps it in 32 bits would break at any recovery, to mend a second one that nobody remembers.
+Seconds would fit until 2038, but a busy actor commits more often than that. A random skip would make numbers differ, and would not make them rise.
 
 **Tests.** `TestASecondRecoveryFromOneBackupUsesNoNumberTwice` and `TestAnActorRunsAfterASecondRecoveryFromOneBackup` fail without it. The tester's script passes.
 
