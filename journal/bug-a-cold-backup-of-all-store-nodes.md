@@ -31,3 +31,6 @@ The swap asks again whether it is behind, so a stale read skips nothing, and two
 **Tests.** `TestAnActorAtRestOutlivesABackupOfTheStore`, `TestAnActorThatRanThroughABackupOfTheStoreUsesNoGenerationTwice` and `TestAnActorWhoseExitABackupOfTheStoreLacksGoesOn` fail without it in each of their five cases.
 `TestOnlyAHeadThatIsBehindIsSkippedAndOnlyOnce` has the rule. The tester's script passed. On a local cluster, a busy, an idle and a suspended actor had no loss after a plain `down` and `up`, and each had one, and new numbers,
 after a backup was put back between the two. So had the two that ran, after one was put back under them. In the rest of `test/clustertest` the leader skipped one head, in the test of a second recovery.
+
+**Stores of over three nodes.** The same tester found that the manual's remedy cannot work there: one node lacks some groups, and `node recover` rightly refuses. The manual now says so.
+Such a store can only be put back whole, and gets only the mending above. A recovery that takes all groups for doubtful would be a new option, and was not built.

@@ -7,6 +7,8 @@ import (
 	"io"
 	"iter"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -193,9 +195,26 @@ func assess(ctx context.Context, admin *store.Admin, endpoints []string) (addr s
 	return "", d, errors.Join(failures...)
 }
 
+// adminBundle returns the path of an admin's bundle for the cluster in dir. To a tenant, or for another
+// cluster, the controllers would list none of the actors that should carry on.
+func adminBundle(dir string) string {
+	authority := func(f config.File, err error) string {
+		if id, bad := pki.Parse([]byte(f.Identity)); err == nil && bad == nil && id.Role == pki.Admin {
+			return string(id.AuthorityPEM())
+		}
+		return ""
+	}
+	if path := os.Getenv("STET_CONFIG"); path != "" {
+		if cluster, err := config.OpenCluster(dir); err == nil && authority(config.Load(path)) == authority(cluster.Issue(pki.Admin, "recovery")) {
+			return path
+		}
+	}
+	return filepath.Join(dir, config.AdminFile)
+}
+
 // knownActors returns the actors that the controllers list, by their IDs.
 func knownActors(ctx context.Context) (map[string]rescue.Instance, error) {
-	c, err := connect()
+	c, err := connectWith(adminBundle(clusterDir()))
 	if err != nil {
 		return nil, err
 	}
@@ -230,7 +249,7 @@ func instancesOf(ctx context.Context, list func(context.Context) iter.Seq2[*v1.A
 
 // validTokens returns the IDs of the tokens that the leader takes.
 func validTokens(ctx context.Context) (ids []string, _ error) {
-	c, err := connect()
+	c, err := connectWith(adminBundle(clusterDir()))
 	if err != nil {
 		return nil, err
 	}

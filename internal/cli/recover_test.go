@@ -154,6 +154,7 @@ func TestARecoveryAfterAWorkersRestartFencesOnlyWhatHasLostCommits(t *testing.T)
 		addFile(c, name, "first")
 	}
 	c.Run("exec", "level", "--", "sh", "-c", "echo unsaved > note")
+	tenant := c.Tenant("t") // Its variables, in the operator's shell, must not decide what a recovery knows.
 	c.AwaitReady()
 	c.Run("fault", "kill", "store-1")
 	addFile(c, "ahead", "second")
@@ -177,10 +178,11 @@ func TestARecoveryAfterAWorkersRestartFencesOnlyWhatHasLostCommits(t *testing.T)
 		}
 		return nil
 	})
-	if out := strings.Join(strings.Fields(c.Run("node", "recover", "--accept-loss")), " "); !strings.Contains(out, "fenced level") || !strings.Contains(out, "carries on") {
+	if out := strings.Join(strings.Fields(tenant.Run("node", "recover", "--accept-loss")), " "); !strings.Contains(out, "fenced level") || !strings.Contains(out, "carries on") {
 		t.Errorf("it said: %s", out)
 	}
 	expectFenced(t, c, "ahead")
+	tenant.Run("ls")
 	c.Checkpoint("level")
 	if note := c.Run("exec", "level", "--", "cat", "note"); note != "unsaved\n" {
 		t.Errorf("the actor whose head was right has %q", note)
