@@ -10,4 +10,4 @@ Found by an independent tester of the operator's tools.
 
 **Cost.** At a first start, a founder that is late shows as `down` where it was left out.
 
-**Test.** `TestAControllerThatANewIndexHasNeverHeardCanBeRemoved` fails without it. The tester's script passes.
+**Test.** `TestAControllerThatANewIndexHasNeverHeardCanBeRemoved` fails without it. The tester's script passes, once it no longer waits for every listed node to be ready.
