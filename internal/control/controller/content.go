@@ -41,6 +41,9 @@ e=$?; rm -f "$t"; exit $e`
 	setIDStep = `if { [ -u "$f" ] || [ -g "$f" ]; } && [ "$(stat -c %u:%g "$f")" = "$(stat -c %u:%g "$t")" ]; then chmod "$(stat -c %a "$f")" "$t"; fi && `
 	// pastRecall goes before the rename, so that a script which has made that never ends as one that was called off.
 	pastRecall = `trap '' TERM HUP && `
+	// checkedRename is run in place of renameStep. Not every mv can be told to refuse a directory that has appeared meanwhile.
+	checkedRename = `mv -f "$t" "$f" && t=$f/${t##*/} && { [ ! -e "$t" ] || { echo "not a regular file" >&2; false; }; } && exit
+e=$?; rm -f "$t"; exit $e`
 	// exitAbandoned ends a write that was called off, and has changed nothing. One that was hung up is remembered as killed.
 	exitAbandoned, exitKilled = 128 + int(syscall.SIGTERM), 128 + int(syscall.SIGKILL)
 	// maxWrites bounds the attempts at one request that may be called off.
@@ -158,7 +161,7 @@ func (f files) write(ctx context.Context, req *v1.FileRequest, metadata []string
 	id, durable := s.start.Id, s.start.Durable
 	s.start.Stdin, s.start.Durable, s.start.Ephemeral = true, false, true
 	// The key of the request depends on the text, and must be the same in every release.
-	s.start.Args[2] = onHangUp + strings.TrimSuffix(s.start.Args[2], renameStep) + setIDStep + pastRecall + renameStep
+	s.start.Args[2] = onHangUp + strings.TrimSuffix(s.start.Args[2], renameStep) + setIDStep + pastRecall + checkedRename
 	for n := 0; n < maxWrites; {
 		s.start.Name, s.start.Id = req.Name, fmt.Sprint(id, "-", n)
 		s.start.RequestId = s.start.Id

@@ -35,6 +35,8 @@ const (
 	mkdirScript  = `exec mkdir -p "$1"`
 	renameScript = mustExist + `exec mv -fT "$1" "$2"`
 	removeScript = mustExist + `exec rm -rf "$1"`
+	// linkItself goes before that. Given a link with a slash at its end, rm would empty the link's target.
+	linkItself = `p=$1; while [ "$p" != "${p%/}" ]; do p=${p%/}; done; [ ! -L "$p" ] || set -- "$p"; `
 
 	// maxComplaint bounds the bytes of a script's errors that are collected.
 	maxComplaint = 1 << 10
@@ -72,6 +74,9 @@ func (f files) script(req *v1.FileRequest, text string, changes bool) (*script, 
 		if key, err = requestKey(text, req); err != nil {
 			return nil, err
 		}
+	}
+	if text == removeScript { // The key must be the same in every release.
+		text = linkItself + text
 	}
 	// No tool takes such a path for an option.
 	plain := func(p string) string {

@@ -202,7 +202,7 @@ func (s *server) Exec(ctx context.Context, user *connect.BidiStream[v1.ExecReque
 	default: // Saved files have no command to go on with.
 		err = s.atWorker(ctx, &start.Name, try)
 		if errors.Is(err, errExited) {
-			err = rpc.Errorf(connect.CodeFailedPrecondition, "%s has exited meanwhile: try again, to read the files that it has left", name)
+			err = rpc.Errorf(connect.CodeFailedPrecondition, "%s has exited meanwhile, or the worker that served its saved files has gone: try again, to read the files that it has left", name)
 		}
 	}
 	return cmp.Or(err, ending)
