@@ -212,3 +212,36 @@ func TestARestartedWorkerBuildsOnNoHeadThatHasLostItsCommits(t *testing.T) {
 	c.Run("fault", "restart", "worker-1")
 	expectFenced(t, c, "a")
 }
+
+// The new process cannot open the generation that it would build on.
+func TestARestartedWorkerSavesAgainWhatARecoveryHasLost(t *testing.T) {
+	t.Parallel()
+	c, ctx := localtest.Start(t, "--workers=1", "--lease=5s"), t.Context()
+	const program = `secret=$(head -c 300000 /dev/urandom | base64); echo "$secret" >file; echo started
+		while :; do if [ -e ask ]; then rm ask; echo "$secret" >new; mv new told; fi; sleep 0.1; done`
+	c.Run("run", "--name=a", "--interval=0", "--", "sh", "-c", program)
+	c.Run("exec", "a", "--", "sh", "-c", "touch ask; while [ ! -e told ]; do sleep 0.1; done; rm told")
+	addFile(c, "a", "first")
+	addFile(c, "a", "second")
+	var a struct{ ID string }
+	c.JSON(&a, "inspect", "a")
+	store := storeOf(t, c)
+	for o, err := range store.List(ctx, "data/") {
+		if err = errors.Join(err, store.Delete(ctx, o.Key)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.Run("fault", "restart", "worker-1")
+	c.Await("a", func(a localtest.Actor) bool { return strings.Contains(a.LastError, "not being saved: fetch") })
+	if _, err := snapshot.NewRepo(store).Mark(ctx, a.ID, "recovery"); err != nil {
+		t.Fatal(err)
+	}
+	c.Eventually(func() error { _, err := c.Try("checkpoint", "a"); return err })
+	c.Run("fault", "wipe", "worker-1")
+	c.Run("fault", "start", "worker-1")
+	c.Await("a", func(a localtest.Actor) bool { return a.State == "running" && a.Epoch > 1 })
+	got := c.Run("exec", "a", "--", "sh", "-c", "touch ask; while [ ! -e told ]; do sleep 0.1; done; cmp told file && sha1sum -c sums")
+	if logs := c.Run("logs", "a"); got != "first: OK\nsecond: OK\n" || !strings.Contains(logs, "started") {
+		t.Errorf("its files give %q, and its output is %q", got, logs)
+	}
+}

@@ -56,6 +56,16 @@ type Writer struct {
 // generation that the head names now, which the first cut's changes must be against.
 // It returns [ErrFenced] if the head has moved to another owner or epoch.
 func (r *Repo) NewWriter(ctx context.Context, h Head) (*Writer, *Generation, error) {
+	return r.newWriter(ctx, h, func(cur Head) Ref { return cur.Latest().Manifest })
+}
+
+// NewWriterOfAll is NewWriter for a head whose generation cannot be opened. The first cut's changes must be against nothing.
+func (r *Repo) NewWriterOfAll(ctx context.Context, h Head) (*Writer, error) {
+	w, _, err := r.newWriter(ctx, h, func(Head) Ref { return Ref{} })
+	return w, err
+}
+
+func (r *Repo) newWriter(ctx context.Context, h Head, from func(Head) Ref) (*Writer, *Generation, error) {
 	cur, err := r.existing(ctx, h.ID)
 	if err != nil {
 		return nil, nil, err
@@ -63,7 +73,7 @@ func (r *Repo) NewWriter(ctx context.Context, h Head) (*Writer, *Generation, err
 	if !cur.heldBy(h.Owner, h.Epoch) {
 		return nil, nil, ErrFenced
 	}
-	g, err := r.Open(ctx, cur.Latest().Manifest)
+	g, err := r.Open(ctx, from(cur.Head))
 	if err != nil {
 		return nil, nil, err
 	}

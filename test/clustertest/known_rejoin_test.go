@@ -61,3 +61,13 @@ func TestKnownANewIndexShowsNoURLsWithoutItsGateway(t *testing.T) {
 	c.eventually("it leads", func() bool { _, leader := c.states(); return leader != "" })
 	equal(t, c.inspect("a").Urls[httpPort], url)
 }
+
+// A script that waits for all to be ready may then stop the next.
+func TestKnownAStoppedControllerIsReadyForAWhile(t *testing.T) {
+	c := newCluster(t, 3, 0)
+	_, leader := c.states()
+	stopped := slices.DeleteFunc([]string{"c2", "c3"}, func(name string) bool { return name == leader })[0]
+	c.kill(stopped)
+	states, _ := c.states()
+	equal(t, states[stopped], "down")
+}

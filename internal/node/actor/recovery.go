@@ -3,6 +3,7 @@ package actor
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -100,6 +101,30 @@ func (in *saver) outliveRecovery() (err error) {
 	in.committedCut.Store(0)
 	_, err = in.Checkpoint(in.ctx, "")
 	return err
+}
+
+// beginAnew returns a writer that builds on nothing, for an instance that has outlived its worker and whose last generation a
+// recovery has lost. Its next cut holds all of it. If that cannot be, its status says so.
+func (in *saver) beginAnew(ctx context.Context, repo *snapshot.Repo, head snapshot.Head, loss error) (*snapshot.Writer, error) {
+	writer, err := repo.NewWriterOfAll(ctx, head)
+	switch {
+	case err != nil:
+		return nil, err
+	case in.recalled == 0 || writer.Head().Recovery == "": // The given head may be from before the recovery.
+		err = loss
+	case in.record.Spec.Image != "": // Only the lost index tells which of the image's blocks it has discarded.
+		err = fmt.Errorf("%w, and its worker has restarted: copy its files out, and roll it back", loss)
+	case in.volume.Fetching():
+		err = fmt.Errorf("%w, and not all of its files have been fetched", loss)
+	default:
+		err = in.volume.Resave(ctx)
+	}
+	if err != nil {
+		in.updateStatus(func(s *Status) { s.LastError = "it is not being saved: " + err.Error() })
+		return nil, err
+	}
+	in.volume.ResaveUnlinked() // A new worker saves memory and logs in full anyway.
+	return writer, nil
 }
 
 func isLost(err error) bool {

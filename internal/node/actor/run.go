@@ -22,7 +22,11 @@ const (
 func (in *saver) Open(ctx context.Context, head snapshot.Head) error {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
-	writer, _, err := in.host.repo.WithCache(in.cache()).NewWriter(ctx, head)
+	repo := in.host.repo.WithCache(in.cache())
+	writer, _, err := repo.NewWriter(ctx, head)
+	if snapshot.Lost(err) {
+		writer, err = in.beginAnew(ctx, repo, head, err)
+	}
 	if err != nil {
 		return err
 	}
