@@ -73,8 +73,10 @@ func (s *server) records(ctx context.Context, req *v1.LogsRequest, stream *conne
 	}
 	p := pursuit{server: s, lasting: true}
 	var read *v1.LocateResponse // The rest in which the store was last read.
+	var failingSince time.Time
 	for where := (&v1.LocateRequest{Name: req.Name, Pending: true}); ; {
 		where.Impatient = where.Id == "" && !req.Follow
+		following := where.Id != "" && req.Follow
 		at, err := s.locate(ctx, where)
 		switch {
 		case where.Id != "" && connect.CodeOf(err) == connect.CodeNotFound:
@@ -83,6 +85,7 @@ func (s *server) records(ctx context.Context, req *v1.LogsRequest, stream *conne
 			return err
 		case at.Rest == "":
 			var over bool
+			failingSince = time.Time{}
 			over, err = p.attempt(ctx, func() error {
 				worker := stetv1connect.NewWorkerServiceClient(s.logs, "https://"+at.Address, throughStops)
 				return relayLog(ctx, method, worker, &v1.LogsRequest{Name: at.Id, Follow: req.Follow, After: after}, send)
@@ -95,8 +98,16 @@ func (s *server) records(ctx context.Context, req *v1.LogsRequest, stream *conne
 		case at.Rest == read.GetRest() && at.Epoch == read.GetEpoch():
 			err = timers.Sleep(ctx, restPoll)
 		default:
-			read, err = at, blameDamage(s.replay(ctx, at.Id, space, after, send))
+			read, err = at, blameStore(ctx, blameDamage(s.replay(ctx, at.Id, space, after, send)))
+			_, failed := errors.AsType[storeError](err)
+			if !failed {
+				failingSince = time.Time{}
+			} else if failingSince.IsZero() {
+				failingSince = time.Now()
+			}
 			switch {
+			case failed && following && !errors.Is(err, context.DeadlineExceeded) && time.Since(failingSince) < storeTimeout: // Its time counts from now, not from the call's start.
+				read, err = nil, timers.Sleep(ctx, restPoll)
 			case errors.Is(err, errSuperseded):
 				read, err = nil, nil
 			case errors.Is(err, errRemoved) && req.Follow:
