@@ -168,20 +168,6 @@ func (c *Client) SignalCommand(ctx context.Context, name, id string, signal int)
 	return err
 }
 
-// keepSignalling sends a signal until it has arrived or is found invalid, and then gives the outcome. It gives none once ctx has ended.
-func (c *Client) keepSignalling(ctx context.Context, req *v1.SignalCommandRequest) <-chan error {
-	outcome := make(chan error, 1)
-	go func() {
-		for ; ctx.Err() == nil; _ = timers.Sleep(ctx, 100*time.Millisecond) { // If the command has gone, its reader is told.
-			if _, err := call(ctx, c, c.commands.SignalCommand, req); err == nil || connect.CodeOf(err) == connect.CodeInvalidArgument {
-				outcome <- err
-				return
-			}
-		}
-	}()
-	return outcome
-}
-
 // isGone reports whether a call has failed because its command no longer exists, or its actor has exited.
 func isGone(err error) bool {
 	return connect.CodeOf(err) == connect.CodeNotFound || connect.CodeOf(err) == connect.CodeFailedPrecondition

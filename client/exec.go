@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"syscall"
 	"unicode/utf8"
 
@@ -49,13 +50,14 @@ type Exec struct {
 	Stdin io.Reader
 	// Stdout and Stderr may be nil, which drops that output.
 	Stdout, Stderr io.Writer
-	// Resize and Signals, if not nil, are passed on to the command.
+	// Resize and Signals, if not nil, are passed on to the command. A signal arrives before any later input.
+	// One that is on its way when the context ends holds up the return by at most ten seconds.
 	Resize  <-chan *v1.TerminalSize
 	Signals <-chan syscall.Signal
 	// Cursor, if not empty, is where the output begins, in place of after what anyone has had.
 	Cursor string
 	// Interrupted, if not nil, is called when input or output does not go on where it stopped, as
-	// when a failover has undone output that the command does not write again. A move never causes it.
+	// when a failover has undone output that the command does not write again, or when a signal is in doubt. A move never causes it.
 	// If it is nil, that counts as output that was no longer kept.
 	Interrupted func(why string)
 }
@@ -93,6 +95,7 @@ func (c *Client) Exec(ctx context.Context, e Exec) (exitCode int, err error) {
 			continue
 		}
 		if _, ours := errors.AsType[localError](last); ours || s.exitCode == nil {
+			s.flushSignals(ctx, c)
 			return 0, err
 		}
 		if s.over = true; !isGone(err) {
@@ -159,6 +162,7 @@ type session struct {
 	signals         []*v1.SignalCommandRequest // Those that may not have arrived.
 	skipped         uint64                     // The bytes of output that were no longer kept.
 	untold          string                     // The last interruption, if there is no Interrupted.
+	telling         sync.Mutex                 // Orders interruptions.
 	stall           *timers.Stall
 }
 
@@ -199,16 +203,17 @@ func (s *session) attach(ctx context.Context, c *Client, served *bool) error {
 	}
 	var ourErr error
 	var signalled <-chan error
-	for closed := false; ; {
-		if signalled == nil && len(s.signals) > 0 {
+	for closed, signals := false, s.Signals; ; {
+		signalling := len(s.signals) > 0 // Input waits, or a command could take its end for the whole.
+		if signalling && signalled == nil {
 			signalled = c.keepSignalling(ctx, s.signals[0])
 		}
-		for ; s.canSend(); s.unsent = s.unsent[1:] {
+		for ; !signalling && s.canSend(); s.unsent = s.unsent[1:] {
 			s.unacked = append(s.unacked, s.unsent[0])
 			send(&v1.ExecRequest{Kind: &v1.ExecRequest_Stdin{Stdin: s.unsent[0]}})
 		}
 		input := s.input
-		if len(s.unsent) > 0 {
+		if signalling || len(s.unsent) > 0 {
 			input = nil
 		} else if s.inputEOF && !closed {
 			closed = true
@@ -223,14 +228,15 @@ func (s *session) attach(ctx context.Context, c *Client, served *bool) error {
 			}
 		case s.Terminal = <-s.Resize:
 			send(&v1.ExecRequest{Kind: &v1.ExecRequest_Resize{Resize: s.Terminal}})
-		case sig := <-s.Signals:
+		case sig := <-signals:
 			if onCopy { // Only the stream reaches a copy of the files.
 				send(&v1.ExecRequest{Kind: &v1.ExecRequest_Signal{Signal: int32(sig)}})
-			} else {
-				s.signals = append(s.signals, identified(&v1.SignalCommandRequest{Name: s.Actor, Id: s.Session, Started: s.started, Signal: int32(sig)}))
+			} else if err := s.queueSignal(sig); err != nil {
+				ourErr, signals = err, nil
+				cancel()
 			}
 		case err := <-signalled:
-			if s.signals, signalled = s.signals[1:], nil; err != nil {
+			if err, signalled = s.settleSignal(err), nil; err != nil {
 				ourErr = err
 				cancel()
 			}
@@ -259,6 +265,8 @@ func (s *session) attach(ctx context.Context, c *Client, served *bool) error {
 }
 
 func (s *session) interrupt(why string) {
+	s.telling.Lock()
+	defer s.telling.Unlock()
 	if s.Interrupted != nil {
 		s.Interrupted(why)
 	} else {
