@@ -11,9 +11,9 @@ export function refuse(why: string): never {
   throw failure("invalid_argument", why);
 }
 
-/** Tells whether all that a value holds is in its properties. A Map's entries are not. */
+/** Tells whether all that a value holds is in its properties. A Map's entries are not, nor is a promise's value. */
 function isPlain(value: unknown): value is object {
-  return typeof value === "object" && value !== null && !(Symbol.iterator in value);
+  return typeof value === "object" && value !== null && !(Symbol.iterator in value) && !(value instanceof Promise);
 }
 
 function fits(value: unknown, kind: Kind): boolean {
