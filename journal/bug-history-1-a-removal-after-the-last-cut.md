@@ -13,3 +13,5 @@ By then the log's path could be the next instance's. That one later missed the f
 **Cost.** A removal waits for a move, like other calls.
 
 **Tests.** `TestARemovalAfterTheLastCutStandsOnlyIfThatIsCalledOff` and `TestASetThatHasEndedTouchesNoFiles` fail without the fix.
+
+**Attempt to break it,** by an independent tester. Both first cases passed, history-3 also with a rollback, with two moves and without a session. Four callers reused their sessions 965 times through 54 moves, suspensions and kills of the worker's process, and no loss was recorded. It held.

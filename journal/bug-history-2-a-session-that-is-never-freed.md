@@ -13,3 +13,5 @@
 **Cost.** New fields in the protocol, which earlier releases pass over: with an earlier client or worker the bug stays. An `exec --session` that has all its output still waits until a suspended actor is resumed.
 
 **Test.** `TestASessionIsFreedThoughItsActorLeavesBeforeTheExitCodeIsRead` fails without the fix.
+
+**Attempt to break it,** by an independent tester. The first case passed with a move, a restart, a suspension and a rest of a minute. Four slow readers reused their sessions 965 times through 54 such events: each command ran once, gave its exact output and code, and left nothing behind. `RunCommand` waited out a suspension of six seconds and freed its ID, and returned when its actor had exited. Clients, controllers and workers of 3e6ac60 worked with new ones in all eight mixes. It held.

@@ -14,3 +14,5 @@ And the engine took the end of its own watch on a command, which a worker that l
 **Cost.** A signal other than SIGKILL takes two of the places in which an actor remembers requests. With a call always under way, 4 of 25 kills of the worker gave `aborted`; all 4,916 signals arrived once. 25 planned restarts gave 11,838 successes and as many signals.
 
 **Tests.** `TestASignalIsNeverDoubledByItsWorkersDeath` and `TestASignalIsSentThoughTheWatchOnItsCommandHasEnded` fail without the fix.
+
+**Attempt to break it,** by an independent tester. Both first cases passed, with ten restarts each. The worker's side held, but the Go client's `Exec` repeated an `aborted` signal for ever: see [sdk-7b](bug-sdk-7b-signals-beside-the-stream.md).

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestTheEndOfInputAndASignalOutlastAFreeze` and `TestAHangUpOutlastsAFreeze` fail without the fix.
+
+**Attempt to break it,** by an independent tester. The first case passed, and so did that of the hang-up in a freeze (history-8). The new tests passed 30 and 200 times on a loaded machine. It held.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestADownloadThatIsCutAtAnyByteIsRepeated` cuts a reply at every byte, in both framings. Without the fix Python gives over 200 wrong answers. TypeScript passed all along.
+
+**Attempt to break it,** by an independent tester. The first case passed, and the test four times. Files of ten sizes from 0 to 3 MiB, around the limits of a reply's framing and of a piece, came whole with and without gzip. It held.

@@ -14,3 +14,5 @@
 **Cost.** None.
 
 **Tests.** In `sdk/testdata/check.py`: `test_a_cancelled_wait_lets_its_program_exit`, `test_a_timeout_holds_while_no_controller_answers` and `test_a_command_that_has_ended_outlasts_its_timeout`. Each fails without the fix.
+
+**Attempt to break it,** by an independent tester. Both first cases passed. A wait was cancelled over 100 times at random moments, half of them beside a steady wait and with a move: each result was exact, the steady handler had every line, and the program exited. Late waits gave the result of a command that had ended, and a timeout for one that ran, also when repeated. So did three threads that shared a handle. It held.

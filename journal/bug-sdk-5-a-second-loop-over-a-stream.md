@@ -11,3 +11,5 @@
 **Cost.** After a `break`, the connection stays open until the stream is closed or dropped.
 
 **Test.** `test_listings_streams_and_watches` in `sdk/testdata/check.py` fails without the fix.
+
+**Attempt to break it,** by an independent tester. The first case passed. A second loop gave the rest of files of ten sizes, with and without gzip, and a third gave nothing. Thirty streams that were dropped half read left no descriptor open. It held.

@@ -11,3 +11,5 @@
 **Cost.** One more call for each signal. `stet exec` still gives up two seconds after its signal, and says that the command may be running.
 
 **Test.** `TestASignalReachesACommandThatHasJustMoved` fails without the fix.
+
+**Attempt to break it,** by an independent tester. The first case still failed on a loaded machine, and the fix had brought three new faults: see [sdk-7b](bug-sdk-7b-signals-beside-the-stream.md). Signals arrived in all eight mixes of client, controllers and worker with 3e6ac60.

@@ -11,3 +11,5 @@
 **Cost.** A small message for each piece. What a caller had written and not yet confirmed comes again: no protocol can avoid both that and a loss. New fields in the protocol and in a command's notes, which earlier releases pass over: with an earlier client or worker the bug stays.
 
 **Test.** `TestASessionGoesOnWithOutputThatWasSentAndNeverArrived` fails without the fix.
+
+**Attempt to break it,** by an independent tester. The first case passed. An `exec` was stopped for half a second and killed, and the next gave the rest: 40 lines of 40, none twice, also through controllers of 3e6ac60. With that release's client or worker about ten were missing, as said above. It held.
