@@ -119,6 +119,9 @@ func (n *Node) recoverConn(h held) (*conn, error) {
 
 func (n *Node) wrap(r record, key string, fd int, taken, written uint64) (*conn, error) {
 	s, err := newSocket(fd, r.Kept+taken, r.Delivered+written)
+	if err == nil && !r.At.over {
+		s.origin = new(r.At.Taken - r.Kept)
+	}
 	return &conn{record: r, key: key, holder: n.holder, socket: s, calls: make(chan net.Conn)}, err
 }
 

@@ -28,6 +28,8 @@ type socket struct {
 	raw       syscall.RawConn
 	delivered atomic.Uint64
 	flushed   atomic.Bool
+	// origin is what the kernel had counted as received at the stream's offset 0. It is nil if the connection was over before that was read.
+	origin *uint64
 
 	mu   sync.Mutex // Held during calls that use or change the two fields below.
 	kept uint64
@@ -139,7 +141,10 @@ func (s *socket) Await(ctx context.Context, offset uint64) (available uint64, er
 			err = tunnel.ErrReset
 		case available > offset:
 		case events&unix.POLLERR != 0 || s.broken:
-			err = tunnel.ErrReset
+			// A peer that has closed is forgotten after a minute, and then answers with a reset. That must wait until its last byte is safe.
+			if err = tunnel.ErrReset; !s.flushed.Load() && s.endedAt(fd, available) {
+				err = io.EOF
+			}
 		case events&unix.POLLRDHUP != 0:
 			err = io.EOF
 		default:
@@ -148,6 +153,13 @@ func (s *socket) Await(ctx context.Context, offset uint64) (available uint64, er
 		return true
 	})
 	return available, cmp.Or(failure, err)
+}
+
+// endedAt reports whether the peer's orderly end has arrived, after so many bytes. The kernel counts it as one more.
+func (s *socket) endedAt(fd int, length uint64) bool {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
+	// A reset from this side clears the count.
+	return err == nil && s.origin != nil && info.Bytes_received != 0 && info.Bytes_received == *s.origin+length+1
 }
 
 func pending(fd int) (int16, error) {

@@ -74,9 +74,7 @@ func TestAnUrgentByteMayComeBeforeItsSocketIsTakenOver(t *testing.T) {
 	check(t, errors.Join(err, program.CloseWrite()))
 	fd, err := release(near)
 	check(t, err)
-	for ended := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}; ended[0].Revents == 0; {
-		_, _ = unix.Poll(ended, -1) // A signal may end it early.
-	}
+	awaitEvent(fd, unix.POLLRDHUP)
 	c, err := new(Node).newConn(record{Role: inbound}, fd)
 	check(t, err)
 	c, err = crash(t, c)

@@ -1,0 +1,90 @@
+package relay
+
+import (
+	"errors"
+	"io"
+	"net"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/tunnel"
+)
+
+// awaitEvent returns once poll gives that event for fd.
+func awaitEvent(fd int, event int16) {
+	for fds := []unix.PollFd{{Fd: int32(fd), Events: event}}; fds[0].Revents&event == 0; {
+		_, _ = unix.Poll(fds, -1) // A signal may end it early.
+	}
+}
+
+// abandon has a program send a text, perhaps end it, and then reset the connection, as a kernel does that has forgotten a closed socket.
+func abandon(t *testing.T, program *net.TCPConn, fd int, ends bool) {
+	_, err := io.WriteString(program, "the tail")
+	check(t, err)
+	if awaitEvent(fd, unix.POLLIN); ends {
+		check(t, program.CloseWrite())
+		awaitEvent(fd, unix.POLLRDHUP)
+	}
+	check(t, errors.Join(program.SetLinger(0), program.Close()))
+	awaitEvent(fd, unix.POLLERR)
+}
+
+func TestAResetAfterAnOrderlyEndTakesNothingAway(t *testing.T) {
+	for name, test := range map[string]struct {
+		ends, written, restarted bool
+		want                     error
+	}{
+		"after its end":                   {ends: true, want: io.EOF},
+		"after its end, and met by write": {ends: true, written: true, want: io.EOF},
+		"after its end and a restart":     {ends: true, restarted: true, want: io.EOF},
+		"without an end":                  {want: tunnel.ErrReset},
+		"without one, and met by write":   {written: true, want: tunnel.ErrReset},
+		"without one, after a restart":    {restarted: true, want: tunnel.ErrReset},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, program := connected(t)
+			const head, whole = uint64(len("head ")), uint64(len("head the tail"))
+			_, err := io.WriteString(program, "head ")
+			check(t, err)
+			_, err = c.socket.Await(t.Context(), head-1)
+			check(t, errors.Join(err, c.socket.Discard(head)))
+			if test.restarted {
+				c, err = crash(t, c)
+				check(t, err)
+			}
+			defer c.close(false)
+			check(t, c.socket.control(func(fd int) error { abandon(t, program, fd, test.ends); return nil }))
+			if test.written && c.socket.Deliver(t.Context(), []byte("x")) == nil {
+				t.Fatal("a write has succeeded after a reset")
+			}
+			for _, taken := range []uint64{head, whole} {
+				check(t, c.socket.Discard(taken))
+				if available, err := c.socket.Await(t.Context(), whole); available != whole || !errors.Is(err, test.want) {
+					t.Errorf("it ends at %d with %v, want %d and %v", available, err, whole, test.want)
+				}
+			}
+			c.socket.Flushed()
+			if _, err := c.socket.Await(t.Context(), whole); !errors.Is(err, tunnel.ErrReset) {
+				t.Errorf("once all has been passed on it gives %v, and so stays half open", err)
+			}
+		})
+	}
+}
+
+func TestASocketThatWasResetBeforeItWasTakenOverHasNoOrderlyEnd(t *testing.T) {
+	l := listen(t)
+	near, err := net.Dial("tcp", l.Addr().String())
+	check(t, err)
+	program, err := l.Accept()
+	check(t, err)
+	fd, err := release(near)
+	check(t, err)
+	abandon(t, program.(*net.TCPConn), fd, false)
+	c, err := new(Node).newConn(record{Role: inbound}, fd)
+	check(t, err)
+	defer c.close(false)
+	if _, err := c.socket.Await(t.Context(), uint64(len("the tail"))); !errors.Is(err, tunnel.ErrReset) {
+		t.Errorf("got %v, want a reset", err)
+	}
+}
