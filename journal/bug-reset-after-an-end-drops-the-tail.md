@@ -9,8 +9,9 @@ Found by an independent tester of the clients.
 **Fix.** If the end had arrived before the error, the stream ends in good order. The error counts only once the other node has passed everything on, so a half-open stream is still ended.
 The kernel counts an end as one byte, which tells whether it came. `SO_ERROR` would too, but it takes the error, which the next worker needs to see.
 
-**Only reasoned about.** Without keep-alives there would be no reset, but nothing would end a stream whose sender has gone while its reader stays silent.
+That was not enough, as the fix's author found: a move after the reset still cut 8 of 9 streams. So a worker's socket towards its actor has keep-alives only once its last byte has been passed on.
+Streams that were 95 s behind then came whole through a second move, and through a restart of the worker.
 
-**Left.** Once such a socket has its error, a restart of its worker resets the stream, for the counters then cannot tell how far it had come. A move at that time was not tried.
+**Left.** A forwarded connection keeps the keep-alives that its program chose. If one has drawn a reset, a restart of the forwarding worker resets the stream.
 
-**Tests.** `TestAResetAfterAnOrderlyEndTakesNothingAway` failed without it. It and `TestASocketThatWasResetBeforeItWasTakenOverHasNoOrderlyEnd` also show that a reset without an end stays one.
+**Tests.** `TestAResetAfterAnOrderlyEndTakesNothingAway` and `TestAnActorsSocketIsProbedOnlyOnceItsLastByteIsSafe` failed without it. The first and `TestASocketThatWasResetBeforeItWasTakenOverHasNoOrderlyEnd` also show that a reset without an end stays one.

@@ -94,7 +94,7 @@ func (n *Node) newConn(r record, fd int) (*conn, error) {
 	if r.Role == forwarded {
 		err = c.socket.undoOptions()
 	} else {
-		err = c.socket.fixBuffers(receiveBuffer)
+		err = errors.Join(c.socket.fixBuffers(receiveBuffer), c.socket.probe(0))
 	}
 	if err != nil {
 		c.socket.file.Close()
@@ -119,10 +119,13 @@ func (n *Node) recoverConn(h held) (*conn, error) {
 
 func (n *Node) wrap(r record, key string, fd int, taken, written uint64) (*conn, error) {
 	s, err := newSocket(fd, r.Kept+taken, r.Delivered+written)
-	if err == nil && !r.At.over {
+	if err != nil {
+		return nil, err
+	}
+	if s.facesActor = r.Role != forwarded; !r.At.over {
 		s.origin = new(r.At.Taken - r.Kept)
 	}
-	return &conn{record: r, key: key, holder: n.holder, socket: s, calls: make(chan net.Conn)}, err
+	return &conn{record: r, key: key, holder: n.holder, socket: s, calls: make(chan net.Conn)}, nil
 }
 
 // close lets go of the connection, with a reset unless it has ended in good order.

@@ -30,6 +30,8 @@ type socket struct {
 	flushed   atomic.Bool
 	// origin is what the kernel had counted as received at the stream's offset 0. It is nil if the connection was over before that was read.
 	origin *uint64
+	// facesActor says that its peer is an actor's socket.
+	facesActor bool
 
 	mu   sync.Mutex // Held during calls that use or change the two fields below.
 	kept uint64
@@ -265,7 +267,17 @@ func (s *socket) local() (at netip.AddrPort) {
 	return at
 }
 
-func (s *socket) Flushed() { s.flushed.Store(true) }
+func (s *socket) Flushed() {
+	if !s.flushed.Swap(true) && s.facesActor {
+		_ = s.probe(1) // One that is closed needs none.
+	}
+}
+
+// probe turns keep-alives on or off. Towards an actor they only tell whether a socket that has ended is still open. One that
+// is not answers with a reset, so they wait until the last byte is safe: no move or restart can carry on from there.
+func (s *socket) probe(on int) error {
+	return s.control(func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_KEEPALIVE, on) })
+}
 
 // owes reports whether its peer has ended in good order, and that end has yet to be passed on.
 func (s *socket) owes() bool {

@@ -88,3 +88,24 @@ func TestASocketThatWasResetBeforeItWasTakenOverHasNoOrderlyEnd(t *testing.T) {
 		t.Errorf("got %v, want a reset", err)
 	}
 }
+
+// A move or a restart could not carry a socket that a probe has had reset.
+func TestAnActorsSocketIsProbedOnlyOnceItsLastByteIsSafe(t *testing.T) {
+	c, _ := connected(t)
+	probes := func() (on int) {
+		check(t, c.socket.control(func(fd int) (err error) {
+			on, err = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_KEEPALIVE)
+			return err
+		}))
+		return on
+	}
+	if probes() != 0 {
+		t.Error("it is probed from the start")
+	}
+	c, err := crash(t, c)
+	check(t, err)
+	defer c.close(false)
+	if c.socket.Flushed(); probes() == 0 {
+		t.Error("nothing would tell that the actor has closed it")
+	}
+}
