@@ -3,8 +3,26 @@ package sdk
 import (
 	"io"
 	"os/exec"
+	"syscall"
 	"testing"
 )
+
+// downloadOverHTTP10 returns once the first megabyte of a's file f has come. Finish gives the size of all that came, and curl's failure.
+func downloadOverHTTP10(t *testing.T, u *user) (finish func() (int64, error)) {
+	curl := exec.CommandContext(t.Context(), "bash", "-c",
+		`exec curl -s --fail --http1.0 --no-alpn --cacert "$STET_CA" -H "Authorization: Bearer $STET_API_KEY" "${STET_API_URL%%,*}/stet.v1.FileService/Content?name=a&path=f"`)
+	curl.Env = u.env
+	out, err := curl.StdoutPipe()
+	check(t, err)
+	check(t, curl.Start())
+	first, err := io.CopyN(io.Discard, out, 1<<20)
+	check(t, err)
+	return func() (int64, error) {
+		rest, err := io.Copy(io.Discard, out)
+		check(t, err)
+		return first + rest, curl.Wait()
+	}
+}
 
 func TestADownloadOverHTTP10IsWholeOrFails(t *testing.T) {
 	t.Parallel()
@@ -12,24 +30,30 @@ func TestADownloadOverHTTP10IsWholeOrFails(t *testing.T) {
 	u := newUser(t, "--workers=1")
 	u.tenant.Run("run", "--name", "a", "--", "sleep", "infinity")
 	u.tenant.Run("exec", "a", "--", "truncate", "-s", "100M", "f")
-	download := func(midway func()) (int64, error) {
-		curl := exec.CommandContext(t.Context(), "bash", "-c",
-			`exec curl -s --fail --http1.0 --no-alpn --cacert "$STET_CA" -H "Authorization: Bearer $STET_API_KEY" "${STET_API_URL%%,*}/stet.v1.FileService/Content?name=a&path=f"`)
-		curl.Env = u.env
-		out, err := curl.StdoutPipe()
-		check(t, err)
-		check(t, curl.Start())
-		first, err := io.CopyN(io.Discard, out, 1<<20)
-		check(t, err)
-		midway()
-		rest, err := io.Copy(io.Discard, out)
-		check(t, err)
-		return first + rest, curl.Wait()
-	}
-	if got, err := download(func() {}); got != size || err != nil {
+	if got, err := downloadOverHTTP10(t, u)(); got != size || err != nil {
 		t.Errorf("an undisturbed download gave %d bytes, and %v", got, err)
 	}
-	if got, err := download(func() { u.tenant.Run("rm", "a") }); got == size || err == nil {
+	finish := downloadOverHTTP10(t, u)
+	u.tenant.Run("rm", "a")
+	if got, err := finish(); got == size || err == nil {
 		t.Errorf("that of an actor that was removed gave %d bytes, and %v", got, err)
+	}
+}
+
+func TestADownloadOverHTTP10FailsWhenItsControllerIsStopped(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, "--workers=1")
+	u.tenant.Run("run", "--name", "a", "-e", "PATH=/app/bin:/usr/bin:/bin", "--", "sleep", "infinity")
+	// The file never ends, and the controller has soon sent all that there is.
+	u.tenant.Run("exec", "a", "--", "sh", "-c", `mkdir bin; printf '#!/bin/sh\nhead -c 1100000 /dev/zero; exec sleep infinity' >bin/cat; chmod +x bin/cat; : >f`)
+	var downloads []func() (int64, error)
+	for range 8 {
+		downloads = append(downloads, downloadOverHTTP10(t, u))
+	}
+	check(t, syscall.Kill(u.Node("controller-1").Pid, syscall.SIGTERM))
+	for _, finish := range downloads {
+		if got, err := finish(); err == nil {
+			t.Errorf("a download ended in good order after %d bytes", got)
+		}
 	}
 }

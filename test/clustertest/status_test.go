@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/pki"
@@ -41,6 +42,14 @@ func TestTheTotalsHaveMoreUnreachableActorsThanAreShown(t *testing.T) {
 		})
 	}
 	awaitUncounted(0)
+	var unsaved time.Duration
+	for i := range actors {
+		unsaved += c.inspect(fmt.Sprint("a", i)).CheckpointAge.AsDuration()
+	}
+	awaitUncounted(0)
+	if total := o.Risk.GetUnsaved().AsDuration(); total < unsaved {
+		t.Errorf("the actors had %v unsaved in all, and then the total was %v", unsaved, total)
+	}
 	equal(t, len(o.Actors), status.MaxActors)
 	rest := o.Risk.GetUnsaved().AsDuration()
 	for _, a := range o.Actors {

@@ -66,7 +66,7 @@ func (f files) serveContent(w http.ResponseWriter, r *http.Request) {
 		err = scope{}.in(r.Context(), req)
 	}
 	if err == nil {
-		resetIfBroken(r, func() { err = f.transfer(w, r, req, compressed) })
+		f.resetIfBroken(r, func() { err = f.transfer(w, r, req, compressed) })
 	}
 	// An answer that comes before the body's end resets the stream, which curl takes for a failure.
 	if err == nil && r.Method == http.MethodPut || r.ContentLength > 0 && r.ContentLength <= writeChunk {
@@ -78,8 +78,8 @@ func (f files) serveContent(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// resetIfBroken calls reply. Only the connection's end ends a reply of HTTP/1.0, so that is a reset if reply panics or this process dies.
-func resetIfBroken(r *http.Request, reply func()) {
+// resetIfBroken calls reply. Only the connection's end ends a reply of HTTP/1.0, so that is a reset if reply panics or this process ends.
+func (s *server) resetIfBroken(r *http.Request, reply func()) {
 	conn, ok := r.Context().Value(connKey{}).(net.Conn)
 	if !ok || r.ProtoAtLeast(1, 1) {
 		reply()
@@ -95,11 +95,21 @@ func resetIfBroken(r *http.Request, reply func()) {
 		if !whole {
 			tunnel.Abort(conn)
 		}
+		s.unframed.Delete(conn)
 	}()
+	s.unframed.Store(conn, nil)
 	linger(0)
 	reply()
 	linger(-1)
 	whole = true
+}
+
+// closeAPI drops every connection. By itself api would end them in good order.
+func (s *server) closeAPI(api *http.Server) {
+	for conn := range s.unframed.Range {
+		tunnel.Abort(conn.(net.Conn))
+	}
+	api.Close()
 }
 
 func (f files) transfer(w http.ResponseWriter, r *http.Request, req *v1.FileRequest, compressed bool) error {

@@ -83,6 +83,8 @@ type server struct {
 	leader        atomic.Pointer[leader]
 	// vouched is the last count of writes to the index that this process has heard of.
 	vouched atomic.Uint64
+	// unframed has as keys the connections on which a reply of HTTP/1.0 is under way.
+	unframed sync.Map
 	// term is set while this controller leads.
 	term atomic.Pointer[term]
 }
@@ -128,7 +130,7 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 		api := rpc.NewServer(running, config.Identity.PublicTLS(), rpc.Vet(config.Identity, s.admitJoiners(s.handler())))
 		api.ConnContext = func(ctx context.Context, c net.Conn) context.Context { return noteConnection(withConn(ctx, c), c) }
 		api.ConnState = fair.Connections(fair.OpenFiles() * 3 / 4)
-		defer context.AfterFunc(running, func() { api.Close() })()
+		defer context.AfterFunc(running, func() { s.closeAPI(api) })()
 		return rpc.ServeOn(api, l)
 	})
 	go s.watchRevocations(running, pki.RevokedWorkersKey)
