@@ -8,6 +8,8 @@
 
 **Fix.** The controller resets the connection, as the gateway does. For the length of the transfer the socket is also set to do so if the process dies.
 
-**Limit.** By reading, a controller that is told to stop closes its connections in good order, and that can come before the reset. It was not seen.
-
 **Test.** `TestADownloadOverHTTP10IsWholeOrFails` fails without the fix.
+
+**Attempt to break it,** by an independent tester. Slow and compressed downloads, one through a move, a refusal and an upload were right, and a controller that was killed gave a reset.
+But when the controller got SIGTERM, curl exited 0 with a part of the file in 3 of 10 downloads. The server's `Close` had sent `close_notify` before the handler could reset the connection.
+The controller now resets those connections first, and 18 of 18 downloads failed as they should. `TestADownloadOverHTTP10FailsWhenItsControllerIsStopped` passed 20 times. Without the change it failed in only some runs, as the order is a race.

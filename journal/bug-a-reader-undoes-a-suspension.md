@@ -13,3 +13,6 @@
 **Cost.** One field in the index, which 3e6ac60 ignores. An `exec` of 3e6ac60 does not number its requests, so it still wakes the actor, and so does any reader under a leader of that release.
 
 **Test.** `TestAnAttachedReaderDoesNotUndoASuspension` fails without the fix.
+
+**Attempt to break it,** by an independent tester. It held for this release's clients. `exec`, `command wait`, `command logs` and Python's `run` and `wait` left the actor suspended, also through a restart of each controller, and ended rightly after a new call. So did a download, with no restart.
+`command wait` and `command logs` of 3e6ac60 woke the actor when they had to connect again. The test's sleep is a time in which nothing may happen, so a slow machine cannot fail it. It passed 5 times.

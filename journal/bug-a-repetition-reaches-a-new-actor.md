@@ -19,3 +19,7 @@ Besides, a worker starts a `RunCommand` again only in a later epoch than that of
 The actor's ID in each call: a call by name has none until it is answered, and a handle that outlives its sandbox works on the next one in 3e6ac60.
 
 **Tests.** `TestNoRepetitionReachesANewActorOfTheSameName`, for all three clients, and `TestACommandIsStartedAgainOnlyInALaterEpoch` fail without the fix. The tester's script passes.
+
+**Attempt to break it,** by an independent tester. It held. The first case passes. In 12 new sandboxes, a command, a write and a new directory had their connections cut three times in the first half second, and none was refused or made twice.
+Commands and writes also went on through a rolling upgrade from 3e6ac60. The test of all three clients passed 5 times. Its sleep only makes the calls older: it would fail if a repetition took 5 s to reach the leader, or if the leader changed just then.
+`TestACommandIsStartedAgainOnlyInALaterEpoch` was seen to fail with the rule of epochs taken out.

@@ -13,3 +13,6 @@
 **Limit.** Two workers' clocks that differ by more than the time between the branches can hide a parting that neither log keeps. Only a name for the branch in each page would rule that out, and the pages of 3e6ac60 have no room for one.
 
 **Tests.** `TestAReaderThatHasHadNoMarkGetsTheOtherBranch` and `TestAReaderLacksNoLineThroughRandomRestores` fail without the fix. The second passed 20,000 seeds, and runs 600.
+
+**Attempt to break it,** by an independent tester. It held. Two branches printed over 20 MB each. Followers of both releases began on one, and went through a move, a suspension, a failover, a rollback and a roll forward.
+Neither lacked a kept line or got one twice, nor did two that followed through a rolling upgrade from 3e6ac60. Both tests passed 50 times.

@@ -12,3 +12,6 @@ The request's key is still made from the old text.
 **Cost.** Three more processes, for such a file only.
 
 **Test.** `TestCommandsAndFileCallsTakeEffectOnce` writes to a file of mode 6750, and fails without the fix.
+
+**Attempt to break it,** by an independent tester. It held for eight modes and two owners, through a link, and with metadata or gzip.
+With mode 6750 the changed test no longer checks the first `chmod`. `test_a_write_lands_where_a_shell_would_put_it` does, with mode 640.

@@ -14,3 +14,6 @@ Such a write is not made again. The call and its repetitions fail with `aborted`
 **Not chosen.** Telling success from failure by whether the temporary file is still there. The actor may have removed it, or the script may not have made it yet.
 
 **Tests.** `TestAWriteThatIsKilledAfterItsRenameIsNotMadeAgain` fails without the fix. `TestThePastSaysWhetherAHangUpCameAfterTheInputsEnd` has a hang-up by the next worker.
+
+**Attempt to break it,** by an independent tester. It held. A write that was killed after its rename gave `aborted` each time that it was repeated: at once, while suspended, after the resumption and after a failover. The later write stood.
+One that was killed in the middle of its input also gave `aborted`, and its repetition wrote the file. Its temporary file stayed. Uploads went on through a move, a restart of the worker and a rolling upgrade from 3e6ac60.

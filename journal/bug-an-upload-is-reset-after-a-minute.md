@@ -13,3 +13,5 @@
 **Limits,** by reading. The ten minutes are for all of the last 256 KiB, since the gateway cannot see them advance. A gateway that is asked to stop waits only until the worker has them.
 
 **Test.** `TestAClosedPipeWaitsForItsLastBytesToArrive` fails without the fix. The tester's script passes.
+
+**Attempt to break it,** by an independent tester. The first case passes, and the test passed 50 times. Reading the change found nothing. No other case was run.

@@ -18,3 +18,7 @@ So `logs -f`, an attached command and a repeated wait outlast the outage as befo
 **Tests.** `TestAUsersCallDoesNotWaitForTheIndexWithoutEnd` fails without it. On a local cluster `ls`, `inspect`, `run` and `checkpoint` each ended after 71 s with the reason, and `node recover` then succeeded.
 
 **Attempt to break it,** by an independent tester. It held. `ls`, `inspect`, `resume`, `suspend`, `rm` and the `ls` of 3e6ac60 each failed after 83 s at most, and a call of the Python package after 44 s. Once the store was back, calls succeeded at once.
+
+**Attempt to break it,** by a later independent tester, for drains, logs, commands and files. It held. With all controllers restarted and the store away for 105 s, `logs`, `events`, `exec`, `cp`, `command wait` and a drain ended with the reason after 83 s.
+`logs -f`, `command logs`, and `exec` and `command wait` of both releases had begun before, and went on to their right ends. Callers with a token failed, attached or not, since a new leader cannot check tokens without the store.
+No test in the repository has the controller's part, which the deleted `logs-wait-for-the-store.sh` had. It would take over 75 s.

@@ -17,3 +17,5 @@ TypeScript's timed out after 120 s and then kept its process from ending, so its
 **Attempt to break it,** by an independent tester. The case passes. By reading, an iteration over a background command's handle is not held, which costs output but never the command. That was not run.
 
 **Another attempt,** by a second independent tester. That iteration did lose output, and so did a handler: see [an owner that is cut off](bug-an-owner-that-is-cut-off.md).
+
+The change to TypeScript's test was read by a later independent tester. Its assertions are the same, and its timer does nothing once the command is held.

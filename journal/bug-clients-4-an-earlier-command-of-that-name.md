@@ -24,3 +24,6 @@ Refusing every repeated wait after a restore would break those callers, whom the
 
 **Attempt to break it,** by an independent tester. The case passes. The Python package and `exec`, of this release and of 3e6ac60, gave the right results through moves at each step of an upgrade, in both orders.
 One wrong answer was found: [a repetition without a request id](bug-a-repetition-starts-a-command.md).
+
+**Attempt to break it,** by a later independent tester, for the wait by name. It held. `stet command wait` answered as that of 3e6ac60 does for a command that had ended, a missing one, an empty name and a suspended actor.
+It found its command after a move and in a fork, and outlasted a rolling upgrade from 3e6ac60 and 105 s without the store.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAFollowerOutlastsABriefFailureOfTheStore` fails without the fix. Its first two forms did not: they failed fewer reads than one call tries by itself.
+
+**Attempt to break it,** by an independent tester. It held. The first case passes, with each line once. In an outage of 26 s the follower ended, and blamed the store. The test passed 20 times.

@@ -15,3 +15,6 @@ Reading all would take up to 150,000 reads for each refresh in a wide partition.
 **Test.** `TestTheWorkOfAWorkerThatDoesNotAnswerIsAtRisk` fails without the fix.
 
 **Attempt to break it,** by an independent tester. The case passes. Exited actors whose heads could not be read added nothing to the totals.
+
+**Attempt to break it,** by a later independent tester, for more than 50 actors. On a real cluster only three unreachable actors were tried, and their total was right.
+The new test would have passed with only one of the hidden actors counted. It again compares the total with the ages of all actors, as the test that it replaced did, and passed 20 times.

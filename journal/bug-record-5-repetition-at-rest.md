@@ -30,3 +30,5 @@ A caller that resumed the actor and called anew, with a fresh id as the packages
 **Attempt to break it,** by an independent tester. Ten threads broke off and repeated starts, runs, writes, uploads and new directories through 23 suspensions. Each of 722 successes took effect once, and none of 570 refusals did.
 Another tenant with the same names and ids got only refusals. Workers of 3e6ac60 refuse as before; with one of each release, the answer depends on which is asked, and the manual now says so.
 While the store is down, a new `exec` on a suspended actor waits too: it had no answer after 45 s. That is [fixed](bug-a-suspended-actor-and-a-dead-store.md).
+
+**Attempt to break it,** by a later independent tester, for the call with no worker up. It was read, and its test passed 5 times. Nothing was found.

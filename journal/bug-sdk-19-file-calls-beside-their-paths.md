@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** Both parts of `TestFileCallsKeepToTheirPaths` fail without the fix.
+
+**Attempt to break it,** by an independent tester. It held. Uploads were refused, and left nothing, when a directory or a link to one appeared at the path. Of 17 forms of path, such as `link///`, `~/link/`, `link/.` and a dangling link, no removal took more than it named.
