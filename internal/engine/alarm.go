@@ -2,30 +2,68 @@ package engine
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
+
+// An alarm that an earlier worker has left is dropped if it is staleAfter overdue. It has rung, and its thread's id may be another's.
+const staleAfter = time.Minute
+
+// An alarm is one that has been set. Monotonic is its time on the host's clock of that name, which means the same to the next worker.
+type alarm struct {
+	tracee.Alarm
+	Monotonic time.Duration
+	timer     *time.Timer
+}
 
 // setAlarms arranges to end on time the waits that a pause has restarted.
 func (t *Tree) setAlarms(alarms []tracee.Alarm) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, a := range alarms {
-		if old := t.alarms[a.Tid]; old != nil {
-			old.Stop()
+		if old, set := t.alarms[a.Tid]; set {
+			old.timer.Stop()
 		}
-		t.alarms[a.Tid] = time.AfterFunc(time.Until(a.At), func() { t.ring(a) })
+		left := time.Until(a.At)
+		t.alarms[a.Tid] = alarm{a, tracee.Monotonic() + left, time.AfterFunc(left, func() { t.ring(a) })}
 	}
 }
 
-func (t *Tree) cancelAlarms() {
+// cancelAlarms reports whether there were any.
+func (t *Tree) cancelAlarms() (had bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, timer := range t.alarms {
-		timer.Stop()
+	for _, a := range t.alarms {
+		a.timer.Stop()
+		had = true
 	}
 	clear(t.alarms)
+	return had
+}
+
+// noteAlarms leaves the alarms to the next worker, which may not cut the actor before they are due.
+func (t *Tree) noteAlarms() {
+	t.noting.Lock()
+	defer t.noting.Unlock()
+	t.mu.Lock()
+	alarms := slices.Collect(maps.Values(t.alarms))
+	t.mu.Unlock()
+	_ = t.config.Sandbox.LeaveNote(sandbox.Alarms, alarms) // As if they had failed to ring.
+}
+
+// resumeAlarms sets those that an earlier worker has left. One whose call has ended does no harm.
+func (t *Tree) resumeAlarms() {
+	noted, _ := sandbox.ReadNote[[]alarm](t.config.Sandbox, sandbox.Alarms) // As above.
+	for _, a := range noted {
+		if left := a.Monotonic - tracee.Monotonic(); left > -staleAfter {
+			a.At = time.Now().Add(max(left, 0))
+			t.setAlarms([]tracee.Alarm{a.Alarm})
+		}
+	}
 }
 
 // ring stops a thread for a moment, which ends its wait. After a failure the wait ends

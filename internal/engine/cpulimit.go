@@ -64,7 +64,7 @@ func (t *Tree) watchProcessorLimits(s *state, procs map[int]*tracee.Process) {
 	if len(watches) == 0 {
 		return
 	}
-	if err := t.config.Sandbox.LeaveNote(watches); err != nil { // A full disk must not keep the actor from running.
+	if err := t.config.Sandbox.LeaveNote(sandbox.ProcessorLimits, watches); err != nil { // A full disk must not keep the actor from running.
 		slog.Warn("a restart of the worker would forget the processor time that counts against an actor's limit", "error", err)
 	}
 	t.beginWatches(watches)
@@ -72,7 +72,7 @@ func (t *Tree) watchProcessorLimits(s *state, procs map[int]*tracee.Process) {
 
 // resumeProcessorLimits goes on with the watches that an earlier worker began, if any.
 func (t *Tree) resumeProcessorLimits() error {
-	watches, err := sandbox.ReadNote[[]processorWatch](t.config.Sandbox)
+	watches, err := sandbox.ReadNote[[]processorWatch](t.config.Sandbox, sandbox.ProcessorLimits)
 	t.beginWatches(watches)
 	return err
 }

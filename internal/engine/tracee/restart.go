@@ -411,19 +411,20 @@ type Alarm struct {
 	Tid int
 	At  time.Time
 
-	nsTid, switches int
-	restored        bool
+	// These tell whether the thread is still in that call.
+	NSTid, Switches int
+	Restored        bool
 }
 
 // Due reports whether the thread may still be asleep in the same call, or else has yet to get there.
 func (a Alarm) Due() (due, early bool) {
 	s, err := ReadStatus(a.Tid)
-	if err != nil || s.NSTid != a.nsTid {
+	if err != nil || s.NSTid != a.NSTid {
 		return false, false
 	}
 	// A restored thread may also have waited for its code to be read.
-	slept := s.VoluntarySwitches - a.switches
-	return s.State == 'S' && (slept == 1 || a.restored), slept == 0 || a.restored && s.State != 'S'
+	slept := s.VoluntarySwitches - a.Switches
+	return s.State == 'S' && (slept == 1 || a.Restored), slept == 0 || a.Restored && s.State != 'S'
 }
 
 // noteAlarm records the alarm, if any, that the thread needs once it is detached.

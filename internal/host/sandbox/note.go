@@ -3,23 +3,38 @@ package sandbox
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/stet-run/stet/internal/base/statefile"
 )
 
-const noteFile = "note.json"
+// A Topic is what a note is about, and the name of its file.
+type Topic string
+
+// The topics.
+const (
+	ProcessorLimits Topic = "note.json"
+	Alarms          Topic = "alarms.json"
+)
 
 // LeaveNote keeps a value of the caller's, as JSON, for whoever attaches later. It goes with the sandbox.
-func (s *Sandbox) LeaveNote(note any) error {
-	return statefile.Save(filepath.Join(s.dir, noteFile), note)
+func (s *Sandbox) LeaveNote(topic Topic, note any) error {
+	return statefile.Save(filepath.Join(s.dir, string(topic)), note)
 }
 
 // ReadNote returns what [Sandbox.LeaveNote] has kept, or the zero value.
-func ReadNote[Note any](s *Sandbox) (Note, error) {
-	note, err := statefile.Load[Note](filepath.Join(s.dir, noteFile))
+func ReadNote[Note any](s *Sandbox, topic Topic) (Note, error) {
+	note, err := statefile.Load[Note](filepath.Join(s.dir, string(topic)))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
 	return note, err
+}
+
+func removeNotes(dir string) (err error) {
+	for _, topic := range []Topic{ProcessorLimits, Alarms} {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, string(topic))))
+	}
+	return err
 }

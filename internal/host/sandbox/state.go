@@ -47,5 +47,5 @@ func Disown(dir, owner string) error {
 }
 
 func forget(dir string) error {
-	return errors.Join(os.RemoveAll(filepath.Join(dir, noteFile)), os.RemoveAll(filepath.Join(dir, stateFile)))
+	return errors.Join(removeNotes(dir), os.RemoveAll(filepath.Join(dir, stateFile)))
 }

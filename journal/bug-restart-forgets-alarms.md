@@ -1,0 +1,17 @@
+# After a worker's restart, a timed wait lasted its whole timeout again
+
+Found by an independent tester of system calls.
+
+**How it showed.** An actor with `--interval 60s` was moved 9 s into a wait of 16 s, and its worker then restarted. The wait took 26 s.
+
+**Cause.** A call that a stop or a restore has restarted waits its whole timeout, and the worker ends it by an alarm. Those were only in the worker's memory. The next worker found them again in its first cut, which may be far off.
+
+**Fix.** After each pause that changes the alarms, they are noted in the sandbox's directory, and the next worker sets them when it attaches. An alarm checks that its thread is still in the call, as before.
+
+**Only reasoned about.** A stop of each actor at a restart would find them all, but pause actors that have none. A cut at once would go against `--interval 0`.
+
+**Cost.** One small file is written after such a pause, unsynced, and nobody waits for it.
+
+**Left.** A worker that is killed just after a pause, or has a full disk, or is of 3e6ac60, leaves no note. Nor does an alarm ring while no worker runs.
+
+**Test.** `TestARestartedWaitEndsOnTimeUnderTheNextWorker` failed without it, after a move and after a stop.
