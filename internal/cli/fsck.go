@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -54,6 +55,15 @@ func (a *app) fsck() *cobra.Command {
 					damaged = append(damaged, name)
 				}
 			}
+			if all {
+				switch m, err := c.Check(ctx, ""); {
+				case len(m.GetProblems()) > 0:
+					results = append(results, result{Problems: m.Problems})
+					unchecked = errors.New("some heads are damaged, and their actors are not listed: put back a copy of each, heads/ID in the store, or delete it")
+				case err != nil && rpc.CodeOf(err) != rpc.CodeInvalidArgument: // A tenant gets that, as does the caller of an earlier release.
+					unchecked = cmp.Or(unchecked, fmt.Errorf("check for damaged heads: %w", err))
+				}
+			}
 			err := a.report(results, func(w io.Writer) {
 				row(w, "NAME", "GENERATIONS", "READ", "RESULT")
 				for _, r := range results {
@@ -61,7 +71,7 @@ func (a *app) fsck() *cobra.Command {
 					if len(r.Problems) > 0 {
 						verdict = strings.Join(r.Problems, "; ")
 					}
-					row(w, r.Name, r.Generations, humanize.IBytes(uint64(r.Bytes)), verdict)
+					row(w, cmp.Or(r.Name, "-"), r.Generations, humanize.IBytes(uint64(r.Bytes)), verdict)
 				}
 			})
 			if len(damaged) > 0 {

@@ -95,3 +95,24 @@ func TestDamageIsRefusedWithACode(t *testing.T) {
 		})
 	}
 }
+
+func TestAHeadThatIsTooDamagedForANewIndexIsReported(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.run("a", "")
+	id := must(c.Suspend(c.ctx, "a"))(t).Id
+	c.wipe("c1")
+	whole, _, err := c.store.Get(c.ctx, "heads/"+id)
+	check(t, err)
+	must(c.store.Put(c.ctx, "heads/"+id, []byte("{}"), blob.Condition{}))(t)
+	c.start("c1")
+	c.awaitReady()
+	equal(t, len(collect(t, c.List(c.ctx))), 0)
+	problems := must(c.Check(c.ctx, ""))(t).Problems
+	equal(t, len(problems), 1)
+	contains(t, problems[0], id)
+
+	must(c.store.Put(c.ctx, "heads/"+id, whole, blob.Condition{}))(t)
+	c.eventually("it is listed again", func() bool { return len(collect(t, c.List(c.ctx))) == 1 })
+	equal(t, len(must(c.Check(c.ctx, ""))(t).Problems), 0)
+}

@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -229,6 +230,9 @@ func (svc describeService) History(ctx context.Context, req *connect.Request[v1.
 
 // Check implements the API.
 func (svc describeService) Check(ctx context.Context, req *connect.Request[v1.CheckRequest]) (*connect.Response[v1.CheckResponse], error) {
+	if role := callerOf(ctx).role; req.Msg.Name == "" && role != tenantRole {
+		return svc.checkNameless(ctx)
+	}
 	h, err := svc.head(ctx, req.Msg.Name)
 	if errors.Is(err, snapshot.ErrNotFound) {
 		return connect.NewResponse(&v1.CheckResponse{Problems: []string{"its head is missing from the store"}}), nil
@@ -239,4 +243,19 @@ func (svc describeService) Check(ctx context.Context, req *connect.Request[v1.Ch
 	}
 	r, err := svc.repo.WithHostFiles(svc.HostFiles).Check(ctx, h.ID)
 	return connect.NewResponse(&v1.CheckResponse{Generations: uint64(r.Generations), Bytes: int64(r.StoredBytes), Problems: r.Problems}), err
+}
+
+// checkNameless reports the actors that a rebuilt index lacks, since only their damaged heads had their names.
+func (svc describeService) checkNameless(ctx context.Context) (*connect.Response[v1.CheckResponse], error) {
+	if err := cmp.Or(svc.informed(ctx), svc.sync(ctx)); err != nil {
+		return nil, err
+	}
+	res := &v1.CheckResponse{}
+	svc.look(func(time.Duration) {
+		for id, why := range svc.sched.Damaged() {
+			res.Problems = append(res.Problems, fmt.Sprintf("the actor %s is not listed: %s", id, strings.ToValidUTF8(why, "")))
+		}
+	})
+	slices.Sort(res.Problems)
+	return connect.NewResponse(res), nil
 }

@@ -8,6 +8,17 @@ func (s *Scheduler) Unadopted(id string) bool {
 	return unknown
 }
 
+// Damaged returns, by ID, why the heads of actors that have no record cannot be used.
+func (s *Scheduler) Damaged() map[string]string {
+	damaged := map[string]string{}
+	for a := range s.unknown {
+		if a.damaged {
+			damaged[a.ID] = a.lastError
+		}
+	}
+	return damaged
+}
+
 // watch takes the start of the calm before a report.
 func (t *tenure) watch(since time.Duration) {
 	if t.watched == nil && t.version > 0 {
