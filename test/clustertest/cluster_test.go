@@ -58,6 +58,8 @@ type cluster struct {
 	controllers []string
 	nodes       map[string]*node
 	http        *http.Client
+	// storePeers is read when a controller starts.
+	storePeers map[string]string
 }
 
 type node struct {
@@ -100,7 +102,10 @@ func newCluster(t testing.TB, controllers, workers int, etcd ...string) *cluster
 			Identity: c.issue(pki.Controller, name), Etcd: controller.Etcd{Endpoints: etcd, Unsynced: true},
 		}
 		n := &node{dir: config.Dir}
-		n.run = func(ctx context.Context) error { return controller.RunOn(ctx, config, cutStore{c.store, &n.isolated}) }
+		n.run = func(ctx context.Context) error {
+			config.StorePeers = c.storePeers
+			return controller.RunOn(ctx, config, cutStore{c.store, &n.isolated})
+		}
 		c.add(name, n)
 	}
 	for i := 1; i <= workers; i++ {

@@ -25,7 +25,7 @@ func (svc nodeService) RemoveNode(ctx context.Context, req *connect.Request[v1.R
 	})
 }
 
-func (svc nodeService) removeNode(ctx context.Context, try *attempt, name string) error {
+func (svc nodeService) removeNode(ctx context.Context, try *attempt, name string) (failure error) {
 	// Until then a new leader takes every controller and gateway for down.
 	if err := timers.Sleep(ctx, present-time.Since(svc.start)); err != nil {
 		return err
@@ -40,6 +40,11 @@ func (svc nodeService) removeNode(ctx context.Context, try *attempt, name string
 	switch {
 	case err != nil:
 	case role == pki.Store:
+		defer func() {
+			if failure != nil && ctx.Err() != nil { // The store goes on without the caller.
+				go svc.revokeOnceGone(name)
+			}
+		}()
 		err = svc.removeStore(ctx, n.Name)
 	case n.State != "down":
 		err = rpc.Errorf(connect.CodeFailedPrecondition, "%s is %s: stop it, a worker after a drain, and remove it once it is down", n.Name, n.State)
@@ -98,23 +103,48 @@ func (svc nodeService) removeMember(ctx context.Context, name string, role pki.R
 func (svc nodeService) removeStore(ctx context.Context, name string) error {
 	admin := store.NewAdmin(svc.Identity.ClientTLS(pki.Store))
 	defer admin.Close()
-	for asked := false; ; asked = true {
-		nodes := svc.storeNodes(ctx)
-		i := slices.IndexFunc(nodes, func(n node) bool { return n.Name == name })
-		witness := slices.IndexFunc(nodes, func(n node) bool { return n.Name != name && n.State == string(store.Ready) })
+	for asked := (time.Time{}); ; {
+		state, witness := svc.storeState(ctx, name)
 		switch {
-		case i >= 0 && nodes[i].State == string(store.Left), i < 0 && witness >= 0:
+		case state == store.Left:
 			return nil
-		case asked:
-		case witness < 0:
+		case asked.IsZero() && witness == "":
 			return rpc.Errorf(connect.CodeFailedPrecondition, "no other store node is ready: mend the store before you remove %s", name)
-		default:
-			if err := admin.Remove(ctx, nodes[witness].private, name); err != nil {
+		case asked.IsZero():
+			if err := admin.Remove(ctx, witness, name); err != nil {
 				return connect.NewError(connect.CodeFailedPrecondition, err)
 			}
+			asked = time.Now()
+		case state == store.Ready && witness != "" && time.Since(asked) > present: // It has joined again, with an empty directory.
+			if err := admin.Remove(ctx, witness, name); err != nil {
+				slog.Warn("cannot remove a store node that has joined again", "node", name, "error", err)
+			}
+			asked = time.Now()
 		}
 		if err := timers.Sleep(ctx, 250*time.Millisecond); err != nil {
 			return err
+		}
+	}
+}
+
+// storeState returns the state of a store node, which is Left if the others no longer know it, and the address of another that is ready, if any.
+func (svc nodeService) storeState(ctx context.Context, name string) (state store.State, witness string) {
+	nodes := svc.storeNodes(ctx)
+	if i := slices.IndexFunc(nodes, func(n node) bool { return n.Name != name && n.State == string(store.Ready) }); i >= 0 {
+		state, witness = store.Left, nodes[i].private
+	}
+	if i := slices.IndexFunc(nodes, func(n node) bool { return n.Name == name }); i >= 0 {
+		state = store.State(nodes[i].State)
+	}
+	return state, witness
+}
+
+// revokeOnceGone revokes what has been issued to a store node until now, if that leaves the store in this term.
+func (svc nodeService) revokeOnceGone(name string) {
+	key, list := pki.Revocation(pki.Store, name)
+	for timers.Sleep(svc.ctx, time.Second) == nil {
+		if state, _ := svc.storeState(svc.ctx, name); state == store.Left && svc.storeRevocations(svc.ctx, key, list) == nil {
+			return
 		}
 	}
 }

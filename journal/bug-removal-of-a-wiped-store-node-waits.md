@@ -1,0 +1,11 @@
+# `node rm` waited for ever for a store node that was wiped meanwhile
+
+An independent tester gave the lead.
+
+**Showed:** with four store nodes, one was killed 0.4 s into its removal and started with an empty directory. It was `ready` at once, and `node rm` still waited a minute later.
+
+**Cause:** an empty node joins as a new member of that name, which is not marked as leaving. The controller asked for the removal only once.
+
+**Fix:** while its caller waits, the controller asks again if the node is `ready` 3 s after it last asked.
+
+**Test:** `TestAStoreNodeThatIsWipedWhileItLeavesIsRemoved`.
