@@ -80,6 +80,33 @@ func TestScrubMendsThreeDamagedCopies(t *testing.T) {
 	}
 }
 
+func TestScrubCountsAMissingFile(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	for i, n := range c.nodes {
+		n.env.pace.Audit = time.Hour // An audit would find it first.
+		c.start(i)
+	}
+	c.waitReady()
+	c.put(0, "pack", content(1, 1<<20))
+	c.waitBlobs(3, 0, 1, 2)
+	c.eventually("count it", func() error { // A copy whose commit the node has yet to settle is fetched without a scrub.
+		c.waitReady()
+		c.waitBlobs(1, 0)
+		if err := c.nodes[0].disk.Remove(c.blobs(0)[0]); err != nil {
+			return err
+		}
+		if n := c.scrub(0); n != 1 {
+			return fmt.Errorf("the scrub found %d damaged blobs", n)
+		}
+		return nil
+	})
+	c.waitReady()
+	if n := c.scrub(0); n != 0 {
+		t.Errorf("ready with %d damaged blobs", n)
+	}
+}
+
 func TestLostBlockIsAnErrorAndShows(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)

@@ -216,11 +216,25 @@ func (k *Keeper) Scrub(ctx context.Context, limit *rate.Limiter) (damaged int, e
 			if err := limit.WaitN(ctx, int(e.Size)); err != nil {
 				return damaged, err
 			}
-			span := blobdir.Whole(e)
-			if err := k.readBlobDir(group, &span, func([]byte) error { return nil }); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			if k.isDamaged(group, e) {
 				damaged++
 			}
 		}
 	}
 	return damaged, nil
+}
+
+// isDamaged reads a blob. One that has no file is damaged, unless it is on its way or has been dropped meanwhile.
+func (k *Keeper) isDamaged(group int, e catalog.Extent) bool {
+	var awaited, needed bool
+	k.Ledger.with(group, func(a *account) { _, awaited = a.wanted[e.Blob]; awaited = awaited || !a.audited })
+	span := blobdir.Whole(e)
+	if err := k.readBlobDir(group, &span, func([]byte) error { return nil }); !errors.Is(err, fs.ErrNotExist) {
+		return err != nil
+	}
+	err := k.Host.View(group, func(v catalog.View) (err error) {
+		needed, err = v.Needs(e.Blob)
+		return err
+	})
+	return err == nil && needed && !awaited
 }
