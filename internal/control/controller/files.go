@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -204,11 +205,22 @@ func (s *script) note(e interface{ GetStderr() []byte }) {
 	s.complaint = s.complaint[:min(len(s.complaint), maxComplaint)]
 }
 
-// free ends the script if it still runs, and drops its output. The actor remembers its exit code.
+// free drops the script's output, and ends one that only reads. The actor remembers its exit code.
+// A change that runs is spared: a failover has brought it back meanwhile, or the call has been repeated after one.
 func (s *script) free(name string) {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	_, _ = s.RemoveCommand(ctx, connect.NewRequest(&v1.CommandRequest{Name: name, Id: s.start.Id})) // Otherwise it is dropped when old.
+	req := &v1.CommandRequest{Name: name, Id: s.start.Id}
+	_ = s.atWorker(ctx, &req.Name, func(address string) error { // Otherwise it is dropped when old.
+		if s.changes {
+			list, err := s.client(address).ListCommands(ctx, connect.NewRequest(&v1.ListCommandsRequest{Name: req.Name}))
+			if err != nil || !slices.ContainsFunc(list.Msg.Commands, func(c *v1.Command) bool { return c.Id == req.Id && c.ExitCode != nil }) {
+				return err
+			}
+		}
+		_, err := s.client(address).RemoveCommand(ctx, connect.NewRequest(req))
+		return err
+	})
 }
 
 // pastExit returns the exit code in a worker's refusal to run a command a second time.

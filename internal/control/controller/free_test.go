@@ -1,0 +1,59 @@
+package controller
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
+)
+
+// A scriptHost is a leader, and the worker that it names, whose actor has one command.
+type scriptHost struct {
+	api.ControlServiceClient
+	api.UnimplementedCommandServiceHandler
+	address string
+	command *v1.Command
+	removed atomic.Bool
+}
+
+func (h *scriptHost) Locate(context.Context, *connect.Request[v1.LocateRequest]) (*connect.Response[v1.LocateResponse], error) {
+	return connect.NewResponse(&v1.LocateResponse{Id: "id", Address: h.address}), nil
+}
+
+func (h *scriptHost) ListCommands(context.Context, *connect.Request[v1.ListCommandsRequest]) (*connect.Response[v1.ListCommandsResponse], error) {
+	return connect.NewResponse(&v1.ListCommandsResponse{Commands: []*v1.Command{h.command}}), nil
+}
+
+func (h *scriptHost) RemoveCommand(context.Context, *connect.Request[v1.CommandRequest]) (*connect.Response[v1.Command], error) {
+	h.removed.Store(true)
+	return connect.NewResponse(h.command), nil
+}
+
+// A change is freed only after its end, so one that runs has been brought back or repeated since.
+func TestALateFreeSparesAChangeThatRunsAgain(t *testing.T) {
+	for _, c := range []struct{ changes, ended, removed bool }{{true, false, false}, {true, true, true}, {false, false, true}} {
+		host := &scriptHost{command: &v1.Command{Id: "file-x"}}
+		if c.ended {
+			host.command.ExitCode = new(int32(0))
+		}
+		mux := http.NewServeMux()
+		mux.Handle(api.NewCommandServiceHandler(host))
+		worker := httptest.NewTLSServer(mux)
+		t.Cleanup(worker.Close)
+		host.address = worker.Listener.Addr().String()
+		s := &server{workers: worker.Client()}
+		s.ready.Store(true)
+		s.leader.Store(&leader{address: "leader", control: host, ctx: t.Context()})
+
+		(&script{commands: commands{s}, changes: c.changes, start: &v1.StartCommandRequest{Id: "file-x"}}).free("a")
+		if got := host.removed.Load(); got != c.removed {
+			t.Errorf("%+v: removed is %v", c, got)
+		}
+	}
+}
