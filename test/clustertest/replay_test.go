@@ -58,4 +58,23 @@ func TestALogThatIsCollectedUnderItsReaderIsNotDamaged(t *testing.T) {
 		_, err := read(t, func(c *cluster, _ string) { check(t, c.Remove(c.ctx, "a")) })
 		refused(t, err, connect.CodeNotFound, "has been removed")
 	})
+	t.Run("resumed and then removed", func(t *testing.T) {
+		t.Parallel()
+		logs, err := read(t, func(c *cluster, url string) {
+			head := blobtest.Op{Verb: "get", Key: "heads/" + must(c.Resume(c.ctx, "a"))(t).Id}
+			c.get(url + "/add")
+			must(c.Suspend(c.ctx, "a"))(t)
+			var seen atomic.Bool
+			c.store.SetFault(func(op blobtest.Op, apply func() error) error {
+				err := apply()
+				if op == head && !seen.Swap(true) { // The reader has seen the newer generation, and will ask where that is.
+					_ = c.Remove(c.ctx, "a") // Otherwise the read succeeds.
+				}
+				return err
+			})
+		})
+		if err != nil || logs != "1 2 " { // If another has asked for the head first, the reader may outrun the removal.
+			refused(t, err, connect.CodeNotFound, "has been removed")
+		}
+	})
 }

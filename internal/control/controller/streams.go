@@ -79,7 +79,7 @@ func (s *server) records(ctx context.Context, req *v1.LogsRequest, stream *conne
 		following := where.Id != "" && req.Follow
 		at, err := s.locate(ctx, where)
 		switch {
-		case where.Id != "" && connect.CodeOf(err) == connect.CodeNotFound:
+		case where.Id != "" && req.Follow && connect.CodeOf(err) == connect.CodeNotFound:
 			return nil
 		case err != nil:
 			return err
