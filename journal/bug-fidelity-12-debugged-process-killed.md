@@ -8,7 +8,7 @@
 
 **Cost.** The debugger hears of the process's end, but no longer of each other thread's. Such a generation needs format 4: 3e6ac60 would restore a plain zombie, which a debugger that is not its parent misses.
 
-**Not done.** The documented refusals: gdb at `catch fork`, `strace` on a stopped job, and `strace -f su`. An exit or another fatal signal that a debugger has not waited for still counts as passing.
+**Not done.** The documented refusals: gdb at `catch fork`, `strace` on a stopped job, and `strace -f su`. An exit or another fatal signal that a debugger has not waited for still counts as passing, unless [the debugger is the parent](bug-a-traced-child-that-has-ended.md).
 
 **Test.** `TestADebuggerHearsOfAKillAfterARestore` fails without either half.
 

@@ -89,7 +89,7 @@ func Capture(g *tracee.Group, files *fileref.Table, sb *sandbox.Sandbox, memo *M
 		return nil, err
 	}
 	for _, z := range g.Zombies {
-		if z.TracerPid == 0 {
+		if z.TracerPid == 0 || z.Threads == 1 && c.procs[z.Tgid].Exited.Status.Signal() != unix.SIGKILL { // Its debugger is its parent.
 			continue
 		}
 		if i := slices.IndexFunc(c.members, func(t *tracee.Thread) bool { return t.Tid == z.TracerPid }); i >= 0 {

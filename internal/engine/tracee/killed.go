@@ -10,9 +10,17 @@ import (
 
 // A debugger at its prompt hears only at its next command that its program has been killed. Until then
 // every thread of that is a zombie which it traces. They are saved as one zombie, with its debugger.
-// Any other end comes while the debugger waits for one, and so passes.
+// After any other end, a debugger that is the parent waits as for any child, so that is saved as a plain zombie.
+// The remaining ends come while the debugger waits for one, and so pass.
 
-// killedUnderDebugger reports whether that is the state of a process.
+// endedUnderParent reports whether a traced zombie is a whole process, which a plain one can stand for.
+func endedUnderParent(status Status) bool {
+	debugger, err := ReadStatus(status.TracerPid)
+	stat, _ := ReadStat(status.Tgid) // One that has gone has no signal.
+	return err == nil && status.Threads == 1 && debugger.Tgid == status.PPid && stat.ExitSignal == int(unix.SIGCHLD)
+}
+
+// killedUnderDebugger reports whether SIGKILL has left a process so.
 func (s *stopper) killedUnderDebugger(pid int) bool {
 	tids := listThreads(pid)
 	return len(tids) > 0 && !slices.ContainsFunc(tids, func(tid int) bool {

@@ -204,7 +204,7 @@ func pidNamespace(tid int) string {
 func (s *stopper) explainRefusal(tid int, refusal error) error {
 	status, err := ReadStatus(tid)
 	switch {
-	case status.State == 'Z' && status.TracerPid != 0 && (status.Threads == 1 || status.Tgid != tid) && pidNamespace(status.TracerPid) == s.namespace && !s.killedUnderDebugger(status.Tgid):
+	case status.State == 'Z' && status.TracerPid != 0 && (status.Threads == 1 || status.Tgid != tid) && pidNamespace(status.TracerPid) == s.namespace && !s.killedUnderDebugger(status.Tgid) && !endedUnderParent(status):
 		return fmt.Errorf("the debugger of pid %d has yet to hear of its end: %w", status.NSTid, ErrBusy)
 	case err != nil || errors.Is(refusal, errGone) || status.State == 'Z' || status.State == 'X' || pidNamespace(tid) != s.namespace:
 		return nil

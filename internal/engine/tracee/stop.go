@@ -371,7 +371,7 @@ func (s *stopper) missing() (tids, pids []int, err error) {
 			// and a parent hears nothing of a zombie that is still traced.
 			_, zombie := dead[pid]
 			killed := zombie && status.TracerPid != 0 && s.killedUnderDebugger(pid)
-			if !zombie || !known || status.Threads == 1 && status.TracerPid != 0 && !killed {
+			if !zombie || !known || status.Threads == 1 && status.TracerPid != 0 && !killed && !endedUnderParent(status) {
 				tids = append(tids, pid)
 			}
 			if !killed {
