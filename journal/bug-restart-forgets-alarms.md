@@ -15,3 +15,8 @@ Found by an independent tester of system calls.
 **Left.** A worker that is killed just after a pause, or has a full disk, or is of 3e6ac60, leaves no note. Nor does an alarm ring while no worker runs.
 
 **Test.** `TestARestartedWaitEndsOnTimeUnderTheNextWorker` failed without it, after a move and after a stop.
+
+**Attempt to break it,** by an independent tester. Twelve threads repeated six kinds of wait, through a move, a checkpoint or a resumption, and then three restarts of the worker.
+That showed a fault of the fix: an alarm that had rung stayed in the note. The next worker rang it again, and so restarted the timeout of a restored thread's later `epoll_wait`, `sigtimedwait` or `recv`. Waits of 13 s took 25 s.
+An alarm now leaves the note once it is over, and all 214 waits of the same run ended on time. The test above also waits for an empty note, and failed without that.
+Only reasoned about: a worker that is killed just as an alarm rings still leaves it.

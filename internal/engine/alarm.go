@@ -10,7 +10,7 @@ import (
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
-// An alarm that an earlier worker has left is dropped if it is staleAfter overdue. It has rung, and its thread's id may be another's.
+// An alarm that an earlier worker has left is dropped if it is staleAfter overdue. Its thread's id may be another's.
 const staleAfter = time.Minute
 
 // An alarm is one that has been set. Monotonic is its time on the host's clock of that name, which means the same to the next worker.
@@ -55,7 +55,23 @@ func (t *Tree) noteAlarms() {
 	_ = t.config.Sandbox.LeaveNote(sandbox.Alarms, alarms) // As if they had failed to ring.
 }
 
-// resumeAlarms sets those that an earlier worker has left. One whose call has ended does no harm.
+// forgetAlarm takes one that is over out of the note. If it rang again, it could restart the timeout of its thread's next wait.
+func (t *Tree) forgetAlarm(a tracee.Alarm) {
+	select {
+	case t.tracing <- struct{}{}:
+		defer func() { <-t.tracing }()
+	case <-t.ctx.Done():
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.ctx.Err() == nil && t.alarms[a.Tid].Alarm == a { // One that Close has kept from ringing is the next worker's.
+		delete(t.alarms, a.Tid)
+		t.notes.Go(t.noteAlarms)
+	}
+}
+
+// resumeAlarms sets those that an earlier worker has left.
 func (t *Tree) resumeAlarms() {
 	noted, _ := sandbox.ReadNote[[]alarm](t.config.Sandbox, sandbox.Alarms) // As above.
 	for _, a := range noted {
@@ -72,6 +88,8 @@ func (t *Tree) ring(a tracee.Alarm) {
 	due, early := a.Due()
 	if early && time.Since(a.At) < alone.Limit && t.ctx.Err() == nil {
 		time.AfterFunc(time.Millisecond+time.Since(a.At)/2, func() { t.ring(a) })
+	} else {
+		defer t.forgetAlarm(a)
 	}
 	if !due {
 		return
