@@ -10,6 +10,8 @@ import (
 	"os"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/stet-run/stet/internal/base/priority"
 	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/cli/config"
@@ -168,5 +170,9 @@ func kernelStream(conn net.Conn) tunnel.Conn {
 	tcp := conn.(*net.TCPConn)
 	// Left to grow, the buffers of a stalled stream would take tens of megabytes.
 	_ = errors.Join(tcp.SetReadBuffer(streamBuffer), tcp.SetWriteBuffer(streamBuffer)) // It is open.
+	// A read would otherwise drop an urgent byte.
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_OOBINLINE, 1) }) // As above.
+	}
 	return tunnel.NewSocket(tcp)
 }
