@@ -21,3 +21,6 @@ A tenant that is alone has all the usual places, in the order of coming, as befo
 **Left.** The restores still share the link to the store. Four tenants with slow restores can together take the reserve of a small worker; the next then has the first place that comes free. A tenant's failover waits behind its own starts.
 
 **Tests.** `TestOneTenantsSlowStartsHoldUpNoOthersFailover` in `test/clustertest` failed without the fix. `internal/node/life/places_test.go` has the shares, and 50 random crowds in which no place is lost or idle.
+
+**Attempt to break it,** by an independent tester. It held. Three tenants with 20, 6 and 1 actors ran on real workers with eight places each. All were started at once, resumed at once, drained twice and failed over to one worker.
+They were also resumed during a restart of a worker, and of two controllers. No call failed, and each actor had its file. The restores were small, so this shows nothing of the shares.

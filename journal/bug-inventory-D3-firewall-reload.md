@@ -31,3 +31,6 @@ With 3e6ac60 on both sides, datagrams reach the host. A link that the old worker
 
 **Attempt to break it,** by an independent tester, for an actor's own table. It held. The table was deleted 30 times, before and after a restart of the worker, while the actor sent 200 datagrams a second to a forbidden address.
 None arrived, and its allowed traffic came back each time. Such an actor's connections also lasted through moves, drains and restarts.
+
+**Attempt to break it,** by an independent tester. The change for single rules held in plain use. Actors with no restriction, one range and `--outbound none` tried TCP, UDP and fragmented UDP to an allowed and another address, and served a published port.
+All answers were those of 3e6ac60, also after a restart of the worker, a move and a resumption. A restricted actor was also moved from a worker of 3e6ac60 to a new one with its connections open.
