@@ -5,7 +5,7 @@ Found by an independent tester of the kernel's state.
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | A repeating timerfd for a span lost the periods of the time away, and its phase | An overdue one was set for 1 ns | The restore counts those periods, and sets it for the next | `TestAnOverdueTimerfdCountsItsPeriods` |
-| A queued datagram went to a newer socket on its port, which was connected to its sender | That one was made first | Unconnected sockets are made and filled first | `TestScenes/inet/session_socket` |
+| A queued datagram went to a newer socket on its port, which was connected to its sender | That one was made first | Unconnected sockets are made and filled first | `TestScenes/ports/session_socket` |
 
 Both tests failed without their fixes.
 
@@ -20,3 +20,8 @@ Both tests failed without their fixes.
 The same tester saw these once each, and none was followed up: a checkpoint sent `SIGIO` for a terminal's unread input; `setpgid` on a child that had executed succeeded after a move;
 `PR_SET_MEMORY_MERGE`, `PR_FUTEX_HASH`, a slice from `sched_setattr` and a terminal's column were reset; a refused socket lost its bound address; a UDP socket kept its automatic port through a disconnect;
 and cuts were refused for unread `MSG_ZEROCOPY` notices, a terminal's unread status in packet mode, and an `O_PATH` descriptor of a pipe.
+
+**Attempt to break it,** by an independent tester: timers held. Nine, on three clocks and with periods from 1 µs to 170 ms, fell no further behind through moves, suspensions and host deaths, also from generations of 3e6ac60 and 6cb1b4d.
+
+The new order of sockets had a regression. With `SO_REUSEPORT`, a datagram that a socket had got before it connected to another peer went to an unconnected socket on its port, in 15 of 24 pairs.
+Such a socket now keeps its earlier place in the order, so for it the second row still applies. `TestScenes/ports/early_datagram` failed without that.

@@ -70,7 +70,8 @@ func TestScenes(t *testing.T) {
 			"unaccepted_bytes unaccepted_kinds unaccepted_pipes own_peeks last_rights released_mark empty_datagram empty_in_flight deleted_names",
 		"inet": "families full_buffers large_backlog corked closing unconnected accept_queue shared_port " +
 			"options datagrams multicast netlink unaccepted_bytes unaccepted_shared empty_udp closed_sender " +
-			"netlink_answers netlink_overrun urgent unaccepted_urgent fast_open unqueued unread_errors group_datagrams joined_datagrams orphans session_socket",
+			"netlink_answers netlink_overrun urgent unaccepted_urgent fast_open unqueued unread_errors group_datagrams joined_datagrams orphans",
+		"ports": "session_socket early_datagram",
 	} {
 		for scene := range strings.FieldsSeq(scenes) {
 			t.Run(program+"/"+scene, func(t *testing.T) {

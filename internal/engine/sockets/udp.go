@@ -126,7 +126,7 @@ func (r *Restored) restoreUDP() error {
 			count(b.Failed)-count(a.Failed), // while nothing is bound to the port that refused
 			count(b.Local.Addr().IsUnspecified())-count(a.Local.Addr().IsUnspecified()),
 			b.Family-a.Family,
-			count(a.Remote.IsValid())-count(b.Remote.IsValid())) // or it would take its peer's datagrams from a socket on the same port
+			count(a.comesLate())-count(b.comesLate()))
 	})
 	shut := slices.ContainsFunc(order, (*UDP).hearsGroup)
 	open := func(u *UDP) error {
@@ -152,6 +152,13 @@ func (r *Restored) restoreUDP() error {
 		}
 	}
 	return nil
+}
+
+// comesLate reports whether u is made after the others on its port, from which it would take its peer's datagrams.
+// With SO_REUSEPORT those could in turn be given what u has from before it connected.
+func (u *UDP) comesLate() bool {
+	_, spread := u.option(unix.SOL_SOCKET, unix.SO_REUSEPORT)
+	return u.Remote.IsValid() && (!spread || !slices.ContainsFunc(u.Queue, func(d Datagram) bool { return d.From != u.Remote }))
 }
 
 // dropAll is a filter of one instruction, which returns zero.

@@ -576,24 +576,6 @@ static void joined_datagrams(void) {
 	if (hold()) CHECK(got(r, "one") && got(r, "two") && got(r, "3") && empty(r));
 }
 
-static int sharing(void) {
-	int fd = socket(AF_INET, SOCK_DGRAM, 0);
-	set(fd, SOL_SOCKET, SO_REUSEADDR, 1);
-	CHECK(bind(fd, &(struct sockaddr_in){AF_INET, htons(7000), {htonl(INADDR_LOOPBACK)}}, sizeof(struct sockaddr_in)) == 0);
-	return fd;
-}
-
-// A datagram stays where it is, although a newer socket with a lower number is connected to its sender.
-static void session_socket(void) {
-	int low = dup(0), server = sharing(), client = dial(SOCK_DGRAM, own(server));
-	struct sockaddr_in from;
-	put(client, "first"), await(server, POLLIN), close(low);
-	int session = sharing();
-	CHECK(getsockname(client, &from, &(socklen_t){sizeof from}) == 0 && connect(session, &from, sizeof from) == 0);
-	put(client, "second"), await(session, POLLIN);
-	if (hold()) CHECK(got(session, "second") && got(server, "first") && empty(server) && empty(session));
-}
-
 static void half_a_datagram(void) {
 	int r = bound(SOCK_DGRAM, inet("127.0.0.1", 7000)), s = dial(SOCK_DGRAM, own(r));
 	CHECK(send(s, "half", 4, MSG_MORE) == 4);
@@ -608,6 +590,6 @@ int main(int argc, char **argv) {
 	SCENE(netlink_answers) SCENE(netlink_overrun) SCENE(urgent)
 	SCENE(unaccepted_urgent) SCENE(one_process) SCENE(unaccepted_shared) SCENE(empty_udp) SCENE(carried)
 	SCENE(fast_open) SCENE(unqueued) SCENE(unread_errors) SCENE(group_datagrams) SCENE(joined_datagrams) SCENE(half_a_datagram)
-	SCENE(orphans) SCENE(session_socket)
+	SCENE(orphans)
 	return 2;
 }
