@@ -35,3 +35,9 @@ A program with numbered bytes on a pipe and two Unix sockets, four threads in `e
 
 **Left.** The first such signal can still come as the escort ends, and so can one for a transfer that is not asleep just then. With a thread that keeps forking, that program showed neither that nor `EINTR` in 200 more loads. No test shows it.
 On a cluster, the tester's case (an ignored signal each 0.3 ms, with routine cuts) had no short write in 94 resumptions with the fix, and one `EINTR`, whose cause was not found. Without the fix it had neither in 110, so those runs tell the two builds apart in neither respect.
+
+**Attempt to break it,** by an independent tester, of the fix for transfers. Three processes wrote numbered bytes to a pipe, a Unix socket and a TCP connection, beside six threads in `epoll_wait` and an ignored signal each 0.3 ms.
+They had 30 short writes in 225 loads before the fix and one in 231 with it. No byte was wrong and no wait failed in either, nor in 160 more resumptions of the earlier case. So the one `EINTR` that the fix's author saw was not repeated, and its cause is unknown.
+
+Reading the code showed one regression. Without BTF, the escort's end woke a sleeping write after any thread had met such a signal, and then could not read the mark, so the write ended short.
+A transfer that the escort itself has woken now needs no mark. `TestTheEndOfALoadShortensNoWriteWithoutBTF` hides the mark, and failed without that. No kernel without BTF was at hand.

@@ -115,6 +115,22 @@ static void ignored(void) {
 	CHECK(pthread_join(thread, 0) == 0);
 }
 
+static void *signal_itself(void *unused) {
+	CHECK(syscall(SYS_tgkill, getpid(), gettid(), SIGWINCH) == 0);
+	return unused;
+}
+
+// It reaches another thread, and so only the load's end wakes the writer.
+static void bystander(void) {
+	static char taken[4096];
+	pthread_t threads[2];
+	CHECK(pipe(ends) == 0 && pthread_create(threads, 0, write_much, 0) == 0 && read(ends[0], taken, 1) == 1);
+	CHECK(pthread_create(threads + 1, 0, signal_itself, 0) == 0);
+	ask("signalled");
+	while (read(ends[0], taken, sizeof taken) > 0) {}
+	CHECK(pthread_join(threads[0], 0) == 0 && pthread_join(threads[1], 0) == 0);
+}
+
 static void *await_input(void *unused) {
 	int epoll = epoll_create1(0);
 	struct epoll_event event = {EPOLLIN};
@@ -247,6 +263,7 @@ int main(int argc, char **argv) {
 	if (!strcmp(argv[1], "grow")) grow();
 	if (!strcmp(argv[1], "peek")) peek();
 	if (!strcmp(argv[1], "ignored")) ignored();
+	if (!strcmp(argv[1], "bystander")) bystander();
 	if (!strcmp(argv[1], "stolen")) stolen(await_input);
 	if (!strcmp(argv[1], "filtered")) stolen(poll_input);
 	if (!strcmp(argv[1], "writers")) stolen(write_until_input);

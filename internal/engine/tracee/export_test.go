@@ -28,6 +28,13 @@ func SetDeputyPatience(d time.Duration) (undo func()) {
 	return func() { deputyPatience = old }
 }
 
+// HideMarks makes the kernel seem not to show which threads it has woken for a signal, until undo.
+func HideMarks() (undo func()) {
+	old := signalMarks
+	signalMarks = 0
+	return func() { signalMarks = old }
+}
+
 // Brake gives the thread a brake until undo. hits tells how often it has met that.
 func (t *Thread) Brake() (hits func() uint64, undo func()) {
 	var b brakes

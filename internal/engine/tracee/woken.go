@@ -52,7 +52,7 @@ func (e *escort) waitsToMoveAll(c *charge) bool {
 // wokenInVain reports whether a thread at the end of a call was woken from a transfer, and has no handler to run.
 // After any error the short count stands.
 func (e *escort) wokenInVain(c *charge) bool {
-	if _, moves := transfers[c.call]; !moves || !c.toldOfSignal() {
+	if _, moves := transfers[c.call]; !moves || !c.recalled && !c.toldOfSignal() {
 		return false
 	}
 	t := &Thread{Tid: c.Tid, tracer: e.tracer, state: stopped}
@@ -66,14 +66,16 @@ func (e *escort) wokenInVain(c *charge) bool {
 	return !e.keepsItsFile(c) || t.restOfTransfer() != nil
 }
 
+// TIF_SIGPENDING is one of these, by the kernel's release.
+var signalMarks uint64 = 1<<1 | 1<<2
+
 // toldOfSignal reports whether the kernel has marked the thread to look for signals. The mark outlasts a signal that another has taken.
 func (c *charge) toldOfSignal() bool {
-	const marks = 1<<1 | 1<<2 // TIF_SIGPENDING is one of these, by the kernel's release.
 	var r kernel.Reader
 	if c.task == 0 {
 		if task := r.FindTask(c.Tid); r.Err == nil {
 			c.task = task
 		}
 	}
-	return r.Field("task_struct", c.task, "thread_info.flags")&marks != 0
+	return r.Field("task_struct", c.task, "thread_info.flags")&signalMarks != 0
 }
