@@ -12,7 +12,7 @@ That needs no arguments and nothing new in a generation, so older ones gain too.
 
 **Cost.** One pass over the image in each restore.
 
-**Test.** `TestAClockReadingThatARestoreInterruptsIsOfOneHost` stops a child at each instruction of a fine and of a coarse reading. Both failed in five runs of five without the fix. It fails on a kernel whose code has another form.
+**Test.** `TestAClockReadingThatARestoreInterruptsIsOfOneHost` stops a child at each instruction of a fine and of a coarse reading. Both failed in five runs of five without the fix.
 
 **Other builds.** Only one form is accepted, that of the Linux 7.3 on which this ran. The vDSO of Debian's 6.12 was read too. It works out the offset's address after the check, in the coarse reading in a register that the loop still needs,
 so going back would be wrong there. Nothing is changed on such a kernel.
@@ -29,3 +29,6 @@ so going back would be wrong there. Nothing is changed on such a kernel.
 | Step the thread out at the cut | A tracer's death would then kill the program, and it does not reach a handler's frame |
 
 **Test of the rest.** `TestKnownAnInterruptedClockReadingMixesTwoHosts` holds a call at each instruction.
+
+**Attempt to break it,** by an independent tester: it held. In this kernel's code each of the twelve places leads to a loop that sets both sums anew. The test passed 20 times, and the first case, which is under a handler, still fails.
+On a kernel with another form that test would have failed, although a restore changes nothing there. It is now skipped with that reason, and `TestOnlyOneFormOfAClockReadingIsRepeated` checks the forms on every kernel.
