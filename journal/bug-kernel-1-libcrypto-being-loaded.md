@@ -11,3 +11,5 @@ Found by an independent tester of the kernel's state. 3e6ac60 reseeded only fork
 **Cost.** One read of 8 bytes for each process with that library.
 
 **Test.** `TestALibcryptoThatIsBeingLoadedSurvivesARestore` is cut inside the loader. It died without the fix.
+
+**Attempt to break it,** by an independent tester: it held. The first case went through 40 moves, and the test passed 40 times.

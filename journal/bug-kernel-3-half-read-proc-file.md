@@ -16,3 +16,6 @@ Without BTF, for older generations, and after a `pread` elsewhere in the file, i
 **Open.** Other files, such as `status` and `smaps`, still go by offset (`TestKnownAHalfReadFileOfProcGoesOnInAnotherText`), and a line of `maps` can be garbled if the cut is inside a device number that then changes.
 No call puts bytes into the kernel's buffer. A copy of the text in a memfd would stay stale for a program that rewinds the file to read it again, as monitors do.
 Putting off the cut would not help either: those keep such a file half read for ever. Neither was built.
+
+**Attempt to break it,** by an independent tester: it held. Of 62 descriptors at different places, none gave a broken or repeated line after moves, suspensions and host deaths. Generations of 3e6ac60 and 6cb1b4d went by offset, as before.
+The open case of a device number that changes showed in a fork on its parent's host, as one more space in a line.

@@ -13,3 +13,5 @@ Found by an independent tester of the kernel's state.
 **Test.** `TestAFileIsItsInode/forgotten_watch` failed without it.
 
 **Open.** The ids of removed System V objects and POSIX timers can come again too (`TestKnownARemovedQueuesNumberIsUsedAgain`). That shows only in a program which uses an id after its removal. No fix was tried.
+
+**Attempt to break it,** by an independent tester: it held. Node's watchers were right in the first case, and numbers went on through moves, suspensions and host deaths. Generations of 3e6ac60 and 6cb1b4d restored as before.
