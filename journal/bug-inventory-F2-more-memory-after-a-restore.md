@@ -96,3 +96,5 @@ Someone who did not write the fixes built this, and did not keep it. In each pau
 The last never lowers its use, so no rule about when to lower the limit can help. The kernel charges nothing for a write to a page that a process has, and the program may make that write.
 The only cure is a restore that needs no addition. For freed pages, a cut would have to tell which of a fork's shared pages are freed. For joined mappings, a restore would have to repeat the program's moves. Neither was built.
 Granting no addition kills innocent actors in each restore, which is the bug that this entry began with. And the attempt has a risk of its own: a limit below the use is refused by cgroup v1 and kills under v2, and the kernel's count lags.
+
+**Attempt to break it,** by an independent tester of `TestEachVersionOfABufferIsRestoredOnce`: it replaces no check, and passed 24 times on a busy host.

@@ -30,3 +30,6 @@ and `TestScenes/lowered_limits` failed without that. A worker that is killed in 
 | An unlinked queue over a lowered `msg_max` or `msgsize_max` left that limit raised after a restore | The saved limits are set after the descriptors | `TestScenes/unlinked_over_limits` |
 
 The rules were taken from the code of the release before, and not tried against its workers.
+
+**Attempt to break it,** by an independent tester of `TestForksThatShareVeryManyMappingsAreRestored`, which takes a routine cut again: it passed nine times on a busy host, and no cut was refused.
+Its cut and its restore took up to 12 s each, of the minute that each may take. Three copies beside the whole suite took 133 s each in all.
