@@ -34,3 +34,7 @@ after a backup was put back between the two. So had the two that ran, after one 
 
 **Stores of over three nodes.** The same tester found that the manual's remedy cannot work there: one node lacks some groups, and `node recover` rightly refuses. The manual now says so.
 Such a store can only be put back whole, and gets only the mending above. A recovery that takes all groups for doubtful would be a new option, and was not built.
+
+**Attempt to break it,** by an independent tester. Five actors were read, written to, moved, suspended, rolled back, removed and made again under their names, about 2,300 times in all. That was for 5 minutes under 73 kills, restarts, hangs and isolations of
+all roles, and for 2 minutes, with forks, through an upgrade from 3e6ac60 in which two workers and two controllers also went back and forth. No number was skipped or used twice, and no acknowledged file was missing or wrong.
+The four losses on record each followed a worker's kill, pause, hang or isolation. The three cluster tests passed 15 times.

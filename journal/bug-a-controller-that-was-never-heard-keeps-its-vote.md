@@ -11,3 +11,5 @@ Found by an independent tester of the operator's tools.
 **Cost.** At a first start, a founder that is late shows as `down` where it was left out.
 
 **Test.** `TestAControllerThatANewIndexHasNeverHeardCanBeRemoved` fails without it. The tester's script passes, once it no longer waits for every listed node to be ready.
+
+**Attempt to break it,** by an independent tester. The first script passes, once it waits for the dead controller to be `down` and not for all to be `ready`. The test passed 15 times. After an upgrade from 3e6ac60, with two controllers taken back and forth, each was listed once and as `ready`.

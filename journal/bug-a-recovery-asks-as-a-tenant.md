@@ -11,3 +11,5 @@ Found by an independent tester of the operator's tools.
 **Cost.** None.
 
 **Test.** `TestARecoveryAfterAWorkersRestartFencesOnlyWhatHasLostCommits` recovers with a tenant's variables, and fails without it. The tester's script passes.
+
+**Attempt to break it,** by an independent tester. The first script passes. By reading, a `STET_CONFIG` of a tenant or of another cluster is passed over. Nothing was found.

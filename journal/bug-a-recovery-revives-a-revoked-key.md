@@ -11,3 +11,5 @@ Found by an independent tester of the operator's tools.
 **Cost.** A store that is founded anew under the same authority gets the earlier revocations, which the controllers went on refusing anyway.
 
 **Test.** `TestARestartedControllerStoresTheRevocationsThatARecoveryLoses` fails without it. The tester's script passes.
+
+**Attempt to break it,** by an independent tester. The first script passes, and the test did 15 times. By reading, a list that lacks nothing is not written again. Nothing was found.

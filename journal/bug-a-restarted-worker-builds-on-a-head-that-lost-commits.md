@@ -25,3 +25,6 @@ A commit that landed just before the worker's death may be missing from the note
 
 **Tests.** `TestARecoveryAfterAWorkersRestartFencesOnlyWhatHasLostCommits` and `TestARestartedWorkerBuildsOnNoHeadThatHasLostItsCommits` both get a file with wrong bytes without it.
 `TestAnInstanceWithoutItsHeadDoesNotCatchUp` has the recovery's rule. The tester's two scripts pass.
+
+**Attempt to break it,** by an independent tester. The three first scripts pass. In [a trial of plain faults](bug-a-cold-backup-of-all-store-nodes.md), 21 restarts of workers and an upgrade from 3e6ac60 skipped no head.
+A restart *during* a recovery [ended the only whole copy](bug-a-restart-during-a-recovery-ends-the-only-copy.md) of an actor. By reading, an actor that was never saved is fenced by a recovery if its worker has restarted, as its note of 0 counts as none. The recovery names it.

@@ -18,3 +18,6 @@ One on an image stays unsaved: a block that it has discarded is saved as zeros o
 **What failed on the way.** The first form looked for the mark in the head that the worker had taken back, which in the tester's script is from before the recovery. The test now has that order.
 
 **Test.** `TestARestartedWorkerSavesAgainWhatARecoveryHasLost` fails without it. It also passed once with an actor that had been resumed, with 60 MiB of fetched files and a deleted one. The tester's script passes, once it resumes the actor that it has suspended.
+
+**Attempt to break it,** by an independent tester. On four store nodes, four actors lost their newest manifest while their worker restarted. Three were forks that had been resumed. Each had a deleted open file, a mapped file, shared memory and files in `/tmp` and `/dev/shm`.
+All were saved again unasked, and had the same bytes and output after a suspension. One whose head had also lost commits [was ended](bug-a-restart-during-a-recovery-ends-the-only-copy.md).

@@ -11,3 +11,5 @@
 **Cost.** In those 5 s a misspelt name is refused later.
 
 **Test.** `TestANewIndexWaitsForAnEmptyWorker` fails without it.
+
+**Attempt to break it,** by an independent tester. The test passed 15 times on a loaded machine, and is stricter than the known one that it replaces, as it also has a move. Nothing was found.

@@ -11,3 +11,5 @@ Found by an independent tester of the operator's tools.
 **Cost.** If a cluster's directory is moved without a `down`, its actors' cgroups stay, as those of its nodes always did.
 
 **Test.** `TestACopyOfTheDirectoryLeavesTheOriginalsActorsAlone` fails without it. The tester's script passes, with `down` and with `up`.
+
+**Attempt to break it,** by an independent tester. The first script passes, and the test did 12 times. By reading, 3e6ac60 gives a cluster the same cgroup, also through a link to its directory, so its actors are not taken for those of a copy.

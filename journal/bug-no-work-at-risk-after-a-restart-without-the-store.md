@@ -11,3 +11,5 @@ Found by an independent tester of the operator's tools.
 **Cost.** One `utimensat` for each commit. The age is too high for an instance that 3e6ac60 has saved, which counts from its start, and for one that has not changed since its cut.
 
 **Test.** `TestWorkStaysAtRiskThroughARestartWithoutTheStore` and `TestAnActorThatWasNeverSavedIsAtRisk` fail without it. The tester's script passes.
+
+**Attempt to break it,** by an independent tester. The first script passes. The two tests passed 12 and 15 times on a loaded machine. Nothing was found.

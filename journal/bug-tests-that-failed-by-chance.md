@@ -61,6 +61,9 @@ So the minute was the machine's. The test now repeats a call that gets `unavaila
 | With the repetitions | 3 of 48: a worker was still `unreachable`, or `draining` for `drained` |
 | With both | 0 of 60 |
 
+**Review,** by an independent tester, by reading. The calls, their ids and the comparisons of answers and state are unchanged. A repetition that acts again still changes an id, a state, a node, an epoch or a generation,
+and no wait undoes that. A drain must now end in something other than `unavailable`, where its end was ignored. The test no longer fails if a call gets a needless `unavailable` that passes within a minute, which every client repeats. It passed 15 times on a loaded machine.
+
 ## `TestARepairKeepsThePlacesInDirectories`
 
 **How it showed.** "The entries of plain have moved", once, at a load of 150.
@@ -70,3 +73,8 @@ So the minute was the machine's. The test now repeats a call that gets `unavaila
 **Fix.** It reads to the end, and compares the same bytes.
 
 **Review,** by an independent tester, by reading and with five runs. It is as strict: it still compares every entry with its place, and a short read can no longer hide the later ones.
+
+## Tests that restart a worker under a lease of 5 s
+
+None has failed. An independent tester held the worker for 9 s before its restart, in the four tests of `internal/cli` that do so around a recovery and in `TestWorkStaysAtRiskThroughARestartWithoutTheStore`. Each passed twice:
+with one worker nobody takes its actors over, so the lease's end changes nothing.

@@ -39,10 +39,16 @@ func (in *parts) recallCommit() {
 	}
 }
 
+// awaitedBy reports whether a recovery has found the instance to be the only whole copy of its actor, and has
+// left it the numbers of the commits that head has lost. It must then be saved in full.
+func (in *parts) awaitedBy(head snapshot.Head) bool {
+	return head.Generation < in.recalled && in.recalled <= head.Used
+}
+
 // checkBase fences an instance whose head has lost commits that an earlier worker made. Its volume gives only
 // what has changed since the last of those, which must not be laid over an older generation.
 func (in *parts) checkBase(ctx context.Context, head snapshot.Head) error {
-	if head.Generation >= in.recalled {
+	if head.Generation >= in.recalled || in.awaitedBy(head) {
 		return nil
 	}
 	if _, _, err := in.host.repo.HeadPast(ctx, in.ID(), snapshot.Numbers{Generation: in.recalled}); err != nil {

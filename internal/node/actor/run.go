@@ -7,6 +7,7 @@ import (
 
 	"github.com/stet-run/stet/internal/node/command"
 	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
 
@@ -24,6 +25,9 @@ func (in *saver) Open(ctx context.Context, head snapshot.Head) error {
 	defer cancel()
 	repo := in.host.repo.WithCache(in.cache())
 	writer, _, err := repo.NewWriter(ctx, head)
+	if err == nil && in.awaitedBy(writer.Head()) {
+		err = fmt.Errorf("generation %d: %w", in.recalled, blob.ErrNotFound)
+	}
 	if snapshot.Lost(err) {
 		writer, err = in.beginAnew(ctx, repo, head, err)
 	}
