@@ -15,3 +15,6 @@ Streams that were 95 s behind then came whole through a second move, and through
 **Left.** A forwarded connection keeps the keep-alives that its program chose. If one has drawn a reset, a restart of the forwarding worker resets the stream.
 
 **Tests.** `TestAResetAfterAnOrderlyEndTakesNothingAway` and `TestAnActorsSocketIsProbedOnlyOnceItsLastByteIsSafe` failed without it. The first and `TestASocketThatWasResetBeforeItWasTakenOverHasNoOrderlyEnd` also show that a reset without an end stays one.
+
+**Attempt to break it,** by an independent tester. It held, and the three first cases pass. 160 streams of up to 3 MB, in both directions through a gateway and an egress node, had readers that were 115 s behind.
+They met an early move, a late move, a late restart of the worker, or durable replies. Each that was closed in good order came whole, and none that was reset without an end ended in good order. That also held for 360 resets around moves.
