@@ -131,6 +131,17 @@ static void bystander(void) {
 	CHECK(pthread_join(threads[0], 0) == 0 && pthread_join(threads[1], 0) == 0);
 }
 
+// The number of a write names another file by the time that a signal which is ignored reaches its thread.
+static void renumbered(void) {
+	static char taken[4096];
+	pthread_t thread;
+	CHECK(pipe(ends) == 0 && pthread_create(&thread, 0, write_much, 0) == 0 && read(ends[0], taken, 1) == 1);
+	CHECK(dup2(open("/dev/null", O_WRONLY), ends[1]) == ends[1] && pthread_kill(thread, SIGURG) == 0);
+	ask("signalled");
+	while (read(ends[0], taken, sizeof taken) > 0) {}
+	CHECK(pthread_join(thread, 0) == 0);
+}
+
 static void *await_input(void *unused) {
 	int epoll = epoll_create1(0);
 	struct epoll_event event = {EPOLLIN};
@@ -264,6 +275,7 @@ int main(int argc, char **argv) {
 	if (!strcmp(argv[1], "peek")) peek();
 	if (!strcmp(argv[1], "ignored")) ignored();
 	if (!strcmp(argv[1], "bystander")) bystander();
+	if (!strcmp(argv[1], "renumbered")) renumbered();
 	if (!strcmp(argv[1], "stolen")) stolen(await_input);
 	if (!strcmp(argv[1], "filtered")) stolen(poll_input);
 	if (!strcmp(argv[1], "writers")) stolen(write_until_input);

@@ -33,7 +33,20 @@ static void early_datagram(void) {
 		for (int i = 0; i < PORTS; i++) CHECK(empty(servers[i]) && got(sessions[i], "early"));
 }
 
+// Both at once: one socket holds a datagram from before it connected, and the other one from that peer.
+static void crossed_datagrams(void) {
+	int session = sharing(SO_REUSEPORT, 7000), client = dial(SOCK_DGRAM, own(session));
+	address elsewhere = inet("127.0.0.1", 9), from = own(client);
+	put(dial(SOCK_DGRAM, own(session)), "early"), await(session, POLLIN);
+	CHECK(connect(session, &elsewhere.sa, elsewhere.len) == 0);
+	int server = sharing(SO_REUSEPORT, 7000);
+	put(client, "first"), await(server, POLLIN);
+	CHECK(connect(session, &from.sa, from.len) == 0);
+	hold();
+	CHECK(got_from(server, from, "first") && got(session, "early") && empty(server) && empty(session));
+}
+
 int main(int argc, char **argv) {
-	SCENE(session_socket) SCENE(early_datagram)
+	SCENE(session_socket) SCENE(early_datagram) SCENE(crossed_datagrams)
 	return 2;
 }
