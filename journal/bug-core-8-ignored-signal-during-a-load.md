@@ -34,6 +34,7 @@ The rest goes by number, so the escort counts each `close`, `dup2` and `dup3`. A
 A program with numbered bytes on a pipe and two Unix sockets, four threads in `epoll_wait` and an ignored signal each 0.3 ms had 24 short transfers in 200 loads before, and none after.
 
 **Left.** The first such signal can still come as the escort ends, and so can one for a transfer that is not asleep just then. With a thread that keeps forking, that program showed neither that nor `EINTR` in 200 more loads. No test shows it.
+`TestKnownAnIgnoredSignalShortensAWriteToAReplacedNumber` shows the short count of a transfer whose number has changed hands.
 On a cluster, the tester's case (an ignored signal each 0.3 ms, with routine cuts) had no short write in 94 resumptions with the fix, and one `EINTR`, whose cause was not found. Without the fix it had neither in 110, so those runs tell the two builds apart in neither respect.
 
 **Attempt to break it,** by an independent tester, of the fix for transfers. Three processes wrote numbered bytes to a pipe, a Unix socket and a TCP connection, beside six threads in `epoll_wait` and an ignored signal each 0.3 ms.

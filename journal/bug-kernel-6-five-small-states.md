@@ -24,4 +24,4 @@ and cuts were refused for unread `MSG_ZEROCOPY` notices, a terminal's unread sta
 **Attempt to break it,** by an independent tester: timers held. Nine, on three clocks and with periods from 1 µs to 170 ms, fell no further behind through moves, suspensions and host deaths, also from generations of 3e6ac60 and 6cb1b4d.
 
 The new order of sockets had a regression. With `SO_REUSEPORT`, a datagram that a socket had got before it connected to another peer went to an unconnected socket on its port, in 15 of 24 pairs.
-Such a socket now keeps its earlier place in the order, so for it the second row still applies. `TestScenes/ports/early_datagram` failed without that.
+Such a socket now keeps its earlier place in the order, so for it the second row still applies (`TestKnownADatagramGoesToAnotherSocketOnItsPort`). `TestScenes/ports/early_datagram` failed without that.

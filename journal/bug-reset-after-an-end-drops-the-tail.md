@@ -13,6 +13,7 @@ That was not enough, as the fix's author found: a move after the reset still cut
 Streams that were 95 s behind then came whole through a second move, and through a restart of the worker.
 
 **Left.** A forwarded connection keeps the keep-alives that its program chose. If one has drawn a reset, a restart of the forwarding worker resets the stream.
+`TestKnownARestartResetsAForwardedStreamThatHadEnded` shows it, with a reset that the far end sends on purpose.
 
 **Tests.** `TestAResetAfterAnOrderlyEndTakesNothingAway` and `TestAnActorsSocketIsProbedOnlyOnceItsLastByteIsSafe` failed without it. The first and `TestASocketThatWasResetBeforeItWasTakenOverHasNoOrderlyEnd` also show that a reset without an end stays one.
 

@@ -12,7 +12,7 @@ Found by an independent tester of system calls.
 
 **Cost.** One small file is written after such a pause, unsynced, and nobody waits for it.
 
-**Left.** A worker that is killed just after a pause, or has a full disk, or is of 3e6ac60, leaves no note. Nor does an alarm ring while no worker runs.
+**Left.** A worker that is killed just after a pause, or has a full disk, or is of 3e6ac60, leaves no note. Nor does an alarm ring while no worker runs. `TestKnownAKilledWorkerLeavesNoAlarms` shows the first, by taking the note away.
 
 **Test.** `TestARestartedWaitEndsOnTimeUnderTheNextWorker` failed without it, after a move and after a stop.
 
