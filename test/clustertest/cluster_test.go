@@ -81,6 +81,13 @@ func reserveNet(t testing.TB) string {
 	return subnet
 }
 
+// controllerDir is t.TempDir for a controller, whose last write of its revocations can come after it has stopped.
+func controllerDir(t testing.TB) string {
+	dir := must(os.MkdirTemp("", "stet-controller-"))(t)
+	t.Cleanup(func() { _ = os.RemoveAll(dir) }) // That write would make it fail.
+	return dir
+}
+
 // newCluster starts controllers c1..., workers w1... and the gateway g. With
 // endpoints of an etcd, the controllers embed none.
 func newCluster(t testing.TB, controllers, workers int, etcd ...string) *cluster {
@@ -98,7 +105,7 @@ func newCluster(t testing.TB, controllers, workers int, etcd ...string) *cluster
 	for i, address := range c.controllers {
 		name := fmt.Sprint("c", i+1)
 		config := controller.Config{
-			Name: name, Dir: t.TempDir(), Listen: address, Advertise: address, Controllers: c.controllers, Peers: peers,
+			Name: name, Dir: controllerDir(t), Listen: address, Advertise: address, Controllers: c.controllers, Peers: peers,
 			Identity: c.issue(pki.Controller, name), Etcd: controller.Etcd{Endpoints: etcd, Unsynced: true},
 		}
 		n := &node{dir: config.Dir}
