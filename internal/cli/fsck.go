@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	rpc "connectrpc.com/connect"
@@ -25,6 +26,9 @@ func (a *app) fsck() *cobra.Command {
 	return &cobra.Command{
 		Use: "fsck [NAME...]", Short: "Read every kept generation, and report damage", ValidArgsFunction: completeActor,
 		RunE: calling(func(ctx context.Context, c *client.Client, names []string) error {
+			if slices.Contains(names, "") { // Check takes that for no name.
+				return errors.New(`invalid name "": name an actor, or none to check them all`)
+			}
 			all := len(names) == 0
 			if all {
 				for m, err := range c.List(ctx) {

@@ -95,6 +95,9 @@ func TestSavedStates(t *testing.T) {
 	if out := c.Run("fsck"); strings.Count(out, "whole") != 2 {
 		t.Errorf("fsck: %q", out)
 	}
+	if out, err := c.Try("fsck", ""); err == nil {
+		t.Errorf("fsck of an empty name: %q", out)
+	}
 }
 
 func TestExec(t *testing.T) {
