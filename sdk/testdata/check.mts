@@ -183,6 +183,7 @@ await withSandbox("options are honoured or refused", async (sandbox) => {
     () => Sandbox.list({ query: { metadata: untyped(new Map([["user", "a"]])) } }),
     () => Sandbox.list({ query: { metadata: untyped(null) } }),
     () => Sandbox.list({ query: { metadata: untyped(Promise.resolve({ user: "a" })) } }),
+    () => Sandbox.list({ query: { metadata: untyped(Object.create({ get user() { return "a"; } })) } }),
     () => Sandbox.list({ query: untyped(new Map([["metadata", {}]])) }),
     () => Sandbox.create({ metadata: untyped(new Map([["user", "a"]])) }),
     () => sandbox.rollback(untyped(undefined)),

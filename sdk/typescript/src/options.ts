@@ -16,10 +16,16 @@ function isPlain(value: unknown): value is object {
   return typeof value === "object" && value !== null && !(Symbol.iterator in value) && !(value instanceof Promise);
 }
 
+/** Tells whether a value would be sent as {} though it may hold something, such as the getters of its class. */
+function onlyInherits(value: object): boolean {
+  const parent: unknown = Object.getPrototypeOf(value);
+  return Object.keys(value).length === 0 && parent !== null && Object.getPrototypeOf(parent) !== null;
+}
+
 function fits(value: unknown, kind: Kind): boolean {
   if (typeof kind !== "string") return kind.some((allowed) => allowed === value);
   if (kind === "number") return typeof value === "number" && Number.isFinite(value) && value >= 0;
-  if (kind === "plain object of strings") return isPlain(value) && Object.values(value).every((text) => typeof text === "string");
+  if (kind === "plain object of strings") return isPlain(value) && !onlyInherits(value) && Object.values(value).every((text) => typeof text === "string");
   return kind === "any" || typeof value === kind;
 }
 
