@@ -13,3 +13,5 @@
 **Attempt to break it,** by an independent tester. Slow and compressed downloads, one through a move, a refusal and an upload were right, and a controller that was killed gave a reset.
 But when the controller got SIGTERM, curl exited 0 with a part of the file in 3 of 10 downloads. The server's `Close` had sent `close_notify` before the handler could reset the connection.
 The controller now resets those connections first, and 18 of 18 downloads failed as they should. `TestADownloadOverHTTP10FailsWhenItsControllerIsStopped` passed 20 times. Without the change it failed in only some runs, as the order is a race.
+
+**A second attempt,** by another independent tester. The first case still gave a reset, and the test of a stopped controller passed seven times.

@@ -13,3 +13,5 @@ An independent tester gave the lead.
 **Limit:** the removal can still fall between the end of the repetition's script and the reading of its exit code, as that of a second caller always could. The change is then whole, and the actor remembers the code.
 
 **Test:** `TestALateFreeSparesAChangeThatRunsAgain`.
+
+**Attempt to break it,** by an independent tester. After 400 changing file calls on a cluster, no script was left in the actor. The race itself was not repeated. The test passed 50 times.

@@ -11,3 +11,6 @@ An independent tester gave the lead.
 **Limit:** `ls` still cannot show such an actor, and a tenant is not told of it, since nothing says whose it is.
 
 **Test:** `TestAHeadThatIsTooDamagedForANewIndexIsReported`.
+
+**Attempt to break it,** by an independent tester. `fsck` raised no false alarm for an admin or a tenant, on an empty cluster, after all controllers were wiped, after a removal beside a paused worker, or with a client or a cluster of 3e6ac60. A damaged head was tried only by the test.
+One find: an admin's `fsck ""`, as with an unset variable, checked no actor and said "whole". It is refused again, and `TestSavedStates` fails without that.

@@ -11,3 +11,6 @@ An independent tester gave the lead.
 **Limit:** the watch is in the leader's memory. If the leader also changes before the removal ends, `stet revoke store NAME` is needed, as the manual now says. That has no test.
 
 **Test:** `TestAnInterruptedRemovalStillRevokesAStoreNode`.
+
+**Attempt to break it,** by an independent tester. On a cluster, a dead node whose removal was interrupted was refused afterwards, and a successor of its name joined. An interruption before the removal had begun revoked nothing.
+One find: the test failed in one of about 25 runs, because the controller wrote its revocations while the test's directory was being removed. That cleanup no longer fails a test, and 48 runs passed.

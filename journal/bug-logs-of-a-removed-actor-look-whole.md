@@ -9,3 +9,5 @@ An independent tester gave the lead.
 **Fix:** without `follow` the call fails with `not_found`, as it already did when the store showed the removal. The same holds for `events NAME`.
 
 **Test:** `TestALogThatIsCollectedUnderItsReaderIsNotDamaged/resumed_and_then_removed`.
+
+**Attempt to break it,** by an independent tester. The logs of a running, a suspended and an exited actor were whole, and a follower still ended well at a removal. The test passed 48 times.

@@ -9,3 +9,5 @@ An independent tester gave the lead.
 **Fix:** while its caller waits, the controller asks again if the node is `ready` 3 s after it last asked.
 
 **Test:** `TestAStoreNodeThatIsWipedWhileItLeavesIsRemoved`.
+
+**Attempt to break it,** by an independent tester. With six store nodes under load, one was wiped 0.4 s into its removal. `node rm` ended after 6 s, a plain one after 3 s, and `fsck` found all whole.

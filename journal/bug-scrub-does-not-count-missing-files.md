@@ -9,3 +9,5 @@ An independent tester gave the lead.
 **Fix:** a missing blob counts if the node was not already waiting for it and the catalog still needs it. Those that it waits for keep it `catching-up`.
 
 **Test:** `TestScrubCountsAMissingFile`.
+
+**Attempt to break it,** by an independent tester. Thirty scrubs of six nodes under writes counted nothing. A deleted file was counted once, and came back. The test passed 40 times.

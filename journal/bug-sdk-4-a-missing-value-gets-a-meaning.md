@@ -13,3 +13,5 @@
 **Tests.** The lists of refused calls in `sdk/testdata/check.py` and `check.mts`, which `TestPackagesAndTheirManuals` runs. Each language's fails without the fix.
 
 **Attempt to break it,** by an independent tester. Both first cases passed. Fifteen odd generations, such as booleans, empty strings, fractions and `NaN`, were all refused. One find: a TypeScript filter that is a promise, as after a forgotten `await`, still listed every sandbox. That is now refused too, and the list in `check.mts` fails without it. A filter whose values are inherited getters is still read as empty, as `JSON.stringify` reads it.
+
+**A second attempt,** by another independent tester. A filter or metadata with no property of its own is now refused unless it is a plain `{}`, which covers one of inherited getters alone. An instance with fields of its own is still read by those fields.
