@@ -8,7 +8,7 @@ An independent tester gave the lead.
 
 **Fix:** when the caller has left, the leader goes on watching, and revokes the node once it has left the store. It revokes only what was issued before the interruption, so it cannot hit a successor's bundle.
 
-**Limit:** the watch is in the leader's memory. If the leader also changes before the removal ends, `stet revoke store NAME` is needed, as the manual now says. That has no test.
+**Limit:** the watch is in the leader's memory. If the leader also changes before the removal ends, `stet revoke store NAME` is needed, as the manual now says. `TestKnownANewLeaderForgetsAnInterruptedRemoval` shows it.
 
 **Test:** `TestAnInterruptedRemovalStillRevokesAStoreNode`.
 

@@ -14,7 +14,7 @@
 
 **Cost.** An interrupted `stet exec` can take twelve seconds to end if its actor is out of reach. Its signal is a call, so it wakes a suspended `--idle-after` actor.
 
-**Not done.** If one signal ends both `stet exec -i` and the program that feeds it, the input's end can reach `exec` before its own signal does: 5 of 20 runs, and up to 3 of 20 with 3e6ac60. Nothing orders the two.
+**Not done.** If one signal ends both `stet exec -i` and the program that feeds it, the input's end can reach `exec` before its own signal does: 5 of 20 runs, and up to 3 of 20 with 3e6ac60. Nothing orders the two. `end-of-input-overtakes-a-signal.sh` shows it.
 
 **Tests.** The four in `client/exec_test.go` fail without the fix. On a cluster, 0 of 30 commands then committed, 25 kills of the worker held up no signal, and 80 of 80 signals arrived through moves of over two seconds.
 
