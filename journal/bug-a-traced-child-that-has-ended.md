@@ -13,3 +13,7 @@
 **Cost.** None.
 
 **Test.** `TestAChildThatHasEndedUnderItsParentsTraceIsSaved` fails without the fix.
+
+**Attempt to break it,** by an independent tester: it held. Twelve kinds of such a zombie gave the same `wait` after 13 moves, and eleven of them after a host's death and a suspension. Among them were a parent that ignores `SIGCHLD`, sets `SA_NOCLDWAIT`,
+handles it or has it pending, and a tracer that is another thread of the parent. `gdb` reported its ended program's code after 12 moves.
+About 7,000 traced children and 394 runs of `strace` ended through 81 checkpoints and moves, with no refusal and no wrong status. On 3e6ac60 the plain case had no checkpoint in 8 s. A restore by that release was not shown.

@@ -32,3 +32,5 @@ so going back would be wrong there. Nothing is changed on such a kernel.
 
 **Attempt to break it,** by an independent tester: it held. In this kernel's code each of the twelve places leads to a loop that sets both sums anew. The test passed 20 times, and the first case, which is under a handler, still fails.
 On a kernel with another form that test would have failed, although a restore changes nothing there. It is now skipped with that reason, and `TestOnlyOneFormOfAClockReadingIsRepeated` checks the forms on every kernel.
+
+Another tester checked the skip. The test still runs on this kernel. It is less strict in one way: a fault that hides this kernel's form now skips it. Of three faults put into the matcher one did that, and the test of the forms failed for it. Neither test noticed the other two, which this kernel's readings do not meet.
