@@ -42,3 +42,5 @@ They had 30 short writes in 225 loads before the fix and one in 231 with it. No 
 
 Reading the code showed one regression. Without BTF, the escort's end woke a sleeping write after any thread had met such a signal, and then could not read the mark, so the write ended short.
 A transfer that the escort itself has woken now needs no mark. `TestTheEndOfALoadShortensNoWriteWithoutBTF` hides the mark, and failed without that. No kernel without BTF was at hand.
+
+Another tester read that change and found no fault: where the mark can be read, the escort's interrupt sets it anyway. Its test passed 20 times.

@@ -25,3 +25,6 @@ and cuts were refused for unread `MSG_ZEROCOPY` notices, a terminal's unread sta
 
 The new order of sockets had a regression. With `SO_REUSEPORT`, a datagram that a socket had got before it connected to another peer went to an unconnected socket on its port, in 15 of 24 pairs.
 Such a socket now keeps its earlier place in the order, so for it the second row still applies (`TestKnownADatagramGoesToAnotherSocketOnItsPort`). `TestScenes/ports/early_datagram` failed without that.
+
+Another tester moved 432 pairs of sockets, over both options, three kinds of address, both orders and each mix of queues. No datagram was lost. 15 pairs had one in the wrong socket, against 55 on 3e6ac60, and in no new arrangement.
+**Open,** with `test/known/datagram-from-before-a-connect.sh`: all 15 were that `SO_REUSEPORT` case with the unconnected socket at the lower number. No fix was tried. To make the connected one first would bring back the second row.

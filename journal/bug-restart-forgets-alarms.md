@@ -20,3 +20,5 @@ Found by an independent tester of system calls.
 That showed a fault of the fix: an alarm that had rung stayed in the note. The next worker rang it again, and so restarted the timeout of a restored thread's later `epoll_wait`, `sigtimedwait` or `recv`. Waits of 13 s took 25 s.
 An alarm now leaves the note once it is over, and all 214 waits of the same run ended on time. The test above also waits for an empty note, and failed without that.
 Only reasoned about: a worker that is killed just as an alarm rings still leaves it.
+
+Another tester moved 1,500 threads in `epoll_wait`, and took a checkpoint while their alarms rang. No wait failed, none was early or more than 0.6 s late (0.7 s on 3e6ac60), and the note was empty afterwards.
