@@ -14,3 +14,6 @@ The instance was ended, and the actor could not be started again: 5 of 5 such ac
 **Not chosen.** To skip the head would have put the loss on record at once, and still ended the only copy.
 
 **Test.** `TestAnInstanceThatIsToCatchUpOutlivesItsWorker` lacks its last file without it.
+
+**Attempt to break it,** by an independent tester. The first script passed once, as did the two that had shown wrong bytes after a worker's restart. The test passed three times.
+By reading, such an instance is saved in full or not at all, never over an older generation. A writer can also set a number aside. A backup that has caught such a head might leave the instance unsaved, and saying so, where it was fenced. That was not tried.
