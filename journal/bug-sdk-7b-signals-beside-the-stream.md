@@ -19,4 +19,4 @@
 **Tests.** The four in `client/exec_test.go` fail without the fix. On a cluster, 0 of 30 commands then committed, 25 kills of the worker held up no signal, and 80 of 80 signals arrived through moves of over two seconds.
 
 **Attempt to break it,** by an independent tester. All 40 signals arrived through a move, and the tests passed 50 times. A command that ignores its signal was given up after the usual wait, also on a cluster of 3e6ac60.
-One find, which is older and stays open: `timeout` signals its child and then its group, and a second signal ends `stet exec` at once. On a busy machine 8 of 100 commands then missed the signal, and 4 of 100 with the client of 3e6ac60. With `timeout --foreground` none did. `test/known/timeout-ends-exec-before-its-signal.sh` shows it.
+One find is older: [`timeout` signals twice](bug-timeout-ends-exec-before-its-signal.md).

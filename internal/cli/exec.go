@@ -22,6 +22,9 @@ import (
 // signalGrace is how long a command has to end after a signal was passed on to it.
 const signalGrace = 2 * time.Second
 
+// signalEcho is how long further signals count as the same. The command `timeout` signals its child, and then its group.
+const signalEcho = time.Second
+
 func (a *app) exec() *cobra.Command {
 	var (
 		e                        client.Exec
@@ -124,6 +127,7 @@ func passSignals(ctx context.Context, giveUp context.CancelCauseFunc, hangUp boo
 		case sig := <-caught:
 			passed <- sig.(syscall.Signal)
 			time.AfterFunc(signalGrace, func() { giveUp(errors.New("interrupted; the command may still be running")) })
+			time.Sleep(signalEcho)
 		case <-ctx.Done():
 		}
 	}()
