@@ -1,4 +1,16 @@
-# The fidelity suites at fd581e4
+# The fidelity suites after the fixes
+
+## The last runs
+
+Run by one of the developers, on a machine of 32 cores with a load of about 50 to 200 from other work. No run showed a wrong result. The engine has not changed since 0ece30b.
+
+| Suite | Commit | Result |
+|---|---|---|
+| Generated programs, `-seed 1081000 -seeds 101 -restores 20 -pressure -parallel 10` | 0ece30b | 7,956 cuts and 2,020 restores, with no difference from the model |
+| CRIU's suite, `-parallel 8` | 0ece30b | 290 of 293 passed, and none was restored wrongly. `aio00`, `aio01` and `session02` did as always |
+| The 16 real programs, `-rounds 20 -interval 1s -dwell 1s`, in five groups | 6cb1b4d | All passed, with 4,986 checkpoints and none failed. Pauses passed 100 ms at p99 for the JVM (103), asyncio (114) and Chromium (193) |
+
+## At fd581e4
 
 Run by an independent tester, one after another, on a machine of 32 cores with a load of 40 to 240 from other work. No run showed a wrong result. The real programs were run only in part.
 
