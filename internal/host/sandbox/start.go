@@ -280,6 +280,9 @@ func runBuilder(ctx context.Context, p plan) (result built, err error) {
 	defer context.AfterFunc(ctx, func() { _ = b.cmd.Process.Kill(); b.out.Close() })()
 	if err = json.NewEncoder(b.plan).Encode(p); err == nil {
 		err = json.NewDecoder(b.out).Decode(&result)
+	} else if p.Builder != nil && ctx.Err() == nil { // It has died while it waited, and so has changed nothing.
+		p.Builder = nil
+		return runBuilder(ctx, p)
 	}
 	if err == nil || ctx.Err() != nil {
 		return result, ctx.Err()

@@ -86,6 +86,9 @@ func startServer(ctx context.Context, c Config, base page.Space, st *state) (err
 	}
 	if err = gob.NewEncoder(s.config).Encode(told); err == nil {
 		_, err = s.ready.Read(make([]byte, 1))
+	} else if c.Server != nil && ctx.Err() == nil { // It has died while it waited, and so has touched nothing.
+		c.Server = nil
+		return startServer(ctx, c, base, st)
 	}
 	if err != nil {
 		return errors.Join(ctx.Err(), explain(c.Dir, errServerEnded))
