@@ -106,8 +106,9 @@ type actor struct {
 	holder *tenure
 	heldAt time.Duration
 	// leaving is the draining node that it has left, until it runs again.
-	leaving *node
-	buried  bool // Its head is a tombstone.
+	leaving  *node
+	buried   bool // Its head is a tombstone.
+	buriedAt time.Duration
 	// lastOwner is the lease that the tombstone names, until it is known not to run the actor.
 	lastOwner lease.Owner
 	// recalledFrom is the lease that must end for its last Recall to be read, and recallAt when another may be sent.

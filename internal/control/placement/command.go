@@ -280,7 +280,7 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 	case Rollback:
 		s.endRollback(a, "")
 	case Bury:
-		a.buried, a.lastOwner, a.failures = true, r.Head.LastOwner, 0
+		a.buried, a.buriedAt, a.lastOwner, a.failures = true, s.now, r.Head.LastOwner, 0
 	case Sweep:
 		s.forget(a)
 	}

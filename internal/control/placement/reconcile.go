@@ -10,6 +10,8 @@ import (
 const (
 	// patience is how long a live lease may hold an actor that it does not run.
 	patience = 10 * time.Second
+	// restartTime is how long a worker that takes no commands may just be restarting.
+	restartTime = lease.TTL + time.Second
 	// drainWidth is how many actors leave one node at once.
 	drainWidth = 8
 	// A drain sends a worker one actor at a time for each coresPerArrival. Restores that share
@@ -46,7 +48,7 @@ func (s *Scheduler) reconcile(a *actor) {
 	if h := a.head; h != nil && h.Phase != "" && a.Phase == "" {
 		s.adopt(a, h)
 	} else if h != nil && h.Phase == Removed && a.Phase != Removed {
-		a.buried, a.lastOwner = true, h.LastOwner
+		a.buried, a.buriedAt, a.lastOwner = true, s.now, h.LastOwner
 		s.setPhase(a, Removing)
 	}
 	switch {
@@ -274,11 +276,14 @@ func (s *Scheduler) remove(a *actor) {
 		s.hold(a, k)
 	}
 	t := cmp.Or(a.at, a.holder)
+	restarting := s.now < a.buriedAt+restartTime
 	switch {
 	case !a.buried:
 		s.send(a, Command{Kind: Bury})
-	case t != nil && s.answers(t) && a.failures < 3:
+	case t != nil && s.answers(t) && (a.failures < 3 || restarting):
 		s.send(a, Command{Kind: Kill, Epoch: a.epoch, worker: t})
+	case t != nil && restarting: // If its lease were closed now, its other actors would fail over.
+		s.stall(a, t.node.Name+" has it and does not answer")
 	case t != nil:
 		// Under a new lease the worker finds the tombstone by itself.
 		t.node.revokeAt = min(t.node.revokeAt, t.node.revokedAt+patience)

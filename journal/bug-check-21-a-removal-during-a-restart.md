@@ -1,0 +1,13 @@
+# check-21: a removal during a worker's restart cost its neighbours their unsaved work
+
+**Found by** the check of the promises at b960b87, seed 15010. Someone who wrote none of the product ran it, and found the cause in its logs.
+
+**How it showed.** A worker's planned restart took 3.3 s, within the 5 s that it has. Five of its actors failed over.
+
+**Cause.** Another of its actors was removed just then. After three refused calls, which took 0.3 s, the leader closed the worker's lease to get at that actor. The lease then ended before the next process could take the others back.
+
+**Fix.** A removal leaves a worker its lease for the first 6 s, and keeps calling meanwhile.
+
+**Cost.** Removing an actor from a worker that reaches only the store takes up to 6 s longer.
+
+**Test.** `TestARemovalLeavesAWorkerItsLeaseForAsLongAsARestartTakes`, in the simulator, fails without the fix. It shows the closing of the lease, not the failover. Two earlier forms, and five tries on a real cluster, showed nothing without the fix: the failover takes a restart that is slow, but not too slow.
