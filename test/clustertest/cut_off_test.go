@@ -135,3 +135,19 @@ func TestARestartWaitsForAMoveWhoseSwapIsHeldUp(t *testing.T) {
 	c.expect(urls, "w2")
 	equal(t, c.inspect("w1-0").LastLoss, nil)
 }
+
+func TestCommandsReachAnActorWhoseMoveWaitsForTheStore(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2)
+	c.run("a", "w1")
+	source := c.nodes["w1"].host
+	source.stalledRounds.Store(true)
+	defer source.stalledRounds.Store(false)
+	source.storeless.Store(true)
+	go c.Move(c.ctx, "a", "w2") //nolint:errcheck // It outlasts the test.
+	c.eventually("the move waits", func() bool {
+		a := c.inspect("a")
+		return a.State == "moving" && strings.Contains(a.Reason, "cannot reach the store")
+	})
+	must(c.StartCommand(c.ctx, &v1.StartCommandRequest{Name: "a", Args: []string{"cat"}}))(t)
+}

@@ -47,6 +47,8 @@ type fakeHost struct {
 	broken, unsavable atomic.Bool
 	// storeless cuts its worker off from the store alone.
 	storeless atomic.Bool
+	// stalledRounds holds up the checkpoints that begin a move, as the want of the store does.
+	stalledRounds atomic.Bool
 	// fetching makes its instances say that they wait for pages.
 	fetching atomic.Bool
 	// cursed has the IDs of the actors whose starts alone fail.
@@ -308,8 +310,13 @@ func (in *fakeInstance) Arrived() []sockets.End   { return nil }
 func (in *fakeInstance) NetNS() (*os.File, error) { return nil, errors.ErrUnsupported }
 func (in *fakeInstance) Rehearsal() bool          { return false }
 
-func (in *fakeInstance) Round(context.Context, bool, actor.Beside) error {
+func (in *fakeInstance) Round(ctx context.Context, _ bool, _ actor.Beside) error {
 	in.departing.Store(true)
+	for in.host.stalledRounds.Load() {
+		if err := timers.Sleep(ctx, 10*time.Millisecond); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -112,6 +112,9 @@ func (t *term) Locate(ctx context.Context, req *connect.Request[v1.LocateRequest
 		return nil, err
 	}
 	v, err = t.watch(ctx, v.ID, func(v placement.View) (bool, error) {
+		if runsUntilSaved(v) {
+			return true, nil
+		}
 		if req.Msg.Pending {
 			done, err := settled(v)
 			return done || v.State == placement.StatePending, err
@@ -125,7 +128,7 @@ func (t *term) Locate(ctx context.Context, req *connect.Request[v1.LocateRequest
 		return nil, cmp.Or(t.sync(ctx), err) // A leader that has been replaced would not know of a new actor.
 	}
 	res := &v1.LocateResponse{Id: v.ID, Address: v.Address, Epoch: v.Epoch, Route: routeOf(v), Age: ageOf(v)}
-	if v.State != placement.StateRunning {
+	if v.State != placement.StateRunning && !runsUntilSaved(v) {
 		res.Rest = string(v.State)
 		if req.Msg.Reader && err == nil {
 			t.look(func(now time.Duration) { res.Reader, err = t.sched.Reader(now) })
@@ -135,4 +138,9 @@ func (t *term) Locate(ctx context.Context, req *connect.Request[v1.LocateRequest
 		}
 	}
 	return connect.NewResponse(res), err
+}
+
+// runsUntilSaved reports whether an actor's move cannot get to its last cut for want of the store. Calls do not wait for such a move.
+func runsUntilSaved(v placement.View) bool {
+	return v.State == placement.StateMoving && v.StoreAway && !v.Stuck
 }

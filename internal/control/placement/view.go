@@ -36,6 +36,8 @@ type View struct {
 	Reason, LastError string
 	// StoreAway says that the worker which runs it cannot reach the store.
 	StoreAway bool
+	// Stuck says that it waits there for its last commit.
+	Stuck bool
 	// Busy says that an earlier request is not over.
 	Busy bool
 	// Failures counts the steps that have failed in a row.
@@ -89,7 +91,7 @@ func (s *Scheduler) View(now time.Duration, id string) (View, bool) {
 		v.Reason = cmp.Or(v.Reason, a.at.node.Name+" cannot reach the store")
 	}
 	if a.at != nil {
-		v.Node, v.Address, v.StoreAway = a.at.node.Name, a.at.node.Address, a.at.node.StoreAway
+		v.Node, v.Address, v.StoreAway, v.Stuck = a.at.node.Name, a.at.node.Address, a.at.node.StoreAway, a.stuck != nil
 	} else if a.holder != nil {
 		v.Holder = a.holder.node.Address
 	}
