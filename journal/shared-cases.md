@@ -1,7 +1,20 @@
 # The reproductions of the bugs of 3e6ac60
 
-There are 178 cases, written against 3e6ac60 or against earlier releases. Each run had seven at a time, on 32 cores.
+There are 178 cases, written against 3e6ac60 or against earlier releases. Each run had six or seven at a time, on 32 cores.
 A case that passes does not close its bug's whole kind: each bug's file says what is left, and the README lists what is open.
+
+## At b960b87
+
+One of the developers ran all 178 once, beside the four clusters of [the promise check](promise-check.md), which took the load from 100 to over 1,000. **176 passed, and two failed.**
+
+| Case | What it said | Cause |
+|---|---|---|
+| `move-stuck-in-last-commit` | The actor took no command for 90 s | [A bug](bug-calls-wait-for-a-move-without-the-store.md), fixed in ef27f59 |
+| `device-numbers` | Its program's next stage had not begun within 30 s. The stage before had its right result | Probably the load. That was not shown |
+
+Both passed when they were run once more on b960b87, to look for the causes; the first then missed the moment that it aims at.
+
+Three fixes followed: check-20, check-21 and that bug's. On ef27f59, which has them, only `move-stuck-in-last-commit`, `exit-stuck-without-store` and `running-but-stuck-without-store` were run. They passed.
 
 ## At d6c919e
 
