@@ -6,7 +6,7 @@ Fixes landed all through the first round, so each of its runs has its own commit
 
 No run of either lost an acknowledged generation, or had a torn cut, a second committer, wrong bytes, a false success or a stuck actor.
 Four new, smaller faults were found: check-1, check-4, check-5 and check-7 below. Fixes of the first two have landed since.
-The sections up to "Verdicts" are of the first round. [The check at e2fea18](#the-check-at-e2fea18) has the newest verdicts, and the faults found since are in their rounds.
+The sections up to "Verdicts" are of the first round. [The last check](#the-last-check) has the newest verdicts, and the faults found since are in their rounds.
 
 ## Runs
 
@@ -523,3 +523,120 @@ The rules that had failed at 13a12f8 for A1 and L2 held: 323 repetitions got the
 | U4 | Not checked here | It held at 81d6445, above |
 | D14, S8, S11, C7, A18, X7, L3, F6, P5 | Not checked here | Last at 13a12f8, within the limits named there |
 | S12 | Not checked by any record | Its tests are named in the first round |
+
+## The last check
+
+Someone who wrote none of the product ran this, on one machine of 32 cores. No rule was changed, and every run that was started is listed.
+The product was frozen at b960b87. The first set of runs found check-20, whose fix, 89718fd, is the only later change.
+
+### The second set, at 89718fd
+
+SECOND
+
+### The first set, at b960b87
+
+Four clusters ran to their ends, so logs, labels and `fsck` were judged. [The cases](shared-cases.md) and at times a fifth cluster ran beside them, which saturated the machine:
+the load average was 290 at the median and passed 1,000 once. They took 29 to 32 minutes, and **all four failed**.
+
+| Seed | Faults | Acknowledged checkpoints | Failovers | Pause, p99 | Longest silence | Other violations |
+|---|---|---|---|---|---|---|
+| 15010 | 252 | 14,377 | 324 | **115 ms** | 23 s | Five actors failed over without a cause: check-21 |
+| 15011 | 252 | 13,032 | 279 | **119 ms** | 20 s | |
+| 15012 `--direct` | 251 | 14,113 | 216 | **114 ms** | 29 s | One failed move: check-20 |
+| 15013 `--direct` | 250 | 14,691 | 286 | **108 ms** | 18 s | |
+
+That is 1,005 faults, 56,213 acknowledged checkpoints and 1,105 failovers. No run lost an acknowledged checkpoint, or had a torn cut, a second committer, wrong bytes, a false success or a stuck actor.
+
+| Violations | Cause |
+|---|---|
+| 4 of pauses | The saturated host, which the README lists. The median was 20 ms, and the longest 576 ms |
+| 4 needless stops, and 1 answered write that a sleeper lost | [check-21](bug-check-21-a-removal-during-a-restart.md): an actor was removed during its worker's planned restart, and the leader revoked that worker's lease. **Open** |
+| 1 move that failed with no fault near | [check-20](bug-check-20-a-dead-standby-fails-a-move.md): a fault 28 s before had killed the block server that waited for the actor. Fixed |
+
+Of 833 errands, 29 had a step that failed openly, each near a fault. Three were a `run` that was refused because its own name existed, each while all three controllers were wiped.
+
+These ran beside the four, one at a time:
+
+| Run | Seed | Faults | Result |
+|---|---|---|---|
+| `upgrade` from 3e6ac60 | 15020 | 13 | **Failed**: pauses of 121 ms at p99, at a load of up to 420. No other violation |
+| `upgrade-reversed` | 15021 | 1 | No verdict: stopped after 50 s, to leave the machine to the four |
+| `earlier.sh` from 3e6ac60, 5cecbc3 and ddd961b | | | All opened whole, after `down` and after a kill of every node |
+| `directed.sh` | | | All seven kept |
+| The Python checker, `--bandwidth 3MB` | 15022 | 36 | **Failed**: pauses of 122 ms at p99. Its 26 other rules held |
+
+There was no time for `ledger.py`, `every-neighbour`, the hasty stops, or the stories of lost and hung disks.
+
+### Just before the freeze
+
+`ledger.py` is a checker outside the repository. Each of its clients knows the exact state of one signal count, file, command, label or fork, and breaks its calls off and repeats them.
+
+| Run | Commit | Seed | Faults | Result |
+|---|---|---|---|---|
+| `upgrade`, `upgrade-reversed` | 5725eca | 15000, 15001 | 26 | Passed, with pauses of 39 and 44 ms at p99 |
+| At random | 5725eca | 15002 | 100 | Passed, 60 ms |
+| At random, `--direct` | adf622d | 15004 | 110 | Passed, 51 ms |
+| `ledger.py`, 13,213 calls | 5725eca | 15003 | 63 | **Failed** by the tester's mistake: four clients did not find the Python package. No other rule failed |
+| `ledger.py --direct`, 13,141 calls | adf622d | 15005 | 59 | **Failed** with two false alarms: forks were refused with "no worker fits" while all four workers shut down. They left no actor |
+
+### Verdicts of the last check
+
+"Record" means both sets. "Held" means that no rule failed, and does not overrule the README's known issues, few of which these runs try.
+Where the tester knows that one of those breaks a promise, the verdict is "broken". "Not checked" means that no run here tried it, and leaves the promise to the tests of the suite.
+
+| Promises | Verdict | By, or the README's row |
+|---|---|---|
+| B1, S2, S6 | Held by record; **broken** for a store machine that is put back whole | `ASnapshotOfAWholeMachineIsTrusted`. No loss of power was tried |
+| B2, B3, B5, B9, D13 | Held by record | With `fsck` at the end of each run. For B3, see P1 |
+| B4, U2 | Held by record; **broken** after a cold backup of all stores | `cold-backup-of-all-store-nodes.sh` |
+| B6 | **Broken** on a saturated host and for very large actors | Six runs at b960b87: 108 to 122 ms at p99. `ACrowdIsPausedForLong`. B6SECOND |
+| B7 | Held by record | Failed and full stores; the Python checker at 3 MB a second |
+| B8, B10 | Held by record; **broken** for a POSIX lock on a local cluster, and on a narrow link | At most 29 s. `locked-actor-waits-for-hung-copy.sh`, `ThePreviousReleasesInodesAreAllReadBeforeTheMount`, `ARestartedWorkerCannotSaveAnImagesActorAgain` |
+| D1 to D9, D12 | Held by record | The failovers of check-21 are counted under D15 |
+| D10 | Held by record, but for check-20 before its fix; **broken** past twice the memory limit | `ARestoreNeedsOverTwiceTheLimit` |
+| D11 | Held by record, for the neighbours that the seeds drew; **broken** on another maker's store | `ActorsTakeTheLastRoomOfAnotherMakersStore`. In check-21 one actor's removal costs others their work |
+| D14 | Held by a directed test, for one refused state | `directed.sh`. What changes silently is under P1 |
+| D15 | **Broken** | check-21, in seed 15010. Also `ASlowRestartOutlastsItsLease` |
+| D16 | Held by record at 5725eca and adf622d | `ledger.py`: 39 shutdowns, with a stand-in for `systemctl` |
+| S1, S3 to S5, S7, S9 | Held by record | S7 for one node of three, without named zones |
+| S8, S12 | Not checked | `TestNodesComeAndGoUnderLoad`; the tests of the probe |
+| S10 | Held by record; **broken** for 100,000 forks | `store-full`, `stores-fill-up`. `AFullStoreRefusesAVeryLargeHead` |
+| S11 | Not checked; **broken** for two recoveries from one backup | `AForgottenRecoverysNumbersAreUsedAgain` |
+| G1, G2, G5, G7 | Held by record | |
+| G3 | Held by record; **broken** for the URLs that a new index shows | `ANewIndexShowsNoURLsWithoutItsGateway` |
+| G4 | Held by record; **broken** for a client that half closes | `half-closed-http-client.sh` |
+| G6 | Held by record for forged headers | Browsers were not checked |
+| C1, C2 | Held by record; **broken** in two rare cases | `ARestartResetsAForwardedStreamThatHadEnded`; two urgent bytes at a stream's start, which has no test |
+| C3, C4, C8 to C10 | Held by record | The end of `stop-timeout` was not tried |
+| C5 | Held by record; **broken** by two waits of two minutes | `AFarEndWaitsTwoMinutesIfNoReplacementStarts`, `AnActorWaitsTwoMinutesForAGatewayThatHasEnded` |
+| C6 | Held by record; **broken** when a rebuild takes over 10 s | `ASlowTargetStallsAMovesConnections` |
+| C7, L3, P5 | Held by a directed test | `directed.sh`. P5 for one processor feature |
+| A1 | Held by record while the controllers keep their disks; **broken** for some repeated calls on commands and files | `repetition-after-an-exit.sh`, `repetition-finds-a-new-actor.sh`, `repeated-wait-finds-a-namesake.sh` |
+| A2, A3, A8, A9, A11, A14 | Held by record | |
+| A4 | Held by record; **broken** while an index is rebuilt without one head | `AnUnreadHeadHoldsUpNoRun` |
+| A5 | Held by record, on one clock; **broken** between two | `AnAgeRestsOnTwoClocks` |
+| A6, A7 | Held by record; **broken** for one false report, and after a cold backup | `AWorkerThatDiesBeforeAThawLosesNothing`, `cold-backup-of-all-store-nodes.sh` |
+| A10, A12, A16 | Held by record at b960b87 | The Python checker; `directed.sh` for A10's storage |
+| A13, A15 | Held by a directed test | `directed.sh`; `earlier.sh` for `down` and `up`; the record for drains through a change of leader |
+| A17 | Held by record, for bytes | Downloads; 384 copies in `ledger.py`. Hostile archives were not tried |
+| A18 | Held by record for Python | TypeScript was not checked |
+| X1 to X3, X5, X6 | Held by record | Also `ledger.py`, before the freeze |
+| X4 | Held by record; **broken** for an interrupted pipeline and the previous release's packages | `end-of-input-overtakes-a-signal.sh`, `TwoHandlesWithoutRequestIDsLoseBytes` |
+| X7 | Not checked | `TestKilledCallersNeverUseUpTheSessions` |
+| L1 | Held by record | |
+| L2 | Held by record at b960b87; **broken** between two long branches whose clocks differ | The Python checker. That row has no test |
+| R1, R2, R4 | Held by record | |
+| R3 | Its rule **failed** once | In check-21 a sleeper that was awake failed over and lost a write. No sleep lost one |
+| F1 to F5, F7 | Held by record | `directed.sh` for F3's boot id and F4's roll forward |
+| F6 | Held by a directed test for `MADV_WIPEONFORK` | OpenSSL was not checked. Other generators repeat: `NodeRepeatsUUIDsAfterAFailover` |
+| T1 to T3, T5, T6 | Held by record | |
+| T4 | Not checked; **broken** for an interrupted removal of a store node | `ANewLeaderForgetsAnInterruptedRemoval` |
+| T7 | Held by record before the freeze, for limits and labels; **broken** for the memory limit | `ledger.py`. `AnActorCanSpendWhatARestoreAddsToItsLimit` |
+| T8 | Not checked | `TestAnActorReachesNoCredentialNodeOrNeighbour` |
+| P1 | Held by record for what `held.h` has; **broken** for many small states | The rows from `AThreadsTimeTakesAGettid` to `ProcessorLimitStartsAfresh` |
+| P2 | Held by record; **broken** rarely | `AnInterruptedClockReadingMixesTwoHosts` |
+| P3 | Held by record; **broken** for some calls | `ACutShortensSomeTransfers`, `AFenceFailsAWait`, `AnIgnoredSignalShortensAWriteToAReplacedNumber` |
+| P4, U1, U3, U6 | Held by record | |
+| I1 | Held by record; **broken** for hard links to a symbolic link | `hard-links-to-a-symbolic-link.sh` |
+| U4 | Held by a directed test | `earlier.sh` at b960b87, from all three releases |
+| U5 | Held by record | At b960b87 in one order, where only the rule for pauses failed; at 5725eca in both. Limit: `APlainActorNeedsAnUpgradedWorker` |
