@@ -11,3 +11,7 @@
 **Cost.** A call that comes in the 5 s before the leader hears of a stuck commit waits at the worker, as one that came just before the move does.
 
 **Test.** `TestCommandsReachAnActorWhoseMoveWaitsForTheStore` fails without the fix.
+
+**Read** by an independent tester, who did not run it and found no fault. An actor is `moving` only while its source runs it, so the answer has the source's address and epoch.
+The gateway's two uses of `Locate` take that answer as "runs", which is true. If the store has returned and the leader has not yet heard so, a call can reach the source in its last cut, as under Cost.
+The test starts one command. It does not let the move go on, or try files and logs.

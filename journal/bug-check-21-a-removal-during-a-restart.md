@@ -11,3 +11,7 @@
 **Cost.** Removing an actor from a worker that reaches only the store takes up to 6 s longer.
 
 **Test.** `TestARemovalLeavesAWorkerItsLeaseForAsLongAsARestartTakes`, in the simulator, fails without the fix. It shows the closing of the lease, not the failover. Two earlier forms, and five tries on a real cluster, showed nothing without the fix: the failover takes a restart that is slow, but not too slow.
+
+**Read** by the tester who found it, who did not run it. In the recorded run the lease was closed 0.6 s after the burial, and the next process had its lease after 3.4 s, so 6 s cover that.
+The wait always ends: both new branches set a timer, and the head that could start the 6 s again is dropped with each command and each stall.
+The 6 s count from the burial, not from the worker's silence. So a restart that begins some seconds into a slow removal, or one that first waits for arriving actors and refuses commands meanwhile, may still lose its lease. That was not tried.
