@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Tests.** `TestAServerThatDiedBeforeItsUseIsReplaced` and `TestABuilderThatDiedBeforeItsUseIsReplaced` fail without the fix.
+
+**Attempt to break it,** by the tester who found it. At b960b87, five episodes of `block-servers-die` left ten lines of "open volume: block server ended" without "context canceled" in the workers' logs, from six failed rebuilds.
+At ef27f59, sixteen episodes left none, and broke no rule: twelve in a row in seed 15034, and one in each of seeds 15030 to 15033. That story kills no waiting builder.

@@ -527,11 +527,23 @@ The rules that had failed at 13a12f8 for A1 and L2 held: 323 repetitions got the
 ## The last check
 
 Someone who wrote none of the product ran this, on one machine of 32 cores. No rule was changed, and every run that was started is listed.
-The product was frozen at b960b87. The first set of runs found check-20, whose fix, 89718fd, is the only later change.
+The product was frozen at b960b87. The first set of runs found check-20 and check-21. Their fixes and [one other](bug-calls-wait-for-a-move-without-the-store.md) give ef27f59, on which a second set ran with new seeds.
 
-### The second set, at 89718fd
+### The second set, at ef27f59
 
-SECOND
+Four clusters ran to their ends, so logs, labels and `fsck` were judged. **All four passed**, and each tried every rule. They took 17 to 19 minutes.
+The load average was 164 at the median and 195 at most; the tests of the known issues ran beside their first minutes.
+
+| Seed | Faults | Acknowledged checkpoints | Failovers | Pause, p99 | Longest silence | Violations |
+|---|---|---|---|---|---|---|
+| 15030 | 250 | 7,874 | 294 | 84 ms | 19 s | None |
+| 15031 | 250 | 9,219 | 381 | 87 ms | 17 s | None |
+| 15032 `--direct` | 252 | 9,065 | 293 | 84 ms | 24 s | None |
+| 15033 `--direct` | 250 | 9,315 | 281 | 74 ms | 27 s | None |
+
+That is **1,002 faults**, 35,473 acknowledged checkpoints and 1,249 failovers. The longest pause was 168 ms. Of 739 errands, 34 had a step that failed openly near a fault, 22 of them in seed 15033.
+`--stories block-servers-die`, seed 15034, also passed, with 12 faults. Nothing else was run on this commit.
+The first set met check-21 once in 1,005 faults, so its absence here says little about its fix.
 
 ### The first set, at b960b87
 
@@ -550,7 +562,7 @@ That is 1,005 faults, 56,213 acknowledged checkpoints and 1,105 failovers. No ru
 | Violations | Cause |
 |---|---|
 | 4 of pauses | The saturated host, which the README lists. The median was 20 ms, and the longest 576 ms |
-| 4 needless stops, and 1 answered write that a sleeper lost | [check-21](bug-check-21-a-removal-during-a-restart.md): an actor was removed during its worker's planned restart, and the leader revoked that worker's lease. **Open** |
+| 4 needless stops, and 1 answered write that a sleeper lost | [check-21](bug-check-21-a-removal-during-a-restart.md): an actor was removed during its worker's planned restart, and the leader revoked that worker's lease. Fixed |
 | 1 move that failed with no fault near | [check-20](bug-check-20-a-dead-standby-fails-a-move.md): a fault 28 s before had killed the block server that waited for the actor. Fixed |
 
 Of 833 errands, 29 had a step that failed openly, each near a fault. Three were a `run` that was refused because its own name existed, each while all three controllers were wiped.
@@ -581,7 +593,7 @@ There was no time for `ledger.py`, `every-neighbour`, the hasty stops, or the st
 
 ### Verdicts of the last check
 
-"Record" means both sets. "Held" means that no rule failed, and does not overrule the README's known issues, few of which these runs try.
+"Record" means both sets, and directed tests ran at b960b87. "Held" means that no rule failed, and does not overrule the README's known issues, few of which these runs try.
 Where the tester knows that one of those breaks a promise, the verdict is "broken". "Not checked" means that no run here tried it, and leaves the promise to the tests of the suite.
 
 | Promises | Verdict | By, or the README's row |
@@ -589,14 +601,14 @@ Where the tester knows that one of those breaks a promise, the verdict is "broke
 | B1, S2, S6 | Held by record; **broken** for a store machine that is put back whole | `ASnapshotOfAWholeMachineIsTrusted`. No loss of power was tried |
 | B2, B3, B5, B9, D13 | Held by record | With `fsck` at the end of each run. For B3, see P1 |
 | B4, U2 | Held by record; **broken** after a cold backup of all stores | `cold-backup-of-all-store-nodes.sh` |
-| B6 | **Broken** on a saturated host and for very large actors | Six runs at b960b87: 108 to 122 ms at p99. `ACrowdIsPausedForLong`. B6SECOND |
+| B6 | **Broken** on a saturated host and for very large actors | Six runs at b960b87: 108 to 122 ms at p99. `ACrowdIsPausedForLong`. It held in the second set, at 74 to 87 ms |
 | B7 | Held by record | Failed and full stores; the Python checker at 3 MB a second |
 | B8, B10 | Held by record; **broken** for a POSIX lock on a local cluster, and on a narrow link | At most 29 s. `locked-actor-waits-for-hung-copy.sh`, `ThePreviousReleasesInodesAreAllReadBeforeTheMount`, `ARestartedWorkerCannotSaveAnImagesActorAgain` |
 | D1 to D9, D12 | Held by record | The failovers of check-21 are counted under D15 |
-| D10 | Held by record, but for check-20 before its fix; **broken** past twice the memory limit | `ARestoreNeedsOverTwiceTheLimit` |
-| D11 | Held by record, for the neighbours that the seeds drew; **broken** on another maker's store | `ActorsTakeTheLastRoomOfAnotherMakersStore`. In check-21 one actor's removal costs others their work |
+| D10 | Held by record at ef27f59, after check-20; **broken** past twice the memory limit | `ARestoreNeedsOverTwiceTheLimit` |
+| D11 | Held by record, for the neighbours that the seeds drew; **broken** on another maker's store | `ActorsTakeTheLastRoomOfAnotherMakersStore`. In check-21, now fixed, one actor's removal cost others their work |
 | D14 | Held by a directed test, for one refused state | `directed.sh`. What changes silently is under P1 |
-| D15 | **Broken** | check-21, in seed 15010. Also `ASlowRestartOutlastsItsLease` |
+| D15 | Held by record at ef27f59; **broken** by a restart of over 5 s | `ASlowRestartOutlastsItsLease`. At b960b87 check-21 broke it |
 | D16 | Held by record at 5725eca and adf622d | `ledger.py`: 39 shutdowns, with a stand-in for `systemctl` |
 | S1, S3 to S5, S7, S9 | Held by record | S7 for one node of three, without named zones |
 | S8, S12 | Not checked | `TestNodesComeAndGoUnderLoad`; the tests of the probe |
@@ -626,7 +638,7 @@ Where the tester knows that one of those breaks a promise, the verdict is "broke
 | L1 | Held by record | |
 | L2 | Held by record at b960b87; **broken** between two long branches whose clocks differ | The Python checker. That row has no test |
 | R1, R2, R4 | Held by record | |
-| R3 | Its rule **failed** once | In check-21 a sleeper that was awake failed over and lost a write. No sleep lost one |
+| R3 | Held by record at ef27f59 | Its rule **failed** once at b960b87: in check-21 a sleeper that was awake failed over and lost a write. No sleep lost one |
 | F1 to F5, F7 | Held by record | `directed.sh` for F3's boot id and F4's roll forward |
 | F6 | Held by a directed test for `MADV_WIPEONFORK` | OpenSSL was not checked. Other generators repeat: `NodeRepeatsUUIDsAfterAFailover` |
 | T1 to T3, T5, T6 | Held by record | |
