@@ -42,7 +42,7 @@ type Exec struct {
 	Dir, User string
 	// SavedFiles runs the command on a throwaway copy of the files of an actor that has exited, is suspended or waits to be restored.
 	// That reads its files without running it, a gain that has no figure. It is off because what the command writes is
-	// thrown away. Turn it on for a command that only reads. See journal/bug-guards-7-saved-files-fill-disk.md.
+	// thrown away. Turn it on for a command that only reads. See journal/bugs/guards-7-saved-files-fill-disk.md.
 	SavedFiles bool
 	// Terminal, if not nil, gives the command a terminal of this size.
 	Terminal *v1.TerminalSize

@@ -61,7 +61,7 @@ A connection used to wait 2 s for its peer and then 4 s more, which a worker nee
 | A refusal from an egress node's host | The process has died, and it keeps nothing | Ends at once |
 | A refusal from a worker's host, or a handshake that hangs | The process is restarting or busy | Waits 4 s |
 
-The price is that a longer gap in the network, which plain TCP would ride out, ends connections. [The limit was 2 s at first](bug-connections-short-gap.md). Reading the forwarder's lease from the store would be certain,
+The price is that a longer gap in the network, which plain TCP would ride out, ends connections. [The limit was 2 s at first](bugs/connections-short-gap.md). Reading the forwarder's lease from the store would be certain,
 but an egress node has none; that was only reasoned about.
 
 Failing an egress node for the first time showed three faults. One that was stopping made workers shun its name, and so its successor too. A dead one cost a `connect` 3 s

@@ -67,4 +67,4 @@ Refusing every terminal with unread input there was only reasoned about: typing 
   The BPF reader copies the line discipline's ring and those buffers instead. Without BTF, or with the output suspended, cuts wait by name.
   So they do for an unread packet-mode status.
 - Input to a terminal whose slave has never been opened was at first not saved, since opening the slave would make the master
-  see a hang-up afterwards. [It is saved now](bug-inventory-a9-unopened-slave.md).
+  see a hang-up afterwards. [It is saved now](bugs/inventory-a9-unopened-slave.md).

@@ -79,7 +79,7 @@ let a stalled rebuild end its own successor. Now only a start that was refused e
   The likeliest taker was a new sandbox's `/proc`, whose process cannot plug numbers first; it now looks at what it got, and mounts again.
   A local failover under load lost the number of `/opt` once, before the last mount was guarded. Holding each overlay in the pool until its number is plugged would close this, but pins dead volumes.
 - A host file that the actor has changed gets its copy's inode number, as it does whenever the kernel forgets it. Keeping the old one takes a file handle of the
-  lower layer, and so a capability that would let the inner overlay read the host's secrets. One that is open [now keeps it in another way](bug-fidelity-2-changed-host-file.md).
+  lower layer, and so a capability that would let the inner overlay read the host's secrets. One that is open [now keeps it in another way](bugs/fidelity-2-changed-host-file.md).
 - `/dev`, `/proc`, `/sys` and `/run/stet` get new devices. Each would take another number from the pool, and make clashes likelier.
 
 ## A position in a directory
@@ -102,7 +102,7 @@ reasoned about: a worker killed in between would lose its place. A host whose fi
 The test went on failing, in 4 of 80 runs on a busy machine with Linux 6.18. Logging each number that was missed showed three more causes.
 
 - On 6.18 no sandbox freed its numbers under the lock. We held the volume by the sandbox's root, and locked mounts stay attached to that. It is now held by `/dev/shm`.
-- On 7.3, 2 of 117 had not freed them at the last close, and one did a millisecond later. A child that has just executed its program may still be closing its copies. A sandbox's end now keeps the lock until its numbers are plugged, for up to 50 ms ([now a second](bug-inventory-A3-lost-device-numbers.md)).
+- On 7.3, 2 of 117 had not freed them at the last close, and one did a millisecond later. A child that has just executed its program may still be closing its copies. A sandbox's end now keeps the lock until its numbers are plugged, for up to 50 ms ([now a second](bugs/inventory-A3-lost-device-numbers.md)).
 - Tests drew IDs at random, so another test's actor took the slot between two sandboxes. They now reserve slots, as a controller does.
 
 The second file changed nothing in a burst: 75 starts on 8 cores took 0.88 to 0.96 s before, and 0.88 to 0.94 s after (`BenchmarkStart`, three alternating runs).

@@ -20,6 +20,6 @@ Killing first in every case was tried and dropped: it changes when device number
 
 | What | Effect |
 |---|---|
-| Terminals | Three actors with 1,024 each left none. They have [a share](bug-guards-terminals.md) now. |
+| Terminals | Three actors with 1,024 each left none. They have [a share](bugs/guards-terminals.md) now. |
 | The host's table of tracked connections | Reasoned only: hundreds of thousands of open connections would refuse new ones. Those of the lease stay. |
 | Room in the store | An actor's live data counts against no quota while it runs. Small packs are refused last, so small neighbours stayed under 1 s old while large writers kept the stores full. |

@@ -179,10 +179,10 @@ Four of the nine runs failed, with five violations:
 
 - Seed 9803, C6: an actor's connections stood still for 10 s and timed out, in a move that took 21 s. It began just before an outage of the store, and then sandboxes took as long as 4 to 6 s to start in all four clusters. The README lists this fault.
 - Seed 9810: an `exec` that began 0.4 s after all three controllers were wiped failed with "no controller answers", as in seed 9102.
-- Seed 9803 and `upgrade-reversed`, [check-6](bug-check-6-move-to-its-own-worker.md): the judge blames a move that had nothing to do for the loss at a later fault. The product was right.
-- Seed 9811, [check-8](bug-check-8-line-that-comes-again.md): the Python judge misses a mark that is in the log. The product was right.
+- Seed 9803 and `upgrade-reversed`, [check-6](bugs/check-6-move-to-its-own-worker.md): the judge blames a move that had nothing to do for the loss at a later fault. The product was right.
+- Seed 9811, [check-8](bugs/check-8-line-that-comes-again.md): the Python judge misses a mark that is in the log. The product was right.
 
-No rule caught [check-7](bug-check-7-far-end-waits-two-minutes.md): after a worker's death in a move, an egress node reset the far end after 120 s, where the manual says 6 s.
+No rule caught [check-7](bugs/check-7-far-end-waits-two-minutes.md): after a worker's death in a move, an egress node reset the far end after 120 s, where the manual says 6 s.
 
 | Promises | Verdict at 03f29db | By |
 |---|---|---|
@@ -220,13 +220,13 @@ No run lost an acknowledged generation, or had a torn cut, a second committer, w
 
 | Checker | Seed | Commit | Faults | Pause, p99 | Longest silence | Result |
 |---|---|---|---|---|---|---|
-| Go | 11001 | 9dc3423 | 12 | 29 ms | 184 s | Failed: [check-9](bug-check-9-locked-file-beside-a-hung-copy.md) |
-| Go | 11004 `--direct` | 70e49c6 | 102 | 45 ms | 9.8 s | Failed: [check-10](bug-check-10-revoked-streams-end-late.md), [check-11](bug-check-11-a-freeze-shortens-transfers.md) |
+| Go | 11001 | 9dc3423 | 12 | 29 ms | 184 s | Failed: [check-9](bugs/check-9-locked-file-beside-a-hung-copy.md) |
+| Go | 11004 `--direct` | 70e49c6 | 102 | 45 ms | 9.8 s | Failed: [check-10](bugs/check-10-revoked-streams-end-late.md), [check-11](bugs/check-11-a-freeze-shortens-transfers.md) |
 | Go | 11008 | 94e11f3 | 100 | 61 ms | 18 s | Passed |
 | Go | 11010 `--direct` | 3956979 | 101 | 55 ms | 11 s | Passed |
 | Go | 11013 | 6c197f5 | 100 | 39 ms | 5.4 s | Passed |
 | Python | 11007 | 34555b7 | 58 | 82 ms | 9.6 s | Passed |
-| Python | 11009 `--direct` | b158a5a | 51 | 86 ms | 14 s | Failed: [check-12](bug-check-12-store-error-without-a-code.md) |
+| Python | 11009 `--direct` | b158a5a | 51 | 86 ms | 14 s | Failed: [check-12](bugs/check-12-store-error-without-a-code.md) |
 | Python, `--bandwidth 3MB` | 11015 | ccd2ad3 | 46 | 51 ms | 9.6 s | Passed |
 | Go, `errands`, `every-neighbour` and both hasty stops | 11000 | 9dc3423 | 22 | 31 ms | | Passed |
 | Go, the same | 11016 | c440f02 | 22 | 53 ms | | Failed: **C6**, as in check-3 |
@@ -258,21 +258,21 @@ The planted `move-hides-loss` and `runs-after-last-cut` are still caught.
 **9dc3423 adds rules and takes none away.** It had three faults: no planted bug broke its new promise, so a test failed; check-9; and check-11, whose new rule is in that file.
 Its greedy neighbour lacked six ways: a stalled input, a long `PATH`, a huge answer to a file call, writes to throwaway volumes, labels, and forks under `--cpus`. It now has 17, and what their calls got was looked at once.
 They are small, so not all reach their bounds: 100 terminals, 300 requests. Two new errands forge the gateway's headers and ask for a template's past. Forks and labels beyond `--stored`, and `hide`, were left to their own tests.
-There are now 23. Terminals, threads, commands, labels, labels and forks beyond `--stored`, and a look into a hidden directory go on until they are refused, which must happen; so do waiting requests, where a node has under 23,000 open files. That found [check-18](bug-check-18-keeper-runs-out-of-descriptors.md).
+There are now 23. Terminals, threads, commands, labels, labels and forks beyond `--stored`, and a look into a hidden directory go on until they are refused, which must happen; so do waiting requests, where a node has under 23,000 open files. That found [check-18](bugs/check-18-keeper-runs-out-of-descriptors.md).
 None reaches the bounds on a node's memory or on a controller's calls, which would take gigabytes.
 
-The Python checker takes `generation_unknown` only near a fault of a store or controller, or a `down`, and has the rule of [check-8](bug-check-8-line-that-comes-again.md).
+The Python checker takes `generation_unknown` only near a fault of a store or controller, or a `down`, and has the rule of [check-8](bugs/check-8-line-that-comes-again.md).
 
 ### A review of those rules, by someone who wrote none
 
 | Change | Verdict |
 |---|---|
-| Short transfers (860cd11) | Sound. An older excuse, the death of any tracer, is now narrower: [check-11](bug-check-11-a-freeze-shortens-transfers.md) |
+| Short transfers (860cd11) | Sound. An older excuse, the death of any tracer, is now narrower: [check-11](bugs/check-11-a-freeze-shortens-transfers.md) |
 | The `holding` actor's locks (e486750) | No rule is weaker, and a lock that came back as the other kind would show. The load avoids check-9, so B8 and B10 stay broken there, and only the known test shows it |
 | Python, a line that comes again | Sound. An earlier copy of a line that stands now needs a mark too |
 | Python, `generation_unknown` | Too wide: it took any fault of a controller. It now takes only a pause, a hang or a cut-off, much as the Go rule. Seed 11009's record, with 25 such answers, still passes that rule. Both take a fault of one store node |
 
-**`run` beside one full disk** was a bug, [check-13](bug-check-13-swamped-disk.md), and is fixed. In seed 11020, stopped after a minute, the node was stuck for 2 s, sound for 22 s with at most 8 MB free, and then stuck again.
+**`run` beside one full disk** was a bug, [check-13](bugs/check-13-swamped-disk.md), and is fixed. In seed 11020, stopped after a minute, the node was stuck for 2 s, sound for 22 s with at most 8 MB free, and then stuck again.
 
 **The fork of seed 11010.** Its name was new, and the client keeps one request id through its repetitions. `reserve` joins a record with that id, which is in etcd before the head is written.
 A new leader removes a half-made actor, and the tombstone bars a late head. So the refusal needs a record that was adopted from a head, which has no id: that is, an index that was lost or emptied as old.
@@ -334,7 +334,7 @@ That is 195 faults and 259 violations, of five kinds. A sandbox took 3.9 s to st
 | 211 of connections | In each the client gave up after 10 s of silence during a move of the actor. None was reset, had a wrong byte, or ended as if complete. Around the outbound ones the actor's datagrams ceased too, for 10 to 27 s, so it did stand still. A local move rebuilds the actor twice in its blackout. | **C6 is broken** on a saturated host, as in check-3 |
 | 35 of the sleeper | In each the client gave up, at its limit of 10 s, while the gateway held the request; the gateway would wait for 2 minutes. A restore was under way each time, and its sandbox took 3 to 10 s. Four requests reached the program, once each. Thirty never did. The run ended before the last could be told. In those 34 the next answer came 9 to 36 s after the request, with every write that had been answered. | The rule failed. Waking was slow, and nothing that had been answered was lost. No time is promised for it |
 | 1 silence in an outage of controllers | Seed 11503. A drain moved the `durable` actor while one controller had a planned restart. It stood still for 18 s, of which 7.6 s were one sandbox's start. Its next epoch sent a datagram 0.6 s before the run was stopped, too late for a reply. | The blackout of a move again. The other actors answered, so the controller's absence was not the cause |
-| 3 short transfers | The `holding` actor saw writes end early, and lost no byte. Two came with a fence, after a planned restart that outlasted the lease. One had no fault near, and its cause was not found. | **P3 is broken** by the last: [check-14](bug-check-14-short-transfer.md) |
+| 3 short transfers | The `holding` actor saw writes end early, and lost no byte. Two came with a fence, after a planned restart that outlasted the lease. One had no fault near, and its cause was not found. | **P3 is broken** by the last: [check-14](bugs/check-14-short-transfer.md) |
 
 The silence of 160 s in seed 11502 broke no rule. Killing and starting every node for `power-cut` took 152 s, and all actors answered within 12 s of the last start.
 
@@ -350,7 +350,7 @@ These ran to their ends on new seeds, in 16 to 17 minutes. The load average was 
 | 11600 | 253 | 8,497 | 351 | 80 ms | 19 s | Passed. It had no greedy neighbour |
 | 11601 | 251 | 8,752 | 316 | 85 ms | 20 s | Passed |
 | 11602 `--direct` | 251 | 9,296 | 244 | 83 ms | 15 s | Passed |
-| 11603 `--direct` | 257 | 9,203 | 323 | 78 ms | 9.4 s | Failed once: [check-15](bug-check-15-second-loss-in-one-inspect.md), a false alarm |
+| 11603 `--direct` | 257 | 9,203 | 323 | 78 ms | 9.4 s | Failed once: [check-15](bugs/check-15-second-loss-in-one-inspect.md), a false alarm |
 
 That is 1,012 faults, 35,748 acknowledged checkpoints and 1,234 failovers. No run lost an acknowledged write, or had a torn cut, a second committer, wrong bytes, a false success or a stuck actor.
 
@@ -358,7 +358,7 @@ Of 838 errands, 18 had a step that failed openly, each during a fault or a `down
 Each time all three controllers were wiped or set back during the call, which loses request ids. That bears out the reading of seed 11010's fork.
 
 One of the 18 shows a wait that no rule times and no promise bounds. In seed 11603 a client reset its connection at about the moment that the actor's worker was restarted.
-The actor had not seen the end a minute later, when its worker was killed. By reading, a worker that takes up an inbound connection waits 2 minutes for its gateway, which here had already dropped it. This was not brought about again; see [check-17](bug-check-17-reset-in-a-restart.md).
+The actor had not seen the end a minute later, when its worker was killed. By reading, a worker that takes up an inbound connection waits 2 minutes for its gateway, which here had already dropped it. This was not brought about again; see [check-17](bugs/check-17-reset-in-a-restart.md).
 
 ### Verdicts of the final round
 
@@ -404,7 +404,7 @@ Two changes of the product followed 6c0d462: a fork is refused if a recovery of 
 
 | Run | Commit | Faults | Result |
 |---|---|---|---|
-| `upgrade`, seed 11612 | 0dbd452 | 9 | **Stopped by [check-16](bug-check-16-drain-reports-an-old-loss.md)** |
+| `upgrade`, seed 11612 | 0dbd452 | 9 | **Stopped by [check-16](bugs/check-16-drain-reports-an-old-loss.md)** |
 | The same, with the first form of its fix | 650a8e9 | 13 | Passed |
 | `upgrade-reversed`, seed 11613 | 0dbd452 | 13 | Passed |
 | `errands,every-neighbour,gateway-hasty-stop,egress-hasty-stop`, seed 11611 | 0dbd452 | 22 | Passed |
@@ -435,10 +435,10 @@ while nodes fail and hosts shut down. Other work kept the load average between 1
 
 | Promises | Verdict at 13a12f8 |
 |---|---|
-| A1 | **Broken**: [record-2](bug-record-2-write-called-off-after-its-rename.md), [record-3](bug-record-3-large-answers-not-kept.md), [record-5](bug-record-5-repetition-at-rest.md) |
-| A12 | **Broken** while the store does not answer: [record-6](bug-record-6-exited-without-a-code.md) |
-| A16 | **Broken**: [record-1](bug-record-1-repeated-write-not-saved.md), which also reaches the packages of A18 |
-| L2 | **Broken**: [record-4](bug-record-4-logs-after-a-roll-forward.md) |
+| A1 | **Broken**: [record-2](bugs/record-2-write-called-off-after-its-rename.md), [record-3](bugs/record-3-large-answers-not-kept.md), [record-5](bugs/record-5-repetition-at-rest.md) |
+| A12 | **Broken** while the store does not answer: [record-6](bugs/record-6-exited-without-a-code.md) |
+| A16 | **Broken**: [record-1](bugs/record-1-repeated-write-not-saved.md), which also reaches the packages of A18 |
+| L2 | **Broken**: [record-4](bugs/record-4-logs-after-a-roll-forward.md) |
 | B6 | **Broken** on a saturated host, as known. In the other runs 36 to 89 ms |
 | S12 | Not checked |
 | All others | Held. Not tried were a loss of power (S2), named zones (S7), a recovery's refusals and tokens (S11), browsers (G6), TypeScript (A18), revoked bundles at workers (T4), most of T8, and the reverse order of U5. D14 and P1 to P5 held only for the few kinds of state that the checkers' programs have |
@@ -482,7 +482,7 @@ These ran to their ends, one at a time, beside [the cases](shared-cases.md). The
 | `every-neighbour` | 13103 | 25 | 32 ms | Passed |
 | `race.py`, for 200 s | 13100 | 37 | | Failed, with two complaints |
 
-- One of 123 exited actors was `unreachable`, with no exit code, while two stores were dead. The script wants the code; this is the answer that the fix of [record-6](bug-record-6-exited-without-a-code.md) gives. Its logs and file were whole.
+- One of 123 exited actors was `unreachable`, with no exit code, while two stores were dead. The script wants the code; this is the answer that the fix of [record-6](bugs/record-6-exited-without-a-code.md) gives. Its logs and file were whole.
 - The script raised a `KeyError` in one story, whose fault was therefore not injected. It reads a table that it never fills.
 
 The rules that had failed at 13a12f8 for A1 and L2 held: 323 repetitions got their first answer, 87 of them a large one, none of 18 refused calls had taken effect, and 7 followed logs were right.
@@ -527,7 +527,7 @@ The rules that had failed at 13a12f8 for A1 and L2 held: 323 repetitions got the
 ## The last check
 
 Someone who wrote none of the product ran this, on one machine of 32 cores. No rule was changed, and every run that was started is listed.
-The product was frozen at b960b87. The first set of runs found check-20 and check-21. Their fixes and [one other](bug-calls-wait-for-a-move-without-the-store.md) give ef27f59, on which a second set ran with new seeds.
+The product was frozen at b960b87. The first set of runs found check-20 and check-21. Their fixes and [one other](bugs/calls-wait-for-a-move-without-the-store.md) give ef27f59, on which a second set ran with new seeds.
 
 ### The second set, at ef27f59
 
@@ -562,8 +562,8 @@ That is 1,005 faults, 56,213 acknowledged checkpoints and 1,105 failovers. No ru
 | Violations | Cause |
 |---|---|
 | 4 of pauses | The saturated host, which the README lists. The median was 20 ms, and the longest 576 ms |
-| 4 needless stops, and 1 answered write that a sleeper lost | [check-21](bug-check-21-a-removal-during-a-restart.md): an actor was removed during its worker's planned restart, and the leader revoked that worker's lease. Fixed |
-| 1 move that failed with no fault near | [check-20](bug-check-20-a-dead-standby-fails-a-move.md): a fault 28 s before had killed the block server that waited for the actor. Fixed |
+| 4 needless stops, and 1 answered write that a sleeper lost | [check-21](bugs/check-21-a-removal-during-a-restart.md): an actor was removed during its worker's planned restart, and the leader revoked that worker's lease. Fixed |
+| 1 move that failed with no fault near | [check-20](bugs/check-20-a-dead-standby-fails-a-move.md): a fault 28 s before had killed the block server that waited for the actor. Fixed |
 
 Of 833 errands, 29 had a step that failed openly, each near a fault. Three were a `run` that was refused because its own name existed, each while all three controllers were wiped.
 

@@ -15,4 +15,4 @@ It reseeds when `getpid` changes, and a fork of an actor keeps its pids.
 operand, so it does not matter where threads are stopped. A later `fork` still changes the sum.
 
 **What is left.** A program with OpenSSL built in and no such symbol; a draw that is under way at the cut; numbers that were drawn ahead, as by Node's `randomUUID`; other libraries' generators.
-Those have the boot id to watch. [Every restore now reseeds](bug-inventory-A4-openssl-repeats.md), not only a fork's.
+Those have the boot id to watch. [Every restore now reseeds](bugs/inventory-A4-openssl-repeats.md), not only a fork's.

@@ -38,12 +38,12 @@ Thirteen processes of three generations had 109 MiB; the test allows their resto
 
 ## What can still take more
 
-- What the search for an [order of forks](bug-cut-7-restore-within-the-limit.md) misses.
+- What the search for an [order of forks](bugs/cut-7-restore-within-the-limit.md) misses.
 - A mapping that a process joined from pages of several others of one origin. It would need pages of two plots, and the kernel joins no mappings that a process has inherited apart,
-  so `mremap` over it would fail. It is [restored in parts](bug-inventory-F2-more-memory-after-a-restore.md#matching-mappings-by-content) only where the copies would not fit.
+  so `mremap` over it would fail. It is [restored in parts](bugs/inventory-F2-more-memory-after-a-restore.md#matching-mappings-by-content) only where the copies would not fit.
 - A few pages under `MADV_FREE`: see below.
 
-The [limit is raised](bug-inventory-F2-more-memory-after-a-restore.md) for these. A rebuild also gets 64 MiB, and 1 MiB for each process, over the actor's limit until it ends.
+The [limit is raised](bugs/inventory-F2-more-memory-after-a-restore.md) for these. A rebuild also gets 64 MiB, and 1 MiB for each process, over the actor's limit until it ends.
 
 ## Other things that a restore needed and the actor did not
 

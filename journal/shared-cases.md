@@ -9,7 +9,7 @@ One of the developers ran all 178 once, beside the four clusters of [the promise
 
 | Case | What it said | Cause |
 |---|---|---|
-| `move-stuck-in-last-commit` | The actor took no command for 90 s | [A bug](bug-calls-wait-for-a-move-without-the-store.md), fixed in ef27f59 |
+| `move-stuck-in-last-commit` | The actor took no command for 90 s | [A bug](bugs/calls-wait-for-a-move-without-the-store.md), fixed in ef27f59 |
 | `device-numbers` | Its program's next stage had not begun within 30 s. The stage before had its right result | Probably the load. That was not shown |
 
 Both passed when they were run once more on b960b87, to look for the causes; the first then missed the moment that it aims at.

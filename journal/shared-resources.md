@@ -16,7 +16,7 @@ F is the process's limit on open files, 524,288 in the packaged units, and M its
 | Memory for staged pages | `stage-memory`; two writes of the rest at a time | Pages spill to the disk | `host/stage/budget.go` |
 | Processors for cuts | A quarter. A cut of over 250 ms no longer counts | The cadence stretches | `node/sched` |
 | Windows to the store | 64 MiB up and 256 MiB down. Jobs of up to 4 MiB wait for no larger one | Transfers wait, and fail after 45 s without progress | `node/sched/window.go`, `link.go` |
-| The lock on forks | Taken after the gate and the token, and given back by a stop of over 50 ms. A restore holds it briefly | | `engine/fds`, `engine/fileref/scaffold.go`, `host/devnum`; see [guards-1](bug-guards-1-one-actor-stops-all-cuts.md) |
+| The lock on forks | Taken after the gate and the token, and given back by a stop of over 50 ms. A restore holds it briefly | | `engine/fds`, `engine/fileref/scaffold.go`, `host/devnum`; see [guards-1](bugs/guards-1-one-actor-stops-all-cuts.md) |
 | Descriptors and heap in a cut | F/16 processes; files by F and by the actor's memory limit | That cut is refused by name | `engine/crowd.go`, `engine/fds` |
 | Starts and restores from the store | Two for each processor and at least 8, first for the tenant with the fewest. As many again, fair by tenant, for those that have two fewer than another | They wait | `node/life/places.go` |
 | Loads of memory on demand | 2 busy actors | Others are loaded whole | `node/actor/demand.go` |
@@ -98,7 +98,7 @@ F is the process's limit on open files, 524,288 in the packaged units, and M its
 | The host's pids | 4,096 for each actor | Only with a `pid_max` that is too low for that. The manual names it as a need. |
 | The host's table of flows, for a worker in a network namespace | 16,384 for each actor | Only if the operator ignores the worker's warning. |
 | A store node's requests and memory | 2,048 requests; 512 MiB of commits with a pack, 64 MiB of others and 512 MiB of uploads; past those it answers that it is busy (`store/s3`, `store/replicator`). Only nodes call it, within their windows. | It slows their checkpoints. Swaps of heads and leases wait for no pack. |
-| Room in the store | The largest stop first; see [F3](bug-inventory-F3-one-tenant-fills-the-store.md). | Only on another maker's store. |
+| Room in the store | The largest stop first; see [F3](bugs/inventory-F3-one-tenant-fills-the-store.md). | Only on another maker's store. |
 | Network bandwidth, and processors without `--cpus` | The kernel's fairness. | It slows them. |
 | The rate of a tenant's calls, and its followers of resting actors, which each ask the leader five times a second | The number at once. | It slows their calls. Leases are also renewed in the store, so no work is lost. |
 | Streams that a gateway takes up again, if only to repeat a reset | 2 minutes for each try. They take no place while they wait. | No: tenants cannot make a worker go away. |
@@ -109,12 +109,12 @@ F is the process's limit on open files, 524,288 in the packaged units, and M its
 
 Someone who wrote none of the earlier fixes compared the rows with the constants and call sites in the code, and searched the tree for semaphores, channels used as slots, limits of groups and maps that grow.
 That is by reading. The rows on locks that are not held (forks, shares, the holder) and on the disk rest on their cases, and all 22 of `guards`, the two of streams-6 and that of known-2 passed.
-No number was wrong. What the list missed or excused is now in it, and is [fixed](bug-guards-shares-by-tenant.md). A second reader compared their rows with the code, and found the numbers right. Tunnels to a worker of the second release take no place among the ports.
+No number was wrong. What the list missed or excused is now in it, and is [fixed](bugs/guards-shares-by-tenant.md). A second reader compared their rows with the code, and found the numbers right. Tunnels to a worker of the second release take no place among the ports.
 
-An independent tester then compared the rows on connections with the code, and the gateway's with a running one. Its bound on unsent bytes [had no effect](bug-unsent-bytes-at-a-gateway.md), and two rows were missing. The 21 scripts among the cases of `guards` passed.
+An independent tester then compared the rows on connections with the code, and the gateway's with a running one. Its bound on unsent bytes [had no effect](bugs/unsent-bytes-at-a-gateway.md), and two rows were missing. The 21 scripts among the cases of `guards` passed.
 
 Another independent tester compared the rows that are not about connections with the constants and call sites, and searched again for semaphores, slots and places. No number was wrong, and four rows lacked a condition.
-Three resources were missing, and one of them [had no bound](bug-saved-commands-fill-a-worker.md), which a running cluster showed. The rest is by reading, and did not follow every path under the three locks.
+Three resources were missing, and one of them [had no bound](bugs/saved-commands-fill-a-worker.md), which a running cluster showed. The rest is by reading, and did not follow every path under the three locks.
 
 ## The greedy neighbour
 

@@ -84,7 +84,7 @@ not trimmed. Reading the bitmaps in the server was only reasoned about: a mistak
 
 `debugfs` links each deleted inode that the engine lists before the mount, and frees deleted directories.
 The image then passes `e2fsck` with nothing leaked. An inode that was deleted, in use and not listed
-[is freed by `e2fsck`](bug-E13-leaked-inodes.md).
+[is freed by `e2fsck`](bugs/E13-leaked-inodes.md).
 
 ## Every way in
 
@@ -97,7 +97,7 @@ A cut holds what has reached the device once all threads have stopped and `syncf
 | Direct I/O from a buffer | Synchronous, as native AIO and io_uring are unavailable. |
 | A pinned page of a shared mapping: direct I/O into it, `process_vm_writev`, `/proc/PID/mem` | The kernel dirties the page when it lets go, before the call returns. `TestBusyPrograms/busy_pinned_writes` tries all three. |
 | A core dump | Its thread cannot stop until it is done, so the cut waits or fails. |
-| The last close of a deleted file by a kernel thread, as when the socket collector drops it | It can overlap the flush, which [corrupted generations](bug-cut-1-late-close.md). The mark is repeated until a flush after it finds nothing. |
+| The last close of a deleted file by a kernel thread, as when the socket collector drops it | It can overlap the flush, which [corrupted generations](bugs/cut-1-late-close.md). The mark is repeated until a flush after it finds nothing. |
 | Lazy inode tables, access times, lazy times | Switched off at the mount. |
 | Swap, quotas, process accounting, loop devices, encryption | They need privileges that the actor lacks, or the filter refuses them. |
 | Pages that `splice` or `sendfile` has put in a pipe or socket | They are only read. The cut copies them, so after a restore a later write to the file no longer shows there. |

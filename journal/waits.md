@@ -4,7 +4,7 @@ The waits of `internal/node` and `internal/control`, from a search for receives,
 that are listed themselves are left out. Every wait also ends with its process, its term or its caller, unless the row says otherwise. None ends a system call that the kernel holds in state D.
 
 Two things underlie many rows. A read, upload or deletion in the store is tried six times, which takes about 45 s if it is silent. **A swap of a head is repeated until its context ends**, so each needs a limit of its own.
-Two had none, and [have one now](bug-control-endless-swaps.md). A call between nodes ends about 6 s after its peer has stopped answering pings.
+Two had none, and [have one now](bugs/control-endless-swaps.md). A call between nodes ends about 6 s after its peer has stopped answering pings.
 
 ## An instance's steps
 
@@ -78,7 +78,7 @@ An actor's orders queue behind its one step. Only `Kill`, `Evict` and `Drop` do 
 | A checkpoint on request | Its worker's answer, or 75 s in which that lacks the store |
 | A worker that does not answer a relayed call | 75 s; 8 s at a controller that does not lead |
 | A move's target, or a new actor's worker, that is away | 10 s; any other room for a new actor, 1 s |
-| A lease that holds an actor and does not run it | 10 s, and then its revocation or a [recall](bug-control-8-store-only-worker.md) |
+| A lease that holds an actor and does not run it | 10 s, and then its revocation or a [recall](bugs/control-8-store-only-worker.md) |
 | An actor that fits nowhere | A worker. Calls fail after 75 s with the reason. |
 | A drain | Its timeout, 15 minutes unless given; with `force`, 35 s more; 10 s for resets |
 | A worker's hearing of its cordon; a worker for an image | 5 s |

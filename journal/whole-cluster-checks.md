@@ -6,7 +6,7 @@ All on 32 cores that were shared with other work, at a load of 120 to 500.
 |---|---|
 | `TestRestartingEveryNodeInTurnCostsNothing -restarts 10`: 100 restarts by SIGTERM of all five roles, with commands, log streams and connections open | No actor changed its epoch, and no call failed. Connections are ended before the gateway and the egress node restart, as those wait for them. |
 | `test/check --faults 40 --actors 4` on a `-race` build of fb7d228 | No race. After 37 faults, a pause of one store node left two `catching-up` for 3 minutes, which ended the run. Its reasons were not kept; see [below](#stores-that-stay-catching-up). |
-| The same with `--seed 2 --actors 3`, once a move's target swaps the head | 41 faults, 57 failovers and 245 handovers. Every promise that was judged was kept. One race, [now fixed](bug-control-carry-race.md); the cluster was not run again. |
+| The same with `--seed 2 --actors 3`, once a move's target swaps the head | 41 faults, 57 failovers and 245 handovers. Every promise that was judged was kept. One race, [now fixed](bugs/control-carry-race.md); the cluster was not run again. |
 | `test/clustertest` with `-race` | No race. Four tests failed, as below. |
 
 The bounds on pauses, stops and recovery were off. `GORACE=log_path` reaches every process but the block servers and the sandboxes' helpers, whose reports would have been missed.
@@ -28,7 +28,7 @@ Without the race detector the package passed 20 runs of 20 at a load of 80 to 70
 
 | Failure | Cause | Remedy |
 |---|---|---|
-| `run --node` is refused: the worker "does not answer" | One missed heartbeat | [It waits](bug-control-run-meets-a-blip.md), as a move does |
+| `run --node` is refused: the worker "does not answer" | One missed heartbeat | [It waits](bugs/control-run-meets-a-blip.md), as a move does |
 | A raw call gets `unavailable`, as in `TestEveryCallKeepsToItsTenant`; etcd times out | An election, or a slow disk under etcd | The tests' etcd does not sync. A raw call that meets an election is repeated, as the API asks, and its final answer is judged as before. |
 | A call that spans an election is told of a loss from before it began, as in `TestACallFailsAlthoughItArrivesAfterTheLoss` | A new leader [dates a loss](telling-of-losses.md) by the next instance's uptime, which the stand-in did not give | It gives that |
 | `TestOutagesStopNoActor` sees `starting` | A new leader waits 1.5 s for a worker's report | The tests wait until it has heard that worker, and then ask for the same node and epoch |

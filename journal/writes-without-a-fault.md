@@ -62,7 +62,7 @@ The wait took 5 ms at the median at a load of 100. So it is made before the paus
 another read. It is no proof: ours can pass a work item that sleeps on a page's lock, and the kernel has no call that waits for that one item.
 
 The test then did fail: once in 16 full runs, and in 14 of 102 with eight copies at once. Waiting on every cut left 1 of 35 failing, and waiting twice 3 of 48. A cut now repeats the wait and the flush until two flushes in a row
-find nothing, which left 2 of 77. **So the gap is not closed.** The work item is one for the whole machine, and we suspect that it sleeps on another volume's page. The block server sees both the read and the write that overlap, and could tell for certain; that is untried. It was [closed later](bug-known-1-direct-read.md).
+find nothing, which left 2 of 77. **So the gap is not closed.** The work item is one for the whole machine, and we suspect that it sleeps on another volume's page. The block server sees both the read and the write that overlap, and could tell for certain; that is untried. It was [closed later](bugs/known-1-direct-read.md).
 
 ## Kernels
 

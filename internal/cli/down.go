@@ -19,7 +19,7 @@ func (a *app) down() *cobra.Command {
 	}
 	// Not saving spares the wait for each actor's last checkpoint, which was not measured. It is off because work since
 	// the last checkpoint is lost. Turn it on for a cluster that is to be deleted, or whose store is gone. It has no
-	// journal entry of its own; journal/bug-deploy-6-shutdown-gives-up.md tells how long a shutdown tries to save.
+	// journal entry of its own; journal/bugs/deploy-6-shutdown-gives-up.md tells how long a shutdown tries to save.
 	cmd.Flags().BoolVar(&skip, "no-save", false, "stop at once; actors come back from their last checkpoints")
 	return cmd
 }

@@ -39,7 +39,7 @@ func (a *app) drain() *cobra.Command {
 	cmd.Flags().DurationVar(&timeout, "timeout", 15*time.Minute, "reset the connections that are still forwarded after this long, and fail if actors remain")
 	// Force frees a worker at the timeout even if an actor cannot be saved or moved; the time it gains was not measured.
 	// It is off because such an actor loses its work since its last checkpoint. Turn it on if the machine will go at that
-	// time anyway. See journal/bug-control-8-store-only-worker.md.
+	// time anyway. See journal/bugs/control-8-store-only-worker.md.
 	cmd.Flags().BoolVar(&req.Force, "force", false, "at the timeout, fail the remaining actors over from their last generations")
 	return cmd
 }

@@ -43,7 +43,7 @@ func (a *app) fork() *cobra.Command {
 	cmd.Flags().StringVar(&from, "generation", "", "the number or label of a kept generation (default: the actor as it is now)")
 	// With this a tenant starts from an actor that an admin has prepared; the time that saves was not measured. It is off
 	// because NAME otherwise means the caller's own actor. Turn it on to copy a shared one. See
-	// journal/bug-guards-9-template-generation.md.
+	// journal/bugs/guards-9-template-generation.md.
 	cmd.Flags().BoolVar(&template, "template", false, "NAME is an actor that an admin has shared with all tenants: start from its newest generation")
 	cmd.Flags().DurationVar(&lifetime, "lifetime", 0, "remove the copy this long from now; 0 lets it live on (default: as long as NAME was given)")
 	cmd.Flags().VarP(labelFlag{&req.Labels}, "label", "l", "add to the labels that the copy inherits")

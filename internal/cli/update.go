@@ -60,7 +60,7 @@ func (a *app) update() *cobra.Command {
 	cmd.Flags().DurationVar(&lifetime, "lifetime", 0, "remove it this long from now; 0 lets it live on")
 	// Sharing lets every tenant start from one prepared actor; the time that saves was not measured. It is off because
 	// each copy has all that the actor holds, secrets too. Turn it on for a template that holds none. See
-	// journal/bug-guards-9-template-generation.md.
+	// journal/bugs/guards-9-template-generation.md.
 	cmd.Flags().BoolVar(&shared, "shared", false, "let every tenant start copies of it, with all that it holds, by 'stet fork --template'")
 	return cmd
 }

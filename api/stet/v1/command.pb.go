@@ -376,7 +376,7 @@ type AttachCommandRequest struct {
 	Durable bool `protobuf:"varint,4,opt,name=durable,proto3" json:"durable,omitempty"`
 	// The caller has started the command, which then waits for this reader whatever others do, as in RunCommand.
 	// So that reader misses nothing, a gain that has no figure. It is off because an onlooker must not hold a command up.
-	// Set it on attaching again to your own. See journal/bug-streams-8-exec-skips-output.md.
+	// Set it on attaching again to your own. See journal/bugs/streams-8-exec-skips-output.md.
 	Owner bool `protobuf:"varint,5,opt,name=owner,proto3" json:"owner,omitempty"`
 	// If set, it is that of the Command which is meant. Another with its ID, as after a failover, gives not_found.
 	Started       *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=started,proto3" json:"started,omitempty"`

@@ -1181,12 +1181,12 @@ type ExecStart struct {
 	// If the actor has exited, is suspended or waits to be restored, run the command on a throwaway copy of its newest
 	// generation's files, with no network. That ends with the call.
 	// It reads the files without running the actor, a gain that has no figure. It is off because what the command writes
-	// is thrown away. Set it for a command that only reads. See journal/bug-guards-7-saved-files-fill-disk.md.
+	// is thrown away. Set it for a command that only reads. See journal/bugs/guards-7-saved-files-fill-disk.md.
 	SavedFiles bool `protobuf:"varint,12,opt,name=saved_files,json=savedFiles,proto3" json:"saved_files,omitempty"`
 	// To attach again: that of the first message. Another command with the session's name then gives not_found.
 	Started *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=started,proto3" json:"started,omitempty"`
 	// The caller sends had as output arrives, so the next caller gets what a broken connection has swallowed, and is sent freed.
-	// It is off because it takes those messages. Set it for a named session. See journal/bug-sdk-8-output-that-never-arrived.md.
+	// It is off because it takes those messages. Set it for a named session. See journal/bugs/sdk-8-output-that-never-arrived.md.
 	Confirms      bool `protobuf:"varint,14,opt,name=confirms,proto3" json:"confirms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2482,7 +2482,7 @@ type UpdateRequest struct {
 	Lifetime *durationpb.Duration `protobuf:"bytes,3,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
 	// If set, whether every tenant may fork it. A token may not set it.
 	// An actor starts unshared, because each copy has all that it holds. Share a template without secrets, so that tenants
-	// need not prepare their own; that gain was not measured. See journal/bug-guards-9-template-generation.md.
+	// need not prepare their own; that gain was not measured. See journal/bugs/guards-9-template-generation.md.
 	Shared        *bool  `protobuf:"varint,4,opt,name=shared,proto3,oneof" json:"shared,omitempty"`
 	RequestId     string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3195,7 +3195,7 @@ type DrainRequest struct {
 	Timeout *durationpb.Duration `protobuf:"bytes,4,opt,name=timeout,proto3" json:"timeout,omitempty"`
 	// At the timeout, end the actors that remain, which then go on elsewhere from their last generations.
 	// That frees the worker in time; the gain was not measured. It is off because those actors can lose work. Set it if
-	// the machine will go then anyway. See journal/bug-control-8-store-only-worker.md.
+	// the machine will go then anyway. See journal/bugs/control-8-store-only-worker.md.
 	Force         bool `protobuf:"varint,5,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

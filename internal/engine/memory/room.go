@@ -3,7 +3,7 @@ package memory
 import "github.com/stet-run/stet/internal/host/cgroup"
 
 // A restore can need more memory than the actor had: for pages that it cannot share again, and for freed ones that come back as
-// ordinary ones. The actor's limit is raised by that much, so that it keeps the room that it had. See journal/bug-inventory-F2-more-memory-after-a-restore.md.
+// ordinary ones. The actor's limit is raised by that much, so that it keeps the room that it had. See journal/bugs/inventory-F2-more-memory-after-a-restore.md.
 
 // Extra returns the bytes that the restored actor is due beyond its limit.
 func (b *Rebuild) Extra() int64 {

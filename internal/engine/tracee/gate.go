@@ -20,7 +20,7 @@ import (
 //	16  Where an unwinder goes: to the code that ends a handler, which it knows by its bytes.
 //	24  What it expects after that: a ucontext with the program's registers. The first word is the gate's address.
 //
-// A collector that scans stacks finds those registers too. See journal/bug-core-3-cancelled-transfer.md.
+// A collector that scans stacks finds those registers too. See journal/bugs/core-3-cancelled-transfer.md.
 
 const (
 	gateAddress = 24

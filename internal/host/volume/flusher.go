@@ -20,7 +20,7 @@ func protect() {
 // riskVariable, if it is 1, lets a worker start unprotected under a memory limit of cgroup version 1. That is all it
 // gains, so there is no figure. It is off because reaching the limit can hang the machine. Set it only in a container
 // whose limit you cannot change, and which is far above what the worker and its actors use. See
-// journal/bug-guards-memory-limit-deadlock.md.
+// journal/bugs/guards-memory-limit-deadlock.md.
 const riskVariable = "STET_UNDER_MEMORY_LIMIT"
 
 // CheckLimits returns an error if the caller's block servers could deadlock. Under a memory limit of

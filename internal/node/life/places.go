@@ -8,7 +8,7 @@ import (
 // places bounds the restores from the store that are under way, and shares them among tenants.
 //
 // A tenant that is alone gets all the usual ones. Its restores may take minutes and cannot be taken back, so there are as many again
-// in reserve, for tenants that have fewer than another. See journal/bug-guards-starts-delay-failovers.md.
+// in reserve, for tenants that have fewer than another. See journal/bugs/guards-starts-delay-failovers.md.
 type places struct {
 	usual, used int
 	// held counts them by tenant.

@@ -1,36 +1,0 @@
-# check-14: short transfers on an overloaded machine
-
-**How it showed.** At a load of up to 750, the `holding` actor reported "a transfer was cut short" once with seed 11503 and twice with 11506. The counts were true, and no byte was lost or wrong.
-
-| Seed | At | Writes, of 3 | What the records and the worker's log show | Cause |
-|---|---|---|---|---|
-| 11503 | 3m58s | 3 | A planned restart of its worker. The new lease came 5.5 s later. All its actors were then thawed, and this one had stood still for 1.7 s | The fence |
-| 11506 | 4m17s | 3 | The same, with 5.8 s and 3.0 s | The fence |
-| 11506 | 10m56s | 1 | No fault within a minute, no late renewal, no thaw and no long pause. The actor stood still for 273 ms, two of its neighbours for 126 and 113 ms. The cut of that time reported a pause of 39 ms | **Not found** |
-
-Found by the checker.
-
-**The first two** are [check-11](bug-check-11-a-freeze-shortens-transfers.md), which is now mended.
-
-**The third** was the only such case in nine runs at that load, with 5,535 generations of this actor. Its cause cannot be proved from those records. One defect fits them all, and is fixed.
-
-**Likely cause.** The watchdog read the table of deadlines, and then held those against the clock. If it stood still in between, it froze actors whose lease had been renewed in time, and thawed them at its next reading.
-The worker logs only a late renewal, and the watchdog logged nothing. A thaw waits up to 100 ms for the mending of waits, which is how long the two neighbours stood still. A freeze ends only those writes that are not waiting in the sequel's `ppoll`, so one of three fits too.
-
-**Fix.** The watchdog reads the clock first, and freezes only for a deadline that had passed by then. For a later one it reads the table again at once. It logs each freeze. `TestAnOldReadingOfTheTableFreezesNoActor` fails without that.
-
-**Stops that give up** are now logged, once a second at most, and so is each thread from which a stop could not be hidden. Every way to give up was followed:
-
-| Way | Before | Now |
-|---|---|---|
-| The limit, a census, a refusal, the worker's death after any request | Held | `TestAStopThatIsGivenUpAnywhereShortensNoWrite`, `TestAWorkerThatDiesAnywhereShortensNoWrite` |
-| An error while sleepers are stopped for a call; a thread that waits for a sibling when patience ends, or stops just then; the child of a `vfork` that is let run | Let go unsettled | The release settles whatever is left. Found by reading; no test forces these |
-| The worker is within 512 of its limit on descriptors | The rest was not made | It uses the spare ones for that moment. Found by reading |
-| A thread that does not stop in 10 s, or in 1 s after a cancellation | Silent | Still ends short, with a warning. An interrupt cannot be taken back |
-| The deputy is killed | Short | [Cannot be mended](bug-inventory-A7-given-up-stop.md) |
-
-That reading also found [a way to lose a byte](bug-restart-taken-for-a-count.md).
-
-**What did not show it.** A program with long writes to pipes, Unix streams and TCP connections went through 3,049 stops and 260 cuts, and later through 12,315 stops with random limits and daring, of which 7,743 failed, and 278 cuts. No write ended short. No watchdog took part in those.
-
-**Attempt to break it,** by an independent tester: it held through the run of [check-11](bug-check-11-a-freeze-shortens-transfers.md), and the tests of stops that give up passed 40 times. The watchdog also logs its freeze at the end of each move, where nothing is wrong.

@@ -1,29 +1,0 @@
-# clients-4: after a failover, `exec --session` gave the exit code of an earlier command
-
-Found by an independent tester of the clients.
-
-**How it showed.** Two steps ran under one session name, and the host died as the second began. The restored generation still had the first. `exec` attached to that and exited 0, for a command that never ran.
-
-**Cause.** Every call that came back to a command knew it by its name alone.
-
-**Fix.** A command's `started`, which a restore keeps, tells it from its namesakes. `Exec`, `AttachCommand`, `RunCommand`, `WaitCommand`, `WriteCommand`, `SignalCommand` and `RemoveCommand` take it, and give `not_found` for another command.
-The Go client's streams and the packages' handles pass it. A controller learns it by itself for the streams and waits that it follows to another worker.
-
-**Cost.** One field in each request, which 3e6ac60 ignores. A `WaitCommand` without it takes one more call to the worker.
-
-**A wait by name.** `stet command wait` and the Go client's `WaitCommand` repeated their call with only the name. They now look up `started` first, which takes one more call. `TestARepeatedWaitGetsNoEarlierCommandOfItsName` fails without that.
-The removal at the end of the Go client's `RunCommand` gives it too.
-
-**Left.** `Exec` of an earlier client, and a call that has only a name and is repeated by a caller of its own making, mean whichever command has that name by then. `repeated-wait-finds-a-namesake.sh` shows it.
-No server can mend that. A failover leaves no trace of the later command, so the repetition and the actor are the same as if the first try had meant the earlier one, and there the answer is right.
-Refusing every repeated wait after a restore would break those callers, whom the manual of 3e6ac60 tells to repeat.
-
-**Only reasoned about.** In the cursor it would have served earlier clients too, but a worker of 3e6ac60 refuses a longer one, which would end every `exec` that moves there in an upgrade.
-
-**Test.** `TestACommandThatARollbackHasUndoneIsNotRunAgainNorMistakenForAnother` fails without it, for `Exec`, `RunCommand`, `AttachCommand` and `WriteCommand`.
-
-**Attempt to break it,** by an independent tester. The case passes. The Python package and `exec`, of this release and of 3e6ac60, gave the right results through moves at each step of an upgrade, in both orders.
-One wrong answer was found: [a repetition without a request id](bug-a-repetition-starts-a-command.md).
-
-**Attempt to break it,** by a later independent tester, for the wait by name. It held. `stet command wait` answered as that of 3e6ac60 does for a command that had ended, a missing one, an empty name and a suspended actor.
-It found its command after a move and in a fork, and outlasted a rolling upgrade from 3e6ac60 and 105 s without the store.

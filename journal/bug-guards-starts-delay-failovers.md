@@ -1,26 +1,0 @@
-# One tenant's slow starts held up another's failover
-
-Found by an independent tester who read [the list of shared resources](shared-resources.md), and shown by the fix's author.
-
-**How it showed.** On a cluster with stand-in workers, one tenant had 13 starts on a worker that did not end. Another tenant's actor, whose host had died, did not run there within a minute.
-
-**Cause.** A worker's places for restores from the store went in the order of coming. A restore keeps its place for as long as it advances, so a tenant with many large resumptions or forks could hold all for minutes, with more queued.
-
-**Fix.** The leader names the tenant in each `Start` and `Prepare`, for a worker must know it before it reads the head.
-
-- A place that comes free goes to the tenant that has the fewest.
-- As many places again are in reserve. A tenant gets one if another has at least two more than it, and while it has fewer than are left. Beside one tenant with 8, the next gets 4 at once and the third 2.
-  As restores end, the total falls back to 8, in equal shares.
-
-A tenant that is alone has all the usual places, in the order of coming, as before. So do many tenants with one restore each.
-
-**Only reasoned about.** A fair order alone still waits for one slow restore to end. A cap for each tenant would slow the failover of one tenant's many actors. Ending a restore to make room wastes it, and a large one might never finish.
-
-**Cost.** Up to twice as many restores at once, while tenants compete. A leader of 3e6ac60 names no tenant, and its workers then behave as before.
-
-**Left.** The restores still share the link to the store. Four tenants with slow restores can together take the reserve of a small worker; the next then has the first place that comes free. A tenant's failover waits behind its own starts.
-
-**Tests.** `TestOneTenantsSlowStartsHoldUpNoOthersFailover` in `test/clustertest` failed without the fix. `internal/node/life/places_test.go` has the shares, and 50 random crowds in which no place is lost or idle.
-
-**Attempt to break it,** by an independent tester. It held. Three tenants with 20, 6 and 1 actors ran on real workers with eight places each. All were started at once, resumed at once, drained twice and failed over to one worker.
-They were also resumed during a restart of a worker, and of two controllers. No call failed, and each actor had its file. The restores were small, so this shows nothing of the shares.

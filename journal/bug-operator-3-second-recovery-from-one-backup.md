@@ -1,22 +1,0 @@
-# operator-3: a second recovery from one backup used numbers again, and the actor stayed `starting`
-
-Found by an independent tester of the operator's tools.
-
-**Cause.** A recovery added a million to the surviving head's numbers, as the first had done. The leader knew a higher epoch, and passed over the new instance.
-
-**Fix.** A recovery skips as many further millions as the controllers' epoch or generation is ahead, to the nearest. Both numbers skip alike, since of an actor at rest only the epoch is known.
-If the controllers did not answer then, the leader [skips the head itself](bug-operator-1-leader-remembers-what-a-recovery-lost.md) once it finds that behind an epoch which it has seen.
-
-**Cost.** In that second case an instance may run for some seconds under numbers that were used, and is then fenced.
-
-**Left.** A leader remembers the numbers that it has seen in its term, and the index those of actors at rest. If none remembers, nothing outside the backup tells of the first recovery, and numbers repeat; the actor then runs. `TestKnownAForgottenRecoverysNumbersAreUsedAgain` shows it.
-
-**The wall clock** is all that differs between the two recoveries, so that was built: a skip went at least to the Unix time in milliseconds. The known test then passed, and it was not kept.
-Every recovery would take epochs to 1.8 trillion, where the released manual says that they rise by a million, and two tests of that failed. Programs hand the epoch to other services as a fencing token, and one that keeps it in 32 bits would break at any recovery, to mend a second one that nobody remembers.
-Seconds would fit until 2038, but a busy actor commits more often than that. A random skip would make numbers differ, and would not make them rise.
-
-**Tests.** `TestASecondRecoveryFromOneBackupUsesNoNumberTwice` and `TestAnActorRunsAfterASecondRecoveryFromOneBackup` fail without it. The tester's script passes.
-
-**Beside it,** the same tester saw numbers used again after [a cold backup of all store nodes](bug-a-cold-backup-of-all-store-nodes.md).
-
-**Attempt to break it,** by an independent tester. The first case passes, and ends in epoch 2,000,001. In [the wider trial](bug-operator-1-leader-remembers-what-a-recovery-lost.md) the leader fenced none of the actors that were to carry on, also after a rebuild of the index.

@@ -1,80 +1,0 @@
-# Tests that failed by chance
-
-The first two each failed once in a full run at a load of 150. In both the product was right and the test was wrong.
-
-## `TestCallsLeaveAFailingEndpoint`
-
-**How it showed.** "The failing endpoint got 2 calls."
-
-**Cause.** A read that has no answer after 20 ms also goes to a second server, and the loser is called off. The client had never heard the first server fail, so it asked that one again.
-With a server that takes 50 ms to fail, the test failed on demand.
-
-**Fix.** The test first reads from one server at a time until a call has failed. None of the 50 ordinary reads after that may reach that server. It passes with the slow server too.
-
-**Review,** by someone who did not write it. The cause fits, and the count is stricter: exactly one call, where none or one passed. The failure now comes from a patient read, so the test no longer shows that an ordinary read's failure is remembered or retried.
-
-So all its reads are ordinary again. Waiting for one of them to fail hung once in 200 runs, since the failure of a second request is not returned; the test now also takes the client's probe as proof that it has heard.
-
-## The cross-check of sleeping threads, in `TestState/waits`
-
-**How it showed.** A cut had read a sleeper in a timed `futex`. The cross-check stopped it, and found `ETIMEDOUT` in its registers.
-
-**Cause.** The pause took 170 ms, and the timeout came between the last look at the thread and its stop, before it had a processor again. A real cut that stops a sleeper so near its timeout is repeated.
-The cross-check, which only tests run, cancels that rule so that it can compare anything at all. The window is a few microseconds wide, and was not forced.
-
-**Fix.** The cut is repeated if a sleeper's call has really returned and its timeout or a packet explains that. Any other difference still fails.
-
-**Review,** by someone who did not write it, by reading. The cause fits: `rouseAny` marks such a cut as spoilt, and only the cross-check clears that mark. A sleeper that is still in its call is compared as before, and so is one that returned with nothing to explain it. Two things are lost, in that rare cut alone. Its repeat is not cross-checked, as only every other try is. And a sleeper that a packet could wake is excused whatever its call returned; since then `EINTR` is not.
-
-## `test/clustertest` on a starved machine
-
-Seven of its tests failed together, within two minutes of one run of 650a8e9: `TestCallsWaitThroughAFailover`, `TestARestartWithoutTheStoreKeepsItsActorsRunning`, `TestAMoveOutlivesItsLeaderOnce`,
-`TestAShutdownDrainsAndARestartDoesNot`, `TestFailoversOutlastEtcdsQuota`, `TestLateRepetitionsChangeNothing` and `TestAGatewayFollowsAMoveThatNoControllerTellsOf`.
-A dozen other local clusters ran beside it, at a load of about 260, and the package took 128 s where it usually takes under 40.
-The messages are those of lapsed leases and a lost etcd leader.
-
-**Cause.** One process holds all the roles of these clusters, with leases of 1.5 s. A real role [raises its priority](priority.md), and this process did not: it had a part of one ordinary session's share, beside clusters whose sessions each weigh 28.
-The seven were run once each way, on two processors:
-
-| Beside them | Priority | Result |
-|---|---|---|
-| Nothing | Ordinary | Pass in 23 s |
-| 24 spinning sessions | Ordinary | Four fail, and the rest have not ended after 200 s |
-| 24 spinning sessions | As a role's | Pass in 24 s |
-
-**Fix.** The process starts a session and raises itself as a role does. No limit, timing or workload changed. The whole package then passed beside the 24 spinners.
-
-**Review,** by an independent tester, by reading. The change to `test/clustertest` touches no assertion, limit or workload. In its own session the process no longer gets a terminal's Ctrl-C, and ends at `go test`'s timeout at the latest.
-
-`TestADrainDoesNotWaitForAnotherWorkersHead` failed in 5 of 24 runs with "work may have been lost". It was given a wait of 3 s, which has been taken out again: the fault was [the leader's](bug-a-held-call-stays-in-doubt.md).
-
-**Not all of it.** After the change of priority, `TestLateRepetitionsChangeNothing` failed once more, beside seven other clusters at a load of 200: a call was told that the leader was changing. It took 63 s in place of 2.
-In that minute three of the package's etcds, which sync nothing, let calls time out, and another package's cluster took 75 s to start. So the machine stalled for seconds, perhaps on its disk, which was not measured.
-
-**Its cause** was the test's. A stall of over 3 s lets the leader's place lapse, and a call that is under way is rightly told to try again. The test called without the client's repetitions, and took that for the call's answer.
-The controllers do not stay without a leader. With the test's process stopped for 4 to 20 s, the next term began within a second of its going on, and three real controllers that were stopped that long answered after 0.07 to 0.36 s.
-So the minute was the machine's. The test now repeats a call that gets `unavailable`, under the same id, and compares the cluster's state once the workers are heard again. Its calls and assertions are the same.
-
-| One stop of 5 s, at a random moment | Failures |
-|---|---|
-| Before | 14 of 36, with the messages of all three earlier failures |
-| With the repetitions | 3 of 48: a worker was still `unreachable`, or `draining` for `drained` |
-| With both | 0 of 60 |
-
-**Review,** by an independent tester, by reading. The calls, their ids and the comparisons of answers and state are unchanged. A repetition that acts again still changes an id, a state, a node, an epoch or a generation,
-and no wait undoes that. A drain must now end in something other than `unavailable`, where its end was ignored. The test no longer fails if a call gets a needless `unavailable` that passes within a minute, which every client repeats. It passed 15 times on a loaded machine.
-
-## `TestARepairKeepsThePlacesInDirectories`
-
-**How it showed.** "The entries of plain have moved", once, at a load of 150.
-
-**Cause.** The test read each directory with one `getdents`, which returns early when a signal is pending, and Go signals its own threads. Under a stream of signals, 131 of 3,000 such reads of 2,000 names were short. That this was the failure is inferred: the test printed no lengths.
-
-**Fix.** It reads to the end, and compares the same bytes.
-
-**Review,** by an independent tester, by reading and with five runs. It is as strict: it still compares every entry with its place, and a short read can no longer hide the later ones.
-
-## Tests that restart a worker under a lease of 5 s
-
-None has failed. An independent tester held the worker for 9 s before its restart, in the four tests of `internal/cli` that do so around a recovery and in `TestWorkStaysAtRiskThroughARestartWithoutTheStore`. Each passed twice:
-with one worker nobody takes its actors over, so the lease's end changes nothing.

@@ -1,0 +1,36 @@
+# core-10: a reading of the monotonic clock can mix two hosts
+
+Found by an independent tester of the core. **Open** under a signal handler, and on some builds of the kernel.
+
+**How it showed.** Of about 80 children that each held a `clock_gettime` under a handler at another instruction, one or two read a time 5.9 s in the past after a suspension of 5 s.
+
+**Cause.** In a time namespace the vDSO reads the host's clock, checks its sequence count, and only then adds the namespace's offset. Between the last two, a restore gives an old reading the new offset.
+A thread that a routine cut [leaves inside the vDSO](known-4-clock-reader.md) has the same few instructions, and so has a stopped job.
+
+**Fix, for threads.** A restore finds those instructions in the saved image of the vDSO, and sends a thread that is at one back into the loop, as if the count had changed (`memory/readings.go`).
+That needs no arguments and nothing new in a generation, so older ones gain too. It passes over a thread that a debugger traces.
+
+**Cost.** One pass over the image in each restore.
+
+**Test.** `TestAClockReadingThatARestoreInterruptsIsOfOneHost` stops a child at each instruction of a fine and of a coarse reading. Both failed in five runs of five without the fix.
+
+**Other builds.** Only one form is accepted, that of the Linux 7.3 on which this ran. The vDSO of Debian's 6.12 was read too. It works out the offset's address after the check, in the coarse reading in a register that the loop still needs,
+so going back would be wrong there. Nothing is changed on such a kernel.
+
+**Why it stays under a handler.** The frame can be anywhere in memory. These were only reasoned about.
+
+| Remedy | Obstacle |
+|---|---|
+| Start the call again, or correct its result | Its arguments are in registers that differ with each build of the vDSO, and a handler's frame can be anywhere in memory |
+| Keep the old offset readable | Both calls read it from one page of the kernel's, which a namespace cannot change |
+| Leave a stand-in with the old offset at the vDSO's address, as for another kernel's | The frame may be anywhere, so each restore of each process would add a copy and a jump, and a stand-in takes no thread that is inside |
+| Have the replacement of `clock_gettime` check for a restore, as for processor time | It is put in by the first restore, after the call began |
+| Rewrite the vDSO so that those instructions lead back, and new calls add the offset inside the loop | Each process gets a private page of code that no cut saves or recognises, and a frame can outlast the next restore in that too |
+| Step the thread out at the cut | A tracer's death would then kill the program, and it does not reach a handler's frame |
+
+**Test of the rest.** `TestKnownAnInterruptedClockReadingMixesTwoHosts` holds a call at each instruction.
+
+**Attempt to break it,** by an independent tester: it held. In this kernel's code each of the twelve places leads to a loop that sets both sums anew. The test passed 20 times, and the first case, which is under a handler, still fails.
+On a kernel with another form that test would have failed, although a restore changes nothing there. It is now skipped with that reason, and `TestOnlyOneFormOfAClockReadingIsRepeated` checks the forms on every kernel.
+
+Another tester checked the skip. The test still runs on this kernel. It is less strict in one way: a fault that hides this kernel's form now skips it. Of three faults put into the matcher one did that, and the test of the forms failed for it. Neither test noticed the other two, which this kernel's readings do not meet.

@@ -1,0 +1,33 @@
+# inventory A6: a blocking transfer ends short under a filter, or during a load
+
+**Showed** in the tests below, as a blocking `write` that returned a part of its length.
+
+**Cause.** A thread with its own seccomp filter was never sent on to the rest of its transfer, as the filter might kill it for that. During a load on demand threads are traced, so a signal that the program ignores interrupts them.
+
+**Fix.** The stop runs the thread's filters on the very calls that it would make (`x/net/bpf`). If they allow the rest, it is made; if they refuse only `ppoll`, the thread waits in the transfer itself. At the end of a load, an ignored signal that has cut a transfer short is dropped, and the rest is made in the same way.
+
+**Cost.** A filtered thread that is leaving a transfer costs one request for each filter. Without `ppoll`, a handler with `SA_RESTART` lets the rest go on where the original call would have returned its count.
+
+**Not done.** A filter that refuses the rest leaves the short count. So does an ignored signal that wakes one thread in a transfer during a load and is taken by another. `splice` and the other calls that may return short anyway are unchanged.
+
+**Tests.** `TestACutShortensNoWriteThatAFilterLetsGoOn` and `TestAnIgnoredSignalShortensNoWriteDuringALoad` each fail without their fix.
+
+**Attempt to break it.** A second look only read the change and ran its tests again, and found nothing.
+
+`TestKnownACutShortensSomeTransfers` shows the short count under such a filter. The two remainders during a load have no test.
+
+**More calls.** `preadv`, `preadv2`, `pwritev2`, `sendmmsg` and `recvmmsg` are now carried on by the same sequel, as is a transfer that a filter only shows to a debugger. `preadv2`, `pwritev2` and `splice` no longer fail on a socket with a timeout. Older kernels leave the interruption of `recvmmsg` as the socket's error, which the stop takes away; 7.3 leaves none, so no test has run that. `TestACutEndsNoRareTransferEarly` covers the rest.
+
+**What stays.** A rest that a filter refuses can be made only while a tracer suspends that filter, and it may block for ever. `splice` and `copy_file_range` have their length in a register that the sequel's record lacks, and may return short by contract.
+
+**A third look** broke `recvmmsg` with a timeout. The kernel looks at that only after each message, and the rest started it again when the next one came. So a call that should have returned with that message waited for another, perhaps for ever. The time that is left is known only as of the last message, so such a call now returns its count at the cut, as it did in the last release and as its caller must expect. `TestACutProlongsNoReceiptOfMessagesPastItsTimeout` hung without that.
+
+These held through cuts and moves: `recvmmsg` on UDP with and without `MSG_WAITFORONE`, `sendmmsg` on TCP, with a send timeout and to a peer that closes, `splice` in both directions until its socket's timeout, and `preadv` and `preadv2` of `/dev/zero`.
+
+**A fourth look.** With one message received, a `recvmmsg` with a timeout held through a cut and a move on UDP, and a cut on a Unix socket, and left no error in the socket. With none received it did not: the kernel restarts the call with its whole timeout, as after `SIGSTOP`. A message that should have ended the call then leaves it waiting for another.
+The stop now takes the length of the sleep, as it does for other waits, off the call's `timespec`, which the kernel overwrites anyway when messages come. Pauses are not counted. The story `overdue` of `TestACutProlongsNoReceiptOfMessagesPastItsTimeout` hung without that.
+
+**Why the filter's case cannot be fixed.** The kernel has no way to go on with a call that has returned a count, so the rest is a new call, and a filter cannot be removed or outvoted. Only a tracer that stays attached can suspend it, for all the calls of that thread, and it would have to outlive workers and follow the actor through restores.
+A thread whose tracer died would meet the filter in the middle of the rest, and might be killed. The short count is the lesser harm.
+
+**Attempt to break it,** by an independent tester: `recvmmsg` with a timeout of its own neither failed nor hung through 367 generations and six moves. A load can still [shorten a transfer](core-8-ignored-signal-during-a-load.md).

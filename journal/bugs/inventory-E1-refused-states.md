@@ -1,0 +1,70 @@
+# inventory E1: some ordinary states are refused
+
+**Open.** An actor in such a state runs on unsaved and cannot be moved. The error names the state, and the manual [lists them](../../docs/fidelity.md#refused-by-name). Each needs a capture and a restore of its own. Only those below were attempted.
+
+**Test.** `TestKnownSomeOrdinaryStatesAreNotSaved` shows two:
+
+- A debugger that is itself traced, as under `strace -f gdb`. Its thread would have to be borrowed before it could lend its own, and be given back last. It was not tried.
+- A traced thread whose real, effective and saved ids differ, and that lacks the capabilities to set them. The kernel lets no debugger without `CAP_SYS_PTRACE` attach to it, and once it had made them the same it could never have the others again.
+
+## Threads that share a second descriptor table
+
+**Cause.** A restore made every thread with its process's table, and could only have one leave that.
+
+**Fix.** A table lists its threads, and each is cloned from one that has its table and its directories already. The pairs of those that threads hold form no cycle, so there is always an order for that. A child process that shares such a table is forked from its parent thread, as before.
+A thread that shares one with any other process is still refused.
+
+**Tests.** `TestASecondDescriptorTableStaysShared` failed without it. Three tests used this state as their refusal: `TestState/refusals` now has the one that is left, `TestRefusalsNameTheirCause` keeps its other, and `TestStateThatCannotBeSavedShowsEverywhereUntilItGoes` has a socket that is connected to itself.
+
+## A traced thread whose ids differ
+
+**Cause.** No debugger without `CAP_SYS_PTRACE` can attach again to a thread whose real, effective and saved ids differ, as after `seteuid` or in `sudo`.
+
+**Fix.** The thread makes them the same before the attach, and root's if one is, so that it keeps its capabilities. Its debugger then leads it through the calls that give back its ids, those for files, its effective capabilities, its parent death signal and its dumpability. The worker compares the result, and kills the actor for a restore if it differs.
+
+**Cost.** Six more calls of the thread's before the attach and eight after it, in each pause.
+
+**Test.** `TestATracedProcessWhoseIDsDifferIsSaved` failed without it.
+
+## A thread with its own descriptor table
+
+**Cause.** Package `fds` knew tables only by process. And a stop looked up such a thread's descriptor in its process's table, so even a refused cut could shorten its write.
+
+**Fix.** The thread stands in as a process, for its table's capture and restore and for what a stop asks about its call. At a restore it leaves its process's table with `CLOSE_RANGE_UNSHARE`.
+
+**Cost.** Such a generation needs format 4. The cut waits while any thread of that process is in a `vfork`.
+
+**Tests.** `TestAThreadKeepsItsOwnDescriptorTable`. Its write was short in a first version that changed only `fds`. Python with five such threads, each with a lock, a TCP connection, an epoll instance and an open `fdinfo` file, ran through 60 cuts and 12 failovers. Three tests used this state as their example of a refusal. Their thread now starts a second, and they check what they did before.
+
+**Attempt to break it,** by someone who did not write it. Such a thread that had also called `chroot` was restored with the wrong root: the restore opened the directory in the process's table, and entered whatever the thread had under that number. It now opens it in the thread's. The story `root` failed without that.
+
+These held: 100 such threads, each with a lock, an epoll instance and a forked child, also when the first thread has left the table or has ended (the stories `crowd`, `first_apart` and `first_ended`, with 16); one that slept through cuts with a TCP connection, a terminal, inotify, `flock` and a removed file, and then executed a program; and one that was a debugger. The three changed tests still demand a refusal by name, and all that they did afterwards.
+
+## A traced process with other credentials
+
+**Cause.** A pause borrows the thread, and its debugger attaches again. The kernel refuses that once the thread has changed its user or is undumpable.
+
+**Fix.** For the attach the debugger takes on the thread's ids as its real ones. Its effective ids stay, and so do its capabilities, its dumpability and its parent death signal. The worker makes the thread dumpable just before, and the debugger leads it through the `prctl` that undoes that. The stop tries the ids on first, and refuses by name what would not work. It now checks again once the thread has stopped: one that changed its user on the way used to get the actor killed and restored.
+
+**Cost.** Such a generation needs format 4. Each traced thread costs two more calls in a pause. The thread is dumpable for a moment, in which the rest of the actor is stopped unless that stop was given up. A dumpability of 2 becomes 0, as at a restore.
+
+**Tests.** `TestATracedProcessWithOtherCredentialsIsSaved` and `TestATracedProcessWithOtherCredentialsNeedsFormat4` failed without it. `TestATracedProcessThatCouldNotBeGivenBackIsRefused` holds the refusal. Python under `strace -f`, with and without `--seccomp-bpf`, whose children kept changing their user among threads, ran through 300 cuts, 30 failovers and 150 cuts with a deadline of a few milliseconds. No cut was refused, no process found itself dumpable, and no trace showed a call of the pause's.
+
+**Attempt to break it,** by someone who did not write it. It held. Under `strace -f`, three threads of another user's process asked every millisecond whether it was dumpable, through 60 kills of the worker and 17 of its tracing process at random moments. It never was, and its debugger kept its own real user id. The kills were not aimed at that moment, but it lies within the time in which either death kills the whole actor, which is then restored. Only in a stop that was given up can another thread run then, and a child that it forks just then would stay dumpable. That was not forced.
+
+## A traced process with a seccomp filter
+
+**Cause.** The loop in which a borrowed thread waits, and the calls that lead it back to its stop, would have met its filter. And the stop that a filter asks for could not be made again.
+
+**Fix.** The filters are read from the kernel and run on each such call first. The loop spins if `pause` is not allowed, a call that has begun becomes one that the filter bears, and an exit stop is made with `PTRACE_SYSEMU`. A filter's stop is made again by repeating the program's own call, which also hides the restart of a call that the debugger has let pass.
+
+**Cost.** Such a generation needs format 4.
+
+**Tests.** `TestATracedProcessWithASeccompFilterIsSaved` and `TestStraceWithASeccompFilterFollowsAShellThroughMoves`.
+
+**Not done.** A stop at a fork, an exec or an exit, AMX, and families like `session02` were not tried.
+
+**Attempt to break it.** A Python program with threads in large writes, `MSG_WAITALL`, `epoll` and sleeps ran through 60 cuts and 6 failovers under plain `strace -f`, and under `--seccomp-bpf` with four choices of calls. No transfer was short, no wait ended early, and no trace showed a restart or a stray signal.
+
+**Attempt to break it,** by an independent tester: both new states held. Three pairs of threads with second tables wrote, polled and accepted through 367 generations and six moves. Python under `strace -f` kept changing its effective ids, and had the same ids, capabilities, dumpability and parent death signal through 121 generations and five moves.
+The three changed tests are as strict: each still has a cut refused by name, and the state that they dropped is now saved and tested.

@@ -1,0 +1,100 @@
+# F2: a restore can need more memory than the actor had
+
+[cut-7](cut-7-restore-within-the-limit.md) has the order of forks and most freed pages.
+
+**Orphans and daemons.** Orphans were forked from their session's leader, and a session without its leader from init. If the process that had really made them also had children, each version was loaded twice.
+The search tries up to three processes as the one that forks them all. If that still wastes memory, it forks the orphans that hold a version from another of its holders.
+The story `orphans_and_daemons_stay_shared` and `TestOrphansOfSeveralProcessesStayShared` failed without those; the second took 192 MiB for 160. The planner's property test draws such processes too, and passed 30,000 families.
+
+**Freed pages.** What a cut may leave is 16 MiB near the limit. The kernel's count lags by about that much on a large host, so a pause cannot ask for less.
+
+**What cannot be shared or dropped.**
+- Pages in a mapping that was joined from several of one origin: see the last section.
+- What the bounded search misses, and mappings beyond 60,000.
+- Freed pages that forks share, which `MADV_PAGEOUT` passes over. Reclaiming the whole group would take them, but its cache of files too, and has no end under cgroup v1 while the actor reads.
+
+The plan of a restore bounds the first two, and the cut counts the third. The restore raises the actor's limit by their sum (`memory/room.go`), so the actor keeps the room that it had.
+The sandbox's state file keeps that through a worker's restart. The next cut records it, and how much of it may be in use, so that a later restore fits even if the actor has filled it with other pages.
+
+`TestARestoredActorHasTheRoomThatItHad` fills that room after two moves and a worker's restart. Both of its programs were killed without the fix.
+
+**Cost.** An actor that arranges such waste can come to use twice its `--memory`, which neither its quota nor placement counts. An ordinary family may get 16 MiB, by which the kernel's count can be out.
+The state has three more fields. A worker of the release before takes the room away if it attaches.
+
+**The cap.** The limit is no more than doubled, for an actor could otherwise multiply its memory.
+
+**Attempt to break it.** Someone who did not write it found four faults. Each test failed before its fix.
+
+| How it showed | Fix | Test |
+|---|---|---|
+| Families that needed no more memory got more. A buffer that was moved and replaced before four forks, as `realloc` and `malloc` do, got 160 MiB for 64. Forks with pages that were equal by chance got 45 | The waste counts only as far as the pages that the restore loads exceed those that the actor had | `TestARestoreThatTakesNoMoreMemoryAddsLittleToTheLimit` |
+| A program that moved and refilled a buffer between six forks was killed in each restore. Each fork had its buffers in other layers, so each got its own copies | Mappings that relatives have in the same place go in one layer, which leaves one more copy of each version | Replaced: see the last section |
+| The addition outlasted its pages, also in forks and copies of a template | A restore keeps no more of it than the actor has private pages | `TestARaisedLimitEndsWithThePagesThatItWasFor` |
+| An actor that used the addition could be placed on a worker of the release before, which gives it the plain limit | It then needs `stet_format_4` | `TestOnlyAnActorThatUsesARaisedLimitNeedsThisRelease` |
+
+By the code, the rest held. `stet update` and forks cannot change `--memory`. Placement goes by the memory in use, so it sees the addition once that is filled, but not before the restore that makes it. The cap is on the sum, so no number of restores passes it.
+
+An actor can still drop the wasted pages and spend the addition on others: `TestKnownAnActorCanSpendWhatARestoreAddsToItsLimit`. [Taking it back failed](#taking-the-addition-back).
+
+**One restore in 3,000 of the generator's** had 287 KiB more than the actor, where it allows 256 (seed 1061068). That seed did the like before the change to layers too, with 358 KiB, and with no waste in the plan.
+The likely cause, not shown, is freed pages that the cut saved and the kernel took before the test weighed the actor, which is at its limit. On the suite's own three seeds, the most in 99 restores was 32 KiB.
+
+**Second attempt.** Written pages of zeros might have hidden growth, had a restore left them out. Five of the wasteful programs were moved twice beside 100 MiB of them.
+Each limit rose by what the restore added or had to keep, and by at most 16 MiB more. The second move added nothing.
+
+## Matching mappings by content
+
+**How it showed.** The known test, by the first fix's author: a program refilled a buffer, and moved all its earlier versions anew, between six forks. Each restore was killed.
+Reading the code showed a plainer way to the same end: hundreds of versions of one buffer, each in a few long-lived children.
+
+**Fix.**
+
+- Where a process has an origin twice, the restore hashes the mappings concerned, and gathers those with the most pages in common in one layer (`bonds.go`, `layers.go`). Their addresses no longer count.
+- A mapping that was joined from pages of several versions fits no one layer. If the copies would pass the cap, it is restored in parts (`seams.go`). That costs a `mremap` over it, where the restore might have been killed.
+- Any number of versions at one address is routed, in place of 64.
+
+**Cost.** Those mappings are read once more, and a plan with parts is made twice. Nothing is stored, so older generations gain too.
+
+**Tests.** The four programs of `TestBuffersThatMovedBetweenManyForksStayShared` check their bytes and get under 8 MiB more. Before, each got 16 MiB or more. A bound of zero failed once in 16 runs, with 256 KiB among 144 children, probably for pages that were equal by chance. The old known test's program is one of them.
+`TestARestoredActorHasTheRoomThatItHad` now uses a program that still needs an addition.
+Sixteen random families that move, exchange, discard and write parts of six buffers kept their bytes through two restores, with and without parts. Parts took the addition from between 5 and 19 MiB to zero in thirteen, and to 8 at most in the rest.
+
+**Left.** A process may have 65,530 mappings, so parts end at 30,000 (`TestKnownARestoreNeedsOverTwiceTheLimit`, whose program has that many beforehand). The kernel joins only parts that one process has made,
+so a whole mapping would take repeating the program's moves in the parent before each fork. That was not built. Nor does anything bound what the search for an order misses.
+
+**Spending the addition.** Moved buffers and many versions no longer bring one, and the copies between layers are now counted exactly. It stays for freed pages and joined mappings, and cannot be tied to its pages.
+A cgroup of their own for the extra copies would take the addition back when they are dropped. But each is an ordinary page of the process, which can overwrite it in place with no new charge, so the actor would still hold that much more of its own data.
+Only a page that stays shared has its write charged, and a restore that could share it would need no addition. This was reasoned, and not built.
+
+**Attempt to break it,** by an independent tester. Random families that move, exchange, discard and write parts of six buffers kept their bytes through three moves each on a cluster. Five under a tight limit lost processes, and outgrow it without a restore too.
+They also showed that [one `mremap` cannot move several mappings](mremap-of-several-mappings.md), and two faults:
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| 38 processes with 600 mappings each, all of one origin, took 40 s to restore | Each bond looked at every member of its clans for rivals | Only the smaller of two clans is looked at, and a rivalry is remembered (`TestJoiningLargeClansTakesNoTimeForEachMember`, which failed before). It takes 14 s, much of it to read the mappings one by one |
+| `TestBuffersThatMovedBetweenManyForksStayShared` passed on a build that shares only 64 versions | It read only the plan's own estimate | It also weighs the processes. That build goes from 85 MiB to 98, and the real one to 81 |
+
+The `versions` case once failed with an addition of 256 KiB. A build that printed the waste showed one page of the stack, of which the children hold 5 to 16 versions in no order, with 24 to 200 KiB of copies in six runs. Its 160 children can waste only 640 KiB on each such page, so the bound of 8 MiB is not left to chance.
+`TestARestoredActorHasTheRoomThatItHad` fails with its new program if nothing is added, and the planted bug `forks-share-nothing` is still caught.
+
+**Attempt to break it,** by an independent tester of the faster search for rivals: it held. The old and the new `join` made the same clans from 30,000 random sets of parcels. They can differ if a parcel without pages is joined, which the last join leaves out.
+Six random families (seeds from 1073000) kept their memory through 120 restores. The time of a large family's restore was not measured again.
+
+**The `versions` case had become weaker,** as someone who did not write it found. With 128 KiB buffers and no addition allowed, it caught two versions of 72 that were not shared. With 1 MiB and 8 MiB, it passes on a build that shares only 72 of 80.
+`TestEachVersionOfABufferIsRestoredOnce` counts the page frames behind the buffers alone, and wants exactly 80 MiB. No page of a stack is among them. It fails on that build, and on one that shares 79.
+
+## Taking the addition back
+
+Someone who did not write the fixes built this, and did not keep it. In each pause the addition was lowered to the private memory that the actor then had, as a restore does. Each actor had a limit of 136 MiB, and a restore had added 63.
+
+| The actor | Result |
+|---|---|
+| Drops the wasted pages, is cut, and fills 150 MiB | It is killed, as it should be |
+| The same, with no cut in between, as in the known test | It fills them, and no later cut can take them back |
+| Overwrites the wasted pages in place, is cut twice, and fills 110 MiB more | It holds 174 MiB of its own data. Without the restore it is killed |
+
+The last never lowers its use, so no rule about when to lower the limit can help. The kernel charges nothing for a write to a page that a process has, and the program may make that write.
+The only cure is a restore that needs no addition. For freed pages, a cut would have to tell which of a fork's shared pages are freed. For joined mappings, a restore would have to repeat the program's moves. Neither was built.
+Granting no addition kills innocent actors in each restore, which is the bug that this entry began with. And the attempt has a risk of its own: a limit below the use is refused by cgroup v1 and kills under v2, and the kernel's count lags.
+
+**Attempt to break it,** by an independent tester of `TestEachVersionOfABufferIsRestoredOnce`: it replaces no check, and passed 24 times on a busy host.
