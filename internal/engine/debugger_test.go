@@ -62,27 +62,6 @@ func TestATracedProcessThatCouldNotBeGivenBackIsRefused(t *testing.T) {
 	enginetest.RunC(t, "testdata/sealed.c")
 }
 
-func TestATracedProcessWithOtherCredentialsNeedsFormat4(t *testing.T) {
-	t.Parallel()
-	needProgram(t, "strace")
-	needProgram(t, "setpriv")
-	a := enginetest.New(t)
-	a.Start("strace", "-f", "-e", "trace=chdir", "setpriv", "--reuid=9", "--regid=8", "--clear-groups", "sh", "-c", "echo ready; read line").Expect("ready\n")
-	if needs := a.Cut().Needs; !slices.Contains(needs.VDSO, "stet_format_4") {
-		t.Errorf("it needs only %v", needs.VDSO)
-	}
-}
-
-func TestATracedProcessWithASeccompFilterNeedsFormat4(t *testing.T) {
-	t.Parallel()
-	needProgram(t, "strace")
-	a := enginetest.New(t)
-	a.Start("strace", "-f", "--seccomp-bpf", "-e", "trace=chdir", "sh", "-c", "echo ready; read line").Expect("ready\n")
-	if needs := a.Cut().Needs; !slices.Contains(needs.VDSO, "stet_format_4") {
-		t.Errorf("it needs only %v", needs.VDSO)
-	}
-}
-
 func TestATracedActorOutlivesItsWorkerOrDiesWhole(t *testing.T) {
 	t.Parallel()
 	needProgram(t, "strace")

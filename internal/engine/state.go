@@ -76,33 +76,22 @@ var localFeatures = sync.OnceValue(func() Features {
 	if memory.HasGuards() {
 		f.VDSO = append(f.VDSO, guardRegions)
 	}
-	f.VDSO = append(f.VDSO, format4)
+	// Generations of formats 3 and 4 list these among their needs, so every host must have them.
+	f.Flags, f.VDSO = append(slices.Clip(f.Flags), "stet_format_3"), append(f.VDSO, "stet_format_4")
+	slices.Sort(f.Flags)
 	return f
 })
 
-// These are listed with the vDSO's functions, as more things that only some hosts have.
-const (
-	guardRegions = "MADV_GUARD_INSTALL"
-	// format4 is an engine that knows the fields which those before it would pass over, to the actor's harm.
-	format4 = "stet_format_4"
-)
+// guardRegions is listed with the vDSO's functions, as one more thing that only some kernels have.
+const guardRegions = "MADV_GUARD_INSTALL"
 
 // neededFeatures returns s.CPU less what the rest of s does not need.
 func (s *state) neededFeatures() Features {
 	f := s.CPU
 	f.VDSO = slices.DeleteFunc(slices.Clone(f.VDSO), func(name string) bool {
-		return name == guardRegions && !s.Memory.NeedsGuards() || name == format4 && !s.needsFormat4()
+		return name == guardRegions && !s.Memory.NeedsGuards()
 	})
 	return f
-}
-
-func (s *state) needsFormat4() bool {
-	members := map[int]fds.Member{}
-	for _, p := range s.Tasks.Processes {
-		members[p.Pid] = fds.Member{Session: p.Session, Zombie: len(p.Threads) == 0}
-	}
-	return s.Tasks.NeedsFormat4() || s.Memory.NeedsFormat4(s.Shared) || s.Files.NeedsFormat4() ||
-		s.Descriptors.NeedsFormat4(s.Files, members) || s.IPC.NeedsFormat4(len(s.Descriptors.Queues))
 }
 
 // featuresFor returns what a stopped tree needs of another host.

@@ -69,8 +69,6 @@ type Actor struct {
 	Store   *Store
 	Last    *engine.Cut
 	Written uint64
-	// First is the first committed cut.
-	First *engine.Cut
 	// Method is used for every cut.
 	Method memory.Method
 	// Later says that the monotonic clock runs on between a cut and its restore.
@@ -245,7 +243,7 @@ func (a *Actor) commit(cut *engine.Cut, files *volume.Cut, outputs map[string][]
 		return err
 	}
 	a.Stage.Committed()
-	a.First, a.Last, a.saved = cmp.Or(a.First, cut), cut, outputs
+	a.Last, a.saved = cut, outputs
 	return nil
 }
 

@@ -18,13 +18,6 @@ import (
 	"github.com/stet-run/stet/internal/host/volume"
 )
 
-// beyondFormat3 lists the scenarios whose first cut the release before cannot restore.
-var beyondFormat3 = []string{
-	"watch_lasts_with_its_socket", "watched_socket", "watched_deleted_socket", "entries_of_a_zombie", "every_entry_of_a_zombie", "every_entry_of_a_live_process",
-	"listed_and_removed", "long_deleted_name", "write_locked_entry_of_a_dead_process", "polled_entries_of_a_dead_process",
-	"foreground_that_left_the_session", "pair_turned_to_a_reused_name", "ended_connection_to_itself", "rights_refused_later", "acls_of_new_inodes",
-}
-
 // runScenarios serves each scenario that a C file lists.
 func runScenarios(t *testing.T, file string) {
 	source, err := os.ReadFile(file)
@@ -36,9 +29,6 @@ func runScenarios(t *testing.T, file string) {
 			a := enginetest.New(t)
 			a.Install("/app/program", program)
 			a.Start("/app/program", string(m[1])).Serve()
-			if slices.Contains(beyondFormat3, string(m[1])) && !slices.Contains(a.First.Needs.VDSO, "stet_format_4") {
-				t.Error("it could be given to a worker of the release before")
-			}
 		})
 	}
 }

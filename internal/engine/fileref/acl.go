@@ -12,11 +12,6 @@ const aclPrefix, accessACL, defaultACL = "system.posix_acl_", aclPrefix + "acces
 
 func (x Xattr) isACL() bool { return strings.HasPrefix(string(x.Name), aclPrefix) }
 
-// NeedsFormat4 reports whether there is an ACL, to which earlier engines would give the wrong ids.
-func (all Xattrs) NeedsFormat4() bool {
-	return slices.ContainsFunc(all, func(x Xattr) bool { return x.isACL() && len(x.Value) > 0 })
-}
-
 // Exactly returns all with an empty ACL for each that it lacks, which takes away one that a new inode has from its directory.
 func (all Xattrs) Exactly() Xattrs {
 	for _, name := range []Path{accessACL, defaultACL} {

@@ -106,14 +106,6 @@ func (f File) Describes() int {
 	return fd
 }
 
-// NeedsFormat4 reports whether s has something that earlier releases would not restore.
-func (s *State) NeedsFormat4() bool {
-	const longestAside = 32 // the name under which they set aside the file that has a ghost's
-	return slices.ContainsFunc(s.Files, func(f File) bool {
-		return strings.HasPrefix(string(f.Path), "/proc/") && f.Describes() >= 0 || f.Ghost != 0 && len(f.Path)+longestAside >= unix.PathMax
-	}) || slices.ContainsFunc(s.Ghosts, func(g Ghost) bool { return g.Xattrs.NeedsFormat4() })
-}
-
 // A Mapped is one mapping of a file, during a cut.
 type Mapped struct {
 	File     ID

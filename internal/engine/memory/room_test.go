@@ -133,26 +133,8 @@ func TestARaisedLimitEndsWithThePagesThatItWasFor(t *testing.T) {
 	}
 }
 
-// A worker of the release before would restore it within the plain limit.
-func TestOnlyAnActorThatUsesARaisedLimitNeedsThisRelease(t *testing.T) {
-	t.Parallel()
-	a, out := startWasteful(t, 192<<20, "freed")
-	needs := func() bool { return needsFormat4(a.Cut()) }
-	if a.Move(); needs() {
-		t.Error("it needs this release within its limit")
-	}
-	out.Send("112\n")
-	out.Expect("filled\n")
-	if !needs() {
-		t.Error("it does not need this release beyond its limit")
-	}
-}
-
 func TestForksThatShareVeryManyMappingsAreRestored(t *testing.T) {
 	t.Parallel()
 	a := enginetest.New(t)
 	a.StartC("testdata/scattered.c").Serve()
-	if !needsFormat4(a.Last) {
-		t.Error("it could be given to a worker of the release before, which would run out of mappings")
-	}
 }

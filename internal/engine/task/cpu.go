@@ -83,12 +83,8 @@ var flagWords = []struct {
 	{0x80000001, 0, edx, map[int]string{27: "rdtscp"}},
 }
 
-// stateFlag stands for the kinds of state that this release can restore. As one of the flags, it
-// makes controllers and workers of any release keep a generation from an engine that would drop some of it.
-const stateFlag = "stet_format_3"
-
 var localCPU = sync.OnceValue(func() Features {
-	f := Features{Flags: []string{stateFlag}, Layout: map[int]uint32{}}
+	f := Features{Layout: map[int]uint32{}}
 	for _, w := range flagWords {
 		if highest := cpuid(w.leaf&0x80000000, 0)[eax]; w.leaf > highest {
 			continue

@@ -29,7 +29,7 @@ type Debugging struct {
 	Reported bool `cbor:",omitempty"`
 	// Resume is the request under which the thread was running, or 0 if the stop is the debugger's own.
 	Resume int `cbor:",omitempty"`
-	// Stranger says that the debugger could not attach to it as they are. Only format 4 has it.
+	// Stranger says that the debugger could not attach to it as they are.
 	Stranger bool `cbor:",omitempty"`
 	// Watchpoints are the debug registers, if any is enabled.
 	Watchpoints map[int]uint64 `cbor:",omitempty"`
