@@ -85,7 +85,7 @@ func namespaces() error {
 	})
 }
 
-func idmappedMounts(dirs ...string) func() error {
+func idmappedMounts(dirs func() []string) func() error {
 	return func() error {
 		return withNamespaces(func(pid int) error {
 			userns, err := os.Open(fmt.Sprintf("/proc/%d/ns/user", pid))
@@ -93,7 +93,7 @@ func idmappedMounts(dirs ...string) func() error {
 				return err
 			}
 			defer userns.Close()
-			for _, dir := range dirs {
+			for _, dir := range dirs() {
 				tree, err := unix.OpenTree(unix.AT_FDCWD, dir, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
 				if err == nil {
 					err = unix.MountSetattr(tree, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_IDMAP, Userns_fd: uint64(userns.Fd())})

@@ -12,6 +12,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/host/sandbox"
 	"github.com/stet-run/stet/internal/host/volume"
 	"github.com/stet-run/stet/internal/node/fence"
 )
@@ -36,6 +37,8 @@ type check struct {
 // The checks that can be optional.
 const kernelTypes = "kernel types"
 
+const dirsRemedy = "keep /usr, /etc and the other system directories on ext4, XFS or Btrfs, not on an overlay"
+
 var checks = []check{
 	{"root", isRoot, "run workers and local clusters as root"},
 	{"capabilities", hasCapabilities, "run outside a container, or in a privileged one"},
@@ -52,7 +55,8 @@ var checks = []check{
 	{"fuse", opens("/dev/fuse"), "modprobe fuse"},
 	{"loop devices", opens("/dev/loop-control"), "modprobe loop"},
 	{"file systems", fileSystems("ext4", "overlay"), "modprobe ext4 overlay"},
-	{"idmapped mounts", idmappedMounts("/usr", "/etc"), "keep /usr and /etc on ext4, XFS or Btrfs, not on an overlay"},
+	{"idmapped mounts", idmappedMounts(sandbox.HostDirs), dirsRemedy},
+	{"stacked overlays", sandbox.CheckOverlays, dirsRemedy},
 	{"e2fsprogs", tools("mke2fs", "debugfs", "e2fsck"), "install the e2fsprogs package"},
 	{"actor network", actorNetwork, "modprobe veth nf_tables nft_nat nft_masq nft_redir nft_reject_inet nft_connlimit sch_ingress cls_bpf"},
 	{"fence", fence.Probe, "use a kernel built with CONFIG_BPF_SYSCALL and CONFIG_NET_CLS_BPF, without lockdown"},

@@ -52,7 +52,7 @@ type Set struct {
 //
 // User names whoever keeps its own actors' slots apart. A number that another has just given up is taken only if it is wanted.
 func Choose(wanted []uint64, slot int, user string) (*Set, []uint64, error) {
-	p, err := findPool()
+	p, err := findPool(dir)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -202,7 +202,7 @@ func refill() error { return withPool((*pool).refill) }
 
 // withPool runs f if there is a pool.
 func withPool(f func(*pool) error) error {
-	p, err := findPool()
+	p, err := findPool(dir)
 	if errors.Is(err, errNoPool) {
 		return nil
 	} else if err != nil {

@@ -25,7 +25,7 @@ func mountBesideAStranger(t *testing.T, meanwhile func(stranger *os.File)) (kept
 	}
 	defer set.Close()
 	var files []*os.File
-	err = onOwnThread(func() error {
+	err = OnOwnThread(func() error {
 		if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
 			return err
 		}

@@ -2,13 +2,10 @@ package devnum
 
 import (
 	"errors"
-	"fmt"
 	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,72 +14,9 @@ import (
 // A pool is a mount namespace whose root has a plug mounted on a directory named after each number.
 type pool struct{ namespace *os.File }
 
-var errNoPool = errors.New("no process holds the pool of device numbers")
-
-// held is this process's hold on the pool.
-var held struct {
-	sync.Mutex
-	pool *pool
-}
-
-// Hold makes the machine's pool if need be, and keeps it for as long as this process lives.
-func Hold() error {
-	held.Lock()
-	defer held.Unlock()
-	if held.pool != nil {
-		return nil
-	}
-	err := locked(unix.LOCK_EX, func() error {
-		p, err := findPool()
-		if errors.Is(err, errNoPool) {
-			p, err = newPool()
-		}
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(p.announce(), p.refill()); err != nil {
-			p.close()
-			return err
-		}
-		held.pool = p
-		go watchHolders()
-		return nil
-	})
-	if err != nil {
-		return fmt.Errorf("reserve device numbers: %w", err)
-	}
-	return nil
-}
-
-// announce links to the namespace under its inode number, by which a stale link is told.
-func (p *pool) announce() error {
-	var st unix.Stat_t
-	if err := unix.Fstat(int(p.namespace.Fd()), &st); err != nil {
-		return err
-	}
-	link := fmt.Sprintf("%s/%d-%d", dir, st.Ino, os.Getpid())
-	return errors.Join(os.RemoveAll(link), os.Symlink(fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), p.namespace.Fd()), link))
-}
-
-// findPool opens the pool through any process that holds it, and removes the stale links on its way.
-func findPool() (*pool, error) {
-	links, _ := filepath.Glob(dir + "/*")
-	for _, link := range links {
-		var ino uint64
-		_, _ = fmt.Sscanf(filepath.Base(link), "%d-", &ino)
-		descriptor, _ := os.Readlink(link)
-		if name, _ := os.Readlink(descriptor); name != fmt.Sprintf("mnt:[%d]", ino) {
-			_ = os.Remove(link)
-		} else if f, err := os.Open(link); err == nil {
-			return &pool{f}, nil
-		}
-	}
-	return nil, errNoPool
-}
-
 func newPool() (*pool, error) {
 	p := new(pool)
-	return p, onOwnThread(func() (err error) {
+	return p, OnOwnThread(func() (err error) {
 		if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
 			return err
 		}
@@ -108,9 +42,16 @@ func newPool() (*pool, error) {
 
 func (p *pool) close() { p.namespace.Close() }
 
+// inode tells one pool from another.
+func (p *pool) inode() uint64 {
+	var st unix.Stat_t
+	_ = unix.Fstat(int(p.namespace.Fd()), &st) // It cannot fail on an open namespace.
+	return st.Ino
+}
+
 // inside runs f with the pool as its root.
 func (p *pool) inside(f func() error) error {
-	return onOwnThread(func() error {
+	return OnOwnThread(func() error {
 		if err := unix.Unshare(unix.CLONE_FS); err != nil {
 			return err
 		}
@@ -121,14 +62,14 @@ func (p *pool) inside(f func() error) error {
 	})
 }
 
-// onOwnThread runs f on a thread that then ends, which the main thread cannot.
-func onOwnThread(f func() error) error {
+// OnOwnThread runs f on a thread that then ends, which the main thread cannot.
+func OnOwnThread(f func() error) error {
 	result := make(chan error)
 	go func() {
 		runtime.LockOSThread()
 		if unix.Gettid() == unix.Getpid() {
 			defer runtime.UnlockOSThread()
-			result <- onOwnThread(f)
+			result <- OnOwnThread(f)
 			return
 		}
 		result <- f()

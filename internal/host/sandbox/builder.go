@@ -58,11 +58,8 @@ func helper(run func(plan) error) {
 // build starts the future init, and assembles its root while that process loads.
 func build(p plan, secrets []string) error {
 	// Only now is the root mounted in the namespace that this one copies.
-	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
-		return fmt.Errorf("create a mount namespace: %w", err)
-	}
-	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
-		return fmt.Errorf("make the mounts private: %w", err)
+	if err := unshareMounts(); err != nil {
+		return err
 	}
 	p.Hide = withTargets(append(p.Hide, secrets...))
 	child, err := startChild(p)

@@ -31,10 +31,7 @@ const (
 
 // shownDirs lists the system directories that the actor gets, and makes their mount points and layers in the volume.
 func shownDirs(root *os.Root) (dirs []string, err error) {
-	for _, dir := range systemDirs {
-		if info, err := os.Lstat(dir); err != nil || !info.IsDir() {
-			continue
-		}
+	for _, dir := range HostDirs() {
 		err := ensureDir(root, dir)
 		if errors.Is(err, errNotDir) {
 			continue // the actor came from a host without it, and has its own use for the name
