@@ -84,3 +84,11 @@ below its old name. They now do with one that the host has made private, and che
 **Left.** The rest is still renumbered if the search passes 10,000 names (`TestKnownAMovedHostFileAmongVeryManyRenumbersTheOthers`). Each look may wait for the store, and only saving the host's path in the cut would spare the search for a source; a link's names would still need it.
 
 **Attempt to break it,** by an independent tester. Twelve random runs opened, wrote, renamed, exchanged, linked and buried host files, and removed and renamed their directories, between four moves each. Names, bytes, times and the numbers of held and unchanged files stayed. `marks_without_room` and `numbers_after_an_exchange` ask what they did, and now also that the marks were reached. They and the new scenarios passed 8 times.
+
+## The search has no bound
+
+The search for a renamed copy's source ended at 10,000 names, and that in removed directories at 20,000. Past those, all other files of the system directory were renumbered. The bounds were to spare a restore its waits for the store. But a restore is given up only when it stops fetching, and the volume reports each fetch, so a long search costs time and nothing else. It still ends as soon as every copy is found, and begins in the copy's own directory.
+
+Both bounds are gone. `TestChangedHostFiles/rest_after_a_rename_into_a_multitude` has 10,001 files, and fails with them. An actor with a million files in `/usr` and such a renamed, open file pays one `lstat` for each; that was not measured.
+
+The tests' `keeps` compares device numbers again. A commit about inotify had dropped that with no reason given, and the suite passes with it.

@@ -10,10 +10,6 @@ import (
 
 const knownFiles = "testdata/known.c"
 
-func TestKnownAMovedHostFileAmongVeryManyRenumbersTheOthers(t *testing.T) {
-	enginetest.RunC(t, knownFiles, "renumbered")
-}
-
 func TestKnownChangeTimeAtADeletedName(t *testing.T) { enginetest.RunC(t, knownFiles, "change_time") }
 
 func TestKnownNumberOfASocketFile(t *testing.T) { enginetest.RunC(t, knownFiles, "socket_number") }

@@ -18,13 +18,13 @@ import (
 // retired is where the stand-ins wait for the next start. The overlay keeps hold of them, so a removal would leave their inodes allocated.
 const retired = privateDir + "/retired"
 
-// findLost looks for the missing sources in the host's directories that none of the actor's shows, with at most so many looks.
+// findLost looks for the missing sources in the host's directories that none of the actor's shows.
 // An overlay refuses two directories on one, so the whole upper layer must have been searched.
-func (s *search) findLost(looks int) {
+func (s *search) findLost() {
 	standIns := map[string]string{}
 	for _, top := range s.covered {
 		_ = filepath.WalkDir(top, func(name string, e fs.DirEntry, err error) error {
-			if looks--; looks < 0 || s.complete == len(s.byInode) {
+			if s.complete == len(s.byInode) {
 				return fs.SkipAll
 			} else if err != nil || s.shown[name] {
 				return fs.SkipDir

@@ -39,7 +39,7 @@ var suspect = []string{
 var credential = regexp.MustCompile(`(?im)^[ \t]*(?:[^#;\s].*)?(?:://[^/\s]*@|_auth|token|passw|secret|authorization|api[_-]?key)`)
 
 // walked are the directories whose private files are hidden as well as unreadable,
-// so that tools can create their own: /etc/shadow, or dpkg's locks.
+// so that tools can create their own, such as dpkg's locks.
 var walked = []string{"/etc", "/var/lib/dpkg", "/var/lib/rpm"}
 
 // private reports whether others may not read a file, or list and enter a directory.
@@ -147,11 +147,7 @@ func (a *assembly) writeMask(dir, layer string) error {
 		own = a.ownFiles()
 	}
 	for _, path := range slices.Sorted(maps.Keys(own)) { // The order gives the inode numbers.
-		content := own[path]
-		path = layer + strings.TrimPrefix(path, dir)
-		// Resolvers read these again when their time changes, so it changes only with the content.
-		at := time.Unix(int64(crc32.ChecksumIEEE(content)>>2), 0)
-		if err := errors.Join(os.WriteFile(path, content, 0o644), os.Chown(path, a.HostID, a.HostID), os.Chtimes(path, at, at)); err != nil {
+		if err := a.writeOwn(layer+strings.TrimPrefix(path, dir), own[path], 0o644, 0); err != nil {
 			return err
 		}
 	}
@@ -186,7 +182,9 @@ func (a *assembly) whiteout(dir, layer, rel string) error {
 			}
 		}
 	}
-	if err == nil {
+	if err == nil && dir+rel == shadowFile && !slices.Contains(a.Hide, accountsFile) {
+		err = a.writeShadow(layer + rel)
+	} else if err == nil {
 		err = unix.Mknod(layer+rel, unix.S_IFCHR, 0)
 	}
 	// There is nothing to do if a parent is hidden or no directory, or the actor has its own.
@@ -194,6 +192,32 @@ func (a *assembly) whiteout(dir, layer, rel string) error {
 		return nil
 	}
 	return err
+}
+
+const accountsFile, shadowFile = "/etc/passwd", "/etc/shadow"
+
+// writeShadow takes the place of that file's whiteout, and so leaves the layer's other inode numbers alone.
+// PAM refuses an account that has no entry there, even to root. So each of the host's gets one that no password fits.
+func (a *assembly) writeShadow(path string) error {
+	accounts, err := os.ReadFile(accountsFile)
+	var host unix.Stat_t
+	if err != nil || unix.Stat(shadowFile, &host) != nil {
+		return unix.Mknod(path, unix.S_IFCHR, 0)
+	}
+	var text []byte
+	for line := range strings.Lines(string(accounts)) {
+		if name, _, ok := strings.Cut(line, ":x:"); ok && !strings.ContainsAny(name, ":#") {
+			text = append(text, name+":*:::::::\n"...)
+		}
+	}
+	return a.writeOwn(path, text, fs.FileMode(host.Mode&0o640), host.Gid)
+}
+
+// writeOwn adds a file of the actor's root to a mask.
+func (a *assembly) writeOwn(path string, content []byte, mode fs.FileMode, group uint32) error {
+	// Resolvers read these again when their time changes, so it changes only with the content.
+	at := time.Unix(int64(crc32.ChecksumIEEE(content)>>2), 0)
+	return errors.Join(os.WriteFile(path, content, mode), os.Chown(path, a.HostID, a.HostID+int(min(group, IDs-2))), os.Chtimes(path, at, at))
 }
 
 // mirrorDir makes path a directory with the mode and owner of the host's source.

@@ -182,6 +182,11 @@ func checkSecrets(t *testing.T, c Config) *Sandbox {
 	return s
 }
 
+func TestRootBecomesTheHostsAccountsAndSeesNoPassword(t *testing.T) {
+	t.Parallel()
+	run(t, newConfig(t), `su daemon -s /bin/sh -c 'id -un; cat /etc/shadow 2>/dev/null' </dev/null; cut -d: -f2- /etc/shadow | sort -u`, "daemon *:::::::")
+}
+
 func TestWhatIsHiddenStaysSo(t *testing.T) {
 	t.Parallel()
 	opt, etc := t.TempDir(), t.TempDir()

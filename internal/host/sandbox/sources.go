@@ -150,17 +150,17 @@ func (u upperLayer) trace(copies []Copy) (found []*recopy, all bool) {
 		r.held = append(r.held, name)
 		s.note(name, at.below)
 	}
-	// What has been renamed or linked takes a search, from its own directory on. Each look may wait for the store.
-	const mostLooks = 10_000
-	seen, looks := map[string]bool{}, 0
-	for queue = append(queue, place{u.dir, u.dir}); len(queue) > 0 && s.complete < len(found) && looks <= mostLooks; queue = queue[1:] {
+	// What has been renamed or linked takes a search, from its own directory on. Each look may wait for the store,
+	// and what that fetches counts as the restore's progress.
+	seen := map[string]bool{}
+	for queue = append(queue, place{u.dir, u.dir}); len(queue) > 0 && s.complete < len(found); queue = queue[1:] {
 		at := queue[0]
 		if seen[at.dir] {
 			continue
 		}
 		seen[at.dir], s.shown[at.below] = true, true
 		entries, _ := os.ReadDir(u.at(at.dir))
-		for _, e := range entries[:min(len(entries), mostLooks+len(found)-looks)] {
+		for _, e := range entries {
 			name := at.dir + "/" + e.Name()
 			if s.note(name, at.below); e.IsDir() {
 				queue = append(queue, place{name, u.merged(name, at.below)})
@@ -169,11 +169,8 @@ func (u upperLayer) trace(copies []Copy) (found []*recopy, all bool) {
 				s.covered = append(s.covered, at.below+"/"+e.Name())
 			}
 		}
-		looks += len(entries)
 	}
-	if len(queue) == 0 && looks <= mostLooks {
-		s.findLost(2 * mostLooks)
-	}
+	s.findLost()
 	return found, s.complete == len(found)
 }
 

@@ -38,7 +38,11 @@ func MakeImage(ctx context.Context, dir string, fill func(root string) error, ro
 	if err = errors.Join(err, room(bytes)); err != nil {
 		return nil, err
 	}
-	times, err := numberTimes(tree)
+	links, err := disguiseLinks(tree)
+	if err != nil {
+		return nil, err
+	}
+	notes, err := numberTimes(tree, links)
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +58,10 @@ func MakeImage(ctx context.Context, dir string, fill func(root string) error, ro
 		err = mke2fs(ctx, path, group, ",resize_inode", fmt.Sprint(",resize=", MaxSize/page.Size), "-d", tree)
 	}
 	if err == nil {
-		err = restoreTimes(file, times)
+		err = mendInodes(file, notes)
+	}
+	if err == nil && len(links) > 0 {
+		err = repair(ctx, file) // It gives the links' entries their type.
 	}
 	if err == nil {
 		m.Blocks.Written, err = dataIn(file)

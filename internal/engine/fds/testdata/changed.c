@@ -66,7 +66,7 @@ static void deleted(void) {
 static void keeps(int fd, const char *name, struct stat was) {
 	struct stat named, held = status(fd);
 	OK(stat(name, &named));
-	CHECK(held.st_ino == was.st_ino && named.st_ino == was.st_ino && named.st_nlink == held.st_nlink);
+	CHECK(held.st_ino == was.st_ino && held.st_dev == was.st_dev && named.st_ino == was.st_ino && named.st_nlink == held.st_nlink);
 }
 
 // Most kernels give a link to a changed host file another number from the start.
@@ -142,6 +142,13 @@ static void rest_after_a_rename(void) {
 	OK(rename("a", "b"));
 	rest_stays(a, "b", "b");
 	CHECK(access("a", F_OK) && !unlink("b") && access("b", F_OK));
+}
+
+// The new name is far from the old, and among very many others.
+static void rest_after_a_rename_into_a_multitude(void) {
+	int a = hold("a");
+	CHECK(!rename("a", "/usr/a") && !system("cd /usr && seq 10001 | xargs touch"));
+	rest_stays(a, "/usr/a", "/usr/a");
 }
 
 // As a log is rotated.
@@ -584,7 +591,7 @@ int main(int argc, char **argv) {
 		S(leased_and_deleted), S(reserve), S(rename_without_room), S(packed_attributes), S(rights), S(rest_beside_a_large_file), S(rest_beside_many_files),
 		S(many_leases), S(rest_after_a_succession), S(rest_after_a_directory_took_the_name), S(rest_after_a_package_was_replaced), S(rest_beside_a_deep_tree),
 		S(rest_after_an_exchange), S(rest_after_an_exchange_of_links), S(odd_shapes), S(many_without_inodes), S(linked_without_inodes),
-		S(rest_beside_buried_files), S(rest_after_many_lost_their_directory)};
+		S(rest_beside_buried_files), S(rest_after_a_rename_into_a_multitude), S(rest_after_many_lost_their_directory)};
 	OK(chdir(dir = argv[2]));
 	for (unsigned i = 0; i < sizeof all / sizeof *all; i++)
 		if (!strcmp(argv[1], all[i].name)) return all[i].run(), 0;

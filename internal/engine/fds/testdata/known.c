@@ -18,13 +18,6 @@ static int bound(void) {
 	return fd;
 }
 
-static void renumbered(void) {
-	CHECK(open("/usr/include/arpa/inet.h", O_RDWR) > 0 && !rename("/usr/include/arpa/inet.h", "/usr/inet.h") && !system("cd /usr && seq 10001 | xargs touch"));
-	ino_t was = named("/usr/lib").st_ino;
-	checkpoint();
-	CHECK(named("/usr/lib").st_ino == was);
-}
-
 static void change_time(void) {
 	CHECK(create("f", "") && !unlink("f") && create("f", ""));
 	struct stat was = named("f");
@@ -95,4 +88,4 @@ static void early_close(void) {
 }
 
 SCENARIOS(S(half_read), S(queue_number), S(reserved_port), S(peer_groups), S(early_close),
-	S(renumbered), S(change_time), S(socket_number), S(link_number))
+	S(change_time), S(socket_number), S(link_number))
