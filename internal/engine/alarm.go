@@ -2,83 +2,50 @@ package engine
 
 import (
 	"errors"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/stet-run/stet/internal/engine/tracee"
-	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
-// An alarm that an earlier worker has left is dropped if it is staleAfter overdue. Its thread's id may be another's.
-const staleAfter = time.Minute
-
-// An alarm is one that has been set. Monotonic is its time on the host's clock of that name, which means the same to the next worker.
-type alarm struct {
-	tracee.Alarm
-	Monotonic time.Duration
-	timer     *time.Timer
-}
-
-// setAlarms arranges to end on time the waits that a pause has restarted.
+// setAlarms arranges to end on time the waits that a pause or a freeze has restarted.
 func (t *Tree) setAlarms(alarms []tracee.Alarm) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, a := range alarms {
-		if old, set := t.alarms[a.Tid]; set {
-			old.timer.Stop()
+		if old := t.alarms[a.Tid]; old != nil {
+			old.Stop()
 		}
-		left := time.Until(a.At)
-		t.alarms[a.Tid] = alarm{a, tracee.Monotonic() + left, time.AfterFunc(left, func() { t.ring(a) })}
+		t.alarms[a.Tid] = time.AfterFunc(time.Until(a.At), func() { t.ring(a) })
 	}
 }
 
-// cancelAlarms reports whether there were any.
-func (t *Tree) cancelAlarms() (had bool) {
+func (t *Tree) cancelAlarms() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, a := range t.alarms {
-		a.timer.Stop()
-		had = true
+	for _, timer := range t.alarms {
+		timer.Stop()
 	}
 	clear(t.alarms)
-	return had
 }
 
-// noteAlarms leaves the alarms to the next worker, which may not cut the actor before they are due.
-func (t *Tree) noteAlarms() {
-	t.noting.Lock()
-	defer t.noting.Unlock()
-	t.mu.Lock()
-	alarms := slices.Collect(maps.Values(t.alarms))
-	t.mu.Unlock()
-	_ = t.config.Sandbox.LeaveNote(sandbox.Alarms, alarms) // As if they had failed to ring.
-}
-
-// forgetAlarm takes one that is over out of the note. If it rang again, it could restart the timeout of its thread's next wait.
-func (t *Tree) forgetAlarm(a tracee.Alarm) {
+// FindAlarms sees to the waits that another process has restarted: an earlier worker, or the watchdog in a
+// freeze. Call it after a thaw. It waits for a pause to end.
+func (t *Tree) FindAlarms() {
+	tids, _ := t.config.Sandbox.Cgroup().Threads() // An actor that is gone has none.
+	if len(tids) <= 1 {
+		return // Init needs no alarm.
+	}
+	if !tracee.CanLeaveSleepers() {
+		t.stopBriefly(0, tracee.Options{Limit: firstLimit})
+		return
+	}
 	select {
 	case t.tracing <- struct{}{}:
 		defer func() { <-t.tracing }()
 	case <-t.ctx.Done():
-		return
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.ctx.Err() == nil && t.alarms[a.Tid].Alarm == a { // One that Close has kept from ringing is the next worker's.
-		delete(t.alarms, a.Tid)
-		t.notes.Go(t.noteAlarms)
-	}
-}
-
-// resumeAlarms sets those that an earlier worker has left.
-func (t *Tree) resumeAlarms() {
-	noted, _ := sandbox.ReadNote[[]alarm](t.config.Sandbox, sandbox.Alarms) // As above.
-	for _, a := range noted {
-		if left := a.Monotonic - tracee.Monotonic(); left > -staleAfter {
-			a.At = time.Now().Add(max(left, 0))
-			t.setAlarms([]tracee.Alarm{a.Alarm})
-		}
+	if t.ctx.Err() == nil {
+		t.setAlarms(tracee.FindAlarms(tids, t.describe(alone).ClockOffset))
 	}
 }
 
@@ -88,17 +55,18 @@ func (t *Tree) ring(a tracee.Alarm) {
 	due, early := a.Due()
 	if early && time.Since(a.At) < alone.Limit && t.ctx.Err() == nil {
 		time.AfterFunc(time.Millisecond+time.Since(a.At)/2, func() { t.ring(a) })
-	} else {
-		defer t.forgetAlarm(a)
 	}
-	if !due {
-		return
+	if due {
+		t.stopBriefly(a.Tid, alone)
 	}
-	p, err := t.stop(t.ctx, a.Tid, alone)
-	if errors.Is(err, tracee.ErrDebugged) {
-		p, err = t.stop(t.ctx, 0, tracee.Options{Limit: firstLimit})
-	}
+}
+
+// stopBriefly stops a thread, or the tree if tid is 0 or a debugger has that thread, and lets go at once.
+func (t *Tree) stopBriefly(tid int, options tracee.Options) {
+	p, err := t.stop(t.ctx, tid, options)
 	if err == nil {
 		_ = p.end(false)
+	} else if tid != 0 && errors.Is(err, tracee.ErrDebugged) {
+		t.stopBriefly(0, tracee.Options{Limit: firstLimit})
 	}
 }

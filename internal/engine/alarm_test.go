@@ -2,11 +2,8 @@ package engine_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stet-run/stet/internal/engine/enginetest"
-	"github.com/stet-run/stet/internal/engine/tracee"
-	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // Only the alarm can end the wait. On a host so slow that it does that before the restart, the test shows nothing.
@@ -28,19 +25,6 @@ func TestARestartedWaitEndsOnTimeUnderTheNextWorker(t *testing.T) {
 			a.Attach()
 			out.Send("\n")
 			out.Succeed()
-			awaitNoAlarms(t, a)
 		})
-	}
-}
-
-// awaitNoAlarms returns once a further worker would find none. One that rang again could stop its thread in a later wait.
-func awaitNoAlarms(t *testing.T, a *enginetest.Actor) {
-	for end := time.Now().Add(a.Timeout); ; time.Sleep(10 * time.Millisecond) {
-		noted, err := sandbox.ReadNote[[]tracee.Alarm](a.Sandbox, sandbox.Alarms)
-		if must(t, err); len(noted) == 0 {
-			return
-		} else if time.Now().After(end) {
-			t.Fatalf("alarms that are over are still noted: %+v", noted)
-		}
 	}
 }

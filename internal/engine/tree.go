@@ -85,10 +85,7 @@ type Tree struct {
 	mu       sync.Mutex
 	held     *pause
 	sessions map[string]*Session
-	alarms   map[int]alarm // By the host's id of the thread.
-
-	noting sync.Mutex     // Held while the alarms are noted for the next worker.
-	notes  sync.WaitGroup // Counts those who are about to do that. Adding to it takes the token.
+	alarms   map[int]*time.Timer // By the host's id of the thread.
 }
 
 // Prepare does ahead what the first Attach in a process would otherwise wait for.
@@ -121,13 +118,13 @@ func Attach(c Config) (*Tree, error) {
 	t := &Tree{
 		config: c, initMem: mem, filters: init.SeccompFilters, tracing: make(chan struct{}, 1),
 		memory: memory.NewTracker(c.Stage, c.Sandbox.Cgroup()), shared: shmem.NewTracker(c.Stage, c.Sandbox), files: fds.NewTracker(c.Sandbox),
-		sessions: map[string]*Session{}, alarms: map[int]alarm{},
+		sessions: map[string]*Session{}, alarms: map[int]*time.Timer{},
 	}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	if err := script.Steps(t.openTurnstile, t.reopenStarts, t.openSessions, t.resumeProcessorLimits); err != nil {
 		return nil, errors.Join(fmt.Errorf("attach to init: %w", err), t.Close())
 	}
-	t.resumeAlarms()
+	t.FindAlarms()
 	return t, nil
 }
 
@@ -152,7 +149,6 @@ func (t *Tree) Close() error {
 	if t.shutStreams(context.Background()) == nil { // A stream cannot be closed while it is in use.
 		t.streams.open()
 	}
-	t.notes.Wait()
 	t.cancelAlarms()
 	for _, s := range t.Sessions() {
 		s.closeFiles()
@@ -307,10 +303,10 @@ func (p *pause) release(discard bool) error {
 		release = p.Discard
 	}
 	alarms, err := release()
-	canceled := p.whole && p.tree.cancelAlarms()
-	if p.tree.setAlarms(alarms); canceled || len(alarms) > 0 {
-		p.tree.notes.Go(p.tree.noteAlarms) // Nobody waits for the disk.
+	if p.whole {
+		p.tree.cancelAlarms()
 	}
+	p.tree.setAlarms(alarms)
 	return err
 }
 

@@ -22,3 +22,10 @@ An alarm now leaves the note once it is over, and all 214 waits of the same run 
 Only reasoned about: a worker that is killed just as an alarm rings still leaves it.
 
 Another tester moved 1,500 threads in `epoll_wait`, and took a checkpoint while their alarms rang. No wait failed, none was early or more than 0.6 s late (0.7 s on 3e6ac60), and the note was empty afterwards.
+
+## The note is gone
+
+The note could be missing or stale, and the truth was elsewhere all along: each such wait has its deadline in the tag in its `orig_ax`. A worker now reads those from the kernel's memory when it attaches and after a thaw (`FindAlarms`), and stops nobody.
+An alarm also checks the tag before it rings, where it counted switches. So it cannot ring into a later wait, and the alarms of sleepers that a pause left alone, which have no tag, no longer stop them. Without BTF it counts as before, and an attach stops the tree for a moment.
+
+`TestARestartedWaitEndsOnTimeUnderTheNextWorker` is now the known test too, as no note exists. Its wait for an empty note went with the note. A sandbox of the release before may still have that file, which is removed with it.

@@ -11,33 +11,81 @@ import (
 	"github.com/stet-run/stet/internal/engine/helper"
 )
 
-// MendFrozen hides a cgroup's freeze from those of its threads whose waits it has failed, and that had no timeout.
-// Any other would start its timeout again, which is worse than EINTR for most programs. But a sleep does so if
-// a seccomp filter beyond the first so many objects to its continuation. No thread runs its program for it.
-// It passes over those that something traces, and returns those that are for [FinishFrozen].
-func MendFrozen(ctx context.Context, tids []int, filters int) (transferring []int) {
+// A Preview is what the threads of a running tree were waiting for, shortly before its freeze. The freezer
+// wakes them, after which nothing tells when their waits began. The zero value has seen nothing.
+type Preview struct {
+	naps     map[int]nap
+	switches map[int]int // Those of the threads that slept.
+}
+
+// TakePreview looks at those threads, and stops none.
+func TakePreview(tids []int) Preview {
+	p := Preview{switches: make(map[int]int, len(tids))}
+	for _, tid := range tids {
+		if status, _ := ReadStatus(tid); status.State == 'S' { // One that has gone has no state.
+			p.switches[tid] = status.VoluntarySwitches
+		}
+	}
+	_ = helper.OnOwnThread(func() error {
+		p.naps, _ = observeNaps(tids)
+		return nil
+	})
+	return p
+}
+
+// nap returns the sleep that a freeze has ended, of a thread that has so many switches as it is held. The freeze and the hold
+// are one each. A sleep that began after the preview is taken to have begun at the freeze, so that it never ends early.
+func (p Preview) nap(tid, switches int, froze time.Duration) (_ nap, known bool) {
+	n := p.naps[tid]
+	if n.switches++; n.began != 0 && n.began < froze && n.lasted(switches) {
+		return n, true
+	}
+	before, slept := p.switches[tid]
+	return nap{began: froze, switches: switches - 1}, p.switches != nil && (!slept || switches > before+2)
+}
+
+// MendFrozen hides a cgroup's freeze, at that time on the clock of [Monotonic], from the waits of its threads. They start again, and
+// those with a timeout get a tag for [FindAlarms]. One whose start neither a tag nor the preview tells is left to fail with EINTR, since
+// most programs then repeat it with the right timeout. The first so many seccomp filters are not the programs' own.
+// No thread runs its program for it. It passes over those that something traces, and returns those that are for [FinishFrozen].
+func MendFrozen(ctx context.Context, tids []int, filters int, preview Preview, froze time.Duration) (transferring []int) {
 	traceFrozen(ctx, filters, func(tr *tracer) {
 		for _, tid := range tids {
-			nr, endless := frozenCall(ctx, tid)
-			_, moves := transfers[nr]
 			t := &Thread{Tid: tid, tracer: tr}
-			if slices.Contains(blockCalls[1:], nr) {
-				t.Status, _ = ReadStatus(tid) // One that has gone has no filters.
-			}
-			if !endless && !moves && !t.filtered() || t.hold() != nil {
+			if !disturbed(ctx, tid) || t.hold() != nil {
 				continue
 			}
-			switch held := t.awaitHeld() == nil && t.jobStop == 0; {
-			case held && endless && undoInterruption(&t.Regs), held && t.Regs.Rax == restartBlock && !t.mayRestart():
-				t.Regs.Rax = restartNoHand
-				_ = t.setRegs(&t.Regs) // It may have been killed.
-			case held && t.leavingTransfer():
+			switch {
+			case t.awaitHeld() != nil || t.jobStop != 0:
+			case t.leavingTransfer():
 				transferring = append(transferring, tid)
+			default:
+				tr.group.options.ClockOffset = clockOffset(tid)
+				t.mendWait(preview, froze)
 			}
-			_ = t.ptrace(unix.PTRACE_DETACH, 0) // Likewise.
+			_ = t.ptrace(unix.PTRACE_DETACH, 0) // It may have been killed.
 		}
 	})
 	return transferring
+}
+
+// mendWait is MendFrozen for a thread that is held.
+func (t *Thread) mendWait(preview Preview, froze time.Duration) {
+	t.Status, _ = ReadStatus(t.Tid) // The change of its registers fails if it is gone.
+	t.switches = t.Status.VoluntarySwitches
+	defer newProcess(t.tracer.group, t.Status.Tgid, []*Thread{t}, newSpace(t.Tid)).close()
+	before := t.Regs
+	_, mark := splitCall(&before)
+	n, known := preview.nap(t.Tid, t.switches, froze)
+	if mark == 0 && before.Rax == restartBlock && t.mayRestart() { // The kernel has kept its deadline.
+		return
+	}
+	failed := undoInterruption(&t.Regs)
+	t.keepDeadline(n)
+	_, now := splitCall(&t.Regs)
+	if guessed := mark&tagTimed == 0 && now&tagTimed != 0 && !known; t.Regs != before && (!failed || !guessed) {
+		_ = t.setRegs(&t.Regs) // Likewise.
+	}
 }
 
 // FinishFrozen has those threads go on with the transfers that the freeze has cut short. That may take a call in each, so it only
@@ -110,27 +158,20 @@ func (t *Thread) awaitHeld() error {
 	}
 }
 
-// frozenCall returns the call that the thread comes to rest in, or just behind, and whether that has no timeout and any wake makes it fail.
-func frozenCall(ctx context.Context, tid int) (nr uint32, endless bool) {
-	const none = ^uint32(0)
+// disturbed waits for the thread to come to rest. It reports whether that is in, or just behind, a call that the freeze may have failed,
+// shortened, or parted from its tag.
+func disturbed(ctx context.Context, tid int) bool {
 	for b := newBackoff(); ctx.Err() == nil; b.wait() {
 		if status, _ := ReadStatus(tid); status.State == 'R' { // One that has gone has no state.
 			continue
 		}
 		nr, arg, ok := sleepingCall(tid)
-		if !ok {
-			break
+		if nr == unix.SYS_FUTEX { // Most threads are in one without a timeout, which starts again by itself.
+			return arg[3] != 0
 		}
-		switch nr {
-		case unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT:
-			return nr, int32(arg[3]) < 0
-		case unix.SYS_EPOLL_PWAIT2, unix.SYS_SEMTIMEDOP:
-			return nr, arg[3] == 0
-		case unix.SYS_RT_SIGTIMEDWAIT:
-			return nr, arg[2] == 0
-		default:
-			return nr, nr == unix.SYS_SEMOP
-		}
+		_, moves := transfers[nr]
+		_, waits := waits[nr]
+		return ok && (moves || waits || nr == unix.SYS_RESTART_SYSCALL)
 	}
-	return none, false
+	return false
 }

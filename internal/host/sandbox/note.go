@@ -15,7 +15,8 @@ type Topic string
 // The topics.
 const (
 	ProcessorLimits Topic = "note.json"
-	Alarms          Topic = "alarms.json"
+	// releasedAlarms is left only by workers of an earlier release.
+	releasedAlarms Topic = "alarms.json"
 )
 
 // LeaveNote keeps a value of the caller's, as JSON, for whoever attaches later. It goes with the sandbox.
@@ -33,7 +34,7 @@ func ReadNote[Note any](s *Sandbox, topic Topic) (Note, error) {
 }
 
 func removeNotes(dir string) (err error) {
-	for _, topic := range []Topic{ProcessorLimits, Alarms} {
+	for _, topic := range []Topic{ProcessorLimits, releasedAlarms} {
 		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, string(topic))))
 	}
 	return err

@@ -97,8 +97,11 @@ func (in builder) join() error {
 	if in.stage, err = stage.Open(in.dir, in.host.budget); err != nil {
 		return err
 	}
-	in.tree, err = engine.Attach(engine.Config{Sandbox: in.sandbox, Stage: in.stage, HostFiles: in.host.hostFiles})
-	return err
+	if in.tree, err = engine.Attach(engine.Config{Sandbox: in.sandbox, Stage: in.stage, HostFiles: in.host.hostFiles}); err != nil {
+		return err
+	}
+	in.host.config.Fence.OnThaw(in.ID(), in.tree.FindAlarms)
+	return nil
 }
 
 // seed fills /app, and returns the actor's program.

@@ -43,13 +43,14 @@ type Fence struct {
 	mu     sync.Mutex
 	actors map[uint32]entry // a copy of the table
 	leases map[digest]time.Duration
+	onThaw map[digest]func()
 }
 
 // Open takes over the actors of the last Fence that used dir, with their
 // deadlines, and starts a watchdog in place of that one's. The program's main
 // function must call reexec.Init.
 func Open(dir string) (_ *Fence, err error) {
-	f := &Fence{leases: map[digest]time.Duration{}}
+	f := &Fence{leases: map[digest]time.Duration{}, onThaw: map[digest]func(){}}
 	defer func() {
 		if err != nil {
 			f.filter.Close()
@@ -182,11 +183,20 @@ func (f *Fence) record(e entry, link *network.Link) error {
 	return f.putLocked(key, e)
 }
 
+// OnThaw has thawed called, in a goroutine of its own, whenever the actor may have been frozen and has been
+// told to thaw. The watchdog has restarted its waits by then, and leaves it to the caller to end those on time.
+func (f *Fence) OnThaw(id string, thawed func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.onThaw[sha256.Sum256([]byte(id))] = thawed
+}
+
 // Release forgets an actor that has ended. Its link passes nothing any more,
 // and its cgroup stays as it is.
 func (f *Fence) Release(id string) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	delete(f.onThaw, sha256.Sum256([]byte(id)))
 	if key, ok := f.keyLocked(sha256.Sum256([]byte(id))); ok {
 		return f.removeLocked(key)
 	}
@@ -215,6 +225,15 @@ func (f *Fence) keyLocked(actor digest) (uint32, bool) {
 func (f *Fence) putLocked(key uint32, e entry) error {
 	if err := f.table.Put(key, &e); err != nil {
 		return fmt.Errorf("set deadline: %w", err)
+	}
+	// The watchdog cannot have frozen it for a deadline that is still ahead now. A new lease may be a new worker's, which has missed a thaw.
+	if old, known := f.actors[key]; known && (old.Deadline <= Now() || old.Lease != e.Lease) && e.Deadline > Now() {
+		if thawed := f.onThaw[e.Actor]; thawed != nil {
+			go func() {
+				_ = f.watchdog.sync() // The supervisor reports a failure.
+				thawed()
+			}()
+		}
 	}
 	f.actors[key] = e
 	return nil

@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"github.com/google/nftables"
-	"github.com/moby/sys/reexec"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/node/network"
 	nt "github.com/stet-run/stet/internal/node/network/networktest"
 )
@@ -26,11 +26,7 @@ const (
 	short    = 300 * time.Millisecond
 )
 
-func TestMain(m *testing.M) {
-	if !reexec.Init() {
-		os.Exit(m.Run())
-	}
-}
+func TestMain(m *testing.M) { enginetest.Main(m) }
 
 func must(t testing.TB, err error) {
 	t.Helper()

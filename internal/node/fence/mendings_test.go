@@ -61,7 +61,7 @@ func TestAThawStopsNoThreadOutsideTheActor(t *testing.T) {
 	eventually(t, "the actor is frozen", r.frozen)
 	before, err := tracee.ReadStatus(tid)
 	must(t, err)
-	frozen.begin(&e)
+	frozen.begin(&e, preview{})
 	eventually(t, "the mending has stopped the thread and let it go", func() bool {
 		now, _ := tracee.ReadStatus(tid)
 		return now.VoluntarySwitches >= before.VoluntarySwitches+2 && now.TracerPid == 0

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"log/slog"
+	"maps"
 	"math"
 	"path/filepath"
 	"slices"
@@ -20,6 +21,35 @@ const (
 	finishLimit = 10 * time.Second
 )
 
+// previewLead is how long before its deadline an actor's waits are looked at. Those that begin later can end so much late.
+const previewLead = 250 * time.Millisecond
+
+// A preview is taken beside the watchdog's loop, so that it delays no freeze.
+type preview struct {
+	deadline time.Duration
+	await    func() tracee.Preview
+}
+
+// previews has one for each actor whose lease is about to end.
+type previews map[digest]preview
+
+// update starts those that are due and drops the others. It returns when the next is due.
+func (all previews) update(actors map[uint32]entry) (next time.Duration) {
+	now, near := Now(), map[digest]bool{}
+	next = math.MaxInt64
+	for _, e := range actors {
+		if due := e.Deadline - previewLead; due > now {
+			next = min(next, due)
+		} else if near[e.Actor] = true; e.Deadline > now && all[e.Actor].deadline != e.Deadline {
+			take := sync.OnceValue(func() tracee.Preview { return tracee.TakePreview(threadsOf(filepath.Dir(e.freezer()))) })
+			all[e.Actor] = preview{e.Deadline, take}
+			go take()
+		}
+	}
+	maps.DeleteFunc(all, func(actor digest, _ preview) bool { return !near[actor] })
+	return next
+}
+
 // A mending hides a freeze from the calls that it has ended, beside the watchdog's loop.
 type mending struct {
 	// The first is closed when the thaw is due, the second once that need wait no more, and the third when it waits no more.
@@ -31,7 +61,7 @@ type mending struct {
 type mendings map[digest]mending
 
 // begin starts one for an actor that has been told to freeze, unless it has one.
-func (all mendings) begin(e *entry) {
+func (all mendings) begin(e *entry, seen preview) {
 	if _, begun := all[e.Actor]; begun {
 		return
 	}
@@ -43,12 +73,17 @@ func (all mendings) begin(e *entry) {
 	} else {
 		go slog.Warn("froze an actor whose lease has ended", "actor", name)
 	}
+	froze := tracee.Monotonic()
 	go func() {
 		ready := sync.OnceFunc(func() { close(m.ready) })
 		defer ready()
 		tids := threadsOf(cgroup)
 		filters := fewestFilters(tids)
-		transferring := tracee.MendFrozen(ctx, tids, filters)
+		var before tracee.Preview
+		if seen.await != nil {
+			before = seen.await()
+		}
+		transferring := tracee.MendFrozen(ctx, tids, filters, before, froze)
 		if len(transferring) == 0 {
 			return
 		}

@@ -63,7 +63,7 @@ func watch() error {
 	waitFor := []unix.PollFd{{Fd: workerFD, Events: unix.POLLIN}, {Fd: int32(timer), Events: unix.POLLIN}}
 	worker := &waitFor[0]
 	var thawed map[uint32]digest
-	frozen := mendings{}
+	frozen, seen := mendings{}, previews{}
 	for {
 		asked := false
 		if worker.Revents != 0 {
@@ -82,7 +82,8 @@ func watch() error {
 			return err
 		}
 		var wake time.Duration
-		thawed, wake = apply(actors, asOf, thawed, frozen)
+		thawed, wake = apply(actors, asOf, thawed, frozen, seen)
+		wake = min(wake, seen.update(actors))
 		if asked {
 			_, _ = unix.Write(workerFD, []byte{0}) // a worker that has left is noticed by the next read
 		}
@@ -102,14 +103,14 @@ func watch() error {
 // apply freezes every actor whose deadline had passed before the table was read, at asOf.
 // A later one may have been moved since. It thaws those whose deadline is still ahead, unless it
 // has done so before. It returns the actors that are thawed now, and when to look again.
-func apply(actors map[uint32]entry, asOf time.Duration, before map[uint32]digest, frozen mendings) (thawed map[uint32]digest, wake time.Duration) {
+func apply(actors map[uint32]entry, asOf time.Duration, before map[uint32]digest, frozen mendings, seen previews) (thawed map[uint32]digest, wake time.Duration) {
 	thawed, wake = map[uint32]digest{}, Now()+longestSleep
 	over := map[digest]bool{}
 	for _, e := range actors {
 		if e.Deadline > asOf {
 			wake = min(wake, e.Deadline)
 		} else if over[e.Actor] = true; setFrozen(&e, "1") {
-			frozen.begin(&e)
+			frozen.begin(&e, seen[e.Actor])
 		}
 	}
 	until := min(wake, Now()+mendPatience) // No deadline passes meanwhile.

@@ -1,0 +1,84 @@
+package tracee
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/kernel"
+)
+
+// alarmBits are those of a tag that stay the same until its alarm.
+const alarmBits = tagTime | tagTimed | tagCoarse | tagAlarm
+
+// An Alarm is the deadline of a restarted call whose own timeout ends later. Stopping the
+// thread at that time, alone or with its tree, ends the call as if it had timed out.
+type Alarm struct {
+	Tid int
+	At  time.Time
+
+	// These tell whether the thread is still in that call: its tag, or on a host that does not show that, the others.
+	mark            tag
+	nsTid, switches int
+	restored        bool
+}
+
+// Due reports whether the thread may still be asleep in the same call, or else has yet to get there.
+func (a Alarm) Due() (due, early bool) {
+	if tasks() != nil {
+		mark, asleep := alarmTag(a.Tid)
+		return mark == a.mark && asleep, mark == a.mark && !asleep
+	}
+	s, err := ReadStatus(a.Tid)
+	if err != nil || s.NSTid != a.nsTid {
+		return false, false
+	}
+	// A restored thread may also have waited for its code to be read.
+	slept := s.VoluntarySwitches - a.switches
+	return s.State == 'S' && (slept == 1 || a.restored), slept == 0 || a.restored && s.State != 'S'
+}
+
+// noteAlarm records the alarm, if any, that the thread needs once it is detached.
+func (t *Thread) noteAlarm() {
+	_, mark := splitCall(&t.Regs)
+	if t.Regs.Rax != restartNoHand && t.Regs.Rax != restartSys || t.Regs.Orig_rax == noSyscall || mark&tagAlarm == 0 {
+		return
+	}
+	s, _, err := t.readStatus()
+	if err != nil {
+		return
+	}
+	if t.state == asleep { // It is as if it had been stopped just before.
+		s.VoluntarySwitches = t.Status.VoluntarySwitches - 1
+	}
+	g := t.Process.group
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	left := max(mark.left(g.now()), 0)
+	g.alarms = append(g.alarms, Alarm{t.Tid, time.Now().Add(left), mark & alarmBits, s.NSTid, s.VoluntarySwitches, t.Process.made})
+}
+
+// FindAlarms returns the alarms that the tags of a tree's threads call for, and stops none. offset is the tree's
+// monotonic clock less the caller's. It finds nothing unless [CanLeaveSleepers].
+func FindAlarms(tids []int, offset time.Duration) (alarms []Alarm) {
+	for _, tid := range tids {
+		if mark, _ := alarmTag(tid); mark != 0 {
+			alarms = append(alarms, Alarm{Tid: tid, At: time.Now().Add(max(mark.left(Monotonic()+offset), 0)), mark: mark})
+		}
+	}
+	return alarms
+}
+
+// alarmTag returns the alarmBits of the call that the thread is in or on its way back to, or 0 if that needs no alarm.
+func alarmTag(tid int) (_ tag, asleep bool) {
+	var r kernel.Reader
+	thread := r.Task(tid, 0)
+	regs := r.Registers(thread)
+	for _, field := range []string{"orig_ax", "ax"} { // An interrupt may come just before it makes the call again.
+		nr, mark := splitCall(&unix.PtraceRegs{Orig_rax: regs.Number(field)})
+		if _, known := waits[nr]; r.Err == nil && mark&tagAlarm != 0 && mark&tagTimed != 0 && (known || nr == unix.SYS_RESTART_SYSCALL) {
+			return mark & alarmBits, field == "orig_ax" && thread.Number("__state")&stateBits == interruptible
+		}
+	}
+	return 0, false
+}
