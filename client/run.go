@@ -19,17 +19,15 @@ func (c *Client) Run(ctx context.Context, spec *v1.Spec, node string, archive fu
 	if err := checkText(spec.GetArgs(), spec.GetEnv(), []string{spec.GetName(), spec.GetImage(), node}); err != nil {
 		return nil, err
 	}
-	return c.create(ctx, spec, true, func() (*v1.Actor, error) {
-		if archive == nil {
-			res, err := call(ctx, c, c.api.Run, req)
-			return res.GetActor(), err
-		}
-		err = c.retry(ctx, func() error {
-			actor, err = c.runArchive(ctx, req, archive)
-			return err
-		})
-		return actor, err
+	if archive == nil {
+		res, err := call(ctx, c, c.api.Run, req)
+		return res.GetActor(), err
+	}
+	err = c.retry(ctx, func() error {
+		actor, err = c.runArchive(ctx, req, archive)
+		return err
 	})
+	return actor, err
 }
 
 func (c *Client) runArchive(ctx context.Context, req *v1.RunRequest, archive func(io.Writer) error) (*v1.Actor, error) {

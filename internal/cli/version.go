@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/version"
 )
 
 // commitInVersion finds the only record of the commit that an installation from a URL has.
@@ -20,7 +20,7 @@ func (a *app) version() *cobra.Command {
 		RunE: func(*cobra.Command, []string) error {
 			info := cmp.Or(buildInfo(), new(debug.BuildInfo))
 			commit, formats := "", []int{}
-			for format := 1; format <= spec.Level; format++ {
+			for format := 1; format <= int(version.Current); format++ {
 				formats = append(formats, format)
 			}
 			for _, s := range info.Settings {
@@ -29,9 +29,9 @@ func (a *app) version() *cobra.Command {
 				}
 			}
 			commit = cmp.Or(commit, commitInVersion.FindString(info.Main.Version))
-			version := cmp.Or(info.Main.Version, "(devel)")
-			v := map[string]any{"version": version, "commit": commit, "formats": formats, "go": runtime.Version()}
-			return a.say(v, "stet %s, commit %s, built with %s; stored formats 1 to %d", version, cmp.Or(commit, "unknown"), runtime.Version(), spec.Level)
+			release := cmp.Or(info.Main.Version, "(devel)")
+			v := map[string]any{"version": release, "commit": commit, "formats": formats, "go": runtime.Version()}
+			return a.say(v, "stet %s, commit %s, built with %s; stored formats 1 to %d", release, cmp.Or(commit, "unknown"), runtime.Version(), version.Current)
 		},
 	}
 }

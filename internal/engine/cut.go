@@ -16,6 +16,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/priority"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/shmem"
@@ -254,7 +255,7 @@ func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
 	if err := c.prepare(ctx); err != nil {
 		return nil, err
 	}
-	k := &capture{state: state{Version: stateVersion}, objects: c.shared.Begin()}
+	k := &capture{state: state{Version: version.State.Stamp(version.Oldest)}, objects: c.shared.Begin()}
 	defer k.objects.Close()
 	k.table = fileref.NewTable(c.config.Sandbox, c.config.HostFiles, &c.finder, k.objects)
 	defer k.table.Close()

@@ -199,9 +199,9 @@ func TestRestoreRefusesWhatItCannotRead(t *testing.T) {
 		t.Error("a sandbox in use took a restore")
 	}
 	for want, bad := range map[string]string{
-		"version 2": strings.Replace(string(state), "Version\x01", "Version\x02", 1),
-		"decode":    string(state[:len(state)/2]),
-		"lacks":     strings.Replace(string(state), "xsave", "xsavf", 1),
+		"not 2":  strings.Replace(string(state), "Version\x01", "Version\x02", 1),
+		"decode": string(state[:len(state)/2]),
+		"lacks":  strings.Replace(string(state), "xsave", "xsavf", 1),
 	} {
 		if err := enginetest.New(t).Tree.Restore(t.Context(), []byte(bad), a.Store); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("want an error with %q, got %v", want, err)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
@@ -19,9 +20,6 @@ import (
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
-
-// stateVersion changes when an older engine would restore the state wrongly.
-const stateVersion = 1
 
 // state is everything in a cut but its pages.
 type state struct {
@@ -54,8 +52,8 @@ func decodeState(data []byte) (*state, error) {
 	if err := decoder.Unmarshal(data, &header); err != nil {
 		return nil, fmt.Errorf("decode the saved state: %w", err)
 	}
-	if header.Version != stateVersion {
-		return nil, fmt.Errorf("the saved state has version %d, and this engine reads version %d: use the release that saved it", header.Version, stateVersion)
+	if err := version.State.Check(header.Version); err != nil {
+		return nil, fmt.Errorf("decode the saved state: %w", err)
 	}
 	s := &state{Tasks: &task.State{}, Memory: &memory.State{}, Shared: &shmem.State{}, Files: &fileref.State{}, Descriptors: &fds.State{}}
 	if err := decoder.Unmarshal(data, s); err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/stet-run/stet/internal/base/pool"
+	"github.com/stet-run/stet/internal/base/version"
 )
 
 // maxRecord bounds a state, a layer or a manifest, compressed or not.
@@ -120,5 +121,5 @@ func (r *Repo) manifest(ctx context.Context, ref Ref) (m manifest, err error) {
 	if err := r.record(ctx, ref, &m); err != nil {
 		return m, fmt.Errorf("fetch manifest: %w", err)
 	}
-	return m, checkVersion(m.Version)
+	return m, version.Record.Check(m.Version)
 }

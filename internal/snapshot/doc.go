@@ -18,9 +18,6 @@ package snapshot
 
 import "errors"
 
-// Format is the newest stored format. Images, and heads that need no more, are still written in the first.
-const Format, firstFormat = 3, 1
-
 var (
 	// ErrNotFound means that there is no such actor or kept generation.
 	ErrNotFound = errors.New("not found")

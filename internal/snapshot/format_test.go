@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
@@ -215,7 +216,7 @@ func FuzzHeadAndManifest(f *testing.F) {
 	f.Add(head)
 	f.Add(record)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if h, err := decodeHead(data); err == nil && (h.Version < 1 || h.Version > Format) {
+		if h, err := decodeHead(data); err == nil && (h.Version < 1 || h.Version > version.Record.Stamp(version.Current)) {
 			t.Fatalf("accepted version %d", h.Version)
 		}
 		if err := decodeRecord(data, &manifest{}); err != nil && !errors.Is(err, ErrCorrupt) {

@@ -10,18 +10,10 @@ import (
 type frameCodec func(pages []byte, dst *frameBuffer) []byte
 
 func (w *Writer) codec() frameCodec {
-	if w.portable {
+	if w.image {
 		return zstdFrame
 	}
 	return minlzFrame
-}
-
-// format returns the stored format of the writer's generations.
-func (w *Writer) format() int {
-	if w.portable {
-		return firstFormat
-	}
-	return Format
 }
 
 func zstdFrame(pages []byte, dst *frameBuffer) []byte { return compress(pages, dst[:0]) }

@@ -25,7 +25,7 @@ func TestEitherCodecShrinksAFrameAndGivesItBack(t *testing.T) {
 	})
 }
 
-func TestAnImageIsStoredInTheFirstFormat(t *testing.T) {
+func TestAnImageIsStoredWithZstd(t *testing.T) {
 	_, repo, _ := newActor(t)
 	e, err := repo.PutImage(bg, "tenant", Image{ID: "id"}, whole(sample(frameBytes, 4)).Changes[0])
 	must(t, err)
@@ -34,7 +34,7 @@ func TestAnImageIsStoredInTheFirstFormat(t *testing.T) {
 	ref := g.index["m"][0].frame.Ref
 	stored := make([]byte, ref.Length)
 	must(t, repo.store.ReadAt(bg, ref.Key, stored, int64(ref.Offset)))
-	if _, err := decompress(stored, nil); err != nil || g.manifest.Version != firstFormat {
-		t.Errorf("format %d, and zstd says %v", g.manifest.Version, err)
+	if _, err := decompress(stored, nil); err != nil {
+		t.Errorf("zstd says %v", err)
 	}
 }

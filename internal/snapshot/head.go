@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/version"
 )
 
 // Retention limits.
@@ -38,7 +39,7 @@ const (
 
 // A Head is the one mutable record of an actor.
 type Head struct {
-	// Version is the level of Spec, so that older nodes leave the head alone.
+	// Version is its [version.Record] stamp.
 	Version int    `json:"version"`
 	ID      string `json:"id"`
 	// Token is unique to the write, which keeps a store's tags from repeating.
@@ -200,12 +201,5 @@ func decodeHead(data []byte) (h Head, err error) {
 	if json.Unmarshal(data, &sealed) != nil || xxh3.Hash(sealed.Head) != sealed.Sum || json.Unmarshal(sealed.Head, &h) != nil {
 		return Head{}, fmt.Errorf("%w: head fails its checksum", ErrCorrupt)
 	}
-	return h, checkVersion(h.Version)
-}
-
-func checkVersion(v int) error {
-	if v < firstFormat || v > Format {
-		return fmt.Errorf("this build reads stored formats up to %d, not %d: upgrade stet", Format, v)
-	}
-	return nil
+	return h, version.Record.Check(h.Version)
 }

@@ -63,7 +63,7 @@ func (r *Repo) PutImage(ctx context.Context, tenant string, m Image, blocks page
 	defer cancel()
 	m.Build = fmt.Sprint(time.Now().Unix(), "-", NewID())
 	r.learnMargins(ctx)
-	w := &Writer{repo: r, id: ImageHolder(tenant), portable: true, prefix: buildPrefix(m.Build), base: &Generation{repo: r}, ledger: packLedger{issued: map[string]bool{}}}
+	w := &Writer{repo: r, id: ImageHolder(tenant), image: true, prefix: buildPrefix(m.Build), base: &Generation{repo: r}, ledger: packLedger{issued: map[string]bool{}}}
 	u, err := w.Upload(ctx, Cut{At: time.Now(), Changes: []page.Change{blocks}})
 	if err == nil {
 		m.Manifest, m.Stored = u.ref, int64(u.StoredBytes)

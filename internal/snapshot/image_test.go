@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
 
@@ -52,14 +51,5 @@ func TestImagesAreCollectedOnlyWhenNothingNeedsThem(t *testing.T) {
 	}
 	if !whole(put("")) {
 		t.Error("the image cannot be stored again")
-	}
-}
-
-func TestAHeadWithAnImageIsOfAVersionThatTheFirstReleaseRefuses(t *testing.T) {
-	repo := NewRepo(blobtest.NewMemory())
-	for image, want := range map[string]int{"": 1, spec.PinImage("id", "build"): 2} {
-		if h, err := repo.Create(t.Context(), NewID(), spec.Actor{Image: image}, Owner{}); err != nil || h.Version != want {
-			t.Errorf("with the image %q the version is %d, %v", image, h.Version, err)
-		}
 	}
 }

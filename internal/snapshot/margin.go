@@ -154,7 +154,7 @@ func (w *Writer) allowance(ctx context.Context, base *Generation, cut Cut) (a al
 	all := base.sizes()
 	lasting, inherited := w.lasting(base, all, cut.Name)
 	a.size, a.limit, a.lasting = all.total(), base.granted, lasting
-	if a.limit == 0 && !w.portable {
+	if a.limit == 0 && !w.image {
 		a.limit = a.size + grace
 	}
 	// What it adds is taken from the free room, and widens its margin too.

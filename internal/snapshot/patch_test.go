@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/version"
 )
 
 // rewritten returns an actor whose n pages do not compress, and have their prints.
@@ -45,7 +46,7 @@ func TestASmallChangeCostsItsPartsUntilThePageIsWorthStoringWhole(t *testing.T) 
 		if got := a.hasPatches(); got != step.patched {
 			t.Errorf("step %d has patches: %v", i, got)
 		}
-		if h := headHolds(t, repo, "a", a.now); h.Version != firstFormat {
+		if h := headHolds(t, repo, "a", a.now); h.Version != version.Record.Stamp(version.Oldest) {
 			t.Errorf("the head has format %d, which older controllers cannot read", h.Version)
 		}
 	}

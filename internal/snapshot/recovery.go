@@ -13,6 +13,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
@@ -169,7 +170,7 @@ func ownerOf(key string) string { return path.Base(path.Dir(key)) }
 
 // pin keeps packs for a fork. An owner whose head is lost gets a tombstone to hold the pin.
 func (r *Repo) pin(ctx context.Context, owner, child string, packs map[string]packInfo, recovery string) error {
-	stored, err := encodeRecord(manifest{Version: firstFormat, Packs: packs})
+	stored, err := encodeRecord(manifest{Version: version.Record.Stamp(version.Oldest), Packs: packs})
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/stet-run/stet/internal/base/retry"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
@@ -133,7 +134,7 @@ func (r *Repo) swapWith(ctx context.Context, cur tagged, c blob.Commit, stalled 
 		} else if err != nil {
 			return cur, err
 		}
-		next.Version = next.Spec.Level()
+		next.Version = version.Record.Stamp(version.Oldest)
 		next.stamp()
 		var err error
 		if c.Data, err = next.encode(); err != nil {

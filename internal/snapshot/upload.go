@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
@@ -167,7 +168,7 @@ func (w *Writer) pack(p *packer, base *Generation, number uint64, cut Cut) (*Upl
 	next.weight = base.weightUnder(change)
 	next.layers = stack(base.layers, change, dirty)
 
-	m := manifest{Version: w.format(), Generation: number, CutAt: cut.At, Needs: cut.Needs, Packs: map[string]packInfo{}}
+	m := manifest{Version: version.Record.Stamp(version.Oldest), Generation: number, CutAt: cut.At, Needs: cut.Needs, Packs: map[string]packInfo{}}
 	for i := range next.layers {
 		l := &next.layers[i]
 		if l.ref == (Ref{}) {

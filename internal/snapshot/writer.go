@@ -25,8 +25,8 @@ type Writer struct {
 	// zero is when the head's Ran would have been 0, had this writer run all along.
 	zero   time.Time
 	serial atomic.Uint64
-	// portable has it write the first format, for data that workers of any release may be given.
-	portable   bool
+	// image says that it writes one, which is read far more often than written, and so gets the denser codec.
+	image      bool
 	collectNow chan struct{}
 	// short is the last that Collect has heard of the store's room, and refused says that an upload has met the margin since its last round.
 	short, refused atomic.Bool

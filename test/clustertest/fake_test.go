@@ -73,7 +73,6 @@ type fakeHost struct {
 }
 
 func (h *fakeHost) Disk() (size, spare int64) { return 0, 0 }
-func (h *fakeHost) SetFloor(int)              {}
 func (h *fakeHost) CPU() (f engine.Features)  { return f }
 func (h *fakeHost) Extend(lease string, deadline time.Duration) error {
 	h.deadlines.Store(lease, deadline)

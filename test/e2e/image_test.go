@@ -160,32 +160,3 @@ func TestPrivateImagesNeedCredentialsAndStayWithTheirTenant(t *testing.T) {
 	must(t, err)
 	must(t, run(pulled.Id))
 }
-
-func TestAnOldWorkerNeverRunsAnActorThatHasAnImage(t *testing.T) {
-	t.Parallel()
-	if *oldBinary == "" {
-		t.Skip("needs -old, the binary of a release without images")
-	}
-	c := localtest.New(t)
-	c.With(*oldBinary).Up("--workers", "2")
-	upgrade := func(nodes ...string) {
-		for _, node := range nodes {
-			c.Run("fault", "kill", node)
-			c.Run("fault", "start", node)
-		}
-		c.AwaitReady()
-	}
-	archive := filepath.Join(t.TempDir(), "image.tar")
-	must(t, tarball.WriteToFile(archive, name.MustParseReference("test"), testImage(t, oci.Config{Cmd: []string{"sleep", "infinity"}})))
-	upgrade("controller-1", "controller-2", "controller-3")
-	fails(t, c, "no worker that knows images", "run", "--name", "a", "--image", archive)
-	upgrade("worker-1")
-	c.Run("run", "--name", "a", "--image", archive)
-	c.Checkpoint("a")
-	fails(t, c, "too old", "move", "a", "--to", "worker-2")
-	c.Run("fault", "kill", "worker-1")
-	c.Await("a", func(a localtest.Actor) bool { return a.State == "pending" && strings.Contains(a.Reason, "too old") })
-	c.Run("fault", "kill", "worker-2")
-	c.Run("fault", "start", "worker-2")
-	c.Run("exec", "a", "--", "test", "!", "-e", "/usr/bin/env")
-}

@@ -127,7 +127,6 @@ func (hollowHost) SetNote(string) error                               { return n
 func (hollowHost) Deadline(string) time.Duration                      { return 0 }
 func (hollowHost) Reprieve(string, time.Duration) error               { return nil }
 func (hollowHost) Admitted(_, _ string) bool                          { return false }
-func (hollowHost) SetFloor(int)                                       {}
 func (hollowHost) CPU() engine.Features                               { return localCPU() }
 
 var localCPU = sync.OnceValue(engine.LocalCPU)

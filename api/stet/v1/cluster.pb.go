@@ -210,10 +210,11 @@ type RenewRequest struct {
 	// The size of its disk, or zero if it does not say, and the room there for further actors' files.
 	DiskBytes     int64 `protobuf:"varint,40,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	DiskFreeBytes int64 `protobuf:"varint,41,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
-	// The highest level of actor that the worker can run. Unset means 1.
+	// Always 3, without which a leader of version 4 gives it no actors.
 	Level uint32 `protobuf:"varint,30,opt,name=level,proto3" json:"level,omitempty"`
-	// The highest floor that a leader has told it of.
-	Floor uint32 `protobuf:"varint,31,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The version of its build, and the highest that a leader has told it of for the cluster. Unset means 4.
+	Version        uint32 `protobuf:"varint,32,opt,name=version,proto3" json:"version,omitempty"`
+	ClusterVersion uint32 `protobuf:"varint,33,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// For how many milliseconds it has had this lease and lost no instance. Sent with a report.
 	CalmMs int64 `protobuf:"varint,70,opt,name=calm_ms,json=calmMs,proto3" json:"calm_ms,omitempty"`
 	// Its wall clock, in milliseconds since 1970. It dates the worker's cuts.
@@ -343,9 +344,16 @@ func (x *RenewRequest) GetLevel() uint32 {
 	return 0
 }
 
-func (x *RenewRequest) GetFloor() uint32 {
+func (x *RenewRequest) GetVersion() uint32 {
 	if x != nil {
-		return x.Floor
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RenewRequest) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -372,8 +380,10 @@ type RenewResponse struct {
 	ReportVersion uint64 `protobuf:"varint,2,opt,name=report_version,json=reportVersion,proto3" json:"report_version,omitempty"`
 	// The worker said that it is leaving, and nothing depends on it any more.
 	Drained bool `protobuf:"varint,3,opt,name=drained,proto3" json:"drained,omitempty"`
-	// The level that every worker has which is given actors. Unset means 1.
+	// Always 3, without which a worker of version 4 writes no patches.
 	Floor uint32 `protobuf:"varint,30,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The highest version that all nodes have had at once. Unset means 4.
+	ClusterVersion uint32 `protobuf:"varint,33,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Not 0 while the worker is cordoned, and different for each cordon. It then takes no further actor.
 	Cordon uint64 `protobuf:"varint,60,opt,name=cordon,proto3" json:"cordon,omitempty"`
 	// The leader heeds the report's `kept`. One of an earlier release does not.
@@ -436,6 +446,13 @@ func (x *RenewResponse) GetDrained() bool {
 func (x *RenewResponse) GetFloor() uint32 {
 	if x != nil {
 		return x.Floor
+	}
+	return 0
+}
+
+func (x *RenewResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -1446,7 +1463,9 @@ type AnnounceRequest struct {
 	// For a gateway, the addresses of the workers that it has tried in vain for some time.
 	Unreachable []string `protobuf:"bytes,4,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
 	// For a controller, the last count of writes to the index that a leader has told it, or 0.
-	IndexSerial   uint64 `protobuf:"varint,50,opt,name=index_serial,json=indexSerial,proto3" json:"index_serial,omitempty"`
+	IndexSerial uint64 `protobuf:"varint,50,opt,name=index_serial,json=indexSerial,proto3" json:"index_serial,omitempty"`
+	// The version of its build. Unset means 4.
+	Version       uint32 `protobuf:"varint,32,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1512,6 +1531,13 @@ func (x *AnnounceRequest) GetUnreachable() []string {
 func (x *AnnounceRequest) GetIndexSerial() uint64 {
 	if x != nil {
 		return x.IndexSerial
+	}
+	return 0
+}
+
+func (x *AnnounceRequest) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
 	}
 	return 0
 }
@@ -2452,7 +2478,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x15stet/v1/cluster.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x12stet/v1/stet.proto\"1\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05lease\x18\x02 \x01(\tR\x05lease\"\xf3\x03\n" +
+	"\x05lease\x18\x02 \x01(\tR\x05lease\"\xa6\x04\n" +
 	"\fRenewRequest\x12$\n" +
 	"\x05owner\x18\x01 \x01(\v2\x0e.stet.v1.OwnerR\x05owner\x12\x1b\n" +
 	"\tstore_seq\x18\x02 \x01(\x04R\bstoreSeq\x12\x18\n" +
@@ -2469,15 +2495,17 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"disk_bytes\x18( \x01(\x03R\tdiskBytes\x12&\n" +
 	"\x0fdisk_free_bytes\x18) \x01(\x03R\rdiskFreeBytes\x12\x14\n" +
-	"\x05level\x18\x1e \x01(\rR\x05level\x12\x14\n" +
-	"\x05floor\x18\x1f \x01(\rR\x05floor\x12\x17\n" +
+	"\x05level\x18\x1e \x01(\rR\x05level\x12\x18\n" +
+	"\aversion\x18  \x01(\rR\aversion\x12'\n" +
+	"\x0fcluster_version\x18! \x01(\rR\x0eclusterVersion\x12\x17\n" +
 	"\acalm_ms\x18F \x01(\x03R\x06calmMs\x12\x19\n" +
-	"\bclock_ms\x18G \x01(\x03R\aclockMs\"\xac\x01\n" +
+	"\bclock_ms\x18G \x01(\x03R\aclockMsJ\x04\b\x1f\x10 \"\xd5\x01\n" +
 	"\rRenewResponse\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12%\n" +
 	"\x0ereport_version\x18\x02 \x01(\x04R\rreportVersion\x12\x18\n" +
 	"\adrained\x18\x03 \x01(\bR\adrained\x12\x14\n" +
-	"\x05floor\x18\x1e \x01(\rR\x05floor\x12\x16\n" +
+	"\x05floor\x18\x1e \x01(\rR\x05floor\x12'\n" +
+	"\x0fcluster_version\x18! \x01(\rR\x0eclusterVersion\x12\x16\n" +
 	"\x06cordon\x18< \x01(\x04R\x06cordon\x12\x14\n" +
 	"\x05keeps\x18= \x01(\bR\x05keeps\"\xc6\x06\n" +
 	"\x06Report\x12\x14\n" +
@@ -2577,13 +2605,14 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x13AuthenticateRequest\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\".\n" +
 	"\x14AuthenticateResponse\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"\xad\x01\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"\xc7\x01\n" +
 	"\x0fAnnounceRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x18\n" +
 	"\aorigins\x18\x03 \x01(\tR\aorigins\x12 \n" +
 	"\vunreachable\x18\x04 \x03(\tR\vunreachable\x12!\n" +
-	"\findex_serial\x182 \x01(\x04R\vindexSerial\"Q\n" +
+	"\findex_serial\x182 \x01(\x04R\vindexSerial\x12\x18\n" +
+	"\aversion\x18  \x01(\rR\aversion\"Q\n" +
 	"\x10AnnounceResponse\x12\x1a\n" +
 	"\bsuspects\x18\x01 \x03(\tR\bsuspects\x12!\n" +
 	"\findex_serial\x182 \x01(\x04R\vindexSerial\"*\n" +

@@ -17,6 +17,7 @@ import (
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/version"
 )
 
 // leaderTTL is the seconds for which a dead leader keeps its place. Safety does not depend on it.
@@ -32,8 +33,6 @@ type leader struct {
 	local http.Handler
 	// etcdFull says, if this controller leads, that the user's etcd is too full for new actors.
 	etcdFull atomic.Bool
-	// knowsControls is set once another that leads has shown that it does.
-	knowsControls atomic.Bool
 	// ctx ends when this knowledge is replaced.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -183,7 +182,7 @@ func (s *server) announce(ctx context.Context) error {
 		l := s.leader.Load()
 		call, cancel := context.WithTimeout(ctx, time.Second)
 		if l.address != "" {
-			res, err := l.control.Announce(call, connect.NewRequest(&v1.AnnounceRequest{Address: s.Advertise, IndexSerial: s.vouched.Load()}))
+			res, err := l.control.Announce(call, connect.NewRequest(&v1.AnnounceRequest{Address: s.Advertise, IndexSerial: s.vouched.Load(), Version: uint32(version.Current)}))
 			if err == nil && res.Msg.IndexSerial != 0 { // Otherwise silence is the report.
 				s.vouched.Store(res.Msg.IndexSerial)
 			}

@@ -32,7 +32,7 @@ func (l *lifetimes) note(r placement.Record) {
 	if !r.Spec.Expires.IsZero() && r.Phase != placement.Removing && r.Phase != placement.Removed {
 		at = time.Since(l.start) + time.Until(r.Spec.Expires)
 	}
-	if r.Level != 0 && r.Phase != placement.Removing && r.Phase != placement.Removed {
+	if r.Updating != 0 && r.Phase != placement.Removing && r.Phase != placement.Removed {
 		// An update may land without an answer. Only the head then tells when the actor expires.
 		at = min(at, time.Since(l.start)+storeTimeout)
 	}

@@ -75,9 +75,6 @@ func (s *server) toLeader(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	began, err := s.passStart(ctx, l, r.URL.Path)
-	if err == nil {
-		err = s.guardControls(ctx, l, r)
-	}
 	if err != nil {
 		rpc.Refuse(w, r, err)
 		return

@@ -42,7 +42,7 @@ func (svc imageService) importer(ctx context.Context, seed uint64) (api.ImageSer
 	look := func(now time.Duration) {
 		for _, name := range svc.sched.Nodes() {
 			n, _ := svc.sched.Node(now, name)
-			if rank := xxh3.HashStringSeed(name, seed); n.State == "ready" && n.Level >= (spec.Actor{Image: "any"}).Level() && rank >= best {
+			if rank := xxh3.HashStringSeed(name, seed); n.State == "ready" && rank >= best {
 				address, best = n.Address, rank
 			}
 		}
@@ -55,7 +55,7 @@ func (svc imageService) importer(ctx context.Context, seed uint64) (api.ImageSer
 		}
 	}
 	if address == "" {
-		return nil, rpc.Errorf(connect.CodeFailedPrecondition, "no worker that knows images is ready: start or upgrade one")
+		return nil, rpc.Errorf(connect.CodeFailedPrecondition, "no worker is ready: start one")
 	}
 	return api.NewImageServiceClient(svc.workers, "https://"+address), nil
 }

@@ -47,6 +47,8 @@ type member struct {
 	Peer string `json:"peer,omitempty"`
 	// Origins is the pattern of a gateway's origins.
 	Origins string `json:"origins,omitempty"`
+	// Version is what it has reported of its build.
+	Version uint32 `json:"version,omitempty"`
 }
 
 type index struct {

@@ -13,6 +13,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/store"
 )
 
@@ -31,7 +32,7 @@ type nodeService struct{ *term }
 
 // Announce implements the API.
 func (svc nodeService) Announce(ctx context.Context, req *connect.Request[v1.AnnounceRequest]) (*connect.Response[v1.AnnounceResponse], error) {
-	m := member{Name: callerOf(ctx).node, Role: callerOf(ctx).role, Address: req.Msg.Address, Peer: req.Msg.PeerAddress, Origins: req.Msg.Origins}
+	m := member{Name: callerOf(ctx).node, Role: callerOf(ctx).role, Address: req.Msg.Address, Peer: req.Msg.PeerAddress, Origins: req.Msg.Origins, Version: req.Msg.Version}
 	if m.Role == pki.Controller && req.Msg.IndexSerial != 0 {
 		svc.serial.witness(req.Msg.IndexSerial)
 	}
@@ -41,6 +42,7 @@ func (svc nodeService) Announce(ctx context.Context, req *connect.Request[v1.Ann
 			svc.next.entries = append(svc.next.entries, entry{key: memberKeys + m.Name, value: m})
 		}
 		svc.members[m.Name] = &presence{m, time.Now(), req.Msg.Unreachable}
+		svc.sched.SetOthersVersion(svc.lowestVersionLocked())
 		if m.Role == pki.Gateway {
 			res.Suspects = svc.compareGatewaysLocked()
 		}
@@ -48,6 +50,18 @@ func (svc nodeService) Announce(ctx context.Context, req *connect.Request[v1.Ann
 	err := svc.sync(ctx)
 	res.IndexSerial = svc.serial.vouch()
 	return connect.NewResponse(res), err
+}
+
+// lowestVersionLocked returns that of the oldest controller or gateway. One that has never been heard may be of any.
+func (svc nodeService) lowestVersionLocked() version.Version {
+	if len(svc.unheardVotersLocked()) > 0 {
+		return version.Oldest
+	}
+	lowest := version.Current
+	for _, m := range svc.members {
+		lowest = min(lowest, version.Of(m.Version))
+	}
+	return lowest
 }
 
 // compareGatewaysLocked tells the scheduler of the workers that no gateway reaches, and returns those that some do not.

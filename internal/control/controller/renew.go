@@ -13,8 +13,10 @@ import (
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/wire"
 )
 
 // gatherTime is the least time between two batches of renewals from one controller. A quiet one sends at once.
@@ -160,10 +162,10 @@ func (svc leaseService) RenewAll(ctx context.Context, req *connect.Request[v1.Re
 // grant returns the answer to send after a sync, or nil if the lease's record must be read first.
 func (svc leaseService) grant(r placement.Renewal) *v1.RenewResponse {
 	var state lease.State
-	res := &v1.RenewResponse{Keeps: true}
+	res := &v1.RenewResponse{Keeps: true, Floor: wire.Level}
 	svc.do(func(now time.Duration) {
 		state, res.ReportVersion = svc.sched.Renew(now, r)
-		res.Floor, res.Cordon = uint32(svc.sched.Floor()), svc.sched.CordonOf(r.Owner.Node)
+		res.ClusterVersion, res.Cordon = uint32(svc.sched.Version()), svc.sched.CordonOf(r.Owner.Node)
 	})
 	if state == lease.Unlisted {
 		return nil
@@ -180,8 +182,8 @@ func (svc leaseService) grant(r placement.Renewal) *v1.RenewResponse {
 func renewalOf(m *v1.RenewRequest) placement.Renewal {
 	return placement.Renewal{
 		Owner: lease.Owner{Node: m.Owner.GetNode(), Lease: m.Owner.GetLease()}, Seq: m.StoreSeq, Address: m.Address,
-		Capacity: placement.Capacity{Memory: m.MemoryBytes, MemoryFree: m.MemoryFreeBytes, Disk: m.DiskBytes, DiskFree: m.DiskFreeBytes, CPUs: int(m.Cpus), StoreAway: m.StoreAway, Leaving: m.Leaving, Level: int(m.Level)},
-		Report:   reportOf(m.Report), Features: string(m.Features), Floor: int(m.Floor), Calm: time.Duration(m.CalmMs) * time.Millisecond,
+		Capacity: placement.Capacity{Memory: m.MemoryBytes, MemoryFree: m.MemoryFreeBytes, Disk: m.DiskBytes, DiskFree: m.DiskFreeBytes, CPUs: int(m.Cpus), StoreAway: m.StoreAway, Leaving: m.Leaving, Version: version.Of(m.Version)},
+		Report:   reportOf(m.Report), Features: string(m.Features), ClusterVersion: version.Of(m.ClusterVersion), Calm: time.Duration(m.CalmMs) * time.Millisecond,
 		Ahead: max(0, time.Until(time.UnixMilli(m.ClockMs))), // One that is behind cannot be told from a slow renewal.
 	}
 }

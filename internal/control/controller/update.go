@@ -111,13 +111,13 @@ func (u *update) run(ctx context.Context) error {
 // store marks the update as the actor's last, and makes it.
 func (u *update) store(seen snapshot.Head) error {
 	t := u.term
-	next, err := u.apply(seen.Spec)
+	_, err := u.apply(seen.Spec)
 	if err != nil {
 		return err
 	}
 	mark := ledger.Mark{Actor: u.id, Update: snapshot.NewID(), Expires: u.expires}
-	t.do(func(now time.Duration) {
-		if err = t.sched.BeginUpdate(now, u.id, mark.Update, seen.Spec, next); err != nil {
+	t.do(func(time.Duration) {
+		if err = t.sched.BeginUpdate(u.id, mark.Update); err != nil {
 			err = connect.NewError(connect.CodeFailedPrecondition, err)
 			return
 		}
@@ -142,11 +142,6 @@ func (u *update) store(seen snapshot.Head) error {
 		return err
 	}
 	h, err := t.repo.Respec(swap, u.id, func(h snapshot.Head) (spec.Actor, error) {
-		var err error
-		t.look(func(time.Duration) { err = t.sched.CheckUpdate(h.Owner.Node, h.Spec, next) })
-		if err != nil {
-			return h.Spec, connect.NewError(connect.CodeFailedPrecondition, err)
-		}
 		// A leader that has been replaced must not build on what its successor has stored.
 		if err := confirm(); err != nil {
 			return h.Spec, err

@@ -15,6 +15,7 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/base/tunnel"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/wire"
 )
 
@@ -183,6 +184,7 @@ func (g *gateway) announce(ctx context.Context, config Config) {
 			call, cancel := context.WithTimeout(ctx, 2*time.Second)
 			res, err := g.control.Announce(call, connect.NewRequest(&v1.AnnounceRequest{
 				Address: config.URL, PeerAddress: config.PeerAdvertise, Origins: g.origins.pattern(), Unreachable: g.reach.unreachable(),
+				Version: uint32(version.Current),
 			}))
 			cancel()
 			if pause = time.Second; err != nil {

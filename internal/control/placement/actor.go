@@ -52,8 +52,8 @@ type Record struct {
 	Inherited []int `json:"inherited,omitempty"`
 	// Update names the last change of Spec that was begun. No earlier one may be tried again.
 	Update string `json:"update,omitempty"`
-	// Level is what that change needs of a worker, until Spec is known to be the head's.
-	Level int `json:"level,omitempty"`
+	// Updating is not zero until Spec is known to be the head's again.
+	Updating int `json:"level,omitempty"`
 	// Reached is what its head is known to have had. It is stored when the actor comes to rest, and with any other change.
 	Reached Numbers `json:"reached,omitzero"`
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/lease"
 )
 
@@ -99,8 +100,8 @@ type Capacity struct {
 	StoreAway bool
 	// Leaving says that its host is shutting down. Unlike a cordon, that ends with the worker's process.
 	Leaving bool
-	// Level is the highest level of actor that it can run. 0 means 1.
-	Level int
+	// Version is that of its build.
+	Version version.Version
 }
 
 // A Renewal is a worker's request to extend its lease.
@@ -112,8 +113,8 @@ type Renewal struct {
 	// Report, and Features with it, is left out if the leader has the newest.
 	Report   *Report
 	Features string
-	// Floor is the highest [Scheduler.Floor] that the worker has been told of.
-	Floor int
+	// ClusterVersion is the highest [Scheduler.Version] that the worker has been told of.
+	ClusterVersion version.Version
 	// Calm is for how long before Report the worker has had this lease, and lost no instance.
 	Calm time.Duration
 	// Ahead is how far the worker's wall clock is ahead of the leader's, at least.
@@ -246,7 +247,7 @@ func (s *Scheduler) Renew(now time.Duration, r Renewal) (state lease.State, vers
 		s.report(t, r.Report)
 		t.watch(now - r.Calm)
 	}
-	s.raiseFloor(r.Floor)
+	s.raiseVersion(r.ClusterVersion)
 	if !answered && s.answers(t) || leaving != n.Leaving {
 		clear(s.noRoom)
 		for a := range t.held {

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/version"
 )
 
 const (
@@ -38,7 +38,6 @@ type noRoom struct {
 // A kind is what a worker must be, whatever its load.
 type kind struct {
 	features string
-	level    int
 }
 
 // A need is what an actor asks of a worker.
@@ -65,11 +64,11 @@ type need struct {
 
 func (a *actor) need() need {
 	n := need{memory: max(a.memory, leastMemory), disk: a.disk, hot: a.hot, avoid: a.failedOn, published: len(a.Spec.Ports) > 0}
-	n.level, n.slots = max(a.Spec.Level(), a.Level), a.slots()
+	n.slots = a.slots()
 	if a.at != nil {
 		n.features, n.not = a.at.node.features, a.at.node
 	} else if a.head != nil {
-		n.features, n.level = a.head.Needs, max(n.level, a.head.Spec.Level())
+		n.features = a.head.Needs
 		if a.head.Phase == Suspended {
 			n.warm, n.warmth = a.lastOn, warmth
 		}
@@ -88,7 +87,7 @@ func (s *Scheduler) misfit(n *node, need need) string {
 		return "is down"
 	case !s.answers(n.current) || n.current.silent:
 		return unanswering
-	case max(need.level, s.floor) > max(n.Level, 1):
+	case s.Version() > max(n.Version, version.Oldest):
 		return "runs a release that is too old for it"
 	case n.Cordoned && !need.anywhere:
 		return "is cordoned"
@@ -223,7 +222,7 @@ func (s *Scheduler) placeOn(name string, need need) (*node, error) {
 // Reader returns the address of a worker that can open an actor's saved files.
 func (s *Scheduler) Reader(now time.Duration) (string, error) {
 	s.now = now
-	n, err := s.place(need{memory: leastMemory, kind: kind{level: spec.Level}, anywhere: true})
+	n, err := s.place(need{memory: leastMemory, anywhere: true})
 	if err != nil {
 		return "", err
 	}

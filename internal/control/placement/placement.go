@@ -18,6 +18,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/lease"
 )
 
@@ -100,8 +101,9 @@ type Scheduler struct {
 	// awaited holds the listed leases that have not reported in this term.
 	awaited       map[lease.Owner]bool
 	began, warmAt time.Duration
-	floor         int
-	noRoom        map[kind]noRoom
+	// version is the cluster's, and othersVersion the lowest among the nodes that are not workers.
+	version, othersVersion version.Version
+	noRoom                 map[kind]noRoom
 	// hidden is what Hide was last given.
 	hidden []string
 	// coverDebt is when all the silences that got standbys will have been forgiven.

@@ -139,7 +139,7 @@ func (in *saver) upload(ctx context.Context, writer *snapshot.Writer, c *cut, ch
 	group, ctx := errgroup.WithContext(in.client().Captured(ctx, sizeOf(changes)))
 	group.Go(func() error { return in.saveHostFiles(ctx, c.HostFiles) })
 	group.Go(func() (err error) {
-		upload, err = writer.Upload(ctx, snapshot.Cut{State: c.State, Needs: needs, At: c.At, Name: req.name, Changes: changes, Patchable: in.host.patchable, Defer: req.handover == nil && req.beside == nil, Beside: req.beside})
+		upload, err = writer.Upload(ctx, snapshot.Cut{State: c.State, Needs: needs, At: c.At, Name: req.name, Changes: changes, Patchable: patchable, Defer: req.handover == nil && req.beside == nil, Beside: req.beside})
 		return err
 	})
 	if err := group.Wait(); err != nil {

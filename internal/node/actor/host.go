@@ -19,7 +19,6 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -80,7 +79,6 @@ type Host struct {
 	images     *imageCache
 	budget     *stage.Budget
 	scheduler  *sched.Scheduler
-	patching   atomic.Bool
 	disk       disk
 	wave       *wave
 	loads      *loads

@@ -37,7 +37,6 @@ type Host interface {
 	SetNote(note string) error
 	Admitted(id, lease string) bool
 	CPU() engine.Features
-	SetFloor(level int)
 	Disk() (size, spare int64)
 	// Detach lets go of every instance, for the next worker to recover. It may take many seconds.
 	Detach() error
@@ -158,8 +157,6 @@ func (h *realHost) Detach() (err error) {
 	})
 	return err
 }
-
-func (h *realHost) SetFloor(level int) { h.actors.SetFloor(level) }
 
 func (h *realHost) Disk() (size, spare int64) { return h.actors.Disk() }
 

@@ -14,9 +14,10 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/control/wire"
 	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/life"
 )
@@ -194,7 +195,7 @@ func (w *worker) attempt(ctx context.Context, a lease.Attempt) (lease.Verdict, e
 	req := &v1.RenewRequest{
 		Owner: &v1.Owner{Node: w.Name, Lease: a.Lease}, StoreSeq: a.Seq, Address: w.Advertise,
 		MemoryBytes: memory.total, MemoryFreeBytes: memory.free, Cpus: uint32(runtime.GOMAXPROCS(0)), StoreAway: w.storeAway.Load(),
-		Leaving: w.leaving.Load(), Level: spec.Level, Floor: w.floor.Load(), ClockMs: time.Now().UnixMilli(),
+		Leaving: w.leaving.Load(), Level: wire.Level, Version: uint32(version.Current), ClusterVersion: uint32(w.cluster.Load()), ClockMs: time.Now().UnixMilli(),
 	}
 	req.DiskBytes, req.DiskFreeBytes = w.host.Disk()
 	w.mu.Lock()
@@ -225,10 +226,7 @@ func (w *worker) attempt(ctx context.Context, a lease.Attempt) (lease.Verdict, e
 		w.lives.vouched(a, kept)
 	}
 	w.drained.Store(res.Msg.Drained)
-	if res.Msg.Floor > w.floor.Load() {
-		w.floor.Store(res.Msg.Floor)
-		w.host.SetFloor(int(res.Msg.Floor))
-	}
+	w.cluster.Raise(version.Of(res.Msg.ClusterVersion))
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.tenure.lease == a.Lease {

@@ -27,6 +27,7 @@ import (
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/tunnel"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/network"
 	"github.com/stet-run/stet/internal/node/relay"
@@ -87,8 +88,8 @@ type worker struct {
 	storeAway atomic.Bool
 	// leaving is set during the host's shutdown, and drained once the leader needs the worker no more.
 	leaving, drained atomic.Bool
-	// floor is the highest that a leader has told of.
-	floor     atomic.Uint32
+	// cluster is the highest version that a leader has told of.
+	cluster   version.Cluster
 	pauses    prometheus.Histogram
 	inherited *inheritance
 

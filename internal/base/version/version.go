@@ -1,0 +1,73 @@
+// Package version orders Stet's releases by what they store and send.
+//
+// A build reads the stored data of every version up to [Current], and works beside nodes from [Oldest] on.
+// It writes only what the cluster's version allows. That is the highest which all nodes have had at once,
+// and it never falls. The leader keeps it for workers, controllers and gateways; the store, which also
+// runs without them, keeps its own in its roster.
+//
+// A field that an older node may pass over without harm needs no version.
+package version
+
+import (
+	"fmt"
+	"sync/atomic"
+)
+
+// A Version is the number of a stored format, and of the protocols that came with it.
+type Version uint32
+
+const (
+	// Oldest is that of the oldest node or client that this build works beside.
+	Oldest Version = 4
+	// Current is this build's.
+	Current Version = 5
+)
+
+// Of returns the version of a node that has reported n. Those of [Oldest] report none, or a lower number.
+func Of(n uint32) Version { return max(Version(n), Oldest) }
+
+// A Cluster holds the cluster's version as a node has heard it. The zero value holds [Oldest]. Goroutines may share it.
+type Cluster struct{ heard atomic.Uint32 }
+
+// Load returns the highest version heard.
+func (c *Cluster) Load() Version { return Of(c.heard.Load()) }
+
+// Raise takes what a leader has said, which may be less than an earlier one did.
+func (c *Cluster) Raise(v Version) {
+	for old := c.heard.Load(); uint32(v) > old && !c.heard.CompareAndSwap(old, uint32(v)); {
+		old = c.heard.Load()
+	}
+}
+
+// A Kind is a kind of stored data that carries a stamp, by which a build that is too old refuses it.
+type Kind int
+
+const (
+	// Record is a head or a manifest.
+	Record Kind = iota
+	// State is what the engine has captured, apart from pages.
+	State
+	// Disk is all that a store node keeps.
+	Disk
+	kinds
+)
+
+// stamps lists what each version writes. A version that changes a kind stamps it with its own number.
+var stamps = [Current + 1][kinds]int{
+	1: {Record: 1, State: 1, Disk: 1},
+	2: {Record: 2, State: 1, Disk: 1}, // patches
+	3: {Record: 3, State: 1, Disk: 2}, // MinLZ frames; limits, lifetimes and labels; segments
+	4: {Record: 3, State: 1, Disk: 2}, // more of the engine's state
+	5: {Record: 3, State: 1, Disk: 2},
+}
+
+// Stamp returns the stamp for data that is written while the cluster has version v.
+func (k Kind) Stamp(v Version) int { return stamps[min(max(v, Oldest), Current)][k] }
+
+// Check returns an error unless this build reads data with that stamp.
+func (k Kind) Check(stamp int) error {
+	if newest := k.Stamp(Current); stamp < 1 || stamp > newest {
+		return fmt.Errorf("this build reads stored formats up to %d, not %d: upgrade stet", newest, stamp)
+	}
+	return nil
+}
