@@ -64,9 +64,6 @@ func runLocal(ctx context.Context, binary, dir string, load record.Load, plan ch
 		return nil, err
 	}
 	h, err := record.Run(ctx, cluster.Target, load, cluster.Source(plan))
-	if h != nil {
-		h.Upgrade = plan.From != ""
-	}
 	if h != nil && !plan.Direct {
 		h.Roles[chaos.EgressNode] = history.Egress
 	}

@@ -143,10 +143,7 @@ func upgrade(t *testing.T, order []string) {
 			if a := c.Inspect("on-" + node); a.Epoch != 1 {
 				t.Errorf("the new process did not keep its actor: %+v", a)
 			}
-			// A state that the new build saved must not be lost on the way to an old worker, whether that can take it or not.
-			if _, err := c.Try("move", "on-"+node, "--to", "worker-3"); err != nil {
-				t.Log(err)
-			}
+			c.Run("move", "on-"+node, "--to", "worker-3") // An old worker takes what the new build has saved.
 		case "worker-2", "worker-3":
 			c.Run("node", "drain", node)
 			c.Run("fault", "wipe", node)

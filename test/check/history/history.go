@@ -27,8 +27,6 @@ func (s Span) Length() time.Duration { return s.End - s.Start }
 type History struct {
 	Began time.Time
 	Ended time.Duration
-	// Upgrade says that each node ran an earlier release until it was first killed.
-	Upgrade bool `json:",omitempty"`
 	// Roles gives each node's role.
 	Roles     map[string]string
 	Actors    map[string]*Actor

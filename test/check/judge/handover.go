@@ -176,19 +176,11 @@ func (s *subject) forced(node string, span history.Span) bool {
 	return slices.ContainsFunc(s.handovers(node, span), func(h history.Handover) bool { return h.Force && h.Err != "" })
 }
 
-// hasNoSuccessor reports whether a move found no worker while only the actor's own had been upgraded. The others cannot read what that one saves.
-func (s *subject) hasNoSuccessor(call history.Handover) bool {
-	ended := slices.DeleteFunc(slices.Clone(s.h.Faults), func(f history.Fault) bool { return f.End > call.Start })
-	old, all := s.spared(worker, ended)
-	upgraded := slices.ContainsFunc(ended, func(f history.Fault) bool { return slices.Contains(s.hosts(call.Span), f.Node) })
-	return s.h.Upgrade && all-old == 1 && upgraded && strings.Contains(call.Err, "no worker fits") && strings.Contains(call.Err, "format")
-}
-
 // movesSucceed requires that, while nothing fails, some worker can restore what the actor has become.
 // A move that reports the actor's loss may have met a failover, which lasts from its last answer.
 func (s *subject) movesSucceed() {
 	for _, call := range s.h.Handovers {
-		if call.Verb != "move" || call.Actor != s.name || call.To != "" || s.hasNoSuccessor(call) {
+		if call.Verb != "move" || call.Actor != s.name || call.To != "" {
 			continue
 		}
 		exposed := call.Span

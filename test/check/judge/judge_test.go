@@ -152,9 +152,8 @@ func TestVerdicts(t *testing.T) {
 			last(s.Handovers).Actor, last(s.Handovers).Err = "a", "no"
 			s.Mended = append(s.Mended, s.Ended+ms)
 		}},
-		{"a move fails while only its source is upgraded", kept, func(s *script) { s.refuseMove("w1") }},
-		{"one fails while only another worker is", Restorable, func(s *script) { s.refuseMove("w2") }},
-		{"one fails while two are", Restorable, func(s *script) { s.refuseMove("w1", "w2") }},
+		{"a move fails after its source's restart", Restorable, func(s *script) { s.refuseMove("w1") }},
+		{"one fails after another worker's", Restorable, func(s *script) { s.refuseMove("w2") }},
 		{"it reports a slow failover that was still under way", kept, func(s *script) {
 			s.abortLate(func() { s.span(2 * lease) }, "a lost its instance on w1")
 		}},

@@ -120,15 +120,12 @@ func (s *script) command(streamed, result string) {
 	s.a.Commands = append(s.a.Commands, history.Command{Span: s.span(ms), Want: "abc", Streamed: streamed, Result: result, ExitCode: exitCode})
 }
 
-// refuseMove has a move find no worker that reads the actor's format, well after some workers were upgraded.
-func (s *script) refuseMove(upgraded ...string) {
-	s.Upgrade = true
-	for _, node := range upgraded {
-		s.fail(history.Restart, node, ms)
-		s.work(3 * lease)
-	}
+// refuseMove has a move find no worker, well after one was restarted.
+func (s *script) refuseMove(restarted string) {
+	s.fail(history.Restart, restarted, ms)
+	s.work(3 * lease)
 	s.hand("move")
-	last(s.Handovers).Actor, last(s.Handovers).Err = "a", "no worker fits: w2 lacks a release that reads format 4"
+	last(s.Handovers).Actor, last(s.Handovers).Err = "a", "no worker fits: w2 runs a release that is too old for it"
 	s.Mended = append(s.Mended, s.Ended+ms)
 }
 
