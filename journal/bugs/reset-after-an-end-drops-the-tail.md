@@ -12,8 +12,8 @@ The kernel counts an end as one byte, which tells whether it came. `SO_ERROR` wo
 That was not enough, as the fix's author found: a move after the reset still cut 8 of 9 streams. So a worker's socket towards its actor has keep-alives only once its last byte has been passed on.
 Streams that were 95 s behind then came whole through a second move, and through a restart of the worker.
 
-**Left.** A forwarded connection keeps the keep-alives that its program chose. If one has drawn a reset, a restart of the forwarding worker resets the stream.
-`TestKnownARestartResetsAForwardedStreamThatHadEnded` shows it, with a reset that the far end sends on purpose.
+**Later.** A forwarded connection keeps the keep-alives that its program chose. If one had drawn a reset, a restart of the forwarding worker reset the stream, because the new process took any pending error for a reset without an end.
+It has no earlier count to compare with, but a peek behind the last byte tells: it gives 0 and leaves the error only if the end came first. `TestARestartKeepsTheEndOfAForwardedStreamThatWasResetLater` failed without that.
 
 **Tests.** `TestAResetAfterAnOrderlyEndTakesNothingAway` and `TestAnActorsSocketIsProbedOnlyOnceItsLastByteIsSafe` failed without it. The first and `TestASocketThatWasResetBeforeItWasTakenOverHasNoOrderlyEnd` also show that a reset without an end stays one.
 

@@ -10,7 +10,9 @@ Found by an independent tester of the clients.
 the gateway dropped a client's urgent byte, and a discard that begins at one fails with `EAGAIN` if any signal is pending. It is now repeated; no test provokes that.
 
 **Left.** The byte arrives in its place as an ordinary one, for the stream has no frame for urgency. A peek ends at it, so the bytes behind wait until those before are acknowledged.
-Of two urgent bytes that begin a stream before the worker has accepted it, the kernel can drop the first.
+
+**Later.** Of two urgent bytes that began a stream before the worker had set the option, the kernel dropped the first. The worker's listener now has the option, and so has each socket that it dials into an actor, which had the same gap.
+`TestAnInterceptedConnectionKeepsUrgentBytesFromItsStart` and `TestADialledConnectionKeepsUrgentBytesFromItsStart` failed without that.
 
 **Tests.** `TestUrgentBytesAreRelayedInTheirPlace`, `TestAnUrgentByteMayComeBeforeItsSocketIsTakenOver` and `TestAClientsUrgentByteIsReadWithTheOthers` failed without it.
 

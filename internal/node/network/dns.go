@@ -44,7 +44,7 @@ type Resolver struct {
 // MaxQueries bounds both queries in flight and open TCP connections. One client can have half.
 func ServeDNS(ns *os.File, addr netip.AddrPort, from *os.File, upstream []netip.AddrPort, maxQueries int) (*Resolver, error) {
 	r := &Resolver{from: from, upstream: upstream, busy: fair.Places{Total: maxQueries}}
-	listen := net.ListenConfig{Control: setOption(unix.SOL_IP, unix.IP_FREEBIND, 1)}
+	listen := net.ListenConfig{Control: withOptions(socketOption{unix.SOL_IP, unix.IP_FREEBIND, 1})}
 	err := Enter(ns, func() (err error) {
 		if r.udp, err = listen.ListenPacket(context.Background(), "udp4", addr.String()); err != nil {
 			return err

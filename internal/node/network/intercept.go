@@ -11,7 +11,6 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/mdlayher/netlink"
@@ -88,9 +87,8 @@ func newInterceptor(n *Node) (*interceptor, error) {
 }
 
 func (i *interceptor) open() (err error) {
-	listen := net.ListenConfig{Control: func(network, address string, raw syscall.RawConn) error {
-		return errors.Join(setOption(unix.SOL_IP, unix.IP_FREEBIND, 1)(network, address, raw), setOption(unix.SOL_TCP, unix.TCP_SAVE_SYN, 1)(network, address, raw))
-	}} // Go's keep-alives find a socket that the actor has closed and forgotten.
+	// Go's keep-alives find a socket that the actor has closed and forgotten.
+	listen := net.ListenConfig{Control: withOptions(socketOption{unix.SOL_IP, unix.IP_FREEBIND, 1}, socketOption{unix.SOL_TCP, unix.TCP_SAVE_SYN, 1}, urgentInline)}
 	listen.SetMultipathTCP(false)
 	if i.listener, err = listen.Listen(context.Background(), "tcp4", netip.AddrPortFrom(gateway, 0).String()); err != nil {
 		return err

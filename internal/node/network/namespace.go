@@ -169,7 +169,7 @@ func dial(ctx context.Context, ns *os.File, proto string, addr netip.AddrPort, p
 // listeners on 127.0.0.1, on ::1 and on the actor's own address.
 func Dial(ctx context.Context, netns *os.File, port int) (net.Conn, error) {
 	// The mark tells a cut that this end is not the actor's own.
-	mark := setOption(unix.SOL_SOCKET, unix.SO_MARK, sockets.OutsideMark)
+	mark := withOptions(socketOption{unix.SOL_SOCKET, unix.SO_MARK, sockets.OutsideMark}, urgentInline)
 	var first error
 	for _, addr := range []netip.Addr{netip.AddrFrom4([4]byte{127, 0, 0, 1}), netip.IPv6Loopback(), Address} {
 		conn, err := dial(ctx, netns, "tcp", netip.AddrPortFrom(addr, uint16(port)), mark)
@@ -183,9 +183,20 @@ func Dial(ctx context.Context, netns *os.File, port int) (net.Conn, error) {
 	return nil, first
 }
 
-func setOption(level, option, value int) func(_, _ string, raw syscall.RawConn) error {
+// A socketOption is an integer for setsockopt.
+type socketOption struct{ level, name, value int }
+
+// urgentInline must be set before a connection is made, as the kernel drops an urgent byte that another overtakes.
+var urgentInline = socketOption{unix.SOL_SOCKET, unix.SO_OOBINLINE, 1}
+
+// withOptions returns a Control function for a dialer or a listener.
+func withOptions(options ...socketOption) func(_, _ string, raw syscall.RawConn) error {
 	return func(_, _ string, raw syscall.RawConn) (err error) {
-		closed := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), level, option, value) })
+		closed := raw.Control(func(fd uintptr) {
+			for _, o := range options {
+				err = errors.Join(err, unix.SetsockoptInt(int(fd), o.level, o.name, o.value))
+			}
+		})
 		return errors.Join(closed, err)
 	}
 }

@@ -61,7 +61,21 @@ func since(fd int, first counters) (taken, written uint64, err error) {
 	// A connection that is over may have had no ends to count. Then its error is still
 	// pending, or else a write has taken it, and so this side had not ended.
 	if events, err := pending(fd); now.over && (err != nil || events&unix.POLLERR != 0 || written != now.Queued-first.Queued) {
+		if err == nil && events&unix.POLLERR != 0 && endedFirst(fd) {
+			return taken, now.Queued - first.Queued, nil
+		}
 		return 0, 0, errWasReset
 	}
 	return taken, written, nil
+}
+
+// endedFirst reports whether the peer's orderly end came before the pending error. A peek behind the
+// last byte then finds that end and leaves the error. Otherwise it takes the error, and the socket is given up.
+func endedFirst(fd int) bool {
+	unread, err := unix.IoctlGetInt(fd, unix.SIOCINQ)
+	if err != nil || unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF, unread) != nil {
+		return false
+	}
+	n, _, err := unix.Recvfrom(fd, make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
+	return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF, -1) == nil && n == 0 && err == nil
 }
