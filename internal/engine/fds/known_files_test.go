@@ -12,8 +12,6 @@ const knownFiles = "testdata/known.c"
 
 func TestKnownChangeTimeAtADeletedName(t *testing.T) { enginetest.RunC(t, knownFiles, "change_time") }
 
-func TestKnownNumberOfASocketFile(t *testing.T) { enginetest.RunC(t, knownFiles, "socket_number") }
-
 func TestKnownNumberOfALinkToAHostFile(t *testing.T) {
 	enginetest.RunC(t, knownFiles, "link_number")
 }
@@ -27,7 +25,7 @@ func TestKnownARemovedQueuesNumberIsUsedAgain(t *testing.T) {
 }
 
 func TestKnownARestoreChangesThreeSmallStates(t *testing.T) {
-	for _, name := range []string{"reserved_port", "peer_groups", "early_close"} {
+	for _, name := range []string{"early_close"} {
 		t.Run(name, func(t *testing.T) { enginetest.RunC(t, knownFiles, name) })
 	}
 }

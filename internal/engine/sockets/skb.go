@@ -19,6 +19,7 @@ type layout struct {
 	fragmentCount, fragments, chained                            uint64 // in skb_shared_info
 	senderPid, senderUID, senderGID, senderFiles                 uint64 // in unix_skb_parms
 	fileCount, files, pidNumbers, euid, egid                     uint64
+	groups, groupCount, groupIDs                                 uint64
 	unixPeer, unixAddress, addressLength, addressName            uint64
 	unixUrgent                                                   uint64 // 0 if the kernel has no such bytes
 	acceptQueue, nextRequest, requestSock                        uint64
@@ -50,6 +51,7 @@ var kernelLayout = sync.OnceValues(func() (*layout, error) {
 		"unix_skb_parms.pid": &l.senderPid, "unix_skb_parms.uid": &l.senderUID, "unix_skb_parms.gid": &l.senderGID,
 		"unix_skb_parms.fp": &l.senderFiles, "scm_fp_list.count": &l.fileCount, "scm_fp_list.fp": &l.files,
 		"pid.numbers": &l.pidNumbers, "cred.euid": &l.euid, "cred.egid": &l.egid,
+		"cred.group_info": &l.groups, "group_info.ngroups": &l.groupCount, "group_info.gid": &l.groupIDs,
 		"unix_sock.peer": &l.unixPeer, "unix_sock.addr": &l.unixAddress,
 		"unix_address.len": &l.addressLength, "unix_address.name": &l.addressName,
 		"inet_connection_sock.icsk_accept_queue.rskq_accept_head": &l.acceptQueue,

@@ -16,6 +16,7 @@ package sockets
 import (
 	"net/netip"
 
+	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/fileref"
@@ -71,7 +72,11 @@ type Option struct {
 }
 
 // Creds are a process's ids as the actor sees them. Pid is 0 if it has gone.
-type Creds struct{ Pid, UID, GID int }
+type Creds struct {
+	Pid, UID, GID int
+	// Groups are the supplementary ones that SO_PEERGROUPS gives, as an array of gid_t.
+	Groups cbor.ByteString `cbor:",omitempty"`
+}
 
 // Unix is a Unix domain socket.
 type Unix struct {
@@ -105,10 +110,8 @@ type File struct {
 	// Links are its other paths.
 	Links [][]byte `cbor:",omitempty"`
 	// Times are those of its last access and modification.
-	Times []unix.Timespec `cbor:",omitempty"`
-	// Inode is its number, during a cut.
-	Inode  uint64         `cbor:"-"`
-	Xattrs fileref.Xattrs `cbor:",omitempty"`
+	Times  []unix.Timespec `cbor:",omitempty"`
+	Xattrs fileref.Xattrs  `cbor:",omitempty"`
 }
 
 // A Message is a datagram, or a run of stream bytes, queued at a Unix socket.
@@ -172,6 +175,8 @@ type TCP struct {
 	Note []byte `cbor:",omitempty"`
 	// Exhausted says that a direct connection has nothing left to read but its end.
 	Exhausted bool `cbor:",omitempty"`
+	// Automatic is set for a refused socket, from format 5 on.
+	Automatic *Automatic `cbor:",omitempty"`
 
 	standIn bool // during a restore: it plays a peer that is gone
 }
@@ -192,6 +197,8 @@ type UDP struct {
 	// Failed is a pending ECONNREFUSED, or the error of the last of Bounces.
 	Failed  bool     `cbor:",omitempty"`
 	Bounces []Bounce `cbor:",omitempty"`
+	// Automatic is set from format 5 on.
+	Automatic *Automatic `cbor:",omitempty"`
 }
 
 // A Bounce is an ICMP error in a socket's queue of errors.

@@ -197,6 +197,9 @@ func (c *capture) saveUnconnected(t *tcpSocket) error {
 		t.Phase = Idle
 	case t.info.Rtt == 0 && t.info.Bytes_acked == 0 && t.info.Bytes_received == 0:
 		t.Phase = Refused
+		if err := t.saveAutomatic(); err != nil {
+			return err
+		}
 	default:
 		t.Phase = Ended
 	}
@@ -204,6 +207,11 @@ func (c *capture) saveUnconnected(t *tcpSocket) error {
 		return err
 	}
 	return c.saveDelivered(t)
+}
+
+func (t *tcpSocket) saveAutomatic() (err error) {
+	t.Automatic, err = automatic(t.fd)
+	return err
 }
 
 // saveSingle saves a connection whose other end the actor does not hold.
@@ -235,7 +243,7 @@ func (c *capture) saveSingle(t *tcpSocket) error {
 		return c.saveInside(t)
 	case state == synSent:
 		t.Phase, t.Failed = Refused, true
-		return nil
+		return t.saveAutomatic()
 	case outside || !gotFIN(state) && !wroteFIN(peer.state):
 		t.Phase, t.Failed = Ended, true
 		return nil

@@ -1,6 +1,7 @@
 package sockets
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -111,7 +112,7 @@ func (r *Restored) open(t *TCP) (int, error) {
 	if err != nil {
 		return -1, err
 	}
-	err = errors.Join(t.setOptions(fd, true), setInt(fd, unix.SO_REUSEADDR, 1), t.sizeBuffers(fd))
+	err = errors.Join(t.setOptions(fd, true), t.sizeBuffers(fd))
 	if t.Marked || t.far() {
 		err = errors.Join(err, setInt(fd, unix.SO_MARK, OutsideMark))
 	}
@@ -119,7 +120,7 @@ func (r *Restored) open(t *TCP) (int, error) {
 		err = errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_TRANSPARENT, 1))
 	}
 	if err == nil && bound(t.Local) {
-		err = bindAnywhere(fd, t.Family, t.Local)
+		err = bindShared(fd, t.Family, t.Local)
 	}
 	if err != nil {
 		unix.Close(fd)
@@ -134,14 +135,6 @@ func (t *TCP) sizeBuffers(fd int) error {
 		return nil
 	}
 	return setBuffers(fd, t.SendBuffer, t.receiveRoom(), t.BufferLock)
-}
-
-// bindAnywhere binds to an address that the actor need not have, as IP_FREEBIND once allowed.
-func bindAnywhere(fd, family int, a netip.AddrPort) error {
-	return errors.Join(
-		unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_FREEBIND, 1),
-		bindInet(fd, family, a),
-		unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_FREEBIND, 0))
 }
 
 func (r *Restored) bindTCP(t *TCP) error {
@@ -277,10 +270,33 @@ func (r *Restored) refuse(t *TCP) error {
 	if !to.Addr().IsLoopback() {
 		to = netip.AddrPortFrom(loopback(to.Addr()), to.Port())
 	}
-	if err := startConnect(fd, t.Family, to); err != nil {
+	connect := func() error { return startConnect(fd, t.Family, to) }
+	if t.Automatic == nil {
+		err = connect()
+	} else {
+		err = t.bindRefused(fd, to, connect)
+	}
+	if err != nil {
 		return err
 	}
 	return r.awaitError(t)
+}
+
+// bindRefused runs connect so that the socket has its old address afterwards.
+func (t *TCP) bindRefused(fd int, to netip.AddrPort, connect func() error) error {
+	at := t.Local
+	if t.Automatic.Address && chooses(at.Addr(), to) {
+		at = netip.AddrPortFrom(wildcard(t.Family), at.Port())
+	}
+	if t.Automatic.Port {
+		at = netip.AddrPortFrom(at.Addr(), 0)
+	}
+	return withOnlyPort(fd, t.Local.Port(), func() error {
+		if !bound(at) {
+			return connect()
+		}
+		return cmp.Or(bindShared(fd, t.Family, at), connect())
+	})
 }
 
 // loopback returns the loopback address of a's family.

@@ -24,6 +24,9 @@ func (c *capture) addUDP(fd int, com Common) error {
 	if u.Groups, err = groupsOf(fd, u); err != nil {
 		return err
 	}
+	if u.Automatic, err = automatic(fd); err != nil {
+		return err
+	}
 	ready, err := events(fd)
 	if err != nil {
 		return err
@@ -117,34 +120,47 @@ func (q *queueReader) datagrams(sock uint64) (pieces []piece, err error) {
 	return pieces, q.Err
 }
 
-// restoreUDP makes the UDP sockets. They may share ports. Of those that match a
-// datagram equally the kernel picks the last bound, so each is filled at once.
+// restoreUDP makes the UDP sockets. They may share ports, and no order of binding steers every datagram to its own.
+// So each is filled at once, and is then parked until all are: connected to a peer that sends nothing.
 func (r *Restored) restoreUDP() error {
-	order := slices.Clone(r.state.UDP)
+	order, sharers, filled := slices.Clone(r.state.UDP), map[uint16]int{}, map[uint16]bool{}
+	for _, u := range order {
+		sharers[u.Local.Port()]++
+		filled[u.Local.Port()] = filled[u.Local.Port()] || len(u.Queue)+len(u.Bounces) > 0
+	}
 	slices.SortStableFunc(order, func(a, b *UDP) int {
 		return cmp.Or(
 			count(b.Failed)-count(a.Failed), // while nothing is bound to the port that refused
 			count(b.Local.Addr().IsUnspecified())-count(a.Local.Addr().IsUnspecified()),
-			b.Family-a.Family,
-			count(a.comesLate())-count(b.comesLate()))
+			b.Family-a.Family)
 	})
+	parks := func(u *UDP) bool {
+		port := u.Local.Port()
+		return !u.Failed && port != 0 && !u.Local.Addr().IsMulticast() && sharers[port] > 1 && filled[port]
+	}
 	shut := slices.ContainsFunc(order, (*UDP).hearsGroup)
 	open := func(u *UDP) error {
-		err := r.openUDP(u)
+		fd, err := r.openUDP(u)
+		if err == nil && parks(u) {
+			err = cmp.Or(u.inject(u.Queue), u.park(fd))
+		} else if err == nil {
+			err = u.fill(fd)
+		}
 		if err == nil && shut { // or it would hear the datagrams for the next member of its group
-			err = setFilter(r.fds[u.ID], dropAll)
+			err = setFilter(fd, dropAll)
 		}
 		return err
 	}
-	complete := func(u *UDP) error {
+	release := func(u *UDP) (err error) {
 		if shut {
-			if err := setInt(r.fds[u.ID], unix.SO_DETACH_FILTER, 0); err != nil {
-				return err
-			}
+			err = setInt(r.fds[u.ID], unix.SO_DETACH_FILTER, 0)
 		}
-		return r.completeUDP(u)
+		if err == nil && parks(u) {
+			err = u.unpark(r.fds[u.ID])
+		}
+		return err
 	}
-	for _, step := range []func(*UDP) error{open, complete} {
+	for _, step := range []func(*UDP) error{open, release, r.completeUDP} {
 		for _, u := range order {
 			if err := step(u); err != nil {
 				return fmt.Errorf("UDP socket at %v: %w", u.Local, err)
@@ -154,11 +170,33 @@ func (r *Restored) restoreUDP() error {
 	return nil
 }
 
-// comesLate reports whether u is made after the others on its port, from which it would take its peer's datagrams.
-// With SO_REUSEPORT those could in turn be given what u has from before it connected.
-func (u *UDP) comesLate() bool {
-	_, spread := u.option(unix.SOL_SOCKET, unix.SO_REUSEPORT)
-	return u.Remote.IsValid() && (!spread || !slices.ContainsFunc(u.Queue, func(d Datagram) bool { return d.From != u.Remote }))
+func (u *UDP) park(fd int) error {
+	const silentPort = 1
+	to := u.Local.Addr()
+	if to.Zone() == "" {
+		to = loopback(to)
+	}
+	return putAddress(unix.SYS_CONNECT, fd, encodeInet(u.Family, netip.AddrPortFrom(to, silentPort)))
+}
+
+// disconnect also gives up a port that the kernel has chosen. The socket keeps its device.
+func (u *UDP) disconnect(fd int) error {
+	device := string(u.rawOption(unix.SOL_SOCKET, unix.SO_BINDTODEVICE))
+	return cmp.Or(disconnect(fd), unix.SetsockoptString(fd, unix.SOL_SOCKET, unix.SO_BINDTODEVICE, device))
+}
+
+func (u *UDP) unpark(fd int) error {
+	if err := u.disconnect(fd); err != nil {
+		return err
+	}
+	if now, err := inetAddresses(fd, u.Family); err != nil {
+		return err
+	} else if now.local.Port() == 0 {
+		if err := u.bind(fd); err != nil {
+			return err
+		}
+	}
+	return u.connect(fd)
 }
 
 // dropAll is a filter of one instruction, which returns zero.
@@ -177,43 +215,44 @@ func (u *UDP) device() int {
 // hearsGroup reports whether u is bound to a multicast address, and has datagrams for it.
 func (u *UDP) hearsGroup() bool { return u.Local.Addr().IsMulticast() && len(u.Queue) > 0 }
 
-func (r *Restored) openUDP(u *UDP) error {
+// openUDP makes a socket that is bound, and has its groups and its queue of errors.
+func (r *Restored) openUDP(u *UDP) (int, error) {
 	fd, err := r.create(&u.Common)
 	if err != nil {
-		return err
+		return -1, err
 	}
 	_, shared := u.option(unix.SOL_SOCKET, unix.SO_REUSEPORT)
 	err = errors.Join(
 		setInt(fd, unix.SO_REUSEADDR, 1), setInt(fd, unix.SO_REUSEPORT, count(shared)),
 		setInt(fd, unix.SO_RCVBUFFORCE, roomy))
 	if err == nil && bound(u.Local) {
-		err = bindAnywhere(fd, u.Family, u.Local)
-	}
-	if err != nil {
-		return err
+		err = u.bind(fd)
 	}
 	for _, g := range u.Groups {
-		if err := g.join(fd); err != nil {
-			return err
-		}
+		err = cmp.Or(err, g.join(fd))
 	}
-	if err := u.bounce(fd); err != nil {
-		return err
+	return fd, cmp.Or(err, u.bounce(fd))
+}
+
+func (u *UDP) connect(fd int) error {
+	if !u.Remote.IsValid() {
+		return nil
 	}
-	// Once connected, the socket takes only its peer's datagrams.
+	// Broadcast must be allowed before a connect to its address.
+	if err := errors.Join(setInt(fd, unix.SO_BROADCAST, 1), putAddress(unix.SYS_CONNECT, fd, encodeInet(u.Family, u.Remote))); err != nil {
+		return fmt.Errorf("connect to %v: %w", u.Remote, err)
+	}
+	return nil
+}
+
+// fill queues the datagrams of a socket that is not parked, and connects it once only its peer's are left.
+func (u *UDP) fill(fd int) error {
 	others := len(u.Queue)
 	for others > 0 && u.Queue[others-1].From == u.Remote {
 		others--
 	}
-	if err := u.inject(u.Queue[:others]); err != nil {
+	if err := cmp.Or(u.inject(u.Queue[:others]), u.connect(fd)); err != nil {
 		return err
-	}
-	if u.Remote.IsValid() {
-		// Broadcast must be allowed before a connect to its address.
-		if err := errors.Join(setInt(fd, unix.SO_BROADCAST, 1),
-			putAddress(unix.SYS_CONNECT, fd, encodeInet(u.Family, u.Remote))); err != nil {
-			return fmt.Errorf("connect to %v: %w", u.Remote, err)
-		}
 	}
 	if u.Failed && len(u.Bounces) == 0 && (tuple{u.Local, u.Remote}).inside() {
 		if err := send(fd, nil, nil, nil); err != nil {

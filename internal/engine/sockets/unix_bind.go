@@ -2,6 +2,7 @@ package sockets
 
 import (
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"path"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -36,28 +38,36 @@ func (r *Restored) bindPath(fd int, name string, f *File) (int, error) {
 	if f != nil {
 		dir = path.Dir(string(f.Path))
 	}
-	putBack, err := r.keepTimes(dir)
+	dirs := []string{dir}
+	for _, link := range f.links() {
+		dirs = append(dirs, path.Dir(link))
+	}
+	putBack, err := r.keepTimes(dirs)
 	if err != nil {
 		return -1, err
 	}
 	var inner int
-	err = lend(r.init(), []int{fd}, func(given []int) error {
-		s := bindScript(given[0], name, dir, f)
-		results, err := r.init().Batch(s.calls)
-		if err != nil {
+	bind := func() (made unix.Stat_t, err error) {
+		err = lend(r.init(), []int{fd}, func(given []int) (err error) {
+			inner, err = bindScript(given[0], name, dir, f).run(r.init())
 			return err
+		})
+		if err != nil || f == nil {
+			return made, err
 		}
-		for i, result := range results {
-			if result.Err != nil && !s.optional[i] {
-				return fmt.Errorf("system call %d: %w", s.calls[i].Nr, result.Err)
+		for _, link := range f.links() {
+			if _, err := r.init().Call(unix.SYS_LINK, string(f.Path), link); err != nil {
+				return made, fmt.Errorf("link %q: %w", link, err)
 			}
 		}
-		inner = int(results[s.result].Value)
-		return nil
-	})
-	if err = errors.Join(err, putBack()); err == nil && f != nil {
-		err = r.relink(f)
+		return r.lstat(string(f.Path))
 	}
+	if old, errOld := r.oldFile(f); errOld == nil {
+		err = fileref.KeepNumber(&old, bind)
+	} else {
+		_, err = bind()
+	}
+	err = errors.Join(err, putBack())
 	if err != nil {
 		return -1, err
 	}
@@ -72,20 +82,31 @@ func (r *Restored) bindPath(fd int, name string, f *File) (int, error) {
 	return files[0], nil
 }
 
-// relink puts the new file in the place of the old one at each of its other paths.
-func (r *Restored) relink(f *File) error {
-	for _, link := range f.Links {
-		dir := path.Dir(string(link))
-		putBack, err := r.keepTimes(dir)
-		if err != nil {
-			return err
-		}
-		err = r.init().Run(tracee.NewCall(unix.SYS_UNLINK, string(link)), tracee.NewCall(unix.SYS_LINK, string(f.Path), string(link)))
-		if err := errors.Join(err, putBack()); err != nil {
-			return fmt.Errorf("link %q: %w", link, err)
+// links returns the other paths of f, which may be nil.
+func (f *File) links() (paths []string) {
+	if f != nil {
+		for _, link := range f.Links {
+			paths = append(paths, string(link))
 		}
 	}
-	return nil
+	return paths
+}
+
+// oldFile describes the file that the volume has in f's place, to which no socket is bound any more.
+func (r *Restored) oldFile(f *File) (unix.Stat_t, error) {
+	if f == nil {
+		return unix.Stat_t{}, unix.ENOENT
+	}
+	return r.lstat(string(f.Path))
+}
+
+func (r *Restored) lstat(name string) (st unix.Stat_t, err error) {
+	raw := make([]byte, binary.Size(st))
+	if _, err := r.init().Call(unix.SYS_LSTAT, name, raw); err != nil {
+		return st, fmt.Errorf("stat %q: %w", name, err)
+	}
+	_, err = binary.Decode(raw, binary.NativeEndian, &st)
+	return st, err
 }
 
 // A script is a batch of calls, some of which may fail.
@@ -102,6 +123,20 @@ func (s *script) do(nr uintptr, args ...any) tracee.ResultOf {
 
 func (s *script) try(nr uintptr, args ...any) { s.optional[s.do(nr, args...)] = true }
 
+// run returns the value of the call that is the script's result.
+func (s *script) run(p *tracee.Process) (int, error) {
+	results, err := p.Batch(s.calls)
+	if err != nil {
+		return 0, err
+	}
+	for i, result := range results {
+		if result.Err != nil && !s.optional[i] {
+			return 0, fmt.Errorf("system call %d: %w", s.calls[i].Nr, result.Err)
+		}
+	}
+	return int(results[s.result].Value), nil
+}
+
 func bindScript(fd int, name, dir string, f *File) *script {
 	var parents []string
 	for i := 1; i < len(name); i++ {
@@ -112,12 +147,18 @@ func bindScript(fd int, name, dir string, f *File) *script {
 	s, scratch, address := &script{}, ".stet-"+rand.Text(), encodeUnix([]byte(name))
 	root, cwd := s.do(unix.SYS_OPEN, "/", unix.O_PATH), s.do(unix.SYS_OPEN, ".", unix.O_PATH)
 	home := s.do(unix.SYS_OPEN, dir, unix.O_PATH)
+	for _, link := range f.links() {
+		s.try(unix.SYS_UNLINK, link)
+	}
 	s.do(unix.SYS_FCHDIR, home)
 	s.do(unix.SYS_MKDIR, scratch, 0o700)
 	s.do(unix.SYS_CHROOT, scratch)
 	s.do(unix.SYS_CHDIR, "/")
 	for _, p := range parents {
 		s.try(unix.SYS_MKDIR, p, 0o700)
+	}
+	if f != nil { // This frees its number, just before that is needed.
+		s.try(unix.SYS_UNLINKAT, home, path.Base(string(f.Path)), 0)
 	}
 	s.do(unix.SYS_BIND, fd, address, len(address))
 	s.result = s.do(unix.SYS_OPEN, name, unix.O_PATH)
@@ -144,15 +185,16 @@ func bindScript(fd int, name, dir string, f *File) *script {
 	return s
 }
 
-// keepTimes returns a function that gives a directory its present times again.
-func (r *Restored) keepTimes(dir string) (func() error, error) {
+// keepTimes returns a function that gives directories their present times again.
+func (r *Restored) keepTimes(dirs []string) (func() error, error) {
 	const statSize, timesAt = 144, 72 // in struct stat, the access time and then the modification time
-	st := make([]byte, statSize)
-	if _, err := r.init().Call(unix.SYS_STAT, dir, st); err != nil {
-		return nil, fmt.Errorf("stat directory: %w", err)
+	var calls []tracee.Call
+	for _, dir := range dirs {
+		st := make([]byte, statSize)
+		if _, err := r.init().Call(unix.SYS_STAT, dir, st); err != nil {
+			return nil, fmt.Errorf("stat directory: %w", err)
+		}
+		calls = append(calls, tracee.NewCall(unix.SYS_UTIMENSAT, unix.AT_FDCWD, dir, st[timesAt:], 0))
 	}
-	return func() error {
-		_, err := r.init().Call(unix.SYS_UTIMENSAT, unix.AT_FDCWD, dir, st[timesAt:], 0)
-		return err
-	}, nil
+	return func() error { return r.init().Run(calls...) }, nil
 }

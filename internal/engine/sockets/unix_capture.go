@@ -6,13 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 
+	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
+
+const gidSize = 4
 
 // A unixSocket is a Unix socket during a capture.
 type unixSocket struct {
@@ -35,7 +39,7 @@ func (c *capture) addUnix(s Socket, com Common, names unixNames) (err error) {
 	if e == nil {
 		return tracee.Unsupported("Unix socket from another network namespace")
 	}
-	u := &unixSocket{Unix: &Unix{Common: com, Creds: Creds{s.NSPid, com.UID, com.GID}}, entry: e}
+	u := &unixSocket{Unix: &Unix{Common: com, Creds: Creds{Pid: s.NSPid, UID: com.UID, GID: com.GID}}, entry: e}
 	c.unix = append(c.unix, u)
 	c.state.Unix = append(c.state.Unix, u.Unix)
 	u.ShutRead, u.ShutWrite = e.shutdown&shutRead != 0, e.shutdown&shutWrite != 0
@@ -53,6 +57,7 @@ func (c *capture) addUnix(s Socket, com Common, names unixNames) (err error) {
 type unixNames struct {
 	own, peer []byte
 	creds     *unix.Ucred
+	groups    []byte
 }
 
 func readUnixNames(fd int) (n unixNames, err error) {
@@ -65,7 +70,31 @@ func readUnixNames(fd int) (n unixNames, err error) {
 	if n.creds, err = unix.GetsockoptUcred(fd, unix.SOL_SOCKET, unix.SO_PEERCRED); err != nil {
 		return n, fmt.Errorf("get peer's credentials: %w", err)
 	}
+	if n.groups, err = peerGroups(fd); err != nil {
+		return n, fmt.Errorf("get peer's groups: %w", err)
+	}
 	return n, nil
+}
+
+// peerGroups returns an array of gid_t, with the host's ids.
+func peerGroups(fd int) ([]byte, error) {
+	size, err := getOption(fd, unix.SOL_SOCKET, unix.SO_PEERGROUPS, nil)
+	if errors.Is(err, unix.ENODATA) { // It has no peer.
+		return nil, nil
+	} else if !errors.Is(err, unix.ERANGE) {
+		return nil, err
+	}
+	groups := make([]byte, size)
+	_, err = getOption(fd, unix.SOL_SOCKET, unix.SO_PEERGROUPS, groups)
+	return groups, err
+}
+
+func (c *capture) innerGroups(host []byte) cbor.ByteString {
+	var inner []byte
+	for gid := range slices.Chunk(host, gidSize) {
+		inner = native.AppendUint32(inner, uint32(c.innerID(native.Uint32(gid))))
+	}
+	return cbor.ByteString(inner)
 }
 
 func (c *capture) saveNames(fd int, u *unixSocket, names unixNames) (err error) {
@@ -74,6 +103,7 @@ func (c *capture) saveNames(fd int, u *unixSocket, names unixNames) (err error) 
 	}
 	if names.creds.Uid != math.MaxUint32 { // a datagram socket may have none
 		u.peerCreds = c.innerCreds(names.creds)
+		u.peerCreds.Groups = c.innerGroups(names.groups)
 	}
 	if u.Name != nil && !abstract(u.Name) {
 		u.File, err = c.boundFile(fd, u.ID, u.Type != unix.SOCK_DGRAM && u.entry.hasPeer)
@@ -108,7 +138,7 @@ func (c *capture) boundFile(fd int, id uint64, connected bool) (*File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("find bound file: %w", err)
 	}
-	f := &File{Path: []byte(names[0]), Inode: st.Ino, Mode: st.Mode &^ unix.S_IFMT, UID: c.innerID(st.Uid), GID: c.innerID(st.Gid), Times: []unix.Timespec{st.Atim, st.Mtim}}
+	f := &File{Path: []byte(names[0]), Mode: st.Mode &^ unix.S_IFMT, UID: c.innerID(st.Uid), GID: c.innerID(st.Gid), Times: []unix.Timespec{st.Atim, st.Mtim}}
 	for _, name := range names[1:] {
 		f.Links = append(f.Links, []byte(name))
 	}

@@ -12,28 +12,34 @@ import (
 )
 
 // saveWaiting saves the connections that a listener has yet to accept, as far as
-// the sockets at their other ends do not show them: their bytes, and clients that are closed.
+// the sockets at their other ends do not show them: who had connected, their bytes, and clients that are closed.
 func (c *capture) saveWaiting(fd int, l *unixSocket) error {
 	hidden := func(id uint64) bool { return id == 0 || c.unixTable[id] != nil && c.unixTable[id].out > 0 }
 	l.unaccepted = make([]*unixSocket, len(l.entry.waiting))
-	var q *queueReader
-	var connections []uint64
-	for i, id := range l.entry.waiting {
-		if !hidden(id) {
-			continue
+	if len(l.entry.waiting) == 0 {
+		return nil
+	}
+	q := newQueueReader()
+	if q == nil {
+		if slices.ContainsFunc(l.entry.waiting, hidden) {
+			return c.backlog(l.ID, "unread bytes or a closed client in a connection that Unix socket %q has yet to accept", l.Name)
 		}
-		if q == nil {
-			if q = newQueueReader(); q == nil {
-				return c.backlog(l.ID, "unread bytes or a closed client in a connection that Unix socket %q has yet to accept", l.Name)
-			}
-			if connections = q.packets(q.sock(fd) + q.receiveQueue); len(connections) < len(l.entry.waiting) {
-				return cmp.Or(q.Err, busy("the queue of Unix socket %q is changing", l.Name))
-			}
+		return nil
+	}
+	connections := q.packets(q.sock(fd) + q.receiveQueue)
+	if len(connections) < len(l.entry.waiting) {
+		return cmp.Or(q.Err, busy("the queue of Unix socket %q is changing", l.Name))
+	}
+	for i, id := range l.entry.waiting {
+		if id != 0 && c.unixTable[id] == nil { // The client is outside.
+			continue
 		}
 		server := q.Pointer(connections[i] + q.owner)
 		cred := q.Pointer(server + q.peerCred)
 		s := &unixSocket{Unix: &Unix{Creds: l.Creds}, peerName: q.unixName(q.Pointer(server + q.unixPeer))}
 		s.peerCreds = c.innerCreds(q.creds(q.Pointer(server+q.peerPid), cred+q.euid, cred+q.egid))
+		groups := q.Pointer(cred + q.groups)
+		s.peerCreds.Groups = c.innerGroups(q.Block(groups+q.groupIDs, gidSize*int(q.Number(groups+q.groupCount, 4))))
 		pieces, err := c.readUnixQueue(q, server, l.ID)
 		if err = cmp.Or(c.saveMessages(s, pieces), err); err != nil {
 			return err

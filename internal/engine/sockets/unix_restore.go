@@ -137,7 +137,7 @@ func (r *Restored) process(creds Creds) *tracee.Process {
 	return r.init()
 }
 
-// as makes calls that record their caller for SO_PEERCRED.
+// as makes calls that record their caller for SO_PEERCRED and SO_PEERGROUPS.
 func (r *Restored) as(creds Creds, calls ...tracee.Call) error {
 	const keep = -1
 	if creds.UID != 0 || creds.GID != 0 {
@@ -149,6 +149,11 @@ func (r *Restored) as(creds Creds, calls ...tracee.Call) error {
 			tracee.NewCall(unix.SYS_SETRESUID, keep, 0, keep),
 			tracee.NewCall(unix.SYS_SETRESGID, keep, 0, keep),
 		})
+	}
+	if creds.Groups != "" {
+		calls = slices.Concat(
+			[]tracee.Call{tracee.NewCall(unix.SYS_SETGROUPS, len(creds.Groups)/gidSize, []byte(creds.Groups))},
+			calls, []tracee.Call{tracee.NewCall(unix.SYS_SETGROUPS, 0, nil)})
 	}
 	return r.process(creds).Run(calls...)
 }

@@ -326,11 +326,54 @@ static void deleted_names(void) {
 	while (free_inodes() < before) usleep(1000);
 }
 
+static int peer_has(int fd, gid_t first, int count) {
+	gid_t groups[8];
+	socklen_t size = sizeof groups;
+	return !getsockopt(fd, SOL_SOCKET, SO_PEERGROUPS, groups, &size) && size == count * sizeof *groups && (!count || groups[0] == first);
+}
+
+// Each end has the groups that the other had when it connected or listened.
+static void peer_groups(void) {
+	int bare[2], pair[2];
+	CHECK(!syscall(SYS_setgroups, 0, 0) && !socketpair(AF_UNIX, SOCK_STREAM, 0, bare));
+	CHECK(!syscall(SYS_setgroups, 2, (gid_t[]){5, 6}) && !socketpair(AF_UNIX, SOCK_STREAM, 0, pair));
+	int l = listener(SOCK_STREAM, local("@groups"));
+	CHECK(!syscall(SYS_setgroups, 1, (gid_t[]){7}));
+	int client = dial(SOCK_STREAM, local("@groups")), server = take(l);
+	CHECK(!syscall(SYS_setgroups, 3, (gid_t[]){8, 9, 10}));
+	int waiting = dial(SOCK_STREAM, local("@groups"));
+	CHECK(!syscall(SYS_setgroups, 1, (gid_t[]){11}));
+	int restored = hold();
+	CHECK(peer_has(bare[0], 0, 0) && peer_has(pair[0], 5, 2) && peer_has(pair[1], 5, 2));
+	CHECK(peer_has(client, 5, 2) && peer_has(server, 7, 1) && peer_has(waiting, 5, 2) && getgroups(0, 0) == 1);
+	if (restored) CHECK(peer_has(take(l), 8, 3));
+}
+
+static ino_t number(const char *name) {
+	struct stat st;
+	CHECK(!stat(name, &st));
+	return st.st_ino;
+}
+
+static void file_numbers(void) {
+	const char *names[] = {"plain", "d/linked", "other", "/tmp/datagrams", "/dev/shm/s", "/etc/s", "held"};
+	CHECK(!mkdir("d", 0755) && !close(creat("gap", 0644)));
+	listener(SOCK_STREAM, local("plain")), listener(SOCK_STREAM, local("d/linked")), bound(SOCK_DGRAM, local("/tmp/datagrams"));
+	listener(SOCK_STREAM, local("/dev/shm/s")), listener(SOCK_STREAM, local("/etc/s")), listener(SOCK_STREAM, local("held"));
+	CHECK(!link("d/linked", "other") && !unlink("gap") && open("held", O_PATH) > 0);
+	ino_t was[7];
+	for (int i = 0; i < 7; i++) was[i] = number(names[i]);
+	hold();
+	for (int i = 0; i < 7; i++)
+		if (number(names[i]) != was[i]) say(names[i]), exit(1);
+	dial(SOCK_STREAM, local("other"));
+}
+
 int main(int argc, char **argv) {
 	CHECK(!chdir("/tmp"));
 	SCENE(full_stream) SCENE(boundaries) SCENE(peek_offset) SCENE(names) SCENE(accept_queue)
 	SCENE(senders) SCENE(credentials) SCENE(in_flight) SCENE(closed_peers) SCENE(unaccepted_bytes) SCENE(empty_datagram)
 	SCENE(empty_in_flight) SCENE(own_peeks) SCENE(last_rights) SCENE(inherited_mark) SCENE(released_mark) SCENE(unaccepted_kinds) SCENE(unaccepted_pipes)
-	SCENE(deleted_names)
+	SCENE(deleted_names) SCENE(peer_groups) SCENE(file_numbers)
 	return 2;
 }

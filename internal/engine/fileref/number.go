@@ -1,0 +1,44 @@
+package fileref
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// KeepNumber runs replace, which removes the file old and at once makes another, whose status it returns.
+// On a volume the new file gets the old one's inode number, unless something else still holds that inode.
+//
+// Without a journal, ext4 hands a freed number out again only within the same second of the wall clock.
+// If that has ended between the two calls, KeepNumber fails, and the restore must be made again.
+func KeepNumber(old *unix.Stat_t, replace func() (unix.Stat_t, error)) error {
+	device, err := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(old.Dev), unix.Minor(old.Dev)))
+	if err != nil || old.Ino > math.MaxUint32 { // It is not on a volume.
+		_, err := replace()
+		return err
+	}
+	aim := func(number uint64) error {
+		return os.WriteFile(filepath.Join("/sys/fs/ext4", filepath.Base(device), "inode_goal"), strconv.AppendUint(nil, number, 10), 0)
+	}
+	if err := aim(old.Ino); err != nil {
+		return err
+	}
+	began := wallSecond()
+	made, err := replace()
+	if err == nil && made.Ino != old.Ino && wallSecond() != began {
+		err = fmt.Errorf("inode %d was freed at the turn of a second, and so could not be used again", old.Ino)
+	}
+	return errors.Join(err, aim(0))
+}
+
+// wallSecond reads the clock by which ext4 dates a freed inode.
+func wallSecond() int64 {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &now) // It cannot fail.
+	return now.Sec
+}
