@@ -73,6 +73,7 @@ func (a *app) listNodes(ctx context.Context, c *client.Client, _ []string) error
 		Actors     uint32 `json:"actors"`
 		Memory     int64  `json:"memory_bytes"`
 		MemoryFree int64  `json:"memory_free_bytes"`
+		Processor  string `json:"processor"`
 	}
 	known, err := c.Nodes(ctx)
 	if err != nil {
@@ -80,16 +81,16 @@ func (a *app) listNodes(ctx context.Context, c *client.Client, _ []string) error
 	}
 	nodes := []node{}
 	for _, n := range known {
-		nodes = append(nodes, node{n.Name, n.Role, n.State, n.Address, n.Detail, n.Actors, n.MemoryBytes, n.MemoryFreeBytes})
+		nodes = append(nodes, node{n.Name, n.Role, n.State, n.Address, n.Detail, n.Actors, n.MemoryBytes, n.MemoryFreeBytes, n.Processor})
 	}
 	return a.report(nodes, func(w io.Writer) {
-		row(w, "NAME", "ROLE", "STATE", "ADDRESS", "ACTORS", "DETAIL")
+		row(w, "NAME", "ROLE", "STATE", "ADDRESS", "ACTORS", "PROCESSOR", "DETAIL")
 		for _, n := range nodes {
 			var actors any = "-"
 			if n.Role == "worker" {
 				actors = n.Actors
 			}
-			row(w, n.Name, n.Role, n.State, cmp.Or(n.Address, "-"), actors, cmp.Or(n.Detail, "-"))
+			row(w, n.Name, n.Role, n.State, cmp.Or(n.Address, "-"), actors, cmp.Or(n.Processor, "-"), cmp.Or(n.Detail, "-"))
 		}
 	})
 }

@@ -473,10 +473,12 @@ func (x *RenewResponse) GetKeeps() bool {
 
 // A Report lists every actor that a worker runs under one lease.
 type Report struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Lease     string                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
-	Version   uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Instances []*Report_Instance     `protobuf:"bytes,3,rep,name=instances,proto3" json:"instances,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The distinct needs of the instances, in the form of a renewal's `features`.
+	Needs     []string           `protobuf:"bytes,90,rep,name=needs,proto3" json:"needs,omitempty"`
+	Lease     string             `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	Version   uint64             `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Instances []*Report_Instance `protobuf:"bytes,3,rep,name=instances,proto3" json:"instances,omitempty"`
 	// The epochs that have ended for good, although their heads may still name the worker. Others may take those.
 	Spent []*Report_Instance `protobuf:"bytes,4,rep,name=spent,proto3" json:"spent,omitempty"`
 	// The instances elsewhere for which a frozen successor waits here.
@@ -521,6 +523,13 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
 	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Report) GetNeeds() []string {
+	if x != nil {
+		return x.Needs
+	}
+	return nil
 }
 
 func (x *Report) GetLease() string {
@@ -2239,7 +2248,9 @@ type Report_Instance struct {
 	// It has long been waiting for pages that its worker cannot fetch.
 	Starved bool `protobuf:"varint,6,opt,name=starved,proto3" json:"starved,omitempty"`
 	// Of a spent epoch: it never ran, so nothing is lost with it.
-	Unrun         bool `protobuf:"varint,50,opt,name=unrun,proto3" json:"unrun,omitempty"`
+	Unrun bool `protobuf:"varint,50,opt,name=unrun,proto3" json:"unrun,omitempty"`
+	// Which of the report's `needs` its last generation has, from 1. Unset means all of the worker's features.
+	Needs         uint32 `protobuf:"varint,90,opt,name=needs,proto3" json:"needs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2328,6 +2339,13 @@ func (x *Report_Instance) GetUnrun() bool {
 		return x.Unrun
 	}
 	return false
+}
+
+func (x *Report_Instance) GetNeeds() uint32 {
+	if x != nil {
+		return x.Needs
+	}
+	return 0
 }
 
 // A connection that an actor made on this worker, and that has outlasted its stay.
@@ -2507,8 +2525,9 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x05floor\x18\x1e \x01(\rR\x05floor\x12'\n" +
 	"\x0fcluster_version\x18! \x01(\rR\x0eclusterVersion\x12\x16\n" +
 	"\x06cordon\x18< \x01(\x04R\x06cordon\x12\x14\n" +
-	"\x05keeps\x18= \x01(\bR\x05keeps\"\xc6\x06\n" +
+	"\x05keeps\x18= \x01(\bR\x05keeps\"\xf2\x06\n" +
 	"\x06Report\x12\x14\n" +
+	"\x05needs\x18Z \x03(\tR\x05needs\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x126\n" +
 	"\tinstances\x18\x03 \x03(\v2\x18.stet.v1.Report.InstanceR\tinstances\x12.\n" +
@@ -2518,7 +2537,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x06cordon\x18< \x01(\x04H\x00R\x06cordon\x88\x01\x01\x124\n" +
 	"\barriving\x18= \x03(\v2\x18.stet.v1.Report.InstanceR\barriving\x12+\n" +
 	"\x05stuck\x18> \x03(\v2\x15.stet.v1.Report.StuckR\x05stuck\x12\x12\n" +
-	"\x04kept\x18? \x03(\tR\x04kept\x1a\xd3\x01\n" +
+	"\x04kept\x18? \x03(\tR\x04kept\x1a\xe9\x01\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
@@ -2528,7 +2547,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x03cpu\x18\x04 \x01(\x02R\x03cpu\x12\x15\n" +
 	"\x03hot\x18\x05 \x01(\bH\x00R\x03hot\x88\x01\x01\x12\x18\n" +
 	"\astarved\x18\x06 \x01(\bR\astarved\x12\x14\n" +
-	"\x05unrun\x182 \x01(\bR\x05unrunB\x06\n" +
+	"\x05unrun\x182 \x01(\bR\x05unrun\x12\x14\n" +
+	"\x05needs\x18Z \x01(\rR\x05needsB\x06\n" +
 	"\x04_hot\x1a_\n" +
 	"\tForwarded\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +

@@ -3015,8 +3015,10 @@ type Node struct {
 	Actors          uint32 `protobuf:"varint,6,opt,name=actors,proto3" json:"actors,omitempty"`
 	MemoryBytes     int64  `protobuf:"varint,7,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	MemoryFreeBytes int64  `protobuf:"varint,8,opt,name=memory_free_bytes,json=memoryFreeBytes,proto3" json:"memory_free_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Its kind of processor, such as v4-3fa2c1. Actors move freely between workers of one kind.
+	Processor     string `protobuf:"bytes,20,opt,name=processor,proto3" json:"processor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -3103,6 +3105,13 @@ func (x *Node) GetMemoryFreeBytes() int64 {
 		return x.MemoryFreeBytes
 	}
 	return 0
+}
+
+func (x *Node) GetProcessor() string {
+	if x != nil {
+		return x.Processor
+	}
+	return ""
 }
 
 type ListNodesRequest struct {
@@ -4509,7 +4518,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\rCheckResponse\x12 \n" +
 	"\vgenerations\x18\x01 \x01(\x04R\vgenerations\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1a\n" +
-	"\bproblems\x18\x03 \x03(\tR\bproblems\"\xdd\x01\n" +
+	"\bproblems\x18\x03 \x03(\tR\bproblems\"\xfb\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
@@ -4518,7 +4527,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x16\n" +
 	"\x06actors\x18\x06 \x01(\rR\x06actors\x12!\n" +
 	"\fmemory_bytes\x18\a \x01(\x03R\vmemoryBytes\x12*\n" +
-	"\x11memory_free_bytes\x18\b \x01(\x03R\x0fmemoryFreeBytes\"\x12\n" +
+	"\x11memory_free_bytes\x18\b \x01(\x03R\x0fmemoryFreeBytes\x12\x1c\n" +
+	"\tprocessor\x18\x14 \x01(\tR\tprocessor\"\x12\n" +
 	"\x10ListNodesRequest\"8\n" +
 	"\x11ListNodesResponse\x12#\n" +
 	"\x05nodes\x18\x01 \x03(\v2\r.stet.v1.NodeR\x05nodes\"\xa2\x01\n" +

@@ -13,7 +13,6 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/placement"
-	"github.com/stet-run/stet/internal/engine/task"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
@@ -106,7 +105,7 @@ func reportOf(r *v1.Report) *placement.Report {
 		report.Arriving = append(report.Arriving, placement.Instance{ID: in.Id, Epoch: in.Epoch})
 	}
 	for _, in := range r.Instances {
-		report.Instances = append(report.Instances, placement.Instance{ID: in.Id, Epoch: in.Epoch, Memory: in.MemoryBytes, Disk: in.DiskBytes, CPU: float64(in.Cpu), Hot: in.Hot, Starved: in.Starved})
+		report.Instances = append(report.Instances, placement.Instance{ID: in.Id, Epoch: in.Epoch, Memory: in.MemoryBytes, Disk: in.DiskBytes, CPU: float64(in.Cpu), Hot: in.Hot, Starved: in.Starved, Needs: reportedNeeds(r, in)})
 	}
 	for _, in := range r.Standbys {
 		report.Standbys = append(report.Standbys, placement.Instance{ID: in.Id, Epoch: in.Epoch})
@@ -169,22 +168,4 @@ func (t *term) readHead(ctx context.Context, id string) (*placement.Head, error)
 		Token: h.Token, Phase: phases[h.State], Epoch: h.Epoch, Owner: lease.Owner(h.Owner), LastOwner: lease.Owner(h.LastOwner),
 		Due: h.Due, Needs: string(h.Needs), Spec: h.Spec,
 	}, err
-}
-
-// missingFeatures returns a function that compares two CPUs' features, and remembers: a fleet has few kinds.
-func missingFeatures() func(needs, have string) []string {
-	known := map[[2]string][]string{}
-	return func(needs, have string) []string {
-		missing, ok := known[[2]string{needs, have}]
-		if !ok {
-			var n, h task.Features
-			if err := errors.Join(json.Unmarshal([]byte(needs), &n), json.Unmarshal([]byte(have), &h)); err != nil {
-				missing = []string{"(unreadable: " + err.Error() + ")"}
-			} else {
-				missing = n.Missing(h)
-			}
-			known[[2]string{needs, have}] = missing
-		}
-		return missing
-	}
 }

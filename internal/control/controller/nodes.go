@@ -158,7 +158,7 @@ func (svc nodeService) indexedNodes(ctx context.Context) (nodes []node, _ error)
 			v, _ := svc.sched.Node(now, name)
 			nodes = append(nodes, node{&v1.Node{
 				Name: name, Role: string(pki.Worker), State: v.State, Address: v.Address, Detail: v.Reason,
-				Actors: uint32(v.Actors), MemoryBytes: v.Memory, MemoryFreeBytes: v.MemoryFree,
+				Actors: uint32(v.Actors), MemoryBytes: v.Memory, MemoryFreeBytes: v.MemoryFree, Processor: v.Processor,
 			}, v.Address})
 		}
 	})

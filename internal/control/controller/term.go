@@ -72,7 +72,7 @@ func (s *server) lead(ctx context.Context, revision int64) error {
 	t := &term{
 		server: s, ctx: ctx, revision: revision, id: rand.Uint64(), start: time.Now(),
 		warm: make(chan struct{}), usable: make(chan struct{}), indexed: make(chan struct{}), queued: make(chan struct{}, 1), timer: time.NewTimer(0),
-		sched:    placement.New(0, placement.Config{Index: x.Index, Missing: missingFeatures(), Seed: rand.Uint64()}),
+		sched:    placement.New(0, placement.Config{Index: x.Index, Missing: missingFeatures(), Processor: processorKinds(), Seed: rand.Uint64()}),
 		inFlight: map[uint64]context.CancelFunc{}, changes: map[string]chan struct{}{},
 		watchers: map[*routeWatcher]bool{}, members: map[string]*presence{}, epochs: epochLog{}, serial: newIndexSerial(x),
 		leasesChanged: make(chan struct{}, 1),

@@ -89,6 +89,8 @@ type actor struct {
 	epoch        uint64
 	memory, disk int64
 	hot          bool
+	// needs is from the last report of its instance.
+	needs string
 	// starved says that its instance waits for pages which its worker cannot fetch.
 	starved bool
 	// stuck is set while its worker says so, and finished once that commit has been made for it.

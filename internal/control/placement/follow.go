@@ -16,11 +16,21 @@ type candidate struct {
 	hash    uint64
 	node    *node
 	address string
+	// processor is that of node, which only the scheduler may read.
+	processor string
 }
 
 type followed struct {
-	id string
-	on *node
+	id        string
+	on        *node
+	processor string
+}
+
+func followedOn(id string, on *node) followed {
+	if on == nil {
+		return followed{id: id}
+	}
+	return followed{id, on, on.processor}
 }
 
 // wantsFollower leaves out an actor whose cadence says that requests cost money, or that seconds do not count.
@@ -30,19 +40,22 @@ func (a *actor) wantsFollower() bool { return a.Spec.Sooner }
 func (s *Scheduler) candidates() (all []candidate) {
 	for _, n := range s.nodeList {
 		if len(n.tenures) > 0 && n.Address != "" && !n.Cordoned && !n.Leaving {
-			all = append(all, candidate{xxhash.Sum64String(n.Name), n, n.Address})
+			all = append(all, candidate{xxhash.Sum64String(n.Name), n, n.Address, n.processor})
 		}
 	}
 	return all
 }
 
-// choose returns the follower among workers, or the zero value if there is none.
+// choose returns the follower among workers, or the zero value if there is none. Those with the same processor go first.
 func (f followed) choose(workers []candidate) (best candidate) {
 	var highest uint64
 	hash := xxhash.Sum64String(f.id)
 	for _, w := range workers {
 		score := (hash ^ w.hash) * 0x9e3779b97f4a7c15
-		if score = (score ^ score>>32) * 0xd6e8feb86659fd93; score >= highest && w.node != f.on {
+		if score = (score ^ score>>32) * 0xd6e8feb86659fd93 >> 1; w.processor == f.processor {
+			score |= 1 << 63
+		}
+		if score >= highest && w.node != f.on {
 			best, highest = w, score
 		}
 	}
@@ -54,7 +67,7 @@ func (s *Scheduler) follower(a *actor, on *node) *node {
 	if !a.wantsFollower() {
 		return nil
 	}
-	return followed{a.ID, on}.choose(s.candidates()).node
+	return followedOn(a.ID, on).choose(s.candidates()).node
 }
 
 // Followers visits every actor, and leaves the rest of the work to [Followers.Lists].
@@ -62,7 +75,7 @@ func (s *Scheduler) Followers() Followers {
 	f := Followers{workers: s.candidates()}
 	for _, a := range s.actors {
 		if a.at != nil && a.wantsFollower() {
-			f.actors = append(f.actors, followed{a.ID, a.at.node})
+			f.actors = append(f.actors, followedOn(a.ID, a.at.node))
 		}
 	}
 	return f

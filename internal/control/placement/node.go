@@ -29,7 +29,8 @@ type NodeRecord struct {
 type node struct {
 	NodeRecord
 	Capacity
-	features string
+	// processor names the kind that features describe.
+	features, processor string
 	// ahead is from its last renewal.
 	ahead time.Duration
 	// current is the lease that it last renewed, and tenures all that have not ended.
@@ -152,6 +153,8 @@ type Instance struct {
 	Hot *bool
 	// Starved says that it has long been waiting for pages which its worker cannot fetch.
 	Starved bool
+	// Needs is what its last generation needs of a worker's features, or "" for all that its own worker has.
+	Needs string
 	// Unrun says of a spent epoch that it never ran.
 	Unrun bool
 }
@@ -243,7 +246,7 @@ func (s *Scheduler) Renew(now time.Duration, r Renewal) (state lease.State, vers
 		s.write(Write{Node: new(n.NodeRecord)})
 	}
 	if r.Report != nil {
-		n.features = r.Features
+		n.features, n.processor = r.Features, s.processorOf(r.Features)
 		s.report(t, r.Report)
 		t.watch(now - r.Calm)
 	}
@@ -326,7 +329,7 @@ func (s *Scheduler) report(t *tenure, r *Report) {
 		delete(gone, a)
 		a.epoch, a.memory, a.disk = in.Epoch, in.Memory, in.Disk
 		s.locate(a, t)
-		a.starved = in.Starved
+		a.starved, a.needs = in.Starved, in.Needs
 		s.noteStuck(a, r.Stuck)
 	}
 	for _, in := range r.Standbys {

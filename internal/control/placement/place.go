@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -66,7 +67,7 @@ func (a *actor) need() need {
 	n := need{memory: max(a.memory, leastMemory), disk: a.disk, hot: a.hot, avoid: a.failedOn, published: len(a.Spec.Ports) > 0}
 	n.slots = a.slots()
 	if a.at != nil {
-		n.features, n.not = a.at.node.features, a.at.node
+		n.features, n.not = cmp.Or(a.needs, a.at.node.features), a.at.node
 	} else if a.head != nil {
 		n.features = a.head.Needs
 		if a.head.Phase == Suspended {
@@ -138,32 +139,43 @@ func (s *Scheduler) cost(n *node, need need) float64 {
 		cost += clashCost + 10*float64(count)
 	}
 	if n.Next {
-		cost += 500
+		cost += lastChoice
 	}
 	// The longer ago it failed there, the sooner it may try again.
 	return cost + 1000*float64(slices.Index(need.avoid, n)+1)
 }
 
-// place chooses a worker, or says why none fits.
-func (s *Scheduler) place(need need) (*node, error) {
+// placeAnywhere is like place, but has no preference among the processors that fit.
+func (s *Scheduler) placeAnywhere(need need) (*node, error) {
 	if len(s.nodeList) == 0 {
 		return nil, errors.New("no worker has joined: start one")
 	}
 	if known := s.noRoom[need.kind]; need.not == nil && !need.fresh && !need.anywhere && s.now < known.until && need.memory >= known.memory {
 		return nil, known.reason
 	}
-	var best *node
+	if best := s.cheapest(need, func(*node) bool { return true }); best != nil {
+		return best, nil
+	}
+	reason := s.explain(need)
+	if need.not == nil && !need.fresh {
+		s.noRoom[need.kind] = noRoom{need.memory, s.now + 200*time.Millisecond, reason}
+	}
+	return nil, reason
+}
+
+// cheapest returns the best of a sample of the workers that fit, or nil if none does.
+func (s *Scheduler) cheapest(need need, among func(*node) bool) (best *node) {
 	wanted, least := candidates, math.Inf(1)
 	if need.not != nil {
 		wanted = moveCandidates
 	}
-	if n := need.warm; n != nil && s.misfit(n, need) == "" {
+	if n := need.warm; n != nil && among(n) && s.misfit(n, need) == "" {
 		best, least = n, s.cost(n, need)-need.warmth
 	}
 	for i := 0; i < len(s.nodeList) && wanted > 0; i++ {
 		j := i + s.rand.IntN(len(s.nodeList)-i)
 		s.nodeList[i], s.nodeList[j] = s.nodeList[j], s.nodeList[i]
-		if n := s.nodeList[i]; s.misfit(n, need) == "" {
+		if n := s.nodeList[i]; among(n) && s.misfit(n, need) == "" {
 			if !n.Next {
 				wanted--
 			}
@@ -172,14 +184,7 @@ func (s *Scheduler) place(need need) (*node, error) {
 			}
 		}
 	}
-	if best != nil {
-		return best, nil
-	}
-	reason := s.explain(need)
-	if need.not == nil && !need.fresh {
-		s.noRoom[need.kind] = noRoom{need.memory, s.now + 200*time.Millisecond, reason}
-	}
-	return nil, reason
+	return best
 }
 
 // explain names one worker for each reason not to fit.

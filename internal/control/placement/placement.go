@@ -31,7 +31,9 @@ type Config struct {
 	Index Index
 	// Missing names what a CPU with the features have lacks of needs.
 	Missing func(needs, have string) []string
-	Seed    uint64
+	// Processor names the kind of CPU that has those features. If it is nil, there is one kind.
+	Processor func(features string) string
+	Seed      uint64
 }
 
 // An Index is what outlasts a term.
@@ -71,11 +73,12 @@ type Ready struct {
 
 // A Scheduler is not safe for concurrent use. Its times are readings of one monotonic clock.
 type Scheduler struct {
-	missing func(needs, have string) []string
-	rand    *rand.Rand
-	grantor *lease.Grantor
-	now     time.Duration
-	halted  bool
+	missing   func(needs, have string) []string
+	processor func(features string) string
+	rand      *rand.Rand
+	grantor   *lease.Grantor
+	now       time.Duration
+	halted    bool
 
 	actors map[string]*actor // By ID.
 	byName map[string]*actor
@@ -119,25 +122,26 @@ type Scheduler struct {
 // New starts a term at now, which is after the election was won.
 func New(now time.Duration, config Config) *Scheduler {
 	s := &Scheduler{
-		missing:  config.Missing,
-		rand:     rand.New(rand.NewPCG(config.Seed, 0)),
-		grantor:  lease.NewGrantor(now, config.Index.Leases),
-		now:      now,
-		halted:   config.Index.Halted,
-		actors:   map[string]*actor{},
-		byName:   map[string]*actor{},
-		names:    btree.NewOrderedG[string](32),
-		census:   map[tally]int{},
-		unknown:  actorSet{},
-		unseen:   actorSet{},
-		nodes:    map[string]*node{},
-		terms:    map[lease.Owner]*tenure{},
-		awaited:  map[lease.Owner]bool{},
-		began:    now,
-		warmAt:   now + warmup,
-		noRoom:   map[kind]noRoom{},
-		unwanted: map[uint64]Command{},
-		bound:    map[*actor]lease.Owner{},
+		missing:   config.Missing,
+		processor: config.Processor,
+		rand:      rand.New(rand.NewPCG(config.Seed, 0)),
+		grantor:   lease.NewGrantor(now, config.Index.Leases),
+		now:       now,
+		halted:    config.Index.Halted,
+		actors:    map[string]*actor{},
+		byName:    map[string]*actor{},
+		names:     btree.NewOrderedG[string](32),
+		census:    map[tally]int{},
+		unknown:   actorSet{},
+		unseen:    actorSet{},
+		nodes:     map[string]*node{},
+		terms:     map[lease.Owner]*tenure{},
+		awaited:   map[lease.Owner]bool{},
+		began:     now,
+		warmAt:    now + warmup,
+		noRoom:    map[kind]noRoom{},
+		unwanted:  map[uint64]Command{},
+		bound:     map[*actor]lease.Owner{},
 	}
 	s.grantor.Spare = s.drained
 	for _, r := range config.Index.Nodes {

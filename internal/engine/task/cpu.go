@@ -1,6 +1,8 @@
 package task
 
 import (
+	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -36,7 +38,7 @@ func (f Features) Missing(have Features) (missing []string) {
 			missing = append(missing, flag)
 		}
 	}
-	for _, n := range slices.Sorted(maps.Keys(f.Layout)) {
+	for _, n := range f.components() {
 		if have.Layout[n] != f.Layout[n] {
 			missing = append(missing, fmt.Sprintf("register component %d at offset %d", n, f.Layout[n]))
 		}
@@ -53,6 +55,38 @@ func (f Features) Missing(have Features) (missing []string) {
 		missing = append(missing, "the vDSO "+f.Build+", in which a thread was stopped")
 	}
 	return missing
+}
+
+// components lists the register components that count. Those of MPX do not: Linux
+// has not supported it since 5.6, and Intel's processors have dropped it.
+func (f Features) components() []int {
+	const boundRegisters, boundStatus = 3, 4
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(f.Layout)), func(n int) bool { return n == boundRegisters || n == boundStatus })
+}
+
+// Kind names the processor: the level of x86-64 that it has, and a hash of its flags and layout.
+// It is "" for the zero value.
+func (f Features) Kind() string {
+	if len(f.Flags) == 0 {
+		return ""
+	}
+	level := 1
+	for _, flag := range []string{"sse4_2", "avx2", "avx512vl"} {
+		if slices.Contains(f.Flags, flag) {
+			level++
+		}
+	}
+	text := fmt.Append(nil, f.Flags)
+	for _, n := range f.components() {
+		text = fmt.Appendf(text, " %d:%d", n, f.Layout[n])
+	}
+	return fmt.Sprintf("v%d-%.3x", level, sha256.Sum256(text))
+}
+
+// JSON returns the form in which heads and reports carry f.
+func (f Features) JSON() []byte {
+	text, _ := json.Marshal(f) // It is of plain fields.
+	return text
 }
 
 // LocalCPU returns this machine's features. The caller must not change them.

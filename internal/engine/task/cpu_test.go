@@ -62,3 +62,14 @@ func TestMissingNamesWhatAnotherVDSOLacks(t *testing.T) {
 		}
 	}
 }
+
+func TestASuccessorWithoutMPXLacksNothing(t *testing.T) {
+	older := Features{Flags: []string{"avx2", "sse4_2"}, Layout: map[int]uint32{2: 576, 3: 960, 4: 1024, 9: 2688}}
+	newer := Features{Flags: older.Flags, Layout: map[int]uint32{2: 576, 9: 2688}}
+	if missing := older.Missing(newer); len(missing) > 0 || older.Kind() != newer.Kind() {
+		t.Errorf("%s lacks %q of %s", newer.Kind(), missing, older.Kind())
+	}
+	if newer.Layout[9] = 2432; older.Kind() == newer.Kind() || newer.Kind()[:3] != "v3-" || len(newer.Kind()) != 9 {
+		t.Errorf("two layouts have the kinds %s and %s", older.Kind(), newer.Kind())
+	}
+}

@@ -42,6 +42,7 @@ func (in builder) build(ctx context.Context, plan life.Plan, saved *snapshot.Gen
 		if missing := needs.CPU.Missing(engine.LocalCPU()); len(missing) > 0 {
 			return fmt.Errorf("generation %d needs a host with %s", from.Generation, strings.Join(missing, ", "))
 		}
+		in.updateStatus(func(s *Status) { s.Needs = lastingNeeds(needs.CPU) })
 		if plan.Why == life.Recovery {
 			needs = needs.Later()
 		}

@@ -2,7 +2,6 @@ package actor
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -11,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
@@ -117,6 +117,7 @@ func (in *saver) cutAndCommit(ctx context.Context, writer *snapshot.Writer, req 
 	in.updateStatus(func(s *Status) {
 		s.Generation, s.CutAt, s.LastError = upload.Generation, c.At, ""
 		s.LastPause, s.MaxPause = c.Pause, max(s.MaxPause, c.Pause)
+		s.Needs = lastingNeeds(c.Needs)
 		s.Checkpoints++
 		s.ChangedBytes += upload.ChangedBytes
 		s.StoredBytes += upload.StoredBytes
@@ -128,18 +129,18 @@ func (in *saver) cutAndCommit(ctx context.Context, writer *snapshot.Writer, req 
 	return saved{generation: upload.Generation, head: head, stats: upload.Stats, pause: c.Pause}
 }
 
+// lastingNeeds returns the part of a cut's needs that the cut of a move is likely to have too.
+func lastingNeeds(f engine.Features) string {
+	f.Inside = false
+	return string(f.JSON())
+}
+
 // upload makes everything durable that the cut refers to, except a pack that its commit can carry.
 func (in *saver) upload(ctx context.Context, writer *snapshot.Writer, c *cut, changes []page.Change, req request) (upload *snapshot.Upload, err error) {
-	needs := in.host.needs
-	if c.Needs.Inside {
-		if needs, err = json.Marshal(c.Needs); err != nil {
-			return nil, err
-		}
-	}
 	group, ctx := errgroup.WithContext(in.client().Captured(ctx, sizeOf(changes)))
 	group.Go(func() error { return in.saveHostFiles(ctx, c.HostFiles) })
 	group.Go(func() (err error) {
-		upload, err = writer.Upload(ctx, snapshot.Cut{State: c.State, Needs: needs, At: c.At, Name: req.name, Changes: changes, Patchable: patchable, Defer: req.handover == nil && req.beside == nil, Beside: req.beside})
+		upload, err = writer.Upload(ctx, snapshot.Cut{State: c.State, Needs: c.Needs.JSON(), At: c.At, Name: req.name, Changes: changes, Patchable: patchable, Defer: req.handover == nil && req.beside == nil, Beside: req.beside})
 		return err
 	})
 	if err := group.Wait(); err != nil {

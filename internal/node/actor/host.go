@@ -7,7 +7,6 @@ package actor
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -87,8 +86,6 @@ type Host struct {
 	recoveries recoveries
 	// keeping is held while a suspended actor's warm copy is fetched.
 	keeping *semaphore.Weighted
-	// needs is what every generation cut here needs of a processor.
-	needs   json.RawMessage
 	ballast []byte
 
 	mu        sync.Mutex // guards the fields below
@@ -121,9 +118,6 @@ func OpenHost(config Config) (*Host, error) {
 	}
 	h.loads = newLoads(h.wave)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
-	if h.needs, err = json.Marshal(engine.LocalCPU()); err != nil {
-		return nil, err
-	}
 	if err := errors.Join(os.MkdirAll(h.actorsDir(), 0o700), os.RemoveAll(h.warmDir())); err != nil {
 		return nil, err
 	}

@@ -89,6 +89,8 @@ type Status struct {
 	Started time.Time
 	// RestoredFrom is the generation that the instance began from.
 	RestoredFrom uint64
+	// Needs is what that generation needs of a host's features, as JSON, or "" if that is unknown.
+	Needs string
 	// LastError is why the last checkpoint failed or the present one is stalled.
 	LastError           string
 	Checkpoints, Failed uint64

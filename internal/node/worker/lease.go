@@ -209,10 +209,7 @@ func (w *worker) attempt(ctx context.Context, a lease.Attempt) (lease.Verdict, e
 	}
 	w.mu.Unlock()
 	if req.Report != nil {
-		var err error
-		if req.Features, err = json.Marshal(w.host.CPU()); err != nil {
-			return lease.Failed, err
-		}
+		req.Features = w.host.CPU().JSON()
 	}
 	res, err := w.control.Renew(ctx, connect.NewRequest(req))
 	switch {

@@ -29,6 +29,7 @@ type usage struct {
 	checkpoints  uint64
 	changed      uint64
 	hot          *bool
+	needs        string
 	// fed is when it last needed nothing that the worker could not fetch.
 	fed     time.Time
 	starved bool
@@ -69,6 +70,7 @@ func (w *worker) reportLocked() *v1.Report {
 		r := w.lives.built[e.ID]
 		report.Instances = append(report.Instances, &v1.Report_Instance{
 			Id: e.ID, Epoch: e.Epoch, MemoryBytes: r.usage.memory, DiskBytes: r.usage.disk, Cpu: float32(r.usage.cpu), Hot: r.usage.hot, Starved: r.usage.starved,
+			Needs: listNeeds(report, r.usage.needs),
 		})
 	}
 	for _, e := range state.Standbys {
@@ -78,6 +80,14 @@ func (w *worker) reportLocked() *v1.Report {
 		report.Spent = append(report.Spent, &v1.Report_Instance{Id: e.ID, Epoch: e.Epoch, Unrun: e.Unrun})
 	}
 	return report
+}
+
+// listNeeds returns the number of needs in the report's list, to which it adds them, or 0 if they are unknown.
+func listNeeds(report *v1.Report, needs string) uint32 {
+	if needs != "" && !slices.Contains(report.Needs, needs) {
+		report.Needs = append(report.Needs, needs)
+	}
+	return uint32(slices.Index(report.Needs, needs) + 1)
 }
 
 // starved reports whether an actor has yet to run, or has long been waiting for pages or its last commit, and the store does not answer even now.
@@ -118,6 +128,10 @@ func (w *worker) watchUsage() error {
 			}
 			if hot, known := u.heat(s, interval); known && (u.hot == nil || *u.hot != hot) {
 				u.hot = &hot
+				w.version++
+			}
+			if s.Needs != u.needs {
+				u.needs = s.Needs
 				w.version++
 			}
 			if !s.Waiting || !w.storeAway.Load() {
