@@ -360,7 +360,9 @@ func (c *cutter) capture(p *pause, k *capture) error {
 		c.tasks.Confirm()
 		err = c.crossCheck(p, k)
 	}
-	k.CPU = featuresFor(p.Procs)
+	if k.CPU = featuresFor(p.Procs); err == nil {
+		c.keepProcessor(&k.state)
+	}
 	k.Sessions = slices.Collect(maps.Values(slots))
 	k.Monotonic, k.Boottime = c.config.Sandbox.Clocks()
 	k.Wall = time.Duration(time.Now().UnixNano())

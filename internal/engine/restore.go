@@ -42,6 +42,7 @@ func (t *Tree) RestoreOnDemand(ctx context.Context, state []byte, src page.Sourc
 	s.repeatClockReadings()
 	t.cutting.Lock()
 	defer t.cutting.Unlock()
+	t.visit = t.beginVisit(s)
 	ctx, cancel := t.bound(ctx)
 	defer cancel()
 	p, err := t.stop(ctx, 0, tracee.Options{Limit: alone.Limit, Direct: true})
@@ -132,6 +133,7 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		{"threads", func() error { return tree.Finish(task.Clocks{Monotonic: s.Monotonic, Boottime: s.Boottime}, t.clocks) }},
 		{"processor time", func() error { return carryUsage(ctx, s, tree.Procs, opener, src) }},
 		{"random numbers", func() error { return reseedAll(s, tree.Procs, opener) }},
+		{"room for registers", func() error { return widenTrampolines(s, tree.Procs) }},
 		{"boot id", func() error { return t.announceFork(s) }},
 		{"sessions", func() error { return t.restoreSessions(s.Sessions) }},
 	} {

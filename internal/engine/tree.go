@@ -65,6 +65,7 @@ type Tree struct {
 	cuts      int // Counts the attempts.
 	waste     waste
 	finder    fileref.Finder
+	visit     *visit           // Or nil, once the tree may have seen this processor.
 	limited   []processorLimit // Those that the restore found.
 
 	tracing  chan struct{}         // Holds a token while any thread of the actor is traced.

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
@@ -18,20 +17,6 @@ import (
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/memory"
 )
-
-// rewrite changes one field of the last cut's state, as if another host had saved it.
-func rewrite[T any](t *testing.T, a *enginetest.Actor, field string, change func(*T)) {
-	var fields map[string]cbor.RawMessage
-	var value T
-	check(t, cbor.Unmarshal(a.Last.State, &fields))
-	check(t, cbor.Unmarshal(fields[field], &value))
-	change(&value)
-	var err error
-	fields[field], err = cbor.Marshal(value)
-	check(t, err)
-	a.Last.State, err = cbor.Marshal(fields)
-	check(t, err)
-}
 
 func TestProgramFromAKernelWithAnotherVDSO(t *testing.T) {
 	t.Parallel()
@@ -48,7 +33,7 @@ func TestProgramFromAKernelWithAnotherVDSO(t *testing.T) {
 	out.Expect("ok\n")
 	a.Hold()
 	// That kernel has a smaller image, and one page of data before it.
-	rewrite(t, a, "Memory", func(s *memory.State) {
+	enginetest.Rewrite(a, "Memory", func(s *memory.State) {
 		s.VDSO = image
 		as := &s.Spaces[0]
 		as.Mappings = slices.DeleteFunc(as.Mappings, func(m memory.Mapping) bool { return strings.HasPrefix(m.Name, "[vvar") })
@@ -73,7 +58,7 @@ func TestClocksFromAHostWithMoreUptime(t *testing.T) {
 	old := a.Start("sh", "-c", script, "1")
 	a.Hold()
 	for _, clock := range []string{"Monotonic", "Boottime"} {
-		rewrite(t, a, clock, func(d *time.Duration) { *d = uptime })
+		enginetest.Rewrite(a, clock, func(d *time.Duration) { *d = uptime })
 	}
 	a.Failover()
 	old.Send("\n")
@@ -143,7 +128,7 @@ func TestWhatAHostCannotGrantFailsNoRestore(t *testing.T) {
 			a, out := start(t, memory.Auto, enginetest.CompileC(t, "testdata/wasteful.c"), "moves", "0")
 			out.Expect("ready\n")
 			a.Hold()
-			rewrite(t, a, "Memory", func(s *memory.State) {
+			enginetest.Rewrite(a, "Memory", func(s *memory.State) {
 				for i := range s.Spaces {
 					change(&s.Spaces[i])
 				}

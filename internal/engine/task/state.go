@@ -66,7 +66,7 @@ type Process struct {
 	Dumpable  bool          `cbor:",omitempty"`
 	// Membarrier holds the commands by which the process has registered, as bits.
 	Membarrier uint64 `cbor:",omitempty"`
-	// Tiles says that the process has been allowed to use the AMX registers.
+	// Tiles says that the process has been allowed to use the AMX registers, under an earlier release.
 	Tiles bool `cbor:",omitempty"`
 	// LoginUID is set if it differs from init's.
 	LoginUID *int `cbor:",omitempty"`

@@ -42,6 +42,17 @@ var localLayout = sync.OnceValue(func() layout {
 	return l
 })
 
+// SaveAreaSize returns how many bytes XSAVE may write on this processor, given a mask of components.
+func SaveAreaSize(mask uint32) int {
+	size := headerEnd
+	for n, c := range localLayout() {
+		if mask>>n&1 != 0 {
+			size = max(size, c.offset+c.size)
+		}
+	}
+	return size
+}
+
 func (l layout) split(area []byte) Extended {
 	e := Extended{Legacy: bytes.Clone(area[:legacySize]), Components: map[int][]byte{}}
 	clear(e.Legacy[maskOffset:][:4])

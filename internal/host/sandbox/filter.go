@@ -14,6 +14,20 @@ const lastReviewed = unix.SYS_REMOVEXATTRAT
 // getpid32 is the number of getpid among the 32-bit calls.
 const getpid32 = 20
 
+// hugeSegment is SHM_HUGETLB.
+const hugeSegment = 0o4000
+
+// Requests of arch_prctl.
+const (
+	archRequestComponent = 0x1023
+	archTagAddresses     = 0x4002
+	archEnableShadow     = 0x5001
+)
+
+// Regrant is the third argument with which a restore may ask arch_prctl for the AMX registers,
+// for a process that an earlier release let have them. The kernel ignores that argument.
+const Regrant = 0x73746574
+
 // absent calls answer ENOSYS, so that programs fall back.
 var absent = []uint32{
 	// They make state that cannot be saved.
@@ -78,6 +92,9 @@ func filter() program {
 	refuse := func(nr uint32, errno unix.Errno, commands ...uint32) program {
 		return when(bpf.JumpEqual, []uint32{nr}, load(dataArgs+8), when(bpf.JumpEqual, commands, answer(errno)), allow)
 	}
+	refuseFlag := func(nr, argument, flag uint32, errno unix.Errno) program {
+		return when(bpf.JumpEqual, []uint32{nr}, load(dataArgs+argument*8), when(bpf.JumpBitsSet, []uint32{flag}, answer(errno)), allow)
+	}
 	options := func(level uint32, errno unix.Errno, names ...uint32) program {
 		return when(bpf.JumpEqual, []uint32{level}, load(dataArgs+2*8), when(bpf.JumpEqual, names, answer(errno)), allow)
 	}
@@ -90,13 +107,29 @@ func filter() program {
 			when(bpf.JumpEqual, []uint32{getpid32}, answer(unix.ENOSYS)),
 			program{bpf.RetConstant{Val: unix.SECCOMP_RET_KILL_PROCESS}}),
 		load(dataNr),
+		// As on a host that has set no huge pages aside.
+		refuseFlag(unix.SYS_MMAP, 3, unix.MAP_HUGETLB, unix.ENOMEM),
+		refuseFlag(unix.SYS_SHMGET, 2, hugeSegment, unix.ENOMEM),
+		refuseFlag(unix.SYS_MEMFD_CREATE, 1, unix.MFD_HUGETLB, unix.EINVAL),
+		when(bpf.JumpEqual, []uint32{unix.SYS_ARCH_PRCTL},
+			load(dataArgs),
+			when(bpf.JumpEqual, []uint32{archTagAddresses, archEnableShadow}, answer(unix.EINVAL)),
+			when(bpf.JumpEqual, []uint32{archRequestComponent},
+				load(dataArgs+2*8),
+				when(bpf.JumpEqual, []uint32{Regrant}, allow),
+				answer(unix.EINVAL)),
+			allow),
 		when(bpf.JumpEqual, []uint32{unix.SYS_PRCTL},
 			load(dataArgs),
 			when(bpf.JumpEqual, []uint32{unix.PR_SET_SYSCALL_USER_DISPATCH, unix.PR_SET_MDWE}, answer(unix.EINVAL)),
 			allow),
 		refuse(unix.SYS_FCNTL, unix.EINVAL, unix.F_NOTIFY),
-		// The keys of encrypted directories would not be saved.
-		refuse(unix.SYS_IOCTL, unix.EOPNOTSUPP, unix.FS_IOC_SET_ENCRYPTION_POLICY, unix.FS_IOC_ADD_ENCRYPTION_KEY),
+		when(bpf.JumpEqual, []uint32{unix.SYS_IOCTL},
+			load(dataArgs+8),
+			when(bpf.JumpEqual, []uint32{unix.TIOCSETD}, answer(unix.EINVAL)),
+			// The keys of encrypted directories would not be saved.
+			when(bpf.JumpEqual, []uint32{unix.FS_IOC_SET_ENCRYPTION_POLICY, unix.FS_IOC_ADD_ENCRYPTION_KEY}, answer(unix.EOPNOTSUPP)),
+			allow),
 		// Nor would those of kernel TLS, or a multicast group's filter by source.
 		when(bpf.JumpEqual, []uint32{unix.SYS_SETSOCKOPT},
 			load(dataArgs+8),

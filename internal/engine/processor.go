@@ -1,0 +1,112 @@
+package engine
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/engine/task"
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/trampoline"
+)
+
+// Nothing hides a richer processor from a restored program. So the restore mends what the program remembers
+// of the poorer one, and the tree needs the richer one once it has run there. See journal/processor-kinds.md.
+
+// widenTrampolines makes room in each process's loader for the registers that the tree's last processor lacked.
+func widenTrampolines(s *state, procs map[int]*tracee.Process) error {
+	if maps.Equal(s.CPU.Layout, LocalCPU().Layout) {
+		return nil
+	}
+	type text struct {
+		file           fileref.ID
+		offset, length uint64
+	}
+	found := map[text][]trampoline.Site{}
+	for _, space := range s.Memory.Spaces {
+		p, loader := procs[space.Pids[0]], loaderOf(&space)
+		for _, m := range space.Mappings {
+			if m.File != loader || m.Kind != memory.PrivateFile || m.Prot&unix.PROT_EXEC == 0 {
+				continue
+			}
+			var err error
+			key := text{m.File, m.Offset, m.End - m.Start}
+			if _, known := found[key]; !known {
+				found[key], err = trampoline.Find(mappedFile(p, m), key.offset, key.length)
+			}
+			for _, site := range found[key] {
+				err = errors.Join(err, trampoline.Widen(p, m.Start+site.Offset-m.Offset, task.SaveAreaSize(site.Mask)))
+			}
+			if err != nil {
+				return fmt.Errorf("pid %d: %w", p.NSPid, err)
+			}
+		}
+	}
+	return nil
+}
+
+// loaderOf returns the file that binds a process's functions: its interpreter, or else its program.
+func loaderOf(space *memory.AddressSpace) fileref.ID {
+	const interpreterBase = 7 // AT_BASE
+	for entry := space.Layout.Auxv; len(entry) >= 16; entry = entry[16:] {
+		if binary.LittleEndian.Uint64(entry) != interpreterBase {
+			continue
+		}
+		for _, m := range space.Mappings {
+			if m.Start == binary.LittleEndian.Uint64(entry[8:]) {
+				return m.File
+			}
+		}
+	}
+	return space.Exe
+}
+
+// A visit is the stay of a waiting tree on a richer processor than it has seen.
+type visit struct {
+	seen  Features
+	calls map[int]unix.PtraceRegs // By the thread's id in the actor.
+	moved uint64                  // Tree.moved at its start.
+}
+
+// beginVisit marks the calls that the threads of s wait in. It returns nil if this processor is
+// no richer, or if a thread could run unnoticed, as in a signal handler after which its call restarts.
+func (t *Tree) beginVisit(s *state) *visit {
+	if _, armed := s.Tasks.NextTimer(); armed || s.CPU.Kind() == LocalCPU().Kind() {
+		return nil
+	}
+	v := &visit{seen: s.CPU, calls: map[int]unix.PtraceRegs{}, moved: t.moved.Load()}
+	for _, p := range s.Tasks.Processes {
+		for _, thread := range p.Threads {
+			if len(p.Pending)+len(thread.Pending) > 0 || !tracee.MarkCall(&thread.Regs) {
+				return nil
+			}
+			v.calls[thread.Tid] = thread.Regs
+		}
+	}
+	return v
+}
+
+// keepProcessor has a cut need only the processor that the tree has seen, if it has not run since
+// its restore. Precondition: the caller holds t.cutting, and the tree is stopped.
+func (t *Tree) keepProcessor(s *state) {
+	v, threads := t.visit, 0
+	if v == nil {
+		return
+	}
+	waits := v.moved == t.moved.Load()
+	for _, p := range s.Tasks.Processes {
+		for _, thread := range p.Threads {
+			waits, threads = waits && tracee.InMarkedCall(v.calls[thread.Tid], thread.Regs), threads+1
+		}
+	}
+	if waits && threads == len(v.calls) {
+		s.CPU.Flags, s.CPU.Layout = v.seen.Flags, v.seen.Layout
+	} else {
+		t.visit = nil
+	}
+}
