@@ -15,7 +15,6 @@ import (
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
-	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // run runs a script in t and empties it.
@@ -201,7 +200,7 @@ func (tree *Tree) finishProcess(saved *Process, p *tracee.Process, endingClock i
 		}
 	}
 	if saved.Tiles {
-		s.Add("register permissions", unix.SYS_ARCH_PRCTL, archRequestComponent, tileData, sandbox.Regrant)
+		s.Add("register permissions", unix.SYS_ARCH_PRCTL, archRequestComponent, tileData)
 	}
 	common := commonFilters(saved.Threads)
 	addFilters(&s, saved.Threads[0].Filters[:common], unix.SECCOMP_FILTER_FLAG_TSYNC)

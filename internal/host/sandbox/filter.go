@@ -24,10 +24,6 @@ const (
 	archEnableShadow     = 0x5001
 )
 
-// Regrant is the third argument with which a restore may ask arch_prctl for the AMX registers,
-// for a process that an earlier release let have them. The kernel ignores that argument.
-const Regrant = 0x73746574
-
 // absent calls answer ENOSYS, so that programs fall back.
 var absent = []uint32{
 	// They make state that cannot be saved.
@@ -89,8 +85,8 @@ func filter() program {
 	protocols := func(allowed ...uint32) program {
 		return slices.Concat(load(dataArgs+2*8), when(bpf.JumpEqual, allowed, allow), answer(unix.EPROTONOSUPPORT))
 	}
-	refuse := func(nr uint32, errno unix.Errno, commands ...uint32) program {
-		return when(bpf.JumpEqual, []uint32{nr}, load(dataArgs+8), when(bpf.JumpEqual, commands, answer(errno)), allow)
+	refuse := func(nr, argument uint32, commands ...uint32) program {
+		return when(bpf.JumpEqual, []uint32{nr}, load(dataArgs+argument*8), when(bpf.JumpEqual, commands, answer(unix.EINVAL)), allow)
 	}
 	refuseFlag := func(nr, argument, flag uint32, errno unix.Errno) program {
 		return when(bpf.JumpEqual, []uint32{nr}, load(dataArgs+argument*8), when(bpf.JumpBitsSet, []uint32{flag}, answer(errno)), allow)
@@ -111,19 +107,10 @@ func filter() program {
 		refuseFlag(unix.SYS_MMAP, 3, unix.MAP_HUGETLB, unix.ENOMEM),
 		refuseFlag(unix.SYS_SHMGET, 2, hugeSegment, unix.ENOMEM),
 		refuseFlag(unix.SYS_MEMFD_CREATE, 1, unix.MFD_HUGETLB, unix.EINVAL),
-		when(bpf.JumpEqual, []uint32{unix.SYS_ARCH_PRCTL},
-			load(dataArgs),
-			when(bpf.JumpEqual, []uint32{archTagAddresses, archEnableShadow}, answer(unix.EINVAL)),
-			when(bpf.JumpEqual, []uint32{archRequestComponent},
-				load(dataArgs+2*8),
-				when(bpf.JumpEqual, []uint32{Regrant}, allow),
-				answer(unix.EINVAL)),
-			allow),
-		when(bpf.JumpEqual, []uint32{unix.SYS_PRCTL},
-			load(dataArgs),
-			when(bpf.JumpEqual, []uint32{unix.PR_SET_SYSCALL_USER_DISPATCH, unix.PR_SET_MDWE}, answer(unix.EINVAL)),
-			allow),
-		refuse(unix.SYS_FCNTL, unix.EINVAL, unix.F_NOTIFY),
+		// A restore's own calls pass by the filter, so a process that an earlier release let have AMX keeps it.
+		refuse(unix.SYS_ARCH_PRCTL, 0, archRequestComponent, archTagAddresses, archEnableShadow),
+		refuse(unix.SYS_PRCTL, 0, unix.PR_SET_SYSCALL_USER_DISPATCH, unix.PR_SET_MDWE),
+		refuse(unix.SYS_FCNTL, 1, unix.F_NOTIFY),
 		when(bpf.JumpEqual, []uint32{unix.SYS_IOCTL},
 			load(dataArgs+8),
 			when(bpf.JumpEqual, []uint32{unix.TIOCSETD}, answer(unix.EINVAL)),
