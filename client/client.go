@@ -96,7 +96,9 @@ func (c *Client) retryStream(ctx context.Context, try func(served *bool) error) 
 		if !rpc.Passing(err) || refused || time.Now().After(giveUp) {
 			return retry.Stop(plainError{err})
 		}
-		c.controllers.Rotate()
+		if !errors.Is(err, errRebound) {
+			c.controllers.Rotate()
+		}
 		return err
 	})
 }

@@ -19,7 +19,7 @@ import (
 func (c *Client) StartCommand(ctx context.Context, req *v1.StartCommandRequest) (*v1.Command, error) {
 	req = proto.CloneOf(req)
 	req.Id = cmp.Or(req.Id, rand.Text()[:12])
-	return call(ctx, c, c.commands.StartCommand, req)
+	return call(about(ctx, req.Name), c, c.commands.StartCommand, req)
 }
 
 // A Result is how a command ended. Its outputs hold nothing that a failover has undone.
@@ -42,6 +42,7 @@ func (c *Client) RunCommand(ctx context.Context, req *v1.StartCommandRequest, wa
 		req.Cursor, req.Started = cursor, cmp.Or(started, req.Started)
 		return c.commands.RunCommand(ctx, connect.NewRequest(req))
 	}
+	ctx = about(ctx, req.Name)
 	stall, release := c.holdWhenStalled(ctx, req.Name, req.Id)
 	defer release()
 	var ended *timestamppb.Timestamp
@@ -85,7 +86,7 @@ func (c *Client) holdWhenStalled(ctx context.Context, name, id string) (_ *timer
 	ctx, release = context.WithCancel(ctx)
 	return timers.NewStall(time.Second, func() {
 		for ; ctx.Err() == nil; _ = timers.Sleep(ctx, time.Second) {
-			_, _ = call(ctx, c, c.commands.HoldCommand, &v1.CommandRequest{Name: name, Id: id}) // The caller learns of a failure by itself.
+			_, _ = call(about(ctx, name), c, c.commands.HoldCommand, &v1.CommandRequest{Name: name, Id: id}) // The caller learns of a failure by itself.
 		}
 	}), release
 }
@@ -93,8 +94,13 @@ func (c *Client) holdWhenStalled(ctx context.Context, name, id string) (_ *timer
 // AttachCommand passes a command's events after a cursor to emit, up to its exit code,
 // which it returns. An empty cursor is the beginning of the output.
 func (c *Client) AttachCommand(ctx context.Context, name, id, cursor string, emit func(*v1.CommandEvent) error) (exitCode int, err error) {
+	ctx = about(ctx, name)
+	meant, err := c.started(ctx, name, id)
+	if err != nil {
+		return 0, err
+	}
 	return c.events(ctx, func(ctx context.Context, cursor string, started *timestamppb.Timestamp) (*connect.ServerStreamForClient[v1.CommandEvent], error) {
-		return c.commands.AttachCommand(ctx, connect.NewRequest(&v1.AttachCommandRequest{Name: name, Id: id, Cursor: cursor, Started: started}))
+		return c.commands.AttachCommand(ctx, connect.NewRequest(&v1.AttachCommandRequest{Name: name, Id: id, Cursor: cursor, Started: cmp.Or(started, meant)}))
 	}, cursor, emit)
 }
 
@@ -127,31 +133,47 @@ func (c *Client) events(ctx context.Context, open func(ctx context.Context, curs
 // WaitCommand returns a command's exit code and the end of its output, once it has ended.
 // It means the command that has the ID now, and no earlier one that a failover or rollback brings back.
 func (c *Client) WaitCommand(ctx context.Context, name, id string) (*v1.WaitCommandResponse, error) {
-	commands, err := c.Commands(ctx, name)
+	ctx = about(ctx, name)
+	started, err := c.started(ctx, name, id)
 	if err != nil {
 		return nil, err
 	}
-	req := &v1.CommandRequest{Name: name, Id: id, Started: &timestamppb.Timestamp{}} // No command began then.
-	for _, found := range commands {
+	return call(ctx, c, c.commands.WaitCommand, &v1.CommandRequest{Name: name, Id: id, Started: started})
+}
+
+// started returns what tells the command that has an ID now from any other, for a call that may have to be repeated.
+// It returns nil if the actor does not run: the call itself is then refused, or answered from its saved state.
+func (c *Client) started(ctx context.Context, name, id string) (*timestamppb.Timestamp, error) {
+	res, err := call(ctx, c, c.commands.ListCommands, &v1.ListCommandsRequest{Name: name})
+	if connect.CodeOf(err) == connect.CodeFailedPrecondition {
+		return nil, nil
+	}
+	for _, found := range res.GetCommands() {
 		if found.Id == id {
-			req.Started = found.Started
+			return found.Started, nil
 		}
 	}
-	return call(ctx, c, c.commands.WaitCommand, req)
+	return &timestamppb.Timestamp{}, err // No command began then.
 }
 
 // Commands lists an actor's commands, oldest first.
 func (c *Client) Commands(ctx context.Context, name string) ([]*v1.Command, error) {
-	res, err := call(ctx, c, c.commands.ListCommands, &v1.ListCommandsRequest{Name: name})
+	res, err := call(about(ctx, name), c, c.commands.ListCommands, &v1.ListCommandsRequest{Name: name})
 	return res.GetCommands(), err
 }
 
 // WriteCommand gives a command input, and returns how much it has taken in all.
-// Without an offset in req the input goes at the end, once, so goroutines may write side by side.
-func (c *Client) WriteCommand(ctx context.Context, req *v1.WriteCommandRequest) (uint64, error) {
+// The input goes at the end, once, so goroutines may write side by side. Without req.Started, the command is looked up first.
+// With an offset and no request id, it fails with [connect.CodeAborted] if the command has taken more, as after a lost answer.
+func (c *Client) WriteCommand(ctx context.Context, req *v1.WriteCommandRequest) (_ uint64, err error) {
 	own := req.RequestId != ""
-	if req.Offset == nil { // An id would change what an offset means.
-		req = identified(proto.CloneOf(req))
+	if ctx, req = about(ctx, req.Name), proto.CloneOf(req); req.Offset == nil { // An id would change what an offset means.
+		req = identified(req)
+	}
+	if req.Started == nil {
+		if req.Started, err = c.started(ctx, req.Name, req.Id); err != nil {
+			return 0, err
+		}
 	}
 	res, err := callAsItIs(ctx, c, func(ctx context.Context, call *connect.Request[v1.WriteCommandRequest]) (*connect.Response[v1.WriteCommandResponse], error) {
 		if own {
@@ -164,7 +186,11 @@ func (c *Client) WriteCommand(ctx context.Context, req *v1.WriteCommandRequest) 
 
 // SignalCommand signals a command's process group.
 func (c *Client) SignalCommand(ctx context.Context, name, id string, signal int) error {
-	_, err := call(ctx, c, c.commands.SignalCommand, &v1.SignalCommandRequest{Name: name, Id: id, Signal: int32(signal)})
+	ctx = about(ctx, name)
+	started, err := c.started(ctx, name, id)
+	if err == nil {
+		_, err = call(ctx, c, c.commands.SignalCommand, &v1.SignalCommandRequest{Name: name, Id: id, Signal: int32(signal), Started: started})
+	}
 	return err
 }
 
@@ -175,6 +201,10 @@ func isGone(err error) bool {
 
 // RemoveCommand kills a command if it runs, and frees its ID and output.
 func (c *Client) RemoveCommand(ctx context.Context, name, id string) error {
-	_, err := call(ctx, c, c.commands.RemoveCommand, &v1.CommandRequest{Name: name, Id: id})
+	ctx = about(ctx, name)
+	started, err := c.started(ctx, name, id)
+	if err == nil {
+		_, err = call(ctx, c, c.commands.RemoveCommand, &v1.CommandRequest{Name: name, Id: id, Started: started})
+	}
 	return err
 }

@@ -52,11 +52,15 @@ func FromEnv() (c Config, err error) {
 type transport struct {
 	*rpc.Controllers
 	token string
+	ids   *knownIDs
 }
 
 func (t transport) Do(r *http.Request) (*http.Response, error) {
 	if t.token != "" {
 		r.Header.Set("Authorization", "Bearer "+t.token)
+	}
+	if b, ok := r.Context().Value(bindingKey{}).(*binding); ok {
+		return t.doBound(r, b)
 	}
 	return t.Controllers.Do(r)
 }
@@ -73,6 +77,7 @@ func (c Config) transport() (t transport, err error) {
 		return t, errors.New("an identity has its own rights and authority: give it, or else a token and the CA")
 	}
 	var credentials rpc.Credentials
+	t.ids = &knownIDs{}
 	if t.token = strings.TrimSpace(c.Token); t.token == "" {
 		credentials, err = pki.Parse(c.Identity)
 	} else if strings.ContainsFunc(t.token, unicode.IsControl) { // No request could carry it.

@@ -73,7 +73,7 @@ func (c *Client) Exec(ctx context.Context, e Exec) (exitCode int, err error) {
 	if len(e.Args) == 0 && (len(e.Env) > 0 || e.Dir != "" || e.User != "") {
 		return 0, errors.New("a command that runs already keeps its environment, directory and user: leave them out to attach")
 	}
-	ctx, cancel := context.WithCancel(rpc.WithBegan(ctx))
+	ctx, cancel := context.WithCancel(about(rpc.WithBegan(ctx), e.Actor))
 	defer cancel()
 	s := &session{Exec: e, requestID: rand.Text(), ephemeral: e.Session == ""}
 	s.Session = cmp.Or(e.Session, rand.Text()[:12])
@@ -89,7 +89,7 @@ func (c *Client) Exec(ctx context.Context, e Exec) (exitCode int, err error) {
 		err := c.retryStream(ctx, func(served *bool) error { last = s.attach(ctx, c, served); return last })
 		if _, ours := errors.AsType[localError](last); ours && s.ephemeral {
 			// If this fails too, the worker does it later.
-			_, _ = call(ctx, c, c.commands.RemoveCommand, &v1.CommandRequest{Name: s.Actor, Id: s.Session, HangUp: true})
+			_, _ = call(ctx, c, c.commands.RemoveCommand, &v1.CommandRequest{Name: s.Actor, Id: s.Session, HangUp: true, Started: s.started})
 		}
 		if err == nil {
 			continue
@@ -215,7 +215,7 @@ func (s *session) attach(ctx context.Context, c *Client, served *bool) error {
 		input := s.input
 		if signalling || len(s.unsent) > 0 {
 			input = nil
-		} else if s.inputEOF && !closed {
+		} else if s.inputEOF && !closed && len(signals) == 0 { // A signal that waits in its channel came first too.
 			closed = true
 			send(&v1.ExecRequest{Kind: &v1.ExecRequest_CloseStdin{CloseStdin: true}})
 		}

@@ -41,7 +41,7 @@ func (f Files) content(path string) string {
 
 // Read returns a file's contents.
 func (f Files) Read(ctx context.Context, path string) ([]byte, error) {
-	return f.client.plain(ctx, http.MethodGet, f.content(path), nil)
+	return f.client.plain(about(ctx, f.actor), http.MethodGet, f.content(path), nil)
 }
 
 // Write replaces a file at once with size bytes of data, and makes the directories above it.
@@ -51,7 +51,7 @@ func (f Files) Write(ctx context.Context, path string, data io.ReaderAt, size in
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	_, err := f.client.plain(ctx, http.MethodPut, f.content(path), func() io.Reader { return &exactReader{io.NewSectionReader(data, 0, size), size, fail} })
+	_, err := f.client.plain(about(ctx, f.actor), http.MethodPut, f.content(path), func() io.Reader { return &exactReader{io.NewSectionReader(data, 0, size), size, fail} })
 	return err
 }
 
@@ -73,29 +73,29 @@ func (r *exactReader) Read(p []byte) (int, error) {
 
 // Stat describes a file, or a link itself.
 func (f Files) Stat(ctx context.Context, path string) (*v1.File, error) {
-	return call(ctx, f.client, f.api.StatFile, f.request(path, ""))
+	return call(about(ctx, f.actor), f.client, f.api.StatFile, f.request(path, ""))
 }
 
 // List describes what is in a directory, in the order of the names.
 func (f Files) List(ctx context.Context, path string) ([]*v1.File, error) {
-	res, err := call(ctx, f.client, f.api.ListFiles, f.request(path, ""))
+	res, err := call(about(ctx, f.actor), f.client, f.api.ListFiles, f.request(path, ""))
 	return res.GetFiles(), err
 }
 
 // MakeDir makes a directory and those above it, unless they exist.
 func (f Files) MakeDir(ctx context.Context, path string) error {
-	_, err := call(ctx, f.client, f.api.MakeDirectory, f.request(path, ""))
+	_, err := call(about(ctx, f.actor), f.client, f.api.MakeDirectory, f.request(path, ""))
 	return err
 }
 
 // Rename moves a file or directory.
 func (f Files) Rename(ctx context.Context, from, to string) error {
-	_, err := call(ctx, f.client, f.api.RenameFile, f.request(from, to))
+	_, err := call(about(ctx, f.actor), f.client, f.api.RenameFile, f.request(from, to))
 	return err
 }
 
 // Remove removes a file, or a directory with all in it.
 func (f Files) Remove(ctx context.Context, path string) error {
-	_, err := call(ctx, f.client, f.api.RemoveFile, f.request(path, ""))
+	_, err := call(about(ctx, f.actor), f.client, f.api.RemoveFile, f.request(path, ""))
 	return err
 }

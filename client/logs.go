@@ -109,7 +109,7 @@ func (c *Client) records(ctx context.Context, method recordsMethod, name string,
 }
 
 func (c *Client) stream(ctx context.Context, method recordsMethod, req *v1.LogsRequest, emit func(*v1.Record) error) error {
-	ctx = rpc.WithBegan(ctx)
+	ctx = about(rpc.WithBegan(ctx), req.Name)
 	return c.retryStream(ctx, func(served *bool) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()

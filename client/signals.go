@@ -30,7 +30,7 @@ func (c *Client) keepSignalling(ctx context.Context, req *v1.SignalCommandReques
 	outcome := make(chan error, 1)
 	go func() {
 		for ; ctx.Err() == nil; _ = timers.Sleep(ctx, 100*time.Millisecond) { // If the command has gone, its reader is told.
-			_, err := call(ctx, c, c.commands.SignalCommand, req)
+			_, err := call(about(ctx, req.Name), c, c.commands.SignalCommand, req)
 			if code := connect.CodeOf(err); err == nil || code == connect.CodeInvalidArgument || code == connect.CodeAborted {
 				outcome <- err
 				return
@@ -65,6 +65,6 @@ func (s *session) flushSignals(ctx context.Context, c *Client) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastSignals)
 	defer cancel()
 	for _, req := range s.signals {
-		_, _ = call(ctx, c, c.commands.SignalCommand, req) // As above.
+		_, _ = call(about(ctx, req.Name), c, c.commands.SignalCommand, req) // As above.
 	}
 }

@@ -87,6 +87,12 @@ await Promise.all([a.commands.run(process.argv[1]), a.files.write("node", ""), a
 // Each client has calls under way, and hears nothing while their actor is replaced by another of its name.
 func TestNoRepetitionReachesANewActorOfTheSameName(t *testing.T) {
 	t.Parallel()
+	for name, newLeader := range map[string]bool{"one leader": false, "a new leader": true} {
+		t.Run(name, func(t *testing.T) { t.Parallel(); replaceUnderCalls(t, newLeader) })
+	}
+}
+
+func replaceUnderCalls(t *testing.T, newLeader bool) {
 	u := newUser(t, "--workers=1")
 	env := map[string]string{}
 	for _, entry := range u.env {
@@ -154,9 +160,45 @@ func TestNoRepetitionReachesANewActorOfTheSameName(t *testing.T) {
 	create("second")
 	u.tenant.Run("suspend", "a") // Its epoch is now later than any that the callers have seen.
 	u.tenant.Run("resume", "a")
+	if newLeader {
+		for n := 1; n <= 3; n++ {
+			u.Run("fault", "restart", fmt.Sprint("controller-", n))
+		}
+		u.AwaitReady()
+	}
 	cut()
 	calls.Wait()
 	if left := sh("ls"); left != "" {
 		t.Errorf("the new actor has %q", left)
+	}
+}
+
+// A client remembers the ID of each name, and must not hold a new call to it.
+func TestANewCallReachesTheActorThatHasTheName(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, "--workers=1")
+	c, ctx := u.tenant.Client(), t.Context()
+	for range 2 {
+		u.tenant.Run("run", "--name", "a", "--", "sleep", "infinity")
+		_, err := c.Exec(ctx, client.Exec{Actor: "a", Args: []string{"true"}})
+		check(t, errors.Join(err, c.Remove(ctx, "a")))
+		u.tenant.Run("run", "--name", "a", "--", "sleep", "infinity")
+		check(t, errors.Join(c.Files("a").Write(ctx, "f", strings.NewReader("x"), 1), c.Remove(ctx, "a")))
+	}
+	for _, program := range [][]string{{"python3", "-c", `
+import stet
+connection = stet.Connection()
+for use in [lambda a: a.commands.run("true"), lambda a: a.files.write("f", "x"), lambda a: a.files.list()] * 2:
+    with stet.Sandbox.create(name="a", connection=connection) as a:
+        use(a)`}, {"node", "--input-type=module", "-e", `
+import { Connection, Sandbox } from "stet";
+const connection = new Connection();
+for (let n = 0; n < 6; n++) {
+  const a = await Sandbox.create({ name: "a", connection });
+  await [() => a.commands.run("true"), () => a.files.write("f", "x"), () => a.files.list()][n % 3]();
+  await a.kill();
+}`}} {
+		_, err := u.run(ctx, program...)
+		check(t, err)
 	}
 }

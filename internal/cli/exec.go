@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
@@ -18,12 +16,6 @@ import (
 	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/spec"
 )
-
-// signalGrace is how long a command has to end after a signal was passed on to it.
-const signalGrace = 2 * time.Second
-
-// signalEcho is how long further signals count as the same. The command `timeout` signals its child, and then its group.
-const signalEcho = time.Second
 
 func (a *app) exec() *cobra.Command {
 	var (
@@ -56,14 +48,14 @@ that is still there. 'stet command' lists, follows and ends commands.`,
 				return a.startCommand(ctx, c, e, interactive, tty)
 			}
 			e.Stdout, e.Stderr = a.stdout, a.stderr
-			if interactive {
-				e.Stdin = a.stdin
-			}
 			e.Interrupted = func(why string) { a.Warn("%s", why) }
 			// Signals go to the command, which decides whether to end.
 			ctx, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 			defer cancel(nil)
-			e.Signals = passSignals(ctx, cancel, e.Session == "")
+			relay := relaySignals(ctx, cancel, e.Session == "")
+			if e.Signals = relay.passed; interactive {
+				e.Stdin = orderedInput{a.stdin, relay}
+			}
 			if tty {
 				restore, err := a.takeTerminal(ctx, &e)
 				if err != nil {
@@ -111,27 +103,6 @@ func (a *app) startCommand(ctx context.Context, c *client.Client, e client.Exec,
 		return err
 	}
 	return a.say(map[string]any{"session": started.Id, "pid": started.Pid}, "%s", started.Id)
-}
-
-// passSignals yields the signals that ask this process to end, and gives up on
-// a command that ignores them.
-func passSignals(ctx context.Context, giveUp context.CancelCauseFunc, hangUp bool) <-chan syscall.Signal {
-	caught, passed := make(chan os.Signal, 1), make(chan syscall.Signal, 1)
-	signal.Notify(caught, unix.SIGINT, unix.SIGTERM)
-	if hangUp && !signal.Ignored(unix.SIGHUP) {
-		signal.Notify(caught, unix.SIGHUP)
-	}
-	go func() {
-		defer signal.Stop(caught)
-		select {
-		case sig := <-caught:
-			passed <- sig.(syscall.Signal)
-			time.AfterFunc(signalGrace, func() { giveUp(errors.New("interrupted; the command may still be running")) })
-			time.Sleep(signalEcho)
-		case <-ctx.Done():
-		}
-	}()
-	return passed
 }
 
 // takeTerminal gives the command a terminal, which follows ours if we have one.

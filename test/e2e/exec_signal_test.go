@@ -1,6 +1,10 @@
 package e2e
 
 import (
+	"errors"
+	"os"
+	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -30,4 +34,28 @@ func TestExecOutlastsTheEchoOfASignal(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.Eventually(func() error { _, err := c.Try("exec", "a", "--", "test", "-e", "got"); return err })
+}
+
+// One signal ends both exec and the program that feeds it, as Ctrl-C does in a pipeline.
+func TestTheEndOfTheInputNeverOvertakesTheSignalThatCausedIt(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1")
+	c.Run("run", "--name", "a", "--interval", "0", "--", "sleep", "infinity")
+	for try := range 60 {
+		r, w, err := os.Pipe()
+		must(t, err)
+		var out screen
+		feeder := exec.CommandContext(t.Context(), "sleep", "infinity")
+		feeder.Stdout, feeder.SysProcAttr = w, &syscall.SysProcAttr{Setpgid: true}
+		must(t, feeder.Start())
+		cmd := c.Command(t.Context(), "exec", "-i", "a", "--", "sh", "-c", "echo ready; cat && echo committed")
+		cmd.Stdin, cmd.Stdout, cmd.SysProcAttr = r, &out, &syscall.SysProcAttr{Setpgid: true, Pgid: feeder.Process.Pid}
+		must(t, errors.Join(cmd.Start(), r.Close(), w.Close()))
+		out.await(c, "ready")
+		must(t, syscall.Kill(-feeder.Process.Pid, syscall.SIGTERM))
+		_, _ = feeder.Wait(), cmd.Wait() // Both end by the signal.
+		if strings.Contains(out.String(), "committed") {
+			t.Fatalf("in try %d the command saw the end of its input before the signal", try)
+		}
+	}
 }

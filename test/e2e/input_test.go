@@ -114,6 +114,14 @@ func TestAWriteThatTheCommandHasForgottenIsNotDoubled(t *testing.T) {
 			t.Errorf("the repetition of %s gave %v", write, err)
 		}
 	}
+	// A suspended actor does not take them for new calls either.
+	tenant.Run("suspend", "a")
+	for _, write := range writes {
+		if _, err := post(t, tenant, "WriteCommand", write); !strings.Contains(fmt.Sprint(err), "aborted") {
+			t.Errorf("in a suspension, the repetition of %s gave %v", write, err)
+		}
+	}
+	tenant.Run("resume", "a")
 	// These cannot be repetitions.
 	_, err = post(t, tenant, "WriteCommand", `{"name": "a", "id": "job", "stdin": "MQ=="}`)
 	must(t, err)

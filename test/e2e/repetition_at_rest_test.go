@@ -14,24 +14,27 @@ import (
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 )
 
+// attempt makes one request, as curl would. It returns the refusal, or "ok " and the answer without spaces.
+func attempt(t *testing.T, tenant *localtest.Cluster, call, message string, headers ...string) string {
+	method := http.MethodPost
+	if strings.Contains(call, "Content") {
+		method = http.MethodPut
+	}
+	body, err := request(t.Context(), tenant, method, "/stet.v1."+call, strings.NewReader(message), append(headers, "Content-Type", "application/json")...)
+	if err != nil {
+		return err.Error()
+	}
+	defer body.Close()
+	answer, err := io.ReadAll(body)
+	return fmt.Sprint("ok ", strings.ReplaceAll(string(answer), " ", ""), err)
+}
+
 func TestASuspendedActorAnswersARepetition(t *testing.T) {
 	t.Parallel()
 	tenant := localtest.Start(t, "--workers=1").Tenant("acme")
 	tenant.Run("run", "--name", "a", "--", "sleep", "infinity")
 	api, ctx := tenant.Client(), t.Context()
-	send := func(call, message string) string {
-		method := http.MethodPost
-		if strings.Contains(call, "Content") {
-			method = http.MethodPut
-		}
-		body, err := request(ctx, tenant, method, "/stet.v1."+call, strings.NewReader(message), "Content-Type", "application/json")
-		if err != nil {
-			return err.Error()
-		}
-		defer body.Close()
-		answer, err := io.ReadAll(body)
-		return fmt.Sprint("ok ", strings.ReplaceAll(string(answer), " ", ""), err)
-	}
+	send := func(call, message string) string { return attempt(t, tenant, call, message) }
 	// In each message @ stands for the request id.
 	calls := []struct{ call, message, want string }{
 		{"CommandService/StartCommand", `{"name":"a","id":"job","args":["sh","-c","echo ran >>runs; cat >input"],"stdin":true,"requestId":"@1"}`, `"id":"job"`},
@@ -151,5 +154,47 @@ func TestARepetitionIsNotRefusedForGoodWhileNoWorkerIsUp(t *testing.T) {
 		if got := start(attempt); !strings.Contains(got, want) {
 			t.Errorf("attempt %q gave %s, want %s", attempt, got, want)
 		}
+	}
+}
+
+func TestAnExitedActorAnswersARepetition(t *testing.T) {
+	t.Parallel()
+	tenant := localtest.Start(t, "--workers=1").Tenant("acme")
+	tenant.Run("run", "--name", "a", "--", "sh", "-c", "until [ -e end ]; do sleep 0.05; done")
+	api, ctx := tenant.Client(), t.Context()
+	calls := []struct{ call, message, want string }{
+		{"CommandService/StartCommand", `{"name":"a","id":"job","args":["sh","-c","cat >input"],"stdin":true,"requestId":"@1"}`, `"id":"job"`},
+		{"CommandService/WriteCommand", `{"name":"a","id":"job","stdin":"eAo=","requestId":"@2"}`, `"stdinOffset":"2"`},
+		{"CommandService/SignalCommand", `{"name":"a","id":"job","signal":18,"requestId":"@3"}`, `"id":"job"`},
+		{"FileService/Content?name=a&path=note&request_id=@4", "put\n", "ok "},
+		{"FileService/RenameFile", `{"name":"a","path":"note","to":"moved","requestId":"@5"}`, "ok "},
+	}
+	check := func(id string, want func(int) string) {
+		for i, c := range calls {
+			if got := attempt(t, tenant, strings.ReplaceAll(c.call, "@", id), strings.ReplaceAll(c.message, "@", id)); !strings.Contains(got, want(i)) {
+				t.Errorf("%s with the id %s gave %s, want %s", c.call, id, got, want(i))
+			}
+		}
+	}
+	check("first", func(i int) string { return calls[i].want })
+	const closing = `{"name":"a","id":"job","closeStdin":true,"requestId":"close"}`
+	closed := attempt(t, tenant, "CommandService/WriteCommand", closing)
+	tenant.Run("command", "wait", "a", "job")
+	last := &v1.StartCommandRequest{Name: "a", Id: "last", Args: []string{"sh", "-c", "touch end; exec sleep infinity"}, RequestId: "last"}
+	_, _ = api.StartCommand(ctx, last) // The exit may come before its answer.
+	tenant.Eventually(func() error {
+		if a, err := api.Inspect(ctx, "a"); a.GetState() != "exited" {
+			return fmt.Errorf("it is %s: %w", a.GetState(), err)
+		}
+		return nil
+	})
+
+	check("first", func(i int) string { return calls[i].want })
+	check("other", func(int) string { return "has exited: see its logs" })
+	if again := attempt(t, tenant, "CommandService/WriteCommand", closing); again != closed {
+		t.Errorf("the end of the input gave %s, and then %s", closed, again)
+	}
+	if _, err := api.RunCommand(ctx, last, nil); connect.CodeOf(err) != connect.CodeAborted {
+		t.Errorf("the repetition of a command that the exit has ended gave %v", err)
 	}
 }

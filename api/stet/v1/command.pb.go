@@ -782,9 +782,8 @@ type WriteCommandRequest struct {
 	// At most 1 MiB.
 	Stdin []byte `protobuf:"bytes,3,opt,name=stdin,proto3" json:"stdin,omitempty"`
 	// The input that the command is known to have taken. If a failover has undone some of it, the
-	// call fails with out_of_range. Without a request_id it is also the place of stdin's first byte,
-	// for a command with one writer: what the command has already is left out, and the call
-	// fails with aborted if that is seen to differ. Otherwise the data goes at the end.
+	// call fails with out_of_range. Without a request_id it fails with aborted if the command has taken more,
+	// as that may be this write or another. The data always goes at the end.
 	Offset *uint64 `protobuf:"varint,4,opt,name=offset,proto3,oneof" json:"offset,omitempty"`
 	// Ends the input, after stdin. A terminal's input ends only with its end-of-file character.
 	CloseStdin bool `protobuf:"varint,5,opt,name=close_stdin,json=closeStdin,proto3" json:"close_stdin,omitempty"`

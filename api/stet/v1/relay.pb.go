@@ -11,6 +11,7 @@ package stetv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -23,6 +24,122 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type GetPastRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The length of time that is asked about. It ends now.
+	Span          *durationpb.Duration `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetPastRequest) Reset() {
+	*x = GetPastRequest{}
+	mi := &file_stet_v1_relay_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetPastRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetPastRequest) ProtoMessage() {}
+
+func (x *GetPastRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_relay_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetPastRequest.ProtoReflect.Descriptor instead.
+func (*GetPastRequest) Descriptor() ([]byte, []int) {
+	return file_stet_v1_relay_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GetPastRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *GetPastRequest) GetSpan() *durationpb.Duration {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+// Past is what is certain of an actor since some instant.
+type Past struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It existed then, or it did not. With neither, that is not known.
+	Older bool `protobuf:"varint,1,opt,name=older,proto3" json:"older,omitempty"`
+	Newer bool `protobuf:"varint,2,opt,name=newer,proto3" json:"newer,omitempty"`
+	// No failover or rollback has undone any of its work since.
+	Intact        bool `protobuf:"varint,3,opt,name=intact,proto3" json:"intact,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Past) Reset() {
+	*x = Past{}
+	mi := &file_stet_v1_relay_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Past) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Past) ProtoMessage() {}
+
+func (x *Past) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_relay_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Past.ProtoReflect.Descriptor instead.
+func (*Past) Descriptor() ([]byte, []int) {
+	return file_stet_v1_relay_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Past) GetOlder() bool {
+	if x != nil {
+		return x.Older
+	}
+	return false
+}
+
+func (x *Past) GetNewer() bool {
+	if x != nil {
+		return x.Newer
+	}
+	return false
+}
+
+func (x *Past) GetIntact() bool {
+	if x != nil {
+		return x.Intact
+	}
+	return false
+}
+
 type RenewAllRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Renewals      []*RenewRequest        `protobuf:"bytes,1,rep,name=renewals,proto3" json:"renewals,omitempty"`
@@ -32,7 +149,7 @@ type RenewAllRequest struct {
 
 func (x *RenewAllRequest) Reset() {
 	*x = RenewAllRequest{}
-	mi := &file_stet_v1_relay_proto_msgTypes[0]
+	mi := &file_stet_v1_relay_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -44,7 +161,7 @@ func (x *RenewAllRequest) String() string {
 func (*RenewAllRequest) ProtoMessage() {}
 
 func (x *RenewAllRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_relay_proto_msgTypes[0]
+	mi := &file_stet_v1_relay_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -57,7 +174,7 @@ func (x *RenewAllRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewAllRequest.ProtoReflect.Descriptor instead.
 func (*RenewAllRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_relay_proto_rawDescGZIP(), []int{0}
+	return file_stet_v1_relay_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RenewAllRequest) GetRenewals() []*RenewRequest {
@@ -77,7 +194,7 @@ type RenewAllResponse struct {
 
 func (x *RenewAllResponse) Reset() {
 	*x = RenewAllResponse{}
-	mi := &file_stet_v1_relay_proto_msgTypes[1]
+	mi := &file_stet_v1_relay_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -89,7 +206,7 @@ func (x *RenewAllResponse) String() string {
 func (*RenewAllResponse) ProtoMessage() {}
 
 func (x *RenewAllResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_relay_proto_msgTypes[1]
+	mi := &file_stet_v1_relay_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -102,7 +219,7 @@ func (x *RenewAllResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewAllResponse.ProtoReflect.Descriptor instead.
 func (*RenewAllResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_relay_proto_rawDescGZIP(), []int{1}
+	return file_stet_v1_relay_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RenewAllResponse) GetAnswers() map[uint32]*RenewResponse {
@@ -116,16 +233,24 @@ var File_stet_v1_relay_proto protoreflect.FileDescriptor
 
 const file_stet_v1_relay_proto_rawDesc = "" +
 	"\n" +
-	"\x13stet/v1/relay.proto\x12\astet.v1\x1a\x15stet/v1/cluster.proto\"D\n" +
+	"\x13stet/v1/relay.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x15stet/v1/cluster.proto\"O\n" +
+	"\x0eGetPastRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12-\n" +
+	"\x04span\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04span\"J\n" +
+	"\x04Past\x12\x14\n" +
+	"\x05older\x18\x01 \x01(\bR\x05older\x12\x14\n" +
+	"\x05newer\x18\x02 \x01(\bR\x05newer\x12\x16\n" +
+	"\x06intact\x18\x03 \x01(\bR\x06intact\"D\n" +
 	"\x0fRenewAllRequest\x121\n" +
 	"\brenewals\x18\x01 \x03(\v2\x15.stet.v1.RenewRequestR\brenewals\"\xa8\x01\n" +
 	"\x10RenewAllResponse\x12@\n" +
 	"\aanswers\x18\x01 \x03(\v2&.stet.v1.RenewAllResponse.AnswersEntryR\aanswers\x1aR\n" +
 	"\fAnswersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.stet.v1.RenewResponseR\x05value:\x028\x012O\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.stet.v1.RenewResponseR\x05value:\x028\x012\x82\x01\n" +
 	"\fRelayService\x12?\n" +
-	"\bRenewAll\x12\x18.stet.v1.RenewAllRequest\x1a\x19.stet.v1.RenewAllResponseB-Z+github.com/stet-run/stet/api/stet/v1;stetv1b\x06proto3"
+	"\bRenewAll\x12\x18.stet.v1.RenewAllRequest\x1a\x19.stet.v1.RenewAllResponse\x121\n" +
+	"\aGetPast\x12\x17.stet.v1.GetPastRequest\x1a\r.stet.v1.PastB-Z+github.com/stet-run/stet/api/stet/v1;stetv1b\x06proto3"
 
 var (
 	file_stet_v1_relay_proto_rawDescOnce sync.Once
@@ -139,25 +264,31 @@ func file_stet_v1_relay_proto_rawDescGZIP() []byte {
 	return file_stet_v1_relay_proto_rawDescData
 }
 
-var file_stet_v1_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_stet_v1_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_stet_v1_relay_proto_goTypes = []any{
-	(*RenewAllRequest)(nil),  // 0: stet.v1.RenewAllRequest
-	(*RenewAllResponse)(nil), // 1: stet.v1.RenewAllResponse
-	nil,                      // 2: stet.v1.RenewAllResponse.AnswersEntry
-	(*RenewRequest)(nil),     // 3: stet.v1.RenewRequest
-	(*RenewResponse)(nil),    // 4: stet.v1.RenewResponse
+	(*GetPastRequest)(nil),      // 0: stet.v1.GetPastRequest
+	(*Past)(nil),                // 1: stet.v1.Past
+	(*RenewAllRequest)(nil),     // 2: stet.v1.RenewAllRequest
+	(*RenewAllResponse)(nil),    // 3: stet.v1.RenewAllResponse
+	nil,                         // 4: stet.v1.RenewAllResponse.AnswersEntry
+	(*durationpb.Duration)(nil), // 5: google.protobuf.Duration
+	(*RenewRequest)(nil),        // 6: stet.v1.RenewRequest
+	(*RenewResponse)(nil),       // 7: stet.v1.RenewResponse
 }
 var file_stet_v1_relay_proto_depIdxs = []int32{
-	3, // 0: stet.v1.RenewAllRequest.renewals:type_name -> stet.v1.RenewRequest
-	2, // 1: stet.v1.RenewAllResponse.answers:type_name -> stet.v1.RenewAllResponse.AnswersEntry
-	4, // 2: stet.v1.RenewAllResponse.AnswersEntry.value:type_name -> stet.v1.RenewResponse
-	0, // 3: stet.v1.RelayService.RenewAll:input_type -> stet.v1.RenewAllRequest
-	1, // 4: stet.v1.RelayService.RenewAll:output_type -> stet.v1.RenewAllResponse
-	4, // [4:5] is the sub-list for method output_type
-	3, // [3:4] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 0: stet.v1.GetPastRequest.span:type_name -> google.protobuf.Duration
+	6, // 1: stet.v1.RenewAllRequest.renewals:type_name -> stet.v1.RenewRequest
+	4, // 2: stet.v1.RenewAllResponse.answers:type_name -> stet.v1.RenewAllResponse.AnswersEntry
+	7, // 3: stet.v1.RenewAllResponse.AnswersEntry.value:type_name -> stet.v1.RenewResponse
+	2, // 4: stet.v1.RelayService.RenewAll:input_type -> stet.v1.RenewAllRequest
+	0, // 5: stet.v1.RelayService.GetPast:input_type -> stet.v1.GetPastRequest
+	3, // 6: stet.v1.RelayService.RenewAll:output_type -> stet.v1.RenewAllResponse
+	1, // 7: stet.v1.RelayService.GetPast:output_type -> stet.v1.Past
+	6, // [6:8] is the sub-list for method output_type
+	4, // [4:6] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_relay_proto_init() }
@@ -172,7 +303,7 @@ func file_stet_v1_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_relay_proto_rawDesc), len(file_stet_v1_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -901,8 +901,10 @@ func (x *ListResponse) GetNextPageToken() string {
 }
 
 type InspectRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Give only the actor's name and ID, for which no worker is asked. Clients put the ID in the header Stet-Actor.
+	IdOnly        bool `protobuf:"varint,2,opt,name=id_only,json=idOnly,proto3" json:"id_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -942,6 +944,13 @@ func (x *InspectRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *InspectRequest) GetIdOnly() bool {
+	if x != nil {
+		return x.IdOnly
+	}
+	return false
 }
 
 type InspectResponse struct {
@@ -1789,7 +1798,9 @@ type Cursor struct {
 	Epoch *uint64 `protobuf:"varint,3,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
 	// The last few of those, oldest first, counting the reader's first record as one.
 	// They show where the log parts from one that a rollback brings back.
-	Branches      []*Branch `protobuf:"bytes,4,rep,name=branches,proto3" json:"branches,omitempty"`
+	Branches []*Branch `protobuf:"bytes,4,rep,name=branches,proto3" json:"branches,omitempty"`
+	// The actor's ID. A repetition with this cursor goes to no other.
+	Actor         string `protobuf:"bytes,5,opt,name=actor,proto3" json:"actor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1850,6 +1861,13 @@ func (x *Cursor) GetBranches() []*Branch {
 		return x.Branches
 	}
 	return nil
+}
+
+func (x *Cursor) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
 }
 
 // A Branch is the mark of a start or restore in a log.
@@ -4358,9 +4376,10 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"^\n" +
 	"\fListResponse\x12&\n" +
 	"\x06actors\x18\x01 \x03(\v2\x0e.stet.v1.ActorR\x06actors\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"$\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"=\n" +
 	"\x0eInspectRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"7\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
+	"\aid_only\x18\x02 \x01(\bR\x06idOnly\"7\n" +
 	"\x0fInspectResponse\x12$\n" +
 	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"\\\n" +
 	"\x11CheckpointRequest\x12\x12\n" +
@@ -4424,13 +4443,14 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\vLogsRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06follow\x18\x02 \x01(\bR\x06follow\x12%\n" +
-	"\x05after\x18\x03 \x01(\v2\x0f.stet.v1.CursorR\x05after\"\x91\x01\n" +
+	"\x05after\x18\x03 \x01(\v2\x0f.stet.v1.CursorR\x05after\"\xa7\x01\n" +
 	"\x06Cursor\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\x12\x19\n" +
 	"\x05epoch\x18\x03 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12+\n" +
-	"\bbranches\x18\x04 \x03(\v2\x0f.stet.v1.BranchR\bbranchesB\b\n" +
+	"\bbranches\x18\x04 \x03(\v2\x0f.stet.v1.BranchR\bbranches\x12\x14\n" +
+	"\x05actor\x18\x05 \x01(\tR\x05actorB\b\n" +
 	"\x06_epoch\"f\n" +
 	"\x06Branch\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x1d\n" +

@@ -15,6 +15,8 @@ const (
 	attemptHeader = "Stet-Attempt"
 	// ReusableHeader says that a later call may have the same request id, and claim to be its first attempt.
 	ReusableHeader = "Stet-Reusable"
+	// ActorHeader gives the ID of the actor that a call is for. In a refusal it gives that of another which has had the name since before the call.
+	ActorHeader = "Stet-Actor"
 )
 
 type beganKey struct{}
@@ -27,6 +29,13 @@ type attempts struct {
 // WithBegan returns a context for all attempts at a call that begins now. Their requests tell the server how long ago that is, and which attempt they are.
 func WithBegan(ctx context.Context) context.Context {
 	return context.WithValue(ctx, beganKey{}, &attempts{began: time.Now()})
+}
+
+// Uncount takes back the call's last attempt, which is known to have had no effect.
+func Uncount(ctx context.Context) {
+	if a, ok := ctx.Value(beganKey{}).(*attempts); ok {
+		a.count.Add(-1)
+	}
 }
 
 // setWaited must be called after the request's connection is made, which is as far back as the server counts.

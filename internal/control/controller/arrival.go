@@ -80,7 +80,8 @@ func timeCalls(h http.Handler) http.Handler {
 		waited, timed := rpc.Waited(r)
 		now := time.Now()
 		began := callStart{quietSince.Add(-waited), now.Add(-waited), now, timed, rpc.Attempt(r.Header), setOnce(w, "Connection", "close")}
-		h.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callStartKey{}, began)))
+		ctx := context.WithValue(r.Context(), bindingKey{}, newBinding(w, r))
+		h.ServeHTTP(w, r.WithContext(context.WithValue(ctx, callStartKey{}, began)))
 		if r.ProtoMajor == 1 { // Its requests take turns.
 			*quietSince = time.Now()
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
@@ -27,17 +28,25 @@ func (c commands) client(address string) api.CommandServiceClient {
 	return api.NewCommandServiceClient(c.workers, "https://"+address, throughStops)
 }
 
-func relayCommand[Req, Res any](ctx context.Context, c commands, name *string, request string, req *Req, method commandMethod[Req, Res]) (*connect.Response[Res], error) {
+// relayCommand makes a unary call of the actor's worker. Prepare, if not nil, goes before each attempt.
+func relayCommand[Req, Res any](ctx context.Context, c commands, name *string, request string, req *Req, method commandMethod[Req, Res],
+	prepare func(address string) error,
+) (*connect.Response[Res], error) {
 	var msg *Res
 	actor := *name
 	err := c.atWorker(ctx, name, func(address string) error {
+		if prepare != nil {
+			if err := prepare(address); err != nil {
+				return err
+			}
+		}
 		res, err := method(c.client(address), ctx, connect.NewRequest(req))
 		if err == nil {
 			msg = res.Msg
 		}
 		return err
 	})
-	if suspendedUnder(request, err) {
+	if mayHaveServed(request, err) {
 		msg, err = recall(ctx, c, actor, name, req, method, err)
 	}
 	return connect.NewResponse(msg), err
@@ -46,19 +55,20 @@ func relayCommand[Req, Res any](ctx context.Context, c commands, name *string, r
 // StartCommand implements the API.
 func (c commands) StartCommand(ctx context.Context, req *connect.Request[v1.StartCommandRequest]) (*connect.Response[v1.Command], error) {
 	req.Msg.Id = cmp.Or(req.Msg.Id, rand.Text()[:12])
-	return relayCommand(ctx, c, &req.Msg.Name, req.Msg.RequestId, req.Msg, api.CommandServiceClient.StartCommand)
+	return relayCommand(ctx, c, &req.Msg.Name, req.Msg.RequestId, req.Msg, api.CommandServiceClient.StartCommand, nil)
 }
 
 // WaitCommand implements the API.
 func (c commands) WaitCommand(ctx context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.WaitCommandResponse], error) {
 	var msg *v1.WaitCommandResponse
+	anchorBy(ctx, req.Msg.Started)
 	// The repetition of a wait that has lost its controller goes on where that was.
 	waited, _ := rpc.Waited(&http.Request{Header: req.Header()})
 	attempt := rpc.Attempt(req.Header())
 	asked := attempt > 1 || attempt == 0 && waited >= servedAfter
 	err := c.throughSuspensions(ctx, &req.Msg.Name, func() bool { return asked }, func(address string) error {
 		asked = true
-		if err := c.pin(ctx, address, req.Msg); err != nil {
+		if err := c.pin(ctx, address, req.Msg.Name, req.Msg.Id, &req.Msg.Started); err != nil {
 			return err
 		}
 		res, err := c.client(address).WaitCommand(ctx, connect.NewRequest(req.Msg))
@@ -70,25 +80,49 @@ func (c commands) WaitCommand(ctx context.Context, req *connect.Request[v1.Comma
 	return connect.NewResponse(msg), err
 }
 
-// pin makes a request mean the command that has its ID now, and no other that a restore may bring back.
-func (c commands) pin(ctx context.Context, address string, req *v1.CommandRequest) error {
-	if req.Started != nil {
+// pin makes a request that lacks started mean the command that has its ID now, and no other that a restore may bring back.
+// An earlier attempt may have meant another if work was undone since the call began. A repetition then means none.
+func (c commands) pin(ctx context.Context, address, actor, id string, started **timestamppb.Timestamp) error {
+	if *started != nil {
 		return nil
 	}
-	list, err := c.client(address).ListCommands(ctx, connect.NewRequest(&v1.ListCommandsRequest{Name: req.Name}))
+	list, err := c.client(address).ListCommands(ctx, connect.NewRequest(&v1.ListCommandsRequest{Name: actor}))
 	if err != nil {
 		return err
 	}
+	past := &v1.Past{Intact: true}
+	if startOf(ctx).attempt > 1 {
+		if past, err = c.pastOf(ctx, actor); err != nil {
+			return err
+		}
+	}
+	*started = &timestamppb.Timestamp{} // No command began then.
 	for _, found := range list.Msg.Commands {
-		if found.Id == req.Id {
-			req.Started = found.Started
+		if found.Id == id && past.Intact {
+			*started = found.Started
 		}
 	}
 	return nil
 }
 
+// pinRepetition is pin for a call whose first attempt needs none.
+func (c commands) pinRepetition(ctx context.Context, address, actor, id string, started **timestamppb.Timestamp) error {
+	if startOf(ctx).attempt <= 1 {
+		return nil
+	}
+	return c.pin(ctx, address, actor, id, started)
+}
+
+// anchorBy anchors a request that names a command by its start, and starts none.
+func anchorBy(ctx context.Context, started *timestamppb.Timestamp) {
+	if started != nil {
+		anchor(ctx, "")
+	}
+}
+
 // HoldCommand implements the API.
 func (c commands) HoldCommand(ctx context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.Command], error) {
+	anchorBy(ctx, req.Msg.Started)
 	return nil, c.hold(ctx, &v1.LocateRequest{Name: req.Msg.Name}, req.Msg.Id)
 }
 
@@ -124,18 +158,24 @@ func (c commands) keepHolding(ctx context.Context, name, id string) {
 
 // ListCommands implements the API.
 func (c commands) ListCommands(ctx context.Context, req *connect.Request[v1.ListCommandsRequest]) (*connect.Response[v1.ListCommandsResponse], error) {
-	return relayCommand(ctx, c, &req.Msg.Name, "", req.Msg, api.CommandServiceClient.ListCommands)
+	return relayCommand(ctx, c, &req.Msg.Name, "", req.Msg, api.CommandServiceClient.ListCommands, nil)
 }
 
 // SignalCommand implements the API.
 func (c commands) SignalCommand(ctx context.Context, req *connect.Request[v1.SignalCommandRequest]) (*connect.Response[v1.Command], error) {
 	req.Msg.RequestId = cmp.Or(req.Msg.RequestId, rand.Text()) // The relay repeats calls too.
-	return relayCommand(ctx, c, &req.Msg.Name, req.Msg.RequestId, req.Msg, api.CommandServiceClient.SignalCommand)
+	anchorBy(ctx, req.Msg.Started)
+	return relayCommand(ctx, c, &req.Msg.Name, req.Msg.RequestId, req.Msg, api.CommandServiceClient.SignalCommand, func(address string) error {
+		return c.pinRepetition(ctx, address, req.Msg.Name, req.Msg.Id, &req.Msg.Started)
+	})
 }
 
 // RemoveCommand implements the API.
 func (c commands) RemoveCommand(ctx context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.Command], error) {
-	return relayCommand(ctx, c, &req.Msg.Name, req.Msg.RequestId, req.Msg, api.CommandServiceClient.RemoveCommand)
+	anchorBy(ctx, req.Msg.Started)
+	return relayCommand(ctx, c, &req.Msg.Name, req.Msg.RequestId, req.Msg, api.CommandServiceClient.RemoveCommand, func(address string) error {
+		return c.pinRepetition(ctx, address, req.Msg.Name, req.Msg.Id, &req.Msg.Started)
+	})
 }
 
 // RunCommand implements the API.
@@ -144,6 +184,9 @@ func (c commands) RunCommand(ctx context.Context, req *connect.Request[v1.StartC
 		req.Msg.Id, req.Msg.Ephemeral = rand.Text()[:12], true
 	}
 	attach := &v1.AttachCommandRequest{Name: req.Msg.Name, Id: req.Msg.Id, Cursor: req.Msg.Cursor, Durable: req.Msg.Durable, Owner: true}
+	if req.Msg.Cursor != "" && (req.Msg.Started != nil || req.Msg.Id == req.Msg.RequestId) { // It can go on without starting anything.
+		anchor(ctx, "")
+	}
 	return c.streamStart(ctx, &attach.Name, req.Msg.RequestId, func(started bool) error {
 		return c.follow(ctx, req.Msg, attach, true, user.Send, func(attached bool) bool { return attached || started })
 	})
@@ -151,6 +194,7 @@ func (c commands) RunCommand(ctx context.Context, req *connect.Request[v1.StartC
 
 // AttachCommand implements the API.
 func (c commands) AttachCommand(ctx context.Context, req *connect.Request[v1.AttachCommandRequest], user *connect.ServerStream[v1.CommandEvent]) error {
+	anchorBy(ctx, req.Msg.Started)
 	return c.follow(ctx, nil, req.Msg, false, user.Send, func(attached bool) bool { return attached })
 }
 
@@ -171,6 +215,13 @@ func (c commands) follow(ctx context.Context, start *v1.StartCommandRequest, att
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		var events *connect.ServerStreamForClient[v1.CommandEvent]
+		if _, doubtful := bindingOf(ctx).actor(); doubtful && start != nil { // This may be another actor than the one that started it.
+			attach.Started, start = cmp.Or(attach.Started, start.Started), nil
+		} else if start == nil {
+			if err := c.pinRepetition(ctx, address, attach.Name, attach.Id, &attach.Started); err != nil {
+				return err
+			}
+		}
 		if start != nil && (!attached || start.RequestId != "") { // A failover may have undone the start.
 			start.Name, start.Cursor = attach.Name, attach.Cursor
 			call := connect.NewRequest(start)

@@ -71,6 +71,9 @@ func (svc describeService) Inspect(ctx context.Context, req *connect.Request[v1.
 	if err != nil {
 		return nil, err
 	}
+	if req.Msg.IdOnly {
+		return connect.NewResponse(&v1.InspectResponse{Actor: &v1.Actor{Name: v.Spec.Name, Id: v.ID}}), nil
+	}
 	a, err := svc.conclude(ctx, v)
 	return connect.NewResponse(&v1.InspectResponse{Actor: a}), err
 }

@@ -110,7 +110,7 @@ func (s *script) run(ctx context.Context, out func([]byte) error) error {
 		s.sum.Write(e.GetStdout())
 		return out(e.GetStdout())
 	}, func(bool) bool { return s.passed > 0 })
-	if s.changes && errors.Is(err, errSuspended) {
+	if s.changes && mayHaveServed(s.start.RequestId, err) {
 		return s.outcome(s.recallExit(ctx, name, err, func(*v1.Command) bool { return true }))
 	}
 	if errors.Is(err, errExited) && !s.changes {
@@ -128,8 +128,8 @@ func (s *script) run(ctx context.Context, out func([]byte) error) error {
 	return s.outcome(exit, err)
 }
 
-// recallExit returns the script's exit code in a suspended actor, or refusal if it will change nothing.
-// If it has not ended, goesOn says whether it may make its change once the actor is resumed.
+// recallExit returns the script's exit code in a resting actor, or refusal if it will change nothing.
+// If it has not ended, goesOn says whether it may have made its change, or make it once the actor is resumed.
 func (s *script) recallExit(ctx context.Context, name string, refusal error, goesOn func(*v1.Command) bool) (int, error) {
 	saved, err := s.recallStart(ctx, name, s.start.RequestId, refusal)
 	switch {
@@ -138,7 +138,7 @@ func (s *script) recallExit(ctx context.Context, name string, refusal error, goe
 	case saved.ExitCode != nil:
 		return int(*saved.ExitCode), nil
 	case goesOn(saved):
-		return 0, errUnfinished
+		return 0, errUnfinished(refusal)
 	}
 	return 0, refusal
 }

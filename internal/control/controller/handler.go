@@ -37,7 +37,7 @@ func (s *server) handler() http.Handler {
 	_, votes := api.NewVoteServiceHandler(s.voter, handlerOptions)
 	allow(api.VoteServiceBeatProcedure, votes, pki.Worker)
 	allow(api.VoteServicePollProcedure, votes, pki.Controller)
-	allow(api.RelayServiceRenewAllProcedure, leader, pki.Controller)
+	allow("/"+api.RelayServiceName+"/", leader, pki.Controller)
 	filePath, fileHandler := api.NewFileServiceHandler(files{commands{s}, &listings{}}, handlerOptions)
 	allow(filePath, fileHandler, pki.Admin)
 	allow(rpc.ContentPath, http.HandlerFunc(files{commands: commands{s}}.serveContent), pki.Admin)

@@ -25,6 +25,8 @@ type write struct {
 	began time.Time
 	// reusable is as [rpc.ReusableHeader] says.
 	reusable bool
+	// call stands in for the request id of a write that has only an offset.
+	call string
 }
 
 func newWrite(req *connect.Request[v1.WriteCommandRequest]) *write {
@@ -33,6 +35,9 @@ func newWrite(req *connect.Request[v1.WriteCommandRequest]) *write {
 	waited, timed := rpc.Waited(&http.Request{Header: req.Header()})
 	if w.Offset == nil && w.RequestId == "" { // The rest of a write that is cut short may come after another's.
 		w.RequestId, w.fresh, w.repeated, timed = rand.Text(), true, false, true
+	}
+	if w.RequestId == "" {
+		w.call = rand.Text()
 	}
 	if timed {
 		w.began = time.Now().Add(-waited - time.Second) // The second is for the call's way here and onward.
@@ -44,6 +49,9 @@ func (w *write) request() *connect.Request[v1.WriteCommandRequest] {
 	call := connect.NewRequest(w.WriteCommandRequest)
 	if w.fresh {
 		call.Header().Set(wire.Fresh, "yes")
+	}
+	if w.call != "" {
+		call.Header().Set(wire.Call, w.call)
 	}
 	if w.reusable {
 		call.Header().Set(rpc.ReusableHeader, "yes")
@@ -82,7 +90,11 @@ func (w *write) failed(err error) error {
 func (c commands) WriteCommand(ctx context.Context, req *connect.Request[v1.WriteCommandRequest]) (*connect.Response[v1.WriteCommandResponse], error) {
 	name, request := req.Msg.Name, req.Msg.RequestId // Only the caller's own id makes the call safe to repeat.
 	w, res := newWrite(req), &v1.WriteCommandResponse{}
+	anchorBy(ctx, w.Started)
 	err := c.atWorker(ctx, &w.Name, func(address string) error {
+		if err := c.pinRepetition(ctx, address, w.Name, w.Id, &w.Started); err != nil {
+			return err
+		}
 		reply, err := c.client(address).WriteCommand(ctx, w.request())
 		if err != nil {
 			return w.failed(err)
@@ -90,8 +102,13 @@ func (c commands) WriteCommand(ctx context.Context, req *connect.Request[v1.Writ
 		res = reply.Msg
 		return nil
 	})
-	if suspendedUnder(request, err) {
-		res, err = recall(ctx, c, name, &w.Name, w.WriteCommandRequest, api.CommandServiceClient.WriteCommand, err)
+	if mayHaveServed(request, err) {
+		res, err = recall(ctx, c, name, &w.Name, w.WriteCommandRequest, func(worker api.CommandServiceClient, ctx context.Context, call *connect.Request[v1.WriteCommandRequest]) (*connect.Response[v1.WriteCommandResponse], error) {
+			if w.fresh {
+				call.Header().Set(wire.Fresh, "yes")
+			}
+			return worker.WriteCommand(ctx, call)
+		}, err)
 	}
 	return connect.NewResponse(res), err
 }

@@ -13,18 +13,24 @@ import (
 	"github.com/stet-run/stet/internal/control/wire"
 )
 
-// errUnfinished is not final, since the call may yet take effect.
-var errUnfinished = rpc.Errorf(connect.CodeUnavailable, "the actor was suspended in the middle of the call: resume it, and repeat the call with its request id")
+// errUnfinished is the answer to a call that was under way when its actor came to rest, as refusal says it has.
+func errUnfinished(refusal error) error {
+	if errors.Is(refusal, errExited) {
+		return rpc.Errorf(connect.CodeAborted, "the actor exited in the middle of the call, which may have taken effect: read the files that it has left")
+	}
+	// It is not final, since the call may yet take effect.
+	return rpc.Errorf(connect.CodeUnavailable, "the actor was suspended in the middle of the call: resume it, and repeat the call with its request id")
+}
 
 type commandMethod[Req, Res any] func(api.CommandServiceClient, context.Context, *connect.Request[Req]) (*connect.Response[Res], error)
 
-// suspendedUnder reports whether a call was refused for a suspended actor that may have served its request.
-func suspendedUnder(request string, err error) bool {
-	return request != "" && errors.Is(err, errSuspended)
+// mayHaveServed reports whether a call was refused for a suspended or exited actor that may have served its request.
+func mayHaveServed(request string, err error) bool {
+	return request != "" && (errors.Is(err, errSuspended) || errors.Is(err, errExited))
 }
 
-// recall has a worker look in a suspended actor's generation for what has come of req, in which it sets id to the actor's.
-// It returns refusal if nothing has, or if the worker is of an earlier release.
+// recall has a worker look in a resting actor's generation for what has come of req, in which it sets id to the actor's.
+// It returns refusal if nothing has.
 func recall[Req, Res any](ctx context.Context, c commands, name string, id *string, req *Req, method commandMethod[Req, Res], refusal error) (res *Res, _ error) {
 	actor, outcome := &v1.ExecStart{Name: name}, refusal
 	began := time.Now()
@@ -39,13 +45,15 @@ func recall[Req, Res any](ctx context.Context, c commands, name string, id *stri
 			res, outcome = reply.Msg, nil
 		case !connect.IsWireError(err):
 			return err
-		case answer.Meta().Get(wire.Recall) == "", answer.Code() == connect.CodeFailedPrecondition: // The former is of an earlier release.
+		case answer.Meta().Get(wire.Recall) == "", answer.Code() == connect.CodeFailedPrecondition: // The former is bad input.
+		case answer.Code() == connect.CodeOutOfRange:
+			outcome = connect.NewError(connect.CodeAborted, errors.New(answer.Message()))
 		case answer.Code() == connect.CodeAborted:
-			outcome = errUnfinished
+			outcome = errUnfinished(refusal)
 		case answer.Code() == connect.CodeResourceExhausted:
-			outcome = errCannotTell(name, answer.Message())
+			outcome = errCannotTell(name, refusal, answer.Message())
 		case time.Since(began) > storeTimeout:
-			outcome = errCannotTell(name, "check the store with stet node ls ("+answer.Message()+")")
+			outcome = errCannotTell(name, refusal, "check the store with stet node ls ("+answer.Message()+")")
 		default:
 			return err
 		}
@@ -56,14 +64,18 @@ func recall[Req, Res any](ctx context.Context, c commands, name string, id *stri
 	}
 	// The leader has found no worker to ask. Only a call that says that it is the first can be refused for good.
 	if connect.IsWireError(err) && startOf(ctx).attempt != 1 {
-		return nil, errCannotTell(name, "no worker can look: check them with stet node ls")
+		return nil, errCannotTell(name, refusal, "no worker can look: check them with stet node ls")
 	}
 	return res, outcome
 }
 
 // errCannotTell stands for a refusal, which would be final.
-func errCannotTell(name, why string) error {
-	return rpc.Errorf(connect.CodeDeadlineExceeded, "%s is suspended, and Stet cannot tell whether it has had this call before: %s", name, why)
+func errCannotTell(name string, refusal error, why string) error {
+	state := errSuspended
+	if errors.Is(refusal, errExited) {
+		state = errExited
+	}
+	return rpc.Errorf(connect.CodeDeadlineExceeded, "%s %v, and Stet cannot tell whether it has had this call before: %s", name, state, why)
 }
 
 // recallStart is recall for the start of a command.
@@ -72,16 +84,21 @@ func (c commands) recallStart(ctx context.Context, name, request string, refusal
 	return recall(ctx, c, name, &req.Name, req, api.CommandServiceClient.StartCommand, refusal)
 }
 
-// streamStart calls stream, which starts a command and reads it. If that is refused although
-// a suspended actor has the command, it calls stream again, which must then wait for the resumption.
+// streamStart calls stream, which starts a command and reads it. It returns a refusal for a resting actor only if the command
+// has never run. If a suspended actor has the command, it calls stream again, which must then wait for the resumption.
 func (c commands) streamStart(ctx context.Context, name *string, request string, stream func(started bool) error) error {
 	actor := *name // A stream replaces it with the ID.
 	err := stream(false)
-	if !suspendedUnder(request, err) {
+	if !mayHaveServed(request, err) {
 		return err
 	}
-	if _, err := c.recallStart(ctx, actor, request, err); err != nil {
-		return err
+	switch saved, failure := c.recallStart(ctx, actor, request, err); {
+	case failure != nil:
+		return failure
+	case errors.Is(err, errExited) && saved.ExitCode != nil:
+		return rpc.Errorf(connect.CodeAborted, "%s has exited, and the rest of the command's output is lost: the command had ended with code %d", actor, *saved.ExitCode)
+	case errors.Is(err, errExited):
+		return rpc.Errorf(connect.CodeAborted, "%s has exited while the command ran: see its logs", actor)
 	}
 	*name = actor
 	return stream(true)

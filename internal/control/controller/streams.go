@@ -22,6 +22,12 @@ import (
 
 // ask makes a call of the leader, and also returns who that was.
 func ask[Req, Res any](ctx context.Context, s *server, method func(stetv1connect.ControlServiceClient, context.Context, *connect.Request[Req]) (*connect.Response[Res], error), req *Req) (*Res, *leader, error) {
+	return askLeader(ctx, s, func(ctx context.Context, l *leader) (*connect.Response[Res], error) {
+		return method(l.control, ctx, connect.NewRequest(req))
+	})
+}
+
+func askLeader[Res any](ctx context.Context, s *server, call func(context.Context, *leader) (*connect.Response[Res], error)) (*Res, *leader, error) {
 	l, err := s.awaitLeader(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -29,7 +35,7 @@ func ask[Req, Res any](ctx context.Context, s *server, method func(stetv1connect
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(l.ctx, cancel)()
-	res, err := method(l.control, ctx, connect.NewRequest(req))
+	res, err := call(ctx, l)
 	if rpc.Passing(err) {
 		return nil, nil, rpc.Errorf(connect.CodeUnavailable, "ask the leading controller: %s", rpc.Message(err))
 	}
@@ -41,10 +47,12 @@ func ask[Req, Res any](ctx context.Context, s *server, method func(stetv1connect
 
 // locate asks the leader where an actor is. From then on req holds its ID.
 func (s *server) locate(ctx context.Context, req *v1.LocateRequest) (*v1.LocateResponse, error) {
-	asked := time.Now()
+	if req.Id == "" {
+		req.Id, _ = bindingOf(ctx).actor()
+	}
 	res, _, err := ask(ctx, s, stetv1connect.ControlServiceClient.Locate, req)
 	if err == nil && req.Id == "" {
-		err = checkNamesake(ctx, asked, req.Name, res)
+		err = s.bind(ctx, req.Name, res.Id)
 	}
 	if err == nil {
 		req.Id = res.Id
@@ -67,7 +75,9 @@ type recordsMethod func(stetv1connect.WorkerServiceClient, context.Context, *con
 // log streams one of an actor's logs from its worker or, while it runs nowhere, from the store.
 func (s *server) records(ctx context.Context, req *v1.LogsRequest, stream *connect.ServerStream[v1.Record], space string, method recordsMethod) error {
 	after := req.After
+	anchor(ctx, after.GetActor()) // A reader without a cursor has had nothing of another actor.
 	send := func(r *v1.Record) error {
+		r.Cursor.Actor, _ = bindingOf(ctx).actor()
 		r.Name, after = req.Name, r.Cursor
 		return stream.Send(r)
 	}
@@ -139,7 +149,7 @@ func (s *server) replay(ctx context.Context, id, space string, after *v1.Cursor,
 	if err == nil {
 		err = wire.Log(func(_ bool, each func(outlog.Record) error) error {
 			return outlog.Replay(ctx, generation.Space(space), 0, each)
-		}).Send(space, after, false, send)
+		}).Send(space, after, wire.RolledBackSince(head.Losses, after.GetEpoch()), false, send)
 	}
 	if !snapshot.Lost(err) {
 		return err
@@ -187,6 +197,9 @@ func (s *server) Exec(ctx context.Context, user *connect.BidiStream[v1.ExecReque
 	if start.Session == "" {
 		start.Session, start.Ephemeral = rand.Text(), true
 	}
+	if len(start.Args) == 0 && start.Started != nil {
+		anchor(ctx, "")
+	}
 	name, call := start.Name, rand.Text()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -194,6 +207,11 @@ func (s *server) Exec(ctx context.Context, user *connect.BidiStream[v1.ExecReque
 	stall := timers.NewStall(holdAfter, func() { commands{s}.keepHolding(ctx, name, start.Session) })
 	var ending error
 	try := func(address string) error {
+		if len(start.Args) == 0 {
+			if err := (commands{s}).pinRepetition(ctx, address, start.Name, start.Session, &start.Started); err != nil {
+				return err
+			}
+		}
 		attached, err := relayExec(ctx, s.worker(address), call, first, user, stall)
 		if !attached {
 			return err

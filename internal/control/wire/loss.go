@@ -9,6 +9,11 @@ import (
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
+// RolledBackSince reports whether a user's rollback has ended that epoch or a later one.
+func RolledBackSince(losses []snapshot.Loss, epoch uint64) bool {
+	return slices.ContainsFunc(losses, func(l snapshot.Loss) bool { return l.Requested() && l.Epoch >= epoch })
+}
+
 // LastLoss returns the last time that h went back without a user's asking, or nil.
 func LastLoss(h snapshot.Head) *v1.Loss {
 	for _, l := range slices.Backward(h.Losses) {

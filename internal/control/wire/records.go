@@ -61,10 +61,10 @@ func (l *lineage) add(r outlog.Record, anchor bool) (epoch uint64, marks bool) {
 
 // begin is add for the oldest record of a log that is sent to a reader at the cursor.
 // The reader keeps the marks that the log no longer has. If it has none of this branch, the record stands for one.
-func (l *lineage) begin(r outlog.Record, after *v1.Cursor) (epoch uint64, marks bool) {
+func (l *lineage) begin(r outlog.Record, after *v1.Cursor, foreign bool) (epoch uint64, marks bool) {
 	epoch, marks = l.add(r, true)
 	kept := slices.DeleteFunc(slices.Clone(after.GetBranches()), func(b *v1.Branch) bool { return b.Offset > l.first })
-	if len(kept) == 0 || l.first == 0 || l.foreign(after) {
+	if len(kept) == 0 || l.first == 0 || foreign || l.foreign(after) {
 		return epoch, marks
 	}
 	if marks && kept[len(kept)-1].UnixNanos != l.firstNanos {
@@ -108,6 +108,13 @@ func (l *lineage) foreign(after *v1.Cursor) bool {
 	return false
 }
 
+// shares reports whether the log keeps one of those marks, and so has the same past up to it.
+func (l *lineage) shares(had []*v1.Branch) bool {
+	return slices.ContainsFunc(had, func(b *v1.Branch) bool {
+		return slices.ContainsFunc(l.branches, func(o *v1.Branch) bool { return o.UnixNanos == b.UnixNanos })
+	})
+}
+
 var errEnough = errors.New("enough")
 
 // unseen returns the offset at which the records begin that a reader at the cursor has not had.
@@ -115,7 +122,9 @@ var errEnough = errors.New("enough")
 // A failover takes a log back to its last cut, and new records then reuse offsets that the reader
 // has passed. They begin with the mark of a later epoch. The clocks of two workers need not agree,
 // so times decide only if there is nothing else: the marks are no longer kept, or the cursor names no epoch.
-func (log Log) unseen(after *v1.Cursor) (int64, error) {
+//
+// A rollback can bring back another branch. If the log has also dropped its beginning, only times could tell whether its oldest records are the reader's. All of it then counts as unseen.
+func (log Log) unseen(after *v1.Cursor, rolledBack bool) (from int64, foreign bool, _ error) {
 	byEpoch, byTime, marked, found := after.Offset, after.Offset, false, false
 	var seen lineage
 	err := log(false, func(r outlog.Record) error {
@@ -138,24 +147,26 @@ func (log Log) unseen(after *v1.Cursor) (int64, error) {
 	reaches := errors.Is(err, errEnough) || seen.end >= after.Offset // The reader's place may be in the unused end of a page.
 	switch {
 	case err != nil && !errors.Is(err, errEnough):
-		return 0, err
+		return 0, false, err
 	case found:
-		return after.Offset, nil
-	case seen.foreign(after):
-		return 0, nil
+		return after.Offset, false, nil
+	case seen.foreign(after), rolledBack && seen.first > 0 && !seen.shares(after.Branches):
+		return 0, true, nil
 	case parted && (parting > 0 || reaches || byEpoch < after.Offset): // Otherwise it is only the store's copy, which is behind.
-		return parting, nil
+		return parting, false, nil
 	case marked && after.Epoch != nil:
-		return byEpoch, nil
+		return byEpoch, false, nil
 	}
-	return byTime, nil
+	return byTime, false, nil
 }
 
 // Send sends the records of the log in space that a reader at the cursor, which may be nil, has not had.
-func (log Log) Send(space string, after *v1.Cursor, follow bool, send func(*v1.Record) error) (err error) {
+// RolledBack says that a rollback may have come since the cursor's epoch.
+func (log Log) Send(space string, after *v1.Cursor, rolledBack, follow bool, send func(*v1.Record) error) (err error) {
 	var from int64
+	var foreign bool
 	if after != nil {
-		if from, err = log.unseen(after); err != nil {
+		if from, foreign, err = log.unseen(after, rolledBack); err != nil {
 			return err
 		}
 	}
@@ -166,7 +177,7 @@ func (log Log) Send(space string, after *v1.Cursor, follow bool, send func(*v1.R
 		var begun uint64
 		var marks bool
 		if seen.end == 0 {
-			begun, marks = seen.begin(r, after)
+			begun, marks = seen.begin(r, after, foreign)
 		} else {
 			begun, marks = seen.add(r, false)
 		}

@@ -39,7 +39,7 @@ func logOf(records []outlog.Record) Log {
 
 // hear returns a letter for each record that is sent, and ! for a notice.
 func hear(t *testing.T, records []outlog.Record, after *v1.Cursor) (heard string, _ *v1.Cursor) {
-	err := logOf(records).Send(outlog.LogSpace, after, false, func(r *v1.Record) error {
+	err := logOf(records).Send(outlog.LogSpace, after, false, false, func(r *v1.Record) error {
 		text := strings.TrimSpace(string(r.Data))
 		if after = r.Cursor; strings.HasPrefix(text, "rolled back") {
 			text = "!"
@@ -131,8 +131,14 @@ func TestAReaderThatHasHadNoMarkGetsTheOtherBranch(t *testing.T) {
 }
 
 // An actor prints, and is restored to any of its earlier states. Its log keeps the newest records, and a reader comes back now and then.
-func TestAReaderLacksNoLineThroughRandomRestores(t *testing.T) {
-	for seed := range uint64(600) {
+func TestAReaderLacksNoLineThroughRandomRestores(t *testing.T) { restoreAtRandom(t, 600, false) }
+
+func TestAReaderLacksNoLineThroughRollbacksOnSkewedClocks(t *testing.T) {
+	restoreAtRandom(t, 3000, true)
+}
+
+func restoreAtRandom(t *testing.T, seeds uint64, skewed bool) {
+	for seed := range seeds {
 		random := rand.New(rand.NewPCG(seed, 0)) //nolint:gosec // The runs are to be the same each time.
 		keeps, forward := 4+random.IntN(20), seed%2 == 0
 		var log []outlog.Record
@@ -141,9 +147,10 @@ func TestAReaderLacksNoLineThroughRandomRestores(t *testing.T) {
 		had, epoch := map[int64]int64{}, 1 // the time of the record that the reader has at each offset
 		from := int64(-1)                  // what lies before this was no longer kept when the reader came
 		linked := true                     // The reader has had the oldest record each time, so no failover may repeat any.
+		skew := 0
 		write := func(step int, stream outlog.Stream, data string) {
 			at := int64(len(log)) * 4096
-			log = append(slices.Clip(log), outlog.Record{Offset: at, Next: at + 4096, Time: time.Unix(int64(1+step), at), Stream: stream, Data: []byte(data)})
+			log = append(slices.Clip(log), outlog.Record{Offset: at, Next: at + 4096, Time: time.Unix(int64(1+step+skew), at+int64(skew)), Stream: stream, Data: []byte(data)})
 		}
 		for step := range 40 {
 			switch random.IntN(4) {
@@ -153,7 +160,9 @@ func TestAReaderLacksNoLineThroughRandomRestores(t *testing.T) {
 				} else if len(states) > 0 {
 					log = states[len(states)-1]
 				}
-				epoch++
+				if epoch++; skewed && forward {
+					skew = random.IntN(40)
+				}
 				write(step, outlog.System, fmt.Sprint("restored generation 7 on w, epoch ", epoch))
 			case 1:
 				states = append(states, log)
@@ -171,7 +180,7 @@ func TestAReaderLacksNoLineThroughRandomRestores(t *testing.T) {
 			} else if had[kept[0].Offset] != kept[0].Time.UnixNano() {
 				from, linked = max(from, kept[0].Offset), false
 			}
-			err := logOf(kept).Send(outlog.LogSpace, cursor, false, func(r *v1.Record) error {
+			err := logOf(kept).Send(outlog.LogSpace, cursor, forward && skewed, false, func(r *v1.Record) error {
 				if cursor = r.Cursor; !bytes.HasPrefix(r.Data, []byte("skipped")) && !bytes.HasPrefix(r.Data, []byte("rolled back")) {
 					at := cursor.Offset - 4096
 					if had[at] == cursor.UnixNanos && !forward && linked {

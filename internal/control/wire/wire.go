@@ -24,14 +24,15 @@ const NoOffset uint64 = 1<<64 - 1
 // Age names the header that gives a worker the most milliseconds since a WriteCommand began.
 const Age = "Stet-Age"
 
-// Call names the header that is the same in a controller's attempts at one Exec. It stands in for a request id only as to where the output begins.
+// Call names the header that is the same in a controller's attempts at one call without a request id.
+// It stands in for that as to where an Exec's output begins, and in a WriteCommand with an offset.
 const Call = "Stet-Call"
 
 // RolledBack names the header that bars a worker from starting a RunCommand's command again if a rollback has undone it, and the metadata of that refusal.
 const RolledBack = "Stet-Rolled-Back"
 
 // Recall names the header that has a worker change nothing, and answer a call on a command by what has come of its request id in the actor's newest generation.
-// Its refusals have such metadata: failed_precondition if nothing has, and aborted if the call is unfinished.
+// Its refusals have such metadata: failed_precondition if nothing has, aborted if the call is unfinished, and out_of_range if it may be forgotten.
 const Recall = "Stet-Recall"
 
 // Tenant names the header that tells a worker for whom it imports an image.

@@ -26,6 +26,8 @@ var (
 	ErrInputUndone = errors.New("the command lacks earlier input")
 	// ErrInputDiffers refuses input for a place at which the command has taken other bytes.
 	ErrInputDiffers = errors.New("the command has taken other input at that offset: give each write a request_id")
+	// ErrInputOverlaps refuses a write that may be a repetition or another writer's.
+	ErrInputOverlaps = errors.New("the command has taken input past that offset, which may be this write or another: give each write a request_id")
 	// ErrInputForgotten refuses what may be the repetition of a request that is no longer remembered.
 	ErrInputForgotten = errors.New("the command cannot tell whether this write has arrived before: check that, and give each write the latest stdin_offset as its offset")
 	// ErrInputInDoubt refuses input that might be doubled.
@@ -38,8 +40,10 @@ type Input struct {
 	// Request, if not empty, is a request id. The writes with the same give each byte of Data once.
 	Request string
 	// At, if not nil, is how much input the command must have taken. Without a
-	// Request it is also the place of Data, and what the command has already is left out.
+	// Request, as in an upload, it is also the place of Data, and what the command has already is left out.
 	At *uint64
+	// Exact says that Request stands for one attempt of a caller who gave none, so that no other input may lie past At.
+	Exact bool
 	// Fresh says that no worker has taken any of Data, and Repeated that one has had it. With neither, nobody knows.
 	Fresh, Repeated bool
 	// Reusable says that a repetition may come as Fresh.
@@ -152,6 +156,13 @@ func (c *Command) begin(in Input) (p []byte, _ error) {
 				c.now.Writing = nil
 			}
 		case len(in.Data) == 0:
+		case in.Exact && in.At != nil && *in.At < taken:
+			// Only a worker of the previous release can have taken this write without recording it.
+			w.Len = int(min(taken-*in.At, uint64(len(in.Data))))
+			recorded := slices.ContainsFunc(c.writes, func(w written) bool { return w.End > *in.At })
+			if !in.Repeated || recorded || len(c.tail) == 0 || !overlaps(c.tail, in.Data[:w.Len], taken-*in.At) {
+				return nil, ErrInputOverlaps
+			}
 		case c.forgotten.mayHave(w.Request) && c.mayPrecedeLocked(in.At): // An attempt that was held up looks fresh and young.
 			return nil, ErrInputForgotten
 		case in.Fresh:

@@ -49,6 +49,26 @@ func killedInWrite(t *testing.T, c *Command, in Input) *os.File {
 	return nil
 }
 
+// Two writers that give only an offset cannot be told from one that repeats itself.
+func TestAWriteWithOnlyAnOffsetIsNeverLeftOutForAnothers(t *testing.T) {
+	for name, writes := range map[string][2]string{
+		"the same bytes":       {"yes\n", "yes\n"},
+		"far behind the other": {"keep " + strings.Repeat("-", keptTail), "stop "},
+	} {
+		for _, repeated := range []bool{false, true} {
+			c, s := instance(t, t.TempDir(), 1, false)
+			first := Input{Data: []byte(writes[0]), At: new(uint64(0)), Request: "first", Exact: true}
+			give(t, c, first)
+			first.Repeated = true
+			give(t, c, first)
+			_, _, err := c.Write(t.Context(), Input{Data: []byte(writes[1]), At: new(uint64(0)), Request: "second", Exact: true, Repeated: repeated})
+			if !errors.Is(err, ErrInputOverlaps) || s.input.String() != writes[0] {
+				t.Errorf("%s: the second write gave %v, and the command has %d bytes", name, err, s.input.Len())
+			}
+		}
+	}
+}
+
 func TestInputGoesOnAfterAWorkerIsKilledInAWrite(t *testing.T) {
 	for name, in := range map[string]Input{"by place": {At: new(uint64(1))}, "by request": {Request: "r"}} {
 		t.Run(name, func(t *testing.T) {

@@ -24,6 +24,8 @@ type Snapshot struct {
 	// Input and Exit are as [Command.Status] gives them.
 	Input uint64
 	Exit  *int
+	// InputEnded says that it may have read the end of its input.
+	InputEnded bool
 }
 
 // Started returns the command that a request has started, or a [*RanError], or [ErrUnserved].
@@ -62,15 +64,22 @@ func (r Record) Done(ctx context.Context, request string) error {
 	return err
 }
 
-// Written returns the command with that ID, and how much of a request's input it has taken. If that is none, it returns [ErrUnserved].
-func (r Record) Written(ctx context.Context, id, request string) (_ *Snapshot, taken int, _ error) {
+// Written returns the command with that ID, and how much of a write it has taken. If that is surely none, it returns [ErrUnserved],
+// and if it may have forgotten the write, [ErrInputForgotten]. A write without data leaves no trace, and so is found unless it is fresh.
+func (r Record) Written(ctx context.Context, id string, in Input) (_ *Snapshot, taken int, _ error) {
 	for _, space := range r.spaces(spacePrefix + id + "@") {
 		c := &Command{}
 		if err := outlog.Replay(ctx, space, 0, c.learn); err != nil {
 			return nil, 0, err
 		}
-		if i := c.findLocked(hashRequest(request)); i >= 0 {
+		request := hashRequest(in.Request)
+		switch i := c.findLocked(request); {
+		case i >= 0:
 			return c.Snapshot(), c.writes[i].Len, nil
+		case len(in.Data) == 0 && !in.Fresh:
+			return c.Snapshot(), 0, nil
+		case len(in.Data) > 0 && c.mayPrecedeLocked(in.At) && (!in.Fresh || c.forgotten.mayHave(request)):
+			return nil, 0, ErrInputForgotten
 		}
 	}
 	return nil, 0, ErrUnserved
@@ -109,6 +118,7 @@ func recallEnd(ctx context.Context, log page.Space) (*Command, error) {
 
 // Snapshot returns the command as it is now.
 func (c *Command) Snapshot() *Snapshot {
-	input, exit := c.Status()
-	return &Snapshot{Info: c.Info, Input: input, Exit: exit}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return &Snapshot{Info: c.Info, Input: c.now.Input, Exit: c.now.Exit, InputEnded: c.now.InputEnded}
 }

@@ -44,7 +44,7 @@ func (w actorService) follow(ctx context.Context, req *v1.LogsRequest, stream *c
 	log := wire.Log(func(follow bool, each func(outlog.Record) error) error {
 		return of(r.Instance).Follow(ctx, 0, follow, each)
 	})
-	if err := log.Send(space, req.After, req.Follow, stream.Send); err != nil {
+	if err := log.Send(space, req.After, r.rolledBack(req.After.GetEpoch()), req.Follow, stream.Send); err != nil {
 		return r.explain(connect.CodeInternal, err)
 	}
 	return nil

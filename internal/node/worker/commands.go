@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"strconv"
 	"time"
 
@@ -22,7 +21,6 @@ import (
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
 	"github.com/stet-run/stet/internal/node/command"
-	"github.com/stet-run/stet/internal/snapshot"
 )
 
 const (
@@ -99,7 +97,7 @@ func (r *running) startCommand(req *v1.StartCommandRequest, background bool, see
 // rolledBack reports whether a user's rollback may have ended that epoch or a later one.
 func (r *running) rolledBack(since uint64) bool {
 	losses := r.losses.Load()
-	return losses == nil || slices.ContainsFunc(*losses, func(l snapshot.Loss) bool { return l.Requested() && l.Epoch >= since })
+	return losses == nil || wire.RolledBackSince(*losses, since)
 }
 
 // read is [command.Command.Read] for a cursor that a caller has brought.
@@ -150,7 +148,7 @@ func (r *running) commandError(err error) error {
 		return connect.NewError(connect.CodeNotFound, err)
 	case errors.Is(err, command.ErrInputUndone):
 		return connect.NewError(connect.CodeOutOfRange, err)
-	case errors.Is(err, command.ErrInputDiffers), errors.Is(err, command.ErrInputForgotten), errors.Is(err, command.ErrSignalInDoubt):
+	case errors.Is(err, command.ErrInputDiffers), errors.Is(err, command.ErrInputOverlaps), errors.Is(err, command.ErrInputForgotten), errors.Is(err, command.ErrSignalInDoubt):
 		return connect.NewError(connect.CodeAborted, err)
 	case errors.Is(err, command.ErrInputClosed):
 		return r.explain(connect.CodeFailedPrecondition, err)
@@ -323,7 +321,7 @@ func (w commandService) WriteCommand(ctx context.Context, req *connect.Request[v
 		return nil, rpc.Errorf(connect.CodeInvalidArgument, "%d bytes of input are too many for one call: send at most %d", len(m.Stdin), maxInputBytes)
 	}
 	if recalls(req) {
-		return w.recallWrite(ctx, m)
+		return w.recallWrite(ctx, m, req.Header().Get(wire.Fresh) != "")
 	}
 	r, c, err := w.findCommand(m.Name, m.Id, m.Started)
 	if err != nil {
@@ -336,6 +334,9 @@ func (w commandService) WriteCommand(ctx context.Context, req *connect.Request[v
 	var start, end uint64
 	if err == nil {
 		in := command.Input{Data: m.Stdin, Request: m.RequestId, At: m.Offset, Fresh: req.Header().Get(wire.Fresh) != ""}
+		if call := req.Header().Get(wire.Call); call != "" && in.Request == "" {
+			in.Request, in.Exact = call, true
+		}
 		in.Reusable = req.Header().Get(rpc.ReusableHeader) != ""
 		if in.Repeated = req.Header().Get(wire.Repeated) != ""; in.Repeated && m.GetOffset() == wire.NoOffset {
 			in.At = nil

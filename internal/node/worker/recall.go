@@ -40,6 +40,8 @@ func recall[Res any](ctx context.Context, w commandService, actor string, ask fu
 		refusal = errRan(ran)
 	case errors.Is(err, errUnfinished):
 		refusal = connect.NewError(connect.CodeAborted, err)
+	case errors.Is(err, command.ErrInputForgotten):
+		refusal = connect.NewError(connect.CodeOutOfRange, err)
 	case errors.Is(err, errBrowsersTaken):
 		refusal = connect.NewError(connect.CodeResourceExhausted, errors.New("too many calls on suspended actors are waiting for their turn: make fewer at once"))
 	case errors.Is(err, command.ErrUnserved), errors.Is(err, snapshot.ErrCorrupt): // A damaged generation cannot be resumed.
@@ -69,13 +71,16 @@ func (w commandService) recallOnce(ctx context.Context, actor, id, request strin
 	})
 }
 
-func (w commandService) recallWrite(ctx context.Context, m *v1.WriteCommandRequest) (*connect.Response[v1.WriteCommandResponse], error) {
+func (w commandService) recallWrite(ctx context.Context, m *v1.WriteCommandRequest, fresh bool) (*connect.Response[v1.WriteCommandResponse], error) {
 	return recall(ctx, w, m.Name, func(r command.Record) (*v1.WriteCommandResponse, error) {
-		c, taken, err := r.Written(ctx, m.Id, m.RequestId)
+		c, taken, err := r.Written(ctx, m.Id, command.Input{Data: m.Stdin, Request: m.RequestId, At: m.Offset, Fresh: fresh})
 		if err != nil {
 			return nil, err
 		}
-		if taken < len(m.Stdin) || m.CloseStdin && c.Exit == nil { // No note tells of the input's end.
+		if len(m.Stdin) == 0 && m.CloseStdin && !c.InputEnded {
+			return nil, command.ErrUnserved
+		}
+		if taken < len(m.Stdin) || (m.CloseStdin || len(m.Stdin) == 0) && c.Exit == nil { // No note proves the input's end, or a terminal's new size.
 			return nil, errUnfinished
 		}
 		return &v1.WriteCommandResponse{StdinOffset: c.Input}, nil

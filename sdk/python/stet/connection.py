@@ -29,6 +29,8 @@ _PATIENCE = 30.0
 # Every controller's certificate has this name, whatever its address.
 _SERVER_NAME = "controller.stet"
 _END_OF_STREAM = 2
+# A connection remembers the IDs of so many sandboxes' actors.
+_KNOWN_ACTORS = 1 << 14
 
 
 def new_id() -> str:
@@ -149,15 +151,17 @@ _cancellation: ContextVar[Cancellation | None] = ContextVar("cancellation", defa
 
 
 class Attempts:
-    """The requests of one call. By their count and age, a repetition is kept from a new sandbox of the same name."""
+    """The requests of one call. Those on a sandbox's commands or files carry its actor's ID, so that none reaches a later one of its name."""
 
-    def __init__(self) -> None:
-        self.began, self._count = time.monotonic(), 0
+    def __init__(self, sandbox: str = "") -> None:
+        self.began, self.count = time.monotonic(), 0
+        self.sandbox, self.actor = sandbox, ""
 
     def next(self) -> dict[str, str]:
         """Returns the headers of one that is about to be sent."""
-        self._count += 1
-        return {"Stet-Waited": str(int((time.monotonic() - self.began) * 1000)), "Stet-Attempt": str(self._count)}
+        self.count += 1
+        headers = {"Stet-Waited": str(int((time.monotonic() - self.began) * 1000)), "Stet-Attempt": str(self.count)}
+        return {**headers, "Stet-Actor": self.actor} if self.actor else headers
 
 
 class Connection:
@@ -177,6 +181,7 @@ class Connection:
         self._tls.sslsocket_class = _Socket
         self._first = secrets.randbelow(len(self._addresses))
         self._idle: list[tuple[int, http.client.HTTPConnection]] = []
+        self._actors: dict[str, str] = {}
         weakref.finalize(self, _close_all, self._idle)
 
     def close(self) -> None:
@@ -210,11 +215,23 @@ class Connection:
             raise failure("unauthenticated", f"the controllers are not those of STET_CA: {causes[0]}")
         raise failure("unavailable", f"no controller answers ({causes[0]}): check that the cluster is up")
 
+    def _bind(self, call: Attempts, actor: str) -> None:
+        if len(self._actors) >= _KNOWN_ACTORS:
+            self._actors.clear()
+        call.actor = self._actors[call.sandbox] = actor
+
+    def _look_up(self, sandbox: str, deadline: float | None) -> str:
+        body = json.dumps({"name": sandbox, "idOnly": True}).encode()
+        with self.request("POST", "/stet.v1.StetService/Inspect", body, "application/json", deadline, Attempts()) as reply:
+            return str(json.loads(reply.read()).get("actor", {}).get("id", ""))
+
     @contextmanager
     def request(
         self, method: str, path: str, body: bytes | IO[bytes] | None, kind: str, deadline: float | None = None, call: Attempts | None = None
     ) -> Iterator[http.client.HTTPResponse]:
         """Makes one attempt and gives its reply. A break, also while the reply is read, raises "unavailable"."""
+        if call is not None and call.sandbox and not call.actor:
+            self._bind(call, self._actors.get(call.sandbox) or self._look_up(call.sandbox, deadline))
         index, link = self._take(deadline)
         sock = cast(_Socket, link.sock)
 
@@ -235,6 +252,11 @@ class Connection:
                 except (BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
                     pass  # A refusal may have come before the body was sent.
                 with link.getresponse() as reply:
+                    if call is not None and (actor := reply.getheader("Stet-Actor")):
+                        # The remembered ID was out of date when the call began, and the request has had no effect.
+                        self._bind(call, actor)
+                        call.count -= 1
+                        raise failure("unavailable", "another sandbox has the name now")
                     if reply.status != 200:
                         raise _refusal(reply.status, reply.read())
                     yield reply
@@ -262,7 +284,7 @@ class Connection:
 
     def call(self, procedure: str, message: Message, timeout: float | None = None) -> Message:
         """Makes a unary call, such as "StetService/Inspect", and repeats it while it fails in passing."""
-        body, call = json.dumps(message).encode(), Attempts()
+        body, call = json.dumps(message).encode(), Attempts(message.get("name", "") if procedure.startswith(("CommandService/", "FileService/")) else "")
         deadline = call.began + timeout if timeout else None
 
         def attempt() -> Message:

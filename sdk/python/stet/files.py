@@ -117,7 +117,7 @@ class Filesystem:
         """Returns a file's contents. With `gzip` they travel compressed."""
         if format not in ("text", "bytes", "stream"):
             raise failure("invalid_argument", f"invalid format {format!r}: give text, bytes or stream")
-        call = Attempts()
+        call = Attempts(self._name)
         with self._about_a_file():
             if format == "stream":
                 return self._connection.retry(lambda: self._open(path, gzip, call))
@@ -133,7 +133,7 @@ class Filesystem:
             raise failure("invalid_argument", "contents always travel as an octet stream: leave use_octet_stream out")
         url = self._content(path, gzip) + "".join("&" + urlencode({"metadata": pair}) for pair in pairs("metadata", metadata))
         with _repeatable(data, gzip) as source:
-            start, call = source.tell(), Attempts()
+            start, call = source.tell(), Attempts(self._name)
 
             def attempt() -> None:
                 source.seek(start)

@@ -106,7 +106,11 @@ class CommandHandle:
     def kill(self) -> bool:
         """Kills the command and its process group, and tells whether it was running."""
         try:
-            return "exitCode" not in self._call("SignalCommand", {"requestId": new_id()})
+            which = self._which
+            if "started" not in which:  # A repetition without it is refused after a failover.
+                listed = self._calls.call("ListCommands", {}).get("commands", [])
+                which = next(({"started": c["started"]} for c in listed if c["id"] == self.id), which)
+            return "exitCode" not in self._call("SignalCommand", {**which, "requestId": new_id()})
         except NotFoundException:
             return False
 
@@ -139,7 +143,7 @@ class CommandHandle:
         return False
 
     def _events(self, start: Message | None, deadline: float | None) -> Events:
-        c, retries, call = self._calls, Retries(), Attempts()
+        c, retries, call = self._calls, Retries(), Attempts(self._calls.name)
         method, fields = ("RunCommand", start) if start else ("AttachCommand", {"owner": self._owner})
         while True:
             request = {"name": c.name, **self._which, "cursor": self._feed.cursor, "durable": c.durable, **fields}

@@ -74,6 +74,10 @@ function call<Answer>({ connection, name, durable }: Target, method: string, fie
   return connection.call(`CommandService/${method}`, { name, durable, ...fields });
 }
 
+async function list(target: Target): Promise<Command[]> {
+  return (await call<{ commands?: Command[] }>(target, "ListCommands", {})).commands ?? [];
+}
+
 /** One output of a command, from byte `start` on. */
 class Output {
   start = 0;
@@ -137,7 +141,13 @@ export class CommandHandle {
   /** Kills the command and its process group, and tells whether it was running. */
   async kill(options?: NoOptions): Promise<boolean> {
     checkOptions(options, {});
-    return call<Command>(this.target, "SignalCommand", { ...this.which, requestId: newId() }).then((c) => c.exitCode === undefined, falseIfMissing);
+    return this.signal().then((c) => c.exitCode === undefined, falseIfMissing);
+  }
+
+  private async signal(): Promise<Command> {
+    // A repetition without it is refused after a failover.
+    const started = this.which.started ?? (await list(this.target)).find((c) => c.id === this.id)?.started;
+    return call(this.target, "SignalCommand", { id: this.id, started, requestId: newId() });
   }
 
   /** Gives input to a command that was started with `stdin`. */
@@ -199,7 +209,7 @@ export class CommandHandle {
     }, signal);
     const owner = this.owner || method === "RunCommand";
     const tell = (handler: "onStdout" | "onStderr", text: string) => (owner ? hold.handling(() => this.tell(handler, text)) : this.tell(handler, text));
-    const attempts = new Attempts();
+    const attempts = new Attempts(name);
     await retry(async (served) => {
       const request = { name, durable, ...this.which, cursor: this.cursor, ...fields };
       for await (const event of connection.stream<Event>(`CommandService/${method}`, request, signal, attempts)) {
@@ -278,20 +288,16 @@ export class Commands {
     }
   }
 
-  private async all(): Promise<Command[]> {
-    return (await call<{ commands?: Command[] }>(this.target, "ListCommands", {})).commands ?? [];
-  }
-
   /** Lists the commands that run. */
   async list(options?: NoOptions): Promise<ProcessInfo[]> {
     checkOptions(options, {});
-    return (await this.all()).filter((c) => c.exitCode === undefined).map(({ pid, id, args = [] }) => ({ pid, id, args }));
+    return (await list(this.target)).filter((c) => c.exitCode === undefined).map(({ pid, id, args = [] }) => ({ pid, id, args }));
   }
 
   /** Gives a handle of the newest command with a pid, or of the one with an id. It may have ended. */
   async connect(pid: number | string, options?: NoOptions): Promise<CommandHandle> {
     checkOptions(options, {});
-    const command = (await this.all()).reverse().find((c) => c.pid === pid || c.id === pid);
+    const command = (await list(this.target)).reverse().find((c) => c.pid === pid || c.id === pid);
     if (!command) throw failure("not_found", `${this.target.name} has no command ${String(pid)}`);
     return new CommandHandle(this.target, command);
   }

@@ -18,6 +18,8 @@ const patience = 30_000;
 const servername = "controller.stet";
 const endOfStream = 2;
 const pieceSize = 1 << 20;
+/** A connection remembers the IDs of so many sandboxes' actors. */
+const knownActors = 1 << 14;
 
 /** Each defaults to a variable that `stet token create` prints. */
 export interface ConnectionOptions {
@@ -44,10 +46,13 @@ export function newId(): string {
   return randomBytes(12).toString("hex");
 }
 
-/** The requests of one call. By their count and age, a repetition is kept from a new sandbox of the same name. */
+/** The requests of one call. Those on a sandbox's commands or files carry its actor's ID, so that none reaches a later one of its name. */
 export class Attempts {
   readonly began = performance.now();
   count = 0;
+  actor = "";
+
+  constructor(readonly sandbox = "") {}
 }
 
 /** Repeats an attempt while it fails in passing. One that has had a message calls `served`, which renews the patience. */
@@ -71,6 +76,7 @@ export class Connection {
   private readonly addresses: Address[];
   private readonly secureContext: SecureContext;
   private readonly agent: Agent;
+  private readonly actors = new Map<string, string>();
   private first: number;
 
   constructor(options: ConnectionOptions = {}) {
@@ -97,11 +103,23 @@ export class Connection {
     }
   }
 
+  private bind(call: Attempts, actor: string): void {
+    if (this.actors.size >= knownActors) this.actors.clear();
+    this.actors.set(call.sandbox, (call.actor = actor));
+  }
+
+  private async lookUp(name: string, signal?: AbortSignal): Promise<string> {
+    const body = Buffer.from(JSON.stringify({ name, idOnly: true }));
+    const reply = await collect(this.request("POST", "/stet.v1.StetService/Inspect", "application/json", body, signal, new Attempts()));
+    return (JSON.parse(reply.toString()) as { actor?: { id?: string } }).actor?.id ?? "";
+  }
+
   /**
    * Makes one attempt, and yields the pieces of its reply. A break throws "unavailable".
    * @internal
    */
   async *request(method: string, path: string, type: string, body?: Uint8Array, signal?: AbortSignal, call?: Attempts): AsyncGenerator<Buffer> {
+    if (call?.sandbox && !call.actor) this.bind(call, this.actors.get(call.sandbox) ?? (await this.lookUp(call.sandbox, signal)));
     const index = this.first;
     const at = this.addresses[index] as Address;
     const headers = { Authorization: `Bearer ${this.key}`, "Content-Type": type, "Content-Length": body?.length ?? 0 };
@@ -120,11 +138,20 @@ export class Connection {
         if (sent.destroyed) throw new Error("the connection has closed");
         sent.setHeader("Stet-Waited", Math.round(performance.now() - call.began));
         sent.setHeader("Stet-Attempt", ++call.count);
+        if (call.actor) sent.setHeader("Stet-Actor", call.actor);
       }
       // In one write, all of a large body would be encrypted before any is sent.
       if (body && body.length > pieceSize) Readable.from(slices(body)).pipe(sent);
       else sent.end(body);
       const [reply] = (await once(sent, "response")) as [IncomingMessage];
+      const actor = reply.headers["stet-actor"];
+      if (call && typeof actor === "string") {
+        // The remembered ID was out of date when the call began, and the request has had no effect.
+        this.bind(call, actor);
+        call.count--;
+        reply.resume();
+        throw failure("unavailable", "another sandbox has the name now");
+      }
       if (reply.statusCode !== 200) throw refusal(reply.statusCode, await collect(reply));
       for await (const piece of reply) {
         watch.refresh();
@@ -144,7 +171,7 @@ export class Connection {
   /** Makes a unary call, such as "StetService/Inspect", and repeats it while it fails in passing. */
   async call<Answer>(procedure: string, message: object): Promise<Answer> {
     const body = Buffer.from(JSON.stringify(message));
-    const call = new Attempts();
+    const call = new Attempts(/^(Command|File)Service\//.test(procedure) ? (message as { name?: string }).name : "");
     const reply = await retry(() => collect(this.request("POST", `/stet.v1.${procedure}`, "application/json", body, undefined, call)));
     return JSON.parse(reply.toString()) as Answer;
   }

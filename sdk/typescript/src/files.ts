@@ -45,7 +45,7 @@ export class Filesystem {
     const { connection, name, durable } = this.target;
     if (typeof path !== "string") refuse("a path must be a string");
     const query = new URLSearchParams({ name, path, durable: String(durable), request_id: newId() }).toString();
-    const call = new Attempts();
+    const call = new Attempts(name);
     return retry(() => collect(connection.request(method, `/stet.v1.FileService/Content?${query}`, "application/octet-stream", body, undefined, call)));
   }
 

@@ -37,12 +37,16 @@ const (
 const (
 	// RelayServiceRenewAllProcedure is the fully-qualified name of the RelayService's RenewAll RPC.
 	RelayServiceRenewAllProcedure = "/stet.v1.RelayService/RenewAll"
+	// RelayServiceGetPastProcedure is the fully-qualified name of the RelayService's GetPast RPC.
+	RelayServiceGetPastProcedure = "/stet.v1.RelayService/GetPast"
 )
 
 // RelayServiceClient is a client for the stet.v1.RelayService service.
 type RelayServiceClient interface {
 	// RenewAll takes the renewals that another controller has gathered, and whose senders it has checked.
 	RenewAll(context.Context, *connect.Request[v1.RenewAllRequest]) (*connect.Response[v1.RenewAllResponse], error)
+	// GetPast says what has happened to an actor of late.
+	GetPast(context.Context, *connect.Request[v1.GetPastRequest]) (*connect.Response[v1.Past], error)
 }
 
 // NewRelayServiceClient constructs a client for the stet.v1.RelayService service. By default, it
@@ -62,12 +66,19 @@ func NewRelayServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(relayServiceMethods.ByName("RenewAll")),
 			connect.WithClientOptions(opts...),
 		),
+		getPast: connect.NewClient[v1.GetPastRequest, v1.Past](
+			httpClient,
+			baseURL+RelayServiceGetPastProcedure,
+			connect.WithSchema(relayServiceMethods.ByName("GetPast")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // relayServiceClient implements RelayServiceClient.
 type relayServiceClient struct {
 	renewAll *connect.Client[v1.RenewAllRequest, v1.RenewAllResponse]
+	getPast  *connect.Client[v1.GetPastRequest, v1.Past]
 }
 
 // RenewAll calls stet.v1.RelayService.RenewAll.
@@ -75,10 +86,17 @@ func (c *relayServiceClient) RenewAll(ctx context.Context, req *connect.Request[
 	return c.renewAll.CallUnary(ctx, req)
 }
 
+// GetPast calls stet.v1.RelayService.GetPast.
+func (c *relayServiceClient) GetPast(ctx context.Context, req *connect.Request[v1.GetPastRequest]) (*connect.Response[v1.Past], error) {
+	return c.getPast.CallUnary(ctx, req)
+}
+
 // RelayServiceHandler is an implementation of the stet.v1.RelayService service.
 type RelayServiceHandler interface {
 	// RenewAll takes the renewals that another controller has gathered, and whose senders it has checked.
 	RenewAll(context.Context, *connect.Request[v1.RenewAllRequest]) (*connect.Response[v1.RenewAllResponse], error)
+	// GetPast says what has happened to an actor of late.
+	GetPast(context.Context, *connect.Request[v1.GetPastRequest]) (*connect.Response[v1.Past], error)
 }
 
 // NewRelayServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -94,10 +112,18 @@ func NewRelayServiceHandler(svc RelayServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(relayServiceMethods.ByName("RenewAll")),
 		connect.WithHandlerOptions(opts...),
 	)
+	relayServiceGetPastHandler := connect.NewUnaryHandler(
+		RelayServiceGetPastProcedure,
+		svc.GetPast,
+		connect.WithSchema(relayServiceMethods.ByName("GetPast")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/stet.v1.RelayService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case RelayServiceRenewAllProcedure:
 			relayServiceRenewAllHandler.ServeHTTP(w, r)
+		case RelayServiceGetPastProcedure:
+			relayServiceGetPastHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -109,4 +135,8 @@ type UnimplementedRelayServiceHandler struct{}
 
 func (UnimplementedRelayServiceHandler) RenewAll(context.Context, *connect.Request[v1.RenewAllRequest]) (*connect.Response[v1.RenewAllResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.RelayService.RenewAll is not implemented"))
+}
+
+func (UnimplementedRelayServiceHandler) GetPast(context.Context, *connect.Request[v1.GetPastRequest]) (*connect.Response[v1.Past], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.RelayService.GetPast is not implemented"))
 }
