@@ -28,6 +28,9 @@ type actorView struct {
 	URLs          map[uint32]string `json:"urls"`
 	Origins       map[uint32]string `json:"origins"`
 
+	// AgeEstimated says that CheckpointAge compares the wall clocks of two machines.
+	AgeEstimated bool `json:"checkpoint_age_estimated,omitempty"`
+
 	ID       string    `json:"id"`
 	Reason   string    `json:"reason"`
 	ExitCode *int32    `json:"exit_code,omitempty"`
@@ -88,6 +91,7 @@ func newActor(m *v1.Actor) actorView {
 	}
 	if !m.GetGenerationUnknown() {
 		a.Generation, a.CheckpointAge = new(m.GetGeneration()), new(m.GetCheckpointAge().AsDuration().Milliseconds())
+		a.AgeEstimated = m.GetCheckpointAgeEstimated()
 		if m.GetState() != "unreachable" { // Only its worker knows.
 			a.RestoredFrom = new(m.GetRestoredFrom())
 		}
@@ -138,7 +142,11 @@ func (a actorView) saved() string {
 	case *a.Generation == 0:
 		return "never"
 	}
-	return (time.Duration(*a.CheckpointAge) * time.Millisecond).Round(100*time.Millisecond).String() + " ago"
+	age := (time.Duration(*a.CheckpointAge) * time.Millisecond).Round(100*time.Millisecond).String() + " ago"
+	if a.AgeEstimated {
+		return "~" + age
+	}
+	return age
 }
 
 func (a actorView) problem() string { return cmp.Or(a.LastError, a.Reason) }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -110,6 +111,11 @@ func (h Head) Latest() Kept {
 		return Kept{}
 	}
 	return h.Kept[len(h.Kept)-1]
+}
+
+// CutByOwner reports whether the present epoch has made the newest generation.
+func (h Head) CutByOwner() bool {
+	return h.owned() && strings.HasPrefix(h.Latest().Manifest.Key, fmt.Sprintf("%s%d-", dataPrefix(h.ID), h.Epoch))
 }
 
 // restorable finds a kept generation that can run; 0 asks for the newest.

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -194,9 +193,13 @@ func (r *Repo) deleteBuild(ctx context.Context, build string) error {
 	return r.deleteBuilds(ctx, buildPrefix(build), func(string) bool { return true })
 }
 
-// CollectImages removes the images that have not been used since then, and what imports and
-// removals have left unfinished. Users must return the builds of all actors that were on record before its call.
-func (r *Repo) CollectImages(ctx context.Context, since time.Time, users func(context.Context) (map[string]string, error)) error {
+// Sightings holds since when the collections of images have seen each thing unchanged, by this machine's monotonic clock.
+// So no machine's wall clock decides what is old.
+type Sightings map[string]time.Time
+
+// CollectImages removes the images that it has seen unused for keep, and what imports and removals have left unfinished.
+// Each call must get the same seen. Users must return the builds of all actors that were on record before its call.
+func (r *Repo) CollectImages(ctx context.Context, seen Sightings, keep time.Duration, users func(context.Context) (map[string]string, error)) error {
 	all, err := r.entries(ctx, imagePrefix)
 	if err != nil {
 		return err
@@ -205,22 +208,30 @@ func (r *Repo) CollectImages(ctx context.Context, since time.Time, users func(co
 	if err != nil {
 		return err
 	}
-	entered := map[string]bool{}
+	entered, again := map[string]bool{}, map[string]bool{}
+	unchangedFor := func(what string) time.Duration {
+		if again[what] = true; seen[what].IsZero() {
+			seen[what] = time.Now()
+		}
+		return time.Since(seen[what])
+	}
 	for _, e := range all {
 		if entered[e.Build] = true; used[e.Build] != "" {
 			err = r.touch(ctx, e)
-		} else if e.Used.Before(since) {
+		} else if unchangedFor(fmt.Sprint(e.Build, " ", e.Used.UnixNano())) >= keep {
 			err = r.RemoveImage(ctx, e)
 		}
 		if err != nil && !errors.Is(err, blob.ErrPrecondition) {
 			return err
 		}
 	}
-	return r.deleteBuilds(ctx, buildsPrefix, func(build string) bool {
-		seconds, _, _ := strings.Cut(build, "-")
-		began, err := strconv.ParseInt(seconds, 10, 64)
-		return !entered[build] && used[build] == "" && err == nil && since.Sub(time.Unix(began, 0)) > 4*importLimit
+	err = r.deleteBuilds(ctx, buildsPrefix, func(build string) bool {
+		return !entered[build] && used[build] == "" && unchangedFor(build) > keep+4*importLimit
 	})
+	if err == nil {
+		maps.DeleteFunc(seen, func(what string, _ time.Time) bool { return !again[what] })
+	}
+	return err
 }
 
 func (r *Repo) deleteBuilds(ctx context.Context, prefix string, doomed func(build string) bool) error {

@@ -23,8 +23,12 @@ func TestImagesAreCollectedOnlyWhenNothingNeedsThem(t *testing.T) {
 		return e
 	}
 	whole := func(e ImageEntry) bool { return repo.WithCache(t.TempDir()).StockBuild(ctx, e.Image) == nil }
-	collect := func(ahead time.Duration, users func() map[string]string) {
-		if err := repo.CollectImages(ctx, time.Now().Add(ahead), func(context.Context) (map[string]string, error) { return users(), nil }); err != nil {
+	seen := Sightings{}
+	collect := func(passed time.Duration, users func() map[string]string) {
+		for what, since := range seen {
+			seen[what] = since.Add(-passed)
+		}
+		if err := repo.CollectImages(ctx, seen, time.Hour, func(context.Context) (map[string]string, error) { return users(), nil }); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -32,7 +36,12 @@ func TestImagesAreCollectedOnlyWhenNothingNeedsThem(t *testing.T) {
 	if again := put(""); again.Build != used.Build || raced.Build == used.Build {
 		t.Errorf("the builds are %s, %s and %s", used.Build, again.Build, raced.Build)
 	}
-	if collect(-time.Minute, func() map[string]string { return nil }); !whole(unused) {
+	dated, err := repo.Image(ctx, "unused", "id")
+	must(t, err)
+	dated.Used = dated.Used.AddDate(-1, 0, 0) // by a clock that is behind
+	must(t, repo.swapEntry(ctx, dated))
+	collect(0, func() map[string]string { return nil })
+	if collect(59*time.Minute, func() map[string]string { return nil }); !whole(unused) {
 		t.Error("a new image was collected")
 	}
 	collect(100*importLimit, func() map[string]string {
@@ -45,7 +54,8 @@ func TestImagesAreCollectedOnlyWhenNothingNeedsThem(t *testing.T) {
 	if _, err := repo.UseImage(ctx, "unused", "id"); !errors.Is(err, ErrNotFound) || !whole(used) || !whole(raced) {
 		t.Errorf("the unused one gives %v; the others are whole: %v, %v", err, whole(used), whole(raced))
 	}
-	collect(time.Minute, func() map[string]string { return nil })
+	collect(0, func() map[string]string { return nil })
+	collect(61*time.Minute, func() map[string]string { return nil })
 	for o, err := range store.List(ctx, buildsPrefix) {
 		t.Errorf("%s is left, %v", o.Key, err)
 	}

@@ -239,3 +239,27 @@ func TestTheStoreKeepsTheMarginFromActorsThatWereToldOfTheSameRoom(t *testing.T)
 	must(t, a.grow(2)) // Neither what it replaces nor its grace needs room.
 	headHolds(t, a.repo, a.id, a.now)
 }
+
+// unjudged is a store that takes what a write has asked it to leave.
+type unjudged struct{ toldOnce }
+
+func (s unjudged) Put(ctx context.Context, key string, data []byte, cond blob.Condition) (string, error) {
+	cond.Leave = 0
+	return s.toldOnce.Put(ctx, key, data, cond)
+}
+
+// S3 has no call that tells of room, and no way to ask that some be left.
+func TestAnotherMakersStoreOfAKnownSizeKeepsTheMargin(t *testing.T) {
+	t.Parallel()
+	store := blobtest.NewMemory()
+	store.SetSize(70 * mib)
+	silent := unjudged{toldOnce{store, blob.Unbounded}}
+	must(t, blob.Measure(bg, silent, 70*mib))
+	if saved, left := growThree(t, NewRepo(blob.Metered(silent))), store.Free(bg, 0); len(saved) != 2 || left < 4*mib {
+		t.Errorf("%d are saved, and leave %d bytes", len(saved), left)
+	}
+	must(t, blob.Measure(bg, silent, 50*mib))
+	if other := blob.Metered(silent); other.Room(bg) != blob.Scarce || other.Free(bg, 0) > 4*mib {
+		t.Errorf("another writer sees the room %v, with %d bytes", other.Room(bg), other.Free(bg, 0))
+	}
+}

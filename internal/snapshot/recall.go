@@ -39,10 +39,18 @@ func (r *Repo) Unrecall(ctx context.Context, id string, epoch uint64) error {
 	return err
 }
 
+// A LastCut is the uploaded generation with which a handover ends.
+type LastCut struct {
+	Kept
+	// Accepts is that of [CommitOptions].
+	Accepts bool `json:"accepts,omitempty"`
+}
+
 // Finish makes the last commit of a handover for an instance that has sent it, and so will never run again.
 // Whichever of the two swaps lands, the other finds it done. It returns [ErrFenced] if neither can land any more,
 // and [ErrNotFound] if the store has lost part of the cut.
-func (r *Repo) Finish(ctx context.Context, id string, epoch uint64, from Owner, cut Kept, to Owner) error {
+func (r *Repo) Finish(ctx context.Context, id string, epoch uint64, from Owner, last LastCut, to Owner) error {
+	cut := last.Kept
 	_, err := r.update(ctx, id, func(h *Head, _ bool) error {
 		if h.has(cut) {
 			return errDone
@@ -65,6 +73,7 @@ func (r *Repo) Finish(ctx context.Context, id string, epoch uint64, from Owner, 
 		h.push(cut)
 		h.Needs = m.Needs
 		h.handOver(to)
+		h.Unrun = last.Accepts
 		return nil
 	})
 	return err

@@ -28,18 +28,26 @@ func lastCut(t *testing.T) (*Repo, *Writer, *Upload) {
 func TestAnotherCanFinishAHandover(t *testing.T) {
 	repo, w, u := lastCut(t)
 	for range 2 {
-		must(t, repo.Finish(bg, "a", 1, source, u.Kept(), target))
+		must(t, repo.Finish(bg, "a", 1, source, LastCut{Kept: u.Kept()}, target))
 	}
 	h, err := w.Commit(bg, u, CommitOptions{Handover: &target})
 	if err != nil || h.Generation != 1 || h.Epoch != 2 || h.Owner != target || len(h.Losses) > 0 {
 		t.Errorf("got %+v, %v", h, err)
 	}
 
+	for _, accepts := range []bool{false, true} { // Only such a target is known not to have run it.
+		repo, _, u = lastCut(t)
+		must(t, repo.Finish(bg, "a", 1, source, LastCut{u.Kept(), accepts}, target))
+		if h, err := repo.Takeover(bg, "a", target, Owner{}); err != nil || accepts != (len(h.Losses) == 0) {
+			t.Errorf("after the death of a target that accepts (%v): %+v, %v", accepts, h.Losses, err)
+		}
+	}
+
 	// The next process of the source's worker lets the instance run on.
 	repo, _, u = lastCut(t)
 	_, err = repo.Reclaim(bg, "a", 1, Owner{Node: source.Node, Lease: "2"})
 	must(t, err)
-	if err := repo.Finish(bg, "a", 1, source, u.Kept(), target); !errors.Is(err, ErrFenced) {
+	if err := repo.Finish(bg, "a", 1, source, LastCut{Kept: u.Kept()}, target); !errors.Is(err, ErrFenced) {
 		t.Errorf("after a reclaim: %v", err)
 	}
 }
@@ -157,7 +165,7 @@ func TestALastCommitThatARecoveryRefusesIsVoidForGood(t *testing.T) {
 			t.Errorf("without %s, the commit gives %v", lost, err)
 		}
 		landAgain()
-		if err := repo.Finish(bg, "a", 1, Owner{"n1", "l1"}, u.Kept(), to); !errors.Is(err, ErrNotFound) {
+		if err := repo.Finish(bg, "a", 1, Owner{"n1", "l1"}, LastCut{Kept: u.Kept()}, to); !errors.Is(err, ErrNotFound) {
 			t.Fatalf("without %s, the leader's swap gives %v", lost, err)
 		}
 		_, err = a.Audit(bg)

@@ -1,12 +1,12 @@
-# `node ls` shows a stopped controller as `ready` for 3 s
+# `node ls` showed a stopped controller as `ready` for 3 s
 
-**Open. Found by** an independent tester of the operator's tools.
+**Found by** an independent tester of the operator's tools.
 
 **How it shows.** A script wipes one controller, sees all nodes `ready` at once, and wipes the next. No quorum is left, until all their directories are emptied. No actor's data is lost.
 
 **Cause.** A controller counts as ready for 3 s after its last announcement. Store nodes are asked directly.
 
-**Not tried.** The leader could ask for each controller's health, which fails while it knows of no leader. Every `node ls` and status page would then wait for one that hangs, and a slow answer would show a live one as down.
-The manual says to let the 3 s pass.
+**Fix.** The leader asks each such controller for its health as it lists them. A refused connection is `down`. No answer within a second, or no leader known there, is `unreachable`, a state that workers have already.
+A new state `unknown` and a wait of 300 ms were proposed. The longer wait keeps a loaded controller from looking bad, and is paid only in the 3 s after one has begun to hang.
 
-**Test.** `TestKnownAStoppedControllerIsReadyForAWhile`.
+**Test.** `TestAStoppedControllerIsNotReady`.

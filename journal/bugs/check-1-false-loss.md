@@ -17,7 +17,10 @@ A takeover of a marked head records no loss. The source sets the mark only if th
 both err towards a loss. This costs a read and a swap of the head in every move's blackout.
 The tests are `TestAMoveToAWorkerThatHasJustDiedLosesNothing`, `TestAnActorThatHasRunAfterItsMoveIsLostWithItsWorker` and `TestAHandoverIsLostOnlyIfItsTargetMayHaveRunIt`. The simulator checks that nothing runs under the mark.
 
-**Left.** A target that dies between its swap and the thaw cannot be told from one that dies just after. A handover that the leader finishes sets no mark.
+**Left.** A target that dies between its swap and the thaw cannot be told from one that dies just after.
+
+**A handover that the leader finishes** set no mark at first. The source now reports the target's promise with the stuck cut, in a field that 235eed42 ignores, and the leader's swap sets the mark.
+`TestAnotherCanFinishAHandover` has both cases, and the simulator's check covers that swap too.
 
 **Attempt to break it.** Someone who did not write it looked for a way to run under the mark, which would hide a real loss, and found none. Every first thaw follows an `Accept` or a claim, which clears it. A restart recovers only instances that have run.
 A claim that was decided before the `Accept` judges the head as it is when it lands. The simulator's random faults ran with 1,500 further seeds.
@@ -39,9 +42,10 @@ The worker clears it between the rebuild and the thaw. That adds a read and a sw
 
 **A first start** now sets the mark too, as the program is launched only by the thaw. That adds a read and a swap to each `run`. `TestAWorkerThatDiesInAFirstStartLosesNothing` failed before.
 
-**Why the rest has no fix.** `TestKnownAWorkerThatDiesBeforeAThawLosesNothing` cuts a worker off between its swap and its thaw. The two happen on different machines, so one comes first, and a worker that dies between them leaves
+**Why the rest has no fix.** `TestAWorkerThatDiesJustBeforeAThawCountsAsALossOfNoGeneration` cuts a worker off between its swap and its thaw. The two happen on different machines, so one comes first, and a worker that dies between them leaves
 the same store and the same messages as one that dies just after both. With the swap first, a loss is told that did not happen. With the thaw first, one that did happen is hidden, which is worse.
 A further note, to anyone, only moves that gap. So does holding the actor's traffic until the swap: the gap is then before its release.
+A worker that comes back can say that it never ran the epoch, but only if it is heard before the takeover. So `last_loss` is defined as an upper bound: the manual says that work *may* be lost, and the generation that it names is always right.
 
 **Attempt to break it,** by an independent tester, for the first start. A worker was paused at 20 moments of a `run`, of a program that sends a datagram at once. All five that were heard from that worker showed a loss.
 Four that were taken over unheard showed none, and two showed one, as they would after the swap. The other nine had not begun there or failed for their `--node`. The rewritten traces of `test/sim` have the same events in the same order, up to 10 ms later.

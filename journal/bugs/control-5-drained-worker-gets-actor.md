@@ -12,6 +12,6 @@
 
 **Tried.** Reports by the source were dropped on paper: a source that the leader cannot hear still hands over.
 
-**Left.** If the source's last commit is held up for over a minute and no leader hears from the source, the head can name a worker that has been switched off. The takeover then records a loss, though the last cut holds all.
+**Left.** If the source's last commit is held up for over a minute and no leader hears from the source, the head can name a worker that has been switched off. That records no loss: the source's swap [marks the head as not yet run](check-1-false-loss.md), however late it lands, and so does the leader's in its place.
 
 **Attempt to break it.** A second look drained a move's target during an outage of the store of two minutes, in the simulator. The drain succeeded, and the head then named the worker that had been switched off. That needed no dead leader: since control-3 the leader gives up its command when the source reports the commit as stuck, and the target forgets the move after a minute. The leader now counts a stuck commit's target as involved until it has seen the head or the next instance. `TestADrainWaitsForAMoveWhoseLastCommitIsHeldUp` failed before that. The case passes. The simulator's changed settling time and story are stricter than before.

@@ -20,7 +20,7 @@ The first test was changed to wait until the controller listens, since a client 
 
 ## Why `ls` and `run` still wait
 
-`TestKnownAnUnreadHeadHoldsUpNoRun` stays open. Take two stores that differ only in the unread head: in one its actor is called `other`, and in the second `hidden`. The controllers have lost their disks and no worker has the actor,
+This is defined behaviour, and `TestARunWaitsForAnUnreadHead` holds both answers. Take two stores that differ only in the unread head: in one its actor is called `other`, and in the second `hidden`. The controllers have lost their disks and no worker has the actor,
 so all that can be read is the same in both. `run --name other` must be refused in the first and succeed in the second, and `ls` and a quota differ likewise. Waiting is the only answer that is right in both.
 
 Only a second record of the name could tell them apart. These were reasoned through, and neither was built:

@@ -18,7 +18,11 @@ A tenant that is alone has all the usual places, in the order of coming, as befo
 
 **Cost.** Up to twice as many restores at once, while tenants compete. A leader of 3e6ac60 names no tenant, and its workers then behave as before.
 
-**Left.** The restores still share the link to the store. Four tenants with slow restores can together take the reserve of a small worker; the next then has the first place that comes free. A tenant's failover waits behind its own starts.
+**Left.** The restores still share the link to the store. Four tenants with slow restores can together take the reserve of a small worker; the next then has the first place that comes free.
+
+**Failovers apart.** A tenant's failover still waited behind its own starts. To put failovers first in the queue would still wait for a slow restore to end, so they have a second set of places, shared by the same rules.
+The leader marks a `Start` whose head names an ended lease, and a standby's `Prepare` is always one. That doubles the most restores at once, while both kinds are there. A leader of 235eed42 marks no `Start`.
+`TestAFailoverWaitsForNothingThatUsersHaveStarted` is the test. The test of the tenants' shares now has both tenants use the same set.
 
 **Tests.** `TestOneTenantsSlowStartsHoldUpNoOthersFailover` in `test/clustertest` failed without the fix. `internal/node/life/places_test.go` has the shares, and 50 random crowds in which no place is lost or idle.
 

@@ -8,9 +8,11 @@ An independent tester gave the lead.
 
 **Fix:** when the caller has left, the leader goes on watching, and revokes the node once it has left the store. It revokes only what was issued before the interruption, so it cannot hit a successor's bundle.
 
-**Limit:** the watch is in the leader's memory. If the leader also changes before the removal ends, `stet revoke store NAME` is needed, as the manual now says. `TestKnownANewLeaderForgetsAnInterruptedRemoval` shows it.
+**A change of leader** lost that watch, which was in memory. The leader now writes the revocation to `access/removals` before it asks the store to remove the node, and every term carries out that list.
+It is in the store and not in the index, so that it outlives the loss of all controllers' disks too. An entry stays after a refused removal, which is harmless: it takes effect only once the node has left. Such a one is looked at every 15 s.
+A removal now fails if that write does. If a successor of the same name joins before any leader has seen the node gone, the entry waits for the successor's removal; `node rm` has then not returned success either.
 
-**Test:** `TestAnInterruptedRemovalStillRevokesAStoreNode`.
+**Tests:** `TestAnInterruptedRemovalStillRevokesAStoreNode` and `TestANewLeaderFinishesAnInterruptedRemoval`.
 
 **Attempt to break it,** by an independent tester. On a cluster, a dead node whose removal was interrupted was refused afterwards, and a successor of its name joined. An interruption before the removal had begun revoked nothing.
 One find: the test failed in one of about 25 runs, because the controller wrote its revocations while the test's directory was being removed. That cleanup no longer fails a test, and 48 runs passed.

@@ -74,8 +74,11 @@ On a local cluster with 340 MiB of room, six actors that each grew by 80 MiB at 
 So that workload shows no gain, and no loss: workers' windows already space its packs out.
 
 **Left.** The grace of 4 MiB and rewriting are not judged, by design. A refusal that comes over 0.75 s after two copies is not waited for.
-Another maker's service cannot be helped by reserving: S3 has no call that tells of room, and its first word on that is a refusal, when the room has gone. An operator would have to configure its size, and someone to count all objects. That is a new setting, and was not built.
-`TestKnownActorsTakeTheLastRoomOfAnotherMakersStore` is the half of the earlier known test that shows it.
+Another maker's service cannot be helped by reserving: S3 has no call that tells of room, and its first word on that is a refusal, when the room has gone. So the operator states it, as `s3-size` on the controllers. The leader adds up a listing, resting four times as long as that took, and stores the sum under `usage`.
+Each writer reads that, takes off what it has written since, and applies the same margins. It counts its own writes for a minute at most, or a missing leader would make the store look full.
+Workers do not see each other's writes between two listings, so a large bucket is judged more coarsely. Without the setting, a worker asks for that key once a minute.
+To learn the size from the first refusal was dropped on paper: the room has gone by then, and nothing would tell when it has grown.
+The tests are `TestAnotherMakersStoreOfAKnownSizeKeepsTheMargin` and `TestAnotherMakersStoreThatIsNearItsSizeTakesNoNewActor`. Neither runs a real service.
 
 **Attempt to break it,** by an independent tester. Two actors grew at once on disks with 74, 544 and 544 MiB of room, while the nodes went from 3e6ac60 to this release one by one, and one was away for a while.
 With all three upgraded, the full disk refused nobody while the others were up, growth stopped at the margin, and all was whole. Beside older nodes, [it did refuse](a-full-disk-beside-older-nodes.md).

@@ -28,8 +28,8 @@ After a second without its head it is reported as running, and served. Why no se
 To stay under the old lease until all heads answer would leave the worker's other actors unsaved, and does nothing for a sealed lease.
 To prolong the old lease as a whole would hold up the actors that it names and no longer runs.
 
-**A slow restart** is the part that no worker can mend. A swap that is slow on a saturated host no longer freezes anything, but the next process must still have found its actors and renewed within the last grant of 5 s.
-Until then nobody can tell it from a dead host, so a longer grant would lengthen that failover by as much. `TestKnownASlowRestartOutlastsItsLease` shows it.
+**A slow restart** is not mended by that. A swap that is slow on a saturated host no longer freezes anything, but the next process must still have found its actors and renewed within the last grant of 5 s.
+Until then nobody can tell it from a dead host, so a longer grant would lengthen that failover by as much. So [a planned restart is announced](a-slow-restart-loses-work.md).
 
 **Attempt to break it,** by an independent tester, on five store nodes in network namespaces. Six actors each sent a numbered datagram every 50 ms, under checkpoints and durable replies.
 In each of 20 rounds two store nodes died and a worker was restarted. Then that worker was cut off from the controllers or the store, paused, killed or stopped again, or the leader was killed or paused.

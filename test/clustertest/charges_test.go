@@ -3,6 +3,7 @@ package clustertest
 import (
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/fxamacker/cbor/v2"
 	"github.com/klauspost/compress/zstd"
 
@@ -33,4 +34,22 @@ func TestTheLeaderChargesATenantsActorsTogetherWhileRoomIsScarce(t *testing.T) {
 	var charges map[string]int64
 	check(t, cbor.Unmarshal(must(decoder.DecodeAll(stored, nil))(t), &charges))
 	equal(t, [3]int64{charges[ids[0]] >> 20, charges[ids[1]] >> 20, charges[ids[2]] >> 20}, [3]int64{1, 2, 2})
+}
+
+func TestAnotherMakersStoreThatIsNearItsSizeTakesNoNewActor(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.kill("c1")
+	c.storeSize = 1 << 20
+	c.start("c1")
+	c.awaitReady()
+	c.run("a", "")
+	must(c.store.Put(c.ctx, "filler", make([]byte, 900<<10), blob.Condition{}))(t)
+	c.eventually("a run is refused", func() bool {
+		return connect.CodeOf(errOf(c.Run(c.ctx, specOf("a", "agent"), "", nil))) == connect.CodeResourceExhausted
+	})
+	c.kill("c1")
+	c.storeSize = 0
+	c.start("c1")
+	c.eventually("the size is forgotten", func() bool { return blob.Metered(c.store).Free(c.ctx, 0) == blob.Unbounded })
 }

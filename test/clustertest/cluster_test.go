@@ -1,6 +1,7 @@
 package clustertest
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -58,8 +59,9 @@ type cluster struct {
 	controllers []string
 	nodes       map[string]*node
 	http        *http.Client
-	// storePeers is read when a controller starts.
+	// storePeers and storeSize are read when a controller starts.
 	storePeers map[string]string
+	storeSize  int64
 }
 
 type node struct {
@@ -72,6 +74,8 @@ type node struct {
 	isolated atomic.Bool
 	// shuttingDown makes a worker take its stop for that of its host.
 	shuttingDown atomic.Bool
+	// killed is set from the end of its host until its next start.
+	killed atomic.Bool
 }
 
 func reserveNet(t testing.TB) string {
@@ -110,7 +114,7 @@ func newCluster(t testing.TB, controllers, workers int, etcd ...string) *cluster
 		}
 		n := &node{dir: config.Dir}
 		n.run = func(ctx context.Context) error {
-			config.StorePeers = c.storePeers
+			config.StorePeers, config.StoreSize = c.storePeers, c.storeSize
 			return controller.RunOn(ctx, config, cutStore{c.store, &n.isolated})
 		}
 		c.add(name, n)
@@ -141,7 +145,9 @@ func (c *cluster) addWorker(i int) {
 	for _, address := range c.controllers {
 		config.Controllers = append(config.Controllers, c.relay(address, &n.isolated))
 	}
-	n.run = func(ctx context.Context) error { return worker.RunOn(ctx, config, mortalHost{n.host, &n.dead}, store) }
+	n.run = func(ctx context.Context) error {
+		return worker.RunOn(ctx, config, mortalHost{n.host, &n.dead}, mortalStore{store, &n.killed})
+	}
 	c.add(name, n)
 	c.t.Cleanup(func() { c.kill(name) })
 }
@@ -165,6 +171,7 @@ func (c *cluster) start(names ...string) {
 			}
 		}
 		n.dead.Store(false)
+		n.killed.Store(false)
 		go func() {
 			defer close(done)
 			if err := n.run(ctx); err != nil {
@@ -187,12 +194,26 @@ func (h mortalHost) Extend(lease string, deadline time.Duration) error {
 	return h.fakeHost.Extend(lease, deadline)
 }
 
+// A mortalStore keeps a worker from announcing a restart when its stop stands for the death of its host.
+type mortalStore struct {
+	blob.Store
+	killed *atomic.Bool
+}
+
+func (s mortalStore) Put(ctx context.Context, key string, data []byte, cond blob.Condition) (string, error) {
+	if s.killed.Load() && strings.HasPrefix(key, "leases/") {
+		data = bytes.Replace(data, []byte(`"restarting":true`), []byte(`"restarting":false`), 1)
+	}
+	return s.Store.Put(ctx, key, data, cond)
+}
+
 // kill stops nodes, and the actors on them.
 func (c *cluster) kill(names ...string) {
 	var wg sync.WaitGroup
 	for _, name := range names {
 		wg.Go(func() {
 			n := c.nodes[name]
+			n.killed.Store(true)
 			// A worker that is asked to stop waits for the actors that are on their way to it.
 			defer time.AfterFunc(time.Second, func() { n.dead.Store(!n.shuttingDown.Load()) }).Stop()
 			if n.stop(); n.host != nil {

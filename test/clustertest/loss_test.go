@@ -17,6 +17,7 @@ import (
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
 
 // Each call waits for a worker that never answers again, in one term and across the leader's death.
@@ -261,4 +262,30 @@ func TestAnActorThatHasRunAfterItsMoveIsLostWithItsWorker(t *testing.T) {
 	c.eventually("it is back", func() bool { return c.where("w1-0") == "running on w1 in epoch 3" })
 	c.nodes["w2"].isolated.Store(false)
 	equal(t, c.inspect("w1-0").LastLoss.GetNode(), "w2")
+}
+
+// The head says that the worker may run the actor, and it is cut off before it does. Nobody can tell that from a death just after the thaw.
+func TestAWorkerThatDiesJustBeforeAThawCountsAsALossOfNoGeneration(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	urls := c.counting("w1", 1)
+	saved := must(c.Suspend(c.ctx, "w1-0"))(t)
+	swap, gate := blobtest.Op{Verb: "put", Key: "heads/" + saved.Id}, make(chan struct{})
+	defer close(gate)
+	var swaps atomic.Int32
+	c.store.SetFault(func(op blobtest.Op, apply func() error) error {
+		err := apply()
+		if op == swap && swaps.Add(1) == 2 { // The first is the claim.
+			<-gate
+		}
+		return err
+	})
+	background(func() error { return errOf(c.Resume(c.ctx, "w1-0")) })
+	c.eventually("the mark is cleared", func() bool { return swaps.Load() >= 2 })
+	c.nodes["w1"].isolated.Store(true)
+	defer c.nodes["w1"].isolated.Store(false)
+	c.addWorker(2)
+	c.eventually("it is back", func() bool { return strings.HasPrefix(c.where("w1-0"), "running on w2") })
+	c.expect(urls, "w2")
+	equal(t, c.inspect("w1-0").LastLoss.GetGeneration(), saved.Generation)
 }

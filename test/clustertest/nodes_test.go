@@ -141,3 +141,14 @@ func TestAControllerThatANewIndexHasNeverHeardCanBeRemoved(t *testing.T) {
 	delete(want, "c3")
 	c.eventually("it has no vote", func() bool { return maps.Equal(states(), want) })
 }
+
+// A script that waits for all to be ready may then stop the next.
+func TestAStoppedControllerIsNotReady(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0)
+	_, leader := c.states()
+	stopped := slices.DeleteFunc([]string{"c2", "c3"}, func(name string) bool { return name == leader })[0]
+	c.kill(stopped)
+	states, _ := c.states()
+	equal(t, states[stopped], "down")
+}

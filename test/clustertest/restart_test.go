@@ -207,3 +207,15 @@ func TestAStoppingWorkerLeavesItsKeptActorsALongGrant(t *testing.T) {
 		t.Errorf("the next worker has %v to find it", left)
 	}
 }
+
+// On a saturated host, the next process can take longer to start than the last grant lasts.
+func TestASlowRestartLosesNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2)
+	urls, w1 := c.counting("w1", 1), c.nodes["w1"]
+	w1.stop()
+	time.Sleep(2 * lease.TTL)
+	c.start("w1")
+	c.awaitReady()
+	c.expect(urls, "w1")
+}

@@ -97,3 +97,21 @@ func TestAStoreNodeThatIsWipedWhileItLeavesIsRemoved(t *testing.T) {
 	check(t, removal())
 	equal(t, c.isRevoked("store/s2"), true)
 }
+
+func TestANewLeaderFinishesAnInterruptedRemoval(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0)
+	s := c.addStores()
+	ctx, interrupt := context.WithCancel(c.ctx)
+	defer interrupt()
+	removal := background(func() error { return c.RemoveNode(ctx, "s2") })
+	c.eventually("it is leaving", s.isLeaving)
+	interrupt()
+	equal(t, removal() != nil, true)
+	c.wipe("c1")
+	c.start("c1")
+	c.awaitReady()
+	equal(t, c.isRevoked("store/s2"), false)
+	s.with(func() { delete(s.members, "s2") })
+	c.eventually("it is revoked", func() bool { return c.isRevoked("store/s2") })
+}

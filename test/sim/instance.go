@@ -35,6 +35,8 @@ type lastCut struct {
 	rebuiltOn string
 	// outrun says that its instance has run since.
 	outrun bool
+	// accepts is what its worker has reported with it.
+	accepts bool
 }
 
 func (in *instance) live() bool {

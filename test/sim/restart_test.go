@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/placement"
 )
 
@@ -88,6 +89,46 @@ func TestANewLeadersFirstAnswerShowsWhatRuns(t *testing.T) {
 		for id, h := range s.heads {
 			if v, _ := s.leader.sched.View(s.now, id); v.State != placement.StateRunning || v.Node != h.Owner.Node || v.Epoch != 1 {
 				t.Fatalf("seed %d: %s is seen as %+v", seed, id, v)
+			}
+		}
+	}
+}
+
+func TestASlowRestartLosesNoActor(t *testing.T) {
+	for name, meanwhile := range map[string]func(*Sim, *Worker){
+		"nothing":      func(*Sim, *Worker) {},
+		"a new leader": func(s *Sim, _ *Worker) { s.KillLeader(); s.Elect(0) },
+		"a removal":    func(s *Sim, w *Worker) { s.Do(func(sc *placement.Scheduler) { sc.Remove(w.Actors()[0]) }) },
+	} {
+		for seed := range *seeds / 5 {
+			s := cluster(seed, 3, 12)
+			w := s.Workers[0]
+			actors := w.Actors()[1:]
+			w.Stop()
+			s.Run(time.Second)
+			meanwhile(s, w)
+			s.Run(time.Duration(1+seed*3%28) * time.Second)
+			w.Restart()
+			s.Run(20 * time.Second)
+			for _, id := range actors {
+				if on := s.Running(id); !slices.Equal(on, []string{w.Name}) || s.Failovers > 0 || len(s.Violations) > 0 {
+					t.Fatalf("%s, seed %d: %s runs on %v after %d failovers, with %v", name, seed, id, on, s.Failovers, s.Violations)
+				}
+			}
+		}
+	}
+}
+
+func TestARestartThatNeverEndsIsAFailover(t *testing.T) {
+	for seed := range *seeds / 5 {
+		s := cluster(seed, 3, 12)
+		w := s.Workers[0]
+		actors := w.Actors()
+		w.Stop()
+		s.Run(lease.RestartGrace + lease.TTL)
+		for _, id := range actors {
+			if on := s.Running(id); len(on) != 1 || on[0] == w.Name || len(s.Violations) > 0 {
+				t.Fatalf("seed %d: %s runs on %v, with %v", seed, id, on, s.Violations)
 			}
 		}
 	}

@@ -32,7 +32,9 @@ type Worker struct {
 	offset time.Duration
 	rate   float64
 	starts int
-	run    *run
+	// home changes with each boot.
+	home lease.Home
+	run  *run
 	// fence, instances and bequest outlive the process.
 	fence     map[string]time.Duration
 	instances map[string]*instance
@@ -63,7 +65,7 @@ type run struct {
 // AddWorker starts a new worker.
 func (s *Sim) AddWorker() *Worker {
 	w := &Worker{
-		Name: fmt.Sprint("w", len(s.Workers)+1), Memory: 128 * ActorMemory, sim: s,
+		Name: fmt.Sprint("w", len(s.Workers)+1), Memory: 128 * ActorMemory, sim: s, home: lease.Home{ID: "first boot"},
 		offset: time.Duration(s.rand.Int64N(int64(time.Hour))), rate: 0.992 + 0.016*s.rand.Float64(),
 		fence: map[string]time.Duration{}, instances: map[string]*instance{},
 	}
@@ -104,6 +106,33 @@ func (w *Worker) Kill() {
 	}
 }
 
+// Reboot is the death of the machine and its return, after which nothing tells it from another of its name.
+func (w *Worker) Reboot() {
+	w.Kill()
+	w.home.ID, w.bequest = fmt.Sprint("boot ", w.starts), lease.Bequest{}
+	w.Restart()
+}
+
+// Stop ends the worker's process as for a planned restart, which takes it a moment.
+func (w *Worker) Stop() {
+	r := w.run
+	w.sim.after(&r.process, 0, func() {
+		r.holder.AnnounceRestart()
+		r.tick()
+		w.sim.after(&r.process, 100*time.Millisecond, func() { r.dead = true })
+	})
+}
+
+// AddNamesake starts a worker on another machine under w's name. It is not one of the Sim's Workers.
+func (w *Worker) AddNamesake() *Worker {
+	other := &Worker{
+		Name: w.Name, Memory: w.Memory, sim: w.sim, rate: 1, starts: 1000 + w.starts, home: lease.Home{ID: "namesake"},
+		fence: map[string]time.Duration{}, instances: map[string]*instance{},
+	}
+	other.Restart()
+	return other
+}
+
 // Pause hangs the worker's process, and not its actors.
 func (w *Worker) Pause(d time.Duration) { w.run.pausedUntil = w.sim.now + d }
 
@@ -114,7 +143,7 @@ func (w *Worker) Restart() {
 	}
 	w.starts++
 	r := &run{
-		Worker: w, holder: lease.NewHolder(fmt.Sprint(w.Name, "/", w.starts)), version: 1 + uint64(w.clock()),
+		Worker: w, holder: lease.NewHolder(fmt.Sprint(w.Name, "/", w.starts), w.home), version: 1 + uint64(w.clock()),
 		life: life.New(w.Name, 32), tasks: map[*life.Step]*task{}, callers: map[*life.Order]func(life.Reply){},
 	}
 	r.holder.Inherit(w.clock(), w.bequest)
@@ -190,6 +219,9 @@ func (r *run) report() *placement.Report {
 	report := &placement.Report{Lease: state.Lease, Version: r.version, Cordon: &state.Cordon, Kept: state.Kept}
 	for _, e := range state.Stuck {
 		report.Stuck = append(report.Stuck, placement.Stuck{ID: e.ID, Epoch: e.Epoch, Cut: e.Cut.Manifest.Key, To: lease.Owner(e.To)})
+		if last := r.sim.lastCuts[e.Cut.Manifest]; last != nil {
+			last.accepts = e.Cut.Accepts
+		}
 	}
 	for _, e := range state.Arriving {
 		report.Arriving = append(report.Arriving, placement.Instance{ID: e.ID, Epoch: e.Epoch})
@@ -237,9 +269,35 @@ func (r *run) tick() {
 			r.renew(a)
 			continue
 		}
-		r.store.update(r.Name, a.Apply, func(record lease.Record, wrote bool, err error) { r.done(a, a.Judge(record, wrote, err)) })
+		r.store.update(r.Name, a.Apply, func(record lease.Record, wrote bool, err error) {
+			if v := a.Judge(record, wrote, err); v == lease.Occupied {
+				r.contest(a, record)
+			} else {
+				r.done(a, v)
+			}
+		})
 	}
 	r.carryOut()
+}
+
+// contest asks the leader about the lease that keeps this process from opening one. It ends if that proves alive.
+func (r *run) contest(a lease.Attempt, rival lease.Record) {
+	meet := func(s lease.Standing, _ bool) {
+		r.holder.Done(a, lease.Occupied)
+		if r.dead = r.holder.Meet(r.clock(), rival, s); !r.dead {
+			r.tick()
+		}
+	}
+	l := r.sim.leader
+	if l == nil {
+		meet(lease.Standing{}, false)
+		return
+	}
+	call(r.sim, &r.process, &l.process, func() time.Duration { return r.ControllersCutUntil }, lease.TTL, func(reply func(lease.Standing)) {
+		standing := l.sched.Contest(r.sim.now, lease.Owner{Node: r.Name, Lease: rival.Lease})
+		l.pending = append(l.pending, func() { reply(standing) })
+		l.step()
+	}, meet)
 }
 
 // wakeAt has tick run when the worker's clock reads at.

@@ -81,7 +81,7 @@ func (x StopRequest_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StopRequest_Mode.Descriptor instead.
 func (StopRequest_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{8, 0}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Outcome_Result int32
@@ -135,7 +135,7 @@ func (x Outcome_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome_Result.Descriptor instead.
 func (Outcome_Result) EnumDescriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{15, 0}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type Owner struct {
@@ -471,6 +471,112 @@ func (x *RenewResponse) GetKeeps() bool {
 	return false
 }
 
+type ContestRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lease         string                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ContestRequest) Reset() {
+	*x = ContestRequest{}
+	mi := &file_stet_v1_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContestRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContestRequest) ProtoMessage() {}
+
+func (x *ContestRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContestRequest.ProtoReflect.Descriptor instead.
+func (*ContestRequest) Descriptor() ([]byte, []int) {
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ContestRequest) GetLease() string {
+	if x != nil {
+		return x.Lease
+	}
+	return ""
+}
+
+type ContestResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lease runs nothing, now or ever.
+	Ended bool `protobuf:"varint,1,opt,name=ended,proto3" json:"ended,omitempty"`
+	// This leader has granted it, and has heard nothing of it for so many milliseconds.
+	Renewed       bool  `protobuf:"varint,2,opt,name=renewed,proto3" json:"renewed,omitempty"`
+	SilenceMs     int64 `protobuf:"varint,3,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ContestResponse) Reset() {
+	*x = ContestResponse{}
+	mi := &file_stet_v1_cluster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContestResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContestResponse) ProtoMessage() {}
+
+func (x *ContestResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_cluster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContestResponse.ProtoReflect.Descriptor instead.
+func (*ContestResponse) Descriptor() ([]byte, []int) {
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ContestResponse) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
+func (x *ContestResponse) GetRenewed() bool {
+	if x != nil {
+		return x.Renewed
+	}
+	return false
+}
+
+func (x *ContestResponse) GetSilenceMs() int64 {
+	if x != nil {
+		return x.SilenceMs
+	}
+	return 0
+}
+
 // A Report lists every actor that a worker runs under one lease.
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -497,7 +603,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[3]
+	mi := &file_stet_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +615,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[3]
+	mi := &file_stet_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +628,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Report) GetNeeds() []string {
@@ -610,7 +716,7 @@ type ResetForwardedRequest struct {
 
 func (x *ResetForwardedRequest) Reset() {
 	*x = ResetForwardedRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[4]
+	mi := &file_stet_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +728,7 @@ func (x *ResetForwardedRequest) String() string {
 func (*ResetForwardedRequest) ProtoMessage() {}
 
 func (x *ResetForwardedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[4]
+	mi := &file_stet_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +741,7 @@ func (x *ResetForwardedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetForwardedRequest.ProtoReflect.Descriptor instead.
 func (*ResetForwardedRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 type ResetForwardedResponse struct {
@@ -646,7 +752,7 @@ type ResetForwardedResponse struct {
 
 func (x *ResetForwardedResponse) Reset() {
 	*x = ResetForwardedResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[5]
+	mi := &file_stet_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +764,7 @@ func (x *ResetForwardedResponse) String() string {
 func (*ResetForwardedResponse) ProtoMessage() {}
 
 func (x *ResetForwardedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[5]
+	mi := &file_stet_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +777,7 @@ func (x *ResetForwardedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetForwardedResponse.ProtoReflect.Descriptor instead.
 func (*ResetForwardedResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 type StartRequest struct {
@@ -684,6 +790,8 @@ type StartRequest struct {
 	Epoch     uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The head names the worker's lease already, as after a move.
 	Handed bool `protobuf:"varint,5,opt,name=handed,proto3" json:"handed,omitempty"`
+	// The actor has lost its instance, and goes before those that users start.
+	Failover bool `protobuf:"varint,71,opt,name=failover,proto3" json:"failover,omitempty"`
 	// The head's owner has said that it never ran that epoch.
 	Unrun bool `protobuf:"varint,50,opt,name=unrun,proto3" json:"unrun,omitempty"`
 	// The actor's tenant, by which the worker shares its restores.
@@ -694,7 +802,7 @@ type StartRequest struct {
 
 func (x *StartRequest) Reset() {
 	*x = StartRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[6]
+	mi := &file_stet_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +814,7 @@ func (x *StartRequest) String() string {
 func (*StartRequest) ProtoMessage() {}
 
 func (x *StartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[6]
+	mi := &file_stet_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +827,7 @@ func (x *StartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRequest.ProtoReflect.Descriptor instead.
 func (*StartRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StartRequest) GetId() string {
@@ -757,6 +865,13 @@ func (x *StartRequest) GetHanded() bool {
 	return false
 }
 
+func (x *StartRequest) GetFailover() bool {
+	if x != nil {
+		return x.Failover
+	}
+	return false
+}
+
 func (x *StartRequest) GetUnrun() bool {
 	if x != nil {
 		return x.Unrun
@@ -790,7 +905,7 @@ type PrepareRequest struct {
 
 func (x *PrepareRequest) Reset() {
 	*x = PrepareRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[7]
+	mi := &file_stet_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +917,7 @@ func (x *PrepareRequest) String() string {
 func (*PrepareRequest) ProtoMessage() {}
 
 func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[7]
+	mi := &file_stet_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +930,7 @@ func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PrepareRequest) GetId() string {
@@ -877,7 +992,7 @@ type StopRequest struct {
 
 func (x *StopRequest) Reset() {
 	*x = StopRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[8]
+	mi := &file_stet_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +1004,7 @@ func (x *StopRequest) String() string {
 func (*StopRequest) ProtoMessage() {}
 
 func (x *StopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[8]
+	mi := &file_stet_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +1017,7 @@ func (x *StopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopRequest.ProtoReflect.Descriptor instead.
 func (*StopRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StopRequest) GetId() string {
@@ -956,7 +1071,7 @@ type WarmRequest struct {
 
 func (x *WarmRequest) Reset() {
 	*x = WarmRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[9]
+	mi := &file_stet_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1083,7 @@ func (x *WarmRequest) String() string {
 func (*WarmRequest) ProtoMessage() {}
 
 func (x *WarmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[9]
+	mi := &file_stet_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1096,7 @@ func (x *WarmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmRequest.ProtoReflect.Descriptor instead.
 func (*WarmRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WarmRequest) GetId() string {
@@ -999,7 +1114,7 @@ type WarmResponse struct {
 
 func (x *WarmResponse) Reset() {
 	*x = WarmResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[10]
+	mi := &file_stet_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1126,7 @@ func (x *WarmResponse) String() string {
 func (*WarmResponse) ProtoMessage() {}
 
 func (x *WarmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[10]
+	mi := &file_stet_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1139,7 @@ func (x *WarmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmResponse.ProtoReflect.Descriptor instead.
 func (*WarmResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 type AdvancingRequest struct {
@@ -1036,7 +1151,7 @@ type AdvancingRequest struct {
 
 func (x *AdvancingRequest) Reset() {
 	*x = AdvancingRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[11]
+	mi := &file_stet_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1163,7 @@ func (x *AdvancingRequest) String() string {
 func (*AdvancingRequest) ProtoMessage() {}
 
 func (x *AdvancingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[11]
+	mi := &file_stet_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1176,7 @@ func (x *AdvancingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvancingRequest.ProtoReflect.Descriptor instead.
 func (*AdvancingRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AdvancingRequest) GetId() string {
@@ -1080,7 +1195,7 @@ type AdvancingResponse struct {
 
 func (x *AdvancingResponse) Reset() {
 	*x = AdvancingResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[12]
+	mi := &file_stet_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1207,7 @@ func (x *AdvancingResponse) String() string {
 func (*AdvancingResponse) ProtoMessage() {}
 
 func (x *AdvancingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[12]
+	mi := &file_stet_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1220,7 @@ func (x *AdvancingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvancingResponse.ProtoReflect.Descriptor instead.
 func (*AdvancingResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AdvancingResponse) GetAdvancing() bool {
@@ -1125,7 +1240,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[13]
+	mi := &file_stet_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1252,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[13]
+	mi := &file_stet_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1265,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FollowRequest) GetIds() []string {
@@ -1168,7 +1283,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[14]
+	mi := &file_stet_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1295,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[14]
+	mi := &file_stet_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1308,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 type Outcome struct {
@@ -1214,7 +1329,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[15]
+	mi := &file_stet_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1341,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[15]
+	mi := &file_stet_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1354,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Outcome) GetResult() Outcome_Result {
@@ -1293,7 +1408,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[16]
+	mi := &file_stet_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1420,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[16]
+	mi := &file_stet_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1433,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StatusRequest) GetIds() []string {
@@ -1338,7 +1453,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[17]
+	mi := &file_stet_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1465,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[17]
+	mi := &file_stet_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1478,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StatusResponse) GetActors() []*Actor {
@@ -1382,7 +1497,7 @@ type AuthenticateRequest struct {
 
 func (x *AuthenticateRequest) Reset() {
 	*x = AuthenticateRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[18]
+	mi := &file_stet_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1509,7 @@ func (x *AuthenticateRequest) String() string {
 func (*AuthenticateRequest) ProtoMessage() {}
 
 func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[18]
+	mi := &file_stet_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1522,7 @@ func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthenticateRequest.ProtoReflect.Descriptor instead.
 func (*AuthenticateRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AuthenticateRequest) GetSecret() string {
@@ -1426,7 +1541,7 @@ type AuthenticateResponse struct {
 
 func (x *AuthenticateResponse) Reset() {
 	*x = AuthenticateResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[19]
+	mi := &file_stet_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1553,7 @@ func (x *AuthenticateResponse) String() string {
 func (*AuthenticateResponse) ProtoMessage() {}
 
 func (x *AuthenticateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[19]
+	mi := &file_stet_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1566,7 @@ func (x *AuthenticateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthenticateResponse.ProtoReflect.Descriptor instead.
 func (*AuthenticateResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AuthenticateResponse) GetTenant() string {
@@ -1469,6 +1584,8 @@ type AnnounceRequest struct {
 	PeerAddress string `protobuf:"bytes,2,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	// For a gateway, the origins that browsers are given, with * for a port's label. Empty if it serves none.
 	Origins string `protobuf:"bytes,3,opt,name=origins,proto3" json:"origins,omitempty"`
+	// For a controller, its wall clock, in milliseconds since 1970.
+	ClockMs int64 `protobuf:"varint,71,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	// For a gateway, the addresses of the workers that it has tried in vain for some time.
 	Unreachable []string `protobuf:"bytes,4,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
 	// For a controller, the last count of writes to the index that a leader has told it, or 0.
@@ -1481,7 +1598,7 @@ type AnnounceRequest struct {
 
 func (x *AnnounceRequest) Reset() {
 	*x = AnnounceRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[20]
+	mi := &file_stet_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1610,7 @@ func (x *AnnounceRequest) String() string {
 func (*AnnounceRequest) ProtoMessage() {}
 
 func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[20]
+	mi := &file_stet_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1623,7 @@ func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AnnounceRequest) GetAddress() string {
@@ -1528,6 +1645,13 @@ func (x *AnnounceRequest) GetOrigins() string {
 		return x.Origins
 	}
 	return ""
+}
+
+func (x *AnnounceRequest) GetClockMs() int64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
 }
 
 func (x *AnnounceRequest) GetUnreachable() []string {
@@ -1563,7 +1687,7 @@ type AnnounceResponse struct {
 
 func (x *AnnounceResponse) Reset() {
 	*x = AnnounceResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[21]
+	mi := &file_stet_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1699,7 @@ func (x *AnnounceResponse) String() string {
 func (*AnnounceResponse) ProtoMessage() {}
 
 func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[21]
+	mi := &file_stet_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1712,7 @@ func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AnnounceResponse) GetSuspects() []string {
@@ -1614,7 +1738,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[22]
+	mi := &file_stet_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1750,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[22]
+	mi := &file_stet_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1763,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RejoinRequest) GetPeerUrl() string {
@@ -1659,7 +1783,7 @@ type RejoinResponse struct {
 
 func (x *RejoinResponse) Reset() {
 	*x = RejoinResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[23]
+	mi := &file_stet_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1795,7 @@ func (x *RejoinResponse) String() string {
 func (*RejoinResponse) ProtoMessage() {}
 
 func (x *RejoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[23]
+	mi := &file_stet_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1808,7 @@ func (x *RejoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinResponse.ProtoReflect.Descriptor instead.
 func (*RejoinResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RejoinResponse) GetMembers() string {
@@ -1702,7 +1826,7 @@ type WatchRoutesRequest struct {
 
 func (x *WatchRoutesRequest) Reset() {
 	*x = WatchRoutesRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[24]
+	mi := &file_stet_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1838,7 @@ func (x *WatchRoutesRequest) String() string {
 func (*WatchRoutesRequest) ProtoMessage() {}
 
 func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[24]
+	mi := &file_stet_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1851,7 @@ func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesRequest.ProtoReflect.Descriptor instead.
 func (*WatchRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 type Route struct {
@@ -1750,7 +1874,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[25]
+	mi := &file_stet_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1886,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[25]
+	mi := &file_stet_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1899,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Route) GetId() string {
@@ -1840,7 +1964,7 @@ type WatchRoutesResponse struct {
 
 func (x *WatchRoutesResponse) Reset() {
 	*x = WatchRoutesResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[26]
+	mi := &file_stet_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1976,7 @@ func (x *WatchRoutesResponse) String() string {
 func (*WatchRoutesResponse) ProtoMessage() {}
 
 func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[26]
+	mi := &file_stet_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1989,7 @@ func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesResponse.ProtoReflect.Descriptor instead.
 func (*WatchRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WatchRoutesResponse) GetRoutes() []*Route {
@@ -1907,7 +2031,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[27]
+	mi := &file_stet_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2043,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[27]
+	mi := &file_stet_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2056,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LocateRequest) GetName() string {
@@ -1986,7 +2110,7 @@ type DozeRequest struct {
 
 func (x *DozeRequest) Reset() {
 	*x = DozeRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[28]
+	mi := &file_stet_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2122,7 @@ func (x *DozeRequest) String() string {
 func (*DozeRequest) ProtoMessage() {}
 
 func (x *DozeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[28]
+	mi := &file_stet_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2135,7 @@ func (x *DozeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DozeRequest.ProtoReflect.Descriptor instead.
 func (*DozeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DozeRequest) GetId() string {
@@ -2029,7 +2153,7 @@ type DozeResponse struct {
 
 func (x *DozeResponse) Reset() {
 	*x = DozeResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[29]
+	mi := &file_stet_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2165,7 @@ func (x *DozeResponse) String() string {
 func (*DozeResponse) ProtoMessage() {}
 
 func (x *DozeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[29]
+	mi := &file_stet_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2178,7 @@ func (x *DozeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DozeResponse.ProtoReflect.Descriptor instead.
 func (*DozeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 type AdmitLabelRequest struct {
@@ -2067,7 +2191,7 @@ type AdmitLabelRequest struct {
 
 func (x *AdmitLabelRequest) Reset() {
 	*x = AdmitLabelRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[30]
+	mi := &file_stet_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2203,7 @@ func (x *AdmitLabelRequest) String() string {
 func (*AdmitLabelRequest) ProtoMessage() {}
 
 func (x *AdmitLabelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[30]
+	mi := &file_stet_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2216,7 @@ func (x *AdmitLabelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitLabelRequest.ProtoReflect.Descriptor instead.
 func (*AdmitLabelRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AdmitLabelRequest) GetName() string {
@@ -2110,7 +2234,7 @@ type AdmitLabelResponse struct {
 
 func (x *AdmitLabelResponse) Reset() {
 	*x = AdmitLabelResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[31]
+	mi := &file_stet_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2246,7 @@ func (x *AdmitLabelResponse) String() string {
 func (*AdmitLabelResponse) ProtoMessage() {}
 
 func (x *AdmitLabelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[31]
+	mi := &file_stet_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2259,7 @@ func (x *AdmitLabelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitLabelResponse.ProtoReflect.Descriptor instead.
 func (*AdmitLabelResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 type LocateResponse struct {
@@ -2157,7 +2281,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[32]
+	mi := &file_stet_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2293,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[32]
+	mi := &file_stet_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2306,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LocateResponse) GetId() string {
@@ -2257,7 +2381,7 @@ type Report_Instance struct {
 
 func (x *Report_Instance) Reset() {
 	*x = Report_Instance{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[33]
+	mi := &file_stet_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2393,7 @@ func (x *Report_Instance) String() string {
 func (*Report_Instance) ProtoMessage() {}
 
 func (x *Report_Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[33]
+	mi := &file_stet_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2406,7 @@ func (x *Report_Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report_Instance.ProtoReflect.Descriptor instead.
 func (*Report_Instance) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{3, 0}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *Report_Instance) GetId() string {
@@ -2363,7 +2487,7 @@ type Report_Forwarded struct {
 
 func (x *Report_Forwarded) Reset() {
 	*x = Report_Forwarded{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[34]
+	mi := &file_stet_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2499,7 @@ func (x *Report_Forwarded) String() string {
 func (*Report_Forwarded) ProtoMessage() {}
 
 func (x *Report_Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[34]
+	mi := &file_stet_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2512,7 @@ func (x *Report_Forwarded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report_Forwarded.ProtoReflect.Descriptor instead.
 func (*Report_Forwarded) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{3, 1}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{5, 1}
 }
 
 func (x *Report_Forwarded) GetId() string {
@@ -2433,7 +2557,7 @@ type Report_Stuck struct {
 
 func (x *Report_Stuck) Reset() {
 	*x = Report_Stuck{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[35]
+	mi := &file_stet_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2569,7 @@ func (x *Report_Stuck) String() string {
 func (*Report_Stuck) ProtoMessage() {}
 
 func (x *Report_Stuck) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[35]
+	mi := &file_stet_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2582,7 @@ func (x *Report_Stuck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report_Stuck.ProtoReflect.Descriptor instead.
 func (*Report_Stuck) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{3, 2}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{5, 2}
 }
 
 func (x *Report_Stuck) GetId() string {
@@ -2525,7 +2649,14 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x05floor\x18\x1e \x01(\rR\x05floor\x12'\n" +
 	"\x0fcluster_version\x18! \x01(\rR\x0eclusterVersion\x12\x16\n" +
 	"\x06cordon\x18< \x01(\x04R\x06cordon\x12\x14\n" +
-	"\x05keeps\x18= \x01(\bR\x05keeps\"\xf2\x06\n" +
+	"\x05keeps\x18= \x01(\bR\x05keeps\"&\n" +
+	"\x0eContestRequest\x12\x14\n" +
+	"\x05lease\x18\x01 \x01(\tR\x05lease\"`\n" +
+	"\x0fContestResponse\x12\x14\n" +
+	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x18\n" +
+	"\arenewed\x18\x02 \x01(\bR\arenewed\x12\x1d\n" +
+	"\n" +
+	"silence_ms\x18\x03 \x01(\x03R\tsilenceMs\"\xf2\x06\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05needs\x18Z \x03(\tR\x05needs\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x18\n" +
@@ -2562,14 +2693,15 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x02to\x18\x04 \x01(\v2\x0e.stet.v1.OwnerR\x02toB\t\n" +
 	"\a_cordon\"\x17\n" +
 	"\x15ResetForwardedRequest\"\x18\n" +
-	"\x16ResetForwardedResponse\"\xaf\x01\n" +
+	"\x16ResetForwardedResponse\"\xcb\x01\n" +
 	"\fStartRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x1d\n" +
 	"\n" +
 	"head_token\x18\x03 \x01(\tR\theadToken\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06handed\x18\x05 \x01(\bR\x06handed\x12\x14\n" +
+	"\x06handed\x18\x05 \x01(\bR\x06handed\x12\x1a\n" +
+	"\bfailover\x18G \x01(\bR\bfailover\x12\x14\n" +
 	"\x05unrun\x182 \x01(\bR\x05unrun\x12\x16\n" +
 	"\x06tenant\x18\x06 \x01(\tR\x06tenant\"\x8a\x01\n" +
 	"\x0ePrepareRequest\x12\x0e\n" +
@@ -2625,11 +2757,12 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x13AuthenticateRequest\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\".\n" +
 	"\x14AuthenticateResponse\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"\xc7\x01\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"\xe2\x01\n" +
 	"\x0fAnnounceRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x18\n" +
-	"\aorigins\x18\x03 \x01(\tR\aorigins\x12 \n" +
+	"\aorigins\x18\x03 \x01(\tR\aorigins\x12\x19\n" +
+	"\bclock_ms\x18G \x01(\x03R\aclockMs\x12 \n" +
 	"\vunreachable\x18\x04 \x03(\tR\vunreachable\x12!\n" +
 	"\findex_serial\x182 \x01(\x04R\vindexSerial\x12\x18\n" +
 	"\aversion\x18  \x01(\rR\aversion\"Q\n" +
@@ -2676,9 +2809,10 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x04rest\x18\x04 \x01(\tR\x04rest\x12$\n" +
 	"\x05route\x18\x05 \x01(\v2\x0e.stet.v1.RouteR\x05route\x12\x16\n" +
 	"\x06reader\x18\x06 \x01(\tR\x06reader\x12+\n" +
-	"\x03age\x18\a \x01(\v2\x19.google.protobuf.DurationR\x03age2\x94\x04\n" +
+	"\x03age\x18\a \x01(\v2\x19.google.protobuf.DurationR\x03age2\xd2\x04\n" +
 	"\x0eControlService\x126\n" +
-	"\x05Renew\x12\x15.stet.v1.RenewRequest\x1a\x16.stet.v1.RenewResponse\x12J\n" +
+	"\x05Renew\x12\x15.stet.v1.RenewRequest\x1a\x16.stet.v1.RenewResponse\x12<\n" +
+	"\aContest\x12\x17.stet.v1.ContestRequest\x1a\x18.stet.v1.ContestResponse\x12J\n" +
 	"\vWatchRoutes\x12\x1b.stet.v1.WatchRoutesRequest\x1a\x1c.stet.v1.WatchRoutesResponse0\x01\x129\n" +
 	"\x06Locate\x12\x16.stet.v1.LocateRequest\x1a\x17.stet.v1.LocateResponse\x123\n" +
 	"\x04Doze\x12\x14.stet.v1.DozeRequest\x1a\x15.stet.v1.DozeResponse\x12E\n" +
@@ -2715,117 +2849,121 @@ func file_stet_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_stet_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_stet_v1_cluster_proto_goTypes = []any{
 	(StopRequest_Mode)(0),          // 0: stet.v1.StopRequest.Mode
 	(Outcome_Result)(0),            // 1: stet.v1.Outcome.Result
 	(*Owner)(nil),                  // 2: stet.v1.Owner
 	(*RenewRequest)(nil),           // 3: stet.v1.RenewRequest
 	(*RenewResponse)(nil),          // 4: stet.v1.RenewResponse
-	(*Report)(nil),                 // 5: stet.v1.Report
-	(*ResetForwardedRequest)(nil),  // 6: stet.v1.ResetForwardedRequest
-	(*ResetForwardedResponse)(nil), // 7: stet.v1.ResetForwardedResponse
-	(*StartRequest)(nil),           // 8: stet.v1.StartRequest
-	(*PrepareRequest)(nil),         // 9: stet.v1.PrepareRequest
-	(*StopRequest)(nil),            // 10: stet.v1.StopRequest
-	(*WarmRequest)(nil),            // 11: stet.v1.WarmRequest
-	(*WarmResponse)(nil),           // 12: stet.v1.WarmResponse
-	(*AdvancingRequest)(nil),       // 13: stet.v1.AdvancingRequest
-	(*AdvancingResponse)(nil),      // 14: stet.v1.AdvancingResponse
-	(*FollowRequest)(nil),          // 15: stet.v1.FollowRequest
-	(*FollowResponse)(nil),         // 16: stet.v1.FollowResponse
-	(*Outcome)(nil),                // 17: stet.v1.Outcome
-	(*StatusRequest)(nil),          // 18: stet.v1.StatusRequest
-	(*StatusResponse)(nil),         // 19: stet.v1.StatusResponse
-	(*AuthenticateRequest)(nil),    // 20: stet.v1.AuthenticateRequest
-	(*AuthenticateResponse)(nil),   // 21: stet.v1.AuthenticateResponse
-	(*AnnounceRequest)(nil),        // 22: stet.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),       // 23: stet.v1.AnnounceResponse
-	(*RejoinRequest)(nil),          // 24: stet.v1.RejoinRequest
-	(*RejoinResponse)(nil),         // 25: stet.v1.RejoinResponse
-	(*WatchRoutesRequest)(nil),     // 26: stet.v1.WatchRoutesRequest
-	(*Route)(nil),                  // 27: stet.v1.Route
-	(*WatchRoutesResponse)(nil),    // 28: stet.v1.WatchRoutesResponse
-	(*LocateRequest)(nil),          // 29: stet.v1.LocateRequest
-	(*DozeRequest)(nil),            // 30: stet.v1.DozeRequest
-	(*DozeResponse)(nil),           // 31: stet.v1.DozeResponse
-	(*AdmitLabelRequest)(nil),      // 32: stet.v1.AdmitLabelRequest
-	(*AdmitLabelResponse)(nil),     // 33: stet.v1.AdmitLabelResponse
-	(*LocateResponse)(nil),         // 34: stet.v1.LocateResponse
-	(*Report_Instance)(nil),        // 35: stet.v1.Report.Instance
-	(*Report_Forwarded)(nil),       // 36: stet.v1.Report.Forwarded
-	(*Report_Stuck)(nil),           // 37: stet.v1.Report.Stuck
-	nil,                            // 38: stet.v1.Route.TokensEntry
-	(*Actor)(nil),                  // 39: stet.v1.Actor
-	(*durationpb.Duration)(nil),    // 40: google.protobuf.Duration
-	(*CheckpointRequest)(nil),      // 41: stet.v1.CheckpointRequest
-	(*ExecRequest)(nil),            // 42: stet.v1.ExecRequest
-	(*LogsRequest)(nil),            // 43: stet.v1.LogsRequest
-	(*CheckpointResponse)(nil),     // 44: stet.v1.CheckpointResponse
-	(*ExecResponse)(nil),           // 45: stet.v1.ExecResponse
-	(*Record)(nil),                 // 46: stet.v1.Record
+	(*ContestRequest)(nil),         // 5: stet.v1.ContestRequest
+	(*ContestResponse)(nil),        // 6: stet.v1.ContestResponse
+	(*Report)(nil),                 // 7: stet.v1.Report
+	(*ResetForwardedRequest)(nil),  // 8: stet.v1.ResetForwardedRequest
+	(*ResetForwardedResponse)(nil), // 9: stet.v1.ResetForwardedResponse
+	(*StartRequest)(nil),           // 10: stet.v1.StartRequest
+	(*PrepareRequest)(nil),         // 11: stet.v1.PrepareRequest
+	(*StopRequest)(nil),            // 12: stet.v1.StopRequest
+	(*WarmRequest)(nil),            // 13: stet.v1.WarmRequest
+	(*WarmResponse)(nil),           // 14: stet.v1.WarmResponse
+	(*AdvancingRequest)(nil),       // 15: stet.v1.AdvancingRequest
+	(*AdvancingResponse)(nil),      // 16: stet.v1.AdvancingResponse
+	(*FollowRequest)(nil),          // 17: stet.v1.FollowRequest
+	(*FollowResponse)(nil),         // 18: stet.v1.FollowResponse
+	(*Outcome)(nil),                // 19: stet.v1.Outcome
+	(*StatusRequest)(nil),          // 20: stet.v1.StatusRequest
+	(*StatusResponse)(nil),         // 21: stet.v1.StatusResponse
+	(*AuthenticateRequest)(nil),    // 22: stet.v1.AuthenticateRequest
+	(*AuthenticateResponse)(nil),   // 23: stet.v1.AuthenticateResponse
+	(*AnnounceRequest)(nil),        // 24: stet.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),       // 25: stet.v1.AnnounceResponse
+	(*RejoinRequest)(nil),          // 26: stet.v1.RejoinRequest
+	(*RejoinResponse)(nil),         // 27: stet.v1.RejoinResponse
+	(*WatchRoutesRequest)(nil),     // 28: stet.v1.WatchRoutesRequest
+	(*Route)(nil),                  // 29: stet.v1.Route
+	(*WatchRoutesResponse)(nil),    // 30: stet.v1.WatchRoutesResponse
+	(*LocateRequest)(nil),          // 31: stet.v1.LocateRequest
+	(*DozeRequest)(nil),            // 32: stet.v1.DozeRequest
+	(*DozeResponse)(nil),           // 33: stet.v1.DozeResponse
+	(*AdmitLabelRequest)(nil),      // 34: stet.v1.AdmitLabelRequest
+	(*AdmitLabelResponse)(nil),     // 35: stet.v1.AdmitLabelResponse
+	(*LocateResponse)(nil),         // 36: stet.v1.LocateResponse
+	(*Report_Instance)(nil),        // 37: stet.v1.Report.Instance
+	(*Report_Forwarded)(nil),       // 38: stet.v1.Report.Forwarded
+	(*Report_Stuck)(nil),           // 39: stet.v1.Report.Stuck
+	nil,                            // 40: stet.v1.Route.TokensEntry
+	(*Actor)(nil),                  // 41: stet.v1.Actor
+	(*durationpb.Duration)(nil),    // 42: google.protobuf.Duration
+	(*CheckpointRequest)(nil),      // 43: stet.v1.CheckpointRequest
+	(*ExecRequest)(nil),            // 44: stet.v1.ExecRequest
+	(*LogsRequest)(nil),            // 45: stet.v1.LogsRequest
+	(*CheckpointResponse)(nil),     // 46: stet.v1.CheckpointResponse
+	(*ExecResponse)(nil),           // 47: stet.v1.ExecResponse
+	(*Record)(nil),                 // 48: stet.v1.Record
 }
 var file_stet_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: stet.v1.RenewRequest.owner:type_name -> stet.v1.Owner
-	5,  // 1: stet.v1.RenewRequest.report:type_name -> stet.v1.Report
-	35, // 2: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
-	35, // 3: stet.v1.Report.spent:type_name -> stet.v1.Report.Instance
-	35, // 4: stet.v1.Report.standbys:type_name -> stet.v1.Report.Instance
-	36, // 5: stet.v1.Report.forwarded:type_name -> stet.v1.Report.Forwarded
-	35, // 6: stet.v1.Report.arriving:type_name -> stet.v1.Report.Instance
-	37, // 7: stet.v1.Report.stuck:type_name -> stet.v1.Report.Stuck
+	7,  // 1: stet.v1.RenewRequest.report:type_name -> stet.v1.Report
+	37, // 2: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
+	37, // 3: stet.v1.Report.spent:type_name -> stet.v1.Report.Instance
+	37, // 4: stet.v1.Report.standbys:type_name -> stet.v1.Report.Instance
+	38, // 5: stet.v1.Report.forwarded:type_name -> stet.v1.Report.Forwarded
+	37, // 6: stet.v1.Report.arriving:type_name -> stet.v1.Report.Instance
+	39, // 7: stet.v1.Report.stuck:type_name -> stet.v1.Report.Stuck
 	2,  // 8: stet.v1.StopRequest.to:type_name -> stet.v1.Owner
 	0,  // 9: stet.v1.StopRequest.mode:type_name -> stet.v1.StopRequest.Mode
 	1,  // 10: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
-	5,  // 11: stet.v1.Outcome.report:type_name -> stet.v1.Report
-	39, // 12: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
-	38, // 13: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
-	27, // 14: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
-	27, // 15: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
-	40, // 16: stet.v1.LocateResponse.age:type_name -> google.protobuf.Duration
+	7,  // 11: stet.v1.Outcome.report:type_name -> stet.v1.Report
+	41, // 12: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
+	40, // 13: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
+	29, // 14: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
+	29, // 15: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
+	42, // 16: stet.v1.LocateResponse.age:type_name -> google.protobuf.Duration
 	2,  // 17: stet.v1.Report.Stuck.to:type_name -> stet.v1.Owner
 	3,  // 18: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
-	26, // 19: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
-	29, // 20: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
-	30, // 21: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
-	32, // 22: stet.v1.ControlService.AdmitLabel:input_type -> stet.v1.AdmitLabelRequest
-	20, // 23: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
-	22, // 24: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
-	24, // 25: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
-	8,  // 26: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
-	9,  // 27: stet.v1.WorkerService.Prepare:input_type -> stet.v1.PrepareRequest
-	10, // 28: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
-	11, // 29: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
-	13, // 30: stet.v1.WorkerService.Advancing:input_type -> stet.v1.AdvancingRequest
-	15, // 31: stet.v1.WorkerService.Follow:input_type -> stet.v1.FollowRequest
-	18, // 32: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
-	6,  // 33: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
-	41, // 34: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	42, // 35: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
-	43, // 36: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
-	43, // 37: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
-	4,  // 38: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
-	28, // 39: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
-	34, // 40: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
-	31, // 41: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
-	33, // 42: stet.v1.ControlService.AdmitLabel:output_type -> stet.v1.AdmitLabelResponse
-	21, // 43: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
-	23, // 44: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
-	25, // 45: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
-	17, // 46: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
-	17, // 47: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
-	17, // 48: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
-	12, // 49: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
-	14, // 50: stet.v1.WorkerService.Advancing:output_type -> stet.v1.AdvancingResponse
-	16, // 51: stet.v1.WorkerService.Follow:output_type -> stet.v1.FollowResponse
-	19, // 52: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
-	7,  // 53: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
-	44, // 54: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	45, // 55: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
-	46, // 56: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
-	46, // 57: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
-	38, // [38:58] is the sub-list for method output_type
-	18, // [18:38] is the sub-list for method input_type
+	5,  // 19: stet.v1.ControlService.Contest:input_type -> stet.v1.ContestRequest
+	28, // 20: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
+	31, // 21: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
+	32, // 22: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
+	34, // 23: stet.v1.ControlService.AdmitLabel:input_type -> stet.v1.AdmitLabelRequest
+	22, // 24: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
+	24, // 25: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
+	26, // 26: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
+	10, // 27: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
+	11, // 28: stet.v1.WorkerService.Prepare:input_type -> stet.v1.PrepareRequest
+	12, // 29: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
+	13, // 30: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
+	15, // 31: stet.v1.WorkerService.Advancing:input_type -> stet.v1.AdvancingRequest
+	17, // 32: stet.v1.WorkerService.Follow:input_type -> stet.v1.FollowRequest
+	20, // 33: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
+	8,  // 34: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
+	43, // 35: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	44, // 36: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
+	45, // 37: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
+	45, // 38: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
+	4,  // 39: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
+	6,  // 40: stet.v1.ControlService.Contest:output_type -> stet.v1.ContestResponse
+	30, // 41: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
+	36, // 42: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
+	33, // 43: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
+	35, // 44: stet.v1.ControlService.AdmitLabel:output_type -> stet.v1.AdmitLabelResponse
+	23, // 45: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
+	25, // 46: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
+	27, // 47: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
+	19, // 48: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
+	19, // 49: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
+	19, // 50: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
+	14, // 51: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
+	16, // 52: stet.v1.WorkerService.Advancing:output_type -> stet.v1.AdvancingResponse
+	18, // 53: stet.v1.WorkerService.Follow:output_type -> stet.v1.FollowResponse
+	21, // 54: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
+	9,  // 55: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
+	46, // 56: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	47, // 57: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
+	48, // 58: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
+	48, // 59: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
+	39, // [39:60] is the sub-list for method output_type
+	18, // [18:39] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name
@@ -2837,15 +2975,15 @@ func file_stet_v1_cluster_proto_init() {
 		return
 	}
 	file_stet_v1_stet_proto_init()
-	file_stet_v1_cluster_proto_msgTypes[3].OneofWrappers = []any{}
-	file_stet_v1_cluster_proto_msgTypes[33].OneofWrappers = []any{}
+	file_stet_v1_cluster_proto_msgTypes[5].OneofWrappers = []any{}
+	file_stet_v1_cluster_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_cluster_proto_rawDesc), len(file_stet_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -256,8 +256,11 @@ type Actor struct {
 	Generation uint64 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The generation that this instance began from, or 0 before any restore.
 	RestoredFrom uint64 `protobuf:"varint,8,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"`
-	// The time since the last committed cut or, if it runs and has none, since its start.
+	// The time since the last committed cut or, if it runs and has none, since its start. It is zero for an actor that was
+	// saved as it stopped, and has not run since.
 	CheckpointAge *durationpb.Duration `protobuf:"bytes,9,opt,name=checkpoint_age,json=checkpointAge,proto3" json:"checkpoint_age,omitempty"`
+	// The clock that dated the cut cannot be read, so checkpoint_age is off by as much as that differed from the leader's.
+	CheckpointAgeEstimated bool `protobuf:"varint,71,opt,name=checkpoint_age_estimated,json=checkpointAgeEstimated,proto3" json:"checkpoint_age_estimated,omitempty"`
 	// Why the last checkpoint or start failed. Empty after a success.
 	LastError string `protobuf:"bytes,10,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
 	// The lasting URL of each published port.
@@ -375,6 +378,13 @@ func (x *Actor) GetCheckpointAge() *durationpb.Duration {
 	return nil
 }
 
+func (x *Actor) GetCheckpointAgeEstimated() bool {
+	if x != nil {
+		return x.CheckpointAgeEstimated
+	}
+	return false
+}
+
 func (x *Actor) GetLastError() string {
 	if x != nil {
 		return x.LastError
@@ -452,7 +462,7 @@ func (x *Actor) GetGenerationUnknown() bool {
 	return false
 }
 
-// A Loss is the end of an instance that had not been saved to its last moment.
+// A Loss is the end of an instance that may have done more than was saved.
 type Loss struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Time  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
@@ -3023,7 +3033,7 @@ type Node struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// One of controller, worker, store, gateway.
 	Role string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
-	// One of ready, down; for a worker also unreachable, draining, drained; for a store also
+	// One of ready, down; for a controller also unreachable; for a worker also unreachable, draining, drained; for a store also
 	// joining, catching-up, leaving, left.
 	State   string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	Address string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
@@ -4304,7 +4314,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\r\n" +
 	"\v_entrypoint\" \n" +
 	"\bOutbound\x12\x14\n" +
-	"\x05allow\x18\x01 \x03(\tR\x05allow\"\xdb\x06\n" +
+	"\x05allow\x18\x01 \x03(\tR\x05allow\"\x95\a\n" +
 	"\x05Actor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -4316,7 +4326,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"generation\x18\a \x01(\x04R\n" +
 	"generation\x12#\n" +
 	"\rrestored_from\x18\b \x01(\x04R\frestoredFrom\x12@\n" +
-	"\x0echeckpoint_age\x18\t \x01(\v2\x19.google.protobuf.DurationR\rcheckpointAge\x12\x1d\n" +
+	"\x0echeckpoint_age\x18\t \x01(\v2\x19.google.protobuf.DurationR\rcheckpointAge\x128\n" +
+	"\x18checkpoint_age_estimated\x18G \x01(\bR\x16checkpointAgeEstimated\x12\x1d\n" +
 	"\n" +
 	"last_error\x18\n" +
 	" \x01(\tR\tlastError\x12,\n" +

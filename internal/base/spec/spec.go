@@ -64,6 +64,8 @@ type Actor struct {
 	Seeded bool `json:"seeded,omitempty"`
 	// URLSecret is the secret part of the actor's gateway URLs.
 	URLSecret string `json:"url_secret,omitempty"`
+	// RequestID is that of the call which made it, so that a repetition finds it although the index is lost.
+	RequestID string `json:"request_id,omitempty"`
 }
 
 // WithDefaults returns a with each unset limit at its default.

@@ -81,8 +81,11 @@ type File struct {
 	S3Endpoints []string `yaml:"s3-endpoints,omitempty" for:"controller worker" help:"URLs of the store"`
 	S3Region    string   `yaml:"s3-region,omitempty" for:"controller worker" help:"the bucket's region"`
 	S3Bucket    string   `yaml:"s3-bucket,omitempty" for:"controller store worker" help:"the bucket"`
-	S3AccessKey string   `yaml:"s3-access-key,omitempty"`
-	S3SecretKey string   `yaml:"s3-secret-key,omitempty"`
+	// S3Size keeps the last room of another maker's service for the actors that hold least. It is off because
+	// S3 tells no size, and many services have none. Set it if the bucket has a quota, or its disks can fill. See journal/bugs/inventory-F3-one-tenant-fills-the-store.md.
+	S3Size      Size   `yaml:"s3-size,omitempty" for:"controller" help:"bytes that the bucket can hold, on another maker's service"`
+	S3AccessKey string `yaml:"s3-access-key,omitempty"`
+	S3SecretKey string `yaml:"s3-secret-key,omitempty"`
 	// Store nodes also accept the previous key, while it is being replaced.
 	S3PreviousAccessKey string `yaml:"s3-previous-access-key,omitempty"`
 	S3PreviousSecretKey string `yaml:"s3-previous-secret-key,omitempty"`

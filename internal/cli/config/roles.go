@@ -42,7 +42,10 @@ func (f File) Controller() (controller.Config, error) {
 		Listen: cmp.Or(f.Listen, hostPort("", ControllerPort)), Advertise: f.Advertise,
 		Peers: f.ControllerPeers, PeerListen: cmp.Or(f.PeerListen, hostPort("0.0.0.0", ControllerPeerPort)),
 		Etcd:      controller.Etcd{Endpoints: f.EtcdEndpoints, Cert: f.EtcdCert, Key: f.EtcdKey, CA: f.EtcdCA},
-		HostFiles: engine.HostFilesOf,
+		HostFiles: engine.HostFilesOf, StoreSize: int64(f.S3Size),
+	}
+	if f.S3Size != 0 && len(f.StorePeers) > 0 {
+		return c, errors.New("s3-size is for another maker's service: leave it out, as Stet's own store knows its room")
 	}
 	if len(f.EtcdEndpoints) == 0 {
 		err = addresses("controller-peers", slices.Collect(maps.Values(c.Peers))...)

@@ -46,6 +46,8 @@ type Config struct {
 	// Etcd, if it has endpoints, is used in place of the embedded one.
 	Etcd  Etcd
 	Store blob.Config
+	// StoreSize, if not 0, is the bytes that another maker's service has for the bucket.
+	StoreSize int64
 	// StorePeers gives, by name, the peer address of each node of Stet's own store, for listing nodes.
 	StorePeers map[string]string
 	Identity   *pki.Identity
@@ -107,6 +109,9 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 		return errors.New("no advertised address: give the host:port at which other controllers reach this one")
 	}
 	config.Identity.RememberRevocations(config.Dir)
+	if config.StoreSize > 0 {
+		store = blob.Metered(store)
+	}
 	store = markingStore{store}
 	s := &server{
 		Config: config, voter: newVoter(config), store: store, repo: snapshot.NewRepo(store),

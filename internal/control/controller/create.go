@@ -133,7 +133,10 @@ func (svc createService) create(ctx context.Context, try *attempt, actor spec.Ac
 	if err := svc.awaitWorkers(ctx, node); err != nil {
 		return nil, err
 	}
-	actor.URLSecret, actor.Expires = rand.Text(), expiry(actor.Lifetime)
+	if err := await(ctx, svc.warm); err != nil { // By then the workers have told their clocks.
+		return nil, err
+	}
+	actor.URLSecret, actor.Expires, actor.RequestID = rand.Text(), svc.expiry(actor.Lifetime), requestID
 	id, fresh, err := svc.reserve(ctx, placement.Record{Spec: actor, RequestID: requestID, Created: time.Now(), FirstNode: node}, parent)
 	if err != nil {
 		return nil, err
@@ -204,7 +207,7 @@ func (svc createService) reserve(ctx context.Context, r placement.Record, parent
 				svc.sched.Create(r)
 			}
 		})
-		same := r.RequestID != "" && other.RequestID == r.RequestID
+		same := r.RequestID != "" && cmp.Or(other.RequestID, other.Spec.RequestID) == r.RequestID
 		switch {
 		case overQuota != nil:
 			return "", false, overQuota

@@ -205,17 +205,31 @@ func (svc describeService) addHead(ctx context.Context, a *v1.Actor) {
 		return
 	}
 	a.Epoch, a.Generation, a.LastLoss, a.GenerationUnknown = h.Epoch, h.Generation, wire.LastLoss(h), false
-	if at := h.Latest().CutAt; !at.IsZero() {
-		var ahead time.Duration
-		svc.look(func(time.Duration) { ahead = svc.sched.Ahead(h.Owner.Node) })
-		a.CheckpointAge = durationpb.New(max(time.Since(at)+ahead, 0))
-	} else if a.Created != nil && h.Owner != (snapshot.Owner{}) && !h.Unrun { // All that it has done is unsaved.
-		a.CheckpointAge = durationpb.New(max(time.Since(a.Created.AsTime()), 0))
-	}
+	svc.addAge(a, h)
 	if h.State == snapshot.Exited {
 		a.State, a.Node, a.ExitCode = string(placement.StateExited), "", new(int32(h.ExitCode))
 	} else if a.State == string(placement.StateRunning) && a.Usage == nil {
 		a.State = string(placement.StateStarting) // Its worker has just said that it has no instance.
+	}
+}
+
+// addAge tells how much of an actor's work its head may lack.
+func (svc describeService) addAge(a *v1.Actor, h snapshot.Head) {
+	at, mayRun := h.Latest().CutAt, h.Owner != (snapshot.Owner{}) && !h.Unrun
+	switch {
+	case at.IsZero() && mayRun && a.Created != nil: // All that it has done is unsaved.
+		a.CheckpointAge = durationpb.New(max(time.Since(a.Created.AsTime()), 0))
+		a.CheckpointAgeEstimated = a.Created.AsTime().Before(svc.start)
+	case at.IsZero():
+	case !mayRun && !h.Abandoned:
+		a.CheckpointAge = durationpb.New(0)
+	default:
+		ahead, heard := svc.clocks.ahead(h.Owner.Node)
+		if !h.CutByOwner() {
+			ahead, heard = 0, false
+		}
+		// A clock that is behind cannot be told from a slow renewal, and the larger age promises nothing false.
+		a.CheckpointAge, a.CheckpointAgeEstimated = durationpb.New(max(time.Since(at)+max(ahead, 0), 0)), !heard
 	}
 }
 

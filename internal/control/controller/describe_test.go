@@ -6,42 +6,48 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
 
-// checkShownAge describes an actor whose worker does not answer, and whose last cut is ten minutes old.
-func checkShownAge(t *testing.T, ahead time.Duration, renewed bool, want time.Duration) {
-	repo, owner := snapshot.NewRepo(blobtest.NewMemory()), lease.Owner{Node: "w1", Lease: "1"}
-	h, err := repo.Create(t.Context(), "a", spec.Actor{Name: "a"}, snapshot.Owner(owner))
-	if err != nil {
-		t.Fatal(err)
+// Its worker does not answer, and the last cut is ten minutes old.
+func TestAnAgeIsRightOrSaysThatItIsAnEstimate(t *testing.T) {
+	w1, w2 := snapshot.Owner{Node: "w1", Lease: "1"}, snapshot.Owner{Node: "w2", Lease: "1"}
+	for name, c := range map[string]struct {
+		ahead     time.Duration
+		heard     string
+		handover  *snapshot.Owner
+		want      time.Duration
+		estimated bool
+	}{
+		"ahead":        {ahead: time.Hour, heard: "w1", want: 10 * time.Minute},
+		"right":        {heard: "w1", want: 10 * time.Minute},
+		"behind":       {ahead: -time.Hour, heard: "w1", want: 70 * time.Minute},
+		"never heard":  {ahead: time.Hour, estimated: true},
+		"another's":    {ahead: -time.Hour, heard: "w2", handover: &w2, want: 70 * time.Minute, estimated: true},
+		"put to sleep": {ahead: -time.Hour, handover: &snapshot.Owner{}},
+	} {
+		repo := snapshot.NewRepo(blobtest.NewMemory())
+		h, err := repo.Create(t.Context(), "a", spec.Actor{Name: "a"}, w1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		w, _, err := repo.NewWriter(t.Context(), h)
+		if err != nil {
+			t.Fatal(err)
+		}
+		u, err := w.Upload(t.Context(), snapshot.Cut{At: time.Now().Add(c.ahead - 10*time.Minute)})
+		if err == nil {
+			_, err = w.Commit(t.Context(), u, snapshot.CommitOptions{Handover: c.handover})
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		leader, a := &term{server: &server{repo: repo}, sched: placement.New(0, placement.Config{})}, &v1.Actor{Id: "a"}
+		leader.clocks.hear(c.heard, time.Now().Add(c.ahead).UnixMilli())
+		if (describeService{leader}).addHead(t.Context(), a); (a.CheckpointAge.AsDuration()-c.want).Abs() > time.Minute || a.CheckpointAgeEstimated != c.estimated {
+			t.Errorf("%s: the age is %v, estimated: %v", name, a.CheckpointAge.AsDuration(), a.CheckpointAgeEstimated)
+		}
 	}
-	w, _, err := repo.NewWriter(t.Context(), h)
-	if err != nil {
-		t.Fatal(err)
-	}
-	u, err := w.Upload(t.Context(), snapshot.Cut{At: time.Now().Add(ahead - 10*time.Minute)})
-	if err == nil {
-		_, err = w.Commit(t.Context(), u, snapshot.CommitOptions{})
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	leader := &term{server: &server{repo: repo}, sched: placement.New(0, placement.Config{Index: placement.Index{Leases: []lease.Owner{owner}}})}
-	if renewed {
-		leader.sched.Renew(0, renewalOf(&v1.RenewRequest{Owner: &v1.Owner{Node: owner.Node, Lease: owner.Lease}, ClockMs: time.Now().Add(ahead).UnixMilli()}))
-	}
-	a := &v1.Actor{Id: "a"}
-	if (describeService{leader}).addHead(t.Context(), a); (a.CheckpointAge.AsDuration() - want).Abs() > time.Minute {
-		t.Errorf("with a clock %v ahead, the age is %v", ahead, a.CheckpointAge.AsDuration())
-	}
-}
-
-func TestAWorkersClockMakesNoCheckpointLookNewer(t *testing.T) {
-	checkShownAge(t, time.Hour, true, 10*time.Minute)
-	checkShownAge(t, 0, true, 10*time.Minute)
-	checkShownAge(t, -time.Hour, true, 70*time.Minute)
 }

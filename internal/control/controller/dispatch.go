@@ -76,6 +76,7 @@ func (t *term) commandWorker(ctx context.Context, c placement.Command) placement
 	case placement.Start:
 		res, err = t.worker(c.Address).Start(ctx, connect.NewRequest(&v1.StartRequest{
 			Id: c.ID, Tenant: c.Tenant, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken, Handed: c.From == c.To, Unrun: c.Unrun,
+			Failover: c.From != c.To && c.From != lease.Owner{},
 		}))
 	default:
 		to := &v1.Owner{Node: c.To.Node, Lease: c.To.Lease}
@@ -127,7 +128,7 @@ func (t *term) commandStore(ctx context.Context, c placement.Command) (r placeme
 	case placement.Read:
 		r.Head, err = t.readHead(brief, c.ID)
 	case placement.Finish:
-		var cut snapshot.Kept
+		var cut snapshot.LastCut
 		if err = json.Unmarshal([]byte(c.Cut), &cut); err == nil {
 			err = t.repo.Finish(brief, c.ID, c.Epoch, snapshot.Owner(c.From), cut, snapshot.Owner(c.To))
 		}

@@ -182,7 +182,9 @@ func (s *server) announce(ctx context.Context) error {
 		l := s.leader.Load()
 		call, cancel := context.WithTimeout(ctx, time.Second)
 		if l.address != "" {
-			res, err := l.control.Announce(call, connect.NewRequest(&v1.AnnounceRequest{Address: s.Advertise, IndexSerial: s.vouched.Load(), Version: uint32(version.Current)}))
+			res, err := l.control.Announce(call, connect.NewRequest(&v1.AnnounceRequest{
+				Address: s.Advertise, IndexSerial: s.vouched.Load(), Version: uint32(version.Current), ClockMs: time.Now().UnixMilli(),
+			}))
 			if err == nil && res.Msg.IndexSerial != 0 { // Otherwise silence is the report.
 				s.vouched.Store(res.Msg.IndexSerial)
 			}

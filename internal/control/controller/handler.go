@@ -44,6 +44,7 @@ func (s *server) handler() http.Handler {
 	allow(api.ControlServiceWatchRoutesProcedure, leader, pki.Gateway)
 	allow(api.ControlServiceAnnounceProcedure, leader, pki.Gateway)
 	allow(api.ControlServiceLocateProcedure, leader, pki.Gateway)
+	allow(api.ControlServiceContestProcedure, leader, pki.Worker)
 	allow(api.ControlServiceDozeProcedure, leader, pki.Worker)
 	allow(api.ControlServiceAdmitLabelProcedure, leader, pki.Worker)
 	allow(api.ControlServiceAuthenticateProcedure, leader, pki.Controller)

@@ -208,8 +208,8 @@ func (svc imageService) claimImage(ctx context.Context, actor spec.Actor) error 
 
 // collectImages runs until the term ends.
 func (svc imageService) collectImages() {
-	for timers.Sleep(svc.ctx, collectEvery) == nil {
-		if err := svc.repo.CollectImages(svc.ctx, time.Now().Add(-keepImages), svc.imageUsers); err != nil && svc.ctx.Err() == nil {
+	for seen := (snapshot.Sightings{}); timers.Sleep(svc.ctx, collectEvery) == nil; {
+		if err := svc.repo.CollectImages(svc.ctx, seen, keepImages, svc.imageUsers); err != nil && svc.ctx.Err() == nil {
 			slog.Warn("the collection of images is put off", "error", err)
 		}
 	}

@@ -3,9 +3,12 @@ package controller
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
+	"net/http"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
@@ -19,6 +22,9 @@ import (
 
 // present is how long after its last announcement a member counts as ready.
 const present = 3 * time.Second
+
+// probeTimeout is how long a list of nodes waits for a controller.
+const probeTimeout = time.Second
 
 type presence struct {
 	member
@@ -36,9 +42,16 @@ func (svc nodeService) Announce(ctx context.Context, req *connect.Request[v1.Ann
 	if m.Role == pki.Controller && req.Msg.IndexSerial != 0 {
 		svc.serial.witness(req.Msg.IndexSerial)
 	}
-	res := &v1.AnnounceResponse{}
+	res, taken := &v1.AnnounceResponse{}, false
+	if m.Name != svc.Name {
+		svc.clocks.hear(m.Name, req.Msg.ClockMs)
+	}
 	svc.do(func(time.Duration) {
-		if old := svc.members[m.Name]; old == nil || old.member != m {
+		old := svc.members[m.Name]
+		if taken = old != nil && old.Role == pki.Controller && m.Role != pki.Controller; taken {
+			return
+		}
+		if old == nil || old.member != m {
 			svc.next.entries = append(svc.next.entries, entry{key: memberKeys + m.Name, value: m})
 		}
 		svc.members[m.Name] = &presence{m, time.Now(), req.Msg.Unreachable}
@@ -47,6 +60,9 @@ func (svc nodeService) Announce(ctx context.Context, req *connect.Request[v1.Ann
 			res.Suspects = svc.compareGatewaysLocked()
 		}
 	})
+	if taken {
+		return nil, rpc.Errorf(connect.CodeAlreadyExists, "a controller is named %s: issue this %s a bundle under another name", m.Name, m.Role)
+	}
 	err := svc.sync(ctx)
 	res.IndexSerial = svc.serial.vouch()
 	return connect.NewResponse(res), err
@@ -78,18 +94,6 @@ func (svc nodeService) compareGatewaysLocked() (suspects []string) {
 	suspects = slices.Sorted(maps.Keys(votes))
 	svc.sched.Hide(slices.DeleteFunc(slices.Clone(suspects), func(address string) bool { return votes[address] < gateways }))
 	return svc.sched.Answering(suspects)
-}
-
-// gateway returns the one whose addresses users are given: that whose name comes first, if there is any.
-func (t *term) gateway() member {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, name := range slices.Sorted(maps.Keys(t.members)) {
-		if m := t.members[name]; m.Role == pki.Gateway {
-			return m.member
-		}
-	}
-	return member{}
 }
 
 // ListNodes implements the API.
@@ -162,7 +166,36 @@ func (svc nodeService) indexedNodes(ctx context.Context) (nodes []node, _ error)
 			}, v.Address})
 		}
 	})
-	return nodes, nil
+	var probes sync.WaitGroup
+	for _, n := range nodes {
+		if n.Role == string(pki.Controller) && n.State == "ready" && n.Name != svc.Name {
+			probes.Go(func() { n.State, n.Detail = svc.probeController(ctx, n.private) })
+		}
+	}
+	probes.Wait()
+	return nodes, ctx.Err()
+}
+
+// probeController returns the present state of one that has announced itself of late. It may have been stopped or wiped since.
+func (svc nodeService) probeController(ctx context.Context, address string) (state, detail string) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+rpc.HealthPath, nil)
+	if err != nil {
+		return "unreachable", err.Error()
+	}
+	res, err := svc.peers.Do(req)
+	switch {
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return "down", ""
+	case err != nil:
+		return "unreachable", "it does not answer"
+	}
+	defer res.Body.Close()
+	if res.StatusCode != http.StatusOK {
+		return "unreachable", "it knows of no leader"
+	}
+	return "ready", ""
 }
 
 // unheardVotersLocked returns the controllers that have a vote in the embedded etcd, and have not been up since the index began.

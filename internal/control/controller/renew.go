@@ -135,6 +135,7 @@ func (svc leaseService) Renew(ctx context.Context, req *connect.Request[v1.Renew
 	if err := await(ctx, svc.serial.trusted); err != nil {
 		return nil, err
 	}
+	svc.clocks.hear(req.Msg.Owner.Node, req.Msg.ClockMs)
 	for r := renewalOf(req.Msg); ; {
 		if res := svc.grant(r); res != nil {
 			return connect.NewResponse(res), svc.sync(ctx)
@@ -152,11 +153,21 @@ func (svc leaseService) RenewAll(ctx context.Context, req *connect.Request[v1.Re
 	}
 	answers := map[uint32]*v1.RenewResponse{}
 	for i, m := range req.Msg.Renewals {
+		svc.clocks.hear(m.Owner.GetNode(), m.ClockMs)
 		if res := svc.grant(renewalOf(m)); res != nil {
 			answers[uint32(i)] = res
 		}
 	}
 	return connect.NewResponse(&v1.RenewAllResponse{Answers: answers}), svc.sync(ctx)
+}
+
+// Contest implements the API.
+func (svc leaseService) Contest(ctx context.Context, req *connect.Request[v1.ContestRequest]) (*connect.Response[v1.ContestResponse], error) {
+	var s lease.Standing
+	svc.do(func(now time.Duration) {
+		s = svc.sched.Contest(now, lease.Owner{Node: callerOf(ctx).node, Lease: req.Msg.Lease})
+	})
+	return connect.NewResponse(&v1.ContestResponse{Ended: s.Ended, Renewed: s.Renewed, SilenceMs: s.Silence.Milliseconds()}), svc.sync(ctx)
 }
 
 // grant returns the answer to send after a sync, or nil if the lease's record must be read first.
@@ -184,6 +195,5 @@ func renewalOf(m *v1.RenewRequest) placement.Renewal {
 		Owner: lease.Owner{Node: m.Owner.GetNode(), Lease: m.Owner.GetLease()}, Seq: m.StoreSeq, Address: m.Address,
 		Capacity: placement.Capacity{Memory: m.MemoryBytes, MemoryFree: m.MemoryFreeBytes, Disk: m.DiskBytes, DiskFree: m.DiskFreeBytes, CPUs: int(m.Cpus), StoreAway: m.StoreAway, Leaving: m.Leaving, Version: version.Of(m.Version)},
 		Report:   reportOf(m.Report), Features: string(m.Features), ClusterVersion: version.Of(m.ClusterVersion), Calm: time.Duration(m.CalmMs) * time.Millisecond,
-		Ahead: max(0, time.Until(time.UnixMilli(m.ClockMs))), // One that is behind cannot be told from a slow renewal.
 	}
 }

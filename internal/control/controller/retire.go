@@ -3,8 +3,10 @@ package controller
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -25,7 +27,7 @@ func (svc nodeService) RemoveNode(ctx context.Context, req *connect.Request[v1.R
 	})
 }
 
-func (svc nodeService) removeNode(ctx context.Context, try *attempt, name string) (failure error) {
+func (svc nodeService) removeNode(ctx context.Context, try *attempt, name string) error {
 	// Until then a new leader takes every controller and gateway for down.
 	if err := timers.Sleep(ctx, present-time.Since(svc.start)); err != nil {
 		return err
@@ -40,11 +42,6 @@ func (svc nodeService) removeNode(ctx context.Context, try *attempt, name string
 	switch {
 	case err != nil:
 	case role == pki.Store:
-		defer func() {
-			if failure != nil && ctx.Err() != nil { // The store goes on without the caller.
-				go svc.revokeOnceGone(name)
-			}
-		}()
 		err = svc.removeStore(ctx, n.Name)
 	case n.State != "down":
 		err = rpc.Errorf(connect.CodeFailedPrecondition, "%s is %s: stop it, a worker after a drain, and remove it once it is down", n.Name, n.State)
@@ -94,6 +91,9 @@ func (svc nodeService) removeMember(ctx context.Context, name string, role pki.R
 	}
 	svc.do(func(time.Duration) {
 		delete(svc.members, name)
+		if svc.lastGateway.Name == name {
+			svc.lastGateway = member{}
+		}
 		svc.next.entries = append(svc.next.entries, entry{key: memberKeys + name})
 	})
 	return nil
@@ -111,6 +111,9 @@ func (svc nodeService) removeStore(ctx context.Context, name string) error {
 		case asked.IsZero() && witness == "":
 			return rpc.Errorf(connect.CodeFailedPrecondition, "no other store node is ready: mend the store before you remove %s", name)
 		case asked.IsZero():
+			if err := svc.noteRemoval(ctx, name); err != nil {
+				return err
+			}
 			if err := admin.Remove(ctx, witness, name); err != nil {
 				return connect.NewError(connect.CodeFailedPrecondition, err)
 			}
@@ -139,12 +142,51 @@ func (svc nodeService) storeState(ctx context.Context, name string) (state store
 	return state, witness
 }
 
-// revokeOnceGone revokes what has been issued to a store node until now, if that leaves the store in this term.
-func (svc nodeService) revokeOnceGone(name string) {
-	key, list := pki.Revocation(pki.Store, name)
-	for timers.Sleep(svc.ctx, time.Second) == nil {
-		if state, _ := svc.storeState(svc.ctx, name); state == store.Left && svc.storeRevocations(svc.ctx, key, list) == nil {
-			return
+// removalsKey lists in the store what is to be revoked once each store node has left. The store goes on with a removal
+// that has lost its caller or its leader.
+const removalsKey = "access/removals"
+
+// idleRemoval spaces the looks at a node on that list which is not leaving, as after a refusal.
+const idleRemoval = 15 * time.Second
+
+// noteRemoval has what has been issued to a store node until now revoked, once that has left the store.
+func (svc nodeService) noteRemoval(ctx context.Context, name string) error {
+	defer signal(svc.removalsChanged) // A write that has failed may have landed.
+	_, list := pki.Revocation(pki.Store, name)
+	if _, err := svc.editList(ctx, removalsKey, func(all pki.RevocationList) bool { return all.Merge(list) }); err != nil {
+		return fmt.Errorf("record the removal of %s: %w", name, err)
+	}
+	return nil
+}
+
+// revokeRemoved carries out the revocations under removalsKey until the term ends.
+func (svc nodeService) revokeRemoved() {
+	for svc.ctx.Err() == nil {
+		var pending pki.RevocationList
+		var later <-chan time.Time
+		if err := svc.readJSON(svc.ctx, removalsKey, &pending); err != nil {
+			later = time.After(time.Second)
+		}
+		rest := idleRemoval
+		for holder, until := range pending {
+			state, _ := svc.storeState(svc.ctx, strings.TrimPrefix(holder, string(pki.Store)+"/"))
+			if state != store.Ready {
+				rest = time.Second
+			}
+			later = time.After(rest)
+			if state == store.Left && svc.storeRevocations(svc.ctx, pki.RevokedOthersKey, pki.RevocationList{holder: until}) == nil {
+				_, _ = svc.editList(svc.ctx, removalsKey, func(all pki.RevocationList) bool { // Otherwise it is revoked again.
+					done := all[holder] == until
+					delete(all, holder)
+					return done
+				})
+			}
+		}
+		select {
+		case <-later:
+		case <-svc.removalsChanged:
+			_ = timers.Sleep(svc.ctx, time.Second) // The store has yet to be asked.
+		case <-svc.ctx.Done():
 		}
 	}
 }

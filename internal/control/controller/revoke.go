@@ -52,18 +52,26 @@ func (s *server) revoke(ctx context.Context, role pki.Role, name string) error {
 
 // storeRevocations adds known to a stored list, and has this controller refuse all on it.
 func (s *server) storeRevocations(ctx context.Context, key string, known pki.RevocationList) error {
+	stored, err := s.editList(ctx, key, func(stored pki.RevocationList) bool { return stored.Merge(known) })
+	if err == nil {
+		s.Identity.Revoke(stored)
+	}
+	return err
+}
+
+// editList swaps in what edit makes of a stored list, if that reports a change, and returns it.
+func (s *server) editList(ctx context.Context, key string, edit func(pki.RevocationList) bool) (stored pki.RevocationList, err error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	return retry.Do(ctx, 50*time.Millisecond, time.Second, func() error {
+	err = retry.Do(ctx, 50*time.Millisecond, time.Second, func() error {
 		data, etag, err := s.store.Get(ctx, key)
 		if err != nil && !errors.Is(err, blob.ErrNotFound) {
 			return err
 		}
-		stored, err := pki.ParseRevocations(data)
-		if err != nil {
+		if stored, err = pki.ParseRevocations(data); err != nil {
 			return retry.Stop(err)
 		}
-		if stored.Merge(known) {
+		if edit(stored) {
 			if data, err = json.Marshal(stored); err != nil {
 				return retry.Stop(err)
 			}
@@ -71,9 +79,9 @@ func (s *server) storeRevocations(ctx context.Context, key string, known pki.Rev
 				return err
 			}
 		}
-		s.Identity.Revoke(stored)
 		return nil
 	})
+	return stored, err
 }
 
 // watchRevocations keeps up with one list, and writes back what a recovery of the store has lost of it.

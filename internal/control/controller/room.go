@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/placement"
@@ -26,6 +27,24 @@ func (svc roomKeeper) checkStoreRoom(ctx context.Context) error {
 		return rpc.Errorf(connect.CodeResourceExhausted, "the store is nearly full, and takes no new actor: remove actors, or add store nodes")
 	}
 	return nil
+}
+
+// measureStore keeps telling the workers how full another maker's service is, if its size is known.
+func (svc roomKeeper) measureStore() {
+	if svc.StoreSize == 0 {
+		if len(svc.StorePeers) == 0 { // It may have had one.
+			_ = retry.Do(svc.ctx, time.Second, time.Minute, func() error { return svc.store.Delete(svc.ctx, blob.UsageKey) })
+		}
+		return
+	}
+	for svc.ctx.Err() == nil {
+		began := time.Now()
+		err := whileStoreAnswers(svc.ctx, func(ctx context.Context) error { return blob.Measure(ctx, svc.store, svc.StoreSize) })
+		if err != nil && svc.ctx.Err() == nil {
+			slog.Warn("cannot measure the store", "error", err)
+		}
+		_ = timers.Sleep(svc.ctx, shedEvery+4*time.Since(began))
+	}
 }
 
 // shedHistory retires the unnamed history of actors that run nowhere, while the store is short of room.

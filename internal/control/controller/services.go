@@ -32,9 +32,12 @@ func (t *term) serve() http.Handler {
 	}
 	go reaper{t}.run()
 	go all.pollVoters()
+	go all.revokeRemoved()
+	go all.keepGateway()
 	go all.collectImages()
 	go all.room.shedHistory()
 	go all.room.publishCharges()
+	go all.room.measureStore()
 	go reachWatch{t}.watchReach()
 	go func() { _, _ = all.tokens.List(t.ctx) }() // A recovery of the store revokes the tokens that the leader has not read.
 

@@ -39,6 +39,9 @@ type term struct {
 	followed atomic.Pointer[string]
 	// headTurns orders the changes that users make to one head, by its actor's ID.
 	headTurns turns
+	clocks    clocks
+	// removalsChanged tells of a store node whose removal has begun.
+	removalsChanged chan struct{}
 
 	mu    sync.Mutex // Guards the rest.
 	sched *placement.Scheduler
@@ -46,11 +49,13 @@ type term struct {
 	// inFlight cancels commands by their tokens.
 	inFlight map[uint64]context.CancelFunc
 	// changes holds, by actor, a channel that is closed at its next change.
-	changes   map[string]chan struct{}
-	watchers  map[*routeWatcher]bool
-	members   map[string]*presence
-	lifetimes lifetimes
-	epochs    epochLog
+	changes  map[string]chan struct{}
+	watchers map[*routeWatcher]bool
+	members  map[string]*presence
+	// lastGateway is from the store, and stands in while no gateway is a member.
+	lastGateway member
+	lifetimes   lifetimes
+	epochs      epochLog
 }
 
 // A batch is writes to the index, and what waits for them.
@@ -75,7 +80,7 @@ func (s *server) lead(ctx context.Context, revision int64) error {
 		sched:    placement.New(0, placement.Config{Index: x.Index, Missing: missingFeatures(), Processor: processorKinds(), Seed: rand.Uint64()}),
 		inFlight: map[uint64]context.CancelFunc{}, changes: map[string]chan struct{}{},
 		watchers: map[*routeWatcher]bool{}, members: map[string]*presence{}, epochs: epochLog{}, serial: newIndexSerial(x),
-		leasesChanged: make(chan struct{}, 1),
+		leasesChanged: make(chan struct{}, 1), removalsChanged: make(chan struct{}, 1),
 	}
 	t.quotas, t.ring, t.lifetimes.start = &quotaService{term: t}, token.NewRing(t.store), t.start
 	t.followed.Store(&x.recovery)

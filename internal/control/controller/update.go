@@ -94,7 +94,7 @@ func (u *update) run(ctx context.Context) error {
 	if err = cmp.Or(checkStays(v), err); err != nil {
 		return err
 	}
-	u.expires = expiry(u.req.Lifetime.AsDuration())
+	u.expires = t.expiry(u.req.Lifetime.AsDuration())
 	if m := u.earlier; m != nil {
 		stored := m.Stored || u.heldBy(h.Spec, m.Expires)
 		if stored || m.Update == "" || m.Update != v.Update {

@@ -187,7 +187,10 @@ func (g *gateway) announce(ctx context.Context, config Config) {
 				Version: uint32(version.Current),
 			}))
 			cancel()
-			if pause = time.Second; err != nil {
+			if pause = time.Second; connect.CodeOf(err) == connect.CodeAlreadyExists {
+				slog.Error("the cluster does not list this gateway, and gives no URLs that lead to it", "error", err)
+				pause = 10 * time.Second
+			} else if err != nil {
 				pause = 200 * time.Millisecond
 			} else {
 				for _, address := range res.Msg.Suspects {

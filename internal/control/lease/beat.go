@@ -113,3 +113,6 @@ func kth(times []time.Duration) time.Duration {
 
 // Linger asks the store for a grant now, which lasts TTL whatever the voters hear.
 func (h *Holder) Linger() { h.lingering = true }
+
+// AnnounceRestart is Linger for a process that is about to end, and whose actors wait for the next.
+func (h *Holder) AnnounceRestart() { h.lingering, h.restarting = true, true }

@@ -31,6 +31,7 @@ func (h *Holder) Bequest() Bequest { return Bequest{h.lease, h.term, h.voters} }
 // own, it may renew that one with the controllers. Nothing new may run under it. It must be called after Shorten, and
 // before the first Tick. A promise that this holder could not keep is not taken on.
 func (h *Holder) Inherit(now time.Duration, b Bequest) {
+	h.rival.free = b.Lease
 	if b.Lease != "" && (b.Voters == nil || b.Term == h.term && len(b.Voters) == len(h.seats)) {
 		h.bequest, h.inheritAt = b, now+inheritAfter
 	}

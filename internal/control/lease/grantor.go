@@ -27,6 +27,8 @@ type Check struct {
 	// Seal asks to seal the record unless it shows a renewal after Seq.
 	Seal bool
 	Seq  uint64
+	// Overdue says that an announced restart has had its time. Until then its record is not sealed.
+	Overdue bool
 }
 
 // A Change says that a lease has a new state.
@@ -68,6 +70,8 @@ type grant struct {
 	renewed bool
 	// stored is the last renewal that its record has shown.
 	stored uint64
+	// graceEnds, unless it is 0, is until when a restart that its record has announced may take.
+	graceEnds time.Duration
 	// It is silent if it is unheard by the leader, or unvoted by most controllers, and the store has granted nothing since.
 	silent, unheard, unvoted bool
 	// Once it is closing, sealed says that no later lease had replaced it, and it lasts from closed until ends.
@@ -129,12 +133,18 @@ func (g *Grantor) Observe(now time.Duration, o Owner, r Record) {
 	}
 	l.stored, l.unheard = max(l.stored, r.lastSeq(o.Lease)), now-l.heard >= silence
 	g.setSilent(l, l.unheard || l.unvoted)
+	if r.Restarting && r.Holds(o.Lease) && l.graceEnds == 0 {
+		l.graceEnds = now + RestartGrace
+	}
 	switch {
 	case !r.Holds(o.Lease):
 		g.open--
 		// A worker that has opened another lease is given all the time to move its actors there. If an earlier
 		// leader has closed this one, it may have done so although the record does not show it: a recovery can lose that write.
 		l.sealed, l.ends = r.Lease == o.Lease && l.state == Listed, l.heard+wait
+		if l.graceEnds != 0 && r.Lease != o.Lease { // The last grant may be long over.
+			l.ends = now + wait
+		}
 		g.change(l, Closing)
 		g.timers.Set(l, l.ends)
 		// A seal from before this moment may have been forgotten in time for a grant.
@@ -148,7 +158,7 @@ func (g *Grantor) Observe(now time.Duration, o Owner, r Record) {
 }
 
 // Revoke tries once to seal a lease although it is being renewed. A worker that
-// reaches the store then moves its running actors to a new lease without a stop.
+// reaches the store then moves its running actors to a new lease without a stop. One that is restarting does that anyway, and is left alone.
 func (g *Grantor) Revoke(o Owner) {
 	g.checks = append(g.checks, Check{Owner: o, Seal: true, Seq: math.MaxUint64})
 }
@@ -174,11 +184,17 @@ func (g *Grantor) Tick(now time.Duration) (checks []Check, changes []Change) {
 		if now < sealAt {
 			next = min(next, sealAt)
 		}
-		g.checks = append(g.checks, Check{Owner: l.owner, Seal: now >= sealAt && g.maySeal(now, l), Seq: l.seq})
+		g.check(now, l, now >= sealAt, l.seq)
 		g.timers.Set(l, next)
 	}
 	checks, changes, g.checks, g.changes = g.checks, g.changes, nil, nil
 	return checks, changes
+}
+
+// check has a lease's record read, and sealed too if that is due and allowed.
+func (g *Grantor) check(now time.Duration, l *grant, due bool, seq uint64) {
+	seal := due && now >= l.graceEnds && g.maySeal(now, l)
+	g.checks = append(g.checks, Check{Owner: l.owner, Seal: seal, Seq: seq, Overdue: seal && l.graceEnds != 0})
 }
 
 func (g *Grantor) maySeal(now time.Duration, l *grant) bool {

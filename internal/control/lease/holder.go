@@ -32,6 +32,11 @@ type Attempt struct {
 
 	// own is the prefix of the holder's leases, once it has held one.
 	own string
+	// home is the holder's, and free a lease from another that it may replace.
+	home Home
+	free string
+	// restarting is for [Record.Restarting].
+	restarting bool
 }
 
 // superseded reports whether another process has opened a lease since this one did.
@@ -51,6 +56,8 @@ const (
 	Closed
 	// Superseded means that a newer process runs under the node's name.
 	Superseded
+	// Occupied means that a worker elsewhere has the node's lease. Pass the record to [Holder.Meet].
+	Occupied
 )
 
 // Judge returns the verdict on an attempt from what [Update] returned.
@@ -60,8 +67,10 @@ func (a Attempt) Judge(r Record, wrote bool, err error) Verdict {
 		return Failed
 	case wrote:
 		return Granted
-	case a.Way == Open:
+	case a.Way == Open && a.superseded(r):
 		return Superseded
+	case a.Way == Open:
+		return Occupied
 	case r.Holds(a.Lease):
 		return Failed // A later attempt overtook it.
 	}
@@ -73,6 +82,8 @@ type Holder struct {
 	prefix string
 	opens  int
 	held   bool
+	home   Home
+	rival  rival
 
 	lease string
 	// firm is the end of the grants that need no votes.
@@ -86,6 +97,7 @@ type Holder struct {
 	unanswered [3]int
 	// hurried says that there is news which no attempt has carried, and lingering that the store is to be asked anyway.
 	hurried, lingering bool
+	restarting         bool
 	// next is the earliest time for each way's next attempt.
 	next [3]time.Duration
 
@@ -104,8 +116,8 @@ type Holder struct {
 }
 
 // NewHolder returns a holder with no lease. No other may ever have the same nonce.
-func NewHolder(nonce string) *Holder {
-	return &Holder{prefix: nonce + ".", next: [3]time.Duration{0, timers.Never, timers.Never}, nextBeat: timers.Never, inheritAt: timers.Never}
+func NewHolder(nonce string, home Home) *Holder {
+	return &Holder{prefix: nonce + ".", home: home, next: [3]time.Duration{0, timers.Never, timers.Never}, nextBeat: timers.Never, inheritAt: timers.Never}
 }
 
 // Lease returns the open lease, or "", and until when its actors may run.
@@ -185,7 +197,7 @@ func (h *Holder) Tick(now time.Duration) []Attempt {
 		// Each try has a new name, so one that lands late cannot reopen a lease.
 		h.opens++
 		h.next[Open] = timers.Never
-		a := Attempt{Way: Open, Lease: h.prefix + strconv.Itoa(h.opens), Sent: now}
+		a := Attempt{Way: Open, Lease: h.prefix + strconv.Itoa(h.opens), Sent: now, home: h.home, free: h.rival.free}
 		if h.held {
 			a.own = h.prefix
 		}
@@ -195,7 +207,7 @@ func (h *Holder) Tick(now time.Duration) []Attempt {
 		h.seq++
 		h.storeAsked, h.lingering = now, false
 		h.ask(Store, now)
-		due = append(due, Attempt{Way: Store, Lease: h.lease, Seq: h.seq, Sent: now})
+		due = append(due, Attempt{Way: Store, Lease: h.lease, Seq: h.seq, Sent: now, restarting: h.restarting})
 		if h.voters != nil {
 			h.nextBeat = now // Voters that know of it raise no alarm.
 		}
@@ -216,7 +228,7 @@ func (h *Holder) Done(a Attempt, v Verdict) {
 		h.firm, h.granted, h.proved, h.storeAsked = a.Sent+TTL, a.Sent, a.Sent, a.Sent
 		h.next, h.inheritAt = [3]time.Duration{timers.Never, 0, 0}, timers.Never
 		h.unbind()
-	case a.Way == Open && v == Failed:
+	case a.Way == Open && (v == Failed || v == Occupied):
 		h.next[Open] = a.Sent + retry
 	case a.Lease != h.lease:
 	case v == Closed:

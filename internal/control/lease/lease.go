@@ -17,6 +17,11 @@
 // controllers meanwhile: see [Bequest]. Actors whose heads cannot follow a change of lease are kept by package life, which
 // relies on every leader waiting a whole grant for a lease that it finds replaced.
 //
+// A worker that stops for a planned restart says so in its last renewal through the store, and the leader puts off
+// sealing for [RestartGrace]. That extends no grant: its actors freeze at the deadline, and the next process takes them back.
+//
+// Only a process in the same directory on the same kernel replaces a lease at once. Any other waits for its end: see [Home].
+//
 // [Holder], [Grantor] and [Voter] are the three sides, as state machines without I/O. Their
 // times are readings of a monotonic clock, and are never compared between machines.
 package lease
@@ -28,6 +33,9 @@ import (
 
 // TTL is how long a grant lasts.
 const TTL = 5 * time.Second
+
+// RestartGrace is how long a leader leaves open the lease of a worker that has announced a restart.
+const RestartGrace = 30 * time.Second
 
 const (
 	// interval is the time between renewals while all is well.

@@ -27,7 +27,7 @@ func open(t *testing.T, store blob.Store, h *Holder, now time.Duration) Owner {
 }
 
 func TestDeadlineCountsFromTheSend(t *testing.T) {
-	h := NewHolder("x")
+	h := NewHolder("x", Home{})
 	open(t, blobtest.NewMemory(), h, 0)
 	early, late := h.Tick(100 * time.Millisecond)[0], h.Tick(time.Second)[0]
 	h.Done(late, Granted)
@@ -39,7 +39,7 @@ func TestDeadlineCountsFromTheSend(t *testing.T) {
 
 func TestSealYieldsToARenewalAndThenLasts(t *testing.T) {
 	store := blobtest.NewMemory()
-	o := open(t, store, NewHolder("x"), 0)
+	o := open(t, store, NewHolder("x", Home{}), 0)
 	seal := func(seq uint64) bool {
 		_, sealed, err := Update(context.Background(), store, "n", Check{Owner: o, Seal: true, Seq: seq}.Apply)
 		return sealed && err == nil
@@ -51,9 +51,9 @@ func TestSealYieldsToARenewalAndThenLasts(t *testing.T) {
 }
 
 func TestOnlyTheNewestProcessKeepsAName(t *testing.T) {
-	store, old := blobtest.NewMemory(), NewHolder("x")
+	store, old := blobtest.NewMemory(), NewHolder("x", Home{})
 	o := open(t, store, old, 0)
-	open(t, store, NewHolder("y"), 0)
+	open(t, store, NewHolder("y", Home{}), 0)
 	renewal := Attempt{Way: Store, Lease: o.Lease, Seq: 1}
 	old.Done(renewal, try(store, renewal))
 	if v := try(store, old.Tick(time.Second)[0]); v != Superseded {
@@ -109,7 +109,7 @@ func TestNewIndexGrantsNoSealedLease(t *testing.T) {
 
 func TestUnansweredWorkersAskLittleMoreThanAnsweredOnes(t *testing.T) {
 	const seconds = 60
-	h := NewHolder("x")
+	h := NewHolder("x", Home{})
 	open(t, blobtest.NewMemory(), h, 0)
 	var asked [3]int
 	for now := time.Duration(0); now < seconds*time.Second; now += 10 * time.Millisecond {
@@ -124,7 +124,7 @@ func TestUnansweredWorkersAskLittleMoreThanAnsweredOnes(t *testing.T) {
 }
 
 func TestNewsFollowsTheRenewalUnderWay(t *testing.T) {
-	h := NewHolder("x")
+	h := NewHolder("x", Home{})
 	open(t, blobtest.NewMemory(), h, 0)
 	first := h.Tick(time.Millisecond)[0]
 	h.Hurry()

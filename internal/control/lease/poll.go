@@ -117,7 +117,7 @@ func (g *Grantor) judge(now time.Duration, l *grant) {
 	g.setSilent(l, l.unvoted || l.unheard)
 	if l.unvoted && (lapsed && !l.lapsed || now-l.checked >= beatEvery(l.term)) {
 		l.checked = now
-		g.checks = append(g.checks, Check{Owner: l.owner, Seal: lapsed && g.maySeal(now, l), Seq: l.stored})
+		g.check(now, l, lapsed, l.stored)
 	}
 	l.lapsed = lapsed
 }

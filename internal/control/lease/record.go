@@ -15,6 +15,10 @@ type Record struct {
 	PriorSeq uint64 `json:"prior_seq,omitempty"`
 	// Address is where the lease's worker is reached.
 	Address string `json:"address,omitempty"`
+	// Home is the ID of that worker's [Home]. An earlier release leaves it out.
+	Home string `json:"home,omitempty"`
+	// Restarting says that the worker's process has ended on purpose, and left its actors for the next.
+	Restarting bool `json:"restarting,omitempty"`
 }
 
 // Holds reports whether the lease can still be renewed.
@@ -34,16 +38,17 @@ func (r Record) lastSeq(lease string) uint64 {
 // Apply returns the record that an attempt to open or renew should swap in, if any.
 func (a Attempt) Apply(r Record) (next Record, write bool) {
 	if a.Way == Open {
-		return Record{Lease: a.Lease, Prior: r.Lease, PriorSeq: r.Seq}, !a.superseded(r)
+		next = Record{Lease: a.Lease, Prior: r.Lease, PriorSeq: r.Seq, Address: a.home.Address, Home: a.home.ID}
+		return next, !a.superseded(r) && !a.occupied(r)
 	}
 	write = r.Holds(a.Lease) && r.Seq < a.Seq
-	r.Seq = a.Seq
+	r.Seq, r.Restarting = a.Seq, a.restarting
 	return r, write
 }
 
 // Apply returns the record that a check should swap in, if any.
 func (c Check) Apply(r Record) (next Record, write bool) {
-	write = c.Seal && r.Holds(c.Owner.Lease) && r.Seq <= c.Seq
+	write = c.Seal && r.Holds(c.Owner.Lease) && r.Seq <= c.Seq && (c.Overdue || !r.Restarting)
 	r.Sealed = true
 	return r, write
 }

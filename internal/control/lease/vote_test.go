@@ -46,7 +46,7 @@ func controller(i int) string { return fmt.Sprint("c", i) }
 
 func newWorld(seed uint64) *world {
 	w := &world{
-		rand: rand.New(rand.NewPCG(seed, 0)), holder: NewHolder("w"), delay: 2 * time.Millisecond,
+		rand: rand.New(rand.NewPCG(seed, 0)), holder: NewHolder("w", Home{}), delay: 2 * time.Millisecond,
 		deadlines: map[string]time.Duration{}, ended: map[string]time.Duration{}, cut: map[[2]string]time.Duration{},
 	}
 	w.holder.Shorten(DefaultTerm, 3)
@@ -74,7 +74,7 @@ func (w *world) reboot(i int) {
 
 func (w *world) restart() {
 	w.boots++
-	w.holder = NewHolder(fmt.Sprint("w", w.boots))
+	w.holder = NewHolder(fmt.Sprint("w", w.boots), Home{})
 	w.holder.Shorten(DefaultTerm, 3)
 	if w.plant == "forgotten promise" {
 		w.bequest.Voters = nil

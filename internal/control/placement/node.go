@@ -31,8 +31,6 @@ type node struct {
 	Capacity
 	// processor names the kind that features describe.
 	features, processor string
-	// ahead is from its last renewal.
-	ahead time.Duration
 	// current is the lease that it last renewed, and tenures all that have not ended.
 	current *tenure
 	tenures []*tenure
@@ -118,8 +116,6 @@ type Renewal struct {
 	ClusterVersion version.Version
 	// Calm is for how long before Report the worker has had this lease, and lost no instance.
 	Calm time.Duration
-	// Ahead is how far the worker's wall clock is ahead of the leader's, at least.
-	Ahead time.Duration
 }
 
 // A Report lists all that runs under one lease. Versions start at 1.
@@ -240,7 +236,7 @@ func (s *Scheduler) Renew(now time.Duration, r Renewal) (state lease.State, vers
 	if n.current != t {
 		n.shunUntil = 0
 	}
-	t.heard, n.current, n.Capacity, n.ahead, n.revokes = now, t, r.Capacity, r.Ahead, 0
+	t.heard, n.current, n.Capacity, n.revokes = now, t, r.Capacity, 0
 	if n.Address != r.Address {
 		n.Address = r.Address
 		s.write(Write{Node: new(n.NodeRecord)})
@@ -269,14 +265,6 @@ func (s *Scheduler) Renew(now time.Duration, r Renewal) (state lease.State, vers
 		}
 	}
 	return state, t.version
-}
-
-// Ahead returns that of the named worker's last renewal in this term, or 0.
-func (s *Scheduler) Ahead(name string) time.Duration {
-	if n := s.nodes[name]; n != nil {
-		return n.ahead
-	}
-	return 0
 }
 
 // Observe takes a node's record from the store, read for the lease o.

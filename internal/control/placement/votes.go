@@ -16,3 +16,9 @@ func (s *Scheduler) Testify(now, asked time.Duration, t lease.Testimony) {
 	s.now = now
 	s.grantor.Testify(now, asked, t)
 }
+
+// Contest is [lease.Grantor.Contest].
+func (s *Scheduler) Contest(now time.Duration, o lease.Owner) lease.Standing {
+	s.now = now
+	return s.grantor.Contest(now, o)
+}

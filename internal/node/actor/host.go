@@ -111,7 +111,7 @@ func OpenHost(config Config) (*Host, error) {
 	}
 	scheduler := sched.New(sched.Config{Bandwidth: config.Bandwidth, Processors: runtime.GOMAXPROCS(0), Policy: sched.EqualShares})
 	h := &Host{
-		ballast: make([]byte, ballastBytes), config: config, repo: snapshot.NewRepo(store).WithLinks(scheduler.Uploads, scheduler.Fetches),
+		ballast: make([]byte, ballastBytes), config: config, repo: snapshot.NewRepo(blob.Metered(store)).WithLinks(scheduler.Uploads, scheduler.Fetches),
 		budget: stage.NewBudget(config.StageMemory), scheduler: scheduler,
 		wave: newWave(), keeping: semaphore.NewWeighted(1),
 		instances: map[string]*Instance{}, warm: map[string]*warmCopy{}, savedFiles: map[string]*savedFile{},

@@ -55,8 +55,8 @@ type life struct {
 	step  *Step
 	order *Order
 	queue []*Order
-	// placed says that it holds one of the node's places for a cold restore, and tenant for whom it holds or awaits that.
-	placed bool
+	// place, unless it is nil, is where it holds a place for a cold restore, and tenant for whom it holds or awaits that.
+	place  *places
 	tenant string
 	// spent is an epoch that has ended here, while its head may still name this worker.
 	spent uint64

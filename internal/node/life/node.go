@@ -32,6 +32,7 @@ type Node struct {
 	// inherited is the earlier process's lease, while that stands in for an open one.
 	inherited string
 	places    places
+	failovers places
 	ready     Ready
 	// cordon is not 0 while no actor may be added. Offers has, by actor, the Prepare of each move that may yet end here.
 	cordon    uint64
@@ -59,7 +60,8 @@ type Ready struct {
 func New(name string, coldStarts int) *Node {
 	return &Node{
 		self: snapshot.Owner{Node: name}, places: places{usual: coldStarts, held: map[string]int{}},
-		actors: map[string]*life{}, offers: map[string]*Order{},
+		failovers: places{usual: coldStarts, held: map[string]int{}},
+		actors:    map[string]*life{}, offers: map[string]*Order{},
 	}
 }
 
@@ -152,6 +154,7 @@ func (n *Node) Ready(now time.Duration) Ready {
 	for id, ok := n.offerEnds.Pop(now); ok; id, ok = n.offerEnds.Pop(now) {
 		n.setOffer(id, nil)
 	}
+	n.failovers.fill()
 	n.places.fill()
 	n.keep()
 	ready := n.ready
@@ -205,7 +208,7 @@ func (n *Node) Report() Report {
 			if l.stuck() {
 				s := Stuck{ID: l.id, Epoch: l.plan.Epoch}
 				if l.step.Kind == Commit {
-					s.Cut, s.To = l.lastCut, l.step.Owner
+					s.Cut, s.To = snapshot.LastCut{Kept: l.lastCut, Accepts: l.step.Accepts}, l.step.Owner
 				}
 				r.Stuck = append(r.Stuck, s)
 			}

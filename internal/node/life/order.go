@@ -41,6 +41,8 @@ type Order struct {
 	Tenant string
 	// Handed says that the head names Lease already.
 	Handed bool
+	// Failover says that a Start replaces a lost instance.
+	Failover bool
 	// Unrun says that the head's owner has reported its epoch as spent without having run it.
 	Unrun     bool
 	Cut       snapshot.Kept
@@ -145,7 +147,7 @@ func (l *life) kill(o *Order) {
 // begin carries out the first order that waits, and reports whether it could.
 func (l *life) begin() bool {
 	o := l.queue[0]
-	if l.needsPlace(o) && !l.takePlace(o.Tenant) {
+	if l.needsPlace(o) && !l.takePlace(o) {
 		return false
 	}
 	l.order, l.queue = o, l.queue[1:]

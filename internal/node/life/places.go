@@ -9,6 +9,8 @@ import (
 //
 // A tenant that is alone gets all the usual ones. Its restores may take minutes and cannot be taken back, so there are as many again
 // in reserve, for tenants that have fewer than another. See journal/bugs/guards-starts-delay-failovers.md.
+//
+// Failovers have places of their own, shared in the same way, so that none waits behind what users start.
 type places struct {
 	usual, used int
 	// held counts them by tenant.
@@ -48,26 +50,29 @@ func (l *life) needsPlace(o *Order) bool {
 	return l.state == Gone && (o.Kind == Start && !o.Handed || o.Kind == Prepare && o.Cut.Generation == 0)
 }
 
-func (l *life) takePlace(tenant string) bool {
+func (l *life) takePlace(o *Order) bool {
 	p := &l.node.places
-	if l.tenant = tenant; !p.admits(tenant) {
+	if o.Failover || o.Kind == Prepare {
+		p = &l.node.failovers
+	}
+	if l.tenant = o.Tenant; !p.admits(l.tenant) {
 		if !slices.Contains(p.waiting, l) {
 			p.waiting = append(p.waiting, l)
 		}
 		return false
 	}
 	p.used++
-	p.held[tenant]++
-	l.placed = true
+	p.held[l.tenant]++
+	l.place = p
 	return true
 }
 
 func (l *life) leavePlace() {
-	if !l.placed {
+	p := l.place
+	if p == nil {
 		return
 	}
-	p := &l.node.places
-	l.placed, p.freed = false, true
+	l.place, p.freed = nil, true
 	p.used--
 	if p.held[l.tenant]--; p.held[l.tenant] == 0 {
 		delete(p.held, l.tenant)

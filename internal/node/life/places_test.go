@@ -71,7 +71,7 @@ func TestATenantThatIsAloneHasAllPlacesInTurn(t *testing.T) {
 func TestOtherTenantsWaitForNoneOfOnesRestores(t *testing.T) {
 	c := newCrowd()
 	c.ask(Start, "a", 100)
-	c.ask(Prepare, "b", 100)
+	c.ask(Start, "b", 100)
 	c.expect(t, map[string]int{"a": 8, "b": 4})
 	for range 10 {
 		c.end(8)
@@ -84,6 +84,26 @@ func TestOtherTenantsWaitForNoneOfOnesRestores(t *testing.T) {
 	}
 	if len(c.begun) != 8 || c.places.held["a"] > 3 || c.places.held["b"] > 3 || c.places.held["c"] > 3 {
 		t.Errorf("they end with %v, and not with equal shares of the usual places", c.places.held)
+	}
+}
+
+func TestAFailoverWaitsForNothingThatUsersHaveStarted(t *testing.T) {
+	c := newCrowd()
+	for _, tenant := range []string{"a", "b", "c", "d"} {
+		c.ask(Start, tenant, 100)
+	}
+	c.begun = nil // Those never end.
+	c.Submit(0, &Order{Kind: Start, ID: "a/lost", Tenant: "a", Lease: "l", Failover: true})
+	c.settle()
+	c.expect(t, map[string]int{"a": 1})
+	c.ask(Prepare, "a", 100)
+	c.ask(Prepare, "e", 100)
+	c.expect(t, map[string]int{"a": 8, "e": 4})
+	for len(c.begun) > 0 {
+		c.end(0)
+	}
+	if p := c.failovers; c.answered != 201 || p.used+len(p.held)+len(p.waiting) > 0 {
+		t.Errorf("%d failovers have ended, and leave %+v", c.answered, p)
 	}
 }
 

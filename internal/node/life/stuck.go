@@ -14,7 +14,7 @@ type Stuck struct {
 	ID    string
 	Epoch uint64
 	// Cut, unless it is zero, is uploaded whole. Anyone may commit it, and give the head to To.
-	Cut snapshot.Kept
+	Cut snapshot.LastCut
 	To  snapshot.Owner
 }
 

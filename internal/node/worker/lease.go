@@ -1,16 +1,19 @@
 package worker
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
 	"log/slog"
+	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sys/unix"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/timers"
@@ -49,11 +52,14 @@ type verdict struct {
 	attempt lease.Attempt
 	verdict lease.Verdict
 	err     error
+	// rival is the record for which the attempt was [lease.Occupied], and standing that of its lease.
+	rival    lease.Record
+	standing lease.Standing
 }
 
 // holdLease drives the node's side of the lease. It waits for nothing but time, until ctx ends.
 func (w *worker) holdLease(ctx context.Context) error {
-	holder, verdicts := lease.NewHolder(rand.Text()[:12]), make(chan verdict)
+	holder, verdicts := lease.NewHolder(rand.Text()[:12], lease.Home{ID: cmp.Or(w.home, w.Listen), Address: w.Advertise}), make(chan verdict)
 	holder.Shorten(cmp.Or(w.Lease, lease.DefaultTerm), len(w.Controllers))
 	holder.Inherit(fence.Now(), w.inherited.Bequest)
 	bequeathed := w.inherited.Bequest
@@ -62,9 +68,8 @@ func (w *worker) holdLease(ctx context.Context) error {
 	for {
 		for _, a := range holder.Tick(fence.Now()) {
 			go func() {
-				v, err := w.attempt(ctx, a)
 				select {
-				case verdicts <- verdict{a, v, err}:
+				case verdicts <- w.attempt(ctx, a):
 				case <-ctx.Done():
 				}
 			}()
@@ -76,7 +81,11 @@ func (w *worker) holdLease(ctx context.Context) error {
 		case v := <-heart.votes:
 			holder.Voted(fence.Now(), v.beat, v.index, v.Vote)
 		case <-w.lingers:
-			holder.Linger()
+			if w.leaving.Load() {
+				holder.Linger()
+			} else {
+				holder.AnnounceRestart()
+			}
 		case v := <-verdicts:
 			if v.verdict == lease.Superseded {
 				w.forAll(w.lives.kill)
@@ -87,6 +96,9 @@ func (w *worker) holdLease(ctx context.Context) error {
 			}
 			failing[v.attempt.Way] = v.err != nil
 			holder.Done(v.attempt, v.verdict)
+			if v.verdict == lease.Occupied && holder.Meet(fence.Now(), v.rival, v.standing) {
+				return fmt.Errorf("a worker named %s is running at %s: give each worker its own name, or drain and stop that one first", w.Name, v.rival.Address)
+			}
 		case <-w.news:
 			holder.Hurry()
 		case <-time.After(holder.Next() - fence.Now()):
@@ -176,17 +188,44 @@ func (w *worker) reprieve(r *running, p life.Reprieve) {
 	}
 }
 
-func (w *worker) attempt(ctx context.Context, a lease.Attempt) (lease.Verdict, error) {
+func (w *worker) attempt(ctx context.Context, a lease.Attempt) verdict {
 	ctx, cancel := context.WithTimeout(ctx, lease.TTL)
 	defer cancel()
-	if a.Way != lease.Controller {
-		record, wrote, err := lease.Update(ctx, w.store, w.Name, func(r lease.Record) (lease.Record, bool) {
-			next, write := a.Apply(r)
-			next.Address = w.Advertise
-			return next, write
-		})
-		return a.Judge(record, wrote, err), err
+	v := verdict{attempt: a}
+	if a.Way == lease.Controller {
+		v.verdict, v.err = w.renew(ctx, a)
+		return v
 	}
+	record, wrote, err := lease.Update(ctx, w.store, w.Name, a.Apply)
+	if v.verdict, v.err = a.Judge(record, wrote, err), err; v.verdict == lease.Occupied {
+		v.rival, v.standing = record, w.contest(ctx, record.Lease)
+		v.err = fmt.Errorf("waiting for the end of the lease that the worker at %s has under this name", record.Address)
+	}
+	return v
+}
+
+// contest asks the leader about another worker's lease. Without an answer, only the store tells of its end.
+func (w *worker) contest(ctx context.Context, rival string) lease.Standing {
+	res, err := w.control.Contest(ctx, connect.NewRequest(&v1.ContestRequest{Lease: rival}))
+	if err != nil {
+		w.controllers.Rotate()
+		return lease.Standing{}
+	}
+	return lease.Standing{Ended: res.Msg.Ended, Renewed: res.Msg.Renewed, Silence: time.Duration(res.Msg.SilenceMs) * time.Millisecond}
+}
+
+// homeOf returns the ID of the [lease.Home] that a worker's directory is. A copy of it has another, and so has it after a reboot.
+func homeOf(dir string) (string, error) {
+	var stat unix.Stat_t
+	if err := unix.Stat(dir, &stat); err != nil {
+		return "", &os.PathError{Op: "stat", Path: dir, Err: err}
+	}
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return fmt.Sprintf("%s/%d/%d", bytes.TrimSpace(boot), stat.Dev, stat.Ino), err
+}
+
+// renew asks the leader for a grant.
+func (w *worker) renew(ctx context.Context, a lease.Attempt) (lease.Verdict, error) {
 	if a.Again {
 		w.controllers.Rotate()
 	}

@@ -65,6 +65,7 @@ type Config struct {
 	images *importer    // nil on a host that is not this machine
 	relay  relay.Config // the same
 	labels *labelGate   // the same
+	home   string       // the same, and Listen then stands in
 }
 
 type worker struct {
@@ -118,9 +119,12 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	if config.home, err = homeOf(config.Dir); err != nil {
+		return errors.Join(err, host.close())
+	}
 	config.Identity.RememberRevocations(config.Dir)
 	config.relay = relay.Config{Dir: config.Dir, Egress: config.Egress, Network: host.network, Fence: host.Fence}
-	if config.images, err = newImporter(config.Dir, snapshot.NewRepo(store), host.network, func() int64 { _, spare := host.Disk(); return spare }); err == nil {
+	if config.images, err = newImporter(config.Dir, snapshot.NewRepo(blob.Metered(store)), host.network, func() int64 { _, spare := host.Disk(); return spare }); err == nil {
 		err = RunOn(ctx, config, host, store)
 	}
 	return errors.Join(err, host.close())

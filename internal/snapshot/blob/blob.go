@@ -27,7 +27,7 @@ type Condition struct {
 	Absent bool
 	// ETag, if not empty, requires that the key holds the object with this tag.
 	ETag string
-	// Leave, if positive, has Stet's own store refuse a [Store.Put] with [ErrFull] unless so many bytes stay free. Others ignore it.
+	// Leave, if positive, has Stet's own store, or a [Metered] one, refuse a [Store.Put] with [ErrFull] unless so many bytes stay free.
 	Leave int64
 }
 

@@ -22,12 +22,23 @@ const Unbounded = 1 << 60
 // A Room says how full a store is.
 type Room int
 
-// The degrees of fullness. Another maker's store has ample room until it refuses a write.
+// The degrees of fullness. Another maker's store has ample room until it refuses a write, unless it is [Metered].
 const (
 	Ample  Room = iota
 	Short       // unnamed history gives way
 	Scarce      // and new actors are refused
 )
+
+// RoomAt returns the degree for the share of a store that is in use.
+func RoomAt(share float64) Room {
+	switch {
+	case share >= 0.85:
+		return Scarce
+	case share >= 0.75:
+		return Short
+	}
+	return Ample
+}
 
 const (
 	// roomFresh is for how long an answer's word on the room holds.

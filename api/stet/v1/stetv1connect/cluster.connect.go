@@ -39,6 +39,8 @@ const (
 const (
 	// ControlServiceRenewProcedure is the fully-qualified name of the ControlService's Renew RPC.
 	ControlServiceRenewProcedure = "/stet.v1.ControlService/Renew"
+	// ControlServiceContestProcedure is the fully-qualified name of the ControlService's Contest RPC.
+	ControlServiceContestProcedure = "/stet.v1.ControlService/Contest"
 	// ControlServiceWatchRoutesProcedure is the fully-qualified name of the ControlService's
 	// WatchRoutes RPC.
 	ControlServiceWatchRoutesProcedure = "/stet.v1.ControlService/WatchRoutes"
@@ -88,6 +90,8 @@ const (
 type ControlServiceClient interface {
 	// Renew extends a worker's lease, and carries its report.
 	Renew(context.Context, *connect.Request[v1.RenewRequest]) (*connect.Response[v1.RenewResponse], error)
+	// Contest tells a worker how the lease stands that one elsewhere has under its name. The leader ends that lease if it is silent.
+	Contest(context.Context, *connect.Request[v1.ContestRequest]) (*connect.Response[v1.ContestResponse], error)
 	// WatchRoutes sends a gateway every route, then each change.
 	WatchRoutes(context.Context, *connect.Request[v1.WatchRoutesRequest]) (*connect.ServerStreamForClient[v1.WatchRoutesResponse], error)
 	// Locate waits until an actor runs or is at rest, and tells another controller or a gateway where.
@@ -119,6 +123,12 @@ func NewControlServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+ControlServiceRenewProcedure,
 			connect.WithSchema(controlServiceMethods.ByName("Renew")),
+			connect.WithClientOptions(opts...),
+		),
+		contest: connect.NewClient[v1.ContestRequest, v1.ContestResponse](
+			httpClient,
+			baseURL+ControlServiceContestProcedure,
+			connect.WithSchema(controlServiceMethods.ByName("Contest")),
 			connect.WithClientOptions(opts...),
 		),
 		watchRoutes: connect.NewClient[v1.WatchRoutesRequest, v1.WatchRoutesResponse](
@@ -169,6 +179,7 @@ func NewControlServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 // controlServiceClient implements ControlServiceClient.
 type controlServiceClient struct {
 	renew        *connect.Client[v1.RenewRequest, v1.RenewResponse]
+	contest      *connect.Client[v1.ContestRequest, v1.ContestResponse]
 	watchRoutes  *connect.Client[v1.WatchRoutesRequest, v1.WatchRoutesResponse]
 	locate       *connect.Client[v1.LocateRequest, v1.LocateResponse]
 	doze         *connect.Client[v1.DozeRequest, v1.DozeResponse]
@@ -181,6 +192,11 @@ type controlServiceClient struct {
 // Renew calls stet.v1.ControlService.Renew.
 func (c *controlServiceClient) Renew(ctx context.Context, req *connect.Request[v1.RenewRequest]) (*connect.Response[v1.RenewResponse], error) {
 	return c.renew.CallUnary(ctx, req)
+}
+
+// Contest calls stet.v1.ControlService.Contest.
+func (c *controlServiceClient) Contest(ctx context.Context, req *connect.Request[v1.ContestRequest]) (*connect.Response[v1.ContestResponse], error) {
+	return c.contest.CallUnary(ctx, req)
 }
 
 // WatchRoutes calls stet.v1.ControlService.WatchRoutes.
@@ -222,6 +238,8 @@ func (c *controlServiceClient) Rejoin(ctx context.Context, req *connect.Request[
 type ControlServiceHandler interface {
 	// Renew extends a worker's lease, and carries its report.
 	Renew(context.Context, *connect.Request[v1.RenewRequest]) (*connect.Response[v1.RenewResponse], error)
+	// Contest tells a worker how the lease stands that one elsewhere has under its name. The leader ends that lease if it is silent.
+	Contest(context.Context, *connect.Request[v1.ContestRequest]) (*connect.Response[v1.ContestResponse], error)
 	// WatchRoutes sends a gateway every route, then each change.
 	WatchRoutes(context.Context, *connect.Request[v1.WatchRoutesRequest], *connect.ServerStream[v1.WatchRoutesResponse]) error
 	// Locate waits until an actor runs or is at rest, and tells another controller or a gateway where.
@@ -249,6 +267,12 @@ func NewControlServiceHandler(svc ControlServiceHandler, opts ...connect.Handler
 		ControlServiceRenewProcedure,
 		svc.Renew,
 		connect.WithSchema(controlServiceMethods.ByName("Renew")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlServiceContestHandler := connect.NewUnaryHandler(
+		ControlServiceContestProcedure,
+		svc.Contest,
+		connect.WithSchema(controlServiceMethods.ByName("Contest")),
 		connect.WithHandlerOptions(opts...),
 	)
 	controlServiceWatchRoutesHandler := connect.NewServerStreamHandler(
@@ -297,6 +321,8 @@ func NewControlServiceHandler(svc ControlServiceHandler, opts ...connect.Handler
 		switch r.URL.Path {
 		case ControlServiceRenewProcedure:
 			controlServiceRenewHandler.ServeHTTP(w, r)
+		case ControlServiceContestProcedure:
+			controlServiceContestHandler.ServeHTTP(w, r)
 		case ControlServiceWatchRoutesProcedure:
 			controlServiceWatchRoutesHandler.ServeHTTP(w, r)
 		case ControlServiceLocateProcedure:
@@ -322,6 +348,10 @@ type UnimplementedControlServiceHandler struct{}
 
 func (UnimplementedControlServiceHandler) Renew(context.Context, *connect.Request[v1.RenewRequest]) (*connect.Response[v1.RenewResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.ControlService.Renew is not implemented"))
+}
+
+func (UnimplementedControlServiceHandler) Contest(context.Context, *connect.Request[v1.ContestRequest]) (*connect.Response[v1.ContestResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.ControlService.Contest is not implemented"))
 }
 
 func (UnimplementedControlServiceHandler) WatchRoutes(context.Context, *connect.Request[v1.WatchRoutesRequest], *connect.ServerStream[v1.WatchRoutesResponse]) error {

@@ -1,0 +1,74 @@
+package controller
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// clocksAgree is the difference up to which a node's clock counts as the leader's. A reading takes time to arrive.
+	clocksAgree = 2 * time.Second
+	// clockKept is by how much a node's last reading may be older than the newest of any.
+	clockKept = time.Minute
+)
+
+// clocks tells the time by the wall clocks of the other nodes, so that no actor's life rests on that of one machine.
+// The zero value has heard none. Goroutines may share it.
+type clocks struct {
+	mu       sync.Mutex
+	readings map[string]clockReading
+	newest   time.Time
+}
+
+// A clockReading is what a node's clock showed, and when that was heard by the leader's monotonic clock.
+type clockReading struct{ showed, heard time.Time }
+
+func (r clockReading) skew() time.Duration { return time.Until(r.showed) + time.Since(r.heard) }
+
+// hear takes a node's clock in milliseconds since 1970, or 0 if it has not told.
+func (c *clocks) hear(node string, ms int64) {
+	if ms == 0 {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.readings == nil {
+		c.readings = map[string]clockReading{}
+	}
+	c.newest = time.Now()
+	c.readings[node] = clockReading{time.UnixMilli(ms), c.newest}
+}
+
+// ahead returns how far a node's clock is ahead of the leader's, at least, if it has been heard.
+func (c *clocks) ahead(node string) (_ time.Duration, heard bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	r, heard := c.readings[node]
+	if !heard {
+		return 0, false
+	}
+	return r.skew(), true
+}
+
+// skews returns how far ahead of the leader's clock the present is, at least and at most. Most of the other nodes, and
+// two at least, have reached the first; most have not passed the second. It is not known until another node has been heard.
+func (c *clocks) skews() (least, most time.Duration, known bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.readings, func(_ string, r clockReading) bool { return c.newest.Sub(r.heard) > clockKept })
+	var all []time.Duration
+	for _, r := range c.readings {
+		skew := r.skew()
+		if skew.Abs() <= clocksAgree {
+			skew = 0
+		}
+		all = append(all, skew)
+	}
+	if len(all) < 2 {
+		all = append(all, 0)
+	}
+	slices.Sort(all)
+	return all[(len(all)-1)/2], all[len(all)/2], len(c.readings) > 0
+}

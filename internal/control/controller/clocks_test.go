@@ -1,0 +1,35 @@
+package controller
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestNoSingleClockShortensALifetime(t *testing.T) {
+	const day = 24 * time.Hour
+	for name, c := range map[string]struct {
+		others      []time.Duration
+		least, most time.Duration
+	}{
+		"all agree":                  {others: []time.Duration{time.Second, 0, -time.Second}},
+		"the leader is ahead":        {[]time.Duration{-day, -day, -day}, -day, -day},
+		"so is its machine's worker": {[]time.Duration{0, -day}, -day, 0},
+		"the leader is behind":       {[]time.Duration{day, day}, day, day},
+		"one of three is ahead":      {others: []time.Duration{0, day, 0}},
+		"the only other is ahead":    {[]time.Duration{day}, 0, day},
+		"the only other is behind":   {[]time.Duration{-day}, -day, 0},
+	} {
+		var all clocks
+		all.hear("of an earlier release", 0)
+		if _, _, known := all.skews(); known {
+			t.Fatal("the time is known from the leader's clock alone")
+		}
+		for i, ahead := range c.others {
+			all.hear(fmt.Sprint(i), time.Now().Add(ahead).UnixMilli())
+		}
+		if least, most, known := all.skews(); !known || least.Round(time.Hour) != c.least || most.Round(time.Hour) != c.most {
+			t.Errorf("%s: the present is from %v to %v ahead", name, least, most)
+		}
+	}
+}

@@ -1,0 +1,23 @@
+# A planned restart of over 5 s lost work
+
+**How it showed.** A worker was stopped, and started again 10 s later. Its actor had failed over, and its counter had gone from 1 to 0, although the instance was whole on the first machine.
+
+**Cause.** The last grant lasts 5 s, and after it a restart looks like a death.
+
+**Fix.** The last renewal through the store sets `restarting` in the lease's record. A leader that reads this does not seal for 30 s, and a seal that was decided without having read it does not apply.
+No grant is longer: the actors freeze after 5 s as before, so safety rests on nothing new. When the next process replaces the lease, the leader waits a whole grant from then, in which that takes the heads back.
+A revocation leaves such a lease alone. Otherwise the removal of one actor would cost its neighbours their work. A worker whose host shuts down announces nothing.
+
+**Options, on paper.**
+
+| Option | Why not |
+|---|---|
+| Tell the leader in a call | The next leader would not know. The record is what every seal reads anyway. |
+| A grant of 30 s | A leader of 235eed42 would wait only 5, and two instances would run. |
+| Save every actor before the exit | They run on after it, and a restart would take a checkpoint of the whole node. |
+
+**Cost.** A worker that is stopped and stays away, or whose host dies in the restart, has its actors back after 30 s in place of 5. That is within the promised 60. A new leader counts the 30 s anew.
+A restart without the store, and a leader of 235eed42, have the old 5 s. A new process that needs over 5 s to find its actors *after* it has opened its lease still loses them.
+
+**Tests.** `TestASlowRestartLosesNothing`; in the simulator, `TestASlowRestartLosesNoActor` and `TestARestartThatNeverEndsIsAFailover`.
+In `test/clustertest`, the death of a host is played by an orderly stop, so there its store now drops the announcement.
