@@ -27,7 +27,8 @@ import (
 )
 
 const mayBeLost = `Every write that only the lost disks had is gone. There is none if the survivor
-was 'ready' until the end. Otherwise, for what happened while it was away:
+was 'ready' until the end. Otherwise, for what happened while it was away, or
+after the copies were made:
 
   - Checkpoints are lost, though they were acknowledged, and those that build on
     them are damaged. Each actor that has such a one is named.
@@ -39,14 +40,15 @@ was 'ready' until the end. Otherwise, for what happened while it was away:
 A running actor carries on if its head agrees with it, or has nothing whole to go
 back to, and saves again what the store has lost of it. Any other whose head is in
 doubt is fenced, and goes on from its newest surviving generation, with its epoch
-and generation a million higher.`
+and generation at least a million higher.`
 
 func (a *app) recoverStore() *cobra.Command {
 	var accept bool
 	cmd := &cobra.Command{
-		Use: "recover", Short: "Rebuild a store that has lost two of an object's three disks", Args: arguments(0, 0),
+		Use: "recover", Short: "Rebuild a store that has lost most of an object's disks, or comes from a backup", Args: arguments(0, 0),
 		Long: `Rebuild the parts of the store that have lost two of their three disks, from the
 third. First start each lost node at its old address, on an empty directory.
+It also opens a store whose nodes were put back from a backup.
 It needs STET_DIR, and is safe to repeat.
 
 ` + mayBeLost,
@@ -77,9 +79,12 @@ It needs STET_DIR, and is safe to repeat.
 			}
 			if !accept {
 				survivors := slices.Compact(slices.Sorted(maps.Values(damage.Survivors)))
+				state := "are left with one copy, on " + printable(strings.Join(survivors, ", "))
+				if damage.Copies {
+					state = "have mostly copied or lost disks, as after a backup was put back"
+				}
 				a.Done()
-				fmt.Fprintf(a.stderr, "%d of the store's %d groups are left with one copy, on %s.\n\n%s\n\n",
-					len(damage.Survivors), damage.Groups, printable(strings.Join(survivors, ", ")), mayBeLost)
+				fmt.Fprintf(a.stderr, "%d of the store's %d groups %s.\n\n%s\n\n", len(damage.Survivors), damage.Groups, state, mayBeLost)
 				return errors.New("nothing was changed: if the lost disks cannot come back, run it again with --accept-loss")
 			}
 			return a.rebuildStore(ctx, admin, addr, s3, known, tokens)

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
@@ -272,15 +273,17 @@ func TestAnInstanceThatIsAheadOfItsHeadCanCatchUp(t *testing.T) {
 }
 
 func TestSkipMovesPastTheNumbersOfAHeadThatHadNoGeneration(t *testing.T) {
-	_, repo, _ := newActor(t)
-	h, err := repo.Skip(bg, "a")
-	must(t, err)
-	h, err = repo.Takeover(bg, "a", h.Owner, second)
-	must(t, err)
-	a := resume(t, repo, h, model{})
-	if first, next := a.save(t).Generation, a.save(t).Generation; first != Skipped+1 || next != first+1 {
-		t.Fatalf("it committed generations %d and %d", first, next)
-	}
+	synctest.Test(t, func(t *testing.T) { // Its clock adds nothing.
+		_, repo, _ := newActor(t)
+		h, err := repo.Skip(bg, "a")
+		must(t, err)
+		h, err = repo.Takeover(bg, "a", h.Owner, second)
+		must(t, err)
+		a := resume(t, repo, h, model{})
+		if first, next := a.save(t).Generation, a.save(t).Generation; first != Skipped+1 || next != first+1 {
+			t.Fatalf("it committed generations %d and %d", first, next)
+		}
+	})
 }
 
 // The grandchild reads objects of both its ancestors.

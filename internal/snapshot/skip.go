@@ -3,10 +3,20 @@ package snapshot
 import (
 	"cmp"
 	"context"
+	"time"
 )
 
-// Skipped is how far [Repo.Skip] moves an actor's epoch and generation.
+// Skipped is the least by which [Repo.Skip] moves an actor's epoch and generation.
 const Skipped = 1_000_000
+
+// An earlier skip may be lost too, with nobody left who has seen its numbers. Only the time tells a later one from it,
+// so the numbers also keep up with a clock: the epoch with its seconds, and the generation with its milliseconds.
+// That clock starts late and stops early, so that an epoch fits in 31 bits.
+var clockStart, clockEnd = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC), time.Date(2090, 1, 1, 0, 0, 0, 0, time.UTC)
+
+func clockAt(t time.Time) time.Duration {
+	return min(max(t.Sub(clockStart), 0), clockEnd.Sub(clockStart))
+}
 
 // Numbers are an epoch and a generation that an actor has reached.
 type Numbers struct{ Epoch, Generation uint64 }
@@ -55,18 +65,31 @@ func (h Head) behind(reached Numbers) bool {
 
 func (h *Head) skip(seen ...Numbers) {
 	used := max(h.Generation, h.Used)
-	var behind uint64
+	reached := Numbers{h.Epoch, used}
 	for _, n := range seen {
-		behind = max(behind, max(n.Epoch, h.Epoch)-h.Epoch, max(n.Generation, used)-used)
+		reached = Numbers{max(reached.Epoch, n.Epoch), max(reached.Generation, n.Generation)}
 	}
-	by := Skipped + (behind+Skipped/2)/Skipped*Skipped
+	// Of an actor at rest only the epoch may be known. What has skipped that has skipped its generation too.
+	reached.Generation = max(reached.Generation, used+reached.Epoch-h.Epoch)
+	// A head that has been skipped before is ahead of the clock, so it gains the time since it was last written.
+	now, written := clockAt(time.Now()), clockAt(h.Latest().CutAt)
+	if n := len(h.Losses); n > 0 {
+		written = max(written, clockAt(h.Losses[n-1].At))
+	}
+	var age time.Duration
+	if written > 0 {
+		age = max(now-written, 0)
+	}
+	pass := func(own, reached uint64, unit time.Duration) uint64 {
+		return max(reached+Skipped, own+Skipped+uint64(age/unit), uint64(now/unit))
+	}
 	// The lost writes may have begun any of the skipped epochs, on any worker.
-	h.Epoch += by - 1
+	h.Epoch = pass(h.Epoch, reached.Epoch, time.Second) - 1
 	h.lose(h.Latest())
 	loss := &h.Losses[len(h.Losses)-1]
 	loss.Node = cmp.Or(loss.Node, "an unknown worker")
 	h.Epoch++
-	h.Used = used + by - 1
+	h.Used = pass(used, reached.Generation, time.Millisecond) - 1
 	if latest := h.Latest(); h.Generation > 0 {
 		latest.Name = ""
 		h.push(latest)

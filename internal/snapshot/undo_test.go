@@ -3,6 +3,7 @@ package snapshot
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/spec"
@@ -74,12 +75,14 @@ func TestFailedRestoresDoNotCrowdOutTheLossBeforeThem(t *testing.T) {
 }
 
 func TestASkipIsALossOfEveryEpochBeforeIt(t *testing.T) {
-	repo := NewRepo(blobtest.NewMemory())
-	_, err := repo.Create(bg, "a", spec.Actor{}, Owner{Node: "w", Lease: "1"})
-	must(t, err)
-	h, err := repo.Skip(bg, "a")
-	must(t, err)
-	if len(h.Losses) != 1 || h.Losses[0].Requested() || h.Losses[0].Epoch != h.Epoch-1 || h.Epoch != 1+Skipped {
-		t.Errorf("in epoch %d the head remembers %+v", h.Epoch, h.Losses)
-	}
+	synctest.Test(t, func(t *testing.T) { // Its clock adds nothing.
+		repo := NewRepo(blobtest.NewMemory())
+		_, err := repo.Create(bg, "a", spec.Actor{}, Owner{Node: "w", Lease: "1"})
+		must(t, err)
+		h, err := repo.Skip(bg, "a")
+		must(t, err)
+		if len(h.Losses) != 1 || h.Losses[0].Requested() || h.Losses[0].Epoch != h.Epoch-1 || h.Epoch != 1+Skipped {
+			t.Errorf("in epoch %d the head remembers %+v", h.Epoch, h.Losses)
+		}
+	})
 }

@@ -25,6 +25,9 @@ const (
 	Left State = "left"
 )
 
+// FromBackup is the [Status.Reason] of a node that waits for a recovery.
+const FromBackup = "most disks of a group are copies or gone, and may lack writes: bring back the originals, or run 'stet node recover'"
+
 // Status is a node's account of itself.
 type Status struct {
 	Name  string `json:"name"`

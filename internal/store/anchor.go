@@ -3,10 +3,12 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -16,6 +18,7 @@ import (
 )
 
 // This file has the machine remember how far a disk has got, which no snapshot of that disk can take back.
+// A snapshot of the whole machine can, so an anchor vouches only until a reboot. Until then it need not be synced to be exact.
 
 const (
 	anchorDir = "stet-anchors"
@@ -26,9 +29,8 @@ const (
 // A machine is what a node has beside its directory.
 type machine struct {
 	fs vfs.FS
-	// dir holds anchors, and apart says that it is on another volume than the node's directory.
-	dir   string
-	apart bool
+	// dir holds anchors.
+	dir string
 	// boot changes when the machine is restarted.
 	boot string
 }
@@ -51,7 +53,7 @@ func machineAmong(dir string, places ...string) machine {
 		if errors.Join(unix.Stat(dir, &own), unix.Stat(place, &other)) != nil || own.Dev == other.Dev {
 			continue
 		}
-		m.dir, m.apart = path.Join(place, anchorDir), true
+		m.dir = path.Join(place, anchorDir)
 		if unix.Access(m.dir, unix.W_OK) == nil || unix.Access(place, unix.W_OK) == nil {
 			break
 		}
@@ -59,34 +61,41 @@ func machineAmong(dir string, places ...string) machine {
 	return m
 }
 
-// An anchor is a machine's note of one disk's stamp. It is never ahead of the disk itself.
+// An anchor is a machine's note of one disk's stamp. It is never ahead of the disk, nor behind a promise that was sent.
+// Goroutines may share it.
 type anchor struct {
 	machine
-	file    string
-	log     *slog.Logger
-	noted   uint64 // in this run
+	file string
+	log  *slog.Logger
+
+	mu    sync.Mutex
+	stamp uint64
+	// open is nil before the first keep, and after a failure.
+	open    vfs.File
 	failing bool
+
+	synced uint64 // owned by keep
 }
 
 func newAnchor(m machine, node roster.NodeID, log *slog.Logger) *anchor {
 	return &anchor{machine: m, file: path.Join(m.dir, fmt.Sprintf("%x", uint64(node))), log: log}
 }
 
-// doubt returns why the machine cannot vouch for a disk with this stamp, or nothing.
+// doubt returns why the machine cannot vouch for a disk with this stamp.
 // Anchored says that the disk has had an anchor, as one from an earlier release has not.
-func (a *anchor) doubt(stamp uint64, anchored bool) string {
+func (a *anchor) doubt(stamp uint64, anchored bool) doubt {
 	noted, boot, err := a.read()
 	switch {
 	case err != nil && !anchored:
-		return ""
+		return doubt{}
 	case err != nil:
-		return "this machine has no note of it in " + a.dir
+		return doubt{Why: "this machine has no note of it in " + a.dir}
 	case noted > stamp:
-		return "this machine has seen it further on"
-	case !a.apart && boot != a.boot:
-		return "this machine was restarted, and has no other volume to keep a note of it"
+		return doubt{Why: "this machine has seen it further on", Copy: true}
+	case boot != a.boot:
+		return doubt{Why: "this machine was restarted"}
 	}
-	return ""
+	return doubt{}
 }
 
 func (a *anchor) read() (stamp uint64, boot string, err error) {
@@ -99,22 +108,54 @@ func (a *anchor) read() (stamp uint64, boot string, err error) {
 	return stamp, boot, err
 }
 
-// note records a stamp that the disk has synced. If it cannot, it removes the anchor, which would vouch for old copies.
+// note records a stamp that the disk has synced. It writes only to the machine's cache, and only after a keep.
 func (a *anchor) note(stamp uint64) {
-	if stamp == a.noted {
-		return
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.stamp = stamp; a.open != nil {
+		a.checkLocked(a.writeLocked())
 	}
-	err := a.write(stamp)
-	if err != nil {
-		stamp, err = 0, errors.Join(err, a.fs.Remove(a.file))
-		if !a.failing {
-			a.log.Warn("cannot keep the disk's anchor, so the next start will wait for every member", "err", err)
-		}
-	}
-	a.noted, a.failing = stamp, err != nil
 }
 
-func (a *anchor) write(stamp uint64) error {
+// keep opens the anchor if need be, and syncs it, so that it tells an old copy also after a reboot. Calls must not overlap.
+// A sync that fails costs only that.
+func (a *anchor) keep() {
+	a.mu.Lock()
+	stamp, fresh := a.stamp, a.open == nil
+	if fresh {
+		a.checkLocked(a.openLocked())
+	}
+	a.mu.Unlock()
+	if stamp == a.synced && !fresh {
+		return
+	}
+	f, err := a.fs.Open(a.file) // Notes go on meanwhile.
+	if errors.Is(err, fs.ErrNotExist) {
+		a.close() // The next call makes it again.
+	}
+	if err != nil {
+		return
+	}
+	defer f.Close()
+	if a.synced = stamp; f.SyncData() == nil && fresh {
+		_ = errors.Join(blobdir.SyncDir(a.fs, a.dir), blobdir.SyncDir(a.fs, path.Dir(a.dir)))
+	}
+}
+
+func (a *anchor) close() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.closeLocked()
+}
+
+func (a *anchor) closeLocked() {
+	if a.open != nil {
+		a.open.Close()
+		a.open = nil
+	}
+}
+
+func (a *anchor) openLocked() error {
 	if err := a.fs.MkdirAll(a.dir, 0o700); err != nil {
 		return err
 	}
@@ -122,9 +163,22 @@ func (a *anchor) write(stamp uint64) error {
 	if err != nil {
 		return err
 	}
-	_, err = f.WriteAt(fmt.Appendf(nil, anchorFormat, stamp, a.boot), 0)
-	if err := errors.Join(err, f.SyncData(), f.Close()); err != nil || a.noted != 0 {
-		return err
+	a.open = f
+	return a.writeLocked()
+}
+
+func (a *anchor) writeLocked() error {
+	_, err := a.open.WriteAt(fmt.Appendf(nil, anchorFormat, a.stamp, a.boot), 0)
+	return err
+}
+
+// checkLocked removes an anchor that could not be written, as it would vouch for old copies.
+func (a *anchor) checkLocked(err error) {
+	if err != nil {
+		a.closeLocked()
+		if err = errors.Join(err, a.fs.Remove(a.file)); !a.failing {
+			a.log.Warn("cannot keep the disk's anchor, so the next start will wait for the members of its groups", "err", err)
+		}
 	}
-	return errors.Join(blobdir.SyncDir(a.fs, a.dir), blobdir.SyncDir(a.fs, path.Dir(a.dir)))
+	a.failing = err != nil
 }

@@ -20,13 +20,13 @@ import (
 func TestASnapshotWhoseWitnessSawNoMoreLosesNothing(t *testing.T) {
 	t.Parallel()
 	for ending, end := range map[string]func(*cluster){
-		"power cut": func(c *cluster) { c.powerOff(rand.New(rand.NewPCG(1, 1)), 0, 2) },
-		"stop":      func(c *cluster) { c.shutDown(2); c.shutDown(0) },
+		"crash": func(c *cluster) { c.crash(rand.New(rand.NewPCG(1, 1)), 0, 2) },
+		"stop":  func(c *cluster) { c.shutDown(2); c.shutDown(0) },
 	} {
 		for why, putBack := range map[string]func(now, then machine) machine{
 			"this machine has seen it further on": func(now, _ machine) machine { return now },
 			"this machine has no note of it":      func(now, _ machine) machine { now.fs = vfs.NewCrashableMem(); return now },
-			"this machine was restarted":          func(_, then machine) machine { then.apart = false; return then },
+			"this machine was restarted":          func(_, then machine) machine { return then },
 		} {
 			t.Run(ending+", "+why, func(t *testing.T) {
 				t.Parallel()
@@ -67,14 +67,9 @@ func TestASnapshotOfARunningNodeLosesNothing(t *testing.T) {
 	c.expectWitness(0, "this machine has seen it further on", objects)
 }
 
-func TestAMachineWithOneVolumeVouchesUntilItIsRestarted(t *testing.T) {
+func TestAMachineVouchesUntilItIsRestarted(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 4)
-	for i, n := range c.nodes {
-		n.host.apart = false
-		c.start(i)
-	}
-	c.waitReady()
+	c := startCluster(t, 4)
 	objects := c.fill(0, "key", 30)
 	c.shutDown(3)
 	c.shutDown(0)
@@ -92,7 +87,7 @@ func TestAMemberWhoseReplicasHaveMovedIsNotWaitedFor(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
 	for i, n := range c.nodes {
-		n.host.apart, n.env.awayAfter = false, 2*time.Second
+		n.env.awayAfter = 2 * time.Second
 		c.start(i)
 	}
 	c.waitReady()
@@ -108,15 +103,16 @@ func TestAMemberWhoseReplicasHaveMovedIsNotWaitedFor(t *testing.T) {
 func TestAnAnchorThatCannotBeWrittenVouchesForNothing(t *testing.T) {
 	t.Parallel()
 	var disk filler
-	a := newAnchor(machine{fs: disk.wrap(vfs.NewMem()), dir: "/anchors", apart: true, boot: "first"}, 1, slog.New(slog.DiscardHandler))
-	if a.doubt(5, false) != "" {
+	a := newAnchor(machine{fs: disk.wrap(vfs.NewMem()), dir: "/anchors", boot: "first"}, 1, slog.New(slog.DiscardHandler))
+	if a.doubt(5, false).Why != "" {
 		t.Error("a disk of an earlier release is doubted")
 	}
 	for i, full := range []bool{false, true, false} {
 		disk.full.Store(full)
 		stamp := uint64(100 >> i)
-		if a.note(stamp); (a.doubt(100, true) != "") != full || a.doubt(stamp-1, true) == "" {
-			t.Errorf("on a disk that is full (%v), the doubts are %q and %q", full, a.doubt(100, true), a.doubt(stamp-1, true))
+		a.note(stamp)
+		if a.keep(); (a.doubt(100, true).Why != "") != full || a.doubt(stamp-1, true).Why == "" {
+			t.Errorf("on a disk that is full (%v), the doubts are %q and %q", full, a.doubt(100, true).Why, a.doubt(stamp-1, true).Why)
 		}
 	}
 }
@@ -140,8 +136,10 @@ func TestAVolumeThatCanBeSwappedDoesNotVouchForItself(t *testing.T) {
 			mountVolume(t, path.Join(system, anchorDir))
 		}
 		a := newAnchor(machineAmong(dir, path.Dir(dir), system), 1, slog.New(slog.DiscardHandler))
-		if a.note(7); !a.apart || (a.doubt(7, true) == "") != given {
-			t.Errorf("with a place for anchors (%v), %+v has the doubt %q", given, a.machine, a.doubt(7, true))
+		a.note(7)
+		a.keep()
+		if a.close(); a.dir != path.Join(system, anchorDir) || (a.doubt(7, true).Why == "") != given {
+			t.Errorf("with a place for anchors (%v), %+v has the doubt %q", given, a.machine, a.doubt(7, true).Why)
 		}
 	}
 }
@@ -159,8 +157,9 @@ func TestAnAnchorLiesBesideAMountedDirectory(t *testing.T) {
 		}
 		a := newAnchor(machineOf(dir), 1, slog.New(slog.DiscardHandler))
 		a.note(7)
-		if a.dir != path.Join(parent, anchorDir) || a.apart != mounted || a.doubt(7, true) != "" || a.doubt(6, true) == "" {
-			t.Errorf("mounted %v: %+v has the doubts %q and %q", mounted, a.machine, a.doubt(7, true), a.doubt(6, true))
+		a.keep()
+		if a.close(); a.dir != path.Join(parent, anchorDir) || a.doubt(7, true).Why != "" || a.doubt(6, true).Why == "" {
+			t.Errorf("mounted %v: %+v has the doubts %q and %q", mounted, a.machine, a.doubt(7, true).Why, a.doubt(6, true).Why)
 		}
 	}
 }

@@ -44,7 +44,7 @@ type testNode struct {
 	cfg  Config
 	env  environment
 	disk *vfs.MemFS
-	// host is the machine, which has a volume of its own unless the test takes that away.
+	// host is the machine, which has a volume of its own.
 	host  machine
 	stop  func() // nil while the node is down
 	s3    blob.Store
@@ -113,7 +113,7 @@ func (c *cluster) add() int {
 		Bucket: "stet", AccessKey: "access", SecretKey: "secret",
 		Log: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: level})).With("node", name),
 	}}
-	n.host = machine{fs: vfs.NewCrashableMem(), dir: "/" + anchorDir, apart: true, boot: "first"}
+	n.host = machine{fs: vfs.NewCrashableMem(), dir: "/" + anchorDir, boot: "first"}
 	if i > 0 {
 		n.cfg.Peers = c.nodes[0].cfg.Peers
 	}
@@ -198,7 +198,17 @@ func (c *cluster) shutDown(i int) {
 }
 
 // powerOff stops nodes at one instant. Each keeps what it had synced, and a random share of the rest.
-func (c *cluster) powerOff(rng *rand.Rand, nodes ...int) {
+func (c *cluster) powerOff(rng *rand.Rand, nodes ...int) { c.end(rng, machine.restarted, nodes) }
+
+// crash is like powerOff, but the nodes' machines stay up.
+func (c *cluster) crash(rng *rand.Rand, nodes ...int) {
+	c.end(rng, func(m machine) machine {
+		m.fs = m.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+		return m
+	}, nodes)
+}
+
+func (c *cluster) end(rng *rand.Rand, after func(machine) machine, nodes []int) {
 	// Nothing that a node does after its disk is copied may reach another.
 	for _, i := range nodes {
 		c.nodes[i].outages.Add(1)
@@ -207,7 +217,7 @@ func (c *cluster) powerOff(rng *rand.Rand, nodes ...int) {
 	var disks []*vfs.MemFS
 	var hosts []machine
 	for _, i := range nodes {
-		hosts = append(hosts, c.nodes[i].host.restarted())
+		hosts = append(hosts, after(c.nodes[i].host))
 		disks = append(disks, c.nodes[i].disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * rng.IntN(2), RNG: rng}))
 	}
 	for j, i := range nodes {
@@ -336,6 +346,18 @@ func (c *cluster) waitState(want State, nodes ...int) {
 			return err
 		})
 	}
+}
+
+// waitJoined waits until a node's disk is trusted. It need not have caught up.
+func (c *cluster) waitJoined(i int) {
+	c.t.Helper()
+	c.eventually(fmt.Sprintf("node %d has not joined", i), func() error {
+		s, err := c.status(i)
+		if err == nil && s.State == Joining {
+			err = errors.New(s.Reason)
+		}
+		return err
+	})
 }
 
 // waitReady waits for these nodes, or else for all that run.

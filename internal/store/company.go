@@ -18,10 +18,8 @@ import (
 	"github.com/stet-run/stet/internal/store/roster"
 )
 
-// This file keeps a disk that may be an old copy from voting until a peer that would know has vouched for it.
-// A peer that was away when the copy was made may never have seen the disk further on, so its word is not enough.
-// If the machine cannot vouch for the disk, every member must. If it can, only a snapshot of the whole machine is left to fear,
-// and after an orderly stop the wait is limited, or a store that was stopped would need certain nodes to start, and not just most.
+// This file has a disk that its machine vouches for also wait for one peer that was last in touch with it. That notices a copy which
+// has run elsewhere meanwhile. After an orderly stop the wait is limited, or a store that was stopped would need certain nodes to start.
 
 const (
 	farewellPath = "/peer/farewell"
@@ -42,6 +40,8 @@ type company struct {
 	Anchored bool `cbor:",omitempty"`
 	// Stopped says that the run ended in good order.
 	Stopped bool `cbor:",omitempty"`
+	// Doubt is what the run began with, until the disk has caught up.
+	Doubt doubt `cbor:",omitzero"`
 }
 
 // companyBook keeps a node's company up to date.
@@ -74,21 +74,20 @@ func (b *companyBook) alert() {
 
 // awaitWitness returns once the disk may be trusted, or the node stops. The node must not advance its stamp before.
 func (n *node) awaitWitness() {
-	last, began := n.company.saved, time.Now()
-	doubt := n.anchor.doubt(n.company.stamp.Load(), last.Anchored)
-	if last.Mark != "" && last.Mark != describeMark(n.env.fs, n.cfg.Dir) {
-		doubt = "its files were copied"
+	if n.doubt.Load().Why != "" {
+		n.awaitMembers()
+		return
 	}
+	last, began := n.company.saved, time.Now()
 	_ = retry.Do(n.ctx, 100*time.Millisecond, 100*time.Millisecond, func() error { // It fails only if the node stops.
 		n.followMoves()
 		var absent []string
 		for _, m := range n.roster.Load().Members {
-			switch alive := n.mesh.Alive(m.ID); {
-			case doubt == "" && !slices.Contains(last.Nodes, m.ID): // Any member may have seen more than a copy knows.
-			case doubt == "" && alive:
+			switch {
+			case !slices.Contains(last.Nodes, m.ID):
+			case n.mesh.Alive(m.ID):
 				return nil
-			case doubt != "" && m.Away && !n.seated(m.ID): // Those who took over its replicas have seen as much.
-			case !alive && !n.succeeded(m):
+			case !n.succeeded(m):
 				absent = append(absent, m.Name)
 			}
 		}
@@ -97,8 +96,6 @@ func (n *node) awaitWitness() {
 		}
 		names, advice := strings.Join(absent, " or "), "start one of them, or all on empty directories if their disks are lost"
 		switch {
-		case doubt != "":
-			advice = doubt + ", so start all of them, on empty directories if their disks are lost"
 		case !last.Stopped || last.Mark == "":
 		case time.Since(began) < n.env.witnessTime:
 			advice = fmt.Sprintf("it was stopped in good order, and goes on without them after %v", n.env.witnessTime)
@@ -124,14 +121,22 @@ func (n *node) beginCompany() error {
 	if len(nodes) == 0 {
 		nodes = n.company.saved.Nodes
 	}
-	if err := n.company.save(n.db, company{Nodes: nodes, Anchored: n.company.saved.Anchored}); err != nil {
+	c := company{Nodes: nodes, Anchored: n.company.saved.Anchored, Doubt: *n.doubt.Load()}
+	if err := n.company.save(n.db, c); err != nil {
 		return err
 	}
-	n.keepAnchor()
-	return n.company.save(n.db, company{Nodes: nodes, Anchored: true, Mark: makeMark(n.env.fs, n.cfg.Dir)})
+	n.anchor.keep()
+	c.Anchored, c.Mark = true, makeMark(n.env.fs, n.cfg.Dir)
+	return n.company.save(n.db, c)
 }
 
-func (n *node) keepAnchor() { n.anchor.note(n.company.stamp.Load()) }
+func (b *companyBook) forgetDoubt(db *pebble.DB) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	c := b.saved
+	c.Doubt = doubt{}
+	return b.save(db, c)
+}
 
 func (b *companyBook) save(db *pebble.DB, c company) error {
 	b.saved = c
@@ -204,7 +209,9 @@ func (n *node) noteCompany(leaving roster.NodeID) error {
 	if leaving == 0 && slices.Equal(now, b.saved.Nodes) {
 		return nil
 	}
-	return b.save(n.db, company{Nodes: now, Anchored: true, Mark: b.saved.Mark})
+	c := b.saved
+	c.Nodes = now
+	return b.save(n.db, c)
 }
 
 // serveFarewell shows a peer that stops a stamp which no copy from the time of its company has.

@@ -194,10 +194,11 @@ func TestAcknowledgedWritesSurvivePowerLoss(t *testing.T) {
 		})
 		c.powerOff(rng, 0, 1, 2)
 		wg.Wait()
-		c.start((round + 1) % 3)
-		c.start((round + 2) % 3)
+		c.wipe(round % 3) // Any two disks have them all.
+		for i := range 3 {
+			c.start(i)
+		}
 		c.expect((round+1)%3, acknowledged)
-		c.start(round % 3)
 		c.waitReady()
 	}
 }

@@ -59,6 +59,7 @@ type node struct {
 	gossip  gossip
 	company *companyBook
 	anchor  *anchor
+	doubt   atomic.Pointer[doubt]
 	tickets *tickets
 	serving atomic.Bool
 	lag     lag.Meter
@@ -138,6 +139,8 @@ func (n *node) assemble(metaFS patientFS) error {
 		return err
 	}
 	n.anchor = newAnchor(n.env.machine(n.cfg.Dir), n.me.ID, n.cfg.Log)
+	n.doubt.Store(new(n.findDoubt()))
+	stamp.Synced = func(stamp uint64) { n.env.watch.Time(func() { n.anchor.note(stamp) }) }
 	n.blobs, err = blobdir.Open(n.env.fs, path.Join(n.cfg.Dir, dataDir), n.groups())
 	if err != nil {
 		return err
@@ -171,6 +174,7 @@ func (n *node) start(calls *http.ServeMux) {
 	peers := newMux()
 	peers.Handle(pingPath, peer.Handle(n.servePing))
 	calls.Handle("/peer/", storesOnly(n.mesh.Guard(peers)))
+	calls.Handle(accountPath, storesOnly(peer.Handle(n.serveAccount)))
 	n.rosterMu.Lock()
 	n.mesh.Connect(n.roster.Load().Members)
 	n.rosterMu.Unlock()
@@ -194,7 +198,6 @@ func (n *node) start(calls *http.ServeMux) {
 	peers.Handle(askPath, peer.Handle(n.serveAsk))
 	calls.Handle(removePath, operators(peer.Handle(n.serveRemove)))
 	calls.Handle(scrubPath, operators(peer.Handle(n.serveScrub)))
-	calls.Handle(accountPath, storesOnly(peer.Handle(n.serveAccount)))
 	calls.Handle(forcePath, storesOnly(peer.Handle(n.serveForce)))
 	calls.Handle(lackingPath, storesOnly(peer.Handle(n.serveLacking)))
 	n.serving.Store(true)
@@ -214,10 +217,11 @@ func (n *node) shutDown() {
 	if n.mesh != nil {
 		n.mesh.Close()
 		if n.serving.Load() {
-			n.keepAnchor()
+			n.anchor.keep()
 			n.takeLeave()
 		}
 		n.saveWitness()
+		n.anchor.close()
 	}
 	n.servers.Wait()
 }

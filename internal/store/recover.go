@@ -21,7 +21,7 @@ import (
 	"github.com/stet-run/stet/internal/store/roster"
 )
 
-// This file rebuilds the groups that have lost most of their disks. Any node leads the work for
+// This file rebuilds the groups in which most disks are lost or copies. Any node leads the work for
 // an admin, who calls it at its S3 address. No bucket's name starts as these paths do.
 const (
 	recoveryPrefix = "/-/"
@@ -45,6 +45,8 @@ type Damage struct {
 	Survivors map[int]string
 	// Dropped lists, as BUCKET/KEY, the objects that a rebuild deleted because no node has their bytes.
 	Dropped []string
+	// Copies says that some are so because their disks are copies.
+	Copies bool `cbor:",omitempty"`
 	// Guarded says that every node knows [catalog.Guard]. A node of an earlier release leaves it unset.
 	Guarded bool
 }
@@ -107,17 +109,24 @@ type account struct {
 	Roster  *roster.Roster
 	Reports []groups.Report // by group
 	Logs    []groups.LogEnd // by group
+	// Waiting says that the node has not started, and Copy that its disk is one and has not caught up.
+	Waiting bool `cbor:",omitempty"`
+	Copy    bool `cbor:",omitempty"`
+	// Held lists the groups in which it waits for a recovery.
+	Held []int `cbor:",omitempty"`
 }
 
-func (n *node) serveAccount(context.Context, struct{}) (account, error) {
-	a := account{Member: n.member(), Roster: n.roster.Load()}
+func (n *node) serveAccount(context.Context, struct{}) (account, error) { return n.account(), nil }
+
+func (n *node) account() account {
+	a := account{Member: n.member(), Roster: n.roster.Load(), Waiting: !n.serving.Load(), Copy: n.doubt.Load().Copy, Held: n.held()}
 	for g := range a.Roster.Placement {
 		a.Reports, a.Logs = append(a.Reports, n.host.Report(g)), append(a.Logs, n.host.LogEnd(g))
 	}
-	return a, nil
+	return a
 }
 
-// A census is the accounts of the nodes at all members' addresses.
+// A census is the accounts of the nodes at members' addresses.
 type census []account
 
 func (n *node) takeCensus(ctx context.Context) (census, error) {
@@ -136,6 +145,8 @@ func (n *node) takeCensus(ctx context.Context) (census, error) {
 				return fmt.Errorf("%s does not answer at %s: start it there with this version, on an empty directory if its disk is lost: %s", m.Name, m.Addr, err.Error())
 			case c[i].Roster.Store != r.Store || c[i].Member.Name != m.Name:
 				return fmt.Errorf("another node than %s is at %s", m.Name, m.Addr)
+			case c[i].Waiting:
+				return fmt.Errorf("%s has not joined yet: 'stet node ls' says why", m.Name)
 			case len(c[i].Logs) != len(c[i].Reports):
 				return fmt.Errorf("%s runs an earlier release: upgrade it", m.Name)
 			case c[i].Roster.Version > r.Version:
@@ -179,11 +190,12 @@ func (c census) present(replicas []uint64) census {
 
 func (c census) stuck(group int) bool {
 	voters := c.newest(group).Reports[group].Seats.Voters
-	return 2*len(c.present(voters)) <= len(voters)
+	return 2*len(slices.DeleteFunc(c.present(voters), func(a account) bool { return slices.Contains(a.Held, group) })) <= len(voters)
 }
 
 func (c census) damage() (Damage, error) {
 	d := Damage{Groups: len(c[0].Reports), Survivors: map[int]string{}, Guarded: true} // A census fails at an earlier release.
+	d.Copies = slices.ContainsFunc(c, func(a account) bool { return len(a.Held) > 0 })
 	for g := range d.Groups {
 		if r := c.newest(g).Reports[g]; r.Index == 0 {
 			return d, fmt.Errorf("no node has a copy of group %d", g)

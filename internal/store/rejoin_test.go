@@ -161,6 +161,7 @@ func TestNodeFarBehindGetsSnapshots(t *testing.T) {
 	c.waitBlobs(6, 2)
 	c.powerOff(rand.New(rand.NewPCG(1, 1)), 2)
 	c.start(2)
+	c.waitJoined(2)
 	c.shutDown(1)
 	c.expect(2, objects)
 	if _, _, err := c.nodes[2].s3.Get(t.Context(), "gone1"); !errors.Is(err, blob.ErrNotFound) {

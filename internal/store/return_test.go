@@ -210,12 +210,12 @@ func TestFilesThatWereCopiedBackWaitForAWitness(t *testing.T) {
 	}
 }
 
-// Node 2 loses power as node 0's files are copied, and so vouches for the copy.
+// Node 2 crashes as node 0's files are copied, and so vouches for the copy.
 func TestFilesThatWereCopiedAfterACrashWaitForAllMembers(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	rng := rand.New(rand.NewPCG(1, 1))
-	c.powerOff(rng, 0, 2)
+	c.crash(rng, 0, 2)
 	backup := vfs.NewCrashableMem()
 	must(vfs.Clone(c.nodes[0].disk, backup, "/node", "/node"))
 	c.start(0)
@@ -244,24 +244,24 @@ func TestAMarkOutlivesAChangeOfOwner(t *testing.T) {
 	}
 }
 
-// Node 2 never returns from a power cut. Node 0 stops as soon as it has started, and node 1 loses power again.
+// Node 2 never returns from a crash of all. Node 0 stops as soon as it has started, and node 1 crashes again.
 func TestAPeerThatHasNotAnsweredSinceTheStartIsNoWitness(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	rng := rand.New(rand.NewPCG(1, 1))
 	objects := c.fill(0, "key", 3)
-	c.powerOff(rng, c.all()...)
+	c.crash(rng, c.all()...)
 	c.start(0)
 	c.start(1)
 	c.expect(0, objects)
 	c.shutDown(0)
-	c.powerOff(rng, 1)
+	c.crash(rng, 1)
 	c.start(0)
 	c.start(1)
 	c.expect(1, objects)
 }
 
-// All nodes end, and one never returns.
+// All nodes end on machines that stay up, and one never returns.
 func TestAnyTwoNodesServeAfterAllHaveEnded(t *testing.T) {
 	t.Parallel()
 	inTurn := func(c *cluster) {
@@ -275,7 +275,7 @@ func TestAnyTwoNodesServeAfterAllHaveEnded(t *testing.T) {
 	}{
 		"stopped, without the last":   {inTurn, 2},
 		"stopped, without the second": {inTurn, 1},
-		"power cut":                   {func(c *cluster) { c.powerOff(rand.New(rand.NewPCG(1, 1)), c.all()...) }, 2},
+		"crashed":                     {func(c *cluster) { c.crash(rand.New(rand.NewPCG(1, 1)), c.all()...) }, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -338,16 +338,14 @@ func TestBlobsStayWhileTheirGroupIsInDoubt(t *testing.T) {
 }
 
 // Node 2 stops before or after a snapshot is made of node 0, which has stopped too. No wait for node 1 may end by itself.
-// If the whole machine goes back, with the anchor, only a witness that comes in time can tell.
 func TestAStoppedNodeWaitsForALateWitness(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		stops [2]int
 		whole bool
-		waits int
 	}{
-		"before": {[2]int{2, 0}, false, 0}, "before, of the machine": {[2]int{2, 0}, true, 0},
-		"after": {[2]int{0, 2}, false, 0}, "after, of the machine": {[2]int{0, 2}, true, 2},
+		"before": {[2]int{2, 0}, false}, "before, of the machine": {[2]int{2, 0}, true},
+		"after": {[2]int{0, 2}, false}, "after, of the machine": {[2]int{0, 2}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -360,13 +358,12 @@ func TestAStoppedNodeWaitsForALateWitness(t *testing.T) {
 			c.nodes[0].setDisk(snapshot)
 			why := "this machine has seen it further on"
 			if test.whole {
-				c.nodes[0].host, why = host, "it was stopped in good order"
-			} else {
-				c.nodes[0].env.witnessTime, c.nodes[2].env.witnessTime = 0, 0
+				c.nodes[0].host, why = host, "this machine was restarted"
 			}
+			c.nodes[0].env.witnessTime, c.nodes[2].env.witnessTime = 0, 0
 			c.start(0)
 			c.start(2)
-			c.expectWitness(test.waits, why, objects)
+			c.expectWitness(0, why, objects)
 		})
 	}
 }

@@ -59,6 +59,9 @@ func (n *node) status(ctx context.Context) Status {
 }
 
 func (n *node) checkHistories() error {
+	if len(n.held()) > 0 {
+		return errors.New(FromBackup)
+	}
 	for g := range n.groups() {
 		if n.host.Diverged(g) {
 			return fmt.Errorf("group %d has two histories, since an old disk was trusted: "+
@@ -82,7 +85,10 @@ func (n *node) checkGroups(ctx context.Context, r *roster.Roster) error {
 			})
 		}
 	}
-	return checks.Wait()
+	if err := checks.Wait(); err != nil || n.doubt.Load().Why == "" {
+		return err
+	}
+	return errors.New("its disk has yet to catch up")
 }
 
 func (n *node) checkGroup(ctx context.Context, group int) error {

@@ -36,13 +36,14 @@ func (n *node) upkeep() {
 	}
 	wg.Go(n.keepCompany)
 	wg.Go(n.keepWitness)
+	wg.Go(n.outgrowDoubt)
 	every(100*time.Millisecond, n.bench)
 	every(time.Second, n.stuckReporter())
 	every(250*time.Millisecond, n.steer)
 	every(250*time.Millisecond, n.keepMembership)
 	every(250*time.Millisecond, n.measureRoom)
 	every(time.Second, n.compact)
-	every(time.Second, n.keepAnchor)
+	every(time.Second, n.anchor.keep)
 	every(time.Second, n.dropAside)
 	// Gossip spreads a roster unless its writer dies before it has heard that it was committed.
 	every(5*time.Second, func() { _, _, _ = n.readRoster(n.ctx) })

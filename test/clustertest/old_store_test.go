@@ -35,8 +35,13 @@ func (c *cluster) expectPast(lost snapshot.Head, survivor uint64) {
 		a = c.inspect("a")
 		return a.State == "running" && a.LastLoss != nil
 	})
+	manifests := map[uint64]snapshot.Ref{} // A takeover names the survivor by its new number.
+	for _, k := range c.storedHead(a.Id).Kept {
+		manifests[k.Generation] = k.Manifest
+	}
+	want, kept := manifests[survivor]
 	next := must(c.Checkpoint(c.ctx, "a", ""))(c.t)
-	if a.Epoch <= lost.Epoch || next <= lost.Generation || a.LastLoss.Generation%snapshot.Skipped != survivor { // A takeover names it by its new number.
+	if a.Epoch <= lost.Epoch || next <= lost.Generation || !kept || manifests[a.LastLoss.Generation] != want {
 		c.t.Errorf("epoch %d and generation %d follow %d and %d, and the loss is %v", a.Epoch, next, lost.Epoch, lost.Generation, a.LastLoss)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/host/cgroup"
+	"github.com/stet-run/stet/internal/store"
 )
 
 const (
@@ -31,7 +32,8 @@ type Reporter interface {
 
 // Up starts the cluster in dir, or mends the one that runs there, and returns
 // once its nodes are ready and its actors run. Change edits the settings that
-// the directory remembers. If Up fails, it leaves nothing running that was not.
+// the directory remembers. If Up fails, it leaves nothing running that was not,
+// unless the store needs a recovery.
 func Up(ctx context.Context, dir string, change func(*Settings), r Reporter) (e Endpoints, err error) {
 	if os.Geteuid() == 0 {
 		if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -56,7 +58,7 @@ func Up(ctx context.Context, dir string, change func(*Settings), r Reporter) (e 
 			defer hub.Close()
 		}
 		if err := c.launch(ctx, hub, c.nodes(), c.nodes(), r); err != nil {
-			if stopped != nil {
+			if stopped != nil && !errors.Is(err, errFromBackup) {
 				err = errors.Join(err, c.destroy())
 			}
 			return err
@@ -155,7 +157,11 @@ func (c *cluster) mend(hub *os.File, nodes []node, r Reporter) error {
 	)
 }
 
-var errHubDied = errors.New("the hub has died")
+var (
+	errHubDied    = errors.New("the hub has died")
+	errFromBackup = errors.New("the store's files are copies, and may lack later writes. The nodes stay up: " +
+		"run 'stet node recover' and then 'stet up' again, or 'stet down --no-save' and put back the originals")
+)
 
 // launch mends the cluster with the nodes in start, and waits until the API
 // answers and calls those in await ready. A hub that has just been killed looks
@@ -212,6 +218,9 @@ func (c *cluster) awaitReady(ctx context.Context, nodes []node, r Reporter) erro
 		if err != nil {
 			waiting, why = "the controllers", fmt.Sprintf(" (%v)", err)
 			return false, nil
+		}
+		if slices.ContainsFunc(known, func(n *v1.Node) bool { return n.Detail == store.FromBackup }) {
+			return false, errFromBackup
 		}
 		waiting, why = strings.Join(unready(nodes, known), ", "), ""
 		return waiting == "", nil

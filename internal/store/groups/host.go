@@ -201,6 +201,9 @@ func (h *Host) addressee(group int, m *raftpb.Message) *replica {
 		return nil
 	}
 	if r := h.replicas[group].Load(); r != nil && r.id == m.GetTo() {
+		if r.bars(m) {
+			return nil
+		}
 		return r
 	}
 	if t := m.GetType(); t != raftpb.MsgApp && t != raftpb.MsgHeartbeat && t != raftpb.MsgSnap {

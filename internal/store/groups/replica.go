@@ -26,6 +26,8 @@ type replica struct {
 
 	// diverged is set once a leader has shown another entry than one that the replica has applied. It then keeps out.
 	diverged atomic.Bool
+	// bar is set by [Host.SetBar].
+	bar atomic.Pointer[LogEnd]
 
 	applyMu sync.Mutex // held while the group's space is written
 	stored  Position   // of the space
@@ -124,7 +126,9 @@ func (r *replica) dispatchLocked(rd raft.Ready) {
 		case raftpb.MsgSnap:
 			r.startSnapshotLocked(m)
 		default:
-			r.host.send(r.group, m)
+			if !r.bars(m) {
+				r.host.send(r.group, m)
+			}
 		}
 	}
 	for _, s := range rd.ReadStates {
@@ -156,6 +160,10 @@ func (r *replica) respondLocked(m *raftpb.Message) {
 // stepLocked hands Raft a message, unless it shows that the group has committed two histories, as it can
 // once an old disk was trusted. Raft would go on from both, or never.
 func (r *replica) stepLocked(m *raftpb.Message) {
+	if r.forgotLocked(m) {
+		r.host.cfg.Fail(fmt.Errorf("%w: the leader of group %d has seen its log longer", ErrHole, r.group))
+		return
+	}
 	differs := func(index, term uint64) bool {
 		if index > r.position.Index {
 			return false

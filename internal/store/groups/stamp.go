@@ -12,8 +12,8 @@ import (
 	"github.com/stet-run/stet/internal/store/record"
 )
 
-// ErrHole means that a database has lost writes and kept later ones. Pebble
-// does that silently when the last record of its manifest is damaged.
+// ErrHole means that a database has lost writes that it had synced. Pebble silently
+// does that, and keeps later ones, when the last record of its manifest is damaged.
 var ErrHole = errors.New("the metadata has a hole")
 
 // A Stamp counts the syncs in which a node has made Raft a promise. Peers remember the
@@ -23,7 +23,9 @@ var ErrHole = errors.New("the metadata has a hole")
 // first sync writes. A hole thus leaves a third key behind, or takes key 0 with it.
 type Stamp struct {
 	atomic.Uint64
-	mu sync.Mutex // held by Commit
+	// Synced, if not nil, is told each new stamp before any promise under it is sent.
+	Synced func(uint64)
+	mu     sync.Mutex // held by Commit
 }
 
 const stampPrefix = "t"
@@ -66,6 +68,9 @@ func (s *Stamp) Commit(batch *pebble.Batch) (err error) {
 	}
 	if err := batch.Commit(pebble.Sync); err != nil {
 		return err
+	}
+	if s.Synced != nil {
+		s.Synced(last + 1)
 	}
 	s.Store(last + 1)
 	return nil
