@@ -3,10 +3,17 @@ package cli_test
 import (
 	"errors"
 	"fmt"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/google/go-containerregistry/pkg/name"
+	oci "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/google/go-containerregistry/pkg/v1/tarball"
+
 	"github.com/stet-run/stet/internal/cli/local/localtest"
+	"github.com/stet-run/stet/internal/host/image/imagetest"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
@@ -243,5 +250,76 @@ func TestARestartedWorkerSavesAgainWhatARecoveryHasLost(t *testing.T) {
 	got := c.Run("exec", "a", "--", "sh", "-c", "touch ask; while [ ! -e told ]; do sleep 0.1; done; cmp told file && sha1sum -c sums")
 	if logs := c.Run("logs", "a"); got != "first: OK\nsecond: OK\n" || !strings.Contains(logs, "started") {
 		t.Errorf("its files give %q, and its output is %q", got, logs)
+	}
+}
+
+// The store and the controllers come back from one cold backup, so nobody remembers what followed it.
+func TestAColdBackupOfAClusterServesOnlyAfterARecovery(t *testing.T) {
+	t.Parallel()
+	c, backup := localtest.Start(t, "--workers=1"), filepath.Join(t.TempDir(), "nodes")
+	nodes := filepath.Join(c.Dir, "nodes")
+	copyDir := func(from, to string) {
+		if out, err := exec.Command("sh", "-ec", `rm -rf "$1"; cp -a "$0" "$1"`, from, to).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+	}
+	c.Run("run", "--name=a", "--interval=0", "--", "sleep", "infinity")
+	addFile(c, "a", "first")
+	tenant := c.Tenant("revoked")
+	c.Run("down")
+	copyDir(nodes, backup)
+	c.Up()
+	lost := addFile(c, "a", "second")
+	var tokens []struct{ ID string }
+	c.JSON(&tokens, "token", "ls", "--tenant", "revoked")
+	c.Run("token", "revoke", tokens[0].ID)
+	c.Run("down")
+	copyDir(backup, nodes)
+
+	if _, err := c.Try("up"); err == nil || !strings.Contains(err.Error(), "stet node recover") {
+		t.Fatalf("up gives %v", err)
+	}
+	c.Eventually(func() error { _, err := c.Try("node", "recover", "--accept-loss"); return err })
+	c.Up()
+	if out := c.Run("inspect", "a"); !strings.Contains(out, "Last loss") || c.Checkpoint("a") <= lost {
+		t.Errorf("after generation %d was lost:\n%s", lost, out)
+	}
+	expectFenced(t, c, "a")
+	if _, err := tenant.Try("ls"); err == nil || !strings.Contains(err.Error(), "revoked") {
+		t.Errorf("a token that was revoked after the backup: %v", err)
+	}
+}
+
+// The actor has freed blocks of its image, and then loses every generation that says so.
+func TestARestartedWorkerSavesAnImagesActorAgain(t *testing.T) {
+	t.Parallel()
+	c, ctx := localtest.Start(t, "--workers=2"), t.Context()
+	archive := filepath.Join(t.TempDir(), "image.tar")
+	layer := append(imagetest.Programs(t, "sleep", "sh", "dd", "sha1sum", "sync", "rm"),
+		imagetest.File("zeroed", strings.Repeat("z", 4<<20)), imagetest.File("removed", strings.Repeat("r", 4<<20)), imagetest.File("kept", strings.Repeat("k", 4<<20)))
+	source := imagetest.New(t, oci.Config{Cmd: []string{"sleep", "infinity"}, Env: []string{"PATH=/bin"}}, layer)
+	if err := tarball.WriteToFile(archive, name.MustParseReference("test"), source); err != nil {
+		t.Fatal(err)
+	}
+	c.Run("run", "--name=a", "--node=worker-1", "--interval=0", "--image", archive)
+	const sums = "sha1sum /zeroed /kept /new"
+	want := c.Run("exec", "a", "--", "sh", "-ec", "dd if=/dev/zero of=/zeroed bs=1M count=3 conv=notrunc status=none; rm /removed; echo new >/new; sync; "+sums)
+	c.Checkpoint("a")
+	var a struct{ ID string }
+	c.JSON(&a, "inspect", "a")
+	store := storeOf(t, c)
+	h, err := snapshot.NewRepo(store).Mark(ctx, a.ID, "recovery")
+	if err = errors.Join(err, store.Delete(ctx, h.Latest().Manifest.Key)); err != nil {
+		t.Fatal(err)
+	}
+	c.Run("fault", "restart", "worker-1")
+	c.Eventually(func() error { _, err := c.Try("checkpoint", "a"); return err })
+	if now := c.Inspect("a"); now.Epoch != h.Epoch {
+		t.Fatalf("it is another instance: %+v", now)
+	}
+	c.Run("fault", "wipe", "worker-1")
+	c.Await("a", func(a localtest.Actor) bool { return a.State == "running" && a.Epoch > h.Epoch })
+	if got := c.Run("exec", "a", "--", "sh", "-c", sums); got != want {
+		t.Errorf("its files were\n%sand are\n%s", want, got)
 	}
 }

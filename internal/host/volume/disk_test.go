@@ -189,7 +189,15 @@ func TestAnImageNeverShowsThroughWhatWasWrittenOrDiscarded(t *testing.T) {
 			}
 			written, discarded := drawRange(t, blocks, 3), drawRange(t, blocks, 3)
 			copy(part(want, 0, written), bytes.Repeat([]byte{life + 1}, len(want)))
-			err := errors.Join(f.disk.write(part(want, 0, written), written.Start), f.disk.discard(discarded), f.disk.mark())
+			err := errors.Join(f.disk.write(part(want, 0, written), written.Start), f.disk.discard(discarded))
+			if rapid.Bool().Draw(t, "those changes are committed, and all generations lost") {
+				for _, r := range own.Present() {
+					err = errors.Join(err, f.disk.fill(part(got, 0, r), r.Start))
+				}
+				own, f.disk.since = pages{}, changes{}
+				f.disk.resave()
+			}
+			err = errors.Join(err, f.disk.mark())
 			clear(part(want, 0, discarded))
 			l, layoutErr := f.disk.layout()
 			f.coverImage(&l)

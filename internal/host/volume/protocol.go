@@ -35,8 +35,8 @@ type reply struct {
 	HasLayout bool
 	// Counter is the server's descriptor for its [counter], or zero in the release before.
 	Counter int
-	// Resaves says that it knows requestResave.
-	Resaves bool
+	// Resaves says that it knows requestResave, and ResavesDiscards that this also covers the blocks that are zeros.
+	Resaves, ResavesDiscards bool
 }
 
 // A header goes before each request and reply. It is that of package net/rpc, which the release before

@@ -175,7 +175,8 @@ func (c *control) do(w *wire, r request) (answer reply, err error) {
 	if c.current != w {
 		return answer, errors.New("another worker has attached")
 	}
-	answer.Fetching, answer.Counter, answer.Resaves = !c.fetcher.done.Load(), c.counterFD, true
+	answer.Fetching, answer.Counter = !c.fetcher.done.Load(), c.counterFD
+	answer.Resaves, answer.ResavesDiscards = true, true
 	if r == requestCommit || r == requestCommitAndMark {
 		must(c.disk.release(true))
 		c.marked = c.last

@@ -112,12 +112,10 @@ func (in *saver) beginAnew(ctx context.Context, repo *snapshot.Repo, head snapsh
 		return nil, err
 	case in.recalled == 0 || writer.Head().Recovery == "": // The given head may be from before the recovery.
 		err = loss
-	case in.record.Spec.Image != "": // Only the lost index tells which of the image's blocks it has discarded.
-		err = fmt.Errorf("%w, and its worker has restarted: copy its files out, and roll it back", loss)
 	case in.volume.Fetching():
 		err = fmt.Errorf("%w, and not all of its files have been fetched", loss)
 	default:
-		err = in.volume.Resave(ctx)
+		err = in.volume.Resave(ctx, in.record.Spec.Image != "")
 	}
 	if err != nil {
 		in.updateStatus(func(s *Status) { s.LastError = "it is not being saved: " + err.Error() })
@@ -154,7 +152,7 @@ func (in *saver) resave(err error, changes []page.Change, memory []string) {
 		case c.Space == volume.UnlinkedSpace:
 			in.volume.ResaveUnlinked()
 		case c.Space == volume.Space:
-			if err := in.volume.Resave(in.ctx); err != nil {
+			if err := in.volume.Resave(in.ctx, false); err != nil {
 				slog.Warn("an actor's files stay unsaved", "actor", in.record.Spec.Name, "error", err)
 			}
 		}
