@@ -80,10 +80,10 @@ func BenchmarkHistory(b *testing.B) {
 				later.ChangedBytes += cut.Changes[0].Written.Len()
 			}
 			must(b, a.Sweep(bg))
-			report, err := repo.Check(bg, "a")
+			stored, err := repo.Stored(bg, "a")
 			must(b, err)
 			b.ReportMetric(float64(later.StoredBytes)/float64(later.ChangedBytes)*size/float64(first.StoredBytes), "sent/changed")
-			b.ReportMetric(float64(report.StoredBytes)/float64(first.StoredBytes), "stored/full")
+			b.ReportMetric(float64(stored)/float64(first.StoredBytes), "stored/full")
 			b.ReportMetric(float64(len(keys(b, store, "data/"))), "packs")
 			b.ReportMetric(float64(len(a.base.layers)), "layers")
 		})

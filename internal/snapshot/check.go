@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
@@ -20,8 +21,8 @@ type Report struct {
 	Generations int `json:"generations"`
 	// LiveBytes is the size of the newest generation's pages, before compression.
 	LiveBytes uint64 `json:"live_bytes"`
-	// StoredBytes is the size of all the actor's objects.
-	StoredBytes uint64 `json:"stored_bytes"`
+	// ReadBytes is how much the check has read from the store.
+	ReadBytes uint64 `json:"read_bytes"`
 	// Problems has one line for each generation, seed or image that would not restore.
 	Problems []string `json:"problems"`
 	// Stuck says that one of them concerns what the actor would start from.
@@ -41,13 +42,31 @@ func (r *Repo) WithHostFiles(list HostFiles) *Repo {
 // Check reads and verifies all that a restore of any kept generation needs: its pages and host files, the pins on what it
 // shares with ancestors, and the actor's image or seed. It goes on past whatever it cannot read, as long as it can read the head.
 func (r *Repo) Check(ctx context.Context, id string) (Report, error) {
-	report, err := r.newChecker(true).actor(ctx, id)
-	if err == nil {
-		var stored int64
-		stored, err = r.Stored(ctx, id)
-		report.StoredBytes = uint64(stored)
-	}
+	metered, m := *r, &readMeter{Store: r.store}
+	metered.store = m
+	report, err := metered.newChecker(true).actor(ctx, id)
+	report.ReadBytes = m.bytes.Load()
 	return report, err
+}
+
+// A readMeter counts the bytes that are read from a store.
+type readMeter struct {
+	blob.Store
+	bytes atomic.Uint64
+}
+
+func (m *readMeter) Get(ctx context.Context, key string) ([]byte, string, error) {
+	data, etag, err := m.Store.Get(ctx, key)
+	m.bytes.Add(uint64(len(data)))
+	return data, etag, err
+}
+
+func (m *readMeter) ReadAt(ctx context.Context, key string, p []byte, off int64) error {
+	err := m.Store.ReadAt(ctx, key, p, off)
+	if err == nil {
+		m.bytes.Add(uint64(len(p)))
+	}
+	return err
 }
 
 // Survey is a [Repo.Check] that only looks whether the objects exist, and gives no sizes. It fails if the store does not say.

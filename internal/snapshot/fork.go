@@ -19,6 +19,12 @@ const (
 	relaySuffix           = "-relay"
 )
 
+// maxPins keeps a head at about half of the 16 MiB that a full store still swaps.
+const maxPins = 40_000
+
+// ErrTooManyForks means that an actor's head has no room for another pin.
+var ErrTooManyForks = fmt.Errorf("forks share %d of its generations already: remove some, or fork one of them", maxPins)
+
 var errRelayClosed = errors.New("the relay takes no more pins")
 
 // Fork makes a suspended actor that starts from a kept generation of another (0 for
@@ -79,6 +85,9 @@ func (r *Repo) pinFor(ctx context.Context, cur tagged, generation uint64, child 
 		}
 		if source, err = h.restorable(generation); err != nil {
 			return err
+		}
+		if len(h.Pins) >= maxPins {
+			return ErrTooManyForks
 		}
 		pin := Pin{Child: child, Manifest: source.Manifest, At: time.Now()}
 		if len(h.Pins) >= directPins && slices.ContainsFunc(h.Pins, func(p Pin) bool { return p.Manifest == pin.Manifest }) {

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
@@ -138,5 +139,41 @@ func TestARecoveryMarksOrUndoesARelayedFork(t *testing.T) {
 		if got, want := fmt.Sprint(h.Recovery == "r", errors.Is(err, ErrNotFound)), fmt.Sprint(lost == "nothing", lost != "nothing"); got != want {
 			t.Errorf("with %s lost, it has the mark %q: %v", lost, h.Recovery, err)
 		}
+	}
+}
+
+func TestAHeadStaysSmallEnoughForAFullStoreHoweverManyGenerationsAreForked(t *testing.T) {
+	t.Parallel()
+	store, repo, a := newActor(t)
+	manifest := a.save(t).Latest().Manifest
+	_, err := repo.update(bg, "a", func(h *Head, _ bool) error {
+		for len(h.Pins) < maxPins-1 {
+			other := manifest
+			other.Key += fmt.Sprint("-", 1<<40+len(h.Pins))
+			h.Pins = append(h.Pins, Pin{Child: NewID(), Manifest: other, At: time.Now()})
+		}
+		return nil
+	})
+	must(t, err)
+	last := forkMany(t, repo, 1)[0]
+	if _, err := repo.Fork(bg, "a", 0, last.ID, spec.Actor{}); err != nil {
+		t.Errorf("a repetition of the last fork: %v", err)
+	}
+	if _, err := repo.Fork(bg, "a", 0, NewID(), spec.Actor{}); !errors.Is(err, ErrTooManyForks) {
+		t.Errorf("one more fork: %v", err)
+	}
+	if head, _, err := store.Get(bg, headPrefix+"a"); err != nil || len(head) > 8<<20 {
+		t.Errorf("the head has %d bytes: %v", len(head), err)
+	}
+}
+
+// A fork owns nothing, and a check reads all that it shares.
+func TestACheckSaysHowMuchItHasRead(t *testing.T) {
+	t.Parallel()
+	const size = 256 * page.Size
+	repo, _ := rewritten(t, size/page.Size)
+	report, err := repo.Check(bg, forkMany(t, repo, 1)[0].ID)
+	if err != nil || report.ReadBytes < size || report.ReadBytes > size*11/10 {
+		t.Errorf("it says that it read %d bytes of %d: %v", report.ReadBytes, size, err)
 	}
 }

@@ -104,8 +104,10 @@ func TestHistoryCostsNeitherStorageNorRestoreRequests(t *testing.T) {
 	}
 	report, err := repo.Check(bg, "a")
 	must(t, err)
-	if len(report.Problems) > 0 || report.LiveBytes != size*page.Size || report.StoredBytes > 3*report.LiveBytes {
-		t.Errorf("after 2,000 generations: %+v", report)
+	stored, err := repo.Stored(bg, "a")
+	must(t, err)
+	if len(report.Problems) > 0 || report.LiveBytes != size*page.Size || uint64(stored) > 3*report.LiveBytes {
+		t.Errorf("after 2,000 generations %d bytes are stored: %+v", stored, report)
 	}
 	if layers := len(a.base.layers); packs > 80 || layers > 5 {
 		t.Errorf("%d packs and %d layers", packs, layers)

@@ -259,7 +259,7 @@ func (svc describeService) Check(ctx context.Context, req *connect.Request[v1.Ch
 		return nil, err
 	}
 	r, err := svc.repo.WithHostFiles(svc.HostFiles).Check(ctx, h.ID)
-	return connect.NewResponse(&v1.CheckResponse{Generations: uint64(r.Generations), Bytes: int64(r.StoredBytes), Problems: r.Problems}), err
+	return connect.NewResponse(&v1.CheckResponse{Generations: uint64(r.Generations), Bytes: int64(r.ReadBytes), Problems: r.Problems}), err
 }
 
 // checkNameless reports the actors that a rebuilt index lacks, since only their damaged heads had their names.

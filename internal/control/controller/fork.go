@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"time"
 
@@ -68,6 +69,9 @@ func (svc createService) forkOnce(ctx context.Context, try *attempt, req *v1.For
 			_, err := svc.repo.Fork(ctx, parent.ID, generation, id, actor)
 			return err
 		})
+		if errors.Is(err, snapshot.ErrTooManyForks) {
+			return rpc.Errorf(connect.CodeFailedPrecondition, "%s: %w", parent.Spec.Name, snapshot.ErrTooManyForks)
+		}
 		return svc.blameGeneration(ctx, parent.ID, parent.Spec.Name, generation, err)
 	})
 }
