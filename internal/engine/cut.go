@@ -366,6 +366,8 @@ func (c *cutter) capture(p *pause, k *capture) error {
 	k.Sessions = slices.Collect(maps.Values(slots))
 	k.Monotonic, k.Boottime = c.config.Sandbox.Clocks()
 	k.Wall = time.Duration(time.Now().UnixNano())
+	monotonicOffset, boottimeOffset := c.config.Sandbox.Offsets()
+	k.ClockData = memory.NewClockData(k.Wall, k.Monotonic, monotonicOffset, boottimeOffset)
 	k.rest.note(p.Group)
 	k.Histories, k.Limited = c.starts.Histories(), c.limited
 	k.Numbers, k.BootID = c.config.Sandbox.Devices(), c.config.Sandbox.BootID()

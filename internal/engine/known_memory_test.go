@@ -25,10 +25,6 @@ func TestKnownAThreadsTimeTakesAGettid(t *testing.T) {
 	enginetest.RunC(t, "testdata/later_filter.c", "own_thread")
 }
 
-func TestKnownAnInterruptedClockReadingMixesTwoHosts(t *testing.T) {
-	enginetest.RunC(t, "testdata/interrupted_vdso.c")
-}
-
 // Node draws many of them from OpenSSL at once, and keeps them.
 func TestKnownNodeRepeatsUUIDsAfterAFailover(t *testing.T) {
 	a := enginetest.New(t)

@@ -1,9 +1,17 @@
 package engine
 
-import "github.com/stet-run/stet/internal/engine/memory"
+import (
+	"context"
+	"fmt"
+
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/engine/task"
+)
 
 // repeatClockReadings sends back the threads that would add the new sandbox's offset to the old host's time.
-func (s *state) repeatClockReadings() {
+// It returns src with the same done to the frames of signal handlers.
+func (s *state) repeatClockReadings(src page.Source) page.Source {
 	retries, starts := memory.ClockRetries(s.Memory.VDSO), s.Memory.VDSOStarts()
 	for _, p := range s.Tasks.Processes {
 		for _, t := range p.Threads {
@@ -15,4 +23,29 @@ func (s *state) repeatClockReadings() {
 			}
 		}
 	}
+	return s.Memory.RepeatingReadings(src, retries)
+}
+
+// returnPoints returns, for each address space, where its threads go on, and the handlers whose frames are near the tops of their stacks.
+// It returns nil if all clock readings could be sent back, so that nothing is read.
+func (s *state) returnPoints(ctx context.Context, src page.Source) (map[string][]uint64, error) {
+	if s.ClockData == nil || memory.RepeatsAllReadings(s.Memory.VDSO) {
+		return nil, nil
+	}
+	threads, points := map[int][]*task.Thread{}, map[string][]uint64{}
+	for _, p := range s.Tasks.Processes {
+		threads[p.Pid] = p.Threads
+	}
+	for _, space := range s.Memory.Spaces {
+		for _, pid := range space.Pids {
+			for _, t := range threads[pid] {
+				top, words, err := stackTop(ctx, t, src.Space(space.Space), true)
+				if err != nil {
+					return nil, fmt.Errorf("pid %d: %w", pid, err)
+				}
+				points[space.Space] = append(append(points[space.Space], t.Regs.Rip), memory.FrameReturns(words, top)...)
+			}
+		}
+	}
+	return points, nil
 }

@@ -18,6 +18,11 @@ func (t *Tree) planMemory(ctx context.Context, s *state, site memory.Site) (*mem
 		scratches = append(scratches, page.Range{Start: p.Scratch, End: p.Scratch + site.Init.Reserved().Len()})
 	}
 	site.Forked, site.Hollow = t.forked(s), t.hollow
+	points, err := s.returnPoints(ctx, site.Source)
+	if err != nil {
+		return nil, err
+	}
+	site.ClockData, site.ReturnPoints = s.ClockData, points
 	b, err := t.memory.Rebuild(ctx, s.Memory, site, lineage{s.Tasks}, page.Normalize(scratches))
 	if err != nil {
 		return nil, err

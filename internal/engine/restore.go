@@ -39,7 +39,7 @@ func (t *Tree) RestoreOnDemand(ctx context.Context, state []byte, src page.Sourc
 	if len(s.Sessions) > stub.Slots {
 		return fmt.Errorf("the saved state has %d sessions", len(s.Sessions))
 	}
-	s.repeatClockReadings()
+	src = s.repeatClockReadings(src)
 	t.cutting.Lock()
 	defer t.cutting.Unlock()
 	t.visit = t.beginVisit(s)

@@ -30,6 +30,7 @@ type state struct {
 	Numbers             sandbox.Devices
 	BootID              string `cbor:",omitempty"` // A sandbox with another is a fork's.
 	Sessions            []slot
+	ClockData           *memory.ClockData `cbor:",omitempty"`
 	// Histories and Limited are as the last restore left them. Tasks has the processor time since.
 	Histories []procstat.History `cbor:",omitempty"`
 	Limited   []processorLimit   `cbor:",omitempty"`

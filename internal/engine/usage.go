@@ -44,7 +44,7 @@ func carryUsage(ctx context.Context, s *state, procs map[int]*tracee.Process, op
 		for _, pid := range space.Pids {
 			users.Threads, threads = append(users.Threads, procs[pid].Threads...), append(threads, saved[pid].Threads...)
 		}
-		users.Stacks = func(all bool) ([]byte, error) { return stackTops(ctx, threads, space.Space, src, all) }
+		users.Stacks = func(all bool) ([]byte, error) { return stackTops(ctx, threads, src.Space(space.Space), all) }
 		// The program may have unmapped the table, or truncated the library. Its clocks then start afresh.
 		if err := cputime.Carry(p, users, lib, *past); err != nil && !errors.Is(err, unix.EIO) {
 			return fmt.Errorf("pid %d: %w", p.NSPid, err)
@@ -53,29 +53,38 @@ func carryUsage(ctx context.Context, s *state, procs map[int]*tracee.Process, op
 	return nil
 }
 
-// stackTops reads what may be the frames of running handlers: on signal stacks, as Go's are, or on all. The process may not have those pages yet.
-func stackTops(ctx context.Context, threads []*task.Thread, space string, src page.Source, all bool) (frames []byte, _ error) {
-	const deepest = 64 << 10 // Twice the size of Go's signal stack.
+// stackTops joins the results of stackTop.
+func stackTops(ctx context.Context, threads []*task.Thread, space page.Space, all bool) (frames []byte, _ error) {
 	for _, t := range threads {
-		top, used := t.Regs.Rsp&^7, uint64(0)
-		if all {
-			used = deepest
+		_, words, err := stackTop(ctx, t, space, all)
+		if err != nil {
+			return nil, err
 		}
-		if t.AltStack != nil {
-			if base, size := binary.LittleEndian.Uint64(t.AltStack), binary.LittleEndian.Uint64(t.AltStack[16:]); top-base < size {
-				used = min(size-(top-base), deepest) &^ 7
-			}
-		}
-		if used == 0 || top > math.MaxInt64 {
-			continue
-		}
-		pages := make([]byte, page.Ceil(top+used)-page.Floor(top))
-		if err := src.Space(space).Read(ctx, pages, page.Floor(top)); err != nil {
-			return nil, fmt.Errorf("read a stack: %w", err)
-		}
-		frames = append(frames, pages[top%page.Size:][:used]...)
+		frames = append(frames, words...)
 	}
 	return frames, nil
+}
+
+// stackTop reads what may be the frames of a thread's running handlers: on its signal stack, as Go's are, or on any. The process may not have those pages yet.
+func stackTop(ctx context.Context, t *task.Thread, space page.Space, anyStack bool) (top uint64, words []byte, _ error) {
+	const deepest = 64 << 10 // Twice the size of Go's signal stack.
+	var used uint64
+	if top = t.Regs.Rsp &^ 7; anyStack {
+		used = deepest
+	}
+	if t.AltStack != nil {
+		if base, size := binary.LittleEndian.Uint64(t.AltStack), binary.LittleEndian.Uint64(t.AltStack[16:]); top-base < size {
+			used = min(size-(top-base), deepest) &^ 7
+		}
+	}
+	if used == 0 || top > math.MaxInt64 {
+		return top, nil, nil
+	}
+	pages := make([]byte, page.Ceil(top+used)-page.Floor(top))
+	if err := space.Read(ctx, pages, page.Floor(top)); err != nil {
+		return top, nil, fmt.Errorf("read a stack: %w", err)
+	}
+	return top, pages[top%page.Size:][:used], nil
 }
 
 // codeFiles reads each file of code once.

@@ -2,9 +2,7 @@ package engine_test
 
 import (
 	"fmt"
-	"maps"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -14,9 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/enginetest"
-	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/task"
-	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 func TestACutLetsThreadsLeaveTheVDSO(t *testing.T) {
@@ -61,11 +57,6 @@ func TestACutLetsThreadsLeaveTheVDSO(t *testing.T) {
 
 func TestAClockReadingThatARestoreInterruptsIsOfOneHost(t *testing.T) {
 	t.Parallel()
-	image, err := tracee.VDSO()
-	must(t, err)
-	if len(slices.Compact(slices.Sorted(maps.Values(memory.ClockRetries(image))))) < 2 {
-		t.Skip("this kernel's vDSO has its fine or its coarse reading in another form, which a restore leaves alone")
-	}
 	for name, clock := range map[string]int{"fine": unix.CLOCK_MONOTONIC, "coarse": unix.CLOCK_MONOTONIC_COARSE} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -78,6 +69,11 @@ func TestAClockReadingThatARestoreInterruptsIsOfOneHost(t *testing.T) {
 			out.Succeed()
 		})
 	}
+}
+
+func TestAClockReadingThatAHandlerHoldsOnAnotherStackIsOfOneHost(t *testing.T) {
+	t.Parallel()
+	enginetest.RunC(t, "testdata/interrupted_vdso.c")
 }
 
 func savedRip(t *testing.T, state []byte) uint64 {

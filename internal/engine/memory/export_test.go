@@ -40,3 +40,9 @@ func AfterLending(t *testing.T, f func()) {
 	afterLending = f
 	t.Cleanup(func() { afterLending = old })
 }
+
+// WithUnknownVDSO has a test that is not parallel run as on a kernel whose clock readings cannot be sent back.
+func WithUnknownVDSO(t *testing.T) {
+	unknownForm = true
+	t.Cleanup(func() { unknownForm = false })
+}

@@ -33,6 +33,9 @@ type Site struct {
 	Forked bool
 	// Hollow says that the tree will never run, so that memory which could be loaded on demand is left out.
 	Hollow bool
+	// ClockData may be nil. ReturnPoints has, by space, where code goes on that may be in a clock reading which was not sent back.
+	ClockData    *ClockData
+	ReturnPoints map[string][]uint64
 	// Mapped may add calls for each descriptor through which a process has mapped a file.
 	Mapped func(*script.Script, fileref.ID, int)
 }

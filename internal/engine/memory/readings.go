@@ -2,6 +2,7 @@ package memory
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 )
 
@@ -15,16 +16,24 @@ import (
 //	ADD c, [base+n]   Seconds and nanoseconds, in either order. The loop sets c and d anew.
 //	ADD d, [base+n±8]
 
+// unknownForm is set by tests, which then run as on a kernel whose code has another.
+var unknownForm bool
+
 // ClockRetries maps the offset of each such instruction in a vDSO's image to that of its loop.
 func ClockRetries(image []byte) map[uint64]uint64 {
 	retries := map[uint64]uint64{}
-	for at := 1; at < len(image); at++ {
+	for at := 1; at < len(image) && !unknownForm; at++ {
 		steps, loop := matchReading(code(image), at)
 		for _, step := range steps {
 			retries[uint64(step)] = uint64(loop)
 		}
 	}
 	return retries
+}
+
+// RepeatsAllReadings reports whether [ClockRetries] knows both the fine and the coarse reading of a vDSO.
+func RepeatsAllReadings(image []byte) bool {
+	return len(slices.Compact(slices.Sorted(maps.Values(ClockRetries(image))))) >= 2
 }
 
 // matchReading returns the offsets of those instructions and of their loop, if the CMP has its opcode at that offset.

@@ -1,13 +1,17 @@
 package memory_test
 
 import (
+	"debug/elf"
 	"maps"
+	"strconv"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/memory"
 )
 
-// The test that runs the host's own vDSO is skipped if nothing is found in that.
 func TestOnlyOneFormOfAClockReadingIsRepeated(t *testing.T) {
 	const (
 		check = "\x90\x48\x8b\x10\x45\x39\xc1\x75\xf8" // NOP; loop: MOV RDX, [RAX]; CMP R9D, R8D; JNE loop
@@ -33,4 +37,36 @@ func TestOnlyOneFormOfAClockReadingIsRepeated(t *testing.T) {
 			t.Errorf("%s: got %v, want %v", name, got, want)
 		}
 	}
+}
+
+func TestAClockReadingOfAnUnknownFormIsFinishedWithTheOldData(t *testing.T) {
+	memory.WithUnknownVDSO(t)
+	for _, clock := range []int{unix.CLOCK_MONOTONIC, unix.CLOCK_MONOTONIC_COARSE, unix.CLOCK_MONOTONIC_RAW, unix.CLOCK_BOOTTIME} {
+		for _, holder := range []string{"job", "handler"} {
+			t.Run(strconv.Itoa(clock)+"/"+holder, func(t *testing.T) { interruptReadings(t, clock, holder, func(*memory.State) {}) })
+		}
+	}
+}
+
+func TestAClockReadingIsFinishedOnAKernelWithAnotherVDSO(t *testing.T) {
+	t.Parallel()
+	const callTime = -1
+	for _, clock := range []int{callTime, unix.CLOCK_REALTIME_COARSE, unix.CLOCK_MONOTONIC_COARSE, unix.CLOCK_MONOTONIC} {
+		t.Run(strconv.Itoa(clock), func(t *testing.T) {
+			t.Parallel()
+			interruptReadings(t, clock, "past the entry", func(s *memory.State) { s.VDSO[elf.EI_PAD]++ })
+		})
+	}
+}
+
+// interruptReadings restores a reading of a clock at each of its instructions, from a state that change has seen.
+func interruptReadings(t *testing.T, clock int, holder string, change func(*memory.State)) {
+	a := enginetest.New(t)
+	out := a.StartC("../testdata/stopped_vdso.c", strconv.Itoa(clock), holder)
+	out.Expect("<<stopped>>")
+	a.Cut()
+	enginetest.Rewrite(a, "Memory", change)
+	a.Failover()
+	out.Send("\n")
+	out.Succeed()
 }

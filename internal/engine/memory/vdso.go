@@ -29,8 +29,8 @@ func isVDSO(name string) bool { return name == vdsoName || strings.HasPrefix(nam
 
 func isVDSOCode(m Mapping) bool { return m.Name == vdsoName }
 
-// placeVDSO moves the kernel's mappings to where the program had them. If the
-// program ran with another build, it leaves a stand-in there instead.
+// placeVDSO moves the kernel's mappings to where the program had them. If the program ran with
+// another build, or needs the old data to finish a call, it leaves a stand-in there instead.
 func (r *restorer) placeVDSO(image []byte, kernels []Mapping) error {
 	own, err := tracee.VDSO()
 	if err != nil {
@@ -47,10 +47,30 @@ func (r *restorer) placeVDSO(image []byte, kernels []Mapping) error {
 	sameShape := slices.EqualFunc(saved, kernels, func(a, b Mapping) bool {
 		return a.Name == b.Name && a.End-a.Start == b.End-b.Start && a.Start-saved[0].Start == b.Start-kernels[0].Start
 	})
-	if sameShape && bytes.Equal(image, own) {
+	if sameShape && bytes.Equal(image, own) && !r.needsOldData(saved[code].Start, image) {
 		return r.moveVDSO(kernels, saved[0].Start, saved[code].Prot)
 	}
 	return r.standIn(saved, image, kernels, own)
+}
+
+// needsOldData reports whether some code goes on inside the vDSO that lies at from, and a stand-in would be in the way of none.
+func (r *restorer) needsOldData(from uint64, image []byte) bool {
+	inside := slices.DeleteFunc(slices.Clone(r.ReturnPoints[r.Space]), func(rip uint64) bool { return !mayReadData(image, rip-from) })
+	if len(inside) == 0 {
+		return false
+	}
+	entries, err := functions(image)
+	return err == nil && !slices.ContainsFunc(inside, func(rip uint64) bool { return withinJump(slices.Collect(maps.Values(entries)), rip-from) })
+}
+
+// mayReadData reports whether an offset lies in the image, and not at a system call, which needs no data.
+func mayReadData(image []byte, at uint64) bool {
+	return at < uint64(len(image)) && !bytes.Contains(image[max(at, 2)-2:min(at+2, uint64(len(image)))], []byte{0x0f, 0x05})
+}
+
+// withinJump reports whether a stand-in's jump at one of those entry points covers an address, other than with its start.
+func withinJump(entries []uint64, at uint64) bool {
+	return slices.ContainsFunc(entries, func(entry uint64) bool { return at > entry && at < entry+jumpSize })
 }
 
 // dropVDSO is for a program that has unmapped the vDSO's code. The data that it has left comes back if this kernel has the same.
@@ -92,8 +112,8 @@ func (r *restorer) moveVDSO(kernels []Mapping, to uint64, prot uint8) error {
 }
 
 // standIn maps the program's old vDSO as ordinary memory, with each entry point
-// jumping to this kernel's. Its data reads as zeros, which sends most calls that
-// a signal handler had interrupted to the system call.
+// jumping to this kernel's. Its data is that of the cut, for the calls that were under way.
+// Without that it reads as zeros, which sends most of those to the system call.
 func (r *restorer) standIn(saved []Mapping, image []byte, kernels []Mapping, own []byte) error {
 	oldCode, newCode := slices.IndexFunc(saved, isVDSOCode), slices.IndexFunc(kernels, isVDSOCode)
 	if oldCode < 0 || newCode < 0 {
@@ -109,9 +129,8 @@ func (r *restorer) standIn(saved []Mapping, image []byte, kernels []Mapping, own
 		return fmt.Errorf("this kernel's differs from the saved one: %w", err)
 	}
 	for _, t := range r.proc.Threads {
-		// A stop lets threads leave the vDSO first, so this is rare. One at a system call there needs no data.
-		at := t.Regs.Rip - from
-		if at < uint64(len(image)) && !slices.Contains(entries, t.Regs.Rip) && !bytes.Contains(image[max(at, 2)-2:min(at+2, uint64(len(image)))], []byte{0x0f, 0x05}) {
+		// A stop lets threads leave the vDSO first, so this is rare.
+		if rip := t.Regs.Rip; withinJump(entries, rip) || r.ClockData == nil && mayReadData(image, rip-from) && !slices.Contains(entries, rip) {
 			return fmt.Errorf("this kernel's differs from the saved one, in which thread %d was running", t.NSTid)
 		}
 	}
@@ -124,6 +143,11 @@ func (r *restorer) standIn(saved []Mapping, image []byte, kernels []Mapping, own
 	}
 	if err := s.run(r.proc, nil); err != nil {
 		return err
+	}
+	if m := saved[0]; m.Name == vvarName && r.ClockData != nil {
+		if _, err := r.proc.WriteAt(r.ClockData.pages(m.End-m.Start), int64(m.Start)); err != nil {
+			return err
+		}
 	}
 	_, err = r.proc.WriteAt(patched, int64(from))
 	return err

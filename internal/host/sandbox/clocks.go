@@ -21,6 +21,11 @@ func (s *Sandbox) BootOffset() time.Duration {
 	return s.state.Offsets.Boottime - s.state.OwnOffsets.Boottime
 }
 
+// Offsets returns those of the sandbox's time namespace.
+func (s *Sandbox) Offsets() (monotonic, boottime time.Duration) {
+	return s.state.Offsets.Monotonic, s.state.Offsets.Boottime
+}
+
 // clocks are readings or offsets of the two clocks that a time namespace shifts.
 type clocks struct{ Monotonic, Boottime time.Duration }
 
