@@ -90,6 +90,9 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		return err
 	}
 	defer func() { err = errors.Join(err, dismiss()) }()
+	if err := sysv.SkipUsedIDs(sb, s.IPC); err != nil {
+		return err
+	}
 	objects, err := t.shared.Restore(ctx, s.Shared, init, src)
 	if err != nil {
 		return fmt.Errorf("shared memory: %w", err)
@@ -112,7 +115,7 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 	}
 	tree, err := task.Build(s.Tasks, s.Descriptors.SecondTables(), init, func(leader *tracee.Process) error {
 		return descriptors.AdoptTerminal(leader, leader.NSPid)
-	}, func(parent *tracee.Process) error { return spaces.BeforeFork(ctx, parent) }, descriptors.OpenEnding)
+	}, func(parent *tracee.Process) (bool, error) { return spaces.BeforeFork(ctx, parent) }, descriptors.OpenEnding)
 	if err != nil {
 		return err
 	}

@@ -28,3 +28,18 @@ Such a socket now keeps its earlier place in the order, so for it the second row
 
 Another tester moved 432 pairs of sockets, over both options, three kinds of address, both orders and each mix of queues. No datagram was lost. 15 pairs had one in the wrong socket, against 55 on 3e6ac60, and in no new arrangement.
 **Open,** with `test/known/datagram-from-before-a-connect.sh`: all 15 were that `SO_REUSEPORT` case with the unconnected socket at the lower number. No fix was tried. To make the connected one first would bring back the second row.
+
+## Settings of a process
+
+| State | Outcome | Test |
+|---|---|---|
+| `PR_SET_MEMORY_MERGE` | Saved. The memo already watches `mm.flags` | `TestState/settings` |
+| A slice from `sched_setattr` | Saved if it differs from init's, so that the usual one follows the host. The memo now watches `se.slice` | The same |
+| `PR_FUTEX_HASH` | Unavailable, as before Linux 6.17. Its getter does not tell a chosen size from one that grew with the threads, and to set one ends the growth | `TestState/narrow` |
+| `setpgid` on a child that had executed | Saved | `TestState/executed` |
+
+The last had been taken for impossible, as only an exec clears `PF_FORKNOEXEC`. But a restore can exec: a new process is a copy of init until its memory is replaced, so right after its fork it executes init's few hundred bytes again. That is done only where a parent in the same session could tell.
+
+An exec drops the pages that the process was to inherit, so one that inherits any stays a fork. The planner gives a process that has executed an inheritance only if it shares pages with something outside its own subtree, such as an orphaned fork of its own. There `setpgid` still succeeds after a restore; the alternative is a second copy of those pages, which can break the memory limit.
+
+`Process.Exec` had kept its descriptor on the old address space, and the old vDSO's address. Nothing had made a call after an exec before.

@@ -20,10 +20,6 @@ func TestKnownAHalfReadFileOfProcGoesOnInAnotherText(t *testing.T) {
 	enginetest.RunC(t, knownFiles, "half_read")
 }
 
-func TestKnownARemovedQueuesNumberIsUsedAgain(t *testing.T) {
-	enginetest.RunC(t, knownFiles, "queue_number")
-}
-
 func TestKnownARestoreChangesThreeSmallStates(t *testing.T) {
 	for _, name := range []string{"early_close"} {
 		t.Run(name, func(t *testing.T) { enginetest.RunC(t, knownFiles, name) })

@@ -59,6 +59,7 @@ type bequest struct {
 	plots          []Mapping   // to map
 	pass, withhold page.Ranges // the plots that this child needs, and that it does not
 	pages          map[*view]page.Ranges
+	inherits       bool // the child begins with some plot
 }
 
 // A share is what an address space keeps of what it has when the tree is built.
@@ -159,16 +160,16 @@ func (b *Rebuild) planBequests(tree *pedigree) {
 			}
 		}
 		has[f.parent], has[f.child] = has[f.parent].Union(spans(q.plots, nil)), inherited.Union(spans(q.plots, nil))
-		passing[f.parent], passing[f.child] = has[f.child], has[f.child]
+		passing[f.parent], passing[f.child], q.inherits = has[f.child], has[f.child], len(has[f.child]) > 0
 		b.bequests[f.pid] = append(b.bequests[f.pid], q)
 	}
 }
 
-// BeforeFork gives parent what its next child with an address space of its own is to inherit.
-func (b *Rebuild) BeforeFork(ctx context.Context, parent *tracee.Process) error {
+// BeforeFork gives parent what its next child with an address space of its own is to inherit, and reports whether that is anything.
+func (b *Rebuild) BeforeFork(ctx context.Context, parent *tracee.Process) (bool, error) {
 	queue := b.bequests[parent.NSPid]
 	if len(queue) == 0 {
-		return nil
+		return false, nil
 	}
 	q := queue[0]
 	b.bequests[parent.NSPid] = queue[1:]
@@ -176,7 +177,7 @@ func (b *Rebuild) BeforeFork(ctx context.Context, parent *tracee.Process) error 
 	p.advise("pass on", q.pass, unix.MADV_DOFORK)
 	p.advise("withhold", q.withhold, unix.MADV_DONTFORK) // Its page tables would take memory.
 	if err := script.Steps(func() error { return p.run(parent, nil) }, func() error { return b.mapAll(parent, q.plots, nil) }); err != nil {
-		return fmt.Errorf("memory that pid %d passes on: %w", parent.NSPid, err)
+		return false, fmt.Errorf("memory that pid %d passes on: %w", parent.NSPid, err)
 	}
 	for v, pages := range q.pages {
 		err := v.load(ctx, pages, func(p []byte, addr uint64) error {
@@ -184,10 +185,10 @@ func (b *Rebuild) BeforeFork(ctx context.Context, parent *tracee.Process) error 
 			return err
 		})
 		if err != nil {
-			return fmt.Errorf("pages that pid %d passes on: %w", parent.NSPid, err)
+			return false, fmt.Errorf("pages that pid %d passes on: %w", parent.NSPid, err)
 		}
 	}
-	return nil
+	return q.inherits, nil
 }
 
 // clearInit takes the plots out of init, once its forks have them.

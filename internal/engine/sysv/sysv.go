@@ -25,6 +25,8 @@ type State struct {
 	Queues      []*Queue          `cbor:",omitempty"`
 	Semaphores  []*SemaphoreSet   `cbor:",omitempty"`
 	POSIXQueues []*POSIXQueue     `cbor:",omitempty"`
+	// LastIDs has the last id that was given to a set of semaphores (0), a queue (1) and a segment of shared memory (2).
+	LastIDs map[int]int `cbor:",omitempty"`
 }
 
 // An Object is the identity and permissions of a System V object.
@@ -59,7 +61,7 @@ func (ns *namespace) charge(n int64) error {
 // Capture saves the namespace. Every process of the actor must be stopped and in
 // procs. It runs calls in them only for semaphores, and for a message over the limit.
 func Capture(sb *sandbox.Sandbox, procs []*tracee.Process) (*State, error) {
-	ns, st := &namespace{sb: sb, procs: map[int]*tracee.Process{}}, &State{}
+	ns, st := &namespace{sb: sb, procs: map[int]*tracee.Process{}}, &State{LastIDs: readLastIDs(procs[0])}
 	for _, p := range procs {
 		ns.procs[p.NSPid] = p
 	}

@@ -31,8 +31,9 @@ type Tree struct {
 // and groups. They are stopped copies of init, with all its capabilities and descriptors.
 // Of their registers only Rip is set so far. tables numbers the descriptor table of each thread that does not have its first's.
 // It calls founded for each new session before its leader has any child in it, and
-// copying before each [Fork] that copies an address space. It passes ending the pids of the zombies while they still live.
-func Build(state *State, tables map[int]int, init *tracee.Process, founded, copying func(*tracee.Process) error, ending func(pids map[int]bool) error) (*Tree, error) {
+// copying before each [Fork] that copies an address space, which reports whether the child needs any of that.
+// It passes ending the pids of the zombies while they still live.
+func Build(state *State, tables map[int]int, init *tracee.Process, founded func(*tracee.Process) error, copying func(*tracee.Process) (bool, error), ending func(pids map[int]bool) error) (*Tree, error) {
 	steps, err := plan(state.Processes, state.order)
 	if err != nil {
 		return nil, err
@@ -50,12 +51,13 @@ func Build(state *State, tables map[int]int, init *tracee.Process, founded, copy
 		return nil, err
 	}
 	for _, st := range steps {
+		inherits := false
 		if st.op == opForkHelper || st.op == opFork && tree.saved[st.arg].Shares&unix.CLONE_VM == 0 {
-			if err := copying(tree.Procs[st.pid]); err != nil {
+			if inherits, err = copying(tree.Procs[st.pid]); err != nil {
 				return nil, err
 			}
 		}
-		if err := tree.take(st, founded); err != nil {
+		if err := tree.take(st, founded, inherits); err != nil {
 			return nil, fmt.Errorf("build the process tree: %w", err)
 		}
 	}
@@ -95,11 +97,11 @@ func (tree *Tree) logIn(saved *Process, p *tracee.Process) error {
 	return nil
 }
 
-func (tree *Tree) take(st step, founded func(*tracee.Process) error) (err error) {
+func (tree *Tree) take(st step, founded func(*tracee.Process) error, inherits bool) (err error) {
 	p := tree.Procs[st.pid]
 	switch st.op {
 	case opFork:
-		return tree.fork(p, tree.saved[st.arg])
+		return tree.fork(p, tree.saved[st.arg], inherits)
 	case opForkHelper:
 		helper, err := p.Threads[0].Clone(0, st.arg)
 		if err == nil {
@@ -123,8 +125,8 @@ func (tree *Tree) take(st step, founded func(*tracee.Process) error) (err error)
 	return err
 }
 
-// fork makes a saved process and its threads.
-func (tree *Tree) fork(from *tracee.Process, saved *Process) error {
+// fork makes a saved process and its threads. inherits says that it needs its copy of the memory.
+func (tree *Tree) fork(from *tracee.Process, saved *Process, inherits bool) error {
 	forker := from.Threads[0]
 	if from.NSPid == saved.Parent {
 		forker = tree.threads[saved.ParentThread]
@@ -138,6 +140,11 @@ func (tree *Tree) fork(from *tracee.Process, saved *Process) error {
 		return err
 	}
 	tree.Procs[saved.Pid], tree.threads[saved.Pid] = first.Process, first
+	if !inherits && tree.needsExec(saved) {
+		if err := execInit(first.Process); err != nil {
+			return fmt.Errorf("mark pid %d as having executed a program: %w", saved.Pid, err)
+		}
+	}
 	if len(saved.Threads) == 0 {
 		return nil
 	}

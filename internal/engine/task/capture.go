@@ -40,6 +40,7 @@ type capturer struct {
 
 	init      *tracee.Process
 	initCPUs  unix.CPUSet
+	initSlice uint64
 	initRoot  fileref.ID
 	initOOM   int
 	initLogin int
@@ -56,9 +57,11 @@ func newCapturer(g *tracee.Group, sb *sandbox.Sandbox, memo *Memo) (*capturer, e
 	var err error
 	c.initOOM, err = readNumber(c.init.Path("oom_score_adj"))
 	c.initLogin = readLogin(c.init)
-	if err := errors.Join(err, unix.SchedGetaffinity(c.init.Pid, &c.initCPUs)); err != nil {
+	attr, attrErr := unix.SchedGetAttr(c.init.Pid, 0)
+	if err := errors.Join(err, attrErr, unix.SchedGetaffinity(c.init.Pid, &c.initCPUs)); err != nil {
 		return nil, fmt.Errorf("read init: %w", err)
 	}
+	c.initSlice = attr.Runtime
 	if c.initCPUs != memo.initCPUs {
 		*memo = Memo{initCPUs: c.initCPUs}
 	}
@@ -185,7 +188,7 @@ func (c *capturer) checkSharing(procs []*tracee.Process) error {
 // readStat reads what only the stat file tells.
 func (c *capturer) readStat(p *Process, tgid int, exited bool) error {
 	stat, err := tracee.ReadStat(tgid)
-	p.Start = procstat.Start(c.sb, p.Pid, uint64(stat.Start))
+	p.Start, p.Executed = procstat.Start(c.sb, p.Pid, uint64(stat.Start)), stat.Flags&forkedOnly == 0
 	if p.ExitSignal = stat.ExitSignal; exited && err == nil {
 		p.Exited = &Exited{Status: unix.WaitStatus(stat.ExitCode), Name: stat.Name}
 		p.Exited.Credentials, err = readIDs(tgid, uint32(c.sb.HostID()))
@@ -283,7 +286,7 @@ func (c *capturer) readSettings(t *tracee.Thread, saved *Thread) error {
 	var errs [2]error
 	saved.RobustList, errs[0] = t.RobustList()
 	saved.Filters, errs[1] = captureFilters(t, c.init.Threads[0].Status.SeccompFilters)
-	return errors.Join(errs[0], errs[1], saved.Scheduling.read(t, &c.initCPUs))
+	return errors.Join(errs[0], errs[1], saved.Scheduling.read(t, &c.initCPUs, c.initSlice))
 }
 
 // readProcess reads what /proc tells of a process.
@@ -309,16 +312,21 @@ func (c *capturer) queryProcess(s *script.Script, p *tracee.Process) error {
 	subreaper, components := make([]byte, 4), make([]byte, 8)
 	s.Get("subreaper", func(uint64) { saved.Subreaper = !isZero(subreaper) }, unix.SYS_PRCTL, unix.PR_GET_CHILD_SUBREAPER, subreaper)
 	s.Get("dumpable", func(v uint64) { saved.Dumpable = v == 1 }, unix.SYS_PRCTL, unix.PR_GET_DUMPABLE)
+	s.Try("memory merging", func(r tracee.Result) error { // A kernel may lack it.
+		saved.Merges = r.Err == nil && r.Value != 0
+		return nil
+	}, unix.SYS_PRCTL, unix.PR_GET_MEMORY_MERGE, 0, 0, 0, 0)
 	s.Get("membarrier", func(v uint64) { saved.Membarrier = v }, unix.SYS_MEMBARRIER, membarrierGetRegistrations)
 	s.Get("register permissions", func(uint64) { saved.Tiles = le.Uint64(components)>>tileData&1 != 0 }, unix.SYS_ARCH_PRCTL, archGetComponents, components)
 	return c.readProcess(p)
 }
 
-// readReport finds out whether a process's parent could wait for it as stopped or continued, and how long it has run.
+// readReport finds out whether a process's parent could wait for it as stopped or continued, how long it has run, and its next timer's id.
 func (c *capturer) readReport(p *tracee.Process) {
 	const stopped, continued = 1, 2
 	signal := c.learnt[p.Caller().Tid].signal
 	c.noteUsage(p, signal)
+	c.procs[p.Tgid].NextTimerID = signal.nextTimer
 	c.procs[p.Tgid].Unreported = signal.flags&continued != 0 || signal.flags&stopped != 0 && signal.code != 0
 }
 

@@ -77,6 +77,7 @@ type recall struct {
 type signalView struct {
 	tally                     tally
 	flags, code, user, system uint64 // The last two are its children's times.
+	nextTimer                 int32
 }
 
 // A sourceView is the queries for the fields that answers are made from.
@@ -94,7 +95,7 @@ var sources = sync.OnceValue(func() *sourceView {
 	v := &sourceView{thread: kernel.NewQuery("task_struct"), process: kernel.NewQuery("task_struct"), vectors: kernel.NewQuery("task_struct")}
 	q := v.thread
 	v.threadFrom = q.Add("start_time", "comm", "clear_child_tid", "pdeath_signal", "flags", "personality", "sas_ss_sp", "sas_ss_size", "sas_ss_flags",
-		"timer_slack_ns", "policy", "static_prio", "rt_priority", "sched_reset_on_fork", "cpus_mask", "io_context.ioprio", "futex.robust_list|robust_list", "seccomp.filter",
+		"timer_slack_ns", "policy", "static_prio", "rt_priority", "se.slice|", "sched_reset_on_fork", "cpus_mask", "io_context.ioprio", "futex.robust_list|robust_list", "seccomp.filter",
 		"cred.uid", "cred.euid", "cred.suid", "cred.fsuid", "cred.gid", "cred.egid", "cred.sgid", "cred.fsgid", "cred.securebits",
 		"cred.cap_inheritable", "cred.cap_permitted", "cred.cap_effective", "cred.cap_bset", "cred.cap_ambient")
 	v.modes, v.groups = q.Add("thread_info.flags"), q.Add("cred.group_info", "cred.group_info.ngroups")
@@ -103,7 +104,7 @@ var sources = sync.OnceValue(func() *sourceView {
 	q = v.process
 	v.processFrom = q.Add("start_time", "self_exec_id", "exit_signal", "loginuid|", "sighand.action", "signal.rlim", "signal.oom_score_adj", "signal.is_child_subreaper",
 		"mm.flags", "mm.membarrier_state", "exec_state.dumpable|", "thread.fpu.perm|+fpu.perm")
-	v.leader, v.signal = q.Add("group_leader"), q.Add("signal.flags", "signal.group_exit_code", "signal.cutime", "signal.cstime")
+	v.leader, v.signal = q.Add("group_leader"), q.Add("signal.flags", "signal.group_exit_code", "signal.cutime", "signal.cstime", "signal.next_posix_timer_id|signal.posix_timer_id")
 	v.signalTally = q.Add("signal.sum_sched_runtime", "signal.utime", "signal.stime", "signal.prev_cputime.utime", "signal.prev_cputime.stime")
 	v.saved, v.keys = v.vectors.Add("thread.fpu.fpstate|+fpu.fpstate", "thread.fpu.fpstate.size|+fpu.fpstate.size"), v.vectors.Add("thread.pkru")
 	if errors.Join(v.thread.Prepare(), v.process.Prepare(), v.vectors.Prepare(),
@@ -200,7 +201,7 @@ func (now *recall) readThread(r *kernel.Reader, row kernel.Row, old *recall) {
 // readProcess notes all that the answers of [capturer.queryProcess] depend on.
 func (now *recall) readProcess(row kernel.Row, old *recall) {
 	v := sources()
-	now.signal = signalView{tallyOf(row, v.signalTally), row.Word(v.signal, 0), row.Word(v.signal, 1), row.Word(v.signal, 2), row.Word(v.signal, 3)}
+	now.signal = signalView{tallyOf(row, v.signalTally), row.Word(v.signal, 0), row.Word(v.signal, 1), row.Word(v.signal, 2), row.Word(v.signal, 3), int32(row.Word(v.signal, 4))}
 	if row.Number(v.leader) == row.Address() {
 		now.processFrom, now.sameProcess = keep(row.Bytes(v.processFrom), old.processFrom)
 	}
@@ -217,4 +218,5 @@ func (t *Thread) recallThread(old *Thread) {
 func (p *Process) recallProcess(old *Process) {
 	p.OOMScoreAdjust, p.LoginUID, p.Actions, p.Limits, p.ExitSignal = old.OOMScoreAdjust, old.LoginUID, old.Actions, old.Limits, old.ExitSignal
 	p.Subreaper, p.Dumpable, p.Membarrier, p.Tiles, p.Start = old.Subreaper, old.Dumpable, old.Membarrier, old.Tiles, old.Start
+	p.Executed, p.Merges = old.Executed, old.Merges
 }

@@ -194,6 +194,9 @@ func (tree *Tree) finishProcess(saved *Process, p *tracee.Process, endingClock i
 	saved.applyActions(&s)
 	saved.queue(&s, 0, saved.Pending, cut, now)
 	s.Add("subreaper", unix.SYS_PRCTL, unix.PR_SET_CHILD_SUBREAPER, flag(saved.Subreaper))
+	if saved.Merges { // It is only advice, which this host may not take.
+		s.Try("memory merging", func(tracee.Result) error { return nil }, unix.SYS_PRCTL, unix.PR_SET_MEMORY_MERGE, 1, 0, 0, 0)
+	}
 	for command := uint64(1); command != 0; command <<= 1 {
 		if saved.Membarrier&command != 0 {
 			s.Add("membarrier", unix.SYS_MEMBARRIER, command)

@@ -19,6 +19,8 @@ type Scheduling struct {
 	Priority   uint32 `cbor:",omitempty"`
 	IOPriority uint64 `cbor:",omitempty"`
 	TimerSlack uint64
+	// Slice is set, in nanoseconds, only if the thread runs for another time at a stretch than init does.
+	Slice uint64 `cbor:",omitempty"`
 	// CPUs is set only if the program has narrowed what init may use.
 	CPUs []int `cbor:",omitempty"`
 }
@@ -31,13 +33,16 @@ func (c *Scheduling) query(s *script.Script) {
 }
 
 // read fills in what can be had from outside.
-func (c *Scheduling) read(t *tracee.Thread, initCPUs *unix.CPUSet) error {
+func (c *Scheduling) read(t *tracee.Thread, initCPUs *unix.CPUSet, initSlice uint64) error {
 	var cpus unix.CPUSet
 	attr, err := unix.SchedGetAttr(t.Tid, 0)
 	if err = errors.Join(err, unix.SchedGetaffinity(t.Tid, &cpus)); err != nil {
 		return fmt.Errorf("scheduling of pid %d: %w", t.NSTid, err)
 	}
 	c.Policy, c.Flags, c.Nice, c.Priority = attr.Policy, attr.Flags&unix.SCHED_FLAG_RESET_ON_FORK, attr.Nice, attr.Priority
+	if attr.Runtime != initSlice {
+		c.Slice = attr.Runtime
+	}
 	if cpus != *initCPUs {
 		for cpu := 0; len(c.CPUs) < cpus.Count(); cpu++ {
 			if cpus.IsSet(cpu) {
@@ -54,7 +59,7 @@ func (c *Scheduling) apply(s *script.Script, t *tracee.Thread) error {
 	if c.IOPriority>>classShift != 0 {
 		s.Add("I/O priority", unix.SYS_IOPRIO_SET, ioprioWhoProcess, 0, c.IOPriority)
 	}
-	err := unix.SchedSetAttr(t.Tid, &unix.SchedAttr{Policy: c.Policy, Flags: c.Flags, Nice: c.Nice, Priority: c.Priority}, 0)
+	err := unix.SchedSetAttr(t.Tid, &unix.SchedAttr{Policy: c.Policy, Flags: c.Flags, Nice: c.Nice, Priority: c.Priority, Runtime: c.Slice}, 0)
 	if errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EPERM) {
 		slog.Warn("a restored thread has the usual scheduling policy, because this host refuses its own", "tid", t.NSTid, "was", c.Policy)
 		err = unix.SchedSetAttr(t.Tid, &unix.SchedAttr{Flags: c.Flags, Nice: c.Nice}, 0)

@@ -37,6 +37,8 @@ type Process struct {
 	ExitSignal           int
 	// Shares holds clone's flags for what it shares with its parent.
 	Shares uint64 `cbor:",omitempty"`
+	// Executed says that it has executed a program since its fork.
+	Executed bool `cbor:",omitempty"`
 	// Start is the time of its start, in ticks since the boot.
 	Start uint64 `cbor:",omitempty"`
 	// Past is the processor time that it has used.
@@ -60,10 +62,14 @@ type Process struct {
 	// Intervals holds the itimerval of each running interval timer.
 	Intervals map[int][]byte `cbor:",omitempty"`
 	Timers    []Timer        `cbor:",omitempty"`
+	// NextTimerID is where the search for a new timer's id begins.
+	NextTimerID int32 `cbor:",omitempty"`
 
 	Limits    []unix.Rlimit `cbor:",omitempty"`
 	Subreaper bool          `cbor:",omitempty"`
 	Dumpable  bool          `cbor:",omitempty"`
+	// Merges says that it has asked for all its memory to be merged with equal pages.
+	Merges bool `cbor:",omitempty"`
 	// Membarrier holds the commands by which the process has registered, as bits.
 	Membarrier uint64 `cbor:",omitempty"`
 	// Tiles says that the process has been allowed to use the AMX registers, under an earlier release.

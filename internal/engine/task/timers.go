@@ -80,11 +80,12 @@ func (p *Process) queryTimers(s *script.Script) {
 	}
 }
 
-// createTimers makes the timers, unarmed. Before Linux 6.15 the kernel hands out ids only in
+// createTimers makes the timers, unarmed, and uses up the ids that deleted ones had.
+// Before Linux 6.15 the kernel hands out ids only in
 // order, so it makes and deletes those in between.
 // The clock ended is that of a process which is about to end.
 func (p *Process) createTimers(t *tracee.Thread, ended int32) error {
-	if len(p.Timers) == 0 {
+	if len(p.Timers) == 0 && p.NextTimerID <= 0 {
 		return nil
 	}
 	const chooseIDs = 77 // PR_TIMER_CREATE_RESTORE_IDS
@@ -101,11 +102,12 @@ func (p *Process) createTimers(t *tracee.Thread, ended int32) error {
 		}, unix.SYS_TIMER_CREATE, clock, event, id)
 		next++
 	}
-	for _, timer := range p.Timers {
+	// skipTo uses up the ids below id. Where they can be chosen, the last is enough.
+	skipTo := func(id int32) error {
 		if refusal == nil {
-			next = timer.ID
+			next = max(next, id-1)
 		}
-		for next < timer.ID {
+		for next < id {
 			create(unix.CLOCK_MONOTONIC, nil)
 			s.Add("timers", unix.SYS_TIMER_DELETE, next-1)
 			if s.Len() > 4096 {
@@ -113,6 +115,12 @@ func (p *Process) createTimers(t *tracee.Thread, ended int32) error {
 					return err
 				}
 			}
+		}
+		return nil
+	}
+	for _, timer := range p.Timers {
+		if err := skipTo(timer.ID); err != nil {
+			return err
 		}
 		event := make([]byte, 64)
 		le.PutUint64(event, timer.Value)
@@ -123,6 +131,13 @@ func (p *Process) createTimers(t *tracee.Thread, ended int32) error {
 			timer.Clock = ended
 		}
 		create(timer.Clock, event)
+	}
+	// To count much further would hold up the restore for minutes. The ids then wrap early, far from those that were last in use.
+	const mostSkipped = 1 << 20
+	if refusal == nil || p.NextTimerID-next <= mostSkipped {
+		if err := skipTo(p.NextTimerID); err != nil {
+			return err
+		}
 	}
 	if refusal == nil {
 		s.Add("timers", unix.SYS_PRCTL, chooseIDs, 0, 0, 0, 0)

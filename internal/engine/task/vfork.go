@@ -39,7 +39,7 @@ func (c *capturer) vforking(t *tracee.Thread) error {
 	saved.Pending = queued(task, "pending.list", t.Status.Pending)
 	var errs [4]error
 	saved.RobustList, errs[0] = t.RobustList()
-	errs[1], errs[2] = saved.Scheduling.read(t, &c.initCPUs), c.directories(t, saved)
+	errs[1], errs[2] = saved.Scheduling.read(t, &c.initCPUs, c.initSlice), c.directories(t, saved)
 	if t == t.Process.Caller() {
 		errs[3] = c.vforkingProcess(t, task.Follow("signal", "signal_struct"), task.Follow("sighand", "sighand_struct"))
 	}

@@ -226,7 +226,9 @@ func (p *Process) Exec(path string, args, env []string) error {
 		if r.Err != nil {
 			return r.Err
 		}
-		p.space.scratch, t.Mask = 0, 0
+		p.space.drop()
+		p.space, t.Mask = newSpace(t.Tid), 0
+		p.space.users.Add(1)
 		return t.getRegs(&t.Regs)
 	})
 }

@@ -142,9 +142,9 @@ func ReadIDs(tid int) (user, group IDs, err error) {
 
 // Stat is what only a thread's stat file under /proc tells.
 type Stat struct {
-	Name                                   []byte
-	State                                  byte
-	Start, ExitSignal, Processor, ExitCode int
+	Name                                          []byte
+	State                                         byte
+	Start, ExitSignal, Processor, ExitCode, Flags int
 }
 
 // ReadStat returns the stat of the thread with the host's id tid.
@@ -159,7 +159,7 @@ func ReadStat(tid int) (Stat, error) {
 		n, _ := strconv.Atoi(string(fields[number-3])) // The kernel wrote it.
 		return n
 	}
-	return Stat{b[open+1 : end], fields[0][0], field(22), field(38), field(39), field(52)}, nil
+	return Stat{b[open+1 : end], fields[0][0], field(22), field(38), field(39), field(52), field(9)}, nil
 }
 
 // Children returns the host's ids of a thread's children. The list is sure to be

@@ -109,7 +109,7 @@ func filter() program {
 		refuseFlag(unix.SYS_MEMFD_CREATE, 1, unix.MFD_HUGETLB, unix.EINVAL),
 		// A restore's own calls pass by the filter, so a process that an earlier release let have AMX keeps it.
 		refuse(unix.SYS_ARCH_PRCTL, 0, archRequestComponent, archTagAddresses, archEnableShadow),
-		refuse(unix.SYS_PRCTL, 0, unix.PR_SET_SYSCALL_USER_DISPATCH, unix.PR_SET_MDWE),
+		refuse(unix.SYS_PRCTL, 0, unix.PR_SET_SYSCALL_USER_DISPATCH, unix.PR_SET_MDWE, unix.PR_FUTEX_HASH),
 		refuse(unix.SYS_FCNTL, 1, unix.F_NOTIFY),
 		when(bpf.JumpEqual, []uint32{unix.SYS_IOCTL},
 			load(dataArgs+8),

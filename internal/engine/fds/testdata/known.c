@@ -50,13 +50,6 @@ static void half_read(void) {
 	CHECK(read(fd, text, sizeof text) > 0 && !strncmp(text, "irst\n", 5));
 }
 
-static void queue_number(void) {
-	int id = OK(syscall(SYS_msgget, 0, 0600));
-	OK(syscall(SYS_msgctl, id, 0, 0)); // IPC_RMID
-	checkpoint();
-	CHECK(OK(syscall(SYS_msgget, 0, 0600)) != id);
-}
-
 static void reserved_port(void) {
 	struct sockaddr_in at = {AF_INET, htons(7001)};
 	OK(bind(OK(socket(AF_INET, SOCK_STREAM, 0)), &at, sizeof at));
@@ -87,5 +80,5 @@ static void early_close(void) {
 	FAILS(read(watcher, event, sizeof event), EAGAIN);
 }
 
-SCENARIOS(S(half_read), S(queue_number), S(reserved_port), S(peer_groups), S(early_close),
+SCENARIOS(S(half_read), S(reserved_port), S(peer_groups), S(early_close),
 	S(change_time), S(socket_number), S(link_number))

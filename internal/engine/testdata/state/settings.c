@@ -16,7 +16,15 @@ int main(void) {
 	CHECK(personality(ADDR_NO_RANDOMIZE) != -1 && prctl(PR_SET_TIMERSLACK, 123456) == 0 && prctl(PR_SET_DUMPABLE, 0) == 0);
 	CHECK(syscall(SYS_ioprio_set, 1, 0, 2 << 13 | 6) == 0);
 	CHECK(syscall(SYS_membarrier, MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED, 0) == 0);
+	int merges = prctl(67, 1, 0, 0, 0) == 0; // PR_SET_MEMORY_MERGE, which a kernel may lack
+	struct { unsigned size, policy; long flags; int nice, priority; long slice, deadline, period; } attr;
+	CHECK(syscall(SYS_sched_getattr, 0, &attr, sizeof attr, 0) == 0);
 	checkpoint();
+	attr.slice = 7654321; // A cut sees that it has changed.
+	CHECK(syscall(SYS_sched_setattr, 0, &attr, 0) == 0);
+	checkpoint();
+	CHECK(syscall(SYS_sched_getattr, 0, &attr, sizeof attr, 0) == 0 && attr.slice == 7654321);
+	CHECK(!merges || prctl(68, 0, 0, 0, 0) == 1);
 	struct rlimit l;
 	char text[8] = {0};
 	CHECK(sched_getaffinity(0, sizeof cpus2, &cpus2) == 0 && CPU_EQUAL(&cpus, &cpus2));

@@ -1,0 +1,30 @@
+package task
+
+import (
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+// A parent can move its child to another group only until that executes a program. Nothing
+// but an exec marks a process so, and a restored one is a fork.
+
+// forkedOnly is the kernel's PF_FORKNOEXEC.
+const forkedOnly = 0x40
+
+// needsExec reports whether anyone could tell that p has not executed a program, and whether it may.
+func (tree *Tree) needsExec(p *Process) bool {
+	parent := tree.saved[p.Parent]
+	return p.Executed && parent != nil && parent.Session == p.Session && p.Shares&^unix.CLONE_FS == 0
+}
+
+// execInit has a new copy of init execute init's program. It stays stopped, and has lost only its memory.
+func execInit(p *tracee.Process) error {
+	first := p.Threads[0]
+	mask := first.Mask
+	err := p.Exec("/proc/self/exe", []string{"init"}, nil)
+	if first.Mask = mask; err != nil {
+		return err
+	}
+	return p.Run(tracee.NewCall(unix.SYS_PRCTL, unix.PR_SET_NAME, "init")) // A call with a buffer maps the scratch memory.
+}
