@@ -16,3 +16,5 @@
 
 **Attempt to break it,** by an independent tester. It held for this release's clients. `exec`, `command wait`, `command logs` and Python's `run` and `wait` left the actor suspended, also through a restart of each controller, and ended rightly after a new call. So did a download, with no restart.
 `command wait` and `command logs` of 3e6ac60 woke the actor when they had to connect again. The test's sleep is a time in which nothing may happen, so a slow machine cannot fail it. It passed 5 times.
+
+**Since 235eed42 is the oldest release that is served,** the limits above and those of [sdk-8](sdk-8-output-that-never-arrived.md) are gone: its clients and nodes have the fields. Their row was removed from the known issues, with no change to the code.

@@ -16,3 +16,14 @@
 
 **Attempt to break it,** by an independent tester. It held. Two branches printed over 20 MB each. Followers of both releases began on one, and went through a move, a suspension, a failover, a rollback and a roll forward.
 Neither lacked a kept line or got one twice, nor did two that followed through a rolling upgrade from 3e6ac60. Both tests passed 50 times.
+
+## Times no longer decide after a rollback
+
+The limit above is closed without a name in each page. Only a rollback can bring back another branch, and the head lists those by epoch. If one has come since the cursor's epoch, the reader's own record is gone, and the log keeps neither its beginning nor a mark that the reader has had,
+then the reader gets all that is kept, after `rolled back:`.
+
+**Cost.** After such a rollback a follower gets up to a whole log again, where equal clocks had spared it that. Failovers and moves are as before.
+
+**Not chosen.** An epoch in each mark, as the study proposed: the marks have one already, and the case is that in which they have been dropped.
+
+**Test.** `TestAReaderLacksNoLineThroughRollbacksOnSkewedClocks` gives each instance a clock up to 40 s off. Without the fix it lacks a line at seed 1194. No cluster with skewed clocks was run.

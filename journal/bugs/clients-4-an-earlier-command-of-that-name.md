@@ -27,3 +27,16 @@ One wrong answer was found: [a repetition without a request id](a-repetition-sta
 
 **Attempt to break it,** by a later independent tester, for the wait by name. It held. `stet command wait` answered as that of 3e6ac60 does for a command that had ended, a missing one, an empty name and a suspended actor.
 It found its command after a move and in a fork, and outlasted a rolling upgrade from 3e6ac60 and 105 s without the store.
+
+## A repetition without `started` is refused if work was lost
+
+"No server can mend that" was wrong: it cannot find the right command, but it can refuse. The harm to old callers came from refusing after any restore.
+The controller now asks the leader whether the actor has lost work since the call began, by `Stet-Waited` against the instance's uptime and the head's `RanSince`. Only then does it set `started` to an instant at which no command began.
+The worker so gives the first outcome if it has the request id, and else `not_found`. Without `Stet-Waited`, any loss in the head counts. The command is looked up before the question is asked, so that a loss in between is caught.
+
+That holds for waits, attachments, writes, signals and removals. So that Stet's own clients never meet the refusal, the Go client looks up `started` before each of those calls, as do the packages before they kill a foreground command.
+It costs a `ListCommands` for each, which a writer avoids by setting `Started`.
+
+**Not chosen.** Comparing the command's start with the loss, as the study proposed: they are dated by two machines, and a command that was started after the loss may be a namesake too.
+
+**Test.** `TestARepetitionWithoutStartedGetsNoEarlierCommand` replaces the known script, and fails on 235eed42.

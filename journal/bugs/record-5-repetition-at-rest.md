@@ -32,3 +32,12 @@ Another tenant with the same names and ids got only refusals. Workers of 3e6ac60
 While the store is down, a new `exec` on a suspended actor waits too: it had no answer after 45 s. That is [fixed](a-suspended-actor-and-a-dead-store.md).
 
 **Attempt to break it,** by a later independent tester, for the call with no worker up. It was read, and its test passed 5 times. Nothing was found.
+
+## An exited actor is asked too
+
+**Wrong guess.** Asking a worker about an exited actor changed nothing at first: the generation of an exit had no commands. It now has their logs, as any other cut does, which costs an upload of their unsaved output.
+What the exit has interrupted gets `aborted`, since nothing will resume it. So does a stream whose command had started. An actor that exited under 235eed42 still gives the plain refusal.
+
+A write that the command may have forgotten now gets `aborted` at rest, by the rules of a running command. The end of the input is answered from the note that goes before it, which proves only that it was not closed; so it counts as done once the command has ended, and as unfinished before.
+
+**Tests.** `TestAnExitedActorAnswersARepetition` replaces the known script. It and the new part of `TestAWriteThatTheCommandHasForgottenIsNotDoubled` fail on 235eed42.

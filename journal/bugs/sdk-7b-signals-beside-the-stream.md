@@ -20,3 +20,22 @@
 
 **Attempt to break it,** by an independent tester. All 40 signals arrived through a move, and the tests passed 50 times. A command that ignores its signal was given up after the usual wait, also on a cluster of 3e6ac60.
 One find is older: [`timeout` signals twice](timeout-ends-exec-before-its-signal.md).
+
+## The end of the input waits for the signal that caused it
+
+"Nothing orders the two" was wrong. At the end of its input, `exec` now closes each window in turn:
+
+| The signal may be | What waits for it |
+|---|---|
+| On its way through the group, which the kernel walks under its list of tasks | `setpgid`, which takes that lock for writing |
+| Pending in this process | A round trip of signal 63, as lower numbers are taken first |
+| In a handler whose thread was preempted | `AllThreadsSyscall`, since Go's handlers block all signals |
+| In the runtime's queue | A second round trip |
+| In the client's channel | The client looks there before it sends the end |
+
+The study's trial had the first two, and proposed a short sleep for the third. It also held the end back until `exec` gave up, so a command that traps the signal and reads on never got it. The end now follows the signal, as in a local pipeline.
+The order of the kernel's steps was reasoned from its locks, not traced.
+
+**Left.** A program that signals the two processes one after the other has ordered them itself.
+
+**Test.** `TestTheEndOfTheInputNeverOvertakesTheSignalThatCausedIt` replaces the known script, and fails on 235eed42.

@@ -48,3 +48,16 @@ That client now marks such an id with `Stet-Reusable`, and the write is remember
 `TestARepetitionWithoutAnOffsetThatComesTooLateIsRefused` is as strict: its first attempt would now be kept as a repeated one, and only as a first attempt does it still reach the refusal by age.
 
 **Another attempt,** by a second independent tester. For `Stet-Reusable`, its test passed five times, and reading the change found nothing.
+
+## A write with only an offset is refused if it overlaps
+
+The same bytes at the same offset are either a repetition or a second writer's, and nothing tells which. So the answer is now `aborted`. The controller gives such a write a name of its own in `Stet-Call`, so that its own repetitions at the next worker still go on where they stopped.
+
+**Wrong guess.** The study would delete the comparison of tails, and refuse every overlap at the worker. But uploads are written by place, also by controllers of 235eed42, and a repeated `PUT` begins again at 0. They would have failed at each move.
+The tail also still tells a repeated upload from one with another body, and places a write that a worker of 235eed42 has begun. So it stays, for those alone.
+
+**Not chosen.** Making up a request id for the write: a worker of 235eed42 would then append an overlap, and double it.
+
+**Cost.** A caller that repeats by offset gets `aborted` after a lost answer, and must give a `request_id`. The packages have done so since 235eed42.
+
+**Tests.** `TestAWriteWithOnlyAnOffsetIsNeverLeftOutForAnothers` replaces the known test. `TestAWriteWithOnlyAnOffsetIsRefusedIfItOverlaps` fails on 235eed42.

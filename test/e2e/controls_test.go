@@ -195,3 +195,25 @@ func TestWhatAForkKeepsOfARemovedActorCountsAsStored(t *testing.T) {
 	c.Run("quota", "set", "acme", "--stored", "6MiB") // That is its first measure.
 	fails(t, acme, "the quota is 6.0 MiB", "fork", "child", "another")
 }
+
+func TestACallThatAQuotaHasRefusedMayBeRepeated(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "1")
+	acme := c.Tenant("acme")
+	acme.Run("run", "--name", "a", "--memory", "128MiB", "--", "sleep", "infinity")
+	calls := map[string]string{
+		"Run":  `{"spec":{"name":"b","args":["sleep","infinity"],"memoryBytes":134217728},"requestId":"r"}`,
+		"Fork": `{"name":"a","newName":"c","requestId":"r"}`,
+	}
+	for _, limits := range []struct {
+		answer string
+		flags  []string
+	}{{"resource_exhausted", []string{"--memory", "128MiB"}}, {"ok ", nil}} {
+		c.Run(append([]string{"quota", "set", "acme"}, limits.flags...)...)
+		for method, message := range calls {
+			if got := attempt(t, acme, "StetService/"+method, message); !strings.Contains(got, limits.answer) {
+				t.Errorf("with the quota %v, %s gave %s", limits.flags, method, got)
+			}
+		}
+	}
+}

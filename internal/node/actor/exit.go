@@ -50,6 +50,9 @@ func (in *Instance) commitExit(ctx context.Context, code int) (err error) {
 	}
 	writer, at := in.writer.Load(), time.Now()
 	changes := []page.Change{files, cut.Unlinked(), in.logs.Mark().Change(outlog.LogSpace), in.events.Mark().Change(outlog.EventSpace)}
+	in.commands.Mark(false) // The repetitions of calls are answered from their logs.
+	defer in.commands.Settle(false)
+	changes = append(changes, in.commands.Changes()...)
 	defer func() { in.resave(err, changes, nil) }()
 	upload, err := backoff.Retry(ctx, func() (*snapshot.Upload, error) {
 		upload, err := writer.Upload(ctx, snapshot.Cut{At: at, Changes: changes})
