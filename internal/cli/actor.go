@@ -77,6 +77,7 @@ type usage struct {
 	LastPause         float64 `json:"last_pause_ms"`
 	MaxPause          float64 `json:"max_pause_ms"`
 	Uploaded          int64   `json:"uploaded_bytes"`
+	ExtraMemory       int64   `json:"extra_memory_bytes,omitempty"`
 }
 
 func newActor(m *v1.Actor) actorView {
@@ -116,7 +117,7 @@ func newActor(m *v1.Actor) actorView {
 	}
 	if u := m.GetUsage(); u != nil {
 		ms := func(d *durationpb.Duration) float64 { return float64(d.AsDuration().Microseconds()) / 1000 }
-		a.Usage = &usage{u.MemoryBytes, u.Checkpoints, u.FailedCheckpoints, ms(u.LastPause), ms(u.MaxPause), u.UploadedBytes}
+		a.Usage = &usage{u.MemoryBytes, u.Checkpoints, u.FailedCheckpoints, ms(u.LastPause), ms(u.MaxPause), u.UploadedBytes, u.ExtraMemoryBytes}
 	}
 	return a
 }

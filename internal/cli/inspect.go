@@ -68,6 +68,9 @@ func (a actorView) writeDetails(w io.Writer) {
 	}
 	if u := a.Usage; u != nil {
 		row(w, "Memory in use:", humanize.IBytes(uint64(u.Memory)))
+		if u.ExtraMemory > 0 {
+			row(w, "Memory added:", humanize.IBytes(uint64(u.ExtraMemory))+" to its limit, which a restore needed")
+		}
 		row(w, "Checkpoints here:", fmt.Sprintf("%d, and %d failed; %s uploaded", u.Checkpoints, u.FailedCheckpoints, humanize.IBytes(uint64(u.Uploaded))))
 		row(w, "Pause:", fmt.Sprintf("last %.1f ms, longest %.1f ms", u.LastPause, u.MaxPause))
 	}

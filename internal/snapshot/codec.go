@@ -68,6 +68,7 @@ type manifest struct {
 	Generation uint64          `json:"generation"`
 	CutAt      time.Time       `json:"cut_at"`
 	Needs      json.RawMessage `json:"needs"`
+	Footprint  Footprint       `json:"footprint,omitempty"`
 	State      Ref             `json:"state"`
 	// Layers are the index, bottom first.
 	Layers []Ref `json:"layers"`

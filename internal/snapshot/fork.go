@@ -53,7 +53,7 @@ func (r *Repo) Fork(ctx context.Context, id string, generation uint64, newID str
 	if err != nil {
 		return Head{}, err
 	}
-	child := Head{ID: newID, Spec: actor, State: Suspended, Due: true, Parent: holder, Recovery: parent.Recovery, Needs: m.Needs, Generation: max(source.Generation, m.Generation) - 1}
+	child := Head{ID: newID, Spec: actor, State: Suspended, Due: true, Parent: holder, Recovery: parent.Recovery, Needs: m.Needs, Footprint: m.Footprint, Generation: max(source.Generation, m.Generation) - 1}
 	child.FirstName = cmp.Or(parent.FirstName, parent.Spec.Name)
 	child.push(Kept{CutAt: m.CutAt, Manifest: source.Manifest})
 	h, err := r.create(ctx, child)

@@ -75,6 +75,8 @@ type Head struct {
 	Used uint64 `json:"used,omitempty"`
 	// Needs is what the newest generation needs of a host's processor.
 	Needs json.RawMessage `json:"needs,omitempty"`
+	// Footprint is that of the newest generation.
+	Footprint Footprint `json:"footprint,omitzero"`
 	// Kept lists the generations that can be restored, oldest first. The last is Generation.
 	Kept []Kept `json:"kept,omitempty"`
 	// Parent is the actor whose objects this fork still shares.
@@ -86,6 +88,12 @@ type Head struct {
 
 	// aside is set by an edit after which the head stands as it did.
 	aside bool
+}
+
+// A Footprint is the bytes that an actor took of its worker at a cut. It is zero if that was not recorded.
+type Footprint struct {
+	Memory int64 `json:"memory,omitempty"`
+	Disk   int64 `json:"disk,omitempty"`
 }
 
 // A Kept is one generation in a head.

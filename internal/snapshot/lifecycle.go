@@ -51,16 +51,36 @@ func (r *Repo) takeover(ctx context.Context, id string, to Owner, unrun, accepts
 		case !expected(h):
 			return ErrFenced
 		}
-		lost := h.owned() && !unrun && !h.Unrun
-		if lost {
-			h.Abandoned = true
-			h.lose(h.Latest())
-		}
+		lost := !unrun && h.abandon()
 		h.hand(to)
 		h.Unrun = accepts && !lost && h.owned()
 		epoch = h.Epoch
 		return nil
 	})
+}
+
+// abandon records the loss of whatever the owner has not committed, and reports whether it can have run at all.
+func (h *Head) abandon() (lost bool) {
+	if lost = h.owned() && !h.Unrun; lost {
+		h.Abandoned = true
+		h.lose(h.Latest())
+	}
+	return lost
+}
+
+// Depose fences the instance of an epoch, which may still run, and does nothing unless node has that epoch.
+// The head stays with its owner's lease under the next epoch, so nobody takes the actor over before that lease has ended.
+func (r *Repo) Depose(ctx context.Context, id string, epoch uint64, node string) error {
+	_, err := r.update(ctx, id, func(h *Head, _ bool) error {
+		if !h.heldBy(Owner{Node: node, Lease: h.Owner.Lease}, epoch) {
+			return errDone
+		}
+		h.abandon()
+		h.hand(h.Owner)
+		h.Unrun = true
+		return nil
+	})
+	return err
 }
 
 // Accept notes that an owner is about to run the epoch that it was handed or has claimed. It returns [ErrFenced] if the head is not its any more.
@@ -130,7 +150,7 @@ func (r *Repo) Rollback(ctx context.Context, seen Head, generation uint64) (Head
 		h.lose(target)
 		h.hold(target.Generation, true, time.Now())
 		h.push(Kept{CutAt: time.Now(), Manifest: target.Manifest})
-		h.State, h.Due, h.ExitCode, h.Needs, h.RollbackID = Suspended, true, 0, m.Needs, seen.RollbackID
+		h.State, h.Due, h.ExitCode, h.Needs, h.Footprint, h.RollbackID = Suspended, true, 0, m.Needs, m.Footprint, seen.RollbackID
 		pushed = h.Latest()
 		return nil
 	})

@@ -71,7 +71,7 @@ func (r *Repo) Finish(ctx context.Context, id string, epoch uint64, from Owner, 
 			}
 		}
 		h.push(cut)
-		h.Needs = m.Needs
+		h.Needs, h.Footprint = m.Needs, m.Footprint
 		h.handOver(to)
 		h.Unrun = last.Accepts
 		return nil

@@ -19,9 +19,10 @@ import (
 
 // A Cut is the content of a new generation.
 type Cut struct {
-	State []byte
-	Needs json.RawMessage
-	At    time.Time
+	State     []byte
+	Needs     json.RawMessage
+	Footprint Footprint
+	At        time.Time
 	// Name is the one that its commit will give it.
 	Name string
 	// Changes has one entry for each space of the generation. Other spaces are dropped.
@@ -168,7 +169,7 @@ func (w *Writer) pack(p *packer, base *Generation, number uint64, cut Cut) (*Upl
 	next.weight = base.weightUnder(change)
 	next.layers = stack(base.layers, change, dirty)
 
-	m := manifest{Version: version.Record.Stamp(version.Oldest), Generation: number, CutAt: cut.At, Needs: cut.Needs, Packs: map[string]packInfo{}}
+	m := manifest{Version: version.Record.Stamp(version.Oldest), Generation: number, CutAt: cut.At, Needs: cut.Needs, Footprint: cut.Footprint, Packs: map[string]packInfo{}}
 	for i := range next.layers {
 		l := &next.layers[i]
 		if l.ref == (Ref{}) {

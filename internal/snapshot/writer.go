@@ -169,7 +169,7 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (Hea
 		if short {
 			h.shed(time.Now(), opts.Hold)
 		}
-		h.Needs, h.Ran = m.Needs, time.Since(w.zero)
+		h.Needs, h.Footprint, h.Ran = m.Needs, m.Footprint, time.Since(w.zero)
 		switch {
 		case opts.ExitCode != nil:
 			h.Owner, h.State, h.ExitCode = Owner{}, Exited, *opts.ExitCode

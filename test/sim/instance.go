@@ -57,7 +57,7 @@ func (in *instance) commit(manifest snapshot.Ref) func(*head) bool {
 		if !in.open {
 			in.worker.sim.violate("%s commits before it is open", in.id)
 		}
-		h.generation, h.manifest = h.generation+1, manifest
+		h.generation, h.manifest, h.Memory = h.generation+1, manifest, ActorMemory
 		return h.Epoch == in.epoch && h.Owner.Node == in.worker.Name
 	}
 }
@@ -85,6 +85,8 @@ func (in *instance) thaw(lease string) {
 	switch h := s.heads[in.id]; {
 	case s.ran[epoch]:
 		s.violate("epoch %d of %s runs a second time", in.epoch, in.id)
+	case len(s.Running(in.id)) > 1:
+		s.violate("%s runs on %v", in.id, s.Running(in.id))
 	case h.unrun && h.Phase != placement.Removed:
 		s.violate("%s runs, and its head says that it has not", in.id)
 	case in.rehearsal:
@@ -100,7 +102,7 @@ func (in *instance) thaw(lease string) {
 
 // checkThaw is called when an instance may have begun to run.
 func (s *Sim) checkThaw(in *instance) {
-	if h := s.heads[in.id]; in.live() && h.Phase != placement.Removed && (h.Epoch != in.epoch || h.Owner.Node != in.worker.Name) {
+	if h := s.heads[in.id]; in.live() && h.Phase != placement.Removed && (h.Epoch != in.epoch && !(h.deposed && h.unrun) || h.Owner.Node != in.worker.Name) {
 		s.violate("%s runs on %s in epoch %d, and its head names %q in epoch %d", in.id, in.worker.Name, in.epoch, h.Owner.Node, h.Epoch)
 	}
 }

@@ -199,16 +199,16 @@ func (l *leader) check(c lease.Check, then func()) {
 }
 
 type renewed struct {
-	closed  bool
-	version uint64
-	cordon  uint64
+	closed, keeps bool
+	version       uint64
+	cordon        uint64
 }
 
 func (l *leader) renew(r placement.Renewal, reply func(renewed)) {
 	if state, version := l.sched.Renew(l.sim.now, r); state == lease.Unlisted {
 		l.check(lease.Check{Owner: r.Owner}, func() { l.renew(r, reply) })
 	} else {
-		res := renewed{state != lease.Listed, version, l.sched.CordonOf(r.Owner.Node)}
+		res := renewed{state != lease.Listed, l.sched.Keeps(r.Owner.Node), version, l.sched.CordonOf(r.Owner.Node)}
 		l.pending = append(l.pending, func() { reply(res) })
 	}
 	l.step()
@@ -264,6 +264,20 @@ func (l *leader) command(c placement.Command) {
 				o = placement.Unanswered
 			}
 			done(placement.Result{Outcome: o, Head: &h.Head})
+		})
+	case placement.Depose:
+		l.store.swap(c.ID, func(h *head) bool {
+			if h.Epoch != c.Epoch || h.Owner.Node != c.From.Node {
+				return false
+			}
+			h.Epoch, h.unrun, h.recall, h.deposed = h.Epoch+1, true, nil, true
+			return true
+		}, func(h head, o placement.Outcome) {
+			if o == placement.Failed {
+				done(placement.Result{Outcome: placement.Unanswered})
+			} else {
+				done(placement.Result{Head: &h.Head})
+			}
 		})
 	case placement.Finish:
 		cut := snapshot.Ref{Key: c.Cut}

@@ -1,8 +1,8 @@
 // Package sim runs the real code of leases, placement and instances' lives in simulated time,
 // against models of the network, the store, etcd and actors' processes. A seed fixes the whole run.
 //
-// It checks throughout that a head is never taken from an instance that may still run, that no
-// instance runs once its head was taken, and that each runs once, from what its head names. A handover
+// It checks throughout that a head is never taken from a worker where an instance may still run, that no
+// instance runs once its head was taken, and that each runs once, alone, from what its head names. A handover
 // must commit all that its actor has done, and name a worker that has rebuilt just that. No actor starts on a drained worker,
 // and none runs once its removal is over.
 package sim
@@ -53,6 +53,8 @@ type Sim struct {
 	Freezes int
 	// Failovers counts the heads taken from a lease, and Writes the writes to etcd.
 	Failovers, Writes int
+	// Deposals counts the instances that were fenced while their leases lived.
+	Deposals int
 	// LastFailover is the time of the last such swap.
 	LastFailover time.Duration
 	// Rebuilds counts the instances that were made, and LastThaw is when one last ran for the first time.
@@ -88,6 +90,8 @@ type head struct {
 	generation uint64
 	manifest   snapshot.Ref
 	unrun      bool
+	// deposed says that its epoch is a Depose's, so that an earlier one may still run on its owner.
+	deposed    bool
 	recall     *snapshot.Recall
 	recallEnds time.Duration
 }

@@ -37,7 +37,16 @@ func (t *task) fail(err error) { t.finish(life.Result{Err: err}) }
 
 // cancel ends the task soon, unless it ends first. What it has sent may still arrive.
 func (t *task) cancel() {
-	t.sim.after(&t.process, time.Millisecond, func() { t.fail(context.Canceled) })
+	t.sim.after(&t.process, max(time.Millisecond, t.hang()), func() { t.fail(context.Canceled) })
+}
+
+// hang returns for how much longer the task waits for the disk.
+func (t *task) hang() time.Duration {
+	switch t.Kind {
+	case life.Rebuild, life.Round, life.Cut, life.Exit, life.End:
+		return t.DiskHungUntil - t.sim.now
+	}
+	return 0
 }
 
 // later calls f after d, unless the task is over by then or a fault is drawn for it.
@@ -46,6 +55,8 @@ func (t *task) later(d time.Duration, f func()) {
 	s.after(&t.process, d, func() {
 		switch {
 		case t.over:
+		case t.hang() > 0:
+			t.later(t.hang(), f)
 		case t.Kind != life.End && s.Fails != nil && s.Fails(t.Worker, t.Step):
 			t.fail(errInjected)
 		default:

@@ -106,7 +106,11 @@ func (s *Sim) put(id string, h head) bool {
 	if old.version != h.version {
 		return false
 	}
-	if h.Epoch != old.Epoch || h.Owner.Node != old.Owner.Node && h.Phase != placement.Removed {
+	deposes := h.deposed && h.Owner == old.Owner && h.unrun
+	if deposes && h.Epoch != old.Epoch {
+		s.Deposals++
+	}
+	if h.Epoch != old.Epoch && !deposes || h.Owner.Node != old.Owner.Node && h.Phase != placement.Removed {
 		for _, in := range s.instances[id] {
 			if in.live() {
 				s.violate("%s was taken from %s, where it may still run", id, in.worker.Name)
@@ -139,6 +143,7 @@ var states = map[placement.Phase]snapshot.State{
 // stored returns the head as a worker reads it.
 func (h head) stored(id string) snapshot.Head {
 	stored := snapshot.Head{ID: id, Token: h.Token, Epoch: h.Epoch, Generation: h.generation, Owner: snapshot.Owner(h.Owner), State: states[h.Phase], Unrun: h.unrun, Recall: h.recall}
+	stored.Footprint.Memory = h.Memory
 	if h.generation > 0 {
 		stored.Kept = []snapshot.Kept{{Generation: h.generation, Manifest: h.manifest}}
 	}
@@ -157,7 +162,7 @@ func takeover(from, to lease.Owner) func(*head) bool {
 }
 
 func hand(h *head, to lease.Owner) {
-	if h.Owner, h.Phase, h.unrun = to, placement.Running, false; to != (lease.Owner{}) {
+	if h.Owner, h.Phase, h.unrun, h.deposed = to, placement.Running, false, false; to != (lease.Owner{}) {
 		h.Epoch++
 	}
 }

@@ -24,6 +24,11 @@ type Worker struct {
 	ControllersCutUntil, StoreCutUntil, DeafUntil time.Duration
 	// HeadsCutUntil ends a partition from the heads alone.
 	HeadsCutUntil time.Duration
+	// DiskHungUntil is the end of a hang of its disk, which no step on an instance outlasts. If it is Mute, it does not tell the leader.
+	DiskHungUntil time.Duration
+	Mute          bool
+	// Fault is any other reason that it gives for having no actors.
+	Fault string
 	// Ahead is how far its wall clock is ahead of the controllers'.
 	Ahead time.Duration
 
@@ -39,8 +44,8 @@ type Worker struct {
 	fence     map[string]time.Duration
 	instances map[string]*instance
 	bequest   lease.Bequest
-	// storeSeen is when it last reached the store.
-	storeSeen time.Duration
+	// storeSeen is when it last reached the store, and diskSeen when its disk last worked.
+	storeSeen, diskSeen time.Duration
 	// drainedUnder is the last cordon under which a leader has called it empty.
 	drainedUnder uint64
 }
@@ -78,6 +83,19 @@ func (w *Worker) clock() time.Duration { return w.offset + time.Duration(float64
 
 // storeAway is what the worker says of the store.
 func (w *Worker) storeAway() bool { return w.sim.now < max(w.StoreCutUntil, w.sim.StoreDownUntil) }
+
+// capacity is what the worker says of itself.
+func (w *Worker) capacity() placement.Capacity {
+	c := placement.Capacity{Memory: w.Memory, MemoryFree: w.room(), CPUs: 64, StoreAway: w.storeAway(), Fault: w.Fault}
+	if now := w.sim.now; now >= w.DiskHungUntil {
+		w.diskSeen = now
+	} else if stalled := now - w.diskSeen; stalled > 5*time.Second && !w.Mute {
+		c.Fault, c.Stalled = "has a disk that does not answer", stalled
+	}
+	return c
+}
+
+func (w *Worker) room() int64 { return w.Memory - int64(len(w.instances))*ActorMemory }
 
 // isolatedUntil is the end of a partition from all other nodes.
 func (w *Worker) isolatedUntil() time.Duration { return min(w.ControllersCutUntil, w.StoreCutUntil) }
@@ -146,6 +164,7 @@ func (w *Worker) Restart() {
 		Worker: w, holder: lease.NewHolder(fmt.Sprint(w.Name, "/", w.starts), w.home), version: 1 + uint64(w.clock()),
 		life: life.New(w.Name, 32), tasks: map[*life.Step]*task{}, callers: map[*life.Order]func(life.Reply){},
 	}
+	r.life.Room = w.room
 	r.holder.Inherit(w.clock(), w.bequest)
 	w.run, r.store = r, storeClient{w.sim, &r.process, &w.StoreCutUntil, &w.HeadsCutUntil}
 	for _, id := range w.Actors() {
@@ -189,7 +208,7 @@ func (w *Worker) Exit(id string) {
 // Checkpoint sends the commit of a routine checkpoint.
 func (w *Worker) Checkpoint(id string) {
 	w.tell(id, func(r *run, in *instance) {
-		if in.open && in.live() {
+		if in.open && in.live() && w.sim.now >= w.DiskHungUntil {
 			in.saving = w.storeAway()
 			// An instance has one commit under way at most, so this cannot come after a last cut.
 			version, commit := w.sim.heads[id].version, in.commit(w.sim.newManifest())
@@ -315,7 +334,7 @@ func (r *run) renew(a lease.Attempt) {
 	}
 	req := placement.Renewal{
 		Owner: r.owner(), Seq: a.Seq, Address: r.Name, Features: r.Features,
-		Capacity: placement.Capacity{Memory: r.Memory, MemoryFree: r.Memory - int64(len(r.instances))*ActorMemory, CPUs: 64, StoreAway: r.storeAway()},
+		Capacity: r.capacity(),
 	}
 	if r.known != r.version || r.life.Keeps() {
 		if req.Report = r.report(); req.Report.Lease != a.Lease {
@@ -331,7 +350,7 @@ func (r *run) renew(a lease.Attempt) {
 				r.done(a, lease.Closed)
 			case ok && a.Lease == r.lease:
 				r.life.SetCordon(cordon, res.cordon)
-				if req.Report != nil {
+				if req.Report != nil && res.keeps {
 					r.life.Vouched(r.clock(), a.Sent, a.Lease, req.Report.Kept)
 				}
 				r.carryOut()

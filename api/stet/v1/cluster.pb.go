@@ -218,7 +218,11 @@ type RenewRequest struct {
 	// For how many milliseconds it has had this lease and lost no instance. Sent with a report.
 	CalmMs int64 `protobuf:"varint,70,opt,name=calm_ms,json=calmMs,proto3" json:"calm_ms,omitempty"`
 	// Its wall clock, in milliseconds since 1970. It dates the worker's cuts.
-	ClockMs       int64 `protobuf:"varint,71,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	ClockMs int64 `protobuf:"varint,71,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	// Why it should have no actors, if that is so, in words that follow its name.
+	Fault string `protobuf:"bytes,110,opt,name=fault,proto3" json:"fault,omitempty"`
+	// If the fault is that its disk finishes no write, for how many milliseconds.
+	StalledMs     int64 `protobuf:"varint,111,opt,name=stalled_ms,json=stalledMs,proto3" json:"stalled_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +376,20 @@ func (x *RenewRequest) GetClockMs() int64 {
 	return 0
 }
 
+func (x *RenewRequest) GetFault() string {
+	if x != nil {
+		return x.Fault
+	}
+	return ""
+}
+
+func (x *RenewRequest) GetStalledMs() int64 {
+	if x != nil {
+		return x.StalledMs
+	}
+	return 0
+}
+
 type RenewResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The lease will never be extended again.
@@ -386,7 +404,7 @@ type RenewResponse struct {
 	ClusterVersion uint32 `protobuf:"varint,33,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Not 0 while the worker is cordoned, and different for each cordon. It then takes no further actor.
 	Cordon uint64 `protobuf:"varint,60,opt,name=cordon,proto3" json:"cordon,omitempty"`
-	// The leader heeds the report's `kept`. One of an earlier release does not.
+	// The leader heeds the report's `kept`. It does not while it takes the worker's actors away.
 	Keeps         bool `protobuf:"varint,61,opt,name=keeps,proto3" json:"keeps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2363,6 +2381,8 @@ type Report_Instance struct {
 	Id          string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Epoch       uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	MemoryBytes int64                  `protobuf:"varint,3,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	// What restores have added to its limit on memory.
+	ExtraMemoryBytes *int64 `protobuf:"varint,110,opt,name=extra_memory_bytes,json=extraMemoryBytes,proto3,oneof" json:"extra_memory_bytes,omitempty"`
 	// What its files take of the worker's disk.
 	DiskBytes int64 `protobuf:"varint,40,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	// The cores that it keeps busy.
@@ -2426,6 +2446,13 @@ func (x *Report_Instance) GetEpoch() uint64 {
 func (x *Report_Instance) GetMemoryBytes() int64 {
 	if x != nil {
 		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *Report_Instance) GetExtraMemoryBytes() int64 {
+	if x != nil && x.ExtraMemoryBytes != nil {
+		return *x.ExtraMemoryBytes
 	}
 	return 0
 }
@@ -2620,7 +2647,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x15stet/v1/cluster.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x12stet/v1/stet.proto\"1\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05lease\x18\x02 \x01(\tR\x05lease\"\xa6\x04\n" +
+	"\x05lease\x18\x02 \x01(\tR\x05lease\"\xdb\x04\n" +
 	"\fRenewRequest\x12$\n" +
 	"\x05owner\x18\x01 \x01(\v2\x0e.stet.v1.OwnerR\x05owner\x12\x1b\n" +
 	"\tstore_seq\x18\x02 \x01(\x04R\bstoreSeq\x12\x18\n" +
@@ -2641,7 +2668,10 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\aversion\x18  \x01(\rR\aversion\x12'\n" +
 	"\x0fcluster_version\x18! \x01(\rR\x0eclusterVersion\x12\x17\n" +
 	"\acalm_ms\x18F \x01(\x03R\x06calmMs\x12\x19\n" +
-	"\bclock_ms\x18G \x01(\x03R\aclockMsJ\x04\b\x1f\x10 \"\xd5\x01\n" +
+	"\bclock_ms\x18G \x01(\x03R\aclockMs\x12\x14\n" +
+	"\x05fault\x18n \x01(\tR\x05fault\x12\x1d\n" +
+	"\n" +
+	"stalled_ms\x18o \x01(\x03R\tstalledMsJ\x04\b\x1f\x10 \"\xd5\x01\n" +
 	"\rRenewResponse\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12%\n" +
 	"\x0ereport_version\x18\x02 \x01(\x04R\rreportVersion\x12\x18\n" +
@@ -2656,7 +2686,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x18\n" +
 	"\arenewed\x18\x02 \x01(\bR\arenewed\x12\x1d\n" +
 	"\n" +
-	"silence_ms\x18\x03 \x01(\x03R\tsilenceMs\"\xf2\x06\n" +
+	"silence_ms\x18\x03 \x01(\x03R\tsilenceMs\"\xbc\a\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05needs\x18Z \x03(\tR\x05needs\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x18\n" +
@@ -2668,18 +2698,20 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x06cordon\x18< \x01(\x04H\x00R\x06cordon\x88\x01\x01\x124\n" +
 	"\barriving\x18= \x03(\v2\x18.stet.v1.Report.InstanceR\barriving\x12+\n" +
 	"\x05stuck\x18> \x03(\v2\x15.stet.v1.Report.StuckR\x05stuck\x12\x12\n" +
-	"\x04kept\x18? \x03(\tR\x04kept\x1a\xe9\x01\n" +
+	"\x04kept\x18? \x03(\tR\x04kept\x1a\xb3\x02\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
-	"\fmemory_bytes\x18\x03 \x01(\x03R\vmemoryBytes\x12\x1d\n" +
+	"\fmemory_bytes\x18\x03 \x01(\x03R\vmemoryBytes\x121\n" +
+	"\x12extra_memory_bytes\x18n \x01(\x03H\x00R\x10extraMemoryBytes\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18( \x01(\x03R\tdiskBytes\x12\x10\n" +
 	"\x03cpu\x18\x04 \x01(\x02R\x03cpu\x12\x15\n" +
-	"\x03hot\x18\x05 \x01(\bH\x00R\x03hot\x88\x01\x01\x12\x18\n" +
+	"\x03hot\x18\x05 \x01(\bH\x01R\x03hot\x88\x01\x01\x12\x18\n" +
 	"\astarved\x18\x06 \x01(\bR\astarved\x12\x14\n" +
 	"\x05unrun\x182 \x01(\bR\x05unrun\x12\x14\n" +
-	"\x05needs\x18Z \x01(\rR\x05needsB\x06\n" +
+	"\x05needs\x18Z \x01(\rR\x05needsB\x15\n" +
+	"\x13_extra_memory_bytesB\x06\n" +
 	"\x04_hot\x1a_\n" +
 	"\tForwarded\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +

@@ -543,9 +543,11 @@ type Usage struct {
 	MaxPause          *durationpb.Duration   `protobuf:"bytes,5,opt,name=max_pause,json=maxPause,proto3" json:"max_pause,omitempty"`
 	UploadedBytes     int64                  `protobuf:"varint,6,opt,name=uploaded_bytes,json=uploadedBytes,proto3" json:"uploaded_bytes,omitempty"`
 	// For how long it has run. Unset after a restart of its worker.
-	Uptime        *durationpb.Duration `protobuf:"bytes,20,opt,name=uptime,proto3" json:"uptime,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Uptime *durationpb.Duration `protobuf:"bytes,20,opt,name=uptime,proto3" json:"uptime,omitempty"`
+	// What restores have added to its limit on memory. It counts against its tenant's quota.
+	ExtraMemoryBytes int64 `protobuf:"varint,21,opt,name=extra_memory_bytes,json=extraMemoryBytes,proto3" json:"extra_memory_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Usage) Reset() {
@@ -625,6 +627,13 @@ func (x *Usage) GetUptime() *durationpb.Duration {
 		return x.Uptime
 	}
 	return nil
+}
+
+func (x *Usage) GetExtraMemoryBytes() int64 {
+	if x != nil {
+		return x.ExtraMemoryBytes
+	}
+	return 0
 }
 
 type RunRequest struct {
@@ -3033,7 +3042,7 @@ type Node struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// One of controller, worker, store, gateway.
 	Role string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
-	// One of ready, down; for a controller also unreachable; for a worker also unreachable, draining, drained; for a store also
+	// One of ready, down; for a controller also unreachable; for a worker also unhealthy, unreachable, draining, drained; for a store also
 	// joining, catching-up, leaving, left.
 	State   string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	Address string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
@@ -4355,7 +4364,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x125\n" +
-	"\bcut_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\acutTime\"\xc7\x02\n" +
+	"\bcut_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\acutTime\"\xf5\x02\n" +
 	"\x05Usage\x12!\n" +
 	"\fmemory_bytes\x18\x01 \x01(\x03R\vmemoryBytes\x12 \n" +
 	"\vcheckpoints\x18\x02 \x01(\x04R\vcheckpoints\x12-\n" +
@@ -4364,7 +4373,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"last_pause\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\tlastPause\x126\n" +
 	"\tmax_pause\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bmaxPause\x12%\n" +
 	"\x0euploaded_bytes\x18\x06 \x01(\x03R\ruploadedBytes\x121\n" +
-	"\x06uptime\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\x06uptime\"b\n" +
+	"\x06uptime\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\x06uptime\x12,\n" +
+	"\x12extra_memory_bytes\x18\x15 \x01(\x03R\x10extraMemoryBytes\"b\n" +
 	"\n" +
 	"RunRequest\x12!\n" +
 	"\x04spec\x18\x01 \x01(\v2\r.stet.v1.SpecR\x04spec\x12\x12\n" +

@@ -106,7 +106,10 @@ func reportOf(r *v1.Report) *placement.Report {
 		report.Arriving = append(report.Arriving, placement.Instance{ID: in.Id, Epoch: in.Epoch})
 	}
 	for _, in := range r.Instances {
-		report.Instances = append(report.Instances, placement.Instance{ID: in.Id, Epoch: in.Epoch, Memory: in.MemoryBytes, Disk: in.DiskBytes, CPU: float64(in.Cpu), Hot: in.Hot, Starved: in.Starved, Needs: reportedNeeds(r, in)})
+		report.Instances = append(report.Instances, placement.Instance{
+			ID: in.Id, Epoch: in.Epoch, Memory: in.MemoryBytes, Extra: in.ExtraMemoryBytes, Disk: in.DiskBytes, CPU: float64(in.Cpu), Hot: in.Hot,
+			Starved: in.Starved, Needs: reportedNeeds(r, in),
+		})
 	}
 	for _, in := range r.Standbys {
 		report.Standbys = append(report.Standbys, placement.Instance{ID: in.Id, Epoch: in.Epoch})
@@ -136,6 +139,10 @@ func (t *term) commandStore(ctx context.Context, c placement.Command) (r placeme
 		err = t.repo.Recall(brief, c.ID, c.Epoch, c.Force, c.Life)
 	case placement.Unrecall:
 		err = t.repo.Unrecall(brief, c.ID, c.Epoch)
+	case placement.Depose:
+		if err = t.repo.Depose(brief, c.ID, c.Epoch, c.From.Node); err == nil {
+			r.Head, err = t.readHead(brief, c.ID)
+		}
 	case placement.Release:
 		_, err = t.repo.Claim(brief, snapshot.Head{ID: c.ID, Token: c.HeadToken}, snapshot.Owner{}, c.Unrun)
 	case placement.Suspend:
@@ -167,6 +174,6 @@ func (t *term) readHead(ctx context.Context, id string) (*placement.Head, error)
 	}
 	return &placement.Head{
 		Token: h.Token, Phase: phases[h.State], Epoch: h.Epoch, Owner: lease.Owner(h.Owner), LastOwner: lease.Owner(h.LastOwner),
-		Due: h.Due, Needs: string(h.Needs), Spec: h.Spec,
+		Due: h.Due, Needs: string(h.Needs), Memory: h.Footprint.Memory, Disk: h.Footprint.Disk, Spec: h.Spec,
 	}, err
 }

@@ -119,10 +119,10 @@ func (svc *quotaService) refresh(ctx context.Context, from func(context.Context)
 	return all, err
 }
 
-// useLocked counts a tenant's actors and their memory, and returns their IDs.
+// useLocked counts a tenant's actors and their limits on memory, and returns their IDs.
 func (svc *quotaService) useLocked(now time.Duration, tenant string) (use quota.Amounts, ids []string) {
 	for v := range svc.term.actorsLocked(now, tenant, "", false) {
-		use.Actors, use.Memory, ids = use.Actors+1, use.Memory+v.Spec.Memory, append(ids, v.ID)
+		use.Actors, use.Memory, ids = use.Actors+1, use.Memory+v.Spec.Memory+v.Extra, append(ids, v.ID)
 	}
 	return use, ids
 }

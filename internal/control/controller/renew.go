@@ -173,9 +173,10 @@ func (svc leaseService) Contest(ctx context.Context, req *connect.Request[v1.Con
 // grant returns the answer to send after a sync, or nil if the lease's record must be read first.
 func (svc leaseService) grant(r placement.Renewal) *v1.RenewResponse {
 	var state lease.State
-	res := &v1.RenewResponse{Keeps: true, Floor: wire.Level}
+	res := &v1.RenewResponse{Floor: wire.Level}
 	svc.do(func(now time.Duration) {
 		state, res.ReportVersion = svc.sched.Renew(now, r)
+		res.Keeps = svc.sched.Keeps(r.Owner.Node)
 		res.ClusterVersion, res.Cordon = uint32(svc.sched.Version()), svc.sched.CordonOf(r.Owner.Node)
 	})
 	if state == lease.Unlisted {
@@ -193,7 +194,10 @@ func (svc leaseService) grant(r placement.Renewal) *v1.RenewResponse {
 func renewalOf(m *v1.RenewRequest) placement.Renewal {
 	return placement.Renewal{
 		Owner: lease.Owner{Node: m.Owner.GetNode(), Lease: m.Owner.GetLease()}, Seq: m.StoreSeq, Address: m.Address,
-		Capacity: placement.Capacity{Memory: m.MemoryBytes, MemoryFree: m.MemoryFreeBytes, Disk: m.DiskBytes, DiskFree: m.DiskFreeBytes, CPUs: int(m.Cpus), StoreAway: m.StoreAway, Leaving: m.Leaving, Version: version.Of(m.Version)},
-		Report:   reportOf(m.Report), Features: string(m.Features), ClusterVersion: version.Of(m.ClusterVersion), Calm: time.Duration(m.CalmMs) * time.Millisecond,
+		Capacity: placement.Capacity{
+			Memory: m.MemoryBytes, MemoryFree: m.MemoryFreeBytes, Disk: m.DiskBytes, DiskFree: m.DiskFreeBytes, CPUs: int(m.Cpus), StoreAway: m.StoreAway,
+			Fault: m.Fault, Stalled: time.Duration(m.StalledMs) * time.Millisecond, Leaving: m.Leaving, Version: version.Of(m.Version),
+		},
+		Report: reportOf(m.Report), Features: string(m.Features), ClusterVersion: version.Of(m.ClusterVersion), Calm: time.Duration(m.CalmMs) * time.Millisecond,
 	}
 }

@@ -54,6 +54,8 @@ type Record struct {
 	Update string `json:"update,omitempty"`
 	// Updating is not zero until Spec is known to be the head's again.
 	Updating int `json:"level,omitempty"`
+	// Extra is the bytes that restores have added to its limit on memory. They count against its tenant's quota.
+	Extra int64 `json:"extra,omitempty"`
 	// Reached is what its head is known to have had. It is stored when the actor comes to rest, and with any other change.
 	Reached Numbers `json:"reached,omitzero"`
 }
@@ -71,6 +73,8 @@ type Head struct {
 	// Due says that a suspended head only waits for a worker.
 	Due   bool
 	Needs string
+	// Memory and Disk are the bytes that its newest generation takes of a worker, or 0 if that is not recorded.
+	Memory, Disk int64
 	// Spec makes a lost record again.
 	Spec spec.Actor
 }
@@ -113,6 +117,8 @@ type actor struct {
 	buriedAt time.Duration
 	// lastOwner is the lease that the tombstone names, until it is known not to run the actor.
 	lastOwner lease.Owner
+	// deposedFrom is the last lease from which it has been expelled.
+	deposedFrom *tenure
 	// recalledFrom is the lease that must end for its last Recall to be read, and recallAt when another may be sent.
 	recalledFrom *tenure
 	recallAt     time.Duration
@@ -238,7 +244,7 @@ func (s *Scheduler) locate(a *actor, t *tenure) {
 		t.node.occupy(a.slots(), 1)
 		delete(s.unseen, a)
 		delete(s.bound, a)
-		a.recalls, a.recallAt = 0, 0
+		a.recalls, a.recallAt, a.deposedFrom = 0, 0, nil
 		a.failures, a.failedOn, a.badCommand, a.startedAt = 0, nil, false, s.now
 		s.hold(a, nil)
 		s.leave(a, nil)

@@ -50,6 +50,8 @@ const (
 	Recall Kind = "recall"
 	// Unrecall takes that note back. It writes even if it finds none, as one may still be on its way.
 	Unrecall Kind = "unrecall"
+	// Depose fences the instance of Epoch, if From's worker still has the head, and leaves that to the same lease. It returns the head.
+	Depose Kind = "depose"
 	// Bury makes the head a tombstone.
 	Bury Kind = "bury"
 	// Sweep frees the storage of a buried actor.
@@ -108,7 +110,7 @@ type Result struct {
 	Error string
 	// TargetFailed says that a Stop has failed at To, and TargetAway that this is because To was not there.
 	TargetFailed, TargetAway bool
-	// Head answers a Read or a Bury, and Report any command for a worker.
+	// Head answers a Read, a Depose or a Bury, and Report any command for a worker.
 	Head   *Head
 	Report *Report
 }
@@ -168,7 +170,7 @@ func (s *Scheduler) count(a *actor, by int) {
 	c.target.node.expect(c, by)
 	if c.Kind == Stop {
 		c.worker.node.outgoing += by
-		if by < 0 && (c.worker.node.draining() || c.worker.node.shunned) {
+		if by < 0 && c.worker.node.sheds() {
 			s.touchAll(c.worker.running)
 		}
 	}
@@ -243,6 +245,11 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 		if r.Head.Phase != Removed {
 			a.epoch = max(a.epoch, r.Head.Epoch)
 		}
+		if a.at == nil && r.Head.Memory > 0 {
+			a.memory, a.disk = r.Head.Memory, r.Head.Disk
+		}
+	case Depose:
+		s.deposed(a, c, r.Head)
 	case Start:
 		a.lastError = ""
 		c.target.node.doubtUntil = 0

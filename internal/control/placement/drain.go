@@ -29,20 +29,21 @@ func (s *Scheduler) Residents(now time.Duration, name string) []View {
 
 // Evict ends the instances that remain on a cordoned worker, with ForceStop or Kill, so that they go on elsewhere
 // from their last generations. The empty kind goes back to moving them. It lasts for the term at most.
+// A worker that does not obey a Kill has its actors expelled.
 func (s *Scheduler) Evict(name string, how Kind) {
 	n := s.nodes[name]
 	if n == nil {
 		return
 	}
-	n.evict = how
+	n.evict, n.evictAt = how, s.now
 	for _, t := range n.tenures {
 		for _, a := range t.running.sorted() {
 			if a.retryAt = 0; how == Kill && a.command != nil {
 				s.abandon(a)
 			}
 		}
-		s.touchAll(t.running, t.held)
 	}
+	s.touchNode(n)
 }
 
 func (n *node) evicting() bool { return n.evict != "" && n.Cordoned }

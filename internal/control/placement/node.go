@@ -50,14 +50,20 @@ type node struct {
 	forwardedAt time.Duration
 	// hidden says that no gateway reaches it, and shunned that its published actors should leave for that.
 	hidden, shunned bool
+	// sick says that its actors should leave for its Fault, since sickAt.
+	sick   bool
+	sickAt time.Duration
+	// provenAt is when it will have been without a Fault for long enough to be worth another's unsaved work.
+	provenAt time.Duration
 	// shunUntil is set when it fails a command.
 	shunUntil time.Duration
 	// doubtUntil is set when a start fails there. A worker that can restore nothing stays empty, and would draw every move.
 	doubtUntil time.Duration
 	// restUntil is when its drain may look for a target again.
 	restUntil time.Duration
-	// evict is how a forced drain ends its instances.
+	// evict is how a forced drain ends its instances, since evictAt.
 	evict               Kind
+	evictAt             time.Duration
 	revokeAt, revokedAt time.Duration
 	revokes             int
 }
@@ -97,6 +103,10 @@ type Capacity struct {
 	CPUs           int
 	// StoreAway says that it cannot reach the store.
 	StoreAway bool
+	// Fault, unless it is empty, says why it should have no actors, in words that follow its name.
+	Fault string
+	// Stalled, if the Fault is that its disk finishes no write, is for how long.
+	Stalled time.Duration
 	// Leaving says that its host is shutting down. Unlike a cordon, that ends with the worker's process.
 	Leaving bool
 	// Version is that of its build.
@@ -145,6 +155,8 @@ type Instance struct {
 	Memory int64
 	Disk   int64
 	CPU    float64
+	// Extra is what restores have added to its limit on memory, or nil if the worker's release does not say.
+	Extra *int64
 	// Hot says whether it changes much more than a typical actor. It is nil until the instance knows.
 	Hot *bool
 	// Starved says that it has long been waiting for pages which its worker cannot fetch.
@@ -253,9 +265,10 @@ func (s *Scheduler) Renew(now time.Duration, r Renewal) (state lease.State, vers
 			a.retryAt = 0
 		}
 		s.touchAll(t.running, t.held)
-	} else if n.draining() || n.shunned {
+	} else if n.sheds() {
 		s.touchAll(t.running)
 	}
+	s.diagnose(n)
 	if n.StoreAway {
 		s.touchAll(t.involved)
 		for _, a := range t.running.sorted() {
@@ -318,6 +331,10 @@ func (s *Scheduler) report(t *tenure, r *Report) {
 		a.epoch, a.memory, a.disk = in.Epoch, in.Memory, in.Disk
 		s.locate(a, t)
 		a.starved, a.needs = in.Starved, in.Needs
+		if in.Extra != nil && *in.Extra != a.Extra && a.Phase != "" {
+			a.Extra = *in.Extra
+			s.save(a)
+		}
 		s.noteStuck(a, r.Stuck)
 	}
 	for _, in := range r.Standbys {
@@ -389,7 +406,12 @@ func (s *Scheduler) revoke(t *tenure) {
 	if s.answers(t) && t.node.StoreAway {
 		return // It could open no other lease, and would lose all its actors.
 	}
-	if n := t.node; t.state < lease.Closing && s.now >= n.revokeAt {
+	s.seal(t)
+}
+
+// seal revokes a lease, unless it is silent: the grantor ends those itself, at the rate to which it limits failovers.
+func (s *Scheduler) seal(t *tenure) {
+	if n := t.node; t.state < lease.Closing && !t.silent && s.now >= n.revokeAt {
 		n.revokedAt, n.revokeAt = s.now, s.now+patience<<min(n.revokes, 5)
 		n.revokes++
 		s.grantor.Revoke(t.owner)

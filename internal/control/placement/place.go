@@ -52,6 +52,8 @@ type need struct {
 	resident bool
 	// anywhere says that it is brief, and may go to a worker that is being drained.
 	anywhere bool
+	// proven says that the worker must have had no fault of late.
+	proven bool
 	// published says that gateways must reach it.
 	published bool
 	// not is the worker that it is leaving.
@@ -82,7 +84,7 @@ const unanswering = "does not answer"
 // misfit says why a worker cannot take an actor, or returns "".
 func (s *Scheduler) misfit(n *node, need need) string {
 	switch {
-	case n == need.not && !n.draining() && !n.hidden:
+	case n == need.not && !n.draining() && !n.hidden && n.Fault == "":
 		return "already runs it"
 	case len(n.tenures) == 0:
 		return "is down"
@@ -94,6 +96,10 @@ func (s *Scheduler) misfit(n *node, need need) string {
 		return "is cordoned"
 	case n.Leaving:
 		return "is shutting down"
+	case n.Fault != "":
+		return n.Fault
+	case need.proven && s.now < n.provenAt:
+		return "has only just recovered"
 	case n.current.closed() && !need.anywhere: // It has yet to hear of the cordon's end.
 		return unanswering
 	// An actor that runs has much to lose on a doubtful worker. One that does not may as well try.
@@ -157,7 +163,7 @@ func (s *Scheduler) placeAnywhere(need need) (*node, error) {
 		return best, nil
 	}
 	reason := s.explain(need)
-	if need.not == nil && !need.fresh {
+	if need.not == nil && !need.fresh && !need.proven {
 		s.noRoom[need.kind] = noRoom{need.memory, s.now + 200*time.Millisecond, reason}
 	}
 	return nil, reason

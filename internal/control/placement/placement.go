@@ -109,6 +109,8 @@ type Scheduler struct {
 	noRoom                 map[kind]noRoom
 	// hidden is what Hide was last given.
 	hidden []string
+	// sick has the workers that may count against the limit on those.
+	sick []*node
 	// coverDebt is when all the silences that got standbys will have been forgiven.
 	coverDebt time.Duration
 	// unwanted has, by token, each Prepare under way whose standby has been dismissed.

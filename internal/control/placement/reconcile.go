@@ -35,6 +35,13 @@ func (s *Scheduler) reconcile(a *actor) {
 	if c := a.command; c != nil && (c.Kind == Stop || c.Kind == ForceStop) && s.wedged(a) {
 		s.abandon(a)
 	}
+	if c := a.command; c != nil && c.worker != nil {
+		if n := c.worker.node; s.expels(n) {
+			s.abandon(a)
+		} else if n.evicting() && n.evict == Kill {
+			s.timers.Set(a, n.evictAt+killPatience)
+		}
+	}
 	if s.tend(a); a.command != nil {
 		return
 	}
@@ -97,12 +104,14 @@ func (s *Scheduler) steer(a *actor) {
 	}
 	moving := a.request.is(move)
 	switch {
+	case s.expels(n) && (!s.wedged(a) || !a.finishable()):
+		s.expel(a, t, a.epoch)
 	case s.wedged(a):
 		s.unwedge(a)
 	case a.starved && s.answers(t) && !s.wantsForce(a, n):
 		s.rescue(a)
 	case s.unrecall(a, n, a.epoch):
-	case !s.wantsRest(a) && !moving && !n.draining() && (!n.shunned || !a.hiddenOn(n)):
+	case !s.wantsRest(a) && !moving && !n.shedding(a):
 		a.reason, a.failures = "", 0
 	case !s.answers(t):
 		a.reason = n.Name + " does not answer" // A renewal or the lease's end brings the next step.
@@ -244,6 +253,10 @@ func (s *Scheduler) rest(a *actor, p Phase) {
 // prompt has the live lease that a head names run the actor or give it up.
 func (s *Scheduler) prompt(a *actor, t *tenure, h *Head) {
 	s.hold(a, t)
+	if s.expels(t.node) {
+		s.expel(a, t, h.Epoch)
+		return
+	}
 	// A worker that takes commands gives the actor up by itself, and its other actors must not pay for this one.
 	if s.now-a.heldAt > patience && (!s.answers(t) || s.now < t.node.shunUntil) {
 		s.revoke(t)
@@ -280,6 +293,9 @@ func (s *Scheduler) remove(a *actor) {
 	switch {
 	case !a.buried:
 		s.send(a, Command{Kind: Bury})
+	case t != nil && s.expels(t.node): // The tombstone has deposed it.
+		s.seal(t)
+		s.stall(a, t.node.Name+" has not ended it")
 	case t != nil && s.answers(t) && (a.failures < 3 || restarting):
 		s.send(a, Command{Kind: Kill, Epoch: a.epoch, worker: t})
 	case t != nil && restarting: // If its lease were closed now, its other actors would fail over.

@@ -86,7 +86,7 @@ func (s *Scheduler) cover(t *tenure) bool {
 }
 
 func (s *Scheduler) coverCost() time.Duration {
-	return falseAlarmPeriod / time.Duration(max(3, len(s.nodeList)/20))
+	return falseAlarmPeriod / time.Duration(s.share())
 }
 
 // prepared takes the result of a standby's Prepare.

@@ -39,11 +39,16 @@ func (s *Scheduler) wedged(a *actor) bool {
 	return a.stuck != nil && a.at.node.StoreAway && s.answers(a.at) && (a.stuck.Cut != "" || s.wantsForce(a, a.at.node))
 }
 
+// finishable reports whether a stuck instance has a cut that the leader has yet to commit for it.
+func (a *actor) finishable() bool {
+	return a.stuck.Cut != "" && a.stuck.Cut != a.lostCut && !a.finished
+}
+
 // unwedge makes the swap that ends a handover in the worker's place, which loses nothing, and then has the instance ended.
 func (s *Scheduler) unwedge(a *actor) {
 	a.reason = a.at.node.Name + " cannot reach the store"
 	switch {
-	case a.stuck.Cut != "" && a.stuck.Cut != a.lostCut && !a.finished:
+	case a.finishable():
 		s.send(a, Command{Kind: Finish, Epoch: a.epoch, From: a.at.owner, To: a.stuck.To, Cut: a.stuck.Cut})
 	case a.stuck.Cut != "" && !a.finished && s.now < a.lostAt+patience:
 		s.timers.Set(a, a.lostAt+patience) // The store is just back from a recovery. If the worker reaches it too, the actor runs on.

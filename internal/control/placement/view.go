@@ -87,6 +87,8 @@ func (s *Scheduler) View(now time.Duration, id string) (View, bool) {
 		v.Reason = strings.TrimSuffix("no gateway reaches "+a.at.node.Name+"; "+a.reason, "; ")
 	case v.State == StateSuspended && a.Phase != Suspended:
 		v.Reason = "the cluster is halted"
+	case t.under != nil && t.under.node.Fault != "":
+		v.Reason = cmp.Or(v.Reason, v.Node+" "+t.under.node.Fault)
 	case a.at != nil && a.at.node.StoreAway && a.command != nil:
 		v.Reason = cmp.Or(v.Reason, a.at.node.Name+" cannot reach the store")
 	}
@@ -174,7 +176,7 @@ func (s *Scheduler) Unindexed() (all, undamaged, hopeful int) {
 type NodeView struct {
 	NodeRecord
 	Capacity
-	// State is ready, unreachable, down, draining or drained.
+	// State is ready, unhealthy, unreachable, down, draining or drained.
 	State  string
 	Actors int
 	// Processor names its kind of processor.
@@ -244,6 +246,9 @@ func (s *Scheduler) Node(now time.Duration, name string) (NodeView, bool) {
 	if s.answers(n.current) && n.StoreAway {
 		v.Reason = "it cannot reach the store"
 	}
+	if s.answers(n.current) && n.Fault != "" {
+		v.Reason = "it " + n.Fault
+	}
 	switch {
 	case !open:
 		v.State = "down"
@@ -253,6 +258,8 @@ func (s *Scheduler) Node(now time.Duration, name string) (NodeView, bool) {
 		v.State = "drained"
 	case n.draining():
 		v.State = "draining"
+	case n.Fault != "":
+		v.State = "unhealthy"
 	default:
 		v.State = "ready"
 	}

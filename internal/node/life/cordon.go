@@ -55,8 +55,12 @@ func (n *Node) arriving() (all []Epoch) {
 		epochs[id] = offer.Epoch + 1
 	}
 	for id, l := range n.actors {
-		if l.state == Starting || l.state == Restoring || l.state == Frozen && l.order != nil || l.state.thawed() && l.owner != n.self {
+		_, offered := epochs[id]
+		switch built := l.state == Restoring || l.state.thawed() && l.owner != n.self; {
+		case l.state == Starting || l.state == Frozen && l.order != nil || built && offered:
 			epochs[id] = 0
+		case built && (l.cause == nil || l.state.thawed()): // Its step may hang for ever, and must hold up no drain once the head has moved on.
+			epochs[id] = l.plan.Epoch
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(epochs)) {

@@ -63,6 +63,8 @@ type life struct {
 	// ran is the last epoch that may have run here. It is kept for as long as its head may name this worker.
 	ran     uint64
 	retryAt time.Duration
+	// reserved is the memory that is kept for its rebuild.
+	reserved int64
 }
 
 // An instance is what is known of one, from its Rebuild to its End.
@@ -90,7 +92,9 @@ type instance struct {
 
 func (l *life) become(s State) {
 	l.node.ready.Changed = l.node.ready.Changed || l.state.thawed() != s.thawed() || l.standsBy() || l.node.cordon != 0
-	l.state = s
+	if l.state = s; s != Restoring {
+		l.reserved = 0
+	}
 }
 
 // run begins a step, whose result goes to then.

@@ -25,6 +25,9 @@ import (
 // A Node is the actors of one worker process. It is not safe for concurrent use.
 // Its times are readings of the clock that its lease's deadline is on.
 type Node struct {
+	// Room, if not nil, returns the bytes of memory that are left beside the instances which have been rebuilt.
+	Room func() int64
+
 	self          snapshot.Owner
 	now, deadline time.Duration
 	actors        map[string]*life
@@ -38,8 +41,9 @@ type Node struct {
 	cordon    uint64
 	offers    map[string]*Order
 	offerEnds timers.Queue[string]
-	// stopping is set by TurnAway.
+	// stopping is set by TurnAway, and fault by SetFault.
 	stopping bool
+	fault    error
 }
 
 // Ready is what the caller must do.

@@ -35,6 +35,7 @@ func (l *life) start(o *Order) {
 		} else if seen.State == snapshot.Suspended {
 			why = Resume
 		}
+		refusal := l.reserve(seen) // One that has been handed over has nowhere else to go.
 		swapped := func(r Result) {
 			if r.Err != nil {
 				l.finish(r.Err)
@@ -49,8 +50,8 @@ func (l *life) start(o *Order) {
 			l.finish(ErrStale)
 		case !handed && l.node.cordon != 0:
 			l.finish(ErrStale)
-		case !handed && l.node.stopping:
-			l.finish(errStopping)
+		case !handed && refusal != nil:
+			l.finish(refusal)
 		case !l.admits(epoch):
 			l.spent, l.node.ready.Changed = epoch, true // It never runs, so nothing is lost.
 			l.fail(ErrStale)
@@ -120,8 +121,8 @@ func (l *life) prepare(o *Order) {
 		l.finish(errCordoned)
 		return
 	}
-	if l.node.stopping {
-		l.finish(errStopping)
+	if err := l.node.refusal(); err != nil {
+		l.finish(err)
 		return
 	}
 	if l.state == Gone {
@@ -152,7 +153,11 @@ func (l *life) prepare(o *Order) {
 		case r.Head.State != snapshot.Active || r.Head.Epoch != o.Epoch:
 			l.finish(ErrStale)
 		case l.state != Frozen:
-			l.rebuild(plan, ready)
+			if err := l.reserve(r.Head); err != nil {
+				l.finish(err)
+			} else {
+				l.rebuild(plan, ready)
+			}
 		case l.plan.is(plan.Epoch, plan.From):
 			ready()
 		default:

@@ -1,0 +1,102 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// A worker can keep its lease and yet be of no use, as when its disk hangs. Three things follow from its Fault, each graver than the last:
+// it gets no actors; it is judged sick, and its actors are moved, which loses nothing; and if its disk stays stalled, those
+// that are left are expelled, which loses what they have not saved. See journal/bugs/worker-disk-hangs.md.
+
+const (
+	// A stalled disk makes a worker sick after sickAfter, and costs it its actors after expelAfter.
+	sickAfter, expelAfter = 10 * time.Second, 30 * time.Second
+	// sickTurn is for how long a sick worker that still has actors counts against the limit. Those may fit nowhere else.
+	sickTurn = time.Minute
+	// killPatience is how long a forced drain waits for a worker to end its instances, if its disk works.
+	killPatience = 12 * time.Second
+)
+
+// share returns how many workers may be taken for lost at once: a twentieth of the fleet, or three.
+func (s *Scheduler) share() int { return max(3, len(s.nodeList)/20) }
+
+// diagnose follows a renewal. Only a share of the fleet is judged sick at once, as a fault that many have may soon pass.
+func (s *Scheduler) diagnose(n *node) {
+	if n.Fault != "" {
+		n.provenAt = s.now + expelAfter // Disks that hang together come back at about the same time.
+	}
+	if n.Fault == "" || n.Stalled > 0 && n.Stalled < sickAfter {
+		n.sick = false
+	} else if !n.sick {
+		s.sick = slices.DeleteFunc(s.sick, func(o *node) bool { return !o.sick || o.vacant() || s.now >= o.sickAt+sickTurn })
+		if len(s.sick) < s.share() {
+			n.sick, n.sickAt, s.sick = true, s.now, append(s.sick, n)
+		}
+	}
+	if n.sick {
+		s.touchNode(n)
+	}
+}
+
+func (n *node) vacant() bool {
+	return !slices.ContainsFunc(n.tenures, func(t *tenure) bool { return len(t.running)+len(t.held)+len(t.involved) > 0 })
+}
+
+func (s *Scheduler) touchNode(n *node) {
+	for _, t := range n.tenures {
+		s.touchAll(t.running, t.held, t.involved)
+	}
+}
+
+// sheds reports whether a worker wants any of its actors moved.
+func (n *node) sheds() bool { return n.draining() || n.sick || n.shunned }
+
+// shedding reports whether an actor should be moved off its worker.
+func (n *node) shedding(a *actor) bool { return n.draining() || n.sick || n.shunned && a.hiddenOn(n) }
+
+// expels reports whether a worker's actors are to be taken from it without its help.
+func (s *Scheduler) expels(n *node) bool {
+	if n.evicting() && n.evict == Kill && (n.Stalled > 0 || s.now >= n.evictAt+killPatience) {
+		return true
+	}
+	return n.sick && n.Stalled >= expelAfter && s.now >= n.sickAt+patience && s.now < n.current.heard+patience
+}
+
+// Keeps reports whether a grant may promise the named worker that the actors of its [Report.Kept] stay with it.
+func (s *Scheduler) Keeps(name string) bool {
+	n := s.nodes[name]
+	return n == nil || !s.expels(n)
+}
+
+// expel frees an actor from a lease that is being renewed. Its head goes to a later epoch of that same lease, so the instance
+// can neither commit nor follow its worker to another. Then the lease is revoked, and its end is that of a dead worker's.
+func (s *Scheduler) expel(a *actor, t *tenure, epoch uint64) {
+	n := t.node
+	why := n.Name + " " + cmp.Or(n.Fault, "has not ended it")
+	if a.deposedFrom == t {
+		s.seal(t)
+		a.reason = why
+		s.timers.Set(a, s.now+recallGather)
+		return
+	}
+	need := a.need()
+	need.proven = true
+	if _, err := s.place(need); err != nil && !s.wantsForce(a, n) { // The disk may yet come back.
+		s.stall(a, why+"; "+err.Error())
+		return
+	}
+	s.send(a, Command{Kind: Depose, Epoch: epoch, From: t.owner})
+}
+
+// deposed takes the head as a Depose has left it.
+func (s *Scheduler) deposed(a *actor, c *Command, h *Head) {
+	t := s.tenure(c.From)
+	if h.Epoch > c.Epoch && a.at == t && a.epoch == c.Epoch {
+		s.locate(a, nil)
+		s.hold(a, t)
+	}
+	a.deposedFrom, a.epoch, a.failures = t, max(a.epoch, h.Epoch), 0
+	t.node.revokeAt = s.now + recallGather
+}
