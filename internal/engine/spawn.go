@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
 	"path"
 	"strings"
 
@@ -32,6 +33,8 @@ type Command struct {
 	Stdin bool
 	// User is whom it runs as. The zero value is root.
 	User task.User
+	// Expendable makes it and its descendants the first that the kernel kills for memory, whatever their size.
+	Expendable bool
 }
 
 // An ExecError says that a command's directory or program cannot be used.
@@ -107,6 +110,11 @@ func launch(init *tracee.Process, record *slot, c Command) (err error) {
 	child := first.Process
 	record.Pid = int32(child.NSPid)
 
+	if c.Expendable {
+		if err := os.WriteFile(child.Path("oom_score_adj"), []byte("1000"), 0); err != nil {
+			return err
+		}
+	}
 	calls := []tracee.Call{tracee.NewCall(unix.SYS_SETSID)}
 	for target, fd := range near {
 		if c.TTY {

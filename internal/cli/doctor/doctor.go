@@ -51,7 +51,7 @@ var checks = []check{
 	{kernelTypes, readsKernel, typesRemedy},
 	{"socket diagnostics", socketDiagnostics, "modprobe unix_diag tcp_diag udp_diag"},
 	{"cgroups", cgroups, "mount cgroup2 with the memory and pids controllers; under systemd, set Delegate=yes"},
-	{"memory limit", volume.CheckLimits, "remove that limit and set the worker's memory instead, or grant the capability, or use cgroup v2"},
+	{"memory limit", volume.CheckLimits, "remove that limit and set the worker's memory instead, or use cgroup v2"},
 	{"fuse", opens("/dev/fuse"), "modprobe fuse"},
 	{"loop devices", opens("/dev/loop-control"), "modprobe loop"},
 	{"file systems", fileSystems("ext4", "overlay"), "modprobe ext4 overlay"},

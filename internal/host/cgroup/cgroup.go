@@ -11,10 +11,8 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -98,11 +96,7 @@ func (g *Group) CPUTime() (time.Duration, error) {
 
 // MemoryUsage returns the bytes charged to the group, page cache included.
 func (g *Group) MemoryUsage() (int64, error) {
-	b, err := os.ReadFile(filepath.Join(g.paths.Memory, g.memoryFile("memory.usage_in_bytes", "memory.current")))
-	if err != nil {
-		return 0, err
-	}
-	return strconv.ParseInt(strings.TrimSpace(string(b)), 10, 64)
+	return readNumber(g.paths.Memory, g.memoryFile("memory.usage_in_bytes", "memory.current"))
 }
 
 // OOMKills counts the processes that were killed for want of memory.

@@ -38,6 +38,15 @@ func readKey(dir, file, key string) (int64, error) {
 	return 0, fmt.Errorf("%s has no %s", file, key)
 }
 
+// readNumber reads a file of one number.
+func readNumber(dir, file string) (int64, error) {
+	b, err := os.ReadFile(filepath.Join(dir, file))
+	if err != nil {
+		return 0, err
+	}
+	return strconv.ParseInt(strings.TrimSpace(string(b)), 10, 64)
+}
+
 func procs(dir string) ([]int, error) { return readPids(dir, "cgroup.procs") }
 
 func readPids(dir, file string) (pids []int, err error) {

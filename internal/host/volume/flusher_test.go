@@ -1,16 +1,16 @@
 package volume
 
 import (
-	"errors"
 	"syscall"
 	"testing"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 func TestAServerNeverWaitsForWritebackToGetMemory(t *testing.T) {
 	t.Parallel()
-	if !mayProtect() {
+	if _, err := unix.PrctlRetInt(unix.PR_GET_IO_FLUSHER, 0, 0, 0, 0); err != nil {
 		t.Skip("no CAP_SYS_RESOURCE")
 	}
 	if _, _, errno := syscall.AllThreadsSyscall(syscall.SYS_GETPID, 0, 0, 0); errno != 0 {
@@ -27,12 +27,12 @@ func TestAServerNeverWaitsForWritebackToGetMemory(t *testing.T) {
 	}
 }
 
-func TestOnlyALimitWithoutProtectionIsRefused(t *testing.T) {
+func TestALimitIsRefusedUnlessItsRiskIsAccepted(t *testing.T) {
 	t.Setenv(riskVariable, "1")
-	check(t, checkLimit(1<<30, false))
+	check(t, checkLimit(1<<30))
 	t.Setenv(riskVariable, "")
-	check(t, errors.Join(checkLimit(0, false), checkLimit(0, true), checkLimit(1<<30, true)))
-	if checkLimit(1<<30, false) == nil {
+	check(t, checkLimit(0))
+	if checkLimit(1<<30) == nil {
 		t.Error("a limit that can hang the machine is accepted")
 	}
 }

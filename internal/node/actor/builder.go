@@ -78,6 +78,9 @@ func (in builder) build(ctx context.Context, plan life.Plan, saved *snapshot.Gen
 // join connects the worker to a sandbox, new or recovered.
 func (in builder) join() error {
 	in.volume.CountReadsBy(func() (uint64, bool) { return engine.Reads(in.sandbox) })
+	watch := in.sandbox.Cgroup().WatchOOM()
+	context.AfterFunc(in.ctx, watch.Close)
+	in.oom.look = watch.Look
 	netns, err := in.sandbox.NetNS()
 	if err != nil {
 		return err

@@ -140,11 +140,11 @@ func (in *saver) upload(ctx context.Context, writer *snapshot.Writer, c *cut, ch
 	group, ctx := errgroup.WithContext(in.client().Captured(ctx, sizeOf(changes)))
 	group.Go(func() error { return in.saveHostFiles(ctx, c.HostFiles) })
 	group.Go(func() (err error) {
-		upload, err = writer.Upload(ctx, snapshot.Cut{State: c.State, Needs: c.Needs.JSON(), At: c.At, Name: req.name, Changes: changes, Patchable: patchable, Defer: req.handover == nil && req.beside == nil, Beside: req.beside})
+		upload, err = writer.Upload(ctx, snapshot.Cut{State: c.State, Needs: c.Needs.JSON(), Footprint: in.footprint(), At: c.At, Name: req.name, Changes: changes, Patchable: patchable, Defer: req.handover == nil && req.beside == nil, Beside: req.beside})
 		return err
 	})
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return upload, in.volume.Err()
+	return upload, errors.Join(in.volume.Err(), in.checkKills())
 }

@@ -71,6 +71,7 @@ func (in *parts) spawn(ctx context.Context, s command.Spec) (command.Process, er
 	if err != nil {
 		return nil, err
 	}
+	cmd.Expendable = true
 	return in.tree.Spawn(ctx, s.ID, cmd)
 }
 

@@ -19,8 +19,11 @@ import (
 func (in *Instance) Exit(ctx context.Context, code int) error {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
+	if err := in.checkKills(); err != nil {
+		return err
+	}
 	reason := ""
-	if kills, _ := in.sandbox.Cgroup().OOMKills(); kills > 0 {
+	if code != 0 && in.ranOut() {
 		reason = ", after running out of memory"
 	}
 	in.event("exit", "exited with code %d%s", code, reason)

@@ -124,8 +124,9 @@ func OpenHost(config Config) (*Host, error) {
 	if h.config.Dir, err = volume.Resolve(config.Dir); err != nil {
 		return nil, err
 	}
-	if err := volume.CheckLimits(); err != nil {
-		return nil, fmt.Errorf("%w; remove that limit and set the worker's memory instead, or grant the capability", err)
+	left, _ := os.ReadDir(h.actorsDir()) // Actors that are here already need a worker to move them away.
+	if err := volume.CheckLimits(); err != nil && len(left) == 0 {
+		return nil, fmt.Errorf("%w; remove that limit and set the worker's memory instead", err)
 	}
 	if h.shares, err = share.NewTable(h.ctx); err != nil {
 		return nil, err

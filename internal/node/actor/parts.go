@@ -63,6 +63,7 @@ type parts struct {
 	// confined applies its limits, once.
 	confined func() error
 
+	oom oom
 	// loading counts the load of memory on demand, while there is one.
 	loading sync.WaitGroup
 	// throwaway says that it only serves the reading of saved files, and firstUsed is then how much those took.
@@ -100,7 +101,9 @@ type Status struct {
 	// Memory is the bytes charged to the actor, and Staged those that its cut holds in the worker.
 	Memory, Staged int64
 	// Cached is the part of Memory that no restore has to load: the kernel's caches, of files above all.
-	Cached  int64
+	Cached int64
+	// Extra is what restores have added to its limit on memory.
+	Extra   int64
 	CPUTime time.Duration
 	// Disk is the bytes that its files take of the worker's disk, or will.
 	Disk int64
@@ -142,13 +145,21 @@ func (in *parts) readStatus() Status {
 		// Figures that cannot be read, as the instance ends, stay zero.
 		s.Memory, _ = in.sandbox.Cgroup().MemoryUsage()
 		if r, err := in.sandbox.Cgroup().Resident(); err == nil {
-			s.Cached = max(0, s.Memory-r.Private-r.Shared)
+			s.Cached, s.Extra = max(0, s.Memory-r.Private-r.Shared), r.Extra
 		}
 		s.CPUTime, _ = in.sandbox.Cgroup().CPUTime()
 		s.Staged, _ = in.stage.Usage()
 		s.Fetching, s.Waiting = in.volume.Fetching(), s.Waiting || in.volume.Waiting()
 	}
 	return s
+}
+
+// footprint returns what a worker needs room for, to restore the actor as it is now.
+func (in *parts) footprint() snapshot.Footprint {
+	r, _ := in.sandbox.Cgroup().Resident() // It fails only as the instance ends.
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return snapshot.Footprint{Memory: r.Private + r.Shared, Disk: in.status.Disk}
 }
 
 func (in *parts) updateStatus(change func(*Status)) {
@@ -200,11 +211,15 @@ func (in *parts) bound(ctx context.Context) (context.Context, context.CancelFunc
 }
 
 func (in *parts) watchParts() {
-	select {
-	case <-in.ctx.Done():
-	case <-in.sandbox.Done():
-		in.cancel(errors.New("the sandbox was killed"))
-	case <-in.volume.Failed():
-		in.cancel(fmt.Errorf("the volume failed: %w", in.volume.Err()))
+	for in.Err() == nil {
+		select {
+		case <-in.ctx.Done():
+		case <-time.After(time.Second):
+			_ = in.checkKills() // It has then ended the instance.
+		case <-in.sandbox.Done():
+			in.cancel(errors.New("the sandbox was killed"))
+		case <-in.volume.Failed():
+			in.cancel(fmt.Errorf("the volume failed: %w", in.volume.Err()))
+		}
 	}
 }

@@ -236,6 +236,8 @@ func (w *worker) renew(ctx context.Context, a lease.Attempt) (lease.Verdict, err
 		Leaving: w.leaving.Load(), Level: wire.Level, Version: uint32(version.Current), ClusterVersion: uint32(w.cluster.Load()), ClockMs: time.Now().UnixMilli(),
 	}
 	req.DiskBytes, req.DiskFreeBytes = w.host.Disk()
+	health := w.health.Load()
+	req.Fault, req.StalledMs = health.fault, health.stalled.Milliseconds()
 	w.mu.Lock()
 	cordon := w.lives.node.Cordon()
 	if (w.known != w.version || w.lives.node.Keeps()) && w.tenure.lease == a.Lease {

@@ -38,6 +38,7 @@ func newLives(w *worker) *lives {
 		worker: w, peers: newPeers(w.Identity), node: life.New(w.Name, max(8, 2*runtime.GOMAXPROCS(0))),
 		cancels: map[*life.Step]context.CancelFunc{}, callers: map[*life.Order]chan<- life.Reply{}, built: map[string]*running{},
 	}
+	l.node.Room = func() int64 { return w.memory.Load().free }
 	l.alarm = time.AfterFunc(timers.Never, func() { l.tell(func(time.Duration) {}) })
 	return l
 }
@@ -139,15 +140,17 @@ func (l *lives) tellStopped(grant func(now time.Duration)) {
 
 // recovered takes charge of an instance that the last worker has left.
 func (l *lives) recovered(in Instance) {
-	r := l.add(in)
+	r := l.add(in, 0)
 	l.worker.adopt(r)
 	l.tell(func(now time.Duration) { l.node.Recovered(now, in.ID(), r.epoch, l.worker.host.Deadline(in.ID())) })
 	go l.watch(r)
 }
 
-func (l *lives) add(in Instance) *running {
+// add takes an instance that will have so many bytes of memory once all are loaded.
+func (l *lives) add(in Instance, memory int64) *running {
 	w := l.worker
 	r := newRunning(w.ctx, in)
+	r.usage.expect(memory)
 	r.connections = w.relay.NewSet(in.ID(), r.epoch, r, in.Spec().DurableReplies, in.Arrived())
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -187,6 +190,7 @@ func (l *lives) end(r *running, cause error) {
 	r.end()
 	slog.Info("instance ended", "actor", r.ID(), "epoch", r.epoch, "cause", cause)
 	w := l.worker
+	defer w.resampleMemory() // The next order may want its room.
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	delete(l.built, r.ID())

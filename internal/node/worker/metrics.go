@@ -38,6 +38,7 @@ var (
 
 	instancesMetric = monitor.New("stet_worker_instances", "Instances in each state of their life.", "state")
 	storeAwayMetric = monitor.New("stet_worker_store_unreachable", "1 if the worker's last read of the store failed.")
+	stalledMetric   = monitor.New("stet_worker_disk_stalled_seconds", "For how long its disk has finished no write; 0 under 5 s.")
 	freeMetric      = monitor.New("stet_worker_memory_free_bytes", "Memory left for further actors.")
 )
 
@@ -50,6 +51,7 @@ func newPauses() prometheus.Histogram {
 
 func (w statusService) readMetrics(report monitor.Report) {
 	report(storeAwayMetric, monitor.Bool(w.storeAway.Load()))
+	report(stalledMetric, w.health.Load().stalled.Seconds())
 	report(freeMetric, float64(w.memory.Load().free))
 	w.mu.Lock()
 	census := w.lives.node.Census()
@@ -94,7 +96,7 @@ func (w statusService) monitor(mux *http.ServeMux) {
 		case w.storeAway.Load():
 			return errors.New("it cannot reach the store")
 		}
-		return nil
+		return w.health.Load().err()
 	})
 	path, overview := stetv1connect.NewOverviewServiceHandler(w)
 	mux.Handle(path, rpc.Only(overview, pki.Controller))

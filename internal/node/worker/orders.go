@@ -62,6 +62,9 @@ func (s orders) Prepare(ctx context.Context, req *connect.Request[v1.PrepareRequ
 
 // Warm implements the API.
 func (s orders) Warm(ctx context.Context, req *connect.Request[v1.WarmRequest]) (*connect.Response[v1.WarmResponse], error) {
+	if err := s.worker.health.Load().err(); err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
 	return connect.NewResponse(&v1.WarmResponse{}), s.worker.host.Warm(ctx, req.Msg.Id)
 }
 

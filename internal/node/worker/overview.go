@@ -62,7 +62,7 @@ func (w statusService) describe(r *running) *v1.Actor {
 		Id: r.ID(), Epoch: s.Epoch, Generation: s.Generation, RestoredFrom: s.RestoredFrom, LastError: text(s.LastError), LastLoss: r.lastLoss.Load(),
 		GenerationUnknown: !described,
 		Usage: &v1.Usage{
-			MemoryBytes: s.Memory, Checkpoints: s.Checkpoints, FailedCheckpoints: s.Failed,
+			MemoryBytes: s.Memory, ExtraMemoryBytes: s.Extra, Checkpoints: s.Checkpoints, FailedCheckpoints: s.Failed,
 			LastPause: durationpb.New(s.LastPause), MaxPause: durationpb.New(s.MaxPause), UploadedBytes: int64(s.StoredBytes),
 		},
 	}

@@ -30,11 +30,28 @@ type usage struct {
 	changed      uint64
 	hot          *bool
 	needs        string
+	// unloaded is the part of memory that a restore has yet to load, and extra what restores have added to its limit.
+	unloaded, extra int64
 	// fed is when it last needed nothing that the worker could not fetch.
 	fed     time.Time
 	starved bool
 	sampled time.Time
 	counted time.Time // when checkpoints last rose
+}
+
+// expect counts a restored instance at its full size, until its memory is loaded.
+func (u *usage) expect(memory int64) {
+	u.unloaded = max(0, memory-u.memory)
+	u.memory += u.unloaded
+}
+
+// weigh takes a sample, and returns the memory that the instance needs.
+func (u *usage) weigh(s actor.Status) int64 {
+	needed := s.Memory - s.Cached
+	if u.unloaded = min(u.unloaded, max(0, u.memory-needed)); !s.Waiting {
+		u.unloaded = 0
+	}
+	return needed + u.unloaded
 }
 
 // hotRate is the bytes a second from which an actor counts as hot: twice the most that a typical one changes.
@@ -70,7 +87,7 @@ func (w *worker) reportLocked() *v1.Report {
 		r := w.lives.built[e.ID]
 		report.Instances = append(report.Instances, &v1.Report_Instance{
 			Id: e.ID, Epoch: e.Epoch, MemoryBytes: r.usage.memory, DiskBytes: r.usage.disk, Cpu: float32(r.usage.cpu), Hot: r.usage.hot, Starved: r.usage.starved,
-			Needs: listNeeds(report, r.usage.needs),
+			Needs: listNeeds(report, r.usage.needs), ExtraMemoryBytes: new(r.usage.extra),
 		})
 	}
 	for _, e := range state.Standbys {
@@ -142,7 +159,7 @@ func (w *worker) watchUsage() error {
 				w.version++
 			}
 			u.cpuTime, u.checkpoints, u.changed, u.sampled = s.CPUTime, s.Checkpoints, s.ChangedBytes, now
-			if needed := s.Memory - s.Cached; math.Abs(float64(needed-u.memory)) > float64(u.memory)/8+1<<20 || math.Abs(cpu-u.cpu) > 0.5 {
+			if needed := u.weigh(s); math.Abs(float64(needed-u.memory)) > float64(u.memory)/8+1<<20 || math.Abs(cpu-u.cpu) > 0.5 {
 				u.memory, u.cpu = needed, cpu
 				w.version++
 			}
@@ -152,9 +169,7 @@ func (w *worker) watchUsage() error {
 			}
 			w.mu.Unlock()
 		}
-		if err := w.sampleMemory(); err != nil {
-			slog.Warn("cannot sample the load", "error", err)
-		}
+		w.resampleMemory()
 	}
 	return nil
 }
@@ -173,7 +188,15 @@ func (w *worker) watchStore() error {
 	return nil
 }
 
+func (w *worker) resampleMemory() {
+	if err := w.sampleMemory(); err != nil {
+		slog.Warn("cannot sample the load", "error", err)
+	}
+}
+
 func (w *worker) sampleMemory() error {
+	w.sampling.Lock()
+	defer w.sampling.Unlock()
 	var info procfs.Meminfo
 	fs, err := procfs.NewDefaultFS()
 	if err == nil {
@@ -186,15 +209,16 @@ func (w *worker) sampleMemory() error {
 		return fmt.Errorf("read free memory: %w", err)
 	}
 	m := &memory{int64(*info.MemTotalBytes), int64(*info.MemAvailableBytes)}
-	if w.Memory > 0 {
-		w.mu.Lock()
-		free := w.Memory
-		for _, r := range w.lives.built {
-			free -= r.usage.memory
-		}
-		w.mu.Unlock()
-		m.total, m.free = min(m.total, w.Memory), max(0, min(m.free, free))
+	var used int64
+	w.mu.Lock()
+	for _, r := range w.lives.built {
+		used, m.free = used+r.usage.memory, m.free-r.usage.unloaded
 	}
+	w.mu.Unlock()
+	if w.Memory > 0 {
+		m.total, m.free = min(m.total, w.Memory), min(m.free, w.Memory-used)
+	}
+	m.free = max(0, m.free)
 	w.memory.Store(m)
 	return nil
 }

@@ -24,3 +24,17 @@ func TestHeat(t *testing.T) {
 		}
 	}
 }
+
+func TestAnInstanceCountsInFullWhileItsMemoryLoads(t *testing.T) {
+	u := usage{memory: 10}
+	u.expect(100)
+	if got := u.weigh(actor.Status{Memory: 40, Waiting: true}); got != 100 || u.unloaded != 60 {
+		t.Errorf("it counts %d, with %d to come", got, u.unloaded)
+	}
+	if got := u.weigh(actor.Status{Memory: 90}); got != 90 {
+		t.Errorf("loaded, it counts %d", got)
+	}
+	if got := u.weigh(actor.Status{Memory: 20, Waiting: true}); got != 20 {
+		t.Errorf("while it later waits for a block, it counts %d", got)
+	}
+}

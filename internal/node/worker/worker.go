@@ -28,6 +28,7 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/host/volume"
 	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/network"
 	"github.com/stet-run/stet/internal/node/relay"
@@ -62,10 +63,11 @@ type Config struct {
 	// ShuttingDown, if not nil, tells a worker that is asked to stop whether its whole host is going down.
 	ShuttingDown func() bool
 
-	images *importer    // nil on a host that is not this machine
-	relay  relay.Config // the same
-	labels *labelGate   // the same
-	home   string       // the same, and Listen then stands in
+	images  *importer     // nil on a host that is not this machine
+	relay   relay.Config  // the same
+	labels  *labelGate    // the same
+	home    string        // the same, and Listen then stands in
+	examine func() health // nil on such a host too
 }
 
 type worker struct {
@@ -84,8 +86,11 @@ type worker struct {
 	lives         *lives
 	relay         *relay.Node
 	// moves has the value of tunnel.MovedHeader for each instance that has left of late.
-	moves     sync.Map
+	moves sync.Map
+	// sampling is held from the reading of a memory until it is stored.
+	sampling  sync.Mutex
 	memory    atomic.Pointer[memory]
+	health    atomic.Pointer[health]
 	storeAway atomic.Bool
 	// leaving is set during the host's shutdown, and drained once the leader needs the worker no more.
 	leaving, drained atomic.Bool
@@ -122,6 +127,7 @@ func Run(ctx context.Context, config Config) error {
 	if config.home, err = homeOf(config.Dir); err != nil {
 		return errors.Join(err, host.close())
 	}
+	config.examine = machineHealth(newDiskWatch(config.Dir), volume.CheckLimits)
 	config.Identity.RememberRevocations(config.Dir)
 	config.relay = relay.Config{Dir: config.Dir, Egress: config.Egress, Network: host.network, Fence: host.Fence}
 	if config.images, err = newImporter(config.Dir, snapshot.NewRepo(blob.Metered(store)), host.network, func() int64 { _, spare := host.Disk(); return spare }); err == nil {
@@ -176,6 +182,8 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 		w.relay.Close()
 		return err
 	}
+	w.health.Store(&health{})
+	go w.watchHealth(ctx)
 	// After a crash, a new lease tells the leader to wait for the actors. It must not wait for them itself.
 	leased, endLease := context.WithCancel(context.WithoutCancel(parent))
 	defer endLease()

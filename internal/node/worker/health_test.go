@@ -1,0 +1,65 @@
+package worker
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestOnlyADiskThatFinishesNoWriteIsStalled(t *testing.T) {
+	var writes int
+	for name, c := range map[string]struct {
+		written func() string
+		after   time.Duration
+	}{
+		"hung":      {func() string { return "7" }, leastStall},
+		"busy":      {func() string { writes++; return fmt.Sprint(writes) }, longestBusy + leastStall},
+		"uncounted": {func() string { return "" }, longestUncounted + leastStall},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			answer := make(chan struct{})
+			d := &diskWatch{probe: func() error { <-answer; return nil }, written: c.written}
+			var waited time.Duration
+			for d.look() == (health{}) && waited < time.Hour {
+				waited += healthEvery
+			}
+			if h := d.look(); waited != c.after || h.stalled != leastStall+healthEvery {
+				t.Errorf("%s: it has %+v after %v", name, h, waited)
+			}
+			close(answer)
+			if synctest.Wait(); d.look() != (health{}) {
+				t.Errorf("%s: the fault outlasts the stall", name)
+			}
+		})
+	}
+}
+
+func TestAFailingDiskAndANewLimitAreFaults(t *testing.T) {
+	for want, c := range map[string]struct{ disk, limit error }{
+		"":           {disk: unix.ENOSPC},
+		"that fails": {disk: fmt.Errorf("write: %w", unix.EIO)},
+		"a limit":    {limit: errors.New("a limit")},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var limit error
+			examine := machineHealth(&diskWatch{probe: func() error { return c.disk }, written: func() string { return "" }}, func() error { return limit })
+			first := examine()
+			synctest.Wait()
+			limit = c.limit
+			if h := examine(); first != (health{}) || h.stalled != 0 || !strings.Contains(h.fault, want) || (h.fault == "") != (want == "") {
+				t.Errorf("it has %+v, and then %+v; want %q", first, h, want)
+			}
+		})
+	}
+}
+
+func TestTheProbeWritesToARealDisk(t *testing.T) {
+	if err := newDiskWatch(t.TempDir()).probe(); err != nil {
+		t.Error(err)
+	}
+}

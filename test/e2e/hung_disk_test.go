@@ -1,0 +1,63 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/cli/local/localtest"
+	"github.com/stet-run/stet/internal/host/devnum"
+)
+
+// startOnHangingDisk starts a cluster whose first worker has a file system of its own and runs the actor "a". Then it freezes that.
+func startOnHangingDisk(t *testing.T) (c *localtest.Cluster, thaw func()) {
+	c = localtest.New(t)
+	dir, image := filepath.Join(c.Dir, "nodes", "worker-1"), filepath.Join(t.TempDir(), "disk")
+	must(t, os.MkdirAll(dir, 0o700))
+	must(t, exec.Command("mke2fs", "-q", "-t", "ext4", image, "4G").Run())
+	must(t, devnum.Guard(exec.Command("mount", "-o", "loop,noinit_itable", image, dir).Run))
+	t.Cleanup(func() { must(t, unix.Unmount(dir, unix.MNT_DETACH)) })
+	c.Up("--workers", "2")
+	c.Run("run", "--name", "a", "--node", "worker-1", "--", "sh", "-c", "while echo x >>notes && sync notes; do sleep 0.2; done")
+	c.Checkpoint("a")
+	must(t, exec.Command("fsfreeze", "-f", dir).Run())
+	thaw = func() { _ = exec.Command("fsfreeze", "-u", dir).Run() } // It fails if it is thawed already.
+	t.Cleanup(thaw)
+	return c, thaw
+}
+
+func TestAWorkerWithAHungDiskLosesItsActorsUntilThatIsBack(t *testing.T) {
+	t.Parallel()
+	c, thaw := startOnHangingDisk(t)
+	c.Eventually(func() error {
+		if nodes := c.Run("node", "ls"); !strings.Contains(nodes, "unhealthy") {
+			return fmt.Errorf("the nodes are:\n%s", nodes)
+		}
+		return nil
+	})
+	if _, err := c.Try("node", "health", "worker-1"); err == nil {
+		t.Error("the worker says that it is healthy")
+	}
+	c.Await("a", func(a localtest.Actor) bool { return a.State == "running" && a.Node == "worker-2" })
+	if details := c.Run("inspect", "a"); !strings.Contains(details, "lost its instance on worker-1") {
+		t.Errorf("no loss is reported:\n%s", details)
+	}
+	thaw()
+	c.Eventually(func() error { _, err := c.Try("move", "a", "--to", "worker-1"); return err })
+	c.Checkpoint("a")
+}
+
+func TestAForcedDrainEmptiesAWorkerWithAHungDisk(t *testing.T) {
+	t.Parallel()
+	c, _ := startOnHangingDisk(t)
+	_, err := c.Try("node", "drain", "--force", "--timeout", "1s", "worker-1")
+	if err == nil || !strings.Contains(err.Error(), "may be switched off, but work was lost") {
+		t.Errorf("the drain gave %v", err)
+	}
+	c.Await("a", func(a localtest.Actor) bool { return a.State == "running" && a.Node == "worker-2" })
+}
