@@ -298,6 +298,9 @@ func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
 		return nil, err
 	}
 	cut, err := k.finish(ctx)
+	if err == nil {
+		err = c.memory.TryRebuild(ctx, k.Memory, lineage{new(*k.Tasks)})
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,7 @@ func (t *Tree) planMemory(ctx context.Context, s *state, site memory.Site) (*mem
 	for _, p := range s.Tasks.Processes {
 		scratches = append(scratches, page.Range{Start: p.Scratch, End: p.Scratch + site.Init.Reserved().Len()})
 	}
-	site.Forked, site.Hollow = t.forked(s), t.hollow
+	site.Forked, site.Repeated, site.Hollow = t.forked(s), t.repeated, t.hollow
 	points, err := s.returnPoints(ctx, site.Source)
 	if err != nil {
 		return nil, err
@@ -49,3 +49,7 @@ func rebuildRoom(s *state) int64 { return 64<<20 + int64(len(s.Tasks.Processes))
 // LeaveHollow has the Restore that follows leave most anonymous memory empty. That tries all
 // the rest of a restore in a fraction of the time, and Resume refuses the result.
 func (t *Tree) LeaveHollow() { t.hollow = true }
+
+// Repeat tells the Restore that follows that the actor may have run on from its cut before,
+// as until a failover or a rollback. Random generators that watch for a fork then reseed.
+func (t *Tree) Repeat() { t.repeated = true }

@@ -78,8 +78,9 @@ type Tree struct {
 	rest  atomic.Pointer[rest] // Of the last cut, while it may still describe the tree.
 	moved atomic.Uint64        // Counts what the worker has done to init and the streams.
 
-	starts *procstat.Server // Shows restored processes their start times, or is nil.
-	hollow bool             // See LeaveHollow.
+	starts   *procstat.Server // Shows restored processes their start times, or is nil.
+	hollow   bool             // See LeaveHollow.
+	repeated bool             // See Repeat.
 
 	turnstile *os.File // Where the programs' own attaches wait for the token, or nil.
 

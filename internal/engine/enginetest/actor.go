@@ -73,6 +73,8 @@ type Actor struct {
 	Method memory.Method
 	// Later says that the monotonic clock runs on between a cut and its restore.
 	Later bool
+	// Repeat says that each restore is of a cut from which the actor may have run on.
+	Repeat bool
 	// Away is added to the time since the boot at each restore.
 	Away time.Duration
 	// Memory, if not zero, is the limit of each later sandbox.
@@ -287,6 +289,9 @@ func (a *Actor) TryRestore() error {
 	ctx, cancel := a.context()
 	defer cancel()
 	defer a.pumpAll()
+	if a.Repeat {
+		a.Tree.Repeat()
+	}
 	if a.Source == nil {
 		return a.Tree.Restore(ctx, bytes.Clone(a.Last.State), a.Store)
 	}

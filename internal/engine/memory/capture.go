@@ -381,6 +381,7 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 	t, state, live := c.tracker, &State{VDSO: vdso}, map[*space]bool{}
 	t.attempts = attempts{}
 	state.noteRoom(c.has, t.freed.shared)
+	t.room = c.has
 	c.numberLineages()
 	var names []string
 	for _, pt := range c.parts {

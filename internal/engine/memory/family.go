@@ -31,6 +31,8 @@ type Site struct {
 	Source page.Source
 	// Forked says that the tree is a copy, in which memory under MADV_WIPEONFORK begins empty.
 	Forked bool
+	// Repeated says that the tree may have run on from this cut before.
+	Repeated bool
 	// Hollow says that the tree will never run, so that memory which could be loaded on demand is left out.
 	Hollow bool
 	// ClockData may be nil. ReturnPoints has, by space, where code goes on that may be in a clock reading which was not sent back.
@@ -75,28 +77,34 @@ func (t *Tracker) Rebuild(ctx context.Context, state *State, site Site, lineage 
 	if err != nil {
 		return nil, err
 	}
-	used := slices.Concat(taken, spansOf(vmas, func(*vma) bool { return true }))
-	for i := range state.Spaces {
-		used = append(used, spans(state.Spaces[i].Mappings, nil)...)
-	}
-	free := largestGap(page.Normalize(used))
-	free.Start = page.Floor(free.Start + free.Len()/4) // A heap or the scratch memory may begin at its edge.
 	has, err := t.cgroup.Resident()
 	if err != nil {
 		return nil, err
 	}
-	b, seams, err := t.planRebuild(ctx, state, site, lineage, free)
-	if limit := has.Limit - has.Extra; err == nil && limit > 0 && b.need() > limit && len(slices.Concat(seams...)) > 0 {
-		for i := range state.Spaces {
-			state.Spaces[i].part(seams[i])
-		}
-		b, _, err = t.planRebuild(ctx, state, site, lineage, free)
-	}
+	b, err := t.planWithin(ctx, has.Limit-has.Extra, state, site, lineage, slices.Concat(taken, spansOf(vmas, func(*vma) bool { return true })))
 	if err != nil || b.estate == nil {
 		return b, err
 	}
 	// Huge pages would fill the gaps between shared pages. Each process gets its own setting later.
 	return b, site.Init.Run(tracee.NewCall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 1))
+}
+
+// planWithin plans a restore, with mappings in parts if its copies would otherwise pass limit. It keeps the addresses in used free.
+func (t *Tracker) planWithin(ctx context.Context, limit int64, state *State, site Site, lineage Lineage, used []page.Range) (*Rebuild, error) {
+	for i := range state.Spaces {
+		used = append(used, spans(state.Spaces[i].Mappings, nil)...)
+	}
+	free := largestGap(page.Normalize(used))
+	free.Start = page.Floor(free.Start + free.Len()/4) // A heap or the scratch memory may begin at its edge.
+	b, seams, err := t.planRebuild(ctx, state, site, lineage, free)
+	if err == nil && limit > 0 && b.need() > limit && len(slices.Concat(seams...)) > 0 {
+		for i := range state.Spaces {
+			as := &state.Spaces[i]
+			as.part(seams[i], site.Source.Space(as.Space).Present())
+		}
+		b, _, err = t.planRebuild(ctx, state, site, lineage, free)
+	}
+	return b, err
 }
 
 // planRebuild plans with the mappings as they are, and also returns the seams at which to part them to share more.

@@ -15,14 +15,6 @@ import (
 	"github.com/stet-run/stet/internal/engine/memory"
 )
 
-// Its forks have too many mappings for any to be restored in parts, so each gets its own copies, and a restore no more than doubles a limit.
-func TestKnownARestoreNeedsOverTwiceTheLimit(t *testing.T) {
-	a, _ := startWasteful(t, 176<<20, "mixes", "24", "30000")
-	a.Cut()
-	a.Failover()
-	expectNoKills(t, a)
-}
-
 // The addition is not tied to the pages that it was for, and a lower limit would kill an actor that has filled it.
 func TestKnownAnActorCanSpendWhatARestoreAddsToItsLimit(t *testing.T) {
 	const limit = 136 << 20

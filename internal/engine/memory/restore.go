@@ -352,7 +352,11 @@ func (r *restorer) fill(ctx context.Context, s *space, content page.Space) error
 			return fmt.Errorf("track %#x: %w", run.Start, err)
 		}
 	}
-	wiped := spans(r.Mappings, func(m *Mapping) bool { return r.Forked && m.Flags&WipeOnFork != 0 || r.Hollow && r.mayWait(m) })
+	wiped, err := r.wiped(ctx, content)
+	if err != nil {
+		return err
+	}
+	wiped = wiped.Union(spans(r.Mappings, func(m *Mapping) bool { return r.Hollow && r.mayWait(m) }))
 	err = content.Load(ctx, s.saved.Subtract(r.inherited.pages.Union(later).Union(wiped)), func(p []byte, addr uint64) (err error) {
 		for len(p) > 0 {
 			m := &r.Mappings[sort.Search(len(r.Mappings), func(i int) bool { return r.Mappings[i].End > addr })]

@@ -26,11 +26,7 @@ func (b *Rebuild) growth() int64 {
 	if b.waste == 0 {
 		return 0
 	}
-	var size uint64
-	for i := range b.state.Spaces {
-		size += b.Source.Space(b.state.Spaces[i].Space).Present().Len()
-	}
-	return max(0, int64(size-b.spared)-b.state.Private+countLag)
+	return max(0, int64(unsharedSize(b.state, b.Source)-b.spared)-b.state.Private+countLag)
 }
 
 // countLag is how far the kernel's count of an actor's pages can be out.

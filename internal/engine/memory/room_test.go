@@ -1,13 +1,17 @@
 package memory_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/prometheus/procfs"
 
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
@@ -89,16 +93,24 @@ func TestARestoredActorHasTheRoomThatItHad(t *testing.T) {
 }
 
 func TestBuffersThatMovedBetweenManyForksStayShared(t *testing.T) {
-	for args, limit := range map[string]int64{"moves 5": 224 << 20, "shuffles 5": 224 << 20, "mixes 12 0": 112 << 20, "versions": 224 << 20} {
+	// One page stays behind at each move. It lies in the mapping of every version, and so gets a copy for each.
+	for args, c := range map[string]struct {
+		limit  int64
+		frames int
+	}{
+		"moves 5": {224 << 20, 6*32<<8 + 1 + 5}, "shuffles 5": {224 << 20, 6*32<<8 + 1 + 5},
+		"mixes 12 0": {112 << 20, (4*12+20)<<8 + 1}, "versions": {224 << 20, versionCount * versionSize / page.Size},
+	} {
 		t.Run(args, func(t *testing.T) {
 			t.Parallel()
-			a, out := startWasteful(t, limit, strings.Fields(args)...)
+			a, out := startWasteful(t, c.limit, strings.Fields(args)...)
 			before := weigh(t, a)
 			a.Move()
 			const most = 8 << 20 // Each child has a few pages of its own, which count as copies if they are equal by chance.
 			if expectNoKills(t, a); extraMemory(t, a) > most {
 				t.Errorf("its limit has risen by %d KiB", extraMemory(t, a)>>10)
 			}
+			expectFrames(t, a, c.frames)
 			if after := weigh(t, a); after > before+most>>20 {
 				t.Errorf("it needed %d MiB, and now has %d", before, after)
 			}
@@ -106,6 +118,38 @@ func TestBuffersThatMovedBetweenManyForksStayShared(t *testing.T) {
 			out.Expect("right\n")
 		})
 	}
+}
+
+func TestForksWithJoinedBuffersAndManyMappingsAreRestored(t *testing.T) {
+	t.Parallel()
+	a, out := startWasteful(t, 176<<20, "mixes", "24", "30000")
+	a.Cut()
+	a.Failover()
+	expectNoKills(t, a)
+	out.Send("-1\n")
+	out.Expect("right\n")
+}
+
+// These forks have no room for their buffers in parts, so each would get its own copies.
+func TestACutWhoseRestoreWouldNotFitIsRefused(t *testing.T) {
+	t.Parallel()
+	a, out := startWasteful(t, 272<<20, "mixes", "32", "60000")
+	_, err := a.TryCut(engine.CutOptions{}, true)
+	if _, ok := errors.AsType[*tracee.UnsupportedError](err); !ok || !strings.Contains(err.Error(), "twice the memory limit") {
+		t.Fatalf("the cut gave %v", err)
+	}
+	out.Send("-1\n")
+	out.Expect("right\nsmall\n")
+	a.Move()
+	expectNoKills(t, a)
+}
+
+func TestForksThatShareManyTimesTheLimitAreSaved(t *testing.T) {
+	t.Parallel()
+	a, _ := startWasteful(t, 128<<20, "pool")
+	a.Cut()
+	a.Move()
+	expectNoKills(t, a)
 }
 
 func TestARestoreThatTakesNoMoreMemoryAddsLittleToTheLimit(t *testing.T) {

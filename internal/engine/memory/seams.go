@@ -3,6 +3,8 @@ package memory
 import (
 	"cmp"
 	"slices"
+
+	"github.com/stet-run/stet/internal/base/page"
 )
 
 // A mapping is cut from one plot, so one that a process has joined from the pages of several gets copies of all but one's.
@@ -31,9 +33,15 @@ func (p *parcel) ownSeams() (seams []seam) {
 }
 
 // part splits its mappings at as many seams as a process has room for, those of the longest runs first.
-func (as *AddressSpace) part(seams []seam) {
+func (as *AddressSpace) part(seams []seam, present page.Ranges) {
+	room := mostParts
+	for i := range as.Mappings {
+		if as.Mappings[i].meets(present) { // The others are mapped only once the plots have gone.
+			room--
+		}
+	}
 	slices.SortStableFunc(seams, func(s, t seam) int { return cmp.Compare(t.run, s.run) })
-	seams = seams[:min(len(seams), max(mostParts-len(as.Mappings), 0))]
+	seams = seams[:min(len(seams), max(min(room, mostPlots-len(as.Mappings)), 0))]
 	slices.SortFunc(seams, func(s, t seam) int { return cmp.Compare(s.addr, t.addr) })
 	parts := make([]Mapping, 0, len(as.Mappings)+len(seams))
 	for _, m := range as.Mappings {

@@ -73,6 +73,10 @@ type Tracker struct {
 	freed    dropper
 	watch    *watch
 
+	// room is from the pause of the last cut, and fits the last shape that TryRebuild has passed.
+	room cgroup.Resident
+	fits uint64
+
 	attempts
 }
 

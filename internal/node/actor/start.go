@@ -93,6 +93,9 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	if plan.Why == life.Recovery { // The lease has yet to end. Any other start has a caller who waits.
 		b.fetchAhead(saved)
 	}
+	if plan.Why == life.Recovery || plan.Head.Abandoned || plan.Head.RollbackID != 0 {
+		in.tree.Repeat()
+	}
 	if err := b.restore(ctx, saved, plan.Why); err != nil {
 		return fmt.Errorf("restore generation %d: %w", from.Generation, err)
 	}

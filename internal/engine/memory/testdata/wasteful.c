@@ -88,6 +88,8 @@ int main(int argc, char **argv) {
 		CHECK(mremap(p, SIZE + 4096, SIZE + 4096, MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP, to) == to);
 		memset(p, 2, SIZE);
 		for (int i = 0; i < 4; i++) idler();
+	} else if (!strcmp(argv[1], "pool")) {
+		for (int i = 0; i < 40; i++) idler();
 	} else if (!strcmp(argv[1], "alike")) {
 		// Each child writes its own copy, and each page is by chance like that of some others.
 		int done[2];

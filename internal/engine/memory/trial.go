@@ -1,0 +1,131 @@
+package memory
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"hash/maphash"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+// A restore may take twice the actor's limit and no more, so a family of forks that would come apart
+// beyond that must not be acknowledged. Its cut plans the restore on trial. See journal/bugs/restore-over-twice-the-limit.md.
+
+// TryRebuild refuses the cut that has just been finished if its restore would not fit. It may change the order of lineage.
+func (t *Tracker) TryRebuild(ctx context.Context, state *State, lineage Lineage) error {
+	frames := &frameSource{spaces: map[string]*space{}}
+	for _, s := range t.spaces {
+		frames.spaces[s.name] = s
+	}
+	limit, unshared := t.room.Limit-t.room.Extra, unsharedSize(state, frames)
+	most := uint64(max(2*limit-t.room.Shared-kernelSize(state, unshared), 0))
+	if limit <= 0 || len(state.Spaces) < 2 || unshared <= most {
+		return nil
+	}
+	forks, err := lineage.Arrange(Order{})
+	shape := shapeOf(state, forks)
+	if err != nil || shape == t.fits {
+		return err
+	}
+	trial := *state
+	trial.Spaces = append([]AddressSpace(nil), state.Spaces...)
+	b, err := t.planWithin(ctx, limit, &trial, Site{Source: frames}, lineage, nil)
+	if err != nil {
+		return err
+	}
+	switch {
+	case b.waste < worthArranging || unshared-b.spared <= most:
+		t.fits = shape
+		return nil
+	case frames.changed.Load():
+		return fmt.Errorf("a family of forks has changed while it was weighed: %w", tracee.ErrBusy)
+	default:
+		return tracee.Unsupported("forks whose pages cannot be shared again: a restore would take over twice the memory limit")
+	}
+}
+
+// unsharedSize returns the bytes of private pages, counted once for each address space that has them.
+func unsharedSize(state *State, src page.Source) (size uint64) {
+	for i := range state.Spaces {
+		size += src.Space(state.Spaces[i].Space).Present().Len()
+	}
+	return size
+}
+
+// kernelSize returns about what the kernel charges for the mappings, and for the tables of so many bytes of pages.
+func kernelSize(state *State, pages uint64) int64 {
+	const perMapping = 256
+	size := int64(pages / page.Size * entrySize)
+	for i := range state.Spaces {
+		size += perMapping * int64(len(state.Spaces[i].Mappings))
+	}
+	return size
+}
+
+var shapeSeed = maphash.MakeSeed()
+
+// shapeOf hashes what can spoil a plan: the forks, the mappings that have been moved, and the room for parts.
+// A write takes only a page that the limit has already allowed.
+func shapeOf(state *State, forks []Fork) uint64 {
+	var h maphash.Hash
+	h.SetSeed(shapeSeed)
+	for _, f := range forks {
+		maphash.WriteComparable(&h, f)
+	}
+	for _, as := range state.Spaces {
+		maphash.WriteComparable(&h, len(as.Mappings)/64)
+		for i := range as.Mappings {
+			if m := &as.Mappings[i]; m.Kind == Anonymous && m.origin() != m.span() {
+				maphash.WriteComparable(&h, *m)
+			}
+		}
+	}
+	return h.Sum64()
+}
+
+// A frameSource stands in for the saved pages of a running tree. Each holds only the number
+// of its page frame, so two are equal if they are shared.
+type frameSource struct {
+	spaces  map[string]*space
+	changed atomic.Bool // A page had gone.
+}
+
+func (f *frameSource) Space(name string) page.Space {
+	return frameSpace{source: f, saved: f.spaces[name].saved, pagemap: f.spaces[name].pagemap}
+}
+
+type frameSpace struct {
+	page.Space // A plan makes no call of Read.
+	source     *frameSource
+	saved      page.Ranges
+	pagemap    int
+}
+
+func (s frameSpace) Present() page.Ranges { return s.saved }
+
+func (s frameSpace) Load(ctx context.Context, want page.Ranges, put func([]byte, uint64) error) error {
+	const atOnce, presentOrSwapped = 512, 3 << 62
+	entries, content := make([]byte, entrySize*atOnce), make([]byte, page.Size)
+	for _, r := range s.saved.Intersect(want) {
+		for addr := r.Start; addr < r.End && ctx.Err() == nil; {
+			batch := entries[:entrySize*min(atOnce, (r.End-addr)/page.Size)]
+			n, _ := unix.Pread(s.pagemap, batch, int64(addr/page.Size*entrySize)) // A process that has ended has no pages.
+			for clear(batch[max(n, 0):]); len(batch) > 0; batch, addr = batch[entrySize:], addr+page.Size {
+				entry := binary.LittleEndian.Uint64(batch) & (presentOrSwapped | entryFrame)
+				if entry&presentOrSwapped == 0 {
+					s.source.changed.Store(true)
+				}
+				binary.LittleEndian.PutUint64(content, entry)
+				if err := put(content, addr); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return ctx.Err()
+}
