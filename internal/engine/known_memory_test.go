@@ -21,10 +21,6 @@ func TestKnownOneMremapCannotMoveSeveralMappings(t *testing.T) {
 	enginetest.RunC(t, "testdata/several_mappings.c")
 }
 
-func TestKnownAThreadsTimeTakesAGettid(t *testing.T) {
-	enginetest.RunC(t, "testdata/later_filter.c", "own_thread")
-}
-
 // Node draws many of them from OpenSSL at once, and keeps them.
 func TestKnownNodeRepeatsUUIDsAfterAFailover(t *testing.T) {
 	a := enginetest.New(t)

@@ -29,7 +29,9 @@ func TestAHandlerReturnsIntoAFunctionThatReadsAClock(t *testing.T) {
 		"nested":             {"nested", nil},
 		"on other stacks":    {"switched", nil},
 		"static":             {"switched", []string{"-static"}},
-		"short instructions": {"unknown", []string{"-static", "testdata/short_start.c"}},
+		"short instructions": {"nested", []string{"-static", "testdata/short_start.c"}},
+		"short and switched": {"switched", []string{"-static", "testdata/short_start.c"}},
+		"no spare bytes":     {"switched", []string{"-static", "testdata/full_page.c"}},
 		"reserved addresses": {"reserved", nil},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -45,6 +47,25 @@ func TestReadingProcessorTimeMakesNoOtherCall(t *testing.T) {
 	t.Parallel()
 	needKernel(t)
 	enginetest.RunC(t, "testdata/later_filter.c")
+}
+
+func TestEachThreadKeepsItsOwnProcessorTime(t *testing.T) {
+	t.Parallel()
+	needKernel(t)
+	enginetest.RunC(t, "testdata/thread_time.c")
+}
+
+func TestReapingAChildCountsItsTimeBeforeARestore(t *testing.T) {
+	t.Parallel()
+	needKernel(t)
+	for name, flags := range map[string][]string{"dynamic": nil, "static": {"-static"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := enginetest.New(t)
+			a.Install("/app/program", enginetest.CompileC(t, "testdata/reaped_time.c", flags...))
+			a.Start("/app/program").Serve()
+		})
+	}
 }
 
 func TestARestoreLeavesRoomForASanitizerThatHasYetToStart(t *testing.T) {

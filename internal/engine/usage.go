@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 
 	"golang.org/x/sys/unix"
 
@@ -25,6 +26,7 @@ func carryUsage(ctx context.Context, s *state, procs map[int]*tracee.Process, op
 	for _, p := range s.Tasks.Processes {
 		saved[p.Pid] = p
 	}
+	unreaped := unreapedUsage(s.Tasks.Processes)
 	code := codeFiles{opener, map[fileref.ID]cputime.Object{}, map[fileref.ID]uint64{}}
 	for _, space := range s.Memory.Spaces {
 		p, past := procs[space.Pids[0]], saved[space.Pids[0]].Past
@@ -39,24 +41,58 @@ func carryUsage(ctx context.Context, s *state, procs map[int]*tracee.Process, op
 		if lib = lib.WithGo(code.goCalls(p, &space)); lib == (cputime.Library{}) {
 			continue
 		}
-		var users cputime.Users
+		process := cputime.Process{Past: *past, Library: lib, Places: threadPlaces(saved[p.NSPid].Threads, space.Mappings), Unreaped: unreaped[p.NSPid]}
 		var threads []*task.Thread
 		for _, pid := range space.Pids {
-			users.Threads, threads = append(users.Threads, procs[pid].Threads...), append(threads, saved[pid].Threads...)
+			process.Users.Threads, threads = append(process.Users.Threads, procs[pid].Threads...), append(threads, saved[pid].Threads...)
 		}
-		users.Stacks = func(all bool) ([]byte, error) { return stackTops(ctx, threads, src.Space(space.Space), all) }
+		process.Users.SignalStacks = func() ([]byte, error) { return signalStacks(ctx, threads, src.Space(space.Space)) }
 		// The program may have unmapped the table, or truncated the library. Its clocks then start afresh.
-		if err := cputime.Carry(p, users, lib, *past); err != nil && !errors.Is(err, unix.EIO) {
+		if err := cputime.Carry(p, process); err != nil && !errors.Is(err, unix.EIO) {
 			return fmt.Errorf("pid %d: %w", p.NSPid, err)
 		}
 	}
 	return nil
 }
 
-// stackTops joins the results of stackTop.
-func stackTops(ctx context.Context, threads []*task.Thread, space page.Space, all bool) (frames []byte, _ error) {
+// unreapedUsage returns, for each process and each of its children, what reaping that child would add: its own past and that of its descendants.
+func unreapedUsage(parentsFirst []*task.Process) map[int]map[int]cputime.Usage {
+	byParent := map[int]map[int]cputime.Usage{}
+	for _, p := range slices.Backward(parentsFirst) {
+		var sum cputime.Usage
+		if p.Past != nil {
+			sum = p.Past.Process.Plus(p.Past.Children)
+		}
+		for _, u := range byParent[p.Pid] {
+			sum = sum.Plus(u)
+		}
+		if byParent[p.Parent] == nil {
+			byParent[p.Parent] = map[int]cputime.Usage{}
+		}
+		byParent[p.Parent][p.Pid] = sum
+	}
+	return byParent
+}
+
+func threadPlaces(threads []*task.Thread, mappings []memory.Mapping) (places []cputime.ThreadPlace) {
+	const usualStack = 8 << 20
 	for _, t := range threads {
-		_, words, err := stackTop(ctx, t, space, all)
+		place := cputime.ThreadPlace{Tid: t.Tid, Pointer: t.Regs.Fs_base, ClearTid: t.ClearTid}
+		if i := sort.Search(len(mappings), func(i int) bool { return mappings[i].End > t.Regs.Rsp }); i < len(mappings) {
+			m := mappings[i]
+			if place.Stack = (page.Range{Start: m.Start, End: m.End}); m.Flags&memory.GrowsDown != 0 && i > 0 {
+				place.Stack.Start = max(m.Start-min(m.Start, usualStack), mappings[i-1].End)
+			}
+		}
+		places = append(places, place)
+	}
+	return places
+}
+
+// signalStacks joins the tops of those that the threads run on.
+func signalStacks(ctx context.Context, threads []*task.Thread, space page.Space) (frames []byte, _ error) {
+	for _, t := range threads {
+		_, words, err := stackTop(ctx, t, space, false)
 		if err != nil {
 			return nil, err
 		}

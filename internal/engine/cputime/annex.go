@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/detour"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -22,6 +23,11 @@ const (
 	entrySize                                = 32
 	// The replacements leave the first half of their page to those of earlier releases, in which a thread may still be.
 	replacementsAt = codeAt + page.Size/2
+	// Those take under half of that. The rest ends with what undoes the beginning of each function.
+	undoSize = detour.Longest + 2*jumpSize
+	undoAt   = replacementsAt - 3*undoSize
+	// childrenAt is the second entry, which is always that of the children which have been reaped.
+	childrenAt = entriesAt + entrySize
 	// selfAt has the process's id, in a page after the table that a fork does not get.
 	selfAt    = codeAt + tracee.AnnexSize
 	placeSize = selfAt + page.Size - codeAt
@@ -102,6 +108,11 @@ func (a annex) complete(p *tracee.Process) error {
 
 func (a annex) wipeOnFork(p *tracee.Process) error {
 	return foreignIfRefused(p.Run(tracee.NewCall(unix.SYS_MADVISE, a.at(selfAt), page.Size, unix.MADV_WIPEONFORK)))
+}
+
+// letWrite allows the process to change its table, and reports whether it may.
+func (a annex) letWrite(p *tracee.Process) bool {
+	return p.Run(tracee.NewCall(unix.SYS_MPROTECT, a.at(headerAt), selfAt-headerAt, unix.PROT_READ|unix.PROT_WRITE)) == nil
 }
 
 // readTable returns what earlier restores have left in it.

@@ -268,7 +268,123 @@ back:
 	JMP  CX
 	QUAD $const_endMark
 
-TEXT ·addresses(SB), NOSPLIT, $0-48
+// It is called in place of the move before a gettid, which a filter that has come since may forbid. It returns past
+// that system call with the id of a restored thread, or with 0 for a later one. In doubt it lets the call be made.
+// See threadEntries. It may change what that call would, and DX and R10.
+TEXT ·threadID(SB), NOSPLIT|NOFRAME, $0-0
+	MOVQ R9, -8(SP)
+	MOVQ $const_listedKey, DX
+	FIND(nextList, foundList)
+	TESTQ R9, R9
+	JZ   ask
+	RDFSBASEQ DX
+	BTSQ $const_pointerBit, DX
+	FIND(next, found)
+	MOVQ $const_restoresAt, AX
+	CMPQ R8, (AX)
+	JNE  later // The caller starts again.
+	TESTQ R9, R9
+	JZ   later
+	MOVQ R9, CX
+	SHRQ $32, CX
+	JZ   ask
+	BYTE $0x64 // The next address is from FS.
+	MOVL (CX), AX
+	CMPL AX, R9
+	JEQ  same
+	CMPL CX, $const_glibcID
+	JEQ  later
+	JMP  ask
+
+same:
+	CMPQ SP, R10
+	JCS  ask
+	CMPQ SP, R11
+	JCS  known
+
+ask:
+	MOVL $SYS_gettid, AX
+	JMP  done
+
+later:
+	XORL AX, AX
+
+known:
+	ADDQ $2, (SP)
+
+done:
+	MOVQ -8(SP), R9
+	TESTQ SP, SP // Never zero.
+	JZ   2(PC)
+	RET
+	QUAD $const_endMark
+
+// It is called after a system call of wait4, in place of the comparison that it ends with, and changes only
+// what that call does. It adds a restored child's past to the result, and to the sum of the children if that one has ended.
+TEXT ·afterWait4(SB), NOSPLIT|NOFRAME, $0-0
+	MOVQ AX, -8(SP)
+	MOVQ DX, -16(SP)
+	MOVQ SI, -24(SP)
+	MOVQ R8, -32(SP)
+	MOVQ R9, -40(SP)
+	MOVQ R10, -48(SP)
+	TESTQ AX, AX
+	JLE  done
+	SELF
+	TESTL AX, AX
+	JZ   done
+
+start:
+	BEGIN
+	MOVQ -8(SP), DX
+	SHLQ $const_kindBits, DX
+	FIND(next, found)
+	AGAIN_IF_RESTORED
+	TESTQ R9, R9
+	JZ   done
+	TESTQ SI, SI
+	JZ   ended
+	CMPB (SI), $0x7f // It has stopped.
+	JEQ  report
+	CMPW (SI), $-1 // It has been continued.
+	JEQ  report
+
+ended:
+	// The entry is given up first, since another child may get the id. That fails if a restore has moved it.
+	MOVQ DX, AX
+	MOVQ $const_reapedKey, R9
+	LOCK
+	CMPXCHGQ R9, (CX)
+	JNE  start
+	MOVQ $const_childrenAt, CX
+	LOCK
+	ADDQ R10, 16(CX)
+	LOCK
+	ADDQ R11, 24(CX)
+
+report:
+	MOVQ -48(SP), SI
+	TESTQ SI, SI
+	JZ   done
+	SCALE(R10, 1000)
+	ADD(0, 1000000)
+	SCALE(R11, 1000)
+	ADD(16, 1000000)
+
+done:
+	MOVQ -8(SP), AX
+	MOVQ -16(SP), DX
+	MOVQ -24(SP), SI
+	MOVQ -32(SP), R8
+	MOVQ -40(SP), R9
+	MOVQ -48(SP), R10
+	TESTQ SP, SP // Never zero.
+	JZ   3(PC)
+	CMPQ AX, $-4096
+	RET
+	QUAD $const_endMark
+
+TEXT ·addresses(SB), NOSPLIT, $0-64
 	LEAQ ·clockGettime(SB), AX
 	MOVQ AX, clock+0(FP)
 	LEAQ ·getrusage(SB), AX
@@ -281,4 +397,8 @@ TEXT ·addresses(SB), NOSPLIT, $0-48
 	MOVQ AX, bare+32(FP)
 	LEAQ ·goCall(SB), AX
 	MOVQ AX, golang+40(FP)
+	LEAQ ·threadID(SB), AX
+	MOVQ AX, thread+48(FP)
+	LEAQ ·afterWait4(SB), AX
+	MOVQ AX, wait+56(FP)
 	RET

@@ -21,10 +21,17 @@ type Usage struct {
 	Total, User, System time.Duration
 }
 
+// Plus returns the sum of two.
+func (u Usage) Plus(v Usage) Usage {
+	return Usage{Total: u.Total + v.Total, User: u.User + v.User, System: u.System + v.System}
+}
+
 // The kinds of clock. With an id shifted by kindBits, one makes the key of an entry.
 const (
-	ofProcess, ofThread, ofChildren = 1, 2, 3
-	kindBits                        = 2
+	ofUnreaped, ofProcess, ofThread, ofChildren = 0, 1, 2, 3
+	kindBits                                    = 2
+	// reapedKey takes the place of an unreaped child's key.
+	reapedKey = 1 << 61
 )
 
 // A Past is what the clocks of a process showed at a cut, apart from what the replacements had added.
@@ -33,8 +40,27 @@ type Past struct {
 	Threads           map[int]Usage
 }
 
-// Carry has the clocks of a restored process go on from past.
-func Carry(p *tracee.Process, users Users, lib Library, past Past) error {
+// A Process is what is known of a restored one.
+type Process struct {
+	Past
+	Library Library
+	Users   Users
+	// Places describes its own threads.
+	Places []ThreadPlace
+	// Unreaped has the past of each child by its id, with that of all its descendants.
+	Unreaped map[int]Usage
+}
+
+// Carry has the clocks of a restored process go on from its past. Those of one that has no room for that start afresh.
+func Carry(p *tracee.Process, saved Process) error {
+	if err := carry(p, saved); !errors.Is(err, errForeign) {
+		return err
+	}
+	return nil
+}
+
+func carry(p *tracee.Process, saved Process) error {
+	lib := saved.Library
 	vdso, err := vdsoClock(p)
 	if errors.Is(err, tracee.ErrNoVDSO) { // Valgrind, which unmaps it, runs no code that it has not seen mapped.
 		return nil
@@ -47,21 +73,14 @@ func Carry(p *tracee.Process, users Users, lib Library, past Past) error {
 	if err == nil {
 		restores, old, err = a.readTable(p)
 	}
-	if errors.Is(err, errForeign) {
-		return nil
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
-	var entries []entry
-	add := func(id, kind int, u Usage) {
-		key := uint64(id<<kindBits | kind)
-		entries = append(entries, entry{key, Usage{Total: u.Total + old[key].Total, User: u.User + old[key].User, System: u.System + old[key].System}})
+	reaps := lib.wait4 != 0 && len(saved.Unreaped) > 0 && a.letWrite(p)
+	if !reaps {
+		saved.Unreaped = nil
 	}
-	add(p.NSPid, ofProcess, past.Process)
-	add(p.NSPid, ofChildren, past.Children)
-	for tid, u := range past.Threads {
-		add(tid, ofThread, u)
-	}
+	entries := saved.entries(p.NSPid, old)
 	code, starts := machineCode()
 	replacement := func(i int) uint64 { return a.at(replacementsAt) + uint64(starts[i]) }
 	plain := replacement(plainIndex)
@@ -84,12 +103,35 @@ func Carry(p *tracee.Process, users Users, lib Library, past Past) error {
 		if lib.spare != 0 {
 			spare = lib.spare + uint64(i*jumpSize)
 		}
-		if err := divert(p, users, function, spare, replacement(i)); err != nil {
+		if err := divert(p, saved.Users, function, spare, a.at(undoAt+uint64(i*undoSize)), replacement(i)); err != nil {
+			return err
+		}
+	}
+	if reaps {
+		if err := divertWaits(p, lib.wait4, lib.wait4Size, max(lib.spare, jumpSize)-jumpSize, replacement(waitIndex)); err != nil {
 			return err
 		}
 	}
 	if lib.golang == 0 {
 		return nil
 	}
-	return divertGo(p, a, users, lib.golang, replacement(goIndex), [3]uint64{replacement(0), replacement(1), replacement(2)})
+	return divertGo(p, a, saved.Users, lib.golang, replacement(goIndex), [3]uint64{replacement(0), replacement(1), replacement(2)})
+}
+
+// entries returns the table of the process with that id, given the last one. Those that matter most come first.
+func (p Process) entries(pid int, old map[uint64]Usage) (entries []entry) {
+	add := func(id, kind int, u Usage) {
+		key := uint64(id<<kindBits | kind)
+		entries = append(entries, entry{key, u.Plus(old[key])})
+	}
+	add(pid, ofProcess, p.Process)
+	add(pid, ofChildren, p.Children)
+	for tid, u := range p.Threads {
+		add(tid, ofThread, u)
+	}
+	for child, u := range p.Unreaped {
+		u.Total++ // The replacement takes zero for a missing entry.
+		add(child, ofUnreaped, u)
+	}
+	return append(entries, threadEntries(p.Places, p.Library.functions != [3]uint64{})...)
 }

@@ -3,76 +3,137 @@ package cputime
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"slices"
 
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/detour"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
-// A signal handler may return to any instruction of a function, from a frame that can lie anywhere in memory. So
-// where it can, a restore replaces only the first, by a short jump to a long one that lies behind the library's code.
+// A restore replaces one instruction of a function, as package detour says, by a short jump. That leads to a long one behind the
+// library's code, and that to the annex.
 
-// The sizes of MOV RAX, address; JMP RAX, and of a relative jump.
-const jumpSize, shortJumpSize = 12, 5
+// jumpSize is that of a long jump: MOV register, address; JMP register.
+const jumpSize = 12
 
-const shortJump = 0xe9
+// The registers that one may go through.
+const rax, rcx, rdx = 0, 1, 2
 
-var endbr64 = []byte{0xf3, 0x0f, 0x1e, 0xfa}
-
-// roomy holds the beginnings of the usual first instructions that are no shorter than a short jump.
-var roomy = [][]byte{
-	{0xb8},             // MOV EAX, number
-	{0x48, 0x8b, 0x05}, // MOV RAX, [RIP+offset]
-	{shortJump},
+func longJump(register byte, to uint64) []byte {
+	return slices.Concat([]byte{0x48, 0xb8 + register}, tracee.Words(to), []byte{0xff, 0xe0 + register})
 }
+
+// leadsToAnnex reports whether code begins with a long jump that a restore has left.
+func leadsToAnnex(code []byte) bool {
+	to := binary.LittleEndian.Uint64(code[2:])
+	return Places.Contains(to) && bytes.HasPrefix(code, longJump(code[1]&7, to))
+}
+
+var syscallInstruction = []byte{0x0f, 0x05}
 
 // Users are those who may be in the middle of a function that is to be replaced.
 type Users struct {
 	// Threads are all that share the memory. They must have their saved registers, which may be moved back to the start of a function.
 	Threads []*tracee.Thread
-	// Stacks returns whole words from the tops of the stacks that they run on: of all, or only of signal stacks.
-	Stacks func(all bool) ([]byte, error)
+	// SignalStacks returns whole words from the tops of the signal stacks that they run on.
+	SignalStacks func() ([]byte, error)
 }
 
-// mayReturnInto reports whether a signal's frame may lead to the middle of a long jump at an address.
-func (u Users) mayReturnInto(jump uint64, allStacks bool) (bool, error) {
-	stacks, err := u.Stacks(allStacks)
-	for word := range slices.Chunk(stacks, 8) {
-		if within(binary.LittleEndian.Uint64(word), jump) {
-			return true, nil
-		}
-	}
-	return false, err
-}
-
-func within(addr, jump uint64) bool { return addr > jump && addr < jump+jumpSize }
-
-// divert makes a function jump to its replacement, by way of the spare address unless that is 0.
-// If the jump would be in the way of a thread or a handler, that is left to the next restore.
-func divert(p *tracee.Process, users Users, function, spare, to uint64) error {
-	jump, have := slices.Concat([]byte{0x48, 0xb8}, tracee.Words(to), []byte{0xff, 0xe0}), make([]byte, 2*jumpSize)
-	if _, err := p.ReadAt(have, int64(function)); err != nil || bytes.HasPrefix(have, jump) {
+// divert makes a function jump to its replacement, by way of the spare address unless that is 0. The code at
+// undoAt is its to use. It leaves alone a function whose beginning it does not know.
+func divert(p *tracee.Process, users Users, function, spare, undoAt, to uint64) error {
+	have := make([]byte, detour.Longest+jumpSize)
+	if n, err := p.ReadAt(have, int64(function)); n < jumpSize {
 		return err
 	}
-	if bytes.HasPrefix(have, jump[:2]) && Places.Contains(binary.LittleEndian.Uint64(have[2:])) { // An earlier release has left it.
-		_, err := p.WriteAt(jump, int64(function))
+	if leadsToAnnex(have) { // An earlier release has left it.
+		_, err := p.WriteAt(longJump(rax, to), int64(function))
 		return err
 	}
-	body := bytes.TrimPrefix(have, endbr64)
-	inside := slices.DeleteFunc(slices.Clone(users.Threads), func(t *tracee.Thread) bool { return !within(t.Regs.Rip, function) })
-	// One that begins with its system call has changed nothing yet that matters.
-	repeatable := (body[0] == 0xb8 || body[0] == shortJump) && bytes.HasPrefix(body[5:], []byte{0x0f, 0x05})
-	if spare != 0 && slices.ContainsFunc(roomy, func(start []byte) bool { return bytes.HasPrefix(body, start) }) {
-		if _, err := p.WriteAt(jump, int64(spare)); err != nil {
+	at, undo, known := detour.Find(have)
+	if !known {
+		return nil
+	}
+	if len(undo) > 0 {
+		if _, err := p.WriteAt(append(undo, longJump(rax, to)...), int64(undoAt)); err != nil {
 			return err
 		}
-		end := function + uint64(len(have)-len(body)) + shortJumpSize
-		jump = binary.LittleEndian.AppendUint32(append(have[:len(have)-len(body)], shortJump), uint32(spare-end))
-	} else if blocked, err := users.mayReturnInto(function, true); err != nil || blocked || len(inside) > 0 && !repeatable {
+		to = undoAt
+	}
+	site, replaced := function+uint64(at), have[at:]
+	// A thread that is about to make the system call has changed nothing else since.
+	repeatable := (replaced[0] == 0xb8 || replaced[0] == detour.Jump) && bytes.HasPrefix(replaced[detour.JumpSize:], syscallInstruction)
+	if err := branch(p, detour.Jump, site, replaced, spare, longJump(rax, to)); err != nil {
 		return err
 	}
-	for i := 0; i < len(inside) && repeatable; i++ {
-		inside[i].Regs.Rip = function
+	for _, t := range users.Threads {
+		if repeatable && t.Regs.Rip == site+detour.JumpSize {
+			t.Regs.Rip = site
+		}
 	}
-	_, err := p.WriteAt(jump, int64(function))
+	return nil
+}
+
+// afterWait is the comparison that follows each system call of glibc's wait4.
+var afterWait = []byte{0x48, 0x3d, 0x00, 0xf0, 0xff, 0xff}
+
+const nop = 0x90
+
+// divertWaits has wait4 call its replacement in place of those comparisons. So that also sees the end of a wait which began before the cut.
+func divertWaits(p *tracee.Process, function, size, spare, to uint64) error {
+	const longest = 256
+	code := make([]byte, min(size, longest))
+	if _, err := p.ReadAt(code, int64(function)); err != nil {
+		return err
+	}
+	for at := len(syscallInstruction); at+len(afterWait) <= len(code); at++ {
+		site, replaced := function+uint64(at), code[at:at+len(afterWait)]
+		diverted := replaced[0] == detour.Call && replaced[detour.JumpSize] == nop && jumpFrom(p, site, replaced) != 0
+		if !bytes.HasSuffix(code[:at], syscallInstruction) || !diverted && !bytes.Equal(replaced, afterWait) {
+			continue
+		}
+		if err := branch(p, detour.Call, site, replaced, spare, longJump(rcx, to), nop); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// branch replaces the instruction at site by a call or jump to some long jump, and padding. Without a spare address that gets a page.
+func branch(p *tracee.Process, opcode byte, site uint64, replaced []byte, spare uint64, jump []byte, padding ...byte) (err error) {
+	if spare == 0 && replaced[0] == opcode {
+		spare = jumpFrom(p, site, replaced)
+	}
+	if spare == 0 {
+		if spare, err = mapNear(p, site); err != nil {
+			return err
+		}
+	}
+	if _, err := p.WriteAt(jump, int64(spare)); err != nil {
+		return err
+	}
+	_, err = p.WriteAt(append(detour.Branch(opcode, site, spare), padding...), int64(site))
 	return err
+}
+
+// jumpFrom returns the address of the long jump to which an earlier restore has pointed a short one, or 0.
+func jumpFrom(p *tracee.Process, site uint64, short []byte) uint64 {
+	target, code := detour.Target(short, site), make([]byte, jumpSize)
+	if _, err := p.ReadAt(code, int64(target)); err != nil || !leadsToAnnex(code) {
+		return 0
+	}
+	return target
+}
+
+// mapNear maps a page that a short jump at an address reaches. It lies below, where no heap grows.
+func mapNear(p *tracee.Process, address uint64) (uint64, error) {
+	const reach, lowest = 1 << 30, 1 << 20
+	for distance := uint64(page.Size); distance <= reach && distance+lowest <= address; distance += page.Ceil(distance / 4) {
+		at := page.Floor(address) - distance
+		if err := mapAt(p, at, page.Size); !errors.Is(err, errForeign) {
+			return at, err
+		}
+	}
+	return 0, errForeign
 }

@@ -2,6 +2,7 @@ package cputime
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -61,11 +62,11 @@ func (l Library) WithGo(address uint64) Library {
 // divertGo makes Go's function jump to goCall, unless the process has other code there,
 // or a signal handler may return to the middle of the jump. That leaves it to the next restore.
 func divertGo(p *tracee.Process, a annex, users Users, function, to uint64, replacements [3]uint64) error {
-	jump, have := slices.Concat([]byte{0x48, 0xba}, tracee.Words(to), []byte{0xff, 0xe2}), make([]byte, len(goSyscall)) // through RDX
+	jump, have := longJump(rdx, to), make([]byte, len(goSyscall))
 	if _, err := p.ReadAt(have, int64(function)); err != nil || !bytes.Equal(have, goSyscall) {
 		return nil //nolint:nilerr // An earlier restore has done it, or the file has been changed under the program.
 	}
-	if blocked, err := users.mayReturnInto(function, false); err != nil || blocked {
+	if blocked, err := users.mayReturnInto(function); err != nil || blocked {
 		return err
 	}
 	if _, err := p.WriteAt(tracee.Words(function+jumpSize, replacements[0], replacements[1], replacements[2]), int64(a.at(goSyscallAt))); err != nil {
@@ -84,4 +85,15 @@ func divertGo(p *tracee.Process, a annex, users Users, function, to uint64, repl
 	}
 	_, err := p.WriteAt(jump, int64(function))
 	return err
+}
+
+// mayReturnInto reports whether a signal's frame may lead to the middle of a long jump at an address. Go's handlers stay on their signal stacks.
+func (u Users) mayReturnInto(jump uint64) (bool, error) {
+	stacks, err := u.SignalStacks()
+	for word := range slices.Chunk(stacks, 8) {
+		if to := binary.LittleEndian.Uint64(word); to > jump && to < jump+jumpSize {
+			return true, nil
+		}
+	}
+	return false, err
 }

@@ -3,7 +3,7 @@ package cputime
 import (
 	"bytes"
 	"debug/elf"
-	"fmt"
+	"errors"
 	"maps"
 	"math"
 	"os"
@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/detour"
 	"github.com/stet-run/stet/internal/engine/elffile"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -24,8 +25,10 @@ type Library struct {
 	functions [3]uint64 // In the order of machineCode's. A static program has only those that it uses.
 	syscall   uint64    // It sets errno, which the replacements cannot.
 	errno     uint64    // Without that function, its offset from the thread pointer.
-	spare     uint64    // Unused bytes after its code, for a jump for each function. It may be 0.
-	golang    uint64    // Where a Go program makes its own calls.
+	wait4     uint64    // It may be 0.
+	wait4Size uint64
+	spare     uint64 // Unused bytes after its code, for a jump for each function. That for wait4 lies before. It may be 0.
+	golang    uint64 // Where a Go program makes its own calls.
 }
 
 // An Object is what a file of code has to do with the clocks.
@@ -45,8 +48,10 @@ func ReadObject(path string, isLibrary bool) (o Object) {
 	defer file.Close()
 	if isLibrary {
 		var l Library
-		if f, err := elffile.New(file); err == nil && findFunctions(f, jumpSize, l.byName()) == nil {
-			o.library = l.withSpare(f)
+		if f, err := elffile.New(file); err == nil {
+			if l.locate(f, f.Symbols(elf.SHT_DYNSYM, l.names()...)); l.syscall != 0 && l.functions != [3]uint64{} {
+				o.library = l.withSpare(f)
+			}
 		}
 		return o
 	}
@@ -54,7 +59,7 @@ func ReadObject(path string, isLibrary bool) (o Object) {
 		return Object{Reads: true}
 	}
 	if f, err := elffile.New(file); err == nil {
-		o.Reads = len(f.Symbols(elf.SHT_DYNSYM, "clock", "clock_gettime", "getrusage", "times", "dlsym")) > 0
+		o.Reads = len(f.Symbols(elf.SHT_DYNSYM, "clock", "clock_gettime", "getrusage", "times", "wait3", "wait4", "dlsym")) > 0
 	}
 	return o
 }
@@ -71,15 +76,15 @@ func ReadStatic(path string) (o Object) {
 		return o
 	}
 	var l Library
-	symbols := f.Symbols(elf.SHT_SYMTAB, append(slices.Collect(maps.Keys(l.byName())), "errno")...)
-	locate(f, symbols, jumpSize, l.byName())
+	symbols := f.Symbols(elf.SHT_SYMTAB, append(l.names(), "errno")...)
+	l.locate(f, symbols)
 	errno := slices.IndexFunc(symbols, func(s elffile.Symbol) bool { return s.Name == "errno" && elf.ST_TYPE(s.Info) == elf.STT_TLS })
 	for _, p := range f.Progs {
 		if p.Type == elf.PT_TLS && p.Align > 0 && errno >= 0 { // That block ends at the thread pointer.
 			l.errno = symbols[errno].Value - p.Memsz - (p.Align-(p.Vaddr+p.Memsz)%p.Align)%p.Align
 		}
 	}
-	if l.functions == [3]uint64{} || l.syscall == 0 && l.errno == 0 {
+	if l.functions == [3]uint64{} && l.wait4 == 0 || l.syscall == 0 && l.errno == 0 {
 		return o
 	}
 	return Object{true, l.withSpare(f)}
@@ -91,7 +96,7 @@ func (l Library) withSpare(f *elffile.File) Library {
 	for _, p := range f.Progs {
 		end := p.Off + p.Filesz
 		if p.Type == elf.PT_LOAD && p.Flags&elf.PF_X != 0 && p.Filesz == p.Memsz && p.Filesz < math.MaxInt32 &&
-			slices.Max(l.functions[:])-p.Off < p.Filesz && page.Ceil(end)-end >= leastUnused {
+			max(slices.Max(l.functions[:]), l.wait4)-p.Off < p.Filesz && page.Ceil(end)-end >= leastUnused {
 			l.spare = page.Ceil(end) - size
 		}
 	}
@@ -99,7 +104,30 @@ func (l Library) withSpare(f *elffile.File) Library {
 }
 
 func (l *Library) byName() map[string]*uint64 {
-	return map[string]*uint64{"clock_gettime": &l.functions[0], "getrusage": &l.functions[1], "times": &l.functions[2], "syscall": &l.syscall}
+	return map[string]*uint64{"clock_gettime": &l.functions[0], "getrusage": &l.functions[1], "times": &l.functions[2], "syscall": &l.syscall, "wait4": &l.wait4}
+}
+
+func (l *Library) names() []string { return slices.Collect(maps.Keys(l.byName())) }
+
+// locate sets the offsets of those of its functions that are among symbols.
+func (l *Library) locate(f *elffile.File, symbols []elffile.Symbol) {
+	wanted := l.byName()
+	for _, s := range symbols {
+		if to, offset := wanted[s.Name], offsetOf(f, s); to != nil && offset != 0 {
+			if *to = offset; to == &l.wait4 {
+				l.wait4Size = s.Size
+			}
+		}
+	}
+}
+
+// offsetOf returns where the file has a function, or 0 if the symbol is none that has room for a jump.
+func offsetOf(f *elffile.File, s elffile.Symbol) uint64 {
+	if elf.ST_TYPE(s.Info) != elf.STT_FUNC || int(s.Section) >= len(f.Sections) || s.Section == elf.SHN_UNDEF || s.Size < detour.JumpSize {
+		return 0
+	}
+	section := f.Sections[s.Section]
+	return s.Value - section.Addr + section.Offset
 }
 
 // At returns the addresses of the library's functions in a mapping of its file, if that holds them all.
@@ -112,7 +140,7 @@ func (o Object) At(start, end, offset uint64) (l Library, ok bool) {
 	} else {
 		l.spare = 0
 	}
-	for _, at := range []*uint64{&l.functions[0], &l.functions[1], &l.functions[2], &l.syscall} {
+	for _, at := range l.byName() {
 		if *at == 0 {
 			continue
 		}
@@ -123,37 +151,21 @@ func (o Object) At(start, end, offset uint64) (l Library, ok bool) {
 	return l, true
 }
 
-// findFunctions sets each variable to the offset of its function, which must have room for so many bytes.
-func findFunctions(f *elffile.File, room uint64, wanted map[string]*uint64) error {
-	locate(f, f.Symbols(elf.SHT_DYNSYM, slices.Collect(maps.Keys(wanted))...), room, wanted)
-	for name, to := range wanted {
-		if *to == 0 {
-			return fmt.Errorf("no function %s", name)
-		}
-	}
-	return nil
-}
-
-// locate is findFunctions for those that are among symbols.
-func locate(f *elffile.File, symbols []elffile.Symbol, room uint64, wanted map[string]*uint64) {
-	for _, s := range symbols {
-		if to := wanted[s.Name]; to != nil && elf.ST_TYPE(s.Info) == elf.STT_FUNC && int(s.Section) < len(f.Sections) && s.Section != elf.SHN_UNDEF && s.Size >= room {
-			section := f.Sections[s.Section]
-			*to = s.Value - section.Addr + section.Offset
-		}
-	}
-}
-
 var vdsoOffset = sync.OnceValues(func() (offset uint64, err error) {
 	image, err := tracee.VDSO()
 	if err != nil {
 		return 0, err
 	}
 	f, err := elffile.New(bytes.NewReader(image))
-	if err == nil {
-		err = findFunctions(f, 0, map[string]*uint64{"__vdso_clock_gettime": &offset})
+	if err != nil {
+		return 0, err
 	}
-	return offset, err
+	for _, s := range f.Symbols(elf.SHT_DYNSYM, "__vdso_clock_gettime") {
+		if offset = offsetOf(f, s); offset != 0 {
+			return offset, nil
+		}
+	}
+	return 0, errors.New("the vDSO has no clock_gettime")
 })
 
 // vdsoClock returns the address of this kernel's clock_gettime in a process.

@@ -2,7 +2,6 @@ package memory
 
 import (
 	"bytes"
-	"encoding/binary"
 	"reflect"
 	"slices"
 	"strings"
@@ -12,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/detour"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -90,16 +90,28 @@ func TestRedirectNamesAMissingFunction(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	jump := patched[offsets["__vdso_time"]:]
-	if distance := int32(binary.LittleEndian.Uint32(jump[1:])); jump[0] != 0xe9 || distance != to-from-jumpSize {
-		t.Errorf("time begins with % x", jump[:jumpSize])
+	// leaving returns the offset of the code by which a function leaves, once it has undone its beginning.
+	leaving := func(patched []byte, name string) uint64 {
+		at, undo, known := detour.Find(own[offsets[name]:])
+		site := offsets[name] + uint64(at)
+		if !known {
+			return site
+		}
+		stub := detour.Target(patched[site:], site)
+		if patched[site] != detour.Jump || !bytes.Equal(patched[offsets[name]:site], own[offsets[name]:site]) || !bytes.HasPrefix(patched[stub:], undo) {
+			t.Fatalf("%s begins with % x", name, patched[offsets[name]:site+detour.JumpSize])
+		}
+		return stub + uint64(len(undo))
+	}
+	if at := leaving(patched, "__vdso_time"); patched[at] != detour.Jump || detour.Target(patched[at:], from+at) != to+offsets["__vdso_time"] {
+		t.Errorf("time leaves by % x", patched[at:][:detour.JumpSize])
 	}
 	other := bytes.ReplaceAll(own, []byte("getcpu"), []byte("getgpu"))
 	if _, _, err := redirect(other, from, own, to); err == nil || !strings.Contains(err.Error(), "getgpu") {
 		t.Errorf("a vDSO without an unknown function gives %v", err)
 	}
 	call := []byte{0xb8, 0x35, 1, 0, 0, 0x0f, 0x05, 0xc3}
-	if patched, _, err := redirect(own, from, other, to); err != nil || !bytes.HasPrefix(patched[offsets["__vdso_getcpu"]:], call) {
+	if patched, _, err := redirect(own, from, other, to); err != nil || !bytes.HasPrefix(patched[leaving(patched, "__vdso_getcpu"):], call) {
 		t.Errorf("a vDSO without getcpu gives no system call in its place: %v", err)
 	}
 	older := bytes.ReplaceAll(own, []byte("futex_robust_list"), []byte("futex_absent_list"))

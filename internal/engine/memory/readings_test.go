@@ -54,7 +54,9 @@ func TestAClockReadingIsFinishedOnAKernelWithAnotherVDSO(t *testing.T) {
 	for _, clock := range []int{callTime, unix.CLOCK_REALTIME_COARSE, unix.CLOCK_MONOTONIC_COARSE, unix.CLOCK_MONOTONIC} {
 		t.Run(strconv.Itoa(clock), func(t *testing.T) {
 			t.Parallel()
-			interruptReadings(t, clock, "past the entry", func(s *memory.State) { s.VDSO[elf.EI_PAD]++ })
+			for _, holder := range []string{"job", "handler"} {
+				interruptReadings(t, clock, holder, func(s *memory.State) { s.VDSO[elf.EI_PAD]++ })
+			}
 		})
 	}
 }

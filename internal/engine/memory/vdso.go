@@ -14,12 +14,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/detour"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 const (
 	vdsoName = "[vdso]"
-	jumpSize = 5
+	// stubRoom is how much of the unused end of its image a stand-in may take for code.
+	stubRoom = 256
 	// jumpReach is how far apart two vDSOs may be for a relative jump to connect them.
 	jumpReach = 1<<31 - 1<<20
 )
@@ -59,18 +61,13 @@ func (r *restorer) needsOldData(from uint64, image []byte) bool {
 	if len(inside) == 0 {
 		return false
 	}
-	entries, err := functions(image)
-	return err == nil && !slices.ContainsFunc(inside, func(rip uint64) bool { return withinJump(slices.Collect(maps.Values(entries)), rip-from) })
+	_, covered, err := redirect(image, from, image, from)
+	return err == nil && !slices.ContainsFunc(inside, covered.Contains)
 }
 
 // mayReadData reports whether an offset lies in the image, and not at a system call, which needs no data.
 func mayReadData(image []byte, at uint64) bool {
 	return at < uint64(len(image)) && !bytes.Contains(image[max(at, 2)-2:min(at+2, uint64(len(image)))], []byte{0x0f, 0x05})
-}
-
-// withinJump reports whether a stand-in's jump at one of those entry points covers an address, other than with its start.
-func withinJump(entries []uint64, at uint64) bool {
-	return slices.ContainsFunc(entries, func(entry uint64) bool { return at > entry && at < entry+jumpSize })
 }
 
 // dropVDSO is for a program that has unmapped the vDSO's code. The data that it has left comes back if this kernel has the same.
@@ -124,13 +121,15 @@ func (r *restorer) standIn(saved []Mapping, image []byte, kernels []Mapping, own
 	if !ok {
 		return errors.New("this kernel's differs from the saved one, and there is no room for both")
 	}
-	patched, entries, err := redirect(image, from, own, base+kernels[newCode].Start-kernels[0].Start)
+	patched, covered, err := redirect(image, from, own, base+kernels[newCode].Start-kernels[0].Start)
 	if err != nil {
 		return fmt.Errorf("this kernel's differs from the saved one: %w", err)
 	}
+	offsets, _ := functions(image) // It has just been read.
+	entries := slices.Collect(maps.Values(offsets))
 	for _, t := range r.proc.Threads {
 		// A stop lets threads leave the vDSO first, so this is rare.
-		if rip := t.Regs.Rip; withinJump(entries, rip) || r.ClockData == nil && mayReadData(image, rip-from) && !slices.Contains(entries, rip) {
+		if rip := t.Regs.Rip; covered.Contains(rip) || r.ClockData == nil && mayReadData(image, rip-from) && !slices.Contains(entries, rip-from) {
 			return fmt.Errorf("this kernel's differs from the saved one, in which thread %d was running", t.NSTid)
 		}
 	}
@@ -170,9 +169,9 @@ func gapNear(used page.Ranges, ms []Mapping, addr, size uint64) (uint64, bool) {
 	return 0, false
 }
 
-// redirect returns the vDSO image that lies at from with each function jumping to
-// the one of that name in the image that lies at to, and those functions' addresses.
-func redirect(image []byte, from uint64, target []byte, to uint64) (patched []byte, entries []uint64, err error) {
+// redirect returns the vDSO image that lies at from with each function jumping to the one of that name in the image that
+// lies at to. No code may go on at the addresses that are covered: there a jump takes several instructions, for want of a [detour].
+func redirect(image []byte, from uint64, target []byte, to uint64) (patched []byte, covered page.Ranges, err error) {
 	old, err := functions(image)
 	if err != nil {
 		return nil, nil, err
@@ -182,24 +181,37 @@ func redirect(image []byte, from uint64, target []byte, to uint64) (patched []by
 		return nil, nil, err
 	}
 	patched = bytes.Clone(image)
-	for name, offset := range old {
-		code := []byte{0xe9} // JMP
+	done := map[uint64]bool{} // A function may have several names.
+	stub := uint64(max(len(bytes.TrimRight(image, "\x00"))+1, len(image)-stubRoom))
+	for _, name := range slices.Sorted(maps.Keys(old)) {
+		var leave func(at uint64) []byte
 		if there, ok := current[name]; ok {
-			code = binary.LittleEndian.AppendUint32(code, uint32(to+there-(from+offset+jumpSize)))
+			leave = func(at uint64) []byte { return detour.Branch(detour.Jump, from+at, to+there) }
 		} else if nr, ok := systemCalls[strings.TrimPrefix(name, "__vdso_")]; ok {
-			code = append(binary.LittleEndian.AppendUint32([]byte{0xb8}, nr), 0x0f, 0x05, 0xc3) // MOV EAX; SYSCALL; RET
+			leave = func(uint64) []byte {
+				return append(binary.LittleEndian.AppendUint32([]byte{0xb8}, nr), 0x0f, 0x05, 0xc3) // MOV EAX; SYSCALL; RET
+			}
 		} else if selfContained(name) {
 			continue
 		} else {
 			return nil, nil, fmt.Errorf("it lacks %s", name)
 		}
-		if offset+uint64(len(code)) > uint64(len(patched)) {
+		offset := old[name]
+		if done[offset] {
+			continue
+		} else if done[offset] = true; offset > uint64(len(image)-len(leave(offset))) {
 			return nil, nil, fmt.Errorf("%s lies outside the image", name)
 		}
-		copy(patched[offset:], code)
-		entries = append(entries, from+offset)
+		at, undo, known := detour.Find(image[offset:])
+		if code := append(undo, leave(stub+uint64(len(undo)))...); known && stub+uint64(len(code)) <= uint64(len(image)) {
+			copy(patched[offset+uint64(at):], detour.Branch(detour.Jump, offset+uint64(at), stub))
+			stub += uint64(copy(patched[stub:], code))
+		} else {
+			size := uint64(copy(patched[offset:], leave(offset)))
+			covered = covered.Union(page.Ranges{{Start: from + offset + 1, End: from + offset + size}})
+		}
 	}
-	return patched, entries, nil
+	return patched, covered, nil
 }
 
 // systemCalls has the call that can take the place of each function, by its name less "__vdso_".

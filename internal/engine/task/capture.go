@@ -2,6 +2,7 @@ package task
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -84,7 +85,9 @@ func Capture(g *tracee.Group, files *fileref.Table, sb *sandbox.Sandbox, memo *M
 	if err := script.Steps(
 		func() error { return c.checkSharing(g.Procs) },
 		func() error {
-			return parallel.Each(g.Zombies, recallShare, func(z tracee.Status) error { return c.readStat(c.procs[z.Tgid], z.Tgid, true) })
+			return parallel.Each(g.Zombies, recallShare, func(z tracee.Status) error {
+				return cmp.Or(c.readStat(c.procs[z.Tgid], z.Tgid, true), c.procs[z.Tgid].noteZombie(z.Tgid))
+			})
 		},
 		func() error { return parallel.Each(c.members, recallShare, c.recall) },
 		func() error { return g.QueryEach(c.thread) },

@@ -3,9 +3,12 @@ package task
 import (
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/stet-run/stet/internal/engine/cputime"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // A tally is processor time as the kernel keeps it: an exact total, and the ticks that say how it is split.
@@ -40,4 +43,19 @@ func (c *capturer) noteUsage(p *tracee.Process, signal signalView) {
 	}
 	saved.Past.Process = all.usage()
 	saved.Past.Children = cputime.Usage{User: time.Duration(signal.user), System: time.Duration(signal.system)}
+}
+
+// noteZombie sets the past of a process that has ended, for the parent that has yet to reap it.
+func (p *Process) noteZombie(tgid int) error {
+	proc, err := procfs.NewProc(tgid)
+	if err != nil {
+		return err
+	}
+	stat, err := proc.Stat()
+	usage := func(userTicks, systemTicks int) cputime.Usage {
+		user, system := time.Duration(userTicks)*sandbox.Tick, time.Duration(systemTicks)*sandbox.Tick
+		return cputime.Usage{Total: user + system, User: user, System: system}
+	}
+	p.Past = &cputime.Past{Process: usage(int(stat.UTime), int(stat.STime)), Children: usage(stat.CUTime, stat.CSTime)}
+	return err
 }

@@ -54,7 +54,6 @@ int main(int argc, char **argv) {
 	}
 	if (switches) checkpoint();
 	for (int i = 0; switches && i < 3 * STEPS; i++) CHECK(swapcontext(&scheduler, &fibers[i]) == 0);
-	if (!strcmp(argv[1], "unknown")) checkpoint(); // A function that a handler is in the way of waits for the next restore.
 	struct tms t;
 	CHECK(used() >= before && clock() >= before && times(&t) != -1 && t.tms_utime + t.tms_stime >= before / 10000 - 2);
 }

@@ -1,5 +1,4 @@
 // Reading processor time after a restore makes no call but the program's own, which a filter that comes later may allow alone.
-// With "own_thread", the restored process itself reads the time of its thread.
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/times.h>
@@ -14,18 +13,19 @@ static void confine(void) {
 	CHECK(!prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) && !prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){sizeof f / sizeof *f, f}));
 }
 
-static void read_clocks(int of_thread) {
+static void read_clocks(void) {
 	struct timespec t;
 	struct rusage r;
 	CHECK(!getrusage(RUSAGE_SELF, &r) && !getrusage(RUSAGE_CHILDREN, &r) && times(&(struct tms){0}) != -1);
-	CHECK(!of_thread || (!getrusage(RUSAGE_THREAD, &r) && !clock_gettime(CLOCK_THREAD_CPUTIME_ID, &t)));
+	CHECK(!getrusage(RUSAGE_THREAD, &r) && !clock_gettime(CLOCK_THREAD_CPUTIME_ID, &t));
 }
 
-int main(int argc, char **argv) {
+int main(void) {
 	int status;
 	while (clock() < 200000) {}
 	checkpoint(), checkpoint();
-	if (!fork()) confine(), read_clocks(1), _exit(clock() >= 200000);
+	if (!fork()) confine(), read_clocks(), _exit(clock() >= 200000);
 	CHECK(wait(&status) > 0 && status == 0);
-	confine(), read_clocks(argc > 1), _exit(clock() < 200000);
+	struct timespec t;
+	confine(), read_clocks(), _exit(clock() < 200000 || clock_gettime(CLOCK_THREAD_CPUTIME_ID, &t) || (t.tv_sec == 0 && t.tv_nsec < 200e6));
 }

@@ -1,11 +1,9 @@
 // No clock goes back in a call that a restore finds at whichever instruction. Each child stops at another.
-// A second argument other than "job" has it stop inside a handler. With "past the entry", none does so in a function's first bytes.
-#include <dlfcn.h>
+// A second argument other than "job" has it stop inside a handler.
 #include <ucontext.h>
 
 enum { TRAP_FLAG = 0x100, MOST = 400 };
 static volatile int steps, *returned;
-static char *entry;
 
 static long long now(clockid_t clock) {
 	struct timespec t;
@@ -17,7 +15,7 @@ static long long now(clockid_t clock) {
 // For a job, the stop is blocked until this has returned, so it leaves no frame.
 static void stepped(int signal, siginfo_t *info, void *context) {
 	greg_t *regs = ((ucontext_t *)context)->uc_mcontext.gregs;
-	if ((entry && regs[REG_RIP] - (size_t)entry - 1 < 4) || steps-- > 0) return;
+	if (steps-- > 0) return;
 	regs[REG_EFL] &= ~TRAP_FLAG;
 	raise(SIGTSTP);
 }
@@ -39,8 +37,6 @@ int main(int argc, char **argv) {
 	int count = 0, status;
 	const char *holder = argc > 2 ? argv[2] : "job";
 	if (!strcmp(holder, "job")) sigaddset(&action.sa_mask, SIGTSTP);
-	if (!strcmp(holder, "past the entry"))
-		CHECK((entry = dlsym(dlopen("linux-vdso.so.1", RTLD_NOLOAD | RTLD_NOW), atoi(argv[1]) < 0 ? "__vdso_time" : "__vdso_clock_gettime")));
 	CHECK(sigaction(SIGTRAP, &action, 0) == 0);
 	returned = mmap(0, sizeof *returned, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
 	for (; !*returned && count < MOST; count++) {
