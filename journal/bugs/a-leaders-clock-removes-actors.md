@@ -35,8 +35,8 @@ I searched `internal/` for `time.Now`, `Since`, `Until` and stored instants outs
 | A recall lapses | It only keeps an actor running, and is repeated with a longer life. |
 | Request ids, revoked tokens' entries | The first go only when the ledger is full; the clock picks which. The second only drops the record of a token whose hash is gone. |
 | Revocations are dated by the leader | Unchanged, and in the manual. |
-| Unnamed generations go a minute after the next cut | **Unchanged.** A move to a worker whose clock is ahead ends that minute early. The newest generation and all labels stay. In a head, such a step looks just like a suspension, after which that history is meant to go. |
+| Unnamed generations go a minute after the next cut | **Unchanged.** A move to a worker whose clock is ahead ends that minute early. The newest generation and all labels stay. In a head, such a step looks just like a suspension, after which that history is meant to go. A fix would stamp each generation with the head's `Ran`, and clear those at a suspension; it was not built. |
 
 If all machines' clocks are wrong together, nothing can tell.
 
-**Tests.** `TestNoSingleClockShortensALifetime` has the votes, and `TestImagesAreCollectedOnlyWhenNothingNeedsThem` an entry that is dated a year back. The cluster with its own clocks needs a patched `time` package, and was run by hand.
+**Tests.** `TestALeaderWhoseClockIsAheadRemovesNoActor` has a cluster, `TestNoSingleClockShortensALifetime` has the votes, and `TestImagesAreCollectedOnlyWhenNothingNeedsThem` an entry that is dated a year back. The cluster with its own clocks needs a patched `time` package, and was run by hand: the actor ran on.

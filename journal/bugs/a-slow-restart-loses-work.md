@@ -17,7 +17,12 @@ A revocation leaves such a lease alone. Otherwise the removal of one actor would
 | Save every actor before the exit | They run on after it, and a restart would take a checkpoint of the whole node. |
 
 **Cost.** A worker that is stopped and stays away, or whose host dies in the restart, has its actors back after 30 s in place of 5. That is within the promised 60. A new leader counts the 30 s anew.
-A restart without the store, and a leader of 235eed42, have the old 5 s. A new process that needs over 5 s to find its actors *after* it has opened its lease still loses them.
+A restart without the store, and a leader of 235eed42, have the old 5 s.
 
-**Tests.** `TestASlowRestartLosesNothing`; in the simulator, `TestASlowRestartLosesNoActor` and `TestARestartThatNeverEndsIsAFailover`.
+**A second gap.** My first version still lost the actor if the new process started at once and then took 10 s to find its instances: it had replaced the lease, after which the leader waits only one grant.
+So after an announced restart the new lease is opened only once they are found, or after 30 s. Meanwhile the process renews the last lease with the controllers, as it does without a store, and the actors do not even freeze.
+To have the leader wait out the whole 30 s for a replaced lease would have held up drains and removals after every restart. After a crash the lease is still opened first.
+With one actor that test passed without the fix, since the leader chose the same worker again; it has eight.
+
+**Tests.** `TestASlowRestartLosesNothing` and `TestARestartThatIsSlowToFindItsActorsLosesNothing`; in the simulator, `TestASlowRestartLosesNoActor` and `TestARestartThatNeverEndsIsAFailover`.
 In `test/clustertest`, the death of a host is played by an orderly stop, so there its store now drops the announcement.

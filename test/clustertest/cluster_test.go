@@ -194,6 +194,11 @@ func (h mortalHost) Extend(lease string, deadline time.Duration) error {
 	return h.fakeHost.Extend(lease, deadline)
 }
 
+func (h mortalHost) Recover(ctx context.Context) ([]worker.Instance, error) {
+	time.Sleep(h.recoveryTime)
+	return h.fakeHost.Recover(ctx)
+}
+
 // A mortalStore keeps a worker from announcing a restart when its stop stands for the death of its host.
 type mortalStore struct {
 	blob.Store

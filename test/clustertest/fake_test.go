@@ -64,6 +64,8 @@ type fakeHost struct {
 	beforeCheckpoint atomic.Pointer[func()]
 	// While they are locked, a worker that stops waits for its actors' memory, and to let go of them.
 	loading, detaching sync.Mutex
+	// recoveryTime is how long its next worker takes to find the instances.
+	recoveryTime time.Duration
 
 	mu        sync.Mutex
 	instances map[string]*fakeInstance

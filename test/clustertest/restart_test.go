@@ -219,3 +219,17 @@ func TestASlowRestartLosesNothing(t *testing.T) {
 	c.awaitReady()
 	c.expect(urls, "w1")
 }
+
+func TestARestartThatIsSlowToFindItsActorsLosesNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2)
+	urls, w1 := c.counting("w1", 8), c.nodes["w1"]
+	w1.stop()
+	w1.host.recoveryTime = 2 * lease.TTL
+	c.start("w1")
+	time.Sleep(2 * lease.TTL)
+	c.awaitReady()
+	c.expect(urls, "w1")
+	c.eventually("it is saved again", func() bool { return errOf(c.Checkpoint(c.ctx, "w1-0", "")) == nil })
+	equal(t, c.inspect("w1-0").Epoch, 1)
+}

@@ -30,7 +30,7 @@ func newInheritance(note string) *inheritance {
 	}
 	h.tenure = newTenure(h.Lease)
 	h.grant = sync.OnceFunc(func() {
-		slog.Warn("no new lease yet, for want of the store: the actors run on under the last one", "lease", h.Lease)
+		slog.Warn("no new lease yet, as the store or this start is slow: the actors run on under the last one", "lease", h.Lease)
 		close(h.granted)
 	})
 	return h

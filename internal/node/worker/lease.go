@@ -196,7 +196,17 @@ func (w *worker) attempt(ctx context.Context, a lease.Attempt) verdict {
 		v.verdict, v.err = w.renew(ctx, a)
 		return v
 	}
-	record, wrote, err := lease.Update(ctx, w.store, w.Name, a.Apply)
+	record, wrote, err := lease.Update(ctx, w.store, w.Name, func(r lease.Record) (lease.Record, bool) {
+		next, write := a.Apply(r)
+		if write && a.Way == lease.Open && r.Restarting && !r.Sealed {
+			// The leader waits for an announced restart, and for only one grant once its lease is replaced.
+			select {
+			case <-w.recovering.Done():
+			case <-ctx.Done():
+			}
+		}
+		return next, write
+	})
 	if v.verdict, v.err = a.Judge(record, wrote, err), err; v.verdict == lease.Occupied {
 		v.rival, v.standing = record, w.contest(ctx, record.Lease)
 		v.err = fmt.Errorf("waiting for the end of the lease that the worker at %s has under this name", record.Address)

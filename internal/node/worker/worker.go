@@ -28,6 +28,7 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/host/volume"
 	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/network"
@@ -98,6 +99,8 @@ type worker struct {
 	cluster   version.Cluster
 	pauses    prometheus.Histogram
 	inherited *inheritance
+	// recovering ends once the last worker's actors have been found, or have had a restart's time for that.
+	recovering context.Context
 
 	mu      sync.Mutex // Guards the rest.
 	tenure  *tenure
@@ -184,6 +187,9 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 	}
 	w.health.Store(&health{})
 	go w.watchHealth(ctx)
+	var recovered context.CancelFunc
+	w.recovering, recovered = context.WithTimeout(ctx, lease.RestartGrace)
+	defer recovered()
 	// After a crash, a new lease tells the leader to wait for the actors. It must not wait for them itself.
 	leased, endLease := context.WithCancel(context.WithoutCancel(parent))
 	defer endLease()
@@ -208,6 +214,7 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 		if err := w.recoverActors(); err != nil {
 			return err
 		}
+		recovered()
 		probed := make(chan struct{})
 		group.Go(func() error {
 			err := w.probeStore()
