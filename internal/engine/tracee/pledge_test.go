@@ -6,6 +6,7 @@ import (
 	"log"
 	"os"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,9 +17,9 @@ import (
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
-// killing is a job that kills the worker, the keeper, both, all with the deputy, or nobody.
+// killing is a job that kills those whom it names, of the deputy, the worker and the keeper.
 var killing = nscall.NewJob("killing", func(who string, _ []int) (none struct{}, err error) {
-	if who == "all" {
+	if strings.Contains(who, "deputy") {
 		helpers, _ := tracee.Walk(os.Getppid())
 		for _, pid := range helpers[1:] {
 			if pid != os.Getpid() {
@@ -26,10 +27,10 @@ var killing = nscall.NewJob("killing", func(who string, _ []int) (none struct{},
 			}
 		}
 	}
-	if who != "nobody" && who != "keeper" {
+	if strings.Contains(who, "worker") {
 		err = unix.Kill(os.Getppid(), unix.SIGKILL)
 	}
-	if who != "nobody" && who != "worker" {
+	if strings.Contains(who, "keeper") {
 		err = unix.Kill(os.Getpid(), unix.SIGKILL)
 	}
 	return none, err
@@ -63,7 +64,10 @@ func killInAJob(t *testing.T, who string) (lives bool) {
 }
 
 func TestAnActorDiesWithAKeeperThatHoldsItsQueue(t *testing.T) {
-	for who, want := range map[string]bool{"nobody": true, "worker": true, "keeper": false, "both": false} {
+	for who, want := range map[string]bool{
+		"nobody": true, "worker": true, "deputy": true,
+		"keeper": false, "worker and keeper": false, "deputy and keeper": false, "deputy, worker and keeper": false,
+	} {
 		t.Run(who, func(t *testing.T) {
 			t.Parallel()
 			if lives := killInAJob(t, who); lives != want {

@@ -3,6 +3,7 @@ package tracee
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,21 +15,23 @@ import (
 // shieldTime is how long shielded threads stay still after their tracer's death.
 var shieldTime = time.Second
 
-// shieldCodeSize is the room for one thread's code. The last page of the scratch stays unused.
+// shieldCodeSize is the room for one thread's code, and half of the root's. The last page of the scratch stays unused.
 const shieldCodeSize = 256
 
 // A shield is a group's count of the calls of Shield that are in progress.
 type shield struct {
-	mu    sync.Mutex
-	users int
-	lower func() error
-	err   error // of raising it
+	mu     sync.Mutex
+	users  int
+	lower  func(whole bool) error
+	err    error // of raising it
+	spoilt bool  // Some f has failed since, and may have left a change behind.
 }
 
 // Shield runs f, during which the death of the tracer would leave every thread of the
 // group asleep for another second. That lets a process which outlives the caller put back
 // what f has it change for a moment. If the deputy lives, it holds the threads besides until no
 // process has the descriptor latch any more. That is -1 for a group that does without the deputy.
+// If it dies, the root ends half way through that second, and the tree with it, unless f has succeeded by then.
 //
 // It returns [ErrExposed] if the stop has left alone a sleeper that could wake meanwhile.
 // Calls in the group's processes wait until f returns, so f must make none. Shields may
@@ -41,14 +44,16 @@ func (p *Process) Shield(f func(latch int) error) (err error) {
 	s.mu.Lock()
 	if s.users == 0 {
 		s.lower, s.err = p.group.raiseShield()
+		s.spoilt = false
 	}
 	s.users, err = s.users+1, s.err
 	s.mu.Unlock()
 	defer func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
+		s.spoilt = s.spoilt || err != nil && s.err == nil
 		if s.users--; s.users == 0 {
-			err = errors.Join(err, s.lower())
+			err = errors.Join(err, s.lower(!s.spoilt))
 		}
 	}()
 	if err != nil {
@@ -78,8 +83,13 @@ func (g *Group) latch() int {
 }
 
 // raiseShield occupies every tracer, and points its threads at code that sleeps.
-// Call lower after an error too.
-func (g *Group) raiseShield() (lower func() error, err error) {
+// Call lower after an error too, and tell it whether all that was changed meanwhile is known to be back.
+func (g *Group) raiseShield() (lower func(whole bool) error, err error) {
+	root := g.Procs[0].Threads[0]
+	if err := root.do(func() error { return nil }); err != nil { // It may have been left asleep.
+		return func(bool) error { return nil }, err
+	}
+	var fuse uint64
 	var occupied sync.WaitGroup
 	occupied.Add(len(g.tracers))
 	raised, lowered, done := make(chan error, len(g.tracers)), make(chan error, len(g.tracers)), make(chan struct{})
@@ -89,15 +99,14 @@ func (g *Group) raiseShield() (lower func() error, err error) {
 		mu.Lock()
 		defer mu.Unlock()
 		s := t.Process.space
-		if used[s] += shieldCodeSize; used[s] > scratchSize-page.Size {
-			return 0, Unsupported("unread messages beside over %d threads of one process", used[s]/shieldCodeSize-1)
+		at := used[s]
+		if used[s] += shieldCodeSize; t == root {
+			used[s], fuse = used[s]+shieldCodeSize, s.scratch+at
 		}
-		return s.scratch + used[s] - shieldCodeSize, nil
-	}
-	select {
-	case <-g.tracers[0].done:
-		return func() error { return nil }, errReleased
-	default:
+		if used[s] > scratchSize-page.Size {
+			return 0, Unsupported("unread messages beside over %d threads of one process", at/shieldCodeSize)
+		}
+		return s.scratch + at, nil
 	}
 	for _, tr := range g.tracers {
 		tr.start(func() (err error) {
@@ -116,7 +125,7 @@ func (g *Group) raiseShield() (lower func() error, err error) {
 					addr, err = place(t)
 				}
 				if err == nil {
-					diverted, err = append(diverted, t), t.pointAtSleep(addr)
+					diverted, err = append(diverted, t), t.pointAtSleep(addr, t == root)
 				}
 			}
 			raised <- err
@@ -139,15 +148,34 @@ func (g *Group) raiseShield() (lower func() error, err error) {
 		}
 		return nil
 	}
-	return func() error { close(done); return gather(lowered) }, gather(raised)
+	return func(whole bool) error {
+		if whole && fuse != 0 {
+			_, _ = root.Process.WriteAt(Words(0), int64(fuse)) // It fails for a root that has ended.
+		}
+		close(done)
+		return gather(lowered)
+	}, gather(raised)
 }
 
 // pointAtSleep writes code at addr that sleeps and goes back to the program. Unlike
 // nanosleep, ppoll leaves alone what the kernel keeps to restart an interrupted call.
-func (t *Thread) pointAtSleep(addr uint64) error {
-	p := program{base: addr, text: Words(uint64(shieldTime/time.Second), uint64(shieldTime%time.Second))}
+// With a fuse it exits half way, unless the word at addr has been cleared or the deputy leads it past that.
+func (t *Thread) pointAtSleep(addr uint64, fused bool) error {
+	span := func(d time.Duration) []byte { return Words(uint64(d/time.Second), uint64(d%time.Second)) }
+	p := program{base: addr, text: slices.Concat(Words(1), span(shieldTime))}
+	if fused {
+		p.text = slices.Concat(Words(1), span(shieldTime/2), span(shieldTime/2))
+	}
 	entry := p.here()
-	p.syscall(unix.SYS_PPOLL, 0, 0, addr, 0, 8)
+	p.syscall(unix.SYS_PPOLL, 0, 0, addr+8, 0, 8)
+	if fused {
+		var exit program
+		exit.syscall(unix.SYS_EXIT_GROUP, 1)
+		p.load(rcx, addr)
+		p.emit(0xe3, byte(len(exit.text))) // JRCXZ past the exit
+		p.emit(exit.text...)
+		p.syscall(unix.SYS_PPOLL, 0, 0, addr+24, 0, 8)
+	}
 	p.epilogue(t.Regs, t.Mask)
 	return t.pointAt(&p, entry)
 }

@@ -312,3 +312,16 @@ func TestStrangerInTheListingIsLeftAlone(t *testing.T) {
 	_, err = g.Release()
 	must(t, err)
 }
+
+// The kernel frees an interrupted thread when its tracer dies, so its wait ends as after SIGSTOP. Nothing worse happens.
+func TestAKilledDeputyDoesNoMoreThanInterruptAWait(t *testing.T) {
+	t.Parallel()
+	v := startVictim(t, "testdata/fragile.c", "repeat")
+	for step := 1; step < 30; step++ {
+		cmd := reexec.Command("doomed-tracer", strconv.Itoa(v.pid), strconv.Itoa(step), "both")
+		cmd.SysProcAttr = nil
+		_ = cmd.Run() // It kills its deputy and itself.
+		v.awaitUntraced()
+		v.check(fmt.Sprint("after request ", step))
+	}
+}

@@ -1,11 +1,10 @@
-// Answers each line of input, unless its second thread's epoll_wait has failed.
+// Answers each line of input, unless its second thread's epoll_wait has failed. With an argument, it repeats that after EINTR.
 static atomic_int waiter;
 
-static void *wait_for_ever(void *unused) {
+static void *wait_for_ever(void *repeats) {
 	int epoll = epoll_create1(0);
 	waiter = gettid();
-	CHECK(epoll_wait(epoll, &(struct epoll_event){0}, 1, -1) > 0);
-	return unused;
+	for (;;) CHECK(epoll_wait(epoll, &(struct epoll_event){0}, 1, -1) < 0 && errno == EINTR && repeats);
 }
 
 // await_sleep returns once that thread is in its call.
@@ -17,8 +16,8 @@ static void await_sleep(void) {
 	}
 }
 
-int main(void) {
-	CHECK(pthread_create(&(pthread_t){0}, 0, wait_for_ever, 0) == 0);
+int main(int argc, char **argv) {
+	CHECK(pthread_create(&(pthread_t){0}, 0, wait_for_ever, argv[1]) == 0);
 	char c;
 	do await_sleep();
 	while (write(1, "intact\n", 7) && read(0, &c, 1) == 1);
