@@ -9,22 +9,6 @@ import (
 	"github.com/stet-run/stet/internal/engine/enginetest"
 )
 
-func TestKnownACutShortensSomeTransfers(t *testing.T) {
-	runStories(t, "testdata/known.c", "filter")
-}
-
-func TestKnownACutWritesTheRemainderOfASleep(t *testing.T) {
-	enginetest.RunC(t, "testdata/known.c", "remainder")
-}
-
-func TestKnownAStaticProgramSkipsCleanupsInTheRestOfATransfer(t *testing.T) {
-	serveCancelled(t, "-static")
-}
-
-func TestKnownTheRestOfATransferGoesByNumber(t *testing.T) {
-	runStories(t, "testdata/waiters.c", "astray")
-}
-
 func TestKnownAThreadThatIsVeryLateIsNotSaved(t *testing.T) {
 	must(t, cutLatecomer(t, 15*time.Second))
 }

@@ -15,8 +15,20 @@ func TestAWaitingCallDoesNotGoOnWithAnotherFile(t *testing.T) {
 	runStories(t, "testdata/waiters.c", "write", "rest", "pipe", "read")
 }
 
+func TestTheRestOfATransferDoesNotGoToAnotherFile(t *testing.T) {
+	runStories(t, "testdata/waiters.c", "unseen", "restored", "raw", "unchecked", "connection")
+}
+
+func TestATransferThatCannotBeCarriedOnReturnsItsTrueCount(t *testing.T) {
+	runStories(t, "testdata/waiters.c", "whole_writes", "splice")
+}
+
+func TestOnlyASignalGivesASleepItsRemainder(t *testing.T) {
+	runStories(t, "testdata/waiters.c", "remainder", "remainder_moved", "remainder_given")
+}
+
 func TestAShutdownEndsTheRestOfAWrite(t *testing.T) {
-	runStories(t, "testdata/waiters.c", "own_end", "far_end")
+	runStories(t, "testdata/waiters.c", "own_end", "far_end", "pwritev2", "sendfile", "sendmmsg")
 }
 
 func TestACutEndsNoCallForTheFileOfTheCallBefore(t *testing.T) {
@@ -38,13 +50,14 @@ func TestACutMakesNoSleeperMeetItsFilter(t *testing.T) {
 
 func TestAThreadThatIsCancelledInTheRestOfATransferRunsItsCleanups(t *testing.T) {
 	t.Parallel()
-	serveCancelled(t)
-}
-
-func serveCancelled(t *testing.T, flags ...string) {
-	a := enginetest.New(t)
-	a.Install("/app/cancelled", enginetest.CompileC(t, "testdata/cancelled.c", append(flags, "-fexceptions")...))
-	a.Start("/app/cancelled").Serve()
+	for _, linking := range []string{"-pie", "-static", "-static-pie"} {
+		t.Run(linking, func(t *testing.T) {
+			t.Parallel()
+			a := enginetest.New(t)
+			a.Install("/app/cancelled", enginetest.CompileC(t, "testdata/cancelled.c", linking, "-fexceptions"))
+			a.Start("/app/cancelled").Serve()
+		})
+	}
 }
 
 func TestAUnixConnectTimesOutAsItWouldHave(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 // A Mapping is a part of what a line of a maps file shows.
 type Mapping struct {
-	Start         uint64
+	Start, End    uint64
 	Executable    bool
 	Device, Inode uint64
 	Name          string
@@ -18,11 +18,11 @@ type Mapping struct {
 func MappingAt(maps int, addr uint64, buf []byte) (Mapping, error) {
 	const procmapQuery, executable = 0xC0686611, 4 // From linux/fs.h.
 	arg := struct {
-		size, flags, addr            uint64
-		start, _, permissions, _, _  uint64
-		inode                        uint64
-		major, minor, nameSize, skip uint32
-		name, buildID                *byte
+		size, flags, addr             uint64
+		start, end, permissions, _, _ uint64
+		inode                         uint64
+		major, minor, nameSize, skip  uint32
+		name, buildID                 *byte
 	}{size: 104, addr: addr, nameSize: uint32(len(buf)), name: unsafe.SliceData(buf)}
 	errno := unix.EINTR
 	for errno == unix.EINTR {
@@ -31,5 +31,5 @@ func MappingAt(maps int, addr uint64, buf []byte) (Mapping, error) {
 	if errno != 0 {
 		return Mapping{}, errno
 	}
-	return Mapping{arg.start, arg.permissions&executable != 0, unix.Mkdev(arg.major, arg.minor), arg.inode, string(buf[:max(arg.nameSize, 1)-1])}, nil
+	return Mapping{arg.start, arg.end, arg.permissions&executable != 0, unix.Mkdev(arg.major, arg.minor), arg.inode, string(buf[:max(arg.nameSize, 1)-1])}, nil
 }

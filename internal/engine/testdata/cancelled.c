@@ -1,4 +1,4 @@
-// A thread that is cancelled in a long transfer runs its cleanups, which find their variables. It needs -fexceptions.
+// A thread that is cancelled in a long transfer or sleep runs its cleanups, which find their variables. It needs -fexceptions.
 static char bytes[4 << 20];
 static int ends[2], cleaned;
 static atomic_int waiter;
@@ -9,6 +9,12 @@ static void *sender(void *seven) {
 	__attribute__((cleanup(clean))) int value = (long)seven;
 	waiter = gettid();
 	return (void *)write(ends[1], bytes, sizeof bytes);
+}
+
+static void *sleeper(void *seven) {
+	__attribute__((cleanup(clean))) int value = (long)seven;
+	waiter = gettid();
+	return (void *)(long)sleep(1000);
 }
 
 static long read_some(void) {
@@ -39,7 +45,18 @@ static void cancel(int kind, int cuts, int moves_on) {
 	CHECK(!pthread_cancel(thread) && !pthread_join(thread, &result) && result == PTHREAD_CANCELED && cleaned == 7);
 }
 
+static void cancel_sleep(void) {
+	pthread_t thread;
+	void *result;
+	cleaned = waiter = 0;
+	CHECK(!pthread_create(&thread, 0, sleeper, (void *)7));
+	while (!waiter) usleep(1000);
+	await_sleep(), checkpoint(), await_sleep();
+	CHECK(!pthread_cancel(thread) && !pthread_join(thread, &result) && result == PTHREAD_CANCELED && cleaned == 7);
+}
+
 int main(void) {
+	cancel_sleep();
 	cancel(0, 1, 0);
 	cancel(1, 2, 1);
 }

@@ -3,6 +3,7 @@
 #include <linux/futex.h>
 #include <linux/seccomp.h>
 #include <netinet/in.h>
+#include <sys/sendfile.h>
 #include <sys/uio.h>
 #include <termios.h>
 
@@ -70,15 +71,101 @@ static void replaced(long (*call)(void), int carried_on) {
 	CHECK(own ? n > 0 && n == recv(ends[0], bytes, sizeof bytes, MSG_DONTWAIT) : n == -EBADF);
 }
 
-// The number becomes another pipe's while the rest waits. It is a known issue if no checkpoint sees that before the old one is ready.
-static void astray(int seen) {
+static void ignore(int sig) {}
+static void open_pipe(void) { CHECK(!pipe(ends)); }
+
+// The number becomes another pipe's while the rest waits, and a checkpoint may see that before the old file is ready.
+static void astray(long (*call)(void), int moved, int seen) {
 	int next[2];
-	CHECK(signal(SIGPIPE, SIG_IGN) != SIG_ERR && !pipe(ends) && !pipe(next));
-	start(sending);
-	cut(), await_sleep();
+	CHECK(signal(SIGPIPE, SIG_IGN) != SIG_ERR && !sigaction(SIGUSR1, &(struct sigaction){.sa_handler = ignore, .sa_flags = SA_RESTART}, 0) && !pipe2(next, O_NONBLOCK));
+	start(call);
+	moved ? checkpoint() : cut();
+	await_sleep();
 	CHECK(dup2(next[1], ends[1]) == ends[1]);
 	if (seen) checkpoint();
-	CHECK(close(ends[0]) == 0 && (!seen || result() > 0) && poll(&(struct pollfd){next[0], POLLIN}, 1, seen ? 0 : 2000) == 0);
+	long taken = 0;
+	for (long n; (n = read(ends[0], bytes, sizeof bytes)) > 0;) taken += n;
+	CHECK(result() == taken && read(next[0], bytes, 1) < 0 && errno == EAGAIN);
+}
+
+// It comes from outside the C library, and so does without the gate.
+static long sending_raw(void) {
+	long n = SYS_write;
+	asm volatile("syscall" : "+a"(n) : "D"(ends[1]), "S"(bytes), "d"(sizeof bytes) : "rcx", "r11", "memory");
+	return n;
+}
+
+static void install(struct sock_filter *code, int length) {
+	CHECK(!prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) && !prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){length, code}));
+}
+
+static void forbid(int nr) {
+	install((struct sock_filter[]){
+		BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, nr, 0, 1),
+		BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+	}, 4);
+}
+
+static long sending_unchecked(void) { return forbid(SYS_fstat), sending(); }
+
+// Its filter fails every write of another length, as the rest of one would be.
+static long sending_whole(void) {
+	install((struct sock_filter[]){
+		BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_write, 0, 3),
+		BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 32), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, sizeof bytes, 1, 0),
+		BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+	}, 6);
+	return sending();
+}
+
+static long splicing(void) {
+	int through[2];
+	CHECK(!pipe(through) && fcntl(through[1], F_SETPIPE_SZ, sizeof bytes) > 0 && write(through[1], bytes, sizeof bytes) == sizeof bytes);
+	return splice(through[0], 0, ends[1], 0, sizeof bytes, 0);
+}
+
+// A transfer that cannot be carried on returns the count of what it has moved.
+static void ends_short(long (*call)(void)) {
+	start(call);
+	checkpoint();
+	long n = result();
+	CHECK(n > 0 && n == read(ends[0], bytes, sizeof bytes));
+}
+
+static long sending_file(void) {
+	int file = memfd_create("bytes", 0);
+	CHECK(pwrite(file, bytes, sizeof bytes, 0) == sizeof bytes && signal(SIGPIPE, SIG_IGN) != SIG_ERR); // It would get that without a checkpoint too.
+	return sendfile(ends[1], file, 0, sizeof bytes);
+}
+
+static long sending_several(void) {
+	static struct mmsghdr messages[1024];
+	struct iovec part = {bytes, 1024};
+	for (int i = 0; i < 1024; i++) messages[i].msg_hdr = (struct msghdr){.msg_iov = &part, .msg_iovlen = 1};
+	return 1024L * sendmmsg(ends[1], messages, 1024, MSG_NOSIGNAL);
+}
+
+static struct timespec length;
+
+static long dozing(void) { return nanosleep(&length, &length); }
+static long dozing_raw(void) { return syscall(SYS_nanosleep, &length, &length); }
+
+// A sleep that ends by itself leaves its remainder alone.
+static void remainder_kept(long (*call)(void), int moves) {
+	length = (struct timespec){4};
+	start(call);
+	cut(), await_sleep(), cut();
+	if (moves) checkpoint();
+	CHECK(result() == 0 && length.tv_sec == 4 && length.tv_nsec == 0);
+}
+
+// One that a signal ends gets it.
+static void remainder_given(void) {
+	length = (struct timespec){1000};
+	CHECK(!sigaction(SIGUSR1, &(struct sigaction){.sa_handler = ignore}, 0));
+	start(dozing);
+	checkpoint(), await_sleep();
+	CHECK(!pthread_kill(thread, SIGUSR1) && result() == -EINTR && length.tv_sec > 500 && length.tv_sec < 1000);
 }
 
 // A shutdown at either end has the write return its count, and raises no SIGPIPE.
@@ -107,6 +194,12 @@ static void connection(int family) {
 	CHECK(!setsockopt(ends[0], SOL_SOCKET, SO_RCVLOWAT, &(int){8}, sizeof(int)));
 }
 
+// A connection that holds little, so that a write waits.
+static void narrow_connection(void) {
+	connection(AF_INET);
+	CHECK(!setsockopt(ends[1], SOL_SOCKET, SO_SNDBUF, &(int){16384}, sizeof(int)) && !setsockopt(ends[0], SOL_SOCKET, SO_RCVLOWAT, &(int){1}, sizeof(int)));
+}
+
 // The read waits for 8 bytes, and has 3 at the checkpoint. Only a terminal's longest timeout may end it before.
 static void least(long (*call)(void), const char *more) {
 	time_t began = time(0);
@@ -132,12 +225,8 @@ static void timed(long (*call)(void)) {
 
 // It sleeps in every way that goes on through restart_syscall, and would be killed for that call.
 static long sleeping(void) {
-	struct sock_filter code[] = {
-		BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_restart_syscall, 0, 1),
-		BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
-	};
 	struct timespec second = {1};
-	CHECK(!prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) && !prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, code}));
+	forbid(SYS_restart_syscall);
 	CHECK(poll(0, 0, 1000) == 0 && nanosleep(&second, 0) == 0 && syscall(SYS_futex, &(int){0}, FUTEX_WAIT, 0, &second) < 0 && errno == ETIMEDOUT);
 	return 0;
 }
@@ -184,11 +273,22 @@ int main(int argc, char **argv) {
 	STORY("write") replaced(sending, 0);
 	STORY("rest") replaced(sending, 1);
 	STORY("read") replaced(receiving, 0);
-	STORY("astray") astray(0);
-	STORY("pipe") astray(1);
+	STORY("pipe") open_pipe(), astray(sending, 0, 1);
+	STORY("unseen") open_pipe(), astray(sending, 0, 0);
+	STORY("restored") open_pipe(), astray(sending, 1, 0);
+	STORY("raw") open_pipe(), astray(sending_raw, 1, 0);
+	STORY("unchecked") open_pipe(), astray(sending_unchecked, 1, 0);
+	STORY("connection") narrow_connection(), astray(sending, 0, 0);
+	STORY("whole_writes") open_pipe(), ends_short(sending_whole);
+	STORY("splice") connection(AF_UNIX), ends_short(splicing);
+	STORY("remainder") remainder_kept(dozing, 0);
+	STORY("remainder_moved") remainder_kept(dozing_raw, 1);
+	STORY("remainder_given") remainder_given();
+	STORY("sendfile") shut(sending_file, 1, SHUT_WR);
+	STORY("sendmmsg") shut(sending_several, 1, SHUT_WR);
 	STORY("own_end") shut(sending, 1, SHUT_WR);
 	STORY("far_end") shut(sending, 0, SHUT_RD);
-	STORY("pwritev2") alarm(10), shut(spreading, 1, SHUT_WR);
+	STORY("pwritev2") shut(spreading, 1, SHUT_WR);
 	STORY("moving_on") moving_on();
 	STORY("terminal") terminal(8, 0), least(receiving, "defgh");
 	STORY("unix") connection(AF_UNIX), least(gathering, "defgh");

@@ -66,6 +66,17 @@ func (p *program) add(r register, n int8) {
 	}
 }
 
+// moveStack emits LEA RSP, [RSP+by].
+func (p *program) moveStack(by int32) {
+	p.text = le.AppendUint32(append(p.text, 0x48, 0x8d, 0xa4, 0x24), uint32(by))
+}
+
+// branch emits a jump whose opcode is followed by a distance of 32 bits.
+func (p *program) branch(to uint64, opcode ...byte) {
+	p.emit(opcode...)
+	p.text = le.AppendUint32(p.text, uint32(to-p.here()-4))
+}
+
 // syscall emits a system call. It sets the first argument registers from args.
 func (p *program) syscall(nr uintptr, args ...uint64) {
 	for i, a := range args {

@@ -83,5 +83,8 @@ func (t *Thread) lets(f filters, nr uint32, after uint64, args [4]uint64, regs u
 func (t *Thread) mayRestart() bool {
 	f, err := t.ownFilters()
 	r := t.Regs
-	return err == nil && t.lets(f, unix.SYS_RESTART_SYSCALL, r.Rip, [4]uint64{r.Rdi, r.Rsi, r.Rdx, r.R10}, r)
+	return err == nil && t.lets(f, unix.SYS_RESTART_SYSCALL, r.Rip, arguments(&r), r)
 }
+
+// arguments returns the first four of a thread's system call.
+func arguments(r *unix.PtraceRegs) [4]uint64 { return [4]uint64{r.Rdi, r.Rsi, r.Rdx, r.R10} }

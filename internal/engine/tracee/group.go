@@ -166,10 +166,12 @@ func (g *Group) tieToTracer() error {
 
 // Tidy removes the scratch memory, so that a later release need not run anything in the
 // processes. It works even when they are frozen by then, or the group's context has ended.
+// Threads from [Thread.Clone] must have their registers and descriptors by then.
 func (g *Group) Tidy() error {
 	if g.astray.Load() {
 		return nil // That thread still needs its scratch memory.
 	}
+	g.renewIdentities()
 	return errors.Join(g.unmapScratches(), g.returnLoans())
 }
 

@@ -17,10 +17,11 @@ import (
 
 // A nap is a sleep that a thread was seen in shortly before a stop.
 type nap struct {
-	began    time.Duration // On the caller's monotonic clock.
-	ends     time.Duration // The same for its timeout, if the kernel has shown that.
-	switches int           // The thread's voluntary context switches then.
-	call     uint32        // The call that restart_syscall was continuing, if it was in that.
+	began     time.Duration // On the caller's monotonic clock.
+	ends      time.Duration // The same for its timeout, if the kernel has shown that.
+	switches  int           // The thread's voluntary context switches then.
+	call      uint32        // The call that restart_syscall was continuing, if it was in that.
+	remainder remainder
 }
 
 // lasted reports whether the now stopped thread was still in that sleep. The stop is one more switch.
@@ -54,6 +55,9 @@ func observeNaps(tids []int) (naps map[int]nap, executing []int) {
 		}
 		if ok && nr == unix.SYS_RESTART_SYSCALL {
 			naps[tid] = identifyRestart(tid, args[0])
+		}
+		if ok && remainderAddress(nr, args) != 0 {
+			naps[tid] = observeRemainder(tid)
 		}
 		if !ok || !mayHaveTimeout(nr, args) {
 			continue

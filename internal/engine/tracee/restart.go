@@ -344,6 +344,7 @@ func (t *Thread) keepWaiting() {
 // tells any more which call that was, it fails with EINTR.
 func (t *Thread) Portable() (unix.PtraceRegs, error) {
 	regs := t.Regs
+	forgetIdentity(&regs)
 	nr, mark := splitCall(&regs)
 	if _, counts := countdowns[nr]; counts && mark&tagTimed != 0 {
 		regs.Orig_rax = joinCall(nr, mark|tagAlarm)

@@ -18,7 +18,8 @@ import (
 //
 // The sequel waits in ppoll, not in the transfer. A handler with SA_RESTART would restart
 // a transfer that has moved nothing yet, where the original call returns its count.
-// That is the price where a poll would miss what the call waits for.
+// That is the price where a poll would miss what the call waits for. A poll does not keep
+// its file as a transfer does, so identity.go checks that afterwards.
 
 const (
 	// Records lie below the page of code. One whose thread never comes back, as after a jump out
@@ -57,6 +58,7 @@ const (
 	recordTimeout = recordEnds + 8
 	recordHeader  = recordTimeout + 16
 	recordVectors = recordHeader + unix.SizeofMsghdr
+	recordStat    = recordVectors + mostVectors*vectorSize
 )
 
 // In the sequel R15 points at the record, and RBX counts the bytes that have moved.
@@ -127,9 +129,9 @@ type place struct {
 // placeOf returns that of the thread tid, which has those registers.
 func placeOf(tid int, regs *unix.PtraceRegs) place {
 	for _, code := range sequelPages {
-		if at := regs.Rip - code; at == plainly.afterWait || at == plainly.afterRest {
-			return place{code: code, waiting: at == plainly.afterWait}
-		} else if code-regs.R15 <= mostRecords*recordSize && atGate(tid, regs, code) {
+		if at := regs.Rip - code; at == plainly.afterWait || at == afterCheckedWait || at == plainly.afterRest {
+			return place{code: code, waiting: at != plainly.afterRest}
+		} else if code-regs.R15 <= mostRecords*recordSize && atGate(tid, regs, code+gateReturn) {
 			return place{code, regs.Rbx&gateWaits != 0, regs.Rip}
 		}
 	}
@@ -139,14 +141,18 @@ func placeOf(tid int, regs *unix.PtraceRegs) place {
 // returnsTo returns the address that follows the thread's system call there.
 func (p place) returnsTo(waiting bool) uint64 {
 	if waiting {
-		return cmp.Or(p.gate, p.code+plainly.afterWait)
+		return cmp.Or(p.gate, p.code+afterCheckedWait)
 	}
 	return cmp.Or(p.gate, p.code+plainly.afterRest)
 }
 
-// enterSequel sets the thread's registers to make r. If the process has no room for that, or its filters refuse it,
-// it leaves them alone. Until they are set, nothing that it writes changes the result.
-func (t *Thread) enterSequel(r *rest) error {
+// enterSequel sets the thread's registers to make the first of ways that its filters allow. If there is none, or the
+// process has no room, it leaves them alone. Until they are set, nothing that it writes changes the result.
+func (t *Thread) enterSequel(ways []rest) error {
+	filters, err := t.ownFilters()
+	if err != nil {
+		return err
+	}
 	regs := t.Regs
 	at := placeOf(t.Tid, &regs)
 	again := at.code != 0
@@ -159,10 +165,37 @@ func (t *Thread) enterSequel(r *rest) error {
 			return nil
 		}
 		at.code, regs.R15, regs.Rbx = code, record, 0
-		if at.gate = t.openGate(code); at.gate != 0 {
+		if at.gate = t.openGate(code, gateReturn, [3]uint64{}); at.gate != 0 {
 			regs.Rsp -= gateFrame
 		}
 	}
+	if err := t.completePage(at.code); err != nil {
+		return err
+	}
+	for _, r := range ways {
+		if entered, err := t.tryRest(r, at, regs, filters); entered || err != nil {
+			return err
+		}
+	}
+	if !again {
+		_, err = t.Process.WriteAt([]byte{0}, int64(regs.R15)+recordInUse)
+	}
+	return err
+}
+
+// completePage writes the code that a sequel's page lacks if it is new, or an earlier release has made it.
+// Other threads may be running in the page, so what is jumped to comes first.
+func (t *Thread) completePage(code uint64) error {
+	for _, part := range []program{{base: checksAt, text: checksCode}, {base: afterSleep, text: afterSleepCode}, {base: gatedAt, text: gatedCode}} {
+		if _, err := t.Process.WriteAt(part.text, int64(code+part.base)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// tryRest sets the thread's registers to make r, and reports whether it may. regs are those for that place, with a record.
+func (t *Thread) tryRest(r rest, at place, regs unix.PtraceRegs, filters filters) (bool, error) {
 	record, args := regs.R15, r.args
 	count := uint64(len(r.vectors) / vectorSize)
 	switch r.form {
@@ -175,22 +208,18 @@ func (t *Thread) enterSequel(r *rest) error {
 	if r.timeout != (unix.Timespec{}) {
 		wait[2] = record + uint64(recordTimeout)
 	}
-	filters, err := t.ownFilters()
+	identity := t.identityToCheck(uint32(args[0]), at, regs, filters)
+	wait[1] |= identity
 	polls := r.ready != 0 && t.lets(filters, unix.SYS_PPOLL, at.returnsTo(true), wait, regs)
-	if err == nil && (!t.lets(filters, r.nr, at.returnsTo(false), args, regs) || r.mustPoll && !polls) {
-		if !again {
-			_, err = t.Process.WriteAt([]byte{0}, int64(record)+recordInUse)
-		}
-		return err
-	} else if err != nil {
-		return err
+	if !t.lets(filters, r.nr, at.returnsTo(false), args, regs) || r.mustPoll && !polls || r.mustCheck && polls && identity == 0 {
+		return false, nil
 	}
 	content := slices.Concat(
 		Words(uint64(r.nr)), Words(args[:]...),
 		Words(uint64(uint32(args[0]))|uint64(r.ready)<<32, uint64(r.ends)<<48, uint64(r.timeout.Sec), uint64(r.timeout.Nsec)),
 		Words(0, 0, record+uint64(recordVectors), count, 0, 0, 0), r.vectors)
 	if _, err := t.Process.WriteAt(content, int64(record)+int64(recordCall)); err != nil {
-		return err
+		return false, err
 	}
 	// It looks like an interrupted call. So if a handler runs, the transfer ends short after all.
 	regs.Rbx, regs.Rax = regs.Rbx+regs.Rax, restartNoHand
@@ -202,7 +231,7 @@ func (t *Thread) enterSequel(r *rest) error {
 	}
 	regs.Rdi, regs.Rsi, regs.Rdx, regs.R10 = args[0], args[1], args[2], args[3]
 	t.Regs = regs
-	return nil
+	return true, nil
 }
 
 // newRecord returns the addresses of the code and of a record that holds the thread's registers.
@@ -218,8 +247,13 @@ func (t *Thread) newRecord() (code, record uint64, err error) {
 	return code, record, err
 }
 
+// mapPageLocked reports whether the process has the sequel's page at code, or could be given it there.
+func (t *Thread) mapPageLocked(code uint64) (bool, error) {
+	return t.readOrMap(make([]byte, len(sequelCode)), code, page.Size, unix.PROT_EXEC, sequelCode)
+}
+
 func (t *Thread) newRecordLocked(code uint64) (uint64, error) {
-	if ok, err := t.readOrMap(make([]byte, len(sequelCode)), code, page.Size, unix.PROT_EXEC, sequelCode); !ok {
+	if ok, err := t.mapPageLocked(code); !ok {
 		return 0, err
 	}
 	for n := range uint64(mostRecords) {

@@ -43,10 +43,14 @@ func (t *Thread) hideStop(n nap) error {
 		return nil
 	}
 	err := t.finishTransfer()
+	t.noteRemainder(n)
 	t.keepReceiptDeadline(n)
 	t.keepDeadline(n)
 	t.keepWaiting()
 	t.markSeen()
+	if t.Sleep == nil { // A sleeper is stopped in the middle of a capture, when no mapping may change. It waits for the release.
+		err = cmp.Or(err, t.keepRemainder())
+	}
 	return err
 }
 
@@ -106,6 +110,9 @@ func (tr *tracer) rescueRest() error {
 		}
 		if t.state == stopped {
 			tr.group.rescue(t)
+		}
+		if t.state == stopped && !t.lost && t.remainder.address != 0 && t.keepRemainder() == nil { // Otherwise it stays written.
+			_ = t.setRegs(&t.Regs) // It may have been killed.
 		}
 	}
 	return nil

@@ -17,12 +17,13 @@ type Sleep struct {
 	Mask uint64
 	Rseq Rseq
 
-	pulse    pulse
-	stopped  unix.PtraceRegs // What the thread's Regs would be.
-	tagged   bool            // An earlier stop has seen this call.
-	exposed  bool            // Something other than a thread of the tree, or its timeout, can end it.
-	fragile  bool            // Any wake makes it fail.
-	deadline time.Duration   // On the caller's monotonic clock, or 0.
+	pulse     pulse
+	stopped   unix.PtraceRegs // What the thread's Regs would be.
+	tagged    bool            // An earlier stop has seen this call.
+	exposed   bool            // Something other than a thread of the tree, or its timeout, can end it.
+	fragile   bool            // Any wake makes it fail.
+	remainder remainder
+	deadline  time.Duration // On the caller's monotonic clock, or 0.
 }
 
 // A timeout is how a call says when it gives up.
@@ -151,6 +152,7 @@ func sleepOf(tid int, p pulse, offset time.Duration) (*Sleep, *grip) {
 	if known && kind.timeout != never {
 		s.deadline, known = deadlineOf(&r, stack)
 	}
+	s.remainder = readRemainder(tid, remainderAddress(uint32(regs.Orig_rax), arguments(regs)))
 	hold := gripOf(tid, p, nr, regs, stack)
 	if r.Err != nil || !p.lasts(tid) {
 		return nil, nil

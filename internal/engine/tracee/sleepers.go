@@ -270,7 +270,7 @@ func (s *stopper) surveySleepers() (woken []int) {
 
 // nap returns that of a thread which was left alone. Its call may have no tag, however long it has lasted.
 func (t *Thread) nap() nap {
-	return nap{ends: t.Sleep.deadline, switches: t.sketch.status.VoluntarySwitches}
+	return nap{ends: t.Sleep.deadline, switches: t.sketch.status.VoluntarySwitches, remainder: t.Sleep.remainder}
 }
 
 // settledZombie reports whether the whole process has ended, and only waits to be reaped.

@@ -36,6 +36,8 @@ type space struct {
 	mem   func() (int, error)
 	fd    int
 
+	gate atomic.Pointer[gate] // The last that was looked for.
+
 	mu      sync.RWMutex // Held for reading to use one lane, for writing to use the niche or all lanes.
 	scratch uint64       // 0 until it is mapped.
 	niche   uint64       // 0 until it is found.

@@ -152,14 +152,14 @@ func stop(ctx context.Context, root int, tids []int, depths map[int]int, o Optio
 // observe looks at the threads while they run. It waits for those that sleep in an exec,
 // because seizing one would wait too, without a limit and with others stopped.
 func (s *stopper) observe(tids []int) (map[int]nap, error) {
-	if s.depths == nil {
-		return nil, nil // One thread is stopped for its alarm, and so has a tag, or is init.
+	if s.depths == nil { // One thread is stopped for its alarm, and so has a tag, or is init.
+		return map[int]nap{tids[0]: observeRemainder(tids[0])}, nil
 	}
 	naps := map[int]nap{}
 	tids = slices.DeleteFunc(slices.Clone(tids), func(tid int) bool {
 		seen := s.roster.threads[tid]
 		if seen != nil && seen.sleep != nil {
-			naps[tid] = nap{ends: seen.sleep.deadline, switches: seen.status.VoluntarySwitches}
+			naps[tid] = nap{ends: seen.sleep.deadline, switches: seen.status.VoluntarySwitches, remainder: seen.sleep.remainder}
 		}
 		return seen != nil && (seen.sleep != nil || seen.state == 0)
 	})

@@ -53,6 +53,7 @@ type Thread struct {
 	nudged     *nudge      // Nil unless it was caught inside the vDSO.
 	jobMoved   bool        // That has changed since the tree stopped.
 	unseen     bool        // It is in restart_syscall, and was not seen asleep there.
+	remainder  remainder   // What the stop has overwritten, until the thread is set to put it back.
 	cloned     int         // The host's id of its latest clone.
 	settled    bool        // The stop is hidden from its call.
 	lost       bool        // It runs injected code, and nobody waits for it.

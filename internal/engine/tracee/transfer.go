@@ -66,8 +66,10 @@ type rest struct {
 	timeout     unix.Timespec
 	// mustPoll says that the call itself would not keep that timeout.
 	mustPoll bool
-	local    bool   // It is on a Unix socket.
-	moved    uint64 // By the call before.
+	// mustCheck says that a poll is of no use unless it is known afterwards whether the descriptor still names its file.
+	mustCheck     bool
+	socket, local bool   // It is on a socket, and on a Unix one.
+	moved         uint64 // By the call before.
 }
 
 // leavingTransfer reports whether the thread is on its way out of a transfer of some bytes.
@@ -85,13 +87,18 @@ func (t *Thread) finishTransfer() error {
 	if r == nil {
 		return nil
 	}
-	if direct := r.withoutPoll(); direct != nil {
-		before := t.Regs
-		if err := t.enterSequel(direct); err != nil || t.Regs != before {
-			return err
-		}
+	var ways []rest
+	if !r.local || !r.sends { // The poll of a Unix socket shows no shutdown for writing.
+		ways = append(ways, *r)
+		ways[0].mustCheck = len(t.Process.Threads) > 1
 	}
-	return t.enterSequel(r)
+	if quiet := r.asSendmsg(); quiet != nil {
+		ways = append(ways, *quiet)
+	} else if !r.mustPoll {
+		ways = append(ways, *r)
+		ways[len(ways)-1].ready = 0
+	}
+	return t.enterSequel(append(ways, *r))
 }
 
 // restOfTransfer returns what is left of a transfer that would not have ended by itself, or nil.
@@ -100,17 +107,17 @@ func (t *Thread) restOfTransfer() *rest {
 		return nil
 	}
 	nr, _ := splitCall(&t.Regs)
-	r := &rest{transfer: transfers[nr], nr: nr, args: [4]uint64{t.Regs.Rdi, t.Regs.Rsi, t.Regs.Rdx, t.Regs.R10}, moved: t.Regs.Rax}
+	r := &rest{transfer: transfers[nr], nr: nr, args: arguments(&t.Regs), moved: t.Regs.Rax}
 	if !r.skip(t.Process, t.Regs.Rax) || !r.wouldHaveFinished(t.Table()) || t.mayEndShort(nr) {
 		return nil
 	}
 	return r
 }
 
-// withoutPoll returns a rest that waits in the call itself if r sends to a Unix socket, whose poll shows no shutdown for
-// writing. That is a sendmsg, since the original would raise no SIGPIPE once it has moved some bytes.
-func (r *rest) withoutPoll() *rest {
-	if !r.local || !r.sends || r.form != plain && r.form != vectored && r.form != inMessage {
+// asSendmsg returns a rest that waits in the call itself if r is one write to a socket. That is a sendmsg, since the
+// original would raise no SIGPIPE once it has moved some bytes. A sendfile or sendmmsg is several writes, and would.
+func (r *rest) asSendmsg() *rest {
+	if !r.socket || !r.sends || r.form == fromFile || r.form == several {
 		return nil
 	}
 	direct := &rest{transfer: transfers[unix.SYS_SENDMSG], nr: unix.SYS_SENDMSG, args: [4]uint64{r.args[0], 0, unix.MSG_NOSIGNAL}, vectors: r.vectors}
@@ -318,7 +325,7 @@ func (r *rest) waitsOnSocket(fd int) bool {
 	if style, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TYPE); !waits || err != nil || style != unix.SOCK_STREAM && r.form != several {
 		return false
 	}
-	r.local = isUnixSocket(fd)
+	r.socket, r.local = true, isUnixSocket(fd)
 	timeout, err := unix.GetsockoptTimeval(fd, unix.SOL_SOCKET, option)
 	if err == nil {
 		r.timeout = unix.Timespec{Sec: timeout.Sec, Nsec: timeout.Usec * 1000}
