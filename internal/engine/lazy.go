@@ -113,10 +113,7 @@ func (t *Tree) escort(p *pause) error {
 	l := p.load
 	t.streams.open()
 	p.whole = false
-	err := p.Escort(t.ctx, l.Admit, l.Done())
-	if err == nil {
-		err = l.Err()
-	}
+	err := p.Escort(t.ctx, l.Admit, l)
 	if err != nil {
 		l.Stop() // From here on nothing gets past a fault, a fork or a discard.
 	}

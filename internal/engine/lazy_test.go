@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -115,12 +116,44 @@ func TestAWriteThatALoadCutsShortDoesNotGoOnWithAnotherFile(t *testing.T) {
 	signalDuringALoad(t, "replaced")
 }
 
+func TestAWriteToAReplacedNumberReturnsItsTrueCountDuringALoad(t *testing.T) {
+	signalDuringALoad(t, "renumbered")
+}
+
 func TestAnIgnoredSignalMakesNoSleeperMeetItsFilterDuringALoad(t *testing.T) {
 	signalDuringALoad(t, "filtered")
 }
 
 func TestAnIgnoredSignalIsDroppedOnceAThreadGoesOnFromALoad(t *testing.T) {
 	signalDuringALoad(t, "overtaking")
+}
+
+// The signals begin when a thread that makes no calls is seen to stop, which is just before all are let go.
+func TestAnIgnoredSignalFailsNoWaitAtTheEndOfALoad(t *testing.T) {
+	t.Parallel()
+	for round := range 8 {
+		t.Run(fmt.Sprint(round), func(t *testing.T) {
+			a, out := startLazy(t, "last_moment", stuck)
+			out.Expect("<<waiting>>")
+			pids, tids := tracee.Walk(a.Sandbox.Pid())
+			ctx, cancel := context.WithCancel(t.Context())
+			var storm sync.WaitGroup
+			storm.Go(func() {
+				a.Source.Stuck.Store(false)
+				for status := (tracee.Status{}); ctx.Err() == nil && status.State != 't'; {
+					status, _ = tracee.ReadStatus(tids[2])
+				}
+				for ctx.Err() == nil && unix.Kill(pids[1], unix.SIGWINCH) == nil {
+				}
+			})
+			err := a.Tree.Loaded(ctx)
+			cancel()
+			storm.Wait()
+			must(t, err)
+			out.Send("\n")
+			finishLazy(out)
+		})
+	}
 }
 
 func signalDuringALoad(t *testing.T, story string) {

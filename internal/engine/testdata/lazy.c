@@ -131,15 +131,22 @@ static void bystander(void) {
 	CHECK(pthread_join(threads[0], 0) == 0 && pthread_join(threads[1], 0) == 0);
 }
 
-// The number of a write names another file by the time that a signal which is ignored reaches its thread.
+static void *write_some(void *unused) {
+	static char bytes[1 << 18];
+	return (void *)write(ends[1], bytes, sizeof bytes);
+}
+
+// The number of a write names another file by the time that a signal which is ignored reaches its thread. It returns its count, as at a checkpoint.
 static void renumbered(void) {
 	static char taken[4096];
 	pthread_t thread;
-	CHECK(pipe(ends) == 0 && pthread_create(&thread, 0, write_much, 0) == 0 && read(ends[0], taken, 1) == 1);
+	void *written;
+	long sum = 1;
+	CHECK(pipe(ends) == 0 && pthread_create(&thread, 0, write_some, 0) == 0 && read(ends[0], taken, 1) == 1);
 	CHECK(dup2(open("/dev/null", O_WRONLY), ends[1]) == ends[1] && pthread_kill(thread, SIGURG) == 0);
 	ask("signalled");
-	while (read(ends[0], taken, sizeof taken) > 0) {}
-	CHECK(pthread_join(thread, 0) == 0);
+	for (long n; (n = read(ends[0], taken, sizeof taken)) > 0;) sum += n;
+	CHECK(pthread_join(thread, &written) == 0 && (long)written == sum);
 }
 
 static void *await_input(void *unused) {
@@ -255,6 +262,26 @@ static void overtaking(void) {
 	CHECK(!pthread_join(threads[0], 0) && !pthread_join(threads[1], 0));
 }
 
+static void *spin(void *unused) {
+	for (stage = 1; stage == 1;) {}
+	return unused;
+}
+
+static void *send_input(void *unused) {
+	while (!stage) usleep(1000);
+	ask("waiting");
+	CHECK(stage++ && write(ends[1], "", 1) == 1);
+	return unused;
+}
+
+// The first thread is in a wait that any wake fails, and only the load's end stops the second.
+static void last_moment(void) {
+	pthread_t threads[2];
+	CHECK(!pipe(ends) && !pthread_create(threads, 0, spin, 0) && !pthread_create(threads + 1, 0, send_input, 0));
+	await_input(0);
+	CHECK(!pthread_join(threads[0], 0) && !pthread_join(threads[1], 0));
+}
+
 static void sweep(void) {
 	puts("reading");
 	expect(0, PAGES);
@@ -281,6 +308,7 @@ int main(int argc, char **argv) {
 	if (!strcmp(argv[1], "writers")) stolen(write_until_input);
 	if (!strcmp(argv[1], "replaced")) atomic_fetch_add(&unready, 16), stolen(write_to_replaced);
 	if (!strcmp(argv[1], "overtaking")) overtaking();
+	if (!strcmp(argv[1], "last_moment")) last_moment();
 	if (!strcmp(argv[1], "sweep")) sweep();
 	ask("done");
 	return 0;

@@ -5,39 +5,69 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
+// haltPatience is how long the threads wait at the end for one that no signal concerns.
+const haltPatience = 10 * time.Millisecond
+
 // escortOptions follow new threads. They leave out PTRACE_O_EXITKILL, because only the
-// tracer's end lets go of a sleeping thread without interrupting its call.
+// tracer's end lets go of a thread that does not stop.
 const escortOptions = unix.PTRACE_O_TRACESYSGOOD | unix.PTRACE_O_TRACECLONE
 
 // A Gate hears of a 64-bit system call that a thread of the process with the host's id pid is
 // about to make, and reports whether it may. Every thread's next call waits for the answer.
 type Gate func(pid int, nr uint64, args [6]uint64) bool
 
-// Escort starts the threads from [Thread.Clone], and returns once until is closed or ctx ends.
-// Meanwhile each of their system calls has to pass the gate. A thread stands still until the
-// group's release, which must follow, if its call does not pass, or it meets a signal for which it
-// has no handler, or one that a sibling takes cuts its transfer short.
+// A Load is what an escort waits for.
+type Load interface {
+	// Done is closed once it is over, and Err then says whether it has failed.
+	Done() <-chan struct{}
+	Err() error
+}
+
+// Escort starts the threads from [Thread.Clone], and returns once the load is over or ctx ends.
+// Meanwhile each of their system calls has to pass the gate. A thread stands still from then on if its call
+// does not pass, or it meets a signal for which it has no handler, or one that a sibling takes cuts its transfer short.
 // The gate must refuse whatever makes a process or executes a program.
-// After an error the release may interrupt calls. Precondition: the group is [Options.Direct].
-func (g *Group) Escort(ctx context.Context, gate Gate, until <-chan struct{}) error {
+//
+// In the end it stops them as [Stop] would, and the group's release must follow.
+// After an error that may interrupt calls. Precondition: the group is [Options.Direct].
+func (g *Group) Escort(ctx context.Context, gate Gate, load Load) error {
 	if err := g.Tidy(); err != nil {
 		return err
 	}
-	return g.onTracers(func(tr *tracer) error {
+	escorts := make([]*escort, len(g.tracers))
+	err := g.onTracers(func(tr *tracer) error {
 		e := &escort{tracer: tr, gate: gate, charges: map[int]*charge{}, closes: map[descriptor]int{}}
+		escorts[tr.index] = e
 		for _, t := range tr.threads {
 			if err := unlessGone(e.start(t)); err != nil {
 				return err
 			}
 		}
-		if err := e.follow(ctx, func() bool { return isClosed(until) }); err != nil {
-			return err
+		return e.follow(ctx, func() bool { return isClosed(load.Done()) })
+	}, nil)
+	if err != nil {
+		return err
+	} else if err := load.Err(); err != nil { // A thread that waits for a page might never stop.
+		return err
+	}
+	s := &stopper{Group: g, roster: g.options.Roster}
+	var tids []int
+	_, tids, s.depths = s.roster.walk(g.root)
+	s.roster.describeSleeps(g.options.ClockOffset)
+	if g.naps, err = s.observe(tids); err != nil {
+		return err
+	}
+	return g.onTracers(func(tr *tracer) error {
+		err := escorts[tr.index].halt(ctx)
+		if err == nil {
+			escorts[tr.index].handOver(s.depths)
 		}
-		return e.end(ctx)
+		return err
 	}, nil)
 }
 
@@ -54,23 +84,19 @@ type escort struct {
 	*tracer
 	gate    Gate // Nil once no thread is to go on.
 	charges map[int]*charge
-	// signalled says that a thread has met a signal without a handler. Only because it is traced is one that it ignores queued at all.
-	signalled bool
-	closes    map[descriptor]int // How often each has been closed or replaced.
+	closes  map[descriptor]int // How often each has been closed or replaced.
 }
 
 // A charge is an escorted thread.
 type charge struct {
 	*Thread
-	pid      int // Of its process. For a new thread it is 0 until that has made a call.
-	where    whereabouts
-	call     uint32           // The last that it has begun.
-	recalled bool             // The escort's end has interrupted that.
-	signal   unix.Signal      // The one that it stands still to take.
-	undone   *unix.PtraceRegs // Its registers as it began a call that is being skipped.
-	errand   errand           // Its last call, if that is a transfer.
-	cutShort bool             // It stands still at the end of that, and has the rest to make.
-	task     uint64           // The address of its task_struct, once that has been needed.
+	pid    int // Of its process. For a new thread it is 0 until that has made a call.
+	where  whereabouts
+	call   uint32           // The last that it has begun.
+	signal unix.Signal      // The one that it stands still to take.
+	undone *unix.PtraceRegs // Its registers as it began a call that is being skipped.
+	errand errand           // Its last call, if that is a transfer.
+	task   uint64           // The address of its task_struct, once that has been needed.
 }
 
 type whereabouts int
@@ -124,71 +150,66 @@ func (e *escort) follow(ctx context.Context, done func() bool) error {
 	return context.Cause(ctx)
 }
 
-// end readies the threads for the tracer's end. That would interrupt a call whose start a thread
-// has stopped at, so each must be at rest or inside a call, after which it stops.
-func (e *escort) end(ctx context.Context) (err error) {
+// halt brings the threads to rest. One that was still asleep and traced as its tracer ended could be woken by
+// an ignored signal, with nobody left to hide that. It passes over those in long calls that no signal ends or is addressed to.
+func (e *escort) halt(ctx context.Context) error {
 	e.gate = nil
 	for _, c := range e.charges {
-		// The next such signal could fail a wait, or shorten a transfer, when no tracer is left to hide that.
-		c.recalled = c.where == inCall && e.signalled && (isBareWait(c.call) || c.inFilteredSleep() || e.waitsToMoveAll(c))
-		if c.recalled || c.where == inProgram {
-			_ = c.ptrace(unix.PTRACE_INTERRUPT, 0) // One that is gone reports that.
+		if c.signal != 0 {
+			_ = c.takeSignal() // One that is gone reports that.
+		} else if c.where != atRest {
+			_ = c.ptrace(unix.PTRACE_INTERRUPT, 0) // Likewise.
 		}
 	}
-	err = e.follow(ctx, func() bool {
-		for _, c := range e.charges {
-			if c.where == inProgram || c.undone != nil || c.recalled && c.where == inCall {
+	began := time.Now()
+	return e.follow(ctx, func() bool {
+		for tid, c := range e.charges {
+			if c.where == inProgram || c.undone != nil ||
+				c.where == inCall && (time.Since(began) < haltPatience || e.group.options.Roster.addressed(tid) || worthWaiting(tid)) {
 				return false
 			}
 		}
 		return true
 	})
-	for _, c := range e.charges {
-		if c.signal != 0 && err == nil {
-			_ = e.hideIgnored(c) // After an error the short count stands.
-		} else if c.cutShort && err == nil {
-			_ = e.carryOn(c) // Likewise.
-		}
-		if c.signal != 0 && err == nil { // The tracer's end would drop it.
-			err = unlessGone(c.ptrace(unix.PTRACE_DETACH, uintptr(c.signal)))
-		} else if e.signalled && c.where == atRest && c.Tid == c.pid && c.state == running {
-			e.leaders = append(e.leaders, c.Thread)
-		}
-	}
-	return err
 }
 
-// releaseLeaders lets go of those that an escort has left at rest. While one is traced, an
-// ignored signal for its process can wake any thread that has gone on.
-func (tr *tracer) releaseLeaders() {
-	for _, t := range tr.leaders {
-		_ = t.ptrace(unix.PTRACE_DETACH, 0) // It may have been killed.
-	}
-}
-
-// hideIgnored drops the signal of a thread that stands still for one which it ignores, and has it finish the
-// transfer which that has cut short. Only because the thread is traced has the signal reached it at all.
-func (e *escort) hideIgnored(c *charge) error {
-	const byDefault = 1<<(unix.SIGCHLD-1) | 1<<(unix.SIGURG-1) | 1<<(unix.SIGWINCH-1) | 1<<(unix.SIGCONT-1)
-	status, err := ReadStatus(c.Tid)
-	if err != nil || (status.Ignored|byDefault)&^status.Caught&(1<<(c.signal-1)) == 0 {
-		return err
-	}
+// takeSignal lets the thread take the one that it stands still for. It stops again before a handler's first instruction.
+func (c *charge) takeSignal() error {
+	sig := c.signal
 	c.signal = 0
-	return e.carryOn(c)
+	return errors.Join(c.ptrace(unix.PTRACE_INTERRUPT, 0), c.proceed(inProgram, sig))
 }
 
-// carryOn has a thread that is at rest finish the transfer, if any, that it is leaving.
-func (e *escort) carryOn(c *charge) error {
-	t := &Thread{Tid: c.Tid, tracer: e.tracer, state: stopped}
-	if err := t.getRegs(&t.Regs); err != nil || !t.leavingTransfer() {
-		return err
+// handOver makes the threads that have run and are at rest members of the group, and hides the stop from their calls.
+func (e *escort) handOver(depths map[int]int) {
+	g, members := e.group, map[int][]*Thread{}
+	var all []*Thread
+	for tid, c := range e.charges {
+		t := &Thread{Tid: tid, tracer: e.tracer, state: stopped, jobStop: c.jobStop, depth: depths[tid]}
+		var err error
+		if t.Status, err = ReadStatus(tid); err != nil || c.where != atRest || c.state == stopped || t.getRegs(&t.Regs) != nil {
+			continue
+		}
+		t.NSTid, t.switches = t.Status.NSTid, t.Status.VoluntarySwitches
+		t.Children, _ = Children(tid) // One that has gone has none.
+		if nr, _ := splitCall(&t.Regs); nr == c.call && !e.keepsItsFile(c) {
+			t.endCall()
+			_ = t.setRegs(&t.Regs) // It may have been killed.
+		}
+		all = append(all, t)
+		if pid := t.Status.Tgid; tid == pid {
+			members[pid] = slices.Insert(members[pid], 0, t)
+		} else {
+			members[pid] = append(members[pid], t)
+		}
 	}
-	if !e.keepsItsFile(c) { // The count stands, also if a stop comes before the thread has run.
-		t.Regs.Orig_rax = noSyscall
-		return t.setRegs(&t.Regs)
+	g.lonely.Lock() // Nothing is known of who shares memory.
+	defer g.lonely.Unlock()
+	for pid, threads := range members {
+		g.Procs = append(g.Procs, newProcess(g, pid, threads, newSpace(threads[0].Tid)))
 	}
-	return e.group.alone(t, func() error { return nil })
+	e.threads = append(e.threads, all...)
+	_ = e.settle(all, g.naps) // The release tries again for each that is left.
 }
 
 // handle lets a thread go on from an event, or leaves it at rest.
@@ -207,13 +228,15 @@ func (e *escort) handle(c *charge, event event) error {
 		return c.setRegs(&regs)
 	case event.isSyscall() && from == inProgram:
 		return e.admit(c)
+	case event.isSyscall() && e.gate == nil:
+		_, err := c.undoFailure()
+		return err
 	case event.isSyscall() && e.wokenInVain(c):
-		c.cutShort, e.signalled = true, true
 		return nil
 	case event.isSyscall() && waits[c.call].failsOnStop: // A sibling may have taken the signal that has woken it.
 		if undone, err := c.undoFailure(); err != nil {
 			return err
-		} else if undone && e.gate != nil { // The interrupt takes it through the kernel's code for signals, which restarts its call.
+		} else if undone { // The interrupt takes it through the kernel's code for signals, which restarts its call.
 			return errors.Join(c.ptrace(unix.PTRACE_INTERRUPT, 0), c.proceed(inProgram, 0))
 		}
 	case event.isSyscall() && slices.Contains(blockCalls[1:], c.call):
@@ -223,7 +246,11 @@ func (e *escort) handle(c *charge, event event) error {
 	case event.isClone() && e.gate != nil:
 		return c.proceed(inCall, 0)
 	case event.isTrap() && unix.Signal(event.status&0xff) != unix.SIGTRAP: // A job control stop.
+		c.jobStop = unix.Signal(event.status & 0xff)
 		return nil
+	case sig != 0 && e.gate == nil:
+		c.signal = sig
+		return c.takeSignal()
 	case sig != 0:
 		status, err := ReadStatus(c.Tid)
 		if c.signal = sig; err != nil {
@@ -231,7 +258,6 @@ func (e *escort) handle(c *charge, event event) error {
 		}
 		if status.Caught&(1<<(sig-1)) == 0 {
 			// It would end or stop the process, or else is ignored and only reported to a tracer.
-			e.signalled = true
 			_, err := c.undoFailure()
 			return err
 		}
@@ -267,15 +293,6 @@ func (c *charge) avoidRestartCall() error {
 	}
 	c.Regs.Rax = restartNoHand
 	return c.setRegs(&c.Regs)
-}
-
-// isBareWait reports whether any wake fails the call, and a restart loses nothing but the time that it has waited.
-func isBareWait(nr uint32) bool {
-	switch nr {
-	case unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT, unix.SYS_EPOLL_PWAIT2, unix.SYS_RT_SIGTIMEDWAIT, unix.SYS_SEMOP, unix.SYS_SEMTIMEDOP:
-		return true
-	}
-	return false
 }
 
 // admit lets a thread make the call at whose start it has stopped, or else sets it back to before that.

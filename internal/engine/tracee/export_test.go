@@ -30,9 +30,9 @@ func SetDeputyPatience(d time.Duration) (undo func()) {
 
 // HideMarks makes the kernel seem not to show which threads it has woken for a signal, until undo.
 func HideMarks() (undo func()) {
-	old := signalMarks
-	signalMarks = 0
-	return func() { signalMarks = old }
+	old := flagsField
+	flagsField = "unknown"
+	return func() { flagsField = old }
 }
 
 // Brake gives the thread a brake until undo. hits tells how often it has met that.

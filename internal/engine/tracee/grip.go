@@ -99,9 +99,14 @@ func (t *Thread) endIfFileIsLost() bool {
 	if !t.mayHaveLostItsFile() || !(nap{switches: t.tracer.group.options.Roster.threads[t.Tid].status.VoluntarySwitches}).lasted(t.switches) {
 		return false
 	}
+	t.endCall()
+	return true
+}
+
+// endCall ends a call whose file is lost.
+func (t *Thread) endCall() {
 	if t.Waiting() || placeOf(t.Tid, &t.Regs).waiting { // A poll has already looked at the new file.
 		t.Regs.Rax = ^uint64(unix.EBADF) + 1
 	}
 	t.Regs.Orig_rax = noSyscall
-	return true
 }

@@ -206,7 +206,6 @@ func (g *Group) Release() ([]Alarm, error) {
 	err = errors.Join(err, g.detachAll())
 	var ending sync.Map
 	err = errors.Join(err, g.onTracers(func(tr *tracer) (err error) {
-		tr.releaseLeaders()
 		var clings, keeps bool
 		for _, t := range tr.threads {
 			if t.state == asleep {

@@ -39,7 +39,6 @@ type tracer struct {
 	busy sync.Mutex // Held for a job. It guards the rest, which Stop may also use between jobs.
 
 	threads    []*Thread
-	leaders    []*Thread // See releaseLeaders.
 	released   bool
 	reaper     *time.Timer
 	buffer     []byte      // For laying out batches.

@@ -17,9 +17,8 @@ type descriptor struct {
 
 // An errand is a transfer that an escorted thread has begun.
 type errand struct {
-	on       descriptor
-	closes   int  // How often that had been closed by then.
-	movesAll bool // If it blocks, it waits until all its bytes have moved.
+	on     descriptor
+	closes int // How often that had been closed by then.
 }
 
 // noteCall hears of each call that has passed the gate.
@@ -31,28 +30,19 @@ func (e *escort) noteCall(c *charge, args [6]uint64) {
 	case unix.SYS_DUP2, unix.SYS_DUP3:
 		e.closes[descriptor{c.pid, int32(args[1])}]++
 	}
-	t := transfers[c.call]
-	c.errand = errand{first, e.closes[first], t.form != several && (t.sends || t.flags != 0 && args[t.flags]&unix.MSG_WAITALL != 0)}
+	c.errand = errand{first, e.closes[first]}
 }
 
-// keepsItsFile reports whether the number by which a restart or a rest would go still names the transfer's file.
+// keepsItsFile reports whether the number by which a restart or a rest would go still names the transfer's file. It is true of other calls.
 func (e *escort) keepsItsFile(c *charge) bool {
-	return c.call == unix.SYS_GETRANDOM || e.closes[c.errand.on] == c.errand.closes
-}
-
-// waitsToMoveAll reports whether the thread sleeps in a transfer that any wake could cut short.
-func (e *escort) waitsToMoveAll(c *charge) bool {
-	if !c.errand.movesAll || !e.keepsItsFile(c) {
-		return false
-	}
-	status, _ := ReadStatus(c.Tid) // One that has gone does not sleep.
-	return status.State == 'S'
+	t, moves := transfers[c.call]
+	return !moves || t.form == bare || e.closes[c.errand.on] == c.errand.closes
 }
 
 // wokenInVain reports whether a thread at the end of a call was woken from a transfer, and has no handler to run.
 // After any error the short count stands.
 func (e *escort) wokenInVain(c *charge) bool {
-	if _, moves := transfers[c.call]; !moves || !c.recalled && !c.toldOfSignal() {
+	if _, moves := transfers[c.call]; !moves || !c.toldOfSignal() {
 		return false
 	}
 	t := &Thread{Tid: c.Tid, tracer: e.tracer, state: stopped}
@@ -67,9 +57,12 @@ func (e *escort) wokenInVain(c *charge) bool {
 }
 
 // TIF_SIGPENDING is one of these, by the kernel's release.
-var signalMarks uint64 = 1<<1 | 1<<2
+const signalMarks = 1<<1 | 1<<2
+
+var flagsField = "thread_info.flags"
 
 // toldOfSignal reports whether the kernel has marked the thread to look for signals. The mark outlasts a signal that another has taken.
+// Where it cannot be read, any thread may have it.
 func (c *charge) toldOfSignal() bool {
 	var r kernel.Reader
 	if c.task == 0 {
@@ -77,5 +70,5 @@ func (c *charge) toldOfSignal() bool {
 			c.task = task
 		}
 	}
-	return r.Field("task_struct", c.task, "thread_info.flags")&signalMarks != 0
+	return r.Field("task_struct", c.task, flagsField)&signalMarks != 0 || r.Err != nil
 }

@@ -9,10 +9,16 @@ import (
 )
 
 // Not parallel: it changes what every test sees of the host.
-func TestTheEndOfALoadShortensNoWriteWithoutBTF(t *testing.T) {
+func TestALoadShortensNoWriteWithoutBTF(t *testing.T) {
 	t.Cleanup(tracee.HideMarks())
+	for _, story := range []string{"bystander", "writers"} {
+		t.Run(story, func(t *testing.T) { signalDuringALoad(t, story) })
+	}
+}
+
+func signalDuringALoad(t *testing.T, story string) {
 	a := enginetest.New(t)
-	out := a.StartC("../testdata/lazy.c", "bystander")
+	out := a.StartC("../testdata/lazy.c", story)
 	out.Expect("<<ready>>")
 	a.Source = &enginetest.Slow{Store: a.Store, Delay: time.Hour}
 	a.Hold()

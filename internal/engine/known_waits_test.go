@@ -1,9 +1,0 @@
-//go:build known
-
-package engine_test
-
-import "testing"
-
-func TestKnownAnIgnoredSignalShortensAWriteToAReplacedNumber(t *testing.T) {
-	signalDuringALoad(t, "renumbered")
-}
