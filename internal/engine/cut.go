@@ -115,7 +115,8 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 			t.waste.note(time.Now(), c.paused, err)
 		}
 		if err == nil {
-			t.slowStops, t.tardy = 0, nil
+			t.slowStops = 0
+			t.tardy.forget()
 		} else if errors.Is(err, tracee.ErrSlow) {
 			t.slowStops = weigh(t.slowStops, time.Since(tried))
 		}
@@ -184,13 +185,9 @@ func (c *cutter) stopAll(ctx context.Context, held bool, wanted func(tid int) bo
 	if held {
 		c.stopping.Daring = tracee.StopAll
 	}
-	if c.stopping.Tardy = nil; c.stopping.Limit == lastLimit {
-		c.stopping.Tardy = c.tardy
-	}
+	c.tardy.describe(&c.stopping)
 	p, err := c.stop(ctx, 0, c.stopping)
-	if slow, ok := errors.AsType[*tracee.SlowError](err); ok {
-		c.tardy = slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.stopping.Tardy, slow.Tids))))
-	}
+	c.tardy.note(c.stopping, err)
 	if errors.Is(err, tracee.ErrSlow) {
 		c.count(c.stopping.Limit)
 		c.slowStops++
@@ -224,7 +221,7 @@ var errInVDSO = fmt.Errorf("a thread is inside the vDSO: %w", tracee.ErrBusy)
 
 // rush puts the worker and the actor ahead of all other work, until relax.
 func (c *cutter) rush() (relax func()) {
-	if !priority.Contended() {
+	if !priority.Contended() || c.tardy.limit != 0 { // The wait for late threads is too long for that.
 		return func() {}
 	}
 	done, granted := priority.Rush()

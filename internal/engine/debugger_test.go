@@ -145,3 +145,8 @@ func TestGDBKeepsItsProgramThroughMoves(t *testing.T) {
 		t.Errorf("gdb saw a cut: %s", out)
 	}
 }
+
+func TestNoDebuggerBecomesTraced(t *testing.T) {
+	needKernel(t)
+	runStories(t, "testdata/nested.c", "debugger_asks", "debugger_is_seized", "child_asks", "child_is_seized")
+}

@@ -9,15 +9,8 @@ import (
 	"github.com/stet-run/stet/internal/engine/enginetest"
 )
 
-func TestKnownAThreadThatIsVeryLateIsNotSaved(t *testing.T) {
-	must(t, cutLatecomer(t, 15*time.Second))
-}
-
 func TestKnownSomeOrdinaryStatesAreNotSaved(t *testing.T) {
-	t.Parallel()
-	for _, story := range []string{"nested", "stranger"} {
-		t.Run(story, func(t *testing.T) { enginetest.RunC(t, "testdata/known.c", story) })
-	}
+	enginetest.RunC(t, "testdata/known.c", "stranger")
 }
 
 func TestKnownProcessorLimitStartsAfresh(t *testing.T) {

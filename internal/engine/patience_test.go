@@ -65,11 +65,51 @@ func TestACheckpointIsNotGivenUpBeforeAStopHasHadItsLongestLimit(t *testing.T) {
 
 func TestAThreadThatIsLaterThanTheLongestLimitIsSaved(t *testing.T) {
 	t.Parallel()
-	must(t, cutLatecomer(t, 2*time.Second))
+	must(t, cutLatecomer(t, 2*time.Second, 1))
 }
 
-// cutLatecomer makes checkpoints of an actor with a thread that cannot stop until a stop has waited so long for it.
-func cutLatecomer(t *testing.T, delay time.Duration) (err error) {
+func TestEachCheckpointWaitsLongerForAVeryLateThread(t *testing.T) {
+	t.Parallel()
+	must(t, cutLatecomer(t, 15*time.Second, 2))
+}
+
+func TestACommandRunsWhileACutWaitsForALateThread(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	a.StartC("testdata/latecomer.c").Expect("running\n")
+	pids, _ := tracee.Walk(a.Sandbox.Pid())
+	unlock := lockPipe(t, pids[1], 9)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*enginetest.Timeout)
+	var cutting sync.WaitGroup
+	defer cutting.Wait()
+	defer cancel()
+	defer unlock()
+	cutting.Go(func() {
+		for ctx.Err() == nil {
+			_, _ = a.Tree.Cut(ctx, engine.CutOptions{MayBeLong: true}) // None can succeed.
+		}
+	})
+	tracer := awaitLongHold(ctx, pids[1], 12*time.Second) // Only the second long wait lasts that long.
+	a.Start("/bin/echo", "meanwhile").Expect("meanwhile\n")
+	if status, _ := tracee.ReadStatus(pids[1]); tracer == 0 || status.TracerPid != tracer {
+		t.Error("the command has waited for the cut")
+	}
+}
+
+// awaitLongHold returns the thread's tracer once one has had it for so long, or 0 if ctx ends.
+func awaitLongHold(ctx context.Context, tid int, delay time.Duration) int {
+	for since, tracer := time.Now(), 0; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+		if status, _ := tracee.ReadStatus(tid); status.TracerPid == 0 || status.TracerPid != tracer {
+			since, tracer = time.Now(), status.TracerPid
+		} else if time.Since(since) > delay {
+			return tracer
+		}
+	}
+	return 0
+}
+
+// cutLatecomer makes so many checkpoints of an actor with a thread that cannot stop until a stop has waited so long for it.
+func cutLatecomer(t *testing.T, delay time.Duration, checkpoints int) (err error) {
 	a := enginetest.New(t)
 	a.StartC("testdata/latecomer.c").Expect("running\n")
 	pids, _ := tracee.Walk(a.Sandbox.Pid())
@@ -80,17 +120,15 @@ func cutLatecomer(t *testing.T, delay time.Duration) (err error) {
 	defer watching.Wait()
 	defer cancel()
 	watching.Go(func() {
-		for since, tracer := time.Now(), 0; ctx.Err() == nil; time.Sleep(time.Millisecond) {
-			if status, _ := tracee.ReadStatus(pids[1]); status.TracerPid == 0 || status.TracerPid != tracer {
-				since, tracer = time.Now(), status.TracerPid
-			} else if time.Since(since) > delay {
-				waited.Store(true)
-				unlock()
-			}
+		if awaitLongHold(ctx, pids[1], delay) != 0 {
+			waited.Store(true)
+			unlock()
 		}
 	})
-	for again, began, cuts := true, time.Now(), 1; again; again, cuts = engine.WorthAnotherCut(err, began, cuts), cuts+1 {
-		_, err = a.Tree.Cut(ctx, engine.CutOptions{MayBeLong: true})
+	for range checkpoints {
+		for again, began, cuts := true, time.Now(), 1; again; again, cuts = engine.WorthAnotherCut(err, began, cuts), cuts+1 {
+			_, err = a.Tree.Cut(ctx, engine.CutOptions{MayBeLong: true})
+		}
 	}
 	if err != nil && waited.Load() { // On a busy host another obstacle may have met a checkpoint whose time was over.
 		a.Cut()

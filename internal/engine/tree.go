@@ -57,8 +57,8 @@ type Tree struct {
 	memory    *memory.Tracker
 	shared    *shmem.Tracker
 	files     *fds.Tracker
-	slowStops int   // Since the last cut.
-	tardy     []int // The threads that the last of those waited for.
+	slowStops int // Since the last cut.
+	tardy     tardiness
 	tasks     task.Memo
 	caution   caution
 	lastPause time.Duration
@@ -266,6 +266,7 @@ func (p *pause) stopWhole(ctx context.Context, options tracee.Options) (err erro
 		return err
 	}
 	options.Census, options.Slow, options.Roster = t.config.Sandbox.Cgroup().Procs, t.config.Sandbox.Cgroup().Throttle, &t.roster
+	options.Aside = func(wait func()) error { return p.stepAside(ctx, wait) }
 	options.Beginning = func() {
 		if beginning != nil {
 			beginning()

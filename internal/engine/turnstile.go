@@ -10,6 +10,7 @@ import (
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -17,6 +18,8 @@ import (
 // A thread has only one tracer, so a program's own ptrace attach would fail if a pause held its
 // target. A seccomp filter therefore has each attach wait for the worker, which lets it through between
 // pauses. Init keeps the filter's descriptor, so that attaches wait while the worker restarts.
+//
+// It refuses an attach after which a debugger would itself be traced, because a pause could not borrow such threads.
 
 // attachFilter returns the filter, as the kernel takes it.
 func attachFilter() (code []byte, err error) {
@@ -91,20 +94,66 @@ func (t *Tree) admitAttaches() {
 		case <-t.ctx.Done():
 			return
 		}
+		if t.tardy.awaited.Load() { // That stop has its threads without the token.
+			<-t.tracing
+			time.Sleep(10 * time.Millisecond)
+			continue
+		}
 		// A caller that a pause has interrupted meanwhile is not found, and calls again. So
 		// does, after the next pause, one that a dying worker has taken and not answered.
 		err = control(t.turnstile, func(fd int) error {
-			id, tid, err := nextCaller(fd)
-			if err == nil {
-				err = letThrough(fd, id)
+			a, err := nextAttach(fd)
+			if err != nil {
+				return err
+			} else if a.nests() {
+				return answer(fd, a.id, unix.EPERM)
 			}
-			if err == nil {
-				awaitProgress(tid)
+			if err = answer(fd, a.id, 0); err == nil {
+				awaitProgress(a.caller)
 			}
 			return err
 		})
 		<-t.tracing
 	}
+}
+
+// An attach is a call that waits at the turnstile.
+type attach struct {
+	id      uint64
+	caller  int // The host's id of its thread.
+	request uint64
+	target  int32 // As the actor numbers it.
+}
+
+// nests reports whether the attach would give a traced thread one to trace, or a tracer to a debugger.
+// The kernel refuses it for any other fault. Without BTF no debugger is saved anyway.
+func (a attach) nests() bool {
+	var r kernel.Reader
+	debugger, target := a.caller, a.caller
+	if a.request == unix.PTRACE_TRACEME {
+		debugger = int(r.Field("task_struct", r.Task(a.caller, 0).Number("real_parent"), "pid"))
+	} else {
+		target = hostID(a.caller, a.target)
+	}
+	task := r.Task(target, 0)
+	debugs := task.Number("ptraced.next") != task.At("ptraced")
+	status, _ := tracee.ReadStatus(debugger)         // One that has gone has no tracer.
+	tracer, _ := tracee.ReadStatus(status.TracerPid) // One on the host does not count.
+	return r.Err == nil && (debugs || status.TracerPid != 0 && hostID(a.caller, int32(tracer.NSTid)) == status.TracerPid)
+}
+
+// hostID returns the host's id of the thread that the thread tid knows by id, or 0.
+func hostID(tid int, id int32) int {
+	namespace, err := unix.Open(fmt.Sprintf("/proc/%d/ns/pid", tid), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0
+	}
+	defer unix.Close(namespace)
+	found, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(namespace), unix.NS_GET_PID_FROM_PIDNS, uintptr(id))
+	if errno != 0 {
+		return 0
+	}
+	return int(found)
 }
 
 // awaitProgress waits until a thread that has just been woken is surely past its call: it sleeps again, or has run for a while.

@@ -32,12 +32,5 @@ int main(int argc, char **argv) {
 		CHECK(wait(0) > 0);
 	}
 	if (!strcmp(argv[1], "sockets")) sockets();
-	if (!strcmp(argv[1], "nested")) { // As under strace -f gdb.
-		if (!fork()) {
-			if (!fork()) _exit(ptrace(PTRACE_TRACEME, 0, 0, 0) || raise(SIGUSR1));
-			_exit(wait(0) < 0 || ptrace(PTRACE_TRACEME, 0, 0, 0) || raise(SIGUSR1));
-		}
-		CHECK(wait(0) > 0);
-	}
 	cut();
 }

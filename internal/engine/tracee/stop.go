@@ -25,8 +25,11 @@ type Options struct {
 	// Lead, unless it is 0, is a thread that is mostly inside the vDSO. It gets Leading to leave that before any other is stopped.
 	Lead    int
 	Leading time.Duration
-	// Tardy lists threads that were late for an earlier stop. They get up to ten seconds before any other is stopped.
-	Tardy []int
+	// Tardy lists threads that were late for an earlier stop. They get TardyLimit before any other is stopped.
+	// Aside must then be set. It calls wait, during which the stop touches nothing but those threads, and not the Roster.
+	Tardy      []int
+	TardyLimit time.Duration
+	Aside      func(wait func()) error
 	// ClockOffset is the tree's monotonic clock less the caller's.
 	ClockOffset time.Duration
 	// Filters is the number of seccomp filters that are not the programs' own.

@@ -2,8 +2,10 @@ package tracee
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,12 +18,40 @@ func (s *stopper) awaitTardy(tids []int) ([]int, error) {
 	}
 	s.wakings++
 	err := s.seize(tardy, nil, false)
-	for b := newBackoff(); err == nil && len(s.inState(running)) > 0 && b.elapsed() < stragglerLimit && s.ctx.Err() == nil; b.wait() {
-		err = s.onTracers((*tracer).gather, nil)
+	until := time.Now().Add(s.options.TardyLimit)
+	waits := func() bool {
+		return err == nil && len(s.inState(running)) > 0 && time.Now().Before(until) && s.ctx.Err() == nil
+	}
+	for waits() {
+		failure := s.options.Aside(func() {
+			heldSince := time.Now()
+			for b := newBackoff(); waits() && time.Since(heldSince) < stragglerLimit; b.wait() {
+				if err = s.onTracers((*tracer).gather, nil); len(s.inState(stopped)) == 0 {
+					heldSince = time.Now()
+				}
+			}
+		})
+		if err = cmp.Or(err, failure); waits() { // Those that have stopped do not wait any longer for the rest.
+			err = s.onTracers((*tracer).letGo, nil)
+		}
 	}
 	_, tids, s.depths = s.roster.walk(s.root)
 	s.roster.describeSleeps(s.options.ClockOffset)
 	return tids, err
+}
+
+// letGo detaches the tracer's stopped threads before the group has been assembled.
+func (tr *tracer) letGo() error {
+	for _, t := range tr.threads {
+		if t.state != stopped {
+			continue
+		} else if tr.group.rescue(t); t.lost {
+			return fmt.Errorf("a call in pid %d has not returned: %w", t.NSTid, ErrBusy)
+		} else if err := tr.detach(t); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // worthWaiting reports whether a failed stop should wait for a thread that it has interrupted.
