@@ -76,7 +76,8 @@ func alarmTag(tid int) (_ tag, asleep bool) {
 	regs := r.Registers(thread)
 	for _, field := range []string{"orig_ax", "ax"} { // An interrupt may come just before it makes the call again.
 		nr, mark := splitCall(&unix.PtraceRegs{Orig_rax: regs.Number(field)})
-		if _, known := waits[nr]; r.Err == nil && mark&tagAlarm != 0 && mark&tagTimed != 0 && (known || nr == unix.SYS_RESTART_SYSCALL) {
+		_, counts := countdowns[nr]
+		if _, known := waits[nr]; r.Err == nil && mark&tagAlarm != 0 && mark&tagTimed != 0 && (known || counts || nr == unix.SYS_RESTART_SYSCALL) {
 			return mark & alarmBits, field == "orig_ax" && thread.Number("__state")&stateBits == interruptible
 		}
 	}
