@@ -3,7 +3,6 @@ package sysv
 import (
 	"errors"
 	"fmt"
-	"os"
 
 	"golang.org/x/sys/unix"
 
@@ -22,17 +21,28 @@ var highest = map[string]string{
 	countLimit: "65536", posixSizeLimit: "16777216", queuesLimit: "2147483647",
 }
 
-// readLimits returns the values of the limits in highest. The calling thread must have joined the namespace.
-func readLimits() (map[string]string, error) {
-	values := map[string]string{}
-	for name := range highest {
-		value, err := os.ReadFile("/proc/sys/" + name)
+// defaults has each setting of the namespace that an actor may change, as a new one has it.
+var defaults = map[string]string{
+	sizeLimit: "8192\n", capacityLimit: "16384\n", "kernel/msgmni": "32000\n", semaphoreLimits: "32000\t1024000000\t500\t32000\n",
+	"kernel/shmmax": "18446744073692774399\n", "kernel/shmall": "18446744073692774399\n", "kernel/shmmni": "4096\n",
+	queuesLimit: "256\n", countLimit: "10\n", posixSizeLimit: "8192\n", "fs/mqueue/msg_default": "10\n", "fs/mqueue/msgsize_default": "8192\n",
+}
+
+// saveSettings follows the objects. The calling thread must have joined the namespace.
+func (st *State) saveSettings() error {
+	st.Limits, st.Settings = map[string]string{}, map[string]string{}
+	for name, usual := range defaults {
+		value, err := tracee.ReadFile("/proc/sys/" + name)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		values[name] = string(value)
+		if _, lifted := highest[name]; lifted && !st.empty() {
+			st.Limits[name] = string(value)
+		} else if string(value) != usual {
+			st.Settings[name] = string(value)
+		}
 	}
-	return values, nil
+	return nil
 }
 
 func (ns *namespace) setLimits(values map[string]string) error {

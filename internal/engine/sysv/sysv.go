@@ -21,7 +21,9 @@ import (
 // State is an IPC namespace at one cut, less its shared memory.
 type State struct {
 	// Limits holds files under /proc/sys, if there is anything that they limit.
-	Limits      map[string]string `cbor:",omitempty"`
+	Limits map[string]string `cbor:",omitempty"`
+	// Settings holds those under /proc/sys that the actor has changed, and that are not among those.
+	Settings    map[string]string `cbor:",omitempty"`
 	Queues      []*Queue          `cbor:",omitempty"`
 	Semaphores  []*SemaphoreSet   `cbor:",omitempty"`
 	POSIXQueues []*POSIXQueue     `cbor:",omitempty"`
@@ -66,12 +68,7 @@ func Capture(sb *sandbox.Sandbox, procs []*tracee.Process) (*State, error) {
 		ns.procs[p.NSPid] = p
 	}
 	err := nscall.InNamespace(sb, "ipc", func() error {
-		if err := errors.Join(ns.saveQueues(st), ns.saveSemaphores(st, procs), ns.savePOSIXQueues(st)); err != nil || st.empty() {
-			return err
-		}
-		var err error
-		st.Limits, err = readLimits()
-		return err
+		return errors.Join(ns.saveQueues(st), ns.saveSemaphores(st, procs), ns.savePOSIXQueues(st), st.saveSettings())
 	})
 	if err != nil {
 		return nil, fmt.Errorf("save IPC objects: %w", err)
@@ -114,10 +111,11 @@ func Restore(sb *sandbox.Sandbox, st *State, procs map[int]*tracee.Process) erro
 
 // RestoreLimits follows [Restore] and [WithUnlinked], which raise the limits.
 func RestoreLimits(st *State, init *tracee.Process) error {
-	if st.empty() {
+	if st == nil {
 		return nil
 	}
-	return (&namespace{procs: map[int]*tracee.Process{1: init}}).setLimits(st.Limits)
+	ns := &namespace{procs: map[int]*tracee.Process{1: init}}
+	return errors.Join(ns.setLimits(st.Limits), ns.setLimits(st.Settings))
 }
 
 func (ns *namespace) inner(id uint32) int { return int(id) - ns.sb.HostID() }

@@ -13,12 +13,22 @@ import (
 const ShareDir = "machine"
 
 // coverKernelFiles shows the actor's own boot id and limits in place of the kernel's, as far as it has files for them.
+// It keeps the actor from changing the settings that are not saved.
 func coverKernelFiles() error {
 	err := cover(bootFile, "/proc/sys/kernel/random/boot_id")
 	for name, path := range share.Covers {
 		err = errors.Join(err, cover(ShareDir+"/"+name, path))
 	}
-	return err
+	// No cut holds these. To set the first in a restore would destroy segments, and the second is the host's own on older kernels.
+	return errors.Join(err, makeReadOnly("/proc/sys/kernel/shm_rmid_forced"), makeReadOnly("/proc/sys/kernel/pid_max"))
+}
+
+func makeReadOnly(path string) error {
+	const flags = unix.MS_BIND | unix.MS_REMOUNT | unix.MS_RDONLY | unix.MS_NOSUID | unix.MS_NODEV | unix.MS_NOEXEC
+	if err := mountAt(newRoot+path, newRoot+path, "", unix.MS_BIND, ""); err != nil {
+		return err
+	}
+	return mountAt("", newRoot+path, "", flags, "")
 }
 
 func cover(name, path string) error {

@@ -2,6 +2,7 @@
 #include <mqueue.h>
 #include <sys/msg.h>
 #include <sys/sem.h>
+#include <sys/shm.h>
 
 #define SCENE(f) if (!strcmp(argv[1], #f)) { f(); return 0; }
 
@@ -123,8 +124,26 @@ static void unlinked_over_limits(void) {
 	CHECK(has_limit("/proc/sys/fs/mqueue/msg_max", "2\n") && has_limit("/proc/sys/fs/mqueue/msgsize_max", "128\n"));
 }
 
+// Each setting that an actor may change is kept, also where nothing that it limits exists yet. A segment outlasts a lower limit.
+static void settings(void) {
+	static const char *changed[][2] = {
+		{"kernel/msgmax", "100\n"}, {"kernel/msgmnb", "200\n"}, {"kernel/msgmni", "3\n"}, {"kernel/sem", "4\t5\t6\t7\n"},
+		{"kernel/shmmax", "4096\n"}, {"kernel/shmall", "1\n"}, {"kernel/shmmni", "1\n"}, {"fs/mqueue/queues_max", "8\n"},
+		{"fs/mqueue/msg_max", "9\n"}, {"fs/mqueue/msgsize_max", "300\n"}, {"fs/mqueue/msg_default", "2\n"}, {"fs/mqueue/msgsize_default", "200\n"},
+	};
+	int segment = shmget(IPC_PRIVATE, 1 << 20, 0600);
+	CHECK(segment >= 0 && shmget(IPC_PRIVATE, 1 << 20, 0600) >= 0 && chdir("/proc/sys") == 0);
+	for (int i = 0; i < 12; i++) set_limit(changed[i][0], changed[i][1]);
+	CHECK(open("kernel/shm_rmid_forced", O_WRONLY) == -1 && open("kernel/pid_max", O_WRONLY) == -1);
+	int held = open("kernel/pid_max", O_RDONLY);
+	checkpoint(), checkpoint();
+	CHECK(read(held, &(char){0}, 1) == 1);
+	for (int i = 0; i < 12; i++) CHECK(has_limit(changed[i][0], changed[i][1]));
+	CHECK(shmat(segment, 0, 0) != (void *)-1 && has_limit("kernel/shm_rmid_forced", "0\n"));
+}
+
 int main(int argc, char **argv) {
 	SCENE(messages) SCENE(semaphores) SCENE(posix_queue) SCENE(notification) SCENE(unlinked_queues) SCENE(lowered_limits)
-	SCENE(unlinked_over_limits)
+	SCENE(unlinked_over_limits) SCENE(settings)
 	return 2;
 }
