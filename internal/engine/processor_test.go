@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -20,7 +21,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/trampoline"
 )
 
-// poorerCPU is this processor without AVX-512, and without an instruction set that every other has.
+// poorerCPU is this processor without AVX-512, and without POPCNT in case it has none.
 func poorerCPU() engine.Features {
 	f := engine.LocalCPU()
 	f.Flags = slices.DeleteFunc(slices.Clone(f.Flags), func(flag string) bool { return strings.HasPrefix(flag, "avx512") || flag == "popcnt" })
@@ -81,10 +82,14 @@ func TestProgramsLoadLibrariesOnARicherProcessor(t *testing.T) {
 		"through ld":  {"/lib64/ld-linux-x86-64.so.2", "./dynamic"},
 		"python":      {"/usr/bin/python3", "-uc", "input('ready'); import ctypes, os, ssl, subprocess; ctypes.CDLL(None).dlopen(b'/app/late.so', 1); ssl.create_default_context(); subprocess.run('true'); print('survived')"},
 		"node":        {"node", "-e", `console.log("ready"); process.stdin.once("data", () => { try { process.dlopen({exports: {}}, "/app/late.so") } catch (e) { if (/self-register/.test(e)) console.log("survived") } process.exit() })`},
+		"java":        {"sh", "-c", `echo 'class L { public static void main(String[] a) throws Exception { System.out.println("ready"); System.in.read(); System.load("/app/late.so"); System.out.println("survived"); } }' >L.java; exec java L.java`},
 		"later child": {"bash", "-c", "echo ready; read; (echo | ./dynamic)"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			if _, err := exec.LookPath(name); name == "java" && err != nil {
+				t.Skip(err)
+			}
 			a := enginetest.New(t)
 			a.Install("/app/late.so", library)
 			a.Install("/app/dynamic", enginetest.CompileC(t, source))

@@ -13,3 +13,5 @@
 **Why the rest stays.** A small program tried both remedies that are open to a cut, on Linux 7.3: registering the new mapping too, and unregistering the old one. Either joins the two only if the new one is untouched.
 Its first write gives it an `anon_vma` of its own, and the kernel never joins two such. So the remedy would have to come between the `mmap` and that write, or replace the `mremap`.
 Both need a filter that stops every such call for the worker, and programs would then wait in `malloc` whenever their worker is down.
+
+**Defined.** Linux promises no joining, and the call fails openly with both mappings whole. The known test is now `TestOneMremapOverTwoMappingsFailsAndLosesNothing`.

@@ -15,3 +15,5 @@ Reading those bytes in the pause would not mend it, since any earlier writeback 
 Only tmpfs keeps them. There `/dev/shm` would count against `--memory` in place of `--disk`, so that programs which follow the last release's manual could be killed, and its files would lose their inode numbers.
 
 A small program confirmed the first step on plain ext4, without Stet: one `sync_file_range` turned such a byte to zero in the running program's own mapping. A cut flushes ahead while the actor runs, so no reading of those bytes can be sure to come between a write and that.
+
+**Defined.** POSIX promises nothing for those bytes, and no cut can come before the kernel's own writeback. The manual says so, and the known test is now `TestDevShmKeepsOnlyTheBytesWithinAFile`.

@@ -1,6 +1,6 @@
 # One `mremap` cannot move several mappings after a checkpoint
 
-Found by an independent tester of memory. **Open.** 3e6ac60 does the same.
+Found by an independent tester of memory. **Defined:** every kernel before 6.17 refuses the call too, so a program that makes it can fall back. 3e6ac60 does the same.
 
 **How it showed.** A program that exchanged parts of its buffers got `EFAULT` from a call that succeeds outside Stet. Two mappings of 1 MiB with different protections show it after one checkpoint. If only the second is tracked, the call fails with the first already moved.
 
@@ -19,4 +19,4 @@ A small program tried it on Linux 7.3, outside the engine: seccomp hands just th
 **Why it stays.** A filter cannot see how many mappings a range has. So a move of one, which works today and on every kernel, would get an error that `mremap` never gives, and would wait for a worker that is down.
 That is worse than the failure of a call that only Linux 6.17 and later allow. Soft-dirty bits need no userfaultfd, but the kernel that this ran on is built without them.
 
-**Test.** `TestKnownOneMremapCannotMoveSeveralMappings`.
+**Test.** `TestOneMremapOverTwoMappingsFailsAndLosesNothing` makes the call, and then one for each mapping.

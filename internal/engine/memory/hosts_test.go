@@ -100,7 +100,7 @@ func TestOnlyAnActorWithGuardRegionsNeedsAKernelThatHasThem(t *testing.T) {
 		t.Skip("this kernel has none")
 	}
 	older := engine.LocalCPU()
-	older.VDSO, _ = memory.DescribeVDSO()
+	older.VDSO = slices.DeleteFunc(slices.Clone(older.VDSO), func(name string) bool { return name == "MADV_GUARD_INSTALL" })
 	a := enginetest.New(t)
 	out := a.Start("python3", "-uc", "import mmap; m = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE); input('1'); m.madvise(102); input('2')")
 	for n := range 2 {

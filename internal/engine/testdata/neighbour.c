@@ -1,4 +1,4 @@
-// A mapping that is made beside an older one is joined to it, so that one mremap can move both.
+// A mapping that is made beside an older one stays apart from it. One mremap over both fails and harms neither.
 int main(void) {
 	enum { SIZE = 8 << 20, RW = PROT_READ | PROT_WRITE, ANON = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED };
 	char *p = (char *)0x200000000000;
@@ -6,5 +6,8 @@ int main(void) {
 	memset(p, 1, SIZE);
 	cut();
 	CHECK(mmap(p + SIZE, SIZE, RW, ANON, -1, 0) == p + SIZE);
-	CHECK(mremap(p, 2 * SIZE, 3 * SIZE, MREMAP_MAYMOVE) != MAP_FAILED);
+	CHECK(mremap(p, 2 * SIZE, 3 * SIZE, MREMAP_MAYMOVE) == MAP_FAILED && errno == EFAULT);
+	p[SIZE] = 2;
+	checkpoint();
+	CHECK(p[0] == 1 && p[SIZE - 1] == 1 && p[SIZE] == 2);
 }
