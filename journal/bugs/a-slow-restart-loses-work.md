@@ -24,5 +24,7 @@ So after an announced restart the new lease is opened only once they are found, 
 To have the leader wait out the whole 30 s for a replaced lease would have held up drains and removals after every restart. After a crash the lease is still opened first.
 With one actor that test passed without the fix, since the leader chose the same worker again; it has eight.
 
+**Run** on a local cluster whose supervisor was held up. After a gap of 15 s the actor counted on in its epoch, with no loss. A worker that stayed away had it fail over after 32 s: the 30 s count from the leader's first reading of the record.
+
 **Tests.** `TestASlowRestartLosesNothing` and `TestARestartThatIsSlowToFindItsActorsLosesNothing`; in the simulator, `TestASlowRestartLosesNoActor` and `TestARestartThatNeverEndsIsAFailover`.
 In `test/clustertest`, the death of a host is played by an orderly stop, so there its store now drops the announcement.

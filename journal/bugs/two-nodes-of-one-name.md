@@ -35,6 +35,8 @@ Under a leader of 235eed42 that has lost its index, a rebooted worker that no he
 
 **Tests.** `TestASecondWorkerOfOneNameIsRefused` and `TestAnotherMachineTakesADeadWorkersName`. In the simulator, `TestANamesakeEndsNoLiveLease`, `TestRebootedWorkersAreSoonBack` and `TestRandomFaultsWithRebootsAndPlannedRestarts`.
 
+**Run** on a local cluster, with one worker's identity copied to another machine: the copy exited after 6 s, again and again, and the first's actor kept its epoch. When the first host was killed, the copy was ready under its name in 1 s.
+
 ## A gateway with a controller's name
 
 `node ls` showed whichever had announced itself last, as members are kept by name. The controller now wins; the gateway's announcement is refused, and it logs that. It goes on serving, so that an upgrade stops no traffic.

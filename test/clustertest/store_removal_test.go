@@ -68,8 +68,8 @@ func (c *cluster) isRevoked(holder string) bool {
 	return strings.Contains(string(data), holder)
 }
 
-func TestAnInterruptedRemovalStillRevokesAStoreNode(t *testing.T) {
-	t.Parallel()
+// interruptRemoval returns a cluster in which s2 is leaving, and nobody waits for that.
+func interruptRemoval(t *testing.T) (*cluster, *fakeStores) {
 	c := newCluster(t, 1, 0)
 	s := c.addStores()
 	ctx, interrupt := context.WithCancel(c.ctx)
@@ -78,6 +78,12 @@ func TestAnInterruptedRemovalStillRevokesAStoreNode(t *testing.T) {
 	c.eventually("it is leaving", s.isLeaving)
 	interrupt()
 	equal(t, removal() != nil, true)
+	return c, s
+}
+
+func TestAnInterruptedRemovalStillRevokesAStoreNode(t *testing.T) {
+	t.Parallel()
+	c, s := interruptRemoval(t)
 	must(c.Nodes(c.ctx))(t)
 	equal(t, c.isRevoked("store/s2"), false)
 	s.with(func() { delete(s.members, "s2") })
@@ -100,14 +106,7 @@ func TestAStoreNodeThatIsWipedWhileItLeavesIsRemoved(t *testing.T) {
 
 func TestANewLeaderFinishesAnInterruptedRemoval(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, 0)
-	s := c.addStores()
-	ctx, interrupt := context.WithCancel(c.ctx)
-	defer interrupt()
-	removal := background(func() error { return c.RemoveNode(ctx, "s2") })
-	c.eventually("it is leaving", s.isLeaving)
-	interrupt()
-	equal(t, removal() != nil, true)
+	c, s := interruptRemoval(t)
 	c.wipe("c1")
 	c.start("c1")
 	c.awaitReady()
