@@ -17,6 +17,7 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/priority"
 	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/base/wallclock"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/shmem"
@@ -365,9 +366,9 @@ func (c *cutter) capture(p *pause, k *capture) error {
 	}
 	k.Sessions = slices.Collect(maps.Values(slots))
 	k.Monotonic, k.Boottime = c.config.Sandbox.Clocks()
-	k.Wall = time.Duration(time.Now().UnixNano())
+	k.Wall = time.Duration(wallclock.Now().UnixNano())
 	monotonicOffset, boottimeOffset := c.config.Sandbox.Offsets()
-	k.ClockData = memory.NewClockData(k.Wall, k.Monotonic, monotonicOffset, boottimeOffset)
+	k.ClockData = memory.NewClockData(time.Duration(time.Now().UnixNano()), k.Monotonic, monotonicOffset, boottimeOffset)
 	k.rest.note(p.Group)
 	k.Histories, k.Limited = c.starts.Histories(), c.limited
 	k.Numbers, k.BootID = c.config.Sandbox.Devices(), c.config.Sandbox.BootID()

@@ -80,6 +80,11 @@ func TestALimitOnProcessorTimeOutlastsTheWorker(t *testing.T) {
 	}
 }
 
+func TestANewLimitOnProcessorTimeCountsFromTheLastRestore(t *testing.T) {
+	needKernel(t)
+	runStories(t, "testdata/quirks.c", "new_limit")
+}
+
 func TestALimitOnProcessorTimeCountsNoTimeThatItsProgramCouldNotSee(t *testing.T) {
 	needKernel(t)
 	runStories(t, "testdata/quirks.c", "later_limit")

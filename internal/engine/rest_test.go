@@ -9,6 +9,8 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/wallclock"
+	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/kernel"
 )
@@ -132,4 +134,22 @@ func TestARestoredTreeRunsOnlyOnceItIsResumed(t *testing.T) {
 func procOf(t *testing.T, a *enginetest.Actor, out *enginetest.Output) string {
 	t.Helper()
 	return "/proc/" + strconv.Itoa(a.Sandbox.Pid()) + "/root/proc/" + strconv.Itoa(out.Session().Pid())
+}
+
+// It is not parallel, as it corrects this process's clock. Each of the two workers' clocks is wrong in turn.
+func TestAWorkersWrongClockIsNoTimeAway(t *testing.T) {
+	const wrong = 20 * time.Minute
+	behind := func(by time.Duration) { wallclock.Agree(time.Now().Add(by).UnixMilli(), time.Now()) }
+	defer behind(0)
+	a := enginetest.New(t)
+	a.Start("cat")
+	for _, c := range []struct{ source, target, passed time.Duration }{{wrong, 0, -wrong}, {-wrong, 0, wrong}, {0, wrong, wrong}} {
+		behind(c.source)
+		state := a.Cut().State
+		behind(c.target + time.Hour) // This machine's clock stands still, so by the cluster's an hour and the rest have passed.
+		needs, err := engine.Describe(state)
+		if must(t, err); needs.Away.Round(wrong) != time.Hour+c.passed {
+			t.Errorf("%+v: it was away for %v", c, needs.Away)
+		}
+	}
 }

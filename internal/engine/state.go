@@ -10,6 +10,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/base/wallclock"
 	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
@@ -25,7 +26,7 @@ import (
 type state struct {
 	Version             int
 	Monotonic, Boottime time.Duration
-	Wall                time.Duration `cbor:",omitempty"` // Since 1970.
+	Wall                time.Duration `cbor:",omitempty"` // Since 1970, by most of the cluster's clocks.
 	CPU                 Features
 	Numbers             sandbox.Devices
 	BootID              string `cbor:",omitempty"` // A sandbox with another is a fork's.
@@ -143,7 +144,7 @@ func Describe(state []byte) (Needs, error) {
 	}
 	var away time.Duration
 	if s.Wall != 0 {
-		away = max(time.Since(time.Unix(0, int64(s.Wall))), 0)
+		away = max(wallclock.Now().Sub(time.Unix(0, int64(s.Wall))), 0)
 	}
 	s.Numbers.Copies = s.Descriptors.Copies(s.Files)
 	return Needs{

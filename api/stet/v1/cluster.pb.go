@@ -405,7 +405,9 @@ type RenewResponse struct {
 	// Not 0 while the worker is cordoned, and different for each cordon. It then takes no further actor.
 	Cordon uint64 `protobuf:"varint,60,opt,name=cordon,proto3" json:"cordon,omitempty"`
 	// The leader heeds the report's `kept`. It does not while it takes the worker's actors away.
-	Keeps         bool `protobuf:"varint,61,opt,name=keeps,proto3" json:"keeps,omitempty"`
+	Keeps bool `protobuf:"varint,61,opt,name=keeps,proto3" json:"keeps,omitempty"`
+	// The present by most nodes' wall clocks, in milliseconds since 1970. The worker dates its cuts by it, and times a restored actor's absence.
+	PresentMs     int64 `protobuf:"varint,80,opt,name=present_ms,json=presentMs,proto3" json:"present_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -487,6 +489,13 @@ func (x *RenewResponse) GetKeeps() bool {
 		return x.Keeps
 	}
 	return false
+}
+
+func (x *RenewResponse) GetPresentMs() int64 {
+	if x != nil {
+		return x.PresentMs
+	}
+	return 0
 }
 
 type ContestRequest struct {
@@ -2671,7 +2680,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\bclock_ms\x18G \x01(\x03R\aclockMs\x12\x14\n" +
 	"\x05fault\x18n \x01(\tR\x05fault\x12\x1d\n" +
 	"\n" +
-	"stalled_ms\x18o \x01(\x03R\tstalledMsJ\x04\b\x1f\x10 \"\xd5\x01\n" +
+	"stalled_ms\x18o \x01(\x03R\tstalledMsJ\x04\b\x1f\x10 \"\xf4\x01\n" +
 	"\rRenewResponse\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12%\n" +
 	"\x0ereport_version\x18\x02 \x01(\x04R\rreportVersion\x12\x18\n" +
@@ -2679,7 +2688,9 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x05floor\x18\x1e \x01(\rR\x05floor\x12'\n" +
 	"\x0fcluster_version\x18! \x01(\rR\x0eclusterVersion\x12\x16\n" +
 	"\x06cordon\x18< \x01(\x04R\x06cordon\x12\x14\n" +
-	"\x05keeps\x18= \x01(\bR\x05keeps\"&\n" +
+	"\x05keeps\x18= \x01(\bR\x05keeps\x12\x1d\n" +
+	"\n" +
+	"present_ms\x18P \x01(\x03R\tpresentMs\"&\n" +
 	"\x0eContestRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\"`\n" +
 	"\x0fContestResponse\x12\x14\n" +

@@ -5,11 +5,13 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/stet-run/stet/internal/base/wallclock"
 )
 
 const (
 	// clocksAgree is the difference up to which a node's clock counts as the leader's. A reading takes time to arrive.
-	clocksAgree = 2 * time.Second
+	clocksAgree = wallclock.Tolerance
 	// clockKept is by how much a node's last reading may be older than the newest of any.
 	clockKept = time.Minute
 )
@@ -20,6 +22,9 @@ type clocks struct {
 	mu       sync.Mutex
 	readings map[string]clockReading
 	newest   time.Time
+	// agreed is how far ahead of the leader's clock the present was when that was last worked out.
+	agreed   time.Duration
+	agreedAt time.Time
 }
 
 // A clockReading is what a node's clock showed, and when that was heard by the leader's monotonic clock.
@@ -71,4 +76,19 @@ func (c *clocks) skews() (least, most time.Duration, known bool) {
 	}
 	slices.Sort(all)
 	return all[(len(all)-1)/2], all[len(all)/2], len(c.readings) > 0
+}
+
+// present returns the time by most clocks. The leader's own decides between two halves. It is cheap enough for each renewal.
+func (c *clocks) present() time.Time {
+	c.mu.Lock()
+	agreed, at := c.agreed, c.agreedAt
+	c.mu.Unlock()
+	if time.Since(at) > time.Second {
+		least, most, _ := c.skews()
+		agreed, at = min(max(least, 0), most), time.Now()
+		c.mu.Lock()
+		c.agreed, c.agreedAt = agreed, at
+		c.mu.Unlock()
+	}
+	return at.Round(0).Add(agreed + time.Since(at)) // A step of the leader's clock since then does not show.
 }

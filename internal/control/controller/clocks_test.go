@@ -33,3 +33,28 @@ func TestNoSingleClockShortensALifetime(t *testing.T) {
 		}
 	}
 }
+
+func TestThePresentIsThatOfMostClocks(t *testing.T) {
+	const day = 24 * time.Hour
+	for name, c := range map[string]struct {
+		others []time.Duration
+		want   time.Duration
+	}{
+		"no other":               {},
+		"one of two is behind":   {others: []time.Duration{0, -day}},
+		"one of two is ahead":    {others: []time.Duration{day, 0}},
+		"the only other differs": {others: []time.Duration{day}},
+		"the leader is ahead":    {[]time.Duration{-day, -day}, -day},
+		"the leader is behind":   {[]time.Duration{day, day, 0}, day},
+	} {
+		var all clocks
+		for i, ahead := range c.others {
+			all.hear(fmt.Sprint(i), time.Now().Add(ahead).UnixMilli())
+		}
+		for range 2 {
+			if got := time.Until(all.present()).Round(time.Hour); got != c.want {
+				t.Errorf("%s: the present is %v ahead, want %v", name, got, c.want)
+			}
+		}
+	}
+}

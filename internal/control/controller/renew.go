@@ -173,7 +173,7 @@ func (svc leaseService) Contest(ctx context.Context, req *connect.Request[v1.Con
 // grant returns the answer to send after a sync, or nil if the lease's record must be read first.
 func (svc leaseService) grant(r placement.Renewal) *v1.RenewResponse {
 	var state lease.State
-	res := &v1.RenewResponse{Floor: wire.Level}
+	res := &v1.RenewResponse{Floor: wire.Level, PresentMs: svc.clocks.present().UnixMilli()}
 	svc.do(func(now time.Duration) {
 		state, res.ReportVersion = svc.sched.Renew(now, r)
 		res.Keeps = svc.sched.Keeps(r.Owner.Node)

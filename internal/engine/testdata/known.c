@@ -1,4 +1,4 @@
-// Each story is a known issue: an ordinary state that is refused, or a limit that is forgotten.
+// Each story is a known issue: an ordinary state that is refused.
 #include <sys/ptrace.h>
 
 static void sockets(void) {
@@ -12,21 +12,7 @@ static void sockets(void) {
 	for (;;) pause();
 }
 
-// A limit that is set after a restore should count the time before it too.
-static void limit(void) {
-	int status;
-	if (!fork()) {
-		while (clock() < 1.5 * CLOCKS_PER_SEC) {}
-		checkpoint();
-		CHECK(setrlimit(RLIMIT_CPU, &(struct rlimit){2, 2}) == 0);
-		while (clock() < 3 * CLOCKS_PER_SEC) {}
-		_exit(0);
-	}
-	CHECK(wait(&status) > 0 && status == SIGKILL);
-}
-
 int main(int argc, char **argv) {
-	if (!strcmp(argv[1], "limit")) return limit(), 0;
 	if (!strcmp(argv[1], "stranger")) { // It has no right to set its ids again.
 		if (!fork()) _exit(ptrace(PTRACE_TRACEME, 0, 0, 0) || setresuid(1, 2, 2) || raise(SIGUSR1));
 		CHECK(wait(0) > 0);

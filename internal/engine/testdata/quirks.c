@@ -135,9 +135,23 @@ static void later_limit(void) {
 	for (int i = 0; i < 2; i++) checkpoint();
 }
 
+// A limit that is set after a restore counts from that restore, and still ends the process.
+static void new_limit(void) {
+	int status;
+	volatile double *used = mmap(0, sizeof *used, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+	if (!fork()) {
+		while (own_time() < 1.5) {}
+		checkpoint();
+		CHECK(setrlimit(RLIMIT_CPU, &(struct rlimit){1, 1}) == 0);
+		while ((*used = own_time()) < 3) {}
+		_exit(0);
+	}
+	CHECK(wait(&status) > 0 && status == SIGKILL && *used > 0.5);
+}
+
 int main(int argc, char **argv) {
 	CHECK(pipe(ends) == 0);
 #define STORY(name) if (!strcmp(argv[1], #name)) return name(), 0;
-	STORY(exit_signal) STORY(base) STORY(selector) STORY(full_queue) STORY(cramped_vfork) STORY(annex) STORY(processor_limit) STORY(later_limit) STORY(lasting_limit)
+	STORY(exit_signal) STORY(base) STORY(selector) STORY(full_queue) STORY(cramped_vfork) STORY(annex) STORY(processor_limit) STORY(later_limit) STORY(new_limit) STORY(lasting_limit)
 	return 1;
 }

@@ -1,6 +1,10 @@
 // wait4, and then getrusage and times, count what a child and its descendants had used before each restore, and count it once.
 #include <sys/times.h>
 
+#ifdef OWN_CALL
+#define wait4(...) syscall(SYS_wait4, __VA_ARGS__)
+#endif
+
 enum { BURN = 200000, SLACK = 150000 }; // Microseconds.
 static int go[2], burnt[2];
 

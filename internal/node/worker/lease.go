@@ -18,6 +18,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/base/wallclock"
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/wire"
 	"github.com/stet-run/stet/internal/node/fence"
@@ -261,6 +262,7 @@ func (w *worker) renew(ctx context.Context, a lease.Attempt) (lease.Verdict, err
 	if req.Report != nil {
 		req.Features = w.host.CPU().JSON()
 	}
+	sent := time.Now()
 	res, err := w.control.Renew(ctx, connect.NewRequest(req))
 	switch {
 	case err != nil:
@@ -273,6 +275,7 @@ func (w *worker) renew(ctx context.Context, a lease.Attempt) (lease.Verdict, err
 		w.lives.vouched(a, kept)
 	}
 	w.drained.Store(res.Msg.Drained)
+	wallclock.Agree(res.Msg.PresentMs, sent)
 	w.cluster.Raise(version.Of(res.Msg.ClusterVersion))
 	w.mu.Lock()
 	defer w.mu.Unlock()
