@@ -136,7 +136,7 @@ func procOf(t *testing.T, a *enginetest.Actor, out *enginetest.Output) string {
 	return "/proc/" + strconv.Itoa(a.Sandbox.Pid()) + "/root/proc/" + strconv.Itoa(out.Session().Pid())
 }
 
-// It is not parallel, as it corrects this process's clock. Each of the two workers' clocks is wrong in turn.
+// Both ends of the time away are read from the corrected clock. It is not parallel, as that is the whole process's.
 func TestAWorkersWrongClockIsNoTimeAway(t *testing.T) {
 	const wrong = 20 * time.Minute
 	behind := func(by time.Duration) { wallclock.Agree(time.Now().Add(by).UnixMilli(), time.Now()) }
@@ -146,7 +146,7 @@ func TestAWorkersWrongClockIsNoTimeAway(t *testing.T) {
 	for _, c := range []struct{ source, target, passed time.Duration }{{wrong, 0, -wrong}, {-wrong, 0, wrong}, {0, wrong, wrong}} {
 		behind(c.source)
 		state := a.Cut().State
-		behind(c.target + time.Hour) // This machine's clock stands still, so by the cluster's an hour and the rest have passed.
+		behind(c.target + time.Hour)
 		needs, err := engine.Describe(state)
 		if must(t, err); needs.Away.Round(wrong) != time.Hour+c.passed {
 			t.Errorf("%+v: it was away for %v", c, needs.Away)

@@ -1,6 +1,6 @@
 # core-10: a reading of the monotonic clock can mix two hosts
 
-Found by an independent tester of the core. **Open** under a signal handler, and on some builds of the kernel.
+Found by an independent tester of the core. The last section has the present state.
 
 **How it showed.** Of about 80 children that each held a `clock_gettime` under a handler at another instruction, one or two read a time 5.9 s in the past after a suspension of 5 s.
 
@@ -34,3 +34,26 @@ so going back would be wrong there. Nothing is changed on such a kernel.
 On a kernel with another form that test would have failed, although a restore changes nothing there. It is now skipped with that reason, and `TestOnlyOneFormOfAClockReadingIsRepeated` checks the forms on every kernel.
 
 Another tester checked the skip. The test still runs on this kernel. It is less strict in one way: a fault that hides this kernel's form now skips it. Of three faults put into the matcher one did that, and the test of the forms failed for it. Neither test noticed the other two, which this kernel's readings do not meet.
+
+## Under a handler, and on every kernel
+
+**Frames anywhere.** "The frame can be anywhere" was taken to mean a search that ends loads on demand. But every page passes through the worker on its way in, whenever that is. The kernel aligns a frame so that its RIP and segments
+lie at fixed places of one cache line, so the search is one comparison for 64 bytes. The restore's source of pages now sends such frames back (`memory/frames.go`). The page does not count as changed: going back is the same at every restore.
+The search ran at 20 GB/s from memory and 68 GB/s from the cache on an AMD EPYC, so it adds 15 to 50 ms of processor time for each GB, spread over the loaders. A frame that is left over from a handler that has returned is changed too, which nothing reads.
+
+**Unknown forms.** Debian's 6.12 was disassembled again. Its coarse reading overwrites two registers that the loop needs, so no going back works. Instead the call is finished with the old data: a cut records the namespace's offsets and where
+its kernel keeps the clocks, which it finds by looking for the present time in its own data. If a thread, or a frame in the top 64 KiB of its stack, is inside a vDSO of unknown form, the restore leaves a stand-in with that data, as for another kernel's.
+The stand-in's count is 0, so a reading that has yet to check it starts again and ends in the system call. One that is past the check adds the old offset to the old time.
+
+| Option | Verdict |
+|---|---|
+| Refuse a cut with a thread inside an unknown form | A stopped job would go unsaved for as long as it is stopped. |
+| Emulate the last instructions with the old offset | It suits any form, but the result depends on the restore, so the page would have to count as changed, also in a load on demand. Only reasoned about. |
+| A stand-in for every thread that is inside, on every kernel | One mechanism less. But each costs 24 KiB and two jumps for good, and generations of the release before have no data. |
+| A stand-in at every restore on such kernels | It would cover frames anywhere, and grow without bound in an actor that is often resumed. |
+
+**Tests.** `TestAClockReadingThatARestoreInterruptsIsOfOneHost` no longer skips. `TestAClockReadingOfAnUnknownFormIsFinishedWithTheOldData` takes the other way on any kernel, for four clocks, in stopped jobs and under handlers.
+The former known test is `TestAClockReadingThatAHandlerHoldsOnAnotherStackIsOfOneHost`. No 6.12 was booted: its image was only given to the matcher and to the search for detours.
+
+**Open:** an unknown form together with a frame on a stack that no thread is on. That frame is seen only as its page loads, when the vDSO has its place. The former known test skips on such a kernel, and
+`TestKnownAClockReadingOfAnUnknownFormOnAnotherStackMixesTwoHosts` shows the bug on all. The next thing to try is to put the stand-in in after a load that is not on demand.

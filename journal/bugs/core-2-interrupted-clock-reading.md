@@ -19,3 +19,19 @@ Otherwise the top 64 KiB of each thread's stack are searched, and a function tha
 **Left.** The search misses a frame on a stack that no thread is on, where a library has short first instructions. `TestKnownAHandlerOnAnotherStackReturnsIntoAJump` shows the crash. Replacing a single short instruction has no room for a jump, and reading all memory would end loads on demand.
 
 **Attempt to break it,** by an independent tester. Three processes of two threads read six clocks, two of them under a slow handler, through six restores each: dynamic, static, and under ThreadSanitizer and AddressSanitizer. The dynamic and static ones also came from a worker of 3e6ac60 that had put in its own jumps, and the dynamic one and a Go program went through failovers. No reading went back and nothing crashed. The way back to such a worker was not tried, since [placement refuses it](format-4-states-without-a-gate.md). The tests passed 10 times.
+
+## Never more than one instruction
+
+"A single short instruction has no room" is true, but it need not be the first. A prologue only pushes, moves the stack pointer and copies arguments, and all that can be undone. Package `detour` finds the first instruction of 5 bytes or more, and returns
+the code that undoes what comes before. A frame before that instruction runs into it, and one behind it runs the old code to its end. So the search of stacks is gone, except for Go's function, whose handlers stay on their signal stacks.
+A library with no spare bytes gets a page for the long jump, within reach of the short one. A function whose prologue is unknown is left alone.
+
+| Option | Verdict |
+|---|---|
+| Redirect the imports | A static program has none, and would lose the time that it keeps today. |
+| Overwrite only the first byte, and take the next four as the distance | In the test's function those lead into its own code. |
+| Mend frames as pages load, as for the vDSO | The old instructions would have to be copied elsewhere, and a second restore would meet the stored frame again. |
+
+Disassembling Debian's musl showed that its `times` has 8 bytes, and was too short for the old jump. The whole library was passed over for that, against what the manual said.
+
+**Tests.** The known test is the case `short and switched`, and `no spare bytes` is new. `short instructions` no longer gets a second restore to catch up.

@@ -28,3 +28,6 @@ Reserved pages that have gone to swap are not found.
 | Fire at once, with the time left as the interval | The next expiry is right, and all later ones are wrong |
 
 What remains is a plain signal beside a timer with the right phase, which is the first bug above. A next expiry that is late by less than one interval does less harm.
+
+**The phase is defined.** While its signal is pending the kernel holds a timer's last expiry *e*, and adds the interval *I* when the signal is taken. With *L* left, *e* must be the clock less *I* − *L*, and at least 1 ns. A restored clock is near 0, and no call sets it.
+So the only way is to burn *I* − *L* of processor time in the restore, which has no bound. The next expiry is one interval after the restore, and never early. The known test became `TestState/pending_processor_timer`.

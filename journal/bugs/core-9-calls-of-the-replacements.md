@@ -20,3 +20,14 @@ an ended thread's to the next, which would then start with the other's time, and
 
 **Attempt at the rest.** A build read the thread's id from glibc's own record of it, behind the thread pointer, and the known test passed. But a thread that `clone` has made without a pointer of its own then began with its parent's 500 ms, where it is right today.
 It would also need that offset for each C library, and leave Go as it is. A wrong reading in a program that has no filter is too high a price, so it was dropped.
+
+## Three signs in place of `gettid`
+
+Each sign alone had failed, and together they hold. The thread pointer finds an entry. The word behind it must still be the thread's id, or else glibc has given that memory to a later thread, which has no past. And the stack pointer must be in
+the thread's own stack, which a thread from a bare `clone` is not. Only if that last sign fails, or the library is unknown, is the kernel asked. A pointer without an entry is a later thread's.
+
+The move before each `gettid` became a call of the same size, so every instruction of the release before stays where a saved thread may be. A table that such a worker has written lacks the last entry, and the code then asks as before.
+
+**What cannot be told apart.** A thread on a coroutine's stack and a bare clone of it have the same pointer and id behind it, and both are off the stack. They still call `gettid`. A restored thread that changes its own thread pointer looks like a later one, and loses its past.
+
+**Tests.** `TestReadingProcessorTimeMakesNoOtherCall` now includes the known case. `TestEachThreadKeepsItsOwnProcessorTime` has the two cases that sank the earlier attempts.

@@ -22,3 +22,6 @@ Python under `ulimit -t 3` was killed after 3 s in all, through 35 failovers.
 
 **Why a new limit cannot count the past.** Two programs can make the very same `setrlimit` call after a restore. One means 2 s in all, and the other 2 s from a clock that it read by a system call, which starts afresh. The state that a worker can see is the same for both, and the first wants a kill where the second must have none.
 Only a kernel clock that can be set would make them agree, and there is none. So the limit errs on the side of the process's life.
+
+**Defined.** A second look considered counting the past wherever the process's C library has been diverted. The process of `later_limit` is such a one, and reads its clock by a system call all the same, which leaves no trace. So the proof stands.
+The known test became `TestANewLimitOnProcessorTimeCountsFromTheLastRestore`, and the manual has the rule.
