@@ -16,7 +16,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/base/pki"
-	"github.com/stet-run/stet/internal/control/controller/ledger"
+	"github.com/stet-run/stet/internal/control/request/ledger"
 )
 
 // summary describes all that a call can change. After a stall of the machine, it waits for the workers to be heard again.

@@ -17,6 +17,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/request"
 )
 
 // tenantCalls lists all that a token may call. Their handlers see names only
@@ -84,7 +85,7 @@ func (s *server) identify(h http.Handler) http.Handler {
 		passed, authorization := r.Header.Get(callerHeader), r.Header.Get("Authorization")
 		r.Header.Del("Authorization")
 		if c.role != pki.Controller {
-			r.Header.Del(beganHeader)
+			r.Header.Del(request.BeganHeader)
 			r.Header.Del(callerHeader)
 		}
 		switch scheme, secret, _ := strings.Cut(authorization, " "); {

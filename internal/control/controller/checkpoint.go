@@ -9,17 +9,14 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/control/controller/ledger"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/control/request/ledger"
 	"github.com/stet-run/stet/internal/snapshot"
 )
-
-// again is the pause before asking once more after a worker said that an actor has left.
-const again = 25 * time.Millisecond
 
 // A checkpointService saves actors on request.
 type checkpointService struct{ *term }
@@ -32,13 +29,13 @@ func (svc checkpointService) Checkpoint(ctx context.Context, req *connect.Reques
 	if req.Msg.Label == "" {
 		req.Msg.RequestId = "" // One more cut does no harm, and recording the call would slow it.
 	}
-	return once(ctx, svc.term, req.Msg, func(try *attempt) (*v1.CheckpointResponse, error) {
-		id, err := try.subject(ctx, req.Msg.Name)
+	return once(ctx, svc.term, req.Msg, func(try *request.Attempt) (*v1.CheckpointResponse, error) {
+		id, err := svc.subject(ctx, try, req.Msg.Name)
 		if err != nil {
 			return nil, err
 		}
-		since, err := try.baseline(ctx, id, false)
-		if err == nil && req.Msg.Label != "" && try.earlier == nil { // A label keeps more in the store.
+		since, err := svc.baseline(ctx, try, id, false)
+		if err == nil && req.Msg.Label != "" && try.Earlier == nil { // A label keeps more in the store.
 			_, err = svc.quotas.admit(ctx, spec.Tenant(req.Msg.Name))
 		}
 		if err != nil {
@@ -46,7 +43,7 @@ func (svc checkpointService) Checkpoint(ctx context.Context, req *connect.Reques
 		}
 		// A call goes on after its caller has left, and must not then take the label from a later one that has returned.
 		if req.Msg.Label != "" {
-			end, err := svc.takeTurn(ctx, "label "+id+" "+req.Msg.Label)
+			end, err := svc.requests.TakeTurn(ctx, "label "+id+" "+req.Msg.Label)
 			if err != nil {
 				return nil, err
 			}
@@ -66,8 +63,7 @@ func (svc checkpointService) Checkpoint(ctx context.Context, req *connect.Reques
 		res, err := svc.checkpointSince(lasting, id, req.Msg.Label, since)
 		if err == nil {
 			svc.do(func(time.Duration) {
-				try.entry.Mark = &ledger.Mark{Actor: id, Generation: res.Generation, Epoch: res.Epoch, Since: since.epoch, Stored: true}
-				try.saveLocked()
+				try.ReplaceMarkLocked(ledger.Mark{Actor: id, Generation: res.Generation, Epoch: res.Epoch, Since: since.epoch, Stored: true})
 			})
 		}
 		return res, err
@@ -75,20 +71,20 @@ func (svc checkpointService) Checkpoint(ctx context.Context, req *connect.Reques
 }
 
 // labelled returns a generation that has the label and whose cut began after a call's first attempt, or nil.
-func (svc checkpointService) labelled(ctx context.Context, try *attempt, id, label string, since baseline) (*v1.CheckpointResponse, error) {
-	if m := try.earlier; m != nil && m.Stored {
+func (svc checkpointService) labelled(ctx context.Context, try *request.Attempt, id, label string, since baseline) (*v1.CheckpointResponse, error) {
+	if m := try.Earlier; m != nil && m.Stored {
 		return &v1.CheckpointResponse{Generation: m.Generation, Epoch: m.Epoch}, nil
 	}
 	h, err := svc.headOf(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	if try.earlier == nil {
-		return nil, try.mark(ctx, ledger.Mark{Actor: id, Generation: h.Generation, Since: since.epoch})
+	if try.Earlier == nil {
+		return nil, try.Mark(ctx, ledger.Mark{Actor: id, Generation: h.Generation, Since: since.epoch})
 	}
 	for _, k := range h.Kept {
 		// An actor's cuts take turns, so only the very next generation can have been under way already, for another caller.
-		if k.Name == label && k.Generation > try.earlier.Generation+1 {
+		if k.Name == label && k.Generation > try.Earlier.Generation+1 {
 			h.Losses = slices.DeleteFunc(h.Losses, func(l snapshot.Loss) bool { return !l.Requested() && l.Generation >= k.Generation })
 			return &v1.CheckpointResponse{Generation: k.Generation, Epoch: since.epoch}, since.check(ctx, h)
 		}
@@ -98,7 +94,7 @@ func (svc checkpointService) labelled(ctx context.Context, try *attempt, id, lab
 
 // checkpointSince returns a committed generation that holds all that the actor did before the call.
 func (svc checkpointService) checkpointSince(ctx context.Context, id, label string, since baseline) (*v1.CheckpointResponse, error) {
-	var retries retrier
+	var retries request.Retrier
 	for {
 		step := settled
 		if label != "" { // Only a running actor can commit a name.
@@ -120,7 +116,7 @@ func (svc checkpointService) checkpointSince(ctx context.Context, id, label stri
 			return &v1.CheckpointResponse{Generation: h.Generation, Epoch: h.Epoch}, cmp.Or(err, since.check(ctx, h))
 		}
 		if v.State != placement.StateRunning {
-			return nil, errAtRest(v.Spec.Name, v.State)
+			return nil, request.AtRest(v.Spec.Name, v.State)
 		}
 		// A label must not be taken from a whole state for one that lacks the caller's work.
 		if v.Epoch != since.epoch {
@@ -140,7 +136,7 @@ func (svc checkpointService) checkpointSince(ctx context.Context, id, label stri
 			}
 			return &v1.CheckpointResponse{Generation: res.Msg.Generation, Epoch: cmp.Or(res.Msg.Epoch, v.Epoch)}, err
 		}
-		if err := retries.after(ctx, err); err != nil {
+		if err := retries.After(ctx, err); err != nil {
 			return nil, err
 		}
 	}
@@ -181,25 +177,4 @@ func (t *term) whileStoreReached(ctx context.Context, v placement.View) (_ conte
 		}
 		return rpc.Errorf(connect.CodeDeadlineExceeded, "%s is not saved yet, and Stet keeps trying: %s cannot reach the store", v.Spec.Name, v.Node)
 	}
-}
-
-// A retrier paces the calls to an actor's worker while the actor moves. The zero value is ready.
-type retrier struct {
-	since, last time.Time
-	pace        retry.Pace
-}
-
-// after returns nil when a call that failed with err should be made again.
-func (r *retrier) after(ctx context.Context, err error) error {
-	if time.Since(r.last) > patience/4 {
-		r.since, r.pace = time.Now(), retry.NewPace(again, 4*again)
-	}
-	r.last = time.Now()
-	if !rpc.Passing(err) {
-		return err
-	}
-	if time.Since(r.since) > patience {
-		return rpc.Errorf(connect.CodeDeadlineExceeded, "the actor's worker does not answer: %s", rpc.Message(err))
-	}
-	return r.pace.Wait(ctx)
 }

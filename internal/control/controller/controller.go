@@ -24,6 +24,8 @@ import (
 	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/proxy"
+	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
@@ -78,15 +80,12 @@ type server struct {
 	voter *voter
 	// peers and workers are the clients of those roles.
 	peers, workers *http.Client
-	// logs is like workers, and holds less for a reader that has stalled.
-	logs          *http.Client
-	workerClients sync.Map    // From an address to its WorkerServiceClient.
-	undialled     chan string // The addresses of workers that a dial has just failed for.
-	leader        atomic.Pointer[leader]
+	workerClients  sync.Map    // From an address to its WorkerServiceClient.
+	undialled      chan string // The addresses of workers that a dial has just failed for.
+	leader         atomic.Pointer[leader]
 	// vouched is the last count of writes to the index that this process has heard of.
 	vouched atomic.Uint64
-	// unframed has as keys the connections on which a reply of HTTP/1.0 is under way.
-	unframed sync.Map
+	proxy   *proxy.Proxy
 	// term is set while this controller leads.
 	term atomic.Pointer[term]
 }
@@ -112,14 +111,15 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 	if config.StoreSize > 0 {
 		store = blob.Metered(store)
 	}
-	store = markingStore{store}
+	store = request.MarkFailures(store)
 	s := &server{
 		Config: config, voter: newVoter(config), store: store, repo: snapshot.NewRepo(store),
 		peers: &http.Client{Transport: rpc.NewPool(config.Identity, pki.Controller)},
 	}
 	s.workers = &http.Client{Transport: s.workerTransport()}
-	s.logs = &http.Client{Transport: rpc.NewNarrowPool(config.Identity, pki.Worker)}
-	defer s.logs.CloseIdleConnections()
+	logs := &http.Client{Transport: rpc.NewNarrowPool(config.Identity, pki.Worker)}
+	defer logs.CloseIdleConnections()
+	s.proxy = proxy.New(proxy.Config{Leader: leaderLink{s}, Workers: s.workers, Logs: logs, Repo: s.repo, Qualify: scope{}.in})
 	defer s.peers.CloseIdleConnections()
 	defer s.workers.CloseIdleConnections()
 	s.setLeader("", nil)
@@ -133,9 +133,9 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 	group, running := errgroup.WithContext(running)
 	group.Go(func() error {
 		api := rpc.NewServer(running, config.Identity.PublicTLS(), rpc.Vet(config.Identity, s.admitJoiners(s.handler())))
-		api.ConnContext = func(ctx context.Context, c net.Conn) context.Context { return noteConnection(withConn(ctx, c), c) }
+		api.ConnContext = func(ctx context.Context, c net.Conn) context.Context { return request.NoteConnection(ctx, c) }
 		api.ConnState = fair.Connections(fair.OpenFiles() * 3 / 4)
-		defer context.AfterFunc(running, func() { s.closeAPI(api) })()
+		defer context.AfterFunc(running, func() { s.proxy.Abort(); api.Close() })()
 		return rpc.ServeOn(api, l)
 	})
 	go s.watchRevocations(running, pki.RevokedWorkersKey)
@@ -163,7 +163,7 @@ func unlessDone(ctx context.Context, err error) error {
 func (s *server) worker(address string) stetv1connect.WorkerServiceClient {
 	c, ok := s.workerClients.Load(address)
 	if !ok {
-		c, _ = s.workerClients.LoadOrStore(address, stetv1connect.NewWorkerServiceClient(s.workers, "https://"+address, throughStops))
+		c, _ = s.workerClients.LoadOrStore(address, stetv1connect.NewWorkerServiceClient(s.workers, "https://"+address))
 	}
 	return c.(stetv1connect.WorkerServiceClient)
 }

@@ -11,8 +11,9 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/control/controller/ledger"
 	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/control/request/ledger"
 )
 
 // A drainService empties workers.
@@ -20,7 +21,7 @@ type drainService struct{ *term }
 
 // cordon changes all the named workers and puts next in line, or does nothing.
 // In the first case it calls before, if that is not nil, with the lock held.
-func (svc drainService) cordon(ctx context.Context, try *attempt, names, next []string, on bool, before func(time.Duration)) (err error) {
+func (svc drainService) cordon(ctx context.Context, try *request.Attempt, names, next []string, on bool, before func(time.Duration)) (err error) {
 	if len(names) == 0 {
 		return rpc.Errorf(connect.CodeInvalidArgument, "no node is named: name at least one worker")
 	}
@@ -31,7 +32,7 @@ func (svc drainService) cordon(ctx context.Context, try *attempt, names, next []
 		return err
 	}
 	svc.do(func(now time.Duration) {
-		if try.earlier != nil {
+		if try.Earlier != nil {
 			return
 		}
 		for _, name := range slices.Concat(names, next) {
@@ -43,7 +44,7 @@ func (svc drainService) cordon(ctx context.Context, try *attempt, names, next []
 		if before != nil {
 			before(now)
 		}
-		try.markLocked(ledger.Mark{})
+		try.MarkLocked(ledger.Mark{})
 		for _, name := range names {
 			svc.sched.Cordon(name, on)
 		}
@@ -56,7 +57,7 @@ func (svc drainService) cordon(ctx context.Context, try *attempt, names, next []
 
 // Uncordon implements the API.
 func (svc drainService) Uncordon(ctx context.Context, req *connect.Request[v1.UncordonRequest]) (*connect.Response[v1.UncordonResponse], error) {
-	return once(ctx, svc.term, req.Msg, func(try *attempt) (*v1.UncordonResponse, error) {
+	return once(ctx, svc.term, req.Msg, func(try *request.Attempt) (*v1.UncordonResponse, error) {
 		err := svc.cordon(ctx, try, req.Msg.Nodes, nil, false, nil)
 		for since := time.Now(); err == nil && svc.telling(req.Msg.Nodes, since); {
 			err = timers.Sleep(ctx, again)

@@ -16,8 +16,9 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/control/controller/ledger"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/control/request/ledger"
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
@@ -69,15 +70,15 @@ func (a *archive) Read(p []byte) (int, error) {
 }
 
 func (svc createService) run(ctx context.Context, req *v1.RunRequest, seed *archive) (*connect.Response[v1.RunResponse], error) {
-	return once(ctx, svc.term, req, func(try *attempt) (*v1.RunResponse, error) {
+	return once(ctx, svc.term, req, func(try *request.Attempt) (*v1.RunResponse, error) {
 		a, err := svc.runOnce(ctx, try, req, seed)
 		return &v1.RunResponse{Actor: a}, err
 	})
 }
 
-func (svc createService) runOnce(ctx context.Context, try *attempt, req *v1.RunRequest, seed *archive) (*v1.Actor, error) {
-	if try.earlier != nil {
-		return svc.awaitStart(ctx, try.earlier.Actor)
+func (svc createService) runOnce(ctx context.Context, try *request.Attempt, req *v1.RunRequest, seed *archive) (*v1.Actor, error) {
+	if try.Earlier != nil {
+		return svc.awaitStart(ctx, try.Earlier.Actor)
 	}
 	s := cmp.Or(req.GetSpec(), &v1.Spec{})
 	actor := spec.Actor{
@@ -117,7 +118,7 @@ func (svc createService) runOnce(ctx context.Context, try *attempt, req *v1.RunR
 
 // create reserves a name, has write make the head, and returns once the actor
 // runs. A repeated request joins the first. On failure it removes the actor.
-func (svc createService) create(ctx context.Context, try *attempt, actor spec.Actor, parent, node, requestID string, write func(id string, actor spec.Actor) error) (*v1.Actor, error) {
+func (svc createService) create(ctx context.Context, try *request.Attempt, actor spec.Actor, parent, node, requestID string, write func(id string, actor spec.Actor) error) (*v1.Actor, error) {
 	// An actor is always its creator's tenant's.
 	bare := actor
 	bare.Name = strings.TrimPrefix(actor.Name, spec.Qualify(tenantOf(ctx), ""))
@@ -150,7 +151,7 @@ func (svc createService) create(ctx context.Context, try *attempt, actor spec.Ac
 		}
 	}
 	svc.do(func(time.Duration) {
-		try.markLocked(ledger.Mark{Actor: id})
+		try.MarkLocked(ledger.Mark{Actor: id})
 		svc.sched.Launch(id)
 	})
 	return svc.awaitStart(ctx, id)

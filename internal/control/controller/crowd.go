@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/request"
 )
 
 const (
@@ -45,16 +45,6 @@ func newCrowd(calls, heavy int) *crowd {
 	return &crowd{fair.Places{Total: calls}, fair.Places{Total: heavy}}
 }
 
-type connKey struct{}
-
-// withConn is for a server's ConnContext.
-func withConn(ctx context.Context, c net.Conn) context.Context {
-	if secure, ok := c.(*tls.Conn); ok {
-		c = secure.NetConn()
-	}
-	return context.WithValue(ctx, connKey{}, c)
-}
-
 // serve has h serve a tenant's call. It refuses that, or later cuts it off, if the tenant has its share.
 func (c *crowd) serve(w http.ResponseWriter, r *http.Request, tenant string, h http.Handler) {
 	free := c.calls.Try(tenant)
@@ -70,7 +60,7 @@ func (c *crowd) serve(w http.ResponseWriter, r *http.Request, tenant string, h h
 		defer close(watched)
 		if !c.watch(call, tenant, over) {
 			cancel(errTooHeavy)
-			call.cutOff(ctx.Value(connKey{}).(net.Conn), over)
+			call.cutOff(request.Conn(ctx), over)
 		}
 	}()
 	defer func() { close(over); <-watched }() // The writer must not be used once the handler has returned.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/request"
 )
 
 // A crowdRig serves calls whose tenant is their query. /flood writes until that fails. /chatty answers all the time once
@@ -46,7 +47,7 @@ func newCrowdRig(t *testing.T, calls, heavy int, http2 bool) *crowdRig {
 			}
 		}))
 	}))
-	c.server.EnableHTTP2, c.server.Config.ConnContext = http2, withConn
+	c.server.EnableHTTP2, c.server.Config.ConnContext = http2, request.NoteConnection
 	c.server.StartTLS()
 	t.Cleanup(c.server.Close)
 	return c

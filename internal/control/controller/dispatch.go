@@ -17,9 +17,6 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
-// storeTimeout bounds a read or swap of a head, which would otherwise wait out an outage in silence.
-const storeTimeout = 10 * time.Second
-
 // whileStoreAnswers is storeTimeout for work that takes many calls: it bounds the time in which none succeeds.
 func whileStoreAnswers(ctx context.Context, work func(context.Context) error) error {
 	ctx, cancel := blob.WhileAdvancing(ctx, storeTimeout)

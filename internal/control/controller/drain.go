@@ -15,8 +15,9 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/control/controller/ledger"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/control/request/ledger"
 )
 
 const (
@@ -29,7 +30,8 @@ const (
 
 // A drain is one attempt at a call that empties workers.
 type drain struct {
-	*attempt
+	*request.Attempt
+	term   *term
 	nodes  []string
 	stream *connect.ServerStream[v1.DrainResponse]
 	sent   *v1.DrainResponse
@@ -54,16 +56,16 @@ func (svc drainService) Drain(ctx context.Context, req *connect.Request[v1.Drain
 	if timeout < 0 {
 		return rpc.Errorf(connect.CodeInvalidArgument, "the timeout is negative: give a time such as 15m")
 	}
-	try, end, err := svc.attempt(ctx, req.Msg)
+	try, end, err := svc.requests.Begin(ctx, tenantOf(ctx), req.Msg)
 	if err != nil {
 		return err
 	}
-	d := &drain{attempt: try, nodes: slices.Compact(slices.Sorted(slices.Values(req.Msg.Nodes))), stream: stream, residents: map[string]map[string]uint64{}}
-	deadline := startOf(ctx).latest.Add(timeout)
+	d := &drain{Attempt: try, term: svc.term, nodes: slices.Compact(slices.Sorted(slices.Values(req.Msg.Nodes))), stream: stream, residents: map[string]map[string]uint64{}}
+	deadline := request.StartOf(ctx).Latest.Add(timeout)
 	err = d.findLost(ctx, deadline)
 	if err == nil {
 		err = svc.cordon(ctx, try, d.nodes, req.Msg.Next, true, func(now time.Duration) {
-			d.passOverLocked(now, startOf(ctx).earliest, d.enlistLocked(now))
+			d.passOverLocked(now, request.StartOf(ctx).Earliest, d.enlistLocked(now))
 		})
 	}
 	end()
@@ -88,12 +90,12 @@ func (svc drainService) Drain(ctx context.Context, req *connect.Request[v1.Drain
 // enlistLocked notes the actors that are on the workers now, and returns them.
 func (d *drain) enlistLocked(now time.Duration) (all []placement.View) {
 	for _, node := range d.nodes {
-		part := d.partLocked(node)
+		part := d.PartLocked(node)
 		known := d.residents[node]
 		if known == nil {
 			known = map[string]uint64{}
-			if part.earlier != nil {
-				maps.Copy(known, part.earlier.Residents)
+			if part.Earlier != nil {
+				maps.Copy(known, part.Earlier.Residents)
 			}
 			d.residents[node] = known
 		}
@@ -111,8 +113,7 @@ func (d *drain) enlistLocked(now time.Duration) (all []placement.View) {
 			all = append(all, v)
 		}
 		if len(known) > before {
-			part.entry.Mark = &ledger.Mark{Residents: maps.Clone(known)}
-			part.saveLocked()
+			part.ReplaceMarkLocked(ledger.Mark{Residents: maps.Clone(known)})
 		}
 	}
 	return all

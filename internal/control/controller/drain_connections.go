@@ -11,8 +11,9 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/control/controller/ledger"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/control/request/ledger"
 )
 
 // resetTime is how long workers get to reset their forwarded connections and report that.
@@ -96,13 +97,13 @@ func (d *drain) lostBeforeLocked(now time.Duration, began time.Time, residents [
 }
 
 // doubtsConnections reports whether a connection was lost at a time when the call may or may not have begun.
-func (d *drain) doubtsConnections(began callStart) (doubt bool) {
+func (d *drain) doubtsConnections(began request.Start) (doubt bool) {
 	d.term.look(func(now time.Duration) {
 		var residents []placement.View
 		for _, node := range d.nodes {
 			residents = append(residents, d.term.sched.Residents(now, node)...)
 		}
-		doubt = len(d.lostBeforeLocked(now, began.earliest, residents)) < len(d.lostBeforeLocked(now, began.latest, residents))
+		doubt = len(d.lostBeforeLocked(now, began.Earliest, residents)) < len(d.lostBeforeLocked(now, began.Latest, residents))
 	})
 	return doubt
 }
@@ -110,13 +111,13 @@ func (d *drain) doubtsConnections(began callStart) (doubt bool) {
 // passOverLocked notes the losses that are no news to this drain. A repetition may not say when it began, so they are stored.
 func (d *drain) passOverLocked(now time.Duration, began time.Time, residents []placement.View) {
 	if d.connections.passed = d.lostBeforeLocked(now, began, residents); len(d.connections.passed) > 0 {
-		d.partLocked(connectionsPart).markLocked(ledger.Mark{Passed: d.connections.passed})
+		d.PartLocked(connectionsPart).MarkLocked(ledger.Mark{Passed: d.connections.passed})
 	}
 }
 
 func (d *drain) beginConnectionsLocked() {
 	c := &d.connections
-	if mark := d.partLocked(connectionsPart).earlier; mark != nil {
+	if mark := d.PartLocked(connectionsPart).Earlier; mark != nil {
 		c.passed = mark.Passed
 	}
 	c.earlier, c.ended, c.forwarders = map[uint64]bool{}, map[uint64]string{}, map[string]bool{}

@@ -13,26 +13,27 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
 // findLost looks for the actors that the workers have lost, or were losing, between the call's start and its arrival.
 func (d *drain) findLost(ctx context.Context, deadline time.Time) error {
-	t, began := d.term, startOf(ctx)
+	t, began := d.term, request.StartOf(ctx)
 	if err := t.awaitIndex(ctx, t.usable); err != nil {
 		return err
 	}
-	if d.blind = !isClosed(t.indexed); d.earlier != nil {
+	if d.blind = !isClosed(t.indexed); d.Earlier != nil {
 		return nil
 	}
-	if began.earliest.Add(slack).Before(t.start) && began.latest.Add(slack).After(t.start) || d.unaccounted(began.earliest) && !d.unaccounted(began.latest) {
-		if err := began.narrow(); err != nil { // That is less work.
+	if began.Earliest.Add(slack).Before(t.start) && began.Latest.Add(slack).After(t.start) || d.unaccounted(began.Earliest) && !d.unaccounted(began.Latest) {
+		if err := began.Narrow(); err != nil { // That is less work.
 			return err
 		}
 	}
 	if d.doubtsConnections(began) {
-		began.reconnect() // So a caller that does not repeat calls hears of it once.
-		if err := began.narrow(); err != nil {
+		began.Reconnect() // So a caller that does not repeat calls hears of it once.
+		if err := began.Narrow(); err != nil {
 			return err
 		}
 	}
@@ -56,7 +57,7 @@ func (d *drain) unaccounted(began time.Time) (doubt bool) {
 func (d *drain) findLostUnread(ctx context.Context) error {
 	t := d.term
 	var unread int
-	doubt := d.unaccounted(startOf(ctx).earliest)
+	doubt := d.unaccounted(request.StartOf(ctx).Earliest)
 	if t.look(func(time.Duration) { _, unread, _ = t.sched.Unindexed() }); unread > 0 && !doubt {
 		return nil
 	}
@@ -70,7 +71,7 @@ func (d *drain) findLostUnread(ctx context.Context) error {
 
 // readLost notes the actors whose heads tell of a loss on the workers since the call's start.
 func (d *drain) readLost(ctx context.Context) error {
-	t, since := d.term, startOf(ctx).earliest.Add(slack)
+	t, since := d.term, request.StartOf(ctx).Earliest.Add(slack)
 	var ids []string
 	t.look(func(time.Duration) {
 		if ids = t.epochs.changedSince(since); since.Before(t.start) { // Only their heads know what earlier leaders did.

@@ -13,20 +13,21 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
 // Fork implements the API.
 func (svc createService) Fork(ctx context.Context, req *connect.Request[v1.ForkRequest]) (*connect.Response[v1.ForkResponse], error) {
-	return once(ctx, svc.term, req.Msg, func(try *attempt) (*v1.ForkResponse, error) {
+	return once(ctx, svc.term, req.Msg, func(try *request.Attempt) (*v1.ForkResponse, error) {
 		a, err := svc.forkOnce(ctx, try, req.Msg)
 		return &v1.ForkResponse{Actor: a}, err
 	})
 }
 
-func (svc createService) forkOnce(ctx context.Context, try *attempt, req *v1.ForkRequest) (*v1.Actor, error) {
-	if try.earlier != nil {
-		return svc.awaitStart(ctx, try.earlier.Actor)
+func (svc createService) forkOnce(ctx context.Context, try *request.Attempt, req *v1.ForkRequest) (*v1.Actor, error) {
+	if try.Earlier != nil {
+		return svc.awaitStart(ctx, try.Earlier.Actor)
 	}
 	parent, generation, err := svc.source(ctx, req)
 	if err != nil {
@@ -62,7 +63,7 @@ func (svc createService) forkOnce(ctx context.Context, try *attempt, req *v1.For
 			if h, _, err := svc.source(ctx, req); err != nil {
 				return err
 			} else if h.ID != parent.ID {
-				return errRemoved
+				return request.ErrRemoved
 			}
 		}
 		err = whileStoreAnswers(ctx, func(ctx context.Context) error {

@@ -10,8 +10,9 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/control/controller/ledger"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/control/request/ledger"
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
@@ -20,7 +21,7 @@ type haltService struct{ *term }
 
 // Halt implements the API.
 func (svc haltService) Halt(ctx context.Context, req *connect.Request[v1.HaltRequest]) (*connect.Response[v1.HaltResponse], error) {
-	return once(ctx, svc.term, req.Msg, func(try *attempt) (*v1.HaltResponse, error) {
+	return once(ctx, svc.term, req.Msg, func(try *request.Attempt) (*v1.HaltResponse, error) {
 		unsaved, err := svc.halt(ctx, try, true, func(v placement.View) (bool, string) {
 			return v.State == placement.StateSuspended, v.LastError
 		})
@@ -46,7 +47,7 @@ func (svc haltService) confirmUnsaved(ctx context.Context, ids []string, problem
 
 // Wake implements the API.
 func (svc haltService) Wake(ctx context.Context, req *connect.Request[v1.WakeRequest]) (*connect.Response[v1.WakeResponse], error) {
-	return once(ctx, svc.term, req.Msg, func(try *attempt) (*v1.WakeResponse, error) {
+	return once(ctx, svc.term, req.Msg, func(try *request.Attempt) (*v1.WakeResponse, error) {
 		pending, err := svc.halt(ctx, try, false, func(v placement.View) (bool, string) {
 			if v.State == placement.StatePending {
 				return v.Failures >= placement.FirstTries, v.Reason
@@ -59,18 +60,18 @@ func (svc haltService) Wake(ctx context.Context, req *connect.Request[v1.WakeReq
 
 // halt starts or ends a halt, waits until judge is done with each actor that
 // it concerns, and returns the problems by name. It stops waiting when no actor has finished for long.
-func (svc haltService) halt(ctx context.Context, try *attempt, on bool, judge func(placement.View) (done bool, problem string)) (map[string]string, error) {
+func (svc haltService) halt(ctx context.Context, try *request.Attempt, on bool, judge func(placement.View) (done bool, problem string)) (map[string]string, error) {
 	err := svc.informed(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var ids []string
 	svc.do(func(time.Duration) {
-		if try.earlier != nil && svc.sched.Halted() != on {
+		if try.Earlier != nil && svc.sched.Halted() != on {
 			err = rpc.Errorf(connect.CodeAborted, "a later call has undone this one")
 			return
 		}
-		try.markLocked(ledger.Mark{})
+		try.MarkLocked(ledger.Mark{})
 		ids = svc.sched.Halt(on)
 	})
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/request"
 )
 
 var handlerOptions = connect.WithHandlerOptions(
@@ -28,19 +29,19 @@ func (s *server) handler() http.Handler {
 	allow("/"+api.StetServiceName+"/", leader, pki.Admin)
 	allow("/"+api.QuotaServiceName+"/", leader, pki.Admin)
 	allow("/"+api.ImageServiceName+"/", leader, pki.Admin)
-	allow(api.StetServiceExecProcedure, connect.NewBidiStreamHandler(api.StetServiceExecProcedure, s.Exec, handlerOptions), pki.Admin)
-	path, service := api.NewCommandServiceHandler(commands{s}, handlerOptions)
+	allow(api.StetServiceExecProcedure, connect.NewBidiStreamHandler(api.StetServiceExecProcedure, s.proxy.Exec, handlerOptions), pki.Admin)
+	path, service := api.NewCommandServiceHandler(s.proxy.Commands(), handlerOptions)
 	allow(path, service, pki.Admin)
-	allow(api.StetServiceLogsProcedure, connect.NewServerStreamHandler(api.StetServiceLogsProcedure, s.Logs, handlerOptions), pki.Admin)
-	allow(api.StetServiceEventsProcedure, connect.NewServerStreamHandler(api.StetServiceEventsProcedure, s.Events, handlerOptions), pki.Admin)
+	allow(api.StetServiceLogsProcedure, connect.NewServerStreamHandler(api.StetServiceLogsProcedure, s.proxy.Logs, handlerOptions), pki.Admin)
+	allow(api.StetServiceEventsProcedure, connect.NewServerStreamHandler(api.StetServiceEventsProcedure, s.proxy.Events, handlerOptions), pki.Admin)
 	allow(api.ControlServiceRenewProcedure, s.renewals(), pki.Worker)
 	_, votes := api.NewVoteServiceHandler(s.voter, handlerOptions)
 	allow(api.VoteServiceBeatProcedure, votes, pki.Worker)
 	allow(api.VoteServicePollProcedure, votes, pki.Controller)
 	allow("/"+api.RelayServiceName+"/", leader, pki.Controller)
-	filePath, fileHandler := api.NewFileServiceHandler(files{commands{s}, &listings{}}, handlerOptions)
+	filePath, fileHandler := api.NewFileServiceHandler(s.proxy.Files(), handlerOptions)
 	allow(filePath, fileHandler, pki.Admin)
-	allow(rpc.ContentPath, http.HandlerFunc(files{commands: commands{s}}.serveContent), pki.Admin)
+	allow(rpc.ContentPath, s.proxy.Content(), pki.Admin)
 	allow(api.ControlServiceWatchRoutesProcedure, leader, pki.Gateway)
 	allow(api.ControlServiceAnnounceProcedure, leader, pki.Gateway)
 	allow(api.ControlServiceLocateProcedure, leader, pki.Gateway)
@@ -48,13 +49,13 @@ func (s *server) handler() http.Handler {
 	allow(api.ControlServiceDozeProcedure, leader, pki.Worker)
 	allow(api.ControlServiceAdmitLabelProcedure, leader, pki.Worker)
 	allow(api.ControlServiceAuthenticateProcedure, leader, pki.Controller)
-	allow(clockPath, leader, pki.Controller)
+	allow(request.ClockPath, leader, pki.Controller)
 	allow(rpc.RevokedPath, http.HandlerFunc(s.serveRevoked), pki.Egress, pki.Gateway)
 	allow(rpc.EndedPattern, http.HandlerFunc(s.serveEnded), pki.Egress)
 	allow(reachPath, http.HandlerFunc(s.serveReach), pki.Controller)
 	allow(api.ControlServiceRejoinProcedure, connect.NewUnaryHandler(api.ControlServiceRejoinProcedure, s.Rejoin, handlerOptions), pki.Controller)
 	s.monitor(mux, leader)
-	return timeCalls(s.identify(mux))
+	return request.Track(s.identify(mux))
 }
 
 // toLeader serves a call if this controller leads, and otherwise passes it on, once.
@@ -62,7 +63,7 @@ func (s *server) toLeader(w http.ResponseWriter, r *http.Request) {
 	l, err := s.awaitLeader(r.Context())
 	voucher, _ := r.Context().Value(voucherKey{}).(*leader)
 	if err == nil && (l.local == nil && r.Header.Get(callerHeader) != "" || voucher != nil && voucher != l) {
-		err = errNotLeader
+		err = request.ErrNotLeader
 	}
 	if err != nil {
 		rpc.Refuse(w, r, err)
@@ -75,38 +76,36 @@ func (s *server) toLeader(w http.ResponseWriter, r *http.Request) {
 		l.local.ServeHTTP(w, r.WithContext(ctx))
 		return
 	}
-	began, err := s.passStart(ctx, l, r.URL.Path)
+	began, err := request.PassStart(ctx, s.peers, l.address, r.URL.Path)
 	if err != nil {
 		rpc.Refuse(w, r, err)
 		return
 	}
-	proxy := httputil.ReverseProxy{
+	forward := httputil.ReverseProxy{
 		Transport:     s.peers.Transport,
 		FlushInterval: -1,
 		ErrorLog:      rpc.DebugLog(),
 		Rewrite: func(p *httputil.ProxyRequest) {
 			p.Out.URL.Scheme, p.Out.URL.Host = "https", l.address
 			p.Out.Header.Set(callerHeader, string(callerOf(ctx).role)+" "+callerOf(ctx).node)
-			p.Out.Header.Set(beganHeader, began)
+			p.Out.Header.Set(request.BeganHeader, began)
 		},
-		ModifyResponse: passReconnect,
+		ModifyResponse: request.PassReconnect,
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
-			rpc.Refuse(w, r, errLeaderSilent(err))
+			rpc.Refuse(w, r, request.LeaderSilent(err))
 		},
 	}
-	proxy.ServeHTTP(w, r.WithContext(ctx))
+	forward.ServeHTTP(w, r.WithContext(ctx))
 }
-
-var errNotLeader = rpc.Errorf(connect.CodeUnavailable, "the controllers are changing their leader: try again")
 
 // blame turns the failure of a call that its term did not outlast into one worth
 // repeating, and gives those of the store their code.
 func (t *term) blame(ctx context.Context, err error) error {
 	// At a shutdown the call's context may end before the term's.
 	if err != nil && t.ctx.Err() != nil || errors.Is(err, context.Canceled) {
-		return errNotLeader
+		return request.ErrNotLeader
 	}
-	return blameStore(ctx, blameDamage(err))
+	return request.BlameStore(ctx, request.BlameDamage(err))
 }
 
 // WrapUnary implements connect.Interceptor.

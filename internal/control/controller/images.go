@@ -16,8 +16,9 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/control/controller/ledger"
 	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/control/request/ledger"
 	"github.com/stet-run/stet/internal/control/wire"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
@@ -132,16 +133,16 @@ func (svc imageService) ListImages(ctx context.Context, _ *connect.Request[v1.Li
 
 // RemoveImage implements the API.
 func (svc imageService) RemoveImage(ctx context.Context, req *connect.Request[v1.ImageRequest]) (*connect.Response[v1.Image], error) {
-	return once(ctx, svc.term, req.Msg, func(try *attempt) (*v1.Image, error) { return svc.removeImage(ctx, try, req.Msg.Id) })
+	return once(ctx, svc.term, req.Msg, func(try *request.Attempt) (*v1.Image, error) { return svc.removeImage(ctx, try, req.Msg.Id) })
 }
 
-func (svc imageService) removeImage(ctx context.Context, try *attempt, id string) (*v1.Image, error) {
+func (svc imageService) removeImage(ctx context.Context, try *request.Attempt, id string) (*v1.Image, error) {
 	e, err := svc.image(ctx, id, svc.repo.Image)
-	if try.earlier != nil && (connect.CodeOf(err) == connect.CodeNotFound || err == nil && e.Build != try.earlier.Build) {
+	if try.Earlier != nil && (connect.CodeOf(err) == connect.CodeNotFound || err == nil && e.Build != try.Earlier.Build) {
 		return &v1.Image{Id: id}, nil
 	}
 	if err == nil {
-		err = try.mark(ctx, ledger.Mark{Build: e.Build})
+		err = try.Mark(ctx, ledger.Mark{Build: e.Build})
 	}
 	if err != nil {
 		return nil, err

@@ -9,8 +9,9 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/control/controller/ledger"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/control/request/ledger"
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
@@ -19,13 +20,13 @@ type lifecycleService struct{ describeService }
 
 // Remove implements the API.
 func (svc lifecycleService) Remove(ctx context.Context, req *connect.Request[v1.RemoveRequest]) (*connect.Response[v1.RemoveResponse], error) {
-	return once(ctx, svc.term, req.Msg, func(try *attempt) (*v1.RemoveResponse, error) {
-		id, err := try.subject(ctx, req.Msg.Name)
+	return once(ctx, svc.term, req.Msg, func(try *request.Attempt) (*v1.RemoveResponse, error) {
+		id, err := svc.subject(ctx, try, req.Msg.Name)
 		if err != nil {
 			return nil, err
 		}
 		svc.do(func(time.Duration) {
-			try.markLocked(ledger.Mark{Actor: id})
+			try.MarkLocked(ledger.Mark{Actor: id})
 			svc.sched.Remove(id)
 		})
 		if err := svc.remove(ctx, id); err != nil {
@@ -48,8 +49,8 @@ func (svc lifecycleService) remove(ctx context.Context, id string) error {
 }
 
 // change makes a request of an actor, and describes the actor once it has settled after that.
-func (svc lifecycleService) change(ctx context.Context, id string, try *attempt, begin func(placement.View) (*placement.Request, error)) (*v1.Actor, error) {
-	wished := try.earlier != nil // The index may hold a new wish for it.
+func (svc lifecycleService) change(ctx context.Context, id string, try *request.Attempt, begin func(placement.View) (*placement.Request, error)) (*v1.Actor, error) {
+	wished := try.Earlier != nil // The index may hold a new wish for it.
 	err := svc.request(ctx, id, func(v placement.View) (*placement.Request, error) {
 		r, err := begin(v)
 		after, _ := svc.sched.View(time.Since(svc.start), id)
@@ -62,7 +63,7 @@ func (svc lifecycleService) change(ctx context.Context, id string, try *attempt,
 	v, err := svc.watch(ctx, id, func(v placement.View) (bool, error) {
 		done, err := settled(v)
 		// A new leader knows of a suspension under way only by this phase.
-		return done && (try.earlier == nil || v.Phase != placement.Suspending), err
+		return done && (try.Earlier == nil || v.Phase != placement.Suspending), err
 	})
 	if err == nil && wished {
 		err = svc.syncWithStore(ctx)
@@ -74,17 +75,17 @@ func (svc lifecycleService) change(ctx context.Context, id string, try *attempt,
 }
 
 // handOver is change for a request that must lose no work. Begin puts since in its mark.
-func (svc lifecycleService) handOver(ctx context.Context, try *attempt, name string, begin func(v placement.View, since uint64) (*placement.Request, error)) (*v1.Actor, error) {
-	id, err := try.subject(ctx, name)
+func (svc lifecycleService) handOver(ctx context.Context, try *request.Attempt, name string, begin func(v placement.View, since uint64) (*placement.Request, error)) (*v1.Actor, error) {
+	id, err := svc.subject(ctx, try, name)
 	if err != nil {
 		return nil, err
 	}
-	since, err := try.baseline(ctx, id, true)
+	since, err := svc.baseline(ctx, try, id, true)
 	if err != nil {
 		return nil, err
 	}
-	if try.earlier != nil { // A repetition may come long after the request's end.
-		since.last = max(try.earlier.Epoch, since.epoch) + 1
+	if try.Earlier != nil { // A repetition may come long after the request's end.
+		since.last = max(try.Earlier.Epoch, since.epoch) + 1
 	}
 	a, err := svc.change(ctx, id, try, func(v placement.View) (*placement.Request, error) { return begin(v, since.epoch) })
 	if err != nil && connect.CodeOf(err) != connect.CodeFailedPrecondition {
@@ -106,20 +107,20 @@ func (svc lifecycleService) handOver(ctx context.Context, try *attempt, name str
 // Move implements the API.
 func (svc lifecycleService) Move(ctx context.Context, req *connect.Request[v1.MoveRequest]) (*connect.Response[v1.MoveResponse], error) {
 	node := req.Msg.Node
-	return once(ctx, svc.term, req.Msg, func(try *attempt) (*v1.MoveResponse, error) {
+	return once(ctx, svc.term, req.Msg, func(try *request.Attempt) (*v1.MoveResponse, error) {
 		if err := svc.awaitWorkers(ctx, node); err != nil {
 			return nil, err
 		}
 		a, err := svc.handOver(ctx, try, req.Msg.Name, func(v placement.View, since uint64) (*placement.Request, error) {
 			switch {
-			case try.earlier != nil && v.Epoch > try.earlier.Epoch:
+			case try.Earlier != nil && v.Epoch > try.Earlier.Epoch:
 				return nil, nil
 			case v.Phase != placement.Running:
-				return nil, errAtRest(v.Spec.Name, v.State)
-			case try.earlier != nil: // The index does not hold a wish to move.
-				return svc.sched.MoveOn(v.ID, node, try.earlier.Epoch), nil
+				return nil, request.AtRest(v.Spec.Name, v.State)
+			case try.Earlier != nil: // The index does not hold a wish to move.
+				return svc.sched.MoveOn(v.ID, node, try.Earlier.Epoch), nil
 			}
-			try.markLocked(ledger.Mark{Actor: v.ID, Epoch: v.Epoch, Since: since})
+			try.MarkLocked(ledger.Mark{Actor: v.ID, Epoch: v.Epoch, Since: since})
 			return svc.sched.Move(v.ID, node), nil
 		})
 		if err == nil && node != "" && a.Node != node {
@@ -131,20 +132,20 @@ func (svc lifecycleService) Move(ctx context.Context, req *connect.Request[v1.Mo
 
 // Suspend implements the API.
 func (svc lifecycleService) Suspend(ctx context.Context, req *connect.Request[v1.SuspendRequest]) (*connect.Response[v1.SuspendResponse], error) {
-	return once(ctx, svc.term, req.Msg, func(try *attempt) (*v1.SuspendResponse, error) {
+	return once(ctx, svc.term, req.Msg, func(try *request.Attempt) (*v1.SuspendResponse, error) {
 		a, err := svc.handOver(ctx, try, req.Msg.Name, func(v placement.View, since uint64) (*placement.Request, error) {
-			if try.earlier != nil {
+			if try.Earlier != nil {
 				return nil, nil
 			} else if v.Phase == placement.Exited {
-				return nil, errAtRest(v.Spec.Name, v.State)
+				return nil, request.AtRest(v.Spec.Name, v.State)
 			}
-			try.markLocked(ledger.Mark{Actor: v.ID, Epoch: v.Epoch, Since: since})
+			try.MarkLocked(ledger.Mark{Actor: v.ID, Epoch: v.Epoch, Since: since})
 			if v.Phase == placement.Suspended {
 				return nil, nil
 			}
 			return svc.sched.Suspend(v.ID), nil
 		})
-		if err == nil && try.earlier != nil && a.State != string(placement.StateSuspended) {
+		if err == nil && try.Earlier != nil && a.State != string(placement.StateSuspended) {
 			err = rpc.Errorf(connect.CodeAborted, "%s is %s: its suspension failed, or a later call has ended it", a.Name, a.State)
 		}
 		return &v1.SuspendResponse{Actor: a}, err
@@ -153,18 +154,18 @@ func (svc lifecycleService) Suspend(ctx context.Context, req *connect.Request[v1
 
 // Resume implements the API.
 func (svc lifecycleService) Resume(ctx context.Context, req *connect.Request[v1.ResumeRequest]) (*connect.Response[v1.ResumeResponse], error) {
-	return once(ctx, svc.term, req.Msg, func(try *attempt) (*v1.ResumeResponse, error) {
-		id, err := try.subject(ctx, req.Msg.Name)
+	return once(ctx, svc.term, req.Msg, func(try *request.Attempt) (*v1.ResumeResponse, error) {
+		id, err := svc.subject(ctx, try, req.Msg.Name)
 		if err != nil {
 			return nil, err
 		}
 		a, err := svc.change(ctx, id, try, func(v placement.View) (*placement.Request, error) {
-			if try.earlier != nil {
+			if try.Earlier != nil {
 				return nil, nil
 			} else if v.Phase == placement.Exited {
-				return nil, errAtRest(v.Spec.Name, v.State)
+				return nil, request.AtRest(v.Spec.Name, v.State)
 			}
-			try.markLocked(ledger.Mark{Actor: v.ID})
+			try.MarkLocked(ledger.Mark{Actor: v.ID})
 			svc.sched.Resume(v.ID)
 			return nil, nil
 		})

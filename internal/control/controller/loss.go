@@ -9,15 +9,12 @@ import (
 
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
-const (
-	// A failover's last slack, in which the actor already runs again or is about to, is no part of it.
-	slack = 100 * time.Millisecond
-	// A request that comes after lastDoubt of its call is not repeated for a span that any new connection may have.
-	lastDoubt, slowHandshake = 5 * time.Second, 3 * time.Second
-)
+// A failover's last slack, in which the actor already runs again or is about to, is no part of it.
+const slack = 100 * time.Millisecond
 
 // A baseline says which of an actor's losses fall within a call: those of its epoch or a later one.
 type baseline struct {
@@ -33,21 +30,21 @@ func (b baseline) covers(l snapshot.Loss) bool {
 }
 
 // baseline returns that of the call's first attempt, which must put it in its mark.
-func (a *attempt) baseline(ctx context.Context, id string, faults bool) (baseline, error) {
-	if a.earlier != nil && a.earlier.Since != 0 {
-		return baseline{epoch: a.earlier.Since, faults: faults}, nil
+func (t *term) baseline(ctx context.Context, a *request.Attempt, id string, faults bool) (baseline, error) {
+	if a.Earlier != nil && a.Earlier.Since != 0 {
+		return baseline{epoch: a.Earlier.Since, faults: faults}, nil
 	}
-	return a.term.baselineOf(ctx, id, faults)
+	return t.baselineOf(ctx, id, faults)
 }
 
 // baselineOf pins the epoch that an actor had when the call began. A failover that was under way then falls within the call.
 func (t *term) baselineOf(ctx context.Context, id string, faults bool) (baseline, error) {
-	began := startOf(ctx)
+	began := request.StartOf(ctx)
 	var v placement.View
 	var known uint64
 	t.look(func(now time.Duration) {
 		v, _ = t.sched.View(now, id)
-		known = t.epochs.at(id, began.earliest.Add(slack))
+		known = t.epochs.at(id, began.Earliest.Add(slack))
 	})
 	b := baseline{epoch: v.Epoch, faults: faults}
 	if v.Address != "" && known >= v.Epoch {
@@ -83,12 +80,12 @@ func (t *term) baselineOf(ctx context.Context, id string, faults bool) (baseline
 // firstLoss returns the first of the losses in h that count and that are not known to have been over when the call began, or nil.
 // It fails if a repetition of the call could tell.
 func (t *term) firstLoss(ctx context.Context, h snapshot.Head, counts func(snapshot.Loss) bool) (*snapshot.Loss, error) {
-	began := startOf(ctx)
+	began := request.StartOf(ctx)
 	var v placement.View
 	var early, late uint64
 	t.look(func(now time.Duration) {
 		v, _ = t.sched.View(now, h.ID)
-		early, late = t.epochs.at(h.ID, began.earliest.Add(slack)), t.epochs.at(h.ID, began.latest.Add(slack))
+		early, late = t.epochs.at(h.ID, began.Earliest.Add(slack)), t.epochs.at(h.ID, began.Latest.Add(slack))
 	})
 	var doubtful *snapshot.Loss
 	for i, l := range h.Losses {
@@ -100,33 +97,24 @@ func (t *term) firstLoss(ctx context.Context, h snapshot.Head, counts func(snaps
 		}
 		// Neither is ever more than the time since the loss, on any machine's clock.
 		age := h.RanSince(l)
-		if v.Address != "" && age < time.Since(began.earliest) {
+		if v.Address != "" && age < time.Since(began.Earliest) {
 			if a := (describeService{t}).describe(ctx, v)[0]; a.Epoch > l.Epoch {
 				age = max(age, a.Usage.GetUptime().AsDuration())
 			}
 		}
 		over := time.Now().Add(-age - slack)
-		if l.Epoch >= late && over.After(began.latest) {
+		if l.Epoch >= late && over.After(began.Latest) {
 			return &l, nil
 		}
-		if doubtful == nil && over.After(began.earliest) {
+		if doubtful == nil && over.After(began.Earliest) {
 			doubtful = &l
 		}
 	}
 	if doubtful == nil {
 		return nil, nil
 	}
-	began.reconnect()
-	return doubtful, began.narrow()
-}
-
-// narrow fails a call if its repetition, on a new connection, would tell better when it began.
-func (c callStart) narrow() error {
-	if !c.timed || c.arrived.Sub(c.latest) > lastDoubt && c.latest.Sub(c.earliest) < slowHandshake {
-		return nil
-	}
-	c.reconnect()
-	return rpc.Errorf(connect.CodeUnavailable, "work may have been lost since this connection was made: repeat the call on a new one")
+	began.Reconnect()
+	return doubtful, began.Narrow()
 }
 
 // intact returns an error that says how far an actor went back, if it did within a call.
@@ -141,7 +129,7 @@ func (t *term) intact(ctx context.Context, id string, b baseline) error {
 func (b baseline) check(ctx context.Context, h snapshot.Head) error {
 	for _, l := range h.Losses {
 		if b.covers(l) {
-			startOf(ctx).reconnect() // So its caller hears of it once.
+			request.StartOf(ctx).Reconnect() // So its caller hears of it once.
 			return rpc.Errorf(connect.CodeAborted, "%s: check its state, and redo what is missing", describeLoss(h.Spec.Name, l))
 		}
 	}

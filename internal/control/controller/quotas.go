@@ -16,6 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/controller/quota"
+	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
@@ -46,7 +47,7 @@ func (svc *quotaService) SetQuota(ctx context.Context, req *connect.Request[v1.S
 	if min(limit.Actors, limit.Memory, limit.Stored) < 0 {
 		return nil, rpc.Errorf(connect.CodeInvalidArgument, "a limit is negative: use 0 for none")
 	}
-	return once(ctx, svc.term, m, func(*attempt) (*v1.Quota, error) {
+	return once(ctx, svc.term, m, func(*request.Attempt) (*v1.Quota, error) {
 		_, err := svc.refresh(ctx, func(ctx context.Context) (map[string]quota.Amounts, error) {
 			svc.limits.Store(nil) // The write may land although it fails.
 			return quota.Set(ctx, svc.term.store, m.Tenant, limit)

@@ -15,28 +15,29 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/control/controller/ledger"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/control/request/ledger"
 	"github.com/stet-run/stet/internal/store"
 )
 
 // RemoveNode implements the API.
 func (svc nodeService) RemoveNode(ctx context.Context, req *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error) {
-	return once(ctx, svc.term, req.Msg, func(try *attempt) (*v1.RemoveNodeResponse, error) {
+	return once(ctx, svc.term, req.Msg, func(try *request.Attempt) (*v1.RemoveNodeResponse, error) {
 		return &v1.RemoveNodeResponse{}, svc.removeNode(ctx, try, req.Msg.Name)
 	})
 }
 
-func (svc nodeService) removeNode(ctx context.Context, try *attempt, name string) error {
+func (svc nodeService) removeNode(ctx context.Context, try *request.Attempt, name string) error {
 	// Until then a new leader takes every controller and gateway for down.
 	if err := timers.Sleep(ctx, present-time.Since(svc.start)); err != nil {
 		return err
 	}
 	n, err := svc.node(ctx, name)
 	if err == nil {
-		err = try.mark(ctx, ledger.Mark{Role: n.Role})
-	} else if try.earlier != nil && connect.CodeOf(err) == connect.CodeNotFound {
-		return svc.revoke(ctx, pki.Role(try.earlier.Role), name)
+		err = try.Mark(ctx, ledger.Mark{Role: n.Role})
+	} else if try.Earlier != nil && connect.CodeOf(err) == connect.CodeNotFound {
+		return svc.revoke(ctx, pki.Role(try.Earlier.Role), name)
 	}
 	role := pki.Role(n.GetRole())
 	switch {

@@ -16,6 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
@@ -28,7 +29,7 @@ func (svc nodeService) Revoke(ctx context.Context, req *connect.Request[v1.Revok
 	if err := pki.CheckNode(name); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	return once(ctx, svc.term, req.Msg, func(*attempt) (*v1.RevokeResponse, error) {
+	return once(ctx, svc.term, req.Msg, func(*request.Attempt) (*v1.RevokeResponse, error) {
 		if role.IsNode() {
 			if n, err := svc.node(ctx, name); err == nil && n.Role == string(role) {
 				return nil, rpc.Errorf(connect.CodeFailedPrecondition, "%s is a node of the cluster: use stet node rm, which also revokes it", name)

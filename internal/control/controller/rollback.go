@@ -11,16 +11,17 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/control/controller/ledger"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/control/request/ledger"
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
 // Rollback implements the API.
 func (svc lifecycleService) Rollback(ctx context.Context, req *connect.Request[v1.RollbackRequest]) (*connect.Response[v1.RollbackResponse], error) {
 	name, generation := req.Msg.Name, req.Msg.Generation
-	return once(ctx, svc.term, req.Msg, func(try *attempt) (*v1.RollbackResponse, error) {
-		if try.earlier != nil {
+	return once(ctx, svc.term, req.Msg, func(try *request.Attempt) (*v1.RollbackResponse, error) {
+		if try.Earlier != nil {
 			a, err := svc.endRollback(ctx, try)
 			return &v1.RollbackResponse{Actor: a}, err
 		}
@@ -40,7 +41,7 @@ func (svc lifecycleService) Rollback(ctx context.Context, req *connect.Request[v
 			return nil, svc.blameGeneration(ctx, id, name, generation, err)
 		}
 		a, err := svc.change(ctx, h.ID, try, func(v placement.View) (*placement.Request, error) {
-			try.markLocked(ledger.Mark{Actor: v.ID, Generation: h.Generation, Manifest: fmt.Sprint(target.Manifest)})
+			try.MarkLocked(ledger.Mark{Actor: v.ID, Generation: h.Generation, Manifest: fmt.Sprint(target.Manifest)})
 			return svc.sched.Rollback(v.ID, generation), nil
 		})
 		return &v1.RollbackResponse{Actor: a}, err
@@ -48,8 +49,8 @@ func (svc lifecycleService) Rollback(ctx context.Context, req *connect.Request[v
 }
 
 // endRollback waits for the rollback that an earlier attempt began. Only the head still tells how it went.
-func (svc lifecycleService) endRollback(ctx context.Context, try *attempt) (*v1.Actor, error) {
-	id, err := try.subject(ctx, "")
+func (svc lifecycleService) endRollback(ctx context.Context, try *request.Attempt) (*v1.Actor, error) {
+	id, err := svc.subject(ctx, try, "")
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +60,7 @@ func (svc lifecycleService) endRollback(ctx context.Context, try *attempt) (*v1.
 	}
 	h, err := svc.headOf(ctx, a.Id)
 	if err == nil && !slices.ContainsFunc(h.Kept, func(k snapshot.Kept) bool {
-		return k.Generation > try.earlier.Generation && fmt.Sprint(k.Manifest) == try.earlier.Manifest
+		return k.Generation > try.Earlier.Generation && fmt.Sprint(k.Manifest) == try.Earlier.Manifest
 	}) {
 		err = rpc.Errorf(connect.CodeAborted, "the rollback of %s failed, or is too long ago to tell: see its events", a.Name)
 	}

@@ -6,6 +6,8 @@ import (
 	"connectrpc.com/connect"
 
 	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/control/proxy"
+	"github.com/stet-run/stet/internal/control/request"
 )
 
 // services is all that the leader does around its term's loop, one part for each job.
@@ -20,6 +22,8 @@ type services struct {
 	leaseService
 	tokenService
 	updateService
+	// Proxy completes the StetService. Each controller serves those calls by itself.
+	*proxy.Proxy
 }
 
 // serve starts the term's background work, and returns the handler of the calls that are the leader's.
@@ -28,7 +32,7 @@ func (t *term) serve() http.Handler {
 	all := services{
 		t, createService{lifecycleService{describe}, checkpointService{t}, imageService{t}, roomKeeper{t}},
 		checkpointService{t}, haltService{t}, imageService{t}, nodeService{t}, drainService{t}, leaseService{t}, tokenService{t, t.ring},
-		updateService{describe, checkpointService{t}},
+		updateService{describe, checkpointService{t}}, t.proxy,
 	}
 	go reaper{t}.run()
 	go all.pollVoters()
@@ -49,6 +53,7 @@ func (t *term) serve() http.Handler {
 	mux.Handle(api.NewQuotaServiceHandler(t.quotas, options))
 	mux.Handle(api.NewRelayServiceHandler(all, options))
 	(&overviews{describeService: describe, fleet: all.nodeService}).monitor(mux, options)
-	mux.HandleFunc(clockPath, t.serveClock)
-	return t.takeStart(mux)
+	clock := request.Clock{Term: t.id, Began: t.start}
+	mux.Handle(request.ClockPath, clock)
+	return clock.TakeStart(mux)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/controller/token"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
 )
 
 // A term is one controller's time as the leader. It does the scheduler's I/O.
@@ -31,7 +32,7 @@ type term struct {
 	queued   chan struct{}
 	timer    *time.Timer
 	serial   *indexSerial
-	requests requests
+	requests *request.Book
 	checks   *checker
 	quotas   *quotaService
 	ring     *token.Ring
@@ -91,7 +92,7 @@ func (s *server) lead(ctx context.Context, revision int64) error {
 	for _, m := range x.members {
 		t.members[m.Name] = &presence{member: m}
 	}
-	t.requests.loaded = make(chan struct{})
+	t.requests = request.NewBook(requestIndex{t})
 	go t.loadRequests()
 	go t.keepTime()
 	go t.tellFollowers()

@@ -14,6 +14,7 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/controller/token"
+	"github.com/stet-run/stet/internal/control/request"
 )
 
 const maxNote = 200
@@ -35,7 +36,7 @@ func (svc tokenService) CreateToken(ctx context.Context, req *connect.Request[v1
 		return nil, rpc.Errorf(connect.CodeInvalidArgument, "the note is too long: use at most %d bytes", maxNote)
 	}
 	// The ledger is no place for a secret, so here the token's own ID tells a repetition.
-	key, err := requestKey("", m)
+	key, err := request.Key("", m)
 	if err != nil {
 		return nil, err
 	}

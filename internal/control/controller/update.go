@@ -12,8 +12,9 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/control/controller/ledger"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/control/request/ledger"
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
@@ -32,13 +33,13 @@ func (svc updateService) Update(ctx context.Context, req *connect.Request[v1.Upd
 	if req.Msg.Shared != nil && callerOf(ctx).role == tenantRole {
 		return nil, rpc.Errorf(connect.CodePermissionDenied, "a tenant may not share an actor: use an admin bundle")
 	}
-	return once(ctx, t, req.Msg, func(try *attempt) (*v1.UpdateResponse, error) {
-		id, err := try.subject(ctx, req.Msg.Name)
-		if err == nil && req.Msg.GetShared() && try.earlier == nil {
+	return once(ctx, t, req.Msg, func(try *request.Attempt) (*v1.UpdateResponse, error) {
+		id, err := t.subject(ctx, try, req.Msg.Name)
+		if err == nil && req.Msg.GetShared() && try.Earlier == nil {
 			err = svc.saveForSharing(ctx, id)
 		}
 		if err == nil {
-			err = (&update{attempt: try, id: id, req: req.Msg}).run(ctx)
+			err = (&update{Attempt: try, term: t, id: id, req: req.Msg}).run(ctx)
 		}
 		if err != nil {
 			return nil, err
@@ -66,16 +67,17 @@ func (svc updateService) saveForSharing(ctx context.Context, id string) error {
 // checkStays refuses an actor whose removal has been decided, although its head may not say so yet.
 func checkStays(v placement.View) error {
 	if v.Phase == "" || v.Phase == placement.Removing || v.Phase == placement.Removed {
-		return errRemoved
+		return request.ErrRemoved
 	}
 	return nil
 }
 
 // An update is one attempt to change a spec.
 type update struct {
-	*attempt
-	id  string
-	req *v1.UpdateRequest
+	*request.Attempt
+	term *term
+	id   string
+	req  *v1.UpdateRequest
 	// expires is the end of the new lifetime.
 	expires time.Time
 }
@@ -95,7 +97,7 @@ func (u *update) run(ctx context.Context) error {
 		return err
 	}
 	u.expires = t.expiry(u.req.Lifetime.AsDuration())
-	if m := u.earlier; m != nil {
+	if m := u.Earlier; m != nil {
 		stored := m.Stored || u.heldBy(h.Spec, m.Expires)
 		if stored || m.Update == "" || m.Update != v.Update {
 			t.do(func(time.Duration) { t.sched.Respec(u.id, h.Spec) })
@@ -121,8 +123,7 @@ func (u *update) store(seen snapshot.Head) error {
 			err = connect.NewError(connect.CodeFailedPrecondition, err)
 			return
 		}
-		u.entry.Mark = new(mark)
-		u.saveLocked()
+		u.ReplaceMarkLocked(mark)
 	})
 	if err != nil {
 		return err
@@ -149,12 +150,12 @@ func (u *update) store(seen snapshot.Head) error {
 		return u.apply(t.specOf(h))
 	})
 	if errors.Is(err, snapshot.ErrNotFound) {
-		return errRemoved
+		return request.ErrRemoved
 	}
 	if err == nil {
 		t.do(func(time.Duration) {
-			mark.Stored, u.entry.Mark = true, &mark
-			u.saveLocked()
+			mark.Stored = true
+			u.ReplaceMarkLocked(mark)
 			t.sched.Respec(u.id, h.Spec)
 		})
 	}

@@ -15,11 +15,11 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
-// patience is how long a call waits for an actor that is held up. It outlasts a failover.
-const patience = 75 * time.Second
+const patience, storeTimeout, again = request.Patience, request.StoreTimeout, request.Again
 
 // informed returns once the leader knows the actors and where they run.
 func (t *term) informed(ctx context.Context) error { return t.awaitIndex(ctx, t.indexed) }
@@ -123,25 +123,11 @@ const gone placement.State = "gone"
 func settled(v placement.View) (bool, error) {
 	switch v.State {
 	case gone, placement.StateRemoving:
-		return false, errRemoved
+		return false, request.ErrRemoved
 	case placement.StateRunning, placement.StateSuspended, placement.StateExited:
 		return true, nil
 	}
 	return false, nil
-}
-
-var (
-	errExited    = errors.New("has exited")
-	errSuspended = errors.New("is suspended")
-	errRemoved   = rpc.Errorf(connect.CodeNotFound, "the actor has been removed")
-)
-
-// errAtRest explains that a call needs a running actor.
-func errAtRest(name string, state placement.State) error {
-	if state == placement.StateExited {
-		return rpc.Errorf(connect.CodeFailedPrecondition, "%s %w: see its logs, then roll it back or remove it", name, errExited)
-	}
-	return rpc.Errorf(connect.CodeFailedPrecondition, "%s %w: resume it first", name, errSuspended)
 }
 
 // request begins a request once the actor has no other, and waits for its end.

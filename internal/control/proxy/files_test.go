@@ -1,4 +1,4 @@
-package controller
+package proxy
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/control/wire"
 )
 
@@ -70,9 +71,9 @@ func TestATenantsLargeListingsTakeTurns(t *testing.T) {
 func TestAPursuitLastsWhileItIsServedAndNotWhileItIsCutOff(t *testing.T) {
 	for failure, want := range map[error]connect.Code{errors.New("broken"): 0, os.ErrDeadlineExceeded: connect.CodeUnavailable} {
 		synctest.Test(t, func(t *testing.T) {
-			p, began := pursuit{server: &server{}, lasting: true}, time.Now()
+			p, began := pursuit{proxy: New(Config{Leader: &scriptHost{}}), lasting: true}, time.Now()
 			var err error
-			for over := false; !over && time.Since(began) < 10*patience; {
+			for over := false; !over && time.Since(began) < 10*request.Patience; {
 				over, err = p.attempt(t.Context(), func() error { time.Sleep(3 * time.Second); return failure })
 			}
 			if want == 0 && err != nil || want != 0 && (connect.CodeOf(err) != want || time.Since(began) > 2*cutOffAfter) {

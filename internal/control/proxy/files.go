@@ -1,4 +1,4 @@
-package controller
+package proxy
 
 import (
 	"bytes"
@@ -19,6 +19,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/control/wire"
 )
 
@@ -44,10 +45,7 @@ const (
 )
 
 // files serves the FileService with commands.
-type files struct {
-	commands
-	listings *listings
-}
+type files struct{ commands }
 
 // A script is one run of a shell script for a FileRequest.
 type script struct {
@@ -72,7 +70,7 @@ func (f files) script(req *v1.FileRequest, text string, changes bool) (*script, 
 	key := rand.Text()
 	if changes && req.RequestId != "" {
 		var err error
-		if key, err = requestKey(text, req); err != nil {
+		if key, err = request.Key(text, req); err != nil {
 			return nil, err
 		}
 	}
@@ -113,7 +111,7 @@ func (s *script) run(ctx context.Context, out func([]byte) error) error {
 	if s.changes && mayHaveServed(s.start.RequestId, err) {
 		return s.outcome(s.recallExit(ctx, name, err, func(*v1.Command) bool { return true }))
 	}
-	if errors.Is(err, errExited) && !s.changes {
+	if errors.Is(err, request.ErrExited) && !s.changes {
 		return s.outcome(s.runOnSaved(ctx, name, out))
 	}
 	if err == nil || !s.changes { // A change is left to finish, for its repetition.
@@ -208,7 +206,7 @@ func (s *script) note(e interface{ GetStderr() []byte }) {
 // free drops the script's output, and ends one that only reads. The actor remembers its exit code.
 // A change that runs is spared: a failover has brought it back meanwhile, or the call has been repeated after one.
 func (s *script) free(name string) {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), request.Patience)
 	defer cancel()
 	req := &v1.CommandRequest{Name: name, Id: s.start.Id}
 	_ = s.atWorker(ctx, &req.Name, func(address string) error { // Otherwise it is dropped when old.

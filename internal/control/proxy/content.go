@@ -1,4 +1,4 @@
-package controller
+package proxy
 
 import (
 	"compress/gzip"
@@ -19,6 +19,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/tunnel"
+	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/control/wire"
 )
 
@@ -63,7 +64,7 @@ func (f files) serveContent(w http.ResponseWriter, r *http.Request) {
 	if err != nil || r.Method != http.MethodGet && r.Method != http.MethodPut || query.Has("encoding") && !compressed {
 		err = rpc.Errorf(connect.CodeInvalidArgument, "use GET or PUT, true or false for durable, and gzip for an encoding")
 	} else {
-		err = scope{}.in(r.Context(), req)
+		err = f.config.Qualify(r.Context(), req)
 	}
 	if err == nil {
 		f.resetIfBroken(r, func() { err = f.transfer(w, r, req, compressed) })
@@ -79,9 +80,9 @@ func (f files) serveContent(w http.ResponseWriter, r *http.Request) {
 }
 
 // resetIfBroken calls reply. Only the connection's end ends a reply of HTTP/1.0, so that is a reset if reply panics or this process ends.
-func (s *server) resetIfBroken(r *http.Request, reply func()) {
-	conn, ok := r.Context().Value(connKey{}).(net.Conn)
-	if !ok || r.ProtoAtLeast(1, 1) {
+func (s *Proxy) resetIfBroken(r *http.Request, reply func()) {
+	conn := request.Conn(r.Context())
+	if conn == nil || r.ProtoAtLeast(1, 1) {
 		reply()
 		return
 	}
@@ -104,12 +105,11 @@ func (s *server) resetIfBroken(r *http.Request, reply func()) {
 	whole = true
 }
 
-// closeAPI drops every connection. By itself api would end them in good order.
-func (s *server) closeAPI(api *http.Server) {
+// Abort resets the connections whose orderly end would pass for that of a reply. Call it before the server is closed.
+func (s *Proxy) Abort() {
 	for conn := range s.unframed.Range {
 		tunnel.Abort(conn.(net.Conn))
 	}
-	api.Close()
 }
 
 func (f files) transfer(w http.ResponseWriter, r *http.Request, req *v1.FileRequest, compressed bool) error {
@@ -233,7 +233,7 @@ func endsAt(body *io.LimitedReader, size int64) bool {
 }
 
 func (s *script) callOff(name string) {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), request.Patience)
 	defer cancel()
 	// If this fails, the worker hangs the script up.
 	_, _ = s.SignalCommand(ctx, connect.NewRequest(&v1.SignalCommandRequest{Name: name, Id: s.start.Id, Signal: int32(syscall.SIGTERM)}))

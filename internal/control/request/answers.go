@@ -1,4 +1,4 @@
-package controller
+package request
 
 import (
 	"context"
@@ -6,15 +6,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/control/controller/ledger"
-	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request/ledger"
 )
 
 const (
@@ -67,7 +65,7 @@ func abridge(res proto.Message) bool {
 }
 
 // replay fills res with a kept answer. What was taken out of an abridged one comes from its actor, unless that has been removed.
-func (t *term) replay(ctx context.Context, answer *ledger.Answer, res proto.Message) error {
+func (b *Book) replay(ctx context.Context, answer *ledger.Answer, res proto.Message) error {
 	if answer.Code != 0 {
 		return connect.NewError(connect.Code(answer.Code), errors.New(string(answer.Body)))
 	}
@@ -76,18 +74,11 @@ func (t *term) replay(ctx context.Context, answer *ledger.Answer, res proto.Mess
 	if err != nil || !ok || !answer.Abridged {
 		return err
 	}
-	if err := t.informed(ctx); err != nil {
-		return err
-	}
 	a := about.GetActor()
-	var v placement.View
-	if t.look(func(now time.Duration) { v, ok = t.sched.View(now, a.Id) }); !ok {
-		return nil
-	}
-	if err := t.awaitGateway(ctx, v); err != nil {
+	whole, err := b.index.Describe(ctx, a.Id)
+	if whole == nil {
 		return err
 	}
-	whole := actorOf(v, t.gateway())
 	a.Spec.Args, a.Spec.Labels, a.Spec.Outbound, a.Urls, a.Origins = whole.Spec.Args, whole.Spec.Labels, whole.Spec.Outbound, whole.Urls, whole.Origins
 	later := func(port uint32, _ string) bool { return !slices.Contains(a.Spec.Ports, port) }
 	maps.DeleteFunc(a.Urls, later)

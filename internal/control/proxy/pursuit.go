@@ -1,6 +1,7 @@
-package controller
+package proxy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -11,7 +12,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
 )
 
 const (
@@ -25,10 +26,10 @@ const (
 
 // A pursuit is the attempts of one call at the workers that an actor has.
 type pursuit struct {
-	server *server
+	proxy *Proxy
 	// lasting says that the call is one that takes its time when all is well.
 	lasting bool
-	retries retrier
+	retries request.Retrier
 	// cutOff is since when attempts have got no answer, one straight after the other, and ended when the last did.
 	cutOff, ended time.Time
 }
@@ -43,7 +44,7 @@ func (p *pursuit) attempt(ctx context.Context, try func() error) (over bool, _ e
 	timeout, ok := errors.AsType[net.Error](err)
 	served := p.lasting && time.Since(began) > servedAfter && (!ok || !timeout.Timeout())
 	if served {
-		p.retries = retrier{}
+		p.retries = request.Retrier{}
 	}
 	// The leader makes calls wait for an actor whose worker it does not hear.
 	if served || connect.IsWireError(err) {
@@ -51,38 +52,72 @@ func (p *pursuit) attempt(ctx context.Context, try func() error) (over bool, _ e
 	} else if began.Sub(p.ended) > servedAfter {
 		p.cutOff = began
 	}
-	if p.ended = time.Now(); p.ended.Sub(p.cutOff) > cutOffAfter && p.server.term.Load() == nil {
+	if p.ended = time.Now(); p.ended.Sub(p.cutOff) > cutOffAfter && !p.proxy.config.Leader.IsLocal() {
 		return true, connect.NewWireError(connect.CodeUnavailable, errors.New("this controller cannot reach the actor's worker: "+rpc.Message(err)))
 	}
-	err = p.retries.after(ctx, err)
+	err = p.retries.After(ctx, err)
 	return err != nil, err
 }
 
 // atWorker calls try with the address of an actor's worker, again whenever the actor
 // has left it. It replaces the actor's name with its ID.
-func (s *server) atWorker(ctx context.Context, name *string, try func(address string) error) error {
+func (s *Proxy) atWorker(ctx context.Context, name *string, try func(address string) error) error {
 	return s.throughSuspensions(ctx, name, func() bool { return false }, try)
 }
 
 // throughSuspensions is atWorker, but waits for a suspended actor to be resumed if underWay says so.
-func (s *server) throughSuspensions(ctx context.Context, name *string, underWay func() bool, try func(address string) error) error {
-	p := pursuit{server: s, lasting: true}
+func (s *Proxy) throughSuspensions(ctx context.Context, name *string, underWay func() bool, try func(address string) error) error {
+	p := pursuit{proxy: s, lasting: true}
 	for where := (&v1.LocateRequest{Name: *name}); ; {
 		where.Impatient = where.Id == "" && !underWay()
-		where.Attached = underWay() && (where.Id != "" || startOf(ctx).attempt > 1)
+		where.Attached = underWay() && (where.Id != "" || request.StartOf(ctx).Attempt > 1)
 		at, err := s.locate(ctx, where)
 		over := false
-		switch rest := placement.State(at.GetRest()); {
+		switch rest := at.GetRest(); {
 		case err != nil:
 		case rest == "":
 			*name = at.Id
 			over, err = p.attempt(ctx, func() error { return try(at.Address) })
-		case rest == placement.StateSuspended && underWay():
+		case rest == request.Suspended && underWay():
 			err = timers.Sleep(ctx, restPoll)
 		default:
-			err = errAtRest(where.Name, rest)
+			err = request.AtRest(where.Name, rest)
 		}
 		if over || err != nil {
+			return err
+		}
+	}
+}
+
+// locate asks the leader where an actor is. From then on req holds its ID.
+func (s *Proxy) locate(ctx context.Context, req *v1.LocateRequest) (*v1.LocateResponse, error) {
+	if req.Id == "" {
+		req.Id, _ = request.BindingOf(ctx).Actor()
+	}
+	res, err := s.config.Leader.Locate(ctx, req)
+	if err == nil && req.Id == "" {
+		err = request.Bind(ctx, s.config.Leader, req.Name, res.Id)
+	}
+	if err == nil {
+		req.Id = res.Id
+	}
+	return res, err
+}
+
+// atFiles is atWorker for a command that an actor's saved files will do for, if it does not run.
+func (s *Proxy) atFiles(ctx context.Context, start *v1.ExecStart, try func(address string) error) error {
+	p := pursuit{proxy: s}
+	for where := (&v1.LocateRequest{Name: start.Name, Pending: true, Reader: true}); ; {
+		where.Impatient = where.Id == ""
+		at, err := s.locate(ctx, where)
+		if err != nil {
+			return err
+		}
+		start.Name, start.SavedFiles = at.Id, at.Reader != ""
+		if at.Rest != "" && at.Reader == "" { // The leader is of an earlier release.
+			return request.AtRest(where.Name, at.Rest)
+		}
+		if over, err := p.attempt(ctx, func() error { return try(cmp.Or(at.Reader, at.Address)) }); over {
 			return err
 		}
 	}

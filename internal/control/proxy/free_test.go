@@ -1,4 +1,4 @@
-package controller
+package proxy
 
 import (
 	"context"
@@ -11,19 +11,22 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/control/request"
 )
 
 // A scriptHost is a leader, and the worker that it names, whose actor has one command.
 type scriptHost struct {
-	api.ControlServiceClient
+	request.Historian
 	api.UnimplementedCommandServiceHandler
 	address string
 	command *v1.Command
 	removed atomic.Bool
 }
 
-func (h *scriptHost) Locate(context.Context, *connect.Request[v1.LocateRequest]) (*connect.Response[v1.LocateResponse], error) {
-	return connect.NewResponse(&v1.LocateResponse{Id: "id", Address: h.address}), nil
+func (h *scriptHost) IsLocal() bool { return false }
+
+func (h *scriptHost) Locate(context.Context, *v1.LocateRequest) (*v1.LocateResponse, error) {
+	return &v1.LocateResponse{Id: "id", Address: h.address}, nil
 }
 
 func (h *scriptHost) ListCommands(context.Context, *connect.Request[v1.ListCommandsRequest]) (*connect.Response[v1.ListCommandsResponse], error) {
@@ -47,9 +50,7 @@ func TestALateFreeSparesAChangeThatRunsAgain(t *testing.T) {
 		worker := httptest.NewTLSServer(mux)
 		t.Cleanup(worker.Close)
 		host.address = worker.Listener.Addr().String()
-		s := &server{workers: worker.Client()}
-		s.ready.Store(true)
-		s.leader.Store(&leader{address: "leader", control: host, ctx: t.Context()})
+		s := New(Config{Leader: host, Workers: worker.Client()})
 
 		(&script{commands: commands{s}, changes: c.changes, start: &v1.StartCommandRequest{Id: "file-x"}}).free("a")
 		if got := host.removed.Load(); got != c.removed {

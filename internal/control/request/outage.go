@@ -1,4 +1,4 @@
-package controller
+package request
 
 import (
 	"context"
@@ -15,23 +15,25 @@ import (
 
 // This file gives a code to the calls that fail for want of the store or of its data, wherever in them that happens.
 
-// blameStore returns err with a code if it has none and is the store's, as a bare timeout is.
-// The caller is to repeat a call until it has lasted for storeTimeout, and no longer.
-func blameStore(ctx context.Context, err error) error {
-	_, failed := errors.AsType[storeError](err)
+// StoreTimeout bounds a read or swap of a head, which would otherwise wait out an outage in silence.
+const StoreTimeout = 10 * time.Second
+
+// BlameStore returns err with a code if it has none and is the store's, as a bare timeout is.
+// The caller is to repeat a call until it has lasted for StoreTimeout, and no longer.
+func BlameStore(ctx context.Context, err error) error {
 	timedOut := errors.Is(err, context.DeadlineExceeded)
-	if !failed && !timedOut || connect.CodeOf(err) != connect.CodeUnknown {
+	if !FromStore(err) && !timedOut || connect.CodeOf(err) != connect.CodeUnknown {
 		return err
 	}
 	code := connect.CodeDeadlineExceeded
-	if !timedOut && time.Since(startOf(ctx).latest) < storeTimeout {
+	if !timedOut && time.Since(StartOf(ctx).Latest) < StoreTimeout {
 		code = connect.CodeUnavailable
 	}
 	return rpc.Errorf(code, "the store does not answer: check its nodes with stet node ls (%w)", err)
 }
 
-// blameDamage returns err with a code if it has none and comes of stored data that is missing or altered.
-func blameDamage(err error) error {
+// BlameDamage returns err with a code if it has none and comes of stored data that is missing or altered.
+func BlameDamage(err error) error {
 	if !snapshot.Lost(err) || connect.CodeOf(err) != connect.CodeUnknown {
 		return err
 	}
@@ -43,12 +45,21 @@ type storeError struct{ error }
 
 func (e storeError) Unwrap() error { return e.error }
 
+// FromStore reports whether err is a failure of a store that [MarkFailures] has wrapped.
+func FromStore(err error) bool {
+	_, ok := errors.AsType[storeError](err)
+	return ok
+}
+
 func markFailure(err error) error {
 	if blob.Definite(err) {
 		return err
 	}
 	return storeError{err}
 }
+
+// MarkFailures returns a store whose failures [BlameStore] knows.
+func MarkFailures(s blob.Store) blob.Store { return markingStore{s} }
 
 // A markingStore fails with storeErrors.
 type markingStore struct{ blob.Store }

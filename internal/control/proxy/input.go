@@ -1,4 +1,4 @@
-package controller
+package proxy
 
 import (
 	"context"
@@ -88,7 +88,7 @@ func (w *write) failed(err error) error {
 
 // WriteCommand implements the API.
 func (c commands) WriteCommand(ctx context.Context, req *connect.Request[v1.WriteCommandRequest]) (*connect.Response[v1.WriteCommandResponse], error) {
-	name, request := req.Msg.Name, req.Msg.RequestId // Only the caller's own id makes the call safe to repeat.
+	name, requestID := req.Msg.Name, req.Msg.RequestId // Only the caller's own id makes the call safe to repeat.
 	w, res := newWrite(req), &v1.WriteCommandResponse{}
 	anchorBy(ctx, w.Started)
 	err := c.atWorker(ctx, &w.Name, func(address string) error {
@@ -102,7 +102,7 @@ func (c commands) WriteCommand(ctx context.Context, req *connect.Request[v1.Writ
 		res = reply.Msg
 		return nil
 	})
-	if mayHaveServed(request, err) {
+	if mayHaveServed(requestID, err) {
 		res, err = recall(ctx, c, name, &w.Name, w.WriteCommandRequest, func(worker api.CommandServiceClient, ctx context.Context, call *connect.Request[v1.WriteCommandRequest]) (*connect.Response[v1.WriteCommandResponse], error) {
 			if w.fresh {
 				call.Header().Set(wire.Fresh, "yes")

@@ -1,4 +1,4 @@
-package controller
+package proxy
 
 import (
 	"cmp"
@@ -14,22 +14,22 @@ import (
 	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/control/wire"
 )
 
 // commands passes the calls of the CommandService on to the actor's worker.
-type commands struct{ *server }
+type commands struct{ *Proxy }
 
 // holdAfter is how long a reader may hold up a command's output in all, before the controller stands in for it at the actor's next workers.
 const holdAfter = time.Second
 
 func (c commands) client(address string) api.CommandServiceClient {
-	return api.NewCommandServiceClient(c.workers, "https://"+address, throughStops)
+	return api.NewCommandServiceClient(c.config.Workers, "https://"+address)
 }
 
 // relayCommand makes a unary call of the actor's worker. Prepare, if not nil, goes before each attempt.
-func relayCommand[Req, Res any](ctx context.Context, c commands, name *string, request string, req *Req, method commandMethod[Req, Res],
+func relayCommand[Req, Res any](ctx context.Context, c commands, name *string, requestID string, req *Req, method commandMethod[Req, Res],
 	prepare func(address string) error,
 ) (*connect.Response[Res], error) {
 	var msg *Res
@@ -46,7 +46,7 @@ func relayCommand[Req, Res any](ctx context.Context, c commands, name *string, r
 		}
 		return err
 	})
-	if mayHaveServed(request, err) {
+	if mayHaveServed(requestID, err) {
 		msg, err = recall(ctx, c, actor, name, req, method, err)
 	}
 	return connect.NewResponse(msg), err
@@ -91,8 +91,8 @@ func (c commands) pin(ctx context.Context, address, actor, id string, started **
 		return err
 	}
 	past := &v1.Past{Intact: true}
-	if startOf(ctx).attempt > 1 {
-		if past, err = c.pastOf(ctx, actor); err != nil {
+	if request.StartOf(ctx).Attempt > 1 {
+		if past, err = request.PastOf(ctx, c.config.Leader, actor); err != nil {
 			return err
 		}
 	}
@@ -107,7 +107,7 @@ func (c commands) pin(ctx context.Context, address, actor, id string, started **
 
 // pinRepetition is pin for a call whose first attempt needs none.
 func (c commands) pinRepetition(ctx context.Context, address, actor, id string, started **timestamppb.Timestamp) error {
-	if startOf(ctx).attempt <= 1 {
+	if request.StartOf(ctx).Attempt <= 1 {
 		return nil
 	}
 	return c.pin(ctx, address, actor, id, started)
@@ -116,7 +116,7 @@ func (c commands) pinRepetition(ctx context.Context, address, actor, id string, 
 // anchorBy anchors a request that names a command by its start, and starts none.
 func anchorBy(ctx context.Context, started *timestamppb.Timestamp) {
 	if started != nil {
-		anchor(ctx, "")
+		request.Anchor(ctx, "")
 	}
 }
 
@@ -128,13 +128,13 @@ func (c commands) HoldCommand(ctx context.Context, req *connect.Request[v1.Comma
 
 // hold holds a command wherever its actor runs, until ctx ends or that is of no more use. It wakes no actor.
 func (c commands) hold(ctx context.Context, where *v1.LocateRequest, id string) error {
-	p := pursuit{server: c.server, lasting: true}
+	p := pursuit{proxy: c.Proxy, lasting: true}
 	for where.Pending = true; ; {
 		at, err := c.locate(ctx, where)
 		switch {
 		case err != nil:
-		case at.Rest == string(placement.StateExited):
-			err = errAtRest(where.Name, placement.StateExited)
+		case at.Rest == request.Exited:
+			err = request.AtRest(where.Name, request.Exited)
 		case at.Rest != "":
 			err = timers.Sleep(ctx, restPoll)
 		default:
@@ -185,7 +185,7 @@ func (c commands) RunCommand(ctx context.Context, req *connect.Request[v1.StartC
 	}
 	attach := &v1.AttachCommandRequest{Name: req.Msg.Name, Id: req.Msg.Id, Cursor: req.Msg.Cursor, Durable: req.Msg.Durable, Owner: true}
 	if req.Msg.Cursor != "" && (req.Msg.Started != nil || req.Msg.Id == req.Msg.RequestId) { // It can go on without starting anything.
-		anchor(ctx, "")
+		request.Anchor(ctx, "")
 	}
 	return c.streamStart(ctx, &attach.Name, req.Msg.RequestId, func(started bool) error {
 		return c.follow(ctx, req.Msg, attach, true, user.Send, func(attached bool) bool { return attached || started })
@@ -215,7 +215,7 @@ func (c commands) follow(ctx context.Context, start *v1.StartCommandRequest, att
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		var events *connect.ServerStreamForClient[v1.CommandEvent]
-		if _, doubtful := bindingOf(ctx).actor(); doubtful && start != nil { // This may be another actor than the one that started it.
+		if _, doubtful := request.BindingOf(ctx).Actor(); doubtful && start != nil { // This may be another actor than the one that started it.
 			attach.Started, start = cmp.Or(attach.Started, start.Started), nil
 		} else if start == nil {
 			if err := c.pinRepetition(ctx, address, attach.Name, attach.Id, &attach.Started); err != nil {
