@@ -41,3 +41,38 @@ context *= 4`)
 		return says("exited with code 137, after running out of memory")()
 	})
 }
+
+// The pages that its fork shares are freed, and come back from a restore as ordinary ones.
+func TestWhatARestoreAddsToALimitIsShownAndCharged(t *testing.T) {
+	t.Parallel()
+	const limit = 136 << 20
+	c := localtest.Start(t, "--workers", "2")
+	acme := c.Tenant("acme")
+	c.Run("quota", "set", "acme", "--memory", "160MiB")
+	acme.Run("run", "--name", "a", "--memory", fmt.Sprint(limit), "--", "python3", "-c", `
+import mmap, os, time
+kept = b"x" * (32 << 20)
+freed = mmap.mmap(-1, 64 << 20, mmap.MAP_PRIVATE)
+for _ in range(64): freed.write(b"y" * (1 << 20))
+freed.madvise(mmap.MADV_FREE)
+if os.fork(): open("ready", "w")
+time.sleep(1e6)`)
+	acme.Run("exec", "a", "--", "sh", "-c", "until [ -e ready ]; do sleep 0.1; done")
+	c.Run("move", "acme/a")
+	var a struct {
+		Usage struct {
+			Extra int64 `json:"extra_memory_bytes"`
+		}
+	}
+	if acme.JSON(&a, "inspect", "a"); a.Usage.Extra < 32<<20 || a.Usage.Extra > limit {
+		t.Fatalf("%d bytes were added", a.Usage.Extra)
+	}
+	acme.Run("suspend", "a")
+	for _, controller := range []string{"controller-1", "controller-2", "controller-3"} {
+		c.Run("fault", "restart", controller)
+	}
+	if _, err := acme.Try("run", "--name", "b", "--memory", "16MiB", "--", "sleep", "600"); err == nil || !strings.Contains(err.Error(), "quota") {
+		t.Errorf("an actor beyond the quota gave %v", err)
+	}
+	acme.Run("resume", "a")
+}

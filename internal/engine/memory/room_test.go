@@ -2,6 +2,7 @@ package memory_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -181,4 +182,21 @@ func TestForksThatShareVeryManyMappingsAreRestored(t *testing.T) {
 	t.Parallel()
 	a := enginetest.New(t)
 	a.StartC("testdata/scattered.c").Serve()
+}
+
+// The addition cannot be tied to the pages that it was for, so it is reported whatever the actor spends it on.
+func TestAnActorThatSpendsWhatARestoreAddsIsStillLimited(t *testing.T) {
+	t.Parallel()
+	const limit = 136 << 20
+	a, out := startWasteful(t, limit, "freed")
+	a.Move()
+	added := extraMemory(t, a)
+	out.Send("0\n")
+	out.Expect("small\n")
+	fills := func(size int64) bool {
+		return a.Run("sh", "-c", fmt.Sprintf(`python3 -c 'b"x" * %d' && echo filled; true`, size)) == "filled\n"
+	}
+	if within, beyond := fills(150<<20), fills(limit+added); !within || beyond || added > limit || extraMemory(t, a) != added {
+		t.Errorf("with %d MiB added, it fills 150 MiB: %v, and its whole limit: %v", added>>20, within, beyond)
+	}
 }
