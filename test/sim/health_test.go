@@ -102,6 +102,18 @@ func TestOnlyAShareOfTheFleetIsSickAtOnce(t *testing.T) {
 	}
 }
 
+func TestAnActorIsRemovedFromAHungDisk(t *testing.T) {
+	s := saved(1, 2, 4)
+	w := s.Workers[0]
+	id := w.Actors()[0]
+	w.DiskHungUntil = s.now + time.Hour
+	s.Do(func(sc *placement.Scheduler) { sc.Remove(id) })
+	s.Run(time.Minute)
+	if v, found := s.leader.sched.View(s.now, id); found || len(s.Violations) > 0 {
+		t.Errorf("it is %+v; %v", v, s.Violations)
+	}
+}
+
 func TestAnyOtherFaultDrainsAWorkerWithoutLoss(t *testing.T) {
 	s := saved(1, 3, 12)
 	w := s.Workers[0]
@@ -123,8 +135,8 @@ func TestAForcedDrainNeedsNoHelp(t *testing.T) {
 		if s.Run(7 * time.Second); seed%2 == 1 {
 			w.ControllersCutUntil = w.DiskHungUntil
 		}
-		s.Cordon(w, true)
-		s.Do(func(sc *placement.Scheduler) { sc.Evict(w.Name, placement.ForceStop) })
+		first := []placement.Kind{placement.ForceStop, placement.Kill}[seed/2%2] // The instances hang as they are saved, or as they end.
+		s.Do(func(sc *placement.Scheduler) { sc.Cordon(w.Name, true); sc.Evict(w.Name, first) })
 		s.Run(5 * time.Second)
 		s.Do(func(sc *placement.Scheduler) { sc.Evict(w.Name, placement.Kill) })
 		s.Run(30 * time.Second)

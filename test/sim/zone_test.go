@@ -40,6 +40,27 @@ func TestANewLeaderOverfillsNoWorker(t *testing.T) {
 	}
 }
 
+// The worker's room has shrunk since its last renewal, and all the starts arrive before the first rebuild ends.
+func TestAWorkerTakesOnlyWhatItHasRoomFor(t *testing.T) {
+	s := saved(1, 1, 6)
+	w := s.Workers[0]
+	ids := w.Actors()
+	for _, id := range ids {
+		s.Do(func(sc *placement.Scheduler) { sc.Suspend(id) })
+	}
+	s.Run(5 * time.Second)
+	w.Memory = 3*ActorMemory + ActorMemory/2
+	for _, id := range ids {
+		s.Do(func(sc *placement.Scheduler) { sc.Resume(id) })
+	}
+	if s.Run(time.Minute); len(w.instances) != 3 {
+		t.Errorf("it has %d actors", len(w.instances))
+	}
+	w.Memory *= 2
+	s.Run(30 * time.Second)
+	checkSettled(t, s, 1)
+}
+
 // Otherwise it would send the waiting actors, only for the workers to refuse them.
 func TestANewLeaderKnowsTheSizesOfActors(t *testing.T) {
 	s := saved(1, 2, 8)
