@@ -1,9 +1,15 @@
 package engine_test
 
 import (
+	"context"
+	"sync"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 func TestTheRestOfATransferLeavesAProgramsMappingsAlone(t *testing.T) {
@@ -63,4 +69,26 @@ func TestAThreadThatIsCancelledInTheRestOfATransferRunsItsCleanups(t *testing.T)
 func TestAUnixConnectTimesOutAsItWouldHave(t *testing.T) {
 	needKernel(t)
 	runStories(t, "testdata/waiters.c", "connect")
+}
+
+func TestAnIgnoredSignalBesideACutShortensNoWrite(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	out := a.StartC("testdata/pestered.c")
+	out.Expect("running\n")
+	pids, _ := tracee.Walk(a.Sandbox.Pid())
+	ctx, cancel := context.WithCancel(t.Context())
+	var signalling sync.WaitGroup
+	defer signalling.Wait()
+	defer cancel()
+	signalling.Go(func() {
+		for ctx.Err() == nil && unix.Kill(pids[1], unix.SIGWINCH) == nil {
+			time.Sleep(100 * time.Microsecond)
+		}
+	})
+	for i := 0; i < 150 && !out.Exited(); i++ {
+		a.Cut()
+	}
+	out.Send("\n")
+	out.Succeed()
 }

@@ -17,16 +17,40 @@ import (
 // attaches do not wait for the end of a pause, as one from an earlier release.
 
 // Nor does the kernel drop an ignored signal that is addressed to a traced thread, as SIGCHLD is to the
-// parent. It wakes another thread of the process for it. So those in calls that any wake makes fail,
-// the fragile ones, stop before their siblings and go on after them.
+// parent, and any other for the process to its leader. It wakes another thread of the process for it. So those two kinds stop
+// after their siblings and go on before them. One that is fragile, in a call that any wake makes fail, stops before the other kind.
 
-// waveAt returns the wave for a depth in the tree. Nothing attaches to an actor's init, so
-// the root needs no wave of its own.
-func waveAt(depth int, fragile bool) int {
-	if fragile {
-		return 2*max(depth, 1) + 1
+// The ranks of a process's threads, in the order in which they go on.
+const (
+	leaderRank = iota
+	parentRank
+	fragileLeaderRank
+	lastRank
+)
+
+func rankOf(leader, parent, fragile bool) int {
+	switch {
+	case leader && fragile:
+		return fragileLeaderRank
+	case leader:
+		return leaderRank
+	case parent && !fragile:
+		return parentRank
 	}
-	return 2 * max(depth, 1)
+	return lastRank
+}
+
+// waveAt returns the wave for a rank at a depth in the tree. Nothing attaches to an actor's init, so
+// the root needs no wave of its own.
+func waveAt(depth, rank int) int { return (lastRank+1)*max(depth, 1) + rank }
+
+// rank returns that of a running thread.
+func (r *Roster) rank(tid int) int {
+	seen := r.threads[tid]
+	if seen == nil {
+		return leaderRank
+	}
+	return rankOf(tid == seen.status.Tgid, !seen.childless, r.fragile(tid))
 }
 
 // fragile reports whether the thread has siblings, and may be in such a call.
@@ -100,14 +124,14 @@ func byWave[T any](items []T, wave func(T) int) (waves [][]T) {
 type releaseOrder struct {
 	roster *Roster
 	mu     sync.Mutex
-	// addressed has, by process, the threads that are still traced and not fragile.
+	// addressed has, by process, the threads that are still traced, and lead it or are not fragile.
 	addressed map[int]map[int]bool
 }
 
 func (s *stopper) orderRelease() *releaseOrder {
 	o := &releaseOrder{roster: s.roster, addressed: map[int]map[int]bool{}}
 	for tid, t := range s.threads {
-		if seen := s.roster.threads[tid]; seen != nil && (t.state == running || t.state == stopped) && !s.roster.fragile(tid) {
+		if seen := s.roster.threads[tid]; seen != nil && (t.state == running || t.state == stopped) && (!s.roster.fragile(tid) || tid == seen.status.Tgid) {
 			if o.addressed[seen.status.Tgid] == nil {
 				o.addressed[seen.status.Tgid] = map[int]bool{}
 			}
@@ -126,7 +150,7 @@ func (o *releaseOrder) holds(t *Thread, overdue bool) bool {
 		return false
 	}
 	for tid := range o.addressed[o.roster.threads[t.Tid].status.Tgid] {
-		if !overdue || o.roster.addressed(tid) && wantsProcessor(tid) {
+		if tid != t.Tid && (!overdue || o.roster.addressed(tid) && wantsProcessor(tid)) {
 			return true
 		}
 	}
@@ -176,7 +200,7 @@ func (g *Group) detachAll() (err error) {
 		if attaching(&t.Regs) {
 			return math.MaxInt
 		}
-		return waveAt(t.depth, t.fragile())
+		return waveAt(t.depth, rankOf(t.Tid == t.Process.Tgid, len(t.Children) > 0, t.fragile()))
 	}) {
 		shares := map[*tracer][]*Thread{}
 		for _, t := range wave {

@@ -17,7 +17,7 @@ import (
 // threads of the processes in pids. With descend, it takes new children along.
 func (s *stopper) seize(tids, pids []int, descend bool) error {
 	s.round++
-	waves := byWave(tids, func(tid int) int { return waveAt(s.depths[tid], s.roster.fragile(tid)) })
+	waves := byWave(tids, func(tid int) int { return waveAt(s.depths[tid], s.roster.rank(tid)) })
 	for _, wave := range slices.Backward(waves) {
 		if err := s.spread(wave, func(tr *tracer, tids []int) error {
 			_, err := s.seizeSome(tr, tids, descend)

@@ -348,9 +348,8 @@ func (tr *tracer) rouse(threads ...*Thread) error {
 // rouseAny is rouse for those of threads that are asleep, whatever their siblings do.
 func (tr *tracer) rouseAny(threads []*Thread) error {
 	threads = slices.DeleteFunc(slices.Clone(threads), func(t *Thread) bool { return t.state != asleep })
-	// The fragile ones go first: see order.go.
-	slices.SortStableFunc(threads, func(a, b *Thread) int { return waveAt(0, b.Sleep.fragile) - waveAt(0, a.Sleep.fragile) })
 	g, soon := tr.group, Monotonic()+leastSleep/4
+	slices.SortStableFunc(threads, func(a, b *Thread) int { return g.options.Roster.rank(b.Tid) - g.options.Roster.rank(a.Tid) }) // See order.go.
 	if len(threads) > 0 && g.untouched && !g.allSheltered() {
 		return ErrExposed // Another could run beside its call.
 	}
