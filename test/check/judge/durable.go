@@ -176,7 +176,7 @@ func (s *subject) survive(saved map[uint64]uint64, p Promise) {
 }
 
 // cutsAreWhole requires that the program, which compares all its state in each new epoch, never complains.
-// Only the death of its worker's tracer may interrupt one of its calls. The kernel also ends a transfer when it freezes a node that is paused or fenced.
+// Only the death of its worker's tracer may interrupt one of its calls. A transfer may also end in a node that is paused, or at a long fence.
 func (s *subject) cutsAreWhole() {
 	var before history.Reply
 	for _, r := range s.Replies {

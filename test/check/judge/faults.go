@@ -13,6 +13,8 @@ const (
 	lease = 6 * time.Second
 	// blip is the longest interruption of a worker that must cause no failover: two thirds of its default lease.
 	blip = time.Second
+	// thawPatience is how long a thaw waits for the watchdog to carry on the transfers that a fence has ended.
+	thawPatience = 100 * time.Millisecond
 	// egressSilence is how long an egress node waits for a worker before it resets its connections.
 	egressSilence = 2 * time.Second
 )
@@ -161,16 +163,17 @@ func (t *trial) able(at time.Duration) bool {
 	return t.quorate(faults) && workers > 0 && gateways == all
 }
 
-// mayFreeze reports whether the actor's worker was paused during the span or a lease before it, or may have been without a lease and lived.
-// On a slow machine any fault can delay a renewal that long.
+// mayFreeze reports whether a freeze that nothing mends may have met the actor. Either its whole node was paused during the span or
+// a lease before it, or its worker may have been without a lease and lived, and the program then stood still for longer than a thaw waits.
 func (s *subject) mayFreeze(span history.Span) bool {
 	since := history.Span{Start: span.Start - lease, End: span.End}
-	return s.limits.Stop == 0 && !s.calm(since) || slices.ContainsFunc(s.hosts(span), func(node string) bool {
+	stoodStill := s.longestGap(history.Span{Start: span.Start, End: span.End + blip}) >= thawPatience // A later reply may tell of it.
+	return slices.ContainsFunc(s.hosts(span), func(node string) bool {
 		had := func(when history.Span, kinds ...string) bool {
 			return slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {
 				return slices.Contains(kinds, f.Kind) && f.Node == node && f.Overlaps(when)
 			})
 		}
-		return had(since, history.Pause) || s.mayEnd(node, span) && !had(span, "kill", history.Wipe)
+		return had(since, history.Pause) || stoodStill && s.mayEnd(node, span) && !had(span, "kill", history.Wipe)
 	})
 }

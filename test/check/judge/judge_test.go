@@ -292,7 +292,12 @@ func TestVerdicts(t *testing.T) {
 		{"as another is", Whole, func(s *script) { s.fail(history.Pause, "w2", ms); s.shorten() }},
 		{"as its tracer dies", kept, func(s *script) { s.fail(history.Tracer, "w1", ms); s.shorten() }},
 		{"as another's does", Whole, func(s *script) { s.fail(history.Tracer, "w2", ms); s.shorten() }},
-		{"as its worker loses its lease", kept, func(s *script) { s.fail(history.Isolate, "w1", 2*time.Second); s.shorten() }},
+		{"as it stands still without a lease", kept, func(s *script) {
+			s.fail(history.Isolate, "w1", 2*time.Second)
+			s.shorten()
+			last(s.a.Replies).Gap = 500 * ms
+		}},
+		{"as its worker is cut off, and it runs on", Whole, func(s *script) { s.fail(history.Isolate, "w1", 2*time.Second); s.shorten() }},
 		{"as it is restored after a death", Whole, func(s *script) { s.failover(); last(s.a.Replies).Shortened++ }},
 		{"as its worker restarts in time", Whole, func(s *script) { s.fail(history.Restart, "w1", ms); s.shorten() }},
 		{"a failover as a tracer dies", Unharmed, func(s *script) { s.fail(history.Tracer, "w1", lease); s.restore("w2") }},
