@@ -21,3 +21,4 @@ Reading the code showed a second bug of the kind. A restored `poll` or `nanoslee
 **What cannot be fixed.** If the watchdog does not run at all in the last 250 ms, as when the machine stands still, it must either let the actor run on past its lease or freeze it unseen. It freezes. An untagged wait then fails as after `SIGSTOP`.
 
 **Test.** `TestAFenceFailsNoWaitAndRestartsNoTimeout` holds six kinds of wait and an event loop, new and restored, through a real watchdog's freeze. It replaces the known test, which had no worker and so nobody to ring an alarm.
+It fails without the preview. On a local cluster the same program, with waits of 20 s, went through a worker's hang of 7 s and then its restart. All ended within 400 ms of their time.

@@ -18,3 +18,5 @@ if a restore has moved it, and adds it to the sum that `getrusage` and `times` r
 
 **Open.** Go, musl and glibc since 2.41 make the call in a function that all calls share. After it nothing tells which call it was, and the registers need not hold its arguments. The last is from memory of its source; musl was disassembled.
 A thread that is found in such a wait could be sent back to its start, to meet a replacement there. That was not tried. `TestKnownAnotherWaitForgetsAChildsTime` shows it. The children's sum in `/proc/PID/stat` lacks this time too.
+
+**On a local cluster,** bash's `time` gave 12.0 s through three moves, for a Python grandchild and a musl program that each used 6 s. A program that reads all its clocks went from workers of 235eed42 to these, and no reading went back.

@@ -27,7 +27,7 @@ const (
 	undoSize = detour.Longest + 2*jumpSize
 	undoAt   = replacementsAt - 3*undoSize
 	// childrenAt is the second entry, which is always that of the children which have been reaped.
-	childrenAt = entriesAt + entrySize
+	childrenAt = entriesAt + entrySize //nolint:unused // Assembly uses it.
 	// selfAt has the process's id, in a page after the table that a fork does not get.
 	selfAt    = codeAt + tracee.AnnexSize
 	placeSize = selfAt + page.Size - codeAt

@@ -3,6 +3,7 @@
 // The kernel starts them at zero and has no call to set them. So a restore points the three functions
 // by which the C library reads them, and Go's one, at replacements, which add the time used on earlier hosts. Those
 // and their table lie in the process's memory, and are saved like any other. A new program starts without.
+// Another, in wait4, adds the time that a child had used.
 // See journal/what-programs-read-of-themselves.md.
 package cputime
 
@@ -31,7 +32,7 @@ const (
 	ofUnreaped, ofProcess, ofThread, ofChildren = 0, 1, 2, 3
 	kindBits                                    = 2
 	// reapedKey takes the place of an unreaped child's key.
-	reapedKey = 1 << 61
+	reapedKey = 1 << 61 //nolint:unused // Assembly uses it.
 )
 
 // A Past is what the clocks of a process showed at a cut, apart from what the replacements had added.
