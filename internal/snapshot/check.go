@@ -246,7 +246,7 @@ func (c *checker) unpinned(ctx context.Context, h Head, keys []string) ([]string
 			if err != nil && !isDamage(err) {
 				return nil, err
 			}
-			for _, key := range m.reads(pin.Manifest) {
+			for _, key := range pin.reads(m.reads(pin.Manifest)) {
 				if needs(key) {
 					kept[key], c.pinned[key] = true, c.pinned[key] || ownerOf(key) == id
 				}

@@ -120,12 +120,7 @@ func (w *Writer) findGarbage(ctx context.Context) (err error) {
 		return err
 	}
 	w.pinned = pinned
-	needed := map[string]bool{}
-	for _, keys := range pinned {
-		for _, key := range keys {
-			needed[key] = true
-		}
-	}
+	needed := Head{Pins: h.Pins}.needs(pinned)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.forked = needed
@@ -174,6 +169,13 @@ func (w *Writer) takeGarbageBesideLocked() (keys []string) {
 		return beside
 	})
 	return keys
+}
+
+// Tidy reports whether the writer has swept since there was last cause to. One that is short-lived never has.
+func (w *Writer) Tidy() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return !w.ledger.untidy
 }
 
 func (w *Writer) markUntidy() {

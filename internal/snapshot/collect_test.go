@@ -241,7 +241,7 @@ func TestAnUploadThatLandsAfterARemovalIsDeleted(t *testing.T) {
 			store.SetFault(func(blobtest.Op, func() error) error { return context.DeadlineExceeded })
 			time.AfterFunc(time.Hour, func() { store.SetFault(nil) })
 		})
-		must(t, repo.SweepStrays(bg, "a"))
+		must(t, repo.SweepStrays(bg, "a", true))
 		if left := keys(t, store, "data/"); len(left) > 0 {
 			t.Errorf("the store has %v", left)
 		}
@@ -264,4 +264,27 @@ func TestAForkAnswersForItsRemovedAncestors(t *testing.T) {
 			t.Errorf("without %s: %v, %v", step.remove, got, err)
 		}
 	}
+}
+
+func TestAnActorThatIsNeverAwakeForLongIsCollected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, repo, a := newActor(t)
+		for wake := range uint64(40) {
+			a.write("m", 0, 10, 2*wake+1)
+			h, err := a.commit(bg, CommitOptions{Handover: &Owner{}})
+			must(t, err)
+			if wake%2 == 0 {
+				must(t, repo.SweepStrays(bg, "a", a.Tidy()))
+				holdsJustWhatIsReached(t, repo, "a")
+			}
+			h, err = repo.Claim(bg, h, Owner{"n1", "l1"}, false)
+			if must(t, err); wake%2 == 1 { // It is awake again by then.
+				must(t, repo.SweepStrays(bg, "a", a.Tidy()))
+				holdsJustWhatIsReached(t, repo, "a")
+			}
+			clock := a.clock
+			a = resume(t, repo, h, a.now)
+			a.clock = clock
+		}
+	})
 }

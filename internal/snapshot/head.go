@@ -106,13 +106,6 @@ type Kept struct {
 	Final bool `json:"final,omitempty"`
 }
 
-// A Pin keeps a generation's objects for a fork.
-type Pin struct {
-	Child    string    `json:"child"`
-	Manifest Ref       `json:"manifest"`
-	At       time.Time `json:"at"`
-}
-
 // Latest returns the newest generation, or the zero Kept before the first commit.
 func (h Head) Latest() Kept {
 	if len(h.Kept) == 0 {

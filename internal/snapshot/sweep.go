@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -14,12 +12,6 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
-
-// abandonedFork is how long a pin waits for its fork's head before the fork is called off.
-const abandonedFork = time.Hour
-
-// pinsPerSweep is how many old pins one sweep asks about. A template has one for each fork, and is swept whenever a fork goes.
-const pinsPerSweep = 8
 
 // Sweep deletes the objects of an actor that nothing needs any more. It leaves those
 // of a running epoch to its writer. Anyone may call it at any time.
@@ -38,15 +30,15 @@ func (r *Repo) Sweep(ctx context.Context, id string) error {
 // StrayTime is how long after its caller has given it up an upload may still land.
 const StrayTime = 15 * time.Second
 
-// SweepStrays is for an instance that has just ended. If its actor turns out to have been removed, it deletes the uploads
-// that landed after that removal's sweep. It waits for them, and waits out an outage of the store until ctx ends.
-func (r *Repo) SweepStrays(ctx context.Context, id string) error {
+// SweepStrays is for an instance that has just ended. Once its last uploads have landed, it sweeps the actor, unless
+// the instance was tidy and the actor has another, which will. It waits out an outage of the store until ctx ends.
+func (r *Repo) SweepStrays(ctx context.Context, id string, tidy bool) error {
 	if err := timers.Sleep(ctx, StrayTime); err != nil {
 		return err
 	}
 	return retry.Do(ctx, time.Second, time.Minute, func() error {
 		h, err := r.Head(ctx, id)
-		if err == nil && h.State == Removed {
+		if err == nil && (!tidy || !h.owned()) {
 			err = r.Sweep(ctx, id)
 		}
 		if isDamage(err) {
@@ -118,12 +110,9 @@ func (r *Repo) sweep(ctx context.Context, warrant *warrant, keys []string, h Hea
 	if err != nil {
 		return err
 	}
-	needed, shares := map[string]bool{}, false
-	for _, list := range append(slices.Collect(maps.Values(reached)), spared) {
-		for _, key := range list {
-			needed[key] = true
-			shares = shares || !strings.HasPrefix(key, dataPrefix(h.ID))
-		}
+	needed := h.needs(reached)
+	for _, key := range spared {
+		needed[key] = true
 	}
 	unborn := h.Generation == 0 && h.State != Removed
 	err = r.delete(ctx, warrant, slices.DeleteFunc(keys, func(key string) bool {
@@ -132,10 +121,7 @@ func (r *Repo) sweep(ctx context.Context, warrant *warrant, keys []string, h Hea
 	if errors.Is(err, errUnwarranted) {
 		return err
 	}
-	if h.Parent != "" && !shares {
-		err = errors.Join(err, r.leaveParent(ctx, h))
-	}
-	return errors.Join(err, r.dropAbandonedPins(ctx, h))
+	return errors.Join(err, r.tendParent(ctx, h, reached, needed), r.dropAbandonedPins(ctx, h))
 }
 
 // reachedFrom is reached for some manifests of h, of which a recovery may have lost some.
@@ -191,55 +177,4 @@ func (h Head) manifests() (refs []Ref) {
 		refs = append(refs, p.Manifest)
 	}
 	return refs
-}
-
-// leaveParent frees what a fork that shares nothing any more had pinned.
-func (r *Repo) leaveParent(ctx context.Context, h Head) error {
-	err := r.unpin(ctx, h.Parent, h.ID)
-	if err == nil {
-		err = r.Sweep(ctx, h.Parent)
-	} else if errors.Is(err, ErrNotFound) { // A recovery has lost that head.
-		err = nil
-	}
-	if err != nil {
-		return err
-	}
-	_, err = r.update(ctx, h.ID, func(h *Head, _ bool) error {
-		h.Parent = ""
-		return nil
-	})
-	return err
-}
-
-func (r *Repo) unpin(ctx context.Context, parent, child string) error {
-	_, err := r.update(ctx, parent, func(h *Head, _ bool) error {
-		h.Pins = slices.DeleteFunc(h.Pins, func(p Pin) bool { return p.Child == child })
-		return nil
-	})
-	return err
-}
-
-// dropAbandonedPins calls off the forks that pinned a generation and never wrote a head.
-// The tombstone comes first, so that a fork that was only slow fails cleanly.
-func (r *Repo) dropAbandonedPins(ctx context.Context, h Head) error {
-	old := slices.DeleteFunc(slices.Clone(h.Pins), func(p Pin) bool { return time.Since(p.At) < abandonedFork })
-	for _, i := range rand.Perm(len(old))[:min(len(old), pinsPerSweep)] {
-		pin := old[i]
-		child, err := r.Head(ctx, pin.Child)
-		if errors.Is(err, ErrNotFound) {
-			child, err = r.create(ctx, Head{ID: pin.Child, State: Removed})
-		}
-		if errors.Is(err, ErrExists) {
-			err = nil
-		}
-		if err == nil && child.State == Removed && child.Parent == "" {
-			err = r.unpin(ctx, h.ID, pin.Child)
-		} else if err == nil && pin.relayed() { // Nothing else sweeps one whose forks never came.
-			err = r.Sweep(ctx, pin.Child)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -62,12 +62,22 @@ func (in *saver) collect() {
 		}
 	}
 	in.writer.Load().Collect(in.ctx, in.held)
-	go in.host.sweepStrays(in.ID())
+	go in.host.sweepStrays(in.ID(), in.writer.Load().Tidy())
 }
 
 // sweepStrays is apart from the instance, so that it keeps none of that in memory.
-func (h *Host) sweepStrays(id string) {
-	if err := h.repo.SweepStrays(h.ctx, id); err != nil && h.ctx.Err() == nil {
+// While one sweep waits, an actor that often sleeps and wakes gets one more at most.
+func (h *Host) sweepStrays(id string, tidy bool) {
+	if _, waits := h.strays.Swap(id, true); waits {
+		return
+	}
+	for ; h.strays.CompareAndSwap(id, true, false) || !h.strays.CompareAndDelete(id, false); tidy = false {
+		h.sweepAfterStrays(id, tidy)
+	}
+}
+
+func (h *Host) sweepAfterStrays(id string, tidy bool) {
+	if err := h.repo.SweepStrays(h.ctx, id, tidy); err != nil && h.ctx.Err() == nil {
 		slog.Warn("an actor's last uploads may stay in the store", "id", id, "error", err)
 	}
 }

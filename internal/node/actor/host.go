@@ -88,6 +88,9 @@ type Host struct {
 	keeping *semaphore.Weighted
 	ballast []byte
 
+	// strays has the ids of the actors whose sweeps wait, with true if another is due after that.
+	strays sync.Map
+
 	mu        sync.Mutex // guards the fields below
 	instances map[string]*Instance
 	warm      map[string]*warmCopy
