@@ -36,7 +36,7 @@ test: setup build
 test-long: setup build
 	$(TEST) $(LONG) -skip $(MAIN_JOB)
 
-# These are expected to fail, and none fails the target.
+# Each of these must fail.
 test-known: setup build
 	$(ROOT) test/known/run.sh
 

@@ -116,6 +116,12 @@ func followShell(t *testing.T, options ...string) {
 	}
 }
 
+func TestATracerWritesExtendedRegisters(t *testing.T) {
+	t.Parallel()
+	needKernel(t)
+	enginetest.RunC(t, "testdata/vectors.c")
+}
+
 func TestGDBKeepsItsProgramThroughMoves(t *testing.T) {
 	t.Parallel()
 	needProgram(t, "gdb")
@@ -125,7 +131,9 @@ func TestGDBKeepsItsProgramThroughMoves(t *testing.T) {
 	for _, step := range [][2]string{
 		{"break count\nrun", "count (by=1)"},
 		{"next\nprint total", "$1 = 1"},
-		{"print twice(21)", "$2 = 42"},
+		// The call is made by hand, since gdb before 14 cannot make one on a processor with AMX.
+		{"set $back = $pc, $top = $sp\nset $sp = ((long)$sp - 256 & -16) - 8\nset *(void **)$sp = $back, $rdi = 21\nset $pc = twice\nstepi\nframe", "twice (n="},
+		{"tbreak *$back\ncontinue\nprint $eax\nset $sp = $top", "$2 = 42"},
 		{"delete\nwatch total if total == 30\ncontinue", "New value = 30"},
 		{"delete\nbreak finish\ncontinue", "waiting"},
 		{"", ""},

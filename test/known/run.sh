@@ -1,5 +1,6 @@
 #!/bin/bash
-# Runs the tests of the known issues, or only the scripts given, and prints each result. It always succeeds.
+# Runs the tests of the known issues, or only the scripts given, and prints each result.
+# It fails unless each shows its bug: one that passes has been fixed or has rotted, and one that cannot run shows nothing.
 # Run it as root, after `make build`.
 set -u
 shopt -s nullglob
@@ -14,7 +15,7 @@ run_script() {
   log=$(mktemp)
   timeout --kill-after 30 "$2" bash "$1" >"$log" 2>&1 </dev/null
   case $? in
-    0) verdict="not shown this time" ;;
+    0) verdict="not shown" ;;
     1) verdict="shown, as expected" ;;
     124 | 137) verdict="no result in $2 s" ;;
     *) verdict="could not run" ;;
@@ -28,21 +29,25 @@ run_go_tests() {
   local packages
   mapfile -t packages < <(find . -name 'known_*_test.go' -printf '%h\n' | sort -u)
   ((${#packages[@]})) || return 0
-  go test -tags known -count 1 -vet=off -p 2 -timeout "${limit}s" -v -run '^TestKnown' "${packages[@]}" 2>&1 </dev/null | sed -nE '
-    s/^--- FAIL: (\S+).*/\1: shown, as expected/p
-    s/^--- PASS: (\S+).*/\1: not shown this time/p
-    s/^--- SKIP: (\S+).*/\1: could not run/p
-    s/^panic: (.*)/no result: \1/p
-    s/^FAIL\s+(\S+) \[(.*)\]/\1: could not run: \2/p'
+  # Those that fail are as expected, so a package counts only by how it ends: by a panic, or with no result for some test.
+  go test -tags known -count 1 -vet=off -p 2 -timeout "${limit}s" -json -run '^TestKnown' "${packages[@]}" </dev/null | jq -rs '
+    (map(select(.Test and (.Test | contains("/") | not))) | group_by([.Package, .Test])[] |
+      "\(.[0].Test): " + ({fail: "shown, as expected", pass: "not shown", skip: "could not run"}[map(.Action | select(IN("fail", "pass", "skip")))[0] // ""] // "no result")),
+    (.[] | select(.Action == "build-fail") | "\(.ImportPath): could not run: it does not build"),
+    (.[] | select(.Action == "output" and (.Output | startswith("panic: "))) | "\(.Package): no result: \(.Output | rtrimstr("\n"))")'
 }
 
-scripts=("$@")
-if (($# == 0)); then
-  run_go_tests
-  for script in test/known/*.sh; do
-    [[ $script == */lib.sh || $script == */run.sh ]] || scripts+=("$script")
-  done
-fi
-for script in "${scripts[@]}"; do printf '%s\0%s\0' "$script" $limit; done |
-  xargs -0 -r -n 2 -P $((($(nproc) + 7) / 8)) bash -c 'run_script "$@"' run
-exit 0
+run_all() {
+  local scripts=("$@")
+  if (($# == 0)); then
+    run_go_tests
+    for script in test/known/*.sh; do
+      [[ $script == */lib.sh || $script == */run.sh ]] || scripts+=("$script")
+    done
+  fi
+  for script in "${scripts[@]}"; do printf '%s\0%s\0' "$script" $limit; done |
+    xargs -0 -r -n 2 -P $((($(nproc) + 7) / 8)) bash -c 'run_script "$@"' run
+}
+
+run_all "$@" | awk '{ print; fflush() } !/^[^:]*: shown, as expected/ { wrong++ }
+  END { if (wrong) print wrong " of " NR " known issues were not shown"; exit wrong > 0 }'
