@@ -42,7 +42,7 @@ func (a *app) removeNode() *cobra.Command {
 				return err
 			}
 			if slices.ContainsFunc(nodes, func(n *v1.Node) bool { return n.Name == args[0] && n.Role == string(pki.Store) }) {
-				a.Warn("the bundle of %s holds the store's own key, which opens every snapshot: erase it, or change that key", args[0])
+				a.Warn("%s knew the store's key. Once all nodes run this release, that works only with a certificate: for other S3 tools, change it", args[0])
 			}
 			return a.say(map[string]any{"removed": args[0]}, "removed %s", args[0])
 		}),

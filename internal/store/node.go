@@ -105,8 +105,8 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 	calls.Handle(helloPath, storesOnly(peer.Handle(n.serveHello)))
 	calls.Handle(statusPath, operators(peer.Handle(n.serveStatus)))
 	others := pki.WorkerKeys{Key: pki.StoreKey{Access: cfg.AccessKey, Secret: cfg.SecretKey}, Previous: cfg.PreviousKey, Identity: cfg.Identity}
-	key := sigv4.Key{Access: cfg.AccessKey, Secret: cfg.SecretKey, Others: others, Trust: others}
-	objects := n.monitored(calls, s3.NewServer(n, key, cfg.Bucket, cfg.Log))
+	key := sigv4.Key{Access: cfg.AccessKey, Secret: cfg.SecretKey, Others: others}
+	objects := n.monitored(calls, s3.NewServer(n, key, others.Worker, cfg.Bucket, cfg.Log))
 	if err := n.listen(cfg.PeerListen, cfg.Identity.ServerTLS(pki.Store, pki.Controller, pki.Admin, pki.Monitor), n.notingPeers(calls)); err != nil {
 		return err
 	}

@@ -38,3 +38,28 @@ Such a store can only be put back whole, and gets only the mending above. A reco
 **Attempt to break it,** by an independent tester. Five actors were read, written to, moved, suspended, rolled back, removed and made again under their names, about 2,300 times in all. That was for 5 minutes under 73 kills, restarts, hangs and isolations of
 all roles, and for 2 minutes, with forks, through an upgrade from 3e6ac60 in which two workers and two controllers also went back and forth. No number was skipped or used twice, and no acknowledged file was missing or wrong.
 The four losses on record each followed a worker's kill, pause, hang or isolation. The three cluster tests passed 15 times.
+
+## The store did know
+
+"Nothing that is left tells the backup from the newest state" was wrong. Each node had computed "its files were copied" or "this machine has seen it further on", waited for the others, and taken their word, though they were copies too.
+
+**Fix.** That evidence is stored with the disk, and told to peers. If the voters that are copies or gone make a quorum, they may have committed what no disk has, and the copies take no part in that group. The others cannot elect without them.
+`node recover` counts such a group as stuck, and treats it as any other: it forces the longest log, fences, mends and reopens. So it also serves stores of over three nodes, and tokens, removals and host files are handled as in every recovery.
+An instance of 3e6ac60, which has no note of its commit, is fenced by it too.
+
+| Option | Verdict |
+|---|---|
+| Elect, and then commit a `Close` | Reasoned only. A sound node can win the election and answer before that commits. It would also change the disks before the operator has chosen between recovery and the originals. |
+| Hold only if *all* replicas are copies | Two copies can have committed without a sound third that was away. |
+| A flag, `node recover --all` | Not needed where the store knows. Where it does not, the store would serve until the command arrives; deleting `mark` beforehand leaves no such gap. |
+| Count a missing anchor as evidence | Containers that lose their root, and volumes on new machines, would need an operator after each power cut. |
+
+**Found on a cluster.** `stet up` on a restored directory would have waited two minutes and then ended the nodes, which the recovery needs. It now fails in 2.4 s, says what to run, and leaves them up.
+The recovery took 46 s, 40 of them waiting for controllers that had restarted too.
+
+**Cost.** Copying a whole stopped cluster to another directory needs a recovery, which records a loss that may not have happened. One node at a time does not (`TestNodesThatAreCopiedOneAtATimeNeedNoRecovery`).
+
+**What cannot be told.** Snapshots of all machines with their anchors give every node the bytes of a power cut, and snapshots of all volumes on new machines those of the volumes themselves on new machines. Both of those must serve unattended.
+There only the comparison with the controllers' and instances' memory helps, unless the operator deletes `mark`.
+
+**Tests.** `TestAColdBackupOfAllNodesWaitsForARecovery`, and on a cluster `TestAColdBackupOfAClusterServesOnlyAfterARecovery`, which replaces the known script.

@@ -21,3 +21,10 @@ One on an image stays unsaved: a block that it has discarded is saved as zeros o
 
 **Attempt to break it,** by an independent tester. On four store nodes, four actors lost their newest manifest while their worker restarted. Three were forks that had been resumed. Each had a deleted open file, a mapped file, shared memory and files in `/tmp` and `/dev/shm`.
 All were saved again unasked, and had the same bytes and output after a suspension. One whose head had also lost commits [was ended](a-restart-during-a-recovery-ends-the-only-copy.md).
+
+## An actor on an image
+
+"Only the lost index tells" was wrong. The block server knows which blocks are local and which are still the base's, and all others are zeros. `resave` now marks those as discarded, and the cut saves the image's among them as zeros.
+An older block server does not offer that, and its actor stays unsaved as before. The ordinary saving again, without a restart, gains too: a lost pack may have held such zeros.
+
+`TestARestartedWorkerSavesAnImagesActorAgain` compares files after a failover, and `TestAnImageNeverShowsThroughWhatWasWrittenOrDiscarded` now also loses all generations at random, and compares every byte.

@@ -30,3 +30,8 @@ The eighth is 32 MiB, or about twenty swaps of a head with 10,000 pins in 3 s. F
 **Attempt to break it,** by an independent tester. It held. Three real store nodes on small disks were filled until they took no blob. They refused a plain put of 2 MiB and a swap of 17 MiB, and took 40 swaps of 2 MiB in a row, each read back whole. That ran twice.
 Swaps with a wrong tag take the eighth too, for some seconds: after twelve of 8 MiB, further ones were refused as full.
 Another tester saw the same, and 40 right swaps succeed 5 s later. It was left, as right swaps take that room for as long.
+
+## A bound
+
+A fork that would be a head's 40,001st pin is refused, which keeps the head under 8 MiB, half of what a full store swaps. Pins are counted and not bytes, so that the limit can be told and no fork encodes the head twice.
+A repetition still succeeds, as does a fork that joins an open relay. A head that is larger already stays so until its forks go. `TestAHeadStaysSmallEnoughForAFullStoreHoweverManyGenerationsAreForked` replaces the known test, which put 17 MiB into the store directly.

@@ -18,3 +18,16 @@ Controllers of the release before would make another key of it, so this holds on
 
 **Attempt to break it.** A second look saw both tests on a cluster fail without their fixes. It then founded three stores and three controllers with the release before, upgraded them one at a time, and followed the manual's steps. All were `ready` after each restart, and at the end the old key was refused and the new one taken. That cluster had no worker.
 But each store had lost its `zone`, since a bundle that is issued again has nothing that was added by hand; a lost `dir` would start the node on an empty directory. The manual now says to copy those, and to use files, since no controller can open a new token at that step.
+
+## A removed store node's key
+
+Whoever checks a Version 4 signature can make one, and a store node can make every worker's and controller's key too. So no list of keys can shut it out. Its certificate is revoked, though, and it cannot make another.
+
+**Fix.** Workers and controllers show the store their certificates. The revocation of a store node also lists the access key as exposed. That key, and all made of it, then work only beside a valid certificate, and beside a worker's only with that worker's rights.
+Open streams are checked at each commit. The leader writes the entry only once the cluster's version is 5, since earlier nodes show no certificate. An earlier store node passes over it.
+
+**Not chosen,** by reasoning. Changing the key at each removal needs the new one to reach every node, and a fleet removes nodes daily. Always demanding a certificate would shut out the AWS tools, which cannot show one.
+
+**Cost.** After a removal those tools need a new key, and the refusal says so. One more signature in each TLS handshake that is not resumed.
+
+**Tests.** `TestAnExposedKeyIsWorthOnlyTheCertificateBesideIt`, and on a cluster `TestARevokedStoreNodesKeyOpensNoSnapshot`.

@@ -20,3 +20,16 @@ Seconds would fit until 2038, but a busy actor commits more often than that. A r
 **Beside it,** the same tester saw numbers used again after [a cold backup of all store nodes](a-cold-backup-of-all-store-nodes.md).
 
 **Attempt to break it,** by an independent tester. The first case passes, and ends in epoch 2,000,001. In [the wider trial](operator-1-leader-remembers-what-a-recovery-lost.md) the leader fenced none of the actors that were to carry on, also after a rebuild of the index.
+
+## Two units of the clock
+
+One unit could not be both fine enough for generations and small enough for epochs. Now an epoch rises at least to the seconds since 2026, and a generation to the milliseconds. That clock stops in 2090, so a wrong one leaves 31 bits intact too.
+The million stays, so that one recovery's safety rests on no clock.
+
+`max(own + million, clock)` was the first idea, and fails on paper for a backup that was taken after a recovery: its numbers are at the clock, so for 11.6 days both recoveries give `own + million`. A skip therefore also adds the time since the head's last cut or loss.
+Dropping the million for such heads would close the rest, but an actor that is resumed three times a second would then reuse epochs after a single recovery.
+What someone has seen is passed for each number by itself, as a generation's distance would overflow an epoch.
+
+**Left.** Each further recovery on top of the first adds its million, 11.6 days of seconds. If all of them are forgotten within that time, the next epoch is lower than theirs.
+
+`TestAForgottenRecoverysNumbersAreNotUsedAgain` has both backups, in 2027 and 2085. Three tests that read the million off a number now run on a clock before 2026, or compare manifests.

@@ -83,3 +83,34 @@ and a return to 3e6ac60 and back. Each start took at most 7 s, and its actor was
 
 **A further look at the known test** found nothing left to build. Its two histories are those of "Why the store alone cannot close the rest", with the anchor taken back too, and the table above has the places outside the machine.
 A client's memory would pass this one test, since the client that wrote also reads there, and would fail any other reader. Waiting for every member after each power cut would close it, and break "serves while one is down".
+
+## Safety first: a rebooted machine proves nothing
+
+This replaces the paragraphs above on what remains. `doubt.go` and `groups/bar.go` have the rule.
+
+**The choice.** `TestKnownASnapshotOfAWholeMachineIsTrusted` and the power cut of `TestAnyTwoNodesServeAfterAllHaveEnded` gave two nodes the same bytes and wanted opposite answers. Safety wins.
+
+| Rule after a reboot | Verdict |
+|---|---|
+| Trust a peer that has stayed up | Reasoned, then written as a test. It is no proof: a peer that was cut off while the other two committed has stayed up too, and cannot tell that from their being down. That is the case `stays up: true` of `TestASnapshotOfAWholeMachineLosesNothing`. |
+| Wait for every member of the store | What copies did before. On a hundred nodes some member is always down. |
+| One named witness for each state of a disk | Reasoned only. Two starts from one state would then meet. But a running node could take a returning peer into its company only with the old witness's consent, which stops a store that has two good nodes. |
+| **Wait for the members of the node's own groups** | Built. Whatever it promised, one of those has. They are taken from the newest seats that anyone tells, so a group that has moved on is followed, and one that has dropped the node is passed over. |
+
+**Everyone's word was not enough either.** Sightings travel in pings and are saved once a second, so after a power cut all members can vouch for a snapshot from the last second. Nodes 0 and 2 could then elect each other while node 1, which had the writes, was still starting.
+So a doubted node asks each member where its log ends, and takes the longest as a *bar*: it votes for no shorter log, its own included, and follows no leader of an earlier term. That is Raft's own rule, applied to what the disk may have had.
+Only replicas that know of their vote count, because a learner can have a longer log than any voter after a power cut, and would never stand. The doubt is stored until all bars are reached. A bar is lowered when its holder is started empty.
+With the bars turned off, `TestASnapshotThatAllVouchForElectsNoShorterLog` denies acknowledged objects.
+If the leader has stayed up, its heartbeat commits beyond such a log, at which Raft panics. The node now sets its metadata aside (`TestAReplicaThatLacksWhatItHasAcknowledgedGivesUpItsDisk`).
+Since no old disk is trusted, there is no second history whose evidence a leader's snapshot could overwrite.
+
+**The last second before a crash,** without a reboot. The anchor now vouches only within one boot, so the page cache is as good as the disk. It is written after each sync of the stamp and before any promise under it: one `pwrite`, and still one sync a second (`TestAnAnchorIsExactWithoutASync`).
+That write counts as a call to the disk, so a node whose anchor's volume hangs is stuck, and leaves its groups to the others.
+
+**Cost.** A machine that reboots while a member of one of its groups is down serves only once that is back, rebuilt elsewhere or started empty. Before, that held only on a machine with one volume. One fault, and any restart of a process, cost what they did.
+The wait is for the node as a whole: a stamp belongs to the disk, and one replica that went on would carry it past the witnesses of the others.
+
+**Left.** A snapshot with memory makes no start, so nothing can check it. Starting the witness empty is the operator's word that nothing else was put back.
+
+**Tests that changed.** Those that cut the power of two nodes and needed one to serve without the other now crash the processes, on the same disks as before. `TestAPowerCutWaitsForEveryDiskOrItsSuccessor` has the power cut.
+`TestAcknowledgedWritesSurvivePowerLoss` starts the third node empty where it left it off, so it still reads from two disks. `TestAStoppedNodeWaitsForALateWitness` lost its hour's allowance for whole machines.

@@ -122,7 +122,7 @@ func TestAnEgressNodeRefusesARemovedWorker(t *testing.T) {
 }
 
 // refusedEverywhere returns once no store node takes a bundle's key.
-func refusedEverywhere(t *testing.T, c *localtest.Cluster, bundle config.File) {
+func refusedEverywhere(t *testing.T, c *localtest.Cluster, bundle config.File, why string) {
 	ca, err := os.ReadFile(filepath.Join(c.Dir, config.CAFile))
 	must(t, err)
 	endpoints, _ := local.Find(c.Dir)
@@ -132,7 +132,7 @@ func refusedEverywhere(t *testing.T, c *localtest.Cluster, bundle config.File) {
 		store, err := blob.NewS3(s3)
 		must(t, err)
 		c.Eventually(func() error {
-			if _, _, err := store.Get(t.Context(), "leases/worker-1"); err == nil || !strings.Contains(err.Error(), "InvalidAccessKeyId") {
+			if _, _, err := store.Get(t.Context(), "leases/worker-1"); err == nil || !strings.Contains(err.Error(), why) {
 				return fmt.Errorf("a read with the key gave %w", err)
 			}
 			return nil
@@ -147,7 +147,7 @@ func TestARemovedControllersKeyOpensNoSnapshot(t *testing.T) {
 	must(t, err)
 	c.Run("fault", "kill", "controller-3")
 	c.Eventually(func() error { _, err := c.Try("node", "rm", "controller-3"); return err })
-	refusedEverywhere(t, c, bundle)
+	refusedEverywhere(t, c, bundle, "InvalidAccessKeyId")
 }
 
 // The steps of docs/deploy.md. A local cluster issues a node's bundle at each start.
@@ -177,7 +177,7 @@ func TestTheStoresKeyIsChangedOneNodeAtATime(t *testing.T) {
 	restart("store-1", "store-2", "store-3", "controller-1", "controller-2", "controller-3", "worker-1", "worker-2")
 	set(pki.StoreKey{}, key)
 	restart("store-1", "store-2", "store-3")
-	refusedEverywhere(t, c, old)
+	refusedEverywhere(t, c, old, "InvalidAccessKeyId")
 }
 
 func TestARevocationOutlastsARestartWithoutTheStore(t *testing.T) {
@@ -208,4 +208,25 @@ func TestARevocationOutlastsARestartWithoutTheStore(t *testing.T) {
 	for _, address := range f.Controllers {
 		c.Eventually(func() error { return refusal(address) })
 	}
+}
+
+func TestARevokedStoreNodesKeyOpensNoSnapshot(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "2")
+	c.Run("run", "--name", "a", "--node", "worker-1", "--", "sleep", "infinity")
+	bundle, err := config.Load(config.BundlePath(c.Dir, "store-1")) // Every store node has the same key.
+	must(t, err)
+	c.Run("revoke", "store", "store-4")
+
+	const exposed = "a store node that was removed knows this key"
+	refusedEverywhere(t, c, bundle, exposed)
+	made := pki.StoreKey{Access: bundle.S3AccessKey, Secret: bundle.S3SecretKey}.ForController("controller-1")
+	bundle.S3AccessKey, bundle.S3SecretKey = made.Access, made.Secret
+	refusedEverywhere(t, c, bundle, exposed)
+
+	c.Checkpoint("a")
+	c.Run("move", "a", "--to", "worker-2")
+	c.Run("fault", "restart", "worker-2")
+	c.Eventually(func() error { _, err := c.Try("checkpoint", "a"); return err })
+	c.Run("fsck")
 }

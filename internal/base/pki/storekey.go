@@ -4,7 +4,9 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"crypto/tls"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -78,28 +80,64 @@ type WorkerKeys struct {
 
 // Secret returns that of an access key, if it is valid.
 func (w WorkerKeys) Secret(access string) (string, bool) {
-	secret, role := w.find(access)
-	return secret, role != ""
+	k, role, _ := w.find(access)
+	if role != "" && role != Store {
+		k = k.derive(access)
+	}
+	return k.Secret, role != ""
 }
 
-// Trusted reports whether an access key is valid, and may do more than a worker's.
-func (w WorkerKeys) Trusted(access string) bool {
-	_, role := w.find(access)
-	return role != "" && role != Worker
+// ErrExposed means that a request needs a certificate beside its key.
+var ErrExposed = errors.New("a store node that was removed knows this key, so it works only with a node's or an admin's certificate: change the store's key")
+
+// Worker returns the name of the worker to whose rights an access key is limited, or nothing if it may do everything.
+// It fails with [ErrRevoked] or [ErrExposed] if the key is not valid on that connection. State may be nil.
+func (w WorkerKeys) Worker(access string, state *tls.ConnectionState) (string, error) {
+	_, role, node := w.find(access)
+	if role == "" {
+		return "", ErrRevoked
+	}
+	if w.Identity.check(storeKeyRole, keyID(access), time.Time{}) != nil { // Anyone may have made it, so only the certificate counts.
+		switch shown, holder := Peer(state); {
+		case shown == Worker:
+			return holder, nil
+		case shown != Admin && shown != Controller && shown != Store:
+			return "", ErrExposed
+		}
+	}
+	if role != Worker {
+		return "", nil
+	}
+	return node, nil
 }
 
-func (w WorkerKeys) find(access string) (secret string, _ Role) {
+// storeKeyRole stands in a [RevocationList] before a key that a revoked store node has held.
+const storeKeyRole Role = "store-key"
+
+// Expose adds to l that a revoked store node has held the key of which access was made, and so can make all others.
+func (l RevocationList) Expose(access string) {
+	l[string(storeKeyRole)+"/"+keyID(access)] = time.Now().Unix()
+}
+
+// keyID returns what a store's access key and those made of it have in common.
+func keyID(access string) string {
+	id, _, _ := strings.Cut(access, ".")
+	return id
+}
+
+// find returns the key of which a valid access key was made, and its holder.
+func (w WorkerKeys) find(access string) (_ StoreKey, _ Role, node string) {
 	for _, k := range []StoreKey{w.Key, w.Previous} {
 		if k.Access == "" || k.Secret == "" {
 			continue
 		}
 		if access == k.Access {
-			return k.Secret, Store
+			return k, Store, ""
 		}
 		rest, ours := strings.CutPrefix(access, k.Access+".")
 		dot := strings.LastIndexByte(rest, '.')
 		issued, err := strconv.ParseInt(rest[dot+1:], 10, 64)
-		if !ours || dot < 0 || err != nil {
+		if !ours || dot <= 0 || err != nil {
 			continue
 		}
 		role := Worker
@@ -108,8 +146,8 @@ func (w WorkerKeys) find(access string) (secret string, _ Role) {
 			role = Controller
 		}
 		if w.Identity.check(role, node, time.Unix(issued, 0)) == nil {
-			return k.derive(access).Secret, role
+			return k, role, node
 		}
 	}
-	return "", ""
+	return StoreKey{}, "", ""
 }

@@ -1,6 +1,10 @@
 package pki_test
 
 import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -47,7 +51,7 @@ func TestAControllersKeyEndsWithIt(t *testing.T) {
 	if secret, _ := keys.Secret(controller.Access); secret != controller.Secret || strings.Contains(secret, keys.Key.Secret) {
 		t.Fatalf("its secret is %q, and the store takes %q", controller.Secret, secret)
 	}
-	if !keys.Trusted(controller.Access) || keys.Trusted(namesake.Access) {
+	if !mayDoAll(keys, controller) || mayDoAll(keys, namesake) {
 		t.Error("only a controller's key may do more than a worker's")
 	}
 	joiner := issue(pki.Worker, "w")
@@ -69,7 +73,7 @@ func TestTheStoresKeyCanBeChangedWhileTheOldOneIsInUse(t *testing.T) {
 	keys := pki.WorkerKeys{Key: pki.NewStoreKey(), Previous: pki.NewStoreKey(), Identity: pkitest.Issuer(t)(pki.Store, "s")}
 	after := pki.WorkerKeys{Key: keys.Key, Identity: keys.Identity}
 	for k, trusted := range map[pki.StoreKey]bool{keys.Previous: true, keys.Previous.ForController("c"): true, keys.Previous.ForWorker("w"): false} {
-		if secret, _ := keys.Secret(k.Access); secret != k.Secret || keys.Trusted(k.Access) != trusted {
+		if secret, _ := keys.Secret(k.Access); secret != k.Secret || mayDoAll(keys, k) != trusted {
 			t.Errorf("%s is not taken as before", k.Access)
 		}
 		if _, valid := after.Secret(k.Access); valid {
@@ -78,5 +82,33 @@ func TestTheStoresKeyCanBeChangedWhileTheOldOneIsInUse(t *testing.T) {
 	}
 	if _, valid := after.Secret(""); valid {
 		t.Error("the empty key is valid")
+	}
+}
+
+func mayDoAll(keys pki.WorkerKeys, k pki.StoreKey) bool {
+	worker, err := keys.Worker(k.Access, nil)
+	return worker == "" && err == nil
+}
+
+func TestAnExposedKeyIsWorthOnlyTheCertificateBesideIt(t *testing.T) {
+	issue := pkitest.Issuer(t)
+	keys := pki.WorkerKeys{Key: pki.NewStoreKey(), Previous: pki.NewStoreKey(), Identity: issue(pki.Store, "s")}
+	list := pki.RevocationList{}
+	list.Expose(keys.Previous.ForController("c").Access)
+	keys.Identity.Revoke(list)
+	if !mayDoAll(keys, keys.Key) {
+		t.Error("the next key needs a certificate")
+	}
+	for _, k := range []pki.StoreKey{keys.Previous, keys.Previous.ForController("other")} {
+		for _, role := range append([]pki.Role{""}, pki.Roles...) {
+			state := &tls.ConnectionState{}
+			if role != "" {
+				state.VerifiedChains = [][]*x509.Certificate{{issue(role, "holder").PublicTLS().Certificates[0].Leaf}}
+			}
+			admitted := slices.Contains([]pki.Role{pki.Admin, pki.Controller, pki.Store, pki.Worker}, role)
+			if worker, err := keys.Worker(k.Access, state); errors.Is(err, pki.ErrExposed) == admitted || (worker == "holder") != (role == pki.Worker) {
+				t.Errorf("%s with the certificate of a %q has the rights of %q: %v", k.Access, role, worker, err)
+			}
+		}
 	}
 }

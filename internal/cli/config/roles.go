@@ -125,10 +125,11 @@ func (f File) S3() blob.Config {
 	}
 }
 
-// nodeS3 is [File.S3] for a node, which remembers in its directory which store it belongs to, and leaves store nodes that are revoked.
+// nodeS3 is [File.S3] for a node, which shows its certificate, remembers in its directory which store it belongs to, and leaves store nodes that are revoked.
 func (f File) nodeS3(id *pki.Identity) blob.Config {
 	c := f.S3()
 	c.IDFile, c.Verify = filepath.Join(f.dir(id), "store-id"), id.VerifyConnection
+	c.Certificates = id.ClientTLS(pki.Store).Certificates
 	return c
 }
 

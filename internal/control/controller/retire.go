@@ -175,7 +175,9 @@ func (svc nodeService) revokeRemoved() {
 				rest = time.Second
 			}
 			later = time.After(rest)
-			if state == store.Left && svc.storeRevocations(svc.ctx, pki.RevokedOthersKey, pki.RevocationList{holder: until}) == nil {
+			list := pki.RevocationList{holder: until}
+			svc.exposeStoreKey(list)
+			if state == store.Left && svc.storeRevocations(svc.ctx, pki.RevokedOthersKey, list) == nil {
 				_, _ = svc.editList(svc.ctx, removalsKey, func(all pki.RevocationList) bool { // Otherwise it is revoked again.
 					done := all[holder] == until
 					delete(all, holder)

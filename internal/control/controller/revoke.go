@@ -42,13 +42,25 @@ func (svc nodeService) Revoke(ctx context.Context, req *connect.Request[v1.Revok
 }
 
 // revoke ends all that has been issued to a holder. What is issued after it has returned is valid.
-func (s *server) revoke(ctx context.Context, role pki.Role, name string) error {
+func (t *term) revoke(ctx context.Context, role pki.Role, name string) error {
 	key, list := pki.Revocation(role, name)
 	nextSecond := time.Now().Truncate(time.Second).Add(time.Second)
-	if err := s.storeRevocations(ctx, key, list); err != nil {
+	if role == pki.Store {
+		t.exposeStoreKey(list)
+	}
+	if err := t.storeRevocations(ctx, key, list); err != nil {
 		return fmt.Errorf("revoke the credentials of %s: %w", name, err)
 	}
 	return timers.Sleep(ctx, min(time.Until(nextSecond), time.Second))
+}
+
+// exposeStoreKey adds to the revocation of a store node that the key which it has held is no proof any more.
+func (t *term) exposeStoreKey(list pki.RevocationList) {
+	t.look(func(time.Duration) {
+		if t.sched.Version() >= 5 { // Earlier nodes show the store no certificate.
+			list.Expose(t.Store.AccessKey)
+		}
+	})
 }
 
 // storeRevocations adds known to a stored list, and has this controller refuse all on it.

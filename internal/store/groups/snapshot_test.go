@@ -40,6 +40,7 @@ type trio struct {
 	gate              sync.RWMutex
 	snapshots, pieces atomic.Int64
 	tickets           atomic.Uint64
+	failure           atomic.Pointer[error]
 }
 
 func (*trio) Applied(int, catalog.Effects)     {}
@@ -82,7 +83,7 @@ func (c *trio) open(node roster.NodeID, disk vfs.FS) (h *Host, end func(), err e
 	}
 	h, err = Open(c.t.Context(), Config{
 		DB: db, FS: disk, PatientFS: disk, Incoming: "/incoming", Node: node, Groups: 1, Stamp: must(LoadStamp(db)),
-		Transport: c, Observer: c, Fail: func(err error) { c.t.Log(err) }, Log: log,
+		Transport: c, Observer: c, Fail: func(err error) { c.t.Log(err); c.failure.Store(&err) }, Log: log,
 	})
 	if err != nil {
 		return nil, nil, errors.Join(err, db.Close())

@@ -79,7 +79,8 @@ func (s *commitStream) receive(r *bufio.Reader) error {
 	if err != nil {
 		return err
 	}
-	if err := s.key.Recheck(s.sig); err != nil {
+	if worker, err := s.caller(); err != nil || worker != s.worker { // Its key has been revoked or exposed.
+		err = cmp.Or[error](err, errDenied)
 		s.answer(h.ID, "", blob.Unsent(err))
 		return err
 	}
@@ -174,8 +175,8 @@ func (s *commitStream) answer(id uint32, etag string, err error) (status int) {
 }
 
 func (q *request) command(in blob.Entry) (c catalog.Command, err error) {
-	key := func(name string) string {
-		if err = cmp.Or(err, checkName(name), q.permit(name, false)); name == "" {
+	key := func(name string, does action) string {
+		if err = cmp.Or(err, checkName(name), q.permit(name, does)); name == "" {
 			err = invalid("a key is empty")
 		}
 		return catalog.ObjectKey(q.bucket, name)
@@ -185,13 +186,13 @@ func (q *request) command(in blob.Entry) (c catalog.Command, err error) {
 	if in.Key != "" || len(in.Pack) > 0 || len(in.Drop) == 0 {
 		sum := xxh3.Hash128(in.Data).Bytes()
 		head := catalog.Object{Size: in.Size, ETag: hex.EncodeToString(sum[:]) + opaque, Modified: now, Inline: in.Data, Compressed: true}
-		c.Swap = &catalog.Swap{Key: key(in.Key), Condition: catalog.Condition{Absent: in.Absent, ETag: unquote(in.ETag)}, Object: head}
+		c.Swap = &catalog.Swap{Key: key(in.Key, write), Condition: catalog.Condition{Absent: in.Absent, ETag: unquote(in.ETag)}, Object: head}
 	}
 	if len(in.Pack) > 0 {
-		c.Key, c.Object = key(in.PackKey), catalog.Object{ETag: randomID() + opaque, Modified: now}
+		c.Key, c.Object = key(in.PackKey, write), catalog.Object{ETag: randomID() + opaque, Modified: now}
 	}
 	for _, name := range in.Drop {
-		c.Drop = append(c.Drop, key(name))
+		c.Drop = append(c.Drop, key(name, remove))
 	}
 	if in.Guard.Key != "" {
 		if !strings.HasPrefix(in.Guard.Key, snapshot.GuardPrefix) || checkName(in.Guard.Key) != nil {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"log/slog"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/sigv4"
@@ -102,6 +104,12 @@ func TestARevokedKeyCommitsNoMoreOnItsOpenStream(t *testing.T) {
 	s, backend := newServer()
 	var keys revocable
 	s.key.Others = &keys
+	s.workerOf = func(string, *tls.ConnectionState) (string, error) {
+		if keys.revoked.Load() {
+			return "", pki.ErrRevoked
+		}
+		return "w", nil
+	}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(blob.GroupsHeader, "L")
 		w.Header().Set(blob.StreamsHeader, "1")
@@ -117,7 +125,7 @@ func TestARevokedKeyCommitsNoMoreOnItsOpenStream(t *testing.T) {
 	}
 	for _, revoked := range []bool{false, true} {
 		keys.revoked.Store(revoked)
-		if _, err := store.Commit(t.Context(), blob.Commit{Key: "head", Data: []byte("x")}); (err != nil) != revoked || len(backend.done) != 1 {
+		if _, err := store.Commit(t.Context(), blob.Commit{Key: "heads/a", Data: []byte("x")}); (err != nil) != revoked || len(backend.done) != 1 {
 			t.Errorf("revoked %v: %d commits have landed, and the last got %v", revoked, len(backend.done), err)
 		}
 	}
@@ -141,7 +149,7 @@ func (b stuckBackend) Land(context.Context, catalog.Command, []byte) error {
 func TestCommitsThatAreStuckKeepNoOthersOut(t *testing.T) {
 	backend, patient := stuckBackend{left: new(atomic.Int64), all: make(chan struct{})}, withPack
 	patient.MaxWait = time.Hour
-	s := NewServer(backend, sigv4.Key{}, "stet", slog.New(slog.DiscardHandler))
+	s := NewServer(backend, sigv4.Key{}, noWorker, "stet", slog.New(slog.DiscardHandler))
 	mostTurns := s.commitTurns.most // It depends on the processors.
 	backend.left.Store(int64(mostTurns + 1))
 	got, _ := stream(s, framesOf(slices.Repeat([]blob.Entry{patient}, mostTurns+1)...))

@@ -1,33 +1,84 @@
 package s3
 
 import (
+	"crypto/tls"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
 
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/store/sigv4"
 )
 
-// readOnly are the keys that a worker needs to read, and that others write.
-var readOnly = []string{pki.RevokedWorkersKey, pki.RevokedOthersKey, snapshot.RecoveryKey, snapshot.ChargesKey}
+// A WorkerOf does what [pki.WorkerKeys.Worker] does.
+type WorkerOf func(access string, state *tls.ConnectionState) (name string, err error)
+
+// An action is what a request does to an object.
+type action int
+
+const (
+	read action = iota
+	write
+	remove
+)
+
+// workersRights gives, by prefix, the most that a worker does. Any actor may be placed on it, so it cannot be held to some.
+// Beyond these it may write only its own lease.
+var workersRights = map[string]action{
+	"heads/":     write,
+	"data/":      remove,
+	"hostfiles/": write,
+	"images/":    write,
+	"imagedata/": remove,
+	"probe/":     remove,
+}
 
 var errDenied = &apiError{http.StatusForbidden, "AccessDenied", "a worker's key does not allow this"}
 
-// permit refuses what the request's key may not do to an object of its bucket. A worker's must leave nothing that outlives its
-// revocation. So it reaches only the cluster's bucket, and there neither tokens, quotas and revocations nor the controllers' own state.
-func (q *request) permit(name string, reading bool) error {
-	switch {
-	case !q.key.Limited(q.sig):
-		return nil
-	case q.bucket != q.Server.bucket:
-		return errDenied
-	case slices.Contains(readOnly, name):
-		if !reading {
-			return errDenied
-		}
-	case strings.HasPrefix(name, "access/") || strings.HasPrefix(name, "control/") || strings.HasPrefix(name, snapshot.GuardPrefix):
-		return errDenied
+// caller returns the worker whose rights the request has, or nothing if it may do everything.
+func (q *request) caller() (worker string, _ error) {
+	switch worker, err := q.workerOf(q.sig.Access, q.r.TLS); {
+	case errors.Is(err, pki.ErrExposed):
+		return "", &apiError{http.StatusForbidden, "AccessDenied", err.Error()}
+	case err != nil:
+		return "", sigv4.ErrKey
+	default:
+		return worker, nil
 	}
-	return nil
+}
+
+// action returns what the request does to the object that its path names.
+func (q *request) action() action {
+	switch q.r.Method {
+	case http.MethodGet, http.MethodHead:
+		return read
+	case http.MethodDelete:
+		return remove
+	}
+	return write
+}
+
+// permit refuses what the request may not do to an object of its bucket. A worker must leave nothing that outlives its
+// revocation. So it reaches only the cluster's bucket, and there reads neither tokens and quotas nor the controllers' own state.
+func (q *request) permit(name string, does action) error {
+	if q.worker == "" || q.bucket == q.Server.bucket && workerMay(q.worker, name, does) {
+		return nil
+	}
+	return errDenied
+}
+
+func workerMay(worker, name string, does action) bool {
+	folder := name[:strings.IndexByte(name, '/')+1]
+	switch {
+	case name == "": // Each key of a batch or a commit is checked by itself.
+		return true
+	case does == read:
+		return name == pki.RevokedWorkersKey || name == pki.RevokedOthersKey ||
+			!slices.Contains([]string{"access/", "control/", snapshot.GuardPrefix}, folder)
+	case name == "leases/"+worker:
+		return does <= write
+	}
+	return does <= workersRights[folder]
 }

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"context"
+	"crypto/tls"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -17,17 +18,32 @@ type anyWorker struct{}
 
 func (anyWorker) Secret(string) (string, bool) { return "s", true }
 
+func noWorker(string, *tls.ConnectionState) (string, error) { return "", nil }
+
 func newWorkersServer() (*Server, recorder) {
 	s, backend := newServer()
 	s.key = sigv4.Key{Access: "the store's", Secret: "own", Others: anyWorker{}}
+	s.workerOf = func(string, *tls.ConnectionState) (string, error) { return "w", nil }
 	return s, backend
 }
 
-func TestAWorkersKeyOnlyReadsRevocationsAmongWhatGrantsAccess(t *testing.T) {
+func TestAWorkersKeyDoesOnlyWhatAWorkerNeeds(t *testing.T) {
 	for line, allowed := range map[string]bool{
 		"GET /stet/access/revoked":                        true,
 		"GET /stet/access/revoked-workers":                true,
 		"PUT /stet/heads/a":                               true,
+		"DELETE /stet/heads/a":                            false,
+		"GET /stet/leases/other":                          true,
+		"PUT /stet/leases/w":                              true,
+		"DELETE /stet/leases/w":                           false,
+		"PUT /stet/leases/w2":                             false,
+		"DELETE /stet/leases/other":                       false,
+		"PUT /stet/hostfiles/hash/0":                      true,
+		"DELETE /stet/hostfiles/hash/0":                   false,
+		"PUT /stet/images/@tenant/id":                     true,
+		"DELETE /stet/images/@tenant/id":                  false,
+		"PUT /stet/charges":                               false,
+		"PUT /stet/anything":                              false,
 		"DELETE /stet/data/a/1":                           true,
 		"GET /stet?list-type=2":                           true,
 		"GET /stet/access/tokens":                         false,
@@ -53,13 +69,13 @@ func TestAWorkersKeyOnlyReadsRevocationsAmongWhatGrantsAccess(t *testing.T) {
 		}
 	}
 	s, backend := newWorkersServer()
-	w := exchange(s, "POST /stet?delete", "Accept: */*", "<Delete><Object><Key>access/revoked</Key></Object><Object><Key>data/a/1</Key></Object></Delete>")
+	w := exchange(s, "POST /stet?delete", "Accept: */*", "<Delete><Object><Key>access/revoked</Key></Object><Object><Key>heads/a</Key></Object><Object><Key>data/a/1</Key></Object></Delete>")
 	if !strings.Contains(w.Body.String(), "AccessDenied") || len(backend.done) != 1 {
 		t.Errorf("a batch made %d deletions: %s", len(backend.done), w.Body)
 	}
 }
 
-func TestAWorkersCommitsTouchNothingThatGrantsAccess(t *testing.T) {
+func TestAWorkersCommitsDoOnlyWhatAWorkerNeeds(t *testing.T) {
 	s, backend := newWorkersServer()
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(blob.GroupsHeader, "L")
@@ -76,7 +92,10 @@ func TestAWorkersCommitsTouchNothingThatGrantsAccess(t *testing.T) {
 	}
 	for _, c := range []blob.Commit{
 		{Key: "access/tokens", Data: []byte("x")},
-		{Key: "head", Data: []byte("x"), PackKey: "access/tokens", Pack: []byte("x")},
+		{Key: "leases/other", Data: []byte("x")},
+		{Key: "heads/a", Data: []byte("x"), PackKey: "access/tokens", Pack: []byte("x")},
+		{Key: "heads/a", Data: []byte("x"), Drop: []string{"heads/b"}},
+		{Drop: []string{"heads/a"}},
 		{Drop: []string{"access/revoked-workers"}},
 	} {
 		if _, err := store.Commit(t.Context(), c); err == nil || len(backend.done) > 0 {

@@ -63,12 +63,13 @@ type Server struct {
 	// Committed hears of each commit of a stream: the status that a request would have had, and its time.
 	Committed func(status int, took time.Duration)
 
-	backend Backend
-	key     sigv4.Key
-	bucket  string
-	log     *slog.Logger
-	slots   chan struct{}
-	buckets sync.Map // names known to exist; a bucket is never deleted
+	backend  Backend
+	key      sigv4.Key
+	workerOf WorkerOf
+	bucket   string
+	log      *slog.Logger
+	slots    chan struct{}
+	buckets  sync.Map // names known to exist; a bucket is never deleted
 
 	// Packs and listings wait for admission. Reads, and swaps of heads and leases, do not.
 	commitTurns, requestTurns *admission
@@ -76,9 +77,10 @@ type Server struct {
 }
 
 // NewServer returns a server in which the given bucket always exists.
-func NewServer(backend Backend, key sigv4.Key, bucket string, log *slog.Logger) *Server {
+func NewServer(backend Backend, key sigv4.Key, workerOf WorkerOf, bucket string, log *slog.Logger) *Server {
 	s := &Server{
-		Committed: func(int, time.Duration) {}, backend: backend, key: key, bucket: bucket, log: log, slots: make(chan struct{}, maxRequests),
+		Committed: func(int, time.Duration) {}, backend: backend, key: key, workerOf: workerOf, bucket: bucket, log: log,
+		slots:       make(chan struct{}, maxRequests),
 		commitTurns: newAdmission(commitsPerCore, true, backend.Lag), requestTurns: newAdmission(requestsPerCore, false, backend.Lag),
 		packMemory: semaphore.NewWeighted(packMemory), headMemory: semaphore.NewWeighted(headMemory),
 	}
@@ -94,6 +96,7 @@ type request struct {
 	r            *http.Request
 	query        url.Values
 	sig          *sigv4.Signature
+	worker       string // whose rights it has, if they are limited
 	bucket, name string
 	reading      bool   // the body has been asked for
 	leave        func() // frees its slot
@@ -115,6 +118,9 @@ func (q *request) serve() (err error) {
 	if q.sig, err = q.key.Verify(q.r, q.query, time.Now()); err != nil {
 		return err
 	}
+	if q.worker, err = q.caller(); err != nil {
+		return err
+	}
 	select {
 	case q.slots <- struct{}{}:
 		q.leave = sync.OnceFunc(func() { <-q.slots })
@@ -126,7 +132,7 @@ func (q *request) serve() (err error) {
 	if err := checkName(q.name); err != nil {
 		return err
 	}
-	if err := q.permit(q.name, q.r.Method == http.MethodGet || q.r.Method == http.MethodHead); err != nil {
+	if err := q.permit(q.name, q.action()); err != nil {
 		return err
 	}
 	op, err := q.route()

@@ -56,7 +56,7 @@ func (recorder) Read(_ context.Context, _ string, o catalog.Object, off, n int64
 
 func newServer() (*Server, recorder) {
 	backend := recorder{make(chan catalog.Command, maxKeys)}
-	return NewServer(backend, sigv4.Key{Access: "a", Secret: "s"}, "stet", slog.New(slog.DiscardHandler)), backend
+	return NewServer(backend, sigv4.Key{Access: "a", Secret: "s"}, noWorker, "stet", slog.New(slog.DiscardHandler)), backend
 }
 
 // exchange signs a request and serves it. It returns nil if net/http would not have passed it on.

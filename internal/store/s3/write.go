@@ -182,7 +182,7 @@ func (q *request) deleteObjects() error {
 		g.Go(func() error {
 			if cmp.Or(o.VersionId, "null") != "null" || o.Size != "" || o.LastModifiedTime != "" {
 				results[i] = unsupported("deleting by version, size or time")
-			} else if results[i] = cmp.Or(checkName(o.Key), q.permit(o.Key, false)); results[i] == nil {
+			} else if results[i] = cmp.Or(checkName(o.Key), q.permit(o.Key, remove)); results[i] == nil {
 				results[i] = q.delete(o.Key, catalog.Condition{ETag: unquote(o.ETag)})
 			}
 			return nil

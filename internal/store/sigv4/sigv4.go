@@ -44,13 +44,12 @@ type Key struct {
 	Others interface {
 		Secret(access string) (string, bool)
 	}
-	// Trust, if not nil, says which of those are not limited.
-	Trust interface{ Trusted(access string) bool }
 }
 
 // A Signature is that of a verified request.
 type Signature struct {
-	access string
+	// Access names the key.
+	Access string
 	// Payload is the body's SHA-256 in hex, [Unsigned], or the name of a chunked encoding.
 	Payload string
 
@@ -110,7 +109,7 @@ func (k Key) Verify(r *http.Request, query url.Values, now time.Time) (*Signatur
 			return nil, ErrUnsigned
 		}
 	}
-	s.access, s.scope, s.key = access, scope, []byte("AWS4"+secret)
+	s.Access, s.scope, s.key = access, scope, []byte("AWS4"+secret)
 	for _, part := range parts {
 		s.key = mac(s.key, part)
 	}
@@ -125,19 +124,6 @@ func (k Key) secret(access string) (secret string, known bool) {
 		return k.Secret, access == k.Access
 	}
 	return k.Others.Secret(access)
-}
-
-// Limited reports whether a verified request was signed with one of the further keys, and no trusted one.
-func (k Key) Limited(s *Signature) bool {
-	return s.access != k.Access && (k.Trust == nil || !k.Trust.Trusted(s.access))
-}
-
-// Recheck returns [ErrKey] if the key of a verified request has been revoked since.
-func (k Key) Recheck(s *Signature) error {
-	if _, known := k.secret(s.access); !known {
-		return ErrKey
-	}
-	return nil
 }
 
 // matches reports whether claimed signs these lines, and if so makes it the last signature.
