@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -25,6 +26,11 @@ type doubt struct {
 	Copy bool `cbor:",omitempty"`
 }
 
+func (d doubt) waitsFor(members []string) error {
+	return fmt.Errorf("only %s can tell whether this disk is an old copy: %s, so start each, on an empty directory if its disk is lost",
+		strings.Join(members, " and "), d.Why)
+}
+
 // findDoubt must be called before the run changes the disk's mark or anchor.
 func (n *node) findDoubt() doubt {
 	last := n.company.saved
@@ -44,8 +50,7 @@ func (n *node) awaitMembers() {
 		n.followMoves()
 		bars, absent := n.askMembers()
 		if len(absent) > 0 {
-			err := fmt.Errorf("only %s can tell whether this disk is an old copy: %s, so start each, on an empty directory if its disk is lost",
-				strings.Join(absent, " and "), n.doubt.Load().Why)
+			err := n.doubt.Load().waitsFor(absent)
 			n.await(err)
 			return err
 		}
@@ -171,6 +176,28 @@ func (c census) bar(group int, voters []uint64) (longest groups.LogEnd) {
 		return groups.Held
 	}
 	return longest
+}
+
+// checkBars says what is to be done about a group that may have no leader because of this node's bar.
+func (n *node) checkBars() error {
+	if len(n.held()) > 0 {
+		return errors.New(FromBackup)
+	}
+	for g := range n.groups() {
+		if _, barred := n.host.Bar(g); !barred || n.host.Report(g).Leader != 0 {
+			continue
+		}
+		var absent []string
+		for _, m := range n.fellows(nil) {
+			if !n.mesh.Alive(m.ID) {
+				absent = append(absent, m.Name)
+			}
+		}
+		if len(absent) > 0 {
+			return n.doubt.Load().waitsFor(absent)
+		}
+	}
+	return nil
 }
 
 // held returns the groups in which the node waits for a recovery.

@@ -93,7 +93,34 @@ func TestASnapshotThatAllVouchForElectsNoShorterLog(t *testing.T) {
 	c.start(0)
 	c.waitJoined(0)
 	c.expectNoAnswer(0, "acknowledged0")
+	c.shutDown(1)
 	c.reconnect(1)
+	c.expectWitness(0, "this machine was restarted", objects)
+}
+
+// The only disk with a longer log is lost just after it has vouched.
+func TestABarEndsWithTheDiskThatSetIt(t *testing.T) {
+	t.Parallel()
+	rng := rand.New(rand.NewPCG(1, 1))
+	c := startCluster(t, 3)
+	objects := c.fill(0, "before", 6)
+	c.waitReady()
+	c.crash(rng, 2)
+	host, disk := c.nodes[0].host.restarted(), c.copyDisk(0)
+	c.fill(0, "lost", 24)
+	c.powerOff(rng, 0, 1)
+	c.forgetSightings(1)
+	c.nodes[0].setDisk(disk)
+	c.nodes[0].host = host
+	c.setCut(1, 2, true)
+	for i := range c.nodes {
+		c.start(i)
+	}
+	c.waitJoined(0)
+	c.wipe(1)
+	c.reconnect(1)
+	c.start(1)
+	c.waitReady()
 	c.expect(0, objects)
 }
 

@@ -11,6 +11,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -170,7 +171,9 @@ func (w *workload) do(n *testNode, in call) (out outcome) {
 }
 
 // progress waits until some more calls have been answered.
-func (w *workload) progress() {
+func (w *workload) progress() { w.progressUnless(func() bool { return false }) }
+
+func (w *workload) progressUnless(excused func() bool) {
 	w.c.t.Helper()
 	answered := func() (n int) {
 		w.mu.Lock()
@@ -184,7 +187,7 @@ func (w *workload) progress() {
 	}
 	goal := answered() + 100
 	w.c.eventually("serve", func() error {
-		if answered() < goal {
+		if answered() < goal && !excused() {
 			return errors.New("no progress")
 		}
 		return nil
@@ -219,15 +222,21 @@ func TestLinearizableUnderFaults(t *testing.T) {
 			rng := rand.New(rand.NewPCG(uint64(size), 0))
 			w := c.startWorkload(uint64(size))
 			// A fault lasts until the others have served without its victim, and past an election.
-			endure := func() {
+			// They need not if it has overtaken the reboot of another, which now waits for that victim.
+			endure := func(victim int) {
 				time.Sleep(time.Second)
-				w.progress()
+				w.progressUnless(func() bool {
+					return slices.ContainsFunc(c.all(), func(i int) bool {
+						s, _ := c.status(i)
+						return i != victim && s.State != Ready && strings.HasPrefix(s.Reason, "only "+c.nodes[victim].cfg.Name+" can tell")
+					})
+				})
 			}
 			faults := []func(victim int){
-				func(i int) { c.powerOff(rng, i); endure(); c.start(i) },
+				func(i int) { c.powerOff(rng, i); endure(i); c.start(i) },
 				func(i int) { c.powerOff(rng, i); c.start(i) },
-				func(i int) { c.isolate(i); endure(); c.reconnect(i) },
-				func(i int) { c.setCut(i, (i+1)%size, true); endure(); c.reconnect(i) },
+				func(i int) { c.isolate(i); endure(i); c.reconnect(i) },
+				func(i int) { c.setCut(i, (i+1)%size, true); endure(i); c.reconnect(i) },
 				func(i int) { c.waitReady(); c.wipe(i); c.start(i); c.waitReady() },
 				func(int) {
 					c.powerOff(rng, c.all()...)

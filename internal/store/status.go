@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,7 +33,7 @@ func (n *node) status(ctx context.Context) Status {
 	var err error
 	if stall := n.stall(n.me.ID); stall >= stuckAfter {
 		err = fmt.Errorf("its disk has been full or stuck for %v", stall.Round(time.Second))
-	} else if err = n.checkHistories(); err == nil {
+	} else if err = cmp.Or(n.checkBars(), n.checkHistories()); err == nil {
 		_, _, err = n.readRoster(ctx)
 	}
 	r := n.roster.Load()
@@ -59,9 +60,6 @@ func (n *node) status(ctx context.Context) Status {
 }
 
 func (n *node) checkHistories() error {
-	if len(n.held()) > 0 {
-		return errors.New(FromBackup)
-	}
 	for g := range n.groups() {
 		if n.host.Diverged(g) {
 			return fmt.Errorf("group %d has two histories, since an old disk was trusted: "+
