@@ -18,7 +18,7 @@ func TestTheRestOfATransferLeavesAProgramsMappingsAlone(t *testing.T) {
 
 func TestAWaitingCallDoesNotGoOnWithAnotherFile(t *testing.T) {
 	needKernel(t)
-	runStories(t, "testdata/waiters.c", "write", "rest", "pipe", "read")
+	runStories(t, "testdata/waiters.c", "write", "rest", "pipe", "read", "splice_astray")
 }
 
 func TestTheRestOfATransferDoesNotGoToAnotherFile(t *testing.T) {
@@ -26,7 +26,11 @@ func TestTheRestOfATransferDoesNotGoToAnotherFile(t *testing.T) {
 }
 
 func TestATransferThatCannotBeCarriedOnReturnsItsTrueCount(t *testing.T) {
-	runStories(t, "testdata/waiters.c", "whole_writes", "splice")
+	runStories(t, "testdata/waiters.c", "whole_writes")
+}
+
+func TestACutShortensNoSpliceOrCopy(t *testing.T) {
+	runStories(t, "testdata/waiters.c", "splice", "splice_raw", "copy")
 }
 
 func TestOnlyASignalGivesASleepItsRemainder(t *testing.T) {

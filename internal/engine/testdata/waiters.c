@@ -118,10 +118,50 @@ static long sending_whole(void) {
 	return sending();
 }
 
-static long splicing(void) {
+// wide makes a call with six arguments from outside the C library, and checks the registers that the kernel would have kept.
+static long wide(long nr, long from, long to, long length) {
+	register long r10 asm("r10") = 0, r8 asm("r8") = length, r9 asm("r9") = 0, r15 asm("r15") = 12;
+	asm volatile("syscall" : "+a"(nr), "+r"(r10), "+r"(r8), "+r"(r9), "+r"(r15) : "D"(from), "S"(0), "d"(to) : "rcx", "r11", "memory");
+	return r8 == length && !r9 && !r10 && r15 == 12 ? nr : -1;
+}
+
+static int full_pipe(void) {
 	int through[2];
+	for (int i = 0; i < sizeof bytes; i++) bytes[i] = i % 251;
 	CHECK(!pipe(through) && fcntl(through[1], F_SETPIPE_SZ, sizeof bytes) > 0 && write(through[1], bytes, sizeof bytes) == sizeof bytes);
-	return splice(through[0], 0, ends[1], 0, sizeof bytes, 0);
+	return through[0];
+}
+
+// It asks for more than the pipe has, and does not wait for that.
+static long splicing(void) { return splice(full_pipe(), 0, ends[1], 0, 2 * sizeof bytes, 0); }
+static long splicing_raw(void) { return wide(SYS_splice, full_pipe(), ends[1], sizeof bytes - 1) + 1; }
+
+static void spliced(long (*call)(void)) {
+	unsigned char got[4096];
+	start(call);
+	for (long at = 0, n; at < sizeof bytes - 1; at += n) {
+		if (at == 0 || at == 64 * sizeof got) await_sleep(), checkpoint();
+		CHECK((n = recv(ends[0], got, at + sizeof got < sizeof bytes ? sizeof got : sizeof got - 1, MSG_WAITALL)) > 0 && got[0] == at % 251);
+	}
+	CHECK(result() == sizeof bytes);
+}
+
+static atomic_int over;
+
+static long copying(void) {
+	enum { SIZE = 32 << 20 };
+	int from = memfd_create("from", 0), to = memfd_create("to", 0);
+	CHECK(ftruncate(from, SIZE + 1) == 0);
+	while (!over) CHECK(!lseek(from, 0, SEEK_SET) && !lseek(to, 0, SEEK_SET) && wide(SYS_copy_file_range, from, to, SIZE) == SIZE && lseek(from, 0, SEEK_CUR) == SIZE);
+	return 0;
+}
+
+static void copied(void) {
+	CHECK(pthread_create(&thread, 0, make, copying) == 0);
+	for (int i = 0; i < 5; i++) usleep(20000), cut();
+	checkpoint();
+	over = 1;
+	CHECK(result() == 0);
 }
 
 // A transfer that cannot be carried on returns the count of what it has moved.
@@ -240,8 +280,6 @@ static long connecting(void) {
 	return 0;
 }
 
-static atomic_int over;
-
 // Its own number names a socket and /dev/zero by turns. The same call waits on the one, and keeps busy on the other.
 static void *alternating(void *polls) {
 	static char room[4 << 20];
@@ -280,7 +318,10 @@ int main(int argc, char **argv) {
 	STORY("unchecked") open_pipe(), astray(sending_unchecked, 1, 0);
 	STORY("connection") narrow_connection(), astray(sending, 0, 0);
 	STORY("whole_writes") open_pipe(), ends_short(sending_whole);
-	STORY("splice") connection(AF_UNIX), ends_short(splicing);
+	STORY("splice") connection(AF_UNIX), spliced(splicing);
+	STORY("splice_raw") narrow_connection(), spliced(splicing_raw);
+	STORY("splice_astray") connection(AF_UNIX), astray(splicing, 0, 1);
+	STORY("copy") copied();
 	STORY("remainder") remainder_kept(dozing, 0);
 	STORY("remainder_moved") remainder_kept(dozing_raw, 1);
 	STORY("remainder_given") remainder_given();

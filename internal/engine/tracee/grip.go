@@ -14,23 +14,25 @@ import (
 type grip struct {
 	pulse pulse
 	site  callSite
-	fd    uint32
+	fds   []uint32
 	stack kernel.Stack
 	lost  bool // At the last look.
 }
 
 // gripOf returns that of the call nr, in which the thread sleeps with those registers, or nil.
 func gripOf(tid int, p pulse, nr uint32, regs *unix.PtraceRegs, stack kernel.Stack) *grip {
-	g := &grip{pulse: p, site: siteOf(regs), fd: uint32(regs.Rdi), stack: stack}
+	g := &grip{pulse: p, site: siteOf(regs), fds: []uint32{uint32(regs.Rdi)}, stack: stack}
 	switch transfer, moves := transfers[nr]; {
+	case moves && transfer.form == between:
+		g.fds = append(g.fds, uint32(regs.Rdx))
 	case moves && transfer.form != bare:
 	case nr == unix.SYS_PPOLL && placeOf(tid, regs).waiting:
 		var fd [4]byte
 		if !(&Thread{Tid: tid}).peek(fd[:], regs.Rdi) {
 			return nil
 		}
-		g.fd = le.Uint32(fd[:])
-	case nr == unix.SYS_ACCEPT, nr == unix.SYS_ACCEPT4, nr == unix.SYS_CONNECT, nr == unix.SYS_SPLICE, nr == unix.SYS_FLOCK:
+		g.fds[0] = le.Uint32(fd[:])
+	case nr == unix.SYS_ACCEPT, nr == unix.SYS_ACCEPT4, nr == unix.SYS_CONNECT, nr == unix.SYS_FLOCK:
 	case nr == unix.SYS_EPOLL_WAIT, nr == unix.SYS_EPOLL_PWAIT, nr == unix.SYS_EPOLL_PWAIT2:
 	default:
 		return nil
@@ -38,16 +40,25 @@ func gripOf(tid int, p pulse, nr uint32, regs *unix.PtraceRegs, stack kernel.Sta
 	return g
 }
 
-// check reports whether the call's descriptor has been closed, or is another file's. If that cannot be told, it is neither.
+// check reports whether a descriptor of the call's has been closed, or is another file's. If that cannot be told, it is neither.
 func (g *grip) check() (closed, replaced bool) {
+	for _, fd := range g.fds {
+		if closed, replaced = g.checkOne(fd); closed || replaced {
+			break
+		}
+	}
+	return closed, replaced
+}
+
+func (g *grip) checkOne(fd uint32) (closed, replaced bool) {
 	var r kernel.Reader
 	v := tasks()
 	row := r.Row(v.table, g.pulse.address, nil)
 	slots := row.Word(v.slots, 0)
-	if r.Err != nil || uint64(g.fd) >= row.Word(v.slots, 1) {
+	if r.Err != nil || uint64(fd) >= row.Word(v.slots, 1) {
 		return false, false
 	}
-	file := r.Pointer(slots + 8*uint64(g.fd))
+	file := r.Pointer(slots + 8*uint64(fd))
 	if file != 0 && (g.stack.Holds(file) || g.holdsInside(&r, file)) {
 		return false, false
 	}

@@ -80,10 +80,6 @@ var sequelCode, plainly = func() ([]byte, variant) {
 
 // sequel emits a variant, whose system calls are what syscall emits, and which runs leave on its way out.
 func (p *program) sequel(syscall, leave func()) (v variant) {
-	const load, test = 0x8b, 0x85
-	field := func(opcode byte, r, base register, offset int) {
-		p.emit(0x48|byte(r>>3)<<2|byte(base>>3), opcode, 0x40|byte(r&7)<<3|byte(base&7), byte(offset))
-	}
 	var exits []int
 	exitIf := func(condition byte) {
 		p.emit(condition, 0)
@@ -97,11 +93,11 @@ func (p *program) sequel(syscall, leave func()) (v variant) {
 		return after
 	}
 	v.afterWait = call()
-	field(load, rcx, r15, recordPoll)
-	field(test, rcx, r15, recordEnds)
+	p.field(loadField, rcx, r15, recordPoll)
+	p.field(testField, rcx, r15, recordEnds)
 	exitIf(0x75) // JNZ
 	for i, r := range callRegisters {
-		field(load, r, r15, recordCall+8*i)
+		p.field(loadField, r, r15, recordCall+8*i)
 	}
 	v.afterRest = call()
 	p.emit(0x48, 0x01, 0xc3) // ADD RBX, RAX
@@ -111,12 +107,25 @@ func (p *program) sequel(syscall, leave func()) (v variant) {
 	leave()
 	p.emit(0x48, 0x89, 0xd8) // MOV RAX, RBX
 	p.emit(0x4d, 0x89, 0xfb) // MOV R11, R15
+	p.leaveRecord()
+	return v
+}
+
+// leaveRecord emits the way back to the registers in the record that R11 points at, which it frees.
+func (p *program) leaveRecord() {
 	for i, r := range savedRegisters {
-		field(load, r, r11, recordSaved+8*i)
+		p.field(loadField, r, r11, recordSaved+8*i)
 	}
 	p.emit(0x41, 0xc6, 0x43, recordInUse, 0) // MOV BYTE [R11+recordInUse], 0
 	p.emit(0xff, 0xe1)                       // JMP RCX
-	return v
+}
+
+// The opcodes for field.
+const loadField, testField = 0x8b, 0x85
+
+// field emits an instruction on r and the memory at a small offset from base.
+func (p *program) field(opcode byte, r, base register, offset int) {
+	p.emit(0x48|byte(r>>3)<<2|byte(base>>3), opcode, 0x40|byte(r&7)<<3|byte(base&7), byte(offset))
 }
 
 // A place is where a thread is in the sequel, at the end of one of its system calls.
@@ -155,9 +164,20 @@ func (t *Thread) enterSequel(ways []rest) error {
 	}
 	regs := t.Regs
 	at := placeOf(t.Tid, &regs)
-	again := at.code != 0
-	if !again {
-		code, record, err := t.newRecord()
+	var taken []uint64
+	if at.code == 0 {
+		code, record, err := t.newRecord(&regs)
+		if taken = append(taken, record); record != 0 && err == nil && ways[0].form == between {
+			// The sequel saves too few registers for that, so it returns through code that has a record of its own.
+			regs.Rip, regs.R15 = code+afterWideCall, record
+			if _, err = t.Process.WriteAt(Words(regs.R8, regs.R9), int64(record)+int64(recordCall)); err == nil {
+				err = t.completePage(code)
+			}
+			if err == nil {
+				code, record, err = t.newRecord(&regs)
+				taken = append(taken, record)
+			}
+		}
 		if err != nil {
 			return err
 		} else if record == 0 {
@@ -177,16 +197,32 @@ func (t *Thread) enterSequel(ways []rest) error {
 			return err
 		}
 	}
-	if !again {
-		_, err = t.Process.WriteAt([]byte{0}, int64(regs.R15)+recordInUse)
+	for _, record := range taken {
+		if _, err := t.Process.WriteAt([]byte{0}, int64(record)+recordInUse); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
+
+// afterWideCall is where the code is that gives a program its fifth and sixth arguments back. R15 points at a record that has them in place of a call.
+const afterWideCall = page.Size * 15 / 16
+
+var afterWideCallCode = func() []byte {
+	var p program
+	p.emit(0x4d, 0x89, 0xfb) // MOV R11, R15
+	p.field(loadField, r8, r11, recordCall)
+	p.field(loadField, r9, r11, recordCall+8)
+	p.leaveRecord()
+	return p.text
+}()
 
 // completePage writes the code that a sequel's page lacks if it is new, or an earlier release has made it.
 // Other threads may be running in the page, so what is jumped to comes first.
 func (t *Thread) completePage(code uint64) error {
-	for _, part := range []program{{base: checksAt, text: checksCode}, {base: afterSleep, text: afterSleepCode}, {base: gatedAt, text: gatedCode}} {
+	for _, part := range []program{
+		{base: checksAt, text: checksCode}, {base: afterSleep, text: afterSleepCode}, {base: afterWideCall, text: afterWideCallCode}, {base: gatedAt, text: gatedCode},
+	} {
 		if _, err := t.Process.WriteAt(part.text, int64(code+part.base)); err != nil {
 			return err
 		}
@@ -197,6 +233,7 @@ func (t *Thread) completePage(code uint64) error {
 // tryRest sets the thread's registers to make r, and reports whether it may. regs are those for that place, with a record.
 func (t *Thread) tryRest(r rest, at place, regs unix.PtraceRegs, filters filters) (bool, error) {
 	record, args := regs.R15, r.args
+	regs.R8, regs.R9 = r.last[0], r.last[1]
 	count := uint64(len(r.vectors) / vectorSize)
 	switch r.form {
 	case vectored, spread:
@@ -234,13 +271,13 @@ func (t *Thread) tryRest(r rest, at place, regs unix.PtraceRegs, filters filters
 	return true, nil
 }
 
-// newRecord returns the addresses of the code and of a record that holds the thread's registers.
+// newRecord returns the addresses of the code and of a record that holds regs.
 // The second is 0 if the process has no room for them.
-func (t *Thread) newRecord() (code, record uint64, err error) {
+func (t *Thread) newRecord(regs *unix.PtraceRegs) (code, record uint64, err error) {
 	t.Process.space.mu.Lock()
 	defer t.Process.space.mu.Unlock()
 	for _, code = range sequelPages {
-		if record, err = t.newRecordLocked(code); record != 0 || err != nil {
+		if record, err = t.newRecordLocked(code, regs); record != 0 || err != nil {
 			break
 		}
 	}
@@ -252,7 +289,7 @@ func (t *Thread) mapPageLocked(code uint64) (bool, error) {
 	return t.readOrMap(make([]byte, len(sequelCode)), code, page.Size, unix.PROT_EXEC, sequelCode)
 }
 
-func (t *Thread) newRecordLocked(code uint64) (uint64, error) {
+func (t *Thread) newRecordLocked(code uint64, r *unix.PtraceRegs) (uint64, error) {
 	if ok, err := t.mapPageLocked(code); !ok {
 		return 0, err
 	}
@@ -261,7 +298,7 @@ func (t *Thread) newRecordLocked(code uint64) (uint64, error) {
 		if ok, err := t.readOrMap(head, addr, recordSize, unix.PROT_WRITE, []byte(recordMark)); !ok {
 			return 0, err
 		}
-		if r := &t.Regs; head[recordInUse] == 0 {
+		if head[recordInUse] == 0 {
 			_, err := t.Process.WriteAt(Words(1, r.Rip, r.Rdi, r.Rsi, r.Rdx, r.R10, r.Rbx, r.R15), int64(addr)+recordInUse)
 			return addr, err
 		}

@@ -69,7 +69,7 @@ func worthWaiting(tid int) bool {
 		return err == nil && !bytes.HasPrefix(call, []byte("-1"))
 	}
 	if transfer, ok := transfers[nr]; ok {
-		return transfer.form == bare || transfer.form == fromFile || !isRegular(tid, int32(args[0]))
+		return transfer.form == bare || transfer.form == fromFile || transfer.form == between || !isRegular(tid, int32(args[0]))
 	}
 	_, ok = waits[nr]
 	return ok

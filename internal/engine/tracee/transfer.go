@@ -34,6 +34,7 @@ const (
 	bare                  // A buffer and a length.
 	spread                // As vectored, and an offset or -1.
 	several               // A descriptor, mmsghdrs and their number. It counts messages, not bytes.
+	between               // As splice does: a source, a target in the third argument, and the length and flags in the last two.
 )
 
 // A transfer describes a call that moves bytes.
@@ -51,6 +52,7 @@ var transfers = map[uint32]transfer{
 	unix.SYS_PREAD64: {placed, false, 0}, unix.SYS_SENDFILE: {fromFile, true, 0}, unix.SYS_GETRANDOM: {bare, false, 0},
 	unix.SYS_PREADV: {spread, false, 0}, unix.SYS_PREADV2: {spread, false, 0}, unix.SYS_PWRITEV2: {spread, true, 0},
 	unix.SYS_RECVMMSG: {several, false, 3}, unix.SYS_SENDMMSG: {several, true, 3},
+	unix.SYS_SPLICE: {between, true, 0}, unix.SYS_COPY_FILE_RANGE: {between, true, 0},
 }
 
 // A rest is the call that completes a transfer.
@@ -58,6 +60,7 @@ type rest struct {
 	transfer
 	nr   uint32
 	args [4]uint64
+	last [2]uint64 // The fifth and sixth, which only the form between changes.
 	// vectors replace those that args lead to, in the forms that have any.
 	vectors []byte
 	// The call waits for the poll events in ready, but no longer than a timeout that is
@@ -107,7 +110,7 @@ func (t *Thread) restOfTransfer() *rest {
 		return nil
 	}
 	nr, _ := splitCall(&t.Regs)
-	r := &rest{transfer: transfers[nr], nr: nr, args: arguments(&t.Regs), moved: t.Regs.Rax}
+	r := &rest{transfer: transfers[nr], nr: nr, args: arguments(&t.Regs), last: [2]uint64{t.Regs.R8, t.Regs.R9}, moved: t.Regs.Rax}
 	if !r.skip(t.Process, t.Regs.Rax) || !r.wouldHaveFinished(t.Table()) || t.mayEndShort(nr) {
 		return nil
 	}
@@ -120,7 +123,7 @@ func (r *rest) asSendmsg() *rest {
 	if !r.socket || !r.sends || r.form == fromFile || r.form == several {
 		return nil
 	}
-	direct := &rest{transfer: transfers[unix.SYS_SENDMSG], nr: unix.SYS_SENDMSG, args: [4]uint64{r.args[0], 0, unix.MSG_NOSIGNAL}, vectors: r.vectors}
+	direct := &rest{transfer: transfers[unix.SYS_SENDMSG], nr: unix.SYS_SENDMSG, last: r.last, args: [4]uint64{r.args[0], 0, unix.MSG_NOSIGNAL}, vectors: r.vectors}
 	if r.flags != 0 {
 		direct.args[2] |= r.args[r.flags]
 	}
@@ -156,6 +159,9 @@ func (r *rest) skip(p *Process, moved uint64) bool {
 	case fromFile:
 		r.args[3] = min(r.args[3], largestTransfer)
 		return shorten(&r.args[3])
+	case between:
+		r.last[0] = min(r.last[0], largestTransfer)
+		return shorten(&r.last[0])
 	case several:
 		return r.skipMessages(p, moved)
 	case spread:
@@ -224,6 +230,9 @@ func (r *rest) wouldHaveFinished(p *Process) bool {
 		return false
 	}
 	defer unix.Close(fd)
+	if r.form == between {
+		return r.nr == unix.SYS_COPY_FILE_RANGE || r.drainsPipe(p, fd)
+	}
 	var st unix.Stat_t
 	mode, err := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0)
 	if err != nil || unix.Fstat(fd, &st) != nil || r.form == fromFile && !r.fileHasMore(p) {
@@ -243,6 +252,21 @@ func (r *rest) wouldHaveFinished(p *Process) bool {
 		r.ready = unix.POLLOUT
 		return r.sends && (kind == unix.S_IFCHR || kind == unix.S_IFIFO && r.form != fromFile)
 	}
+}
+
+// drainsPipe reports whether a splice from source has left bytes in a pipe that it would have waited to pass on.
+// Any other ends with what there is, or what fits. The rest waits in the call, and for its target alone.
+func (r *rest) drainsPipe(p *Process, source int) bool {
+	target, err := p.copyFD(int(int32(r.args[2])))
+	if err != nil {
+		return false
+	}
+	defer unix.Close(target)
+	isPipe := func(fd int) bool { _, err := unix.FcntlInt(uintptr(fd), unix.F_GETPIPE_SZ, 0); return err == nil }
+	mode, err := unix.FcntlInt(uintptr(target), unix.F_GETFL, 0)
+	unread, _ := unix.IoctlGetInt(source, unix.TIOCINQ) // It is 0 after an error.
+	r.last[1] |= unix.SPLICE_F_NONBLOCK
+	return err == nil && mode&unix.O_NONBLOCK == 0 && unread > 0 && !isPipe(target)
 }
 
 // fileHasMore reports whether sendfile has stopped before the end of its file.

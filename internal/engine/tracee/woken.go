@@ -17,8 +17,8 @@ type descriptor struct {
 
 // An errand is a transfer that an escorted thread has begun.
 type errand struct {
-	on     descriptor
-	closes int // How often that had been closed by then.
+	on     [2]descriptor // They are the same unless it has a source and a target.
+	closes int           // How often those had been closed by then.
 }
 
 // noteCall hears of each call that has passed the gate.
@@ -30,13 +30,19 @@ func (e *escort) noteCall(c *charge, args [6]uint64) {
 	case unix.SYS_DUP2, unix.SYS_DUP3:
 		e.closes[descriptor{c.pid, int32(args[1])}]++
 	}
-	c.errand = errand{first, e.closes[first]}
+	c.errand.on = [2]descriptor{first, first}
+	if transfers[c.call].form == between {
+		c.errand.on[1].number = int32(args[2])
+	}
+	c.errand.closes = e.closesOf(c.errand)
 }
+
+func (e *escort) closesOf(r errand) int { return e.closes[r.on[0]] + e.closes[r.on[1]] }
 
 // keepsItsFile reports whether the number by which a restart or a rest would go still names the transfer's file. It is true of other calls.
 func (e *escort) keepsItsFile(c *charge) bool {
 	t, moves := transfers[c.call]
-	return !moves || t.form == bare || e.closes[c.errand.on] == c.errand.closes
+	return !moves || t.form == bare || e.closesOf(c.errand) == c.errand.closes
 }
 
 // wokenInVain reports whether a thread at the end of a call was woken from a transfer, and has no handler to run.

@@ -441,3 +441,12 @@ func TestVerdicts(t *testing.T) {
 		})
 	}
 }
+
+func TestNoLimitExcusesAShortTransferNearAnyFault(t *testing.T) {
+	s := newScript()
+	s.fail("kill", "w2", ms)
+	s.shorten()
+	if !Judge(s.History, Limits{}).Broken(Whole) {
+		t.Error("it was excused")
+	}
+}
