@@ -41,6 +41,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} does not answer; start it, or run 'stet node rm {{ $labels.node }}'."
+      - alert: StetWorkerUnhealthy
+        expr: stet_workers{state="unhealthy"} > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} workers take no actors; 'stet node ls' says why."
       - alert: StetStoreNotReady
         expr: stet_store_ready == 0
         for: 10m

@@ -19,3 +19,17 @@ Moving the server out of the limited group would cure that too, but would escape
 
 **Attempt to break it.** A second look was by reading alone. The flag is set before the server does any work, the build has no cgo, which would refuse the call, and the worker's unit keeps the capability.
 One cycle may remain even with it. Writeback on a volume that is still being fetched can need a block from the worker, whose own allocations may wait for that writeback. That was not tried.
+
+## The capability is not enough, and a limit can come later
+
+This replaces what is said above of when a worker refuses.
+
+**The test has now run,** in an emulated guest with Linux 6.12 and all capabilities, and passed.
+
+**The second cycle** is real by reading. A volume's writes queue behind its reads, a read can wait for the worker to fetch a block, and the worker's allocations can wait for those writes. It was not reproduced.
+Giving the worker the flag too would pass it to every process that it starts, and would still leave out a store under the same limit. So a limit of version 1 is now refused with or without the capability. The flag stays, for those who accept the risk.
+
+**A later limit.** The worker reads the limit each second. One that appears is a [fault](worker-disk-hangs.md): the worker gets no actors, and its own are moved with no loss. They stay if nothing else fits, as to end them would be a certain loss for a possible one.
+A worker that finds actors in its directory starts in spite of a limit, so that they are moved and not lost. A limit that is set below the present use can still hang the machine before the next look; nothing in a process can prevent that.
+
+`TestAFailingDiskAndANewLimitAreFaults` and the simulator's `TestAnyOtherFaultDrainsAWorkerWithoutLoss` use stand-ins. No worker was run under a limit.

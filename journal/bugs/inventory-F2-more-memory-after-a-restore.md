@@ -98,3 +98,15 @@ The only cure is a restore that needs no addition. For freed pages, a cut would 
 Granting no addition kills innocent actors in each restore, which is the bug that this entry began with. And the attempt has a risk of its own: a limit below the use is refused by cgroup v1 and kills under v2, and the kernel's count lags.
 
 **Attempt to break it,** by an independent tester of `TestEachVersionOfABufferIsRestoredOnce`: it replaces no check, and passed 24 times on a busy host.
+
+## Charging the addition
+
+The addition stays, for this reason. A page that a restore could not share is the process's own, and the kernel charges nothing for a write to it. So an actor that is restored whole can hold that much more data, whatever its limit is afterwards.
+To deny it, the restore must fail or kill, which breaks the promise that what is saved can be restored. What can be fixed is that nobody knew.
+
+The worker now reports the addition, `inspect` shows it, and the tenant's quota counts it. The leader keeps it in the actor's record, so it still counts at rest and under the next leader; that is one write when it changes. If the index is lost, it counts again once the actor runs.
+Placement goes by the footprint at the cut, so it sees the addition only after the restore that makes it.
+
+To refuse a resumption or a move beyond the quota would stop an innocent tenant that is exactly at it. To reserve twice `--memory` would halve every quota. So a tenant that has filled its quota first can still come to twice that; it is then shown beyond it, and gets no further actor.
+
+`TestWhatARestoreAddsToALimitIsShownAndCharged` runs on a cluster. `TestAnActorThatSpendsWhatARestoreAddsIsStillLimited` replaces the known test.

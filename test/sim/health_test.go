@@ -130,7 +130,7 @@ func TestAForcedDrainNeedsNoHelp(t *testing.T) {
 		s := saved(seed, 3, 18)
 		w, dead := s.Workers[0], s.Workers[1]
 		ids := append(w.Actors(), dead.Actors()...)
-		w.DiskHungUntil, w.Mute = s.now+3*time.Minute, true
+		w.DiskHungUntil, w.Mute, w.Vague = s.now+3*time.Minute, true, seed%3 == 0
 		dead.Kill()
 		if s.Run(7 * time.Second); seed%2 == 1 {
 			w.ControllersCutUntil = w.DiskHungUntil

@@ -27,6 +27,8 @@ type Worker struct {
 	// DiskHungUntil is the end of a hang of its disk, which no step on an instance outlasts. If it is Mute, it does not tell the leader.
 	DiskHungUntil time.Duration
 	Mute          bool
+	// Vague leaves the epochs out of the arrivals that it reports, as the release before does for steps that hang.
+	Vague bool
 	// Fault is any other reason that it gives for having no actors.
 	Fault string
 	// Ahead is how far its wall clock is ahead of the controllers'.
@@ -243,6 +245,9 @@ func (r *run) report() *placement.Report {
 		}
 	}
 	for _, e := range state.Arriving {
+		if r.Vague {
+			e.Epoch = 0
+		}
 		report.Arriving = append(report.Arriving, placement.Instance{ID: e.ID, Epoch: e.Epoch})
 	}
 	for _, e := range state.Running {

@@ -73,7 +73,10 @@ func (s *Scheduler) arriving(t *tenure) actorSet {
 		}
 	}
 	for _, in := range t.arriving {
-		if a := s.actors[in.ID]; a != nil && (in.Epoch == 0 || a.epoch < in.Epoch || a.epoch == in.Epoch && a.at == nil) {
+		switch a := s.actors[in.ID]; {
+		case a == nil:
+		case in.Epoch == 0 && s.expels(t.node) && a.at != nil && a.stuck == nil: // The release before names no epoch for a step that hangs.
+		case in.Epoch == 0 || a.epoch < in.Epoch || a.epoch == in.Epoch && a.at == nil:
 			set[a] = struct{}{}
 		}
 	}

@@ -55,9 +55,9 @@ func (n *Node) arriving() (all []Epoch) {
 		epochs[id] = offer.Epoch + 1
 	}
 	for id, l := range n.actors {
-		_, offered := epochs[id]
+		offer, offered := epochs[id]
 		switch built := l.state == Restoring || l.state.thawed() && l.owner != n.self; {
-		case l.state == Starting || l.state == Frozen && l.order != nil || built && offered:
+		case l.state == Starting || l.state == Frozen && l.order != nil || built && offered && offer != l.plan.Epoch:
 			epochs[id] = 0
 		case built && (l.cause == nil || l.state.thawed()): // Its step may hang for ever, and must hold up no drain once the head has moved on.
 			epochs[id] = l.plan.Epoch

@@ -1,0 +1,33 @@
+# Who is killed for memory, and what that means
+
+## A command's pool got the agent killed
+
+**How it showed.** An agent held 200 of its 512 MiB, and a command started twelve processes of 40 MiB. The kernel picks the largest, so the session ended.
+
+**Fix.** A command starts with an `oom_score_adj` of 1000, which its descendants inherit and a checkpoint already saved. Any lower value leaves a size of agent that goes first.
+A cgroup for commands would need a share of the limit, and restores that put processes into two groups. That was not built.
+
+**Cost.** If the agent itself outgrows the limit, its commands die before it does. What the agent starts by itself is no command, and competes by size as before. A twin has 1000 too, so it no longer always goes before a command.
+Where the worker has `CAP_SYS_RESOURCE`, a command cannot lower the value again (read in the kernel, not tried). Commands that the release before started keep theirs.
+
+**Saying so.** Each kill gives a `memory` event. The names come from the kernel's log, by the group's path; it logs ten in 5 s, and otherwise the event has only the count.
+An exit used to be "after running out of memory" if anything had ever been killed. Now it is so only for a failure within 10 s of a kill.
+
+## A kill by the host was committed as an exit
+
+`oom_kill` counts kills of every cause, and the exit was committed for good. This was found by reading.
+
+| To tell the causes apart | Why not |
+|---|---|
+| The kernel's log | Its line with the cause is limited in rate, and it needs a capability |
+| The group's use at the time | It is gone by the look, and a cache of files keeps a sound actor at its limit |
+| `memory.failcnt` of version 1 | It rises whenever that cache is trimmed. It is only the fallback |
+| **The group's own shortages** | Chosen: `oom` in version 2, and in version 1 the group's notices less its parent's |
+
+A kill with no such shortage in the last 10 s is the host's, or that of a limit further up. It ends the instance, whichever process it hit: a parent whose child is killed may well exit by itself.
+The check comes each second, before each commit and before an exit, so no generation holds the damage. The actor goes on from its last, with a loss like any other. The worker's log has the cause.
+
+**Left.** A host's kill within 10 s of the actor's own counts as its own. So does one while no worker runs, if the actor has ever met its limit.
+
+**Tests.** `TestCommandsAreKilledForMemoryBeforeTheProgram` runs on a cluster. A real shortage can hang the machine, so `TestAKillIsTheGroupsOwnOnlyAfterItHasRunOut` and `TestAKillByTheHostIsNoExit` use stand-ins.
+I also ran the watch in an emulated guest of 600 MiB: on Linux 6.12 with version 2, and on 6.1 with version 1, which Debian's 6.12 lacks. On both it judged and named the victim rightly for the group's limit, its parent's and the machine's memory. No whole worker was run there.

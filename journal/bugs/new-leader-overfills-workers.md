@@ -1,0 +1,35 @@
+# A new leader overfilled workers, and passed the limit on failovers
+
+**How it showed.** A worker and the leader died together, and six actors used 1,817 MiB on a worker with `memory: 1GiB`. It also happened under the same leader in half the runs. In the simulator, 501 of 2,000 workers failed over in 5 s, where the limit is 100.
+
+## Sizes
+
+Only reports told a leader an actor's size, so a new one took a dead worker's for 64 MiB each.
+
+| Option | Why not |
+|---|---|
+| Store sizes in etcd | 150,000 actors would write whenever they grow, and an index can be lost |
+| Go by `--memory` | The default is 4 GiB, so three quarters of the reference fleet's room would go unused |
+| Work it out from the generation's index | The leader would read every manifest and layer in a failover, and shared pages count twice |
+| **A `footprint` in the head** | Chosen. The leader reads the head anyway, and the commit writes it anyway |
+
+It is in the manifest too, for forks and rollbacks. The release before ignores both and drops the head's at its next swap, so it is never stale. A head without one counts as before, until its next commit.
+
+## Reservations
+
+Sizes alone leave the second cause: the leader's figure of free memory is up to two seconds old, and a new leader does not know what the last has sent.
+So the worker reserves the footprint before it takes the head (`life/room.go`), and refuses what does not fit. It samples its memory again as each rebuild or instance ends, and counts an instance that is loaded on demand at its full size.
+An actor that has been handed over is never refused. A refusal is an ordinary failed start, which any leader understands.
+
+**Cost.** A half-loaded rebuild counts in both the sample and its reservation, so a nearly full worker can refuse what would fit. The leader then tries again, after 15 s at most. A resumption that used to be squeezed in as 64 MiB now waits for room.
+
+## The rate
+
+A new leader finds a dead worker's actors by their heads. After 10 s it revoked the lease that held them, which is meant for a worker that renews and does nothing, and pays no toll.
+Charging revocations would have delayed those of live workers, which fail nothing over. Now a silent lease is never revoked: the grantor seals it anyway, at its rate.
+
+## Tests
+
+`test/sim/zone_test.go`. Without the last fix, 82 of 600 workers failed over in 5 s, where the test allows 60. Without sizes, the worker has to refuse; without reservations it takes six actors in the room for three.
+My first test of overfilling passed without reservations, as a new leader that knows the sizes counts the starts that it repeats. `TestAWorkerTakesOnlyWhatItHasRoomFor` makes the leader's figure stale instead.
+On a local cluster, three actors now use 908 MiB of the 1,024, and the others wait.
