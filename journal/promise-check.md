@@ -652,3 +652,27 @@ Where the tester knows that one of those breaks a promise, the verdict is "broke
 | I1 | Held by record; **broken** for hard links to a symbolic link | `hard-links-to-a-symbolic-link.sh` |
 | U4 | Held by a directed test | `earlier.sh` at b960b87, from all three releases |
 | U5 | Held by record | At b960b87 in one order, where only the rule for pauses failed; at 5725eca in both. Limit: `APlainActorNeedsAnUpgradedWorker` |
+
+## The table that the manual had for 235eed42
+
+These are from one machine of 32 cores, with 21 actors in each local cluster. The last change of the product is ef27f59, three fixes after b960b87.
+No run lost an acknowledged checkpoint, or had a torn cut, a second committer, wrong bytes, a false success or a stuck actor.
+
+| Four clusters at once, `--faults 250`, two of them `--direct` | Faults | Acknowledged checkpoints | Failovers | Pause, p99 | Longest silence around a failover | Violations |
+|---|---|---|---|---|---|---|
+| ef27f59, seeds 15030 to 15033 | 1,002 | 35,473 | 1,249 | 74 to 87 ms | 27 s | None |
+| b960b87, seeds 15010 to 15013, on a machine that other work saturated | 1,005 | 56,213 | 1,105 | **108 to 119 ms** | 29 s | Pauses, in all four. [A removal during a worker's restart](bugs/check-21-a-removal-during-a-restart.md) made five actors fail over, and one lost an unsaved write. [One move failed](bugs/check-20-a-dead-standby-fails-a-move.md). Both have been fixed |
+
+All eight ran to their ends, with the checks of logs, labels and `fsck`. These are from earlier commits:
+
+| Run | Commit | Faults | Result |
+|---|---|---|---|
+| `earlier.sh` | b960b87 | | The data of all three releases opened whole |
+| `directed.sh` | b960b87 | | Passed |
+| `upgrade` from the third release, seed 15020 | b960b87 | 13 | Pauses of **121 ms** at p99 on the saturated machine; no other violation |
+| `upgrade` and `upgrade-reversed`, seeds 15000 and 15001 | 5725eca | 26 | Passed |
+| `every-neighbour`, seed 14001 | 0d26565 | 38 | Passed |
+| `--stories two-disks-lost,store-disks-return,store-stays-full,store-disk-hangs` | 13a12f8 | 17 | Pauses of **105 ms** at p99 on a busy machine; no other violation |
+| Nine clusters at once, which saturated the machine | 6c0d462 | 195 | Pauses of **310 to 594 ms** at p99. Moves stalled 211 connections, and wakings 35 requests, for over 10 s. Three [transfers ended short](bugs/check-14-short-transfer.md) |
+| A worker with 80 actors cut off, on 8 cores: `only-outside`, `hung-partition` and `partition` | 5e6e0fa | 3 runs | Pauses of 83, **109** and **108** ms at p99; silences of up to 13 s |
+

@@ -71,3 +71,15 @@ func followLinks(t *testing.T, root string) {
 		t.Errorf("there are only %d links", links)
 	}
 }
+
+func TestTheIndexesListEveryPage(t *testing.T) {
+	for index, folder := range map[string]string{"README.md": "docs/", "journal/README.md": ""} {
+		pages, err := filepath.Glob(filepath.Join(root, filepath.Dir(index), folder, "*.md"))
+		must(t, err)
+		for _, page := range pages {
+			if name := filepath.Base(page); name != "README.md" && !strings.Contains(Page(t, root+index), "]("+folder+name+")") {
+				t.Errorf("%s lacks %s", index, name)
+			}
+		}
+	}
+}

@@ -81,6 +81,9 @@ func TestShellExamples(t *testing.T) {
 			})
 		}
 	})
+	t.Run("tutorial", func(t *testing.T) { // It stops its cluster.
+		runShell(t, localtest.Start(t), Examples(Page(t, root+"docs/tutorial.md"), "bash"))
+	})
 	t.Run("README", func(t *testing.T) { // It kills a worker and stops the cluster.
 		runShell(t, c, Examples(section(t, Page(t, root+"README.md"), "Use it"), "(?:ba)?sh"))
 	})

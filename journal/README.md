@@ -1,0 +1,139 @@
+# The journal
+
+Each file has one design decision: the problem, the options with their numbers, and what failed. It records what was so at the time; [the manual](../README.md#manual) describes the present.
+[`bugs/`](bugs) has a file for each bug that was found, with its cause, its fix and its test.
+
+The journal's authors, testers and reviewers were language models. An "independent" tester is one that had not written the code.
+
+## Design and baselines
+
+- [The first whole version](baseline.md)
+- [Checkpoint tools, and ways to track dirty pages](checkpoint-tools.md)
+- [One cluster version](cluster-version.md)
+- [An instance's life as a state machine](instance-life.md)
+- [Units tested under a real systemd](packaging.md)
+
+## Cuts and pauses
+
+- [A cut that is cheap enough to take twice a second](cheap-cuts.md)
+- [Holding a cut of memory](holding-a-cut.md)
+- [Stopping a tree that never rests](stopping-the-tree.md)
+- [A cut that leaves sleeping threads alone](sleeping-threads.md)
+- [Threads that the worker cannot seize or stop](threads-that-cannot-stop.md)
+- [Pauses of large trees](large-trees.md)
+- [Reading descriptors in the pause](descriptor-pause.md)
+- [Injected calls that survive their tracer](injecting-system-calls.md)
+- [Keep the actor asleep when its worker dies during an errand](shielding-errands.md)
+- [Trace through a process that outlives the worker](tracing-by-deputy.md)
+- [Hiding a cut from system calls](interrupted-calls.md)
+- [Writes that take no page fault](writes-without-a-fault.md)
+- [Knowing that an actor has not changed](resting-actors.md)
+- [Queues that can only be read by emptying them](consuming-reads.md)
+- [The roles outrank actors for processors](priority.md)
+
+## What a restore brings back
+
+- [Save sockets by peeking, and restore them by replay](sockets.md)
+- [Deleted files: keep the inode, rebuild the name](deleted-files.md)
+- [Host files: name them by content, carry them only where they differ](host-files.md)
+- [Device and inode numbers that stay](device-numbers.md)
+- [Make each mapping from the description that it came from](mapped-locks.md)
+- [Pages that forks share](shared-after-forks.md)
+- [Random numbers in forks](random-numbers-in-forks.md)
+- [Start times, processor time and timers](what-programs-read-of-themselves.md)
+- [A fleet with several kinds of processor](processor-kinds.md)
+- [Root inside, nobody outside](user-namespace.md)
+- [Showing an actor its own limits](own-share.md)
+
+## Volumes and images
+
+- [Cutting files: ext4 on a loop device over FUSE](volume.md)
+- [A block server that only serves blocks](block-server.md)
+- [A restored actor's page cache is cold](cold-page-cache.md)
+- [A hot actor shares its disk with its checkpoints](one-disk.md)
+- [Sharing a worker's disk](worker-disk.md)
+- [Images lie under the volume, as blocks](images.md)
+- [Applying layers](image-layers.md)
+
+## Snapshots and their cadence
+
+- [The index, the packs and their compaction](snapshot-format.md)
+- [The codec of frames](codec.md)
+- [Patches](patches.md)
+- [Which packs to compact](compaction.md)
+- [One scheduler for each worker](scheduler.md)
+- [Spending a node's bandwidth](bytes-and-cadence.md)
+- [First saves, and hot actors beside them](first-saves.md)
+- [Four large cuts at once](large-cuts-at-once.md)
+- [Keeping checkpoints young on a congested store](congested-store.md)
+- [One commit for each actor, or one for each node](batched-commits.md)
+- [A commit in one call](cheaper-commits.md)
+
+## Failovers and moves
+
+- [Leases that survive either outage, and end without slack](leases.md)
+- [Sure of a death in 1.5 s](short-leases.md)
+- [Keep each actor's deadline in the kernel](fence-in-the-kernel.md)
+- [Rebuilding during the lease's wait](standbys.md)
+- [Keeping packs on the likely successor](followers.md)
+- [The wave of rebuilds](wave-of-rebuilds.md)
+- [Loading memory on demand](memory-on-demand.md)
+- [Warming the target of a move](warm-moves.md)
+- [Draining a fleet, and storms on a slow store](fleet-drain.md)
+- [How a call knows that work was lost](telling-of-losses.md)
+
+## The store
+
+- [Replicating the store: data follows its Raft group](store-replication.md)
+- [Rejoining the store with an empty or old disk](store-rejoining.md)
+- [Recovering the store from its last disk](store-recovery.md)
+- [Making the store grow with its nodes](store-scaling.md)
+- [Three copies, erasure coding, or an outside service](copies-and-coding.md)
+- [A store that fills up](full-store.md)
+- [Overload that ends](overload.md)
+- [Other makers' S3 services](outside-services.md)
+- [The whole fleet's commits](whole-load.md)
+
+## Controllers
+
+- [Heads are the truth; etcd holds names and wishes](heads-and-etcd.md)
+- [One leader for 2,000 workers](control-at-scale.md)
+- [An etcd that comes back from a backup](etcd-backups.md)
+- [Etcd's quota](etcd-quota.md)
+- [What ends each wait](waits.md)
+- [Request ids: a ledger for the cluster's calls, the actor's own state for the rest](request-ids.md)
+
+## Connections, commands and clients
+
+- [Carry connections as bytes, and keep their state in kernel sockets](carrying-connections.md)
+- [Give every actor the same address](one-address-for-every-actor.md)
+- [The gateway asks before it sends](gateway-probes.md)
+- [A browser origin for each port](origins.md)
+- [Durable replies are held at the worker, by counting cuts](durable-replies.md)
+- [What counts as idle](idle-actors.md)
+- [A command's output is kept on a tape](command-output.md)
+- [Output passes through a file](output-and-a-killed-worker.md)
+- [Commands whose caller has gone](abandoned-commands.md)
+- [The packages: durable by default, and files as commands](sdks.md)
+
+## Tenants and credentials
+
+- [A tenant is a prefix of the actor's name](tenants.md)
+- [What one actor can do to its neighbours](neighbours.md)
+- [What actors and tenants share, and its bounds](shared-resources.md)
+- [Metrics behind the node's own TLS; a token is the bundle, sealed](metrics-and-tokens.md)
+- [Credentials of a node that has been removed](revocation.md)
+- [Tokens after the store has lost writes](tokens-after-recovery.md)
+
+## Checks and measurements
+
+- [An independent checker for the promises](promise-checker.md)
+- [The check of every promise after the fixes to 3e6ac60](promise-check.md)
+- [Judge fidelity by programs that check themselves](real-programs.md)
+- [The fidelity suites after the fixes](fidelity-suites-rerun.md)
+- [The reproductions of the bugs of 3e6ac60](shared-cases.md)
+- [Restarts in turn, and the race detector](whole-cluster-checks.md)
+- [Leads that were followed](leads-that-were-followed.md)
+- [The reference worker](reference-worker.md)
+- [Figures of the second release](second-release-figures.md)
+- [What the fixes cost](cost-of-the-fixes.md)
