@@ -20,3 +20,8 @@ Two excuses stay wide. After a failover from a worker that lived, a record canno
 Holding the threads from the freeze on would need no patience, but then a killed actor could not end until the watchdog had reaped it, and a new watchdog could not take over.
 
 **Attempt to break it,** by an independent tester: it held. A process of about 60 threads, which checked the results and data of 35 kinds of wait and transfer, went through 367 generations, six moves, three killed workers and four fences of 4 to 5 s. No transfer ended short. The new tests passed 150 times.
+
+**The excuse was narrowed** once the watchdog carried transfers through a fence. The manual allows a short one there only for a traced or filtered thread, which the checker's actors are not, for a fence in a pause, and for a thaw that has waited 100 ms.
+So a lease that may have ended now excuses it only if the program itself reports a stop of that length, and `go test` no longer excuses it near any fault. A paused node still does: `stet fault pause` freezes the watchdog with the actors.
+A fence of under 100 ms that falls in a pause would be reported falsely; none has been seen. The record cannot show that a longer fence was mended in time, so the rule is still wider than the manual by that.
+The case "as its worker loses its lease" of `TestVerdicts` is now two, and `TestNoLimitExcusesAShortTransferNearAnyFault` is new.

@@ -34,3 +34,23 @@ That reading also found [a way to lose a byte](restart-taken-for-a-count.md).
 **What did not show it.** A program with long writes to pipes, Unix streams and TCP connections went through 3,049 stops and 260 cuts, and later through 12,315 stops with random limits and daring, of which 7,743 failed, and 278 cuts. No write ended short. No watchdog took part in those.
 
 **Attempt to break it,** by an independent tester: it held through the run of [check-11](check-11-a-freeze-shortens-transfers.md), and the tests of stops that give up passed 40 times. The watchdog also logs its freeze at the end of each move, where nothing is wrong.
+
+## A second attempt at the third
+
+I looked for anything but a freeze that can wake a writer while no tracer has it. One way exists: the kernel queues an ignored signal while the leader is traced, and wakes a sibling for it. A thread in the rest of a transfer counted as not fragile, so it could go on before its leader.
+
+A program with six long writes, readers that keep them moving, and a leader in `epoll_wait` was cut without rest:
+
+| Ignored signals | Before | With the leader stopped last and released first |
+|---|---|---|
+| None | 0 in about 1,000 cuts | Not run |
+| From a child, or `SIGCHLD` from its forks | 0 in about 1,000 each | Not run |
+| From its own timer, of either kind | 0 in about 780 each | 0 in about 750 each |
+| `SIGWINCH` from the host, each 0.1 ms | A short write at cuts 4 and 53 | 0 in about 2,200 |
+| The same, with a thread that keeps forking | A short write at cut 5 | `EINTR` in the leader at cut 37 |
+
+**Fix.** A process's threads have four ranks in place of two: see `tracee/order.go`. `TestAnIgnoredSignalBesideACutShortensNoWrite` is the fourth row.
+
+**What stays.** The last row. A fragile leader must be stopped before a sibling that is a parent, for `SIGCHLD`, and after it, for any other signal. The first is the common one. The worker sends no signal and resizes no terminal in a pause, so the second takes a sender outside Stet, in the moment between a seize and its interrupt.
+
+**This does not explain the third case.** The `holding` actor gets no such signal. Without one, about 3,000 cuts on a machine at a load of 30 to 70 shortened nothing, so the watchdog's old reading remains the only cause that fits. It is likely, and still not proved.

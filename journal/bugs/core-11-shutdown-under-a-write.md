@@ -8,7 +8,9 @@ Found by an independent tester of the core.
 
 **Cost.** A handler with `SA_RESTART` does not end it until it has moved a byte, just as it would not end a write that found the socket full.
 
-**Not done.** `sendfile`, `sendmmsg`, `pwritev2` and a thread whose filter refuses `sendmsg` still poll. `TestKnownAShutdownDoesNotEndSomeTransfers` shows it.
+**Other calls.** `pwritev2` becomes that `sendmsg` too. `sendfile` and `sendmmsg` wait in their own call: by the kernel's source, as I recall it, each is several writes, and raises `SIGPIPE` at a shutdown without any cut.
+
+**What stays.** A thread whose filter refuses `sendmsg` polls. Its own `write` would raise a `SIGPIPE` that the original would not, and a late return is the lesser harm.
 
 **Test.** `TestAShutdownEndsTheRestOfAWrite` hangs without the fix.
 

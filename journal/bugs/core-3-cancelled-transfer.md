@@ -11,8 +11,11 @@ Backtraces, and collectors that scan stacks, gain the same. The plain code stays
 
 **Cost.** The frame takes 200 bytes below the red zone. Finding the two places reads a few pages of the library, once for each call that is carried on.
 
-**Open.** A static program keeps the plain sequel: its code cannot be told from Go's, whose stacks have no such room. `TestKnownAStaticProgramSkipsCleanupsInTheRestOfATransfer` shows it. So does a signal in the few instructions between two calls.
+**Static programs** get the gate too. Their ELF sections tell glibc (`.note.ABI-tag`, and no `.interp`) from Go, whose stacks have no such room. The search now goes outwards from the call, since a static link has the functions in any order.
+A search from the end of the text would meet `_fini` first, whose `ADD RSP, 8; RET` no table describes. Its result is kept for the rest of the pause.
 
-**Test.** `TestAThreadThatIsCancelledInTheRestOfATransferRunsItsCleanups` fails without the fix.
+**What stays.** A signal in the few instructions between two calls, and the C threads of a static program that also has Go in it.
+
+**Test.** `TestAThreadThatIsCancelledInTheRestOfATransferRunsItsCleanups` fails without the fix. It runs as a shared, a static and a static position-independent program.
 
 **Attempt to break it,** by an independent tester: it held. The first case passes, and writes, `sendfile` and `MSG_WAITALL` through the C library kept their data through 367 generations and six moves.

@@ -9,9 +9,31 @@ The call cannot be kept: nothing but the call holds the old file, and no system 
 
 **Cost.** Two reads of the kernel in a pause for each thread that sleeps on a file beside other threads. It needs BTF.
 
-**Not done.** A thread that is not asleep just before the stop is not checked, nor is one whose process shares its table only with another. Except on a Unix socket, the sequel waits in `ppoll`, which looks the number up again when it wakes.
-So if the close comes after a cut and the old file gets ready before the next, the rest still goes astray. Waiting in the transfer itself would let a handler with `SA_RESTART` prolong every carried write. `TestKnownTheRestOfATransferGoesByNumber` shows it.
+**Not done.** A thread that is not asleep just before the stop is not checked, nor is one whose process shares its table only with another.
 
 **Test.** `TestAWaitingCallDoesNotGoOnWithAnotherFile` fails without the fix.
 
 **Attempt to break it,** by an independent tester: it broke plain use. See [the call after a close](the-call-after-a-close.md). With that fixed, no call lost a file that it still had, in 35 kinds of wait through 367 generations.
+
+## A close after the cut
+
+**Cause.** Except on a Unix socket the rest waits in `ppoll`, which looks the number up again when it wakes. If the close came after one cut and the old file got ready before the next, the rest went to the new file.
+
+| Option | Verdict |
+|---|---|
+| Wait in the call, which holds its file | A handler with `SA_RESTART` then no longer ends the write, and `TestState/transfers` hangs. A TCP rest that has moved nothing also uses up the socket's error, so the program's next write would get `SIGPIPE` for `ECONNRESET`. Kept only as the fallback below |
+| Keep a hidden duplicate of the descriptor | Reasoned only. A fork would inherit it, and the pipe's reader would never see the end |
+| Let a restartable sequence catch the restart | Reasoned only. As far as I know, newer kernels look at those only after an interrupt, not after a call |
+| Compare `fstat` with a number in the record | Reasoned only. A restore gives pipes and sockets new numbers, and the last release would not renew the record, so every such write would end short there |
+| **Compare `fstat` with a number in a register** | Built |
+
+**Fix.** The file's identity rides in the upper half of `ppoll`'s count, which the kernel ignores. After the wait the sequel calls `fstat`, and returns the count so far if the file is another. A saved thread has only a mark there, with which the check is skipped.
+Our restore fills in the new identity, and the last release's goes on as it did. The old code stays where it was in the page, so either release can go on with the other's threads. That was only read: no test restores across releases in such a wait.
+
+Where `fstat` cannot tell (a terminal's master, or a filter that refuses the call), a thread with siblings waits in the call itself.
+
+**Cost.** One `stat` in the pause and one `fstat` in the thread, for each transfer that is carried on.
+
+**What stays.** The few instructions between the check and the call, as for any call that the kernel restarts after `SIGSTOP`.
+
+**Test.** `TestTheRestOfATransferDoesNotGoToAnotherFile`: a pipe after a cut and after a restore, with and without the gate, under such a filter, and TCP. Each has a handler with `SA_RESTART`. Its first story was a known test, and failed.

@@ -7,7 +7,11 @@
 **Cost.** One more descriptor with each job, so a requeue takes one client fewer. A keeper that hangs after the worker's death holds that actor until it is killed.
 
 **A keeper that is killed** in a job puts nothing back, with or without the worker: no process is left that knows the queue. It now tells the deputy when a job begins and ends, and the deputy kills an actor whose job did not end, which is then restored. `TestAnActorDiesWithAKeeperThatHoldsItsQueue` fails without that.
-If the deputy is killed in the same instant, nobody is left to do so, and `TestKnownAnActorOutlivesAllItsHelpers` shows that. The kernel could kill a traced actor with its deputy, but would then do so for the deputy's death alone.
+
+**If the deputy is killed too,** nobody outside is left to do so. `PTRACE_O_EXITKILL` for the length of the shield passed the known test in a trial. But it ends the actor for the deputy's death alone, which the checker rightly counts as harm, and it needs init to be traced anyway.
+Instead init's shield code exits half way through its second, unless the worker has cleared a word to say that the errand succeeded. A deputy that outlives its worker leads init past that exit.
+The test's cases `deputy and keeper` and `deputy, worker and keeper` ran on without it, and `deputy` must run on.
+The cost: a pause with an errand always stops init, and the death of both worker and deputy in an errand now costs a restore even if the errand would have finished.
 
 **Not done.** An errand that is a list of calls gives no such word. A sleeper that the stop left alone still wakes at its own timeout.
 

@@ -8,17 +8,17 @@
 
 **Cost.** A filtered thread that is leaving a transfer costs one request for each filter. Without `ppoll`, a handler with `SA_RESTART` lets the rest go on where the original call would have returned its count.
 
-**Not done.** A filter that refuses the rest leaves the short count. So does an ignored signal that wakes one thread in a transfer during a load and is taken by another. `splice` and the other calls that may return short anyway are unchanged.
+**Not done.** A filter that refuses the rest leaves the short count. So does an ignored signal that wakes one thread in a transfer during a load and is taken by another.
 
 **Tests.** `TestACutShortensNoWriteThatAFilterLetsGoOn` and `TestAnIgnoredSignalShortensNoWriteDuringALoad` each fail without their fix.
 
 **Attempt to break it.** A second look only read the change and ran its tests again, and found nothing.
 
-`TestKnownACutShortensSomeTransfers` shows the short count under such a filter. The two remainders during a load have no test.
+`TestATransferThatCannotBeCarriedOnReturnsItsTrueCount` holds the count under such a filter to what has moved.
 
 **More calls.** `preadv`, `preadv2`, `pwritev2`, `sendmmsg` and `recvmmsg` are now carried on by the same sequel, as is a transfer that a filter only shows to a debugger. `preadv2`, `pwritev2` and `splice` no longer fail on a socket with a timeout. Older kernels leave the interruption of `recvmmsg` as the socket's error, which the stop takes away; 7.3 leaves none, so no test has run that. `TestACutEndsNoRareTransferEarly` covers the rest.
 
-**What stays.** A rest that a filter refuses can be made only while a tracer suspends that filter, and it may block for ever. `splice` and `copy_file_range` have their length in a register that the sequel's record lacks, and may return short by contract.
+**What stays.** A rest that a filter refuses can be made only while a tracer suspends that filter, and it may block for ever.
 
 **A third look** broke `recvmmsg` with a timeout. The kernel looks at that only after each message, and the rest started it again when the next one came. So a call that should have returned with that message waited for another, perhaps for ever. The time that is left is known only as of the last message, so such a call now returns its count at the cut, as it did in the last release and as its caller must expect. `TestACutProlongsNoReceiptOfMessagesPastItsTimeout` hung without that.
 
@@ -31,3 +31,15 @@ The stop now takes the length of the sleep, as it does for other waits, off the 
 A thread whose tracer died would meet the filter in the middle of the rest, and might be killed. The short count is the lesser harm.
 
 **Attempt to break it,** by an independent tester: `recvmmsg` with a timeout of its own neither failed nor hung through 367 generations and six moves. A load can still [shorten a transfer](core-8-ignored-signal-during-a-load.md).
+
+## `splice` and `copy_file_range`
+
+Both may return short by contract, and the first plan was to define that. But so may `write`, and a program that does not repeat `copy_file_range` gets a shorter file only under Stet. The obstacle was only that the length is the fifth argument, which the record lacks.
+
+**Fix.** Such a thread gets a second record, and returns from the sequel through a few instructions that give R8 and R9 back. A longer record would have moved fields that the last release's code uses, and the first record is free again too early to hold them.
+A `splice` is carried on if it has left bytes in its pipe, and its target blocks and is no pipe. Any other ends with what there is or what fits, also without a cut. The rest has `SPLICE_F_NONBLOCK`, so it never waits for more input, and it waits in the call, which holds both files. A stop now checks both descriptors for a close.
+
+**Tests.** `TestACutShortensNoSpliceOrCopy` and the story `splice_astray`. Without the fix that story failed, and the test did not end in 20 s.
+
+**Defined.** Besides the filter's case, three calls keep their true count, because no second call does what the first would have: a `recvmmsg` with a timeout (above), a `recvmsg` with `MSG_WAITALL` and a control buffer, whose room the kernel has overwritten with what it used,
+and a `sendmmsg` of whose message a stream has taken a part. The last could be finished by a `sendmsg` and then a second `sendmmsg`, which the sequel, with its one call, cannot chain. That was not built: the message's `msg_len` tells its caller of the part.

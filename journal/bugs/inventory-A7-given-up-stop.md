@@ -14,11 +14,13 @@
 
 **Attempt to break it.** A second look found two more ways to `EINTR`. A failed stop let the fragile threads go after its limit, although their parent thread only lacked a processor, which a load of 70 makes likely. They now wait for such a parent, for up to 10 s. And a call in a sleeping parent traced it while its fragile siblings were left alone. Such an attempt now ends with `ErrExposed`, and the next stops them. `TestAStopThatIsGivenUpWaitsForALateParent` and `TestACallInASleeperLetsNoIgnoredSignalShow` fail without these. The failure of `TestASleeperThatWakesInThePauseSpoilsTheCut` that led to this look was [the test's own](sleepers-program-races.md).
 
-`TestKnownAKilledDeputyFailsAWait` and `TestKnownAFenceFailsAWait` show two of the remainders. The freezer alone fails an `epoll_wait`, outside any pause. Neither a deputy that was killed once the stop was complete nor a freeze at that point showed anything.
+A killed deputy and `TestKnownAFenceFailsAWait` show two of the remainders. The freezer alone fails an `epoll_wait`, outside any pause. Neither a deputy that was killed once the stop was complete nor a freeze at that point showed anything.
 
 **The fence.** After a freeze the watchdog now traces each thread whose call has no timeout for a moment, and has that call restart. It does so beside its loop, and a thaw waits for it for 100 ms at most, never past a deadline. `TestAFenceFailsNoWaitWithoutATimeout` checks it. A wait with a timeout still fails: the freeze destroys what was left of that, and starting it again would make the timers of every event loop late, where they now only repeat the call. Reading it first would delay the freeze.
 
 **A killed deputy** cannot be mended. The interrupt has made the call fail before the tracer can change its registers, and the kernel lets the thread go the moment that the tracer dies. No second tracer can be attached to take over.
+Between the interrupt and the change of registers the only other outcome that the kernel offers is `PTRACE_O_EXITKILL`. That would trade an `EINTR`, which the call's manual page allows after any stop, for the actor's unsaved work and its connections. So this is defined behaviour:
+`TestAKilledDeputyDoesNoMoreThanInterruptAWait` kills the deputy and its worker after each of 29 requests, and the program lives and sees nothing but `EINTR`.
 
 **Attempt to break the fence's mending.** It held through eight freezes, with cuts and restores between them, of 140 threads in `epoll_wait`, `epoll_pwait`, `epoll_pwait2`, `sigwaitinfo`, `semop` and `poll`. A stopped job stayed stopped, and a signal that came during a freeze still ended its wait. Those threads took 7 to 73 ms, so a thaw that follows at once can come before several hundred are mended. The rest then fail as before.
 

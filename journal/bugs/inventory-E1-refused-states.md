@@ -2,10 +2,20 @@
 
 **Open.** An actor in such a state runs on unsaved and cannot be moved. The error names the state, and the manual [lists them](../../docs/fidelity.md#refused-by-name). Each needs a capture and a restore of its own. Only those below were attempted.
 
-**Test.** `TestKnownSomeOrdinaryStatesAreNotSaved` shows two:
+**Test.** `TestKnownSomeOrdinaryStatesAreNotSaved` shows one:
 
-- A debugger that is itself traced, as under `strace -f gdb`. Its thread would have to be borrowed before it could lend its own, and be given back last. It was not tried.
 - A traced thread whose real, effective and saved ids differ, and that lacks the capabilities to set them. The kernel lets no debugger without `CAP_SYS_PTRACE` attach to it, and once it had made them the same it could never have the others again.
+
+## A debugger that is itself traced
+
+**Options.** Saving it means borrowing the inner debugger first, and giving it back only after its own threads have been resumed, also in a restore. The last release could not restore such a generation, so it would need a gate. That was only reasoned about.
+Under `strace -f gdb`, Linux already refuses gdb its child with `EPERM`, since strace has it. So programs know that answer.
+
+**Fix.** The turnstile, which sees every attach, answers `EPERM` if the tracing thread is traced or the target traces any. A tracer on the host does not count. No other way leads to the state, since a tracer that follows a fork gets a child which traces nothing.
+
+**Cost.** Three reads of the kernel for each attach. `strace gdb` and `gdb gdb` cannot start their programs. An actor that is in that state already, or was started before the turnstile existed, is still refused by name.
+
+**Test.** `TestNoDebuggerBecomesTraced` has the four ways in, and a checkpoint after each.
 
 ## Threads that share a second descriptor table
 
