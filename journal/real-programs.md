@@ -37,6 +37,18 @@ two endings. Neither came back in 70 seeds at the commit of that fix, or later i
 (9,474 cuts, 2,400 restores) and 100 more with six times the mappings (1,500 restores).
 Nor did they in about 1,670 more seeds on overloaded virtual machines, over a quarter of them short of memory, which did find lost locks and a missed orphan.
 
+**The mapping has since been reproduced.** The overlay fault was two: a directory could be taken for a file, and the other name of a deleted file was looked up after the pause, when the actor could have renamed it. The fix, 1db86b57, mended both, and the first hides the second.
+Its parent was run with that day's generator, on seeds in a system directory, with 15 restores each:
+
+| Build | Seeds | Outcome |
+|---|---|---|
+| As it was | 60 | 58 failed; those that were looked at, in the restore, on the first fault |
+| The same, and the generator makes no hard links | 80 | All passed |
+| Only the first fault mended | 40 | 13 restores found no such name, and 2 cuts no path. 12 seeds got a descriptor of another file, **1 a shared mapping that differed from its model**, and 1 `SIGBUS` |
+| 235eed42, with today's generator | 200 | All passed, in 11,888 cuts and 3,000 restores |
+
+So a half-finished fix gives exactly that symptom, and no commit since has the cause. The tree of that moment was never committed, so this shows a sufficient cause and not that run's own. No `SIGSEGV` came back.
+
 Two tests each failed once, and got a fix for a guessed cause. Stress runs did not confirm either guess: `closed_peers` passed 3,071 times with its fix
 taken out and 3,609 times with it, and `system_watches` passed 428 times.
 
