@@ -31,3 +31,4 @@ Open streams are checked at each commit. The leader writes the entry only once t
 **Cost.** After a removal those tools need a new key, and the refusal says so. One more signature in each TLS handshake that is not resumed.
 
 **Tests.** `TestAnExposedKeyIsWorthOnlyTheCertificateBesideIt`, and on a cluster `TestARevokedStoreNodesKeyOpensNoSnapshot`.
+In a rolling upgrade of a local cluster from 235eed42, a revocation listed the key only once the last worker was upgraded, and saving went on throughout.

@@ -114,3 +114,7 @@ The wait is for the node as a whole: a stamp belongs to the disk, and one replic
 
 **Tests that changed.** Those that cut the power of two nodes and needed one to serve without the other now crash the processes, on the same disks as before. `TestAPowerCutWaitsForEveryDiskOrItsSuccessor` has the power cut.
 `TestAcknowledgedWritesSurvivePowerLoss` starts the third node empty where it left it off, so it still reads from two disks. `TestAStoppedNodeWaitsForALateWitness` lost its hour's allowance for whole machines.
+`TestLinearizableUnderFaults` keeps its faults, seeds and timing, and demands no service during a fault that has overtaken a reboot, while the rebooted node names that victim. It had not failed; that was seen by reading.
+
+**On a local cluster** with two busy actors, all stores were killed and their anchors given another boot, in four mixes with 235eed42. Saving went on within 0.8 s of the last start. With one store left off and all controllers restarted, `node ls` named it and the way on.
+No machine was really rebooted, and the cost of the `pwrite` was not measured.

@@ -162,6 +162,9 @@ func (svc nodeService) noteRemoval(ctx context.Context, name string) error {
 
 // revokeRemoved carries out the revocations under removalsKey until the term ends.
 func (svc nodeService) revokeRemoved() {
+	if await(svc.ctx, svc.warm) != nil { // By then the workers have told the cluster's version.
+		return
+	}
 	for svc.ctx.Err() == nil {
 		var pending pki.RevocationList
 		var later <-chan time.Time
