@@ -3,8 +3,10 @@ package sdk
 import (
 	"io"
 	"os/exec"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 )
 
 // downloadOverHTTP10 returns once the first megabyte of a's file f has come. Finish gives the size of all that came, and curl's failure.
@@ -43,17 +45,27 @@ func TestADownloadOverHTTP10IsWholeOrFails(t *testing.T) {
 func TestADownloadOverHTTP10FailsWhenItsControllerIsStopped(t *testing.T) {
 	t.Parallel()
 	u := newUser(t, "--workers=1")
-	u.tenant.Run("run", "--name", "a", "-e", "PATH=/app/bin:/usr/bin:/bin", "--", "sleep", "infinity")
-	// The file never ends, and the controller has soon sent all that there is.
-	u.tenant.Run("exec", "a", "--", "sh", "-c", `mkdir bin; printf '#!/bin/sh\nhead -c 1100000 /dev/zero; exec sleep infinity' >bin/cat; chmod +x bin/cat; : >f`)
+	u.tenant.Run("run", "--name", "a", "--", "sleep", "infinity")
+	u.tenant.Run("exec", "a", "--", "truncate", "-s", "1T", "f")
 	var downloads []func() (int64, error)
 	for range 8 {
 		downloads = append(downloads, downloadOverHTTP10(t, u))
 	}
-	check(t, syscall.Kill(u.Node("controller-1").Pid, syscall.SIGTERM))
-	for _, finish := range downloads {
-		if got, err := finish(); err == nil {
-			t.Errorf("a download ended in good order after %d bytes", got)
-		}
+	// The readers stand still, and the controller has soon sent all that there is.
+	commands, err := u.tenant.Client().Commands(t.Context(), "a")
+	check(t, err)
+	for _, c := range commands {
+		check(t, u.tenant.Client().SignalCommand(t.Context(), "a", c.Id, int(syscall.SIGSTOP)))
 	}
+	var readers sync.WaitGroup
+	for _, finish := range downloads {
+		readers.Go(func() {
+			if got, err := finish(); err == nil {
+				t.Errorf("a download ended in good order after %d bytes", got)
+			}
+		})
+	}
+	time.Sleep(3 * time.Second) // If that is too short, the downloads must fail all the same.
+	check(t, syscall.Kill(u.Node("controller-1").Pid, syscall.SIGTERM))
+	readers.Wait()
 }

@@ -39,7 +39,20 @@ with stet.Sandbox.create(sys.argv[1]) as s:
             print(str(error).split(": ")[-1])
 `
 
+const withoutTools = `
+import sys, stet
+with stet.Sandbox.create(sys.argv[1]) as s:
+    s.commands.run(["busybox", "rm", "/bin/sh", "/bin/mkdir", "/bin/chmod", "/bin/ln", "/bin/busybox"])
+    s.files.write("d/f", "one", metadata={"k": "v"})
+    s.files.make_dir("d/e")
+    s.files.rename("d", "/dev/shm/d")
+    print([(f.name, f.metadata) for f in s.files.list("/dev/shm/d")], s.files.read("/dev/shm/d/f"), s.files.get_info("/dev/shm/d").type)
+    s.files.remove("/dev/shm/d")
+    print(s.files.exists("/dev/shm/d"))
+`
+
 func testOnBusyBox(t *testing.T, u *user) {
+	check(t, runOnBusyBox(t, u, "", withoutTools, "[('e', None), ('f', {'k': 'v'})] one dir\nFalse\n"))
 	check(t, runOnBusyBox(t, u, "", onBusyBox, "[('-a b', 'file'), ('e', 'dir')] 0o600 two\nFalse link []\n"))
 	check(t, runOnBusyBox(t, u, "1000", withoutPermission, strings.Repeat("permission denied\n", 3)+"no such file or directory\n"))
 }
@@ -47,7 +60,7 @@ func testOnBusyBox(t *testing.T, u *user) {
 // runOnBusyBox gives a Python program the ID of an image with that user.
 func runOnBusyBox(t *testing.T, u *user, as, program, want string) error {
 	layer := imagetest.Programs(t, "busybox")
-	for _, tool := range []string{"sh", "sleep", "cat", "mv", "rm", "mkdir", "stat", "find", "chmod", "readlink", "ln"} {
+	for _, tool := range []string{"sh", "sleep", "mkdir", "chmod", "ln"} {
 		layer = append(layer, imagetest.Link(tar.TypeSymlink, "bin/"+tool, "busybox"))
 	}
 	source := imagetest.New(t, oci.Config{Entrypoint: []string{"/missing"}, WorkingDir: "/work", User: as}, layer)

@@ -22,6 +22,8 @@ import (
 type flakyLink struct {
 	net.Listener
 	conns sync.Map // each has an *atomic.Bool that mutes it
+	// down refuses new connections.
+	down atomic.Bool
 }
 
 func newFlakyLink(t *testing.T, to string) *flakyLink {
@@ -39,6 +41,9 @@ func newFlakyLink(t *testing.T, to string) *flakyLink {
 
 func (l *flakyLink) carry(in net.Conn, to string) {
 	defer in.Close()
+	if l.down.Load() {
+		return
+	}
 	out, err := net.Dial("tcp", to)
 	if err != nil {
 		return
@@ -55,14 +60,16 @@ func (l *flakyLink) carry(in net.Conn, to string) {
 	}
 }
 
-// mute returns what breaks the connections that it has muted.
+// mute lets nothing come back, and returns what breaks the connections and lets new ones through.
 func (l *flakyLink) mute() (cut func()) {
+	l.down.Store(true)
 	var conns []net.Conn
 	for conn, muted := range l.conns.Range {
 		muted.(*atomic.Bool).Store(true)
 		conns = append(conns, conn.(net.Conn))
 	}
 	return func() {
+		l.down.Store(false)
 		for _, conn := range conns {
 			conn.Close()
 		}
@@ -111,10 +118,16 @@ func replaceUnderCalls(t *testing.T, newLeader bool) {
 	}
 	sh := func(script string) string { return u.tenant.Run("exec", "a", "--", "sh", "-c", script) }
 
-	// In the first actor every call gets stuck, and says so.
+	// In the first actor every call leaves a trace and gets stuck: a command by itself, and a change in the wait for its checkpoint.
 	create("first")
-	sh(`mkdir bin; printf '#!/bin/sh\necho >>/app/stuck; exec sleep infinity' >bin/mv; chmod +x bin/mv; cp bin/mv bin/mkdir; : >stuck`)
-	const step, stuckCalls = "mkdir ran-$$", 9
+	sh(`mkdir bin; printf '#!/bin/sh\necho >>/app/stuck; exec sleep infinity' >bin/mkdir; chmod +x bin/mkdir; : >stuck`)
+	stores := func(verb string) {
+		for _, node := range []string{"store-1", "store-2"} {
+			u.Run("fault", verb, node)
+		}
+	}
+	stores("pause")
+	const step = "mkdir ran-$$"
 	ctx, heard := t.Context(), make(chan struct{}, 1)
 	var calls sync.WaitGroup
 	t.Cleanup(calls.Wait)
@@ -151,11 +164,12 @@ func replaceUnderCalls(t *testing.T, newLeader bool) {
 			}
 		})
 	}
-	sh(fmt.Sprintf(`until [ $(wc -l <stuck) = %d ]; do sleep 0.05; done`, stuckCalls))
+	sh(`until [ $(wc -l <stuck) = 3 ] && ls -d go go.d python python.d node node.d 2>/dev/null; do sleep 0.05; done`)
 	<-heard
 	time.Sleep(5 * time.Second) // The calls must look older than the next actor, even if a repetition is slow to arrive.
 
 	cut := link.mute()
+	stores("resume")
 	u.tenant.Run("rm", "a")
 	create("second")
 	u.tenant.Run("suspend", "a") // Its epoch is now later than any that the callers have seen.

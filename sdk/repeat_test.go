@@ -13,6 +13,8 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/client"
+	"github.com/stet-run/stet/internal/control/proxy"
+	"github.com/stet-run/stet/internal/host/fileop"
 )
 
 // A brokenFile fails once, after its first megabytes.
@@ -108,18 +110,18 @@ func put(t *testing.T, u *user, query, body string) string {
 func TestARepeatedWriteIsSavedAndMadeOnce(t *testing.T) {
 	t.Parallel()
 	u := newUser(t, "--workers=1")
-	u.tenant.Run("run", "--name", "a", "--interval", "0", "-e", "PATH=/app/bin:/usr/bin:/bin", "--", "sleep", "infinity")
+	u.tenant.Run("run", "--name", "a", "--interval", "0", "--", "sleep", "infinity")
 	sh := func(script string) string { return u.Run("exec", "acme/a", "--", "sh", "-c", script) }
 	c := u.tenant.Client()
 
-	// The write is called off just after its rename.
-	sh(`mkdir bin; printf '#!/bin/sh\n/bin/mv "$@"; echo x >>/app/renames; [ -e /app/told ] || { : >/app/told; kill -TERM 0; }' >bin/mv; chmod +x bin/mv`)
 	const query = "name=a&path=f&request_id=1&durable=true"
 	put(t, u, query, "one")
 
-	// Once its script is gone, nothing tells whether the first try had its checkpoint.
-	awaitScriptsGone(t, u, c)
-	sh("echo unsaved >g")
+	// Once its command is gone, nothing tells whether the first try had its checkpoint.
+	awaitFileCallsGone(t, u, c)
+	if got := sh("cat f; printf later >f"); got != "one" {
+		t.Errorf("the first try left %q", got)
+	}
 	generation := func() uint64 {
 		a, err := c.Inspect(t.Context(), "a")
 		check(t, err)
@@ -128,7 +130,7 @@ func TestARepeatedWriteIsSavedAndMadeOnce(t *testing.T) {
 	if before, refusal := generation(), put(t, u, query, "one"); refusal != "" || generation() == before {
 		t.Errorf("the repetition gave %q, with no checkpoint after generation %d", refusal, before)
 	}
-	if got := sh("cat renames f"); got != "x\none" {
+	if got := sh("cat f"); got != "later" {
 		t.Errorf("the two tries left %q", got)
 	}
 }
@@ -136,27 +138,32 @@ func TestARepeatedWriteIsSavedAndMadeOnce(t *testing.T) {
 func TestAWriteThatIsKilledAfterItsRenameIsNotMadeAgain(t *testing.T) {
 	t.Parallel()
 	u := newUser(t, "--workers=2")
-	u.tenant.Run("run", "--name", "a", "-e", "PATH=/app/bin:/usr/bin:/bin", "--", "sleep", "infinity")
+	u.tenant.Run("run", "--name", "a", "--", "sleep", "infinity")
 	sh := func(script string) string { return u.Run("exec", "acme/a", "--", "sh", "-c", script) }
 	c := u.tenant.Client()
-	sh(`mkdir bin; printf '#!/bin/sh\n/bin/mv "$@"; rm "$0"; kill -9 $PPID' >bin/mv; chmod +x bin/mv`)
+	// The call joins this command, as it would one that another controller has started.
+	key, err := proxy.FileKey(fileop.Write, &v1.FileRequest{Name: "acme/a", Path: "f", RequestId: "1"})
+	check(t, err)
+	id := "file-" + key + "-0"
+	_, err = c.StartCommand(t.Context(), &v1.StartCommandRequest{Name: "a", Id: id, RequestId: id, Stdin: true, Args: []string{"sh", "-c", "cat >t; mv t f; kill -9 $$"}})
+	check(t, err)
 	const query = "name=a&path=f&request_id=1"
 	first := put(t, u, query, "one")
 	if got := sh("cat f; printf later >f"); got != "one" || !strings.Contains(first, "may have replaced the file") {
 		t.Errorf("the first try gave %q, and left %q", first, got)
 	}
-	awaitScriptsGone(t, u, c)
+	awaitFileCallsGone(t, u, c)
 	u.Run("move", "acme/a")
 	if again, got := put(t, u, query, "one"), sh("cat f"); again != first || got != "later" {
 		t.Errorf("the repetition gave %q, and left %q", again, got)
 	}
 }
 
-func awaitScriptsGone(t *testing.T, u *user, c *client.Client) {
+func awaitFileCallsGone(t *testing.T, u *user, c *client.Client) {
 	u.Eventually(func() error {
 		commands, err := c.Commands(t.Context(), "a")
 		if slices.ContainsFunc(commands, func(c *v1.Command) bool { return strings.HasPrefix(c.Id, "file-") }) {
-			return errors.New("the script is still kept")
+			return errors.New("the command is still kept")
 		}
 		return err
 	})

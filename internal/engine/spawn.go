@@ -24,6 +24,8 @@ var ErrSessions = fmt.Errorf("the actor has %d sessions, which is the limit: end
 type Command struct {
 	// Args[0] is looked up in the PATH of Env, unless it has a slash.
 	Args, Env []string
+	// Program, if not nil, is the executable, which is then run from a memfd. It must be small, as all of it is saved with the actor.
+	Program []byte
 	// Dir is the working directory, or "" for the root.
 	Dir string
 	// TTY gives it a terminal of Rows by Cols for all three streams.
@@ -146,7 +148,21 @@ func launch(init *tracee.Process, record *slot, c Command) (err error) {
 	if _, err := child.Call(unix.SYS_CHDIR, dir); err != nil {
 		return blame("enter", dir, err)
 	}
+	if c.Program != nil {
+		return executeFromMemory(child, c)
+	}
 	return execute(child, c)
+}
+
+func executeFromMemory(child *tracee.Process, c Command) error {
+	fd, err := child.Call(unix.SYS_MEMFD_CREATE, path.Base(c.Args[0]), unix.MFD_CLOEXEC|unix.MFD_EXEC)
+	if err != nil {
+		return err
+	}
+	if n, err := child.Call(unix.SYS_WRITE, fd, string(c.Program), len(c.Program)); err != nil || n != uint64(len(c.Program)) {
+		return fmt.Errorf("copy the program: %w", cmp.Or(err, error(unix.ENOMEM)))
+	}
+	return child.Exec(fmt.Sprint("/proc/self/fd/", fd), c.Args, c.Env)
 }
 
 func openPipes(init *tracee.Process, record *slot, near []int32, stdin bool) error {

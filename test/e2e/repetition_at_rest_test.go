@@ -12,6 +12,8 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
+	"github.com/stet-run/stet/internal/control/proxy"
+	"github.com/stet-run/stet/internal/host/fileop"
 )
 
 // attempt makes one request, as curl would. It returns the refusal, or "ok " and the answer without spaces.
@@ -56,8 +58,19 @@ func TestASuspendedActorAnswersARepetition(t *testing.T) {
 		}
 	}
 	tenant.Run("command", "wait", "a", "loud")
-	// The mv of this call has made its change, and is suspended before its end.
-	tenant.Run("exec", "a", "--", "sh", "-c", `printf '#!/bin/sh\n/bin/mv "$@"; until [ -e /app/go ]; do sleep 0.05; done\n' >/usr/local/bin/mv; chmod +x /usr/local/bin/mv`)
+	// Two calls join these commands, which make their changes and are suspended before their ends.
+	const linger = "; until [ -e go ]; do sleep 0.05; done"
+	rename, err := proxy.FileKey(fileop.Rename, &v1.FileRequest{Name: "acme/a", Path: "moved", To: "kept", RequestId: "slow"})
+	must(t, err)
+	write, err := proxy.FileKey(fileop.Write, &v1.FileRequest{Name: "acme/a", Path: "late", RequestId: "slow"})
+	must(t, err)
+	for _, req := range []*v1.StartCommandRequest{
+		{Name: "a", Id: "file-" + rename, RequestId: rename, Args: []string{"sh", "-c", "mv moved kept" + linger}},
+		{Name: "a", Id: "file-" + write + "-0", RequestId: "file-" + write + "-0", Args: []string{"sh", "-c", "cat >t; mv t late" + linger}, Stdin: true},
+	} {
+		_, err := api.StartCommand(ctx, req)
+		must(t, err)
+	}
 	unfinished := map[string]string{
 		"FileService/RenameFile":                               `{"name":"a","path":"moved","to":"kept","requestId":"slow"}`,
 		"FileService/Content?name=a&path=late&request_id=slow": "late\n",

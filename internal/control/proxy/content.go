@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
@@ -21,32 +20,12 @@ import (
 	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/control/wire"
+	"github.com/stet-run/stet/internal/host/fileop"
 )
 
 const (
-	readScript = `[ -e "$1" ] || case $(LC_ALL=C stat -L "$1" 2>&1) in *"Permission denied") echo "permission denied" >&2; exit 1;; *) exit 44;; esac
-[ -f "$1" ] || { echo "not a regular file" >&2; exit 1; }; exec cat "$1"`
-	// writeScript fills a file beside the one that $1 leads to, and renames it at the end of its input.
-	// The x keeps the line breaks with which a name may end. Only root can keep another's file theirs.
-	writeScript = fillStep + renameStep
-	fillStep    = `f=$1; [ ! -L "$f" ] || { f=$(readlink -f "$f" && echo x) && f=${f%?x}; } || exit
-[ -n "${f##*/}" ] && { [ ! -e "$f" ] || [ -f "$f" ]; } || { echo "not a regular file" >&2; exit 1; }
-d=${f%/*}/; t=$d.stet-write-$$; [ -d "$d" ] || mkdir -p "$d" || exit
-trap 'rm -f "$t"; exit 143' TERM
-if [ -e "$f" ]; then (umask 077; : >"$t") && { chown "$(stat -c %u:%g "$f")" "$t" 2>/dev/null || :; } && chmod "$(stat -c %a "$f")" "$t"; fi && cat >"$t" && `
-	renameStep = `mv -f "$t" "$f" && exit
-e=$?; rm -f "$t"; exit $e`
-	// onHangUp goes before that. The worker hangs up a write whose controller has gone without calling it off, and closes its outputs.
-	onHangUp = `t=; trap 'rm -f "$t"; exit 143' HUP; trap : PIPE; `
-	// setIDStep goes after the filling, which has cleared the set-id bits. They come back only for the same owner.
-	setIDStep = `if { [ -u "$f" ] || [ -g "$f" ]; } && [ "$(stat -c %u:%g "$f")" = "$(stat -c %u:%g "$t")" ]; then chmod "$(stat -c %a "$f")" "$t"; fi && `
-	// pastRecall goes before the rename, so that a script which has made that never ends as one that was called off.
-	pastRecall = `trap '' TERM HUP && `
-	// checkedRename is run in place of renameStep. Not every mv can be told to refuse a directory that has appeared meanwhile.
-	checkedRename = `mv -f "$t" "$f" && t=$f/${t##*/} && { [ ! -e "$t" ] || { echo "not a regular file" >&2; false; }; } && exit
-e=$?; rm -f "$t"; exit $e`
-	// exitAbandoned ends a write that was called off, and has changed nothing. One that was hung up is remembered as killed.
-	exitAbandoned, exitKilled = 128 + int(syscall.SIGTERM), 128 + int(syscall.SIGKILL)
+	// exitKilled ends a write that was killed, and is remembered of one that was hung up.
+	exitKilled = 128 + int(syscall.SIGKILL)
 	// maxWrites bounds the attempts at one request that may be called off.
 	maxWrites  = 32
 	writeChunk = 1 << 20
@@ -137,7 +116,7 @@ func (f files) transfer(w http.ResponseWriter, r *http.Request, req *v1.FileRequ
 
 // read returns an error only if it has sent nothing.
 func (f files) read(ctx context.Context, req *v1.FileRequest, w io.Writer) error {
-	s, err := f.script(req, readScript, false)
+	s, err := f.call(fileop.Read, req)
 	if err != nil {
 		return err
 	}
@@ -155,33 +134,30 @@ func (f files) read(ctx context.Context, req *v1.FileRequest, w io.Writer) error
 	return err
 }
 
-// write serves one attempt. It joins the script of an earlier one, unless that was called off.
+// write serves one attempt. It joins the command of an earlier one, unless that was called off.
 func (f files) write(ctx context.Context, req *v1.FileRequest, metadata []string, body io.Reader) (err error) {
-	text := writeScript
-	if len(metadata) > 0 {
-		text = fillStep + labelStep + renameStep
-		if req.To, err = attributeWords(metadata); err != nil {
-			return err
-		}
+	if req.To, err = fileop.Attributes(metadata); err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	s, err := f.script(req, text, true)
+	s, err := f.call(fileop.Write, req)
 	if err != nil {
 		return err
 	}
 	id, durable := s.start.Id, s.start.Durable
 	s.start.Stdin, s.start.Durable, s.start.Ephemeral = true, false, true
-	// The key of the request depends on the text, and must be the same in every release.
-	s.start.Args[2] = onHangUp + strings.TrimSuffix(s.start.Args[2], renameStep) + setIDStep + pastRecall + checkedRename
 	for n := 0; n < maxWrites; {
 		s.start.Name, s.start.Id = req.Name, fmt.Sprint(id, "-", n)
 		s.start.RequestId = s.start.Id
 		started, err := s.StartCommand(ctx, connect.NewRequest(s.start))
+		if s.fallBack(err) {
+			continue
+		}
 		_, past := pastExit(err)
-		if changedNothing(err) || err == nil && int(started.Msg.GetExitCode()) == exitAbandoned {
+		if changedNothing(err) || err == nil && int(started.Msg.GetExitCode()) == fileop.ExitCalledOff {
 			n++
 			continue
 		}
-		if past && durable && !s.start.Durable { // No script is left to wait for, so this answer must wait for the checkpoint.
+		if past && durable && !s.start.Durable { // No command is left to wait for, so this answer must wait for the checkpoint.
 			s.start.Durable = true
 			continue
 		}
@@ -202,7 +178,7 @@ func (f files) write(ctx context.Context, req *v1.FileRequest, metadata []string
 		} else {
 			go s.callOff(req.Name)
 		}
-		if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodeOutOfRange || exit == exitAbandoned || undone {
+		if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodeOutOfRange || exit == fileop.ExitCalledOff || undone {
 			return connect.NewError(connect.CodeUnavailable, errUndone)
 		}
 		return s.writeOutcome(exit, err)
@@ -210,17 +186,17 @@ func (f files) write(ctx context.Context, req *v1.FileRequest, metadata []string
 	return rpc.Errorf(connect.CodeAborted, "the write has broken off %d times: check the connection, and send a new request id", maxWrites)
 }
 
-// changedNothing reports whether err is a worker's refusal to run a write's script again that cannot have reached its rename.
+// changedNothing reports whether err is a worker's refusal to run a write's command again that cannot have reached its rename.
 func changedNothing(err error) bool {
 	refusal, _ := errors.AsType[*connect.Error](err)
 	exit, past := pastExit(err)
-	return past && (exit == exitAbandoned || exit == exitKilled && refusal.Meta().Get(wire.KilledLate) == "")
+	return past && (exit == fileop.ExitCalledOff || exit == exitKilled && refusal.Meta().Get(wire.KilledLate) == "")
 }
 
-// writeOutcome is outcome for a write, whose script may have been killed on either side of its rename.
-func (s *script) writeOutcome(exit int, err error) error {
+// writeOutcome is outcome for a write, whose command may have been killed on either side of its rename.
+func (s *fileCall) writeOutcome(exit int, err error) error {
 	if code, past := pastExit(err); past && code == exitKilled || err == nil && exit == exitKilled {
-		return rpc.Errorf(connect.CodeAborted, "%.200q: the write was killed, as for want of memory, and may have replaced the file: read it, or write it with a new request id", s.path)
+		return rpc.Errorf(connect.CodeAborted, "%.200q: the write was killed, as for want of memory, and may have replaced the file: read it, or write it with a new request id", s.op.Path)
 	}
 	return s.outcome(exit, err)
 }
@@ -232,22 +208,22 @@ func endsAt(body *io.LimitedReader, size int64) bool {
 	return read+more == size
 }
 
-func (s *script) callOff(name string) {
+func (s *fileCall) callOff(name string) {
 	ctx, cancel := context.WithTimeout(context.Background(), request.Patience)
 	defer cancel()
-	// If this fails, the worker hangs the script up.
+	// If this fails, the worker hangs the command up.
 	_, _ = s.SignalCommand(ctx, connect.NewRequest(&v1.SignalCommandRequest{Name: name, Id: s.start.Id, Signal: int32(syscall.SIGTERM)}))
 }
 
-// feed gives the script its input, which it ends only after all of body, and returns the exit code.
-func (s *script) feed(ctx context.Context, name string, body io.Reader, durable bool) (exit int, err error) {
+// feed gives the command its input, which it ends only after all of body, and returns the exit code.
+func (s *fileCall) feed(ctx context.Context, name string, body io.Reader, durable bool) (exit int, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	actor, id := name, s.start.Id
 	defer time.AfterFunc(holdAfter, func() { s.keepHolding(ctx, actor, id) }).Stop()
 	buf := make([]byte, writeChunk)
 	write := &v1.WriteCommandRequest{Id: s.start.Id, Offset: new(uint64)}
-	taken := true // The script has all of write.
+	taken := true // The command has all of write.
 	err = s.atWorker(ctx, &name, func(address string) error {
 		worker := s.client(address)
 		// A failover may open the input again, so the last write is repeated together with the wait.

@@ -6,9 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"hash/maphash"
-	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,83 +19,61 @@ import (
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/control/wire"
+	"github.com/stet-run/stet/internal/host/fileop"
 )
 
-// The scripts get a path as $1. They run inside the actor, so they have its rights and
-// see its links, a cut finds them as it does any process, and a failover undoes them whole.
-const (
-	exitMissing = 44
-	mustExist   = `[ -e "$1" ] || [ -L "$1" ] || exit 44; `
-	// expandHome goes before each script, and lets either path start at the user's home.
-	expandHome = `case $1 in "./~"|"./~/"*) set -- "${HOME:?}${1#???}" "$2";; esac; case $2 in "./~"|"./~/"*) set -- "$1" "${HOME:?}${2#???}";; esac; `
-	// mustReach goes after it. What lies behind a directory that the user may not enter is not missing.
-	mustReach = `d=$1; while [ "$d" != "${d%/*}" ] && [ ! -e "$d" ]; do d=${d%/*}; done
-[ "$d" = "$1" ] || [ ! -d "$d/" ] || [ -x "$d/" ] || { echo "permission denied" >&2; exit 1; }; `
-
-	mkdirScript  = `exec mkdir -p "$1"`
-	renameScript = mustExist + `exec mv -fT "$1" "$2"`
-	removeScript = mustExist + `exec rm -rf "$1"`
-	// linkItself goes before that. Given a link with a slash at its end, rm would empty the link's target.
-	linkItself = `p=$1; while [ "$p" != "${p%/}" ]; do p=${p%/}; done; [ ! -L "$p" ] || set -- "$p"; `
-
-	// maxComplaint bounds the bytes of a script's errors that are collected.
-	maxComplaint = 1 << 10
-)
+// maxComplaint bounds the bytes of a command's errors that are collected.
+const maxComplaint = 1 << 10
 
 // files serves the FileService with commands.
 type files struct{ commands }
 
-// A script is one run of a shell script for a FileRequest.
-type script struct {
+// A fileCall is one run of an operation, as a command in the actor.
+type fileCall struct {
 	commands
-	path      string
-	changes   bool
-	start     *v1.StartCommandRequest
+	op      fileop.Op
+	changes bool
+	start   *v1.StartCommandRequest
+	// complaint is its standard error. Only the shells of a rolling upgrade write any.
 	complaint []byte
 	// passed counts the output that has been passed on, and sum is its hash.
 	passed int
 	sum    maphash.Hash
 }
 
-// script prepares text for req. If it changes the actor, equal requests with an id share one run.
-func (f files) script(req *v1.FileRequest, text string, changes bool) (*script, error) {
+// call prepares an operation, whose argument is req.To. If it changes the actor, equal requests with an id share one run.
+func (f files) call(kind fileop.Kind, req *v1.FileRequest) (*fileCall, error) {
 	if err := spec.ValidateQualified(req.Name); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	if req.Path == "" || !utf8.ValidString(req.Path+" "+req.RequestId) {
 		return nil, rpc.Errorf(connect.CodeInvalidArgument, "invalid path %.80q: give one, in UTF-8", req.Path)
 	}
-	key := rand.Text()
+	op, changes, key := fileop.Op{Kind: kind, Path: req.Path, Arg: req.To}, kind.Changes(), rand.Text()
 	if changes && req.RequestId != "" {
 		var err error
-		if key, err = request.Key(text, req); err != nil {
+		if key, err = FileKey(kind, req); err != nil {
 			return nil, err
 		}
 	}
-	if text == removeScript { // The key must be the same in every release.
-		text = linkItself + text
-	}
-	// No tool takes such a path for an option.
-	plain := func(p string) string {
-		if path.IsAbs(p) {
-			return p
-		}
-		return "./" + p
-	}
-	start := &v1.StartCommandRequest{
-		Name: req.Name, Id: "file-" + key, RequestId: key, Durable: changes && req.Durable, Ephemeral: !changes,
-		Args: []string{"sh", "-c", expandHome + mustReach + text, "stet", plain(req.Path), plain(req.To)},
-	}
-	// The working directory may be gone, so only a call that needs it begins there.
-	rooted := func(p string) bool { return path.IsAbs(p) || p == "~" || strings.HasPrefix(p, "~/") }
-	if rooted(req.Path) && (text != renameScript || rooted(req.To)) {
+	start := &v1.StartCommandRequest{Name: req.Name, Id: "file-" + key, RequestId: key, Durable: changes && req.Durable, Ephemeral: !changes, Args: op.Args()}
+	if !op.NeedsDir() { // The working directory may be gone.
 		start.Dir = "/"
 	}
-	return &script{commands: f.commands, path: req.Path, changes: changes, start: start}, nil
+	return &fileCall{commands: f.commands, op: op, changes: changes, start: start}, nil
 }
 
-// run passes the script's standard output to out, and returns its failure.
-func (s *script) run(ctx context.Context, out func([]byte) error) error {
+// fallBack reports whether a worker of version 4 has refused the program, and then has the next start bring it along.
+func (s *fileCall) fallBack(err error) bool {
+	if connect.CodeOf(err) != connect.CodeInvalidArgument || !strings.Contains(err.Error(), fileop.Path) || s.start.Args[0] != fileop.Path {
+		return false
+	}
+	s.start.Args = s.op.ShellArgs()
+	return true
+}
+
+// run passes the command's standard output to out, and returns its failure.
+func (s *fileCall) run(ctx context.Context, out func([]byte) error) error {
 	exit, name := 0, s.start.Name
 	err := s.follow(ctx, s.start, &v1.AttachCommandRequest{Name: name, Id: s.start.Id, Owner: true}, s.changes, func(e *v1.CommandEvent) error {
 		if exit = int(e.GetExitCode()); e.GetGap() != "" {
@@ -108,6 +84,12 @@ func (s *script) run(ctx context.Context, out func([]byte) error) error {
 		s.sum.Write(e.GetStdout())
 		return out(e.GetStdout())
 	}, func(bool) bool { return s.passed > 0 })
+	if s.fallBack(err) {
+		if s.start.Name = name; s.passed > 0 {
+			return connect.NewError(connect.CodeUnavailable, errUndone)
+		}
+		return s.run(ctx, out)
+	}
 	if s.changes && mayHaveServed(s.start.RequestId, err) {
 		return s.outcome(s.recallExit(ctx, name, err, func(*v1.Command) bool { return true }))
 	}
@@ -118,7 +100,7 @@ func (s *script) run(ctx context.Context, out func([]byte) error) error {
 		go s.free(name)
 	}
 	if refusal, ok := errors.AsType[*connect.Error](err); ok && refusal.Meta().Get(wire.RolledBack) != "" {
-		return rpc.Errorf(connect.CodeAborted, "%.200q: a rollback has undone the call, and it was not made again", s.path)
+		return rpc.Errorf(connect.CodeAborted, "%.200q: a rollback has undone the call, and it was not made again", s.op.Path)
 	}
 	if errors.Is(err, errUndone) {
 		return connect.NewError(connect.CodeUnavailable, errUndone)
@@ -126,9 +108,9 @@ func (s *script) run(ctx context.Context, out func([]byte) error) error {
 	return s.outcome(exit, err)
 }
 
-// recallExit returns the script's exit code in a resting actor, or refusal if it will change nothing.
+// recallExit returns the command's exit code in a resting actor, or refusal if it will change nothing.
 // If it has not ended, goesOn says whether it may have made its change, or make it once the actor is resumed.
-func (s *script) recallExit(ctx context.Context, name string, refusal error, goesOn func(*v1.Command) bool) (int, error) {
+func (s *fileCall) recallExit(ctx context.Context, name string, refusal error, goesOn func(*v1.Command) bool) (int, error) {
 	saved, err := s.recallStart(ctx, name, s.start.RequestId, refusal)
 	switch {
 	case err != nil:
@@ -141,9 +123,9 @@ func (s *script) recallExit(ctx context.Context, name string, refusal error, goe
 	return 0, refusal
 }
 
-// runOnSaved runs the script on the files that an actor has left at its exit. It leaves out the
+// runOnSaved runs the command on the files that an actor has left at its exit. It leaves out the
 // output that has been passed on, and fails unless this run begins with the same.
-func (s *script) runOnSaved(ctx context.Context, name string, out func([]byte) error) (exit int, _ error) {
+func (s *fileCall) runOnSaved(ctx context.Context, name string, out func([]byte) error) (exit int, _ error) {
 	start := &v1.ExecStart{Name: name, Session: s.start.Id, Args: s.start.Args, Dir: s.start.Dir, Ephemeral: true}
 	s.complaint = nil
 	rest := s.resume(out)
@@ -172,6 +154,9 @@ func (s *script) runOnSaved(ctx context.Context, name string, out func([]byte) e
 		}
 		return nil
 	})
+	if s.fallBack(err) {
+		return s.runOnSaved(ctx, name, out)
+	}
 	if err = cmp.Or(err, broken); err == nil && s.passed > 0 {
 		err = errChanged
 	}
@@ -179,7 +164,7 @@ func (s *script) runOnSaved(ctx context.Context, name string, out func([]byte) e
 }
 
 // resume returns what takes the output of another run in place of out. It counts s.passed down.
-func (s *script) resume(out func([]byte) error) func([]byte) error {
+func (s *fileCall) resume(out func([]byte) error) func([]byte) error {
 	var again maphash.Hash
 	again.SetSeed(s.sum.Seed())
 	return func(p []byte) error {
@@ -198,14 +183,14 @@ var (
 	errIncomplete = rpc.Errorf(connect.CodeUnavailable, "the rest of the answer is no longer kept: repeat the call")
 )
 
-func (s *script) note(e interface{ GetStderr() []byte }) {
+func (s *fileCall) note(e interface{ GetStderr() []byte }) {
 	s.complaint = append(s.complaint, e.GetStderr()...)
 	s.complaint = s.complaint[:min(len(s.complaint), maxComplaint)]
 }
 
-// free drops the script's output, and ends one that only reads. The actor remembers its exit code.
+// free drops the command's output, and ends one that only reads. The actor remembers its exit code.
 // A change that runs is spared: a failover has brought it back meanwhile, or the call has been repeated after one.
-func (s *script) free(name string) {
+func (s *fileCall) free(name string) {
 	ctx, cancel := context.WithTimeout(context.Background(), request.Patience)
 	defer cancel()
 	req := &v1.CommandRequest{Name: name, Id: s.start.Id}
@@ -231,24 +216,25 @@ func pastExit(err error) (int, bool) {
 	return exit, err == nil
 }
 
-func (s *script) outcome(exit int, err error) error {
+func (s *fileCall) outcome(exit int, err error) error {
 	if past, ok := pastExit(err); ok && s.changes {
 		exit, err = past, nil
 	} else if ok { // Its output is the answer, and no exit code says that all of that has arrived.
 		return errIncomplete
 	}
+	failure := fileop.Failure(exit)
 	switch {
-	case err != nil || exit == 0:
+	case err != nil || failure == nil:
 		return err
-	case exit == exitMissing:
-		return rpc.Errorf(connect.CodeNotFound, "%.200q: no such file or directory", s.path)
+	case errors.Is(failure, fileop.ErrMissing):
+		return rpc.Errorf(connect.CodeNotFound, "%.200q: %v", s.op.Path, failure)
 	}
 	complaint := strings.ToValidUTF8(string(bytes.TrimSpace(s.complaint)), "")
-	return rpc.Errorf(connect.CodeFailedPrecondition, "%.200q: %s", s.path, cmp.Or(complaint, fmt.Sprint("failed with code ", exit)))
+	return rpc.Errorf(connect.CodeFailedPrecondition, "%.200q: %s", s.op.Path, cmp.Or(complaint, failure.Error()))
 }
 
-func (f files) change(ctx context.Context, req *v1.FileRequest, text string) (*connect.Response[v1.FileResponse], error) {
-	s, err := f.script(req, text, true)
+func (f files) change(ctx context.Context, req *v1.FileRequest, kind fileop.Kind) (*connect.Response[v1.FileResponse], error) {
+	s, err := f.call(kind, req)
 	if err == nil {
 		err = s.run(ctx, func([]byte) error { return nil })
 	}
@@ -257,15 +243,15 @@ func (f files) change(ctx context.Context, req *v1.FileRequest, text string) (*c
 
 // MakeDirectory implements the API.
 func (f files) MakeDirectory(ctx context.Context, req *connect.Request[v1.FileRequest]) (*connect.Response[v1.FileResponse], error) {
-	return f.change(ctx, req.Msg, mkdirScript)
+	return f.change(ctx, req.Msg, fileop.MakeDir)
 }
 
 // RenameFile implements the API.
 func (f files) RenameFile(ctx context.Context, req *connect.Request[v1.FileRequest]) (*connect.Response[v1.FileResponse], error) {
-	return f.change(ctx, req.Msg, renameScript)
+	return f.change(ctx, req.Msg, fileop.Rename)
 }
 
 // RemoveFile implements the API.
 func (f files) RemoveFile(ctx context.Context, req *connect.Request[v1.FileRequest]) (*connect.Response[v1.FileResponse], error) {
-	return f.change(ctx, req.Msg, removeScript)
+	return f.change(ctx, req.Msg, fileop.Remove)
 }

@@ -14,8 +14,8 @@ import (
 	"github.com/stet-run/stet/internal/control/request"
 )
 
-// A scriptHost is a leader, and the worker that it names, whose actor has one command.
-type scriptHost struct {
+// A commandHost is a leader, and the worker that it names, whose actor has one command.
+type commandHost struct {
 	request.Historian
 	api.UnimplementedCommandServiceHandler
 	address string
@@ -23,17 +23,17 @@ type scriptHost struct {
 	removed atomic.Bool
 }
 
-func (h *scriptHost) IsLocal() bool { return false }
+func (h *commandHost) IsLocal() bool { return false }
 
-func (h *scriptHost) Locate(context.Context, *v1.LocateRequest) (*v1.LocateResponse, error) {
+func (h *commandHost) Locate(context.Context, *v1.LocateRequest) (*v1.LocateResponse, error) {
 	return &v1.LocateResponse{Id: "id", Address: h.address}, nil
 }
 
-func (h *scriptHost) ListCommands(context.Context, *connect.Request[v1.ListCommandsRequest]) (*connect.Response[v1.ListCommandsResponse], error) {
+func (h *commandHost) ListCommands(context.Context, *connect.Request[v1.ListCommandsRequest]) (*connect.Response[v1.ListCommandsResponse], error) {
 	return connect.NewResponse(&v1.ListCommandsResponse{Commands: []*v1.Command{h.command}}), nil
 }
 
-func (h *scriptHost) RemoveCommand(context.Context, *connect.Request[v1.CommandRequest]) (*connect.Response[v1.Command], error) {
+func (h *commandHost) RemoveCommand(context.Context, *connect.Request[v1.CommandRequest]) (*connect.Response[v1.Command], error) {
 	h.removed.Store(true)
 	return connect.NewResponse(h.command), nil
 }
@@ -41,7 +41,7 @@ func (h *scriptHost) RemoveCommand(context.Context, *connect.Request[v1.CommandR
 // A change is freed only after its end, so one that runs has been brought back or repeated since.
 func TestALateFreeSparesAChangeThatRunsAgain(t *testing.T) {
 	for _, c := range []struct{ changes, ended, removed bool }{{true, false, false}, {true, true, true}, {false, false, true}} {
-		host := &scriptHost{command: &v1.Command{Id: "file-x"}}
+		host := &commandHost{command: &v1.Command{Id: "file-x"}}
 		if c.ended {
 			host.command.ExitCode = new(int32(0))
 		}
@@ -52,7 +52,7 @@ func TestALateFreeSparesAChangeThatRunsAgain(t *testing.T) {
 		host.address = worker.Listener.Addr().String()
 		s := New(Config{Leader: host, Workers: worker.Client()})
 
-		(&script{commands: commands{s}, changes: c.changes, start: &v1.StartCommandRequest{Id: "file-x"}}).free("a")
+		(&fileCall{commands: commands{s}, changes: c.changes, start: &v1.StartCommandRequest{Id: "file-x"}}).free("a")
 		if got := host.removed.Load(); got != c.removed {
 			t.Errorf("%+v: removed is %v", c, got)
 		}

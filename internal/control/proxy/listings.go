@@ -14,8 +14,8 @@ const (
 	// A call that describes files may take maxListingCost bytes of memory. Of a tenant's
 	// calls that take over smallListing, largeListings go on at a time, and the others wait.
 	maxListingCost, smallListing, largeListings = 80 << 20, 256 << 10, 2
-	// A file's description takes about fileCost apart from its text, and a line of metadata entryCost.
-	fileCost, entryCost = 256, 128
+	// A file's description takes about fileCost apart from its text, and each key of its metadata entryCost.
+	fileCost, entryCost = 256, 160
 )
 
 var errTooMany = connect.NewWireError(connect.CodeResourceExhausted, errors.New("the directory holds too many files: list it with a command"))
@@ -52,7 +52,7 @@ func (l *listings) open(ctx context.Context, tenant string) (charge func(bytes i
 func costOf(f *v1.File) int {
 	cost := fileCost + textCost(f.Path) + textCost(f.Name) + textCost(f.Target) + textCost(f.Owner) + textCost(f.Group)
 	for key, value := range f.Metadata {
-		cost += entryCost/4 + textCost(key) + textCost(value)
+		cost += entryCost + textCost(key) + textCost(value)
 	}
 	return cost
 }

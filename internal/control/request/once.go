@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"hash"
 	"slices"
 	"time"
 
@@ -75,12 +76,19 @@ type Message interface {
 
 // Key is the same for equal requests of one tenant, and for no others.
 func Key(tenant string, req Message) (string, error) {
+	h := sha256.New()
+	h.Write([]byte(tenant))
+	return KeyAfter(h, req)
+}
+
+// KeyAfter is [Key] for a scope other than a tenant, which h has hashed.
+func KeyAfter(h hash.Hash, req Message) (string, error) {
 	if len(req.GetRequestId()) > maxID {
 		return "", rpc.Errorf(connect.CodeInvalidArgument, "the request id is too long: use at most %d bytes", maxID)
 	}
-	data, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(fmt.Appendf(nil, "%s %s ", tenant, proto.MessageName(req)), req)
-	sum := sha256.Sum256(data)
-	return hex.EncodeToString(sum[:16]), err
+	data, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(fmt.Appendf(nil, " %s ", proto.MessageName(req)), req)
+	h.Write(data)
+	return hex.EncodeToString(h.Sum(nil)[:16]), err
 }
 
 // An Attempt is one try at a call. Those of one call take turns.

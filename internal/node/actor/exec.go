@@ -13,6 +13,7 @@ import (
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/task"
+	"github.com/stet-run/stet/internal/host/fileop"
 	"github.com/stet-run/stet/internal/node/command"
 	"github.com/stet-run/stet/internal/node/network"
 )
@@ -70,6 +71,9 @@ func (in *parts) spawn(ctx context.Context, s command.Spec) (command.Process, er
 	cmd, err := in.complete(s)
 	if err != nil {
 		return nil, err
+	}
+	if cmd.Args[0] == fileop.Path {
+		cmd.Program = fileop.Program()
 	}
 	cmd.Expendable = true
 	return in.tree.Spawn(ctx, s.ID, cmd)

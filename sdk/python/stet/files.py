@@ -125,10 +125,7 @@ class Filesystem:
         return data if format == "bytes" else data.decode()
 
     def write(self, path: str, data: Data, *, metadata: Mapping[str, str] | None = None, gzip: bool = False, use_octet_stream: bool = True) -> WriteInfo:
-        """Replaces a file at once, and makes the directories above it. With `gzip` the contents travel compressed.
-
-        `metadata` needs setfattr and getfattr in the sandbox.
-        """
+        """Replaces a file at once, and makes the directories above it. With `gzip` the contents travel compressed."""
         if not use_octet_stream:
             raise failure("invalid_argument", "contents always travel as an octet stream: leave use_octet_stream out")
         url = self._content(path, gzip) + "".join("&" + urlencode({"metadata": pair}) for pair in pairs("metadata", metadata))
