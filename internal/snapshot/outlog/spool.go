@@ -70,6 +70,9 @@ func (t *Log) TakeUnspliced(fill func(spool *os.File) error, stream Stream, p []
 		return 0, err
 	}
 	defer spool.Close()
+	if err := spool.Chmod(0o600); err != nil { // It is no longer armed.
+		return 0, err
+	}
 	blank := append(binary.LittleEndian.AppendUint64(nil, uint64(t.End())), byte(stream)|padded)
 	blank = append(blank, strings.Repeat(unread, page.Size-spoolHeader)...)
 	if _, err := spool.Write(blank); err != nil { // Within one page, that is whole or not at all.
@@ -82,34 +85,65 @@ func (t *Log) TakeUnspliced(fill func(spool *os.File) error, stream Stream, p []
 	if n < spoolHeader {
 		return 0, err
 	}
-	_, _, data := parseSpool(blank[:n])
+	info, err := spool.Stat()
+	if err != nil {
+		return 0, err
+	}
+	_, _, data := parseSpool(blank[:n], info)
 	if len(data) == 0 && blank[spoolHeader-1]&padded != 0 { // The one who was to fill it has died.
 		return 0, unix.EAGAIN
 	}
 	return copy(p, data), nil
 }
 
-// Fill reads once from fd straight into a spool of [Log.TakeUnspliced], and then records the count.
-// If the process is killed in between, any 0xff at the end of the bytes is lost.
+// A padded spool that has the mode armed is as long as the read that is to fill it, and has the time zero until that
+// has written to it. So the kernel records the count and the read together, whatever the bytes are.
+const armed = 0o100
+
+// Fill reads once from fd straight into a spool of [Log.TakeUnspliced]. Nobody else may read fd.
+// The process may be killed at any point.
 func Fill(spool *os.File, fd int) error {
-	mapped, err := unix.Mmap(int(spool.Fd()), 0, page.Size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	n, err := fillArmed(spool, fd)
 	if err != nil {
 		return err
 	}
-	defer unix.Munmap(mapped) //nolint:errcheck // It fails only for a range that is not mapped.
-	n, err := unix.Read(fd, mapped[spoolHeader:])
-	if err == nil && spool.Truncate(int64(spoolHeader+n)) == nil {
-		mapped[spoolHeader-1] &^= padded
+	// What follows marks the end of the output, and serves an earlier release's worker.
+	var stream [1]byte
+	if _, err := spool.ReadAt(stream[:], spoolHeader-1); err == nil && spool.Truncate(int64(spoolHeader+n)) == nil {
+		_, _ = spool.WriteAt([]byte{stream[0] &^ padded}, spoolHeader-1)
 	}
-	return err
+	return nil
 }
 
-func parseSpool(spool []byte) (end int64, stream Stream, data []byte) {
-	end, stream, data = int64(binary.LittleEndian.Uint64(spool)), Stream(spool[spoolHeader-1]), spool[spoolHeader:]
-	if stream&padded != 0 {
-		stream, data = stream&^padded, data[:lastRead(data)]
+func fillArmed(spool *os.File, fd int) (n int, err error) {
+	if n, err = unix.IoctlGetInt(fd, unix.TIOCINQ); err != nil {
+		return 0, err
 	}
-	return end, stream, data
+	end := spoolHeader + min(max(n, 1), page.Size-spoolHeader) // A terminal may find bytes that it has not counted.
+	if err := spool.Truncate(int64(end)); err != nil {
+		return 0, err
+	}
+	if err := unix.Futimes(int(spool.Fd()), make([]unix.Timeval, 2)); err != nil {
+		return 0, err
+	}
+	if err := spool.Chmod(0o600 | armed); err != nil {
+		return 0, err
+	}
+	// The first write to a new mapping sets the file's time.
+	mapped, err := unix.Mmap(int(spool.Fd()), 0, end, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Munmap(mapped) //nolint:errcheck // It fails only for a range that is not mapped.
+	return unix.Read(fd, mapped[spoolHeader:])
+}
+
+func parseSpool(spool []byte, info fs.FileInfo) (end int64, stream Stream, data []byte) {
+	end, stream, data = int64(binary.LittleEndian.Uint64(spool)), Stream(spool[spoolHeader-1]), spool[spoolHeader:]
+	if filled := info.Mode()&armed != 0 && info.ModTime().Unix() != 0; stream&padded != 0 && !filled {
+		data = data[:lastRead(data)] // An earlier release has only the padding.
+	}
+	return end, stream &^ padded, data
 }
 
 // unspool appends what an earlier process had taken and not appended.
@@ -120,7 +154,11 @@ func (t *Log) unspool() error {
 	} else if err != nil {
 		return err
 	}
-	end, stream, data := parseSpool(data)
+	info, err := os.Stat(t.path + SpoolSuffix)
+	if err != nil {
+		return err
+	}
+	end, stream, data := parseSpool(data, info)
 	err = t.Follow(context.Background(), end, false, func(r Record) error {
 		if r.Stream == stream {
 			data = data[min(len(r.Data), len(data)):]
