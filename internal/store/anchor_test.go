@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/host/devnum"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
@@ -118,7 +119,7 @@ func TestAnAnchorThatCannotBeWrittenVouchesForNothing(t *testing.T) {
 }
 
 func mountVolume(t *testing.T, dir string) {
-	if err := unix.Mount("tmpfs", dir, "tmpfs", 0, ""); err != nil {
+	if err := devnum.Guard(func() error { return unix.Mount("tmpfs", dir, "tmpfs", 0, "") }); err != nil {
 		t.Skip("cannot mount: ", err)
 	}
 	t.Cleanup(func() { _ = unix.Unmount(dir, unix.MNT_DETACH) })

@@ -18,3 +18,6 @@ Ending the old copy's processes therefore frees no number. Only the end of that 
 Starting under another number is what loses a database's writes. The ways to show a false number [were ruled out before](../device-numbers.md#options). So no safe fix is known.
 
 Someone who did not write it read the change to the actor. It compares two locks where it compared one, and no longer has a POSIX lock on its disk, which the engine's tests and the generator do.
+
+**Defined.** The manual says so, and `TestALockedActorWaitsForAHungWorkerOnItsKernel` replaces the script: the actor waits with the file's name in its error, and runs once the hung worker is killed.
+A device number is free only when the last reference to its file system has gone. A stopped process has descriptors on it, and no call closes another process's descriptor without running code in it or ending it.

@@ -37,3 +37,14 @@ Holding each overlay in the pool would close that, and pin dead volumes whenever
 
 **Attempt to break it.** Someone who did not write these four read both locks and `Outlast`, and ran their tests 20 times at a load of about 200 on 32 cores. All held.
 A lasting stranger keeps a start in the lock for a second for each number, so with three of them others pass it; that risks only the passed start's numbers.
+
+## Another worker first
+
+A number that a stranger has taken is free on every other machine. So a worker that gets the volume's number and not an overlay's now refuses the start, once in five minutes for each actor. Placement tries the workers that have failed last, so a second offer means that there is no better place. The actor then starts with a `devices` event.
+Where the volume's number is taken too, one of Stet's own actors has the set, and placement has already done what it can.
+
+**Cost.** One failed start for each worker, and a `move` that fails once. On a local cluster all workers refuse in turn: with two, the whole test takes 5 s.
+
+**Defined.** With one machine the actor is still renumbered, for the reason under "Left". `TestAStrangersLastingMountCostsTheNumberAndNoMore` replaces the known test, and `TestAnActorIsRenumberedOnlyAfterEveryWorkerHasBeenTried` shows the rest.
+
+**Seen.** With the comparison of `st_dev` back in `TestChangedHostFiles`, 4 of about 670 scenarios lost `/usr`'s number on a machine where nine sets of tests ran at once, and none of 480 in a later run. A build that logged each loss found five events. One number had gone to a script's `mount -t tmpfs`. Three had gone to the mounts of other test processes' actors, and one to no visible mount. Those four fit a process with its own `/run`, and so its own lock and pool, but that was not shown. No wait for the lock was given up in the runs that logged that.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/cli/local/localtest"
+	"github.com/stet-run/stet/internal/host/devnum"
 )
 
 func TestATenantThatFillsTheStoreLeavesRoomForAnother(t *testing.T) {
@@ -18,7 +19,7 @@ func TestATenantThatFillsTheStoreLeavesRoomForAnother(t *testing.T) {
 	for i := range 3 {
 		disk := filepath.Join(c.Dir, "nodes", fmt.Sprint("store-", i+1), "data") // The metadata grows in steps that would dwarf so small a store.
 		must(t, os.MkdirAll(disk, 0o700))
-		must(t, unix.Mount("small", disk, "tmpfs", 0, "size=600m,mode=700"))
+		must(t, devnum.Guard(func() error { return unix.Mount("small", disk, "tmpfs", 0, "size=600m,mode=700") }))
 		t.Cleanup(func() { must(t, unix.Unmount(disk, unix.MNT_DETACH)) })
 	}
 	c.Up("--workers", "1")

@@ -71,3 +71,10 @@ func TestAStrangersShortMountCostsNoNumber(t *testing.T) {
 		t.Errorf("the number was lost to a mount that stayed for %v", stayed)
 	}
 }
+
+// Nothing keeps other software from mounting. The caller then gets a file system all the same, and can see that its number is another.
+func TestAStrangersLastingMountCostsTheNumberAndNoMore(t *testing.T) {
+	if mountBesideAStranger(t, func(*os.File) {}) {
+		t.Error("two file systems have one number")
+	}
+}

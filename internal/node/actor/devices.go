@@ -3,7 +3,8 @@ package actor
 import (
 	"errors"
 	"log/slog"
-	"maps"
+	"sync"
+	"time"
 
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/host/volume"
@@ -25,7 +26,7 @@ func olderCopy(plan life.Plan) volume.Older {
 	return volume.Await
 }
 
-// checkDevices refuses a new sandbox whose device numbers could make the actor lose data.
+// checkDevices refuses a new sandbox whose device numbers could make the actor lose data, or would be its own on another worker.
 func (in builder) checkDevices(needs engine.Needs, plan life.Plan) error {
 	if in.Rehearsal() || needs.Devices.Root == 0 {
 		return nil
@@ -36,8 +37,31 @@ func (in builder) checkDevices(needs engine.Needs, plan life.Plan) error {
 		}
 		return err
 	}
-	if now := in.sandbox.Devices(); now.Root != needs.Devices.Root || !maps.Equal(now.Overlays, needs.Devices.Overlays) {
+	now, lost := in.sandbox.Devices(), false
+	for dir, dev := range needs.Devices.Overlays {
+		lost = lost || now.Overlays[dir] != 0 && now.Overlays[dir] != dev
+	}
+	// Another actor would have the volume's number too, and then placement has found no better worker.
+	if lost && now.Root == needs.Devices.Root && plan.Why != life.Browse && in.firstRefusal() {
+		return errors.New("another mount on this machine has one of the actor's device numbers")
+	}
+	if in.renumbered = lost || now.Root != needs.Devices.Root; in.renumbered {
 		slog.Warn("files have new device numbers, as theirs are in use on this machine", "actor", in.record.Spec.Name)
 	}
 	return nil
+}
+
+// refused has the actors that a host has lately turned away for their device numbers.
+var refused sync.Map
+
+// firstRefusal reports whether the actor should be turned away. Placement then tries
+// every other worker before this one, so an actor that comes back has no better place.
+func (in *parts) firstRefusal() bool {
+	const remembered = 5 * time.Minute
+	key := [2]string{in.host.config.Dir, in.ID()}
+	_, again := refused.LoadOrStore(key, true)
+	if !again {
+		time.AfterFunc(remembered, func() { refused.Delete(key) })
+	}
+	return !again
 }

@@ -53,6 +53,7 @@ type parts struct {
 	warmCopy     *warmCopy
 	volume       *volume.Volume
 	sandbox      *sandbox.Sandbox
+	renumbered   bool // Its files have other device numbers than they had.
 	link         *network.Link
 	stage        *stage.Stage
 	tree         *engine.Tree

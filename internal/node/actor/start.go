@@ -131,6 +131,9 @@ func (in *Instance) resume(head snapshot.Head, took time.Duration) error {
 	from := head.Latest()
 	note := fmt.Sprintf("restored generation %d on %s, epoch %d", from.Generation, in.host.config.Node, head.Epoch)
 	in.event("restore", "%s, in %v, from a cut %v old", note, round(took), round(time.Since(from.CutAt)))
+	if in.renumbered {
+		in.event("devices", "its files have other device numbers, as theirs are in use on %s", in.host.config.Node)
+	}
 	if head.Abandoned {
 		in.event("loss", "its last instance ended unsaved: whatever it did after %s is lost", from.CutAt.UTC().Format(time.RFC3339Nano))
 	}
