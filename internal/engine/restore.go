@@ -144,6 +144,7 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 			return fmt.Errorf("%s: %w", step.name, err)
 		}
 	}
+	descriptors.FindPlaces()
 	t.watchProcessorLimits(s, tree.Procs)
 	return nil
 }

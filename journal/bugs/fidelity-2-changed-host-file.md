@@ -92,3 +92,11 @@ The search for a renamed copy's source ended at 10,000 names, and that in remove
 Both bounds are gone. `TestChangedHostFiles/rest_after_a_rename_into_a_multitude` has 10,001 files, and fails with them. An actor with a million files in `/usr` and such a renamed, open file pays one `lstat` for each; that was not measured.
 
 The tests' `keeps` compares device numbers again. A commit about inotify had dropped that with no reason given, and the suite passes with it.
+
+## A link keeps its number
+
+The new copy of a file with several names now gets the old copy's inode, through `volume.KeepNumber`. The old one must be freed right before the overlay makes the copy, while its content is still needed, so a double takes that over first. The double also keeps the way back: if the overlay makes no copy, it returns under all the names.
+
+`KeepNumber` works only within one second of the clock. Here a miss is accepted, because a restore with thousands of links would otherwise fail at some turn of a second every time. To make it rare, it waits out the last 20 ms of a second.
+
+Linux 7.3 shows such a link under the original's number, so the known test passed there. `TestAChangedHostFileWithLinksKeepsItsInode` looks at the volume instead, and fails without the fix on any kernel. `rest_after_a_link` compares a link's own number again. Neither was run on an older kernel.

@@ -19,3 +19,23 @@ Putting off the cut would not help either: those keep such a file half read for 
 
 **Attempt to break it,** by an independent tester: it held. Of 62 descriptors at different places, none gave a broken or repeated line after moves, suspensions and host deaths. Generations of 3e6ac60 and 6cb1b4d went by offset, as before.
 The open case of a device number that changes showed in a fork on its parent's host, as one more space in a line.
+
+## Other files
+
+**What ordinary programs met.** The commonest case was not a half-read file at all: a reader that has the whole text and is about to read again for the end got the tail of a longer new text. A shell's `while read` over a table keeps its place for as long as the loop runs.
+The old seek also made the text in the middle of the restore, so the rest of `status` had init's name and capabilities.
+
+**Fix.** A cut saves the line that is being read, from the kernel's buffer. The last step of a restore makes the text, picks the line that has most words in common with it (the first counts threefold, and ties go to the nearest offset), and reads up to the same place in it. In `smaps` it looks only among the lines of the same mapping.
+If either the part that was read or the rest is unchanged, the reader gets exactly the new line or the old one. Otherwise it gets as many words.
+
+| Tried | Outcome |
+|---|---|
+| Tell the end of a text from a seek to a record's end by which is nearer to the old offset. The kernel's buffer looks the same after both | Wrong as soon as one earlier line had gone (`lines_by_seeks`) |
+| A read into no memory, in the cut | Kept. It gives 0 at the end, and otherwise `EFAULT` with the next record in the buffer. Lists of mappings do without it, since their text depends on the reader |
+| Go on behind an unchanged prefix, whatever follows | `1312 kB` became `1  4 kB` over two restores in 3 of 15 runs: the second saw only the first's text, in which the reader seemed to be before a word. A word that is next now stays next |
+| Leave the text to the actor's own next read, with only the offset set | Not built: `State` has another length once the thread runs, so the offset would be wrong |
+
+**Still open** (`TestKnownAHalfReadFileOfProcGoesOnInAnotherText`). A word that is split at the cut and differs in the new text mixes the two, and the rest of `status` shows the restore's stop and its blocked signals.
+The one exact way is to serve the description through FUSE, as `/proc/PID/stat` is. That was designed and not built. A description cannot be handed back to the kernel, so a monitor that once stopped halfway through a file would for ever lose its `poll`, its ioctls and its own view of ids, and would wait at each restart of the worker. That harms a common program for the sake of a rare one.
+
+**Tests.** `TestAFileIsItsInode/half_read_texts` and `lines_by_seeks`.

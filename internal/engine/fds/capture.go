@@ -326,7 +326,8 @@ func (c *capture) describeFile(d *description, fd int, st *unix.Stat_t, link str
 	if st.Mode&unix.S_IFMT == unix.S_IFDIR {
 		d.Cursor = c.cursorOf(d, fd, link)
 	}
-	d.Kind, d.MapsLine = KindFile, mapsLineOf(d, fd, link)
+	d.Kind = KindFile
+	d.notePlace(fd, link)
 	d.File, err = c.files.AddKnown(fd, st, link)
 	return err
 }

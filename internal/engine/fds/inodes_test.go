@@ -92,6 +92,25 @@ func TestChangedHostFiles(t *testing.T) {
 	}
 }
 
+// Most kernels show a link to a changed host file under its number in the volume. This looks there, so that it holds on all.
+func TestAChangedHostFileWithLinksKeepsItsInode(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	out := a.Start("/bin/sh", "-c", "exec 3>>/usr/bin/env && ln /usr/bin/env /usr/bin/other && exec 4</usr/bin/other && echo ready && read x && cmp /usr/bin/env /usr/bin/other && test -s /usr/bin/other")
+	out.Expect("ready")
+	number := func() uint64 {
+		var st unix.Stat_t
+		check(t, unix.Stat(a.Sandbox.Root()+"/.stet/usr/bin/other", &st))
+		return st.Ino
+	}
+	was := number()
+	if a.Move(); number() != was {
+		t.Errorf("inode %d has become %d", was, number())
+	}
+	out.Send("\n")
+	out.Succeed()
+}
+
 func TestMoreHalfClosedPipesThanHalfTheLimit(t *testing.T) { hoardUnderALowLimit(t, "pipes") }
 
 func TestMoreDeletedFilesThanHalfTheLimit(t *testing.T) { hoardUnderALowLimit(t, "deleted") }

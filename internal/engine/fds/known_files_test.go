@@ -10,18 +10,6 @@ import (
 
 const knownFiles = "testdata/known.c"
 
-func TestKnownChangeTimeAtADeletedName(t *testing.T) { enginetest.RunC(t, knownFiles, "change_time") }
-
-func TestKnownNumberOfALinkToAHostFile(t *testing.T) {
-	enginetest.RunC(t, knownFiles, "link_number")
-}
-
 func TestKnownAHalfReadFileOfProcGoesOnInAnotherText(t *testing.T) {
 	enginetest.RunC(t, knownFiles, "half_read")
-}
-
-func TestKnownARestoreChangesThreeSmallStates(t *testing.T) {
-	for _, name := range []string{"early_close"} {
-		t.Run(name, func(t *testing.T) { enginetest.RunC(t, knownFiles, name) })
-	}
 }

@@ -20,10 +20,10 @@ import (
 
 // A mapping holds the description from which it was made, and so its flock, OFD locks and
 // lease, even when all its descriptors are closed. A restore therefore makes the mapping from
-// that same description. See journal/mapped-locks.md.
+// that same description. Its last mapping's end is also what a watcher sees as the close. See journal/mapped-locks.md.
 
-// TieMappings gives each mapping the description from which it was made, if that has a
-// descriptor or a lock, and adds to s those that have no descriptor. The tree must still be stopped.
+// TieMappings gives each mapping the description from which it was made, if that has a descriptor or
+// a lock or [State.inherited] names it, and adds to s those that have no descriptor. The tree must still be stopped.
 func (s *State) TieMappings(mappings []fileref.Mapped) error {
 	at, err := lockOffsets()
 	if err != nil || slices.ContainsFunc(mappings, func(m fileref.Mapped) bool { return m.OpenFile == 0 }) {
@@ -33,13 +33,16 @@ func (s *State) TieMappings(mappings []fileref.Mapped) error {
 	for _, d := range s.files {
 		numbers[d.address] = d.index + 1
 	}
+	inherited := s.inherited(mappings)
 	for _, m := range mappings {
-		if _, known := numbers[m.OpenFile]; !known && m.Locks != 0 {
+		if _, known := numbers[m.OpenFile]; !known && (m.Locks != 0 || inherited[m.OpenFile]) {
 			d, err := at.describe(m)
 			if err != nil {
 				return err
 			}
-			numbers[m.OpenFile] = s.addMapped(d)
+			if numbers[m.OpenFile] = 0; len(d.Locks) > 0 || inherited[m.OpenFile] {
+				numbers[m.OpenFile] = s.addMapped(d)
+			}
 		}
 		if err := s.tie(m, numbers[m.OpenFile]); err != nil {
 			return err
@@ -48,11 +51,28 @@ func (s *State) TieMappings(mappings []fileref.Mapped) error {
 	return nil
 }
 
-// addMapped adds a description that only mappings hold, and returns its number, or 0 if it has no lock.
-func (s *State) addMapped(d Desc) int {
-	if len(d.Locks) == 0 {
-		return 0
+// inherited returns the descriptions on the volume that several address spaces have mapped. Each costs a restore
+// a descriptor, so it leaves out those that cannot be written through, such as libraries, unless the actor watches for closes.
+func (s *State) inherited(mappings []fileref.Mapped) map[uint64]bool {
+	watched := slices.ContainsFunc(s.Descs, func(d Desc) bool {
+		return d.Inotify != nil && slices.ContainsFunc(d.Inotify.Watches, func(w Watch) bool { return w.Mask&unix.IN_CLOSE != 0 })
+	})
+	spaces, several := map[uint64]int{}, map[uint64]bool{}
+	for _, m := range mappings {
+		if m.Dev != s.volume || !watched && (!m.Shared || m.ReadOnly) {
+			continue
+		}
+		if first, seen := spaces[m.OpenFile]; !seen {
+			spaces[m.OpenFile] = m.Space
+		} else if first != m.Space {
+			several[m.OpenFile] = true
+		}
 	}
+	return several
+}
+
+// addMapped adds a description that only mappings hold, and returns its number.
+func (s *State) addMapped(d Desc) int {
 	for _, l := range d.Locks {
 		if l.Class == classFlock {
 			if s.MappedLocks == nil {
@@ -125,6 +145,9 @@ func (at lockFields) describe(m fileref.Mapped) (Desc, error) {
 	const ofdLock, mostLocks = 1024, 1 << 16
 	var r kernel.Reader
 	d := Desc{Kind: KindFile, File: m.File, Flags: int(r.Number(m.OpenFile+at.openFlags, 4)) & unix.O_ACCMODE}
+	if m.Locks == 0 && r.Err == nil {
+		return d, nil
+	}
 	seen := 0
 	for class, list := range map[string]uint64{classFlock: at.flocks, classOFD: at.records, classLease: at.leases} {
 		head := m.Locks + list

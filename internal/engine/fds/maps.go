@@ -2,15 +2,13 @@ package fds
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"os"
 	"regexp"
 	"strconv"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/stet-run/stet/internal/engine/fileref"
-	"github.com/stet-run/stet/internal/engine/kernel"
 )
 
 // Runtimes read /proc/self/maps in pieces as they start, and expect whole lines. A restored
@@ -27,27 +25,14 @@ type MapsLine struct {
 	Read, Left int `cbor:",omitempty"`
 }
 
-// mapsLineOf returns nil unless d is such a list, and the kernel shows its buffer.
-func mapsLineOf(d *description, fd int, link string) *MapsLine {
-	var fs unix.Statfs_t
-	if d.Pos == 0 || !mapsName.MatchString(link) || unix.Fstatfs(fd, &fs) != nil || fs.Type != unix.PROC_SUPER_MAGIC {
-		return nil
-	}
-	var r kernel.Reader
-	seq := r.Struct("seq_file", r.Field("file", d.address, "private_data"))
-	from, ended := int(seq.Number("from")), seq.Number("count") == 0 && seq.Number("index") == math.MaxUint64
-	text := r.Block(seq.Number("buf"), int(seq.Number("size")))
-	switch {
-	case r.Err != nil || int64(seq.Number("read_pos")) != d.Pos || from > len(text):
-		return nil
-	case ended:
+// mapsLine returns the place in such a list, or nil.
+func (w window) mapsLine() *MapsLine {
+	if w.pastMappings() {
 		return &MapsLine{Start: math.MaxUint64}
-	case from == 0: // A seek has stopped behind the buffer's only line.
-		from = bytes.IndexByte(text, '\n') + 1
 	}
-	begins := bytes.LastIndexByte(text[:max(from-1, 0)], '\n') + 1
+	begins, ends := w.line()
+	text, from := w.text, cmp.Or(w.from, ends) // A seek may have stopped behind the buffer's only line.
 	start, ok := startOf(text[begins:])
-	ends := begins + bytes.IndexByte(text[begins:], '\n') + 1
 	if !ok || ends < from {
 		return nil
 	}

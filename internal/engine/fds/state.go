@@ -106,6 +106,7 @@ type Desc struct {
 
 	Cursor   *Cursor      `cbor:",omitempty"`
 	MapsLine *MapsLine    `cbor:",omitempty"`
+	Text     *TextPlace   `cbor:",omitempty"`
 	File     fileref.ID   `cbor:",omitempty"`
 	Pipe     *PipeEnd     `cbor:",omitempty"`
 	Socket   uint64       `cbor:",omitempty"` // its inode in State.Sockets

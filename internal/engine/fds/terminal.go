@@ -28,6 +28,7 @@ type Terminal struct {
 	Mode, UID, GID            uint32
 	Locked, Exclusive, Packet bool `cbor:",omitempty"`
 	Queues                    tty.Queues
+	Columns                   tty.Columns `cbor:",omitempty"`
 	// Session is the one that it controls, or zero. Foreground is zero if that group is empty.
 	Session, Foreground int `cbor:",omitempty"`
 	// Detached are the processes of Session that have no controlling terminal.
@@ -165,9 +166,14 @@ func (c *capture) captureTerminal(live *liveTerminal) (t Terminal, err error) {
 	if err != nil {
 		return t, err
 	}
-	if t.Queues, err = pair.Peek(c.procs[0].Shield); err != nil {
+	peek := pair.Peek
+	if slices.ContainsFunc(live.ends, func(d *description) bool { return d.Flags&unix.O_ASYNC != 0 }) {
+		peek = pair.PeekQuietly
+	}
+	if t.Queues, err = peek(c.procs[0].Shield); err != nil {
 		return t, err
 	}
+	t.Columns = pair.Columns()
 	return t, c.captureControl(&t, fd)
 }
 

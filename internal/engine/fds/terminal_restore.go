@@ -73,11 +73,13 @@ func (r *Restorer) createTerminal(i, number int) error {
 			return err
 		}
 	}
+	pair := tty.Pair{Master: master, Slave: r.slaves[i]}
 	// The size comes before any foreground group, which would get SIGWINCH.
 	return script.Steps(
+		func() error { return pair.SetColumns(t.Columns) },
 		func() error { return unix.IoctlSetTermios(master, unix.TCSETS2, &t.Modes) },
 		func() error { return unix.IoctlSetWinsize(master, unix.TIOCSWINSZ, &t.Size) },
-		func() error { return tty.Pair{Master: master, Slave: r.slaves[i]}.Fill(t.Queues) },
+		func() error { return pair.Fill(t.Queues) },
 	)
 }
 

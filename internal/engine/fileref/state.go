@@ -108,6 +108,8 @@ func (f File) Describes() int {
 
 // A Mapped is one mapping of a file, during a cut.
 type Mapped struct {
+	// Space tells the address spaces of a cut apart.
+	Space    int
 	File     ID
 	Dev, Ino uint64
 	// OpenFile is the kernel's address of the description from which the mapping was made, and Locks that

@@ -335,11 +335,11 @@ func (c *Pending) MappedFiles() (files []fileref.Mapped) {
 		most += len(pt.vmas)
 	}
 	files = make([]fileref.Mapped, 0, min(most, 32*len(c.parts)))
-	for _, pt := range c.parts {
+	for space, pt := range c.parts {
 		for i := range pt.vmas {
 			if v := &pt.vmas[i]; v.File != 0 {
 				files = append(files, fileref.Mapped{
-					File: v.File, Dev: v.dev, Ino: v.inode, OpenFile: v.openFile, Locks: v.locks,
+					Space: space, File: v.File, Dev: v.dev, Ino: v.inode, OpenFile: v.openFile, Locks: v.locks,
 					Shared: v.Kind == SharedFile, ReadOnly: v.Kind == SharedFile && v.Flags&MayWrite == 0, Description: &v.Description,
 				})
 			}

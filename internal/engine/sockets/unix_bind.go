@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/host/volume"
 )
 
 // bindUnix gives a socket its name. For a path it returns the new file, by which
@@ -63,7 +63,7 @@ func (r *Restored) bindPath(fd int, name string, f *File) (int, error) {
 		return r.lstat(string(f.Path))
 	}
 	if old, errOld := r.oldFile(f); errOld == nil {
-		err = fileref.KeepNumber(&old, bind)
+		err = volume.KeepNumber(&old, bind)
 	} else {
 		_, err = bind()
 	}

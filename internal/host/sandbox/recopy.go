@@ -176,7 +176,11 @@ func (s *Sandbox) recopy(r *recopy) (err error) {
 		if r.names[0] != r.source {
 			slots[0].cover()
 		}
-		file, _ = s.copyUp(r) // Any failure leads to the layer of origins.
+		if len(r.names) == 1 {
+			file, _ = s.copyUp(r) // Any failure leads to the layer of origins.
+		} else if file, err = s.copyUpInPlace(r, slots[:len(r.names)]); err != nil {
+			return err
+		}
 	}
 	if file == nil {
 		for _, l := range slots[:cleared] {

@@ -66,7 +66,8 @@ static void deleted(void) {
 static void keeps(int fd, const char *name, struct stat was) {
 	struct stat named, held = status(fd);
 	OK(stat(name, &named));
-	CHECK(held.st_ino == was.st_ino && held.st_dev == was.st_dev && named.st_ino == was.st_ino && named.st_nlink == held.st_nlink);
+	CHECK(held.st_dev == was.st_dev);
+	CHECK(held.st_ino == was.st_ino && named.st_ino == was.st_ino && named.st_nlink == held.st_nlink);
 }
 
 // Most kernels give a link to a changed host file another number from the start.
@@ -165,9 +166,10 @@ static void rest_after_a_rotation(void) {
 static void rest_after_a_link(void) {
 	int a = hold("a");
 	CHECK(!link("a", "/usr/other") && !unlink("b") && !link("a", "b"));
-	int b = OK(open("b", O_RDONLY)), alike = shows_number("b", status(a));
+	int b = OK(open("b", O_RDONLY));
+	struct stat was = status(b);
 	rest_stays(a, "a", "/usr/other");
-	keeps(b, "b", status(alike ? a : b));
+	keeps(b, "b", was);
 	CHECK(gives(b, "2"));
 }
 

@@ -212,6 +212,85 @@ static void half_read_maps(void) {
 	}
 }
 
+// shape reduces a text to the first word of each line, and a mark for each further word but those of the state.
+static char *shape(char *text) {
+	char *out = calloc(1, strlen(text) + 2), *to = out, *line;
+	while ((line = strsep(&text, "\n"))) {
+		char *word = strtok(line, " \t");
+		to = stpcpy(to, word ?: "");
+		while (strtok(0, " \t") && strcmp(word, "State:")) *to++ = '.';
+		*to++ = '\n';
+	}
+	return out;
+}
+
+static char *rest_of(int fd, char *text) {
+	for (int size = strlen(text), n; (n = OK(read(fd, text + size, 4096)));) size += n;
+	return text;
+}
+
+// The name, and with it all that follows, has another length in the new text.
+static void half_read_texts(void) {
+	enum { COPIES = 150, STEP = 7, ROOM = 1 << 13 };
+	static char texts[COPIES][ROOM], whole[ROOM], maps[1 << 20];
+	int fds[COPIES], ended[] = {OK(open("/proc/self/status", O_RDONLY)), OK(open("/proc/self/stat", O_RDONLY)), OK(open("/proc/self/comm", O_RDONLY))};
+	OK(prctl(PR_SET_NAME, "a"));
+	for (int i = 0; i < COPIES; i++) OK(read(fds[i] = OK(open("/proc/self/status", O_RDONLY)), texts[i], (i + 1) * STEP));
+	for (int i = 0; i < 3; i++) OK(read(ended[i], maps, ROOM));
+	OK(prctl(PR_SET_NAME, "a-longer-name"));
+	int smaps = OK(open("/proc/self/smaps", O_RDONLY));
+	for (memset(maps, 0, ROOM); !strstr(maps, "[stack]\nSize:");) CHECK(read(smaps, maps + strlen(maps), 9) == 9);
+	CHECK(mmap(0, 4096, PROT_NONE, MAP_SHARED | MAP_ANONYMOUS, -1, 0) != MAP_FAILED);
+	checkpoint(), checkpoint();
+	for (int i = 0; i < 3; i++) CHECK(read(ended[i], whole, ROOM) == 0);
+	char *want = shape(rest_of(OK(open("/proc/self/status", O_RDONLY)), whole));
+	for (int i = 0; i < COPIES; i++) {
+		char *got = strdup(rest_of(fds[i], texts[i]));
+		if (strcmp(shape(texts[i]), want)) dprintf(1, "after %d bytes:\n%s", (i + 1) * STEP, got), exit(1);
+		CHECK(i > 50 || strstr(got, "\nCapEff:\t00000000")); // A process that is still being restored has all.
+	}
+	char *after = strstr(rest_of(smaps, maps), "[stack]\n");
+	CHECK(!strstr(after + 1, "[stack]") && !strncmp(shape(after), "[stack]\nSize:..\nKernelPageSize:..\n", 34));
+}
+
+// A shell reads ahead, and seeks back to the end of its line. The lines before it are fewer in the new text.
+static void lines_by_seeks(void) {
+	char text[4096] = "", *second;
+	int fds[4], table = OK(open("/proc/sysvipc/msg", O_RDONLY)), ended = OK(open("/proc/sysvipc/msg", O_RDONLY));
+	for (int i = 0; i < 4; i++) fds[i] = OK(syscall(SYS_msgget, 100 + i, 01600));
+	OK(read(table, text, sizeof text - 1));
+	CHECK((second = strstr(text, "  102 ")) && lseek(table, strchr(second, '\n') + 1 - text, SEEK_SET) > 0);
+	while (read(ended, text, sizeof text) > 0) {}
+	OK(syscall(SYS_msgctl, fds[0], 0, 0)); // IPC_RMID
+	checkpoint();
+	CHECK(read(table, text, sizeof text) > 0 && atoi(text) == 103 && read(ended, text, sizeof text) == 0);
+}
+
+// It makes way for the deleted one in a restore, which can only move its change time on.
+static void successor_of_a_deleted_file(void) {
+	CHECK(create("f", "old") && !unlink("f"));
+	struct stat was = status(create("f", "new")), now;
+	checkpoint();
+	CHECK(!stat("f", &now) && now.st_ino == was.st_ino && !memcmp(&now.st_mtim, &was.st_mtim, sizeof now.st_mtim));
+	CHECK(now.st_ctim.tv_sec > was.st_ctim.tv_sec || (now.st_ctim.tv_sec == was.st_ctim.tv_sec && now.st_ctim.tv_nsec >= was.st_ctim.tv_nsec));
+}
+
+// The close of a file that was mapped comes with the end of its last mapping.
+static void mapping_of_forks(void) {
+	int file = create("f", "x"), other = OK(open("f", O_RDONLY)), watcher = OK(inotify_init1(IN_NONBLOCK));
+	char *shared = mmap(0, 4096, PROT_WRITE, MAP_SHARED, file, 0), *private = mmap(0, 4096, PROT_READ, MAP_PRIVATE, other, 0);
+	CHECK(shared != MAP_FAILED && private != MAP_FAILED && !close(file) && !close(other));
+	child k = fork_child();
+	if (!k.pid) pause_child(k), _exit(0);
+	OK(inotify_add_watch(watcher, "f", IN_CLOSE));
+	checkpoint(), checkpoint();
+	join_child(k);
+	struct inotify_event e;
+	FAILS(read(watcher, &e, sizeof e), EAGAIN);
+	CHECK(!munmap(shared, 4096) && read(watcher, &e, sizeof e) > 0 && e.mask == IN_CLOSE_WRITE);
+	CHECK(!munmap(private, 4096) && read(watcher, &e, sizeof e) > 0 && e.mask == IN_CLOSE_NOWRITE);
+}
+
 // A restore repeats only so many events. The short queue stays whole, and the others say that they lost some.
 static void neglected_watchers(void) {
 	int fds[7];
@@ -465,7 +544,7 @@ SCENARIOS(S(watch_lasts_with_its_socket), S(entries_of_descriptors), S(every_ent
 	S(watched_namesakes), S(watched_system_namesakes), S(every_entry_of_a_zombie), S(every_entry_of_a_reaped_process),
 	S(every_entry_of_an_ended_thread), S(in_a_zombie), S(in_the_network_of_a_reaped_process), S(watched_pipe), S(signalfd_of_a_stranger),
 	S(locked_without_its_number), S(watched_ghosts), S(watched_kernel_files), S(entries_of_an_ended_leader),
-	S(linked_socket), S(in_a_reaped_process), S(ended_watch), S(forgotten_watch), S(half_read_maps),
+	S(linked_socket), S(in_a_reaped_process), S(ended_watch), S(forgotten_watch), S(half_read_maps), S(half_read_texts), S(lines_by_seeks), S(mapping_of_forks), S(successor_of_a_deleted_file),
 	S(neglected_watchers), S(signalfd_of_a_child),
 	S(linked_into_a_successor), S(listed_and_removed), S(connected_without_tmp), S(entries_of_a_zombie), S(watched_parent), S(watched_system_parent),
 	S(watched_working_directory), S(watched_socket), S(watched_deleted_socket))

@@ -40,6 +40,42 @@ static void full_input(void) {
 	}
 }
 
+// gives_all is like gives, for output that may come in pieces.
+static int gives_all(int fd, const char *s) {
+	char b[64];
+	for (int n = 0; n < (int)strlen(s);) n += OK(read(fd, b + n, sizeof b - n));
+	return !memcmp(b, s, strlen(s)) && !(events(fd) & POLLIN);
+}
+
+// A tab is expanded from the cursor, and erased back to where its line began.
+static void columns(void) {
+	int m = new_master(), s = open_slave(m);
+	struct termios modes;
+	tcgetattr(s, &modes), modes.c_oflag |= XTABS;
+	OK(tcsetattr(s, TCSANOW, &modes));
+	put(s, "$$ "), put(m, "ab");
+	CHECK(gives_all(m, "$$ ab"));
+	await_cuts();
+	put(m, "\t\x7f\n");
+	CHECK(gives_all(m, "   \b\b\b\r\n") && gives(s, "ab\n"));
+}
+
+// Bytes that wait are not announced again.
+static void signalled(void) {
+	int m = new_master(), s = open_slave(m);
+	sigset_t set;
+	put(m, "one\ntw"), put(s, "out");
+	for (int n = 0; n < 10;) OK(ioctl(m, FIONREAD, &n));
+	sigemptyset(&set), sigaddset(&set, SIGIO), sigprocmask(SIG_BLOCK, &set, 0);
+	for (int i = 0; i < 2; i++) CHECK(!fcntl(i ? m : s, F_SETOWN, getpid()) && !fcntl(i ? m : s, F_SETFL, O_ASYNC));
+	sigtimedwait(&set, 0, &(struct timespec){0, 100000000}); // The kernel may still be announcing them.
+	await_cuts();
+	FAILS(sigtimedwait(&set, 0, &(struct timespec){0}), EAGAIN);
+	CHECK(gives(s, "one\n") && read(m, (char[32]){0}, 32) == 10);
+	put(m, "o\n");
+	CHECK(gives(s, "two\n") && sigwaitinfo(&set, 0) == SIGIO);
+}
+
 static void closed_ends(void) {
 	char c;
 	int fresh = OK(posix_openpt(O_RDWR | O_NOCTTY)), left = new_master(), s = open_slave(left), m = new_master(), orphan = open_slave(m);
@@ -104,4 +140,4 @@ static void busy_terminal(void) {
 	}
 }
 
-SCENARIOS(S(busy_terminal), S(queues), S(full_input), S(closed_ends), S(job_control))
+SCENARIOS(S(busy_terminal), S(queues), S(full_input), S(closed_ends), S(job_control), S(columns), S(signalled))

@@ -21,6 +21,7 @@ const ringSize = disciplineRoom + 1
 type fields struct {
 	private, terminal, other, discipline, buffers uint64 // from the master's open file to the slave's input
 	head, tail, lineHead, ring, ends, noRoom      uint64 // in the line discipline
+	column, lineColumn                            uint64 // there too
 	next, written, read, data                     uint64 // in a buffer
 	port, lock, stopped                           uint64 // in a terminal
 }
@@ -32,10 +33,17 @@ var offsets = sync.OnceValues(func() (at fields, err error) {
 		"tty_struct.flow.stopped": &at.stopped, "tty_port.buf.lock.owner": &at.lock, "n_tty_data.no_room": &at.noRoom,
 		"n_tty_data.read_head": &at.head, "n_tty_data.read_tail": &at.tail, "n_tty_data.canon_head": &at.lineHead,
 		"n_tty_data.read_buf": &at.ring, "n_tty_data.read_flags": &at.ends,
+		"n_tty_data.column": &at.column, "n_tty_data.canon_column": &at.lineColumn,
 		"tty_buffer.next": &at.next, "tty_buffer.commit": &at.written, "tty_buffer.read": &at.read, "tty_buffer.data": &at.data,
 	})
 	return at, err
 })
+
+// terminals returns the addresses of both ends, given the master's descriptor.
+func (at fields) terminals(r *kernel.Reader, fd int) (master, slave uint64) {
+	master = r.Pointer(r.Pointer(r.File(fd)+at.private) + at.terminal)
+	return master, r.Pointer(master + at.other)
+}
 
 // A view is what the kernel's memory shows of the bytes that one end of a terminal is to read.
 type view struct {
@@ -69,33 +77,32 @@ func (at fields) look(r *kernel.Reader, tty uint64) (v view, whole bool) {
 }
 
 // settle waits until the kernel has moved all the input that it can, and returns a view of it.
-// The view is nil on a host that does not show its kernel's memory.
-func (p Pair) settle() (*view, error) {
+// With both, it does the same for the output. The views are nil on a host that does not show its kernel's memory.
+func (p Pair) settle(both bool) (input, output *view, err error) {
 	at, err := offsets()
 	if err != nil {
-		return nil, nil
+		return nil, nil, nil
 	}
 	var r kernel.Reader
-	master := r.Pointer(r.Pointer(r.File(p.Master)+at.private) + at.terminal)
-	slave := r.Pointer(master + at.other)
+	master, slave := at.terminals(&r, p.Master)
 	if r.Err != nil {
-		return nil, nil
+		return nil, nil, nil
 	}
-	settled := func(tty uint64) (view, bool) {
+	settled := func(tty uint64) (*view, bool) {
 		var r kernel.Reader // One that follows a freed buffer may fail.
 		v, whole := at.look(&r, tty)
-		return v, whole && (len(v.behind) == 0 || v.noRoom)
+		return &v, whole && (len(v.behind) == 0 || v.noRoom)
 	}
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(50 * time.Microsecond) {
 		input, ok := settled(slave)
-		if ok && p.Slave >= 0 && !p.canRefill() { // Only then does the count of output matter.
-			_, ok = settled(master)
+		if ok && (both || p.Slave >= 0 && !p.canRefill()) { // Only then does the count of output matter.
+			output, ok = settled(master)
 		}
 		if ok {
-			return &input, nil
+			return input, output, nil
 		}
 	}
-	return nil, fmt.Errorf("%w: bytes are still on their way in", ErrUnsettled)
+	return nil, nil, fmt.Errorf("%w: bytes are still on their way in", ErrUnsettled)
 }
 
 // copyInput fills in q's input, or returns ErrUnsettled if a refill would differ.

@@ -14,7 +14,12 @@ import (
 var ErrUnsettled = errors.New("terminal has unread status, or full input that cannot be copied")
 
 // Peek returns what waits in the terminal, and leaves it there.
-func (p Pair) Peek(shield nscall.Shield) (Queues, error) {
+func (p Pair) Peek(shield nscall.Shield) (Queues, error) { return p.peek(shield, false) }
+
+// PeekQuietly is for a terminal that signals its users about I/O, as a refill would. It copies from the kernel's memory where it can.
+func (p Pair) PeekQuietly(shield nscall.Shield) (Queues, error) { return p.peek(shield, true) }
+
+func (p Pair) peek(shield nscall.Shield, quietly bool) (Queues, error) {
 	ends := []int{p.Master}
 	if p.Slave >= 0 {
 		if idle, _, err := p.inspect(); idle || err != nil {
@@ -26,9 +31,16 @@ func (p Pair) Peek(shield nscall.Shield) (Queues, error) {
 	if err != nil {
 		return Queues{}, err
 	}
-	input, err := p.settle()
+	input, output, err := p.settle(quietly)
 	if err != nil {
 		return Queues{}, err
+	}
+	if quietly && input != nil && !input.stopped {
+		var in, out Queues
+		if input.copyInput(&in, canonical(modes)) == nil && output.copyInput(&out, false) == nil {
+			in.Output = out.Input
+			return in, nil
+		}
 	}
 	var known hints
 	if input != nil {

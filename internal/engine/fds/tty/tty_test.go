@@ -222,7 +222,8 @@ func TestALineThatIsTooLongSurvives(t *testing.T) {
 		untouched, peeked, restored := openPair(func(*unix.Termios) {}), openPair(func(*unix.Termios) {}), openPair(func(*unix.Termios) {})
 		for _, p := range []Pair{untouched, peeked} {
 			check(Pair{Slave: p.Master}.write([]byte(keys)))
-			must(p.settle())
+			_, _, err := p.settle(false)
+			check(err)
 			reads(p.Master) // The echo is not all kept.
 		}
 		check(restored.Fill(must(peeked.Peek(unshielded))))
