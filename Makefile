@@ -27,11 +27,12 @@ demo: setup build
 TEST := $(ROOT) env "STET_BINARY=$(CURDIR)/bin/stet" go test -count 1 -vet=off -p $$(( ($$(nproc) + 3) / 4 )) -timeout 40m
 LONG := ./test/e2e ./test/check ./test/clustertest ./test/sim ./test/fidelity/... ./test/manual ./sdk ./internal/engine/memory ./internal/engine/fds/... ./internal/engine/sockets
 # Of the long suites, these tests of the main job are in the usual run.
-MAIN_JOB := '^Test(ADrainedHostCanLoseItsPowerAtOnce|ActorsOutliveTheirWorkerTheirStoreAndTheCluster)'
+MAIN_JOB := '^Test(ADrainedHostCanLoseItsPowerAtOnce|ActorsOutliveTheirWorkerTheirStoreAndTheCluster|ChainOfFiftyIncrementsEqualsAFullCopy|RandomOperationsMatchTheirModel|FailedCutsLoseNoPage)'
 
 test: setup build
 	$(TEST) $$(go list ./... | grep -vxF "$$(go list $(LONG))")
-	$(TEST) ./test/e2e -run $(MAIN_JOB)
+	$(TEST) ./test/e2e ./internal/engine/memory -run $(MAIN_JOB)
+	$(TEST) ./test/sim -seeds 10 -skip TestAWeek
 
 test-long: setup build
 	$(TEST) $(LONG) -skip $(MAIN_JOB)

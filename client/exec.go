@@ -41,7 +41,7 @@ type Exec struct {
 	// Dir and User are the actor's by default.
 	Dir, User string
 	// SavedFiles runs the command on a throwaway copy of the files of an actor that has exited, is suspended or waits to be restored.
-	// That reads its files without running it, a gain that has no figure. It is off because what the command writes is
+	// That reads its files without running it. It is off because what the command writes is
 	// thrown away. Turn it on for a command that only reads. See journal/bugs/guards-7-saved-files-fill-disk.md.
 	SavedFiles bool
 	// Terminal, if not nil, gives the command a terminal of this size.

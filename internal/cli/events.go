@@ -25,8 +25,8 @@ func (a *app) events() *cobra.Command {
 				})
 		}),
 	}
-	// Following shows events as they happen, a gain that has no figure. It is off so that the command ends. Turn it on to
-	// watch. It has no journal entry.
+	// Following shows events as they happen. It is off so that the command ends. Turn it on to
+	// watch.
 	cmd.Flags().BoolVarP(&follow, "follow", "f", false, "keep printing events as they happen")
 	return cmd
 }

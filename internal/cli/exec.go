@@ -76,7 +76,7 @@ that is still there. 'stet command' lists, follows and ends commands.`,
 	}
 	f := cmd.Flags()
 	f.SetInterspersed(false)
-	// The next three choose how a command is attached, so their gains have no figures. See journal/command-output.md.
+	// The next three choose how a command is attached. See journal/command-output.md.
 	// Input is off so that a command in a script does not take the script's own. Turn it on to type or pipe to the
 	// command.
 	f.BoolVarP(&interactive, "interactive", "i", false, "pass on standard input")

@@ -82,7 +82,7 @@ Other nodes reach a node at its first HOST.`,
 		},
 	}
 	cmd.Flags().StringVar(&path, "file", "", "where to write it; - prints it (default: bundles/NAME.yaml in STET_DIR)")
-	// A token starts a node with no file to copy, a gain that has no figure. It is off because a token expires, and needs
+	// A token starts a node with no file to copy. It is off because a token expires, and needs
 	// a controller at the node's first start. Turn it on to provision through a variable, as with cloud-init. See
 	// journal/metrics-and-tokens.md.
 	cmd.Flags().BoolVar(&token, "token", false, "print it as one word, for a node's "+tokenVariable)

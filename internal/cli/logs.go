@@ -30,8 +30,8 @@ func (a *app) logs() *cobra.Command {
 				})
 		}),
 	}
-	// Following shows output as it is written, a gain that has no figure. It is off so that the command ends. Turn it on
-	// to watch. It has no journal entry.
+	// Following shows output as it is written. It is off so that the command ends. Turn it on
+	// to watch.
 	cmd.Flags().BoolVarP(&follow, "follow", "f", false, "keep printing until the actor ends")
 	return cmd
 }

@@ -41,7 +41,7 @@ func (a *app) ls() *cobra.Command {
 			})
 		}),
 	}
-	// Bare names can be piped to other commands, a gain that has no figure and no journal entry. It is off because people
+	// Bare names can be piped to other commands. It is off because people
 	// want the table. Turn it on in scripts.
 	cmd.Flags().BoolVarP(&quiet, "quiet", "q", false, "print only names")
 	cmd.Flags().Uint32Var(&limit, "limit", 0, "list at most this many (default: all)")

@@ -90,7 +90,7 @@ It needs STET_DIR, and is safe to repeat.
 			return a.rebuildStore(ctx, admin, addr, s3, known, tokens)
 		},
 	}
-	// This reopens groups that are left with one copy, a gain that has no figure. It is off because it gives up for good
+	// This reopens groups that are left with one copy. It is off because it gives up for good
 	// what only the lost disks held. Turn it on once neither disk can come back. See journal/store-recovery.md.
 	cmd.Flags().BoolVar(&accept, "accept-loss", false, "do it; without this, only say what is at stake")
 	return cmd

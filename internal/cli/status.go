@@ -40,7 +40,7 @@ func (a *app) status() *cobra.Command {
 			return a.report(json.RawMessage(text), func(w io.Writer) { writeOverview(w, o) })
 		}),
 	}
-	// The page keeps the status in view, a gain that has no figure and no journal entry. It is off because it opens a port
+	// The page keeps the status in view. It is off because it opens a port
 	// and runs until it is interrupted. Turn it on to watch a cluster in a browser.
 	cmd.Flags().BoolVar(&web, "web", false, "serve a page on this machine's loopback until interrupted, and print its secret URL")
 	cmd.Flags().Uint16Var(&port, "port", 0, "the page's port (default any)")

@@ -12,18 +12,23 @@ import (
 	"github.com/stet-run/stet/test/check/record"
 )
 
-// The limits that depend on the machine's speed are off.
-func TestPromisesHoldUnderFaults(t *testing.T) {
-	plan := chaos.Plan{Seed: 1, Log: slog.New(slog.NewTextHandler(t.Output(), nil)), Stories: []string{
-		"death-in-commit", "only-outside", "store-wipe", "death-after-drain", "controller-outage", "restart", "greedy-neighbour", "power-cut",
-	}}
-	small := slices.DeleteFunc(slices.Clone(history.Special), func(k history.Kind) bool { return k == history.Huge })
-	h, err := runLocal(t.Context(), localtest.Binary(t), t.TempDir(), record.Load{Actors: 4, Special: small, Seed: plan.Seed}, plan)
+// play records stories on a new cluster, and judges them without the limits that depend on the machine's speed.
+func play(t *testing.T, load record.Load, stories ...string) (*history.History, *judge.Verdict) {
+	load.Seed = 1
+	plan := chaos.Plan{Seed: load.Seed, Log: slog.New(slog.NewTextHandler(t.Output(), nil)), Stories: stories}
+	h, err := runLocal(t.Context(), localtest.Binary(t), t.TempDir(), load, plan)
 	if err != nil {
 		t.Fatal(err)
 	}
 	v := judge.Judge(h, judge.Limits{})
 	report(t.Output(), h, v)
+	return h, v
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	small := slices.DeleteFunc(slices.Clone(history.Special), func(k history.Kind) bool { return k == history.Huge })
+	_, v := play(t, record.Load{Actors: 4, Special: small},
+		"death-in-commit", "only-outside", "store-wipe", "death-after-drain", "controller-outage", "restart", "greedy-neighbour", "power-cut")
 	for p := judge.Durable; p < judge.Promises; p++ {
 		if v.Broken(p) || v.Checked[p] == 0 && p != judge.ShortPauses {
 			t.Errorf("%q was broken, or not tested", p)
@@ -32,13 +37,14 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 }
 
 func TestErrandsGoRight(t *testing.T) {
-	plan := chaos.Plan{Seed: 1, Log: slog.New(slog.NewTextHandler(t.Output(), nil)), Stories: []string{"errands", "planned-restart"}}
-	h, err := runLocal(t.Context(), localtest.Binary(t), t.TempDir(), record.Load{Actors: 1, Seed: plan.Seed}, plan)
-	if err != nil {
-		t.Fatal(err)
-	}
-	v := judge.Judge(h, judge.Limits{})
-	if report(t.Output(), h, v); len(v.Violations) > 0 || len(h.Errands) == 0 {
+	if h, v := play(t, record.Load{Actors: 1}, "errands", "planned-restart"); len(v.Violations) > 0 || len(h.Errands) == 0 {
 		t.Error("a promise was broken, or no errand ran")
+	}
+}
+
+func TestALockOnTheDiskHoldsUnderFaults(t *testing.T) {
+	load := record.Load{Special: slices.Repeat([]history.Kind{history.Locking}, 3)}
+	if _, v := play(t, load, "death-in-commit", "death-after-drain", "restart"); len(v.Violations) > 0 || v.Checked[judge.Durable] == 0 {
+		t.Error("a promise was broken, or not tested")
 	}
 }

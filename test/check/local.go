@@ -49,7 +49,7 @@ func localCommand(o *options) *cobra.Command {
 	flags.StringVar(&plan.From, "from", "", "an earlier `binary` that founds the cluster, for the stories of upgrades")
 	flags.IntVar(&plan.Faults, "faults", 100, "how many faults to inject")
 	flags.StringSliceVar(&plan.Stories, "stories", nil, "play only these, one at a time")
-	// This checks forwarding by workers, which a cluster with an egress node seldom uses; that gain has no figure. It is
+	// This checks forwarding by workers, which a cluster with an egress node seldom uses. It is
 	// off as in 'stet up'. Turn it on for half of a full check's runs. See journal/promise-check.md.
 	flags.BoolVar(&plan.Direct, "direct", false, "use no egress node, so that workers forward connections")
 	flags.BoolVar(&errands, "errands", true, "also run errands, unless --node is given")

@@ -27,8 +27,8 @@ func (o *options) prepare() (err error) {
 		return fmt.Errorf("cannot run %d actors: use 1 to 1000", o.actors)
 	}
 	for _, kind := range o.special {
-		if !slices.Contains(history.Special, history.Kind(kind)) {
-			return fmt.Errorf("no kind of actor %.80q: use any of %s", kind, history.Special)
+		if kinds := append(slices.Clip(history.Special), history.Locking); !slices.Contains(kinds, history.Kind(kind)) {
+			return fmt.Errorf("no kind of actor %.80q: use any of %s", kind, kinds)
 		}
 	}
 	if o.dir == "" {

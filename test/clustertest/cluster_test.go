@@ -36,7 +36,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	// STET_TEST_LOG shows the nodes' logs, a gain that has no figure and no journal entry. It is off because parallel
+	// STET_TEST_LOG shows the nodes' logs. It is off because parallel
 	// tests would mix them. Set it to trace one test.
 	if os.Getenv("STET_TEST_LOG") == "" {
 		slog.SetDefault(slog.New(slog.DiscardHandler))

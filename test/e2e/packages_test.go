@@ -32,7 +32,7 @@ tar -czf hello.tgz package
 `
 
 // STET_TEST_IMAGE, if set, names a Debian image with pip and npm to use in place of the host's files.
-// That tries an image's layers too, a gain that has no figure and no journal entry. It is off because the test would
+// That tries an image's layers too. It is off because the test would
 // then need such an image. Set it after a change to images.
 func TestInstalledPackagesSurviveAMoveAndAHostsDeath(t *testing.T) {
 	t.Parallel()

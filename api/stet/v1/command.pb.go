@@ -292,7 +292,7 @@ type CommandRequest struct {
 	// For RemoveCommand: a repetition spares a later command with the same ID.
 	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// For RemoveCommand: send SIGHUP in place of SIGKILL. What survives stays in the actor, with its streams closed.
-	// That lets the command clean up, a gain that has no figure. It is off because a command can ignore it. Set it to
+	// That lets the command clean up. It is off because a command can ignore it. Set it to
 	// spare nohup jobs. See journal/abandoned-commands.md.
 	HangUp bool `protobuf:"varint,4,opt,name=hang_up,json=hangUp,proto3" json:"hang_up,omitempty"`
 	// As in AttachCommandRequest.
@@ -375,7 +375,7 @@ type AttachCommandRequest struct {
 	// The exit code waits for a checkpoint. StartCommandRequest says when to set it.
 	Durable bool `protobuf:"varint,4,opt,name=durable,proto3" json:"durable,omitempty"`
 	// The caller has started the command, which then waits for this reader whatever others do, as in RunCommand.
-	// So that reader misses nothing, a gain that has no figure. It is off because an onlooker must not hold a command up.
+	// So that reader misses nothing. It is off because an onlooker must not hold a command up.
 	// Set it on attaching again to your own. See journal/bugs/streams-8-exec-skips-output.md.
 	Owner bool `protobuf:"varint,5,opt,name=owner,proto3" json:"owner,omitempty"`
 	// If set, it is that of the Command which is meant. Another with its ID, as after a failover, gives not_found.

@@ -1208,7 +1208,7 @@ type ExecStart struct {
 	Ephemeral bool `protobuf:"varint,11,opt,name=ephemeral,proto3" json:"ephemeral,omitempty"`
 	// If the actor has exited, is suspended or waits to be restored, run the command on a throwaway copy of its newest
 	// generation's files, with no network. That ends with the call.
-	// It reads the files without running the actor, a gain that has no figure. It is off because what the command writes
+	// It reads the files without running the actor. It is off because what the command writes
 	// is thrown away. Set it for a command that only reads. See journal/bugs/guards-7-saved-files-fill-disk.md.
 	SavedFiles bool `protobuf:"varint,12,opt,name=saved_files,json=savedFiles,proto3" json:"saved_files,omitempty"`
 	// To attach again: that of the first message. Another command with the session's name then gives not_found.
@@ -1749,7 +1749,7 @@ type LogsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Keep streaming until the actor exits or is removed.
-	// It is off so that the call ends. Set it to watch; that gain has no figure and no journal entry.
+	// It is off so that the call ends. Set it to watch.
 	Follow bool `protobuf:"varint,2,opt,name=follow,proto3" json:"follow,omitempty"`
 	// Continue after the record with this cursor.
 	After         *Cursor `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`

@@ -57,7 +57,7 @@ type File struct {
 	TLSKey  string `yaml:"tls-key,omitempty" for:"gateway" help:"file with its key"`
 
 	Domain string `yaml:"domain,omitempty" for:"gateway" help:"wildcard domain under which each published port gets a host name (default: localhost if url is on the loopback)"`
-	// DomainUnlisted lets a gateway give ports host names under any domain, a gain that has no figure. It is off because
+	// DomainUnlisted lets a gateway give ports host names under any domain. It is off because
 	// browsers keep one tenant's cookies from another's scripts only under a public suffix. Turn it on if the domain was
 	// listed after this release, or if the tenants trust each other. See journal/origins.md.
 	DomainUnlisted bool `yaml:"domain-unlisted,omitempty" for:"gateway" help:"serve a domain that is not on this release's Public Suffix List"`

@@ -64,7 +64,7 @@ var checks = []check{
 }
 
 // typesVariable, if it is 1, lets a host whose kernel cannot be read run actors.
-// That is all it gains, so there is no figure. It is off because some state is then restored wrongly, and pauses are
+// It is off because some state is then restored wrongly, and pauses are
 // longer by about 15 ms for each GiB (docs/fidelity.md). Set it only if the kernel cannot be replaced, and the actors
 // can bear that. See journal/bugs/inventory-A10-without-btf.md.
 const typesVariable = "STET_WITHOUT_BTF"

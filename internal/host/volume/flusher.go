@@ -17,8 +17,8 @@ func protect() {
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("-999"), 0)
 }
 
-// riskVariable, if it is 1, lets a worker run under a memory limit of cgroup version 1. That is all it
-// gains, so there is no figure. It is off because reaching the limit can hang the machine. Set it only in a container
+// riskVariable, if it is 1, lets a worker run under a memory limit of cgroup version 1.
+// It is off because reaching the limit can hang the machine. Set it only in a container
 // whose limit you cannot change, and which is far above what the worker and its actors use. See
 // journal/bugs/guards-memory-limit-deadlock.md.
 const riskVariable = "STET_UNDER_MEMORY_LIMIT"

@@ -30,13 +30,15 @@ const (
 	Threaded Kind = "threaded"
 	// Holding has connections inside it, long transfers under way, and its turn in each kind of state that the kernel keeps.
 	Holding Kind = "holding"
+	// Locking is Holding with a POSIX lock on its disk. On one kernel that cannot run beside an instance that hangs, so it is only for stories without one.
+	Locking Kind = "locking"
 	// Imaged runs on an image that an admin keeps trying to remove.
 	Imaged Kind = "image"
 	// Streaming always has one connection open from the gateway, and one to the outside.
 	Streaming Kind = "streaming"
 )
 
-// Special lists every kind but the plain one.
+// Special lists the kinds that suit every story, but for the plain one.
 var Special = []Kind{DurableReplies, SelfSaving, Sleeper, Large, Huge, Branching, Tenant, Resting, Cramped, Threaded, Imaged, Streaming, Holding}
 
 // IdleAfter is the setting of a [Sleeper].

@@ -39,7 +39,7 @@ func (t *trial) errandsGoRight() {
 func (s *subject) planned(span history.Span) bool {
 	span.Start -= lease
 	storms := slices.DeleteFunc(slices.Clone(s.storms), func(o storm) bool { return !o.Overlaps(span) })
-	return s.limits.Stop != 0 && len(storms) > 0 &&
+	return len(storms) > 0 &&
 		!slices.ContainsFunc(storms, func(o storm) bool { return len(o.faults) > 1 || !o.has(history.Terminate) }) &&
 		!slices.ContainsFunc(s.handovers("", span), func(h history.Handover) bool { return h.Verb != "move" })
 }

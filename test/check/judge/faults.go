@@ -121,9 +121,9 @@ func (t *trial) mayEnd(node string, span history.Span) bool {
 	return false
 }
 
-// restartsInTime reports whether a fault is a restart that must cost nothing, whatever the stores do. A slow machine can delay a planned one too long.
+// restartsInTime reports whether a fault is a restart that must cost nothing, whatever the stores do.
 func (t *trial) restartsInTime(f history.Fault) bool {
-	return f.Kind == history.Terminate && t.limits.Stop != 0 || f.Kind == history.Restart && f.Length() <= blip
+	return f.Kind == history.Terminate || f.Kind == history.Restart && f.Length() <= blip
 }
 
 // spared counts the nodes of a role that none of the faults hit, and all of them.

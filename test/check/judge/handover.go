@@ -114,7 +114,7 @@ func (s *subject) lossesAreDated() {
 		i := slices.IndexFunc(instances, func(in history.Instance) bool {
 			return in.Generation == loss.Generation && slices.ContainsFunc(s.commits, func(c history.Commit) bool { return c.Generation == in.Generation && c.Epoch == in.Parent })
 		})
-		if i < 0 || loss.Cut.IsZero() || s.skewed || s.limits.Stop == 0 {
+		if i < 0 || loss.Cut.IsZero() || s.skewed {
 			continue
 		}
 		in, cut := instances[i], loss.Cut.Sub(s.h.Began)
@@ -125,7 +125,7 @@ func (s *subject) lossesAreDated() {
 	}
 }
 
-// blanksHaveCauses lets inspect say that it does not know only while the store is out of a controller's reach. A slow machine can look like that.
+// blanksHaveCauses lets inspect say that it does not know only while the store is out of a controller's reach.
 func (s *subject) blanksHaveCauses() {
 	for _, b := range s.Blanks {
 		near := history.Span{Start: b.Start - lease, End: b.End}
@@ -134,7 +134,7 @@ func (s *subject) blanksHaveCauses() {
 			return f.Overlaps(near) && (role == store || role == controller && (f.Kind == history.Pause || f.Kind == history.Isolate && s.cuts(f, store)))
 		})
 		down := slices.ContainsFunc(s.handovers("", near), func(h history.Handover) bool { return h.Verb == "down" })
-		s.require(blind || down || s.limits.Stop == 0, Shown, b.End, "inspect did not know its generation, though the store was in reach")
+		s.require(blind || down, Shown, b.End, "inspect did not know its generation, though the store was in reach")
 	}
 }
 

@@ -61,6 +61,7 @@ var (
 		history.Cramped:        {256, 1, 25, 5, 0, 2 * time.Second},
 		history.Threaded:       typical,
 		history.Holding:        typical,
+		history.Locking:        typical,
 		history.Imaged:         typical,
 		history.Streaming:      typical,
 	}
@@ -128,6 +129,8 @@ func (a *actor) spec(outside net.PacketConn) *v1.Spec {
 		spec.Env = []string{"THREADED=1"}
 	case history.Holding:
 		spec.Env = []string{"HOLDING=1"}
+	case history.Locking:
+		spec.Env = []string{"HOLDING=1", "LOCKING=1"}
 	case history.Huge:
 		spec.Env, spec.MemoryBytes, spec.DiskBytes = []string{"HUGE=1"}, 1<<30, 1<<30
 	case history.Streaming: // The service has one port for both protocols.

@@ -132,7 +132,6 @@ static void note(void) {
   must(epoll_ctl(poller, EPOLL_CTL_MOD, events, &(struct epoll_event){EPOLLIN, {.u64 = turn}}), "epoll");
   must(timerfd_settime(timer, 0, &(struct itimerspec){{turn + 1}, {1000000}}, 0), "timerfd");
   must(setrlimit(RLIMIT_MSGQUEUE, &(struct rlimit){100000 + turn % 1000, 200000}), "setrlimit");
-  // With a POSIX lock on a file of its disk, it could not run beside an instance that hangs on the same kernel.
   lock_turn(locked, F_OFD_SETLK), lock_turn(memory, F_SETLK);
 }
 
@@ -186,6 +185,7 @@ static void hold(void) {
   poller = must(epoll_create1(0), "epoll"), must(epoll_ctl(poller, EPOLL_CTL_ADD, events, &(struct epoll_event){EPOLLIN}), "epoll");
   deleted = must(open(".", O_TMPFILE | O_RDWR, 0600), "deleted"), twin = must(dup(deleted), "dup");
   locked = must(open("locked", O_RDWR | O_CREAT, 0600), "locked");
+  if (getenv("LOCKING")) must(dup2(must(open("posix", O_RDWR | O_CREAT, 0600), "posix"), memory), "dup2");
   note();
   transfers[0] = pair("a byte through a pipe", 0), transfers[1] = pair("a byte through a Unix stream", SOCK_STREAM);
   transfers[2] = loopback("a byte through a TCP connection", SOCK_STREAM);
