@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/task"
@@ -18,7 +20,7 @@ import (
 // Nothing hides a richer processor from a restored program. So the restore mends what the program remembers
 // of the poorer one, and the tree needs the richer one once it has run there. See journal/processor-kinds.md.
 
-// widenTrampolines makes room in each process's loader for the registers that the tree's last processor lacked.
+// widenTrampolines fits each process's loader to this processor's registers, if the tree's last one had others.
 func widenTrampolines(s *state, procs map[int]*tracee.Process) error {
 	if maps.Equal(s.CPU.Layout, LocalCPU().Layout) {
 		return nil
@@ -40,7 +42,11 @@ func widenTrampolines(s *state, procs map[int]*tracee.Process) error {
 				found[key], err = trampoline.Find(mappedFile(p, m), key.offset, key.length)
 			}
 			for _, site := range found[key] {
-				err = errors.Join(err, trampoline.Widen(p, m.Start+site.Offset-m.Offset, task.SaveAreaSize(site.Mask)))
+				at := m.Start + site.Offset - m.Offset
+				err = errors.Join(err, trampoline.Widen(p, at, task.SaveAreaSize(site.Mask)))
+				if s.CPU.HasMPX() && !LocalCPU().HasMPX() {
+					err = errors.Join(err, trampoline.DropMPX(p, at+site.Reload, m.End))
+				}
 			}
 			if err != nil {
 				return fmt.Errorf("pid %d: %w", p.NSPid, err)
@@ -77,6 +83,9 @@ type visit struct {
 // no richer, or if a thread could run unnoticed, as in a signal handler after which its call restarts.
 func (t *Tree) beginVisit(s *state) *visit {
 	if _, armed := s.Tasks.NextTimer(); armed || s.CPU.Kind() == LocalCPU().Kind() {
+		return nil
+	}
+	if slices.ContainsFunc(s.Descriptors.Descs, func(d fds.Desc) bool { return d.Owner != nil }) { // The network can send SIGIO or SIGURG.
 		return nil
 	}
 	v := &visit{seen: s.CPU, calls: map[int]unix.PtraceRegs{}, moved: t.moved.Load()}

@@ -108,6 +108,50 @@ func TestProgramsLoadLibrariesOnARicherProcessor(t *testing.T) {
 	}
 }
 
+// The program gives the area in which its loader has saved the registers the form that it has with MPX.
+func TestAFunctionThatIsBeingBoundSurvivesTheLossOfMPX(t *testing.T) {
+	t.Parallel()
+	if engine.LocalCPU().HasMPX() || !slices.Contains(engine.LocalCPU().Flags, "xsavec") {
+		t.Skip("this processor has MPX, or no XSAVEC")
+	}
+	const source = "testdata/being_bound.c"
+	a := enginetest.New(t)
+	a.Install("/app/bound.so", enginetest.CompileC(t, source, "-DLIBRARY", "-shared", "-fPIC", "-Wl,-z,lazy"))
+	out := a.StartC(source)
+	out.Expect("ready")
+	a.Hold()
+	comeFromPoorerCPU(a) // That leaves room for the larger form.
+	out.Send("\n")
+	out.Expect("binding")
+	a.Hold()
+	enginetest.Rewrite(a, "CPU", func(f *engine.Features) { f.Layout[3], f.Layout[4] = 960, 1024 })
+	a.Failover()
+	a.Move()
+	out.Send("\n")
+	out.Expect("survived")
+	out.Succeed()
+}
+
+func TestAThreadKeepsItsCPUIDFaulting(t *testing.T) {
+	t.Parallel()
+	if !task.CanFaultCPUID() {
+		t.Skip("this host has no CPUID faulting")
+	}
+	without := engine.LocalCPU()
+	without.VDSO = slices.DeleteFunc(slices.Clone(without.VDSO), func(name string) bool { return name == "ARCH_SET_CPUID" })
+	a := enginetest.New(t)
+	out := a.StartC("testdata/cpuid_fault.c")
+	for _, step := range []string{"plain", "faulting", "plain again"} {
+		out.Expect(step)
+		if missing := a.Cut().Needs.Missing(without); len(missing) > 0 != (step == "faulting") {
+			t.Errorf("%s: a host without faulting lacks %q", step, missing)
+		}
+		a.Move()
+		out.Send("\n")
+	}
+	out.Succeed()
+}
+
 // awaitRest returns once every thread sleeps.
 func awaitRest(t *testing.T, a *enginetest.Actor) {
 	for began, last := time.Now(), time.Duration(-1); time.Since(began) < enginetest.Timeout; time.Sleep(20 * time.Millisecond) {
@@ -134,6 +178,8 @@ func TestAnActorNeedsARicherProcessorOnlyOnceItHasRunThere(t *testing.T) {
 		"a family":        {"sleep 1000 | cat", false},
 		"threads":         {`exec /usr/bin/python3 -c 'import select, threading; threading.Thread(target=threading.Event().wait).start(); select.epoll().poll(1000)'`, false},
 		"an equal call":   {`exec /usr/bin/python3 -c 'import signal; signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGWINCH])` + "\n" + `while True: signal.sigwait([signal.SIGWINCH])'`, true},
+		"a handler for the network": {`exec /usr/bin/python3 -c 'import fcntl, os, signal, socket; s = socket.socket(); fcntl.fcntl(s, fcntl.F_SETOWN, os.getpid())
+signal.signal(signal.SIGWINCH, print); signal.siginterrupt(signal.SIGWINCH, False); os.read(os.pipe()[0], 1)'`, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

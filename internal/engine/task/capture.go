@@ -21,6 +21,7 @@ import (
 
 const (
 	membarrierGetRegistrations = 1 << 9
+	archGetCPUID, archSetCPUID = 0x1011, 0x1012
 	archGetComponents          = 0x1022
 	archRequestComponent       = 0x1023
 	recallShare                = 64 // How many threads are worth another goroutine.
@@ -260,6 +261,7 @@ func (t *Thread) query(s, more *script.Script, status tracee.Status) {
 	s.Get("parent death signal", func(uint64) { t.ParentDeath = int(le.Uint32(death)) }, unix.SYS_PRCTL, unix.PR_GET_PDEATHSIG, death)
 	tsc := make([]byte, 4)
 	s.Get("time stamp mode", func(uint64) { t.TSC = uint64(le.Uint32(tsc)) }, unix.SYS_PRCTL, unix.PR_GET_TSC, tsc)
+	s.Get("CPUID mode", func(v uint64) { t.FaultsCPUID = v == 0 }, unix.SYS_ARCH_PRCTL, archGetCPUID)
 	s.Get("machine check mode", func(v uint64) { t.MachineCheck = v }, unix.SYS_PRCTL, unix.PR_MCE_KILL_GET)
 	s.Get("personality", func(v uint64) { t.Personality = v }, unix.SYS_PERSONALITY, uint32(0xffffffff))
 	t.queryAltStack(s)

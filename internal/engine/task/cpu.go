@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 // cpuid returns EAX, EBX, ECX and EDX.
@@ -57,10 +59,18 @@ func (f Features) Missing(have Features) (missing []string) {
 	return missing
 }
 
+// The register components of MPX.
+const boundRegisters, boundStatus = 3, 4
+
+// HasMPX reports whether the processor has those.
+func (f Features) HasMPX() bool {
+	_, has := f.Layout[boundRegisters]
+	return has
+}
+
 // components lists the register components that count. Those of MPX do not: Linux
 // has not supported it since 5.6, and Intel's processors have dropped it.
 func (f Features) components() []int {
-	const boundRegisters, boundStatus = 3, 4
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(f.Layout)), func(n int) bool { return n == boundRegisters || n == boundStatus })
 }
 
@@ -91,6 +101,15 @@ func (f Features) JSON() []byte {
 
 // LocalCPU returns this machine's features. The caller must not change them.
 func LocalCPU() Features { return localCPU() }
+
+// CanFaultCPUID reports whether a thread on this machine can have CPUID raise SIGSEGV.
+func CanFaultCPUID() bool {
+	_, _, errno := unix.RawSyscall(unix.SYS_ARCH_PRCTL, archSetCPUID, 1, 0) // It allows what is allowed already.
+	return errno == 0
+}
+
+// FaultsCPUID reports whether any thread has asked for that.
+func (s *State) FaultsCPUID() bool { return s.anyThread(func(t *Thread) bool { return t.FaultsCPUID }) }
 
 const eax, ebx, ecx, edx = 0, 1, 2, 3
 

@@ -191,7 +191,7 @@ func (now *recall) readThread(r *kernel.Reader, row kernel.Row, old *recall) {
 	v := sources()
 	now.tally = tallyOf(row, v.tally)
 	now.work, now.root = fileref.Place{row.Word(v.places, 0), row.Word(v.places, 1)}, fileref.Place{row.Word(v.places, 2), row.Word(v.places, 3)}
-	const passing = 16 // The flags below this bit are about signals and scheduling, in every release.
+	const passing = 15 // The flags below this bit are about signals and scheduling, in every release.
 	modes, groups := row.Number(v.modes)>>passing, r.Block(row.Word(v.groups, 0)+v.groupsAt, 4*int(row.Word(v.groups, 1)))
 	from := row[:0]
 	from = append(le.AppendUint64(append(from, row.Bytes(v.threadFrom)...), modes), groups...)
@@ -210,7 +210,7 @@ func (now *recall) readProcess(row kernel.Row, old *recall) {
 // recallThread takes from an earlier cut the answers of [Thread.query].
 func (t *Thread) recallThread(old *Thread) {
 	t.Name, t.ClearTid, t.ParentDeath, t.TSC, t.MachineCheck = old.Name, old.ClearTid, old.ParentDeath, old.TSC, old.MachineCheck
-	t.Personality, t.AltStack, t.Credentials = old.Personality, old.AltStack, old.Credentials
+	t.Personality, t.AltStack, t.Credentials, t.FaultsCPUID = old.Personality, old.AltStack, old.Credentials, old.FaultsCPUID
 	t.Scheduling.TimerSlack, t.Scheduling.IOPriority = old.Scheduling.TimerSlack, old.Scheduling.IOPriority
 }
 

@@ -236,6 +236,9 @@ func (tree *Tree) finishThread(p *Process, saved *Thread, commonFilters int, cut
 	s.Add("robust list", unix.SYS_SET_ROBUST_LIST, saved.RobustList, robustListSize)
 	s.Add("personality", unix.SYS_PERSONALITY, saved.Personality)
 	s.Add("time stamp mode", unix.SYS_PRCTL, unix.PR_SET_TSC, saved.TSC)
+	if saved.FaultsCPUID {
+		s.Add("CPUID mode", unix.SYS_ARCH_PRCTL, archSetCPUID, 0)
+	}
 	s.Add("machine check mode", unix.SYS_PRCTL, unix.PR_MCE_KILL, unix.PR_MCE_KILL_SET, saved.MachineCheck)
 	if saved.Rseq != 0 {
 		s.Add("restartable sequences", unix.SYS_RSEQ, saved.Rseq, saved.RseqSize, 0, saved.RseqSignature)

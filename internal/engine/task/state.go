@@ -123,6 +123,8 @@ type Thread struct {
 	Personality uint64 `cbor:",omitempty"`
 	// TSC and MachineCheck are the modes that prctl has set.
 	TSC, MachineCheck uint64
+	// FaultsCPUID says that it has asked for SIGSEGV at each CPUID instruction.
+	FaultsCPUID bool `cbor:",omitempty"`
 
 	// Directories is nil if the thread shares them: with the earlier thread
 	// DirectoriesOf if that is set, or else with its parent.

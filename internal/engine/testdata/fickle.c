@@ -52,6 +52,7 @@ int main(void) {
 	STEP(prctl(PR_CAPBSET_DROP, 0));
 	STEP(setfsgid(8));
 	STEP(setresuid(1, 2, 3));
+	STEP(syscall(SYS_arch_prctl, 0x1012 /* ARCH_SET_CPUID */, 0) && errno != ENODEV);
 	STEP(prctl(PR_SET_TSC, PR_TSC_SIGSEGV));
 	STEP(0);
 }

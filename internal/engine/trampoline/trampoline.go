@@ -21,11 +21,13 @@ var (
 	subStored, subConstant = []byte{0x48, 0x2b, 0x25}, []byte{0x48, 0x81, 0xec}
 	// XSAVE's mask is loaded by MOV EAX, mask; XOR EDX, EDX.
 	loadMask, clearHigh = []byte{0xb8}, []byte{0x31, 0xd2}
+	// reload is XRSTOR [RSP+64].
+	reload = []byte{0x0f, 0xae, 0x6c, 0x24, 0x40}
 )
 
 const (
-	// reach is how far behind a trampoline's start its mask is loaded, at most.
-	reach = 128
+	// reach is how far behind a trampoline's start it reloads the registers, at most.
+	reach = 256
 	// ownRoom is more than a trampoline takes for the general registers, its caller's red zone and alignment.
 	ownRoom = 256
 	// longest is how much of a mapping is searched, a piece at a time.
@@ -38,6 +40,8 @@ type Site struct {
 	Offset uint64
 	// Mask has a bit for each component that is saved.
 	Mask uint32
+	// Reload is how far behind it the registers are loaded again, or 0 if that was not found.
+	Reload uint64
 }
 
 // Find returns the sites in length bytes of a file of code, from offset on.
@@ -59,8 +63,9 @@ func Find(path string, offset, length uint64) (sites []Site, err error) {
 			if at += i; i < 0 || at >= piece {
 				break
 			}
-			if mask, ok := maskIn(buffer[at:min(at+reach, n)]); ok {
-				sites = append(sites, Site{offset + done + uint64(at+len(align)), mask})
+			code := buffer[at+len(align) : min(at+reach, n)]
+			if mask, ok := maskIn(code); ok {
+				sites = append(sites, Site{offset + done + uint64(at+len(align)), mask, uint64(max(bytes.Index(code, reload), 0))})
 			}
 		}
 	}
