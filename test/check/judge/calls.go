@@ -9,7 +9,7 @@ import (
 
 const (
 	rollback = "rollback"
-	// skipped is what the recovery of a store adds to a generation.
+	// skipped is the least that the recovery of a store adds to a generation.
 	skipped = 1_000_000
 )
 
@@ -51,14 +51,16 @@ func (s *subject) mayFail(call history.Span) bool {
 func holds(m *history.Mark, writes uint64) bool { return m.Least <= writes && writes <= m.Most }
 
 // renumbered reports whether a commit is the one that the recovery of a store makes: the generation that was
-// newest until then, a million higher, and first seen in a head after that recovery had begun.
+// newest until then, at least a million higher, and first seen in a head after that recovery had begun.
 func (s *subject) renumbered(c history.Commit) bool {
 	was := c
-	if was.Generation -= skipped; c.Generation <= skipped || !slices.Contains(s.Commits, was) {
-		return false
+	was.Generation = 0
+	for _, o := range s.Commits {
+		if o.Generation < c.Generation {
+			was.Generation = max(was.Generation, o.Generation)
+		}
 	}
-	between := func(generation uint64) bool { return was.Generation < generation && generation < c.Generation }
-	if slices.ContainsFunc(s.Commits, func(o history.Commit) bool { return between(o.Generation) }) {
+	if c.Generation-was.Generation < skipped || !slices.Contains(s.Commits, was) {
 		return false
 	}
 	after := s.Heads[max(0, slices.IndexFunc(s.Heads, func(h history.Head) bool { return h.Generation >= c.Generation }))]

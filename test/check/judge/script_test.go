@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/stet-run/stet/test/check/history"
@@ -46,7 +47,7 @@ func (s *script) checkpoint() {
 	s.saved = history.Instance{Parent: s.in.Epoch, Writes: s.writes}
 	s.a.Acks = append(s.a.Acks, history.Ack{Span: s.span(ms), Generation: s.generation})
 	s.a.Heads = append(s.a.Heads, history.Head{Span: s.span(ms), Epoch: s.in.Epoch, Generation: s.generation, Node: s.in.Node})
-	s.a.Commits = append(s.a.Commits, history.Commit{Generation: s.generation, Epoch: s.in.Epoch})
+	s.a.Commits = append(s.a.Commits, history.Commit{Generation: s.generation, Epoch: s.in.Epoch, Manifest: fmt.Sprint("manifest-", s.generation)})
 }
 
 func (s *script) restore(node string) {
@@ -208,11 +209,11 @@ func (s *script) restInRollback(meanwhile func()) {
 	s.restore("w1")
 }
 
-// renumber commits the generation that is so many before the newest again, a million higher, in a later epoch and during a fault.
+// renumber commits the generation that is so many before the newest again, much higher, in a later epoch and during a fault.
 func (s *script) renumber(kind string, back int) {
 	s.checkpoint()
 	c := s.a.Commits[len(s.a.Commits)-1-back]
-	c.Generation += skipped
+	c.Generation += 32_000 * skipped
 	s.a.Heads = append(s.a.Heads, history.Head{Span: s.span(ms), Epoch: s.in.Epoch + 1, Generation: s.generation})
 	s.fail(kind, "s", ms)
 	s.a.Commits = append(s.a.Commits, c)
