@@ -102,7 +102,7 @@ func (in *instance) thaw(lease string) {
 
 // checkThaw is called when an instance may have begun to run.
 func (s *Sim) checkThaw(in *instance) {
-	if h := s.heads[in.id]; in.live() && h.Phase != placement.Removed && (h.Epoch != in.epoch && !(h.deposed && h.unrun) || h.Owner.Node != in.worker.Name) {
+	if h := s.heads[in.id]; in.live() && h.Phase != placement.Removed && (h.Epoch != in.epoch && (!h.deposed || !h.unrun) || h.Owner.Node != in.worker.Name) {
 		s.violate("%s runs on %s in epoch %d, and its head names %q in epoch %d", in.id, in.worker.Name, in.epoch, h.Owner.Node, h.Epoch)
 	}
 }
