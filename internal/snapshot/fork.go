@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/wallclock"
 )
 
 // A head with many pins passes further ones to relays, so that it stays small enough for a full store to swap.
@@ -89,7 +89,7 @@ func (r *Repo) pinFor(ctx context.Context, cur tagged, generation uint64, child 
 		if len(h.Pins) >= maxPins {
 			return ErrTooManyForks
 		}
-		pin := Pin{Child: child, Manifest: source.Manifest, At: time.Now()}
+		pin := Pin{Child: child, Manifest: source.Manifest, At: wallclock.Now()}
 		if len(h.Pins) >= directPins && slices.ContainsFunc(h.Pins, func(p Pin) bool { return p.Manifest == pin.Manifest }) {
 			pin.Child = relay
 		}
@@ -99,7 +99,7 @@ func (r *Repo) pinFor(ctx context.Context, cur tagged, generation uint64, child 
 	if err != nil || !cur.pins(relay) {
 		return cur.Head, source, cur.ID, err
 	}
-	first := Head{ID: relay, State: Removed, Parent: cur.ID, Recovery: cur.Recovery, Pins: []Pin{{Child: child, Manifest: source.Manifest, At: time.Now()}}}
+	first := Head{ID: relay, State: Removed, Parent: cur.ID, Recovery: cur.Recovery, Pins: []Pin{{Child: child, Manifest: source.Manifest, At: wallclock.Now()}}}
 	if h, err := r.create(ctx, first); err != nil && (!errors.Is(err, ErrExists) || !h.pins(child)) {
 		return cur.Head, source, relay, err
 	}
@@ -115,7 +115,7 @@ func (r *Repo) joinRelay(ctx context.Context, relay Pin, child string) error {
 		case len(h.Pins) == 0 || len(h.Pins) >= relayPins:
 			return errRelayClosed
 		}
-		h.Pins = append(h.Pins, Pin{Child: child, Manifest: relay.Manifest, At: time.Now()})
+		h.Pins = append(h.Pins, Pin{Child: child, Manifest: relay.Manifest, At: wallclock.Now()})
 		return nil
 	})
 	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrCorrupt) {

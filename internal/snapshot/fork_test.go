@@ -55,8 +55,8 @@ func TestRelayedForksOutliveTheirTemplateAndThenFreeIt(t *testing.T) {
 
 	// The first relay loses its last child, and must get no other.
 	closed := forks[directPins].Parent
-	must(t, repo.unpin(bg, closed, forks[directPins].ID))
-	must(t, repo.unpin(bg, closed, forks[directPins+1].ID))
+	must(t, repo.unpin(bg, closed, forks[directPins]))
+	must(t, repo.unpin(bg, closed, forks[directPins+1]))
 	forks = append(forks, forkMany(t, repo, 2)...)
 	last := forks[len(forks)-1]
 	if !isRelay(closed) || !isRelay(last.Parent) || last.Parent == closed {
@@ -128,7 +128,7 @@ func TestARecoveryMarksOrUndoesARelayedFork(t *testing.T) {
 			if op == (blobtest.Op{Verb: "put", Key: headPrefix + "late"}) {
 				store.SetFault(nil)
 				if from, ok := map[string][2]string{"the fork's pin": {relay, "late"}, "the relay's pin": {"a", relay}}[lost]; ok {
-					must(t, repo.unpin(bg, from[0], from[1]))
+					must(t, repo.unpin(bg, from[0], Head{ID: from[1]}))
 				}
 				_, err := repo.Mark(bg, "a", "r")
 				must(t, err)

@@ -101,10 +101,15 @@ type Kept struct {
 	Generation uint64    `json:"generation"`
 	Name       string    `json:"name,omitempty"`
 	CutAt      time.Time `json:"cut_at"`
-	Manifest   Ref       `json:"manifest"`
+	// Lag is by how much the clock that gave CutAt was behind most of the cluster's.
+	Lag      time.Duration `json:"lag,omitempty"`
+	Manifest Ref           `json:"manifest"`
 	// Final marks what an actor left when it exited: its output, and nothing to run.
 	Final bool `json:"final,omitempty"`
 }
+
+// agreed returns the time of the cut by most clocks, by which alone history is retired.
+func (k Kept) agreed() time.Time { return k.CutAt.Add(k.Lag) }
 
 // Latest returns the newest generation, or the zero Kept before the first commit.
 func (h Head) Latest() Kept {
@@ -159,12 +164,12 @@ func (h *Head) push(k Kept) {
 
 // retire drops the generations that retention no longer covers, except those in hold.
 func (h *Head) retire(hold []uint64) {
-	horizon := h.Latest().CutAt.Add(-KeepFor)
+	now := h.Latest().agreed()
 	var kept []Kept
 	for i, k := range h.Kept {
 		later := h.Kept[i+1:]
-		recent := len(later) == 0 || len(later) < MaxRecent && later[0].CutAt.After(horizon)
-		if recent || k.Name != "" || slices.Contains(hold, k.Generation) || h.Undo.keeps(k.Generation, h.Latest().CutAt) {
+		recent := len(later) == 0 || len(later) < MaxRecent && now.Sub(later[0].agreed()) < KeepFor
+		if recent || k.Name != "" || slices.Contains(hold, k.Generation) || h.Undo.keeps(k.Generation, now) {
 			kept = append(kept, k)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/wallclock"
 )
 
 // Create writes the first head of an actor, at generation 0. Its first owner,
@@ -148,8 +149,9 @@ func (r *Repo) Rollback(ctx context.Context, seen Head, generation uint64) (Head
 			return err
 		}
 		h.lose(target)
-		h.hold(target.Generation, true, time.Now())
-		h.push(Kept{CutAt: time.Now(), Manifest: target.Manifest})
+		h.hold(target.Generation, true, wallclock.Now())
+		now := time.Now()
+		h.push(Kept{CutAt: now, Lag: wallclock.Lag(now), Manifest: target.Manifest})
 		h.State, h.Due, h.ExitCode, h.Needs, h.Footprint, h.RollbackID = Suspended, true, 0, m.Needs, m.Footprint, seen.RollbackID
 		pushed = h.Latest()
 		return nil

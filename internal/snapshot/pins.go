@@ -1,11 +1,14 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/stet-run/stet/internal/base/wallclock"
 )
 
 // abandonedFork is how long a pin waits for its fork's head before the fork is called off.
@@ -77,10 +80,7 @@ func (h Head) needs(reached map[Ref][]string) map[string]bool {
 // A living fork's pin stays whole, which keeps one generation at most. So does a relay's, as more forks may join it.
 func (r *Repo) narrowPin(ctx context.Context, h Head, needed map[string]bool) error {
 	changed := false
-	_, err := r.update(ctx, h.Parent, func(parent *Head, again bool) error {
-		if parent.Recovery != h.Recovery { // h may have been read before a recovery took it back.
-			return errDone
-		}
+	_, err := r.updateKin(ctx, h, h.Parent, func(parent *Head, _ bool) error {
 		narrows := false
 		for i, p := range parent.Pins {
 			if p.Child != h.ID {
@@ -104,12 +104,23 @@ func (r *Repo) narrowPin(ctx context.Context, h Head, needed map[string]bool) er
 	return r.Sweep(ctx, h.Parent)
 }
 
-// unlessLost passes over an ancestor's head or manifest that a recovery has lost.
+// updateKin is update for an edit that follows from h. It returns errUnwarranted for a head of another recovery,
+// which may have taken back h, or what has been done on its strength, and has chosen its own pins without this edit.
+func (r *Repo) updateKin(ctx context.Context, h Head, id string, change edit) (Head, error) {
+	return r.update(ctx, id, func(kin *Head, again bool) error {
+		if kin.Recovery != h.Recovery {
+			return errUnwarranted
+		}
+		return change(kin, again)
+	})
+}
+
+// unlessLost passes over an ancestor's head or manifest that a recovery has lost, or has come to first.
 func unlessLost(err error) error {
 	if isDamage(err) {
 		return nil
 	}
-	return err
+	return unlessUnwarranted(err)
 }
 
 // onlyPassesOn reports whether h is a removed fork with one fork, which reads nothing of h's own. It returns what that reads.
@@ -125,8 +136,8 @@ func (h Head) onlyPassesOn(reached map[Ref][]string) ([]string, bool) {
 // has lost its pin. Each step leaves every key pinned, and the next sweep repeats them.
 func (r *Repo) bypass(ctx context.Context, h Head, keys []string) (bool, error) {
 	child := h.Pins[0].Child
-	parent, err := r.update(ctx, h.Parent, func(parent *Head, _ bool) error {
-		if parent.Recovery != h.Recovery || parent.pins(child) || !parent.pins(h.ID) {
+	parent, err := r.updateKin(ctx, h, h.Parent, func(parent *Head, _ bool) error {
+		if parent.pins(child) || !parent.pins(h.ID) {
 			return errDone
 		}
 		for _, p := range slices.Clone(parent.Pins) {
@@ -141,7 +152,13 @@ func (r *Repo) bypass(ctx context.Context, h Head, keys []string) (bool, error) 
 	if err != nil || !parent.pins(child) {
 		return false, unlessLost(err)
 	}
-	moved, err := r.update(ctx, child, func(c *Head, _ bool) error {
+	// A recovery may have pinned keys for h in a further ancestor, and such a pin ends when h leaves.
+	if h.Recovery != "" {
+		if loose, err := r.newChecker(false).unpinned(ctx, Head{ID: child, Parent: h.Parent}, keys); err != nil || len(loose) > 0 {
+			return false, err
+		}
+	}
+	moved, err := r.updateKin(ctx, h, child, func(c *Head, _ bool) error {
 		if c.Parent != h.ID {
 			return errDone
 		}
@@ -152,15 +169,10 @@ func (r *Repo) bypass(ctx context.Context, h Head, keys []string) (bool, error) 
 		return false, unlessLost(err)
 	}
 	if moved.Parent == "" { // It has left meanwhile.
-		return false, r.unpin(ctx, h.Parent, child)
+		return false, unlessUnwarranted(r.unpin(ctx, h.Parent, moved))
 	}
-	// A recovery may have pinned keys for h in a further ancestor, and such a pin ends when h leaves.
-	if h.Recovery != "" {
-		if loose, err := r.newChecker(false).unpinned(ctx, moved, keys); err != nil || len(loose) > 0 {
-			return false, err
-		}
-	}
-	return true, r.unpin(ctx, h.ID, child)
+	_, err = r.updateKin(ctx, h, h.ID, func(h *Head, _ bool) error { return h.unpin(child) })
+	return err == nil, unlessUnwarranted(err)
 }
 
 // tendParent lets go of what a fork has stopped needing of its ancestors. Reached is that of all its manifests if it is removed.
@@ -176,6 +188,8 @@ func (r *Repo) tendParent(ctx context.Context, h Head, reached map[Ref][]string,
 		return r.leaveParent(ctx, h)
 	case h.State != Removed || isRelay(h.ID):
 		return nil
+	case h.Recovery != "" && slices.ContainsFunc(h.Pins, func(p Pin) bool { return len(reached[p.Manifest]) == 1 }):
+		return nil // That manifest may be lost, and then nothing tells what its fork reads.
 	case passes:
 		if done, err := r.bypass(ctx, h, keys); err != nil {
 			return err
@@ -188,7 +202,7 @@ func (r *Repo) tendParent(ctx context.Context, h Head, reached map[Ref][]string,
 
 // leaveParent frees what a fork that shares nothing any more had pinned.
 func (r *Repo) leaveParent(ctx context.Context, h Head) error {
-	err := r.unpin(ctx, h.Parent, h.ID)
+	err := r.unpin(ctx, h.Parent, h)
 	if err == nil {
 		err = r.Sweep(ctx, h.Parent)
 	} else if errors.Is(err, ErrNotFound) { // A recovery has lost that head.
@@ -197,25 +211,42 @@ func (r *Repo) leaveParent(ctx context.Context, h Head) error {
 	if err != nil {
 		return err
 	}
-	_, err = r.update(ctx, h.ID, func(h *Head, _ bool) error {
-		h.Parent = ""
+	_, err = r.updateKin(ctx, h, h.ID, func(now *Head, _ bool) error {
+		if now.Token != h.Token && now.Generation <= h.Generation { // It may have gone back, and not be marked yet.
+			return errDone
+		}
+		now.Parent = ""
 		return nil
 	})
 	return err
 }
 
-func (r *Repo) unpin(ctx context.Context, parent, child string) error {
+// unpin ends the pins of a child that needs none, or returns errUnwarranted if a recovery may have taken that back.
+func (r *Repo) unpin(ctx context.Context, parent string, child Head) error {
 	_, err := r.update(ctx, parent, func(h *Head, _ bool) error {
-		h.Pins = slices.DeleteFunc(h.Pins, func(p Pin) bool { return p.Child == child })
-		return nil
+		if h.Recovery != child.Recovery && h.pins(child.ID) { // No recovery marks a bare tombstone.
+			if now, err := r.read(ctx, child.ID); err != nil || now.Token != child.Token {
+				return cmp.Or(err, errUnwarranted)
+			}
+		}
+		return h.unpin(child.ID)
 	})
 	return err
+}
+
+// unpin is an [edit].
+func (h *Head) unpin(child string) error {
+	if !h.pins(child) {
+		return errDone
+	}
+	h.Pins = slices.DeleteFunc(h.Pins, func(p Pin) bool { return p.Child == child })
+	return nil
 }
 
 // dropAbandonedPins calls off the forks that pinned a generation and never wrote a head.
 // The tombstone comes first, so that a fork that was only slow fails cleanly.
 func (r *Repo) dropAbandonedPins(ctx context.Context, h Head) error {
-	old := slices.DeleteFunc(slices.Clone(h.Pins), func(p Pin) bool { return time.Since(p.At) < abandonedFork })
+	old := slices.DeleteFunc(slices.Clone(h.Pins), func(p Pin) bool { return wallclock.Now().Sub(p.At) < abandonedFork })
 	for _, i := range rand.Perm(len(old))[:min(len(old), pinsPerSweep)] {
 		pin := old[i]
 		child, err := r.Head(ctx, pin.Child)
@@ -226,7 +257,7 @@ func (r *Repo) dropAbandonedPins(ctx context.Context, h Head) error {
 			err = nil
 		}
 		if err == nil && child.State == Removed && child.Parent == "" {
-			if err = r.unpin(ctx, h.ID, pin.Child); err == nil && h.State == Removed { // It has no owner to notice.
+			if err = r.unpin(ctx, h.ID, child); err == nil && h.State == Removed { // It has no owner to notice.
 				return r.Sweep(ctx, h.ID)
 			}
 		} else if err == nil && pin.relayed() { // Nothing else sweeps one whose forks never came.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -134,4 +135,99 @@ func growFamily(t *testing.T, random *rand.Rand) {
 		must(t, repo.Sweep(bg, id))
 	}
 	storesNothing(t, repo)
+}
+
+// line returns four actors, each a fork of the last. The last reads pages of the first, and none of the second's.
+func line(t *testing.T) (*blobtest.Memory, *Repo, []*instance) {
+	store, repo, a := newActor(t)
+	a.write("base", 0, 200, 1)
+	all := []*instance{a}
+	for step := range uint64(3) {
+		a.write("buffer", 0, 200, 2*step+3)
+		a.save(t)
+		a = a.branch(t)
+		all = append(all, a)
+	}
+	a.write("buffer", 0, 200, 9)
+	a.save(t)
+	return store, repo, all
+}
+
+// recoverAll takes the steps of a recovery in their order.
+func recoverAll(t *testing.T, repo *Repo, actors []*instance) {
+	name := NewID()
+	for _, a := range actors {
+		_, err := repo.Mark(bg, a.id, name)
+		must(t, err)
+	}
+	for _, a := range actors {
+		must(t, repo.Repin(bg, a.id, name))
+	}
+}
+
+// A sweep stands still at each of its steps in turn, while a recovery takes each set of heads back.
+func TestASweepThatOutlastsARecoveryTakesNothingFromAFork(t *testing.T) {
+	t.Parallel()
+	for lost := range 1 << 3 {
+		for stall, reached := 1, true; reached; stall++ {
+			store, repo, all := line(t)
+			for _, a := range all[:3] {
+				must(t, repo.Remove(bg, a.id))
+			}
+			var goBack []func()
+			for i, a := range all[:3] {
+				if lost>>i&1 == 1 {
+					goBack = append(goBack, survivor(t, store, headPrefix+a.id))
+				}
+			}
+			steps := 0
+			reached = false
+			store.SetFault(func(op blobtest.Op, apply func() error) error {
+				if !strings.HasPrefix(op.Key, headPrefix) {
+					return apply()
+				}
+				if steps++; steps == stall {
+					store.SetFault(nil)
+					for _, back := range goBack {
+						back()
+					}
+					recoverAll(t, repo, all)
+					reached = true
+				}
+				return apply()
+			})
+			_ = repo.Sweep(bg, all[2].id) // It may be refused.
+			store.SetFault(nil)
+			for range 2 {
+				for _, a := range slices.Backward(all[:3]) {
+					_ = repo.Sweep(bg, a.id) // A head that went back may name a manifest that is gone.
+				}
+			}
+			if found := problems(t, repo, all[3].id); found != "" {
+				t.Errorf("heads %03b went back at step %d: %s", lost, stall, found)
+			}
+		}
+	}
+}
+
+// The sweep has found that the fork shares nothing any more, in a future that is lost.
+func TestAForkThatARecoveryTakesBackStaysWithItsParent(t *testing.T) {
+	t.Parallel()
+	store, repo, a := newActor(t)
+	a.write("m", 0, 200, 1)
+	a.save(t)
+	fork := a.branch(t)
+	discardActor(t, repo, a.id)
+	goBack := survivor(t, store, "")
+	must(t, repo.Remove(bg, fork.id))
+	store.SetFault(func(op blobtest.Op, apply func() error) error {
+		if op.Key == headPrefix+a.id {
+			store.SetFault(nil)
+			goBack()
+			recoverAll(t, repo, []*instance{a, fork})
+		}
+		return apply()
+	})
+	_ = repo.Sweep(bg, fork.id) // It may be refused.
+	isWhole(t, fork)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/wallclock"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
@@ -21,7 +22,7 @@ func (h *Head) shed(now time.Time, hold []uint64) bool {
 	var kept []Kept
 	for i, k := range h.Kept {
 		later := h.Kept[i+1:]
-		if len(later) == 0 || later[0].Final || now.Sub(later[0].CutAt).Abs() < shedAfter || k.Name != "" ||
+		if len(later) == 0 || later[0].Final || now.Sub(later[0].agreed()).Abs() < shedAfter || k.Name != "" ||
 			slices.Contains(hold, k.Generation) || h.Undo.keeps(k.Generation, now) {
 			kept = append(kept, k)
 		}
@@ -36,7 +37,7 @@ func (w *Writer) shed(ctx context.Context, hold []uint64) error {
 	return w.renewHead(func(before tagged) (tagged, error) {
 		return w.repo.swap(ctx, before, nil, func(h *Head, _ bool) error {
 			// After a commit, hold may be out of date.
-			if !h.owned() || h.Epoch != w.epoch || h.Generation != before.Generation || !h.shed(time.Now(), hold) {
+			if !h.owned() || h.Epoch != w.epoch || h.Generation != before.Generation || !h.shed(wallclock.Now(), hold) {
 				return errDone
 			}
 			return nil
@@ -62,7 +63,7 @@ func (w *Writer) renewHead(renew func(before tagged) (tagged, error)) error {
 // It leaves an owner's alone: only that knows which generation its restore still reads.
 // It reports whether a later call would find nothing more.
 func (r *Repo) Shed(ctx context.Context, id string) (finished bool, _ error) {
-	now := time.Now()
+	now := wallclock.Now()
 	h, err := r.update(ctx, id, func(h *Head, _ bool) error {
 		if h.owned() || !h.shed(now, nil) {
 			return errDone

@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"github.com/stet-run/stet/internal/base/wallclock"
 )
 
 // rollbackPatience is how long a rollback that has begun may take before its target can be retired.
@@ -83,7 +85,7 @@ func (r *Repo) PrepareRollback(ctx context.Context, id string, generation uint64
 		if err := r.checkSurvival(ctx, *h, target); err != nil {
 			return err
 		}
-		h.hold(target.Generation, false, time.Now())
+		h.hold(target.Generation, false, wallclock.Now())
 		h.aside = true
 		return nil
 	})

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/wallclock"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
@@ -145,7 +146,7 @@ type CommitOptions struct {
 // and the commit may still land.
 func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (Head, error) {
 	m := u.next.manifest
-	mine := Kept{Generation: m.Generation, Name: opts.Name, CutAt: m.CutAt, Manifest: u.ref, Final: opts.ExitCode != nil}
+	mine := Kept{Generation: m.Generation, Name: opts.Name, CutAt: m.CutAt, Lag: wallclock.Lag(m.CutAt), Manifest: u.ref, Final: opts.ExitCode != nil}
 	w.mu.Lock()
 	cur, with, audited := w.head, u.deferred, w.audited
 	with.Drop = w.takeGarbageBesideLocked()
@@ -167,7 +168,7 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (Hea
 		h.push(mine)
 		h.retire(opts.Hold)
 		if short {
-			h.shed(time.Now(), opts.Hold)
+			h.shed(wallclock.Now(), opts.Hold)
 		}
 		h.Needs, h.Footprint, h.Ran = m.Needs, m.Footprint, time.Since(w.zero)
 		switch {

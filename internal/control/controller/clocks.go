@@ -25,6 +25,7 @@ type clocks struct {
 	// agreed is how far ahead of the leader's clock the present was when that was last worked out.
 	agreed   time.Duration
 	agreedAt time.Time
+	disputed bool
 }
 
 // A clockReading is what a node's clock showed, and when that was heard by the leader's monotonic clock.
@@ -78,17 +79,19 @@ func (c *clocks) skews() (least, most time.Duration, known bool) {
 	return all[(len(all)-1)/2], all[len(all)/2], len(c.readings) > 0
 }
 
-// present returns the time by most clocks. The leader's own decides between two halves. It is cheap enough for each renewal.
-func (c *clocks) present() time.Time {
+// present returns the time by most clocks. The leader's own decides between two halves, but is not sure against
+// a single other. It is cheap enough for each renewal.
+func (c *clocks) present() (_ time.Time, sure bool) {
 	c.mu.Lock()
-	agreed, at := c.agreed, c.agreedAt
+	agreed, at, disputed := c.agreed, c.agreedAt, c.disputed
 	c.mu.Unlock()
 	if time.Since(at) > time.Second {
 		least, most, _ := c.skews()
 		agreed, at = min(max(least, 0), most), time.Now()
 		c.mu.Lock()
-		c.agreed, c.agreedAt = agreed, at
+		disputed = least != most && len(c.readings) < 2
+		c.agreed, c.agreedAt, c.disputed = agreed, at, disputed
 		c.mu.Unlock()
 	}
-	return at.Round(0).Add(agreed + time.Since(at)) // A step of the leader's clock since then does not show.
+	return at.Round(0).Add(agreed + time.Since(at)), !disputed // A step of the leader's clock since then does not show.
 }

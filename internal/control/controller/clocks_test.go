@@ -52,8 +52,9 @@ func TestThePresentIsThatOfMostClocks(t *testing.T) {
 			all.hear(fmt.Sprint(i), time.Now().Add(ahead).UnixMilli())
 		}
 		for range 2 {
-			if got := time.Until(all.present()).Round(time.Hour); got != c.want {
-				t.Errorf("%s: the present is %v ahead, want %v", name, got, c.want)
+			now, sure := all.present()
+			if got := time.Until(now).Round(time.Hour); got != c.want || sure == (len(c.others) == 1) {
+				t.Errorf("%s: the present is %v ahead, want %v; sure: %v", name, got, c.want, sure)
 			}
 		}
 	}

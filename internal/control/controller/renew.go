@@ -14,6 +14,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/base/wallclock"
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/control/wire"
@@ -173,7 +174,13 @@ func (svc leaseService) Contest(ctx context.Context, req *connect.Request[v1.Con
 // grant returns the answer to send after a sync, or nil if the lease's record must be read first.
 func (svc leaseService) grant(r placement.Renewal) *v1.RenewResponse {
 	var state lease.State
-	res := &v1.RenewResponse{Floor: wire.Level, PresentMs: svc.clocks.present().UnixMilli()}
+	res := &v1.RenewResponse{Floor: wire.Level}
+	if time.Since(svc.start) > present { // The first nodes to be heard may share the leader's machine.
+		if now, sure := svc.clocks.present(); sure {
+			res.PresentMs = now.UnixMilli()
+			wallclock.Agree(res.PresentMs, time.Now()) // The leader dates rollbacks and forks.
+		}
+	}
 	svc.do(func(now time.Duration) {
 		state, res.ReportVersion = svc.sched.Renew(now, r)
 		res.Keeps = svc.sched.Keeps(r.Owner.Node)
