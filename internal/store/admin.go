@@ -33,6 +33,8 @@ type Status struct {
 	Name  string `json:"name"`
 	Zone  string `json:"zone,omitempty"`
 	State State  `json:"state"`
+	// Issued is the Unix time of the node's bundle.
+	Issued int64 `json:"issued,omitempty"`
 	// Reason says what keeps the node from being ready.
 	Reason string `json:"reason,omitempty"`
 	// Members maps the name of each node of the store to its peer address.

@@ -21,7 +21,7 @@ func (n *node) serveStatus(ctx context.Context, _ struct{}) (Status, error) {
 
 // status asks the groups' leaders, so that a node that is behind never calls itself ready.
 func (n *node) status(ctx context.Context) Status {
-	s := Status{Name: n.cfg.Name, Zone: n.cfg.Zone, State: Joining}
+	s := Status{Name: n.cfg.Name, Zone: n.cfg.Zone, State: Joining, Issued: n.cfg.Identity.Issued().Unix()}
 	if why := n.waiting.Load(); why != nil {
 		s.Reason = *why
 	}

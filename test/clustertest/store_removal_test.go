@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/store"
@@ -19,6 +20,8 @@ type fakeStores struct {
 	mu      sync.Mutex
 	members map[string]string
 	leaving bool
+	// issued is when the bundle of s2 was.
+	issued int64
 }
 
 func (c *cluster) addStores() *fakeStores {
@@ -29,7 +32,7 @@ func (c *cluster) addStores() *fakeStores {
 		mux := http.NewServeMux()
 		mux.Handle("/admin/status", peer.Handle(func(context.Context, struct{}) (status store.Status, _ error) {
 			s.with(func() {
-				status = store.Status{Name: name, State: store.Ready, Members: maps.Clone(s.members)}
+				status = store.Status{Name: name, State: store.Ready, Issued: s.issued, Members: maps.Clone(s.members)}
 				if s.members[name] == "" { // Another machine answers there, so the node counts as down.
 					status.Name = ""
 				} else if name == "s2" && s.leaving {
@@ -113,4 +116,15 @@ func TestANewLeaderFinishesAnInterruptedRemoval(t *testing.T) {
 	equal(t, c.isRevoked("store/s2"), false)
 	s.with(func() { delete(s.members, "s2") })
 	c.eventually("it is revoked", func() bool { return c.isRevoked("store/s2") })
+}
+
+func TestARemovedStoreNodeIsRevokedThoughASuccessorHasItsName(t *testing.T) {
+	t.Parallel()
+	c, s := interruptRemoval(t)
+	c.kill("c1")
+	s.with(func() { s.leaving, s.issued = false, time.Now().Unix()+1 })
+	c.start("c1")
+	c.eventually("it is revoked", func() bool { return c.isRevoked("store/s2") })
+	data, _, _ := c.store.Get(c.ctx, pki.RevokedOthersKey)
+	equal(t, must(pki.ParseRevocations(data))(t)["store/s2"] < s.issued, true)
 }

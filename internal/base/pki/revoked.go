@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -227,5 +228,10 @@ func (id *Identity) CheckPeer(state *tls.ConnectionState) error {
 	if role == "" {
 		return nil
 	}
-	return id.check(role, node, state.VerifiedChains[0][0].NotBefore.Add(backdate))
+	return id.check(role, node, issued(state.VerifiedChains[0][0]))
 }
+
+// Issued returns the time of the identity's certificate, as a [RevocationList] counts it.
+func (id *Identity) Issued() time.Time { return issued(id.pair.Leaf) }
+
+func issued(c *x509.Certificate) time.Time { return c.NotBefore.Add(backdate) }

@@ -28,6 +28,7 @@ var (
 	hasLeaderMetric = monitor.New("stet_controller_has_leader", "1 if this controller knows of a leader.")
 	leadsMetric     = monitor.New("stet_controller_leads", "1 if this controller is the leader.")
 	actorsMetric    = monitor.New("stet_actors", "Actors in each state. Only the leader reports it.", "state")
+	versionMetric   = monitor.New("stet_cluster_version", "The highest version that all nodes have had at once. Only the leader reports it.")
 	workersMetric   = monitor.New("stet_workers", "Workers in each state. Only the leader reports it.", "state")
 )
 
@@ -65,7 +66,9 @@ func (s *server) readMetrics(report monitor.Report) {
 
 func (svc describeService) readMetrics(report monitor.Report) {
 	actors, workers := map[placement.State]float64{placement.StateRunning: 0, placement.StatePending: 0}, map[string]float64{"ready": 0, "down": 0}
+	var version float64
 	svc.look(func(now time.Duration) {
+		version = float64(svc.sched.Version())
 		for state, count := range svc.sched.Census(now) {
 			actors[state] = float64(count)
 		}
@@ -74,6 +77,7 @@ func (svc describeService) readMetrics(report monitor.Report) {
 			workers[v.State]++
 		}
 	})
+	report(versionMetric, version)
 	for state, count := range actors {
 		report(actorsMetric, count, string(state))
 	}

@@ -110,6 +110,8 @@ func (svc nodeService) ListNodes(ctx context.Context, _ *connect.Request[v1.List
 type node struct {
 	*v1.Node
 	private string
+	// issued is the Unix time of a store node's bundle, if it has told.
+	issued int64
 }
 
 func (svc nodeService) nodes(ctx context.Context) ([]node, error) {
@@ -155,15 +157,15 @@ func (svc nodeService) indexedNodes(ctx context.Context) (nodes []node, _ error)
 			if m.Name == svc.Name {
 				n.Detail = "leader"
 			}
-			nodes = append(nodes, node{n, cmp.Or(m.Peer, m.Address)})
+			nodes = append(nodes, node{Node: n, private: cmp.Or(m.Peer, m.Address)})
 		}
 		nodes = append(nodes, svc.unheardVotersLocked()...)
 		for _, name := range svc.sched.Nodes() {
 			v, _ := svc.sched.Node(now, name)
-			nodes = append(nodes, node{&v1.Node{
+			nodes = append(nodes, node{Node: &v1.Node{
 				Name: name, Role: string(pki.Worker), State: v.State, Address: v.Address, Detail: v.Reason,
 				Actors: uint32(v.Actors), MemoryBytes: v.Memory, MemoryFreeBytes: v.MemoryFree, Processor: v.Processor,
-			}, v.Address})
+			}, private: v.Address})
 		}
 	})
 	var probes sync.WaitGroup
@@ -230,7 +232,8 @@ func (svc nodeService) storeNodes(ctx context.Context) (nodes []node) {
 				continue
 			}
 			n := &v1.Node{Name: name, Role: string(pki.Store), State: "down", Address: address}
-			asked[name+" "+address], nodes = true, append(nodes, node{n, address})
+			asked[name+" "+address], nodes = true, append(nodes, node{Node: n, private: address})
+			at := len(nodes) - 1
 			wg.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 				defer cancel()
@@ -240,9 +243,9 @@ func (svc nodeService) storeNodes(ctx context.Context) (nodes []node) {
 						n.Detail = "zone " + status.Zone
 					}
 					ask(status.Members)
-					if status.State == store.Ready {
-						mu.Lock()
-						defer mu.Unlock()
+					mu.Lock()
+					defer mu.Unlock()
+					if nodes[at].issued = status.Issued; status.State == store.Ready {
 						maps.Copy(members, status.Members)
 					}
 				}

@@ -105,7 +105,7 @@ func (svc nodeService) removeStore(ctx context.Context, name string) error {
 	admin := store.NewAdmin(svc.Identity.ClientTLS(pki.Store))
 	defer admin.Close()
 	for asked := (time.Time{}); ; {
-		state, witness := svc.storeState(ctx, name)
+		state, witness := storeState(svc.storeNodes(ctx), name)
 		switch {
 		case state == store.Left:
 			return nil
@@ -132,8 +132,7 @@ func (svc nodeService) removeStore(ctx context.Context, name string) error {
 }
 
 // storeState returns the state of a store node, which is Left if the others no longer know it, and the address of another that is ready, if any.
-func (svc nodeService) storeState(ctx context.Context, name string) (state store.State, witness string) {
-	nodes := svc.storeNodes(ctx)
+func storeState(nodes []node, name string) (state store.State, witness string) {
 	if i := slices.IndexFunc(nodes, func(n node) bool { return n.Name != name && n.State == string(store.Ready) }); i >= 0 {
 		state, witness = store.Left, nodes[i].private
 	}
@@ -173,7 +172,12 @@ func (svc nodeService) revokeRemoved() {
 		}
 		rest := idleRemoval
 		for holder, until := range pending {
-			state, _ := svc.storeState(svc.ctx, strings.TrimPrefix(holder, string(pki.Store)+"/"))
+			name, nodes := strings.TrimPrefix(holder, string(pki.Store)+"/"), svc.storeNodes(svc.ctx)
+			state, _ := storeState(nodes, name)
+			// A successor may have taken the name before any leader saw it free.
+			if slices.ContainsFunc(nodes, func(n node) bool { return n.Name == name && n.State == string(store.Ready) && n.issued > until }) {
+				state = store.Left
+			}
 			if state != store.Ready {
 				rest = time.Second
 			}

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/stet-run/stet/internal/base/version"
 )
 
 const (
@@ -90,7 +88,7 @@ func (s *Scheduler) misfit(n *node, need need) string {
 		return "is down"
 	case !s.answers(n.current) || n.current.silent:
 		return unanswering
-	case s.Version() > max(n.Version, version.Oldest):
+	case s.tooOld(n):
 		return "runs a release that is too old for it"
 	case n.Cordoned && !need.anywhere:
 		return "is cordoned"

@@ -6,6 +6,8 @@ import "github.com/stet-run/stet/internal/base/version"
 // store what only that version can read, so one that joins below it gets no actors.
 func (s *Scheduler) Version() version.Version { return max(s.version, version.Oldest) }
 
+func (s *Scheduler) tooOld(n *node) bool { return s.Version() > max(n.Version, version.Oldest) }
+
 // SetOthersVersion takes the lowest version among the listed nodes that are not workers.
 func (s *Scheduler) SetOthersVersion(v version.Version) { s.othersVersion = v }
 

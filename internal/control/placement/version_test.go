@@ -28,6 +28,9 @@ func TestTheVersionRisesOnlyWithTheLastNodeAndNeverFalls(t *testing.T) {
 		if reason := s.misfit(s.nodes["c"], need{}); (reason == "") != want {
 			t.Fatalf("in a cluster of version %d, worker c %q", s.Version(), reason)
 		}
+		if v, _ := s.Node(time.Millisecond, "c"); (v.Reason == "") != want {
+			t.Fatalf("in a cluster of version %d, worker c is listed with %q", s.Version(), v.Reason)
+		}
 	}
 	s.SetOthersVersion(next)
 	renew("a", next, old, old)

@@ -240,6 +240,9 @@ func (s *Scheduler) Node(now time.Duration, name string) (NodeView, bool) {
 	if n.Next {
 		v.Reason = cmp.Or(v.Reason, "next in line")
 	}
+	if s.answers(n.current) && s.tooOld(n) {
+		v.Reason = cmp.Or(v.Reason, "its release is too old for the cluster: upgrade it")
+	}
 	if s.answers(n.current) && n.hidden {
 		v.Reason = "no gateway reaches it"
 	}
