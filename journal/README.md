@@ -115,6 +115,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Output passes through a file](output-and-a-killed-worker.md)
 - [Commands whose caller has gone](abandoned-commands.md)
 - [The packages: durable by default, and files as commands](sdks.md)
+- [File calls as typed operations](file-calls.md)
 
 ## Tenants and credentials
 

@@ -22,7 +22,7 @@ These are from `go test ./sdk -run - -bench Interfaces -benchtime 3x` at 79b5521
 |---|---|
 | The worker opens the actor's files | Reasoned only. It would need no shell and save the start of a process. But each write would have to be kept out of cuts, and a process with the host's rights would follow an actor's paths. |
 | A helper program in every actor | Reasoned only. Each restore and upgrade would have to provide it. |
-| Short shell scripts, run as commands | Built. Moves, cuts, rights and request ids come with that. An image without a shell has no file calls. |
+| Short shell scripts, run as commands | Built. Moves, cuts, rights and request ids come with that. An image without a shell has no file calls. Since replaced by [a helper program](file-calls.md). |
 
 Contents are plain HTTP bodies, since curl cannot frame a stream and JSON would cost base64. Python's standard library has no HTTP/2, so nothing that the packages use is bidirectional.
 

@@ -9,7 +9,6 @@ import (
 	"io"
 	"net/http"
 	"path"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -48,14 +47,12 @@ const (
 	crowd = 3000
 )
 
-// boasts returns a script that answers a file call with so many records in a directory whose name is long.
-func boasts(records int) string {
-	return `printf '/\0/%04000d\0\0\0' 0; yes 81a4/0/1/0/0/root/root/x/0/./f// | head -n ` + strconv.Itoa(records)
-}
+// longPath is a directory whose path is so long that each file in it takes 8 KiB of a listing.
+var longPath = strings.Repeat(strings.Repeat("d", 249)+"/", 16)
 
-// replaces returns the start of a script that puts another in the place of a program which file calls use.
-func replaces(program, script string) string {
-	return fmt.Sprintf("cat >own <<'END'\n#!/bin/sh\n%s\nEND\nchmod +x own && mv own /usr/local/bin/%s && touch ready; ", script, program)
+// fillsLongPath returns the start of a script that makes so many files there.
+func fillsLongPath(files int) string {
+	return fmt.Sprintf("mkdir -p %[1]s && (cd %[1]s && seq %[2]d | xargs touch) && touch ready; ", longPath, files)
 }
 
 // Greeds lists those that any cluster can be given.
@@ -66,7 +63,7 @@ var Greeds = []Greed{
 	{Name: "odd-names", script: greedy + "names"},
 	{Name: "leases", script: greedy + "leases"},
 	{Name: "heap-of-a-cut", script: greedy + "heap"},
-	{Name: "heap-of-a-call", script: replaces("sh", boasts(3000)) + rests, call: listFiles, callers: 4},
+	{Name: "heap-of-a-call", script: fillsLongPath(3000) + rests, call: listFiles, callers: 4},
 	{Name: "forks", script: "touch ready; for i in 1 2 3 4; do while :; do (:); done & done; wait"},
 	{Name: "labels", script: "touch ready; for i in $(seq 66); do head -c 256K /dev/urandom >noise; " + labels + "$i || echo refused; done; " + rests, bounded: true},
 	{Name: "stored-labels", script: hoards + "until " + labels + "same -w %{http_code} | grep -q 403$; do sleep 0.5; done; echo refused; " + rests, bounded: true, stored: 1 << 20},
@@ -79,7 +76,7 @@ var Greeds = []Greed{
 	{Name: "waiting-requests", script: greedy + "deaf", bounded: fair.OpenFiles()/8 < crowd-100, call: request, callers: min(fair.OpenFiles()/8+100, crowd)},
 	{Name: "stalled-readers", script: "yes | head -c 12M; touch ready; " + rests, call: stallLog, callers: 32},
 	{Name: "saved-files", script: "truncate -s 48M big; touch ready; " + waits, exits: true, call: stallDownload("big"), callers: 10},
-	{Name: "throwaway-volumes", script: replaces("cat", "yes | head -c 24M >big; sync big; "+rests) + waits, exits: true, call: stallDownload("ready"), callers: 6},
+	{Name: "throwaway-volumes", script: "touch ready; " + waits, exits: true, call: fillSavedFiles, callers: 6},
 	{Name: "tiny-images", script: "touch ready; " + rests, call: importTiny, callers: 4},
 	{Name: "stalled-imports", script: "touch ready; " + rests, call: stallImport, callers: 300},
 }
@@ -145,6 +142,10 @@ func stallDownload(file string) func(context.Context, grabber, int) {
 	}
 }
 
+func fillSavedFiles(ctx context.Context, g grabber, _ int) {
+	_, _ = g.api.Exec(ctx, client.Exec{Actor: path.Base(g.name), Args: []string{"sh", "-c", "yes | head -c 24M >big; sync big; " + rests}, SavedFiles: true})
+}
+
 func stallInput(ctx context.Context, g grabber, _ int) {
 	_, _ = g.api.Exec(ctx, client.Exec{Actor: path.Base(g.name), Args: []string{"./greedy", "input"}, Stdin: bytes.NewReader(numbers())})
 }
@@ -157,7 +158,7 @@ func searchLong(ctx context.Context, g grabber, _ int) {
 
 func listFiles(ctx context.Context, g grabber, _ int) {
 	for Sleep(ctx, time.Second) {
-		g.note(errOf(g.api.Files(path.Base(g.name)).List(ctx, ".")))
+		g.note(errOf(g.api.Files(path.Base(g.name)).List(ctx, longPath)))
 	}
 }
 

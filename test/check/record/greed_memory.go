@@ -23,7 +23,7 @@ const (
 
 // MemoryGreeds go on until a bound on a node's memory or on a controller's calls refuses them. None takes over a few GB.
 var MemoryGreeds = []Greed{
-	{Name: "huge-listings", script: replaces("sh", boasts(12000)) + rests, bounded: true, call: listFiles, callers: 4},
+	{Name: "huge-listings", script: fillsLongPath(12000) + rests, bounded: true, call: listFiles, callers: 4},
 	{Name: "names-of-an-image", script: "touch ready; " + rests, bounded: true, call: importNames, callers: 1},
 	{Name: "heavy-calls", script: "touch ready; " + rests, bounded: true, focused: true, call: stallWrite, callers: heavyCalls + 100},
 	{Name: "open-calls", script: "touch ready; " + rests, bounded: true, focused: true, call: followLog, callers: tenantCalls + 100},
