@@ -29,6 +29,7 @@ import (
 	"github.com/stet-run/stet/internal/base/priority"
 	"github.com/stet-run/stet/internal/control/controller"
 	"github.com/stet-run/stet/internal/control/gateway"
+	"github.com/stet-run/stet/internal/control/index"
 	"github.com/stet-run/stet/internal/node/worker"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
@@ -110,7 +111,7 @@ func newCluster(t testing.TB, controllers, workers int, etcd ...string) *cluster
 		name := fmt.Sprint("c", i+1)
 		config := controller.Config{
 			Name: name, Dir: controllerDir(t), Listen: address, Advertise: address, Controllers: c.controllers, Peers: peers,
-			Identity: c.issue(pki.Controller, name), Etcd: controller.Etcd{Endpoints: etcd, Unsynced: true},
+			Identity: c.issue(pki.Controller, name), Etcd: index.Etcd{Endpoints: etcd, Unsynced: true},
 		}
 		n := &node{dir: config.Dir}
 		n.run = func(ctx context.Context) error {

@@ -13,7 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/internal/control/controller"
+	"github.com/stet-run/stet/internal/control/index"
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/snapshot"
@@ -93,7 +93,7 @@ func TestTwoControllersFromBackupsCostNoActorAnything(t *testing.T) {
 		check(t, os.CopyFS(filepath.Join(backups, name), os.DirFS(filepath.Join(n.dir, "etcd"))))
 		run := n.run
 		n.run = func(ctx context.Context) error { // As its unit does.
-			if err := run(ctx); !errors.Is(err, controller.ErrOutdated) {
+			if err := run(ctx); !errors.Is(err, index.ErrOutdated) {
 				return err
 			}
 			return run(ctx)

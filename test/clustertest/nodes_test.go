@@ -17,6 +17,7 @@ import (
 	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/control/controller"
+	"github.com/stet-run/stet/internal/control/index"
 )
 
 // admitted reports whether a server lets a role make a request.
@@ -117,7 +118,7 @@ func TestDeadNodesAreRemovedAndAControllerIsReplaced(t *testing.T) {
 	})
 	config := controller.Config{
 		Name: "c4", Dir: t.TempDir(), Listen: c.address(4, 7100), Advertise: c.address(4, 7100), Controllers: c.controllers,
-		Peers: map[string]string{"c4": c.address(4, 7101)}, Identity: c.issue(pki.Controller, "c4"), Etcd: controller.Etcd{Unsynced: true},
+		Peers: map[string]string{"c4": c.address(4, 7101)}, Identity: c.issue(pki.Controller, "c4"), Etcd: index.Etcd{Unsynced: true},
 	}
 	c.add("c4", &node{run: func(ctx context.Context) error { return controller.RunOn(ctx, config, c.store) }})
 	c.eventually("c4 is ready", func() bool { return states()["c4"] == "ready" })

@@ -13,6 +13,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/control/controller"
+	"github.com/stet-run/stet/internal/control/index"
 )
 
 func TestAControllerWithANewDiskFoundsNothingAlone(t *testing.T) {
@@ -76,7 +77,7 @@ func TestAControllerThatIsPutBackFromABackupJoinsAnew(t *testing.T) {
 	check(t, os.CopyFS(backup, os.DirFS(dir)))
 	run := n.run
 	n.run = func(ctx context.Context) error { // As its unit does.
-		if err := run(ctx); !errors.Is(err, controller.ErrOutdated) {
+		if err := run(ctx); !errors.Is(err, index.ErrOutdated) {
 			return err
 		}
 		return run(ctx)

@@ -16,6 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/control/controller"
 	"github.com/stet-run/stet/internal/control/gateway"
+	"github.com/stet-run/stet/internal/control/index"
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/node/network"
@@ -41,7 +42,7 @@ func (f File) Controller() (controller.Config, error) {
 		Name: id.Node, Dir: f.dir(id), Identity: id, Store: f.nodeS3(id), Controllers: f.Controllers, StorePeers: f.StorePeers,
 		Listen: cmp.Or(f.Listen, hostPort("", ControllerPort)), Advertise: f.Advertise,
 		Peers: f.ControllerPeers, PeerListen: cmp.Or(f.PeerListen, hostPort("0.0.0.0", ControllerPeerPort)),
-		Etcd:      controller.Etcd{Endpoints: f.EtcdEndpoints, Cert: f.EtcdCert, Key: f.EtcdKey, CA: f.EtcdCA},
+		Etcd:      index.Etcd{Endpoints: f.EtcdEndpoints, Cert: f.EtcdCert, Key: f.EtcdKey, CA: f.EtcdCA},
 		HostFiles: engine.HostFilesOf, StoreSize: int64(f.S3Size),
 	}
 	if f.S3Size != 0 && len(f.StorePeers) > 0 {

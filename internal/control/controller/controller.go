@@ -1,9 +1,7 @@
-// Package controller serves Stet's API, and leads placement, failover and drains.
+// Package controller puts a controller together from its parts, and runs it.
 //
-// The controllers elect a leader in etcd. For one term it grants leases and
-// drives package sched; the others pass calls on to it, and carry streams of
-// logs and commands to the workers themselves. A write to etcd that fails ends
-// the term, so what a leader remembers never differs from what it has stored.
+// Every controller has a front, a proxy to the workers and a member or client of etcd. The one that wins
+// an election there also runs a term of package leader, and on that the services of package service.
 package controller
 
 import (
@@ -13,19 +11,20 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"sync"
-	"sync/atomic"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/server/v3/etcdserver"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/front"
+	"github.com/stet-run/stet/internal/control/index"
+	"github.com/stet-run/stet/internal/control/leader"
+	"github.com/stet-run/stet/internal/control/peer"
 	"github.com/stet-run/stet/internal/control/proxy"
 	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/control/revocation"
+	"github.com/stet-run/stet/internal/control/service"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
@@ -46,7 +45,7 @@ type Config struct {
 	// PeerListen is the host:port to bind for that. Empty means Peers[Name].
 	PeerListen string
 	// Etcd, if it has endpoints, is used in place of the embedded one.
-	Etcd  Etcd
+	Etcd  index.Etcd
 	Store blob.Config
 	// StoreSize, if not 0, is the bytes that another maker's service has for the bucket.
 	StoreSize int64
@@ -57,37 +56,28 @@ type Config struct {
 	HostFiles snapshot.HostFiles
 }
 
-// Etcd says how to reach the user's own etcd.
-type Etcd struct {
-	Endpoints []string
-	// Cert, Key and CA are paths of PEM files.
-	Cert, Key, CA string
-	// Unsynced keeps the embedded one from waiting for its disk. It is for tests, in which no machine loses its power.
-	// Those then do not wait for a busy disk; the gain was not measured. It is off, and no setting reaches it, because a
-	// power cut could undo what etcd has acknowledged. It has no journal entry.
-	Unsynced bool
+// A candidate is a controller's parts that outlast its terms.
+type candidate struct {
+	link    *front.Link
+	leader  leader.Config
+	service service.Config
 }
 
-type server struct {
-	Config
-	etcd *clientv3.Client
-	// ready is set once etcd and raft are.
-	ready atomic.Bool
-	// raft is the embedded etcd, or nil.
-	raft  *etcdserver.EtcdServer
-	store blob.Store
-	repo  *snapshot.Repo
-	voter *voter
-	// peers and workers are the clients of those roles.
-	peers, workers *http.Client
-	workerClients  sync.Map    // From an address to its WorkerServiceClient.
-	undialled      chan string // The addresses of workers that a dial has just failed for.
-	leader         atomic.Pointer[leader]
-	// vouched is the last count of writes to the index that this process has heard of.
-	vouched atomic.Uint64
-	proxy   *proxy.Proxy
-	// term is set while this controller leads.
-	term atomic.Pointer[term]
+// Follow implements [index.Candidate].
+func (c candidate) Follow(address string) { c.link.SetLeader(address, nil) }
+
+// Lead implements [index.Candidate].
+func (c candidate) Lead(ctx context.Context, w *index.Writer) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c.leader.Index, c.leader.Vouched, c.service.CheckIndexRoom = w, c.link.Vouched(), w.CheckRoom
+	term, err := leader.New(ctx, c.leader)
+	if err != nil {
+		return err
+	}
+	services := service.Start(term, c.service)
+	c.link.SetLeader(c.leader.Advertise, &front.Local{Handler: services.Handler(front.HandlerOptions), Metrics: term.ReadMetrics})
+	return term.Run(services.Reread)
 }
 
 // Run serves until ctx ends.
@@ -112,17 +102,29 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 		store = blob.Metered(store)
 	}
 	store = request.MarkFailures(store)
-	s := &server{
-		Config: config, voter: newVoter(config), store: store, repo: snapshot.NewRepo(store),
-		peers: &http.Client{Transport: rpc.NewPool(config.Identity, pki.Controller)},
-	}
-	s.workers = &http.Client{Transport: s.workerTransport()}
+	repo, clients := snapshot.NewRepo(store), peer.New(config.Identity)
+	defer clients.Close()
 	logs := &http.Client{Transport: rpc.NewNarrowPool(config.Identity, pki.Worker)}
 	defer logs.CloseIdleConnections()
-	s.proxy = proxy.New(proxy.Config{Leader: leaderLink{s}, Workers: s.workers, Logs: logs, Repo: s.repo, Qualify: scope{}.in})
-	defer s.peers.CloseIdleConnections()
-	defer s.workers.CloseIdleConnections()
-	s.setLeader("", nil)
+	db := index.New(index.Config{
+		Name: config.Name, Dir: config.Dir, Advertise: config.Advertise, Controllers: config.Controllers, Client: clients.Controllers,
+		Peers: config.Peers, PeerListen: config.PeerListen, Etcd: config.Etcd, Identity: config.Identity,
+	})
+	link, voter := front.NewLink(clients.Controllers, db.Ready), front.NewVoter(config.Name, config.Advertise)
+	revocations := revocation.Lists{Store: store, Identity: config.Identity}
+	streams := proxy.New(proxy.Config{Leader: link, Workers: clients.Workers, Logs: logs, Repo: repo, Qualify: front.Qualify})
+	handler := front.Handler(front.Config{
+		Link: link, Proxy: streams, Voter: voter, Repo: repo, Revoked: revocations, Reach: peer.Prober{Clients: clients, Store: store},
+		Rejoin: db.Rejoin, JoinSecret: config.Store.SecretKey,
+	})
+	self := candidate{
+		link:   link,
+		leader: leader.Config{Name: config.Name, Advertise: config.Advertise, Store: store, Repo: repo, Clients: clients, Voter: voter, Revocations: revocations},
+		service: service.Config{
+			Name: config.Name, Identity: config.Identity, Clients: clients, Store: store, Repo: repo, AccessKey: config.Store.AccessKey,
+			StoreSize: config.StoreSize, StorePeers: config.StorePeers, HostFiles: config.HostFiles, Revocations: revocations,
+		},
+	}
 
 	l, err := rpc.Listen(ctx, config.Listen, rpc.Thin)
 	if err != nil {
@@ -132,24 +134,23 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 	defer stop()
 	group, running := errgroup.WithContext(running)
 	group.Go(func() error {
-		api := rpc.NewServer(running, config.Identity.PublicTLS(), rpc.Vet(config.Identity, s.admitJoiners(s.handler())))
+		api := rpc.NewServer(running, config.Identity.PublicTLS(), rpc.Vet(config.Identity, handler))
 		api.ConnContext = func(ctx context.Context, c net.Conn) context.Context { return request.NoteConnection(ctx, c) }
 		api.ConnState = fair.Connections(fair.OpenFiles() * 3 / 4)
-		defer context.AfterFunc(running, func() { s.proxy.Abort(); api.Close() })()
+		defer context.AfterFunc(running, func() { streams.Abort(); api.Close() })()
 		return rpc.ServeOn(api, l)
 	})
-	go s.watchRevocations(running, pki.RevokedWorkersKey)
-	go s.watchRevocations(running, pki.RevokedOthersKey)
+	go revocations.Watch(running, pki.RevokedWorkersKey)
+	go revocations.Watch(running, pki.RevokedOthersKey)
 	go rpc.WatchRevocations(running, config.Identity, config.Controllers) // This one alone may lack the store.
-	stopEtcd, err := s.openEtcd(running, group)
+	stopEtcd, err := db.Open(running, group)
 	if err != nil {
 		stop()
 		return unlessDone(ctx, cmp.Or(group.Wait(), err))
 	}
 	defer stopEtcd()
-	s.ready.Store(true)
-	group.Go(func() error { return s.campaign(running) })
-	group.Go(func() error { return s.announce(running) })
+	group.Go(func() error { db.Campaign(running, self); return nil })
+	group.Go(func() error { link.Announce(running, config.Advertise); return nil })
 	return unlessDone(ctx, group.Wait())
 }
 
@@ -158,12 +159,4 @@ func unlessDone(ctx context.Context, err error) error {
 		return nil
 	}
 	return err
-}
-
-func (s *server) worker(address string) stetv1connect.WorkerServiceClient {
-	c, ok := s.workerClients.Load(address)
-	if !ok {
-		c, _ = s.workerClients.LoadOrStore(address, stetv1connect.NewWorkerServiceClient(s.workers, "https://"+address))
-	}
-	return c.(stetv1connect.WorkerServiceClient)
 }

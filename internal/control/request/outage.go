@@ -96,3 +96,14 @@ func (s markingStore) Commit(ctx context.Context, c blob.Commit) (string, error)
 	etag, err := s.Store.Commit(ctx, c)
 	return etag, markFailure(err)
 }
+
+// WhileStoreAnswers is StoreTimeout for work that takes many calls: it bounds the time in which none succeeds.
+func WhileStoreAnswers(ctx context.Context, work func(context.Context) error) error {
+	ctx, cancel := blob.WhileAdvancing(ctx, StoreTimeout)
+	defer cancel()
+	err := work(ctx)
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}

@@ -10,8 +10,8 @@ import (
 func times(n int, stories ...string) []string { return slices.Repeat(stories, n) }
 
 var (
-	hideLosses     = Edit{"internal/control/controller/loss.go", "if b.covers(l) {", "if false {"}
-	trustSlowCalls = Edit{"internal/control/controller/loss.go", "l.Epoch < early || !counts(l)", "l.Epoch < early || true"}
+	hideLosses     = Edit{"internal/control/service/loss.go", "if b.covers(l) {", "if false {"}
+	trustSlowCalls = Edit{"internal/control/service/loss.go", "l.Epoch < early || !counts(l)", "l.Epoch < early || true"}
 )
 
 // Bugs has one or more for each promise.
@@ -51,7 +51,7 @@ var Bugs = []Bug{
 		"internal/node/worker/lease.go", "w.host.Extend(id, deadline)", "w.host.Extend(id, deadline+time.Hour)",
 	}}},
 	{"early-drain", judge.Lossless, history.Plain, times(3, "death-after-drain"), []Edit{{
-		"internal/control/controller/drain.go", "empty && v.Empty", "empty",
+		"internal/control/service/drain.go", "empty && v.Empty", "empty",
 	}}},
 	{"runs-after-last-cut", judge.Lossless, history.Plain, times(2, "death-after-drain"), []Edit{
 		{"internal/node/actor/cut.go", "Hold: handover != nil,", ""},
@@ -83,7 +83,7 @@ var Bugs = []Bug{
 	{"move-hides-loss", judge.Lossless, history.Plain, times(8, "death-in-call"), []Edit{hideLosses, trustSlowCalls}},
 	{"slow-call-hides-loss", judge.Lossless, history.Plain, times(5, "death-in-slow-call"), []Edit{trustSlowCalls}},
 	{"drain-hides-loss", judge.Lossless, history.Plain, times(6, "death-in-drain"), []Edit{trustSlowCalls, {
-		"internal/control/controller/drain_losses.go", "resided && l.Epoch >= epoch", "resided && epoch == 0",
+		"internal/control/service/drain_losses.go", "resided && l.Epoch >= epoch", "resided && epoch == 0",
 	}}},
 	{"failed-move-ends-source", judge.Lossless, history.Plain, times(6, "target-fails"), []Edit{{
 		"internal/node/life/handover.go", "h.thaw(func() { h.finish(err) })", "h.fail(err)",
@@ -98,7 +98,7 @@ var Bugs = []Bug{
 		"internal/engine/memory/family.go", "b.waste += apart; b.estate == nil", "b.waste, b.estate = b.waste+apart, nil; true",
 	}}},
 	{"image-removed-in-use", judge.Restorable, history.Imaged, times(1, "calm"), []Edit{{
-		"internal/control/controller/images.go", `users[e.Build]; user != ""`, "users[e.Build]; false",
+		"internal/control/service/images.go", `users[e.Build]; user != ""`, "users[e.Build]; false",
 	}}},
 	{"shortage-ends-oldest", judge.Isolated, history.Plain, times(2, "neighbour-fills-disk"), []Edit{{
 		"internal/node/actor/disk.go", "if spare < d.Floor() {", "if spare < d.Floor() { if len(instances) > 1 { instances[0].cancel(context.DeadlineExceeded) }",
@@ -111,7 +111,7 @@ var Bugs = []Bug{
 	}}},
 
 	{"ack-of-abandoned", judge.Durable, history.Plain, times(8, "death-in-call"), []Edit{{
-		"internal/control/controller/checkpoint.go", "err == nil && h.Abandoned", "false",
+		"internal/control/service/checkpoint.go", "err == nil && h.Abandoned", "false",
 	}}},
 	{"short-patch", judge.Whole, history.Large, times(1, "calm", "death"), []Edit{
 		{"internal/snapshot/prints.go", "mask |= 1 << i", "mask |= 1 << i & 0x7fff"},
@@ -140,16 +140,16 @@ var Bugs = []Bug{
 		"internal/control/gateway/proxy.go", "r.wake()", "if r.wake(); true { return refusal{http.StatusServiceUnavailable, \"asleep\"} }",
 	}}},
 	{"ids-ignored", judge.Once, history.Branching, times(1, "calm"), []Edit{{
-		"internal/control/controller/once.go", `if req.GetRequestId() == "" {`, "if true {",
+		"internal/control/request/once.go", `if req.GetRequestId() == "" {`, "if true {",
 	}}},
 	{"ids-die-with-leader", judge.Once, history.Branching, times(2, "calm", "controller-restart"), []Edit{{
-		"internal/control/controller/once.go", "dropped = append(dropped, l.Put(e)...)", "_ = e",
+		"internal/control/request/once.go", "dropped = append(dropped, l.Put(e)...)", "_ = e",
 	}}},
 	{"rollback-to-latest", judge.Branches, history.Branching, times(1, "calm"), []Edit{{
 		"internal/snapshot/lifecycle.go", "target, err := h.restorable(generation)", "target, err := h.restorable(0)",
 	}}},
 	{"fork-without-cut", judge.Branches, history.Branching, times(2, "calm"), []Edit{{
-		"internal/control/controller/fork.go", `saved, err := svc.checkpoints.checkpointSince(ctx, id, "", since)`, "saved, err := &v1.CheckpointResponse{}, error(nil)",
+		"internal/control/service/fork.go", `saved, err := svc.checkpoints.checkpointSince(ctx, id, "", since)`, "saved, err := &v1.CheckpointResponse{}, error(nil)",
 	}}},
 	{"gateway-resends", judge.Delivered, history.DurableReplies, times(1, "calm"), []Edit{{
 		"internal/control/gateway/web.go", "return x.reply, nil",
@@ -182,6 +182,6 @@ var Bugs = []Bug{
 		"internal/control/wire/loss.go", "if l.Requested() {", "if true {",
 	}}},
 	{"list-shows-all", judge.Private, history.Tenant, times(1, "calm"), []Edit{{
-		"internal/control/controller/describe.go", "callerOf(ctx).role != tenantRole", "true",
+		"internal/control/service/describe.go", "PageToken, !caller.IsTenant(ctx)", "PageToken, true",
 	}}},
 }

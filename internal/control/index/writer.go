@@ -1,0 +1,178 @@
+package index
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stet-run/stet/internal/control/request/ledger"
+)
+
+var errDeposed = errors.New("another controller leads")
+
+// A Writer is the access to etcd of one term's leader. Goroutines may share it.
+type Writer struct {
+	db *DB
+	// revision is that at which the leader's key was made.
+	revision int64
+}
+
+// whileLeading begins a transaction that does nothing once the leader's key is another.
+func (w *Writer) whileLeading(ctx context.Context) clientv3.Txn {
+	return w.db.etcd.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(leaderKey), "=", w.revision))
+}
+
+// Load reads the index.
+func (w *Writer) Load(ctx context.Context) (*Contents, error) {
+	// No lease is granted meanwhile, and decoding the actors is most of the work. IDs begin with a random hex digit.
+	const splits = "2468ace"
+	var group errgroup.Group
+	parts := make([]Contents, len(splits)+1)
+	for i := range parts {
+		from, to := indexPrefix, clientv3.GetPrefixRangeEnd(indexPrefix)
+		if i > 0 {
+			from = actorKeys + splits[i-1:i]
+		}
+		if i < len(splits) {
+			to = actorKeys + splits[i:i+1]
+		}
+		group.Go(func() error { return w.scanRange(ctx, from, to, parts[i].add) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, fmt.Errorf("load index: %w", err)
+	}
+	// The actors' keys come before all others.
+	x := &parts[len(splits)]
+	for _, part := range parts[:len(splits)] {
+		x.Actors = append(x.Actors, part.Actors...)
+	}
+	return x, nil
+}
+
+// LoadRequests reads what earlier leaders have stored of the calls with a request id.
+func (w *Writer) LoadRequests(ctx context.Context) (entries []ledger.Entry, err error) {
+	err = w.scanRange(ctx, requestKeys, clientv3.GetPrefixRangeEnd(requestKeys), func(_ string, value []byte) error { return appendJSON(&entries, value) })
+	return entries, err
+}
+
+func (w *Writer) scanRange(ctx context.Context, from, to string, each func(key string, value []byte) error) error {
+	for {
+		call, cancel := context.WithTimeout(ctx, etcdTimeout)
+		page, err := w.db.etcd.Get(call, from, clientv3.WithRange(to), clientv3.WithLimit(5000))
+		cancel()
+		if err != nil {
+			return err
+		}
+		for _, kv := range page.Kvs {
+			if err := each(string(kv.Key), kv.Value); err != nil {
+				return fmt.Errorf("%s: %w", kv.Key, err)
+			}
+			from = string(kv.Key) + "\x00"
+		}
+		if !page.More {
+			return nil
+		}
+	}
+}
+
+// Commit makes the writes in order, each only while this term lasts. With none, it still confirms that through a quorum.
+func (w *Writer) Commit(ctx context.Context, entries []Write) error {
+	for {
+		// Etcd answers a transaction without any operation from its local copy.
+		ops := []clientv3.Op{clientv3.OpGet(leaderKey)}
+		// Nor does it take two writes of one key.
+		seen := map[string]bool{}
+		for size, tied := 0, false; len(entries) > 0; entries = entries[1:] {
+			e := entries[0]
+			full := len(ops) >= maxTxnOps-2 || size >= maxTxnBytes
+			if seen[e.key] || full && (!tied || e.tied) || e.tied && len(entries) > 1 && seen[entries[1].key] {
+				break
+			}
+			seen[e.key], tied = true, e.tied
+			if e.value == nil {
+				ops = append(ops, clientv3.OpDelete(e.key))
+				continue
+			}
+			data, err := json.Marshal(e.value)
+			if err != nil {
+				return err
+			}
+			ops, size = append(ops, clientv3.OpPut(e.key, string(data))), size+len(data)
+		}
+		call, cancel := context.WithTimeout(ctx, etcdTimeout)
+		res, err := w.whileLeading(call).Then(ops...).Commit()
+		cancel()
+		switch {
+		case err != nil:
+			return fmt.Errorf("write index: %w", err)
+		case !res.Succeeded:
+			return errDeposed
+		case len(entries) == 0:
+			return nil
+		}
+	}
+}
+
+// Empty deletes the index and the request ids.
+func (w *Writer) Empty(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	res, err := w.whileLeading(ctx).Then(clientv3.OpDelete(indexPrefix, clientv3.WithPrefix()), clientv3.OpDelete(requestKeys, clientv3.WithPrefix())).Commit()
+	if err != nil {
+		return fmt.Errorf("empty the index: %w", err)
+	} else if !res.Succeeded {
+		return errDeposed
+	}
+	return nil
+}
+
+// Yield ends the term in favour of the named controller. With the user's own etcd all may then stand, this one last.
+func (w *Writer) Yield(ctx context.Context, to string) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), etcdTimeout)
+	defer cancel()
+	raft := w.db.raft
+	if raft == nil {
+		_, err := w.whileLeading(ctx).Then(clientv3.OpDelete(leaderKey)).Commit()
+		return err
+	}
+	for _, m := range raft.Cluster().Members() {
+		if m.Name == to {
+			return raft.MoveLeader(ctx, uint64(raft.MemberID()), uint64(m.ID))
+		}
+	}
+	return fmt.Errorf("%s is no member of etcd", to)
+}
+
+// Voters names the controllers that have a vote in the embedded etcd.
+func (w *Writer) Voters() (names []string) {
+	if w.db.raft == nil {
+		return nil
+	}
+	for _, m := range w.db.raft.Cluster().Members() {
+		if m.Name != "" {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
+// RemoveVoter takes that vote from a controller, if it has one.
+func (w *Writer) RemoveVoter(ctx context.Context, name string) error {
+	if w.db.raft == nil {
+		return nil
+	}
+	for _, m := range w.db.raft.Cluster().Members() {
+		if m.Name != name {
+			continue
+		}
+		if _, err := w.db.etcd.MemberRemove(ctx, uint64(m.ID)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

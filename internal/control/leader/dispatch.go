@@ -1,0 +1,183 @@
+package leader
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+var (
+	stopModes = map[placement.Kind]v1.StopRequest_Mode{
+		placement.Stop: v1.StopRequest_MODE_SAVE, placement.ForceStop: v1.StopRequest_MODE_FORCE, placement.Kill: v1.StopRequest_MODE_KILL,
+		placement.Evict: v1.StopRequest_MODE_EVICT,
+	}
+	outcomes = map[v1.Outcome_Result]placement.Outcome{
+		v1.Outcome_RESULT_DONE: placement.Done, v1.Outcome_RESULT_STALE: placement.Stale,
+		v1.Outcome_RESULT_FAILED: placement.Failed, v1.Outcome_RESULT_BAD_COMMAND: placement.BadCommand,
+	}
+	phases = map[snapshot.State]placement.Phase{
+		snapshot.Active: placement.Running, snapshot.Suspended: placement.Suspended, snapshot.Exited: placement.Exited, snapshot.Removed: placement.Removed,
+	}
+)
+
+// A dispatcher turns the scheduler's commands into calls of workers and swaps of heads.
+type dispatcher struct{ t *Term }
+
+// command carries out one of the scheduler's commands.
+func (d dispatcher) command(ctx context.Context, c placement.Command) {
+	var r placement.Result
+	began := time.Now()
+	if c.Address != "" {
+		if r = d.commandWorker(ctx, c); r.Outcome == placement.Unanswered {
+			r = d.commandWorker(ctx, c) // The first may have met a connection from before a reboot.
+		}
+	} else {
+		r = d.commandStore(ctx, c)
+	}
+	if ctx.Err() == nil && (c.Kind != placement.Read || r.Error != "") {
+		slog.Info(string(c.Kind), "actor", c.ID, "to", c.To.Node, "took", time.Since(began), "stale", r.Outcome == placement.Stale, "error", r.Error)
+	}
+	d.t.do(func(now time.Duration) {
+		d.t.endCommandLocked(c.Token)
+		if d.t.ctx.Err() == nil {
+			d.t.sched.Done(now, c.ID, c.Token, r)
+		}
+	})
+}
+
+func (d dispatcher) commandWorker(ctx context.Context, c placement.Command) placement.Result {
+	var res *connect.Response[v1.Outcome]
+	var err error
+	switch c.Kind {
+	case placement.Prepare, placement.Drop:
+		res, err = d.t.config.Clients.Worker(c.Address).Prepare(ctx, connect.NewRequest(&v1.PrepareRequest{Id: c.ID, Tenant: c.Tenant, Lease: c.To.Lease, Epoch: c.Epoch, Drop: c.Kind == placement.Drop}))
+	case placement.Start:
+		res, err = d.t.config.Clients.Worker(c.Address).Start(ctx, connect.NewRequest(&v1.StartRequest{
+			Id: c.ID, Tenant: c.Tenant, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken, Handed: c.From == c.To, Unrun: c.Unrun,
+			Failover: c.From != c.To && c.From != lease.Owner{},
+		}))
+	default:
+		to := &v1.Owner{Node: c.To.Node, Lease: c.To.Lease}
+		mode := stopModes[c.Kind]
+		if c.IfIdle {
+			mode = v1.StopRequest_MODE_IDLE
+		}
+		res, err = d.t.config.Clients.Worker(c.Address).Stop(ctx, connect.NewRequest(&v1.StopRequest{Id: c.ID, Epoch: c.Epoch, To: to, ToAddress: c.ToAddress, Mode: mode, Committed: c.Saved}))
+	}
+	if err != nil {
+		return placement.Result{Outcome: placement.Unanswered, Error: rpc.Message(err)}
+	}
+	return placement.Result{
+		Outcome: outcomes[res.Msg.Result], Error: res.Msg.Error, TargetFailed: res.Msg.TargetFailed, TargetAway: res.Msg.TargetAway, Report: reportOf(res.Msg.Report),
+	}
+}
+
+func reportOf(r *v1.Report) *placement.Report {
+	if r == nil {
+		return nil
+	}
+	report := &placement.Report{Lease: r.Lease, Version: r.Version, Cordon: r.Cordon, Kept: r.Kept}
+	for _, in := range r.Stuck {
+		report.Stuck = append(report.Stuck, placement.Stuck{ID: in.Id, Epoch: in.Epoch, Cut: string(in.Cut), To: lease.Owner{Node: in.To.GetNode(), Lease: in.To.GetLease()}})
+	}
+	for _, in := range r.Arriving {
+		report.Arriving = append(report.Arriving, placement.Instance{ID: in.Id, Epoch: in.Epoch})
+	}
+	for _, in := range r.Instances {
+		report.Instances = append(report.Instances, placement.Instance{
+			ID: in.Id, Epoch: in.Epoch, Memory: in.MemoryBytes, Extra: in.ExtraMemoryBytes, Disk: in.DiskBytes, CPU: float64(in.Cpu), Hot: in.Hot,
+			Starved: in.Starved, Needs: reportedNeeds(r, in),
+		})
+	}
+	for _, in := range r.Standbys {
+		report.Standbys = append(report.Standbys, placement.Instance{ID: in.Id, Epoch: in.Epoch})
+	}
+	for _, in := range r.Spent {
+		report.Spent = append(report.Spent, placement.Instance{ID: in.Id, Epoch: in.Epoch, Unrun: in.Unrun})
+	}
+	for _, f := range r.Forwarded {
+		report.Forwarded = append(report.Forwarded, placement.Forwarded{Actor: f.Id, Remote: f.Remote, Lost: f.Lost, Serial: f.Serial})
+	}
+	return report
+}
+
+func (d dispatcher) commandStore(ctx context.Context, c placement.Command) (r placement.Result) {
+	brief, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	var err error
+	switch c.Kind {
+	case placement.Read:
+		r.Head, err = d.readHead(brief, c.ID)
+	case placement.Finish:
+		var cut snapshot.LastCut
+		if err = json.Unmarshal([]byte(c.Cut), &cut); err == nil {
+			err = d.t.config.Repo.Finish(brief, c.ID, c.Epoch, snapshot.Owner(c.From), cut, snapshot.Owner(c.To))
+		}
+	case placement.Recall:
+		err = d.t.config.Repo.Recall(brief, c.ID, c.Epoch, c.Force, c.Life)
+	case placement.Unrecall:
+		err = d.t.config.Repo.Unrecall(brief, c.ID, c.Epoch)
+	case placement.Depose:
+		if err = d.t.config.Repo.Depose(brief, c.ID, c.Epoch, c.From.Node); err == nil {
+			r.Head, err = d.readHead(brief, c.ID)
+		}
+	case placement.Release:
+		_, err = d.t.config.Repo.Claim(brief, snapshot.Head{ID: c.ID, Token: c.HeadToken}, snapshot.Owner{}, c.Unrun)
+	case placement.Suspend:
+		_, err = d.t.config.Repo.Suspend(brief, c.ID)
+	case placement.Rollback:
+		_, err = d.t.config.Repo.Rollback(brief, snapshot.Head{ID: c.ID, Token: c.HeadToken, RollbackID: c.RollbackID}, c.Generation)
+	case placement.Bury:
+		if err = d.t.config.Repo.Remove(brief, c.ID); err == nil {
+			r.Head, err = d.readHead(brief, c.ID)
+		}
+	case placement.Sweep:
+		err = request.WhileStoreAnswers(ctx, func(ctx context.Context) error { return d.t.config.Repo.Sweep(ctx, c.ID) })
+	}
+	switch {
+	case errors.Is(err, snapshot.ErrFenced):
+		r.Outcome = placement.Stale
+	case errors.Is(err, snapshot.ErrNotFound) || errors.Is(err, snapshot.ErrCorrupt):
+		r.Outcome, r.Error = placement.Failed, err.Error()
+	case err != nil:
+		r.Outcome, r.Error = placement.Unanswered, err.Error()
+	}
+	return r
+}
+
+func (d dispatcher) readHead(ctx context.Context, id string) (*placement.Head, error) {
+	h, err := d.t.Heads.Stored(ctx, id)
+	if errors.Is(err, snapshot.ErrNotFound) {
+		err = nil
+	}
+	return &placement.Head{
+		Token: h.Token, Phase: phases[h.State], Epoch: h.Epoch, Owner: lease.Owner(h.Owner), LastOwner: lease.Owner(h.LastOwner),
+		Due: h.Due, Needs: string(h.Needs), Memory: h.Footprint.Memory, Disk: h.Footprint.Disk, Spec: h.Spec,
+	}, err
+}
+
+// retire does what a removal would for a worker that was drained and has long been down. The scheduler asks again if that fails.
+func (d dispatcher) retire(name string) {
+	key, list := pki.Revocation(pki.Worker, name)
+	for holder := range list { // A bundle that was issued since then is a successor's.
+		list[holder] -= int64(placement.Remembered / time.Second)
+	}
+	if err := d.t.config.Revocations.Add(d.t.ctx, key, list); err != nil {
+		slog.Warn("cannot revoke a drained worker", "node", name, "error", err)
+		return
+	}
+	slog.Info("revoked a drained worker that has long been down", "node", name)
+	d.t.do(func(time.Duration) { d.t.sched.Forget(name) })
+}

@@ -1,0 +1,75 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/stet-run/stet/internal/control/placement"
+)
+
+// maxSightings bounds what is remembered of one actor. Its head dates the losses that came earlier.
+const maxSightings = 8
+
+// An epochLog remembers, by actor, from when on this leader has known that its earlier epochs were over.
+type epochLog map[string]*actorEpochs
+
+type actorEpochs struct {
+	sightings []sighting
+	// unsettled says that the actor neither runs nor rests.
+	unsettled bool
+}
+
+// A sighting says that at some time the actor had got over the losses of all epochs before this one.
+type sighting struct {
+	epoch uint64
+	at    time.Time
+}
+
+// note takes an actor's present state.
+func (log epochLog) note(v placement.View) {
+	switch rests := v.Phase == placement.Suspended || v.Phase == placement.Exited; {
+	case v.Address != "":
+		log.settle(v.ID, v.Epoch)
+	case !rests:
+		log.of(v.ID).unsettled = true
+	case v.Epoch != 0:
+		log.settle(v.ID, v.Epoch+1)
+	}
+}
+
+func (log epochLog) of(id string) *actorEpochs {
+	if log[id] == nil {
+		log[id] = &actorEpochs{}
+	}
+	return log[id]
+}
+
+func (log epochLog) settle(id string, epoch uint64) {
+	a := log.of(id)
+	a.unsettled = false
+	if n := len(a.sightings); n == 0 || a.sightings[n-1].epoch < epoch {
+		a.sightings = append(a.sightings[max(0, n+1-maxSightings):], sighting{epoch, time.Now()})
+	}
+}
+
+// at returns the first epoch of an actor whose loss can have been under way at that time or later. It is 0 if nothing is known.
+func (log epochLog) at(id string, when time.Time) uint64 {
+	if a := log[id]; a != nil {
+		for _, s := range slices.Backward(a.sightings) {
+			if !s.at.After(when) {
+				return s.epoch
+			}
+		}
+	}
+	return 0
+}
+
+// changedSince returns the actors that have not stayed in one epoch since that time.
+func (log epochLog) changedSince(when time.Time) (ids []string) {
+	for id, a := range log {
+		if a.unsettled || a.sightings[len(a.sightings)-1].at.After(when) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,91 @@
+package leader
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+// expireEvery is how late an actor may outlive its lifetime.
+const expireEvery = 250 * time.Millisecond
+
+// Expiry returns the end of a lifetime that begins now. In doubt about the time, it takes the later.
+func (t *Term) Expiry(lifetime time.Duration) time.Time {
+	if lifetime == 0 {
+		return time.Time{}
+	}
+	_, ahead, _ := t.Clocks.skews()
+	return time.Now().Add(ahead + lifetime)
+}
+
+// lifetimes holds when actors expire, on the term's clock, so that a later step of the wall clock ends none early. The term's lock guards it.
+type lifetimes struct {
+	start time.Time
+	due   timers.Queue[string]
+	// ahead is how far the present was last found ahead of the leader's clock, at least.
+	ahead time.Duration
+}
+
+// note takes an actor's record as it is written.
+func (l *lifetimes) note(r placement.Record) {
+	at := timers.Never
+	if !r.Spec.Expires.IsZero() && r.Phase != placement.Removing && r.Phase != placement.Removed {
+		at = time.Since(l.start) + time.Until(r.Spec.Expires) - l.ahead
+	}
+	if r.Updating != 0 && r.Phase != placement.Removing && r.Phase != placement.Removed {
+		// An update may land without an answer. Only the head then tells when the actor expires.
+		at = min(at, time.Since(l.start)+storeTimeout)
+	}
+	l.due.Set(r.ID, at)
+}
+
+// A reaper removes the actors whose lifetimes are over.
+type reaper struct{ t *Term }
+
+func (rp reaper) run() {
+	for timers.Sleep(rp.t.ctx, expireEvery) == nil {
+		ahead, _, known := rp.t.Clocks.skews()
+		if !known || time.Since(rp.t.start) < Present { // The first to be heard may share the leader's machine.
+			continue
+		}
+		rp.t.look(func(now time.Duration) {
+			if (ahead - rp.t.lifetimes.ahead).Abs() > clocksAgree {
+				slog.Warn("this controller's clock differs from those of most nodes, by which lifetimes go: check its time service", "ahead", -ahead)
+			}
+			rp.t.lifetimes.ahead = ahead
+			for id, ok := rp.t.lifetimes.due.Pop(now); ok; id, ok = rp.t.lifetimes.due.Pop(now) {
+				go rp.expire(id)
+			}
+		})
+	}
+}
+
+// expire goes by the head, in which a leader that has died since may have extended the lifetime.
+func (rp reaper) expire(id string) {
+	end, err := rp.t.Heads.turns.Lock(rp.t.ctx, id)
+	if err != nil {
+		return
+	}
+	defer end()
+	ctx, cancel := context.WithTimeout(rp.t.ctx, storeTimeout)
+	defer cancel()
+	h, err := rp.t.Heads.Get(ctx, id)
+	ahead, _, _ := rp.t.Clocks.skews()
+	rp.t.do(func(now time.Duration) {
+		_, exists := rp.t.sched.View(now, id)
+		switch {
+		case !exists || h.State == snapshot.Removed:
+		case err != nil:
+			rp.t.lifetimes.due.Set(id, now+storeTimeout)
+		case h.Spec.Expires.IsZero() || time.Now().Add(ahead).Before(h.Spec.Expires):
+			rp.t.sched.Respec(id, h.Spec)
+		default:
+			slog.Info("lifetime is over", "actor", h.Spec.Name)
+			rp.t.sched.Remove(id)
+		}
+	})
+}

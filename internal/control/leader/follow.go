@@ -1,0 +1,42 @@
+package leader
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/chans"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/placement"
+)
+
+// Workers are told whom to follow one after another, at a pace that gives each so long, within these bounds for a round.
+const followEach, followSoonest, followLatest = 30 * time.Millisecond, 2 * time.Second, time.Minute
+
+// tellFollowers returns when the term ends.
+func (d dispatcher) tellFollowers() {
+	if chans.Await(d.t.ctx, d.t.warm) != nil {
+		return
+	}
+	for d.t.ctx.Err() == nil {
+		var followers placement.Followers
+		d.t.look(func(time.Duration) { followers = d.t.sched.Followers() })
+		lists := followers.Lists()
+		round := min(time.Duration(len(lists))*followEach, followLatest)
+		var calls errgroup.Group
+		for address, ids := range lists {
+			calls.Go(func() error {
+				ctx, cancel := context.WithTimeout(d.t.ctx, followSoonest)
+				defer cancel()
+				_, err := d.t.config.Clients.Worker(address).Follow(ctx, connect.NewRequest(&v1.FollowRequest{Ids: ids}))
+				return err
+			})
+			_ = timers.Sleep(d.t.ctx, round/time.Duration(len(lists)))
+		}
+		_ = calls.Wait() // The next round tells them again.
+		_ = timers.Sleep(d.t.ctx, followSoonest-round)
+	}
+}

@@ -1,0 +1,41 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/stet-run/stet/internal/base/chans"
+	"github.com/stet-run/stet/internal/base/monitor"
+	"github.com/stet-run/stet/internal/control/placement"
+)
+
+var (
+	actorsMetric  = monitor.New("stet_actors", "Actors in each state. Only the leader reports it.", "state")
+	versionMetric = monitor.New("stet_cluster_version", "The highest version that all nodes have had at once. Only the leader reports it.")
+	workersMetric = monitor.New("stet_workers", "Workers in each state. Only the leader reports it.", "state")
+)
+
+// ReadMetrics counts the actors and workers, once those have reported.
+func (t *Term) ReadMetrics(report monitor.Report) {
+	if !chans.IsClosed(t.warm) {
+		return
+	}
+	actors, workers := map[placement.State]float64{placement.StateRunning: 0, placement.StatePending: 0}, map[string]float64{"ready": 0, "down": 0}
+	var version float64
+	t.look(func(now time.Duration) {
+		version = float64(t.sched.Version())
+		for state, count := range t.sched.Census(now) {
+			actors[state] = float64(count)
+		}
+		for _, name := range t.sched.Nodes() {
+			v, _ := t.sched.Node(now, name)
+			workers[v.State]++
+		}
+	})
+	report(versionMetric, version)
+	for state, count := range actors {
+		report(actorsMetric, count, string(state))
+	}
+	for state, count := range workers {
+		report(workersMetric, count, state)
+	}
+}

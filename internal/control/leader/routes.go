@@ -1,0 +1,162 @@
+package leader
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/chans"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/placement"
+)
+
+// routesPerMessage also bounds how long a watcher holds the lock.
+const routesPerMessage = 500
+
+// routesPulse is the longest that a stream of routes stays silent.
+const routesPulse = 250 * time.Millisecond
+
+// A routeWatcher is a gateway's stream. The term's lock guards changed.
+type routeWatcher struct {
+	changed map[string]bool
+	wake    chan struct{}
+}
+
+// Routes tells gateways and controllers where actors run. It wakes those that are wanted, and puts idle ones to sleep.
+type Routes struct{ t *Term }
+
+// Routes returns those of the term.
+func (t *Term) Routes() Routes { return Routes{t} }
+
+// WatchRoutes implements the API.
+func (rs Routes) WatchRoutes(ctx context.Context, _ *connect.Request[v1.WatchRoutesRequest], stream *connect.ServerStream[v1.WatchRoutesResponse]) error {
+	// wait shows the gateway that this leader lives, until c is ready.
+	wait := func(c <-chan struct{}) error {
+		for {
+			select {
+			case <-c:
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-time.After(routesPulse):
+				if err := stream.Send(&v1.WatchRoutesResponse{Steady: true}); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	if err := cmp.Or(wait(rs.t.warm), wait(rs.t.usable)); err != nil {
+		return err
+	}
+	w := &routeWatcher{changed: map[string]bool{}, wake: make(chan struct{}, 1)}
+	var queue []string
+	var whole bool // The queue has held every actor.
+	list := func(time.Duration) { whole, queue = chans.IsClosed(rs.t.indexed), rs.t.sched.Page("", math.MaxInt32) }
+	rs.t.look(func(now time.Duration) { rs.t.watchers[w] = true; list(now) })
+	defer rs.t.look(func(time.Duration) { delete(rs.t.watchers, w) })
+	for complete := false; ; {
+		n := min(len(queue), routesPerMessage)
+		res := &v1.WatchRoutesResponse{Steady: true, Complete: !complete && whole && n == len(queue)}
+		var views []placement.View
+		rs.t.look(func(now time.Duration) {
+			for _, id := range queue[:n] {
+				v, _ := rs.t.sched.View(now, id)
+				v.ID = id
+				views = append(views, v)
+			}
+		})
+		for _, v := range views {
+			res.Routes = append(res.Routes, routeOf(v))
+		}
+		if err := stream.Send(res); err != nil {
+			return err
+		}
+		for queue, complete = queue[n:], complete || res.Complete; len(queue) == 0 && complete == whole; {
+			if err := wait(w.wake); err != nil {
+				return err
+			}
+			rs.t.look(func(now time.Duration) {
+				if !whole && chans.IsClosed(rs.t.indexed) {
+					list(now)
+				}
+				for id := range w.changed {
+					queue = append(queue, id)
+				}
+				w.changed = map[string]bool{}
+			})
+		}
+	}
+}
+
+func routeOf(v placement.View) *v1.Route {
+	r := &v1.Route{Id: v.ID, Address: cmp.Or(v.Address, v.Holder), Epoch: v.Epoch, Tokens: map[uint32]string{}, Asleep: asleep(v), Tenant: spec.Tenant(v.Spec.Name)}
+	if v.Phase == placement.Suspended || v.Phase == placement.Exited {
+		r.Rest = string(v.Phase)
+	}
+	if v.State != placement.StateRemoving {
+		for _, port := range v.Spec.Ports {
+			r.Tokens[uint32(port)] = portToken(v.Spec.URLSecret, port)
+		}
+	}
+	return r
+}
+
+// Locate implements the API.
+func (rs Routes) Locate(ctx context.Context, req *connect.Request[v1.LocateRequest]) (*connect.Response[v1.LocateResponse], error) {
+	var v placement.View
+	var err error
+	if v.ID = req.Msg.Id; v.ID == "" {
+		v, err = rs.t.Lookup(ctx, req.Msg.Name)
+	} else {
+		err = rs.t.InformedOf(ctx, v.ID)
+	}
+	if err != nil {
+		return nil, err
+	}
+	v, err = rs.t.Watch(ctx, v.ID, func(v placement.View) (bool, error) {
+		if runsUntilSaved(v) {
+			return true, nil
+		}
+		if req.Msg.Pending {
+			done, err := Settled(v)
+			return done || v.State == placement.StatePending, err
+		}
+		if req.Msg.Attached && v.Paused {
+			return Settled(v)
+		}
+		return rs.t.wakeLocked(v)
+	})
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		return nil, cmp.Or(rs.t.Sync(ctx), err) // A leader that has been replaced would not know of a new actor.
+	}
+	res := &v1.LocateResponse{Id: v.ID, Address: v.Address, Epoch: v.Epoch, Route: routeOf(v), Age: AgeOf(v)}
+	if v.State != placement.StateRunning && !runsUntilSaved(v) {
+		res.Rest = string(v.State)
+		if req.Msg.Reader && err == nil {
+			rs.t.look(func(now time.Duration) { res.Reader, err = rs.t.sched.Reader(now) })
+			if err != nil {
+				err = rpc.Errorf(connect.CodeFailedPrecondition, "%s is %s, and %w", v.Spec.Name, v.State, err)
+			}
+		}
+	}
+	return connect.NewResponse(res), err
+}
+
+// runsUntilSaved reports whether an actor's move cannot get to its last cut for want of the store. Calls do not wait for such a move.
+func runsUntilSaved(v placement.View) bool {
+	return v.State == placement.StateMoving && v.StoreAway && !v.Stuck
+}
+
+// AgeOf returns for how long an actor has existed, or nil if only a wall clock could tell.
+func AgeOf(v placement.View) *durationpb.Duration {
+	if v.Created == v.Created.Round(0) { //nolint:staticcheck // Only == tells that it has no monotonic reading, as when it comes from the index.
+		return nil
+	}
+	return durationpb.New(time.Since(v.Created))
+}

@@ -1,0 +1,91 @@
+package leader
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stet-run/stet/internal/base/chans"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+// This file looks in the store for what no record of the index answers for.
+
+const (
+	// straysAnyway is for an upload whose worker has had no lease since it was given up.
+	straysAnyway = 6 * time.Hour
+	// straysRest is how many times as long as a search has taken the next is put off.
+	straysRest = 20
+)
+
+// collectStrays deletes the uploads that have landed after their actor's removal. Their worker does that too, if it lives
+// long enough. So there is a search whenever a lease has begun or ended, which may also have been before this term.
+func (r reconciler) collectStrays() {
+	if chans.Await(r.t.ctx, r.t.usable) != nil {
+		return
+	}
+	for timers.Sleep(r.t.ctx, snapshot.StrayTime) == nil {
+		began := time.Now()
+		err := r.search(r.t.config.Repo.Holders(r.t.ctx), nil)
+		if timers.Sleep(r.t.ctx, min(straysRest*time.Since(began), time.Hour)) != nil {
+			return
+		}
+		wait := straysAnyway
+		if err != nil {
+			slog.Warn("cannot look for what removed actors have left", "error", err)
+			wait = time.Minute
+		}
+		select {
+		case <-r.t.leasesChanged:
+		case <-time.After(wait):
+		case <-r.t.ctx.Done():
+		}
+	}
+}
+
+// search takes each ID that the scheduler does not know. It frees a removed actor's storage, and returns once any other has its record.
+// Every ID then goes to visit, unless that is nil.
+func (r reconciler) search(ids iter.Seq2[string, error], visit func(id string) error) error {
+	var group errgroup.Group
+	group.SetLimit(16)
+	for id, err := range ids {
+		var known bool
+		if r.t.look(func(now time.Duration) { _, known = r.t.sched.View(now, id) }); !known {
+			group.Go(func() error {
+				if err != nil {
+					return err
+				}
+				if err := r.settleStray(id); err != nil || visit == nil {
+					return err
+				}
+				return visit(id)
+			})
+		} else if visit != nil {
+			group.Go(func() error { return visit(id) })
+		}
+	}
+	return group.Wait()
+}
+
+func (r reconciler) settleStray(id string) error {
+	ctx, cancel := context.WithTimeout(r.t.ctx, time.Minute)
+	defer cancel()
+	h, err := r.t.config.Repo.Head(ctx, id)
+	if err == nil && h.State == snapshot.Removed {
+		err = r.t.config.Repo.Sweep(ctx, id)
+	} else if err == nil {
+		r.t.do(func(time.Duration) { r.t.sched.Discover(id) })
+		for waits := true; waits && err == nil; err = timers.Sleep(ctx, 20*time.Millisecond) {
+			r.t.look(func(time.Duration) { waits = r.t.sched.Unadopted(id) })
+		}
+	}
+	if errors.Is(err, snapshot.ErrNotFound) || errors.Is(err, snapshot.ErrCorrupt) { // That is for fsck.
+		return nil
+	}
+	return err
+}

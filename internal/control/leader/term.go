@@ -1,0 +1,280 @@
+package leader
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/chans"
+	"github.com/stet-run/stet/internal/control/index"
+	"github.com/stet-run/stet/internal/control/peer"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/control/request/ledger"
+	"github.com/stet-run/stet/internal/control/revocation"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+)
+
+var errOldIndex = errors.New("etcd holds an old copy of the index, which is now rebuilt from the store")
+
+// An Index stores what a leader decides. It is an [index.Writer], which describes the methods.
+type Index interface {
+	Load(ctx context.Context) (*index.Contents, error)
+	LoadRequests(ctx context.Context) ([]ledger.Entry, error)
+	Commit(ctx context.Context, writes []index.Write) error
+	Empty(ctx context.Context) error
+	Yield(ctx context.Context, to string) error
+	Voters() []string
+	RemoveVoter(ctx context.Context, name string) error
+}
+
+// Config is what a term needs of its controller.
+type Config struct {
+	// Name and Advertise are the controller's name and address.
+	Name, Advertise string
+	Index           Index
+	Store           blob.Store
+	Repo            *snapshot.Repo
+	Clients         *peer.Clients
+	Voter           Voter
+	Revocations     revocation.Lists
+	// Vouched is the last count of writes to the index that the controller has heard of, or 0.
+	Vouched uint64
+}
+
+// A Term is one controller's time as the leader. It does the scheduler's I/O. Goroutines may share it.
+type Term struct {
+	Heads    *Heads
+	Members  *Members
+	Clocks   Clocks
+	Requests *request.Book
+
+	config Config
+	ctx    context.Context
+	start  time.Time
+	// warm is closed once workers have reported, and indexed once every actor has its record, unless its head is damaged.
+	// Usable is closed before that if the store keeps failing for some heads: the other actors can then be served.
+	warm, usable, indexed chan struct{}
+	// complete says that the term has begun with a record for every head.
+	complete bool
+	// leasesChanged tells of a lease that has a new state.
+	leasesChanged chan struct{}
+	// queued tells the writer that next is not empty.
+	queued chan struct{}
+	timer  *time.Timer
+	serial *index.Serial
+	checks *checker
+
+	mu    sync.Mutex // Guards the rest.
+	sched *placement.Scheduler
+	next  batch
+	// inFlight cancels commands by their tokens.
+	inFlight map[uint64]context.CancelFunc
+	// changes holds, by actor, a channel that is closed at its next change.
+	changes   map[string]chan struct{}
+	watchers  map[*routeWatcher]bool
+	lifetimes lifetimes
+	epochs    epochLog
+}
+
+// A batch is writes to the index, and what waits for them.
+type batch struct {
+	entries  []index.Write
+	commands []func()
+	// synced, if not nil, is closed once the writes are made and the leadership is confirmed.
+	synced chan struct{}
+}
+
+// New loads the index for a term that is over when ctx ends. Nothing is stored or carried out before [Term.Run].
+func New(ctx context.Context, config Config) (*Term, error) {
+	x, err := config.Index.Load(ctx)
+	if err != nil {
+		return nil, err
+	}
+	t := &Term{
+		config: config, ctx: ctx, start: time.Now(), complete: x.Complete,
+		warm: make(chan struct{}), usable: make(chan struct{}), indexed: make(chan struct{}), queued: make(chan struct{}, 1), timer: time.NewTimer(0),
+		sched:    placement.New(0, placement.Config{Index: x.Index, Missing: missingFeatures(), Processor: processorKinds(), Seed: rand.Uint64()}),
+		inFlight: map[uint64]context.CancelFunc{}, changes: map[string]chan struct{}{},
+		watchers: map[*routeWatcher]bool{}, epochs: epochLog{}, serial: index.NewSerial(x), leasesChanged: make(chan struct{}, 1),
+	}
+	t.Heads, t.Members, t.Requests = newHeads(t, x.Recovery), newMembers(t, x.Members), request.NewBook(requestIndex{t})
+	t.checks, t.lifetimes.start = newChecker(ctx, config.Store, Leases{t}.observe), t.start
+	for _, r := range x.Actors {
+		t.lifetimes.note(r)
+	}
+	if config.Vouched != 0 {
+		t.serial.Witness(config.Vouched)
+	}
+	slog.Info("leading", "actors", len(x.Actors), "workers", len(x.Nodes))
+	return t, nil
+}
+
+// Run leads, and returns why it no longer can. The caller must then end the term's context.
+// After each recovery of the store it calls reread, for whatever else is remembered of that.
+func (t *Term) Run(reread func(context.Context) error) error {
+	go t.keepTime()
+	go t.serial.Mirror(t.ctx, t.config.Store)
+	go requestIndex{t}.load()
+	go reconciler{t}.completeIndex()
+	go reconciler{t}.collectStrays()
+	go reconciler{t}.followRecoveries(reread)
+	go Leases{t}.pollVoters()
+	go dispatcher{t}.tellFollowers()
+	go reaper{t}.run()
+	go t.Members.keepGateway()
+	go reachWatch{t, peer.Prober{Clients: t.config.Clients, Store: t.config.Store}}.watchReach()
+	return t.write()
+}
+
+// Context ends with the term.
+func (t *Term) Context() context.Context { return t.ctx }
+
+// Began returns when the term did, with a monotonic reading.
+func (t *Term) Began() time.Time { return t.start }
+
+// queueLocked adds a write to the next batch. It must be called within [Term.do].
+func (t *Term) queueLocked(w index.Write) { t.next.entries = append(t.next.entries, w) }
+
+// look calls f, which changes nothing, with the lock held.
+func (t *Term) look(f func(now time.Duration)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	f(time.Since(t.start))
+}
+
+// do calls f with the lock held, and carries out what the scheduler then wants.
+func (t *Term) do(f func(now time.Duration)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := time.Since(t.start)
+	f(now)
+	ready := t.sched.Ready(now)
+	t.timer.Reset(t.sched.Next() - now)
+	for _, c := range ready.Leases {
+		slog.Info("lease", "node", c.Owner.Node, "lease", c.Owner.Lease, "state", c.State)
+		chans.Signal(t.leasesChanged)
+	}
+	for _, name := range ready.Retired {
+		t.next.commands = append(t.next.commands, func() { dispatcher{t}.retire(name) })
+	}
+	for _, c := range ready.Checks {
+		t.checks.add(c)
+	}
+	for _, w := range ready.Writes {
+		t.queueLocked(index.Decision(w))
+		if w.Actor != nil {
+			t.lifetimes.note(*w.Actor)
+		}
+	}
+	for _, c := range ready.Commands {
+		ctx, cancel := context.WithCancel(t.ctx)
+		t.inFlight[c.Token] = cancel
+		t.next.commands = append(t.next.commands, func() { dispatcher{t}.command(ctx, c) })
+	}
+	for _, token := range ready.Abandoned {
+		t.endCommandLocked(token)
+	}
+	for _, id := range ready.Changed {
+		if v, ok := t.sched.View(now, id); ok {
+			t.epochs.note(v)
+		} else {
+			delete(t.epochs, id)
+		}
+		t.notifyLocked(id)
+	}
+	if len(t.next.entries)+len(t.next.commands) > 0 {
+		chans.Signal(t.queued)
+	}
+	if t.sched.Warm() && !chans.IsClosed(t.warm) {
+		close(t.warm)
+	}
+}
+
+func (t *Term) notifyLocked(id string) {
+	if c := t.changes[id]; c != nil {
+		close(c)
+		delete(t.changes, id)
+	}
+	for w := range t.watchers {
+		w.changed[id] = true
+		chans.Signal(w.wake)
+	}
+}
+
+func (t *Term) endCommandLocked(token uint64) {
+	if cancel := t.inFlight[token]; cancel != nil {
+		cancel()
+		delete(t.inFlight, token)
+	}
+}
+
+func (t *Term) keepTime() {
+	for {
+		select {
+		case <-t.timer.C:
+			t.do(func(time.Duration) {})
+		case <-t.ctx.Done():
+			return
+		}
+	}
+}
+
+// write commits one batch after another, and releases what waited for each.
+func (t *Term) write() error {
+	for {
+		select {
+		case <-t.queued:
+		case <-t.serial.Outdated():
+			return cmp.Or(t.config.Index.Empty(t.ctx), errOldIndex)
+		case <-t.ctx.Done():
+			return context.Cause(t.ctx)
+		}
+		t.mu.Lock()
+		b := t.next
+		t.next = batch{}
+		t.mu.Unlock()
+		if len(b.entries) > 0 || b.synced != nil {
+			err := t.serial.Count(b.entries, func(entries []index.Write) error { return t.config.Index.Commit(t.ctx, entries) })
+			if err != nil {
+				return err
+			}
+		}
+		for _, command := range b.commands {
+			go func() {
+				if chans.Await(t.ctx, t.serial.Trusted()) == nil {
+					command()
+				}
+			}()
+		}
+		if b.synced != nil {
+			close(b.synced)
+		}
+	}
+}
+
+// Sync returns once all that was decided so far is in the index, and this
+// controller is known to have led at some moment after the call.
+func (t *Term) Sync(ctx context.Context) error {
+	t.mu.Lock()
+	if t.next.synced == nil {
+		t.next.synced = make(chan struct{})
+	}
+	synced := t.next.synced
+	t.mu.Unlock()
+	chans.Signal(t.queued)
+	return chans.Await(ctx, synced)
+}
+
+// SyncWithStore is sync, after which no backup of etcd that lacks those decisions can pass for new.
+func (t *Term) SyncWithStore(ctx context.Context) error {
+	if err := t.Sync(ctx); err != nil {
+		return err
+	}
+	return t.serial.AwaitStore(ctx)
+}

@@ -1,0 +1,63 @@
+package service
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/index"
+	"github.com/stet-run/stet/internal/control/leader"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+)
+
+type emptyIndex struct{ leader.Index }
+
+func (emptyIndex) Load(context.Context) (*index.Contents, error) { return &index.Contents{}, nil }
+
+// Its worker does not answer, and the last cut is ten minutes old.
+func TestAnAgeIsRightOrSaysThatItIsAnEstimate(t *testing.T) {
+	w1, w2 := snapshot.Owner{Node: "w1", Lease: "1"}, snapshot.Owner{Node: "w2", Lease: "1"}
+	for name, c := range map[string]struct {
+		ahead     time.Duration
+		heard     string
+		handover  *snapshot.Owner
+		want      time.Duration
+		estimated bool
+	}{
+		"ahead":        {ahead: time.Hour, heard: "w1", want: 10 * time.Minute},
+		"right":        {heard: "w1", want: 10 * time.Minute},
+		"behind":       {ahead: -time.Hour, heard: "w1", want: 70 * time.Minute},
+		"never heard":  {ahead: time.Hour, estimated: true},
+		"another's":    {ahead: -time.Hour, heard: "w2", handover: &w2, want: 70 * time.Minute, estimated: true},
+		"put to sleep": {ahead: -time.Hour, handover: &snapshot.Owner{}},
+	} {
+		repo := snapshot.NewRepo(blobtest.NewMemory())
+		h, err := repo.Create(t.Context(), "a", spec.Actor{Name: "a"}, w1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		w, _, err := repo.NewWriter(t.Context(), h)
+		if err != nil {
+			t.Fatal(err)
+		}
+		u, err := w.Upload(t.Context(), snapshot.Cut{At: time.Now().Add(c.ahead - 10*time.Minute)})
+		if err == nil {
+			_, err = w.Commit(t.Context(), u, snapshot.CommitOptions{Handover: c.handover})
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		term, err := leader.New(t.Context(), leader.Config{Index: emptyIndex{}, Repo: repo})
+		if err != nil {
+			t.Fatal(err)
+		}
+		a := &v1.Actor{Id: "a"}
+		term.Clocks.Hear(c.heard, time.Now().Add(c.ahead).UnixMilli())
+		if (describeService{term: term}).addHead(t.Context(), a); (a.CheckpointAge.AsDuration()-c.want).Abs() > time.Minute || a.CheckpointAgeEstimated != c.estimated {
+			t.Errorf("%s: the age is %v, estimated: %v", name, a.CheckpointAge.AsDuration(), a.CheckpointAgeEstimated)
+		}
+	}
+}

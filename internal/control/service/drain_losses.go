@@ -1,0 +1,125 @@
+package service
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/leader"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+// findLost looks for the actors that the workers have lost, or were losing, between the call's start and its arrival.
+func (d *drain) findLost(ctx context.Context, deadline time.Time) error {
+	t, began := d.term, request.StartOf(ctx)
+	whole, err := t.Usable(ctx)
+	if err != nil {
+		return err
+	}
+	if d.blind = !whole; d.Earlier != nil {
+		return nil
+	}
+	if began.Earliest.Add(slack).Before(t.Began()) && began.Latest.Add(slack).After(t.Began()) || d.unaccounted(began.Earliest) && !d.unaccounted(began.Latest) {
+		if err := began.Narrow(); err != nil { // That is less work.
+			return err
+		}
+	}
+	if d.doubtsConnections(began) {
+		began.Reconnect() // So a caller that does not repeat calls hears of it once.
+		if err := began.Narrow(); err != nil {
+			return err
+		}
+	}
+	err = d.readLost(ctx)
+	if err != nil && connect.CodeOf(err) == connect.CodeUnknown && time.Now().Before(deadline) { // A drain outwaits the store.
+		return rpc.Errorf(connect.CodeUnavailable, "the drain has not begun, as the store does not answer: %w", err)
+	}
+	return err
+}
+
+// unaccounted reports whether the workers may have lost, in a call that began then, an actor whose head cannot be read.
+func (d *drain) unaccounted(began time.Time) (doubt bool) {
+	t := d.term
+	t.Read(func(s leader.State) {
+		doubt = d.blind && slices.ContainsFunc(d.nodes, func(node string) bool { return s.Unaccounted(node, began.Add(slack)) })
+	})
+	return doubt
+}
+
+// findLostUnread ends a drain that began while some heads could not be read. It needs those only if the workers may have lost their actors.
+func (d *drain) findLostUnread(ctx context.Context) error {
+	t := d.term
+	var unread int
+	doubt := d.unaccounted(request.StartOf(ctx).Earliest)
+	if t.Read(func(s leader.State) { _, unread = s.Unindexed() }); unread > 0 && !doubt {
+		return nil
+	}
+	if err := t.Informed(ctx); err != nil {
+		return err
+	}
+	err := d.readLost(ctx)
+	t.Update(func(tx leader.Tx) { d.enlist(tx) })
+	return err
+}
+
+// readLost notes the actors whose heads tell of a loss on the workers since the call's start.
+func (d *drain) readLost(ctx context.Context) error {
+	t, since := d.term, request.StartOf(ctx).Earliest.Add(slack)
+	var ids []string
+	t.Read(func(s leader.State) {
+		if ids = s.ChangedSince(since); since.Before(t.Began()) { // Only their heads know what earlier leaders did.
+			ids = s.Page("", math.MaxInt)
+		}
+	})
+	var mu sync.Mutex
+	d.lost = map[string]map[string]uint64{}
+	drained := func(l snapshot.Loss) bool { return slices.Contains(d.nodes, l.Node) }
+	return t.Heads.Each(ctx, ids, func(h snapshot.Head) error {
+		first, err := d.finder.firstLoss(ctx, h, drained)
+		if first == nil && drained(h.Loss()) {
+			first = new(h.Loss())
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if first != nil {
+			if d.lost[first.Node] == nil {
+				d.lost[first.Node] = map[string]uint64{}
+			}
+			d.lost[first.Node][h.ID] = first.Epoch
+		}
+		return err
+	})
+}
+
+// losses returns by name how far those residents went back that lost an instance on a drained worker.
+func (d *drain) losses(ctx context.Context, empty bool) (map[string]string, error) {
+	var ids []string
+	for _, residents := range d.residents {
+		ids = slices.AppendSeq(ids, maps.Keys(residents))
+	}
+	var mu sync.Mutex
+	lost := map[string]string{}
+	err := d.term.Heads.Each(ctx, ids, func(h snapshot.Head) error {
+		if empty && h.Owner.Node != "" && !h.Unrun { // If that is a drained one, the actor waits for a worker, which will record the loss.
+			h.Losses = append(h.Losses, h.Loss())
+		}
+		i := slices.IndexFunc(h.Losses, func(l snapshot.Loss) bool {
+			epoch, resided := d.residents[l.Node][h.ID]
+			return resided && l.Epoch >= epoch
+		})
+		mu.Lock()
+		defer mu.Unlock()
+		if i >= 0 {
+			lost[h.Spec.Name] = describeLoss(h.Spec.Name, h.Losses[i])
+		}
+		return nil
+	})
+	return lost, err
+}

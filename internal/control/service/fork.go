@@ -1,0 +1,125 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/leader"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+// Fork implements the API.
+func (svc createService) Fork(ctx context.Context, req *connect.Request[v1.ForkRequest]) (*connect.Response[v1.ForkResponse], error) {
+	return once(ctx, svc.term, req.Msg, func(try *request.Attempt) (*v1.ForkResponse, error) {
+		a, err := svc.forkOnce(ctx, try, req.Msg)
+		return &v1.ForkResponse{Actor: a}, err
+	})
+}
+
+func (svc createService) forkOnce(ctx context.Context, try *request.Attempt, req *v1.ForkRequest) (*v1.Actor, error) {
+	if try.Earlier != nil {
+		return svc.awaitStart(ctx, try.Earlier.Actor)
+	}
+	parent, generation, err := svc.source(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	var since baseline
+	copiesPresent := generation == 0 && req.Template == ""
+	if copiesPresent {
+		if since, err = svc.losses.baselineOf(ctx, parent.ID, false); err != nil {
+			return nil, err
+		}
+	}
+	actor := parent.Spec
+	actor.Name, actor.Shared, actor.Labels = req.NewName, false, map[string]string{}
+	maps.Copy(actor.Labels, parent.Spec.Labels)
+	maps.Copy(actor.Labels, req.Labels)
+	if req.Lifetime != nil {
+		actor.Lifetime = req.Lifetime.AsDuration()
+	}
+	return svc.create(ctx, try, actor, parent.ID, "", req.RequestId, func(id string, actor spec.Actor) error {
+		if copiesPresent {
+			if generation, err = svc.present(ctx, parent.ID, since); err != nil {
+				return err
+			}
+		}
+		// Forks that raced for their parent's head would each swap it many times.
+		end, err := svc.term.Heads.Take(ctx, parent.ID)
+		if err != nil {
+			return err
+		}
+		defer end()
+		if req.Template != "" { // It may be shared no longer.
+			if h, _, err := svc.source(ctx, req); err != nil {
+				return err
+			} else if h.ID != parent.ID {
+				return request.ErrRemoved
+			}
+		}
+		err = request.WhileStoreAnswers(ctx, func(ctx context.Context) error {
+			_, err := svc.repo.Fork(ctx, parent.ID, generation, id, actor)
+			return err
+		})
+		if errors.Is(err, snapshot.ErrTooManyForks) {
+			return rpc.Errorf(connect.CodeFailedPrecondition, "%s: %w", parent.Spec.Name, snapshot.ErrTooManyForks)
+		}
+		return blameGeneration(ctx, svc.term, parent.ID, parent.Spec.Name, generation, err)
+	})
+}
+
+// source returns the head to fork, and the generation that is asked for.
+func (svc createService) source(ctx context.Context, req *v1.ForkRequest) (h snapshot.Head, generation uint64, err error) {
+	name := cmp.Or(req.Template, req.Name)
+	if req.Template != "" && req.Name != "" {
+		return h, 0, rpc.Errorf(connect.CodeInvalidArgument, "both an actor and a template are named: leave one out")
+	}
+	if req.Template != "" && req.Generation != 0 {
+		return h, 0, rpc.Errorf(connect.CodeInvalidArgument, "a copy of a template starts from its newest generation: leave out the generation")
+	}
+	h, err = svc.term.Heads.Named(ctx, name)
+	if req.Template != "" && (connect.CodeOf(err) == connect.CodeNotFound || err == nil && !h.Spec.Shared) {
+		err = rpc.Errorf(connect.CodeNotFound, "no shared actor is named %s: an admin shares one with stet update --shared", name)
+	}
+	switch {
+	case err != nil:
+	case req.Generation != 0:
+		err = checkKept(name, h, req.Generation)
+	case h.State == snapshot.Exited:
+		err = rpc.Errorf(connect.CodeFailedPrecondition, "%s has exited: fork one of the generations in its history", name)
+	case req.Template != "" && h.Generation == 0:
+		err = rpc.Errorf(connect.CodeFailedPrecondition, "%s has not been saved yet: try again", name)
+	}
+	return h, req.Generation, err
+}
+
+// present returns a generation that holds the present state of an actor. For one whose restores fail, that is its newest,
+// unless its last instance was lost with work that came after that.
+func (svc createService) present(ctx context.Context, id string, since baseline) (uint64, error) {
+	if v, _ := svc.term.Actor(id); v.Failures > 0 && v.Address == "" {
+		_, err := svc.term.Watch(ctx, id, func(v placement.View) (bool, error) {
+			done, err := leader.Settled(v)
+			return done || v.State == placement.StatePending, err
+		})
+		if err != nil {
+			return 0, err
+		}
+		if h, err := svc.term.Heads.Get(ctx, id); err == nil && h.State == snapshot.Active && h.Owner == (snapshot.Owner{}) {
+			if n := len(h.Losses); h.Abandoned && n > 0 {
+				return 0, rpc.Errorf(connect.CodeAborted, "%s: name that generation to fork it all the same", describeLoss(h.Spec.Name, h.Losses[n-1]))
+			}
+			return h.Generation, since.check(ctx, h)
+		}
+	}
+	saved, err := svc.checkpoints.checkpointSince(ctx, id, "", since)
+	return saved.GetGeneration(), err
+}

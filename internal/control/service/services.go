@@ -1,0 +1,140 @@
+// Package service has the leader's side of users' calls: on actors, images, nodes, drains, tokens and quotas.
+//
+// Each job has a small type, which holds the others that it needs; [Start] puts them together. They reach the scheduler only
+// through a [leader.Term]. A call that changes something runs in [once], and marks its effect in the [leader.Tx] that makes it.
+//
+// Lock order: a request's turn, an actor's turn in [leader.Heads], the quotas' or a tenant's turn, and last the term's lock.
+package service
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/control/leader"
+	"github.com/stet-run/stet/internal/control/peer"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/control/revocation"
+	"github.com/stet-run/stet/internal/control/token"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+)
+
+const patience, storeTimeout, again = request.Patience, request.StoreTimeout, request.Again
+
+// Config is what the services need of their controller.
+type Config struct {
+	Name     string
+	Identity *pki.Identity
+	Clients  *peer.Clients
+	Store    blob.Store
+	Repo     *snapshot.Repo
+	// AccessKey names the store's key.
+	AccessKey string
+	// StoreSize, if not 0, is the bytes that another maker's service has for the bucket.
+	StoreSize int64
+	// StorePeers gives, by name, the peer address of each node of Stet's own store.
+	StorePeers map[string]string
+	// HostFiles, if set, lets a check cover the host files that generations need.
+	HostFiles   snapshot.HostFiles
+	Revocations revocation.Lists
+	// CheckIndexRoom refuses a new actor while the index has no room for one.
+	CheckIndexRoom func() error
+}
+
+// Services are those of one term.
+type Services struct {
+	term      *leader.Term
+	calls     calls
+	overviews *overviews
+}
+
+// calls gathers the handlers, one part for each job, into the sets that the API's services are.
+type calls struct {
+	describeService
+	createService
+	lifecycleService
+	checkpointService
+	updateService
+	haltService
+	drainService
+	imageService
+	nodeService
+	tokenService
+	*quotaService
+	leader.Leases
+	leader.Routes
+	announcer
+	servedByTheFront
+}
+
+type announcer interface {
+	Announce(context.Context, *connect.Request[v1.AnnounceRequest]) (*connect.Response[v1.AnnounceResponse], error)
+}
+
+// servedByTheFront stands in for the calls that each controller serves by itself, and that so never come here.
+type servedByTheFront struct {
+	api.UnimplementedStetServiceHandler
+	api.UnimplementedControlServiceHandler
+}
+
+// Start returns the services of a term, and starts their background work, which ends with it.
+func Start(t *leader.Term, config Config) *Services {
+	repo, clients := config.Repo, config.Clients
+	usage := &usageMeter{term: t, repo: repo}
+	quotas := &quotaService{term: t, store: config.Store, usage: usage}
+	room := roomKeeper{t, config, usage}
+	describer := describeService{t, repo, clients, config.HostFiles}
+	losses := lossFinder{t, describer}
+	lifecycle := lifecycleService{t, repo, describer, losses}
+	checkpoints := checkpointService{t, clients, describer, losses, quotas}
+	images := imageService{t, repo, clients, quotas}
+	nodes := nodeService{t, config, make(chan struct{}, 1)}
+	tokens := tokenService{t, token.NewRing(config.Store)}
+
+	go nodes.revokeRemoved()
+	go images.collectImages()
+	go room.shedHistory()
+	go room.publishCharges()
+	go room.measureStore()
+	go func() { _, _ = tokens.tokens.List(t.Context()) }() // A recovery of the store revokes the tokens that the leader has not read.
+
+	return &Services{term: t, overviews: &overviews{term: t, clients: clients, describer: describer, fleet: nodes}, calls: calls{
+		describeService: describer, lifecycleService: lifecycle, checkpointService: checkpoints, imageService: images,
+		nodeService: nodes, tokenService: tokens, quotaService: quotas, haltService: haltService{t},
+		createService: createService{t, repo, len(config.StorePeers) > 0, config.CheckIndexRoom, describer, losses, lifecycle, checkpoints, images, quotas, room},
+		updateService: updateService{t, repo, describer, losses, checkpoints},
+		drainService:  drainService{t, clients, losses},
+		Leases:        t.Leases(), Routes: t.Routes(), announcer: t.Members,
+	}}
+}
+
+// Handler serves the calls that are the leader's. Their contexts must have a caller and a start, which the front gives them.
+func (s *Services) Handler(options connect.HandlerOption) http.Handler {
+	options = connect.WithHandlerOptions(options, connect.WithInterceptors(s.term.Interceptor()))
+	mux := http.NewServeMux()
+	mux.Handle(api.NewStetServiceHandler(&s.calls, options, strictSettings))
+	mux.Handle(api.NewImageServiceHandler(&s.calls, options))
+	mux.Handle(api.NewControlServiceHandler(&s.calls, options))
+	mux.Handle(api.NewQuotaServiceHandler(&s.calls, options))
+	mux.Handle(api.NewRelayServiceHandler(&s.calls, options))
+	s.overviews.monitor(mux, options)
+	clock := request.Clock{Term: rand.Uint64(), Began: s.term.Began()} // No other term has that number, even after etcd has been emptied.
+	mux.Handle(request.ClockPath, clock)
+	return clock.TakeStart(mux)
+}
+
+// Reread reads the tokens and quotas anew, after a recovery of the store.
+func (s *Services) Reread(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	_, tokensErr := s.calls.tokens.List(ctx)
+	_, quotasErr := s.calls.quotaService.load(ctx)
+	return errors.Join(tokensErr, quotasErr)
+}

@@ -1,0 +1,203 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/caller"
+	"github.com/stet-run/stet/internal/control/leader"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/control/request/ledger"
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+// surelyLeads is for how long after a sync no other controller can have been elected and have stored an update.
+const surelyLeads = 500 * time.Millisecond
+
+// An updateService changes the spec of an actor that exists.
+type updateService struct {
+	term        *leader.Term
+	repo        *snapshot.Repo
+	describer   describeService
+	losses      lossFinder
+	checkpoints checkpointService
+}
+
+// Update implements the API.
+func (svc updateService) Update(ctx context.Context, req *connect.Request[v1.UpdateRequest]) (*connect.Response[v1.UpdateResponse], error) {
+	t := svc.term
+	if req.Msg.Shared != nil && caller.IsTenant(ctx) {
+		return nil, rpc.Errorf(connect.CodePermissionDenied, "a tenant may not share an actor: use an admin bundle")
+	}
+	return once(ctx, t, req.Msg, func(try *request.Attempt) (*v1.UpdateResponse, error) {
+		id, err := subject(ctx, t, try, req.Msg.Name)
+		if err == nil && req.Msg.GetShared() && try.Earlier == nil {
+			err = svc.saveForSharing(ctx, id)
+		}
+		if err == nil {
+			err = (&update{Attempt: try, term: t, repo: svc.repo, id: id, req: req.Msg}).run(ctx)
+		}
+		if err != nil {
+			return nil, err
+		}
+		v, _ := t.Actor(id)
+		a, err := svc.describer.conclude(ctx, v)
+		return &v1.UpdateResponse{Actor: a}, err
+	})
+}
+
+// saveForSharing brings the newest generation up to date, so that no copy has what was deleted before the actor was shared.
+func (svc updateService) saveForSharing(ctx context.Context, id string) error {
+	h, err := svc.term.Heads.Get(ctx, id)
+	if err != nil || h.Spec.Shared || h.State == snapshot.Exited || spec.Tenant(h.Spec.Name) != "" {
+		return err
+	}
+	since, err := svc.losses.baselineOf(ctx, id, false)
+	if err == nil {
+		_, err = svc.checkpoints.checkpointSince(ctx, id, "", since)
+	}
+	return err
+}
+
+// checkStays refuses an actor whose removal has been decided, although its head may not say so yet.
+func checkStays(v placement.View) error {
+	if v.Phase == "" || v.Phase == placement.Removing || v.Phase == placement.Removed {
+		return request.ErrRemoved
+	}
+	return nil
+}
+
+// An update is one attempt to change a spec.
+type update struct {
+	*request.Attempt
+	term *leader.Term
+	repo *snapshot.Repo
+	id   string
+	req  *v1.UpdateRequest
+	// expires is the end of the new lifetime.
+	expires time.Time
+}
+
+// run changes the head and then the index. Changes of one actor, and its expiry, take turns.
+func (u *update) run(ctx context.Context) error {
+	t := u.term
+	end, err := t.Heads.Take(ctx, u.id)
+	if err != nil {
+		return err
+	}
+	defer end()
+	h, err := t.Heads.Get(t.Context(), u.id) // From here on it does not matter whether the caller stays.
+	v, _ := t.Actor(u.id)
+	if err = cmp.Or(checkStays(v), err); err != nil {
+		return err
+	}
+	u.expires = t.Expiry(u.req.Lifetime.AsDuration())
+	if m := u.Earlier; m != nil {
+		stored := m.Stored || u.heldBy(h.Spec, m.Expires)
+		if stored || m.Update == "" || m.Update != v.Update {
+			t.Update(func(tx leader.Tx) { tx.Respec(u.id, h.Spec) })
+			if !stored {
+				return rpc.Errorf(connect.CodeAborted, "a later update of %s has overtaken this one: inspect it, and update it anew if need be", v.Spec.Name)
+			}
+			return nil
+		}
+	}
+	return u.store(h)
+}
+
+// store marks the update as the actor's last, and makes it.
+func (u *update) store(seen snapshot.Head) error {
+	t := u.term
+	_, err := u.apply(seen.Spec)
+	if err != nil {
+		return err
+	}
+	mark := ledger.Mark{Actor: u.id, Update: snapshot.NewID(), Expires: u.expires}
+	t.Update(func(tx leader.Tx) {
+		if err = tx.BeginUpdate(u.id, mark.Update); err != nil {
+			err = connect.NewError(connect.CodeFailedPrecondition, err)
+			return
+		}
+		u.ReplaceMarkLocked(mark)
+	})
+	if err != nil {
+		return err
+	}
+	swap, cancel := context.WithTimeout(t.Context(), storeTimeout)
+	defer cancel()
+	var confirmed time.Time
+	confirm := func() error {
+		if time.Since(confirmed) < surelyLeads {
+			return nil
+		}
+		err := t.Sync(swap)
+		confirmed = time.Now()
+		return err
+	}
+	if err := confirm(); err != nil {
+		return err
+	}
+	h, err := u.repo.Respec(swap, u.id, func(h snapshot.Head) (spec.Actor, error) {
+		// A leader that has been replaced must not build on what its successor has stored.
+		if err := confirm(); err != nil {
+			return h.Spec, err
+		}
+		return u.apply(t.Heads.Spec(h))
+	})
+	if errors.Is(err, snapshot.ErrNotFound) {
+		return request.ErrRemoved
+	}
+	if err == nil {
+		t.Update(func(tx leader.Tx) {
+			mark.Stored = true
+			u.ReplaceMarkLocked(mark)
+			tx.Respec(u.id, h.Spec)
+		})
+	}
+	return err
+}
+
+// heldBy reports whether a has all that the update asks for, with a lifetime that ends no sooner than expires.
+func (u *update) heldBy(a spec.Actor, expires time.Time) bool {
+	m := u.req
+	return slices.Equal(withPorts(a.Ports, m.Publish), withPorts(a.Ports, nil)) && (m.Shared == nil || *m.Shared == a.Shared) &&
+		(m.Lifetime == nil || m.Lifetime.AsDuration() == a.Lifetime && !a.Expires.Before(expires))
+}
+
+func (u *update) apply(a spec.Actor) (spec.Actor, error) {
+	m := u.req
+	a.Ports = withPorts(a.Ports, m.Publish)
+	if m.Lifetime != nil {
+		a.Lifetime, a.Expires = m.Lifetime.AsDuration(), u.expires
+	}
+	if m.Shared != nil {
+		a.Shared = *m.Shared
+	}
+	if a.Shared && spec.Tenant(a.Name) != "" {
+		return a, rpc.Errorf(connect.CodeFailedPrecondition, "%s is a tenant's: only the default tenant's actors can be shared", a.Name)
+	}
+	bare := a
+	bare.Name = spec.Bare(a.Name)
+	if err := bare.Validate(); err != nil {
+		return a, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return a, nil
+}
+
+func withPorts(ports []int, more []uint32) []int {
+	ports = slices.Clone(ports)
+	for _, port := range more {
+		ports = append(ports, int(port))
+	}
+	slices.Sort(ports)
+	return slices.Compact(ports)
+}

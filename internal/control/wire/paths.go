@@ -1,0 +1,8 @@
+package wire
+
+const (
+	// TargetsPath is where a controller lists the nodes for Prometheus's HTTP service discovery.
+	TargetsPath = "/nodes"
+	// NodePath is the pattern below which it serves the metrics and profiles of one node.
+	NodePath = TargetsPath + "/{node}"
+)
