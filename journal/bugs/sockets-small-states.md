@@ -39,3 +39,19 @@ the pid and ids were not read at all, but guessed from who held the socket. They
 `bind` always makes an inode. The old file is now removed by the call just before it, while ext4's `inode_goal` names its number. Without a journal, ext4 passes over a number that was freed in an earlier second.
 The plan was to wait for the start of a second. That is not needed: only the gap between two system calls matters. If a second ends in it, the restore fails by name and is made again.
 That was reasoned to happen once in some ten thousand sockets, and not provoked. Test: `file_numbers`, which also has `/dev/shm`, `/etc` and a linked file.
+
+## Attempt to break it, by a model that had not written the fix
+
+45 scenes in Python, each an actor on a local cluster that was moved twice and compared its sockets before and after. Those that failed were also run on the last release.
+Three were regressions, and each left an actor that no worker could restore. All are fixed, with tests that failed first.
+
+| Scene | Cause | Fix and test |
+|---|---|---|
+| A UDP socket that is tied to `eth0` over IPv6, or bound by `IP_FREEBIND`, shares a port with one that holds a datagram | Parking it gave `ENETUNREACH` | It is not parked, as no datagram of a restore can reach it. `unroutable_sharer` |
+| A refused socket's chosen port has since been bound by another refused one | The port was taken when the first wanted it | Those with a chosen port go first. `refused_port_taken` |
+| A socket on a loopback address was refused at the same port of the actor's own address | The restore's connect goes to loopback, so it reached itself and waited for ever | Another port. `TestARefusedSocketDoesNotReachItself` |
+
+One older fault is fixed too: a UDP socket that a disconnect had left with an address and no port got a new port (`address_without_port`).
+
+Held: pools with `SO_REUSEPORT` in both families, mapped and broadcast addresses, multicast, queues of errors, 1,500 chosen ports, 600 refused sockets beside 600 listeners, 60,000 supplementary groups, and socket files that were linked, held or watched.
+1,500 socket files took 7 to 12 s to restore on a saturated host, and 6 to 8 s on the last release. On both, a connection that waits in a `SO_REUSEPORT` group can come back at another listener of that group, as the hash differs.

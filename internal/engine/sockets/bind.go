@@ -1,6 +1,7 @@
 package sockets
 
 import (
+	"cmp"
 	"errors"
 	"net/netip"
 
@@ -11,6 +12,8 @@ import (
 type Automatic struct {
 	Address, Port bool `cbor:",omitempty"`
 }
+
+func (a *Automatic) hasPort() bool { return a != nil && a.Port }
 
 // automatic returns nil if the kernel cannot be read.
 func automatic(fd int) (*Automatic, error) {
@@ -78,10 +81,13 @@ func bindShared(fd, family int, a netip.AddrPort) error {
 // bind gives a UDP socket its address, and leaves to the kernel what that had chosen.
 func (u *UDP) bind(fd int) error {
 	at := u.Local
+	if at.Port() == 0 { // A disconnect has given it up.
+		return cmp.Or(bindAnywhere(fd, u.Family, at), u.disconnect(fd))
+	}
 	if u.Automatic != nil && u.Automatic.Address && u.Remote.IsValid() && chooses(at.Addr(), u.Remote) {
 		at = netip.AddrPortFrom(wildcard(u.Family), at.Port())
 	}
-	if u.hasAutomaticPort() {
+	if u.Automatic.hasPort() {
 		err := withOnlyPort(fd, at.Port(), func() error { return bindAnywhere(fd, u.Family, netip.AddrPortFrom(at.Addr(), 0)) })
 		if got, errName := inetAddresses(fd, u.Family); errors.Join(err, errName) == nil && got.local.Port() == at.Port() {
 			return nil
@@ -92,8 +98,4 @@ func (u *UDP) bind(fd int) error {
 		}
 	}
 	return bindAnywhere(fd, u.Family, at)
-}
-
-func (u *UDP) hasAutomaticPort() bool {
-	return u.Automatic != nil && u.Automatic.Port && u.Local.Port() != 0
 }

@@ -67,3 +67,12 @@ func TestAConnectionThatIsOverKeepsItsDevice(t *testing.T) {
 		})
 	}
 }
+
+func TestARefusedSocketDoesNotReachItself(t *testing.T) {
+	t.Parallel()
+	a, out := start(t, "ports", "refused_by_own_port")
+	wire(t, a, enginetest.New(t))
+	out.Send("\n")
+	out.ExpectCount("ready", 2)
+	checkBoth(a, out, nil)
+}

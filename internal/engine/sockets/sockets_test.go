@@ -71,7 +71,8 @@ func TestScenes(t *testing.T) {
 		"inet": "families full_buffers large_backlog corked closing unconnected accept_queue shared_port " +
 			"options datagrams multicast netlink unaccepted_bytes unaccepted_shared empty_udp closed_sender " +
 			"netlink_answers netlink_overrun urgent unaccepted_urgent fast_open unqueued unread_errors group_datagrams joined_datagrams orphans",
-		"ports": "session_socket early_datagram crossed_datagrams older_server reserved_port automatic_address refused_address",
+		"ports": "session_socket early_datagram crossed_datagrams older_server reserved_port automatic_address refused_address " +
+			"unroutable_sharer address_without_port refused_port_taken",
 	} {
 		for scene := range strings.FieldsSeq(scenes) {
 			t.Run(program+"/"+scene, func(t *testing.T) {

@@ -20,9 +20,11 @@ func (r *Restored) restoreTCP() error {
 		listeners[t.Local.Port()] += count(t.Phase == Listening)
 		t.deviceLast = t.Phase == Ended
 		if t.Phase == Ended && t.Remote == t.Local { // It had reached itself. No stand-in can have that port, and a closed socket shows no peer.
-			t.Remote = netip.AddrPortFrom(t.Remote.Addr(), t.Remote.Port()%math.MaxUint16+1)
+			t.Remote = nextPort(t.Remote)
 		}
 	}
+	// A refused socket has given up a port that the kernel chose, so another may hold that.
+	slices.SortStableFunc(byPhase[Refused], func(a, b *TCP) int { return count(b.Automatic.hasPort()) - count(a.Automatic.hasPort()) })
 	each := func(do func(*TCP) error) func([]*TCP) error {
 		return func(all []*TCP) error {
 			for _, t := range all {
@@ -270,6 +272,9 @@ func (r *Restored) refuse(t *TCP) error {
 	if !to.Addr().IsLoopback() {
 		to = netip.AddrPortFrom(loopback(to.Addr()), to.Port())
 	}
+	if to == t.Local { // It would reach itself. A closed socket shows no peer.
+		to = nextPort(to)
+	}
 	connect := func() error { return startConnect(fd, t.Family, to) }
 	if t.Automatic == nil {
 		err = connect()
@@ -297,6 +302,10 @@ func (t *TCP) bindRefused(fd int, to netip.AddrPort, connect func() error) error
 		}
 		return cmp.Or(bindShared(fd, t.Family, at), connect())
 	})
+}
+
+func nextPort(a netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(a.Addr(), a.Port()%math.MaxUint16+1)
 }
 
 // loopback returns the loopback address of a's family.

@@ -170,13 +170,19 @@ func (r *Restored) restoreUDP() error {
 	return nil
 }
 
+// park leaves alone a socket that has no way to the loopback address, being tied to another device
+// or to an address that the actor lacks. No datagram of a restore can reach that one.
 func (u *UDP) park(fd int) error {
 	const silentPort = 1
 	to := u.Local.Addr()
 	if to.Zone() == "" {
 		to = loopback(to)
 	}
-	return putAddress(unix.SYS_CONNECT, fd, encodeInet(u.Family, netip.AddrPortFrom(to, silentPort)))
+	err := putAddress(unix.SYS_CONNECT, fd, encodeInet(u.Family, netip.AddrPortFrom(to, silentPort)))
+	if errors.Is(err, unix.ENETUNREACH) || errors.Is(err, unix.EINVAL) {
+		return nil
+	}
+	return err
 }
 
 // disconnect also gives up a port that the kernel has chosen. The socket keeps its device.

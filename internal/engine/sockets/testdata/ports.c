@@ -124,8 +124,53 @@ static void refused_address(void) {
 	CHECK(!takes_with_reuse(was[1]) && !takes_with_reuse(inet("127.0.0.1", 7002)));
 }
 
+// A socket that cannot reach the loopback address shares its port with one that holds a datagram.
+static void unroutable_sharer(void) {
+	int near = sharing(SO_REUSEADDR, 7000), far = socket(AF_INET, SOCK_DGRAM, 0);
+	address at = inet("198.51.100.7", 7000);
+	set(far, SOL_IP, IP_FREEBIND, 1);
+	CHECK(!bind(far, &at.sa, at.len));
+	put(dial(SOCK_DGRAM, own(near)), "near"), await(near, POLLIN);
+	if (hold()) CHECK(got(near, "near") && empty(far) && same(own(far), at));
+}
+
+static void address_without_port(void) {
+	int fd = bound(SOCK_DGRAM, inet("127.0.0.2", 0));
+	address was = disconnected(fd);
+	hold();
+	CHECK(!was.v4.sin_port && same(own(fd), was));
+}
+
+static address refuse(int fd, address to) {
+	CHECK(!fcntl(fd, F_SETFL, O_NONBLOCK));
+	FAILS(connect(fd, &to.sa, to.len), EINPROGRESS);
+	CHECK(await(fd, POLLOUT) & POLLERR);
+	return own(fd);
+}
+
+// A refused socket still shows the port that it has given up, and another has taken that since.
+static void refused_port_taken(void) {
+	address to = inet("127.0.0.1", 7009);
+	int taker = socket(AF_INET, SOCK_STREAM, 0), first = socket(AF_INET, SOCK_STREAM, 0);
+	address was = refuse(first, to);
+	CHECK(!bind(taker, &was.sa, was.len));
+	refuse(taker, to);
+	hold();
+	CHECK(same(own(first), was) && same(own(taker), was));
+}
+
+// The actor is given 10.9.0.1 at the first hold. A socket was refused there, at the port that it has on loopback.
+static void refused_by_own_port(void) {
+	hold();
+	int fd = bound(SOCK_STREAM, inet("127.0.0.1", 7000));
+	address was = refuse(fd, inet("10.9.0.1", 7000));
+	hold();
+	CHECK(same(own(fd), was) && await(fd, POLLOUT) & POLLERR);
+}
+
 int main(int argc, char **argv) {
 	SCENE(session_socket) SCENE(early_datagram) SCENE(crossed_datagrams) SCENE(older_server)
 	SCENE(reserved_port) SCENE(automatic_address) SCENE(refused_address)
+	SCENE(unroutable_sharer) SCENE(address_without_port) SCENE(refused_port_taken) SCENE(refused_by_own_port)
 	return 2;
 }
