@@ -55,3 +55,5 @@ An exec drops the pages that the process was to inherit, so one that inherits an
 
 To save every mapped description would cost a descriptor for each library of each process. So read-only and private ones are saved only while the actor watches for closes.
 To take the signal's owner away during the refill was not built: a keeper that is killed would leave it so, and setting it again changes the credentials that it is sent with.
+
+**The exec's cost.** A shell with 200 children that had executed took 0.79 to 1.08 s to resume with the previous release, and 1.10 to 1.57 s now, five times each at a load of 70 on 32 cores. That is about 1.5 ms for each such process, as they are made in turn. Other changes are in the difference too.

@@ -43,7 +43,7 @@ func TestChangedHostFiles(t *testing.T) {
 		"leased_and_deleted", "reserve", "rename_without_room", "packed_attributes", "rights", "large_without_room", "rest_beside_a_large_file",
 		"rest_beside_many_files", "many_leases", "rest_after_a_succession", "rest_after_a_directory_took_the_name", "rest_after_a_package_was_replaced",
 		"rest_beside_a_deep_tree", "rest_after_an_exchange", "rest_after_an_exchange_of_links", "odd_shapes", "many_without_inodes", "linked_without_inodes",
-		"rest_beside_buried_files", "rest_after_many_lost_their_directory", "rest_after_a_rename_into_a_multitude",
+		"rest_beside_buried_files", "rest_after_many_lost_their_directory", "rest_after_a_rename_into_a_multitude", "socket_without_inodes",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -47,25 +47,17 @@ func (r *Restored) bindPath(fd int, name string, f *File) (int, error) {
 		return -1, err
 	}
 	var inner int
-	bind := func() (made unix.Stat_t, err error) {
-		err = lend(r.init(), []int{fd}, func(given []int) (err error) {
-			inner, err = bindScript(given[0], name, dir, f).run(r.init())
-			return err
-		})
-		if err != nil || f == nil {
-			return made, err
+	err = lend(r.init(), []int{fd}, func(given []int) (err error) {
+		inner, err = r.bindAside(given[0], name, dir, f)
+		return err
+	})
+	for _, link := range f.links() {
+		if err != nil {
+			break
 		}
-		for _, link := range f.links() {
-			if _, err := r.init().Call(unix.SYS_LINK, string(f.Path), link); err != nil {
-				return made, fmt.Errorf("link %q: %w", link, err)
-			}
+		if _, err = r.init().Call(unix.SYS_LINK, string(f.Path), link); err != nil {
+			err = fmt.Errorf("link %q: %w", link, err)
 		}
-		return r.lstat(string(f.Path))
-	}
-	if old, errOld := r.oldFile(f); errOld == nil {
-		err = volume.KeepNumber(&old, bind)
-	} else {
-		_, err = bind()
 	}
 	err = errors.Join(err, putBack())
 	if err != nil {
@@ -113,7 +105,6 @@ func (r *Restored) lstat(name string) (st unix.Stat_t, err error) {
 type script struct {
 	calls    []tracee.Call
 	optional []bool
-	result   tracee.ResultOf
 }
 
 func (s *script) do(nr uintptr, args ...any) tracee.ResultOf {
@@ -123,21 +114,23 @@ func (s *script) do(nr uintptr, args ...any) tracee.ResultOf {
 
 func (s *script) try(nr uintptr, args ...any) { s.optional[s.do(nr, args...)] = true }
 
-// run returns the value of the call that is the script's result.
-func (s *script) run(p *tracee.Process) (int, error) {
+// run returns the results of all calls.
+func (s *script) run(p *tracee.Process) ([]tracee.Result, error) {
 	results, err := p.Batch(s.calls)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	for i, result := range results {
 		if result.Err != nil && !s.optional[i] {
-			return 0, fmt.Errorf("system call %d: %w", s.calls[i].Nr, result.Err)
+			return nil, fmt.Errorf("system call %d: %w", s.calls[i].Nr, result.Err)
 		}
 	}
-	return int(results[s.result].Value), nil
+	return results, nil
 }
 
-func bindScript(fd int, name, dir string, f *File) *script {
+// bindAside binds init's descriptor fd under a root of its own, and returns one for the file.
+func (r *Restored) bindAside(fd int, name, dir string, f *File) (int, error) {
+	old, errOld := r.oldFile(f)
 	var parents []string
 	for i := 1; i < len(name); i++ {
 		if name[i] == '/' {
@@ -145,23 +138,45 @@ func bindScript(fd int, name, dir string, f *File) *script {
 		}
 	}
 	s, scratch, address := &script{}, ".stet-"+rand.Text(), encodeUnix([]byte(name))
-	root, cwd := s.do(unix.SYS_OPEN, "/", unix.O_PATH), s.do(unix.SYS_OPEN, ".", unix.O_PATH)
-	home := s.do(unix.SYS_OPEN, dir, unix.O_PATH)
+	s.do(unix.SYS_OPEN, "/", unix.O_PATH)
+	s.do(unix.SYS_OPEN, ".", unix.O_PATH)
+	s.do(unix.SYS_FCHDIR, s.do(unix.SYS_OPEN, dir, unix.O_PATH))
 	for _, link := range f.links() {
 		s.try(unix.SYS_UNLINK, link)
 	}
-	s.do(unix.SYS_FCHDIR, home)
 	s.do(unix.SYS_MKDIR, scratch, 0o700)
 	s.do(unix.SYS_CHROOT, scratch)
 	s.do(unix.SYS_CHDIR, "/")
 	for _, p := range parents {
 		s.try(unix.SYS_MKDIR, p, 0o700)
 	}
-	if f != nil { // This frees its number, just before that is needed.
-		s.try(unix.SYS_UNLINKAT, home, path.Base(string(f.Path)), 0)
+	opened, err := s.run(r.init())
+	if err != nil {
+		return 0, err
 	}
-	s.do(unix.SYS_BIND, fd, address, len(address))
-	s.result = s.do(unix.SYS_OPEN, name, unix.O_PATH)
+	root, cwd, home := int(opened[0].Value), int(opened[1].Value), int(opened[2].Value)
+	bind := func() (unix.Stat_t, error) {
+		var s script
+		if f != nil { // This frees its number, just before that is needed.
+			s.try(unix.SYS_UNLINKAT, home, path.Base(string(f.Path)), 0)
+		}
+		s.do(unix.SYS_BIND, fd, address, len(address))
+		if _, err := s.run(r.init()); err != nil {
+			return unix.Stat_t{}, err
+		}
+		return r.lstat(name)
+	}
+	if errOld == nil {
+		err = volume.KeepNumber(&old, bind)
+	}
+	if errOld != nil || errors.Is(err, unix.ENOSPC) { // Something still holds the old inode.
+		_, err = bind()
+	}
+	if err != nil {
+		return 0, err
+	}
+	s = &script{}
+	file := s.do(unix.SYS_OPEN, name, unix.O_PATH)
 	if f != nil {
 		s.do(unix.SYS_CHOWN, name, f.UID, f.GID)
 		s.do(unix.SYS_CHMOD, name, f.Mode)
@@ -179,10 +194,14 @@ func bindScript(fd int, name, dir string, f *File) *script {
 	s.do(unix.SYS_CHROOT, ".")
 	s.do(unix.SYS_FCHDIR, cwd)
 	s.do(unix.SYS_UNLINKAT, home, scratch, unix.AT_REMOVEDIR)
-	for _, fd := range []tracee.ResultOf{root, cwd, home} {
+	for _, fd := range []int{root, cwd, home} {
 		s.do(unix.SYS_CLOSE, fd)
 	}
-	return s
+	results, err := s.run(r.init())
+	if err != nil {
+		return 0, err
+	}
+	return int(results[file].Value), nil
 }
 
 // keepTimes returns a function that gives directories their present times again.

@@ -246,11 +246,8 @@ func (s *Sandbox) copyUp(r *recopy) (_ *os.File, err error) {
 			file.Close()
 		}
 	}()
-	if !r.is(file) {
-		return nil, errNoRecopy
-	}
-	if fd, err := unix.Open(linkTo(file), unix.O_WRONLY|unix.O_TRUNC|unix.O_CLOEXEC, 0); err != nil || unix.Close(fd) != nil {
-		return nil, errNoRecopy
+	if err := r.empty(file); err != nil {
+		return nil, err
 	}
 	if r.names[0] != r.source {
 		err = s.rename(r.source, r.names[0])
@@ -259,6 +256,17 @@ func (s *Sandbox) copyUp(r *recopy) (_ *os.File, err error) {
 		return nil, errNoRecopy
 	}
 	return file, nil
+}
+
+// empty has the overlay make an empty copy of source, if that is r's and has none yet.
+func (r *recopy) empty(source *os.File) error {
+	if !r.is(source) {
+		return errNoRecopy
+	}
+	if fd, err := unix.Open(linkTo(source), unix.O_WRONLY|unix.O_TRUNC|unix.O_CLOEXEC, 0); err != nil || unix.Close(fd) != nil {
+		return errNoRecopy
+	}
+	return nil
 }
 
 // rename moves one of the actor's names, through the overlay.

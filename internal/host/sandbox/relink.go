@@ -30,14 +30,13 @@ func (s *Sandbox) copyUpInPlace(r *recopy, links []*slot) (file *os.File, err er
 			return nil, err
 		}
 	}
-	// A miss costs only that number. To start again could go on for ever where there are thousands.
-	_ = volume.KeepNumber(&r.own, func() (unix.Stat_t, error) {
-		if err = os.Remove(emptied); err == nil {
-			file, _ = s.copyUp(r)
-		}
-		return r.own, nil
-	})
-	return file, err
+	if source, err := s.Open(r.source, unix.O_PATH|unix.O_NOFOLLOW); err == nil {
+		defer source.Close()
+		// A miss costs only that number. To start again could go on for ever where there are thousands.
+		_ = volume.KeepNumber(&r.own, func() (unix.Stat_t, error) { return r.own, errors.Join(os.Remove(emptied), r.empty(source)) })
+	}
+	file, _ = s.copyUp(r)
+	return file, os.RemoveAll(emptied)
 }
 
 // double makes a file at path that takes over from the one at old, whose status is st. It returns the new one's number.

@@ -14,6 +14,7 @@ import (
 
 // KeepNumber runs replace, which removes the file old and at once makes another, whose status it returns.
 // On a volume the new file gets the old one's inode number, unless something else still holds that inode.
+// Replace must make no other file: ext4 then overlooks the free inodes just below old, and may answer ENOSPC.
 //
 // Without a journal, ext4 hands a freed number out again only within the same second of the wall clock.
 // If that has ended between the two calls, which takes a busy host, KeepNumber fails.

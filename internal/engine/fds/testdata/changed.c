@@ -1,5 +1,6 @@
 // The actor changes host files that it holds. They are in the directory that is the second argument.
 #include "kinds.h"
+#include <sys/un.h>
 #include <linux/fs.h>
 #include <sys/file.h>
 #include <sys/inotify.h>
@@ -585,6 +586,17 @@ static void linked_without_inodes(void) {
 	rest_stays(a, "a", name);
 }
 
+// The only free inodes in a restore are the volume's spare ones, just below the socket's.
+static void socket_without_inodes(void) {
+	struct sockaddr_un at = {AF_UNIX, "/tmp/s"};
+	struct stat was, now;
+	CHECK(!bind(OK(socket(AF_UNIX, SOCK_STREAM, 0)), (void *)&at, sizeof at) && !stat(at.sun_path, &was));
+	use_up_inodes_and_blocks();
+	await_cuts();
+	checkpoint();
+	CHECK(!stat(at.sun_path, &now) && now.st_ino == was.st_ino);
+}
+
 int main(int argc, char **argv) {
 	scenario all[] = {S(overwritten), S(truncated), S(moved), S(upgraded), S(packaged), S(deleted), S(numbers), S(watched_links),
 		S(watched_copy), S(owners_flags), S(owners_lease), S(locked_twins), S(locked_original), S(leased_copy), S(running_copy), S(numbers_without_room),
@@ -592,7 +604,7 @@ int main(int argc, char **argv) {
 		S(rest_after_a_rename), S(rest_after_a_rotation), S(rest_after_a_link), S(rest_after_a_directory_moved), S(numbers_after_an_exchange),
 		S(leased_and_deleted), S(reserve), S(rename_without_room), S(packed_attributes), S(rights), S(rest_beside_a_large_file), S(rest_beside_many_files),
 		S(many_leases), S(rest_after_a_succession), S(rest_after_a_directory_took_the_name), S(rest_after_a_package_was_replaced), S(rest_beside_a_deep_tree),
-		S(rest_after_an_exchange), S(rest_after_an_exchange_of_links), S(odd_shapes), S(many_without_inodes), S(linked_without_inodes),
+		S(rest_after_an_exchange), S(rest_after_an_exchange_of_links), S(odd_shapes), S(many_without_inodes), S(linked_without_inodes), S(socket_without_inodes),
 		S(rest_beside_buried_files), S(rest_after_a_rename_into_a_multitude), S(rest_after_many_lost_their_directory)};
 	OK(chdir(dir = argv[2]));
 	for (unsigned i = 0; i < sizeof all / sizeof *all; i++)
