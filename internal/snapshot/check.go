@@ -176,6 +176,9 @@ func (c *checker) generation(ctx context.Context, h Head, k Kept) (size uint64, 
 		return 0, err
 	}
 	loose, err := c.unpinned(ctx, h, g.manifest.reads(k.Manifest))
+	if err == nil && len(loose) > 0 { // A sweep may have taken an ancestor out of the line between two reads.
+		loose, err = c.unpinned(ctx, h, loose)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -213,49 +216,59 @@ func (c *checker) hostFile(ctx context.Context, hash string) error {
 	return err
 }
 
-// unpinned returns those of the keys that are an ancestor's, and that its collection may delete.
+// unpinned returns those of the keys that are an ancestor's, and that its collection may delete. It counts a pin that is
+// passed up the line of parents, or that a key's owner has for one of that line. Others, which a recovery can leave, may end.
 func (c *checker) unpinned(ctx context.Context, h Head, keys []string) ([]string, error) {
-	keys = slices.DeleteFunc(keys, func(key string) bool { return ownerOf(key) == h.ID })
-	if len(keys) == 0 {
-		return nil, nil
-	}
+	settled := func(key string) bool { return ownerOf(key) == h.ID || c.pinned[key] }
 	// A pin holds while its fork needs it: the actor itself, or an ancestor whose own pins have the key.
 	holders := map[string]func(key string) bool{h.ID: func(string) bool { return true }}
-	owners := []string{h.Parent}
-	for _, key := range keys {
-		if !c.pinned[key] && !slices.Contains(owners, ownerOf(key)) {
-			owners = append(owners, ownerOf(key))
+	for child := h; child.Parent != "" && holders[child.Parent] == nil; {
+		if keys = slices.DeleteFunc(keys, settled); len(keys) == 0 {
+			return nil, nil
 		}
-	}
-	for len(owners) > 0 && slices.ContainsFunc(keys, func(key string) bool { return !c.pinned[key] }) {
-		id := owners[0]
-		if owners = owners[1:]; id == "" || holders[id] != nil {
-			continue
-		}
-		ancestor, err := c.read(ctx, id)
-		if err != nil && !isDamage(err) {
+		parent, kept, err := c.readPins(ctx, child.Parent, child.ID, holders)
+		if err != nil {
 			return nil, err
 		}
-		kept := map[string]bool{}
-		for _, pin := range ancestor.Pins {
-			needs := holders[pin.Child]
-			if needs == nil {
-				continue
-			}
-			m, err := c.manifest(ctx, pin.Manifest)
-			if err != nil && !isDamage(err) {
+		holders[child.Parent] = func(key string) bool { return kept[key] }
+		child = parent
+	}
+	asked := map[string]bool{}
+	for _, key := range keys {
+		if owner := ownerOf(key); !settled(key) && holders[owner] == nil && !asked[owner] {
+			asked[owner] = true
+			if _, _, err := c.readPins(ctx, owner, "", holders); err != nil {
 				return nil, err
 			}
-			for _, key := range pin.reads(m.reads(pin.Manifest)) {
-				if needs(key) {
-					kept[key], c.pinned[key] = true, c.pinned[key] || ownerOf(key) == id
-				}
+		}
+	}
+	return slices.DeleteFunc(keys, settled), nil
+}
+
+// readPins notes which of its own keys an ancestor pins for holders. It returns its head, and all that it pins for child.
+func (c *checker) readPins(ctx context.Context, id, child string, holders map[string]func(string) bool) (Head, map[string]bool, error) {
+	ancestor, err := c.read(ctx, id)
+	if err != nil && !isDamage(err) {
+		return Head{}, nil, err
+	}
+	kept := map[string]bool{}
+	for _, pin := range ancestor.Pins {
+		needs := holders[pin.Child]
+		if needs == nil {
+			continue
+		}
+		m, err := c.manifest(ctx, pin.Manifest)
+		if err != nil && !isDamage(err) {
+			return Head{}, nil, err
+		}
+		for _, key := range pin.reads(m.reads(pin.Manifest)) {
+			if needs(key) {
+				kept[key], c.pinned[key] = kept[key] || pin.Child == child, c.pinned[key] || ownerOf(key) == id
 			}
 		}
-		holders[id] = func(key string) bool { return kept[key] }
-		owners = slices.Insert(owners, 0, ancestor.Parent)
 	}
-	return slices.DeleteFunc(keys, func(key string) bool { return c.pinned[key] }), nil
+	ancestor.ID = id // A damaged head has none.
+	return ancestor.Head, kept, nil
 }
 
 // content checks the packs of a generation. Unless the check is deep, what it returns has no index and no size.

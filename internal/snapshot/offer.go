@@ -1,6 +1,9 @@
 package snapshot
 
+import "github.com/stet-run/stet/internal/base/wallclock"
+
 // Kept returns the generation that u becomes if it is committed. Another node can open it before that.
 func (u *Upload) Kept() Kept {
-	return Kept{Generation: u.Generation, CutAt: u.next.manifest.CutAt, Manifest: u.ref}
+	at := u.next.manifest.CutAt
+	return Kept{Generation: u.Generation, CutAt: at, Lag: wallclock.Lag(at), Manifest: u.ref}
 }

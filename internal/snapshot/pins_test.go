@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
 
@@ -153,6 +154,16 @@ func line(t *testing.T) (*blobtest.Memory, *Repo, []*instance) {
 	return store, repo, all
 }
 
+// survivingHead is survivor for one head.
+func survivingHead(t *testing.T, store *blobtest.Memory, id string) (goBack func()) {
+	then, _, err := store.Get(bg, headPrefix+id)
+	must(t, err)
+	return func() {
+		_, err := store.Put(bg, headPrefix+id, then, blob.Condition{})
+		must(t, err)
+	}
+}
+
 // recoverAll takes the steps of a recovery in their order.
 func recoverAll(t *testing.T, repo *Repo, actors []*instance) {
 	name := NewID()
@@ -177,7 +188,7 @@ func TestASweepThatOutlastsARecoveryTakesNothingFromAFork(t *testing.T) {
 			var goBack []func()
 			for i, a := range all[:3] {
 				if lost>>i&1 == 1 {
-					goBack = append(goBack, survivor(t, store, headPrefix+a.id))
+					goBack = append(goBack, survivingHead(t, store, a.id))
 				}
 			}
 			steps := 0
@@ -230,4 +241,103 @@ func TestAForkThatARecoveryTakesBackStaysWithItsParent(t *testing.T) {
 	})
 	_ = repo.Sweep(bg, fork.id) // It may be refused.
 	isWhole(t, fork)
+}
+
+// Whatever is whole after a recovery must stay so, whichever heads went back, and though older builds drop the bits of pins.
+func TestWhatARecoveryLeavesOfAFamilyOfForksStaysWhole(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(300) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) { recoverFamily(t, rand.New(rand.NewPCG(seed, 2))) })
+		})
+	}
+}
+
+func recoverFamily(t *testing.T, random *rand.Rand) {
+	store, repo, first := newActor(t)
+	first.write("0", 0, 20, 1)
+	first.save(t)
+	living, all := []*instance{first}, []*instance{first}
+	removeOne := func(among int) {
+		i := random.IntN(among)
+		must(t, repo.Remove(bg, living[i].id))
+		living = slices.Delete(living, i, i+1)
+	}
+	sweepSome := func() {
+		for _, i := range random.Perm(len(all)) {
+			switch random.IntN(8) {
+			case 0:
+				_, err := repo.update(bg, all[i].id, func(h *Head, _ bool) error {
+					for i := range h.Pins {
+						h.Pins[i].Unread = nil
+					}
+					return nil
+				})
+				must(t, err)
+			case 1, 2, 3, 4:
+				_ = repo.Sweep(bg, all[i].id) // A head that went back may name a manifest that is gone.
+			}
+		}
+	}
+	goBack := map[string]func(){}
+	for step := range uint64(10) {
+		a := living[random.IntN(len(living))]
+		for range random.IntN(3) {
+			a.clock = a.clock.Add(KeepFor)
+			a.write(fmt.Sprint(random.IntN(3)), 0, 20, 2*step+3)
+			a.save(t)
+		}
+		fork := a.branch(t)
+		living, all = append(living, fork), append(all, fork)
+		for len(living) > 1+random.IntN(3) {
+			removeOne(len(living) - 1)
+		}
+		sweepSome()
+		for _, a := range all {
+			if random.IntN(10) == 0 {
+				goBack[a.id] = survivingHead(t, store, a.id)
+			}
+		}
+	}
+	for _, back := range goBack {
+		back()
+	}
+	recoverAll(t, repo, all)
+	living = slices.DeleteFunc(slices.Clone(all), func(a *instance) bool {
+		h, err := repo.Head(bg, a.id)
+		must(t, err)
+		return h.State == Removed || problems(t, repo, a.id) != ""
+	})
+	for ; len(living) > 0; removeOne(len(living)) {
+		for range 3 {
+			sweepSome()
+			time.Sleep(abandonedFork)
+		}
+		for _, a := range living {
+			if found := problems(t, repo, a.id); found != "" {
+				t.Fatal(found)
+			}
+		}
+	}
+}
+
+func TestACheckIsNotMisledByASweepThatShortensTheLine(t *testing.T) {
+	t.Parallel()
+	store, repo, all := line(t)
+	last := all[3].branch(t)
+	for _, a := range all[2:] {
+		must(t, repo.Remove(bg, a.id))
+	}
+	store.SetFault(func(op blobtest.Op, apply func() error) error {
+		if op.Key == headPrefix+all[2].id {
+			store.SetFault(nil)
+			must(t, repo.Sweep(bg, all[3].id))
+		}
+		return apply()
+	})
+	isWhole(t, last)
+	if h, err := repo.Head(bg, all[3].id); err != nil || h.Parent != all[1].id {
+		t.Errorf("the line is as long as it was: %v", err)
+	}
 }

@@ -145,8 +145,8 @@ type CommitOptions struct {
 // [ErrFenced] means that the actor has another owner, and any other that ctx ended
 // and the commit may still land.
 func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (Head, error) {
-	m := u.next.manifest
-	mine := Kept{Generation: m.Generation, Name: opts.Name, CutAt: m.CutAt, Lag: wallclock.Lag(m.CutAt), Manifest: u.ref, Final: opts.ExitCode != nil}
+	m, mine := u.next.manifest, u.Kept()
+	mine.Name, mine.Final = opts.Name, opts.ExitCode != nil
 	w.mu.Lock()
 	cur, with, audited := w.head, u.deferred, w.audited
 	with.Drop = w.takeGarbageBesideLocked()

@@ -238,7 +238,7 @@ func classify(err error) error {
 			return ErrNotFound
 		case "PreconditionFailed":
 			return ErrPrecondition
-		case "InsufficientStorage", "QuotaExceeded", "XMinioStorageFull":
+		case "InsufficientStorage", "QuotaExceeded", "XMinioStorageFull", "XMinioAdminBucketQuotaExceeded":
 			return ErrFull
 		}
 		return api

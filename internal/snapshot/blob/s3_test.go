@@ -80,6 +80,17 @@ func TestAReadGoesByTheClockOfAServerThatObjectsToOurs(t *testing.T) {
 	}
 }
 
+// MinIO answers so for a bucket that has reached its quota.
+func TestAQuotaCountsAsAFullStore(t *testing.T) {
+	s := bucketOn(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusBadRequest)
+		fmt.Fprint(w, "<Error><Code>XMinioAdminBucketQuotaExceeded</Code></Error>")
+	})
+	if _, err := s.Put(t.Context(), "key", []byte("data"), blob.Condition{}); !errors.Is(err, blob.ErrFull) || s.Room(t.Context()) != blob.Scarce {
+		t.Errorf("got %v, with the room %v", err, s.Room(t.Context()))
+	}
+}
+
 func TestAFlippedBitIsNotAcknowledged(t *testing.T) {
 	s := bucketOn(t, (&foreignS3{flip: true}).ServeHTTP)
 	if _, err := s.Put(t.Context(), "key", []byte("data"), blob.Condition{}); err == nil || !strings.Contains(err.Error(), "BadDigest") {
