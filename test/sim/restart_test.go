@@ -133,3 +133,23 @@ func TestARestartThatNeverEndsIsAFailover(t *testing.T) {
 		}
 	}
 }
+
+func TestNewLeadersDoNotBeginARestartsGraceAgain(t *testing.T) {
+	for seed := range *seeds / 5 {
+		s := cluster(seed, 3, 12)
+		w := s.Workers[0]
+		actors := w.Actors()
+		w.Stop()
+		for range 3 {
+			s.Run(15 * time.Second)
+			s.KillLeader()
+			s.Elect(0)
+		}
+		s.Run(10 * time.Second)
+		for _, id := range actors {
+			if on := s.Running(id); len(on) != 1 || on[0] == w.Name || len(s.Violations) > 0 {
+				t.Fatalf("seed %d: %s runs on %v, with %v", seed, id, on, s.Violations)
+			}
+		}
+	}
+}

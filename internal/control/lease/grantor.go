@@ -29,6 +29,8 @@ type Check struct {
 	Seq  uint64
 	// Overdue says that an announced restart has had its time. Until then its record is not sealed.
 	Overdue bool
+	// Waited is for [Record.Waited].
+	Waited time.Duration
 }
 
 // A Change says that a lease has a new state.
@@ -134,7 +136,7 @@ func (g *Grantor) Observe(now time.Duration, o Owner, r Record) {
 	l.stored, l.unheard = max(l.stored, r.lastSeq(o.Lease)), now-l.heard >= silence
 	g.setSilent(l, l.unheard || l.unvoted)
 	if r.Restarting && r.Holds(o.Lease) && l.graceEnds == 0 {
-		l.graceEnds = now + RestartGrace
+		l.graceEnds = now + max(RestartGrace-r.Waited, TTL)
 	}
 	switch {
 	case !r.Holds(o.Lease):
@@ -194,7 +196,11 @@ func (g *Grantor) Tick(now time.Duration) (checks []Check, changes []Change) {
 // check has a lease's record read, and sealed too if that is due and allowed.
 func (g *Grantor) check(now time.Duration, l *grant, due bool, seq uint64) {
 	seal := due && now >= l.graceEnds && g.maySeal(now, l)
-	g.checks = append(g.checks, Check{Owner: l.owner, Seal: seal, Seq: seq, Overdue: seal && l.graceEnds != 0})
+	c := Check{Owner: l.owner, Seal: seal, Seq: seq}
+	if l.graceEnds != 0 {
+		c.Overdue, c.Waited = seal, min(RestartGrace+now-l.graceEnds, RestartGrace).Truncate(TTL)
+	}
+	g.checks = append(g.checks, c)
 }
 
 func (g *Grantor) maySeal(now time.Duration, l *grant) bool {

@@ -1,6 +1,9 @@
 package lease
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 // A Record is a node's one object in the store. It is changed only by
 // compare-and-swap, and never to a value that it has held before.
@@ -19,6 +22,8 @@ type Record struct {
 	Home string `json:"home,omitempty"`
 	// Restarting says that the worker's process has ended on purpose, and left its actors for the next.
 	Restarting bool `json:"restarting,omitempty"`
+	// Waited is how much of [RestartGrace] leaders have given that restart, at least. The next one gives only the rest.
+	Waited time.Duration `json:"waited,omitempty"`
 }
 
 // Holds reports whether the lease can still be renewed.
@@ -48,7 +53,14 @@ func (a Attempt) Apply(r Record) (next Record, write bool) {
 
 // Apply returns the record that a check should swap in, if any.
 func (c Check) Apply(r Record) (next Record, write bool) {
-	write = c.Seal && r.Holds(c.Owner.Lease) && r.Seq <= c.Seq && (c.Overdue || !r.Restarting)
-	r.Sealed = true
+	switch {
+	case !r.Holds(c.Owner.Lease):
+		return r, false
+	case c.Seal && r.Seq <= c.Seq && (c.Overdue || !r.Restarting):
+		r.Sealed = true
+		return r, true
+	}
+	write = r.Restarting && c.Waited > r.Waited
+	r.Waited = c.Waited
 	return r, write
 }
