@@ -21,3 +21,8 @@ The upgrade test now requires a move from a new worker to an old one, where it o
 The two fake flags stay in what a host advertises, since stored generations list them. The version is not stored in the index: workers remember the highest that they have heard, which also outlasts a wipe of all controllers.
 
 Images keep zstd. The plan was to delete that with format 1, but an image is written once and fetched by every worker, so the denser codec suits it. That was reasoned, not measured.
+
+**Attempt to break it,** by a model that had not written the fix. A local cluster of 235eed42 was upgraded workers first, with one worker taken back before the last node, and the actor moved over all three workers at each stage.
+The version rose with the gateway, which came last. An old worker was then refused, was used again under old controllers, and was refused again under new ones. Old and new clients made 669 calls meanwhile, and none failed or ran twice.
+But nothing showed the version, and `node ls` called the refused worker `ready` with no word on why it stayed empty. It now says so, and the leader reports `stet_cluster_version`.
+I considered storing the version in the index, and dropped that on paper: after a return to 235eed42, a second upgrade that began with the controllers would refuse every worker.

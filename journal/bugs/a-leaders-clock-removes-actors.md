@@ -35,8 +35,28 @@ I searched `internal/` for `time.Now`, `Since`, `Until` and stored instants outs
 | A recall lapses | It only keeps an actor running, and is repeated with a longer life. |
 | Request ids, revoked tokens' entries | The first go only when the ledger is full; the clock picks which. The second only drops the record of a token whose hash is gone. |
 | Revocations are dated by the leader | Unchanged, and in the manual. |
-| Unnamed generations go a minute after the next cut | **Unchanged.** A move to a worker whose clock is ahead ends that minute early. The newest generation and all labels stay. In a head, such a step looks just like a suspension, after which that history is meant to go. A fix would stamp each generation with the head's `Ran`, and clear those at a suspension; it was not built. |
+| Unnamed generations go a minute after the next cut | **Had the same fault** on a worker whose clock is ahead. See below. |
 
 If all machines' clocks are wrong together, nothing can tell.
 
 **Tests.** `TestALeaderWhoseClockIsAheadRemovesNoActor` has a cluster, `TestNoSingleClockShortensALifetime` has the votes, and `TestImagesAreCollectedOnlyWhenNothingNeedsThem` an entry that is dated a year back. The cluster with its own clocks needs a patched `time` package, and was run by hand: the actor ran on.
+
+## The minute of history
+
+Found by the author, and fixed by a model that had not written the above. On a cluster with its own clocks, a move to a worker that was a day ahead left generations 13 and 14 of 14. A step of the clock between two saves did the same.
+
+| Option | Verdict |
+|---|---|
+| Stamp generations with the head's `Ran` | On paper. A sleeper would keep a minute of *running* time, or else a resume would still go by one clock |
+| Date cuts by the agreed time | On paper. The leader's ages already correct `cut_at` for the worker's clock, and would do so twice |
+| **Store beside `cut_at` by how much that clock lagged** | Chosen. The field is absent while clocks agree, and 235eed42 drops it and behaves as it did |
+
+The agreed time had three gaps of its own, which would now have destroyed history:
+
+- A step showed in it until the next renewal. It is now carried on the monotonic clock.
+- In a term's first moments it was the leader's own. The leader now tells none for 3 s.
+- So it was with only one other node. If those two differ, it tells none, and the worker goes on from what it last heard.
+
+Rollbacks' holds and the age of a pin use it too. The same run then kept generation 1 through a worker ahead, one behind, a step, and a leader that was behind and then ahead, and had dropped it 65 s later.
+The test is `TestOneWrongClockEndsNoHistoryEarly`. Steps need the patched `time` package, and were only run by hand.
+A worker process that has never been told the time, as after a restart with no controller up, has only its own clock.

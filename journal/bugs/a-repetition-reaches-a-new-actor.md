@@ -54,3 +54,6 @@ which was the reason against IDs above. A controller also binds each request onc
 
 **Tests.** `TestNoRepetitionReachesANewActorOfTheSameName` now also restarts every controller, for all three clients. `TestARepetitionWithoutAnIDReachesNoNewActorUnderANewLeader` replaces the known script, and fails on 235eed42.
 `TestANewCallReachesTheActorThatHasTheName` covers the remembered ID.
+
+**Attempt to break it,** by a model that had not written the fix. It held. Two clients of 235eed42 and two new ones piped 100 KB into 338 commands, through 14 moves that each met a restart of the leader, half also one of the worker, and some one of the gateway.
+None was refused, run twice or given wrong input. An actor that exited under three commands with much unread output was saved whole, and each caller was told. The Python and TypeScript packages were not tried.

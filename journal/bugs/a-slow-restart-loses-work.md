@@ -16,7 +16,7 @@ A revocation leaves such a lease alone. Otherwise the removal of one actor would
 | A grant of 30 s | A leader of 235eed42 would wait only 5, and two instances would run. |
 | Save every actor before the exit | They run on after it, and a restart would take a checkpoint of the whole node. |
 
-**Cost.** A worker that is stopped and stays away, or whose host dies in the restart, has its actors back after 30 s in place of 5. That is within the promised 60. A new leader counts the 30 s anew.
+**Cost.** A worker that is stopped and stays away, or whose host dies in the restart, has its actors back after 30 s in place of 5. That is within the promised 60.
 A restart without the store, and a leader of 235eed42, have the old 5 s.
 
 **A second gap.** My first version still lost the actor if the new process started at once and then took 10 s to find its instances: it had replaced the lease, after which the leader waits only one grant.
@@ -28,3 +28,8 @@ With one actor that test passed without the fix, since the leader chose the same
 
 **Tests.** `TestASlowRestartLosesNothing` and `TestARestartThatIsSlowToFindItsActorsLosesNothing`; in the simulator, `TestASlowRestartLosesNoActor` and `TestARestartThatNeverEndsIsAFailover`.
 In `test/clustertest`, the death of a host is played by an orderly stop, so there its store now drops the announcement.
+
+**Attempt to break it,** by a model that had not written the fix. A move, a rollback, a suspension, a removal and a command were all begun in a restart of 15 s. Each waited and succeeded, and no work was lost.
+If the worker never returns, a forced drain and `down` wait out the 30 s, and name what was lost.
+But each new leader counted the 30 s anew: with two changes of leader, a dead host's actor was back after 82 s, where 60 are promised. The leader now notes in the record, every 5 s, how long it has waited, and the next gives only the rest, or 5 s at least.
+To date the announcement was dropped on paper, as a new leader whose clock is ahead would end the wait at once. The test is `TestNewLeadersDoNotBeginARestartsGraceAgain`, in the simulator.

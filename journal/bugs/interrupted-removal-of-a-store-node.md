@@ -10,7 +10,10 @@ An independent tester gave the lead.
 
 **A change of leader** lost that watch, which was in memory. The leader now writes the revocation to `access/removals` before it asks the store to remove the node, and every term carries out that list.
 It is in the store and not in the index, so that it outlives the loss of all controllers' disks too. An entry stays after a refused removal, which is harmless: it takes effect only once the node has left. Such a one is looked at every 15 s.
-A removal now fails if that write does. If a successor of the same name joins before any leader has seen the node gone, the entry waits for the successor's removal; `node rm` has then not returned success either.
+A removal now fails if that write does. 
+**A successor of the same name** could join before any leader had seen the node gone, and the old bundle then stayed valid. Each node now tells when its bundle was issued, and the entry takes effect once one with a later bundle is ready under that name.
+The member's id would not do: a node that is wiped gets a new one and keeps its bundle, and would be shut out after a removal that was refused. A successor of 235eed42 tells nothing until it is upgraded.
+The test, `TestARemovedStoreNodeIsRevokedThoughASuccessorHasItsName`, has fake store nodes.
 
 **Tests:** `TestAnInterruptedRemovalStillRevokesAStoreNode` and `TestANewLeaderFinishesAnInterruptedRemoval`.
 

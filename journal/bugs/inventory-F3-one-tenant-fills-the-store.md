@@ -84,3 +84,18 @@ The tests are `TestAnotherMakersStoreOfAKnownSizeKeepsTheMargin` and `TestAnothe
 With all three upgraded, the full disk refused nobody while the others were up, growth stopped at the margin, and all was whole. Beside older nodes, [it did refuse](a-full-disk-beside-older-nodes.md).
 The new tests passed 40 runs of 40 at a load of up to 200. The table's two rows with lagging copies have the numbers of the known test that they replace, and ask for exactly 40 bytes where that asked for at most 40, though of another node.
 `TestCopiesThatLagDoNotCountAsFreeRoom` asks every node, so together they are as strict.
+
+## A bucket whose size nobody has stated
+
+**This is open.** A model that had not written `s3-size` looked for a safe default, on paper only.
+A bucket with a limit and one without answer alike until the write that crosses it. So room can be left at that moment only if Stet was holding it.
+
+| Option | Why not |
+|---|---|
+| Keep ballast, and delete it at the first refusal | For the same margin it must be a sixth of all that is stored, paid for by every user of a service that has no limit |
+| A small ballast, or none, and learn the size from that refusal | Nothing tells when the limit is raised, so new actors would be refused for ever. If the size lapses, the largest actor takes the freed room at each lapse. A probe must write all the room that is thought to be left |
+| Require the setting | It stops an upgraded controller whose bucket has no limit |
+
+The first is a fix, at a price, so this is no proof. `TestKnownActorsTakeTheLastRoomOfAStoreOfUnknownSize` shows the fault.
+
+The search found that MinIO's answer at a bucket's quota, `XMinioAdminBucketQuotaExceeded`, did not count as a full store, so no history gave way. It does now (`TestAQuotaCountsAsAFullStore`). I took that code from others' source, and ran no MinIO.

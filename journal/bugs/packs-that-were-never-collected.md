@@ -31,7 +31,23 @@ Bits alone left each ancestor's manifest, and a chain that every sweep walks. So
 Two hazards were found by reasoning before any test:
 
 - A relay must not narrow its pin, since a later fork joins it with the whole generation (`TestAForkThatJoinsARelayLateGetsTheWholeGeneration`).
-- A recovery may pin keys for a fork in a distant ancestor, and that pin ends when the fork leaves. So after a recovery a fork is bypassed only if all that its own fork reads is pinned without it. This has no test.
+- A recovery may pin keys for a fork in a distant ancestor, and that pin ends when the fork leaves. So after a recovery a fork is bypassed only if all that its own fork reads is pinned without it.
 
 `TestSweepsThatRaceAndCrashTakeNothingFromAFamilyOfForks` sweeps every member at once and cuts the sweeps short. It found no loss, but a leak in 4 of 12 seeds:
 after a removed actor had dropped an abandoned pin, it waited for one more sweep. It now makes that at once. `TestALineOfForksStoresOnlyWhatItsLastOneReads` has 40 steps with a side branch at each.
+
+## Attempt to break it, by a model that had not written the fix
+
+I found no loss without a recovery: a pin only moves up the line, and is copied before it goes. With one, there were two, each found by reading and then shown by a test.
+
+| Fault | Cause | Fix | Test |
+|---|---|---|---|
+| A living fork lost its first ancestor's pages | Only the first step of a bypass compared recoveries. A sweep stood still, the recovery lost the copied pin, found the old line whole and so pinned nothing, and the sweep then cut that line. It happened at 13 combinations of step and lost heads | Every step is refused by a head of another recovery | `TestASweepThatOutlastsARecoveryTakesNothingFromAFork` |
+| A fork that a recovery brought back lost everything. By reading, 235eed42 has this too | Leaving a parent compared nothing | If the recoveries differ, the fork's head must be unchanged. Equality alone would leak, as no recovery marks a tombstone without pins | `TestAForkThatARecoveryTakesBackStaysWithItsParent` |
+
+A random test then took heads of a family back to different moments, and dropped the bits of pins as 235eed42 does. It lost no data in 4,000 seeds, but in 13 to 16 of them `fsck` called a whole fork corrupt, in some only now and then.
+The check visited each head once, in the order of a map, and trusted pins off the line of parents, which a later sweep could put out of its sight. It now walks the line first, and takes from other heads only pins of their own keys.
+A recovery therefore pins a little more. All 4,000 pass, and the suite keeps 300 (`TestWhatARecoveryLeavesOfAFamilyOfForksStaysWhole`).
+A bypass between two of the check's reads gave the same false alarm with no recovery, so it now looks twice (`TestACheckIsNotMisledByASweepThatShortensTheLine`).
+
+Two changes rest on reading alone. A fork one of whose pinned manifests may be lost is not narrowed, since that counts as reading nothing. And the check for a recovery's pins now comes before the child is moved.
