@@ -233,3 +233,19 @@ func TestARestartThatIsSlowToFindItsActorsLosesNothing(t *testing.T) {
 	c.eventually("it is saved again", func() bool { return errOf(c.Checkpoint(c.ctx, "w1-0", "")) == nil })
 	equal(t, c.inspect("w1-0").Epoch, 1)
 }
+
+// The gateway cannot reach the worker for longer than it takes to give up on one that runs.
+func TestARequestThatWaitsOutASlowRestartMovesNoActor(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2)
+	urls, w1 := c.counting("w1", 1), c.nodes["w1"]
+	url := c.inspect("w1-0").Urls[httpPort]
+	w1.stop()
+	reply := background(func() string { return c.get(url + "/count") })
+	time.Sleep(2 * lease.TTL)
+	c.start("w1")
+	equal(t, reply(), "1")
+	c.awaitReady()
+	c.expect(urls, "w1")
+	equal(t, c.inspect("w1-0").Epoch, 1)
+}

@@ -222,7 +222,9 @@ type RenewRequest struct {
 	// Why it should have no actors, if that is so, in words that follow its name.
 	Fault string `protobuf:"bytes,110,opt,name=fault,proto3" json:"fault,omitempty"`
 	// If the fault is that its disk finishes no write, for how many milliseconds.
-	StalledMs     int64 `protobuf:"varint,111,opt,name=stalled_ms,json=stalledMs,proto3" json:"stalled_ms,omitempty"`
+	StalledMs int64 `protobuf:"varint,111,opt,name=stalled_ms,json=stalledMs,proto3" json:"stalled_ms,omitempty"`
+	// It takes no calls, as its process is ending or has yet to find the actors of the last.
+	Restarting    bool `protobuf:"varint,120,opt,name=restarting,proto3" json:"restarting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +390,13 @@ func (x *RenewRequest) GetStalledMs() int64 {
 		return x.StalledMs
 	}
 	return 0
+}
+
+func (x *RenewRequest) GetRestarting() bool {
+	if x != nil {
+		return x.Restarting
+	}
+	return false
 }
 
 type RenewResponse struct {
@@ -2656,7 +2665,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x15stet/v1/cluster.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x12stet/v1/stet.proto\"1\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05lease\x18\x02 \x01(\tR\x05lease\"\xdb\x04\n" +
+	"\x05lease\x18\x02 \x01(\tR\x05lease\"\xfb\x04\n" +
 	"\fRenewRequest\x12$\n" +
 	"\x05owner\x18\x01 \x01(\v2\x0e.stet.v1.OwnerR\x05owner\x12\x1b\n" +
 	"\tstore_seq\x18\x02 \x01(\x04R\bstoreSeq\x12\x18\n" +
@@ -2680,7 +2689,10 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\bclock_ms\x18G \x01(\x03R\aclockMs\x12\x14\n" +
 	"\x05fault\x18n \x01(\tR\x05fault\x12\x1d\n" +
 	"\n" +
-	"stalled_ms\x18o \x01(\x03R\tstalledMsJ\x04\b\x1f\x10 \"\xf4\x01\n" +
+	"stalled_ms\x18o \x01(\x03R\tstalledMs\x12\x1e\n" +
+	"\n" +
+	"restarting\x18x \x01(\bR\n" +
+	"restartingJ\x04\b\x1f\x10 \"\xf4\x01\n" +
 	"\rRenewResponse\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12%\n" +
 	"\x0ereport_version\x18\x02 \x01(\x04R\rreportVersion\x12\x18\n" +

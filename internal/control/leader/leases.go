@@ -100,6 +100,7 @@ func renewalOf(m *v1.RenewRequest) placement.Renewal {
 			Fault: m.Fault, Stalled: time.Duration(m.StalledMs) * time.Millisecond, Leaving: m.Leaving, Version: version.Of(m.Version),
 		},
 		Report: reportOf(m.Report), Features: string(m.Features), ClusterVersion: version.Of(m.ClusterVersion), Calm: time.Duration(m.CalmMs) * time.Millisecond,
+		Restarting: m.Restarting,
 	}
 }
 

@@ -107,6 +107,11 @@ func (g *Grantor) track(now time.Duration, o Owner) *grant {
 // State returns the state of a lease, and watches it from now on.
 func (g *Grantor) State(now time.Duration, o Owner) State { return g.track(now, o).state }
 
+// GraceEnds returns until when the restart that a lease's record has announced may take, or 0.
+func (g *Grantor) GraceEnds(now time.Duration, o Owner) time.Duration {
+	return g.track(now, o).graceEnds
+}
+
 // Renew takes a request whose last attempt through the store was seq. It is granted if the result is Listed.
 func (g *Grantor) Renew(now time.Duration, o Owner, seq uint64) State {
 	l := g.track(now, o)

@@ -1,6 +1,12 @@
 package placement
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
+
+// gatewayLag is how long gateways take to try a worker again, and to tell of that.
+const gatewayLag = 3 * time.Second
 
 // Answering returns those of the addresses at which a worker answers.
 func (s *Scheduler) Answering(addresses []string) (answering []string) {
@@ -16,7 +22,7 @@ func (s *Scheduler) Answering(addresses []string) (answering []string) {
 // unless that concerns over a twentieth of the fleet: the fault is then likely the gateways' own.
 func (s *Scheduler) Hide(addresses []string) {
 	addresses = slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { // Gateways go on trying the dead.
-		return !slices.ContainsFunc(s.nodeList, func(n *node) bool { return n.Address == address && len(n.tenures) > 0 })
+		return !slices.ContainsFunc(s.nodeList, func(n *node) bool { return n.Address == address && len(n.tenures) > 0 && !s.restarting(n) })
 	})
 	if slices.Equal(addresses, s.hidden) {
 		return
@@ -30,6 +36,11 @@ func (s *Scheduler) Hide(addresses []string) {
 		}
 		n.hidden, n.shunned = hidden, hidden && few
 	}
+}
+
+// restarting reports whether a worker's restart explains why gateways do not reach it.
+func (s *Scheduler) restarting(n *node) bool {
+	return n.graceEnds != 0 && s.now < n.graceEnds+gatewayLag
 }
 
 // hiddenOn reports whether users cannot reach the actor on a worker.

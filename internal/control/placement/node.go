@@ -50,6 +50,8 @@ type node struct {
 	forwardedAt time.Duration
 	// hidden says that no gateway reaches it, and shunned that its published actors should leave for that.
 	hidden, shunned bool
+	// graceEnds, if not 0, is until when its last restart has taken, or may take by its announcement.
+	graceEnds time.Duration
 	// sick says that its actors should leave for its Fault, since sickAt.
 	sick   bool
 	sickAt time.Duration
@@ -126,6 +128,8 @@ type Renewal struct {
 	ClusterVersion version.Version
 	// Calm is for how long before Report the worker has had this lease, and lost no instance.
 	Calm time.Duration
+	// Restarting says that the worker takes no calls, as its process is ending or has yet to find the actors of the last.
+	Restarting bool
 }
 
 // A Report lists all that runs under one lease. Versions start at 1.
@@ -249,6 +253,9 @@ func (s *Scheduler) Renew(now time.Duration, r Renewal) (state lease.State, vers
 		n.shunUntil = 0
 	}
 	t.heard, n.current, n.Capacity, n.revokes = now, t, r.Capacity, 0
+	if r.Restarting {
+		n.graceEnds = max(n.graceEnds, now)
+	}
 	if n.Address != r.Address {
 		n.Address = r.Address
 		s.write(Write{Node: new(n.NodeRecord)})
@@ -284,6 +291,9 @@ func (s *Scheduler) Renew(now time.Duration, r Renewal) (state lease.State, vers
 func (s *Scheduler) Observe(now time.Duration, o lease.Owner, r lease.Record) {
 	s.now = now
 	s.grantor.Observe(now, o, r)
+	if n := s.nodes[o.Node]; n != nil {
+		n.graceEnds = max(n.graceEnds, s.grantor.GraceEnds(now, o))
+	}
 	if prior := (lease.Owner{Node: o.Node, Lease: r.Prior}); s.terms[prior] != nil {
 		s.grantor.Observe(now, prior, r)
 	}

@@ -246,6 +246,7 @@ func (w *worker) renew(ctx context.Context, a lease.Attempt) (lease.Verdict, err
 		MemoryBytes: memory.total, MemoryFreeBytes: memory.free, Cpus: uint32(runtime.GOMAXPROCS(0)), StoreAway: w.storeAway.Load(),
 		Leaving: w.leaving.Load(), Level: wire.Level, Version: uint32(version.Current), ClusterVersion: uint32(w.cluster.Load()), ClockMs: time.Now().UnixMilli(),
 	}
+	req.Restarting = w.ctx.Err() != nil || w.recovering.Err() == nil
 	req.DiskBytes, req.DiskFreeBytes = w.host.Disk()
 	health := w.health.Load()
 	req.Fault, req.StalledMs = health.fault, health.stalled.Milliseconds()
