@@ -236,7 +236,7 @@ func TestRolesAreChecked(t *testing.T) {
 	in := tunnel.Instance{Address: c.address(11, 7200), ID: c.inspect("a").Id, Epoch: 1}
 	for _, role := range []pki.Role{pki.Worker, pki.Controller} {
 		config := c.issue(role, "x").ClientTLS(pki.Worker)
-		_, _, err := in.Open(c.ctx, config, "80", "stream")
+		_, err := in.Open(c.ctx, config, "80", "stream")
 		contains(t, fmt.Sprint(err), "403")
 		contains(t, fmt.Sprint(errOf(in.Resume(c.ctx, config, "stream"))), "403")
 	}

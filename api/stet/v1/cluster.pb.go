@@ -1992,7 +1992,7 @@ type WatchRoutesResponse struct {
 	Routes []*Route               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
 	// Every route has now been sent once.
 	Complete bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
-	// Another message follows within a quarter of a second, if only an empty one.
+	// Always set: another message follows within a quarter of a second, if only an empty one. A gateway of version 4 must be told so.
 	Steady        bool `protobuf:"varint,3,opt,name=steady,proto3" json:"steady,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

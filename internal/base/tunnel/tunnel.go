@@ -5,8 +5,6 @@
 // connected to the port, so a tunnel that fails to open has delivered nothing. The bytes then form
 // a stream with offsets, which carries on over a new tunnel, also to another worker: see [Run].
 // An orderly end passes through as one, and any other as a reset.
-//
-// With a node of the second release a tunnel has bare bytes instead, and lasts only as long as it does.
 package tunnel
 
 import (
@@ -49,7 +47,7 @@ const (
 // Heirless is the query of a request to connect from an instance that has inherited no connection.
 const Heirless = "heirless"
 
-// StreamHeader names the stream that a gateway opens. A worker that knows streams answers with the same header.
+// StreamHeader names the stream that a gateway opens. The reply has the same header, without which a gateway of version 4 takes the bytes for no stream.
 const StreamHeader = "Stet-Stream"
 
 // MovedHeader has, in the refusal of a probe, the epoch and the address to which the instance was handed.
@@ -126,24 +124,21 @@ func EgressReady(ctx context.Context, config *tls.Config, address string) bool {
 }
 
 // Open begins a stream to a port of the instance, and returns the connection to [Run] it on.
-// If the worker knows no streams, that carries bare bytes. Ctx bounds only the opening.
-func (in Instance) Open(ctx context.Context, config *tls.Config, port, stream string) (conn Conn, bare bool, err error) {
-	conn, header, err := in.upgrade(ctx, config, "actors", port, stream, dialTimeout)
-	return conn, header.Get(StreamHeader) == "", err
+// Ctx bounds only the opening.
+func (in Instance) Open(ctx context.Context, config *tls.Config, port, stream string) (Conn, error) {
+	return in.upgrade(ctx, config, "actors", port, stream, dialTimeout)
 }
 
 // Resume returns a connection on which to Run a stream that was opened at this instance or an earlier one.
 // The error is ErrReset if the stream is gone.
 func (in Instance) Resume(ctx context.Context, config *tls.Config, stream string) (Conn, error) {
-	conn, _, err := in.upgrade(ctx, config, "streams", stream, stream, dialTimeout)
-	return conn, err
+	return in.upgrade(ctx, config, "streams", stream, stream, dialTimeout)
 }
 
 // ResumeForwarded is like Resume, for the instance itself to call the worker at Address.
 // The error is ErrNoHost if that host is not reached in time.
 func (in Instance) ResumeForwarded(ctx context.Context, config *tls.Config, stream string, reach time.Duration) (Conn, error) {
-	conn, _, err := in.upgrade(ctx, config, "forwarded", stream, stream, reach)
-	return conn, err
+	return in.upgrade(ctx, config, "forwarded", stream, stream, reach)
 }
 
 // Connect has the egress node at Address connect the instance to a far end, and returns the connection to Run the stream on.
@@ -152,8 +147,7 @@ func (in Instance) Connect(ctx context.Context, config *tls.Config, stream strin
 	if heirless {
 		name += "?" + Heirless
 	}
-	conn, _, err := in.upgrade(ctx, config, "connect", name, stream, egressReach)
-	return conn, err
+	return in.upgrade(ctx, config, "connect", name, stream, egressReach)
 }
 
 // dialTimeout bounds the wait for a node itself, as against its answer.
@@ -181,10 +175,10 @@ func dial(ctx context.Context, config *tls.Config, address string, reach time.Du
 	return conn, nil
 }
 
-func (in Instance) upgrade(ctx context.Context, config *tls.Config, kind, name, stream string, reach time.Duration) (_ Conn, _ http.Header, err error) {
+func (in Instance) upgrade(ctx context.Context, config *tls.Config, kind, name, stream string, reach time.Duration) (_ Conn, err error) {
 	req, err := http.NewRequest(http.MethodGet, fmt.Sprintf("https://%s/%s/%s/%d/%s", in.Address, kind, in.ID, in.Epoch, name), nil)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	req.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {Protocol}, StreamHeader: {stream}}
 	if in.Tenant != "" {
@@ -192,7 +186,7 @@ func (in Instance) upgrade(ctx context.Context, config *tls.Config, kind, name, 
 	}
 	conn, err := dial(ctx, config, in.Address, reach)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	stop := context.AfterFunc(ctx, func() { Abort(conn) })
 	defer func() {
@@ -204,23 +198,23 @@ func (in Instance) upgrade(ctx context.Context, config *tls.Config, kind, name, 
 		}
 	}()
 	if err := req.Write(conn); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	r := bufio.NewReaderSize(conn, 512)
 	res, err := http.ReadResponse(r, req) //nolint:bodyclose // The connection is kept or closed.
 	switch {
 	case err != nil:
-		return nil, nil, err
+		return nil, err
 	case res.StatusCode == http.StatusBadGateway:
-		return nil, nil, ErrRefused
+		return nil, ErrRefused
 	case res.StatusCode == http.StatusTooManyRequests:
-		return nil, nil, ErrCrowded
+		return nil, ErrCrowded
 	case res.StatusCode == http.StatusGone || res.StatusCode == http.StatusNotFound:
-		return nil, nil, ErrReset
+		return nil, ErrReset
 	case res.StatusCode != http.StatusSwitchingProtocols:
-		return nil, nil, fmt.Errorf("the worker answers %s", res.Status)
+		return nil, fmt.Errorf("the worker answers %s", res.Status)
 	}
-	return outgoing{WithBuffered(conn, r)}, res.Header, nil
+	return outgoing{WithBuffered(conn, r)}, nil
 }
 
 // Accept takes over the connection of a request, and sends reply on it.

@@ -148,7 +148,7 @@ func (s *Link) Past(ctx context.Context, id string, span time.Duration) (*v1.Pas
 	if connect.CodeOf(err) != connect.CodeUnimplemented {
 		return past, err
 	}
-	at, err := s.Locate(ctx, &v1.LocateRequest{Id: id, Pending: true}) // The leader is of the previous release.
+	at, err := s.Locate(ctx, &v1.LocateRequest{Id: id, Pending: true}) // The leader is of version 4.
 	newer := at.GetAge() != nil && at.Age.AsDuration() < span
 	return &v1.Past{Older: !newer, Newer: newer, Intact: true}, err
 }

@@ -41,10 +41,10 @@ func (s *Link) renew(ctx context.Context, req *connect.Request[v1.RenewRequest])
 	if l.ctx.Err() != nil { // The next leader can fail nothing over until the workers have reported.
 		return s.renew(ctx, req)
 	}
-	// A leader of an earlier release takes no batches.
-	if b.err != nil && connect.CodeOf(b.err) != connect.CodeUnimplemented {
+	if b.err != nil {
 		return nil, rpc.Errorf(connect.CodeUnavailable, "the leading controller does not answer: %w", b.err)
 	}
+	// A batch does not wait for a lease's record to be read.
 	alone := connect.NewRequest(req.Msg)
 	alone.Header().Set(callerHeader, string(pki.Worker)+" "+req.Msg.Owner.Node)
 	res, err := l.control.Renew(ctx, alone)

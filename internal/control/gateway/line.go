@@ -26,7 +26,7 @@ const (
 // since what a server sends past a reply cannot be told from the reply to the next request.
 // An [http.Transport] would drop the rest of a request once it has the reply, and repeat some requests.
 type line struct {
-	tunnel.Conn
+	*tunnel.Pipe
 	port   string
 	sender sender
 	// used says that it has carried a request before.
@@ -52,8 +52,8 @@ func (p *place) line(ctx context.Context, port string, from sender) (*line, erro
 	return newLine(conn, port, from), nil
 }
 
-func newLine(conn tunnel.Conn, port string, from sender) *line {
-	l := &line{Conn: conn, port: port, sender: from, asked: time.Now(), limit: io.LimitedReader{R: conn}}
+func newLine(conn *tunnel.Pipe, port string, from sender) *line {
+	l := &line{Pipe: conn, port: port, sender: from, asked: time.Now(), limit: io.LimitedReader{R: conn}}
 	l.in = bufio.NewReader(&l.limit)
 	l.listen()
 	return l
@@ -63,7 +63,7 @@ func (l *line) listen() {
 	spoke := make(chan struct{})
 	l.spoke, l.limit.N = spoke, http.DefaultMaxHeaderBytes
 	// The next request could take the line before the goroutine has run.
-	if pipe, ok := l.Conn.(*tunnel.Pipe); l.in.Buffered() > 0 || ok && pipe.Readable() {
+	if l.in.Buffered() > 0 || l.Readable() {
 		close(spoke)
 		return
 	}
@@ -97,7 +97,7 @@ func (l *line) receive(r *http.Request, interim func(*http.Response)) (*http.Res
 }
 
 // send returns once all of r has been written.
-func (l *line) send(r *http.Request) error { return r.Write(unbuffered{l.Conn}) }
+func (l *line) send(r *http.Request) error { return r.Write(unbuffered{l.Pipe}) }
 
 // An unbuffered writer gets each piece of a request's body as it comes, where a plain one would get whole buffers.
 type unbuffered struct{ io.Writer }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -88,21 +87,4 @@ func (p *place) follow(moved string) {
 func (p *place) fresh() bool {
 	at := p.confirmed.Load()
 	return at != nil && time.Since(*at) < tunnel.Fresh
-}
-
-// A placeConn is a tunnel to a worker that knows no streams. It lasts no longer than its place.
-type placeConn struct {
-	tunnel.Conn
-	forget func() bool
-}
-
-func (c *placeConn) Close() error {
-	c.forget()
-	return c.Conn.Close()
-}
-
-// NetConn is for tunnel.Abort, which does not call Close.
-func (c *placeConn) NetConn() net.Conn {
-	c.forget()
-	return c.Conn
 }

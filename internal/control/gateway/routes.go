@@ -143,9 +143,7 @@ func (g *gateway) watchOnce(ctx context.Context, config Config) error {
 			g.forgetWorkersLocked()
 		}
 		g.mu.Unlock()
-		if stream.Msg().Steady {
-			silence.Reset(longestSilence)
-		}
+		silence.Reset(longestSilence)
 	}
 	return stream.Err()
 }

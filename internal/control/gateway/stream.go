@@ -13,7 +13,7 @@ import (
 const repeatedResets = 3
 
 // open returns a new connection to a port of the instance. It follows the actor through moves.
-func (p *place) open(ctx context.Context, port string) (tunnel.Conn, error) {
+func (p *place) open(ctx context.Context, port string) (*tunnel.Pipe, error) {
 	ctx, cancel := context.WithTimeout(ctx, workerTimeout)
 	defer cancel()
 	defer context.AfterFunc(p.ctx, cancel)()
@@ -23,14 +23,10 @@ func (p *place) open(ctx context.Context, port string) (tunnel.Conn, error) {
 	if free == nil {
 		return nil, tunnel.ErrCrowded
 	}
-	transport, bare, err := p.Open(ctx, g.tunnelTLS, port, stream)
-	if err != nil || bare {
-		free()
-	}
+	transport, err := p.Open(ctx, g.tunnelTLS, port, stream)
 	if err != nil {
+		free()
 		return nil, err
-	} else if bare {
-		return &placeConn{transport, context.AfterFunc(p.ctx, func() { tunnel.Abort(transport) })}, nil
 	}
 	pipe := tunnel.NewPipe(tunnel.WithBacklogs(g.ctx, g.backlogs, owner))
 	pipe.Share(g.uploads, owner)

@@ -44,7 +44,7 @@ func startUpload(l *line, r *http.Request, body io.Reader) *upload {
 		defer close(u.done)
 		// If the actor has only stopped reading, its reply may still come.
 		if u.err = l.send(&out); u.broken.Load() {
-			tunnel.Abort(l.Conn)
+			tunnel.Abort(l.Pipe)
 		}
 	}()
 	return u
@@ -123,10 +123,10 @@ func (x *exchange) finish() {
 	ended := !x.upload.delivered() && x.awaitUpload()
 	delivered, wanted := x.upload.delivered(), x.wanted()
 	if delivered && x.r.ContentLength != 0 {
-		x.gateway.flush(x.line.Conn)
+		x.gateway.flush(x.line.Pipe)
 	}
 	if !delivered {
-		tunnel.Abort(x.line.Conn)
+		tunnel.Abort(x.line.Pipe)
 	}
 	if delivered && x.inStep() {
 		x.place.idle.keep(x.line)
@@ -157,15 +157,13 @@ func bodiless(status int) bool {
 	return status == http.StatusNoContent || status == http.StatusNotModified
 }
 
-// flush keeps a gateway that is stopping until the worker has what was written to conn.
-func (g *gateway) flush(conn tunnel.Conn) {
-	if pipe, ok := conn.(*tunnel.Pipe); ok {
-		g.busy.Add(1)
-		go func() {
-			defer g.busy.Add(-1)
-			pipe.Flush()
-		}()
-	}
+// flush keeps a gateway that is stopping until the worker has what was written to pipe.
+func (g *gateway) flush(pipe *tunnel.Pipe) {
+	g.busy.Add(1)
+	go func() {
+		defer g.busy.Add(-1)
+		pipe.Flush()
+	}()
 }
 
 // awaitUpload reports whether it has ended the reply behind the server's back.

@@ -145,7 +145,7 @@ func (x *exchange) expects() bool {
 // hangUp closes the line: in good order only if the actor has all of the request.
 func (x *exchange) hangUp() {
 	if !x.upload.delivered() {
-		tunnel.Abort(x.line.Conn)
+		tunnel.Abort(x.line.Pipe)
 	}
 	x.line.Close()
 }
@@ -219,7 +219,7 @@ func (x *exchange) switchProtocols() {
 	var head strings.Builder
 	fmt.Fprintf(&head, "HTTP/1.1 %s\r\n", x.reply.Status)
 	_ = x.reply.Header.Write(&head) // A builder takes all.
-	actor := tunnel.WithBuffered(x.line.Conn, x.line.in)
+	actor := tunnel.WithBuffered(x.line.Pipe, x.line.in)
 	client, err := tunnel.Accept(x.w, head.String()+"\r\n")
 	if err != nil {
 		tunnel.Abort(actor)

@@ -114,9 +114,6 @@ func (s *Proxy) atFiles(ctx context.Context, start *v1.ExecStart, try func(addre
 			return err
 		}
 		start.Name, start.SavedFiles = at.Id, at.Reader != ""
-		if at.Rest != "" && at.Reader == "" { // The leader is of an earlier release.
-			return request.AtRest(where.Name, at.Rest)
-		}
 		if over, err := p.attempt(ctx, func() error { return try(cmp.Or(at.Reader, at.Address)) }); over {
 			return err
 		}

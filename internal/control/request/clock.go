@@ -59,9 +59,6 @@ func PassStart(ctx context.Context, peers *http.Client, address, procedure strin
 		return "", LeaderSilent(err)
 	}
 	defer res.Body.Close()
-	if res.StatusCode == http.StatusNotFound { // The leader is of the last release.
-		return "", nil
-	}
 	var term uint64
 	var lasted time.Duration
 	if _, err := fmt.Fscan(io.LimitReader(res.Body, 64), &term, &lasted); err != nil || res.StatusCode != http.StatusOK {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net"
 	"sync/atomic"
 	"time"
 
@@ -124,30 +123,3 @@ func (d *durable) saveOldest(ctx context.Context) error {
 	d.saved, d.unsaved = d.unsaved[0], d.unsaved[1:]
 	return nil
 }
-
-// A bare is an End as a plain connection, for a gateway that knows no streams.
-type bare struct {
-	net.Conn // for its addresses and deadlines
-	ctx      context.Context
-	conn     *conn
-}
-
-func (b bare) Read(p []byte) (int, error) {
-	end := b.conn.end
-	kept, _ := end.Offsets()
-	available, err := end.Await(b.ctx, kept)
-	if err != nil {
-		return 0, err
-	}
-	n := end.Peek(p[:min(uint64(len(p)), available-kept)], kept)
-	return n, end.Discard(kept + uint64(n))
-}
-
-func (b bare) Write(p []byte) (int, error) { return len(p), b.conn.end.Deliver(b.ctx, p) }
-func (b bare) CloseWrite() error           { return b.conn.end.Finish(b.ctx) }
-
-// Reset is for tunnel.Abort.
-func (b bare) Reset() { b.conn.socket.reset() }
-
-// Close leaves the socket to its Set.
-func (b bare) Close() error { return nil }

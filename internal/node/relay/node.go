@@ -109,7 +109,7 @@ func (n *Node) claim(s *Set) (conns []*conn) {
 	defer n.mu.Unlock()
 	n.sets[s] = true
 	n.unclaimed = slices.DeleteFunc(n.unclaimed, func(c *conn) bool {
-		own := c.Actor == s.id && c.Epoch == s.epoch && c.Stream != ""
+		own := c.Actor == s.id && c.Epoch == s.epoch
 		if own {
 			conns = append(conns, c)
 		}

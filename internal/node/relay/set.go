@@ -61,7 +61,6 @@ type Set struct {
 	mu      sync.Mutex
 	conns   map[string]*conn
 	widened map[*conn]bool
-	bare    int
 	running bool
 	carry   *sockets.Carry
 }
@@ -96,10 +95,6 @@ func (n *Node) NewSet(id string, epoch uint64, actor Actor, durable bool, arrive
 
 func (s *Set) addLocked(c *conn) {
 	s.conns[c.Stream], c.free = c, s.node.places.Take(s.owner)
-	s.gate(c)
-}
-
-func (s *Set) gate(c *conn) {
 	g := gated{c.socket, s.actor.Heard, s.actor.AwaitPause}
 	if c.end = g; s.durable && c.Role == inbound {
 		c.end = &durable{gated: g, actor: s.actor, widen: func() { s.widen(c) }}
@@ -114,8 +109,11 @@ func (s *Set) widen(c *conn) {
 	}
 }
 
-// Inbound returns how many connections gateways have open, and how many of those a move would end.
-func (s *Set) Inbound() (all, bare int) {
+// Portable reports whether the connections can outlive this instance or worker, which they cannot on a node without a network.
+func (s *Set) Portable() bool { return s.node.config.Network != nil }
+
+// Inbound returns how many connections gateways have open.
+func (s *Set) Inbound() (all int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, c := range s.conns {
@@ -123,7 +121,7 @@ func (s *Set) Inbound() (all, bare int) {
 			all++
 		}
 	}
-	return all + s.bare, s.bare
+	return all
 }
 
 // Start lets the connections run: for the first time, or after a handover that was called off.
@@ -184,7 +182,6 @@ func (s *Set) remove(c *conn, orderly bool) {
 func (s *Set) Reserve() (free func()) { return s.node.places.TryFor(s.owner) }
 
 // Open takes over a new connection to the actor, and joins it to the gateway that has asked for it.
-// For a gateway that names no stream, it returns only once the connection has ended.
 func (s *Set) Open(stream string, toActor net.Conn, accept tunnel.Accepter) error {
 	fd, err := release(toActor)
 	if err != nil {
@@ -195,15 +192,10 @@ func (s *Set) Open(stream string, toActor net.Conn, accept tunnel.Accepter) erro
 		return err
 	}
 	s.mu.Lock()
-	switch {
-	case !s.running || s.conns[stream] != nil:
+	if !s.running || s.conns[stream] != nil {
 		s.mu.Unlock()
 		c.close(false)
 		return ErrLater
-	case stream == "":
-		s.bare++
-		s.mu.Unlock()
-		return s.joinBare(c, accept)
 	}
 	s.addLocked(c)
 	s.startLocked(c, patience)
@@ -221,20 +213,6 @@ func release(conn net.Conn) (fd int, err error) {
 	}
 	closed := raw.Control(func(own uintptr) { fd, err = unix.FcntlInt(own, unix.F_DUPFD_CLOEXEC, 0) })
 	return fd, errors.Join(closed, err)
-}
-
-func (s *Set) joinBare(c *conn, accept tunnel.Accepter) error {
-	s.node.holder.drop(c.key)
-	s.gate(c)
-	gateway, err := accept()
-	if err == nil {
-		tunnel.Join(s.ctx, gateway, bare{gateway, s.ctx, c})
-	}
-	s.remove(c, err == nil)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.bare--
-	return err
 }
 
 // Resume carries an inbound stream on. The error is tunnel.ErrReset if that is gone, or ErrLater.

@@ -158,7 +158,7 @@ func (r *running) lastCut(ctx context.Context, ifIdle, moves bool, beside actor.
 	defer callOff(nil)
 	r.Carry(r.connections.Depart())
 	quiet := func() {
-		if r.quiet(moves); moves {
+		if r.quiet(moves); moves && r.connections.Portable() {
 			r.connections.Pack()
 		}
 	}

@@ -49,8 +49,7 @@ func (t *traffic) use() (done func()) {
 
 // inUse reports whether a call or a gateway's connection is open, or the actor's last bytes on another are on their way.
 func (t *traffic) inUse() bool {
-	inbound, _ := t.connections.Inbound()
-	return t.users.Load() > 0 || inbound > 0 || t.connections.Owes()
+	return t.users.Load() > 0 || t.connections.Inbound() > 0 || t.connections.Owes()
 }
 
 // quiet makes gateways hold new requests. Unless the actor's connections go with it, they get a moment to finish.
@@ -58,7 +57,7 @@ func (t *traffic) quiet(carried bool) {
 	t.phase.Store(closing)
 	defer t.phase.Store(cutting)
 	for began := time.Now(); time.Since(began) < maxQuiet; time.Sleep(tunnel.Fresh / 2) {
-		if all, bare := t.connections.Inbound(); bare == 0 && (carried || all == 0) {
+		if carried && t.connections.Portable() || t.connections.Inbound() == 0 {
 			return
 		}
 	}
@@ -154,15 +153,12 @@ func (w tunnels) serveTunnel(rw http.ResponseWriter, req *http.Request) {
 		return
 	}
 	port, err := strconv.ParseUint(req.PathValue("port"), 10, 16) // The gateway has checked that it is published.
-	if err != nil || port == 0 {
+	stream := req.Header.Get(tunnel.StreamHeader)
+	if err != nil || port == 0 || stream == "" {
 		rw.WriteHeader(http.StatusForbidden)
 		return
 	}
-	stream, reply := req.Header.Get(tunnel.StreamHeader), tunnel.Streaming
-	if stream == "" || w.Config.relay.Network == nil { // One side or the other could not carry it on.
-		stream, reply = "", tunnel.Switching
-	}
-	tunnel.Serve(rw, reply, func(accept tunnel.Accepter) error {
+	tunnel.Serve(rw, tunnel.Streaming, func(accept tunnel.Accepter) error {
 		free := r.connections.Reserve()
 		if free == nil {
 			return tunnel.ErrCrowded
