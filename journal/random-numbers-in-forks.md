@@ -22,5 +22,5 @@ Those have the boot id to watch. [Every restore now reseeds](bugs/inventory-A4-o
 **What is left cannot be fixed.** Bytes that were drawn ahead, or a generator's state, are memory like any other. Nothing tells them from a key that was drawn and must be kept, so a restore that changes one loses the other. The manual defines that, and `TestOnlyNumbersThatWereDrawnAheadRepeatAfterAFailover` holds Node to it.
 
 **A safer default.** BoringSSL and its relatives reseed when a flag under `MADV_WIPEONFORK` has been cleared, which only a fork did. Emptying all such memory at a failover was proposed, and not built: a program may keep a secret there from its children, and would lose it.
-So a failover or rollback clears only a mapping of one page that holds nothing behind its first 8 bytes, which is a flag and no key. A move or resume clears nothing.
+So a failover or rollback clears only a mapping of one page that holds nothing but a 1 or a 2 in its first byte. At first any 8 bytes counted as a flag, until a tester (another model) pointed out that a PIN, a short password or a pointer fits those. A move or resume clears nothing.
 `TestARepeatedCutClearsAGeneratorsFlagAndKeepsSecrets` uses a program that does as BoringSSL's `fork_detect.c` does, which I read; no such library was run.

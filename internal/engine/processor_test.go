@@ -134,11 +134,14 @@ func TestAFunctionThatIsBeingBoundSurvivesTheLossOfMPX(t *testing.T) {
 
 func TestAThreadKeepsItsCPUIDFaulting(t *testing.T) {
 	t.Parallel()
-	if !task.CanFaultCPUID() {
+	if !engine.LocalCPU().CanFault {
 		t.Skip("this host has no CPUID faulting")
 	}
 	without := engine.LocalCPU()
-	without.VDSO = slices.DeleteFunc(slices.Clone(without.VDSO), func(name string) bool { return name == "ARCH_SET_CPUID" })
+	without.CanFault = false
+	if missing := engine.LocalCPU().Missing(without); len(missing) > 0 {
+		t.Errorf("an actor that has yet to tell its needs could not leave for a host that lacks %q", missing)
+	}
 	a := enginetest.New(t)
 	out := a.StartC("testdata/cpuid_fault.c")
 	for _, step := range []string{"plain", "faulting", "plain again"} {

@@ -76,24 +76,22 @@ var localFeatures = sync.OnceValue(func() Features {
 	if memory.HasGuards() {
 		f.VDSO = append(f.VDSO, guardRegions)
 	}
-	if task.CanFaultCPUID() {
-		f.VDSO = append(f.VDSO, cpuidFaulting)
-	}
 	// Generations of formats 3 and 4 list these among their needs, so every host must have them.
 	f.Flags, f.VDSO = append(slices.Clip(f.Flags), "stet_format_3"), append(f.VDSO, "stet_format_4")
 	slices.Sort(f.Flags)
 	return f
 })
 
-// These are listed with the vDSO's functions, as more things that only some hosts have, and few actors need.
-const guardRegions, cpuidFaulting = "MADV_GUARD_INSTALL", "ARCH_SET_CPUID"
+// guardRegions is listed with the vDSO's functions, as one more thing that only some kernels have.
+const guardRegions = "MADV_GUARD_INSTALL"
 
-// neededFeatures returns s.CPU less what the rest of s does not need.
+// neededFeatures returns s.CPU with only those of the rarer features that the rest of s needs.
 func (s *state) neededFeatures() Features {
 	f := s.CPU
 	f.VDSO = slices.DeleteFunc(slices.Clone(f.VDSO), func(name string) bool {
-		return name == guardRegions && !s.Memory.NeedsGuards() || name == cpuidFaulting && !s.Tasks.FaultsCPUID()
+		return name == guardRegions && !s.Memory.NeedsGuards()
 	})
+	f.Faults = s.Tasks.FaultsCPUID()
 	return f
 }
 

@@ -13,7 +13,7 @@ import (
 
 // wiped returns the saved pages that are to read as zeros.
 func (r *restorer) wiped(ctx context.Context, content page.Space) (page.Ranges, error) {
-	const flagSize = 8
+	const highestFlag = 2
 	var err error
 	data := make([]byte, page.Size)
 	wiped := spans(r.Mappings, func(m *Mapping) bool {
@@ -23,7 +23,7 @@ func (r *restorer) wiped(ctx context.Context, content page.Space) (page.Ranges, 
 			return false
 		}
 		err = content.Read(ctx, data, m.Start)
-		return len(bytes.TrimRight(data, "\x00")) <= flagSize
+		return data[0] <= highestFlag && len(bytes.TrimRight(data, "\x00")) <= 1
 	})
 	return wiped, err
 }

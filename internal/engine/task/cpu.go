@@ -31,6 +31,10 @@ type Features struct {
 	Build string `json:"vdso_build,omitempty" cbor:",omitempty"`
 	// Inside says that a thread was stopped in the middle of the vDSO, and so needs that very build.
 	Inside bool `json:"inside_vdso,omitempty" cbor:",omitempty"`
+	// CanFault says that the host can have CPUID raise SIGSEGV, and Faults that a thread has asked for that.
+	// They are apart since a host's own features stand for the needs of an actor that has yet to tell them.
+	CanFault bool `json:"can_fault,omitempty" cbor:"-"`
+	Faults   bool `json:"faults,omitempty" cbor:",omitempty"`
 }
 
 // Missing names what a host with have lacks to run a program that started with f.
@@ -44,6 +48,9 @@ func (f Features) Missing(have Features) (missing []string) {
 		if have.Layout[n] != f.Layout[n] {
 			missing = append(missing, fmt.Sprintf("register component %d at offset %d", n, f.Layout[n]))
 		}
+	}
+	if f.Faults && !have.CanFault {
+		missing = append(missing, "cpuid_fault")
 	}
 	if have.Build == "" {
 		return missing
@@ -102,13 +109,12 @@ func (f Features) JSON() []byte {
 // LocalCPU returns this machine's features. The caller must not change them.
 func LocalCPU() Features { return localCPU() }
 
-// CanFaultCPUID reports whether a thread on this machine can have CPUID raise SIGSEGV.
-func CanFaultCPUID() bool {
+func canFaultCPUID() bool {
 	_, _, errno := unix.RawSyscall(unix.SYS_ARCH_PRCTL, archSetCPUID, 1, 0) // It allows what is allowed already.
 	return errno == 0
 }
 
-// FaultsCPUID reports whether any thread has asked for that.
+// FaultsCPUID reports whether any thread has asked for SIGSEGV at CPUID.
 func (s *State) FaultsCPUID() bool { return s.anyThread(func(t *Thread) bool { return t.FaultsCPUID }) }
 
 const eax, ebx, ecx, edx = 0, 1, 2, 3
@@ -137,7 +143,7 @@ var flagWords = []struct {
 }
 
 var localCPU = sync.OnceValue(func() Features {
-	f := Features{Layout: map[int]uint32{}}
+	f := Features{Layout: map[int]uint32{}, CanFault: canFaultCPUID()}
 	for _, w := range flagWords {
 		if highest := cpuid(w.leaf&0x80000000, 0)[eax]; w.leaf > highest {
 			continue
