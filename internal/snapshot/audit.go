@@ -129,7 +129,7 @@ func (w *Writer) auditUpload(ctx context.Context, h Head, u *Upload, landed bool
 		if lost, err = w.repo.missing(ctx, slices.Concat(keys, inherited)); err != nil {
 			return err
 		}
-		if image = w.repo.newChecker(false).image(ctx, h); !isDamage(image) {
+		if image = w.repo.checkImage(ctx, w.repo.newPackChecker(false), h.Spec); !isDamage(image) {
 			return image
 		}
 		return nil
@@ -181,7 +181,7 @@ func (r *Repo) missing(ctx context.Context, keys []string) (map[string]bool, err
 }
 
 // lacking returns the pages of each space that cannot be read without some packs.
-func (g *Generation) lacking(packs map[string]bool) map[string]page.Ranges {
+func (g *baseline) lacking(packs map[string]bool) map[string]page.Ranges {
 	lacking := map[string]page.Ranges{}
 	for name, s := range g.index.in(packs) {
 		name = strings.TrimPrefix(name, patchPrefix)
@@ -191,7 +191,7 @@ func (g *Generation) lacking(packs map[string]bool) map[string]page.Ranges {
 }
 
 // without returns a base that reads nothing of the lost packs, or a [*LostError] unless changes replace all that those held.
-func (g *Generation) without(lost map[string]bool, changes []page.Change) (*Generation, error) {
+func (g *baseline) without(lost map[string]bool, changes []page.Change) (*baseline, error) {
 	lacking := g.lacking(lost)
 	var short []string
 	for _, c := range changes {
@@ -210,5 +210,5 @@ func (g *Generation) without(lost map[string]bool, changes []page.Change) (*Gene
 		gone[patchPrefix+name] = gone[name]
 	}
 	rest := g.index.under(gone, true)
-	return &Generation{repo: g.repo, manifest: g.manifest, index: rest, layers: []layer{{index: rest}}, largest: g.largest}, nil
+	return &baseline{manifest: g.manifest, index: rest, layers: []layer{{index: rest}}, largest: g.largest}, nil
 }

@@ -204,7 +204,7 @@ func BenchmarkScattered(b *testing.B) {
 		}
 		var requests atomic.Int64
 		store.SetFault(func(_ blobtest.Op, apply func() error) error { requests.Add(1); return apply() })
-		space := a.base.Space("m")
+		space := a.opened().Space("m")
 		for name, want := range map[string]func() page.Ranges{
 			"all":   page.All,
 			"fault": func() page.Ranges { return space.(page.Bundled).Together(span(random.Uint64N(size/page.Size), 1)) },

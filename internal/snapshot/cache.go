@@ -57,19 +57,31 @@ func (r *Repo) writeCache(key string, p []byte, off uint64) error {
 	return errors.Join(err, f.Close())
 }
 
-// A Cache keeps an actor's newest pages in a local directory, as sparse copies of their
-// packs, so that a restore here has little left to fetch. One goroutine at a time may use it.
+// A Cache keeps an actor's newest pages in a local directory, so that a restore here has little left to fetch.
+// One goroutine at a time may use it.
 type Cache struct {
+	repo  *Repo
+	id    string
+	packs *packCache
+}
+
+// NewCache returns an empty cache for an actor, in a directory that exists.
+func (r *Repo) NewCache(id, dir string) *Cache {
+	cached := r.WithCache(dir)
+	return &Cache{repo: cached, id: id, packs: cached.newPackCache()}
+}
+
+// A packCache fills the directory of an archive with sparse copies of packs. One goroutine at a time may use it.
+type packCache struct {
 	repo    *Repo
-	id      string
 	stocked map[Ref]bool
 	// whole has the keys of the packs that Follow has copied.
 	whole map[string]bool
 }
 
-// NewCache returns an empty cache for an actor, in a directory that exists.
-func (r *Repo) NewCache(id, dir string) *Cache {
-	return &Cache{repo: r.WithCache(dir), id: id, stocked: map[Ref]bool{}, whole: map[string]bool{}}
+// newPackCache returns an empty cache in the directory that was given to [Repo.WithCache].
+func (r *Repo) newPackCache() *packCache {
+	return &packCache{repo: r, stocked: map[Ref]bool{}, whole: map[string]bool{}}
 }
 
 // Unlimited is a size that every generation fits.
@@ -85,7 +97,7 @@ func (s *Cache) Stock(ctx context.Context, limit uint64) (size uint64, _ error) 
 	if err != nil {
 		return 0, err
 	}
-	return s.stockUpTo(ctx, h, g, limit)
+	return s.packs.stockUpTo(ctx, h.Latest().Manifest, g, limit)
 }
 
 // StockAll is Stock without a limit. It returns the head and the generation that it has fetched.
@@ -93,7 +105,7 @@ func (s *Cache) StockAll(ctx context.Context) (Head, *Generation, error) {
 	for failed := uint64(0); ; {
 		h, g, err := s.newest(ctx)
 		if err == nil {
-			_, err = s.stockUpTo(ctx, h, g, Unlimited)
+			_, err = s.packs.stockUpTo(ctx, h.Latest().Manifest, g, Unlimited)
 		}
 		// Nothing keeps a generation of a running actor from being collected meanwhile.
 		if !errors.Is(err, blob.ErrNotFound) || h.Generation == failed {
@@ -112,17 +124,19 @@ func (s *Cache) newest(ctx context.Context) (Head, *Generation, error) {
 	return h, g, err
 }
 
-func (s *Cache) stockUpTo(ctx context.Context, h Head, g *Generation, limit uint64) (size uint64, _ error) {
-	size, err := s.prune(h, g.manifest, limit)
+// stockUpTo drops the packs that g, whose manifest is at ref, does not read, and fetches what the cache lacks of its pages.
+// It returns the most that the cache can then hold, or [ErrTooLarge] if that is over limit.
+func (s *packCache) stockUpTo(ctx context.Context, ref Ref, g *Generation, limit uint64) (size uint64, _ error) {
+	size, err := s.prune(ref, g.manifest, limit)
 	if err != nil {
 		return 0, err
 	}
 	return size, s.stock(ctx, slices.Collect(maps.Values(g.index))...)
 }
 
-// prune drops the packs that the head's newest generation does not read, and returns the size of those that it does.
-func (s *Cache) prune(h Head, m manifest, limit uint64) (size uint64, _ error) {
-	live := map[string]bool{cachePath(s.repo.cache, h.Latest().Manifest.Key): true}
+// prune drops the packs that the manifest at ref does not read, and returns the size of those that it does.
+func (s *packCache) prune(ref Ref, m manifest, limit uint64) (size uint64, _ error) {
+	live := map[string]bool{cachePath(s.repo.cache, ref.Key): true}
 	for key, pack := range m.Packs {
 		live[cachePath(s.repo.cache, key)], size = true, size+pack.Size
 	}
@@ -144,14 +158,14 @@ func (s *Cache) prune(h Head, m manifest, limit uint64) (size uint64, _ error) {
 }
 
 // Add puts a whole pack in the cache, which need not be in the store yet. Any goroutine may call it.
-func (s *Cache) Add(key string, pack []byte) error { return s.repo.writeCache(key, pack, 0) }
+func (s *packCache) Add(key string, pack []byte) error { return s.repo.writeCache(key, pack, 0) }
 
 // TopUp fetches what the cache lacks of one space of g.
-func (s *Cache) TopUp(ctx context.Context, g *Generation, space string) error {
+func (s *packCache) TopUp(ctx context.Context, g *Generation, space string) error {
 	return s.stock(ctx, g.index[space], g.index[patchPrefix+space])
 }
 
-func (s *Cache) stock(ctx context.Context, spaces ...extents) error {
+func (s *packCache) stock(ctx context.Context, spaces ...extents) error {
 	var lacking extents
 	for _, space := range spaces {
 		for _, e := range space {
@@ -176,4 +190,12 @@ func (s *Cache) stock(ctx context.Context, spaces ...extents) error {
 		s.stocked[e.frame.Ref] = true
 	}
 	return nil
+}
+
+// Add puts a whole pack in the cache, which need not be in the store yet. Any goroutine may call it.
+func (s *Cache) Add(key string, pack []byte) error { return s.packs.Add(key, pack) }
+
+// TopUp fetches what the cache lacks of one space of g.
+func (s *Cache) TopUp(ctx context.Context, g *Generation, space string) error {
+	return s.packs.TopUp(ctx, g, space)
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
@@ -86,32 +87,54 @@ func (r *Repo) checkSurvival(ctx context.Context, h Head, k Kept) error {
 	if h.Recovery == "" {
 		return nil
 	}
-	if _, _, err := r.newChecker(false).content(ctx, k.Manifest); err != nil {
+	if _, _, err := r.newPackChecker(false).content(ctx, k.Manifest); err != nil {
 		return fmt.Errorf("look for that generation after a recovery of the store: %w", err)
 	}
 	return nil
 }
 
-// A checker remembers what it has found of one actor, whose generations share most of it.
-type checker struct {
-	*Repo
-	// deep has it read all bytes, and newest pass over the older generations.
-	deep, newest bool
-
+// A packChecker checks the packs of generations, and remembers what it has found, as those of one actor share most of them.
+// One goroutine at a time may use it.
+type packChecker struct {
+	repo     *Repo
+	deep     bool
 	verified map[Ref]bool
-	files    map[string]error
 	present  map[string]bool
+}
+
+// newPackChecker returns a checker that reads all bytes if it is deep, and otherwise only looks whether the packs exist.
+func (r *Repo) newPackChecker(deep bool) *packChecker {
+	return &packChecker{repo: r, deep: deep, verified: map[Ref]bool{}, present: map[string]bool{}}
+}
+
+// A pinChecker finds what one fork reads of its ancestors without a pin. One goroutine at a time may use it.
+type pinChecker struct {
+	table *Repo
 	// pinned has keys that their owners are known to keep for the actor.
 	pinned map[string]bool
 }
 
+// newPinChecker returns a checker that knows of no pin yet.
+func (r *Repo) newPinChecker() *pinChecker { return &pinChecker{table: r, pinned: map[string]bool{}} }
+
+// A checker is one check of one actor.
+type checker struct {
+	repo *Repo
+	// deep has it read all bytes, and newest pass over the older generations.
+	deep, newest bool
+
+	packs *packChecker
+	pins  *pinChecker
+	files map[string]error
+}
+
 func (r *Repo) newChecker(deep bool) *checker {
-	return &checker{Repo: r, deep: deep, verified: map[Ref]bool{}, files: map[string]error{}, present: map[string]bool{}, pinned: map[string]bool{}}
+	return &checker{repo: r, deep: deep, packs: r.newPackChecker(deep), pins: r.newPinChecker(), files: map[string]error{}}
 }
 
 func (c *checker) actor(ctx context.Context, id string) (Report, error) {
 	report := Report{Problems: []string{}}
-	h, err := c.Head(ctx, id)
+	h, err := c.repo.Head(ctx, id)
 	if err != nil {
 		return report, err
 	}
@@ -120,7 +143,7 @@ func (c *checker) actor(ctx context.Context, id string) (Report, error) {
 		if problem == nil {
 			return nil
 		}
-		now, err := c.Head(ctx, id)
+		now, err := c.repo.Head(ctx, id)
 		switch {
 		case err != nil || !needed(now):
 			return err
@@ -132,7 +155,7 @@ func (c *checker) actor(ctx context.Context, id string) (Report, error) {
 		report.Problems, report.Stuck = append(report.Problems, fmt.Sprintf("%s: %v", what, problem)), report.Stuck || first
 		return nil
 	}
-	if err := note("image "+h.Spec.ImageID(), c.image(ctx, h), true, func(now Head) bool { return now.State != Removed }); err != nil {
+	if err := note("image "+h.Spec.ImageID(), c.repo.checkImage(ctx, c.packs, h.Spec), true, func(now Head) bool { return now.State != Removed }); err != nil {
 		return report, err
 	}
 	usable := len(report.Problems) == 0
@@ -150,34 +173,35 @@ func (c *checker) actor(ctx context.Context, id string) (Report, error) {
 		}
 	}
 	if h.Generation == 0 && h.Spec.Seeded {
-		err = note("the copied files", c.GetSeed(ctx, id, io.Discard), true, func(now Head) bool { return now.Generation == 0 && now.State != Removed })
+		err = note("the copied files", c.repo.GetSeed(ctx, id, io.Discard), true, func(now Head) bool { return now.Generation == 0 && now.State != Removed })
 	}
 	return report, err
 }
 
-func (c *checker) image(ctx context.Context, h Head) error {
-	if h.Spec.Image == "" {
+// checkImage checks the image that an actor runs on, if it has one.
+func (r *Repo) checkImage(ctx context.Context, packs *packChecker, actor spec.Actor) error {
+	if actor.Image == "" {
 		return nil
 	}
-	return c.build(ctx, h.Spec.ImageBuild())
+	return r.checkBuild(ctx, packs, actor.ImageBuild())
 }
 
-func (c *checker) build(ctx context.Context, name string) error {
-	build, err := c.Build(ctx, name)
+func (r *Repo) checkBuild(ctx context.Context, packs *packChecker, name string) error {
+	build, err := r.Build(ctx, name)
 	if err == nil {
-		_, _, err = c.content(ctx, build.Manifest)
+		_, _, err = packs.content(ctx, build.Manifest)
 	}
 	return err
 }
 
 func (c *checker) generation(ctx context.Context, h Head, k Kept) (size uint64, _ error) {
-	g, size, err := c.content(ctx, k.Manifest)
+	g, size, err := c.packs.content(ctx, k.Manifest)
 	if err != nil {
 		return 0, err
 	}
-	loose, err := c.unpinned(ctx, h, g.manifest.reads(k.Manifest))
+	loose, err := c.pins.unpinned(ctx, h, g.manifest.reads(k.Manifest))
 	if err == nil && len(loose) > 0 { // A sweep may have taken an ancestor out of the line between two reads.
-		loose, err = c.unpinned(ctx, h, loose)
+		loose, err = c.pins.unpinned(ctx, h, loose)
 	}
 	if err != nil {
 		return 0, err
@@ -185,10 +209,10 @@ func (c *checker) generation(ctx context.Context, h Head, k Kept) (size uint64, 
 	if len(loose) > 0 {
 		return 0, fmt.Errorf("%w: no pin keeps %s from being collected", ErrCorrupt, slices.Min(loose))
 	}
-	if c.hostFiles == nil || len(g.State) == 0 {
+	if c.repo.hostFiles == nil || len(g.State) == 0 {
 		return size, nil
 	}
-	files, err := c.hostFiles(g.State)
+	files, err := c.repo.hostFiles(g.State)
 	if err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
@@ -205,11 +229,10 @@ func (c *checker) generation(ctx context.Context, h Head, k Kept) (size uint64, 
 
 func (c *checker) hostFile(ctx context.Context, hash string) error {
 	if !c.deep {
-		_, err := c.partCount(ctx, hostFilePrefix(hash))
-		return err
+		return c.repo.findHostFile(ctx, hash)
 	}
 	sum := sha256.New()
-	err := c.GetHostFile(ctx, hash, sum)
+	err := c.repo.GetHostFile(ctx, hash, sum)
 	if err == nil && hex.EncodeToString(sum.Sum(nil)) != hash {
 		err = fmt.Errorf("%w: its content has another hash", ErrCorrupt)
 	}
@@ -218,7 +241,7 @@ func (c *checker) hostFile(ctx context.Context, hash string) error {
 
 // unpinned returns those of the keys that are an ancestor's, and that its collection may delete. It counts a pin that is
 // passed up the line of parents, or that a key's owner has for one of that line. Others, which a recovery can leave, may end.
-func (c *checker) unpinned(ctx context.Context, h Head, keys []string) ([]string, error) {
+func (c *pinChecker) unpinned(ctx context.Context, h Head, keys []string) ([]string, error) {
 	settled := func(key string) bool { return ownerOf(key) == h.ID || c.pinned[key] }
 	// A pin holds while its fork needs it: the actor itself, or an ancestor whose own pins have the key.
 	holders := map[string]func(key string) bool{h.ID: func(string) bool { return true }}
@@ -246,8 +269,8 @@ func (c *checker) unpinned(ctx context.Context, h Head, keys []string) ([]string
 }
 
 // readPins notes which of its own keys an ancestor pins for holders. It returns its head, and all that it pins for child.
-func (c *checker) readPins(ctx context.Context, id, child string, holders map[string]func(string) bool) (Head, map[string]bool, error) {
-	ancestor, err := c.read(ctx, id)
+func (c *pinChecker) readPins(ctx context.Context, id, child string, holders map[string]func(string) bool) (Head, map[string]bool, error) {
+	ancestor, err := c.table.read(ctx, id)
 	if err != nil && !isDamage(err) {
 		return Head{}, nil, err
 	}
@@ -257,7 +280,7 @@ func (c *checker) readPins(ctx context.Context, id, child string, holders map[st
 		if needs == nil {
 			continue
 		}
-		m, err := c.manifest(ctx, pin.Manifest)
+		m, err := c.table.manifest(ctx, pin.Manifest)
 		if err != nil && !isDamage(err) {
 			return Head{}, nil, err
 		}
@@ -272,19 +295,19 @@ func (c *checker) readPins(ctx context.Context, id, child string, holders map[st
 }
 
 // content checks the packs of a generation. Unless the check is deep, what it returns has no index and no size.
-func (c *checker) content(ctx context.Context, ref Ref) (g *Generation, size uint64, err error) {
+func (c *packChecker) content(ctx context.Context, ref Ref) (g *Generation, size uint64, err error) {
 	if c.deep {
-		if g, err = c.Open(ctx, ref); err == nil {
+		if g, err = c.repo.Open(ctx, ref); err == nil {
 			size, err = c.readPages(ctx, g)
 		}
 		return g, size, err
 	}
 	g = &Generation{}
-	if g.manifest, err = c.manifest(ctx, ref); err != nil {
+	if g.manifest, err = c.repo.manifest(ctx, ref); err != nil {
 		return nil, 0, err
 	}
 	keys := slices.DeleteFunc(g.manifest.reads(ref), func(key string) bool { return c.present[key] })
-	missing, err := c.missing(ctx, keys)
+	missing, err := c.repo.missing(ctx, keys)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -294,7 +317,7 @@ func (c *checker) content(ctx context.Context, ref Ref) (g *Generation, size uin
 	if len(missing) > 0 {
 		return nil, 0, fmt.Errorf("%s: %w", slices.Min(slices.Collect(maps.Keys(missing))), blob.ErrNotFound)
 	}
-	return g, 0, c.record(ctx, g.manifest.State, &g.State)
+	return g, 0, c.repo.record(ctx, g.manifest.State, &g.State)
 }
 
 // Lost reports whether a read has failed because stored bytes are missing or altered, which trying again cannot mend.
@@ -306,7 +329,7 @@ func isDamage(err error) bool {
 }
 
 // readPages reads the frames of a generation that are not yet verified, and returns its size.
-func (c *checker) readPages(ctx context.Context, g *Generation) (size uint64, _ error) {
+func (c *packChecker) readPages(ctx context.Context, g *Generation) (size uint64, _ error) {
 	for name, s := range g.index {
 		var unseen extents
 		for _, e := range s {
@@ -323,7 +346,7 @@ func (c *checker) readPages(ctx context.Context, g *Generation) (size uint64, _ 
 				unseen = append(unseen, e)
 			}
 		}
-		load := space{c.Repo, unseen}.Load
+		load := space{c.repo, unseen}.Load
 		if patched, ok := strings.CutPrefix(name, patchPrefix); ok {
 			load = g.Space(patched).Load // Each patch must also fit its page.
 		}

@@ -101,7 +101,7 @@ func (c *compaction) layer(x index) index {
 }
 
 // live returns the bytes that g's pages and layers take of each pack.
-func (g *Generation) live() map[string]int64 {
+func (g *baseline) live() map[string]int64 {
 	live := maps.Clone(g.weight.packs)
 	for i := 0; live != nil && i < len(g.layers); i++ {
 		live[g.layers[i].ref.Key] += int64(g.layers[i].ref.Length)
@@ -120,7 +120,7 @@ func (p pack) gain() float64 { return float64(p.age) * float64(p.size-p.live) / 
 
 // victims chooses the packs whose live bytes should move: those that gain most, and enough of
 // them that the next compaction is some way off. It tolerates less waste if the store is short of room.
-func (g *Generation) victims(short bool) map[string]bool {
+func (g *baseline) victims(short bool) map[string]bool {
 	var settled []pack
 	var waste, live int64
 	reads := g.live()
@@ -181,7 +181,7 @@ func (p *packer) move(x index) (index, error) {
 		for len(s) > 0 {
 			n := s.prefix(moveBatch)
 			pages := &pageMap{pages: map[uint64][]byte{}}
-			if err := (space{p.repo, s[:n]}).Load(page.WithWidth(p.ctx, moveWidth), page.All(), pages.put); err != nil {
+			if err := p.repo.load(page.WithWidth(p.ctx, moveWidth), s[:n], pages.put); err != nil {
 				return nil, err
 			}
 			var work errgroup.Group

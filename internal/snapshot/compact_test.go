@@ -74,7 +74,7 @@ func TestOnlyPagesBeyondAnActorsGreatestSizeCountAsGrowth(t *testing.T) {
 
 func TestAnActorThatOnlyAppendsKeepsFewPacks(t *testing.T) {
 	for _, size := range []int64{20 << 10, 200 << 10} {
-		g := &Generation{manifest: manifest{Packs: map[string]packInfo{}}, weight: weight{packs: map[string]int64{}}}
+		g := &baseline{manifest: manifest{Packs: map[string]packInfo{}}, weight: weight{packs: map[string]int64{}}}
 		add := func(size int64) {
 			g.manifest.Generation++
 			key := fmt.Sprint(g.manifest.Generation)

@@ -19,7 +19,7 @@ package snapshot
 import "errors"
 
 var (
-	// ErrNotFound means that there is no such actor or kept generation.
+	// ErrNotFound means that there is no such actor, kept generation or image.
 	ErrNotFound = errors.New("not found")
 	// ErrExists means that the ID has a head already.
 	ErrExists = errors.New("the actor exists already")
@@ -27,8 +27,10 @@ var (
 	ErrFenced = errors.New("fenced: the actor has another owner")
 	// ErrNotCommitted means that the store did not take a deferred upload. As after a failed upload, nothing has changed.
 	ErrNotCommitted = errors.New("not stored")
-	// ErrVoid comes with an [ErrNotCommitted] from a handover whose swap has not landed, and that nobody can make any more.
-	ErrVoid = errors.New("not committed")
-	// ErrCorrupt means that stored bytes fail their checksum or make no sense.
-	ErrCorrupt = errors.New("corrupt snapshot")
 )
+
+// ErrVoid comes with an [ErrNotCommitted] from a handover whose swap has not landed, and that nobody can make any more.
+var ErrVoid = errors.New("not committed")
+
+// ErrCorrupt means that stored bytes fail their checksum or make no sense.
+var ErrCorrupt = errors.New("corrupt snapshot")

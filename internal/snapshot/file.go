@@ -17,8 +17,9 @@ import (
 // A file is stored as numbered, compressed parts, and then an object with their count.
 // Each object ends in a checksum that also covers its key.
 const (
-	partBytes = 4 << 20
-	countName = "count"
+	partBytes     = 4 << 20
+	parallelParts = 8
+	countName     = "count"
 )
 
 const hostFilesPrefix = "hostfiles/"
@@ -40,7 +41,7 @@ func (r *Repo) GetSeed(ctx context.Context, id string, w io.Writer) error {
 // PutHostFile stores a host's file under the hash of its content, unless it is there.
 // All actors share these files, and nothing collects them. A reader must fail, at its end at the latest, unless its content has that hash.
 func (r *Repo) PutHostFile(ctx context.Context, hash string, open func() (io.ReadCloser, error)) error {
-	if _, err := r.partCount(ctx, hostFilePrefix(hash)); !errors.Is(err, blob.ErrNotFound) {
+	if err := r.findHostFile(ctx, hash); !errors.Is(err, blob.ErrNotFound) {
 		return err
 	}
 	// Only the reader's end shows that it had the right content, and another worker may have stored these parts by then.
@@ -75,6 +76,12 @@ func withContent(open func() (io.ReadCloser, error), use func(io.Reader) error) 
 	return use(content)
 }
 
+// findHostFile returns [blob.ErrNotFound] unless a host file counts as stored. It reads none of its parts.
+func (r *Repo) findHostFile(ctx context.Context, hash string) error {
+	_, err := r.partCount(ctx, hostFilePrefix(hash))
+	return err
+}
+
 // GetHostFile writes the host file with that hash to w.
 func (r *Repo) GetHostFile(ctx context.Context, hash string, w io.Writer) error {
 	return r.getFile(ctx, hostFilePrefix(hash), w)
@@ -97,7 +104,7 @@ func eachPart(ctx context.Context, content io.Reader, use func(part []byte) erro
 // putFile stores a file, unless check refuses one of its parts.
 func (r *Repo) putFile(ctx context.Context, prefix string, content io.Reader, check func(part []byte) error) error {
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelFrames)
+	group.SetLimit(parallelParts)
 	var count uint64
 	readErr := eachPart(groupCtx, content, func(part []byte) error {
 		if err := check(part); err != nil {
@@ -116,8 +123,8 @@ func (r *Repo) putFile(ctx context.Context, prefix string, content io.Reader, ch
 
 func (r *Repo) getFile(ctx context.Context, prefix string, w io.Writer) error {
 	count, err := r.partCount(ctx, prefix)
-	for first := uint64(0); first < count && err == nil; first += parallelFrames {
-		parts := make([][]byte, min(parallelFrames, count-first))
+	for first := uint64(0); first < count && err == nil; first += parallelParts {
+		parts := make([][]byte, min(parallelParts, count-first))
 		var group errgroup.Group
 		for i := range parts {
 			group.Go(func() error { return r.getSealed(ctx, fmt.Sprint(prefix, first+uint64(i)), &parts[i]) })
@@ -138,11 +145,11 @@ func (r *Repo) partCount(ctx context.Context, prefix string) (count uint64, err 
 func seal(key string, body []byte) uint64 { return xxh3.HashSeed(body, xxh3.HashString(key)) }
 
 func (r *Repo) putSealed(ctx context.Context, key string, v any) error {
-	if err := r.compressors.Acquire(ctx, 1); err != nil {
-		return err
+	var body []byte
+	var err error
+	if late := r.compressing(ctx, func() { body, err = encodeRecord(v) }); late != nil {
+		return late
 	}
-	body, err := encodeRecord(v)
-	r.compressors.Release(1)
 	if err != nil {
 		return err
 	}

@@ -17,7 +17,13 @@ func (s *Cache) Follow(ctx context.Context, limit func(recent uint64) uint64) (s
 	if err != nil || h.Latest().Generation == 0 {
 		return 0, 0, err
 	}
-	m, err := s.repo.manifest(ctx, h.Latest().Manifest)
+	return s.packs.Follow(ctx, h.Latest().Manifest, limit)
+}
+
+// Follow copies whole the packs that the manifest at ref lists, and drops all others. It returns their size, and how much it has fetched.
+// If limit, given how much the last few generations have stored, is less than that size, it returns [ErrTooLarge].
+func (s *packCache) Follow(ctx context.Context, ref Ref, limit func(recent uint64) uint64) (size, fetched uint64, _ error) {
+	m, err := s.repo.manifest(ctx, ref)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -27,7 +33,7 @@ func (s *Cache) Follow(ctx context.Context, limit func(recent uint64) uint64) (s
 			recent += pack.Size
 		}
 	}
-	if size, err = s.prune(h, m, limit(recent)); err != nil {
+	if size, err = s.prune(ref, m, limit(recent)); err != nil {
 		return 0, 0, err
 	}
 	for key, pack := range m.Packs {
@@ -42,7 +48,7 @@ func (s *Cache) Follow(ctx context.Context, limit func(recent uint64) uint64) (s
 	return size, fetched, nil
 }
 
-func (s *Cache) copyPack(ctx context.Context, key string, size uint64) error {
+func (s *packCache) copyPack(ctx context.Context, key string, size uint64) error {
 	group, ctx := errgroup.WithContext(blob.Patient(blob.Immutable(ctx)))
 	group.SetLimit(page.Width(ctx, parallelReads))
 	for off := uint64(0); off < size; off += maxSpan {

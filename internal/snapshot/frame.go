@@ -109,13 +109,12 @@ func (in input) file(off uint64, content []byte, bases, patches *framer) {
 func (p *packer) seal(f *framer) error {
 	size := f.size()
 	if size > 0 {
-		if err := p.repo.compressors.Acquire(p.ctx, 1); err != nil {
-			return err
-		}
 		packed := frameBuffers.Get()
 		defer frameBuffers.Put(packed)
-		stored := p.codec(f.plain[:size], packed)
-		p.repo.compressors.Release(1)
+		var stored []byte
+		if err := p.repo.compressing(p.ctx, func() { stored = p.codec(f.plain[:size], packed) }); err != nil {
+			return err
+		}
 		if stored == nil || uint64(len(stored)) > size-size/16 {
 			stored = f.plain[:size]
 		}

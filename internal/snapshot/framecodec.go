@@ -2,8 +2,11 @@ package snapshot
 
 import (
 	"bytes"
+	"fmt"
 
 	"github.com/minio/minlz"
+
+	"github.com/stet-run/stet/internal/base/page"
 )
 
 // A frameCodec compresses pages into dst. It may return nil if they are best stored as they are.
@@ -39,4 +42,16 @@ func decodeFrame(stored []byte, dst *frameBuffer) ([]byte, error) {
 		return minlz.Decode(dst[:0], stored)
 	}
 	return decompress(stored, dst[:0])
+}
+
+// decode returns the pages of a frame, given its stored bytes. They lie in those or in scratch.
+func (f *frame) decode(stored []byte, scratch *frameBuffer) (pages []byte, err error) {
+	size := int(f.pages) * page.Size
+	if len(stored) == size {
+		return stored, nil
+	}
+	if pages, err = decodeFrame(stored, scratch); err != nil || len(pages) != size {
+		return nil, fmt.Errorf("%w: %s at %d does not hold %d pages", ErrCorrupt, f.Key, f.Offset, f.pages)
+	}
+	return pages, nil
 }

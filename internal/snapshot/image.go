@@ -62,12 +62,19 @@ func (r *Repo) PutImage(ctx context.Context, tenant string, m Image, blocks page
 	defer cancel()
 	m.Build = fmt.Sprint(time.Now().Unix(), "-", NewID())
 	r.learnMargins(ctx)
-	w := &Writer{repo: r, id: ImageHolder(tenant), image: true, prefix: buildPrefix(m.Build), base: &Generation{repo: r}, ledger: packLedger{issued: map[string]bool{}}}
+	w := &Writer{repo: r, id: ImageHolder(tenant), image: true, prefix: buildPrefix(m.Build), base: &baseline{}, ledger: packLedger{issued: map[string]bool{}}}
 	u, err := w.Upload(ctx, Cut{At: time.Now(), Changes: []page.Change{blocks}})
-	if err == nil {
-		m.Manifest, m.Stored = u.ref, int64(u.StoredBytes)
-		err = r.putSealed(ctx, buildPrefix(m.Build)+"image", m)
+	if err != nil {
+		return ImageEntry{}, err
 	}
+	m.Manifest, m.Stored = u.ref, int64(u.StoredBytes)
+	return r.enterImage(ctx, tenant, m)
+}
+
+// enterImage gives a tenant the build that m describes, whose packs are stored.
+// If the tenant has the image by then, it deletes the build and returns that entry.
+func (r *Repo) enterImage(ctx context.Context, tenant string, m Image) (ImageEntry, error) {
+	err := r.putSealed(ctx, buildPrefix(m.Build)+"image", m)
 	for err == nil {
 		var e ImageEntry
 		if e, err = r.readEntry(ctx, entriesPrefix(tenant)+m.ID); err == nil && e.Build != m.Build && !e.Removed {
@@ -89,13 +96,13 @@ func (r *Repo) Build(ctx context.Context, build string) (m Image, err error) {
 	return m, err
 }
 
-// StockBuild fetches all of a build to the repo's cache.
-func (r *Repo) StockBuild(ctx context.Context, m Image) error {
-	g, err := r.Open(ctx, m.Manifest)
+// StockWhole fetches all of a generation that no head names, such as an image's, to the directory of [Repo.WithCache].
+func (r *Repo) StockWhole(ctx context.Context, manifest Ref) error {
+	g, err := r.Open(ctx, manifest)
 	if err != nil {
 		return err
 	}
-	return (&Cache{repo: r, stocked: map[Ref]bool{}}).stock(ctx, slices.Collect(maps.Values(g.index))...)
+	return r.newPackCache().stock(ctx, slices.Collect(maps.Values(g.index))...)
 }
 
 // readEntry gives a missing entry as a removed one.

@@ -22,7 +22,7 @@ func TestImagesAreCollectedOnlyWhenNothingNeedsThem(t *testing.T) {
 		}
 		return e
 	}
-	whole := func(e ImageEntry) bool { return repo.WithCache(t.TempDir()).StockBuild(ctx, e.Image) == nil }
+	whole := func(e ImageEntry) bool { return repo.WithCache(t.TempDir()).StockWhole(ctx, e.Image.Manifest) == nil }
 	seen := Sightings{}
 	collect := func(passed time.Duration, users func() map[string]string) {
 		for what, since := range seen {

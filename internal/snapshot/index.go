@@ -183,7 +183,7 @@ func weightOf(x index) weight {
 }
 
 // weightUnder returns the weight of g's index with change laid over it, in time that follows the change.
-func (g *Generation) weightUnder(change index) weight {
+func (g *baseline) weightUnder(change index) weight {
 	w := g.weight
 	if w.packs = maps.Clone(w.packs); w.packs == nil {
 		w = weightOf(g.index)

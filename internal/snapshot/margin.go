@@ -91,7 +91,7 @@ func (s sizes) total() (bytes int64) {
 }
 
 // sizes counts the pages that several spaces share once at most.
-func (g *Generation) sizes() sizes {
+func (g *baseline) sizes() sizes {
 	w := g.weight
 	if w.packs == nil {
 		w = weightOf(g.index)
@@ -105,7 +105,7 @@ func (g *Generation) sizes() sizes {
 
 // lasting returns the part of base's sizes that would stay stored without it, and how much of that is an ancestor's.
 // A label that is about to move keeps nothing.
-func (w *Writer) lasting(base *Generation, all sizes, moving string) (lasting sizes, inherited int64) {
+func (w *Writer) lasting(base *baseline, all sizes, moving string) (lasting sizes, inherited int64) {
 	w.mu.Lock()
 	kept, forked := w.head.Kept, w.forked
 	w.mu.Unlock()
@@ -143,7 +143,7 @@ type allowance struct {
 	at     time.Time
 }
 
-func (w *Writer) allowance(ctx context.Context, base *Generation, cut Cut) (a allowance, _ error) {
+func (w *Writer) allowance(ctx context.Context, base *baseline, cut Cut) (a allowance, _ error) {
 	for _, c := range cut.Changes {
 		a.written += int64(c.Written.Len())
 	}

@@ -90,6 +90,13 @@ func resume(t failer, repo *Repo, h Head, from model) *instance {
 	return &instance{Writer: w, now: from.clone(), pending: map[string]*page.Change{}, clock: time.Now()}
 }
 
+// opened returns the writer's base for reading.
+func (a *instance) opened() *Generation {
+	g, _ := a.repo.Open(bg, Ref{})
+	g.index = a.base.index
+	return g
+}
+
 func (a *instance) change(name string) *page.Change {
 	if a.now[name] == nil {
 		a.now[name] = pages{}

@@ -28,8 +28,6 @@ const (
 	mostParts = pageParts / 2
 	// A patch is a mask of its parts and a checksum of the patched page, then the parts, then zeros.
 	patchHeader = 2 + 4
-	// A load holds the patches of at most patchWindow bytes of pages at once.
-	patchWindow = 64 << 20
 
 	patchPrefix = "patch/"
 )
@@ -64,6 +62,9 @@ func applyPatch(base, patch []byte) bool {
 	}
 	return uint32(xxh3.Hash(base)) == binary.LittleEndian.Uint32(patch[2:])
 }
+
+// A load holds the patches of at most patchWindow bytes of pages at once.
+const patchWindow = 64 << 20
 
 // A patchedSpace is a space as its users see it: its bases under their patches.
 type patchedSpace struct {

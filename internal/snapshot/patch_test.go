@@ -76,7 +76,7 @@ func TestPatchedPagesLoadAcrossWindows(t *testing.T) {
 		must(t, err)
 	}
 	got := make([]byte, len(data))
-	must(t, a.base.Space("m").Read(bg, got, 0))
+	must(t, a.opened().Space("m").Read(bg, got, 0))
 	if patched := a.base.index["patch/m"].ranges().Len(); patched != uint64(len(data)) || !bytes.Equal(got, data) {
 		t.Errorf("%d bytes are patched, and the content is right: %v", patched, bytes.Equal(got, data))
 	}
@@ -90,7 +90,7 @@ func TestAPatchOnAnotherBaseIsAnError(t *testing.T) {
 	swapped := extents{{span(0, 1)[0], base.frame, page.Size}, {span(1, 1)[0], base.frame, 0}}
 	for _, bases := range []extents{swapped, nil} {
 		a.base.index["m"] = bases
-		if err := a.base.Space("m").Read(bg, make([]byte, page.Size), 0); !errors.Is(err, ErrCorrupt) {
+		if err := a.opened().Space("m").Read(bg, make([]byte, page.Size), 0); !errors.Is(err, ErrCorrupt) {
 			t.Errorf("on %v: got %v", bases, err)
 		}
 	}

@@ -93,7 +93,8 @@ func (r *Repo) narrowPin(ctx context.Context, h Head, needed map[string]bool) er
 			parent.Pins[i] = p.narrowed(m.reads(p.Manifest), needed)
 			narrows = narrows || !slices.Equal(p.Unread, parent.Pins[i].Unread)
 		}
-		if changed, parent.aside = changed || narrows, true; !narrows {
+		parent.keepStanding()
+		if changed = changed || narrows; !narrows {
 			return errDone
 		}
 		return nil
@@ -146,7 +147,7 @@ func (r *Repo) bypass(ctx context.Context, h Head, keys []string) (bool, error) 
 				parent.Pins = append(parent.Pins, p)
 			}
 		}
-		parent.aside = true
+		parent.keepStanding()
 		return nil
 	})
 	if err != nil || !parent.pins(child) {
@@ -154,7 +155,7 @@ func (r *Repo) bypass(ctx context.Context, h Head, keys []string) (bool, error) 
 	}
 	// A recovery may have pinned keys for h in a further ancestor, and such a pin ends when h leaves.
 	if h.Recovery != "" {
-		if loose, err := r.newChecker(false).unpinned(ctx, Head{ID: child, Parent: h.Parent}, keys); err != nil || len(loose) > 0 {
+		if loose, err := r.newPinChecker().unpinned(ctx, Head{ID: child, Parent: h.Parent}, keys); err != nil || len(loose) > 0 {
 			return false, err
 		}
 	}

@@ -26,10 +26,13 @@ const (
 type frameBuffer [frameBytes + 64]byte
 
 var (
-	spanBuffers  = pool.Pool[[maxSpan]byte]{}
+	// frameBuffers lends them.
 	frameBuffers = pool.Pool[frameBuffer]{}
-	zeroFrame    [frameBytes]byte
+	// zeroFrame is a frame's worth of zeros. Nobody may write to it.
+	zeroFrame [frameBytes]byte
 )
+
+var spanBuffers = pool.Pool[[maxSpan]byte]{}
 
 // A Generation is one saved cut, opened for reading. Goroutines may share it.
 // It implements [page.Source].
@@ -41,14 +44,6 @@ type Generation struct {
 	manifest manifest
 	layers   []layer
 	index    index
-
-	// Only the generations that a writer has made have these. Largest is the most stored bytes that its pages or an earlier one's have taken.
-	weight  weight
-	largest int64
-	// granted is the size that its successor may have however full the store is, or 0 if that is yet to be decided.
-	granted int64
-	// refused is that of the last successor which went beyond it. Only Upload uses it.
-	refused allowance
 }
 
 // Open reads the state and index of the generation whose manifest is at ref.
@@ -121,6 +116,11 @@ func (s space) Load(ctx context.Context, want page.Ranges, put func([]byte, uint
 	return group.Wait()
 }
 
+// load passes the pages of some extents to put as they are stored, with no patch applied.
+func (r *Repo) load(ctx context.Context, s extents, put func([]byte, uint64) error) error {
+	return space{r, s}.Load(ctx, page.All(), put)
+}
+
 // spans sorts extents by where they are stored, and yields those that one request should read.
 func spans(s extents) iter.Seq[extents] {
 	slices.SortFunc(s, func(a, b extent) int {
@@ -181,11 +181,8 @@ func unpack(s extents, span []byte, put func([]byte, uint64) error) (err error) 
 	var pages []byte
 	for i, e := range s {
 		if f := e.frame; i == 0 || f != s[i-1].frame {
-			pages = f.in(span, s[0].frame)
-			if size := int(f.pages) * page.Size; len(pages) != size {
-				if pages, err = decodeFrame(pages, scratch); err != nil || len(pages) != size {
-					return fmt.Errorf("%w: %s at %d does not hold %d pages", ErrCorrupt, f.Key, f.Offset, f.pages)
-				}
+			if pages, err = f.decode(f.in(span, s[0].frame), scratch); err != nil {
+				return err
 			}
 		}
 		if err := put(pages[e.skip:][:e.Len()], e.Start); err != nil {

@@ -77,7 +77,7 @@ func (r *Repo) DropBrokenHostFiles(ctx context.Context) error {
 			continue
 		}
 		count, err := r.partCount(ctx, prefix)
-		if err != nil && !isDamage(err) {
+		if err != nil && !Lost(err) {
 			return err
 		}
 		whole := err == nil
@@ -101,7 +101,7 @@ func (r *Repo) DropBrokenImages(ctx context.Context) (ids []string, _ error) {
 		return nil, err
 	}
 	for _, e := range entries {
-		err := r.newChecker(false).build(ctx, e.Build)
+		err := r.checkBuild(ctx, r.newPackChecker(false), e.Build)
 		if isDamage(err) {
 			ids, err = append(ids, e.ID), r.swapEntry(ctx, ImageEntry{Removed: true, key: e.key, etag: e.etag})
 		}
@@ -127,7 +127,7 @@ func (r *Repo) Repin(ctx context.Context, id, recovery string) error {
 		}
 		keys = append(keys, m.reads(k.Manifest)...)
 	}
-	loose, err := r.newChecker(false).unpinned(ctx, h, keys)
+	loose, err := r.newPinChecker().unpinned(ctx, h, keys)
 	if err != nil {
 		return err
 	}

@@ -203,6 +203,16 @@ func insist(ctx context.Context, stalled func(error), step func() error) error {
 	})
 }
 
+// compressing runs work once a processor can be spared for it. It fails only if ctx ends first.
+func (r *Repo) compressing(ctx context.Context, work func()) error {
+	if err := r.compressors.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.compressors.Release(1)
+	work()
+	return nil
+}
+
 // put uploads an immutable object.
 func (r *Repo) put(ctx context.Context, key string, data []byte) error {
 	return r.putAnd(ctx, key, data, blob.Condition{}, func() {})

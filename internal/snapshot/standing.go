@@ -22,3 +22,6 @@ func (h *Head) stamp() {
 	}
 	h.aside = false
 }
+
+// keepStanding is for an [edit] that is such a write.
+func (h *Head) keepStanding() { h.aside = true }

@@ -51,12 +51,27 @@ type Upload struct {
 	// Generation is the number that it will have.
 	Generation uint64
 
-	next *Generation
+	next *baseline
 	ref  Ref
 	// deferred holds its one pack, if that has not been stored.
 	deferred blob.Commit
 	// compaction is the one that it takes up, or nil.
 	compaction *compaction
+}
+
+// A baseline is a generation as its writer knows it: what the next cut's changes are against.
+type baseline struct {
+	manifest manifest
+	layers   []layer
+	index    index
+	// weight and largest are zero in the one that the writer began with.
+	// Largest is the most stored bytes that its pages or an earlier one's have taken.
+	weight  weight
+	largest int64
+	// granted is the size that its successor may have however full the store is, or 0 if that is yet to be decided.
+	granted int64
+	// refused is that of the last successor which went beyond it. Only Upload uses it.
+	refused allowance
 }
 
 // Upload stores cut as the successor of the last committed generation.
@@ -151,13 +166,13 @@ func (w *Writer) addChanges(p *packer, old index, cut Cut) (index, error) {
 }
 
 // pack adds the pages, then the records, of the generation that follows base.
-func (w *Writer) pack(p *packer, base *Generation, number uint64, cut Cut) (*Upload, error) {
+func (w *Writer) pack(p *packer, base *baseline, number uint64, cut Cut) (*Upload, error) {
 	change, err := w.addChanges(p, base.index, cut)
 	if err != nil {
 		return nil, err
 	}
 	p.allowed = nil // Records are not held against an actor.
-	next := &Generation{repo: p.repo, index: base.index.under(change, true)}
+	next := &baseline{index: base.index.under(change, true)}
 	dirty, c := len(base.layers), w.readyCompaction()
 	if c != nil {
 		moved := c.layer(next.index)

@@ -37,7 +37,7 @@ type Writer struct {
 
 	mu     sync.Mutex // guards the fields below
 	head   tagged
-	base   *Generation
+	base   *baseline
 	ledger packLedger
 	// troubled says that the last commit failed. The next upload is then not deferred, so that it fails rather than waits.
 	troubled bool
@@ -78,8 +78,7 @@ func (r *Repo) newWriter(ctx context.Context, h Head, from func(Head) Ref) (*Wri
 	if err != nil {
 		return nil, nil, err
 	}
-	base := *g
-	base.State = nil
+	base := baseline{manifest: g.manifest, layers: g.layers, index: g.index}
 	prefix := fmt.Sprintf("%s%d-%s-", dataPrefix(h.ID), h.Epoch, NewID()[:12])
 	ledger := packLedger{issued: map[string]bool{}, untidy: cur.Generation > 0 || cur.Epoch > 1 || cur.Spec.Seeded}
 	return &Writer{repo: r, id: h.ID, epoch: h.Epoch, prefix: prefix, collectNow: make(chan struct{}, 1), zero: time.Now().Add(-cur.Ran), head: cur, base: &base, ledger: ledger}, g, nil

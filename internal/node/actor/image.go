@@ -112,7 +112,7 @@ func (c *imageCache) stock(ctx context.Context, build string) {
 		}
 		m, err := c.repo.Build(ctx, build)
 		if err == nil {
-			err = c.repo.WithCache(c.cache(build)).StockBuild(ctx, m)
+			err = c.repo.WithCache(c.cache(build)).StockWhole(ctx, m.Manifest)
 		}
 		if err == nil {
 			err = os.WriteFile(stocked, nil, 0o600)
