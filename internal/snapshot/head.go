@@ -55,8 +55,8 @@ type Head struct {
 	Due bool `json:"due,omitempty"`
 	// LastOwner is whom a tombstone has taken the head from. It may not have heard yet.
 	LastOwner Owner `json:"last_owner,omitzero"`
-	// Recall is set while a leader that cannot reach the owner wants it to stop.
-	Recall *Recall `json:"recall,omitempty"`
+	// StopNote is set while a leader that cannot reach the owner wants it to stop.
+	StopNote *StopNote `json:"recall,omitempty"`
 	// Abandoned says that an owner has left it since the newest generation, and may have done more than that holds.
 	Abandoned bool `json:"abandoned,omitempty"`
 	// Unrun says that the owner will not run it before a [Repo.Accept]. An older release drops that, and so errs towards a loss.
@@ -138,7 +138,7 @@ func (h Head) restorable(generation uint64) (Kept, error) {
 
 // hand gives the actor to another owner under a new epoch, or leaves it waiting for one.
 func (h *Head) hand(to Owner) {
-	h.Due, h.Unrun, h.Recall = false, false, nil
+	h.Due, h.Unrun, h.StopNote = false, false, nil
 	if h.Owner, h.State = to, Active; h.owned() {
 		h.Epoch++
 	}

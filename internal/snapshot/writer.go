@@ -92,8 +92,8 @@ func (r *Repo) Reclaim(ctx context.Context, id string, epoch uint64, to Owner) (
 		if !h.heldBy(Owner{Node: to.Node, Lease: h.Owner.Lease}, epoch) {
 			return ErrFenced
 		}
-		if h.Owner = to; h.Recall != nil && time.Now().After(h.Recall.Until) {
-			h.Recall = nil
+		if h.Owner = to; h.StopNote != nil && time.Now().After(h.StopNote.Until) {
+			h.StopNote = nil
 		}
 		return nil
 	})

@@ -199,7 +199,7 @@ func TestASourceRestartsWhileTheLeaderFinishesItsMove(t *testing.T) {
 }
 
 // Each repetition of the wish changes the worker's lease, which calls off the save under way.
-func TestARecallOutlastsASlowSaveAndAWrongClock(t *testing.T) {
+func TestAStopNoteOutlastsASlowSaveAndAWrongClock(t *testing.T) {
 	for name, hinder := range map[string]func(*Sim, *Worker){
 		"slow save":   func(s *Sim, _ *Worker) { s.RoundTime = time.Minute },
 		"wrong clock": func(_ *Sim, w *Worker) { w.Ahead = time.Hour },

@@ -270,7 +270,7 @@ func (l *leader) command(c placement.Command) {
 			if h.Epoch != c.Epoch || h.Owner.Node != c.From.Node {
 				return false
 			}
-			h.Epoch, h.unrun, h.recall, h.deposed = h.Epoch+1, true, nil, true
+			h.Epoch, h.unrun, h.stopNote, h.deposed = h.Epoch+1, true, nil, true
 			return true
 		}, func(h head, o placement.Outcome) {
 			if o == placement.Failed {
@@ -298,15 +298,15 @@ func (l *leader) command(c placement.Command) {
 			h.unrun = s.lastCuts[cut].accepts
 			return ok
 		})
-	case placement.Recall:
+	case placement.NoteStop:
 		swap(func(h *head) bool {
-			h.recall, h.recallEnds = &snapshot.Recall{Epoch: c.Epoch, Force: c.Force}, s.now+c.Life
+			h.stopNote, h.stopNoteEnds = &snapshot.StopNote{Epoch: c.Epoch, Force: c.Force}, s.now+c.Life
 			return h.Epoch == c.Epoch && h.Owner != lease.Owner{}
 		})
-	case placement.Unrecall:
+	case placement.WithdrawStop:
 		swap(func(h *head) bool {
 			if h.Epoch == c.Epoch {
-				h.recall = nil
+				h.stopNote = nil
 			}
 			return true
 		})

@@ -91,9 +91,9 @@ type head struct {
 	manifest   snapshot.Ref
 	unrun      bool
 	// deposed says that its epoch is a Depose's, so that an earlier one may still run on its owner.
-	deposed    bool
-	recall     *snapshot.Recall
-	recallEnds time.Duration
+	deposed      bool
+	stopNote     *snapshot.StopNote
+	stopNoteEnds time.Duration
 }
 
 // New returns a cluster with a leader and no workers.

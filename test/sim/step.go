@@ -93,8 +93,8 @@ func (t *task) begin() {
 	case life.Reclaim:
 		t.store.swap(t.ID, func(h *head) bool {
 			ours := h.Epoch == t.Epoch && h.Owner.Node == t.Name
-			if h.Owner = lease.Owner(t.Owner); t.sim.now+t.Ahead > h.recallEnds {
-				h.recall = nil
+			if h.Owner = lease.Owner(t.Owner); t.sim.now+t.Ahead > h.stopNoteEnds {
+				h.stopNote = nil
 			}
 			return ours
 		}, t.swapped)

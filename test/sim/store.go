@@ -142,7 +142,7 @@ var states = map[placement.Phase]snapshot.State{
 
 // stored returns the head as a worker reads it.
 func (h head) stored(id string) snapshot.Head {
-	stored := snapshot.Head{ID: id, Token: h.Token, Epoch: h.Epoch, Generation: h.generation, Owner: snapshot.Owner(h.Owner), State: states[h.Phase], Unrun: h.unrun, Recall: h.recall}
+	stored := snapshot.Head{ID: id, Token: h.Token, Epoch: h.Epoch, Generation: h.generation, Owner: snapshot.Owner(h.Owner), State: states[h.Phase], Unrun: h.unrun, StopNote: h.stopNote}
 	stored.Footprint.Memory = h.Memory
 	if h.generation > 0 {
 		stored.Kept = []snapshot.Kept{{Generation: h.generation, Manifest: h.manifest}}

@@ -125,10 +125,10 @@ func (d dispatcher) commandStore(ctx context.Context, c placement.Command) (r pl
 		if err = json.Unmarshal([]byte(c.Cut), &cut); err == nil {
 			err = d.t.config.Repo.Finish(brief, c.ID, c.Epoch, snapshot.Owner(c.From), cut, snapshot.Owner(c.To))
 		}
-	case placement.Recall:
-		err = d.t.config.Repo.Recall(brief, c.ID, c.Epoch, c.Force, c.Life)
-	case placement.Unrecall:
-		err = d.t.config.Repo.Unrecall(brief, c.ID, c.Epoch)
+	case placement.NoteStop:
+		err = d.t.config.Repo.NoteStop(brief, c.ID, c.Epoch, c.Force, c.Life)
+	case placement.WithdrawStop:
+		err = d.t.config.Repo.WithdrawStop(brief, c.ID, c.Epoch)
 	case placement.Depose:
 		if err = d.t.config.Repo.Depose(brief, c.ID, c.Epoch, c.From.Node); err == nil {
 			r.Head, err = d.readHead(brief, c.ID)

@@ -39,8 +39,8 @@ type Record struct {
 	Rollback uint64 `json:"rollback,omitempty"`
 	// RollbackID tells that wish from every other, so that a new leader does not grant it again.
 	RollbackID uint64 `json:"rollback_id,omitempty"`
-	// Recalled, if not 0, is the epoch for which its head may hold a Recall.
-	Recalled uint64 `json:"recalled,omitempty"`
+	// StopNoted, if not 0, is the epoch for which its head may hold a StopNote.
+	StopNoted uint64 `json:"recalled,omitempty"`
 	// IfIdle says that a suspension is called off unless the actor is still idle.
 	IfIdle bool `json:"if_idle,omitempty"`
 	// Paused says that a user has asked for its present suspension.
@@ -119,12 +119,12 @@ type actor struct {
 	lastOwner lease.Owner
 	// deposedFrom is the last lease from which it has been expelled.
 	deposedFrom *tenure
-	// recalledFrom is the lease that must end for its last Recall to be read, and recallAt when another may be sent.
-	recalledFrom *tenure
-	recallAt     time.Duration
-	recalls      int  // Those since a worker last reported it.
-	recallForced bool // The last was for a ForceStop.
-	damaged      bool // The last read of its head has found damage.
+	// notedFrom is the lease that must end for its last StopNote to be read, and noteAgainAt when another may be sent.
+	notedFrom   *tenure
+	noteAgainAt time.Duration
+	stopNotes   int  // Those since a worker last reported it.
+	noteForced  bool // The last was for a ForceStop.
+	damaged     bool // The last read of its head has found damage.
 
 	counted tally
 
@@ -244,7 +244,7 @@ func (s *Scheduler) locate(a *actor, t *tenure) {
 		t.node.occupy(a.slots(), 1)
 		delete(s.unseen, a)
 		delete(s.bound, a)
-		a.recalls, a.recallAt, a.deposedFrom = 0, 0, nil
+		a.stopNotes, a.noteAgainAt, a.deposedFrom = 0, 0, nil
 		a.failures, a.failedOn, a.badCommand, a.startedAt = 0, nil, false, s.now
 		s.hold(a, nil)
 		s.leave(a, nil)

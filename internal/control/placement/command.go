@@ -46,10 +46,10 @@ const (
 	Rollback Kind = "rollback"
 	// Finish commits Cut for the instance of Epoch and gives the head to To, if From still has it. It is done too if that has happened.
 	Finish Kind = "finish"
-	// Recall notes in the head that the instance of Epoch is to stop, which its worker reads when it next changes its lease.
-	Recall Kind = "recall"
-	// Unrecall takes that note back. It writes even if it finds none, as one may still be on its way.
-	Unrecall Kind = "unrecall"
+	// NoteStop notes in the head that the instance of Epoch is to stop, which its worker reads when it next changes its lease.
+	NoteStop Kind = "note-stop"
+	// WithdrawStop takes that note back. It writes even if it finds none, as one may still be on its way.
+	WithdrawStop Kind = "withdraw-stop"
 	// Depose fences the instance of Epoch, if From's worker still has the head, and leaves that to the same lease. It returns the head.
 	Depose Kind = "depose"
 	// Bury makes the head a tombstone.
@@ -73,10 +73,10 @@ type Command struct {
 	IfIdle bool
 	// Unrun tells a Start or a Release that From never ran the head's epoch, so that nothing is lost.
 	Unrun bool
-	// Cut is that of a Finish. Saved says of an Evict that it loses nothing, and Force of a Recall that it is for a ForceStop.
+	// Cut is that of a Finish. Saved says of an Evict that it loses nothing, and Force of a NoteStop that it is for a ForceStop.
 	Cut          string
 	Saved, Force bool
-	// Life is how long a Recall stands.
+	// Life is how long a StopNote stands.
 	Life time.Duration
 
 	// worker carries it out, and target is to get memory bytes of actor.
@@ -269,10 +269,10 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 		}
 	case Finish:
 		a.finished = a.stuck != nil && a.stuck.Cut == c.Cut
-	case Recall:
-		s.recalled(a, c)
-	case Unrecall:
-		a.Recalled, a.recalls, a.recallAt = 0, 0, 0
+	case NoteStop:
+		s.stopNoted(a, c)
+	case WithdrawStop:
+		a.StopNoted, a.stopNotes, a.noteAgainAt = 0, 0, 0
 		s.save(a)
 	case Evict:
 		if !c.Saved {

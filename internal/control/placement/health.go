@@ -78,7 +78,7 @@ func (s *Scheduler) expel(a *actor, t *tenure, epoch uint64) {
 	if a.deposedFrom == t {
 		s.seal(t)
 		a.reason = why
-		s.timers.Set(a, s.now+recallGather)
+		s.timers.Set(a, s.now+stopNoteGather)
 		return
 	}
 	need := a.need()
@@ -98,5 +98,5 @@ func (s *Scheduler) deposed(a *actor, c *Command, h *Head) {
 		s.hold(a, t)
 	}
 	a.deposedFrom, a.epoch, a.failures = t, max(a.epoch, h.Epoch), 0
-	t.node.revokeAt = s.now + recallGather
+	t.node.revokeAt = s.now + stopNoteGather
 }

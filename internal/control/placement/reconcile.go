@@ -110,12 +110,12 @@ func (s *Scheduler) steer(a *actor) {
 		s.unwedge(a)
 	case a.starved && s.answers(t) && !s.wantsForce(a, n):
 		s.rescue(a)
-	case s.unrecall(a, n, a.epoch):
+	case s.withdrawStop(a, n, a.epoch):
 	case !s.wantsRest(a) && !moving && !n.shedding(a):
 		a.reason, a.failures = "", 0
 	case !s.answers(t):
 		a.reason = n.Name + " does not answer" // A renewal or the lease's end brings the next step.
-		s.recall(a, t, a.epoch)
+		s.noteStop(a, t, a.epoch)
 	case n.evicting():
 		s.send(a, Command{Kind: n.evict, Epoch: a.epoch, worker: t})
 	case s.halted || a.Rollback != 0:
@@ -264,7 +264,7 @@ func (s *Scheduler) prompt(a *actor, t *tenure, h *Head) {
 	switch {
 	case !s.answers(t):
 		s.stall(a, t.node.Name+" has it and does not answer")
-		s.recall(a, t, h.Epoch)
+		s.noteStop(a, t, h.Epoch)
 	case t.node.StoreAway:
 		s.send(a, Command{Kind: Evict, Epoch: h.Epoch, worker: t})
 	case s.wantsRest(a) || t.node.evicting():

@@ -47,7 +47,7 @@ func relayCommand[Req, Res any](ctx context.Context, c commands, name *string, r
 		return err
 	})
 	if mayHaveServed(requestID, err) {
-		msg, err = recall(ctx, c, actor, name, req, method, err)
+		msg, err = savedAnswer(ctx, c, actor, name, req, method, err)
 	}
 	return connect.NewResponse(msg), err
 }

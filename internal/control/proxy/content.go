@@ -167,7 +167,7 @@ func (f files) write(ctx context.Context, req *v1.FileRequest, metadata []string
 		counted := &io.LimitedReader{R: body, N: math.MaxInt64}
 		exit, err := s.feed(ctx, req.Name, counted, durable)
 		if mayHaveServed(s.start.RequestId, err) {
-			exit, err = s.recallExit(ctx, req.Name, err, func(saved *v1.Command) bool { return endsAt(counted, int64(saved.StdinOffset)) })
+			exit, err = s.savedExit(ctx, req.Name, err, func(saved *v1.Command) bool { return endsAt(counted, int64(saved.StdinOffset)) })
 		}
 		undone := changedNothing(err)
 		if code, removed := pastExit(err); removed {

@@ -91,7 +91,7 @@ func (s *fileCall) run(ctx context.Context, out func([]byte) error) error {
 		return s.run(ctx, out)
 	}
 	if s.changes && mayHaveServed(s.start.RequestId, err) {
-		return s.outcome(s.recallExit(ctx, name, err, func(*v1.Command) bool { return true }))
+		return s.outcome(s.savedExit(ctx, name, err, func(*v1.Command) bool { return true }))
 	}
 	if errors.Is(err, request.ErrExited) && !s.changes {
 		return s.outcome(s.runOnSaved(ctx, name, out))
@@ -108,10 +108,10 @@ func (s *fileCall) run(ctx context.Context, out func([]byte) error) error {
 	return s.outcome(exit, err)
 }
 
-// recallExit returns the command's exit code in a resting actor, or refusal if it will change nothing.
+// savedExit returns the command's exit code in a resting actor, or refusal if it will change nothing.
 // If it has not ended, goesOn says whether it may have made its change, or make it once the actor is resumed.
-func (s *fileCall) recallExit(ctx context.Context, name string, refusal error, goesOn func(*v1.Command) bool) (int, error) {
-	saved, err := s.recallStart(ctx, name, s.start.RequestId, refusal)
+func (s *fileCall) savedExit(ctx context.Context, name string, refusal error, goesOn func(*v1.Command) bool) (int, error) {
+	saved, err := s.savedStart(ctx, name, s.start.RequestId, refusal)
 	switch {
 	case err != nil:
 		return 0, err

@@ -103,7 +103,7 @@ func (c commands) WriteCommand(ctx context.Context, req *connect.Request[v1.Writ
 		return nil
 	})
 	if mayHaveServed(requestID, err) {
-		res, err = recall(ctx, c, name, &w.Name, w.WriteCommandRequest, func(worker api.CommandServiceClient, ctx context.Context, call *connect.Request[v1.WriteCommandRequest]) (*connect.Response[v1.WriteCommandResponse], error) {
+		res, err = savedAnswer(ctx, c, name, &w.Name, w.WriteCommandRequest, func(worker api.CommandServiceClient, ctx context.Context, call *connect.Request[v1.WriteCommandRequest]) (*connect.Response[v1.WriteCommandResponse], error) {
 			if w.fresh {
 				call.Header().Set(wire.Fresh, "yes")
 			}

@@ -31,9 +31,9 @@ const Call = "Stet-Call"
 // RolledBack names the header that bars a worker from starting a RunCommand's command again if a rollback has undone it, and the metadata of that refusal.
 const RolledBack = "Stet-Rolled-Back"
 
-// Recall names the header that has a worker change nothing, and answer a call on a command by what has come of its request id in the actor's newest generation.
+// SavedAnswer names the header that has a worker change nothing, and answer a call on a command by what has come of its request id in the actor's newest generation.
 // Its refusals have such metadata: failed_precondition if nothing has, aborted if the call is unfinished, and out_of_range if it may be forgotten.
-const Recall = "Stet-Recall"
+const SavedAnswer = "Stet-Recall"
 
 // Tenant names the header that tells a worker for whom it imports an image.
 const Tenant = "Stet-Tenant"

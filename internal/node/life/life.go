@@ -186,16 +186,16 @@ func (l *life) rebind() {
 	l.do(Step{Kind: Reclaim, Epoch: l.plan.Epoch, Owner: to, optional: true}, func(r Result) {
 		if !l.failed(r.Err) {
 			l.own(r.Head)
-			l.thaw(func() { l.heed(r.Head.Recall) })
+			l.thaw(func() { l.heed(r.Head.StopNote) })
 		}
 	})
 }
 
 // heed takes the order that a leader which cannot reach this worker has left in the head, if there is one.
-func (l *life) heed(recall *snapshot.Recall) {
-	if recall != nil && recall.Epoch == l.plan.Epoch {
-		o := &Order{Kind: Stop, ID: l.id, Epoch: recall.Epoch}
-		if recall.Force {
+func (l *life) heed(stopNote *snapshot.StopNote) {
+	if stopNote != nil && stopNote.Epoch == l.plan.Epoch {
+		o := &Order{Kind: Stop, ID: l.id, Epoch: stopNote.Epoch}
+		if stopNote.Force {
 			o.Kind = ForceStop
 		}
 		l.queue = append(l.queue, o)

@@ -194,8 +194,8 @@ func checkSignal(signal int32) error {
 
 // StartCommand implements the API.
 func (w commandService) StartCommand(ctx context.Context, req *connect.Request[v1.StartCommandRequest]) (*connect.Response[v1.Command], error) {
-	if recalls(req) {
-		return w.recallStart(ctx, req.Msg)
+	if wantsSavedAnswer(req) {
+		return w.savedStart(ctx, req.Msg)
 	}
 	r, c, err := w.find(req.Msg.Name).startCommand(req.Msg, true, 0)
 	if r != nil {
@@ -320,8 +320,8 @@ func (w commandService) WriteCommand(ctx context.Context, req *connect.Request[v
 	if len(m.Stdin) > maxInputBytes {
 		return nil, rpc.Errorf(connect.CodeInvalidArgument, "%d bytes of input are too many for one call: send at most %d", len(m.Stdin), maxInputBytes)
 	}
-	if recalls(req) {
-		return w.recallWrite(ctx, m, req.Header().Get(wire.Fresh) != "")
+	if wantsSavedAnswer(req) {
+		return w.savedWrite(ctx, m, req.Header().Get(wire.Fresh) != "")
 	}
 	r, c, err := w.findCommand(m.Name, m.Id, m.Started)
 	if err != nil {
@@ -367,8 +367,8 @@ func (w commandService) SignalCommand(ctx context.Context, req *connect.Request[
 		return nil, err
 	}
 	m := req.Msg
-	if recalls(req) {
-		return w.recallOnce(ctx, m.Name, m.Id, m.RequestId)
+	if wantsSavedAnswer(req) {
+		return w.savedOnce(ctx, m.Name, m.Id, m.RequestId)
 	}
 	r, before, err := w.onCommand(m.Name, m.Id, m.RequestId, m.Started, func(_ *running, c *command.Command) error { return c.SignalFor(m.RequestId, unix.Signal(signal)) })
 	if err != nil {
@@ -379,8 +379,8 @@ func (w commandService) SignalCommand(ctx context.Context, req *connect.Request[
 
 // RemoveCommand implements the API.
 func (w commandService) RemoveCommand(ctx context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.Command], error) {
-	if recalls(req) {
-		return w.recallOnce(ctx, req.Msg.Name, req.Msg.Id, req.Msg.RequestId)
+	if wantsSavedAnswer(req) {
+		return w.savedOnce(ctx, req.Msg.Name, req.Msg.Id, req.Msg.RequestId)
 	}
 	_, before, err := w.onCommand(req.Msg.Name, req.Msg.Id, req.Msg.RequestId, req.Msg.Started, func(r *running, c *command.Command) error {
 		if req.Msg.HangUp {

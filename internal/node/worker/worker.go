@@ -83,7 +83,7 @@ type worker struct {
 	// news tells the lease's goroutine that the report has changed, and lingers that the worker is about to stop.
 	news, lingers chan struct{}
 	browsers      fair.Places
-	recallers     fair.Places
+	savedReaders  fair.Places
 	lives         *lives
 	relay         *relay.Node
 	// moves has the value of tunnel.MovedHeader for each instance that has left of late.
@@ -172,7 +172,7 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 		controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
 		news: make(chan struct{}, 1), lingers: make(chan struct{}, 1),
 		tenure: newTenure(""), version: uint64(fence.Now()), pauses: newPauses(), inherited: newInheritance(host.Note()),
-		running: map[string]*running{}, browsers: fair.Places{Total: maxBrowsers}, recallers: fair.Places{Total: maxRecallers},
+		running: map[string]*running{}, browsers: fair.Places{Total: maxBrowsers}, savedReaders: fair.Places{Total: maxSavedReaders},
 	}
 	if w.labels != nil {
 		w.labels.worker.Store(w)

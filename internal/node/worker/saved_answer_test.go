@@ -17,7 +17,7 @@ import (
 func TestATenantReadsSavedCommandsAFewAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const calls = 100
-		w := commandService{&worker{repo: snapshot.NewRepo(blobtest.NewMemory()), recallers: fair.Places{Total: maxRecallers}}}
+		w := commandService{&worker{repo: snapshot.NewRepo(blobtest.NewMemory()), savedReaders: fair.Places{Total: maxSavedReaders}}}
 		var reading atomic.Int64
 		proceed, answers := make(chan struct{}), make(chan error)
 		call := func(tenant string, times int, want int64) {
@@ -27,7 +27,7 @@ func TestATenantReadsSavedCommandsAFewAtATime(t *testing.T) {
 			}
 			for range times {
 				go func() {
-					_, err := recall(t.Context(), w, id, func(command.Record) (*int, error) {
+					_, err := savedAnswer(t.Context(), w, id, func(command.Record) (*int, error) {
 						reading.Add(1)
 						<-proceed
 						return new(0), nil
@@ -39,8 +39,8 @@ func TestATenantReadsSavedCommandsAFewAtATime(t *testing.T) {
 				t.Errorf("after the calls of %s, %d read at once, want %d", tenant, reading.Load(), want)
 			}
 		}
-		call("greedy", calls, maxRecallers/2)
-		call("other", 1, maxRecallers/2+1)
+		call("greedy", calls, maxSavedReaders/2)
+		call("other", 1, maxSavedReaders/2+1)
 		close(proceed)
 		for range calls + 1 {
 			if err := <-answers; err != nil {
@@ -52,14 +52,14 @@ func TestATenantReadsSavedCommandsAFewAtATime(t *testing.T) {
 
 func TestACallThatGetsNoPlaceSaysSo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w, id := commandService{&worker{repo: snapshot.NewRepo(blobtest.NewMemory()), recallers: fair.Places{Total: maxRecallers}}}, snapshot.NewID()
+		w, id := commandService{&worker{repo: snapshot.NewRepo(blobtest.NewMemory()), savedReaders: fair.Places{Total: maxSavedReaders}}}, snapshot.NewID()
 		if _, err := w.repo.Create(t.Context(), id, spec.Actor{Name: "acme/a"}, snapshot.Owner{Node: "w", Lease: "1"}); err != nil {
 			t.Fatal(err)
 		}
-		for range maxRecallers {
-			w.recallers.Try("acme")
+		for range maxSavedReaders {
+			w.savedReaders.Try("acme")
 		}
-		_, err := recall(t.Context(), w, id, func(command.Record) (*int, error) { return new(0), nil })
+		_, err := savedAnswer(t.Context(), w, id, func(command.Record) (*int, error) { return new(0), nil })
 		if connect.CodeOf(err) != connect.CodeResourceExhausted {
 			t.Errorf("the call gave %v", err)
 		}

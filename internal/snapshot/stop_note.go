@@ -7,33 +7,33 @@ import (
 	"time"
 )
 
-// A Recall asks the owner to stop its instance of Epoch and leave the head to nobody: with Force, even if it cannot be saved.
+// A StopNote asks the owner to stop its instance of Epoch and leave the head to nobody: with Force, even if it cannot be saved.
 // The owner reads it at its next [Repo.Reclaim]. Nothing's safety rests on it, and an older release ignores it.
-type Recall struct {
+type StopNote struct {
 	Epoch uint64    `json:"epoch"`
 	Force bool      `json:"force,omitempty"`
 	Until time.Time `json:"until"`
 }
 
-// Recall leaves a [Recall] in the head, which stands for life. It returns [ErrFenced] if that epoch is over.
-func (r *Repo) Recall(ctx context.Context, id string, epoch uint64, force bool, life time.Duration) error {
+// NoteStop leaves a [StopNote] in the head, which stands for life. It returns [ErrFenced] if that epoch is over.
+func (r *Repo) NoteStop(ctx context.Context, id string, epoch uint64, force bool, life time.Duration) error {
 	_, err := r.update(ctx, id, func(h *Head, _ bool) error {
 		if !h.owned() || h.Epoch != epoch {
 			return ErrFenced
 		}
-		h.Recall = &Recall{Epoch: epoch, Force: force, Until: time.Now().Add(life)}
+		h.StopNote = &StopNote{Epoch: epoch, Force: force, Until: time.Now().Add(life)}
 		return nil
 	})
 	return err
 }
 
-// Unrecall takes back the [Recall] of an epoch, also one whose swap has yet to land.
-func (r *Repo) Unrecall(ctx context.Context, id string, epoch uint64) error {
+// WithdrawStop takes back the [StopNote] of an epoch, also one whose swap has yet to land.
+func (r *Repo) WithdrawStop(ctx context.Context, id string, epoch uint64) error {
 	_, err := r.update(ctx, id, func(h *Head, _ bool) error {
 		if !h.owned() || h.Epoch != epoch {
 			return errDone
 		}
-		h.Recall = nil
+		h.StopNote = nil
 		return nil
 	})
 	return err

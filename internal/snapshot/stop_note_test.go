@@ -94,12 +94,12 @@ func TestChangesAsideMakeNoTakeoverStale(t *testing.T) {
 	must(t, err)
 }
 
-func TestARecallLapses(t *testing.T) {
+func TestAStopNoteLapses(t *testing.T) {
 	for life, stands := range map[time.Duration]bool{time.Hour: true, -time.Second: false} {
 		repo, _, _ := lastCut(t)
-		must(t, repo.Recall(bg, "a", 1, true, life))
-		if h, err := repo.Reclaim(bg, "a", 1, Owner{Node: source.Node, Lease: "2"}); err != nil || (h.Recall != nil) != stands {
-			t.Errorf("one for %v: got %+v, %v", life, h.Recall, err)
+		must(t, repo.NoteStop(bg, "a", 1, true, life))
+		if h, err := repo.Reclaim(bg, "a", 1, Owner{Node: source.Node, Lease: "2"}); err != nil || (h.StopNote != nil) != stands {
+			t.Errorf("one for %v: got %+v, %v", life, h.StopNote, err)
 		}
 	}
 }
@@ -133,13 +133,13 @@ func TestAHandoverIsLostOnlyIfItsTargetMayHaveRunIt(t *testing.T) {
 	}
 }
 
-func TestARecallCanBeTakenBack(t *testing.T) {
+func TestAStopNoteCanBeTakenBack(t *testing.T) {
 	repo, _, _ := lastCut(t)
-	must(t, repo.Recall(bg, "a", 1, true, time.Hour))
+	must(t, repo.NoteStop(bg, "a", 1, true, time.Hour))
 	for epoch, stands := range []bool{true, false} {
-		must(t, repo.Unrecall(bg, "a", uint64(epoch)))
-		if h, err := repo.Reclaim(bg, "a", 1, source); err != nil || (h.Recall != nil) != stands {
-			t.Errorf("epoch %d: got %+v, %v", epoch, h.Recall, err)
+		must(t, repo.WithdrawStop(bg, "a", uint64(epoch)))
+		if h, err := repo.Reclaim(bg, "a", 1, source); err != nil || (h.StopNote != nil) != stands {
+			t.Errorf("epoch %d: got %+v, %v", epoch, h.StopNote, err)
 		}
 	}
 }

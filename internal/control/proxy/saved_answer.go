@@ -30,15 +30,15 @@ func mayHaveServed(requestID string, err error) bool {
 	return requestID != "" && (errors.Is(err, request.ErrSuspended) || errors.Is(err, request.ErrExited))
 }
 
-// recall has a worker look in a resting actor's generation for what has come of req, in which it sets id to the actor's.
+// savedAnswer has a worker look in a resting actor's generation for what has come of req, in which it sets id to the actor's.
 // It returns refusal if nothing has.
-func recall[Req, Res any](ctx context.Context, c commands, name string, id *string, req *Req, method commandMethod[Req, Res], refusal error) (res *Res, _ error) {
+func savedAnswer[Req, Res any](ctx context.Context, c commands, name string, id *string, req *Req, method commandMethod[Req, Res], refusal error) (res *Res, _ error) {
 	actor, outcome := &v1.ExecStart{Name: name}, refusal
 	began := time.Now()
 	err := c.atFiles(ctx, actor, func(address string) error {
 		*id = actor.Name
 		call := connect.NewRequest(req)
-		call.Header().Set(wire.Recall, "yes")
+		call.Header().Set(wire.SavedAnswer, "yes")
 		reply, err := method(c.client(address), ctx, call)
 		answer, _ := errors.AsType[*connect.Error](err)
 		switch {
@@ -46,7 +46,7 @@ func recall[Req, Res any](ctx context.Context, c commands, name string, id *stri
 			res, outcome = reply.Msg, nil
 		case !connect.IsWireError(err):
 			return err
-		case answer.Meta().Get(wire.Recall) == "", answer.Code() == connect.CodeFailedPrecondition: // The former is bad input.
+		case answer.Meta().Get(wire.SavedAnswer) == "", answer.Code() == connect.CodeFailedPrecondition: // The former is bad input.
 		case answer.Code() == connect.CodeOutOfRange:
 			outcome = connect.NewError(connect.CodeAborted, errors.New(answer.Message()))
 		case answer.Code() == connect.CodeAborted:
@@ -79,10 +79,10 @@ func errCannotTell(name string, refusal error, why string) error {
 	return rpc.Errorf(connect.CodeDeadlineExceeded, "%s %v, and Stet cannot tell whether it has had this call before: %s", name, state, why)
 }
 
-// recallStart is recall for the start of a command.
-func (c commands) recallStart(ctx context.Context, name, requestID string, refusal error) (*v1.Command, error) {
+// savedStart is savedAnswer for the start of a command.
+func (c commands) savedStart(ctx context.Context, name, requestID string, refusal error) (*v1.Command, error) {
 	req := &v1.StartCommandRequest{RequestId: requestID}
-	return recall(ctx, c, name, &req.Name, req, api.CommandServiceClient.StartCommand, refusal)
+	return savedAnswer(ctx, c, name, &req.Name, req, api.CommandServiceClient.StartCommand, refusal)
 }
 
 // streamStart calls stream, which starts a command and reads it. It returns a refusal for a resting actor only if the command
@@ -93,7 +93,7 @@ func (c commands) streamStart(ctx context.Context, name *string, requestID strin
 	if !mayHaveServed(requestID, err) {
 		return err
 	}
-	switch saved, failure := c.recallStart(ctx, actor, requestID, err); {
+	switch saved, failure := c.savedStart(ctx, actor, requestID, err); {
 	case failure != nil:
 		return failure
 	case errors.Is(err, request.ErrExited) && saved.ExitCode != nil:

@@ -13,17 +13,17 @@ import (
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
-// maxRecallers bounds the calls that read saved commands at once, each with about 20 MiB. One tenant can have half.
-const maxRecallers = 16
+// maxSavedReaders bounds the calls that read saved commands at once, each with about 20 MiB. One tenant can have half.
+const maxSavedReaders = 16
 
-// recalls reports whether a call only asks what has come of its request in the actor's newest generation.
-func recalls(req connect.AnyRequest) bool { return req.Header().Get(wire.Recall) != "" }
+// wantsSavedAnswer reports whether a call only asks what has come of its request in the actor's newest generation.
+func wantsSavedAnswer(req connect.AnyRequest) bool { return req.Header().Get(wire.SavedAnswer) != "" }
 
-// recall answers such a call with what ask finds.
-func recall[Res any](ctx context.Context, w commandService, actor string, ask func(command.Record) (*Res, error)) (*connect.Response[Res], error) {
+// savedAnswer answers such a call with what ask finds.
+func savedAnswer[Res any](ctx context.Context, w commandService, actor string, ask func(command.Record) (*Res, error)) (*connect.Response[Res], error) {
 	var res *Res
 	var saved *snapshot.Generation
-	head, free, err := w.headInPlace(ctx, &w.recallers, actor)
+	head, free, err := w.headInPlace(ctx, &w.savedReaders, actor)
 	if err == nil {
 		defer free()
 		saved, err = w.repo.Open(ctx, head.Latest().Manifest)
@@ -49,14 +49,14 @@ func recall[Res any](ctx context.Context, w commandService, actor string, ask fu
 	default:
 		refusal = connect.NewError(connect.CodeUnavailable, errors.New("read the saved commands: "+text(rpc.Message(err))))
 	}
-	refusal.Meta().Set(wire.Recall, "yes")
+	refusal.Meta().Set(wire.SavedAnswer, "yes")
 	return nil, refusal
 }
 
 var errUnfinished = errors.New("the request has been served in part")
 
-func (w commandService) recallStart(ctx context.Context, m *v1.StartCommandRequest) (*connect.Response[v1.Command], error) {
-	return recall(ctx, w, m.Name, func(r command.Record) (*v1.Command, error) {
+func (w commandService) savedStart(ctx context.Context, m *v1.StartCommandRequest) (*connect.Response[v1.Command], error) {
+	return savedAnswer(ctx, w, m.Name, func(r command.Record) (*v1.Command, error) {
 		c, err := r.Started(ctx, m.RequestId)
 		if err != nil {
 			return nil, err
@@ -65,14 +65,14 @@ func (w commandService) recallStart(ctx context.Context, m *v1.StartCommandReque
 	})
 }
 
-func (w commandService) recallOnce(ctx context.Context, actor, id, request string) (*connect.Response[v1.Command], error) {
-	return recall(ctx, w, actor, func(r command.Record) (*v1.Command, error) {
+func (w commandService) savedOnce(ctx context.Context, actor, id, request string) (*connect.Response[v1.Command], error) {
+	return savedAnswer(ctx, w, actor, func(r command.Record) (*v1.Command, error) {
 		return &v1.Command{Id: id}, r.Done(ctx, request)
 	})
 }
 
-func (w commandService) recallWrite(ctx context.Context, m *v1.WriteCommandRequest, fresh bool) (*connect.Response[v1.WriteCommandResponse], error) {
-	return recall(ctx, w, m.Name, func(r command.Record) (*v1.WriteCommandResponse, error) {
+func (w commandService) savedWrite(ctx context.Context, m *v1.WriteCommandRequest, fresh bool) (*connect.Response[v1.WriteCommandResponse], error) {
+	return savedAnswer(ctx, w, m.Name, func(r command.Record) (*v1.WriteCommandResponse, error) {
 		c, taken, err := r.Written(ctx, m.Id, command.Input{Data: m.Stdin, Request: m.RequestId, At: m.Offset, Fresh: fresh})
 		if err != nil {
 			return nil, err
