@@ -99,6 +99,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Heads are the truth; etcd holds names and wishes](heads-and-etcd.md)
 - [One leader for 2,000 workers](control-at-scale.md)
 - [An etcd that comes back from a backup](etcd-backups.md)
+- [Splitting the controller](controller-layout.md)
 - [Etcd's quota](etcd-quota.md)
 - [What ends each wait](waits.md)
 - [Request ids: a ledger for the cluster's calls, the actor's own state for the rest](request-ids.md)

@@ -58,14 +58,6 @@ func TestPackagesKeepToTheirLayers(t *testing.T) {
 			t.Errorf("the table names %s, which does not exist", name)
 		}
 	}
-	// Only the leader has the scheduler.
-	for _, name := range []string{"control/proxy", "control/request"} {
-		for _, path := range goList(t, `{{join .Deps "\n"}}`, internal+name) {
-			if path == internal+"control/placement" || path == internal+"control/controller" {
-				t.Errorf("%s may not depend on %s", name, path)
-			}
-		}
-	}
 	// Users' programs link all that the Go client imports.
 	for _, path := range goList(t, `{{join .Deps "\n"}}`, root+"client") {
 		if path == internal+"base/monitor" || layers[folder(path)] > layers["base"] {

@@ -118,9 +118,7 @@ const restRunning, restStarting = 20 * time.Millisecond, 250 * time.Millisecond
 func (hs *Heads) Take(ctx context.Context, id string) (end func(), err error) {
 	next, err := hs.turns.Lock(ctx, id)
 	return func() {
-		var v placement.View
-		hs.t.look(func(now time.Duration) { v, _ = hs.t.sched.View(now, id) })
-		switch v.State {
+		switch v, _ := hs.t.Actor(id); v.State {
 		case placement.StateRunning:
 			time.AfterFunc(restRunning, next)
 		case placement.StateStarting, placement.StateMoving, placement.StateUnreachable:
