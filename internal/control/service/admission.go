@@ -91,10 +91,10 @@ func (svc *quotaService) all(ctx context.Context) (map[string]quota.Amounts, err
 	if all := svc.limits.Load(); all != nil {
 		return *all, nil
 	}
-	return svc.load(ctx)
+	return svc.loadLimits(ctx)
 }
 
-func (svc *quotaService) load(ctx context.Context) (map[string]quota.Amounts, error) {
+func (svc *quotaService) loadLimits(ctx context.Context) (map[string]quota.Amounts, error) {
 	return svc.refresh(ctx, func(ctx context.Context) (map[string]quota.Amounts, error) { return quota.Load(ctx, svc.store) })
 }
 

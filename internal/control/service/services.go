@@ -135,6 +135,6 @@ func (s *Services) Reread(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	_, tokensErr := s.calls.tokens.List(ctx)
-	_, quotasErr := s.calls.quotaService.load(ctx)
+	_, quotasErr := s.calls.loadLimits(ctx)
 	return errors.Join(tokensErr, quotasErr)
 }
