@@ -73,15 +73,15 @@ A strict rule would fill the last old workers to the brim during a replacement, 
 | Equal registers | A loop makes an equal call. The test `an equal call` fails with this |
 | **A mark in the upper half of each waiting call's number** | Built. The kernel keeps it through restarts of the call and drops it at the return |
 
-A handler with `SA_RESTART` could run and leave the mark. So the visit also ends at any command or stream, and does not begin with a timer or a pending signal. A `SIGIO` from the network, whose handler runs the program's first `CPUID`, would still pass. A worker's restart forgets the visit, which errs towards needing more.
+A handler with `SA_RESTART` could run and leave the mark. So the visit also ends at any command or stream, and does not begin with a timer or a pending signal. Nor does it begin if a descriptor has an owner, to which the network could send `SIGIO`. A worker's restart forgets the visit, which errs towards needing more.
 
 Heads now carry the cut's own needs in place of the host's, and reports carry each instance's, so that a running actor can be moved back. A stale report is harmless: the target rebuilds the last cut before the swap, and refuses. As a side effect, an actor needs guard regions only if it has some.
 
-**4. MPX does not count.** Its two register components barred every move from Skylake and Cascade Lake to Ice Lake and later. Linux has not supported it since 5.6. Reasoned only: I had no such processor.
+**4. MPX does not count.** Its two register components barred every move from Skylake and Cascade Lake to Ice Lake and later. Linux has not supported it since 5.6. Reasoned only: I had no such processor. That alone could crash a program, as the last section tells.
 
 ## What is left
 
-An actor that has run on a richer processor cannot go back. That is the part of the wish that is not met, and it has a row in the known issues.
+An actor that has run on a richer processor cannot go back. That is the part of the wish that is not met, and it has a row and a test in the known issues.
 A program that sizes a signal stack to the old minimum exactly, or keeps an `XSAVE` size of its own, is not mended. Nor is a process that the last release had already moved up.
 No two real processors were used: the older one was always emulated.
 
@@ -95,3 +95,31 @@ No two real processors were used: the older one was always emulated.
 | `TestAFleetOfTwoKindsOfProcessor` | On a cluster: `node ls`, a move back, a failover back, and a refusal that names the feature |
 
 The study's two cases pass. One of them emulates the older processor by real faulting.
+
+## Attempt to break it, and a second attempt at going back, by a model that had not written the fix
+
+**Leaving MPX behind could crash a program.** glibc's mask names the bound registers, and `XSAVEC` lists them in its header even if they are unused. `XRSTOR` faults on that header where there is no MPX.
+So a thread that was binding a function at its cut on Skylake would die on Ice Lake. I wrote that form into a live area by hand, from Intel's description, and got `SIGSEGV`.
+
+| Option | Verdict |
+|---|---|
+| Need MPX while such an area is on a stack | Dead areas stay in live frames' unused buffers, so it would strand actors for good |
+| Shift the area in memory at the restore | It would overwrite live data that lies behind a dead header |
+| Clear the header's bits only | Drops the AVX-512 registers, which follow those of MPX |
+| **Call 57 bytes in place of the `XRSTOR`, which convert the area as it is loaded** | Built. It meets only live areas, on any stack |
+
+The code goes into the padding behind the loader's own. About one build in 70 has too little, and stays as it was. Test: `TestAFunctionThatIsBeingBoundSurvivesTheLossOfMPX`.
+
+**A thread's own `CPUID` faulting** was dropped at a restore. It is saved now, and only such an actor needs a host that has it (`TestAThreadKeepsItsCPUIDFaulting`).
+I first listed it among the host's features, as guard regions are. By reading, the last release's leader would then have kept every actor of a new worker off old ones. So "can" and "does" are two fields.
+
+**Going back after a run** stays open. Three more ways failed, each by an experiment.
+
+| Way | Experiment | Result |
+|---|---|---|
+| Faulting and a tracer, only while the actor is on a richer kind | A program with a `SIGSEGV` handler runs `CPUID` with signals blocked, under a tracer that answers | The kernel resets the handler before the tracer hears. The program died at its next null check. So the tracer above was less sound than it seemed: it would have to follow every `sigaction`, and hold all threads at each fault. And after a fleet's replacement the visit never ends |
+| Learn whether `CPUID` or `XGETBV` has run, from the pages of code that hold their bytes | Drop those pages in a steady program, each in a mapping of its own, and see which come back in 4 s | Bash 1 of 5, a Python server 1 of 15, Node 18 of 67, Java 19 of 48. All four would need the richer kind. Reclaim and `dlclose` would also erase the evidence |
+| Needs for each process, which fall when those that started there end | `gcc -O3 -march=native` in a child | It leaves AVX-512 in a file after it has ended, as `pip install` may. Going back would trade a wait for `SIGILL`. The older processes could also have looked meanwhile |
+
+Only reasoned: to arm faulting and treat a fault as a lost instance would lose work, and AMD's counter of retired `CPUID`s has no match on Intel.
+One way is left, for Linux 6.18 and later: BPF on the fault could queue a sleeping callback, which holds the thread until a tracer has come. It shares the first row's reset handler.

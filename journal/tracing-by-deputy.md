@@ -58,4 +58,4 @@ The deputy's threads wait in `read`, and it had no timer.
 
 So every aide keeps such a timer. Whatever the cause, a worker also kills a deputy that leaves an exchange unanswered for 3 s, and a test
 stops the deputy with `SIGSTOP` at six points of a cut. That is a last resort: it counts as the deputy's death for every tree that is held then.
-A seize that waits as long for an `exec` sets it off too.
+A seize that waits for an `exec` [used to set it off too](bugs/a-seize-waits-for-an-exec.md).

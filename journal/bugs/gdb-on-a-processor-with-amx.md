@@ -13,3 +13,5 @@ The test now sets the stack, the argument and the program counter itself, and is
 `TestATracerWritesExtendedRegisters` has a tracer write the whole area between two restores, with the size that the kernel gives.
 
 **Checked** with `strace` on a host without AMX: the old steps make 121 `PTRACE_SETREGSET` calls, and the new ones none. It was not run on a Xeon.
+
+**Attempt to break it, by a model that had not written the fix.** I compared the steps. The old one wrote general registers, memory and the extended registers through a restored gdb; the new pair does all three, and adds a move in mid-call. It is as strict. It passed in five runs of the suite under load, again without AMX.

@@ -22,6 +22,6 @@ Such a process is still refused while its tiles are loaded, until it executes an
 The filter now reads the flags of each `mmap`, so the kernel no longer caches its verdict on that call. Its cost was not measured.
 
 The other lasting refusals are limits on size, or take a program that means to get there: a socket connected to itself, a lease that only a mapping holds, memory above 128 TiB, 32-bit code. None has a call that could be refused without harming ordinary uses.
-A thread that turns on `CPUID` faulting for itself, as `rr` would, still loses that at a restore.
+A thread that turns on `CPUID` faulting for itself, as `rr` would, [keeps it](../processor-kinds.md).
 
 **Tests.** `TestWhatCouldNotBeSavedIsUnavailable` and `TestAGenerationThatHoldsAMXIsGrantedItAgain`. Without AMX the second shows only that the request reaches the kernel.

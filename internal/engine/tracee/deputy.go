@@ -33,7 +33,10 @@ func serveDeputy(conn *os.File) {
 	// It only makes a failure less likely, so a refusal is no error.
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("-1000"), 0)
 	var all sync.WaitGroup
-	defer all.Wait()
+	defer func() {
+		defer repeat(10*time.Millisecond, reapWards)()
+		all.Wait()
+	}()
 	for {
 		conns := helper.ReceiveFDs(conn)
 		if len(conns) == 0 {
@@ -68,6 +71,7 @@ type ward struct {
 type guardian struct {
 	tracer
 	wards         map[int]*ward
+	wardsMu       sync.Mutex   // Is held to change wards, and by other goroutines to read it.
 	clones        map[int]bool // The other threads that it holds.
 	root, pledges int
 }
@@ -87,6 +91,8 @@ func (e *estate) serve(conn int) {
 	g := &guardian{wards: map[int]*ward{}, clones: map[int]bool{}}
 	g.tracer = tracer{group: e.Group, port: direct{}, holder: unix.Gettid()}
 	g.runner.Store(int64(g.holder)) // All that it does is one job.
+	guardians.Store(g, nil)
+	defer guardians.Delete(g)
 	hurry(g.holder)
 	message, room := messages.Get().(*[largestMessage]byte), messages.Get().(*[largestMessage]byte)
 	defer messages.Put(message)
@@ -111,7 +117,9 @@ func (e *estate) serve(conn int) {
 			if !holdsAny() {
 				list[0].result, e.described = 1, sync.Once{}
 				e.staked.Store(0)
+				g.wardsMu.Lock()
 				clear(g.wards)
+				g.wardsMu.Unlock()
 				clear(g.clones)
 			}
 		case opStake:
@@ -143,6 +151,8 @@ func (e *estate) serve(conn int) {
 func (g *guardian) make(r request, buf []byte) (int, error) {
 	op, w := r.op, g.wards[r.tid]
 	result, err := makeRequest(r, buf)
+	g.wardsMu.Lock()
+	defer g.wardsMu.Unlock()
 	switch {
 	case err != nil:
 	case op == unix.PTRACE_SEIZE:

@@ -47,3 +47,16 @@ func (t *Thread) Brake() (hits func() uint64, undo func()) {
 		return le.Uint64(count[:])
 	}, b.release
 }
+
+// SeizeAndLeave has the deputy seize first, calls between, and asks it to seize second without waiting for the reply.
+func SeizeAndLeave(first, second int, between func()) error {
+	relays, err := dial(1, Options{Limit: time.Minute})
+	if err != nil {
+		return err
+	}
+	if _, err := askOne(relays[0], request{op: unix.PTRACE_SEIZE, tid: first}, nil); err != nil {
+		return err
+	}
+	between()
+	return send(relays[0].conn, appendRequests(nil, []operation{{request: request{op: unix.PTRACE_SEIZE, tid: second}}}))
+}

@@ -270,7 +270,9 @@ func (r *relay) await() []byte {
 		if reply, again := tryReceive(r.conn, r.message[:]); !again {
 			return reply
 		}
-		left -= min(time.Since(began), longestRead)
+		if left -= min(time.Since(began), longestRead); left < deputyPatience*2/3 {
+			abortSeize(r.tid)
+		}
 	}
 	r.killDeputy(deputyPatience)
 	return receive(r.conn, r.message[:])

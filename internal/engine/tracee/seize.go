@@ -68,7 +68,7 @@ func (s *stopper) spread(list []int, f func(*tracer, []int) error) error {
 		}
 		// Seizing waits for an exec, which waits for its killed siblings to be reaped.
 		s.threadsMu.Lock()
-		tids := ids(slices.Concat(s.inState(running), s.inState(stopped)))
+		tids := ids(slices.Concat(s.inState(running), s.inState(stopped), s.inState(vforking)))
 		s.threadsMu.Unlock()
 		for _, tid := range tids {
 			_, _ = peek(spare, tid) // The thread's next poll finds it gone.

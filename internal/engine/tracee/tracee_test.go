@@ -29,6 +29,7 @@ var patient = tracee.Options{Limit: enginetest.Timeout}
 
 func TestMain(m *testing.M) {
 	reexec.Register("doomed-tracer", doomedTracer)
+	reexec.Register("leaving-tracer", leavingTracer)
 	enginetest.Main(m)
 }
 

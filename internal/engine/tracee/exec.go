@@ -1,0 +1,55 @@
+package tracee
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/helper"
+)
+
+// A seize waits without a limit for an exec in that process, and no signal ends the wait. The exec in turn waits
+// for its file, and for tracers to reap the threads that it has killed. See journal/bugs/a-seize-waits-for-an-exec.md.
+
+// abortSeize makes the seize fail that the deputy's thread tid waits in, if any. The kernel restarts that
+// call after an interrupt, so the thread is stopped and given options that no kernel takes.
+func abortSeize(tid int) {
+	const patience = 500 * time.Millisecond
+	if nr, args, ok := sleepingCall(tid); !ok || nr != unix.SYS_PTRACE || args[0] != unix.PTRACE_SEIZE {
+		return
+	}
+	_ = helper.OnOwnThread(func() error { // After an error the seize waits on, and the caller comes again.
+		if err := unix.PtraceSeize(tid); err != nil {
+			return err
+		}
+		var regs unix.PtraceRegs
+		err := unix.PtraceInterrupt(tid)
+		for b := newBackoff(); err == nil && unix.PtraceGetRegs(tid, &regs) != nil && b.elapsed() < patience; {
+			b.wait()
+		}
+		if regs.Orig_rax == unix.SYS_PTRACE && regs.Rdi == unix.PTRACE_SEIZE && regs.Rax == restartAlways {
+			regs.R10 = ^uint64(0)
+			_ = unix.PtraceSetRegs(tid, &regs) // Likewise.
+		}
+		return unix.PtraceDetach(tid)
+	})
+}
+
+// guardians holds the deputy's tracers as its keys.
+var guardians sync.Map
+
+// reapWards collects the dead among all that the deputy has seized. A worker sees to that while it lives: see [stopper.spread].
+func reapWards() {
+	for key := range guardians.Range {
+		g := key.(*guardian)
+		g.wardsMu.Lock()
+		tids := slices.Collect(maps.Keys(g.wards))
+		g.wardsMu.Unlock()
+		for _, tid := range tids {
+			_, _ = peek(direct{}, tid) // Its guardian's next poll finds it gone.
+		}
+	}
+}
