@@ -36,7 +36,7 @@ print("", *[e.name for e in entries], "")`)
 	}
 }
 
-// The program makes the system call itself, as Go does.
+// The program makes the system call itself, after the restore.
 func TestKnownAnotherWaitForgetsAChildsTime(t *testing.T) {
 	a := enginetest.New(t)
 	a.Install("/app/program", enginetest.CompileC(t, "testdata/reaped_time.c", "-DOWN_CALL"))

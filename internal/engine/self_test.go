@@ -58,7 +58,9 @@ func TestEachThreadKeepsItsOwnProcessorTime(t *testing.T) {
 func TestReapingAChildCountsItsTimeBeforeARestore(t *testing.T) {
 	t.Parallel()
 	needKernel(t)
-	for name, flags := range map[string][]string{"dynamic": nil, "static": {"-static"}} {
+	for name, flags := range map[string][]string{
+		"dynamic": nil, "static": {"-static"}, "musl's form": {"-static", "-DMUSL"}, "later glibc's form": {"-static", "-DLATER_GLIBC"},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			a := enginetest.New(t)
@@ -66,6 +68,12 @@ func TestReapingAChildCountsItsTimeBeforeARestore(t *testing.T) {
 			a.Start("/app/program").Serve()
 		})
 	}
+	t.Run("Go", func(t *testing.T) {
+		t.Parallel()
+		a := enginetest.New(t)
+		a.Install("/app/program", enginetest.CompileGo(t, "testdata/runtimes/reaper.go"))
+		a.Start("/app/program").Serve()
+	})
 }
 
 func TestARestoreLeavesRoomForASanitizerThatHasYetToStart(t *testing.T) {

@@ -38,10 +38,13 @@ func carryUsage(ctx context.Context, s *state, procs map[int]*tracee.Process, op
 		if !ok {
 			lib = cputime.Library{}
 		}
-		if lib = lib.WithGo(code.goCalls(p, &space)); lib == (cputime.Library{}) {
+		if lib = lib.WithGo(code.goCalls(p, &space)); lib == (cputime.Library{}) && !awaitsUsage(saved[p.NSPid]) {
 			continue
 		}
 		process := cputime.Process{Past: *past, Library: lib, Places: threadPlaces(saved[p.NSPid].Threads, space.Mappings), Unreaped: unreaped[p.NSPid]}
+		if reapsNoChild(saved[p.NSPid]) {
+			process.Unreaped = nil
+		}
 		var threads []*task.Thread
 		for _, pid := range space.Pids {
 			process.Users.Threads, threads = append(process.Users.Threads, procs[pid].Threads...), append(threads, saved[pid].Threads...)
@@ -53,6 +56,17 @@ func carryUsage(ctx context.Context, s *state, procs map[int]*tracee.Process, op
 		}
 	}
 	return nil
+}
+
+func awaitsUsage(p *task.Process) bool {
+	return slices.ContainsFunc(p.Threads, func(t *task.Thread) bool { return cputime.AwaitsUsage(&t.Regs) })
+}
+
+// reapsNoChild reports whether the kernel discards a process's children as they end, and their time with them.
+func reapsNoChild(p *task.Process) bool {
+	const ignore, noChildWait = 1, 2
+	action := p.Actions[int(unix.SIGCHLD)]
+	return len(action) >= 16 && (binary.LittleEndian.Uint64(action) == ignore || action[8]&noChildWait != 0)
 }
 
 // unreapedUsage returns, for each process and each of its children, what reaping that child would add: its own past and that of its descendants.

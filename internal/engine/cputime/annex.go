@@ -23,9 +23,11 @@ const (
 	entrySize                                = 32
 	// The replacements leave the first half of their page to those of earlier releases, in which a thread may still be.
 	replacementsAt = codeAt + page.Size/2
-	// Those take under half of that. The rest ends with what undoes the beginning of each function.
-	undoSize = detour.Longest + 2*jumpSize
-	undoAt   = replacementsAt - 3*undoSize
+	// Those take under half of that. The rest has one more replacement, the address that aroundWait4 calls, and what undoes the beginning of each function.
+	overflowAt    = codeAt + page.Size/4
+	cancellableAt = undoAt - 8
+	undoSize      = detour.Longest + 2*jumpSize
+	undoAt        = replacementsAt - 3*undoSize
 	// childrenAt is the second entry, which is always that of the children which have been reaped.
 	childrenAt = entriesAt + entrySize //nolint:unused // Assembly uses it.
 	// selfAt has the process's id, in a page after the table that a fork does not get.
@@ -116,8 +118,7 @@ func (a annex) letWrite(p *tracee.Process) bool {
 }
 
 // readTable returns what earlier restores have left in it.
-func (a annex) readTable(p *tracee.Process) (restores uint64, entries map[uint64]Usage, err error) {
-	entries = map[uint64]Usage{}
+func (a annex) readTable(p *tracee.Process) (restores uint64, entries []entry, err error) {
 	chunk := make([]entry, page.Size/entrySize) // The header has an entry's size.
 	for at := uint64(headerAt); at < codeAt+tracee.AnnexSize; at += page.Size {
 		raw := make([]byte, page.Size)
@@ -132,7 +133,7 @@ func (a annex) readTable(p *tracee.Process) (restores uint64, entries map[uint64
 			case e.Key == 0:
 				return restores, entries, nil
 			default:
-				entries[e.Key] = e.Usage
+				entries = append(entries, e)
 			}
 		}
 	}

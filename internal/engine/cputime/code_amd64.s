@@ -1,10 +1,12 @@
 #include "go_asm.h"
 #include "textflag.h"
 
+#define SYS_wait4 61
 #define SYS_getrusage 98
 #define SYS_times 100
 #define SYS_gettid 186
 #define SYS_clock_gettime 228
+#define SYS_waitid 247
 
 // Each replacement keeps the count of restores in R8 from before its system call until it has
 // copied an entry to R9, R10 and R11. It starts again if that count has changed.
@@ -319,7 +321,24 @@ done:
 	RET
 	QUAD $const_endMark
 
-// It is called after a system call of wait4, in place of the comparison that it ends with, and changes only
+// COUNT adds R10 and R11 to the sum of the children, unless the entry at CX, whose key was DX, has been counted or moved.
+#define COUNT(done) \
+	MOVQ DX, AX \
+	MOVL $const_counted, R9 \
+	LOCK \
+	CMPXCHGQ R9, 8(CX) \
+	JNE  done \
+	MOVQ $const_childrenAt, AX \
+	LOCK \
+	ADDQ R10, 16(AX) \
+	LOCK \
+	ADDQ R11, 24(AX) \
+done:
+
+// END follows the last instruction of a routine, which it takes as its argument.
+#define END(last) TESTQ SP, SP; JZ 2(PC); last; QUAD $const_endMark
+
+// It is called after a system call of wait4, as in place of the comparison that glibc's ends with, and changes only
 // what that call does. It adds a restored child's past to the result, and to the sum of the children if that one has ended.
 TEXT ·afterWait4(SB), NOSPLIT|NOFRAME, $0-0
 	MOVQ AX, -8(SP)
@@ -350,17 +369,14 @@ start:
 	JEQ  report
 
 ended:
-	// The entry is given up first, since another child may get the id. That fails if a restore has moved it.
+	COUNT(counted)
+
+	// The entry is given up, since another child may get the id. That fails if a restore has moved it.
 	MOVQ DX, AX
 	MOVQ $const_reapedKey, R9
 	LOCK
 	CMPXCHGQ R9, (CX)
 	JNE  start
-	MOVQ $const_childrenAt, CX
-	LOCK
-	ADDQ R10, 16(CX)
-	LOCK
-	ADDQ R11, 24(CX)
 
 report:
 	MOVQ -48(SP), SI
@@ -384,21 +400,192 @@ done:
 	RET
 	QUAD $const_endMark
 
-TEXT ·addresses(SB), NOSPLIT, $0-64
-	LEAQ ·clockGettime(SB), AX
-	MOVQ AX, clock+0(FP)
-	LEAQ ·getrusage(SB), AX
-	MOVQ AX, usage+8(FP)
-	LEAQ ·times(SB), AX
-	MOVQ AX, ticks+16(FP)
-	LEAQ ·plainCall(SB), AX
-	MOVQ AX, plain+24(FP)
-	LEAQ ·bareCall(SB), AX
-	MOVQ AX, bare+32(FP)
-	LEAQ ·goCall(SB), AX
-	MOVQ AX, golang+40(FP)
-	LEAQ ·threadID(SB), AX
-	MOVQ AX, thread+48(FP)
-	LEAQ ·afterWait4(SB), AX
-	MOVQ AX, wait+56(FP)
+// It adds to the sum of the children those restored ones that have gone, however they were reaped. It keeps DI and SI.
+TEXT ·countGone(SB), NOSPLIT|NOFRAME, $0-0
+	MOVQ DI, -8(SP)
+	MOVQ SI, -16(SP)
+	SELF
+	TESTL AX, AX
+	JZ   done
+
+start:
+	BEGIN
+	MOVQ $const_childrenAt, R9
+
+next:
+	ADDQ $const_entrySize, R9
+	MOVQ (R9), DX
+	TESTQ DX, DX
+	JZ   last
+	CMPQ DX, 8(R9)
+	JNE  next
+	TESTB $3, DX // Only a child's key ends in zeros.
+	JNZ  next
+
+	// A process has a clock until it is reaped. The call fails with EFAULT then, and else with EINVAL.
+	LEAL (DX)(DX*1), DI
+	XORL $-6, DI
+	XORL SI, SI
+	MOVL $SYS_clock_gettime, AX
+	SYSCALL
+	CMPL AX, $-22
+	JNE  next
+	MOVQ R9, CX
+	MOVQ 16(CX), R10
+	MOVQ 24(CX), R11
+	AGAIN_IF_RESTORED
+	COUNT(counted)
+	MOVQ CX, R9
+	JMP  next
+
+last:
+	AGAIN_IF_RESTORED
+
+done:
+	MOVQ -8(SP), DI
+	MOVQ -16(SP), SI
+	END(RET)
+
+TEXT ·getrusageWithGone(SB), NOSPLIT|NOFRAME, $0-0
+	TESTL DI, DI
+	JGE  2(PC)
+	CALL ·countGone(SB)
+	END(JMP ·getrusage(SB))
+
+TEXT ·timesWithGone(SB), NOSPLIT|NOFRAME, $0-0
+	CALL ·countGone(SB)
+	END(JMP ·times(SB))
+
+// It makes the wait4 or waitid that the registers describe, adds the child's past, and goes on at CX, which lies behind
+// the program's own instruction for that. If R11 is not 0 it calls that instruction, which a return must follow.
+// It changes only what the system call does, and then R9.
+TEXT ·wait(SB), NOSPLIT|NOFRAME, $0-0
+	LEAQ -168(SP), SP // Past the red zone. With a call, that keeps the alignment.
+	MOVQ AX, 0(SP)
+	MOVQ CX, 8(SP)
+	TESTL R11, R11
+	JNZ  theirs
+	SYSCALL
+	JMP  made
+
+theirs:
+	MOVL $const_watched, R9
+	SUBQ $2, CX
+	CALL CX
+	XORL R9, R9
+
+made:
+	CMPL 0(SP), $SYS_waitid
+	JEQ  byInfo
+	CALL ·afterWait4(SB)
+	JMP  done
+
+byInfo:
+	TESTQ AX, AX
+	JNZ  done
+	TESTQ DX, DX
+	JZ   done
+	MOVQ SI, 16(SP)
+	MOVQ R10, 24(SP)
+	MOVL 16(DX), AX // si_pid
+	MOVQ SP, SI
+	MOVL $0x7f, (SI) // The status of a child that is still there.
+	BTL  $24, R10 // WNOWAIT
+	JCS  add
+	CMPL 8(DX), $3 // CLD_DUMPED, the last si_code of an end.
+	JHI  add
+	XORL SI, SI
+
+add:
+	MOVQ R8, R10
+	CALL ·afterWait4(SB)
+	XORL AX, AX
+	MOVQ 16(SP), SI
+	MOVQ 24(SP), R10
+
+done:
+	MOVQ 8(SP), CX
+	LEAQ 168(SP), SP
+	END(JMP CX)
+
+// A restore puts a thread that was in a wait two bytes into this, with the registers for wait. The kernel
+// goes back by those two to restart the call, and stays if a handler makes it fail.
+TEXT ·resumeWait(SB), NOSPLIT|NOFRAME, $0-0
+	BYTE $0xeb; BYTE $2 // Past the next.
+	BYTE $0xff; BYTE $0xe1 // JMP CX
+	END(JMP ·wait(SB))
+
+// It is called in place of the move of wait4's number, which the system call follows.
+TEXT ·beforeWait4(SB), NOSPLIT|NOFRAME, $0-0
+	MOVQ (SP), CX
+	ADDQ $8, SP
+	ADDQ $2, CX
+	MOVL $SYS_wait4, AX
+	XORL R11, R11
+	END(JMP ·wait(SB))
+
+// It is called in place of the function by which glibc since 2.41 makes the calls that can be cancelled. That takes the number on the stack.
+TEXT ·aroundWait4(SB), NOSPLIT|NOFRAME, $0-0
+	MOVQ $const_cancellableAt, AX
+	MOVQ (AX), AX
+	TESTQ CX, CX
+	JNZ  2(PC)
+	JMP  AX
+	SUBQ $24, SP
+	MOVQ $SYS_wait4, 0(SP)
+	MOVQ SI, 8(SP)
+	MOVQ CX, 16(SP)
+	MOVL $const_watched, R9
+	CALL AX
+	XORL R9, R9
+	MOVQ 8(SP), SI
+	MOVQ 16(SP), R10
+	ADDQ $24, SP
+	END(JMP ·afterWait4(SB))
+
+// It comes before goCall, and takes the waits that ask for a child's usage.
+TEXT ·goWait(SB), NOSPLIT|NOFRAME, $0-0
+	MOVQ SI, DX
+	CMPQ AX, $SYS_wait4
+	JEQ  asks
+	MOVQ R8, DX
+	CMPQ AX, $SYS_waitid
+	JNE  other
+
+asks:
+	TESTQ DX, DX
+	JNZ  2(PC)
+
+other:
+	JMP  ·goCall(SB)
+	MOVQ SI, R10
+	MOVQ DI, DX
+	MOVQ CX, SI
+	MOVQ BX, DI
+	MOVQ $const_goSyscallAt, CX
+	MOVQ (CX), CX
+	ADDQ $2, CX
+	XORL R11, R11
+	END(JMP ·wait(SB))
+
+#define NOTE(routine, index) LEAQ routine(SB), AX; MOVQ AX, (index*8)(DI)
+
+TEXT ·addresses(SB), NOSPLIT, $0-8
+	MOVQ to+0(FP), DI
+	NOTE(·clockGettime, const_clockGettimeIndex)
+	NOTE(·getrusage, const_getrusageIndex)
+	NOTE(·times, const_timesIndex)
+	NOTE(·plainCall, const_plainCallIndex)
+	NOTE(·bareCall, const_bareCallIndex)
+	NOTE(·goCall, const_goCallIndex)
+	NOTE(·threadID, const_threadIDIndex)
+	NOTE(·countGone, const_countGoneIndex)
+	NOTE(·getrusageWithGone, const_getrusageWithGoneIndex)
+	NOTE(·timesWithGone, const_timesWithGoneIndex)
+	NOTE(·wait, const_waitIndex)
+	NOTE(·resumeWait, const_resumeWaitIndex)
+	NOTE(·beforeWait4, const_beforeWait4Index)
+	NOTE(·aroundWait4, const_aroundWait4Index)
+	NOTE(·goWait, const_goWaitIndex)
+	NOTE(·afterWait4, const_afterWait4Index)
 	RET

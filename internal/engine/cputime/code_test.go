@@ -2,8 +2,11 @@ package cputime
 
 import "testing"
 
-func TestTheReplacementsFitTheirHalfOfThePage(t *testing.T) {
-	if code, _ := machineCode(); len(code) > goSyscallAt-replacementsAt {
-		t.Errorf("they take %d bytes", len(code))
+func TestTheReplacementsFitTheirPlaces(t *testing.T) {
+	runs, _ := machineCode()
+	for start, end := range map[uint64]uint64{replacementsAt: goSyscallAt, overflowAt: cancellableAt} {
+		if size := uint64(len(runs[start])); size > end-start {
+			t.Errorf("%d bytes lie where %d fit", size, end-start)
+		}
 	}
 }

@@ -3,7 +3,7 @@
 // The kernel starts them at zero and has no call to set them. So a restore points the three functions
 // by which the C library reads them, and Go's one, at replacements, which add the time used on earlier hosts. Those
 // and their table lie in the process's memory, and are saved like any other. A new program starts without.
-// Another, in wait4, adds the time that a child had used.
+// Others add the time that a child had used: see waits.go.
 // See journal/what-programs-read-of-themselves.md.
 package cputime
 
@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -31,8 +32,6 @@ func (u Usage) Plus(v Usage) Usage {
 const (
 	ofUnreaped, ofProcess, ofThread, ofChildren = 0, 1, 2, 3
 	kindBits                                    = 2
-	// reapedKey takes the place of an unreaped child's key.
-	reapedKey = 1 << 61 //nolint:unused // Assembly uses it.
 )
 
 // A Past is what the clocks of a process showed at a cut, apart from what the replacements had added.
@@ -69,7 +68,7 @@ func carry(p *tracee.Process, saved Process) error {
 		return err
 	}
 	var restores uint64
-	var old map[uint64]Usage
+	var old []entry
 	a, err := findAnnex(p)
 	if err == nil {
 		restores, old, err = a.readTable(p)
@@ -77,21 +76,27 @@ func carry(p *tracee.Process, saved Process) error {
 	if err != nil {
 		return err
 	}
-	reaps := lib.wait4 != 0 && len(saved.Unreaped) > 0 && a.letWrite(p)
+	reaps := len(saved.Unreaped) > 0 && a.letWrite(p)
 	if !reaps {
 		saved.Unreaped = nil
 	}
 	entries := saved.entries(p.NSPid, old)
-	code, starts := machineCode()
-	replacement := func(i int) uint64 { return a.at(replacementsAt) + uint64(starts[i]) }
-	plain := replacement(plainIndex)
+	runs, starts := machineCode()
+	replacement := func(i int) uint64 { return a.at(starts[i]) }
+	readers := [3]uint64{replacement(clockGettimeIndex), replacement(getrusageWithGoneIndex), replacement(timesWithGoneIndex)}
+	plain := replacement(plainCallIndex)
 	if lib.errno == 0 {
-		plain = replacement(bareIndex)
+		plain = replacement(bareCallIndex)
 	}
 	header := tracee.Words(restores+1, vdso, cmp.Or(lib.syscall, plain), lib.errno)
 	entries = entries[:min(len(entries), (selfAt-entriesAt)/entrySize-1)]
-	table, _ := binary.Append(header, binary.LittleEndian, append(entries, entry{})) // Their size is fixed.
-	for at, data := range map[uint64][]byte{codeAt: []byte(mark), replacementsAt: a.relocate(code), headerAt: table, selfAt: tracee.Words(uint64(p.NSPid))} {
+	// A thread may be in the middle of the old table, so nothing of that is left behind the end.
+	table, _ := binary.Append(header, binary.LittleEndian, append(entries, make([]entry, max(len(old)-len(entries), 1))...)) // Their size is fixed.
+	contents := map[uint64][]byte{codeAt: []byte(mark), headerAt: table, selfAt: tracee.Words(uint64(p.NSPid))}
+	for at, code := range runs {
+		contents[at] = a.relocate(code)
+	}
+	for at, data := range contents {
 		if _, err := p.WriteAt(data, int64(a.at(at))); err != nil {
 			return err
 		}
@@ -104,35 +109,39 @@ func carry(p *tracee.Process, saved Process) error {
 		if lib.spare != 0 {
 			spare = lib.spare + uint64(i*jumpSize)
 		}
-		if err := divert(p, saved.Users, function, spare, a.at(undoAt+uint64(i*undoSize)), replacement(i)); err != nil {
+		if err := divert(p, saved.Users, function, spare, a.at(undoAt+uint64(i*undoSize)), readers[i]); err != nil {
 			return err
 		}
 	}
 	if reaps {
-		if err := divertWaits(p, lib.wait4, lib.wait4Size, max(lib.spare, jumpSize)-jumpSize, replacement(waitIndex)); err != nil {
+		if err := divertWaits(p, a, lib, saved.Users.Threads); err != nil {
 			return err
 		}
 	}
 	if lib.golang == 0 {
 		return nil
 	}
-	return divertGo(p, a, saved.Users, lib.golang, replacement(goIndex), [3]uint64{replacement(0), replacement(1), replacement(2)})
+	return divertGo(p, a, saved.Users, lib.golang, replacement(goWaitIndex), readers)
 }
 
 // entries returns the table of the process with that id, given the last one. Those that matter most come first.
-func (p Process) entries(pid int, old map[uint64]Usage) (entries []entry) {
+func (p Process) entries(pid int, last []entry) (entries []entry) {
+	old := map[uint64]Usage{}
+	for _, e := range last {
+		old[e.Key] = e.Usage
+	}
 	add := func(id, kind int, u Usage) {
 		key := uint64(id<<kindBits | kind)
 		entries = append(entries, entry{key, u.Plus(old[key])})
 	}
+	if _, own := old[uint64(pid<<kindBits|ofProcess)]; !own { // A fork has its parent's table.
+		last = nil
+	}
+	children, gone := childEntries(p.Unreaped, last)
 	add(pid, ofProcess, p.Process)
-	add(pid, ofChildren, p.Children)
+	add(pid, ofChildren, p.Children.Plus(gone))
 	for tid, u := range p.Threads {
 		add(tid, ofThread, u)
 	}
-	for child, u := range p.Unreaped {
-		u.Total++ // The replacement takes zero for a missing entry.
-		add(child, ofUnreaped, u)
-	}
-	return append(entries, threadEntries(p.Places, p.Library.functions != [3]uint64{})...)
+	return slices.Concat(entries, children, threadEntries(p.Places, p.Library.functions != [3]uint64{}))
 }

@@ -75,31 +75,6 @@ func divert(p *tracee.Process, users Users, function, spare, undoAt, to uint64) 
 	return nil
 }
 
-// afterWait is the comparison that follows each system call of glibc's wait4.
-var afterWait = []byte{0x48, 0x3d, 0x00, 0xf0, 0xff, 0xff}
-
-const nop = 0x90
-
-// divertWaits has wait4 call its replacement in place of those comparisons. So that also sees the end of a wait which began before the cut.
-func divertWaits(p *tracee.Process, function, size, spare, to uint64) error {
-	const longest = 256
-	code := make([]byte, min(size, longest))
-	if _, err := p.ReadAt(code, int64(function)); err != nil {
-		return err
-	}
-	for at := len(syscallInstruction); at+len(afterWait) <= len(code); at++ {
-		site, replaced := function+uint64(at), code[at:at+len(afterWait)]
-		diverted := replaced[0] == detour.Call && replaced[detour.JumpSize] == nop && jumpFrom(p, site, replaced) != 0
-		if !bytes.HasSuffix(code[:at], syscallInstruction) || !diverted && !bytes.Equal(replaced, afterWait) {
-			continue
-		}
-		if err := branch(p, detour.Call, site, replaced, spare, longJump(rcx, to), nop); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // branch replaces the instruction at site by a call or jump to some long jump, and padding. Without a spare address that gets a page.
 func branch(p *tracee.Process, opcode byte, site uint64, replaced []byte, spare uint64, jump []byte, padding ...byte) (err error) {
 	if spare == 0 && replaced[0] == opcode {

@@ -13,7 +13,7 @@ import (
 )
 
 // Go makes its calls without the C library. Since Go 1.19 those of its packages all go through one function,
-// which moves four arguments into place and then calls the kernel. A jump to goCall takes the place of the moves.
+// which moves four arguments into place and then calls the kernel. A jump to goWait takes the place of the moves.
 
 // goSyscall is how that function begins.
 var goSyscall = []byte{
@@ -59,14 +59,16 @@ func (l Library) WithGo(address uint64) Library {
 	return l
 }
 
-// divertGo makes Go's function jump to goCall, unless the process has other code there,
+// divertGo makes Go's function jump to goWait, unless the process has other code there,
 // or a signal handler may return to the middle of the jump. That leaves it to the next restore.
 func divertGo(p *tracee.Process, a annex, users Users, function, to uint64, replacements [3]uint64) error {
 	jump, have := longJump(rdx, to), make([]byte, len(goSyscall))
-	if _, err := p.ReadAt(have, int64(function)); err != nil || !bytes.Equal(have, goSyscall) {
-		return nil //nolint:nilerr // An earlier restore has done it, or the file has been changed under the program.
+	if _, err := p.ReadAt(have, int64(function)); err != nil || !bytes.Equal(have, goSyscall) && !leadsToAnnex(have) {
+		return nil //nolint:nilerr // The file has been changed under the program.
 	}
-	if blocked, err := users.mayReturnInto(function); err != nil || blocked {
+	if leadsToAnnex(have) { // An earlier restore has done it, perhaps with other addresses. No thread need move.
+		users.Threads = nil
+	} else if blocked, err := users.mayReturnInto(function); err != nil || blocked {
 		return err
 	}
 	if _, err := p.WriteAt(tracee.Words(function+jumpSize, replacements[0], replacements[1], replacements[2]), int64(a.at(goSyscallAt))); err != nil {

@@ -76,7 +76,7 @@ func ReadStatic(path string) (o Object) {
 		return o
 	}
 	var l Library
-	symbols := f.Symbols(elf.SHT_SYMTAB, append(l.names(), "errno")...)
+	symbols := f.Symbols(elf.SHT_SYMTAB, append(l.names(), "errno", "__errno_location")...)
 	l.locate(f, symbols)
 	errno := slices.IndexFunc(symbols, func(s elffile.Symbol) bool { return s.Name == "errno" && elf.ST_TYPE(s.Info) == elf.STT_TLS })
 	for _, p := range f.Progs {
@@ -84,10 +84,27 @@ func ReadStatic(path string) (o Object) {
 			l.errno = symbols[errno].Value - p.Memsz - (p.Align-(p.Vaddr+p.Memsz)%p.Align)%p.Align
 		}
 	}
+	if i := slices.IndexFunc(symbols, func(s elffile.Symbol) bool { return s.Name == "__errno_location" }); i >= 0 && l.errno == 0 {
+		l.errno = muslErrno(f, symbols[i])
+	}
 	if l.functions == [3]uint64{} && l.wait4 == 0 || l.syscall == 0 && l.errno == 0 {
 		return o
 	}
 	return Object{true, l.withSpare(f)}
+}
+
+// muslErrno returns what musl's __errno_location adds to the thread pointer, or 0 for other code.
+func muslErrno(f *elffile.File, s elffile.Symbol) uint64 {
+	const adds = "\x64\x48\x8b\x04\x25\x00\x00\x00\x00\x48\x83\xc0" // MOV RAX, FS:[0]; ADD RAX, a byte
+	if offsetOf(f, s) == 0 || f.Sections[s.Section].ReaderAt == nil {
+		return 0
+	}
+	section, code := f.Sections[s.Section], make([]byte, min(s.Size, 32))
+	_, _ = section.ReadAt(code, int64(s.Value-section.Addr)) // What cannot be read does not match.
+	if _, rest, _ := bytes.Cut(code, []byte(adds)); len(rest) == 2 && rest[1] == ret {
+		return uint64(int8(rest[0]))
+	}
+	return 0
 }
 
 // withSpare returns l with the end of the last page of its code as its spare bytes, if that is unused. Package reseed may use what comes before.

@@ -5,6 +5,15 @@
 #define wait4(...) syscall(SYS_wait4, __VA_ARGS__)
 #endif
 
+// These are the forms of other C libraries' wait4, for a static program. They return an error as the kernel does.
+#define FUNCTION(name, code) __asm__(".globl " #name "; .type " #name ", @function; " #name ": " code "; .size " #name ", .-" #name);
+#ifdef MUSL
+FUNCTION(wait4, "sub $8, %rsp; mov %rcx, %r10; mov $61, %eax; syscall; movslq %eax, %rdi; add $8, %rsp; ret")
+#elif defined LATER_GLIBC
+FUNCTION(shared, "mov %rcx, %r10; mov 8(%rsp), %rax; syscall; ret")
+FUNCTION(wait4, "sub $16, %rsp; xor %r9d, %r9d; push $61; call shared; add $24, %rsp; ret")
+#endif
+
 enum { BURN = 200000, SLACK = 150000 }; // Microseconds.
 static int go[2], burnt[2];
 
@@ -45,6 +54,48 @@ static void *reap_family(void *child) {
 	return 0;
 }
 
+static void rung(int signal) {}
+
+static long own_waitid(pid_t child, int options, struct rusage *r) { return syscall(SYS_waitid, P_PID, child, &(siginfo_t){0}, options, r); }
+
+// restore_in_wait is for a child, whose parent is about to wait.
+static void restore_in_wait(void) {
+	char path[64], line[64] = "";
+	for (sprintf(path, "/proc/%d/syscall", getppid()); atoi(line) != SYS_waitid; usleep(1000)) {
+		int fd = open(path, O_RDONLY);
+		CHECK(read(fd, line, sizeof line - 1) > 0 && close(fd) == 0);
+	}
+	checkpoint();
+}
+
+// other_ways reaps by calls that no replacement is in the way of.
+static void other_ways(int burns) {
+	struct rusage r;
+	pid_t child;
+	if (!(child = fork())) burn(), restore_in_wait(), restore_in_wait(), _exit(0);
+	CHECK(own_waitid(child, WEXITED | WNOWAIT, &r) == 0);
+	expect(sum(&r), 1), expect_children(burns);
+	CHECK(waitid(P_PID, child, &(siginfo_t){0}, WEXITED) == 0);
+	expect_children(++burns), expect_children(burns);
+
+	// A handler still makes such a wait fail. The child is counted once, if a restore comes before the sum is read, but not in a fork.
+	CHECK(sigaction(SIGUSR1, &(struct sigaction){.sa_handler = rung}, 0) == 0);
+	if (!(child = fork())) {
+		for (burn(), restore_in_wait();; usleep(10000)) kill(getppid(), SIGUSR1);
+	}
+	CHECK(own_waitid(child, WEXITED, &r) == -1 && errno == EINTR);
+	CHECK(signal(SIGUSR1, SIG_IGN) != SIG_ERR && kill(child, SIGKILL) == 0 && own_waitid(child, WEXITED, 0) == 0);
+	if (!(child = fork())) restore_in_wait(), expect_children(0), _exit(0);
+	CHECK(own_waitid(child, WEXITED, &r) == 0);
+	checkpoint(), expect_children(++burns);
+
+	// A child that the kernel discards is not counted.
+	CHECK(signal(SIGCHLD, SIG_IGN) != SIG_ERR);
+	if (!(child = fork())) burn(), restore_in_wait(), _exit(0);
+	CHECK(own_waitid(child, WEXITED, &r) == -1 && errno == ECHILD);
+	expect_children(burns);
+}
+
 int main(void) {
 	// As under time: the parent is in its wait through both restores.
 	pid_t child = fork();
@@ -67,6 +118,7 @@ int main(void) {
 	reap(zombie, 0, 1), expect_children(3);
 	CHECK(kill(stopped, SIGCONT) == 0 && close(go[1]) == 0 && pthread_join(waiter, 0) == 0);
 	reap(stopped, 0, 1), expect_children(6);
-	CHECK(waitpid(plain, 0, 0) == plain && wait4(plain, 0, 0, 0) == -1 && errno == ECHILD);
+	CHECK(waitpid(plain, 0, 0) == plain && waitpid(plain, 0, 0) == -1 && errno == ECHILD);
 	checkpoint(), expect_children(7);
+	other_ways(7);
 }
