@@ -147,7 +147,7 @@ func Describe(state []byte) (Needs, error) {
 	if s.Wall != 0 {
 		away = max(wallclock.Now().Sub(time.Unix(0, int64(s.Wall))), 0)
 	}
-	s.Numbers.Copies = s.Descriptors.Copies(s.Files)
+	s.Numbers.Copies, s.Numbers.Listings = s.Descriptors.Copies(s.Files), s.Descriptors.Listings(s.Files)
 	return Needs{
 		Monotonic: s.Monotonic, Boottime: s.Boottime + away, Away: away, Revive: s.Files.Revive(), HostFiles: s.Files.HostFiles(), CPU: s.CPU,
 		Devices: s.Numbers, HostInodes: s.Files.HostInodes(), Writable: s.Descriptors.Writable(s.Files),

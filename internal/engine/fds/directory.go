@@ -12,6 +12,7 @@ import (
 
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // A Cursor is how far a system directory has been read. The position alone does not say that: it is
@@ -19,6 +20,20 @@ import (
 type Cursor struct {
 	// Rest are the names that are still to come.
 	Rest []fileref.Path `cbor:",omitempty"`
+}
+
+// Listings returns the half-read system directories, for the sandbox to order.
+func (s *State) Listings(files *fileref.State) (list []sandbox.Listing) {
+	for _, d := range s.Descs {
+		if d.Cursor != nil && len(d.Cursor.Rest) > 0 {
+			l := sandbox.Listing{Path: []byte(files.Files[d.File-1].Path)}
+			for _, name := range d.Cursor.Rest {
+				l.Rest = append(l.Rest, []byte(name))
+			}
+			list = append(list, l)
+		}
+	}
+	return list
 }
 
 // cursors remembers those of the last cut, since they are slow to read and rarely move.

@@ -17,8 +17,9 @@ type Devices struct {
 	Numbering int `json:",omitempty"`
 	// HostLayers takes its place in each system directory that has had Copies.
 	HostLayers map[string]int `json:",omitempty"`
-	// Copies is only for [Config.Devices].
-	Copies []Copy `json:",omitempty"`
+	// Copies and Listings are only for [Config.Devices].
+	Copies   []Copy    `json:",omitempty"`
+	Listings []Listing `json:",omitempty"`
 }
 
 // IsOverlay reports whether dev is that of a system directory.

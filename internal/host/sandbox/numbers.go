@@ -173,7 +173,11 @@ func (a *assembly) stackLayers(dir string) (layers []string, err error) {
 		}
 		layers = append(layers, path)
 	}
-	return layers, err
+	if err != nil {
+		return nil, err
+	}
+	order, err := a.orderLayers(dir)
+	return append(layers, order...), err
 }
 
 // spacer returns an empty layer. An overlay counts the file systems above a layer into the high bits of that layer's inode numbers.

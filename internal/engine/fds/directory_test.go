@@ -1,0 +1,66 @@
+package fds_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/fds"
+	"github.com/stet-run/stet/internal/engine/fileref"
+)
+
+// The state is made that of a host with another order. One directory has two readers, and lies below a third's.
+func TestAHalfReadSystemDirectoryGivesExactlyTheRestInAnotherOrder(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	out := a.Start("python3", "-uc", `import ctypes, os
+libc, buffer = ctypes.CDLL(None), ctypes.create_string_buffer(96)
+def read(fd):
+    names = []
+    size = libc.syscall(217, fd, buffer, len(buffer))
+    data = buffer.raw[:size]
+    while data:
+        names.append(data[19:].split(b"\0")[0].decode())
+        data = data[data[16]:]
+    return names
+def look():
+    return [(p, os.stat(p).st_ino, os.stat(p).st_mode, sorted((e.name, e.inode(), e.is_file()) for e in os.scandir(p))) for p in paths]
+paths = ["/usr", "/usr/include/linux/netfilter", "/usr/include/linux/netfilter", "/usr/sbin"]
+fds, before = [os.open(p, os.O_RDONLY) for p in paths], look()
+[read(fd) for fd in fds], print("ready"), input()
+assert look() == before
+for fd in fds:
+    print("rest:", *sorted(n for names in iter(lambda: read(fd), []) for n in names if n not in (".", "..")))`)
+	out.Expect("ready\n")
+	a.Cut()
+	var want []string
+	enginetest.Rewrite(a, "Descriptors", func(s *fds.State) {
+		for _, d := range s.Descs {
+			if d.Cursor == nil {
+				continue
+			}
+			rest := slices.DeleteFunc(d.Cursor.Rest, func(name fileref.Path) bool { return name == "." || name == ".." })
+			rand.New(rand.NewPCG(1, 1)).Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+			d.Cursor.Rest = rest[len(rest)/(2+len(want)):]
+			line := "rest:"
+			for _, name := range slices.Sorted(slices.Values(d.Cursor.Rest)) {
+				line += " " + string(name)
+			}
+			want = append(want, line+"\n")
+		}
+	})
+	if len(want) != 4 {
+		t.Fatalf("%d directories are half read", len(want))
+	}
+	a.Failover()
+	a.Move() // That cut reads the list in its new order.
+	out.Send("\n")
+	out.Succeed()
+	for _, line := range want {
+		if !strings.Contains(out.String(), line) {
+			t.Errorf("got\n%swithout\n%s", out.String(), line)
+		}
+	}
+}
