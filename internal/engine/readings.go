@@ -15,7 +15,7 @@ func (s *state) repeatClockReadings(src page.Source) page.Source {
 	retries, starts := memory.ClockRetries(s.Memory.VDSO), s.Memory.VDSOStarts()
 	for _, p := range s.Tasks.Processes {
 		for _, t := range p.Threads {
-			// A debugger would see its thread go back.
+			// A debugger would see its thread go back, so that finishes with the old data.
 			if start, mapped := starts[p.Pid]; mapped && t.Debug == nil {
 				if to, ok := retries[t.Regs.Rip-start]; ok {
 					t.Regs.Rip = start + to
@@ -26,12 +26,14 @@ func (s *state) repeatClockReadings(src page.Source) page.Source {
 	return s.Memory.RepeatingReadings(src, retries)
 }
 
-// returnPoints returns, for each address space, where its threads go on, and the handlers whose frames are near the tops of their stacks.
-// It returns nil if all clock readings could be sent back, so that nothing is read.
+// returnPoints returns, for each address space, where those of its threads go on that may be in a clock reading which was not sent back.
+// If the vDSO has an unknown form, that includes the handlers whose frames are near the tops of their stacks.
 func (s *state) returnPoints(ctx context.Context, src page.Source) (map[string][]uint64, error) {
-	if s.ClockData == nil || memory.RepeatsAllReadings(s.Memory.VDSO) {
+	known := memory.RepeatsAllReadings(s.Memory.VDSO)
+	if s.ClockData == nil || known && !s.Tasks.Debugged() {
 		return nil, nil
 	}
+	retries, starts := memory.ClockRetries(s.Memory.VDSO), s.Memory.VDSOStarts()
 	threads, points := map[int][]*task.Thread{}, map[string][]uint64{}
 	for _, p := range s.Tasks.Processes {
 		threads[p.Pid] = p.Threads
@@ -39,6 +41,12 @@ func (s *state) returnPoints(ctx context.Context, src page.Source) (map[string][
 	for _, space := range s.Memory.Spaces {
 		for _, pid := range space.Pids {
 			for _, t := range threads[pid] {
+				if known {
+					if _, stale := retries[t.Regs.Rip-starts[pid]]; stale {
+						points[space.Space] = append(points[space.Space], t.Regs.Rip)
+					}
+					continue
+				}
 				top, words, err := stackTop(ctx, t, src.Space(space.Space), true)
 				if err != nil {
 					return nil, fmt.Errorf("pid %d: %w", pid, err)

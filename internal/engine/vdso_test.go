@@ -12,9 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/enginetest"
-	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/task"
-	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 func TestACutLetsThreadsLeaveTheVDSO(t *testing.T) {
@@ -75,11 +73,19 @@ func TestAClockReadingThatARestoreInterruptsIsOfOneHost(t *testing.T) {
 
 func TestAClockReadingThatAHandlerHoldsOnAnotherStackIsOfOneHost(t *testing.T) {
 	t.Parallel()
-	image, err := tracee.VDSO()
-	if must(t, err); !memory.RepeatsAllReadings(image) {
-		t.Skip("with this kernel's vDSO that is a known issue, whose test runs on every kernel")
-	}
 	enginetest.RunC(t, "testdata/interrupted_vdso.c")
+}
+
+func TestAClockReadingOfATracedThreadIsOfOneHost(t *testing.T) {
+	t.Parallel()
+	needKernel(t)
+	a := enginetest.New(t)
+	out := a.StartC("testdata/traced_vdso.c")
+	out.Expect("<<stopped>>")
+	a.Cut()
+	a.Failover()
+	out.Send("\n")
+	out.Succeed()
 }
 
 func savedRip(t *testing.T, state []byte) uint64 {

@@ -38,6 +38,8 @@ type Site struct {
 	// ClockData may be nil. ReturnPoints has, by space, where code goes on that may be in a clock reading which was not sent back.
 	ClockData    *ClockData
 	ReturnPoints map[string][]uint64
+	// seen is set if the frames in the pages that are loaded may need that data too.
+	seen *sightings
 	// Mapped may add calls for each descriptor through which a process has mapped a file.
 	Mapped func(*script.Script, fileref.ID, int)
 }
@@ -76,6 +78,10 @@ func (t *Tracker) Rebuild(ctx context.Context, state *State, site Site, lineage 
 	vmas, err := readMaps(site.Init.Path("maps"))
 	if err != nil {
 		return nil, err
+	}
+	if site.ClockData != nil && !RepeatsAllReadings(state.VDSO) {
+		site.seen = newSightings(state, site.Source)
+		site.Source = site.seen
 	}
 	has, err := t.cgroup.Resident()
 	if err != nil {

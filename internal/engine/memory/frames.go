@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/stet-run/stet/internal/base/page"
 )
@@ -30,6 +31,53 @@ func FrameReturns(words []byte, address uint64) (rips []uint64) {
 	pages := append(make([]byte, address%frameAlignment), words...)
 	eachFrame(pages, func(at int) { rips = append(rips, binary.LittleEndian.Uint64(pages[at:])) })
 	return rips
+}
+
+// sightings has the addresses in a vDSO of unknown form that the frames return to which a restore has loaded so far. Forks
+// share pages, of which only one loads each, so all spaces have one list.
+type sightings struct {
+	page.Source
+	vdsos page.Ranges
+	mu    sync.Mutex
+	rips  []uint64
+}
+
+func newSightings(s *State, src page.Source) *sightings {
+	var vdsos []page.Range
+	for _, space := range s.Spaces {
+		vdsos = append(vdsos, spans(space.Mappings, func(m *Mapping) bool { return isVDSOCode(*m) })...)
+	}
+	return &sightings{Source: src, vdsos: page.Normalize(vdsos)}
+}
+
+func (s *sightings) Space(name string) page.Space { return sightedSpace{s.Source.Space(name), s} }
+
+// all returns none for a nil list.
+func (s *sightings) all() []uint64 {
+	if s == nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.rips)
+}
+
+type sightedSpace struct {
+	page.Space
+	seen *sightings
+}
+
+func (s sightedSpace) Load(ctx context.Context, want page.Ranges, put func(p []byte, off uint64) error) error {
+	return s.Space.Load(ctx, want, func(p []byte, off uint64) error {
+		eachFrame(p, func(at int) {
+			if rip := binary.LittleEndian.Uint64(p[at:]); s.seen.vdsos.Contains(rip) {
+				s.seen.mu.Lock()
+				defer s.seen.mu.Unlock()
+				s.seen.rips = append(s.seen.rips, rip)
+			}
+		})
+		return put(p, off)
+	})
 }
 
 // RepeatingReadings returns src with each signal frame sent back that would add the new sandbox's offset to the old host's time, by the

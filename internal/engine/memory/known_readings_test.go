@@ -9,7 +9,10 @@ import (
 	"github.com/stet-run/stet/internal/engine/memory"
 )
 
+// The frames are in memory that is loaded on demand.
 func TestKnownAClockReadingOfAnUnknownFormOnAnotherStackMixesTwoHosts(t *testing.T) {
 	memory.WithUnknownVDSO(t)
-	enginetest.RunC(t, "../testdata/interrupted_vdso.c")
+	a := enginetest.New(t)
+	a.Source = a.Store
+	a.StartC("../testdata/interrupted_vdso.c").Serve()
 }

@@ -48,6 +48,11 @@ func TestAClockReadingOfAnUnknownFormIsFinishedWithTheOldData(t *testing.T) {
 	}
 }
 
+func TestAClockReadingOfAnUnknownFormIsFinishedOnAnotherStack(t *testing.T) {
+	memory.WithUnknownVDSO(t)
+	enginetest.RunC(t, "../testdata/interrupted_vdso.c")
+}
+
 func TestAClockReadingIsFinishedOnAKernelWithAnotherVDSO(t *testing.T) {
 	t.Parallel()
 	const callTime = -1

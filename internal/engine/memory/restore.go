@@ -82,6 +82,8 @@ type restorer struct {
 	loader    *Loader
 	// spare is a large range of addresses that nothing uses.
 	spare page.Range
+	// sameVDSO has the mappings of the vDSO, if this kernel's have taken their places.
+	sameVDSO []Mapping
 }
 
 func (r *restorer) restore(ctx context.Context, vdso []byte, content page.Space) (*space, error) {
@@ -97,10 +99,7 @@ func (r *restorer) restore(ctx context.Context, vdso []byte, content page.Space)
 		return nil, err
 	}
 	s.name, s.saved, s.recent = r.Space, content.Present(), r.Recent
-	if err = r.fill(ctx, s, content); err == nil {
-		err = r.finish()
-	}
-	if err != nil {
+	if err := script.Steps(func() error { return r.fill(ctx, s, content) }, func() error { return r.standInForFrames(vdso) }, r.finish); err != nil {
 		s.close()
 		return nil, err
 	}

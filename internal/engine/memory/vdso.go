@@ -49,15 +49,25 @@ func (r *restorer) placeVDSO(image []byte, kernels []Mapping) error {
 	sameShape := slices.EqualFunc(saved, kernels, func(a, b Mapping) bool {
 		return a.Name == b.Name && a.End-a.Start == b.End-b.Start && a.Start-saved[0].Start == b.Start-kernels[0].Start
 	})
-	if sameShape && bytes.Equal(image, own) && !r.needsOldData(saved[code].Start, image) {
+	if sameShape && bytes.Equal(image, own) && !needsOldData(r.ReturnPoints[r.Space], saved[code].Start, image) {
+		r.sameVDSO = saved
 		return r.moveVDSO(kernels, saved[0].Start, saved[code].Prot)
 	}
 	return r.standIn(saved, image, kernels, own)
 }
 
-// needsOldData reports whether some code goes on inside the vDSO that lies at from, and a stand-in would be in the way of none.
-func (r *restorer) needsOldData(from uint64, image []byte) bool {
-	inside := slices.DeleteFunc(slices.Clone(r.ReturnPoints[r.Space]), func(rip uint64) bool { return !mayReadData(image, rip-from) })
+// standInForFrames puts a stand-in in the place of this kernel's vDSO after all, if a frame in the pages that have been loaded needs one.
+func (r *restorer) standInForFrames(image []byte) error {
+	code := slices.IndexFunc(r.sameVDSO, isVDSOCode)
+	if code < 0 || !needsOldData(append(r.seen.all(), r.ReturnPoints[r.Space]...), r.sameVDSO[code].Start, image) {
+		return nil
+	}
+	return r.standIn(r.sameVDSO, image, r.sameVDSO, image)
+}
+
+// needsOldData reports whether one of the points lies inside the vDSO that is at from, and a stand-in would be in the way of none.
+func needsOldData(points []uint64, from uint64, image []byte) bool {
+	inside := slices.DeleteFunc(slices.Clone(points), func(rip uint64) bool { return !mayReadData(image, rip-from) })
 	if len(inside) == 0 {
 		return false
 	}
