@@ -76,6 +76,32 @@ func TestReapingAChildCountsItsTimeBeforeARestore(t *testing.T) {
 	})
 }
 
+func TestTheChildrensTimeInProcOutlastsARestartOfTheWorker(t *testing.T) {
+	t.Parallel()
+	needKernel(t)
+	a := enginetest.New(t)
+	out := a.Start("python3", "-uc", `import os, signal, time
+def children(): return sum(map(int, open("/proc/self/stat").read().split()[15:17]))
+if not (child := os.fork()):
+    while time.process_time() < .3: pass
+    print("burnt"), signal.pause()
+input()
+assert children() == 0
+os.kill(child, 9), os.wait(), print("reaped"), input()
+assert 28 <= children() < 45, children()`)
+	out.Expect("burnt")
+	a.Move()
+	a.Detach()
+	a.Attach()
+	out.Send("\n")
+	out.Expect("reaped")
+	a.Detach()
+	a.Attach()
+	a.Move()
+	out.Send("\n")
+	out.Succeed()
+}
+
 func TestARestoreLeavesRoomForASanitizerThatHasYetToStart(t *testing.T) {
 	t.Parallel()
 	needKernel(t)

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/procstat"
+	"github.com/stet-run/stet/internal/engine/task"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -19,10 +20,14 @@ func (t *Tree) keepStarts(s *state) (err error) {
 		earlier[h.Pid] = h
 	}
 	var histories []procstat.History
+	reaps := map[int]bool{}
 	for _, p := range s.Tasks.Processes {
 		h := earlier[p.Pid]
 		if h.Start != p.Start { // Its pid has been used again, or it is new.
 			h = procstat.History{Pid: p.Pid, Start: p.Start}
+		}
+		if reaps[p.Pid] = !reapsNoChild(p); reaps[p.Parent] {
+			h.Reaper = p.Parent
 		}
 		if past := p.Past; past != nil {
 			h.Add(past.Process.User, past.Process.System, past.Children.User, past.Children.System)
@@ -35,6 +40,15 @@ func (t *Tree) keepStarts(s *state) (err error) {
 		t.starts, err = procstat.Cover(t.config.Sandbox, histories)
 	}
 	return err
+}
+
+// startTimes returns those of the processes by their pids.
+func startTimes(s *task.State) map[int]uint64 {
+	starts := make(map[int]uint64, len(s.Processes))
+	for _, p := range s.Processes {
+		starts[p.Pid] = p.Start
+	}
+	return starts
 }
 
 // lendStarts gives init the connection through which those are read, so that reads wait while the worker restarts.

@@ -2,6 +2,7 @@ package procstat
 
 import (
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,6 +16,8 @@ type History struct {
 	Pid   int
 	Start uint64 // In ticks since the boot.
 	Used  ticks
+	// Reaper is the process whose children's time will take in this one's, or 0. It is not saved.
+	Reaper int `cbor:"-"`
 }
 
 // ticks are user and system time, of a process and then of the children that it has reaped.
@@ -29,12 +32,56 @@ func (h *History) Add(user, system, childUser, childSystem time.Duration) {
 	}
 }
 
-// Histories returns those that are served, of which some may have ended. A nil server has none.
-func (s *Server) Histories() []History {
+// A child's history counts for its reaper once it has gone, when its mount goes too. So the served one of a reaper has
+// those of its children from the start, and shows less for as long as they are there.
+
+// withChildren returns histories to serve, for some that have each reaper before its children.
+func withChildren(histories []History) []History {
+	histories, index := slices.Clone(histories), map[int]int{}
+	for i, h := range histories {
+		index[h.Pid] = i
+	}
+	for i := range slices.Backward(histories) {
+		if reaper, ok := index[histories[i].Reaper]; ok {
+			histories[reaper].Used[2] += histories[i].user()
+			histories[reaper].Used[3] += histories[i].system()
+		}
+	}
+	return histories
+}
+
+func (h History) user() uint64   { return h.Used[0] + h.Used[2] }
+func (h History) system() uint64 { return h.Used[1] + h.Used[3] }
+
+// without returns a served history's ticks less those of some children.
+func (t ticks) without(children []History) ticks {
+	for _, child := range children {
+		t[2], t[3] = t[2]-min(t[2], child.user()), t[3]-min(t[3], child.system())
+	}
+	return t
+}
+
+// byReaper groups those of the histories for which keep is true.
+func byReaper(histories []History, keep func(History) bool) map[int][]History {
+	children := map[int][]History{}
+	for _, h := range histories {
+		if keep(h) {
+			children[h.Reaper] = append(children[h.Reaper], h)
+		}
+	}
+	return children
+}
+
+// Histories returns what is shown while the processes with these pids and start times are there. Some are of processes that have gone. A nil server has none.
+func (s *Server) Histories(starts map[int]uint64) (shown []History) {
 	if s == nil {
 		return nil
 	}
-	return s.histories
+	children := byReaper(s.histories, func(h History) bool { return starts[h.Pid] == h.Start })
+	for _, h := range s.histories {
+		shown = append(shown, History{Pid: h.Pid, Start: h.Start, Used: h.Used.without(children[h.Pid])})
+	}
+	return shown
 }
 
 // historyAt returns what the kernel remembers of the file that covers path, if one does. It asks no server.
@@ -42,7 +89,7 @@ func historyAt(path string) (h History, ok bool) {
 	var st unix.Statx_t
 	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, &st)
 	n := node(st.Ino)
-	h = History{Pid: n.pid(), Start: n.start(), Used: ticks{st.Blocks, uint64(st.Atime.Sec), uint64(st.Mtime.Sec), uint64(st.Ctime.Sec)}}
+	h = History{Pid: n.pid(), Start: n.start(), Reaper: int(st.Atime.Nsec), Used: ticks{st.Blocks, uint64(st.Atime.Sec), uint64(st.Mtime.Sec), uint64(st.Ctime.Sec)}}
 	return h, err == nil && st.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0
 }
 

@@ -52,7 +52,7 @@ func Abandoned(link string, st *unix.Stat_t) (path string, ok bool) {
 	return fmt.Sprintf("/proc/%d/stat", node(st.Ino).pid()), true
 }
 
-// Cover makes the stopped processes of a restore show their histories.
+// Cover makes the stopped processes of a restore show their histories, which have each reaper before its children.
 // Something that outlives the caller must hold the server's connection.
 func Cover(sb *sandbox.Sandbox, histories []History) (s *Server, err error) {
 	conn, err := unix.Open(Device, unix.O_RDWR|unix.O_CLOEXEC, 0)
@@ -70,7 +70,7 @@ func Cover(sb *sandbox.Sandbox, histories []History) (s *Server, err error) {
 			return errors.Join(fmt.Errorf("mount: %w", err), unix.Close(conn))
 		}
 		defer func() { err = errors.Join(err, unix.Unmount(beside, unix.MNT_DETACH)) }()
-		if s, err = serve(conn, sb.HostID(), histories); err != nil {
+		if s, err = serve(conn, sb.HostID(), withChildren(histories)); err != nil {
 			return err
 		}
 		for _, h := range histories {

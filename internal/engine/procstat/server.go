@@ -34,7 +34,8 @@ type Server struct {
 	proc      int // The actor's /proc, without the mounts on it.
 	owner     uint32
 	histories []History
-	used      map[node]ticks
+	served    map[node]History
+	children  map[int][]History // By reaper, those that were there at its last reading.
 	lines     map[uint64][]byte // What each open file has last read from its start.
 	done      chan struct{}
 }
@@ -45,11 +46,12 @@ func serve(conn, hostID int, histories []History) (*Server, error) {
 	if err = errors.Join(err, unix.SetNonblock(conn, true)); err != nil {
 		return nil, errors.Join(fmt.Errorf("copy the mount of /proc: %w", err), unix.Close(conn))
 	}
-	used := map[node]ticks{}
+	served := map[node]History{}
 	for _, h := range histories {
-		used[h.node()] = h.Used
+		served[h.node()] = h
 	}
-	s := &Server{os.NewFile(uintptr(conn), Device), proc, uint32(hostID), histories, used, map[uint64][]byte{}, make(chan struct{})}
+	children := byReaper(histories, func(h History) bool { return h.Reaper != 0 })
+	s := &Server{os.NewFile(uintptr(conn), Device), proc, uint32(hostID), histories, served, children, map[uint64][]byte{}, make(chan struct{})}
 	go s.run()
 	return s, nil
 }
@@ -133,12 +135,15 @@ func (s *Server) attributes(n node) []byte {
 	if n == rootNode {
 		mode = unix.S_IFDIR | 0o500
 	}
-	used := s.used[n] // They stand in for the blocks and the three times.
-	return words(uint64(n), 0, used[0], used[1], used[2], used[3], 0, mode<<32, 1|owner<<32, owner, 1024)
+	h := s.served[n] // Its ticks stand in for the blocks and the three times, and its reaper for the first's nanoseconds.
+	return words(uint64(n), 0, h.Used[0], h.Used[1], h.Used[2], h.Used[3], uint64(h.Reaper), mode<<32, 1|owner<<32, owner, 1024)
 }
 
 // line returns the content of a file for a reader, or nil if its process has gone.
 func (s *Server) line(n node, uid uint32) []byte {
+	s.children[n.pid()] = slices.DeleteFunc(s.children[n.pid()], func(child History) bool {
+		return errors.Is(unix.Faccessat(s.proc, strconv.Itoa(child.Pid), unix.F_OK, 0), unix.ENOENT)
+	})
 	fd, err := unix.Openat(s.proc, strconv.Itoa(n.pid())+"/stat", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil
@@ -154,7 +159,7 @@ func (s *Server) line(n node, uid uint32) []byte {
 	name := bytes.LastIndexByte(line[:size], ')') + len(") ")
 	fields := bytes.Fields(line[name:size])
 	fields[start-first] = strconv.AppendUint(nil, n.start(), 10)
-	for i, earlier := range s.used[n] {
+	for i, earlier := range s.served[n].Used.without(s.children[n.pid()]) {
 		here, _ := strconv.ParseUint(string(fields[times+i-first]), 10, 64) // The kernel wrote it.
 		fields[times+i-first] = strconv.AppendUint(nil, earlier+here, 10)
 	}

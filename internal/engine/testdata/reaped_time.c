@@ -1,4 +1,4 @@
-// wait4, and then getrusage and times, count what a child and its descendants had used before each restore, and count it once.
+// wait4, and then getrusage, times and /proc, count what a child and its descendants had used before each restore, and count it once.
 #include <sys/times.h>
 
 #ifdef OWN_CALL
@@ -28,6 +28,11 @@ static void expect_children(int burns) {
 	struct tms t;
 	CHECK(getrusage(RUSAGE_CHILDREN, &r) == 0 && times(&t) != -1);
 	expect(sum(&r), burns), expect((t.tms_cutime + t.tms_cstime) * 10000, burns);
+	FILE *stat = fopen("/proc/self/stat", "r");
+	long user, system;
+	CHECK(fscanf(stat, "%*d %*s %*s %*d %*d %*d %*d %*d %*u %*u %*u %*u %*u %*u %*u %ld %ld", &user, &system) == 2 && fclose(stat) == 0);
+	long used = (user + system) * 10000; // Each restore rounds the two numbers of each process down.
+	CHECK(used >= burns * (BURN - 40000) && used <= burns * BURN + SLACK);
 }
 
 static void burn(void) {
