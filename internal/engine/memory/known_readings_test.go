@@ -13,6 +13,6 @@ import (
 func TestKnownAClockReadingOfAnUnknownFormOnAnotherStackMixesTwoHosts(t *testing.T) {
 	memory.WithUnknownVDSO(t)
 	a := enginetest.New(t)
-	a.Source = a.Store
+	a.Source = &enginetest.Slow{Store: a.Store}
 	a.StartC("../testdata/interrupted_vdso.c").Serve()
 }
