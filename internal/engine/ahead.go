@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -42,7 +43,7 @@ func (c *cutter) copyAhead(ctx context.Context, b *throttle, last bool) error {
 	if err := checkCrowd(len(pids)); err != nil {
 		return err
 	}
-	pids = slices.DeleteFunc(pids, func(pid int) bool { return pid == c.config.Sandbox.Pid() })
+	pids = slices.DeleteFunc(pids, func(pid pidns.HostPID) bool { return pid == c.config.Sandbox.Pid() })
 	if unarmed := c.memory.WorthArming(pids); len(unarmed) > 0 {
 		if err := c.arm(ctx, unarmed); err != nil {
 			return err
@@ -63,7 +64,7 @@ func (c *cutter) copyAhead(ctx context.Context, b *throttle, last bool) error {
 const mostWatched = 2 * processBatch
 
 // watchShared spares the pause from hashing large shared memory. If it cannot, that only costs time.
-func (c *cutter) watchShared(ctx context.Context, b *throttle, pids []int) error {
+func (c *cutter) watchShared(ctx context.Context, b *throttle, pids []pidns.HostPID) error {
 	var unwatched error
 	err := c.briefStop(ctx, pids, func(p *pause) { unwatched = errors.Join(c.memory.Watch(p.Procs[1:]), p.Check()) })
 	if err == nil && unwatched == nil {
@@ -81,9 +82,9 @@ func (c *cutter) watchShared(ctx context.Context, b *throttle, pids []int) error
 }
 
 // briefStop stops the tree, and of its sleeping threads the wanted ones, while during runs.
-func (c *cutter) briefStop(ctx context.Context, wanted []int, during func(*pause)) error {
+func (c *cutter) briefStop(ctx context.Context, wanted []pidns.HostPID, during func(*pause)) error {
 	defer c.rush()()
-	p, err := c.stopAll(ctx, false, func(tid int) bool { return slices.Contains(wanted, tid) })
+	p, err := c.stopAll(ctx, false, func(tid pidns.HostPID) bool { return slices.Contains(wanted, tid) })
 	if err != nil {
 		return err
 	}

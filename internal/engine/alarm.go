@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -62,7 +63,7 @@ func (t *Tree) ring(a tracee.Alarm) {
 }
 
 // stopBriefly stops a thread, or the tree if tid is 0 or a debugger has that thread, and lets go at once.
-func (t *Tree) stopBriefly(tid int, options tracee.Options) {
+func (t *Tree) stopBriefly(tid pidns.HostPID, options tracee.Options) {
 	p, err := t.stop(t.ctx, tid, options)
 	if err == nil {
 		_ = p.end(false)

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
@@ -23,7 +24,7 @@ const noProcessorLimit = 1 << 32 * time.Second
 
 // A processorLimit is the one that a process had at its last restore, and the time that counted against it then.
 type processorLimit struct {
-	Pid              int
+	Pid              pidns.ActorPID
 	Start            uint64
 	Past, Soft, Hard time.Duration
 }
@@ -37,13 +38,14 @@ func (l *processorLimit) stands(soft, hard, own time.Duration) bool {
 // A processorWatch holds a process to its limit. It knows it by the host's id and start time.
 type processorWatch struct {
 	processorLimit
-	HostPid, HostStart int
-	warnAt             time.Duration
+	HostPid   pidns.HostPID
+	HostStart int
+	warnAt    time.Duration
 }
 
 // watchProcessorLimits does so for the restored processes that have such a limit.
-func (t *Tree) watchProcessorLimits(s *state, procs map[int]*tracee.Process) {
-	earlier := map[int]processorLimit{}
+func (t *Tree) watchProcessorLimits(s *state, procs map[pidns.ActorPID]*tracee.Process) {
+	earlier := map[pidns.ActorPID]processorLimit{}
 	for _, l := range s.Limited {
 		earlier[l.Pid] = l
 	}
@@ -118,18 +120,18 @@ func (w *processorWatch) enforce() (left time.Duration, watched bool) {
 	}
 	used := w.Past + own
 	if used >= hard {
-		_ = unix.Kill(w.HostPid, unix.SIGKILL) // It may have ended.
+		_ = unix.Kill(int(w.HostPid), unix.SIGKILL) // It may have ended.
 		return 0, false
 	}
 	if used >= w.warnAt {
-		_ = unix.Kill(w.HostPid, unix.SIGXCPU)
+		_ = unix.Kill(int(w.HostPid), unix.SIGXCPU)
 		w.warnAt = used.Truncate(time.Second) + time.Second
 	}
 	return min(w.warnAt, hard) - used, true
 }
 
 // readProcessorLimit reads /proc, because prlimit needs a capability that a worker may lack.
-func readProcessorLimit(pid int) (soft, hard time.Duration) {
+func readProcessorLimit(pid pidns.HostPID) (soft, hard time.Duration) {
 	text, _ := tracee.ReadFile(fmt.Sprintf("/proc/%d/limits", pid)) // One that has ended has no limits.
 	_, line, _ := bytes.Cut(text, []byte("Max cpu time"))
 	var words [2]string

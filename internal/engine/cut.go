@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/base/priority"
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/base/wallclock"
@@ -169,13 +170,13 @@ type cutter struct {
 	calledStopped bool
 	probes        bool          // This attempt gives a slow stop no extra time.
 	insists       bool          // This attempt is given up if a thread stops inside the vDSO.
-	inside        int           // The last that has.
+	inside        pidns.HostPID // The last that has.
 	paused        time.Duration // In this attempt.
 	longest       time.Duration
 }
 
 // stopAll stops the tree. Unless it is to be held, that passes over sleeping threads which are not wanted.
-func (c *cutter) stopAll(ctx context.Context, held bool, wanted func(tid int) bool) (*pause, error) {
+func (c *cutter) stopAll(ctx context.Context, held bool, wanted func(tid pidns.HostPID) bool) (*pause, error) {
 	if c.stopping.Limit = stopLimit(c.slowStops); c.Hold {
 		c.stopping.Limit = lastLimit // It has to stop anyway.
 	} else if c.probes {
@@ -316,7 +317,7 @@ func (c *cutter) capture(p *pause, k *capture) error {
 		k.IPC, err = sysv.Capture(c.config.Sandbox, p.Procs)
 		return err
 	})
-	var lastPid int
+	var lastPid pidns.ActorPID
 	var writes *shmem.Writes
 	parts.Go(func() (err error) {
 		defer k.splits.note("threads")
@@ -408,7 +409,7 @@ func (k *capture) finish(ctx context.Context) (_ *Cut, err error) {
 
 // placeScratch finds room among each process's mappings for the scratch memory of its restore.
 func (s *state) placeScratch() {
-	places := map[int]uint64{}
+	places := map[pidns.ActorPID]uint64{}
 	for _, space := range s.Memory.Spaces {
 		at := tracee.ScratchRange
 		for _, m := range space.Mappings { // They are in order.

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/reseed"
@@ -25,7 +26,7 @@ func (t *Tree) announceFork(s *state) error {
 
 // reseedAll has each copy of OpenSSL take a new seed before it draws again. Any cut may have
 // run on before: in the actor that it is forked from, or until a failover or a rollback.
-func reseedAll(s *state, procs map[int]*tracee.Process, opener *fileref.Opener) error {
+func reseedAll(s *state, procs map[pidns.ActorPID]*tracee.Process, opener *fileref.Opener) error {
 	hooks := map[fileref.ID]*reseed.Hook{}
 	for _, space := range s.Memory.Spaces {
 		p, hooked := procs[space.Pids[0]], map[fileref.ID][]memory.Mapping{}

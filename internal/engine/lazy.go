@@ -90,7 +90,7 @@ func checkWhole(sb *sandbox.Sandbox) error {
 	pids, err := sb.Cgroup().Procs()
 	for _, pid := range pids {
 		if pid != sb.Pid() {
-			_ = unix.Kill(pid, unix.SIGKILL) // It may have ended.
+			_ = unix.Kill(int(pid), unix.SIGKILL) // It may have ended.
 		}
 	}
 	return errors.Join(errors.New("its memory was still being loaded"), err)

@@ -17,6 +17,7 @@ import (
 	"github.com/moby/sys/reexec"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/fileref"
@@ -143,7 +144,7 @@ func TestAnIgnoredSignalFailsNoWaitAtTheEndOfALoad(t *testing.T) {
 				for status := (tracee.Status{}); ctx.Err() == nil && status.State != 't'; {
 					status, _ = tracee.ReadStatus(tids[2])
 				}
-				for ctx.Err() == nil && unix.Kill(pids[1], unix.SIGWINCH) == nil {
+				for ctx.Err() == nil && unix.Kill(int(pids[1]), unix.SIGWINCH) == nil {
 				}
 			})
 			err := a.Tree.Loaded(ctx)
@@ -265,7 +266,7 @@ func TestTheDeathOfWhoeverServesPagesGivesNoWrongByte(t *testing.T) {
 }
 
 // unread returns the bytes that wait in the pipes of a process.
-func unread(t *testing.T, pid int) (sum int) {
+func unread(t *testing.T, pid pidns.HostPID) (sum int) {
 	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
 	must(t, err)
 	pipes := 0

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -17,7 +18,9 @@ import (
 const processBatch, threadBatch = 48, 256
 
 // unknown reports whether a cut will have to ask the thread. Init is never asked.
-func (c *cutter) unknown(tid int) bool { return !c.tasks.Knows(tid) && tid != c.config.Sandbox.Pid() }
+func (c *cutter) unknown(tid pidns.HostPID) bool {
+	return !c.tasks.Knows(tid) && tid != c.config.Sandbox.Pid()
+}
 
 // meetNewcomers leaves the pause less than a batch of threads that no cut has asked. It first refuses too large a tree.
 func (c *cutter) meetNewcomers(ctx context.Context) error {
@@ -31,7 +34,7 @@ func (c *cutter) meetNewcomers(ctx context.Context) error {
 		return err
 	}
 	slices.Sort(pids)
-	var batch []int
+	var batch []pidns.HostPID
 	room := threadBatch
 	for _, tid := range tids {
 		if !c.unknown(tid) {
@@ -59,7 +62,7 @@ func (c *cutter) meetNewcomers(ctx context.Context) error {
 }
 
 // arm starts tracking the writes of the running processes. What cannot be armed is copied in the pause, which only costs time.
-func (c *cutter) arm(ctx context.Context, pids []int) error {
+func (c *cutter) arm(ctx context.Context, pids []pidns.HostPID) error {
 	if len(pids) <= processBatch || !tracee.CanLeaveSleepers() {
 		err := c.briefStop(ctx, pids, func(p *pause) { _ = c.memory.Arm(p.Procs[1:]) })
 		if errors.Is(err, tracee.ErrBusy) {
@@ -80,7 +83,7 @@ func (c *cutter) arm(ctx context.Context, pids []int) error {
 
 // stopForBatch is a brief stop that may fail for a passing obstacle, and reports whether it has not.
 // The actor then runs for as long as it was stopped.
-func (c *cutter) stopForBatch(ctx context.Context, batch []int, during func(*pause)) (ok bool, err error) {
+func (c *cutter) stopForBatch(ctx context.Context, batch []pidns.HostPID, during func(*pause)) (ok bool, err error) {
 	began := time.Now()
 	err = c.briefStop(ctx, batch, during)
 	if errors.Is(err, tracee.ErrBusy) {

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/fileref"
@@ -97,8 +98,8 @@ func TestACommandRunsWhileACutWaitsForALateThread(t *testing.T) {
 }
 
 // awaitLongHold returns the thread's tracer once one has had it for so long, or 0 if ctx ends.
-func awaitLongHold(ctx context.Context, tid int, delay time.Duration) int {
-	for since, tracer := time.Now(), 0; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+func awaitLongHold(ctx context.Context, tid pidns.HostPID, delay time.Duration) pidns.HostPID {
+	for since, tracer := time.Now(), pidns.HostPID(0); ctx.Err() == nil; time.Sleep(time.Millisecond) {
 		if status, _ := tracee.ReadStatus(tid); status.TracerPid == 0 || status.TracerPid != tracer {
 			since, tracer = time.Now(), status.TracerPid
 		} else if time.Since(since) > delay {
@@ -138,7 +139,7 @@ func cutLatecomer(t *testing.T, delay time.Duration, checkpoints int) (err error
 }
 
 // lockPipe holds the lock of a process's pipe, with a splice that waits, and returns once the process waits for that.
-func lockPipe(t *testing.T, pid, fd int) (unlock func()) {
+func lockPipe(t *testing.T, pid pidns.HostPID, fd int) (unlock func()) {
 	pipe, errPipe := unix.Open(fmt.Sprintf("/proc/%d/fd/%d", pid, fd), unix.O_WRONLY|unix.O_CLOEXEC, 0)
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	must(t, errors.Join(errPipe, err))

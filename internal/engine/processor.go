@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
@@ -21,7 +22,7 @@ import (
 // of the poorer one, and the tree needs the richer one once it has run there. See journal/processor-kinds.md.
 
 // widenTrampolines fits each process's loader to this processor's registers, if the tree's last one had others.
-func widenTrampolines(s *state, procs map[int]*tracee.Process) error {
+func widenTrampolines(s *state, procs map[pidns.ActorPID]*tracee.Process) error {
 	if maps.Equal(s.CPU.Layout, LocalCPU().Layout) {
 		return nil
 	}
@@ -75,8 +76,8 @@ func loaderOf(space *memory.AddressSpace) fileref.ID {
 // A visit is the stay of a waiting tree on a richer processor than it has seen.
 type visit struct {
 	seen  Features
-	calls map[int]unix.PtraceRegs // By the thread's id in the actor.
-	moved uint64                  // Tree.moved at its start.
+	calls map[pidns.ActorPID]unix.PtraceRegs // By the thread's id in the actor.
+	moved uint64                             // Tree.moved at its start.
 }
 
 // beginVisit marks the calls that the threads of s wait in. It returns nil if this processor is
@@ -88,7 +89,7 @@ func (t *Tree) beginVisit(s *state) *visit {
 	if slices.ContainsFunc(s.Descriptors.Descs, func(d fds.Desc) bool { return d.Owner != nil }) { // The network can send SIGIO or SIGURG.
 		return nil
 	}
-	v := &visit{seen: s.CPU, calls: map[int]unix.PtraceRegs{}, moved: t.moved.Load()}
+	v := &visit{seen: s.CPU, calls: map[pidns.ActorPID]unix.PtraceRegs{}, moved: t.moved.Load()}
 	for _, p := range s.Tasks.Processes {
 		for _, thread := range p.Threads {
 			if len(p.Pending)+len(thread.Pending) > 0 || !tracee.MarkCall(&thread.Regs) {

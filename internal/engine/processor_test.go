@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/task"
@@ -45,8 +46,8 @@ func rememberAVX2(t *testing.T, a *enginetest.Actor) {
 	}
 	pids, err := a.Sandbox.Cgroup().Procs()
 	must(err)
-	for _, pid := range slices.DeleteFunc(pids, func(pid int) bool { return pid == a.Sandbox.Pid() }) {
-		p, err := procfs.NewProc(pid)
+	for _, pid := range slices.DeleteFunc(pids, func(pid pidns.HostPID) bool { return pid == a.Sandbox.Pid() }) {
+		p, err := procfs.NewProc(int(pid))
 		must(err)
 		mappings, err := p.ProcMaps()
 		must(err)
@@ -160,8 +161,8 @@ func awaitRest(t *testing.T, a *enginetest.Actor) {
 	for began, last := time.Now(), time.Duration(-1); time.Since(began) < enginetest.Timeout; time.Sleep(20 * time.Millisecond) {
 		used, err := a.Sandbox.Cgroup().CPUTime()
 		pids, _ := a.Sandbox.Cgroup().Procs()
-		if err == nil && used == last && !slices.ContainsFunc(pids, func(pid int) bool {
-			threads, _ := procfs.AllThreads(pid)
+		if err == nil && used == last && !slices.ContainsFunc(pids, func(pid pidns.HostPID) bool {
+			threads, _ := procfs.AllThreads(int(pid))
 			return slices.ContainsFunc(threads, func(p procfs.Proc) bool { stat, _ := p.Stat(); return stat.State != "S" })
 		}) {
 			return
@@ -213,7 +214,7 @@ signal.signal(signal.SIGWINCH, print); signal.siginterrupt(signal.SIGWINCH, Fals
 func wakeAll(t *testing.T, a *enginetest.Actor) {
 	pids, err := a.Sandbox.Cgroup().Procs()
 	for _, pid := range pids {
-		err = errors.Join(err, unix.Kill(pid, unix.SIGWINCH))
+		err = errors.Join(err, unix.Kill(int(pid), unix.SIGWINCH))
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/task"
 )
@@ -34,7 +35,7 @@ func (s *state) returnPoints(ctx context.Context, src page.Source) (map[string][
 		return nil, nil
 	}
 	retries, starts := memory.ClockRetries(s.Memory.VDSO), s.Memory.VDSOStarts()
-	threads, points := map[int][]*task.Thread{}, map[string][]uint64{}
+	threads, points := map[pidns.ActorPID][]*task.Thread{}, map[string][]uint64{}
 	for _, p := range s.Tasks.Processes {
 		threads[p.Pid] = p.Threads
 	}

@@ -123,9 +123,9 @@ func TestARestoredTreeRunsOnlyOnceItIsResumed(t *testing.T) {
 	if now, _ := a.Sandbox.Cgroup().CPUTime(); now != cpu {
 		t.Errorf("the stopped copy has run for %v", now-cpu)
 	}
-	must(t, unix.Unlink("/proc/"+strconv.Itoa(a.Sandbox.Pid())+"/root/app/ran"))
+	must(t, unix.Unlink("/proc/"+strconv.Itoa(int(a.Sandbox.Pid()))+"/root/app/ran"))
 	a.Detach()
-	if time.Sleep(50 * time.Millisecond); unix.Access("/proc/"+strconv.Itoa(a.Sandbox.Pid())+"/root/app/ran", unix.F_OK) == nil {
+	if time.Sleep(50 * time.Millisecond); unix.Access("/proc/"+strconv.Itoa(int(a.Sandbox.Pid()))+"/root/app/ran", unix.F_OK) == nil {
 		t.Error("the copy ran when it was discarded")
 	}
 }
@@ -133,7 +133,7 @@ func TestARestoredTreeRunsOnlyOnceItIsResumed(t *testing.T) {
 // procOf returns the directory under the host's /proc of a command's process.
 func procOf(t *testing.T, a *enginetest.Actor, out *enginetest.Output) string {
 	t.Helper()
-	return "/proc/" + strconv.Itoa(a.Sandbox.Pid()) + "/root/proc/" + strconv.Itoa(out.Session().Pid())
+	return "/proc/" + strconv.Itoa(int(a.Sandbox.Pid())) + "/root/proc/" + strconv.Itoa(int(out.Session().Pid()))
 }
 
 // Both ends of the time away are read from the corrected clock. It is not parallel, as that is the whole process's.

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/engine/stub"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -26,8 +27,8 @@ var errForgotten = errors.New("the session has been closed")
 type Session struct {
 	tree  *Tree
 	id    string
-	index int // Of its slot.
-	pid   int // As the actor sees it.
+	index int            // Of its slot.
+	pid   pidns.ActorPID // As the actor sees it.
 	tty   bool
 
 	stdin, stdout, stderr *os.File // The worker's copies of init's descriptors, or nil.
@@ -71,7 +72,7 @@ func (t *Tree) openSessions() error {
 }
 
 func (t *Tree) openSession(index int, record slot) (*Session, error) {
-	init, err := unix.PidfdOpen(t.config.Sandbox.Pid(), 0)
+	init, err := unix.PidfdOpen(int(t.config.Sandbox.Pid()), 0)
 	if err != nil {
 		return nil, fmt.Errorf("open init: %w", err)
 	}
@@ -88,7 +89,7 @@ func (t *Tree) openSession(index int, record slot) (*Session, error) {
 		return os.NewFile(uintptr(own), "stream")
 	}
 	s := &Session{
-		tree: t, id: record.id(), index: index, pid: int(record.Pid), tty: record.TTY,
+		tree: t, id: record.id(), index: index, pid: pidns.ActorPID(record.Pid), tty: record.TTY,
 		stdin: take(record.Stdin), stdout: take(record.Stdout), stderr: take(record.Stderr),
 		done: make(chan struct{}), conduit: Direct{},
 	}
@@ -141,7 +142,7 @@ func (s *Session) watch() (code int, err error) {
 // find opens the command's process, which is init's child until init reaps it.
 func (s *Session) find() *os.File {
 	init := s.tree.config.Sandbox.Pid()
-	matches := func(pid int) bool {
+	matches := func(pid pidns.HostPID) bool {
 		status, err := tracee.ReadStatus(pid)
 		return err == nil && status.PPid == init && status.NSTgid == s.pid
 	}
@@ -150,7 +151,7 @@ func (s *Session) find() *os.File {
 		if !matches(pid) {
 			continue
 		}
-		fd, err := unix.PidfdOpen(pid, unix.PIDFD_NONBLOCK)
+		fd, err := unix.PidfdOpen(int(pid), unix.PIDFD_NONBLOCK)
 		if err == nil && matches(pid) {
 			return os.NewFile(uintptr(fd), "process")
 		}
@@ -170,7 +171,7 @@ func (s *Session) awaitExit() {
 func (s *Session) ID() string { return s.id }
 
 // Pid returns the command's pid as the actor sees it.
-func (s *Session) Pid() int { return s.pid }
+func (s *Session) Pid() pidns.ActorPID { return s.pid }
 
 // TTY reports whether the command has a terminal.
 func (s *Session) TTY() bool { return s.tty }

@@ -61,11 +61,11 @@ func TestASleeperThatWakesInThePauseSpoilsTheCut(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), enginetest.Timeout)
 	defer cancel()
 	// The child has to run in order to take its stop.
-	_, err := a.Tree.Cut(ctx, engine.CutOptions{Stopped: func() error { return unix.Kill(child, unix.SIGSTOP) }})
+	_, err := a.Tree.Cut(ctx, engine.CutOptions{Stopped: func() error { return unix.Kill(int(child), unix.SIGSTOP) }})
 	if !errors.Is(err, tracee.ErrWoken) {
 		t.Fatalf("the cut's error is %v", err)
 	}
-	must(t, unix.Kill(child, unix.SIGCONT))
+	must(t, unix.Kill(int(child), unix.SIGCONT))
 	slept(out)
 	a.Cut()
 	a.Failover()
@@ -161,8 +161,8 @@ func TestASleeperThatMustBeStoppedAfterAllKeepsItsDeadline(t *testing.T) {
 	for left.Sleep == nil {
 		left = stop()
 	}
-	time.Sleep(100 * time.Millisecond)                                       // A timeout that began again would end so much later.
-	options.Beginning = func() { must(t, unix.Kill(pids[1], unix.SIGUSR1)) } // It is blocked, and only a tracer can read it.
+	time.Sleep(100 * time.Millisecond)                                            // A timeout that began again would end so much later.
+	options.Beginning = func() { must(t, unix.Kill(int(pids[1]), unix.SIGUSR1)) } // It is blocked, and only a tracer can read it.
 	stopped := stop()
 	if later := int64(stopped.Regs.Orig_rax>>32) - int64(left.Regs.Orig_rax>>32); stopped.Sleep != nil || later >= 100 {
 		t.Errorf("its deadline has moved by %d ms; it was stopped: %v", later, stopped.Sleep == nil)
@@ -177,7 +177,7 @@ func TestAnIgnoredSignalForAStoppedThreadWakesNoSleeper(t *testing.T) {
 		out.Expect("running\n")
 		pids, _ := tracee.Walk(a.Sandbox.Pid())
 		for range 6 {
-			_, err := a.TryCut(engine.CutOptions{Stopped: func() error { return unix.Kill(pids[1], unix.SIGCHLD) }}, true)
+			_, err := a.TryCut(engine.CutOptions{Stopped: func() error { return unix.Kill(int(pids[1]), unix.SIGCHLD) }}, true)
 			must(t, err)
 		}
 		out.Send("\n")

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/procstat"
 	"github.com/stet-run/stet/internal/engine/task"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -15,12 +16,12 @@ import (
 
 // keepStarts has the processes of a restore show the start times that they had, and the processor time that they have used.
 func (t *Tree) keepStarts(s *state) (err error) {
-	earlier := map[int]procstat.History{}
+	earlier := map[pidns.ActorPID]procstat.History{}
 	for _, h := range s.Histories {
 		earlier[h.Pid] = h
 	}
 	var histories []procstat.History
-	reaps := map[int]bool{}
+	reaps := map[pidns.ActorPID]bool{}
 	for _, p := range s.Tasks.Processes {
 		h := earlier[p.Pid]
 		if h.Start != p.Start { // Its pid has been used again, or it is new.
@@ -43,8 +44,8 @@ func (t *Tree) keepStarts(s *state) (err error) {
 }
 
 // startTimes returns those of the processes by their pids.
-func startTimes(s *task.State) map[int]uint64 {
-	starts := make(map[int]uint64, len(s.Processes))
+func startTimes(s *task.State) map[pidns.ActorPID]uint64 {
+	starts := make(map[pidns.ActorPID]uint64, len(s.Processes))
 	for _, p := range s.Processes {
 		starts[p.Pid] = p.Start
 	}
@@ -91,7 +92,7 @@ func (t *Tree) findInInit(text string) int {
 
 // takeFromInit returns a copy of one of init's descriptors.
 func (t *Tree) takeFromInit(number int) (int, error) {
-	init, err := unix.PidfdOpen(t.config.Sandbox.Pid(), 0)
+	init, err := unix.PidfdOpen(int(t.config.Sandbox.Pid()), 0)
 	if err != nil {
 		return -1, err
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -17,7 +18,7 @@ const firstTardyLimit, lastTardyLimit = 10 * time.Second, 160 * time.Second
 
 // A tardiness is what has been learnt of late threads since the last cut.
 type tardiness struct {
-	tids    []int
+	tids    []pidns.HostPID
 	limit   time.Duration // 0 until they have been waited for.
 	awaited atomic.Bool   // A stop is waiting for them. Whoever has the tree's token may read it.
 }
@@ -37,7 +38,7 @@ func (t *tardiness) note(o tracee.Options, err error) {
 	if !ok {
 		return
 	}
-	if slices.ContainsFunc(slow.Tids, func(tid int) bool { return slices.Contains(o.Tardy, tid) }) {
+	if slices.ContainsFunc(slow.Tids, func(tid pidns.HostPID) bool { return slices.Contains(o.Tardy, tid) }) {
 		t.limit = min(2*o.TardyLimit, lastTardyLimit)
 	}
 	t.tids = slices.Compact(slices.Sorted(slices.Values(slices.Concat(o.Tardy, slow.Tids))))

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
@@ -87,7 +88,7 @@ type Tree struct {
 	mu       sync.Mutex
 	held     *pause
 	sessions map[string]*Session
-	alarms   map[int]*time.Timer // By the host's id of the thread.
+	alarms   map[pidns.HostPID]*time.Timer // By the host's id of the thread.
 }
 
 // Prepare does ahead what the first Attach in a process would otherwise wait for.
@@ -120,7 +121,7 @@ func Attach(c Config) (*Tree, error) {
 	t := &Tree{
 		config: c, initMem: mem, filters: init.SeccompFilters, tracing: make(chan struct{}, 1),
 		memory: memory.NewTracker(c.Stage, c.Sandbox.Cgroup()), shared: shmem.NewTracker(c.Stage, c.Sandbox), files: fds.NewTracker(c.Sandbox),
-		sessions: map[string]*Session{}, alarms: map[int]*time.Timer{},
+		sessions: map[string]*Session{}, alarms: map[pidns.HostPID]*time.Timer{},
 	}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	if err := script.Steps(t.openTurnstile, t.reopenStarts, t.openSessions, t.resumeProcessorLimits); err != nil {
@@ -222,7 +223,7 @@ type pause struct {
 }
 
 // stop stops the whole tree if tid is 0, or else that thread.
-func (t *Tree) stop(ctx context.Context, tid int, options tracee.Options) (_ *pause, err error) {
+func (t *Tree) stop(ctx context.Context, tid pidns.HostPID, options tracee.Options) (_ *pause, err error) {
 	select {
 	case t.tracing <- struct{}{}:
 	case <-ctx.Done():

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -120,7 +121,7 @@ func (t *Tree) admitAttaches() {
 // An attach is a call that waits at the turnstile.
 type attach struct {
 	id      uint64
-	caller  int // The host's id of its thread.
+	caller  pidns.HostPID // The host's id of its thread.
 	request uint64
 	target  int32 // As the actor numbers it.
 }
@@ -131,7 +132,7 @@ func (a attach) nests() bool {
 	var r kernel.Reader
 	debugger, target := a.caller, a.caller
 	if a.request == unix.PTRACE_TRACEME {
-		debugger = int(r.Field("task_struct", r.Task(a.caller, 0).Number("real_parent"), "pid"))
+		debugger = pidns.HostPID(r.Field("task_struct", r.Task(a.caller, 0).Number("real_parent"), "pid"))
 	} else {
 		target = hostID(a.caller, a.target)
 	}
@@ -143,7 +144,7 @@ func (a attach) nests() bool {
 }
 
 // hostID returns the host's id of the thread that the thread tid knows by id, or 0.
-func hostID(tid int, id int32) int {
+func hostID(tid pidns.HostPID, id int32) pidns.HostPID {
 	namespace, err := unix.Open(fmt.Sprintf("/proc/%d/ns/pid", tid), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return 0
@@ -153,14 +154,14 @@ func hostID(tid int, id int32) int {
 	if errno != 0 {
 		return 0
 	}
-	return int(found)
+	return pidns.HostPID(found)
 }
 
 // awaitProgress waits until a thread that has just been woken is surely past its call: it sleeps again, or has run for a while.
-func awaitProgress(tid int) {
+func awaitProgress(tid pidns.HostPID) {
 	const enough, patience = 100 * time.Millisecond, time.Second
 	ran := func() time.Duration {
-		thread, _ := procfs.NewProc(tid)
+		thread, _ := procfs.NewProc(int(tid))
 		stat, _ := thread.Schedstat() // The status tells of one that has gone.
 		return time.Duration(stat.RunningNanoseconds)
 	}

@@ -5,6 +5,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // nextAttach takes a call that waits at a seccomp listener.
@@ -22,7 +24,7 @@ func nextAttach(listener int) (attach, error) {
 	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(listener), unix.SECCOMP_IOCTL_NOTIF_RECV, uintptr(unsafe.Pointer(&call))); errno != 0 {
 		return attach{}, errno
 	}
-	return attach{call[0], int(uint32(call[1])), call[4], int32(call[5])}, nil
+	return attach{call[0], pidns.HostPID(uint32(call[1])), call[4], int32(call[5])}, nil
 }
 
 // answer has a call that nextAttach took fail with refusal. If that is 0, the kernel makes it.

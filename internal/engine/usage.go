@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/cputime"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
@@ -21,8 +22,8 @@ import (
 
 // carryUsage has the processor-time clocks of the restored processes go on, wherever they have a known C library
 // and other code that could read them through it, or are written in Go.
-func carryUsage(ctx context.Context, s *state, procs map[int]*tracee.Process, opener *fileref.Opener, src page.Source) error {
-	saved := map[int]*task.Process{}
+func carryUsage(ctx context.Context, s *state, procs map[pidns.ActorPID]*tracee.Process, opener *fileref.Opener, src page.Source) error {
+	saved := map[pidns.ActorPID]*task.Process{}
 	for _, p := range s.Tasks.Processes {
 		saved[p.Pid] = p
 	}
@@ -70,8 +71,8 @@ func reapsNoChild(p *task.Process) bool {
 }
 
 // unreapedUsage returns, for each process and each of its children, what reaping that child would add: its own past and that of its descendants.
-func unreapedUsage(parentsFirst []*task.Process) map[int]map[int]cputime.Usage {
-	byParent := map[int]map[int]cputime.Usage{}
+func unreapedUsage(parentsFirst []*task.Process) map[pidns.ActorPID]map[pidns.ActorPID]cputime.Usage {
+	byParent := map[pidns.ActorPID]map[pidns.ActorPID]cputime.Usage{}
 	for _, p := range slices.Backward(parentsFirst) {
 		var sum cputime.Usage
 		if p.Past != nil {
@@ -81,7 +82,7 @@ func unreapedUsage(parentsFirst []*task.Process) map[int]map[int]cputime.Usage {
 			sum = sum.Plus(u)
 		}
 		if byParent[p.Parent] == nil {
-			byParent[p.Parent] = map[int]cputime.Usage{}
+			byParent[p.Parent] = map[pidns.ActorPID]cputime.Usage{}
 		}
 		byParent[p.Parent][p.Pid] = sum
 	}

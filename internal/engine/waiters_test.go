@@ -86,7 +86,7 @@ func TestAnIgnoredSignalBesideACutShortensNoWrite(t *testing.T) {
 	defer signalling.Wait()
 	defer cancel()
 	signalling.Go(func() {
-		for ctx.Err() == nil && unix.Kill(pids[1], unix.SIGWINCH) == nil {
+		for ctx.Err() == nil && unix.Kill(int(pids[1]), unix.SIGWINCH) == nil {
 			time.Sleep(100 * time.Microsecond)
 		}
 	})

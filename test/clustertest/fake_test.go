@@ -19,6 +19,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/engine"
@@ -541,11 +542,11 @@ func (s *fakeSession) change(f func()) error {
 	return s.when(s.in.ctx, func() bool { f(); return true })
 }
 
-func (s *fakeSession) ID() string        { return s.Name }
-func (s *fakeSession) Pid() int          { return 2 }
-func (s *fakeSession) TTY() bool         { return false }
-func (s *fakeSession) CloseInput() error { return s.change(func() { s.Closed = true }) }
-func (s *fakeSession) Forget() error     { return s.change(func() { delete(s.in.state.Sessions, s.Name) }) }
+func (s *fakeSession) ID() string          { return s.Name }
+func (s *fakeSession) Pid() pidns.ActorPID { return 2 }
+func (s *fakeSession) TTY() bool           { return false }
+func (s *fakeSession) CloseInput() error   { return s.change(func() { s.Closed = true }) }
+func (s *fakeSession) Forget() error       { return s.change(func() { delete(s.in.state.Sessions, s.Name) }) }
 
 func (s *fakeSession) Resize(rows, cols uint16) error {
 	return s.change(func() { s.Note += fmt.Sprintf("%dx%d ", rows, cols) })

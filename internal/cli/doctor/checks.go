@@ -14,6 +14,7 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/cgroup"
 	"github.com/stet-run/stet/internal/host/devnum"
@@ -122,7 +123,7 @@ func ptraceAllowed() error {
 
 // unfiltered fails under a seccomp filter, because only a tracer with none may suspend its tracees'.
 func unfiltered() error {
-	status, err := tracee.ReadStatus(os.Getpid())
+	status, err := tracee.ReadStatus(pidns.Self())
 	if err == nil && status.SeccompFilters > 0 {
 		return errors.New("this process has a seccomp filter, so it cannot make calls in actors")
 	}

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -37,7 +38,7 @@ const (
 // A Past is what the clocks of a process showed at a cut, apart from what the replacements had added.
 type Past struct {
 	Process, Children Usage
-	Threads           map[int]Usage
+	Threads           map[pidns.ActorPID]Usage
 }
 
 // A Process is what is known of a restored one.
@@ -48,7 +49,7 @@ type Process struct {
 	// Places describes its own threads.
 	Places []ThreadPlace
 	// Unreaped has the past of each child by its id, with that of all its descendants.
-	Unreaped map[int]Usage
+	Unreaped map[pidns.ActorPID]Usage
 }
 
 // Carry has the clocks of a restored process go on from its past. Those of one that has no room for that start afresh.
@@ -125,16 +126,16 @@ func carry(p *tracee.Process, saved Process) error {
 }
 
 // entries returns the table of the process with that id, given the last one. Those that matter most come first.
-func (p Process) entries(pid int, last []entry) (entries []entry) {
+func (p Process) entries(pid pidns.ActorPID, last []entry) (entries []entry) {
 	old := map[uint64]Usage{}
 	for _, e := range last {
 		old[e.Key] = e.Usage
 	}
-	add := func(id, kind int, u Usage) {
-		key := uint64(id<<kindBits | kind)
+	add := func(id pidns.ActorPID, kind int, u Usage) {
+		key := uint64(int(id)<<kindBits | kind)
 		entries = append(entries, entry{key, u.Plus(old[key])})
 	}
-	if _, own := old[uint64(pid<<kindBits|ofProcess)]; !own { // A fork has its parent's table.
+	if _, own := old[uint64(int(pid)<<kindBits|ofProcess)]; !own { // A fork has its parent's table.
 		last = nil
 	}
 	children, gone := childEntries(p.Unreaped, last)

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // A replacement tells which thread runs it without a system call, by three signs. The thread pointer finds an entry. The C library
@@ -16,7 +17,7 @@ import (
 
 // A ThreadPlace is where a thread was at a cut.
 type ThreadPlace struct {
-	Tid int
+	Tid pidns.ActorPID
 	// Pointer is its thread pointer, and ClearTid the address that the kernel clears at its end.
 	Pointer, ClearTid uint64
 	// Stack is the memory that its stack has, or may grow into.
@@ -51,7 +52,7 @@ func threadEntries(threads []ThreadPlace, hasLibrary bool) (entries []entry) {
 		case hasLibrary:
 			place = muslID
 		}
-		signs := Usage{Total: time.Duration(place<<32 | t.Tid), User: time.Duration(t.Stack.Start), System: time.Duration(t.Stack.End)}
+		signs := Usage{Total: time.Duration(place<<32 | int(t.Tid)), User: time.Duration(t.Stack.Start), System: time.Duration(t.Stack.End)}
 		entries = append(entries, entry{1<<pointerBit | t.Pointer, signs})
 	}
 	return append(entries, entry{listedKey, Usage{Total: 1}})

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/detour"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -27,10 +28,10 @@ const (
 
 // childEntries returns those of a parent, given its last table, and the time of the children that have gone uncounted.
 // Those keep an entry until the next restore, for a wait that has yet to return.
-func childEntries(unreaped map[int]Usage, last []entry) (entries []entry, gone Usage) {
+func childEntries(unreaped map[pidns.ActorPID]Usage, last []entry) (entries []entry, gone Usage) {
 	pasts := maps.Clone(unreaped)
 	for _, e := range last {
-		child, past := int(e.Key>>kindBits), Usage{User: e.User, System: e.System}
+		child, past := pidns.ActorPID(e.Key>>kindBits), Usage{User: e.User, System: e.System}
 		if e.Key >= reapedKey || e.Key&(1<<kindBits-1) != ofUnreaped || uint64(e.Total) != e.Key {
 			continue
 		}
@@ -42,7 +43,7 @@ func childEntries(unreaped map[int]Usage, last []entry) (entries []entry, gone U
 		}
 	}
 	for child, past := range pasts {
-		key := uint64(child<<kindBits | ofUnreaped)
+		key := uint64(int(child)<<kindBits | ofUnreaped)
 		past.Total = time.Duration(key)
 		entries = append(entries, entry{key, past})
 	}

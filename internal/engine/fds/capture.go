@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/parallel"
@@ -89,7 +89,7 @@ type capture struct {
 	// byAddress and epollRoots are nil unless the kernel's memory is read.
 	byAddress  map[uint64]*description
 	epollRoots map[*description]uint64
-	byHandlers map[uint64]int // pids, by the kernel's address of their signal handlers
+	byHandlers map[uint64]pidns.ActorPID // pids, by the kernel's address of their signal handlers
 
 	mu        sync.Mutex // guards the rest while descriptions are read in parallel
 	kept      []int      // copies of the actor's descriptors, to close at the end
@@ -205,7 +205,7 @@ func (c *capture) inFlight(fd int) (index int, err error) {
 	c.mu.Lock()
 	c.kept = append(c.kept, fd)
 	c.mu.Unlock()
-	s := &slot{tid: os.Getpid(), fd: fd}
+	s := &slot{tid: pidns.Self(), fd: fd}
 	if s.info, err = ownFdinfo(fd); err != nil {
 		return 0, err
 	}
@@ -365,7 +365,7 @@ func (c *capture) describeAnonymous(d *description, fd int, kind string) (err er
 // addSocket takes over fd.
 func (c *capture) addSocket(d *description, fd int) {
 	d.Kind, d.Socket = KindSocket, d.inode.ino
-	holder := 1
+	holder := pidns.ActorPID(1)
 	if d.slot.table != nil {
 		holder = d.slot.table.proc.NSPid
 	}

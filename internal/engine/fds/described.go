@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -53,7 +54,7 @@ func (r *Restorer) createDescribing() error {
 }
 
 // processOf returns the process that has a thread with that id.
-func (r *Restorer) processOf(tid int) *tracee.Process {
+func (r *Restorer) processOf(tid pidns.ActorPID) *tracee.Process {
 	for _, p := range r.procs {
 		for _, t := range p.Threads {
 			if t.NSTid == tid {

@@ -34,7 +34,7 @@ type family struct {
 }
 
 // ranks remembers where each slot of a large family came in the last cut. It is only a hint.
-type ranks map[[2]int]int
+type ranks map[slotID]int
 
 // largeFamily is the size from which sorting a family by plain insertion is too slow.
 const largeFamily = 64
@@ -135,7 +135,7 @@ func (f *family) sortLarge(last, next ranks) error {
 		d.index = i // until it is numbered
 	}
 	for _, s := range all {
-		next[[2]int{s.tid, s.fd}] = s.desc.index
+		next[s.id()] = s.desc.index
 	}
 	f.waiting = nil
 	return nil
@@ -152,7 +152,7 @@ func (f *family) adoptChain(last ranks) (rest []*slot, err error) {
 	}
 	var chain []*link
 	for _, s := range f.waiting {
-		if rank, ok := last[[2]int{s.tid, s.fd}]; ok {
+		if rank, ok := last[s.id()]; ok {
 			chain = append(chain, &link{slot: s, rank: rank})
 		} else {
 			rest = append(rest, s)

@@ -1,11 +1,12 @@
 package fds
 
 import (
-	"os"
 	"testing"
 
 	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // Between cuts numbers are reopened and duplicated, so that the last cut's ranks mislead.
@@ -42,7 +43,7 @@ func TestGroupFindsSharedDescriptions(t *testing.T) {
 			}
 			var slots []*slot
 			for _, fd := range fds {
-				slots = append(slots, &slot{tid: os.Getpid(), fd: fd})
+				slots = append(slots, &slot{tid: pidns.Self(), fd: fd})
 			}
 			c := capture{Tracker: tracker}
 			if err := c.group(slots); err != nil {

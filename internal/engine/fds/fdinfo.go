@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // An fdinfo is the content of a file in /proc/PID/fdinfo.
@@ -123,10 +125,10 @@ func (f *fields) fail(err error) {
 func userDevice(dev uint64) uint64 { return unix.Mkdev(uint32(dev>>20), uint32(dev&(1<<20-1))) }
 
 // innerPid returns the actor's number from a line such as NSpid, or zero if it has none.
-func innerPid(text, key string) int {
+func innerPid(text, key string) pidns.ActorPID {
 	for line := range linesOf(text, key) {
 		if ids := strings.Fields(line); len(ids) > 1 {
-			pid, _ := strconv.Atoi(ids[len(ids)-1])
+			pid, _ := pidns.Parse[pidns.ActorPID](ids[len(ids)-1])
 			return pid
 		}
 	}

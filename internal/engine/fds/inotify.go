@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fds/notify"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/helper"
@@ -146,7 +147,8 @@ func (c *capture) captureInotifies() error {
 
 // A watchKey identifies a watch outside the volume from cut to cut.
 type watchKey struct {
-	tid, fd, wd int
+	tid    pidns.HostPID
+	fd, wd int
 	inode
 }
 

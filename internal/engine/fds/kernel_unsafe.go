@@ -5,6 +5,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 const (
@@ -13,7 +15,7 @@ const (
 )
 
 // kcmp compares a kernel object of two threads. Its order is arbitrary but lasting.
-func kcmp(tid1, tid2, what, index1, index2 int) (int, error) {
+func kcmp(tid1, tid2 pidns.HostPID, what, index1, index2 int) (int, error) {
 	r, _, errno := unix.RawSyscall6(unix.SYS_KCMP, uintptr(tid1), uintptr(tid2), uintptr(what), uintptr(index1), uintptr(index2), 0)
 	if errno != 0 {
 		return 0, fmt.Errorf("kcmp: %w", errno)

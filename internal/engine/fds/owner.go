@@ -8,13 +8,15 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/script"
 )
 
 // An Owner is who gets SIGIO and SIGURG for a description.
 type Owner struct {
 	// Type and Pid are those of F_SETOWN_EX. Pid is zero if the owner has gone.
-	Type, Pid int
+	Type int
+	Pid  pidns.ActorPID
 	// Signal is that of F_SETSIG.
 	Signal int `cbor:",omitempty"`
 	// UID and EUID are those of whoever set the owner, and limit whom the signal may reach.
@@ -49,21 +51,21 @@ func (c *capture) ownerOf(fd int) (*Owner, error) {
 	case o.Type == ownerGroup:
 		o.Pid = c.innerGroup(int(owner[1]))
 	default:
-		o.Pid = statusID(int(owner[1]), "NSpid:")
+		o.Pid = statusID(pidns.HostPID(owner[1]), "NSpid:")
 	}
 	return o, nil
 }
 
 // statusID returns the actor's number for the thread, or its group, or zero if it has gone.
-func statusID(tid int, key string) int {
-	status, _ := os.ReadFile("/proc/" + strconv.Itoa(tid) + "/status")
+func statusID(tid pidns.HostPID, key string) pidns.ActorPID {
+	status, _ := os.ReadFile("/proc/" + strconv.Itoa(int(tid)) + "/status")
 	return innerPid(string(status), key)
 }
 
 // innerGroup returns the actor's number for a process group, or zero if nothing lives in it.
-func (c *capture) innerGroup(pgid int) int {
+func (c *capture) innerGroup(pgid int) pidns.ActorPID {
 	for _, p := range c.procs {
-		if id, err := unix.Getpgid(p.Pid); err == nil && id == pgid {
+		if id, err := unix.Getpgid(int(p.Pid)); err == nil && id == pgid {
 			return statusID(p.Pid, "NSpgid:")
 		}
 	}

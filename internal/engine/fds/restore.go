@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/script"
@@ -26,7 +27,7 @@ type Restorer struct {
 	sb     *sandbox.Sandbox
 	init   *tracee.Process
 	opener *fileref.Opener
-	procs  map[int]*tracee.Process
+	procs  map[pidns.ActorPID]*tracee.Process
 
 	// copies[i] is this process's descriptor for Descs[i], or -1.
 	copies []int
@@ -59,7 +60,7 @@ func none(n int) []int { return slices.Repeat([]int{-1}, n) }
 // resets the dumpable flag and the parent death signal.
 //
 // Afterwards, closing a file in one of them can drop a lock, and file watchers see all.
-func (r *Restorer) Restore(procs map[int]*tracee.Process) error {
+func (r *Restorer) Restore(procs map[pidns.ActorPID]*tracee.Process) error {
 	r.procs = procs
 	layouts, err := r.layOut()
 	if err != nil {
@@ -149,7 +150,7 @@ func (r *Restorer) create(descs []int, s *script.Script) error {
 }
 
 // OpenEnding opens the entries in /proc of processes that are about to become zombies, whose own many cannot be opened.
-func (r *Restorer) OpenEnding(pids map[int]bool) error {
+func (r *Restorer) OpenEnding(pids map[pidns.ActorPID]bool) error {
 	return r.createFiles(func(d *Desc) bool {
 		pid, entry := r.opener.File(d.File).Process()
 		return pids[pid] && entry != "/stat" // That one is yet to be covered.
@@ -231,7 +232,7 @@ func (r *Restorer) createDeadPidfds() error {
 		}
 	}
 	for _, descs := range byProcess {
-		err := script.WithDoomed(r.init, 0, func(pid int) error {
+		err := script.WithDoomed(r.init, 0, func(pid pidns.ActorPID) error {
 			var s script.Script
 			for _, i := range descs {
 				s.Add("pidfd_open", unix.SYS_PIDFD_OPEN, pid, r.state.Descs[i].Flags&pidfdThread)

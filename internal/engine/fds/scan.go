@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -17,25 +18,34 @@ import (
 // A table is a descriptor table of the stopped tree.
 type table struct {
 	proc  *tracee.Process
-	tid   int // a live thread that has it
-	dir   int // that thread's fdinfo directory
+	tid   pidns.HostPID // a live thread that has it
+	dir   int           // that thread's fdinfo directory
 	slots []*slot
 	// thread and others are as in a Table.
-	thread int
-	others []int
+	thread pidns.ActorPID
+	others []pidns.ActorPID
 	// addresses are those of the slots' descriptions in the kernel, while that is being read.
 	addresses []uint64
 }
 
 // A slot is a descriptor of a table or, for one in flight, of this process.
 type slot struct {
-	table   *table // nil for this process
-	tid, fd int
-	info    fdinfo
-	open    bool
-	long    bool // its fdinfo came from longFiles
-	desc    *description
+	table *table // nil for this process
+	tid   pidns.HostPID
+	fd    int
+	info  fdinfo
+	open  bool
+	long  bool // its fdinfo came from longFiles
+	desc  *description
 }
+
+// A slotID names a descriptor from one cut to the next.
+type slotID struct {
+	tid pidns.HostPID
+	fd  int
+}
+
+func (s *slot) id() slotID { return slotID{s.tid, s.fd} }
 
 func (s *slot) String() string {
 	if s.table == nil {
@@ -95,7 +105,7 @@ func (t *table) comesFrom(p *tracee.Process) bool {
 // slow and serial, so it lists only past the number of descriptors, below which nearly
 // every number is open.
 func (t *table) list() error {
-	proc := "/proc/" + strconv.Itoa(t.tid)
+	proc := "/proc/" + strconv.Itoa(int(t.tid))
 	var st unix.Stat_t
 	err := unix.Stat(proc+"/fd", &st)
 	if err == nil {
@@ -170,7 +180,7 @@ func (c *capture) scan(tables []*table) ([]*slot, error) {
 // longFiles keeps open, from cut to cut, the fdinfo files of large epoll and inotify
 // instances. The kernel formats a newly opened one again and again until its buffer
 // has grown to fit. An fdinfo file does not hold the descriptor that it describes.
-type longFiles map[[2]int]longFile
+type longFiles map[slotID]longFile
 
 type longFile struct {
 	*os.File
@@ -180,7 +190,7 @@ type longFile struct {
 const longFdinfo, mostLongFiles = 16 << 10, 32
 
 func (l longFiles) read(s *slot) (fdinfo, error) {
-	if f, ok := l[[2]int{s.tid, s.fd}]; ok {
+	if f, ok := l[s.id()]; ok {
 		if info, err := readOpenFdinfo(int(f.Fd()), make([]byte, f.size+longFdinfo)); err == nil {
 			s.long = true
 			return info, nil
@@ -199,7 +209,7 @@ func (l *longFiles) update(slots []*slot) {
 		if len(s.info.rest) < longFdinfo || len(next) == mostLongFiles {
 			continue
 		}
-		if key := [2]int{s.tid, s.fd}; s.long {
+		if key := s.id(); s.long {
 			next[key] = longFile{(*l)[key].File, len(s.info.rest)}
 			delete(*l, key)
 		} else if f, err := os.Open(s.table.proc.Path("fdinfo/" + strconv.Itoa(s.fd))); err == nil {

@@ -3,20 +3,24 @@ package fds
 import (
 	"slices"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/kernel"
 )
 
 // An epoll entry for a signalfd listens to the signals of the process that added it, so that process adds it again.
 
 // An Adder is the process that added an [Interest] in a signalfd.
-type Adder struct{ FD, Target, Pid int }
+type Adder struct {
+	FD, Target int
+	Pid        pidns.ActorPID
+}
 
 // noteAdder saves whose signals wake the kernel's epoll entry at item, if the host shows it.
 func (c *capture) noteAdder(d *description, in Interest, item uint64) {
 	var r kernel.Reader
 	handlers := r.Container("sighand_struct", "signalfd_wqh", r.Field("eppoll_entry", r.Field("epitem", item, "pwqlist"), "whead"))
 	if c.byHandlers == nil && r.Err == nil {
-		c.byHandlers = map[uint64]int{}
+		c.byHandlers = map[uint64]pidns.ActorPID{}
 		for _, p := range slices.Backward(c.procs) {
 			var r kernel.Reader
 			c.byHandlers[r.Field("task_struct", r.FindTask(p.Pid), "sighand")] = p.NSPid

@@ -12,6 +12,7 @@
 package fds
 
 import (
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/sockets"
 	"github.com/stet-run/stet/internal/engine/sysv"
@@ -40,20 +41,20 @@ type State struct {
 // A Table is one descriptor table.
 type Table struct {
 	// Pid is one of the processes that share the table.
-	Pid int
+	Pid pidns.ActorPID
 	// Thread, if not 0, is that process's thread which has this table while its first has another.
 	// Others are further such threads, of that process or its parent. Only format 4 has these.
-	Thread int   `cbor:",omitempty"`
-	Others []int `cbor:",omitempty"`
+	Thread pidns.ActorPID   `cbor:",omitempty"`
+	Others []pidns.ActorPID `cbor:",omitempty"`
 	// Slots are in order of number.
 	Slots []Slot
 }
 
 // SecondTables numbers, from 1 on, the table of each thread that does not have that of its process's first.
-func (s *State) SecondTables() map[int]int {
-	numbers := map[int]int{}
+func (s *State) SecondTables() map[pidns.ActorPID]int {
+	numbers := map[pidns.ActorPID]int{}
 	for i, t := range s.Tables {
-		for _, tid := range append([]int{t.Thread}, t.Others...) {
+		for _, tid := range append([]pidns.ActorPID{t.Thread}, t.Others...) {
 			if tid != 0 {
 				numbers[tid] = i + 1
 			}
@@ -104,20 +105,20 @@ type Desc struct {
 	Mapped bool  `cbor:",omitempty"`
 	Node   *Node `cbor:",omitempty"`
 
-	Cursor   *Cursor      `cbor:",omitempty"`
-	MapsLine *MapsLine    `cbor:",omitempty"`
-	Text     *TextPlace   `cbor:",omitempty"`
-	File     fileref.ID   `cbor:",omitempty"`
-	Pipe     *PipeEnd     `cbor:",omitempty"`
-	Socket   uint64       `cbor:",omitempty"` // its inode in State.Sockets
-	Terminal *TerminalEnd `cbor:",omitempty"`
-	Epoll    []Interest   `cbor:",omitempty"`
-	Adders   []Adder      `cbor:",omitempty"`
-	Eventfd  *Eventfd     `cbor:",omitempty"`
-	Timerfd  *Timerfd     `cbor:",omitempty"`
-	Signals  uint64       `cbor:",omitempty"` // a signalfd's mask
-	Pid      int          `cbor:",omitempty"` // a pidfd's process; zero if it has been reaped
-	Reaped   uint64       `cbor:",omitempty"` // and then, a number for that process
-	Inotify  *Inotify     `cbor:",omitempty"`
-	Queue    fileref.Path `cbor:",omitempty"`
+	Cursor   *Cursor        `cbor:",omitempty"`
+	MapsLine *MapsLine      `cbor:",omitempty"`
+	Text     *TextPlace     `cbor:",omitempty"`
+	File     fileref.ID     `cbor:",omitempty"`
+	Pipe     *PipeEnd       `cbor:",omitempty"`
+	Socket   uint64         `cbor:",omitempty"` // its inode in State.Sockets
+	Terminal *TerminalEnd   `cbor:",omitempty"`
+	Epoll    []Interest     `cbor:",omitempty"`
+	Adders   []Adder        `cbor:",omitempty"`
+	Eventfd  *Eventfd       `cbor:",omitempty"`
+	Timerfd  *Timerfd       `cbor:",omitempty"`
+	Signals  uint64         `cbor:",omitempty"` // a signalfd's mask
+	Pid      pidns.ActorPID `cbor:",omitempty"` // a pidfd's process; zero if it has been reaped
+	Reaped   uint64         `cbor:",omitempty"` // and then, a number for that process
+	Inotify  *Inotify       `cbor:",omitempty"`
+	Queue    fileref.Path   `cbor:",omitempty"`
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fds/tty"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -30,9 +31,9 @@ type Terminal struct {
 	Queues                    tty.Queues
 	Columns                   tty.Columns `cbor:",omitempty"`
 	// Session is the one that it controls, or zero. Foreground is zero if that group is empty.
-	Session, Foreground int `cbor:",omitempty"`
+	Session, Foreground pidns.ActorPID `cbor:",omitempty"`
 	// Detached are the processes of Session that have no controlling terminal.
-	Detached []int `cbor:",omitempty"`
+	Detached []pidns.ActorPID `cbor:",omitempty"`
 }
 
 // A TerminalEnd is a description of a terminal.
@@ -191,14 +192,14 @@ func (c *capture) captureControl(t *Terminal, master int) error {
 	}
 	t.Foreground = c.innerGroup(int(pgid))
 	for _, p := range c.procs {
-		if id, err := unix.Getsid(p.Pid); err != nil || id != int(sid) {
+		if id, err := unix.Getsid(int(p.Pid)); err != nil || id != int(sid) {
 			continue
 		}
-		if p.Tgid == int(sid) {
+		if p.Tgid == pidns.HostPID(sid) {
 			t.Session = p.NSPid
 			continue
 		}
-		proc, err := procfs.NewProc(p.Pid)
+		proc, err := procfs.NewProc(int(p.Pid))
 		if err != nil {
 			return err
 		}

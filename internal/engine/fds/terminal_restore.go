@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fds/tty"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -86,7 +87,7 @@ func (r *Restorer) createTerminal(i, number int) error {
 // AdoptTerminal gives p, which has just become the leader of the session sid, that
 // session's controlling terminal, if it has one. Other members can only inherit
 // it, so p must not have forked them yet.
-func (r *Restorer) AdoptTerminal(p *tracee.Process, sid int) error {
+func (r *Restorer) AdoptTerminal(p *tracee.Process, sid pidns.ActorPID) error {
 	for _, t := range r.state.Terminals {
 		if t.Session == sid {
 			return controlTerminal(p, t.Index, "take the controlling terminal", unix.TIOCSCTTY, 0)

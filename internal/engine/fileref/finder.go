@@ -211,7 +211,7 @@ func (s *search) missingOn(dev uint64) (n int) {
 }
 
 func (s *search) searchMounts() error {
-	mounts, err := procfs.GetProcMounts(s.sb.Pid())
+	mounts, err := procfs.GetProcMounts(int(s.sb.Pid()))
 	if err != nil {
 		return err
 	}

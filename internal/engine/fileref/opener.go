@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -142,12 +143,12 @@ func (o *Opener) withStandIn(f File, use func(dir, entry string) error) error {
 	}
 	o.standIn.Lock()
 	defer o.standIn.Unlock()
-	pid, _ := strconv.Atoi(cmp.Or(m[2], m[1]))
-	with := func(pid int) error {
-		return script.WithDoomed(o.init, pid, func(pid int) error {
-			dir := "/proc/" + strconv.Itoa(pid)
+	pid, _ := pidns.Parse[pidns.ActorPID](cmp.Or(m[2], m[1]))
+	with := func(pid pidns.ActorPID) error {
+		return script.WithDoomed(o.init, pid, func(pid pidns.ActorPID) error {
+			dir := "/proc/" + strconv.Itoa(int(pid))
 			if m[2] != "" {
-				dir += "/task/" + strconv.Itoa(pid)
+				dir += "/task/" + strconv.Itoa(int(pid))
 			}
 			return use(dir, m[3])
 		})

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
@@ -87,12 +88,12 @@ type Look struct {
 func lookOf(st *unix.Stat_t) *Look { return &Look{st.Mode & 0o777, st.Mtim} }
 
 // Process returns the pid and the rest of the path if f is an entry in /proc of a process that had not been reaped.
-func (f File) Process() (pid int, entry string) {
+func (f File) Process() (pid pidns.ActorPID, entry string) {
 	m := processEntry.FindStringSubmatch(string(f.Path))
 	if m == nil || f.Dead {
 		return 0, ""
 	}
-	pid, _ = strconv.Atoi(m[1])
+	pid, _ = pidns.Parse[pidns.ActorPID](m[1])
 	return pid, strings.TrimPrefix(m[0], "/proc/"+m[1])
 }
 

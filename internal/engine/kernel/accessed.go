@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // The bits of an entry in a page table.
@@ -27,7 +28,7 @@ var topShift = sync.OnceValue(func() uint {
 
 // Accessed passes visit, in order, the pages that the thread tid has read or written since their bits were last cleared. It reads
 // at most so many tables. Those may change under it while the process runs, so the answer is good only as a hint.
-func (r *Reader) Accessed(tid, tables int, visit func(page.Range)) {
+func (r *Reader) Accessed(tid pidns.HostPID, tables int, visit func(page.Range)) {
 	m, err := direct()
 	if r.Err == nil {
 		r.Err = err

@@ -4,12 +4,14 @@ import (
 	"fmt"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // Task copies the task_struct of the thread with the host's id tid. The address that
 // it had in an earlier copy, or 0, saves the search. Unless the thread is stopped or
 // asleep, the copy may not be of one instant.
-func (r *Reader) Task(tid int, earlier uint64) Struct {
+func (r *Reader) Task(tid pidns.HostPID, earlier uint64) Struct {
 	if earlier != 0 && r.Err == nil {
 		if t := r.Struct("task_struct", earlier); r.Err == nil && t.Number("pid") == uint64(tid) && t.Number("exit_state") == 0 {
 			return t
@@ -24,8 +26,8 @@ func (r *Reader) Task(tid int, earlier uint64) Struct {
 }
 
 // FindTask returns the address of the task_struct of the thread with the host's id tid.
-func (r *Reader) FindTask(tid int) uint64 {
-	fd, err := unix.PidfdOpen(tid, unix.PIDFD_THREAD)
+func (r *Reader) FindTask(tid pidns.HostPID) uint64 {
+	fd, err := unix.PidfdOpen(int(tid), unix.PIDFD_THREAD)
 	if err != nil {
 		if r.Err == nil {
 			r.Err = fmt.Errorf("find thread %d: %w", tid, err)
@@ -58,6 +60,6 @@ func (r *Reader) Registers(task Struct) Struct {
 }
 
 // LastPid returns the last id that the pid namespace of a task's children has handed out.
-func (r *Reader) LastPid(task Struct) int {
-	return int(task.Follow("nsproxy", "nsproxy").Follow("pid_ns_for_children", "pid_namespace").Number("idr.idr_next")) - 1
+func (r *Reader) LastPid(task Struct) pidns.ActorPID {
+	return pidns.ActorPID(task.Follow("nsproxy", "nsproxy").Follow("pid_ns_for_children", "pid_namespace").Number("idr.idr_next")) - 1
 }

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // harmless calls change no mapping, and wait for each page that they touch.
@@ -38,7 +39,7 @@ var harmless = func() (set [512]bool) {
 
 // Admit is a [tracee.Gate]. It loads the pages that a call is about to unmap or discard. It
 // refuses the calls that concern a whole address space or another process, and all rare ones.
-func (l *Loader) Admit(pid int, nr uint64, args [6]uint64) bool {
+func (l *Loader) Admit(pid pidns.HostPID, nr uint64, args [6]uint64) bool {
 	pass := l.admit(pid, nr, args)
 	if !pass {
 		l.Hurry()
@@ -46,7 +47,7 @@ func (l *Loader) Admit(pid int, nr uint64, args [6]uint64) bool {
 	return pass
 }
 
-func (l *Loader) admit(pid int, nr uint64, args [6]uint64) bool {
+func (l *Loader) admit(pid pidns.HostPID, nr uint64, args [6]uint64) bool {
 	s := l.spaces[pid] // nil if it was loaded at once
 	need := func(addr, size uint64) bool {
 		start := page.Floor(min(addr, top))
@@ -83,10 +84,10 @@ func (l *Loader) admit(pid int, nr uint64, args [6]uint64) bool {
 func NamesMemory(name string) bool { return path.Base(name) == "mem" }
 
 // opensNoMemory reports whether the path at addr in a process is known not to name memory.
-func opensNoMemory(pid int, addr uint64) bool {
+func opensNoMemory(pid pidns.HostPID, addr uint64) bool {
 	name := make([]byte, unix.PathMax)
 	local := []unix.Iovec{{Base: &name[0], Len: unix.PathMax}}
-	n, err := unix.ProcessVMReadv(pid, local, []unix.RemoteIovec{{Base: uintptr(addr), Len: unix.PathMax}}, 0)
+	n, err := unix.ProcessVMReadv(int(pid), local, []unix.RemoteIovec{{Base: uintptr(addr), Len: unix.PathMax}}, 0)
 	if err != nil {
 		return false
 	}

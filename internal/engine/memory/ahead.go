@@ -111,7 +111,7 @@ func (t *Tracker) beginRound() *round {
 
 // leaveShared protects the pages that relatives could borrow, and leaves them owed.
 func (r *round) leaveShared() {
-	slices.SortFunc(r.sweeps, func(v, w sweep) int { return cmp.Or(cmp.Compare(v.id, w.id), v.pid-w.pid) }) // The oldest is likeliest to last.
+	slices.SortFunc(r.sweeps, func(v, w sweep) int { return cmp.Or(cmp.Compare(v.id, w.id), cmp.Compare(v.pid, w.pid)) }) // The oldest is likeliest to last.
 	claims := make([]claim, len(r.sweeps))
 	for i, w := range r.sweeps {
 		claims[i] = claim{w.pagemap, w.saved.Union(w.pending), w.pending}

@@ -4,10 +4,12 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // Dirty returns about how many bytes of memory the running processes have written since the last cut.
-func (t *Tracker) Dirty(pids []int) (n uint64) {
+func (t *Tracker) Dirty(pids []pidns.HostPID) (n uint64) {
 	for _, pid := range t.unarmed(pids) {
 		n += privateSize(pid)
 	}
@@ -22,8 +24,8 @@ func (t *Tracker) Dirty(pids []int) (n uint64) {
 }
 
 // privateSize returns the bytes of a process's own memory, or 0 if it has gone.
-func privateSize(pid int) uint64 {
-	proc, err := procfs.NewProc(pid)
+func privateSize(pid pidns.HostPID) uint64 {
+	proc, err := procfs.NewProc(int(pid))
 	if err != nil {
 		return 0
 	}

@@ -3,10 +3,12 @@ package memory
 import (
 	"errors"
 	"testing"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // Listings returns the mappings of a stopped thread as a cut lists them, and as smaps does.
-func Listings(tid int) (quick, full []Mapping, err error) {
+func Listings(tid pidns.HostPID) (quick, full []Mapping, err error) {
 	listed, err := listMappings(tid, true)
 	for _, v := range listed {
 		if v.Kind == Anonymous {

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -20,7 +21,7 @@ import (
 // A Fork is one step in building a tree, with its processes as the actor numbers them.
 // Unless they share an address space, the child begins with a copy of the parent's.
 type Fork struct {
-	Parent, Child int
+	Parent, Child pidns.ActorPID
 	SameSpace     bool
 }
 
@@ -52,7 +53,7 @@ type Rebuild struct {
 
 	*estate // nil if nothing is shared
 	// bequests holds what is left to do for each process, one for each of its forks that copies memory.
-	bequests map[int][]*bequest
+	bequests map[pidns.ActorPID][]*bequest
 	shares   []share // in the order of the saved address spaces
 	waste    uint64  // at most the bytes that are loaded more than once
 	spared   uint64  // the bytes of saved pages that are not loaded, because they are shared
@@ -144,7 +145,7 @@ func (t *Tracker) planRebuild(ctx context.Context, state *State, site Site, line
 
 // planBequests works out where each plot is mapped, and who inherits it.
 func (b *Rebuild) planBequests(tree *pedigree) {
-	b.bequests = map[int][]*bequest{}
+	b.bequests = map[pidns.ActorPID][]*bequest{}
 	// All sets here are of whole plots.
 	needs := make([]page.Ranges, tree.nodes) // of a node and all that it forks, from the fork at hand on
 	for i, v := range b.views {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/host/cgroup"
 )
 
@@ -99,8 +100,8 @@ func dropFreed(group *cgroup.Group) int64 {
 	return int64(len(shared)) * page.Size
 }
 
-func dropFreedIn(pid int, flags *os.File, stay func(frames []uint64)) error {
-	pidfd, err := unix.PidfdOpen(pid, 0)
+func dropFreedIn(pid pidns.HostPID, flags *os.File, stay func(frames []uint64)) error {
+	pidfd, err := unix.PidfdOpen(int(pid), 0)
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"slices"
 	"sync"
 
@@ -14,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/kernel"
 )
@@ -79,7 +79,7 @@ func recycle(vmas []vma) {
 
 // listMappings returns the mappings of the thread tid, with their flags. Unless it is stopped, the
 // list may lack some, and has neither names nor the identities of files.
-func listMappings(tid int, stopped bool) ([]vma, error) {
+func listMappings(tid pidns.HostPID, stopped bool) ([]vma, error) {
 	in, _ := hostInspector()
 	if in == nil {
 		return readMaps(pidDir(tid) + "/smaps")
@@ -177,7 +177,7 @@ func (in *inspector) verify() error {
 	if err != nil {
 		return err
 	}
-	got, _, err := in.list(os.Getpid())
+	got, _, err := in.list(pidns.Self())
 	if err != nil {
 		return err
 	}
@@ -190,11 +190,11 @@ func (in *inspector) verify() error {
 			return fmt.Errorf("the mapping %+v reads as %+v", w, found)
 		}
 	}
-	return identify(os.Getpid(), overlapping(got, want[0].span()))
+	return identify(pidns.Self(), overlapping(got, want[0].span()))
 }
 
 // list returns the mappings of a thread and, if it is stopped, whether those are all.
-func (in *inspector) list(tid int) (vmas []vma, whole bool, err error) {
+func (in *inspector) list(tid pidns.HostPID) (vmas []vma, whole bool, err error) {
 	fd, err := iterate(in.program.FD(), tid)
 	if err != nil {
 		return nil, false, fmt.Errorf("iterate over mappings: %w", err)
@@ -260,7 +260,7 @@ func (v *vma) complete(r record) {
 }
 
 // identify gives listed mappings their names and backing, with one question for all that have the same.
-func identify(tid int, vmas []vma) error {
+func identify(tid pidns.HostPID, vmas []vma) error {
 	maps, err := openProc(pidDir(tid) + "/maps")
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -176,7 +177,7 @@ func queryMapping(maps int, addr uint64, buf []byte) (backing, error) {
 }
 
 // iterate starts a BPF iterator on one thread, and returns the file of its output.
-func iterate(program, tid int) (int, error) {
+func iterate(program int, tid pidns.HostPID) (int, error) {
 	info := [4]uint32{uint32(tid)}
 	attr := struct {
 		program, target, attach, flags uint32

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -99,7 +100,7 @@ func askKernel(p *tracee.Process, as *AddressSpace) error {
 	return nil
 }
 
-func readLayout(tid int) (l Layout, err error) {
+func readLayout(tid pidns.HostPID) (l Layout, err error) {
 	// A thread's own stat file does not add up the times of all threads.
 	text, err := tracee.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/stat", tid))
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/base/retry"
 )
 
@@ -32,14 +33,14 @@ type Loader struct {
 	err     error // Set before done is closed.
 
 	mu     sync.Mutex
-	spaces map[int]*lazySpace // by the host pid of each of its processes
+	spaces map[pidns.HostPID]*lazySpace // by the host pid of each of its processes
 	all    []*lazySpace
 }
 
 // NewLoader returns a loader that works until ctx ends, and takes the address spaces that
 // have at least so many bytes for it. It repeats, without end, each fetch whose error is passing.
 func NewLoader(ctx context.Context, least uint64, passing func(error) bool) *Loader {
-	l := &Loader{least: least, passing: passing, done: make(chan struct{}), spaces: map[int]*lazySpace{}}
+	l := &Loader{least: least, passing: passing, done: make(chan struct{}), spaces: map[pidns.HostPID]*lazySpace{}}
 	l.ctx, l.fail = context.WithCancelCause(ctx)
 	l.hurried, l.hurry = context.WithCancel(context.Background())
 	return l

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -64,7 +65,7 @@ func stampOf(p *tracee.Process) stamp {
 }
 
 // spaceID returns the id in the stamp of a running process, without waiting for any lock.
-func spaceID(pid int) uint64 {
+func spaceID(pid pidns.HostPID) uint64 {
 	var r kernel.Reader
 	if task := r.FindTask(pid); r.Err == nil {
 		return stampAt(task).id

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/memory"
@@ -134,9 +135,9 @@ func answer(t *testing.T, a *enginetest.Actor, request string) {
 }
 
 // processes returns the host's pid of each live process but init, by the pid that the actor sees.
-func processes(a *enginetest.Actor) map[int]int {
+func processes(a *enginetest.Actor) map[pidns.ActorPID]pidns.HostPID {
 	pids, _ := tracee.Walk(a.Sandbox.Pid())
-	found := map[int]int{}
+	found := map[pidns.ActorPID]pidns.HostPID{}
 	for _, pid := range pids[1:] {
 		if status, err := tracee.ReadStatus(pid); err == nil && status.State != 'Z' {
 			found[status.NSTgid] = pid
@@ -147,8 +148,8 @@ func processes(a *enginetest.Actor) map[int]int {
 
 // eachPage reads the readable pages of a stopped process that want asks for, without
 // the package's help. It leaves out the kernel's mappings and the tracer's scratch.
-func eachPage(t *testing.T, pid int, want func(m *procfs.ProcMap, addr uint64) bool, visit func(m *procfs.ProcMap, addr uint64, p []byte)) {
-	proc, err := procfs.NewProc(pid)
+func eachPage(t *testing.T, pid pidns.HostPID, want func(m *procfs.ProcMap, addr uint64) bool, visit func(m *procfs.ProcMap, addr uint64, p []byte)) {
+	proc, err := procfs.NewProc(int(pid))
 	check(t, err)
 	mappings, err := proc.ProcMaps()
 	check(t, err)

@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // A pedigree is the forks that build a tree. Its nodes are address spaces: init's, and one for each fork.
@@ -24,7 +25,7 @@ type pedigree struct {
 }
 
 type branch struct {
-	pid, childPid int // of the process that forks, and of the one that it makes
+	pid, childPid pidns.ActorPID // of the process that forks, and of the one that it makes
 	parent, child int
 	// pages are those that the parent loads first, by where they are saved.
 	pages map[*view]page.Ranges
@@ -32,7 +33,7 @@ type branch struct {
 
 func newPedigree(state *State, forks []Fork) *pedigree {
 	tree := &pedigree{nodes: 1, inherits: make([]page.Ranges, len(state.Spaces))}
-	nodeOf := map[int]int{} // Init has node 0.
+	nodeOf := map[pidns.ActorPID]int{} // Init has node 0.
 	for _, f := range forks {
 		if nodeOf[f.Child] = nodeOf[f.Parent]; !f.SameSpace {
 			tree.forks = append(tree.forks, branch{f.Parent, f.Child, nodeOf[f.Parent], tree.nodes, map[*view]page.Ranges{}})

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // Processes fork and write one page at random. Rebuilding by the same forks takes no more copies of it than they had.
@@ -12,20 +14,20 @@ func TestARouteNeedsNoMorePagesThanTheFamilyHad(t *testing.T) {
 		var forks []Fork
 		version, next := []int{0}, 1 // by pid, less one
 		for range rapid.IntRange(1, 60).Draw(t, "steps") {
-			switch p := rapid.IntRange(0, len(version)-1).Draw(t, "process"); rapid.IntRange(0, 2).Draw(t, "step") {
+			switch p := pidns.ActorPID(rapid.IntRange(0, len(version)-1).Draw(t, "process")); rapid.IntRange(0, 2).Draw(t, "step") {
 			case 0:
 				version[p], next = next, next+1
 			default:
 				version = append(version, version[p])
-				forks = append(forks, Fork{Parent: p + 1, Child: len(version)})
+				forks = append(forks, Fork{Parent: p + 1, Child: pidns.ActorPID(len(version))})
 			}
 		}
 		state, had := &State{}, map[int]bool{}
 		var holdings []holding
-		for p := 1; p < len(version); p++ {
+		for p := pidns.ActorPID(1); p < pidns.ActorPID(len(version)); p++ {
 			if rapid.IntRange(0, 4).Draw(t, "alive") > 0 {
 				holdings, had[version[p]] = append(holdings, holding{len(state.Spaces), version[p]}), true
-				state.Spaces = append(state.Spaces, AddressSpace{Pids: []int{p + 1}})
+				state.Spaces = append(state.Spaces, AddressSpace{Pids: []pidns.ActorPID{p + 1}})
 			}
 		}
 		tree := newPedigree(state, forks)

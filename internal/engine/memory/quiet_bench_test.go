@@ -2,13 +2,13 @@ package memory_test
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -56,7 +56,7 @@ func BenchmarkRoutineCut(b *testing.B) {
 
 // processorTime returns that of this process and its children, apart from the actor's init.
 func processorTime(a *enginetest.Actor) (sum time.Duration) {
-	pids, _ := tracee.Walk(os.Getpid())
+	pids, _ := tracee.Walk(pidns.Self())
 	actors, _ := tracee.Walk(a.Sandbox.Pid())
 	for _, pid := range pids {
 		const schedulerClock = 2 // as from clock_getcpuclockid(3)

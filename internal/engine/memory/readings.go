@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // In a time namespace the vDSO reads the host's clock in a loop, until a sequence count has stayed the same, and then
@@ -109,8 +111,8 @@ func (c code) addition(i int) (addition, bool) {
 }
 
 // VDSOStarts returns where each process, by its id in the actor, has the vDSO's code.
-func (s *State) VDSOStarts() map[int]uint64 {
-	starts := map[int]uint64{}
+func (s *State) VDSOStarts() map[pidns.ActorPID]uint64 {
+	starts := map[pidns.ActorPID]uint64{}
 	for _, space := range s.Spaces {
 		if i := slices.IndexFunc(space.Mappings, isVDSOCode); i >= 0 {
 			for _, pid := range space.Pids {

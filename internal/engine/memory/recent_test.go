@@ -27,7 +27,7 @@ func TestALoadOnDemandBeginsWithWhatWasRead(t *testing.T) {
 	a.Move()
 	// Nothing else is loaded for an hour, and the program touches nothing meanwhile.
 	for _, pid := range processes(a) {
-		proc, err := procfs.NewProc(pid)
+		proc, err := procfs.NewProc(int(pid))
 		check(t, err)
 		for began, loaded := time.Now(), uint64(0); loaded < 40*256<<10; time.Sleep(time.Millisecond) {
 			status, err := proc.NewStatus()

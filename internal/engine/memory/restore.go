@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -42,7 +43,7 @@ var advice = []struct {
 // the actor sees. They need all capabilities, and their scratch memory must lie
 // outside the saved mappings. System V segments must exist. The processes are
 // tracked afterwards, so the next cut stages only what changes. What a loader that is not nil takes is left to it.
-func (b *Rebuild) Finish(ctx context.Context, procs map[int]*tracee.Process, loader *Loader) (err error) {
+func (b *Rebuild) Finish(ctx context.Context, procs map[pidns.ActorPID]*tracee.Process, loader *Loader) (err error) {
 	if err := b.clearInit(); err != nil {
 		return err
 	}
@@ -78,7 +79,7 @@ type restorer struct {
 	Site
 	proc      *tracee.Process
 	inherited share
-	procs     map[int]*tracee.Process
+	procs     map[pidns.ActorPID]*tracee.Process
 	loader    *Loader
 	// spare is a large range of addresses that nothing uses.
 	spare page.Range

@@ -49,7 +49,7 @@ func extraMemory(t *testing.T, a *enginetest.Actor) int64 {
 func weigh(t *testing.T, a *enginetest.Actor) (sum uint64) {
 	t.Helper()
 	for _, pid := range processes(a) {
-		proc, err := procfs.NewProc(pid)
+		proc, err := procfs.NewProc(int(pid))
 		check(t, err)
 		rollup, err := proc.ProcSMapsRollup()
 		check(t, err)

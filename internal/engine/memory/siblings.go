@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // A parent passes on one version of a page at a time. So siblings that share a version must be forked one after another, or
@@ -14,11 +15,11 @@ import (
 // An Order settles what a saved tree leaves open about its forks. The zero value is the usual one.
 type Order struct {
 	// Turns lists pids in the order in which siblings are made.
-	Turns []int
+	Turns []pidns.ActorPID
 	// Foster, unless it is 0, is the process from which orphans are forked.
-	Foster int
+	Foster pidns.ActorPID
 	// Fosters takes its place for some pids.
-	Fosters map[int]int
+	Fosters map[pidns.ActorPID]pidns.ActorPID
 }
 
 // A Lineage says by which forks a tree can be built.
@@ -26,7 +27,7 @@ type Lineage interface {
 	// Arrange chooses and returns the forks for an order. Only the usual one is sure to have any.
 	Arrange(Order) ([]Fork, error)
 	// Births returns all pids, the oldest first.
-	Births() []int
+	Births() []pidns.ActorPID
 }
 
 const (
@@ -89,7 +90,7 @@ func (a *arranger) refoster() bool {
 		if a.best.tree.waste(p) == 0 {
 			continue
 		}
-		holders := make([][]int, p.versions())
+		holders := make([][]pidns.ActorPID, p.versions())
 		for _, h := range p.holdings {
 			holders[h.version] = append(holders[h.version], a.state.Spaces[h.space].Pids[0])
 		}
@@ -97,7 +98,7 @@ func (a *arranger) refoster() bool {
 			// The deepest are last, and the least likely to be orphans.
 			for _, foster := range slices.Backward(pids[max(len(pids)-mostFosters, 0):]) {
 				order := a.best.order
-				order.Fosters = map[int]int{}
+				order.Fosters = map[pidns.ActorPID]pidns.ActorPID{}
 				maps.Copy(order.Fosters, a.best.order.Fosters)
 				for _, pid := range pids {
 					if pid != foster {
@@ -116,8 +117,8 @@ func (a *arranger) refoster() bool {
 }
 
 // fosters returns 0, and then the processes that are likeliest to have forked orphans: the oldest that share any of the pages.
-func (a *arranger) fosters() []int {
-	shares := map[int]bool{}
+func (a *arranger) fosters() []pidns.ActorPID {
+	shares := map[pidns.ActorPID]bool{}
 	for _, p := range a.patterns {
 		for _, h := range p.holdings {
 			shares[a.state.Spaces[h.space].Pids[0]] = true
@@ -126,7 +127,7 @@ func (a *arranger) fosters() []int {
 	for _, f := range a.best.tree.forks { // A parent may have rewritten all that it passed on.
 		shares[f.pid] = shares[f.pid] || shares[f.childPid] && f.parent != 0
 	}
-	pids := append([]int{0}, slices.DeleteFunc(a.lineage.Births(), func(pid int) bool { return !shares[pid] })...)
+	pids := append([]pidns.ActorPID{0}, slices.DeleteFunc(a.lineage.Births(), func(pid pidns.ActorPID) bool { return !shares[pid] })...)
 	return pids[:min(len(pids), mostFosters)]
 }
 
@@ -143,7 +144,7 @@ func (a *arranger) judge(order Order) (arrangement, error) {
 }
 
 // try takes other turns if they are better than the best so far.
-func (a *arranger) try(turns []int) bool {
+func (a *arranger) try(turns []pidns.ActorPID) bool {
 	order := a.best.order
 	order.Turns = turns
 	return a.tryOrder(order)
@@ -168,7 +169,7 @@ func (a *arranger) improve() bool {
 		}
 		wants, _ := tree.wants(p.holdings)
 		for version := range p.versions() {
-			var together, others []int
+			var together, others []pidns.ActorPID
 			var first, last int
 			for _, f := range tree.forks {
 				if w := wants[f.child]; !w.has(version) || w.size() > 1 {

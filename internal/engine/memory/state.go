@@ -2,6 +2,7 @@ package memory
 
 import (
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
 )
 
@@ -20,7 +21,7 @@ type State struct {
 // An AddressSpace is everything that processes share under CLONE_VM.
 type AddressSpace struct {
 	// Pids lists its processes as the actor numbers them. The first one restores it.
-	Pids []int
+	Pids []pidns.ActorPID
 	// Space holds its private pages at their addresses. An absent page shows the file, or zeros.
 	Space    string
 	Mappings []Mapping

@@ -34,6 +34,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/cgroup"
 	"github.com/stet-run/stet/internal/host/stage"
@@ -61,7 +62,7 @@ type Tracker struct {
 
 	stage  *stage.Stage
 	cgroup *cgroup.Group
-	spaces map[int]*space // by the host pid of one of its processes
+	spaces map[pidns.HostPID]*space // by the host pid of one of its processes
 	// ended names the spaces whose processes have exited since the last cut.
 	ended []string
 	// allowance is how much extra memory the present cut may take. It is what is due, unless overdrawn.
@@ -92,7 +93,7 @@ type attempts struct {
 
 // NewTracker returns a tracker that knows no address space yet.
 func NewTracker(st *stage.Stage, group *cgroup.Group) *Tracker {
-	return &Tracker{stage: st, cgroup: group, allowance: stage.DefaultAllowance, due: stage.DefaultAllowance, spaces: map[int]*space{}}
+	return &Tracker{stage: st, cgroup: group, allowance: stage.DefaultAllowance, due: stage.DefaultAllowance, spaces: map[pidns.HostPID]*space{}}
 }
 
 // Close ends the tracking. The actor runs on without it.
@@ -128,7 +129,7 @@ func (t *Tracker) succeed(p *tracee.Process) (*space, error) {
 	return s, nil
 }
 
-func (t *Tracker) drop(pid int) {
+func (t *Tracker) drop(pid pidns.HostPID) {
 	if s := t.spaces[pid]; s != nil {
 		s.close()
 		delete(t.spaces, pid)
@@ -140,8 +141,8 @@ func (t *Tracker) drop(pid int) {
 type space struct {
 	name         string
 	id           uint64 // as in a stamp
-	pid          int
-	tid          int // of a thread that was alive when last seen
+	pid          pidns.HostPID
+	tid          pidns.HostPID // of a thread that was alive when last seen
 	pidfd        int
 	pagemap, mem int
 	uffd         userfault // negative if it is not tracked
@@ -163,7 +164,7 @@ type space struct {
 func openSpace(p *tracee.Process) (*space, error) {
 	s := &space{id: stampOf(p).id, pid: p.Tgid, tid: p.Pid, pidfd: -1, pagemap: -1, mem: -1, uffd: -1}
 	var errs [3]error
-	s.pidfd, errs[0] = unix.PidfdOpen(p.Tgid, 0)
+	s.pidfd, errs[0] = unix.PidfdOpen(int(p.Tgid), 0)
 	s.pagemap, errs[1] = openProc(p.Path("pagemap"))
 	s.mem, errs[2] = openProc(p.Path("mem"))
 	if err := errors.Join(errs[:]...); err != nil {
@@ -198,7 +199,7 @@ func openProc(path string) (int, error) {
 	return fd, nil
 }
 
-func pidDir(pid int) string { return "/proc/" + strconv.Itoa(pid) }
+func pidDir(pid pidns.HostPID) string { return "/proc/" + strconv.Itoa(int(pid)) }
 
 // tracked reports whether any mapping of a process is registered. The actor can
 // have no userfaultfd of its own, and fork and exec leave nothing registered.
@@ -221,7 +222,7 @@ const armAbove = 4 << 20
 
 // WorthArming returns the running processes whose writes are not tracked yet, if they are worth
 // a stop for Arm. Without it, each cut copies all their memory in the pause.
-func (t *Tracker) WorthArming(pids []int) []int {
+func (t *Tracker) WorthArming(pids []pidns.HostPID) []pidns.HostPID {
 	var sum uint64
 	pids = t.unarmed(pids)
 	for _, pid := range pids {
@@ -237,13 +238,13 @@ func (t *Tracker) WorthArming(pids []int) []int {
 }
 
 // unarmed returns those of the running processes for which Arm would do something.
-func (t *Tracker) unarmed(pids []int) []int {
+func (t *Tracker) unarmed(pids []pidns.HostPID) []pidns.HostPID {
 	t.dropExited()
 	armed := map[uint64]bool{}
 	for _, s := range t.spaces {
 		armed[s.id] = armed[s.id] || s.uffd >= 0
 	}
-	return slices.DeleteFunc(slices.Clone(pids), func(pid int) bool {
+	return slices.DeleteFunc(slices.Clone(pids), func(pid pidns.HostPID) bool {
 		if s, id := t.spaces[pid], spaceID(pid); id != 0 && (s == nil || s.id != 0) {
 			return armed[id]
 		}

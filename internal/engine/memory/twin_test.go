@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/base/priority"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
@@ -18,7 +19,7 @@ import (
 )
 
 // awaitTwin returns the pid of the twin that the pause in progress makes, once it is ready.
-func awaitTwin(a *enginetest.Actor) (int, error) {
+func awaitTwin(a *enginetest.Actor) (pidns.HostPID, error) {
 	for began := time.Now(); time.Since(began) < enginetest.Timeout; time.Sleep(time.Millisecond) {
 		orphans, _ := tracee.Children(a.Sandbox.Pid())
 		for _, pid := range orphans {
@@ -50,7 +51,7 @@ func TestLosingTheTwinCostsOnlyTime(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		return unix.Kill(pid, unix.SIGKILL)
+		return unix.Kill(int(pid), unix.SIGKILL)
 	}}, true)
 	check(t, err)
 	compareWithStore(t, a)

@@ -23,7 +23,7 @@ func bufferFrames(t *testing.T, a *enginetest.Actor) int {
 	const present, frame = 1 << 63, 1<<55 - 1
 	frames, count, data := map[uint64]bool{}, 0, make([]byte, page.Size)
 	for _, pid := range processes(a) {
-		proc, err := procfs.NewProc(pid)
+		proc, err := procfs.NewProc(int(pid))
 		check(t, err)
 		mappings, err := proc.ProcMaps()
 		check(t, err)

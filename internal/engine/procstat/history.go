@@ -7,17 +7,18 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // A History is what a restored process's stat file shows of earlier hosts.
 type History struct {
 	_     struct{} `cbor:",toarray"`
-	Pid   int
+	Pid   pidns.ActorPID
 	Start uint64 // In ticks since the boot.
 	Used  ticks
 	// Reaper is the process whose children's time will take in this one's, or 0. It is not saved.
-	Reaper int `cbor:"-"`
+	Reaper pidns.ActorPID `cbor:"-"`
 }
 
 // ticks are user and system time, of a process and then of the children that it has reaped.
@@ -37,7 +38,7 @@ func (h *History) Add(user, system, childUser, childSystem time.Duration) {
 
 // withChildren returns histories to serve, for some that have each reaper before its children.
 func withChildren(histories []History) []History {
-	histories, index := slices.Clone(histories), map[int]int{}
+	histories, index := slices.Clone(histories), map[pidns.ActorPID]int{}
 	for i, h := range histories {
 		index[h.Pid] = i
 	}
@@ -62,8 +63,8 @@ func (t ticks) without(children []History) ticks {
 }
 
 // byReaper groups those of the histories for which keep is true.
-func byReaper(histories []History, keep func(History) bool) map[int][]History {
-	children := map[int][]History{}
+func byReaper(histories []History, keep func(History) bool) map[pidns.ActorPID][]History {
+	children := map[pidns.ActorPID][]History{}
 	for _, h := range histories {
 		if keep(h) {
 			children[h.Reaper] = append(children[h.Reaper], h)
@@ -73,7 +74,7 @@ func byReaper(histories []History, keep func(History) bool) map[int][]History {
 }
 
 // Histories returns what is shown while the processes with these pids and start times are there. Some are of processes that have gone. A nil server has none.
-func (s *Server) Histories(starts map[int]uint64) (shown []History) {
+func (s *Server) Histories(starts map[pidns.ActorPID]uint64) (shown []History) {
 	if s == nil {
 		return nil
 	}
@@ -89,7 +90,7 @@ func historyAt(path string) (h History, ok bool) {
 	var st unix.Statx_t
 	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, &st)
 	n := node(st.Ino)
-	h = History{Pid: n.pid(), Start: n.start(), Reaper: int(st.Atime.Nsec), Used: ticks{st.Blocks, uint64(st.Atime.Sec), uint64(st.Mtime.Sec), uint64(st.Ctime.Sec)}}
+	h = History{Pid: n.pid(), Start: n.start(), Reaper: pidns.ActorPID(st.Atime.Nsec), Used: ticks{st.Blocks, uint64(st.Atime.Sec), uint64(st.Mtime.Sec), uint64(st.Ctime.Sec)}}
 	return h, err == nil && st.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0
 }
 

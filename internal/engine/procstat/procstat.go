@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/helper"
 	"github.com/stet-run/stet/internal/host/devnum"
 	"github.com/stet-run/stet/internal/host/sandbox"
@@ -28,11 +29,11 @@ type node uint64
 
 const pidBits = 22
 
-func (n node) pid() int      { return int(n & (1<<pidBits - 1)) }
-func (n node) start() uint64 { return uint64(n >> pidBits) }
+func (n node) pid() pidns.ActorPID { return pidns.ActorPID(n & (1<<pidBits - 1)) }
+func (n node) start() uint64       { return uint64(n >> pidBits) }
 
 // Start returns the start time that the actor sees for its process pid, in ticks. own is the one that the caller sees.
-func Start(sb *sandbox.Sandbox, pid int, own uint64) uint64 {
+func Start(sb *sandbox.Sandbox, pid pidns.ActorPID, own uint64) uint64 {
 	start := own + uint64(sb.BootOffset()/sandbox.Tick)
 	_ = sb.InProc(func(dir string) error { // A sandbox that is gone has no history.
 		if h, ok := historyAt(fmt.Sprintf("%s/root/proc/%d/stat", dir, pid)); ok {

@@ -10,6 +10,8 @@ import (
 	"strconv"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // The FUSE libraries cannot take over a connection that another process has begun, so this file
@@ -35,8 +37,8 @@ type Server struct {
 	owner     uint32
 	histories []History
 	served    map[node]History
-	children  map[int][]History // By reaper, those that were there at its last reading.
-	lines     map[uint64][]byte // What each open file has last read from its start.
+	children  map[pidns.ActorPID][]History // By reaper, those that were there at its last reading.
+	lines     map[uint64][]byte            // What each open file has last read from its start.
 	done      chan struct{}
 }
 
@@ -142,9 +144,9 @@ func (s *Server) attributes(n node) []byte {
 // line returns the content of a file for a reader, or nil if its process has gone.
 func (s *Server) line(n node, uid uint32) []byte {
 	s.children[n.pid()] = slices.DeleteFunc(s.children[n.pid()], func(child History) bool {
-		return errors.Is(unix.Faccessat(s.proc, strconv.Itoa(child.Pid), unix.F_OK, 0), unix.ENOENT)
+		return errors.Is(unix.Faccessat(s.proc, strconv.Itoa(int(child.Pid)), unix.F_OK, 0), unix.ENOENT)
 	})
-	fd, err := unix.Openat(s.proc, strconv.Itoa(n.pid())+"/stat", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	fd, err := unix.Openat(s.proc, strconv.Itoa(int(n.pid()))+"/stat", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil
 	}

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -129,7 +130,7 @@ func Steps(steps ...func() error) error {
 
 // WithDoomed calls f while parent has a child with the id pid, or any free id if that is
 // zero. Then it kills and reaps the child, so that whatever f opened of it is left dangling.
-func WithDoomed(parent *tracee.Process, pid int, f func(pid int) error) error {
+func WithDoomed(parent *tracee.Process, pid pidns.ActorPID, f func(pid pidns.ActorPID) error) error {
 	child, err := parent.Threads[0].Clone(0, pid) // with no signal at its exit
 	if err != nil {
 		return fmt.Errorf("make a stand-in for a dead process: %w", err)

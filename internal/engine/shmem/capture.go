@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -48,7 +49,7 @@ func (t *Tracker) Begin() *Set { return &Set{tracker: t, byKey: map[key]ID{}} }
 // Ahead stages what has changed in the objects that the running processes hold,
 // so that the pause has little to copy. It is only a head start: what it misses,
 // Capture finds. A cut or Close must follow.
-func (t *Tracker) Ahead(ctx context.Context, pids []int) error {
+func (t *Tracker) Ahead(ctx context.Context, pids []pidns.HostPID) error {
 	for _, m := range t.mirrors {
 		m.recent = false
 	}

@@ -134,7 +134,7 @@ func fill(ctx context.Context, init *tracee.Process, fd int, object *Object, m *
 		}
 		err = content.Load(ctx, page.Ranges{window}, func(p []byte, off uint64) error {
 			m.loaded(p, off)
-			n, err := unix.ProcessVMWritev(init.Pid, []unix.Iovec{{Base: &p[0], Len: uint64(len(p))}},
+			n, err := unix.ProcessVMWritev(int(init.Pid), []unix.Iovec{{Base: &p[0], Len: uint64(len(p))}},
 				[]unix.RemoteIovec{{Base: uintptr(addr + off - window.Start), Len: len(p)}}, 0)
 			if err == nil && n < len(p) {
 				err = unix.ENOMEM

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/nscall"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -60,7 +61,7 @@ func (s *Set) addSegment(id int, desc *unix.SysvShmDesc) error {
 		if err != nil {
 			return fmt.Errorf("shmat: %w", err)
 		}
-		_, err = s.AddLink(mapLink(os.Getpid(), address(view), desc.Segsz))
+		_, err = s.AddLink(mapLink(pidns.Self(), address(view), desc.Segsz))
 		if err := errors.Join(err, unix.SysvShmDetach(view)); err != nil {
 			return err
 		}
@@ -75,7 +76,7 @@ func (s *Set) addSegment(id int, desc *unix.SysvShmDesc) error {
 	return nil
 }
 
-func mapLink(pid int, addr, size uint64) string {
+func mapLink(pid pidns.HostPID, addr, size uint64) string {
 	return fmt.Sprintf("/proc/%d/map_files/%x-%x", pid, addr, addr+page.Ceil(size))
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/nscall"
 	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -34,7 +35,7 @@ type capture struct {
 	sb      *sandbox.Sandbox
 	procs   []*tracee.Process
 	diag    diagSocket
-	nsPids  map[int]int // by host pid
+	nsPids  map[pidns.HostPID]pidns.ActorPID // by host pid
 	files   Files
 	shield  nscall.Shield
 	carry   *Carry
@@ -42,10 +43,10 @@ type capture struct {
 
 	state    State
 	todo     []Socket
-	holders  map[uint64]int // by inode
-	inFlight map[uint64]int // our descriptors for sockets that were found in queues
-	queued   atomic.Int64   // bytes saved so far
-	charged  atomic.Int64   // those of them that count against the memory limit
+	holders  map[uint64]pidns.ActorPID // by inode
+	inFlight map[uint64]int            // our descriptors for sockets that were found in queues
+	queued   atomic.Int64              // bytes saved so far
+	charged  atomic.Int64              // those of them that count against the memory limit
 	lastID   uint64
 	scratch  []byte
 
@@ -85,7 +86,7 @@ func (t *Tracker) Capture(sb *sandbox.Sandbox, procs []*tracee.Process, socks []
 	}
 	c := &capture{
 		Tracker: t, sb: sb, procs: procs, files: files, lastID: firstCapturedID, shield: procs[0].Shield, carry: carry, relayed: map[uint64]End{},
-		nsPids: map[int]int{}, holders: map[uint64]int{}, inFlight: map[uint64]int{},
+		nsPids: map[pidns.HostPID]pidns.ActorPID{}, holders: map[uint64]pidns.ActorPID{}, inFlight: map[uint64]int{},
 		dumps: map[kind][]inetEntry{},
 	}
 	for _, p := range procs {
@@ -294,14 +295,14 @@ func (c *capture) innerID(id uint32) int {
 }
 
 func (c *capture) innerCreds(u *unix.Ucred) Creds {
-	return Creds{Pid: c.nsPids[int(u.Pid)], UID: c.innerID(u.Uid), GID: c.innerID(u.Gid)}
+	return Creds{Pid: c.nsPids[pidns.HostPID(u.Pid)], UID: c.innerID(u.Uid), GID: c.innerID(u.Gid)}
 }
 
 // A BacklogError is a passing obstacle that one process will clear by accepting
 // or reading. It helps to stop that process a little after the others.
 type BacklogError struct {
 	// Pid is the host's id of the process.
-	Pid int
+	Pid pidns.HostPID
 	err error
 }
 

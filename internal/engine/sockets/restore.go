@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/nscall"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
@@ -20,7 +21,7 @@ const patience = 20 * time.Second
 // Restored holds the sockets of a restore until the actor has them.
 type Restored struct {
 	sb     *sandbox.Sandbox
-	procs  map[int]*tracee.Process
+	procs  map[pidns.ActorPID]*tracee.Process
 	state  *State
 	tcp    []*TCP // those of the state, as they are to be restored
 	lastID uint64
@@ -39,7 +40,7 @@ type Restored struct {
 //
 // The sockets block, and are complete only after Fill. Connections to the outside are reset,
 // unless the cut had a [Carry] and arrive is not nil. That takes over the worker's ends of them.
-func Restore(sb *sandbox.Sandbox, st *State, procs map[int]*tracee.Process, arrive func([]End)) (*Restored, error) {
+func Restore(sb *sandbox.Sandbox, st *State, procs map[pidns.ActorPID]*tracee.Process, arrive func([]End)) (*Restored, error) {
 	r := &Restored{
 		sb: sb, procs: procs, state: st, spares: map[kind][]int{}, made: map[kind]int{}, lastID: firstRestoredID,
 		fds: map[uint64]int{}, unix: map[uint64]*Unix{}, files: map[uint64]int{}, peers: map[uint64]uint64{},

@@ -19,6 +19,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
 )
 
@@ -33,7 +34,7 @@ type Socket struct {
 	// FD is the worker's copy. It remains the caller's.
 	FD int
 	// NSPid is a process that holds the socket.
-	NSPid int
+	NSPid pidns.ActorPID
 }
 
 // State is every socket of an actor at one cut.
@@ -73,7 +74,8 @@ type Option struct {
 
 // Creds are a process's ids as the actor sees them. Pid is 0 if it has gone.
 type Creds struct {
-	Pid, UID, GID int
+	Pid      pidns.ActorPID
+	UID, GID int
 	// Groups are the supplementary ones that SO_PEERGROUPS gives, as an array of gid_t.
 	Groups cbor.ByteString `cbor:",omitempty"`
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -272,7 +273,7 @@ func (c *capture) lastWrite(fd int, u *unixSocket, off, n int) (int, error) {
 }
 
 // savePassed takes over a descriptor in flight to the process.
-func (c *capture) savePassed(fd, nsPid int) (Passed, error) {
+func (c *capture) savePassed(fd int, nsPid pidns.ActorPID) (Passed, error) {
 	var st unix.Stat_t
 	if err := unix.Fstat(fd, &st); err != nil {
 		unix.Close(fd)

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/nscall"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
@@ -50,13 +51,13 @@ func CaptureUnlinked(sb *sandbox.Sandbox, init *tracee.Process, name string, fd 
 		return nil, fmt.Errorf("open an unlinked message queue: %w", err)
 	}
 	defer unix.Close(both)
-	ns, q := &namespace{sb: sb, procs: map[int]*tracee.Process{1: init}}, &POSIXQueue{Name: []byte(name)}
+	ns, q := &namespace{sb: sb, procs: map[pidns.ActorPID]*tracee.Process{1: init}}, &POSIXQueue{Name: []byte(name)}
 	return q, ns.savePOSIXQueue(q, both)
 }
 
 // WithUnlinked restores queues from [CaptureUnlinked], lets open find them, and unlinks them.
 func WithUnlinked(sb *sandbox.Sandbox, init *tracee.Process, queues []*POSIXQueue, open func() error) error {
-	ns := &namespace{sb: sb, procs: map[int]*tracee.Process{1: init}}
+	ns := &namespace{sb: sb, procs: map[pidns.ActorPID]*tracee.Process{1: init}}
 	if len(queues) == 0 {
 		return open()
 	}

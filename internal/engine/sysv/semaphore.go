@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -17,14 +18,17 @@ type SemaphoreSet struct {
 	Object
 	Values []uint16
 	// Pids holds the last process to change each one, or 0 if that has gone.
-	Pids []int
+	Pids []pidns.ActorPID
 	// Used says that sem_otime is set, which programs take to mean "initialised".
 	Used  bool   `cbor:",omitempty"`
 	Undos []Undo `cbor:",omitempty"`
 }
 
 // An Undo is what the exit of a process will add to one semaphore.
-type Undo struct{ Pid, Index, Amount int }
+type Undo struct {
+	Pid           pidns.ActorPID
+	Index, Amount int
+}
 
 // undoLists is KCMP_SYSVSEM.
 const undoLists tracee.Resource = 6
@@ -37,7 +41,7 @@ func (ns *namespace) saveSemaphores(st *State, procs []*tracee.Process) error {
 	if err != nil {
 		return fmt.Errorf("list semaphores: %w", err)
 	}
-	pids := map[int]int{}
+	pids := map[pidns.HostPID]pidns.ActorPID{}
 	for _, p := range procs {
 		pids[p.Tgid] = p.NSPid
 	}
@@ -73,13 +77,13 @@ func (ns *namespace) saveSemaphores(st *State, procs []*tracee.Process) error {
 }
 
 // saveValues is given the actor's id for each of the host's.
-func (s *SemaphoreSet) saveValues(n int, pids map[int]int) error {
-	s.Values, s.Pids = make([]uint16, n), make([]int, n)
+func (s *SemaphoreSet) saveValues(n int, pids map[pidns.HostPID]pidns.ActorPID) error {
+	s.Values, s.Pids = make([]uint16, n), make([]pidns.ActorPID, n)
 	_, err := semctl(s.ID, 0, semGetAll, &s.Values[0])
 	for i := 0; i < n && err == nil; i++ {
 		var pid int
 		pid, err = semctl[uint16](s.ID, i, semGetPid, nil)
-		s.Pids[i] = pids[pid]
+		s.Pids[i] = pids[pidns.HostPID(pid)]
 	}
 	if err != nil {
 		return fmt.Errorf("read semaphore set %d: %w", s.ID, err)

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/nscall"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
@@ -47,8 +48,8 @@ type Message struct {
 // A namespace is an actor's IPC namespace, which the calling thread has joined.
 type namespace struct {
 	sb     *sandbox.Sandbox
-	procs  map[int]*tracee.Process // by the pid that the actor sees
-	queued int64                   // bytes set aside for messages so far
+	procs  map[pidns.ActorPID]*tracee.Process // by the pid that the actor sees
+	queued int64                              // bytes set aside for messages so far
 }
 
 // charge counts bytes against the worker's memory for the queues of one cut.
@@ -63,7 +64,7 @@ func (ns *namespace) charge(n int64) error {
 // Capture saves the namespace. Every process of the actor must be stopped and in
 // procs. It runs calls in them only for semaphores, and for a message over the limit.
 func Capture(sb *sandbox.Sandbox, procs []*tracee.Process) (*State, error) {
-	ns, st := &namespace{sb: sb, procs: map[int]*tracee.Process{}}, &State{LastIDs: readLastIDs(procs[0])}
+	ns, st := &namespace{sb: sb, procs: map[pidns.ActorPID]*tracee.Process{}}, &State{LastIDs: readLastIDs(procs[0])}
 	for _, p := range procs {
 		ns.procs[p.NSPid] = p
 	}
@@ -82,7 +83,7 @@ func (st *State) empty() bool {
 
 // Restore fills a new sandbox's namespace. The processes, by the pids that the
 // actor sees, must be stopped and still have init's credentials.
-func Restore(sb *sandbox.Sandbox, st *State, procs map[int]*tracee.Process) error {
+func Restore(sb *sandbox.Sandbox, st *State, procs map[pidns.ActorPID]*tracee.Process) error {
 	if st.empty() {
 		return nil
 	}
@@ -114,7 +115,7 @@ func RestoreLimits(st *State, init *tracee.Process) error {
 	if st == nil {
 		return nil
 	}
-	ns := &namespace{procs: map[int]*tracee.Process{1: init}}
+	ns := &namespace{procs: map[pidns.ActorPID]*tracee.Process{1: init}}
 	return errors.Join(ns.setLimits(st.Limits), ns.setLimits(st.Settings))
 }
 

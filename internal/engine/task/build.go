@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -17,12 +18,12 @@ const lastSignal = 64
 // A Tree is a process tree that is being restored.
 type Tree struct {
 	// Procs holds the live processes by their pids, init included.
-	Procs map[int]*tracee.Process
+	Procs map[pidns.ActorPID]*tracee.Process
 
 	state    *State
-	saved    map[int]*Process
-	threads  map[int]*tracee.Thread
-	tables   map[int]int
+	saved    map[pidns.ActorPID]*Process
+	threads  map[pidns.ActorPID]*tracee.Thread
+	tables   map[pidns.ActorPID]int
 	init     *tracee.Process
 	ceilings []unix.Rlimit
 }
@@ -33,14 +34,14 @@ type Tree struct {
 // It calls founded for each new session before its leader has any child in it, and
 // copying before each [Fork] that copies an address space, which reports whether the child needs any of that.
 // It passes ending the pids of the zombies while they still live.
-func Build(state *State, tables map[int]int, init *tracee.Process, founded func(*tracee.Process) error, copying func(*tracee.Process) (bool, error), ending func(pids map[int]bool) error) (*Tree, error) {
+func Build(state *State, tables map[pidns.ActorPID]int, init *tracee.Process, founded func(*tracee.Process) error, copying func(*tracee.Process) (bool, error), ending func(pids map[pidns.ActorPID]bool) error) (*Tree, error) {
 	steps, err := plan(state.Processes, state.order)
 	if err != nil {
 		return nil, err
 	}
 	tree := &Tree{
-		Procs: map[int]*tracee.Process{initPid: init}, threads: map[int]*tracee.Thread{initPid: init.Threads[0]},
-		state: state, saved: map[int]*Process{}, tables: tables, init: init,
+		Procs: map[pidns.ActorPID]*tracee.Process{initPid: init}, threads: map[pidns.ActorPID]*tracee.Thread{initPid: init.Threads[0]},
+		state: state, saved: map[pidns.ActorPID]*Process{}, tables: tables, init: init,
 	}
 	for _, p := range state.Processes {
 		tree.saved[p.Pid] = p
@@ -61,7 +62,7 @@ func Build(state *State, tables map[int]int, init *tracee.Process, founded func(
 			return nil, fmt.Errorf("build the process tree: %w", err)
 		}
 	}
-	zombies := map[int]bool{}
+	zombies := map[pidns.ActorPID]bool{}
 	for _, p := range state.Processes {
 		zombies[p.Pid] = len(p.Threads) == 0
 	}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/parallel"
@@ -33,12 +34,12 @@ const (
 type capturer struct {
 	state   *State
 	files   *fileref.Table
-	procs   map[int]*Process       // By the host's id.
-	parents map[int]*tracee.Thread // By the host's id of the child.
+	procs   map[pidns.HostPID]*Process       // By the host's id.
+	parents map[pidns.HostPID]*tracee.Thread // By the host's id of the child.
 	threads map[*tracee.Thread]*Thread
 	members []*tracee.Thread // All but init.
 	// earlier is from the last cut, and learnt is for the next.
-	earlier, learnt map[int]*recall
+	earlier, learnt map[pidns.HostPID]*recall
 
 	init      *tracee.Process
 	initCPUs  unix.CPUSet
@@ -53,14 +54,14 @@ type capturer struct {
 func newCapturer(g *tracee.Group, sb *sandbox.Sandbox, memo *Memo) (*capturer, error) {
 	n, procs := len(memo.threads), len(g.Procs)
 	c := &capturer{
-		learnt: make(map[int]*recall, n), state: &State{}, init: g.Procs[0], sb: sb,
-		procs: make(map[int]*Process, procs), parents: make(map[int]*tracee.Thread, procs), threads: make(map[*tracee.Thread]*Thread, n),
+		learnt: make(map[pidns.HostPID]*recall, n), state: &State{}, init: g.Procs[0], sb: sb,
+		procs: make(map[pidns.HostPID]*Process, procs), parents: make(map[pidns.HostPID]*tracee.Thread, procs), threads: make(map[*tracee.Thread]*Thread, n),
 	}
 	var err error
 	c.initOOM, err = readNumber(c.init.Path("oom_score_adj"))
 	c.initLogin = readLogin(c.init)
-	attr, attrErr := unix.SchedGetAttr(c.init.Pid, 0)
-	if err := errors.Join(err, attrErr, unix.SchedGetaffinity(c.init.Pid, &c.initCPUs)); err != nil {
+	attr, attrErr := unix.SchedGetAttr(int(c.init.Pid), 0)
+	if err := errors.Join(err, attrErr, unix.SchedGetaffinity(int(c.init.Pid), &c.initCPUs)); err != nil {
 		return nil, fmt.Errorf("read init: %w", err)
 	}
 	c.initSlice = attr.Runtime
@@ -190,7 +191,7 @@ func (c *capturer) checkSharing(procs []*tracee.Process) error {
 }
 
 // readStat reads what only the stat file tells.
-func (c *capturer) readStat(p *Process, tgid int, exited bool) error {
+func (c *capturer) readStat(p *Process, tgid pidns.HostPID, exited bool) error {
 	stat, err := tracee.ReadStat(tgid)
 	p.Start, p.Executed = procstat.Start(c.sb, p.Pid, uint64(stat.Start)), stat.Flags&forkedOnly == 0
 	if p.ExitSignal = stat.ExitSignal; exited && err == nil {
@@ -350,7 +351,7 @@ func (c *capturer) queryReports(s *script.Script, parent *tracee.Process) {
 
 // LastPid returns the value for [State.LastPid]. If the kernel cannot be read, it briefly
 // opens a descriptor in init, because the content of the file depends on the reader's namespace.
-func LastPid(init *tracee.Process) (pid int, err error) {
+func LastPid(init *tracee.Process) (pid pidns.ActorPID, err error) {
 	var r kernel.Reader
 	if last := r.LastPid(r.Task(init.Pid, init.Threads[0].Address())); r.Err == nil {
 		return last, nil
@@ -360,7 +361,7 @@ func LastPid(init *tracee.Process) (pid int, err error) {
 	fd := s.Add("last pid", unix.SYS_OPEN, lastPidFile, unix.O_RDONLY)
 	s.Try("last pid", func(r tracee.Result) (err error) {
 		if r.Err == nil {
-			pid, err = strconv.Atoi(string(bytes.TrimSpace(text[:r.Value])))
+			pid, err = pidns.Parse[pidns.ActorPID](string(bytes.TrimSpace(text[:r.Value])))
 		}
 		return errors.Join(r.Err, err)
 	}, unix.SYS_READ, fd, text, len(text))
@@ -422,7 +423,7 @@ func (c *capturer) signals(p *tracee.Process) error {
 		}
 		err := reread(&saved.Pending, p.Caller(), true)
 		for _, timer := range saved.Timers {
-			if i := slices.IndexFunc(saved.Threads, func(t *Thread) bool { return t.Tid == int(timer.Thread) }); i >= 0 {
+			if i := slices.IndexFunc(saved.Threads, func(t *Thread) bool { return t.Tid == pidns.ActorPID(timer.Thread) }); i >= 0 {
 				err = errors.Join(err, reread(&saved.Threads[i].Pending, p.Threads[i], false))
 			}
 		}

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -17,22 +18,22 @@ const (
 	schedulerTime             = 2 // The usual kind.
 )
 
-func cpuClock(id int, bits int32) int32 { return ^int32(id)<<3 | bits }
+func cpuClock(id pidns.ActorPID, bits int32) int32 { return ^int32(id)<<3 | bits }
 
-func clockTask(clock int32) int { return int(^(clock >> 3)) }
+func clockTask(clock int32) pidns.ActorPID { return pidns.ActorPID(^(clock >> 3)) }
 
 // clockOwners maps the id of each of p's timers on processor time to the host's id
 // of its task, or to 0 if that is gone. It is nil if the kernel cannot be read.
-func clockOwners(p *tracee.Process) map[int32]int {
+func clockOwners(p *tracee.Process) map[int32]pidns.HostPID {
 	var r kernel.Reader
-	owners := map[int32]int{}
+	owners := map[int32]pidns.HostPID{}
 	for _, k := range r.Task(p.Pid, 0).Follow("signal", "signal_struct").List("posix_timers", "k_itimer", "list") {
 		if int32(k.Number("it_clock")) >= 0 {
 			continue
 		}
 		id, pid := int32(k.Number("it_id")), k.Follow("it.cpu.pid", "pid")
 		if owners[id] = 0; pid.Number("tasks") != 0 {
-			owners[id] = int(r.Number(pid.At("numbers"), 4))
+			owners[id] = pidns.HostPID(r.Number(pid.At("numbers"), 4))
 		}
 	}
 	if r.Err != nil {
@@ -43,7 +44,7 @@ func clockOwners(p *tracee.Process) map[int32]int {
 
 // nameClock notes if the task whose processor time a timer counts is gone. It makes a clock that means
 // "the calling thread" name that thread. Aimed says that the timer was made to signal one thread.
-func (t *Timer) nameClock(p *tracee.Process, owners func() map[int32]int, aimed bool) error {
+func (t *Timer) nameClock(p *tracee.Process, owners func() map[int32]pidns.HostPID, aimed bool) error {
 	if t.Clock == unix.CLOCK_THREAD_CPUTIME_ID {
 		t.Clock = cpuClock(0, clockOfThread|schedulerTime)
 	}
@@ -51,7 +52,7 @@ func (t *Timer) nameClock(p *tracee.Process, owners func() map[int32]int, aimed 
 		return nil
 	}
 	owner, known := owners()[t.ID]
-	name := func(tid int) { t.Clock = cpuClock(tid, clockOfThread|t.Clock&clockKinds) }
+	name := func(tid pidns.ActorPID) { t.Clock = cpuClock(tid, clockOfThread|t.Clock&clockKinds) }
 	switch i := slices.IndexFunc(p.Threads, func(t *tracee.Thread) bool { return t.Tid == owner }); {
 	case known && owner == 0:
 		t.end()
@@ -64,7 +65,7 @@ func (t *Timer) nameClock(p *tracee.Process, owners func() map[int32]int, aimed 
 		t.end()
 	// Only the kernel's memory tells who made the timer. Without that, it must be beyond doubt.
 	case t.Thread != 0:
-		name(int(t.Thread))
+		name(pidns.ActorPID(t.Thread))
 	case aimed:
 		t.end()
 	case len(p.Threads) == 1:

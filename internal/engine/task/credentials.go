@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -53,7 +54,7 @@ func (c *Credentials) query(s, more *script.Script, status tracee.Status) {
 }
 
 // readIDs returns the ids of a thread that cannot be asked. Root is the host's id for the actor's 0.
-func readIDs(tid int, root uint32) (*Credentials, error) {
+func readIDs(tid pidns.HostPID, root uint32) (*Credentials, error) {
 	user, group, err := tracee.ReadIDs(tid)
 	if err != nil {
 		return nil, err

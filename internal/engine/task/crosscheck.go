@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
@@ -39,7 +40,7 @@ func (s *State) CrossCheck(g *tracee.Group, files *fileref.Table, sb *sandbox.Sa
 }
 
 // differ names the first field in which two structures differ.
-func differ[T any](pid int, got, want T) error {
+func differ[T any](pid pidns.ActorPID, got, want T) error {
 	for field, value := range reflect.ValueOf(got).Fields() {
 		if a, b := value.Interface(), reflect.ValueOf(want).FieldByIndex(field.Index).Interface(); !reflect.DeepEqual(a, b) {
 			return fmt.Errorf("cross-check: %s of pid %d is %+v, and when asked %+v", field.Name, pid, a, b)

@@ -5,12 +5,14 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // A Fork is one that Build makes, between processes as the actor numbers them. The number
 // of a helper may be used again once it has ended.
 type Fork struct {
-	Parent, Child int
+	Parent, Child pidns.ActorPID
 	// SameSpace says that the child shares its parent's address space.
 	SameSpace bool
 }
@@ -18,18 +20,18 @@ type Fork struct {
 // An Order settles what a saved tree leaves open about its forks. With the zero value each thread's children keep their order.
 type Order struct {
 	// Turns lists pids in the order in which siblings are made, as far as their sessions allow.
-	Turns []int
+	Turns []pidns.ActorPID
 	// Foster, unless it is 0, forks the orphans that it can, and the sessions that have lost their leaders.
-	Foster int
+	Foster pidns.ActorPID
 	// Fosters takes its place for some pids.
-	Fosters map[int]int
+	Fosters map[pidns.ActorPID]pidns.ActorPID
 }
 
 // Arrange has Build keep to an order, and returns the forks that it will then make.
 func (s *State) Arrange(order Order) (forks []Fork, err error) {
 	s.order = order
 	steps, err := plan(s.Processes, order)
-	sameSpace := map[int]bool{}
+	sameSpace := map[pidns.ActorPID]bool{}
 	for _, p := range s.Processes {
 		sameSpace[p.Pid] = p.Shares&unix.CLONE_VM != 0
 	}
@@ -42,7 +44,7 @@ func (s *State) Arrange(order Order) (forks []Fork, err error) {
 }
 
 // Births returns the pids in the order in which their processes began.
-func (s *State) Births() (pids []int) {
+func (s *State) Births() (pids []pidns.ActorPID) {
 	for _, p := range slices.SortedFunc(slices.Values(s.Processes), func(p, q *Process) int {
 		return cmp.Or(cmp.Compare(p.Start, q.Start), cmp.Compare(p.Pid, q.Pid))
 	}) {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -15,7 +16,7 @@ import (
 // A step is one thing that process pid does in rebuilding a tree.
 type step struct {
 	op       op
-	pid, arg int
+	pid, arg pidns.ActorPID
 }
 
 type op int
@@ -30,19 +31,19 @@ const (
 )
 
 type planner struct {
-	procs    map[int]*Process
+	procs    map[pidns.ActorPID]*Process
 	order    []*Process
-	children map[int][]*Process
-	taken    map[int]bool
-	turns    map[int]int      // By which siblings are sorted.
-	fosters  map[int]*Process // By the pid of an orphan. They may be nil.
+	children map[pidns.ActorPID][]*Process
+	taken    map[pidns.ActorPID]bool
+	turns    map[pidns.ActorPID]int      // By which siblings are sorted.
+	fosters  map[pidns.ActorPID]*Process // By the pid of an orphan. They may be nil.
 
-	home    map[int]int  // For a session without its leader, the parent of a stand-in.
-	birth   map[int]int  // The session that a process must be born in, if it matters.
-	adopted map[int]bool // Processes that a helper in their session forks and orphans.
+	home    map[pidns.ActorPID]pidns.ActorPID // For a session without its leader, the parent of a stand-in.
+	birth   map[pidns.ActorPID]pidns.ActorPID // The session that a process must be born in, if it matters.
+	adopted map[pidns.ActorPID]bool           // Processes that a helper in their session forks and orphans.
 
 	steps   []step
-	exists  map[int]bool
+	exists  map[pidns.ActorPID]bool
 	orphans []*Process // To be forked once their session exists.
 	last    []step
 }
@@ -51,8 +52,8 @@ type planner struct {
 func plan(saved []*Process, order Order) ([]step, error) {
 	init := &Process{Pid: initPid, Session: initPid, Group: initPid}
 	l := &planner{
-		procs: map[int]*Process{initPid: init}, order: saved, children: map[int][]*Process{}, taken: map[int]bool{initPid: true},
-		home: map[int]int{}, birth: map[int]int{}, adopted: map[int]bool{}, exists: map[int]bool{}, turns: map[int]int{},
+		procs: map[pidns.ActorPID]*Process{initPid: init}, order: saved, children: map[pidns.ActorPID][]*Process{}, taken: map[pidns.ActorPID]bool{initPid: true},
+		home: map[pidns.ActorPID]pidns.ActorPID{}, birth: map[pidns.ActorPID]pidns.ActorPID{}, adopted: map[pidns.ActorPID]bool{}, exists: map[pidns.ActorPID]bool{}, turns: map[pidns.ActorPID]int{},
 	}
 	for i, pid := range order.Turns {
 		l.turns[pid] = i
@@ -95,10 +96,10 @@ func (l *planner) inTurn(procs []*Process) []*Process {
 	return procs
 }
 
-func (l *planner) add(op op, pid, arg int) { l.steps = append(l.steps, step{op, pid, arg}) }
+func (l *planner) add(op op, pid, arg pidns.ActorPID) { l.steps = append(l.steps, step{op, pid, arg}) }
 
 // covers reports whether pid is top or a descendant of it.
-func (l *planner) covers(top, pid int) bool {
+func (l *planner) covers(top, pid pidns.ActorPID) bool {
 	for pid != top && pid != initPid {
 		pid = l.procs[pid].Parent
 	}
@@ -108,7 +109,7 @@ func (l *planner) covers(top, pid int) bool {
 // findHomes places the stand-in for each dead session leader. It goes under the deepest
 // process that can only have adopted a member, or else above all members.
 func (l *planner) findHomes() {
-	adopter := map[int]int{}
+	adopter := map[pidns.ActorPID]pidns.ActorPID{}
 	for _, p := range l.order {
 		if l.procs[p.Session] != nil {
 			continue
@@ -133,7 +134,7 @@ func (l *planner) findHomes() {
 
 // findFosters moves each stand-in down to the foster of a member of its session.
 func (l *planner) findFosters(order Order) {
-	l.fosters = map[int]*Process{}
+	l.fosters = map[pidns.ActorPID]*Process{}
 	highest := maps.Clone(l.home)
 	for _, p := range slices.Backward(l.order) {
 		f := l.procs[cmp.Or(order.Fosters[p.Pid], order.Foster)]
@@ -215,7 +216,7 @@ func (l *planner) grow(p *Process) {
 }
 
 // forkerOf returns the member of its session from which an orphan is best forked.
-func (l *planner) forkerOf(orphan *Process) int {
+func (l *planner) forkerOf(orphan *Process) pidns.ActorPID {
 	if f := l.fosters[orphan.Pid]; f != nil && f.Session == l.birth[orphan.Pid] && l.covers(orphan.Parent, f.Pid) && !l.covers(orphan.Pid, f.Pid) {
 		return f.Pid
 	}
@@ -223,14 +224,14 @@ func (l *planner) forkerOf(orphan *Process) int {
 }
 
 // standIn has parent fork a helper that stays until the end.
-func (l *planner) standIn(parent, pid int) {
+func (l *planner) standIn(parent, pid pidns.ActorPID) {
 	l.add(opForkHelper, parent, pid)
 	l.last = append(l.last, step{opRetire, parent, pid})
 	l.exists[pid], l.taken[pid] = true, true
 }
 
-func (l *planner) freePid() int {
-	pid := initPid
+func (l *planner) freePid() pidns.ActorPID {
+	pid := pidns.ActorPID(initPid)
 	for l.taken[pid] {
 		pid++
 	}
@@ -238,7 +239,7 @@ func (l *planner) freePid() int {
 }
 
 // adopt forks p from a member of its session and orphans it, so that it falls to its parent.
-func (l *planner) adopt(p *Process, member int) {
+func (l *planner) adopt(p *Process, member pidns.ActorPID) {
 	helper := l.freePid()
 	l.add(opForkHelper, member, helper)
 	l.add(opFork, helper, p.Pid)
@@ -250,7 +251,7 @@ func (l *planner) adopt(p *Process, member int) {
 
 // joinGroups founds each process group, and then has its members join it.
 func (l *planner) joinGroups() {
-	founded := map[int]bool{}
+	founded := map[pidns.ActorPID]bool{}
 	for _, p := range l.order {
 		if p.Group == p.Session || founded[p.Group] {
 			continue

@@ -6,24 +6,26 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // A model models the rules for parents, sessions and groups. Its methods report whether
 // the real one would allow the call.
 type model struct {
-	procs      map[int]*Process
-	subreapers map[int]bool
+	procs      map[pidns.ActorPID]*Process
+	subreapers map[pidns.ActorPID]bool
 }
 
 func newKernel() *model {
-	return &model{map[int]*Process{initPid: {Pid: initPid, Session: initPid, Group: initPid}}, map[int]bool{}}
+	return &model{map[pidns.ActorPID]*Process{initPid: {Pid: initPid, Session: initPid, Group: initPid}}, map[pidns.ActorPID]bool{}}
 }
 
 func (k *model) any(match func(*Process) bool) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(k.procs)), match)
 }
 
-func (k *model) fork(parent, pid int) bool {
+func (k *model) fork(parent, pid pidns.ActorPID) bool {
 	if k.any(func(p *Process) bool { return p.Pid == pid || p.Session == pid || p.Group == pid }) {
 		return false
 	}
@@ -31,7 +33,7 @@ func (k *model) fork(parent, pid int) bool {
 	return true
 }
 
-func (k *model) setsid(pid int) bool {
+func (k *model) setsid(pid pidns.ActorPID) bool {
 	if k.any(func(p *Process) bool { return p.Group == pid }) {
 		return false
 	}
@@ -39,7 +41,7 @@ func (k *model) setsid(pid int) bool {
 	return true
 }
 
-func (k *model) setpgid(pid, group int) bool {
+func (k *model) setpgid(pid, group pidns.ActorPID) bool {
 	self := k.procs[pid]
 	if self.Session == pid || group != pid && !k.any(func(p *Process) bool { return p.Group == group && p.Session == self.Session }) {
 		return false
@@ -48,7 +50,7 @@ func (k *model) setpgid(pid, group int) bool {
 	return true
 }
 
-func (k *model) exit(pid int) {
+func (k *model) exit(pid pidns.ActorPID) {
 	heir := k.procs[pid].Parent
 	for heir != initPid && !k.subreapers[heir] {
 		heir = k.procs[heir].Parent
@@ -83,7 +85,7 @@ func (k *model) take(s step) bool {
 
 // saved lists the processes as a capture does.
 func (k *model) saved() (list []*Process) {
-	for queue := []int{initPid}; len(queue) > 0; queue = queue[1:] {
+	for queue := []pidns.ActorPID{initPid}; len(queue) > 0; queue = queue[1:] {
 		for _, pid := range slices.Sorted(maps.Keys(k.procs)) {
 			if k.procs[pid].Parent == queue[0] {
 				list, queue = append(list, k.procs[pid]), append(queue, pid)
@@ -103,7 +105,7 @@ func TestPlanRebuildsAnyFamily(t *testing.T) {
 			pid := pids[len(pids)-1-rapid.IntRange(0, len(pids)-1).Draw(t, "pid")]
 			switch action := rapid.SampledFrom([]rune("fffssxxgjr")).Draw(t, "action"); {
 			case action == 'f' || pid == initPid:
-				k.fork(pid, next+2)
+				k.fork(pid, pidns.ActorPID(next+2))
 			case action == 's':
 				k.setsid(pid)
 			case action == 'x':
@@ -111,7 +113,7 @@ func TestPlanRebuildsAnyFamily(t *testing.T) {
 			case action == 'g':
 				k.setpgid(pid, pid)
 			case action == 'j':
-				k.setpgid(pid, k.procs[rapid.SampledFrom(pids).Draw(t, "peer")].Group)
+				k.setpgid(pid, k.procs[pidns.ActorPID(rapid.SampledFrom(pids).Draw(t, "peer"))].Group)
 			default:
 				k.subreapers[pid] = subreapers && !k.subreapers[pid]
 			}
@@ -124,7 +126,7 @@ func TestPlanRebuildsAnyFamily(t *testing.T) {
 			t.Fatalf("one order gives %v, and the usual one %v", err, usual)
 		}
 		// A foster may be of no use, but must never build another family.
-		order.Foster = rapid.SampledFrom(pids).Draw(t, "foster")
+		order.Foster = pidns.ActorPID(rapid.SampledFrom(pids).Draw(t, "foster"))
 		order.Fosters = rapid.MapOf(rapid.SampledFrom(pids), rapid.SampledFrom(pids)).Draw(t, "fosters")
 		if fostered, failure := plan(want, order); failure == nil && rapid.Bool().Draw(t, "fostered") {
 			steps, err = fostered, nil

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/parallel"
@@ -24,18 +25,20 @@ import (
 
 // A Memo keeps one tree's answers from cut to cut. The zero value is empty.
 type Memo struct {
-	threads, learnt map[int]*recall // By the host's id.
+	threads, learnt map[pidns.HostPID]*recall // By the host's id.
 	initCPUs        unix.CPUSet
 }
 
 // Knows reports whether a cut is likely to have no question for the thread with the host's id tid.
-func (m *Memo) Knows(tid int) bool { return m.threads[tid] != nil && m.threads[tid].threadFrom != nil }
+func (m *Memo) Knows(tid pidns.HostPID) bool {
+	return m.threads[tid] != nil && m.threads[tid].threadFrom != nil
+}
 
 // Confirm keeps what the last capture has learnt. Call it once the tree is known to have been still throughout.
 func (m *Memo) Confirm() { m.threads = m.learnt }
 
 // Learn asks the threads with the host's ids tids now, so that a later capture need not.
-func (m *Memo) Learn(g *tracee.Group, sb *sandbox.Sandbox, tids []int) error {
+func (m *Memo) Learn(g *tracee.Group, sb *sandbox.Sandbox, tids []pidns.HostPID) error {
 	c, err := newCapturer(g, sb, m)
 	if err != nil || !readable() {
 		return err
@@ -52,7 +55,7 @@ func (m *Memo) Learn(g *tracee.Group, sb *sandbox.Sandbox, tids []int) error {
 		return err
 	}
 	if m.threads == nil {
-		m.threads = map[int]*recall{}
+		m.threads = map[pidns.HostPID]*recall{}
 	}
 	for _, t := range c.members {
 		m.threads[t.Tid] = c.learnt[t.Tid]

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -67,7 +68,7 @@ func (tree *Tree) EnterDirectories(files *fileref.Opener) error {
 // EnterRoots confines the threads that had changed their root. No file can be opened by
 // its saved path in them afterwards.
 func (tree *Tree) EnterRoots(files *fileref.Opener) error {
-	scripts := map[int]*script.Script{}
+	scripts := map[pidns.ActorPID]*script.Script{}
 	err := tree.eachLive(func(saved *Process, _ *tracee.Process) error {
 		for _, t := range saved.Threads {
 			if t.Directories == nil || t.Directories.Root == 0 {
@@ -275,7 +276,7 @@ func (tree *Tree) setLastPid() error {
 		return err
 	}
 	var s script.Script
-	text := strconv.Itoa(tree.state.LastPid)
+	text := strconv.Itoa(int(tree.state.LastPid))
 	s.Try("last pid", func(r tracee.Result) error {
 		if errors.Is(r.Err, unix.EINVAL) {
 			return nil // This host's pids end sooner, so they start over.

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -35,8 +36,8 @@ func (c *Scheduling) query(s *script.Script) {
 // read fills in what can be had from outside.
 func (c *Scheduling) read(t *tracee.Thread, initCPUs *unix.CPUSet, initSlice uint64) error {
 	var cpus unix.CPUSet
-	attr, err := unix.SchedGetAttr(t.Tid, 0)
-	if err = errors.Join(err, unix.SchedGetaffinity(t.Tid, &cpus)); err != nil {
+	attr, err := unix.SchedGetAttr(int(t.Tid), 0)
+	if err = errors.Join(err, unix.SchedGetaffinity(int(t.Tid), &cpus)); err != nil {
 		return fmt.Errorf("scheduling of pid %d: %w", t.NSTid, err)
 	}
 	c.Policy, c.Flags, c.Nice, c.Priority = attr.Policy, attr.Flags&unix.SCHED_FLAG_RESET_ON_FORK, attr.Nice, attr.Priority
@@ -59,10 +60,10 @@ func (c *Scheduling) apply(s *script.Script, t *tracee.Thread) error {
 	if c.IOPriority>>classShift != 0 {
 		s.Add("I/O priority", unix.SYS_IOPRIO_SET, ioprioWhoProcess, 0, c.IOPriority)
 	}
-	err := unix.SchedSetAttr(t.Tid, &unix.SchedAttr{Policy: c.Policy, Flags: c.Flags, Nice: c.Nice, Priority: c.Priority, Runtime: c.Slice}, 0)
+	err := unix.SchedSetAttr(int(t.Tid), &unix.SchedAttr{Policy: c.Policy, Flags: c.Flags, Nice: c.Nice, Priority: c.Priority, Runtime: c.Slice}, 0)
 	if errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EPERM) {
 		slog.Warn("a restored thread has the usual scheduling policy, because this host refuses its own", "tid", t.NSTid, "was", c.Policy)
-		err = unix.SchedSetAttr(t.Tid, &unix.SchedAttr{Flags: c.Flags, Nice: c.Nice}, 0)
+		err = unix.SchedSetAttr(int(t.Tid), &unix.SchedAttr{Flags: c.Flags, Nice: c.Nice}, 0)
 	}
 	if err != nil {
 		return fmt.Errorf("scheduling of pid %d: %w", t.NSTid, err)
@@ -74,7 +75,7 @@ func (c *Scheduling) apply(s *script.Script, t *tracee.Thread) error {
 	for _, cpu := range c.CPUs {
 		cpus.Set(cpu)
 	}
-	err = unix.SchedSetaffinity(t.Tid, &cpus)
+	err = unix.SchedSetaffinity(int(t.Tid), &cpus)
 	if errors.Is(err, unix.EINVAL) {
 		slog.Warn("a restored thread may run on any processor, because this host has none of those it chose", "tid", t.NSTid, "cpus", c.CPUs)
 		return nil
@@ -94,7 +95,7 @@ func queryLimits(s *script.Script, into *[]unix.Rlimit) {
 }
 
 // applyLimits sets limits as far as ceilings, which nothing in a sandbox can raise, allow.
-func applyLimits(s *script.Script, pid int, limits, ceilings []unix.Rlimit) {
+func applyLimits(s *script.Script, pid pidns.ActorPID, limits, ceilings []unix.Rlimit) {
 	for resource, l := range limits[:min(len(limits), len(ceilings))] {
 		ceiling := ceilings[resource].Max
 		if l.Cur > ceiling {

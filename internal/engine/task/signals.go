@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -90,11 +91,11 @@ func listPending(infos []tracee.Siginfo, bare uint64) (pending [][]byte) {
 
 // queue adds the calls by which a thread sends signals to itself or, if tid is 0, by
 // which the first thread sends them to its process. Nobody else may choose the siginfo.
-func (p *Process) queue(s *script.Script, tid int, pending [][]byte, cut, now Clocks) {
+func (p *Process) queue(s *script.Script, tid pidns.ActorPID, pending [][]byte, cut, now Clocks) {
 	fired := map[int32]bool{}
 	for _, saved := range pending {
 		if id, ok := timerOf(saved); ok && !fired[id] {
-			if t := p.timer(id); t != nil && t.Fired && int(t.Thread) == tid {
+			if t := p.timer(id); t != nil && t.Fired && pidns.ActorPID(t.Thread) == tid {
 				t.fire(s, cut, now)
 				fired[id] = true
 				continue

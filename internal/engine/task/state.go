@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/cputime"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -24,16 +25,16 @@ type State struct {
 	// Processes has each parent before its children.
 	Processes []*Process
 	// LastPid is the last id that the namespace handed out.
-	LastPid int
+	LastPid pidns.ActorPID
 
 	order Order // As given to Arrange.
 }
 
 // A Process is a live process, or a zombie if it has no threads.
 type Process struct {
-	Pid, Session, Group int
+	Pid, Session, Group pidns.ActorPID
 	// Parent is the parent process, and ParentThread its thread that has the child.
-	Parent, ParentThread int
+	Parent, ParentThread pidns.ActorPID
 	ExitSignal           int
 	// Shares holds clone's flags for what it shares with its parent.
 	Shares uint64 `cbor:",omitempty"`
@@ -87,18 +88,18 @@ type Exited struct {
 	// Credentials decide who may signal it. They have only ids.
 	Credentials *Credentials `cbor:",omitempty"`
 	// Debugger, if not 0, is the thread that was tracing it when it was killed, and has yet to hear of that.
-	Debugger int `cbor:",omitempty"`
+	Debugger pidns.ActorPID `cbor:",omitempty"`
 }
 
 // A Thread is a live thread.
 type Thread struct {
-	Tid  int
+	Tid  pidns.ActorPID
 	Name []byte
 	Regs unix.PtraceRegs
 	// Extended holds the other registers, whatever this processor's layout.
 	Extended Extended
 	// Vforked is the child for whose exec or exit it waits before it goes on with Regs, or 0.
-	Vforked int `cbor:",omitempty"`
+	Vforked pidns.ActorPID `cbor:",omitempty"`
 	// Debug is set if a program traces it.
 	Debug *tracee.Debugging `cbor:",omitempty"`
 
@@ -128,8 +129,8 @@ type Thread struct {
 
 	// Directories is nil if the thread shares them: with the earlier thread
 	// DirectoriesOf if that is set, or else with its parent.
-	Directories   *Directories `cbor:",omitempty"`
-	DirectoriesOf int          `cbor:",omitempty"`
+	Directories   *Directories   `cbor:",omitempty"`
+	DirectoriesOf pidns.ActorPID `cbor:",omitempty"`
 }
 
 // Directories are a thread's place in the file system.

@@ -6,13 +6,17 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 const threadFlags = unix.CLONE_VM | unix.CLONE_SIGHAND | unix.CLONE_THREAD | unix.CLONE_SYSVSEM
 
 // A holding numbers a thread's directories and its descriptor table among those of its process.
-type holding struct{ directories, table int }
+type holding struct {
+	directories pidns.ActorPID
+	table       int
+}
 
 // cloneThreads makes a process's other threads. One gets directories or a table that exist only from the thread that clones it.
 //

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -42,11 +43,11 @@ var separators = strings.NewReplacer("/", " ", ".", " ")
 // listTimers reads all of a process's timers but their settings, in order of id.
 func listTimers(p *tracee.Process) (timers []Timer, err error) {
 	text, err := tracee.ReadFile(p.Path("timers"))
-	owners := sync.OnceValue(func() map[int32]int { return clockOwners(p) })
+	owners := sync.OnceValue(func() map[int32]pidns.HostPID { return clockOwners(p) })
 	for r := strings.NewReader(separators.Replace(string(text))); err == nil && r.Len() > 0; {
 		var t Timer
 		var how, whom string
-		var target int
+		var target pidns.HostPID
 		if _, err := fmt.Fscanf(r, "ID: %d\nsignal: %d %x\nnotify: %s %s %d\nClockID: %d\n", &t.ID, &t.Signal, &t.Value, &how, &whom, &target, &t.Clock); err != nil {
 			return nil, fmt.Errorf("parse the timers of pid %d: %w", p.NSPid, err)
 		}
@@ -149,7 +150,7 @@ func onWall(clock int32) bool { return clock == unix.CLOCK_REALTIME || clock == 
 
 // noteWallTimers finds the timers that were set for a time on the wall clock. No call tells
 // those from the ones that were set for a span on it. Without the kernel's types, all count as spans.
-func (p *Process) noteWallTimers(tid int) {
+func (p *Process) noteWallTimers(tid pidns.HostPID) {
 	if !slices.ContainsFunc(p.Timers, func(t Timer) bool { return onWall(t.Clock) }) {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/cputime"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -35,7 +36,7 @@ func (t tally) usage() cputime.Usage {
 // noteUsage completes the past of a process from the tallies of its threads, and of those that have ended.
 func (c *capturer) noteUsage(p *tracee.Process, signal signalView) {
 	saved, all := c.procs[p.Tgid], signal.tally
-	saved.Past = &cputime.Past{Threads: map[int]cputime.Usage{}}
+	saved.Past = &cputime.Past{Threads: map[pidns.ActorPID]cputime.Usage{}}
 	for _, t := range p.Threads {
 		known := c.learnt[t.Tid]
 		saved.Past.Threads[known.thread.Tid] = known.tally.usage()
@@ -46,8 +47,8 @@ func (c *capturer) noteUsage(p *tracee.Process, signal signalView) {
 }
 
 // noteZombie sets the past of a process that has ended, for the parent that has yet to reap it.
-func (p *Process) noteZombie(tgid int) error {
-	proc, err := procfs.NewProc(tgid)
+func (p *Process) noteZombie(tgid pidns.HostPID) error {
+	proc, err := procfs.NewProc(int(tgid))
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/kernel"
 )
 
@@ -14,13 +15,14 @@ const alarmBits = tagTime | tagTimed | tagCoarse | tagAlarm
 // An Alarm is the deadline of a restarted call whose own timeout ends later. Stopping the
 // thread at that time, alone or with its tree, ends the call as if it had timed out.
 type Alarm struct {
-	Tid int
+	Tid pidns.HostPID
 	At  time.Time
 
 	// These tell whether the thread is still in that call: its tag, or on a host that does not show that, the others.
-	mark            tag
-	nsTid, switches int
-	restored        bool
+	mark     tag
+	nsTid    pidns.ActorPID
+	switches int
+	restored bool
 }
 
 // Due reports whether the thread may still be asleep in the same call, or else has yet to get there.
@@ -60,7 +62,7 @@ func (t *Thread) noteAlarm() {
 
 // FindAlarms returns the alarms that the tags of a tree's threads call for, and stops none. offset is the tree's
 // monotonic clock less the caller's. It finds nothing unless [CanLeaveSleepers].
-func FindAlarms(tids []int, offset time.Duration) (alarms []Alarm) {
+func FindAlarms(tids []pidns.HostPID, offset time.Duration) (alarms []Alarm) {
 	for _, tid := range tids {
 		if mark, _ := alarmTag(tid); mark != 0 {
 			alarms = append(alarms, Alarm{Tid: tid, At: time.Now().Add(max(mark.left(Monotonic()+offset), 0)), mark: mark})
@@ -70,7 +72,7 @@ func FindAlarms(tids []int, offset time.Duration) (alarms []Alarm) {
 }
 
 // alarmTag returns the alarmBits of the call that the thread is in or on its way back to, or 0 if that needs no alarm.
-func alarmTag(tid int) (_ tag, asleep bool) {
+func alarmTag(tid pidns.HostPID) (_ tag, asleep bool) {
 	var r kernel.Reader
 	thread := r.Task(tid, 0)
 	regs := r.Registers(thread)

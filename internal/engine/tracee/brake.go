@@ -4,6 +4,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // A thread that does little but read the clock is outside the vDSO for a few nanoseconds at a time, which few
@@ -15,7 +17,7 @@ import (
 // brakes are those of one stop, by thread. The zero value has none.
 type brakes struct {
 	mu sync.Mutex
-	of map[int]brake
+	of map[pidns.HostPID]brake
 }
 
 type brake struct {
@@ -36,14 +38,14 @@ func (b *brakes) apply(t *Thread) {
 	fd, err := unix.PerfEventOpen(&unix.PerfEventAttr{
 		Type: unix.PERF_TYPE_BREAKPOINT, Size: unix.PERF_ATTR_SIZE_VER1, Bp_type: execute, Ext1: at, Ext2: ip,
 		Bits: unix.PerfBitExcludeKernel | unix.PerfBitExcludeHv,
-	}, t.Tid, -1, -1, unix.PERF_FLAG_FD_CLOEXEC)
+	}, int(t.Tid), -1, -1, unix.PERF_FLAG_FD_CLOEXEC)
 	if err != nil {
 		return
 	}
 	if had {
 		unix.Close(old.fd)
 	} else if b.of == nil {
-		b.of = map[int]brake{}
+		b.of = map[pidns.HostPID]brake{}
 	}
 	b.of[t.Tid] = brake{at, fd}
 }

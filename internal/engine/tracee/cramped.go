@@ -5,6 +5,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // A process at its limit of address space or of data can map nothing, and a hard limit cannot be raised
@@ -48,7 +50,7 @@ func (t *Thread) scratchFromStackLocked() (Result, error) {
 	return Result{Value: to, Err: r.Err}, err
 }
 
-func hasExited(tid int) bool {
+func hasExited(tid pidns.HostPID) bool {
 	status, _ := ReadStatus(tid)
 	return status.State == 'Z'
 }

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/kernel"
 )
 
@@ -17,7 +18,7 @@ import (
 // Debugging is how a program traces a thread.
 type Debugging struct {
 	// Debugger is the tracing thread, by the id that the actor sees.
-	Debugger int
+	Debugger pidns.ActorPID
 	Seized   bool   `cbor:",omitempty"`
 	Options  uint64 `cbor:",omitempty"`
 	// Stop is where the thread is, and Info the signal that it is about to take there, if any.
@@ -75,7 +76,7 @@ func (s *stopper) borrowDebugged() error {
 }
 
 // borrow stops a thread through its debugger, and makes it one of the group's.
-func (s *stopper) borrow(tid int, debugger *Thread) (err error) {
+func (s *stopper) borrow(tid pidns.HostPID, debugger *Thread) (err error) {
 	l := &loan{Thread: &Thread{Tid: tid, tracer: debugger.tracer, state: ended, Debug: &Debugging{Debugger: debugger.NSTid}}, debugger: debugger}
 	t := l.Thread
 	if t.Status, err = ReadStatus(tid); err != nil {
@@ -165,7 +166,7 @@ func (l *loan) halt() (sent unix.Signal, err error) {
 			err = l.debugger.Run(l.request(unix.PTRACE_INTERRUPT, 0, 0))
 		} else {
 			sent = harmlessSignal(status)
-			err = unix.Tgkill(status.Tgid, l.Tid, sent)
+			err = unix.Tgkill(int(status.Tgid), int(l.Tid), sent)
 		}
 		if err != nil {
 			return 0, err

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/base/priority"
 	"github.com/stet-run/stet/internal/engine/helper"
 )
@@ -70,16 +71,17 @@ type ward struct {
 // A guardian is one of the deputy's tracers.
 type guardian struct {
 	tracer
-	wards         map[int]*ward
-	wardsMu       sync.Mutex   // Is held to change wards, and by other goroutines to read it.
-	clones        map[int]bool // The other threads that it holds.
-	root, pledges int
+	wards   map[pidns.HostPID]*ward
+	wardsMu sync.Mutex             // Is held to change wards, and by other goroutines to read it.
+	clones  map[pidns.HostPID]bool // The other threads that it holds.
+	root    pidns.HostPID
+	pledges int
 }
 
 // enforcePledges kills the tree if an errand has died. While one lives, the worker sends no request, and the connection does not end.
 func (g *guardian) enforcePledges() {
 	if g.pledges != 0 && g.root != 0 {
-		_ = unix.Kill(g.root, unix.SIGKILL) // It may have ended.
+		_ = unix.Kill(int(g.root), unix.SIGKILL) // It may have ended.
 	}
 	g.pledges = 0
 }
@@ -88,8 +90,8 @@ func (g *guardian) enforcePledges() {
 func (e *estate) serve(conn int) {
 	runtime.LockOSThread()
 	defer unix.Close(conn)
-	g := &guardian{wards: map[int]*ward{}, clones: map[int]bool{}}
-	g.tracer = tracer{group: e.Group, port: direct{}, holder: unix.Gettid()}
+	g := &guardian{wards: map[pidns.HostPID]*ward{}, clones: map[pidns.HostPID]bool{}}
+	g.tracer = tracer{group: e.Group, port: direct{}, holder: pidns.HostPID(unix.Gettid())}
 	g.runner.Store(int64(g.holder)) // All that it does is one job.
 	guardians.Store(g, nil)
 	defer guardians.Delete(g)
@@ -112,7 +114,7 @@ func (e *estate) serve(conn int) {
 		case opBegin:
 			r := &list[0]
 			e.described.Do(func() { e.options = Options{ClockOffset: time.Duration(r.addr), Filters: int(r.data)} })
-			r.result, g.root = g.holder, r.tid
+			r.result, g.root = int(g.holder), r.tid
 		case opRest:
 			if !holdsAny() {
 				list[0].result, e.described = 1, sync.Once{}
@@ -158,7 +160,7 @@ func (g *guardian) make(r request, buf []byte) (int, error) {
 	case op == unix.PTRACE_SEIZE:
 		g.wards[r.tid] = &ward{Thread: &Thread{Tid: r.tid, tracer: &g.tracer}}
 	case op == unix.PTRACE_GETEVENTMSG:
-		g.clones[int(le.Uint64(buf))] = true
+		g.clones[pidns.HostPID(le.Uint64(buf))] = true
 	case op == unix.PTRACE_DETACH:
 		delete(g.wards, r.tid)
 		delete(g.clones, r.tid)
@@ -193,7 +195,7 @@ func (g *guardian) park() {
 			if e, err := peek(g.port, tid); err != nil || e.isExit() {
 				delete(g.clones, tid)
 			} else {
-				_ = unix.Kill(tid, unix.SIGKILL)
+				_ = unix.Kill(int(tid), unix.SIGKILL)
 			}
 		}
 		for _, w := range g.wards {

@@ -20,6 +20,8 @@ package tracee
 import (
 	"errors"
 	"fmt"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // ErrBusy marks a passing obstacle: the same request may succeed a moment later.
@@ -29,7 +31,7 @@ var ErrBusy = errors.New("the actor is busy")
 var ErrSlow = fmt.Errorf("%w", ErrBusy)
 
 // A SlowError has the host's ids of the threads that a stop waited for in vain. It wraps [ErrSlow].
-type SlowError struct{ Tids []int }
+type SlowError struct{ Tids []pidns.HostPID }
 
 func (*SlowError) Error() string { return ErrSlow.Error() }
 func (*SlowError) Unwrap() error { return ErrSlow }

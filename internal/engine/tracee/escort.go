@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // haltPatience is how long the threads wait at the end for one that no signal concerns.
@@ -19,7 +21,7 @@ const escortOptions = unix.PTRACE_O_TRACESYSGOOD | unix.PTRACE_O_TRACECLONE
 
 // A Gate hears of a 64-bit system call that a thread of the process with the host's id pid is
 // about to make, and reports whether it may. Every thread's next call waits for the answer.
-type Gate func(pid int, nr uint64, args [6]uint64) bool
+type Gate func(pid pidns.HostPID, nr uint64, args [6]uint64) bool
 
 // A Load is what an escort waits for.
 type Load interface {
@@ -41,7 +43,7 @@ func (g *Group) Escort(ctx context.Context, gate Gate, load Load) error {
 	}
 	escorts := make([]*escort, len(g.tracers))
 	err := g.onTracers(func(tr *tracer) error {
-		e := &escort{tracer: tr, gate: gate, charges: map[int]*charge{}, closes: map[descriptor]int{}}
+		e := &escort{tracer: tr, gate: gate, charges: map[pidns.HostPID]*charge{}, closes: map[descriptor]int{}}
 		escorts[tr.index] = e
 		for _, t := range tr.threads {
 			if err := unlessGone(e.start(t)); err != nil {
@@ -56,7 +58,7 @@ func (g *Group) Escort(ctx context.Context, gate Gate, load Load) error {
 		return err
 	}
 	s := &stopper{Group: g, roster: g.options.Roster}
-	var tids []int
+	var tids []pidns.HostPID
 	_, tids, s.depths = s.roster.walk(g.root)
 	s.roster.describeSleeps(g.options.ClockOffset)
 	if g.naps, err = s.observe(tids); err != nil {
@@ -83,14 +85,14 @@ func isClosed(c <-chan struct{}) bool {
 type escort struct {
 	*tracer
 	gate    Gate // Nil once no thread is to go on.
-	charges map[int]*charge
+	charges map[pidns.HostPID]*charge
 	closes  map[descriptor]int // How often each has been closed or replaced.
 }
 
 // A charge is an escorted thread.
 type charge struct {
 	*Thread
-	pid    int // Of its process. For a new thread it is 0 until that has made a call.
+	pid    pidns.HostPID // Of its process. For a new thread it is 0 until that has made a call.
 	where  whereabouts
 	call   uint32           // The last that it has begun.
 	signal unix.Signal      // The one that it stands still to take.
@@ -181,8 +183,8 @@ func (c *charge) takeSignal() error {
 }
 
 // handOver makes the threads that have run and are at rest members of the group, and hides the stop from their calls.
-func (e *escort) handOver(depths map[int]int) {
-	g, members := e.group, map[int][]*Thread{}
+func (e *escort) handOver(depths map[pidns.HostPID]int) {
+	g, members := e.group, map[pidns.HostPID][]*Thread{}
 	var all []*Thread
 	for tid, c := range e.charges {
 		t := &Thread{Tid: tid, tracer: e.tracer, state: stopped, jobStop: c.jobStop, depth: depths[tid]}

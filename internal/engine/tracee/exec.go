@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/helper"
 )
 
@@ -16,25 +17,25 @@ import (
 
 // abortSeize makes the seize fail that the deputy's thread tid waits in, if any. The kernel restarts that
 // call after an interrupt, so the thread is stopped and given options that no kernel takes.
-func abortSeize(tid int) {
+func abortSeize(tid pidns.HostPID) {
 	const patience = 500 * time.Millisecond
 	if nr, args, ok := sleepingCall(tid); !ok || nr != unix.SYS_PTRACE || args[0] != unix.PTRACE_SEIZE {
 		return
 	}
 	_ = helper.OnOwnThread(func() error { // After an error the seize waits on, and the caller comes again.
-		if err := unix.PtraceSeize(tid); err != nil {
+		if err := unix.PtraceSeize(int(tid)); err != nil {
 			return err
 		}
 		var regs unix.PtraceRegs
-		err := unix.PtraceInterrupt(tid)
-		for b := newBackoff(); err == nil && unix.PtraceGetRegs(tid, &regs) != nil && b.elapsed() < patience; {
+		err := unix.PtraceInterrupt(int(tid))
+		for b := newBackoff(); err == nil && unix.PtraceGetRegs(int(tid), &regs) != nil && b.elapsed() < patience; {
 			b.wait()
 		}
 		if regs.Orig_rax == unix.SYS_PTRACE && regs.Rdi == unix.PTRACE_SEIZE && regs.Rax == restartAlways {
 			regs.R10 = ^uint64(0)
-			_ = unix.PtraceSetRegs(tid, &regs) // Likewise.
+			_ = unix.PtraceSetRegs(int(tid), &regs) // Likewise.
 		}
-		return unix.PtraceDetach(tid)
+		return unix.PtraceDetach(int(tid))
 	})
 }
 

@@ -13,19 +13,20 @@ import (
 	"github.com/moby/sys/reexec"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 // secondThread returns the other thread of testdata/executes.c.
-func secondThread(pid int) int {
+func secondThread(pid pidns.HostPID) pidns.HostPID {
 	_, tids := tracee.Walk(pid)
-	return slices.DeleteFunc(tids, func(tid int) bool { return tid == pid })[0]
+	return slices.DeleteFunc(tids, func(tid pidns.HostPID) bool { return tid == pid })[0]
 }
 
 // beginExec returns once that program's exec has killed the other thread. It waits from then on for that one's tracer.
-func beginExec(pid, second int) {
-	_ = unix.Kill(pid, unix.SIGUSR1) // The test fails later.
+func beginExec(pid, second pidns.HostPID) {
+	_ = unix.Kill(int(pid), unix.SIGUSR1) // The test fails later.
 	for began := time.Now(); time.Since(began) < enginetest.Timeout; time.Sleep(time.Millisecond) {
 		if status, _ := tracee.ReadStatus(second); status.State == 'Z' {
 			return
@@ -34,7 +35,7 @@ func beginExec(pid, second int) {
 }
 
 func leavingTracer() {
-	pid, _ := strconv.Atoi(os.Args[1])
+	pid, _ := pidns.Parse[pidns.HostPID](os.Args[1])
 	second := secondThread(pid)
 	if err := tracee.SeizeAndLeave(second, pid, func() { beginExec(pid, second) }); err != nil {
 		fmt.Print(err)
@@ -45,7 +46,7 @@ func leavingTracer() {
 func TestAnExecOutlivesAWorkerThatWasSeizingIt(t *testing.T) {
 	t.Parallel()
 	v := startVictim(t, "testdata/executes.c")
-	cmd := reexec.Command("leaving-tracer", strconv.Itoa(v.pid))
+	cmd := reexec.Command("leaving-tracer", strconv.Itoa(int(v.pid)))
 	cmd.SysProcAttr = nil
 	if out, err := cmd.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
@@ -61,12 +62,12 @@ func TestAnExecThatHangsCostsOtherTreesNothing(t *testing.T) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	second, options := secondThread(v.pid), patient
-	must(t, unix.PtraceSeize(second))
+	must(t, unix.PtraceSeize(int(second)))
 	options.Beginning = func() { beginExec(v.pid, second) }
 	if _, err := tracee.Stop(t.Context(), v.pid, options); !errors.Is(err, tracee.ErrBusy) {
 		t.Errorf("the stop gave %v", err)
 	}
-	_, err = unix.Wait4(second, nil, unix.WALL, nil)
+	_, err = unix.Wait4(int(second), nil, unix.WALL, nil)
 	must(t, err)
 	v.expect("after its exec")
 	if _, err := held.Procs[0].Syscall(unix.SYS_GETPID); err != nil {

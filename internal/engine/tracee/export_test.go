@@ -5,18 +5,20 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // StopListed is Stop with a listing of threads that the caller has made.
-func StopListed(ctx context.Context, root int, tids []int, o Options) (*Group, error) {
-	return stop(ctx, root, tids, map[int]int{}, o)
+func StopListed(ctx context.Context, root pidns.HostPID, tids []pidns.HostPID, o Options) (*Group, error) {
+	return stop(ctx, root, tids, map[pidns.HostPID]int{}, o)
 }
 
 // SetAfterRequest has f called after each ptrace request. Nothing may be traced yet.
 func SetAfterRequest(f func()) { afterRequest = f }
 
 // Deputy returns the id of a thread of the process that holds the group.
-func (g *Group) Deputy() int { return g.tracers[0].holder }
+func (g *Group) Deputy() pidns.HostPID { return g.tracers[0].holder }
 
 // SetShieldTime sets how long shielded threads sleep after their tracer's death.
 func SetShieldTime(d time.Duration) { shieldTime = d }
@@ -49,7 +51,7 @@ func (t *Thread) Brake() (hits func() uint64, undo func()) {
 }
 
 // SeizeAndLeave has the deputy seize first, calls between, and asks it to seize second without waiting for the reply.
-func SeizeAndLeave(first, second int, between func()) error {
+func SeizeAndLeave(first, second pidns.HostPID, between func()) error {
 	relays, err := dial(1, Options{Limit: time.Minute})
 	if err != nil {
 		return err

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 const (
@@ -28,7 +30,7 @@ func (p *Process) Fork(flags uint64) (*Process, error) {
 // Clone makes a stopped thread or process with clone's flags and the id nsid, or the next
 // id if that is 0. It has all signals blocked and dies if the tracer does. If the caller
 // sets its Regs and Mask, it starts with them at the group's release.
-func (t *Thread) Clone(flags uint64, nsid int) (*Thread, error) {
+func (t *Thread) Clone(flags uint64, nsid pidns.ActorPID) (*Thread, error) {
 	args := Struct{Data: make([]byte, 88)}
 	le.PutUint64(args.Data, flags&^unix.CSIGNAL)
 	le.PutUint64(args.Data[32:], flags&unix.CSIGNAL)
@@ -67,7 +69,7 @@ func (t *Thread) clone(flags uint64, call Call, keep bool) (child *Thread, err e
 // error. It runs on t's tracer.
 func (t *Thread) receive(cloned Result, flags uint64, keep bool) (*Thread, error) {
 	parent := t.Process
-	child := &Thread{Tid: t.cloned, NSTid: int(cloned.Value), Process: parent, Mask: allSignals, tracer: t.tracer, state: stopped, keep: keep}
+	child := &Thread{Tid: t.cloned, NSTid: pidns.ActorPID(cloned.Value), Process: parent, Mask: allSignals, tracer: t.tracer, state: stopped, keep: keep}
 	child.Regs = unix.PtraceRegs{Cs: t.Regs.Cs, Ss: t.Regs.Ss, Rsp: t.Regs.Rsp, Eflags: 0x202}
 	t.tracer.threads = append(t.tracer.threads, child)
 	if flags&unix.CLONE_THREAD != 0 {
@@ -105,7 +107,7 @@ func (p *Process) Kill() error {
 	defer p.close()
 	t := p.Threads[0]
 	err := t.do(func() error {
-		if err := unix.Kill(p.Tgid, unix.SIGKILL); err != nil {
+		if err := unix.Kill(int(p.Tgid), unix.SIGKILL); err != nil {
 			return gone(err)
 		}
 		for b := newBackoff(); t.state != ended; b.wait() {
@@ -143,7 +145,7 @@ func (p *Process) Exit(status unix.WaitStatus) error {
 
 // take makes the thread take sig, and waits until that has stopped or ended it.
 func (t *Thread) take(sig unix.Signal) error {
-	if err := errors.Join(t.setMask(allSignals&^(1<<(sig-1))), unix.Tgkill(t.Process.Tgid, t.Tid, sig)); err != nil {
+	if err := errors.Join(t.setMask(allSignals&^(1<<(sig-1))), unix.Tgkill(int(t.Process.Tgid), int(t.Tid), sig)); err != nil {
 		return err
 	}
 	if _, err := t.advance(unix.PTRACE_CONT, 0, func(e event) bool { return e.signal() == sig }); err != nil {

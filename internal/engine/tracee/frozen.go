@@ -8,19 +8,20 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/helper"
 )
 
 // A Preview is what the threads of a running tree were waiting for, shortly before its freeze. The freezer
 // wakes them, after which nothing tells when their waits began. The zero value has seen nothing.
 type Preview struct {
-	naps     map[int]nap
-	switches map[int]int // Those of the threads that slept.
+	naps     map[pidns.HostPID]nap
+	switches map[pidns.HostPID]int // Those of the threads that slept.
 }
 
 // TakePreview looks at those threads, and stops none.
-func TakePreview(tids []int) Preview {
-	p := Preview{switches: make(map[int]int, len(tids))}
+func TakePreview(tids []pidns.HostPID) Preview {
+	p := Preview{switches: make(map[pidns.HostPID]int, len(tids))}
 	for _, tid := range tids {
 		if status, _ := ReadStatus(tid); status.State == 'S' { // One that has gone has no state.
 			p.switches[tid] = status.VoluntarySwitches
@@ -35,7 +36,7 @@ func TakePreview(tids []int) Preview {
 
 // nap returns the sleep that a freeze has ended, of a thread that has so many switches as it is held. The freeze and the hold
 // are one each. A sleep that began after the preview is taken to have begun at the freeze, so that it never ends early.
-func (p Preview) nap(tid, switches int, froze time.Duration) (_ nap, known bool) {
+func (p Preview) nap(tid pidns.HostPID, switches int, froze time.Duration) (_ nap, known bool) {
 	n := p.naps[tid]
 	if n.switches++; n.began != 0 && n.began < froze && n.lasted(switches) {
 		return n, true
@@ -48,7 +49,7 @@ func (p Preview) nap(tid, switches int, froze time.Duration) (_ nap, known bool)
 // those with a timeout get a tag for [FindAlarms]. One whose start neither a tag nor the preview tells is left to fail with EINTR, since
 // most programs then repeat it with the right timeout. The first so many seccomp filters are not the programs' own.
 // No thread runs its program for it. It passes over those that something traces, and returns those that are for [FinishFrozen].
-func MendFrozen(ctx context.Context, tids []int, filters int, preview Preview, froze time.Duration) (transferring []int) {
+func MendFrozen(ctx context.Context, tids []pidns.HostPID, filters int, preview Preview, froze time.Duration) (transferring []pidns.HostPID) {
 	traceFrozen(ctx, filters, func(tr *tracer) {
 		for _, tid := range tids {
 			t := &Thread{Tid: tid, tracer: tr}
@@ -91,10 +92,10 @@ func (t *Thread) mendWait(preview Preview, froze time.Duration) {
 // FinishFrozen has those threads go on with the transfers that the freeze has cut short. That may take a call in each, so it only
 // holds their processes, and then calls held, after which the cgroup should thaw. It holds no more once thawed is closed.
 // It passes over a thread with more seccomp filters than so many, which that call could meet if the caller died.
-func FinishFrozen(ctx context.Context, tids []int, filters int, held func(), thawed <-chan struct{}) {
+func FinishFrozen(ctx context.Context, tids []pidns.HostPID, filters int, held func(), thawed <-chan struct{}) {
 	traceFrozen(ctx, filters, func(tr *tracer) {
 		// A process is held whole, so that no other tracer makes a call or a record in it meanwhile.
-		whole := map[int]bool{}
+		whole := map[pidns.HostPID]bool{}
 		var threads []*Thread
 		for _, tid := range tids {
 			status, err := ReadStatus(tid)
@@ -102,7 +103,7 @@ func FinishFrozen(ctx context.Context, tids []int, filters int, held func(), tha
 				continue
 			}
 			if _, tried := whole[status.Tgid]; !tried {
-				whole[status.Tgid] = !slices.ContainsFunc(listThreads(status.Tgid), func(tid int) bool {
+				whole[status.Tgid] = !slices.ContainsFunc(listThreads(status.Tgid), func(tid pidns.HostPID) bool {
 					sibling, _ := ReadStatus(tid) // The seize tells of one that is gone.
 					return sibling.State != 'Z' && (isClosed(thawed) || (&Thread{Tid: tid, tracer: tr}).hold() != nil)
 				})
@@ -122,7 +123,7 @@ func FinishFrozen(ctx context.Context, tids []int, filters int, held func(), tha
 }
 
 // clockOffset returns the thread's monotonic clock less the host's.
-func clockOffset(tid int) time.Duration {
+func clockOffset(tid pidns.HostPID) time.Duration {
 	var seconds, rest time.Duration
 	text, _ := ReadFile(procPath(tid, "timens_offsets")) // A kernel without it has no offsets.
 	_, _ = fmt.Sscanf(string(text), "monotonic %d %d", &seconds, &rest)
@@ -132,7 +133,7 @@ func clockOffset(tid int) time.Duration {
 // traceFrozen runs f as the only job of a tracer, whose end frees all that it still holds.
 func traceFrozen(ctx context.Context, filters int, f func(*tracer)) {
 	_ = helper.OnOwnThread(func() error {
-		tr := &tracer{group: &Group{ctx: ctx, options: Options{Filters: filters}}, port: direct{}, holder: unix.Gettid()}
+		tr := &tracer{group: &Group{ctx: ctx, options: Options{Filters: filters}}, port: direct{}, holder: pidns.HostPID(unix.Gettid())}
 		tr.runner.Store(int64(tr.holder))
 		f(tr)
 		return nil
@@ -160,7 +161,7 @@ func (t *Thread) awaitHeld() error {
 
 // disturbed waits for the thread to come to rest. It reports whether that is in, or just behind, a call that the freeze may have failed,
 // shortened, or parted from its tag.
-func disturbed(ctx context.Context, tid int) bool {
+func disturbed(ctx context.Context, tid pidns.HostPID) bool {
 	for b := newBackoff(); ctx.Err() == nil; b.wait() {
 		if status, _ := ReadStatus(tid); status.State == 'R' { // One that has gone has no state.
 			continue

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/elffile"
 	"github.com/stet-run/stet/internal/engine/kernel"
 )
@@ -51,7 +52,7 @@ var gatedCode, gated, gateReturn, handlerEnd = func() (_ []byte, v variant, back
 }()
 
 // atGate reports whether the thread tid, which has those registers, is just behind the gate's SYSCALL, and goes on from there at back.
-func atGate(tid int, regs *unix.PtraceRegs, back uint64) bool {
+func atGate(tid pidns.HostPID, regs *unix.PtraceRegs, back uint64) bool {
 	var frame [gateAddress + 8]byte
 	return (&Thread{Tid: tid}).peek(frame[:], regs.Rsp) && le.Uint64(frame[8:]) == back && le.Uint64(frame[gateAddress:])+2 == regs.Rip
 }
@@ -67,7 +68,7 @@ func (t *Thread) openGate(code, back uint64, note [3]uint64) uint64 {
 	frame := Words(g.skip, code+back, code+handlerEnd, g.syscall, note[0], note[1], note[2], 0,
 		r.R8, r.R9, r.R10, r.R11, r.R12, r.R13, r.R14, r.R15, r.Rdi, r.Rsi, r.Rbp, r.Rbx, r.Rdx, r.Rax, r.Rcx, r.Rsp, r.Rip)
 	// Unlike WriteAt, this stops at a guard page.
-	n, err := unix.ProcessVMWritev(t.Tid, []unix.Iovec{{Base: &frame[0], Len: uint64(len(frame))}}, []unix.RemoteIovec{{Base: uintptr(r.Rsp - gateFrame), Len: len(frame)}}, 0)
+	n, err := unix.ProcessVMWritev(int(t.Tid), []unix.Iovec{{Base: &frame[0], Len: uint64(len(frame))}}, []unix.RemoteIovec{{Base: uintptr(r.Rsp - gateFrame), Len: len(frame)}}, 0)
 	if err != nil || n != len(frame) {
 		return 0
 	}

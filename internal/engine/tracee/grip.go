@@ -3,6 +3,7 @@ package tracee
 import (
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/kernel"
 )
 
@@ -20,7 +21,7 @@ type grip struct {
 }
 
 // gripOf returns that of the call nr, in which the thread sleeps with those registers, or nil.
-func gripOf(tid int, p pulse, nr uint32, regs *unix.PtraceRegs, stack kernel.Stack) *grip {
+func gripOf(tid pidns.HostPID, p pulse, nr uint32, regs *unix.PtraceRegs, stack kernel.Stack) *grip {
 	g := &grip{pulse: p, site: siteOf(regs), fds: []uint32{uint32(regs.Rdi)}, stack: stack}
 	switch transfer, moves := transfers[nr]; {
 	case moves && transfer.form == between:
@@ -73,7 +74,7 @@ func (g *grip) holdsInside(r *kernel.Reader, file uint64) bool {
 }
 
 // look notes what has become of the descriptor while the thread tid still sleeps. Once it has woken, it may have closed that itself.
-func (g *grip) look(tid int) (replaced bool) {
+func (g *grip) look(tid pidns.HostPID) (replaced bool) {
 	if g == nil {
 		return false
 	}

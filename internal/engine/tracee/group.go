@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // A Group is a set of stopped processes.
@@ -23,7 +25,7 @@ type Group struct {
 	Began time.Time
 
 	ctx     context.Context
-	root    int
+	root    pidns.HostPID
 	options Options
 	tracers []*tracer
 	discard bool
@@ -38,7 +40,7 @@ type Group struct {
 	shield shield
 	brakes brakes
 	loans  []*loan // Belongs to whoever stops or releases the group.
-	naps   map[int]nap
+	naps   map[pidns.HostPID]nap
 	lonely sync.Mutex // Held to rescue a thread that has no Process.
 
 	mu      sync.Mutex

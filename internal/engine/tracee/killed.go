@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // A debugger at its prompt hears only at its next command that its program has been killed. Until then
@@ -21,9 +23,9 @@ func endedUnderParent(status Status) bool {
 }
 
 // killedUnderDebugger reports whether SIGKILL has left a process so.
-func (s *stopper) killedUnderDebugger(pid int) bool {
+func (s *stopper) killedUnderDebugger(pid pidns.HostPID) bool {
 	tids := listThreads(pid)
-	return len(tids) > 0 && !slices.ContainsFunc(tids, func(tid int) bool {
+	return len(tids) > 0 && !slices.ContainsFunc(tids, func(tid pidns.HostPID) bool {
 		status, _ := ReadStatus(tid) // One that has gone has no state.
 		stat, _ := ReadStat(tid)
 		return status.State != 'Z' || stat.ExitCode != int(unix.SIGKILL) || pidNamespace(status.TracerPid) != s.namespace
@@ -42,7 +44,7 @@ func (p *Process) KillUnder(debugger *Thread) error {
 	if errors.Is(err, unix.EPERM) {
 		err = nil // This host lets no program attach, so only its parent hears of it.
 	}
-	if err := errors.Join(err, unix.Kill(p.Tgid, unix.SIGKILL)); err != nil {
+	if err := errors.Join(err, unix.Kill(int(p.Tgid), unix.SIGKILL)); err != nil {
 		return fmt.Errorf("kill pid %d under its debugger: %w", p.NSPid, err)
 	}
 	for b := newBackoff(); p.group.ctx.Err() == nil; b.wait() {

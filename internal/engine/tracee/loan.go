@@ -200,7 +200,7 @@ func (g *Group) eachLoan(f func(*loan) error) (err error) {
 	}
 	if err != nil {
 		g.loans = nil
-		_ = unix.Kill(g.root, unix.SIGKILL) // It may have ended.
+		_ = unix.Kill(int(g.root), unix.SIGKILL) // It may have ended.
 	}
 	return unlessGone(err)
 }

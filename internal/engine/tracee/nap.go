@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // Unless a [Sleep] is known, the kernel does not tell how much of a timeout is left. It does tell when a thread last
@@ -41,13 +42,14 @@ func (n nap) left(timeout time.Duration, switches int) time.Duration {
 
 // observeNaps finds those of the running threads that sleep with a timeout, or in an
 // exec. It moves the calling thread, which must be locked, over their processors.
-func observeNaps(tids []int) (naps map[int]nap, executing []int) {
+func observeNaps(tids []pidns.HostPID) (naps map[pidns.HostPID]nap, executing []pidns.HostPID) {
 	type sighting struct {
-		tid, switches int
-		lastRan       time.Duration
+		tid      pidns.HostPID
+		switches int
+		lastRan  time.Duration
 	}
 	byCPU := map[int][]sighting{}
-	naps = map[int]nap{}
+	naps = map[pidns.HostPID]nap{}
 	for _, tid := range tids {
 		nr, args, ok := sleepingCall(tid)
 		if isExec(nr) {
@@ -77,7 +79,7 @@ func observeNaps(tids []int) (naps map[int]nap, executing []int) {
 		if only.Set(cpu); unix.SchedSetaffinity(0, &only) != nil {
 			continue
 		}
-		clock, _ := readSched(unix.Gettid())
+		clock, _ := readSched(pidns.HostPID(unix.Gettid()))
 		now := Monotonic()
 		for _, s := range sightings {
 			naps[s.tid] = nap{began: now - max(clock-s.lastRan, 0), switches: s.switches}
@@ -89,14 +91,14 @@ func observeNaps(tids []int) (naps map[int]nap, executing []int) {
 func isExec(nr uint32) bool { return nr == unix.SYS_EXECVE || nr == unix.SYS_EXECVEAT }
 
 // sleepingCall returns the call that the thread sleeps in, and its first arguments.
-func sleepingCall(tid int) (nr uint32, arg [4]uint64, ok bool) {
+func sleepingCall(tid pidns.HostPID) (nr uint32, arg [4]uint64, ok bool) {
 	b, _ := ReadFile(procPath(tid, "syscall"))
 	_, err := fmt.Sscan(string(b), &nr, &arg[0], &arg[1], &arg[2], &arg[3])
 	return nr, arg, err == nil
 }
 
 // AsleepOutside reports whether the thread sleeps in a system call other than nr.
-func AsleepOutside(tid int, nr uint32) bool {
+func AsleepOutside(tid pidns.HostPID, nr uint32) bool {
 	call, _, ok := sleepingCall(tid)
 	return ok && call != nr
 }
@@ -104,7 +106,7 @@ func AsleepOutside(tid int, nr uint32) bool {
 // identifyRestart finds out which call a thread in restart_syscall began with. Any wakeup
 // without a handler, such as a signal that another thread takes, drops the call's number
 // and its tag. The kernel function that the thread sleeps in still tells.
-func identifyRestart(tid int, firstArgument uint64) nap {
+func identifyRestart(tid pidns.HostPID, firstArgument uint64) nap {
 	status, err := ReadStatus(tid)
 	where, _ := ReadFile(procPath(tid, "wchan"))
 	n := nap{switches: status.VoluntarySwitches}
@@ -145,7 +147,7 @@ func mayHaveTimeout(nr uint32, arg [4]uint64) bool {
 
 // readSched returns when the thread last ran, or 0 if the kernel does not say, and its
 // voluntary context switches.
-func readSched(tid int) (lastRan time.Duration, switches int) {
+func readSched(tid pidns.HostPID) (lastRan time.Duration, switches int) {
 	b, _ := ReadFile(procPath(tid, "sched"))
 	for line := range bytes.Lines(b) {
 		key, value, _ := bytes.Cut(line, []byte(":"))

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // nudgeTime is how long a thread runs on to leave the vDSO, on a host with a processor to spare.
@@ -44,7 +45,7 @@ func (t *Thread) nudge() bool {
 
 // leadOut stops [Options.Lead] outside the vDSO if it can. On a busy host each nudge waits for a
 // processor, and too few fit in a pause. These are in none, as all the other threads run.
-func (s *stopper) leadOut(tids []int) error {
+func (s *stopper) leadOut(tids []pidns.HostPID) error {
 	lead, nudging := s.options.Lead, s.options.Nudging
 	if !slices.Contains(tids, lead) || s.roster.endangers(lead) {
 		return nil
@@ -52,7 +53,7 @@ func (s *stopper) leadOut(tids []int) error {
 	s.Began, s.options.Nudging = time.Now(), s.options.Leading
 	defer func() { s.Began, s.options.Nudging = time.Time{}, nudging }()
 	s.wakings++
-	err := s.seize([]int{lead}, nil, false)
+	err := s.seize([]pidns.HostPID{lead}, nil, false)
 	for err == nil && len(s.inState(running)) > 0 && time.Since(s.Began) < s.options.Leading && s.ctx.Err() == nil {
 		err = s.onTracers((*tracer).gather, nil)
 	}
@@ -86,6 +87,6 @@ func (t *Thread) inVDSO(addr uint64) bool {
 
 // peek fills b from the memory of a thread that has no [Process] yet, and reports whether it could.
 func (t *Thread) peek(b []byte, addr uint64) bool {
-	n, err := unix.ProcessVMReadv(t.Tid, []unix.Iovec{{Base: &b[0], Len: uint64(len(b))}}, []unix.RemoteIovec{{Base: uintptr(addr), Len: len(b)}}, 0)
+	n, err := unix.ProcessVMReadv(int(t.Tid), []unix.Iovec{{Base: &b[0], Len: uint64(len(b))}}, []unix.RemoteIovec{{Base: uintptr(addr), Len: len(b)}}, 0)
 	return err == nil && n == len(b)
 }

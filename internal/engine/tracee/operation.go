@@ -5,6 +5,8 @@ import (
 	"errors"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // An exchange with the deputy costs several times as much as a request. So the steps for one
@@ -123,7 +125,7 @@ func (t *Thread) ptraceBuffer(op int, addr uintptr, buf []byte) error {
 }
 
 // waiting returns a request for the thread's latest stop or its end, if any, which does not block.
-func waiting(tid, flags int) operation {
+func waiting(tid pidns.HostPID, flags int) operation {
 	return operation{request: request{op: opWait, tid: tid, data: uintptr(flags | unix.WEXITED | unix.WNOHANG | unix.WALL)}, buf: make([]byte, siginfoSize)}
 }
 
@@ -132,14 +134,14 @@ func eventIn(info []byte) event {
 }
 
 // waitEvent makes the request that [waiting] returns.
-func waitEvent(p port, tid, flags int) (event, error) {
+func waitEvent(p port, tid pidns.HostPID, flags int) (event, error) {
 	e := waiting(tid, flags)
 	_, err := askOne(p, e.request, e.buf)
 	return eventIn(e.buf), err
 }
 
 // peek returns a thread's current stop, or reaps it if it has died.
-func peek(p port, tid int) (event, error) {
+func peek(p port, tid pidns.HostPID) (event, error) {
 	e, err := waitEvent(p, tid, unix.WNOWAIT)
 	if err == nil && e.isExit() {
 		_, err = waitEvent(p, tid, 0)

@@ -8,6 +8,8 @@ import (
 
 	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // echo stands for the kernel: it refuses a request that has data, and otherwise fills the buffer.
@@ -20,7 +22,7 @@ func echo(r request, buf []byte) (int, error) {
 		clear(buf[:r.written(len(buf), result)])
 	}
 	for i := range r.written(len(buf), result) {
-		buf[i] += byte(i + r.tid + int(r.addr))
+		buf[i] += byte(i + int(r.tid) + int(r.addr))
 	}
 	return result, nil
 }
@@ -47,7 +49,7 @@ func TestOperationsFareAlikeHoweverTheyAreSplitIntoMessages(t *testing.T) {
 		got := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) operation {
 			refusal := rapid.SampledFrom([]unix.Errno{0, 0, 0, 0, unix.ESRCH, unix.EIO}).Draw(t, "refusal")
 			size := rapid.SampledFrom([]int{0, 8, regsSize, 11008, largestBuffer}).Draw(t, "size")
-			r := request{ops.Draw(t, "op"), rapid.IntRange(1, 3).Draw(t, "tid"), uintptr(rapid.Byte().Draw(t, "addr")), uintptr(refusal)}
+			r := request{ops.Draw(t, "op"), pidns.HostPID(rapid.IntRange(1, 3).Draw(t, "tid")), uintptr(rapid.Byte().Draw(t, "addr")), uintptr(refusal)}
 			return operation{request: r, buf: bytes.Repeat([]byte{byte(r.addr)}, size)}
 		}), 0, 30).Draw(t, "errands")
 		want := slices.Clone(got)

@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // A thread has only one tracer, so a program's own attach fails if its target is held while
@@ -45,7 +47,7 @@ func rankOf(leader, parent, fragile bool) int {
 func waveAt(depth, rank int) int { return (lastRank+1)*max(depth, 1) + rank }
 
 // rank returns that of a running thread.
-func (r *Roster) rank(tid int) int {
+func (r *Roster) rank(tid pidns.HostPID) int {
 	seen := r.threads[tid]
 	if seen == nil {
 		return leaderRank
@@ -54,7 +56,7 @@ func (r *Roster) rank(tid int) int {
 }
 
 // fragile reports whether the thread has siblings, and may be in such a call.
-func (r *Roster) fragile(tid int) bool {
+func (r *Roster) fragile(tid pidns.HostPID) bool {
 	seen := r.threads[tid]
 	switch {
 	case seen == nil || seen.status.Threads == 1:
@@ -66,14 +68,14 @@ func (r *Roster) fragile(tid int) bool {
 }
 
 // addressed reports whether a signal for its process may be addressed to the thread.
-func (r *Roster) addressed(tid int) bool {
+func (r *Roster) addressed(tid pidns.HostPID) bool {
 	const alone = 2 // With init, which sends none.
 	seen := r.threads[tid]
 	return seen != nil && (!seen.childless || seen.reaper || tid == seen.status.Tgid && r.processes > alone)
 }
 
 // endangers reports whether the thread may be stopped only after a fragile sibling.
-func (r *Roster) endangers(tid int) bool {
+func (r *Roster) endangers(tid pidns.HostPID) bool {
 	if !r.addressed(tid) {
 		return false
 	}
@@ -125,15 +127,15 @@ type releaseOrder struct {
 	roster *Roster
 	mu     sync.Mutex
 	// addressed has, by process, the threads that are still traced, and lead it or are not fragile.
-	addressed map[int]map[int]bool
+	addressed map[pidns.HostPID]map[pidns.HostPID]bool
 }
 
 func (s *stopper) orderRelease() *releaseOrder {
-	o := &releaseOrder{roster: s.roster, addressed: map[int]map[int]bool{}}
+	o := &releaseOrder{roster: s.roster, addressed: map[pidns.HostPID]map[pidns.HostPID]bool{}}
 	for tid, t := range s.threads {
 		if seen := s.roster.threads[tid]; seen != nil && (t.state == running || t.state == stopped) && (!s.roster.fragile(tid) || tid == seen.status.Tgid) {
 			if o.addressed[seen.status.Tgid] == nil {
-				o.addressed[seen.status.Tgid] = map[int]bool{}
+				o.addressed[seen.status.Tgid] = map[pidns.HostPID]bool{}
 			}
 			o.addressed[seen.status.Tgid][tid] = true
 		}
@@ -158,7 +160,7 @@ func (o *releaseOrder) holds(t *Thread, overdue bool) bool {
 }
 
 // wantsProcessor reports whether an interrupted thread, or its tracer, has only to be scheduled.
-func wantsProcessor(tid int) bool {
+func wantsProcessor(tid pidns.HostPID) bool {
 	status, _ := ReadStatus(tid) // One that has gone has no state.
 	return status.State == 'R' || status.State == 't'
 }

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -21,11 +22,11 @@ func TestAStopThatIsGivenUpLetsNoIgnoredSignalShow(t *testing.T) {
 	out.Expect("intact\n")
 	pids, _ := tracee.Walk(a.Sandbox.Pid())
 	refusal, options := errors.New("no census"), patient
-	options.Census = func() ([]int, error) {
+	options.Census = func() ([]pidns.HostPID, error) {
 		// From here on, each step of the release is followed by a signal like that of a child's exit.
 		tracee.SetAfterRequest(func() {
 			time.Sleep(20 * time.Millisecond)
-			_ = unix.Kill(pids[1], unix.SIGCHLD)
+			_ = unix.Kill(int(pids[1]), unix.SIGCHLD)
 			time.Sleep(20 * time.Millisecond)
 		})
 		return nil, refusal
@@ -38,7 +39,7 @@ func TestAStopThatIsGivenUpLetsNoIgnoredSignalShow(t *testing.T) {
 	out.ExpectCount("intact\n", 2)
 }
 
-func startFragileCrowd(t *testing.T) (out *enginetest.Output, root, pid int) {
+func startFragileCrowd(t *testing.T) (out *enginetest.Output, root, pid pidns.HostPID) {
 	if !tracee.CanLeaveSleepers() {
 		t.Skip("this host does not show which calls its threads sleep in")
 	}
@@ -59,7 +60,7 @@ func TestACallInASleeperLetsNoIgnoredSignalShow(t *testing.T) {
 		if _, err := g.Procs[1].Call(unix.SYS_GETPID); err != nil && !errors.Is(err, tracee.ErrExposed) {
 			t.Error(err)
 		}
-		must(t, unix.Kill(pid, unix.SIGCHLD))
+		must(t, unix.Kill(int(pid), unix.SIGCHLD))
 		_, err = g.Release()
 		must(t, err)
 		out.Send("\n")
@@ -72,7 +73,7 @@ func TestAStopThatIsGivenUpWaitsForALateParent(t *testing.T) {
 	out, root, pid := startFragileCrowd(t)
 	out.Send("s\n")
 	out.ExpectCount("intact\n", 2)
-	tracee.SetAfterRequest(func() { _ = unix.Kill(pid, unix.SIGCHLD) })
+	tracee.SetAfterRequest(func() { _ = unix.Kill(int(pid), unix.SIGCHLD) })
 	defer tracee.SetAfterRequest(nil)
 	for i := range 10 {
 		g, err := tracee.Stop(t.Context(), root, tracee.Options{Limit: time.Nanosecond, Nudging: 200 * time.Millisecond})

@@ -13,6 +13,7 @@ import (
 	"github.com/moby/sys/reexec"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/nscall"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -20,10 +21,10 @@ import (
 // killing is a job that kills those whom it names, of the deputy, the worker and the keeper.
 var killing = nscall.NewJob("killing", func(who string, _ []int) (none struct{}, err error) {
 	if strings.Contains(who, "deputy") {
-		helpers, _ := tracee.Walk(os.Getppid())
+		helpers, _ := tracee.Walk(pidns.HostPID(os.Getppid()))
 		for _, pid := range helpers[1:] {
-			if pid != os.Getpid() {
-				err = unix.Kill(pid, unix.SIGKILL)
+			if pid != pidns.Self() {
+				err = unix.Kill(int(pid), unix.SIGKILL)
 			}
 		}
 	}
@@ -39,7 +40,7 @@ var killing = nscall.NewJob("killing", func(who string, _ []int) (none struct{},
 func init() {
 	// It runs that job, with its second argument, in a pause of the pid in its first.
 	reexec.Register("doomed-keeper", func() {
-		pid, _ := strconv.Atoi(os.Args[1])
+		pid, _ := pidns.Parse[pidns.HostPID](os.Args[1])
 		g, err := tracee.Stop(context.Background(), pid, patient)
 		if err != nil {
 			log.Fatal(err)
@@ -54,7 +55,7 @@ func init() {
 // killInAJob reports whether a program runs on after that job.
 func killInAJob(t *testing.T, who string) (lives bool) {
 	v := startVictim(t, "testdata/childless.c")
-	cmd := reexec.Command("doomed-keeper", strconv.Itoa(v.pid), who)
+	cmd := reexec.Command("doomed-keeper", strconv.Itoa(int(v.pid)), who)
 	cmd.SysProcAttr = nil
 	_ = cmd.Run() // It may be killed.
 	v.awaitUntraced()

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/helper"
 )
 
@@ -21,7 +22,8 @@ type port interface {
 
 // A request is one of ptrace's, or one of those below. A buffer takes the place of its data.
 type request struct {
-	op, tid    int
+	op         int
+	tid        pidns.HostPID
 	addr, data uintptr
 }
 
@@ -73,9 +75,9 @@ func (r request) written(size, result int) int {
 // A relay is the port to one of the deputy's threads. One goroutine at a time may use it.
 type relay struct {
 	conn    int
-	tid     int      // Of that thread.
-	deputy  *os.File // The connection that it was started through.
-	cpu     int      // That the thread is bound to, or -1.
+	tid     pidns.HostPID // Of that thread.
+	deputy  *os.File      // The connection that it was started through.
+	cpu     int           // That the thread is bound to, or -1.
 	message *[largestMessage]byte
 }
 
@@ -123,7 +125,9 @@ func dial(n int, o Options) (relays []*relay, err error) {
 	}
 	for _, r := range relays {
 		if err == nil {
-			r.tid, err = askOne(r, request{op: opBegin, tid: o.root, addr: uintptr(o.ClockOffset), data: uintptr(o.Filters)}, nil)
+			var tid int
+			tid, err = askOne(r, request{op: opBegin, tid: o.root, addr: uintptr(o.ClockOffset), data: uintptr(o.Filters)}, nil)
+			r.tid = pidns.HostPID(tid)
 		}
 	}
 	if err != nil {
@@ -180,7 +184,7 @@ func (r *relay) join() (leave func()) {
 	var here, anywhere unix.CPUSet
 	cpu := currentCPU()
 	if here.Set(cpu); cpu != r.cpu {
-		_, r.cpu = unix.SchedSetaffinity(r.tid, &here), cpu
+		_, r.cpu = unix.SchedSetaffinity(int(r.tid), &here), cpu
 	}
 	if unix.SchedGetaffinity(0, &anywhere) != nil {
 		return func() {}
@@ -205,7 +209,7 @@ func cutHeader(message []byte) (words [5]int, rest []byte) {
 
 func appendRequests(message []byte, list []operation) []byte {
 	for _, e := range list {
-		message = appendHeader(message, [5]int{e.op, e.tid, int(e.addr), int(e.data), len(e.buf)})
+		message = appendHeader(message, [5]int{e.op, int(e.tid), int(e.addr), int(e.data), len(e.buf)})
 		message = append(message, e.buf[:e.read(len(e.buf))]...)
 	}
 	return message
@@ -215,7 +219,7 @@ func appendRequests(message []byte, list []operation) []byte {
 func parseRequests(list []operation, message, room []byte) []operation {
 	for len(message) > 0 {
 		w, rest := cutHeader(message)
-		e := operation{request: request{w[0], w[1], uintptr(w[2]), uintptr(w[3])}, buf: room[:w[4]]}
+		e := operation{request: request{w[0], pidns.HostPID(w[1]), uintptr(w[2]), uintptr(w[3])}, buf: room[:w[4]]}
 		n := copy(e.buf, rest[:e.read(w[4])])
 		list, message, room = append(list, e), rest[n:], room[w[4]:]
 	}

@@ -9,17 +9,17 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // A Process is a stopped process. Goroutines may share it.
 type Process struct {
 	// Pid is the host's id of the first live thread, which is the process's own id
 	// unless its leader has exited. It is the one to use under /proc.
-	Pid int
+	Pid pidns.HostPID
 	// Tgid is the host's id of the process.
-	Tgid int
-	// NSPid is the id that the actor sees.
-	NSPid int
+	Tgid  pidns.HostPID
+	NSPid pidns.ActorPID
 	// Threads are the live threads, the leader first.
 	Threads []*Thread
 
@@ -31,7 +31,7 @@ type Process struct {
 	close func()
 }
 
-func newProcess(g *Group, tgid int, threads []*Thread, s *space) *Process {
+func newProcess(g *Group, tgid pidns.HostPID, threads []*Thread, s *space) *Process {
 	p := &Process{Pid: threads[0].Tid, Tgid: tgid, NSPid: threads[0].Status.NSTgid, Threads: threads, group: g, space: s}
 	for _, t := range threads {
 		t.Process = p
@@ -42,7 +42,7 @@ func newProcess(g *Group, tgid int, threads []*Thread, s *space) *Process {
 		if p.Pid != p.Tgid {
 			flags = unix.PIDFD_THREAD
 		}
-		fd, err = unix.PidfdOpen(p.Pid, flags)
+		fd, err = unix.PidfdOpen(int(p.Pid), flags)
 		return fd, err
 	})
 	s.users.Add(1)
@@ -58,7 +58,9 @@ func newProcess(g *Group, tgid int, threads []*Thread, s *space) *Process {
 // Path returns the path of an entry in the process's directory under /proc.
 func (p *Process) Path(name string) string { return procPath(p.Pid, name) }
 
-func procPath(tid int, name string) string { return "/proc/" + strconv.Itoa(tid) + "/" + name }
+func procPath(tid pidns.HostPID, name string) string {
+	return "/proc/" + strconv.Itoa(int(tid)) + "/" + name
+}
 
 // Syscall runs one system call. Its error wraps a [unix.Errno] if the call itself failed.
 func (p *Process) Syscall(nr uintptr, args ...uint64) (uint64, error) {

@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // direct is the port of a thread that is itself the tracees' tracer.
@@ -48,7 +50,7 @@ const regsSize = int(unsafe.Sizeof(unix.PtraceRegs{}))
 
 func regsBytes(regs *unix.PtraceRegs) []byte { return (*[regsSize]byte)(unsafe.Pointer(regs))[:] }
 
-func robustList(tid int) (head uint64, err error) {
+func robustList(tid pidns.HostPID) (head uint64, err error) {
 	var size uint64
 	if _, _, errno := unix.RawSyscall(unix.SYS_GET_ROBUST_LIST, uintptr(tid), uintptr(unsafe.Pointer(&head)), uintptr(unsafe.Pointer(&size))); errno != 0 {
 		return 0, gone(errno)
@@ -100,9 +102,9 @@ func holdsAny() bool {
 }
 
 // waitAny collects an event of any of the calling thread's tracees, or returns a tid of 0.
-func waitAny() (tid int, _ event) {
+func waitAny() (tid pidns.HostPID, _ event) {
 	var info Siginfo
 	const flags = unix.WEXITED | unix.WNOHANG | unix.WCLONE | unix.WNOTHREAD // Which leaves out its ordinary children.
 	_, _, _ = unix.RawSyscall6(unix.SYS_WAITID, unix.P_ALL, 0, uintptr(unsafe.Pointer(&info)), flags, 0, 0)
-	return int(le.Uint32(info[16:])), eventIn(info[:])
+	return pidns.HostPID(le.Uint32(info[16:])), eventIn(info[:])
 }

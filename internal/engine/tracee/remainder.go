@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // The kernel writes the remainder of a nanosleep that a stop interrupts, and leaves it when the sleep goes on and ends.
@@ -53,7 +54,7 @@ func remainderAddress(nr uint32, args [4]uint64) uint64 {
 	return 0
 }
 
-func readRemainder(tid int, address uint64) remainder {
+func readRemainder(tid pidns.HostPID, address uint64) remainder {
 	r := remainder{address: address}
 	if address == 0 || !(&Thread{Tid: tid}).peek(r.old[:], address) {
 		return remainder{}
@@ -62,7 +63,7 @@ func readRemainder(tid int, address uint64) remainder {
 }
 
 // observeRemainder returns a nap that has only the remainder of the running thread's sleep, if it is in one.
-func observeRemainder(tid int) nap {
+func observeRemainder(tid pidns.HostPID) nap {
 	status, _ := ReadStatus(tid) // One that has gone is in no call.
 	nr, args, ok := sleepingCall(tid)
 	if !ok {

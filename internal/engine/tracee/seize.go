@@ -11,22 +11,24 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // seize interrupts those of tids that are alive and not yet held, and then chases the
 // threads of the processes in pids. With descend, it takes new children along.
-func (s *stopper) seize(tids, pids []int, descend bool) error {
+func (s *stopper) seize(tids, pids []pidns.HostPID, descend bool) error {
 	s.round++
-	waves := byWave(tids, func(tid int) int { return waveAt(s.depths[tid], s.roster.rank(tid)) })
+	waves := byWave(tids, func(tid pidns.HostPID) int { return waveAt(s.depths[tid], s.roster.rank(tid)) })
 	for _, wave := range slices.Backward(waves) {
-		if err := s.spread(wave, func(tr *tracer, tids []int) error {
+		if err := s.spread(wave, func(tr *tracer, tids []pidns.HostPID) error {
 			_, err := s.seizeSome(tr, tids, descend)
 			return err
 		}); err != nil {
 			return err
 		}
 	}
-	return s.spread(pids, func(tr *tracer, pids []int) (err error) {
+	return s.spread(pids, func(tr *tracer, pids []pidns.HostPID) (err error) {
 		for i := 0; err == nil && i < len(pids); i++ {
 			err = s.chase(tr, pids[i])
 		}
@@ -35,9 +37,9 @@ func (s *stopper) seize(tids, pids []int, descend bool) error {
 }
 
 // spread shares out ids among the tracers, which call f for a few at a time.
-func (s *stopper) spread(list []int, f func(*tracer, []int) error) error {
+func (s *stopper) spread(list []pidns.HostPID, f func(*tracer, []pidns.HostPID) error) error {
 	const few = 16
-	shares := map[*tracer][]int{}
+	shares := map[*tracer][]pidns.HostPID{}
 	for _, id := range list {
 		tr := s.tracers[s.next%len(s.tracers)]
 		shares[tr], s.next = append(shares[tr], id), s.next+1
@@ -77,7 +79,7 @@ func (s *stopper) spread(list []int, f func(*tracer, []int) error) error {
 }
 
 // seizeSome has tr attach to threads and interrupt them, and reports whether any was new.
-func (s *stopper) seizeSome(tr *tracer, tids []int, descend bool) (bool, error) {
+func (s *stopper) seizeSome(tr *tracer, tids []pidns.HostPID, descend bool) (bool, error) {
 	threads := s.claim(tr, tids)
 	if len(threads) == 0 {
 		return false, nil
@@ -87,7 +89,7 @@ func (s *stopper) seizeSome(tr *tracer, tids []int, descend bool) (bool, error) 
 	threads = slices.DeleteFunc(threads, func(t *Thread) bool { return !s.stillSeen(t.Tid) && pidNamespace(t.Tid) != s.namespace })
 	for i := 0; descend && i < len(threads); i++ {
 		children, _ := Children(threads[i].Tid) // A thread that has gone has none.
-		children = slices.DeleteFunc(children, func(child int) bool { _, listed := s.depths[child]; return listed })
+		children = slices.DeleteFunc(children, func(child pidns.HostPID) bool { _, listed := s.depths[child]; return listed })
 		if _, err := s.seizeSome(tr, children, true); err != nil {
 			return true, err
 		}
@@ -114,7 +116,7 @@ func (s *stopper) seizeSome(tr *tracer, tids []int, descend bool) (bool, error) 
 }
 
 // claim returns a thread for each of tids that is not held, and has not been tried in this round.
-func (s *stopper) claim(tr *tracer, tids []int) (threads []*Thread) {
+func (s *stopper) claim(tr *tracer, tids []pidns.HostPID) (threads []*Thread) {
 	s.threadsMu.Lock()
 	defer s.threadsMu.Unlock()
 	for _, tid := range tids {
@@ -136,11 +138,11 @@ func (s *stopper) setState(state threadState, threads ...*Thread) {
 
 // chase seizes a process's threads, the newest first, for a moment or until no more appear.
 // A thread that starts another and exits lives for less time than a survey takes.
-func (s *stopper) chase(tr *tracer, pid int) error {
+func (s *stopper) chase(tr *tracer, pid pidns.HostPID) error {
 	for b, again := newBackoff(), true; again && b.elapsed() < roundTime; {
 		again = false
 		for _, tid := range slices.Backward(listThreads(pid)) {
-			fresh, err := s.seizeSome(tr, []int{tid}, false)
+			fresh, err := s.seizeSome(tr, []pidns.HostPID{tid}, false)
 			if err != nil {
 				return err
 			}
@@ -152,21 +154,21 @@ func (s *stopper) chase(tr *tracer, pid int) error {
 
 // hunt slows the tree, and seizes the threads of the given processes and of all that are not held,
 // until no more appear. Each of a chain of forks and exits may otherwise be gone before it is seized.
-func (s *stopper) hunt(given []int) error {
+func (s *stopper) hunt(given []pidns.HostPID) error {
 	defer s.options.Slow()()
 	for quiet := 0; quiet < 2 && time.Since(s.Began) < s.options.Limit; {
 		pids, err := s.options.Census()
 		if err != nil {
 			return err
 		}
-		var tids []int
+		var tids []pidns.HostPID
 		for _, pid := range slices.Concat(given, pids) {
 			if t := s.threads[pid]; t == nil || t.state != stopped && t.state != asleep || slices.Contains(given, pid) {
 				tids = append(tids, listThreads(pid)...)
 			}
 		}
 		known := len(s.threads)
-		if err := s.spread(tids, func(tr *tracer, tids []int) error {
+		if err := s.spread(tids, func(tr *tracer, tids []pidns.HostPID) error {
 			_, err := s.seizeSome(tr, tids, false)
 			return err
 		}); err != nil {
@@ -180,13 +182,13 @@ func (s *stopper) hunt(given []int) error {
 }
 
 // stillSeen reports whether the kernel's memory shows that the thread is in the tree's namespace.
-func (s *stopper) stillSeen(tid int) bool {
+func (s *stopper) stillSeen(tid pidns.HostPID) bool {
 	address := s.roster.address(tid)
 	return address != 0 && namespaceOf(tid, address) == s.roster.namespace(s.root)
 }
 
 // isStranger reports whether the thread is alive and outside the tree's namespace.
-func (s *stopper) isStranger(tid int) bool {
+func (s *stopper) isStranger(tid pidns.HostPID) bool {
 	if s.stillSeen(tid) {
 		return false
 	}
@@ -195,13 +197,13 @@ func (s *stopper) isStranger(tid int) bool {
 }
 
 // pidNamespace names the thread's pid namespace, or nothing if the thread is gone.
-func pidNamespace(tid int) string {
+func pidNamespace(tid pidns.HostPID) string {
 	name, _ := os.Readlink(procPath(tid, "ns/pid"))
 	return name
 }
 
 // explainRefusal says why a thread could not be seized, or nothing if it has exited.
-func (s *stopper) explainRefusal(tid int, refusal error) error {
+func (s *stopper) explainRefusal(tid pidns.HostPID, refusal error) error {
 	status, err := ReadStatus(tid)
 	switch {
 	case status.State == 'Z' && status.TracerPid != 0 && (status.Threads == 1 || status.Tgid != tid) && pidNamespace(status.TracerPid) == s.namespace && !s.killedUnderDebugger(status.Tgid) && !endedUnderParent(status):
@@ -306,7 +308,7 @@ func (t *Thread) caught(e event) error {
 // unblock removes what the stop itself has put in the way of the late threads.
 func (s *stopper) unblock(late []*Thread) error {
 	var borrowers []*Thread
-	var overdue []int
+	var overdue []pidns.HostPID
 	patient := time.Since(s.Began) < vforkPatience
 	for _, t := range late {
 		status, err := ReadStatus(t.Tid)

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // The sequel is a few instructions that make the rest of a transfer, add up the result and
@@ -136,7 +137,7 @@ type place struct {
 }
 
 // placeOf returns that of the thread tid, which has those registers.
-func placeOf(tid int, regs *unix.PtraceRegs) place {
+func placeOf(tid pidns.HostPID, regs *unix.PtraceRegs) place {
 	for _, code := range sequelPages {
 		if at := regs.Rip - code; at == plainly.afterWait || at == afterCheckedWait || at == plainly.afterRest {
 			return place{code: code, waiting: at != plainly.afterRest}

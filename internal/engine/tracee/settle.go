@@ -7,10 +7,12 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // settle completes what is known of stopped threads, and readies them for injected calls.
-func (tr *tracer) settle(threads []*Thread, naps map[int]nap) error {
+func (tr *tracer) settle(threads []*Thread, naps map[pidns.HostPID]nap) error {
 	const dispatchSize, rseqSize = 32, 24
 	threads = slices.DeleteFunc(threads, func(t *Thread) bool { return t.state == vforking || t.state == asleep })
 	answers, err := tr.askEach(threads, func(list []operation, t *Thread) []operation {

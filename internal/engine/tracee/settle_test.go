@@ -12,12 +12,13 @@ import (
 	"github.com/moby/sys/reexec"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 // awaitCall returns once the thread sleeps in that call.
-func awaitCall(t *testing.T, tid, nr int) {
+func awaitCall(t *testing.T, tid pidns.HostPID, nr int) {
 	t.Helper()
 	for began := time.Now(); ; time.Sleep(time.Millisecond) {
 		call, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", tid))
@@ -36,12 +37,12 @@ func TestACallThatIsAboutToRestartIsNotTakenForOneThatHasMovedBytes(t *testing.T
 		v := startVictim(t, "testdata/writer.c", "full")
 		awaitCall(t, v.pid, unix.SYS_WRITE)
 		options, done := patient, false
-		options.Direct, options.Census = true, func() ([]int, error) { return nil, failure }
+		options.Direct, options.Census = true, func() ([]pidns.HostPID, error) { return nil, failure }
 		tracee.SetAfterRequest(func() {
 			var regs unix.PtraceRegs
-			if !done && unix.PtraceGetRegs(v.pid, &regs) == nil {
+			if !done && unix.PtraceGetRegs(int(v.pid), &regs) == nil {
 				regs.Rax, regs.Rip = regs.Orig_rax, regs.Rip-2
-				done = unix.PtraceSetRegs(v.pid, &regs) == nil
+				done = unix.PtraceSetRegs(int(v.pid), &regs) == nil
 			}
 		})
 		g, err := tracee.Stop(t.Context(), v.pid, options)
@@ -59,7 +60,7 @@ func TestAStopThatIsGivenUpAnywhereShortensNoWrite(t *testing.T) {
 	must(t, tracee.Prepare())
 	for name, spoil := range map[string]func(*tracee.Options){
 		"for its limit":  func(o *tracee.Options) { o.Limit = 1 },
-		"for its census": func(o *tracee.Options) { o.Census = func() ([]int, error) { return nil, tracee.ErrBusy } },
+		"for its census": func(o *tracee.Options) { o.Census = func() ([]pidns.HostPID, error) { return nil, tracee.ErrBusy } },
 	} {
 		v := startVictim(t, "testdata/writer.c")
 		awaitCall(t, v.pid, unix.SYS_WRITE)
@@ -78,7 +79,7 @@ func TestAWorkerThatDiesAnywhereShortensNoWrite(t *testing.T) {
 	for step := 1; step < 40; step += 3 {
 		v := startVictim(t, "testdata/writer.c")
 		awaitCall(t, v.pid, unix.SYS_WRITE)
-		cmd := reexec.Command("doomed-tracer", strconv.Itoa(v.pid), strconv.Itoa(step))
+		cmd := reexec.Command("doomed-tracer", strconv.Itoa(int(v.pid)), strconv.Itoa(step))
 		cmd.SysProcAttr = nil
 		_ = cmd.Run() // It kills itself.
 		v.awaitUntraced()

@@ -15,6 +15,7 @@ import (
 	"github.com/moby/sys/reexec"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -23,7 +24,7 @@ func init() { reexec.Register("doomed-shielder", doomedShielder) }
 // doomedShielder makes an orphan of the pid in its first argument and shields that pid. It
 // dies after as many requests as the second says, or behind the shield if that is 0.
 func doomedShielder() {
-	pid, _ := strconv.Atoi(os.Args[1])
+	pid, _ := pidns.Parse[pidns.HostPID](os.Args[1])
 	last, _ := strconv.Atoi(os.Args[2])
 	die := func() error { return unix.Kill(os.Getpid(), unix.SIGKILL) }
 	var requests atomic.Int64
@@ -67,7 +68,7 @@ func doomedShielder() {
 
 func runShielder(t *testing.T, v *victim, last int) (survived bool) {
 	t.Helper()
-	cmd := reexec.Command("doomed-shielder", strconv.Itoa(v.pid), strconv.Itoa(last))
+	cmd := reexec.Command("doomed-shielder", strconv.Itoa(int(v.pid)), strconv.Itoa(last))
 	cmd.SysProcAttr = nil
 	out, err := cmd.CombinedOutput()
 	if err != nil && cmd.ProcessState.Exited() {
@@ -103,7 +104,7 @@ func TestShieldLastsAsLongAsASlowErrand(t *testing.T) {
 	must(t, err)
 	defer input.Close()
 	defer finish.Close()
-	cmd := reexec.Command("doomed-shielder", strconv.Itoa(v.pid), "0", "errand")
+	cmd := reexec.Command("doomed-shielder", strconv.Itoa(int(v.pid)), "0", "errand")
 	cmd.SysProcAttr, cmd.Stdin = nil, input
 	if err := cmd.Run(); cmd.ProcessState.Exited() {
 		t.Fatalf("the tracer failed: %v", err)

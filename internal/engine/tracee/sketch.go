@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/kernel"
 )
 
@@ -44,7 +45,7 @@ func newPulseQuery() pulseQuery {
 }
 
 // read returns the zero pulse unless the thread tid is at that address, and has not been reaped.
-func (q *pulseQuery) read(tid int, address uint64, room []byte) (kernel.Row, pulse) {
+func (q *pulseQuery) read(tid pidns.HostPID, address uint64, room []byte) (kernel.Row, pulse) {
 	var r kernel.Reader
 	row := r.Row(q.Query, address, room)
 	if r.Err != nil || row.Number(q.pid) != uint64(tid) || row.Number(q.exited)&^zombie != 0 {
@@ -113,7 +114,7 @@ var rows = sync.Pool{New: func() any { return new([512]byte) }}
 
 // sketchOf returns nil unless the thread is one pid namespace below the host's, and can be read.
 // The address that it had, or 0, saves the search.
-func sketchOf(tid int, address uint64) *sketch {
+func sketchOf(tid pidns.HostPID, address uint64) *sketch {
 	v := tasks()
 	if v == nil {
 		return nil
@@ -159,27 +160,27 @@ func sketchOf(tid int, address uint64) *sketch {
 
 func (v *taskView) status(row kernel.Row) Status {
 	number := func(c kernel.Column, n int) int { return int(row.Word(c, n)) }
-	inner := func(n int) int { // A group or session that began outside has no number inside.
+	inner := func(n int) pidns.ActorPID { // A group or session that began outside has no number inside.
 		if row.Word(v.levels, n) == 0 {
 			return 0
 		}
-		return number(v.inner, n)
+		return pidns.ActorPID(number(v.inner, n))
 	}
 	s := Status{
-		Tgid: number(v.ids, 0), PPid: number(v.ids, 1), NSTid: inner(0), NSTgid: inner(1), NSPgid: inner(2), NSSid: inner(3),
+		Tgid: pidns.HostPID(number(v.ids, 0)), PPid: pidns.HostPID(number(v.ids, 1)), NSTid: inner(0), NSTgid: inner(1), NSPgid: inner(2), NSSid: inner(3),
 		Threads: number(v.counts, 0), Umask: uint32(number(v.counts, 1)), SeccompFilters: number(v.counts, 2), NoNewPrivs: number(v.counts, 3)&1 != 0,
 		Pending: row.Word(v.signals, 0), SharedPending: row.Word(v.signals, 1), Blocked: row.Word(v.signals, 2),
 		CapInheritable: row.Word(v.caps, 0), CapPermitted: row.Word(v.caps, 1), CapEffective: row.Word(v.caps, 2),
 		CapBounding: row.Word(v.caps, 3), CapAmbient: row.Word(v.caps, 4), VoluntarySwitches: number(v.sketch.switches, 0),
 	}
 	if number(v.tracing, 0) != 0 {
-		s.TracerPid = number(v.tracing, 1)
+		s.TracerPid = pidns.HostPID(number(v.tracing, 1))
 	}
 	return s
 }
 
 // lasts reports whether the thread tid has not run since it had this pulse.
-func (p pulse) lasts(tid int) bool {
+func (p pulse) lasts(tid pidns.HostPID) bool {
 	room := rows.Get().(*[512]byte)
 	defer rows.Put(room)
 	_, now := tasks().pulse.read(tid, p.address, room[:])
@@ -187,7 +188,7 @@ func (p pulse) lasts(tid int) bool {
 }
 
 // namespaceOf is the namespace of a sketch at less cost. It returns 1 for a thread that has none at that address.
-func namespaceOf(tid int, address uint64) uint64 {
+func namespaceOf(tid pidns.HostPID, address uint64) uint64 {
 	room := rows.Get().(*[512]byte)
 	defer rows.Put(room)
 	v := tasks()
@@ -198,7 +199,7 @@ func namespaceOf(tid int, address uint64) uint64 {
 }
 
 // children is like [Children].
-func (k *sketch) children(tid int) ([]int, error) {
+func (k *sketch) children(tid pidns.HostPID) ([]pidns.HostPID, error) {
 	if k != nil && k.childless {
 		return nil, nil
 	}

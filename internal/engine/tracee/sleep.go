@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/kernel"
 )
 
@@ -50,7 +51,7 @@ func timeoutIf(given bool) timeout {
 }
 
 // kindOf describes the call nr of the thread tid, unless that may have done part of its work.
-func kindOf(tid int, nr uint32, regs *unix.PtraceRegs) (_ sleepKind, known bool) {
+func kindOf(tid pidns.HostPID, nr uint32, regs *unix.PtraceRegs) (_ sleepKind, known bool) {
 	const futexWait, futexWaitBitset, futexCommand = 0, 9, 0x7f
 	switch nr {
 	case unix.SYS_PAUSE, unix.SYS_RT_SIGSUSPEND:
@@ -96,8 +97,8 @@ func kindOf(tid int, nr uint32, regs *unix.PtraceRegs) (_ sleepKind, known bool)
 }
 
 // kindOfRead knows the reads that have no timeout, and return with their first byte.
-func kindOfRead(tid int, number, flags uint64) (_ sleepKind, known bool) {
-	thread, err := unix.PidfdOpen(tid, unix.PIDFD_THREAD)
+func kindOfRead(tid pidns.HostPID, number, flags uint64) (_ sleepKind, known bool) {
+	thread, err := unix.PidfdOpen(int(tid), unix.PIDFD_THREAD)
 	if err != nil {
 		return sleepKind{}, false
 	}
@@ -128,7 +129,7 @@ func kindOfRead(tid int, number, flags uint64) (_ sleepKind, known bool) {
 
 // sleepOf describes the sleep of the thread tid, which had that pulse, and its grip. Either may be nil.
 // offset is the tree's monotonic clock less the caller's.
-func sleepOf(tid int, p pulse, offset time.Duration) (*Sleep, *grip) {
+func sleepOf(tid pidns.HostPID, p pulse, offset time.Duration) (*Sleep, *grip) {
 	const userCS64, trapFlag, selector, compatCall = 0x33, 0x100, 0xffff, 2
 	v := tasks()
 	var r kernel.Reader

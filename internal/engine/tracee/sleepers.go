@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/parallel"
 )
@@ -49,7 +50,7 @@ var ErrExposed = fmt.Errorf("%w, or could have", ErrWoken)
 
 // A Roster keeps what one stop of a tree has seen of its threads for the next. The zero value is empty.
 type Roster struct {
-	threads   map[int]*sighting
+	threads   map[pidns.HostPID]*sighting
 	processes int
 }
 
@@ -74,7 +75,7 @@ func (seen *sighting) follow(old *sighting) {
 }
 
 // address returns that of the thread's task_struct, or 0.
-func (r *Roster) address(tid int) uint64 {
+func (r *Roster) address(tid pidns.HostPID) uint64 {
 	if seen := r.threads[tid]; seen != nil {
 		return seen.address
 	}
@@ -82,7 +83,7 @@ func (r *Roster) address(tid int) uint64 {
 }
 
 // sketch returns one of the running thread. That of a sleeper or zombie may be from an earlier stop, which the survey makes up for.
-func (r *Roster) sketch(tid int) *sketch {
+func (r *Roster) sketch(tid pidns.HostPID) *sketch {
 	if seen := r.threads[tid]; seen != nil && (seen.sleep != nil || seen.settledZombie()) && seen.lasts(tid) {
 		return seen.sketch
 	}
@@ -91,13 +92,13 @@ func (r *Roster) sketch(tid int) *sketch {
 
 // walk lists the processes and live threads of a running tree, root first, with how many ancestors
 // each thread's process has. It may miss some and name some that have gone.
-func (r *Roster) walk(root int) (pids, tids []int, depths map[int]int) {
-	seen := make(map[int]*sighting, len(r.threads))
-	pids, depths = []int{root}, make(map[int]int, len(r.threads))
+func (r *Roster) walk(root pidns.HostPID) (pids, tids []pidns.HostPID, depths map[pidns.HostPID]int) {
+	seen := make(map[pidns.HostPID]*sighting, len(r.threads))
+	pids, depths = []pidns.HostPID{root}, make(map[pidns.HostPID]int, len(r.threads))
 	depths[root] = 0
 	for i := 0; i < len(pids); i++ {
 		pid := pids[i]
-		threads, leader := []int{pid}, r.sketch(pid)
+		threads, leader := []pidns.HostPID{pid}, r.sketch(pid)
 		if leader.settledZombie() {
 			seen[pid] = &sighting{sketch: leader}
 			continue
@@ -129,13 +130,13 @@ func (r *Roster) walk(root int) (pids, tids []int, depths map[int]int) {
 
 // describeSleeps finds out what the threads that have fallen asleep since the last stop wait for, and looks at every grip.
 func (r *Roster) describeSleeps(offset time.Duration) {
-	var tids []int
+	var tids []pidns.HostPID
 	for tid, seen := range r.threads {
 		if seen.state == interruptible && (seen.sleep == nil || seen.grip != nil) {
 			tids = append(tids, tid)
 		}
 	}
-	_ = parallel.Each(tids, sleepersShare, func(tid int) error {
+	_ = parallel.Each(tids, sleepersShare, func(tid pidns.HostPID) error {
 		seen := r.threads[tid]
 		if seen.sleep == nil {
 			if seen.sleep, seen.grip = sleepOf(tid, seen.pulse, offset); seen.status.Threads == 1 {
@@ -149,7 +150,7 @@ func (r *Roster) describeSleeps(offset time.Duration) {
 }
 
 // mayLeave reports whether the thread is in that sleep, and has nothing that only its tracer can read.
-func (g *Group) mayLeave(tid int, k *sketch, s *Sleep) bool {
+func (g *Group) mayLeave(tid pidns.HostPID, k *sketch, s *Sleep) bool {
 	return k != nil && s != nil && k.pulse == s.pulse && !k.quirky && k.status.TracerPid == 0 && k.status.Pending == 0 &&
 		(tid != k.status.Tgid || !k.hasTimers(g.calmUntil) && k.status.SharedPending == 0)
 }
@@ -165,26 +166,26 @@ func (g *Group) sheltered(k *sketch, s *Sleep) bool {
 func (s *Sleep) endsBefore(t time.Duration) bool { return s.deadline != 0 && s.deadline < t }
 
 // leaveSleepers makes members of the threads that can be left alone, and returns the others.
-func (s *stopper) leaveSleepers(tids []int) (others []int) {
+func (s *stopper) leaveSleepers(tids []pidns.HostPID) (others []pidns.HostPID) {
 	s.calmUntil = Monotonic() + s.options.Leading + leastSleep
 	if s.options.Daring == StopAll || slices.ContainsFunc(tids, s.roster.traced) { // A debugger must be stopped with its threads.
 		s.calmUntil = math.MaxInt64
 		return tids
 	}
 	home, over := s.roster.namespace(s.root), Monotonic()+min(s.options.Expected, leastSleep)
-	needed := func(tid int) bool {
+	needed := func(tid pidns.HostPID) bool {
 		seen := s.roster.threads[tid]
 		return seen == nil || seen.restless > 0 || seen.namespace != home || !s.mayLeave(tid, seen.sketch, seen.sleep) || seen.sleep.endsBefore(over) ||
 			s.options.Wanted != nil && s.options.Wanted(tid)
 	}
-	s.untouched = s.options.Daring == LeaveAll && s.options.Expected > 0 && !slices.ContainsFunc(tids, func(tid int) bool {
+	s.untouched = s.options.Daring == LeaveAll && s.options.Expected > 0 && !slices.ContainsFunc(tids, func(tid pidns.HostPID) bool {
 		return needed(tid) || s.roster.threads[tid].status.SeccompFilters > s.options.Filters // See tieToTracer.
 	})
 	if s.untouched {
 		s.leave(tids)
 		return nil
 	}
-	var sure, doubtful []int
+	var sure, doubtful []pidns.HostPID
 	for _, tid := range tids {
 		switch seen := s.roster.threads[tid]; {
 		case tid == s.root || needed(tid) || seen.sleep.endsBefore(s.calmUntil), s.exposed(seen.sketch, seen.sleep) && s.options.Daring < LeaveAll:
@@ -203,8 +204,8 @@ func (s *stopper) leaveSleepers(tids []int) (others []int) {
 }
 
 // takeBackFragile takes back the sleepers that must be stopped if those threads are, and returns them. See order.go.
-func (s *stopper) takeBackFragile(stopping []int) (tids []int) {
-	addressed := map[int]bool{}
+func (s *stopper) takeBackFragile(stopping []pidns.HostPID) (tids []pidns.HostPID) {
+	addressed := map[pidns.HostPID]bool{}
 	for _, tid := range stopping {
 		if s.roster.addressed(tid) {
 			addressed[s.roster.threads[tid].status.Tgid] = true
@@ -214,7 +215,7 @@ func (s *stopper) takeBackFragile(stopping []int) (tids []int) {
 }
 
 // takeBack returns the sleepers that pass a test, which are then to be stopped like any other thread.
-func (s *stopper) takeBack(test func(*Thread) bool) (tids []int) {
+func (s *stopper) takeBack(test func(*Thread) bool) (tids []pidns.HostPID) {
 	s.sleepers = slices.DeleteFunc(s.sleepers, func(t *Thread) bool {
 		if !test(t) {
 			return false
@@ -225,7 +226,7 @@ func (s *stopper) takeBack(test func(*Thread) bool) (tids []int) {
 	return tids
 }
 
-func (s *stopper) leave(tids []int) {
+func (s *stopper) leave(tids []pidns.HostPID) {
 	threads := make([]Thread, len(tids))
 	for i, tid := range tids {
 		seen := s.roster.threads[tid]
@@ -234,12 +235,12 @@ func (s *stopper) leave(tids []int) {
 	}
 }
 
-func (r *Roster) traced(tid int) bool {
+func (r *Roster) traced(tid pidns.HostPID) bool {
 	seen := r.threads[tid]
 	return seen != nil && seen.status.TracerPid != 0
 }
 
-func (r *Roster) namespace(tid int) uint64 {
+func (r *Roster) namespace(tid pidns.HostPID) uint64 {
 	if seen := r.threads[tid]; seen != nil {
 		return seen.namespace
 	}
@@ -247,7 +248,7 @@ func (r *Roster) namespace(tid int) uint64 {
 }
 
 // surveySleepers is like [stopper.survey]. It gives up those that must be stopped after all, and returns them.
-func (s *stopper) surveySleepers() (woken []int) {
+func (s *stopper) surveySleepers() (woken []pidns.HostPID) {
 	_ = parallel.Each(s.sleepers, sleepersShare, func(t *Thread) error {
 		k := sketchOf(t.Tid, t.sketch.address)
 		children, err := k.children(t.Tid)
@@ -279,14 +280,14 @@ func (k *sketch) settledZombie() bool {
 }
 
 // surveyZombies returns the statuses of the processes that were zombies before the stop, and still are.
-func (s *stopper) surveyZombies() map[int]Status {
-	var pids []int
+func (s *stopper) surveyZombies() map[pidns.HostPID]Status {
+	var pids []pidns.HostPID
 	for pid, seen := range s.roster.threads {
 		if seen.settledZombie() {
 			pids = append(pids, pid)
 		}
 	}
-	_ = parallel.Each(pids, sleepersShare, func(pid int) error {
+	_ = parallel.Each(pids, sleepersShare, func(pid pidns.HostPID) error {
 		seen := s.roster.threads[pid]
 		if k := sketchOf(pid, seen.address); k != nil && k.pulse == seen.pulse {
 			seen.sketch = k
@@ -295,7 +296,7 @@ func (s *stopper) surveyZombies() map[int]Status {
 		}
 		return nil
 	})
-	statuses := make(map[int]Status, len(pids))
+	statuses := make(map[pidns.HostPID]Status, len(pids))
 	for _, pid := range pids {
 		if seen := s.roster.threads[pid]; seen.settledZombie() {
 			statuses[pid] = seen.status
@@ -376,7 +377,7 @@ func (tr *tracer) rouseAny(threads []*Thread) error {
 			return err
 		}
 	}
-	naps := map[int]nap{}
+	naps := map[pidns.HostPID]nap{}
 	for _, t := range threads {
 		k := sketchOf(t.Tid, t.sketch.address)
 		naps[t.Tid] = t.nap()

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 const (
@@ -43,7 +44,7 @@ type space struct {
 	niche   uint64       // 0 until it is found.
 }
 
-func newSpace(tid int) *space {
+func newSpace(tid pidns.HostPID) *space {
 	s := &space{fd: -1}
 	s.mem = sync.OnceValues(func() (_ int, err error) {
 		s.fd, err = unix.Open(procPath(tid, "mem"), unix.O_RDWR|unix.O_CLOEXEC, 0)
@@ -196,7 +197,7 @@ func (tr *tracer) setScratches(wanted bool, which func(*Thread) bool) (err error
 func VDSO() ([]byte, error) { return ownVDSO() }
 
 var ownVDSO = sync.OnceValues(func() ([]byte, error) {
-	r, err := mappedVDSO(os.Getpid())
+	r, err := mappedVDSO(pidns.Self())
 	if err != nil {
 		return nil, err
 	}
@@ -230,8 +231,8 @@ func (p *Process) VDSOStart() (uint64, error) {
 	return r.Start, err
 }
 
-func readMaps(pid int) ([]*procfs.ProcMap, error) {
-	proc, err := procfs.NewProc(pid)
+func readMaps(pid pidns.HostPID) ([]*procfs.ProcMap, error) {
+	proc, err := procfs.NewProc(int(pid))
 	if err != nil {
 		return nil, gone(err)
 	}
@@ -242,7 +243,7 @@ func readMaps(pid int) ([]*procfs.ProcMap, error) {
 	return maps, nil
 }
 
-func mappedVDSO(pid int) (page.Range, error) {
+func mappedVDSO(pid pidns.HostPID) (page.Range, error) {
 	maps, err := readMaps(pid)
 	if err != nil {
 		return page.Range{}, err

@@ -9,13 +9,15 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // Status is part of a thread's status file under /proc. Ids named NS are as the actor sees them.
 type Status struct {
 	State                        byte
-	Tgid, PPid, TracerPid        int
-	NSTgid, NSTid, NSPgid, NSSid int
+	Tgid, PPid, TracerPid        pidns.HostPID
+	NSTgid, NSTid, NSPgid, NSSid pidns.ActorPID
 	Threads                      int
 	Umask                        uint32
 	Caught, Ignored              uint64
@@ -56,7 +58,7 @@ func ReadFile(path string) ([]byte, error) {
 var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // ReadStatus returns the status of the thread with the host's id tid.
-func ReadStatus(tid int) (s Status, err error) {
+func ReadStatus(tid pidns.HostPID) (s Status, err error) {
 	b, err := ReadFile(procPath(tid, "status"))
 	if err != nil {
 		return s, err
@@ -74,19 +76,19 @@ func ReadStatus(tid int) (s Status, err error) {
 		case "Umask":
 			s.Umask = uint32(number(8))
 		case "Tgid":
-			s.Tgid = int(number(10))
+			s.Tgid = pidns.HostPID(number(10))
 		case "PPid":
-			s.PPid = int(number(10))
+			s.PPid = pidns.HostPID(number(10))
 		case "TracerPid":
-			s.TracerPid = int(number(10))
+			s.TracerPid = pidns.HostPID(number(10))
 		case "NStgid":
-			s.NSTgid = int(number(10))
+			s.NSTgid = pidns.ActorPID(number(10))
 		case "NSpid":
-			s.NSTid = int(number(10))
+			s.NSTid = pidns.ActorPID(number(10))
 		case "NSpgid":
-			s.NSPgid = int(number(10))
+			s.NSPgid = pidns.ActorPID(number(10))
 		case "NSsid":
-			s.NSSid = int(number(10))
+			s.NSSid = pidns.ActorPID(number(10))
 		case "Threads":
 			s.Threads = int(number(10))
 		case "SigPnd":
@@ -126,7 +128,7 @@ type IDs struct{ Real, Effective, Saved, Files uint32 }
 func (i IDs) uniform() bool { return i.Real == i.Effective && i.Real == i.Saved }
 
 // ReadIDs returns those of the thread with the host's id tid.
-func ReadIDs(tid int) (user, group IDs, err error) {
+func ReadIDs(tid pidns.HostPID) (user, group IDs, err error) {
 	text, err := ReadFile(procPath(tid, "status"))
 	if err != nil {
 		return user, group, err
@@ -148,7 +150,7 @@ type Stat struct {
 }
 
 // ReadStat returns the stat of the thread with the host's id tid.
-func ReadStat(tid int) (Stat, error) {
+func ReadStat(tid pidns.HostPID) (Stat, error) {
 	b, err := ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/stat", tid))
 	if err != nil {
 		return Stat{}, err
@@ -164,34 +166,34 @@ func ReadStat(tid int) (Stat, error) {
 
 // Children returns the host's ids of a thread's children. The list is sure to be
 // whole only while none of them exits.
-func Children(tid int) ([]int, error) {
+func Children(tid pidns.HostPID) ([]pidns.HostPID, error) {
 	b, err := ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", tid))
-	var pids []int
+	var pids []pidns.HostPID
 	for field := range bytes.FieldsSeq(b) {
-		pid, _ := strconv.Atoi(string(field)) // The kernel wrote it.
+		pid, _ := pidns.Parse[pidns.HostPID](string(field)) // The kernel wrote it.
 		pids = append(pids, pid)
 	}
 	return pids, err
 }
 
 // listThreads returns the ids of a process's threads, or none if it is gone.
-func listThreads(pid int) []int {
+func listThreads(pid pidns.HostPID) []pidns.HostPID {
 	dir, err := os.Open(procPath(pid, "task"))
 	if err != nil {
 		return nil
 	}
 	defer dir.Close()
 	names, _ := dir.Readdirnames(0) // A short list is caught by the count of threads.
-	tids := make([]int, len(names))
+	tids := make([]pidns.HostPID, len(names))
 	for i, name := range names {
-		tids[i], _ = strconv.Atoi(name)
+		tids[i], _ = pidns.Parse[pidns.HostPID](name)
 	}
 	return tids
 }
 
 // Walk lists the processes and threads of a running tree, root first. It may miss some
 // and name some that have gone.
-func Walk(root int) (pids, tids []int) {
+func Walk(root pidns.HostPID) (pids, tids []pidns.HostPID) {
 	pids, tids, _ = new(Roster).walk(root)
 	return pids, tids
 }
@@ -209,7 +211,7 @@ const (
 
 // Compare orders two threads by their resource r, and returns 0 if they share it.
 // A thread that is gone shares nothing.
-func Compare(r Resource, a, b int) int {
+func Compare(r Resource, a, b pidns.HostPID) int {
 	order, _, errno := unix.RawSyscall6(unix.SYS_KCMP, uintptr(a), uintptr(b), uintptr(r), 0, 0, 0)
 	switch {
 	case errno == 0 && order == 0:

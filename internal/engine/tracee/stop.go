@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // Options tune a stop.
@@ -23,11 +25,11 @@ type Options struct {
 	// Braking makes nearly every nudge work: see brake.go. A host's first brake after a second without any takes tens of milliseconds.
 	Braking bool
 	// Lead, unless it is 0, is a thread that is mostly inside the vDSO. It gets Leading to leave that before any other is stopped.
-	Lead    int
+	Lead    pidns.HostPID
 	Leading time.Duration
 	// Tardy lists threads that were late for an earlier stop. They get TardyLimit before any other is stopped.
 	// Aside must then be set. It calls wait, during which the stop touches nothing but those threads, and not the Roster.
-	Tardy      []int
+	Tardy      []pidns.HostPID
 	TardyLimit time.Duration
 	Aside      func(wait func()) error
 	// ClockOffset is the tree's monotonic clock less the caller's.
@@ -36,11 +38,11 @@ type Options struct {
 	Filters int
 	// Late lists processes that run on for Grace after the others have stopped, so that
 	// they can finish what the others have asked of them.
-	Late  []int
+	Late  []pidns.HostPID
 	Grace time.Duration
 	// Census, if set, lists the tree's processes without going by their parents. An orphan can
 	// move from a list of children that is yet to be read to one that has been.
-	Census func() ([]int, error)
+	Census func() ([]pidns.HostPID, error)
 	// Slow, if set, all but keeps the tree from running until its result is called. It needs Census.
 	Slow func() (release func())
 	// Direct does without the deputy. That is quicker, and right if no program has run yet.
@@ -51,11 +53,11 @@ type Options struct {
 	Roster *Roster
 	// Daring lets it leave sleeping threads alone, apart from those for which Wanted, if set, is true.
 	Daring Daring
-	Wanted func(tid int) bool
+	Wanted func(tid pidns.HostPID) bool
 	// Expected, if set, is a generous guess at the length of the pause. A tree that will sleep for that long may not be stopped at all.
 	Expected time.Duration
 
-	root int
+	root pidns.HostPID
 }
 
 const (
@@ -75,7 +77,7 @@ const (
 // Stop stops root and all its descendants, with none of them in the middle of a fork, an
 // exec or an exit. If it cannot within the limit, it lets go and returns an error that
 // wraps [ErrSlow]. The context also bounds later calls in the group.
-func Stop(ctx context.Context, root int, o Options) (*Group, error) {
+func Stop(ctx context.Context, root pidns.HostPID, o Options) (*Group, error) {
 	if o.Nudging > 0 { // Few nudges succeed, and each waits for the caller to get a processor.
 		defer hurryCaller()()
 	}
@@ -87,8 +89,8 @@ func Stop(ctx context.Context, root int, o Options) (*Group, error) {
 
 // StopThread stops one thread and leaves its siblings and children running. The group
 // has one process with that one thread.
-func StopThread(ctx context.Context, tid int, o Options) (*Group, error) {
-	return stop(ctx, tid, []int{tid}, nil, o)
+func StopThread(ctx context.Context, tid pidns.HostPID, o Options) (*Group, error) {
+	return stop(ctx, tid, []pidns.HostPID{tid}, nil, o)
 }
 
 // A stopper is the state of one attempt to stop a tree.
@@ -96,20 +98,20 @@ type stopper struct {
 	*Group
 	namespace string     // The tree's pid namespace.
 	threadsMu sync.Mutex // Guards threads and their states while tracers seize.
-	threads   map[int]*Thread
-	depths    map[int]int // The listed threads' depths in the tree, or nil to stop no others.
-	round     int         // Counts the calls of seize.
-	wakings   int         // Counts those of them that were for sleepers, or for a lead.
+	threads   map[pidns.HostPID]*Thread
+	depths    map[pidns.HostPID]int // The listed threads' depths in the tree, or nil to stop no others.
+	round     int                   // Counts the calls of seize.
+	wakings   int                   // Counts those of them that were for sleepers, or for a lead.
 	roster    *Roster
-	next      int               // The tracer for the next thread.
-	debugged  map[int]bool      // The threads that a program was found to trace. threadsMu guards it.
-	surveyed  map[int][]*Thread // The members that the last survey found.
-	dead      map[int]Status    // The exited leaders that the last survey found.
+	next      int                         // The tracer for the next thread.
+	debugged  map[pidns.HostPID]bool      // The threads that a program was found to trace. threadsMu guards it.
+	surveyed  map[pidns.HostPID][]*Thread // The members that the last survey found.
+	dead      map[pidns.HostPID]Status    // The exited leaders that the last survey found.
 }
 
-func stop(ctx context.Context, root int, tids []int, depths map[int]int, o Options) (*Group, error) {
+func stop(ctx context.Context, root pidns.HostPID, tids []pidns.HostPID, depths map[pidns.HostPID]int, o Options) (*Group, error) {
 	o.root = root
-	s := &stopper{Group: &Group{ctx: ctx, root: root, options: o}, namespace: pidNamespace(root), threads: map[int]*Thread{}, roster: cmp.Or(o.Roster, new(Roster)), depths: depths, debugged: map[int]bool{}}
+	s := &stopper{Group: &Group{ctx: ctx, root: root, options: o}, namespace: pidNamespace(root), threads: map[pidns.HostPID]*Thread{}, roster: cmp.Or(o.Roster, new(Roster)), depths: depths, debugged: map[pidns.HostPID]bool{}}
 	if s.namespace == "" {
 		return nil, fmt.Errorf("stop pid %d: %w", root, errGone)
 	}
@@ -154,12 +156,12 @@ func stop(ctx context.Context, root int, tids []int, depths map[int]int, o Optio
 
 // observe looks at the threads while they run. It waits for those that sleep in an exec,
 // because seizing one would wait too, without a limit and with others stopped.
-func (s *stopper) observe(tids []int) (map[int]nap, error) {
+func (s *stopper) observe(tids []pidns.HostPID) (map[pidns.HostPID]nap, error) {
 	if s.depths == nil { // One thread is stopped for its alarm, and so has a tag, or is init.
-		return map[int]nap{tids[0]: observeRemainder(tids[0])}, nil
+		return map[pidns.HostPID]nap{tids[0]: observeRemainder(tids[0])}, nil
 	}
-	naps := map[int]nap{}
-	tids = slices.DeleteFunc(slices.Clone(tids), func(tid int) bool {
+	naps := map[pidns.HostPID]nap{}
+	tids = slices.DeleteFunc(slices.Clone(tids), func(tid pidns.HostPID) bool {
 		seen := s.roster.threads[tid]
 		if seen != nil && seen.sleep != nil {
 			naps[tid] = nap{ends: seen.sleep.deadline, switches: seen.status.VoluntarySwitches, remainder: seen.sleep.remainder}
@@ -169,17 +171,17 @@ func (s *stopper) observe(tids []int) (map[int]nap, error) {
 	if len(tids) == 0 {
 		return naps, nil
 	}
-	found := make([]map[int]nap, len(s.tracers))
+	found := make([]map[pidns.HostPID]nap, len(s.tracers))
 	b := newBackoff()
 	err := s.onTracers(func(tr *tracer) error {
 		share := tids[tr.index*len(tids)/len(s.tracers) : (tr.index+1)*len(tids)/len(s.tracers)]
-		var executing []int
+		var executing []pidns.HostPID
 		found[tr.index], executing = observeNaps(share)
 		for ; len(executing) > 0; b.wait() {
 			if err := s.checkLimit(b.start, executing[0]); err != nil {
 				return err
 			}
-			executing = slices.DeleteFunc(executing, func(tid int) bool {
+			executing = slices.DeleteFunc(executing, func(tid pidns.HostPID) bool {
 				// One that a signal has stopped on its way out still shows the call.
 				nr, _, _ := sleepingCall(tid)
 				status, _ := ReadStatus(tid)
@@ -195,14 +197,14 @@ func (s *stopper) observe(tids []int) (map[int]nap, error) {
 }
 
 // stopEarly stops all but the late processes, and gives those their grace.
-func (s *stopper) stopEarly(tids []int) error {
+func (s *stopper) stopEarly(tids []pidns.HostPID) error {
 	if len(s.options.Late) == 0 {
 		return nil
 	}
 	early := slices.Clone(tids)
 	for _, pid := range s.options.Late {
 		late := listThreads(pid)
-		early = slices.DeleteFunc(early, func(tid int) bool { return tid != s.root && slices.Contains(late, tid) })
+		early = slices.DeleteFunc(early, func(tid pidns.HostPID) bool { return tid != s.root && slices.Contains(late, tid) })
 	}
 	if err := s.converge(early, false); err != nil {
 		return err
@@ -213,8 +215,8 @@ func (s *stopper) stopEarly(tids []int) error {
 }
 
 // converge seizes threads until a survey of the stopped ones finds no others.
-func (s *stopper) converge(tids []int, whole bool) error {
-	for pids := []int(nil); ; {
+func (s *stopper) converge(tids []pidns.HostPID, whole bool) error {
+	for pids := []pidns.HostPID(nil); ; {
 		if s.Began.IsZero() {
 			if s.options.Beginning != nil {
 				s.options.Beginning()
@@ -266,7 +268,7 @@ func (s *stopper) converge(tids []int, whole bool) error {
 }
 
 // checkLimit returns an error if the stop should no longer wait for the threads.
-func (s *stopper) checkLimit(since time.Time, tids ...int) error {
+func (s *stopper) checkLimit(since time.Time, tids ...pidns.HostPID) error {
 	waited := time.Since(since)
 	if err := s.ctx.Err(); err != nil || waited < s.options.Limit {
 		return err
@@ -277,7 +279,7 @@ func (s *stopper) checkLimit(since time.Time, tids ...int) error {
 		status.NSTid, cmp.Or(status.State, 'X'), where, waited.Round(time.Millisecond), &SlowError{tids})
 }
 
-func ids(threads []*Thread) (tids []int) {
+func ids(threads []*Thread) (tids []pidns.HostPID) {
 	for _, t := range threads {
 		tids = append(tids, t.Tid)
 	}
@@ -348,13 +350,13 @@ func (t *Thread) readStatus() (Status, *sketch, error) {
 
 // missing returns the threads that the last survey shows not to be at rest yet, and the
 // processes that have threads which it does not know.
-func (s *stopper) missing() (tids, pids []int, err error) {
+func (s *stopper) missing() (tids, pids []pidns.HostPID, err error) {
 	tids = ids(s.inState(running))
 	members := s.members()
 	s.surveyed = members
-	dead, old := map[int]Status{}, s.surveyZombies()
+	dead, old := map[pidns.HostPID]Status{}, s.surveyZombies()
 	reached := 0
-	for queue := []int{s.root}; len(queue) > 0; queue = queue[1:] {
+	for queue := []pidns.HostPID{s.root}; len(queue) > 0; queue = queue[1:] {
 		pid := queue[0]
 		threads := members[pid]
 		if status, ok := old[pid]; ok {
@@ -399,7 +401,7 @@ func (s *stopper) missing() (tids, pids []int, err error) {
 		return tids, pids, nil
 	}
 	pids, err = s.options.Census()
-	pids = slices.DeleteFunc(pids, func(pid int) bool {
+	pids = slices.DeleteFunc(pids, func(pid pidns.HostPID) bool {
 		_, zombie := dead[pid]
 		return len(members[pid]) > 0 || zombie || pidNamespace(pid) != s.namespace
 	})
@@ -407,28 +409,28 @@ func (s *stopper) missing() (tids, pids []int, err error) {
 }
 
 // members returns the stopped threads of each process, the leader first and the rest by id.
-func (s *stopper) members() map[int][]*Thread {
-	members := make(map[int][]*Thread, len(s.threads))
+func (s *stopper) members() map[pidns.HostPID][]*Thread {
+	members := make(map[pidns.HostPID][]*Thread, len(s.threads))
 	for _, t := range s.threads {
 		if t.state == stopped || t.state == asleep || t.state == vforking {
 			members[t.Status.Tgid] = append(members[t.Status.Tgid], t)
 		}
 	}
 	for tgid, threads := range members {
-		rank := func(t *Thread) int {
+		rank := func(t *Thread) pidns.ActorPID {
 			if t.Tid == tgid {
 				return 0
 			}
 			return t.Status.NSTid
 		}
-		slices.SortFunc(threads, func(a, b *Thread) int { return rank(a) - rank(b) })
+		slices.SortFunc(threads, func(a, b *Thread) int { return cmp.Compare(rank(a), rank(b)) })
 	}
 	return members
 }
 
 // assemble fills the group from the last survey.
 func (s *stopper) assemble() {
-	members, depths := s.surveyed, make(map[int]int, len(s.surveyed))
+	members, depths := s.surveyed, make(map[pidns.HostPID]int, len(s.surveyed))
 	if members == nil {
 		members = s.members()
 	}
@@ -436,7 +438,7 @@ func (s *stopper) assemble() {
 		t.tracer = s.tracers[i%len(s.tracers)]
 		t.tracer.threads = append(t.tracer.threads, t)
 	}
-	for queue := []int{s.threads[s.root].Status.Tgid}; len(queue) > 0; queue = queue[1:] {
+	for queue := []pidns.HostPID{s.threads[s.root].Status.Tgid}; len(queue) > 0; queue = queue[1:] {
 		pid := queue[0]
 		threads := members[pid]
 		if len(threads) == 0 {

@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // awaitTardy stops those of tids that [Options.Tardy] names, while all the others run. It returns the tree's threads as they are then.
-func (s *stopper) awaitTardy(tids []int) ([]int, error) {
-	tardy := slices.DeleteFunc(slices.Clone(s.options.Tardy), func(tid int) bool { return !slices.Contains(tids, tid) })
+func (s *stopper) awaitTardy(tids []pidns.HostPID) ([]pidns.HostPID, error) {
+	tardy := slices.DeleteFunc(slices.Clone(s.options.Tardy), func(tid pidns.HostPID) bool { return !slices.Contains(tids, tid) })
 	if len(tardy) == 0 {
 		return tids, nil
 	}
@@ -56,7 +58,7 @@ func (tr *tracer) letGo() error {
 
 // worthWaiting reports whether a failed stop should wait for a thread that it has interrupted.
 // An interrupt cannot be taken back, and only a thread that stops can have it hidden.
-func worthWaiting(tid int) bool {
+func worthWaiting(tid pidns.HostPID) bool {
 	status, err := ReadStatus(tid)
 	if err != nil || status.State != 'D' {
 		// One that shows as asleep has yet to look for signals.
@@ -77,7 +79,7 @@ func worthWaiting(tid int) bool {
 
 // isRegular reports whether a thread's descriptor is for a regular file, whose reads and writes
 // may take long and pass over an interrupt.
-func isRegular(tid int, fd int32) bool {
+func isRegular(tid pidns.HostPID, fd int32) bool {
 	var st unix.Statx_t
 	err := unix.Statx(unix.AT_FDCWD, procPath(tid, fmt.Sprint("fd/", fd)), unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE, &st)
 	return err == nil && st.Mode&unix.S_IFMT == unix.S_IFREG

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -18,7 +19,7 @@ import (
 func TestAFailedStopShortensNoWriteThatWaitsForALock(t *testing.T) {
 	v := startVictim(t, "testdata/locked.c")
 	_, tids := tracee.Walk(v.pid)
-	splices := func(tid int) bool {
+	splices := func(tid pidns.HostPID) bool {
 		call, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", tid))
 		return strings.HasPrefix(string(call), fmt.Sprint(unix.SYS_SPLICE, " "))
 	}

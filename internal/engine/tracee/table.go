@@ -33,7 +33,7 @@ func (p *Process) OwnTables() (apart []*Process) {
 func (p *Process) copyFD(fd int) (int, error) {
 	open := p.pidfd
 	if open == nil {
-		open = func() (int, error) { return unix.PidfdOpen(p.Pid, unix.PIDFD_THREAD) }
+		open = func() (int, error) { return unix.PidfdOpen(int(p.Pid), unix.PIDFD_THREAD) }
 	}
 	pidfd, err := open()
 	if err != nil {

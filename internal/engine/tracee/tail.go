@@ -27,7 +27,7 @@ func (p *Process) mayNotRun(addr uint64) bool {
 // tailOfCode returns a niche for a process without a vDSO that may run: the end of a page of code that its file's segment does not fill.
 // What is written there is saved with the process, and never run again.
 func (p *Process) tailOfCode() (uint64, error) {
-	proc, err := procfs.NewProc(p.Pid)
+	proc, err := procfs.NewProc(int(p.Pid))
 	if err != nil {
 		return 0, gone(err)
 	}

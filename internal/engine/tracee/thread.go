@@ -8,13 +8,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // A Thread is a stopped thread.
 type Thread struct {
-	// Tid is the host's id of the thread, and NSTid the one that the actor sees.
-	Tid, NSTid int
-	Process    *Process
+	Tid     pidns.HostPID
+	NSTid   pidns.ActorPID
+	Process *Process
 	// Regs and Mask are the registers and the signal mask that the thread goes on with.
 	// Change them only in a thread from [Thread.Clone], after its last call.
 	Regs unix.PtraceRegs
@@ -24,7 +25,7 @@ type Thread struct {
 	// JobStop is the signal by which job control had stopped the thread then, or 0.
 	JobStop unix.Signal
 	// Children are the host's ids of the thread's children then.
-	Children []int
+	Children []pidns.HostPID
 	// InVDSO says that it stopped in the middle of one of the vDSO's functions.
 	InVDSO bool
 	// Rseq is its registration then.
@@ -42,23 +43,23 @@ type Thread struct {
 	// The rest belongs to the tracer.
 	tracer     *tracer
 	state      threadState
-	ahead      readAhead   // Set only during a query's Then.
-	switches   int         // Its voluntary context switches when it stopped.
-	round      int         // Tells the round of the stop in which it was seized.
-	depth      int         // How many ancestors its process has in the tree.
-	caughtAt   uint64      // Its instruction pointer when it stopped.
-	jobStop    unix.Signal // The signal of the job control stop that it last reported.
-	waited     bool        // The stop has waited a round for it.
-	unheld     bool        // It waits in a vfork, and could not be counted as stopped.
-	nudged     *nudge      // Nil unless it was caught inside the vDSO.
-	jobMoved   bool        // That has changed since the tree stopped.
-	unseen     bool        // It is in restart_syscall, and was not seen asleep there.
-	remainder  remainder   // What the stop has overwritten, until the thread is set to put it back.
-	cloned     int         // The host's id of its latest clone.
-	settled    bool        // The stop is hidden from its call.
-	lost       bool        // It runs injected code, and nobody waits for it.
-	unfiltered bool        // Its seccomp filters are suspended.
-	keep       bool        // It stays stopped after the group's release.
+	ahead      readAhead     // Set only during a query's Then.
+	switches   int           // Its voluntary context switches when it stopped.
+	round      int           // Tells the round of the stop in which it was seized.
+	depth      int           // How many ancestors its process has in the tree.
+	caughtAt   uint64        // Its instruction pointer when it stopped.
+	jobStop    unix.Signal   // The signal of the job control stop that it last reported.
+	waited     bool          // The stop has waited a round for it.
+	unheld     bool          // It waits in a vfork, and could not be counted as stopped.
+	nudged     *nudge        // Nil unless it was caught inside the vDSO.
+	jobMoved   bool          // That has changed since the tree stopped.
+	unseen     bool          // It is in restart_syscall, and was not seen asleep there.
+	remainder  remainder     // What the stop has overwritten, until the thread is set to put it back.
+	cloned     pidns.HostPID // The host's id of its latest clone.
+	settled    bool          // The stop is hidden from its call.
+	lost       bool          // It runs injected code, and nobody waits for it.
+	unfiltered bool          // Its seccomp filters are suspended.
+	keep       bool          // It stays stopped after the group's release.
 }
 
 type threadState int
@@ -170,10 +171,10 @@ func (t *Thread) setRegs(regs *unix.PtraceRegs) error {
 }
 
 // eventMessage returns the host's id of the clone that the thread has stopped to report.
-func (t *Thread) eventMessage() (int, error) {
+func (t *Thread) eventMessage() (pidns.HostPID, error) {
 	var tid [8]byte
 	err := t.ptraceBuffer(unix.PTRACE_GETEVENTMSG, 0, tid[:])
-	return int(le.Uint64(tid[:])), err
+	return pidns.HostPID(le.Uint64(tid[:])), err
 }
 
 // setOptions takes options that suspend seccomp. The thread must not run its program again until it is detached.

@@ -21,6 +21,7 @@ import (
 	"github.com/moby/sys/reexec"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -36,7 +37,7 @@ func TestMain(m *testing.M) {
 // A victim is a program on the host that answers each line with "intact".
 type victim struct {
 	t      *testing.T
-	pid    int
+	pid    pidns.HostPID
 	input  io.Writer
 	output *bufio.Reader
 }
@@ -60,7 +61,7 @@ func startVictim(t *testing.T, source string, args ...string) *victim {
 		_ = errors.Join(cmd.Process.Kill(), input.Close(), cmd.Wait(), output.Close())
 	})
 	must(t, output.SetDeadline(time.Now().Add(5*enginetest.Timeout)))
-	v := &victim{t, cmd.Process.Pid, input, bufio.NewReader(output)}
+	v := &victim{t, pidns.HostPID(cmd.Process.Pid), input, bufio.NewReader(output)}
 	v.expect("at the start")
 	return v
 }
@@ -86,7 +87,7 @@ func (v *victim) check(when string) {
 }
 
 // exercise does everything to a tree that a cut does.
-func exercise(pid int) error {
+func exercise(pid pidns.HostPID) error {
 	g, err := tracee.Stop(context.Background(), pid, patient)
 	if err != nil {
 		return err
@@ -97,7 +98,7 @@ func exercise(pid int) error {
 	})
 	err = errors.Join(err, g.QueryEach(func(t *tracee.Thread) (tracee.Query, error) {
 		return tracee.Query{Calls: []tracee.Call{tracee.NewCall(unix.SYS_GETTID)}, Then: func(r []tracee.Result) error {
-			if int(r[0].Value) != t.NSTid {
+			if pidns.ActorPID(r[0].Value) != t.NSTid {
 				return fmt.Errorf("thread %d says that it is %d", t.NSTid, r[0].Value)
 			}
 			return nil
@@ -117,15 +118,15 @@ func exercise(pid int) error {
 // doomedTracer exercises the pid in its first argument, and dies after as many requests as the
 // second says. With a third argument, its deputy dies first.
 func doomedTracer() {
-	pid, _ := strconv.Atoi(os.Args[1])
+	pid, _ := pidns.Parse[pidns.HostPID](os.Args[1])
 	last, _ := strconv.Atoi(os.Args[2])
 	var requests atomic.Int64
 	err := tracee.Prepare()
-	children, _ := tracee.Walk(os.Getpid())
+	children, _ := tracee.Walk(pidns.Self())
 	tracee.SetAfterRequest(func() {
 		if requests.Add(1) == int64(last) {
 			if len(os.Args) > 3 {
-				_ = unix.Kill(children[1], unix.SIGKILL)
+				_ = unix.Kill(int(children[1]), unix.SIGKILL)
 			}
 			_ = unix.Kill(os.Getpid(), unix.SIGKILL)
 		}
@@ -140,7 +141,7 @@ func doomedTracer() {
 func (v *victim) awaitUntraced() {
 	for began := time.Now(); time.Since(began) < enginetest.Timeout; time.Sleep(time.Millisecond) {
 		_, tids := tracee.Walk(v.pid)
-		if !slices.ContainsFunc(tids, func(tid int) bool {
+		if !slices.ContainsFunc(tids, func(tid pidns.HostPID) bool {
 			status, _ := tracee.ReadStatus(tid)
 			return status.TracerPid != 0
 		}) {
@@ -163,7 +164,7 @@ func TestTracerMayDieAfterAnyRequest(t *testing.T) {
 			t.Parallel()
 			v := startVictim(t, "testdata/"+c.source)
 			for step := 1; ; step++ {
-				cmd := reexec.Command("doomed-tracer", strconv.Itoa(v.pid), strconv.Itoa(step))
+				cmd := reexec.Command("doomed-tracer", strconv.Itoa(int(v.pid)), strconv.Itoa(step))
 				cmd.Args, cmd.SysProcAttr = append(cmd.Args, c.args...), nil
 				out, err := cmd.CombinedOutput()
 				v.check(fmt.Sprint("after request ", step))
@@ -186,7 +187,7 @@ func TestDeputysDeathFailsTheStopAndEndsOnlyAFilteredTree(t *testing.T) {
 		v := startVictim(t, "testdata/"+source)
 		g, err := tracee.Stop(t.Context(), v.pid, patient)
 		must(t, err)
-		must(t, unix.Kill(g.Deputy(), unix.SIGKILL))
+		must(t, unix.Kill(int(g.Deputy()), unix.SIGKILL))
 		v.awaitUntraced()
 		if err := g.Check(); !errors.Is(err, tracee.ErrBusy) {
 			t.Errorf("the stop seems to hold: %v", err)
@@ -218,7 +219,7 @@ func TestSilentDeputyKeepsNoProgramStopped(t *testing.T) {
 			if requests.Add(1) != last+1 {
 				return
 			}
-			_ = unix.Kill(status.Tgid, unix.SIGSTOP) // The stop would otherwise succeed.
+			_ = unix.Kill(int(status.Tgid), unix.SIGSTOP) // The stop would otherwise succeed.
 			for s, err := tracee.ReadStatus(status.Tgid); err == nil && s.State != 'T' && s.State != 'Z'; {
 				s, err = tracee.ReadStatus(status.Tgid)
 			}
@@ -319,7 +320,7 @@ func TestAKilledDeputyDoesNoMoreThanInterruptAWait(t *testing.T) {
 	t.Parallel()
 	v := startVictim(t, "testdata/fragile.c", "repeat")
 	for step := 1; step < 30; step++ {
-		cmd := reexec.Command("doomed-tracer", strconv.Itoa(v.pid), strconv.Itoa(step), "both")
+		cmd := reexec.Command("doomed-tracer", strconv.Itoa(int(v.pid)), strconv.Itoa(step), "both")
 		cmd.SysProcAttr = nil
 		_ = cmd.Run() // It kills its deputy and itself.
 		v.awaitUntraced()

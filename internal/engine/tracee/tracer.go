@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/helper"
 )
 
@@ -31,7 +32,7 @@ type tracer struct {
 	group  *Group
 	index  int
 	port   port
-	holder int           // The id of the thread behind the port.
+	holder pidns.HostPID // The id of the thread behind the port.
 	direct chan func()   // Takes the jobs to that thread, if it is this process's.
 	done   chan struct{} // Closed once it takes no more jobs.
 	runner atomic.Int64  // The id of the thread that runs its job, or 0.
@@ -89,7 +90,7 @@ func (g *Group) addTracer(r *relay) {
 
 // serve is the thread of a direct tracer.
 func (tr *tracer) serve(ready chan struct{}) error {
-	tr.holder = unix.Gettid()
+	tr.holder = pidns.HostPID(unix.Gettid())
 	hurry(tr.holder)
 	close(ready)
 	for job := range tr.direct {
@@ -153,9 +154,9 @@ func (tr *tracer) reapIdle() {
 }
 
 // hurry favours the calling thread, whose id is tid. That only shortens pauses, so a refusal is no error.
-func hurry(tid int) {
+func hurry(tid pidns.HostPID) {
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)
-	_ = unix.Setpriority(unix.PRIO_PROCESS, tid, tracerNice)
+	_ = unix.Setpriority(unix.PRIO_PROCESS, int(tid), tracerNice)
 }
 
 // hurryCaller gives the calling goroutine a tracer's priority until relax.

@@ -3,6 +3,7 @@ package tracee
 import (
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/kernel"
 )
 
@@ -11,7 +12,7 @@ import (
 
 // A descriptor is a number in the process with the host's id pid.
 type descriptor struct {
-	pid    int
+	pid    pidns.HostPID
 	number int32
 }
 

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/base/retry"
 )
 
@@ -83,10 +84,12 @@ func Open(p Paths, l Limits) (*Group, error) {
 func (g *Group) UnifiedPath() string { return g.paths.Unified }
 
 // Procs lists the host pids of the group's processes. Zombies are not among them.
-func (g *Group) Procs() ([]int, error) { return procs(g.paths.Unified) }
+func (g *Group) Procs() ([]pidns.HostPID, error) { return procs(g.paths.Unified) }
 
 // Threads lists the host ids of the group's threads.
-func (g *Group) Threads() ([]int, error) { return readPids(g.paths.Unified, "cgroup.threads") }
+func (g *Group) Threads() ([]pidns.HostPID, error) {
+	return readPids(g.paths.Unified, "cgroup.threads")
+}
 
 // CPUTime returns the processor time that the group has used.
 func (g *Group) CPUTime() (time.Duration, error) {

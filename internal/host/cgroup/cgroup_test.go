@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 func check(t *testing.T, errs ...error) {
@@ -76,7 +78,7 @@ func TestLifeOfAGroup(t *testing.T) {
 	_, err2 := g.CPUTime()
 	_, err3 := g.MemoryUsage()
 	check(t, err1, err2, err3)
-	if !slices.Equal(pids, []int{cmd.Process.Pid}) {
+	if !slices.Equal(pids, []pidns.HostPID{pidns.HostPID(cmd.Process.Pid)}) {
 		t.Errorf("processes %v", pids)
 	}
 	if _, err := Create(g.paths, limits); err == nil {
@@ -117,7 +119,7 @@ func TestVacate(t *testing.T) {
 	leaf := filepath.Join(g.UnifiedPath(), Leaf)
 	t.Cleanup(func() { check(t, Remove(Paths{leaf, leaf, leaf, leaf})) })
 	check(t, vacate(g.UnifiedPath()))
-	if pids, err := procs(leaf); err != nil || !slices.Equal(pids, []int{cmd.Process.Pid}) {
+	if pids, err := procs(leaf); err != nil || !slices.Equal(pids, []pidns.HostPID{pidns.HostPID(cmd.Process.Pid)}) {
 		t.Errorf("the leaf has %v, %v", pids, err)
 	}
 }
@@ -184,7 +186,7 @@ func TestAGroupsReadsAreKnown(t *testing.T) {
 		t.Skip(err)
 	}
 	g, cmd := populate(t, Limits{})
-	if readers, known := g.Readers(); !known || len(readers) != 1 || readers[0].Pid != cmd.Process.Pid {
+	if readers, known := g.Readers(); !known || len(readers) != 1 || readers[0].Pid != pidns.HostPID(cmd.Process.Pid) {
 		t.Errorf("they are %v, %v", readers, known)
 	}
 }

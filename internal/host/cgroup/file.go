@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // gone reports whether err comes from a cgroup that has been removed.
@@ -47,15 +49,15 @@ func readNumber(dir, file string) (int64, error) {
 	return strconv.ParseInt(strings.TrimSpace(string(b)), 10, 64)
 }
 
-func procs(dir string) ([]int, error) { return readPids(dir, "cgroup.procs") }
+func procs(dir string) ([]pidns.HostPID, error) { return readPids(dir, "cgroup.procs") }
 
-func readPids(dir, file string) (pids []int, err error) {
+func readPids(dir, file string) (pids []pidns.HostPID, err error) {
 	b, err := os.ReadFile(filepath.Join(dir, file))
 	if err != nil {
 		return nil, err
 	}
 	for field := range strings.FieldsSeq(string(b)) {
-		pid, err := strconv.Atoi(field)
+		pid, err := pidns.Parse[pidns.HostPID](field)
 		if err != nil {
 			return nil, err
 		}

@@ -155,7 +155,7 @@ func vacate(dir string) error {
 		return err
 	}
 	for _, pid := range pids {
-		if err := write(leaf, "cgroup.procs", strconv.Itoa(pid)); err != nil && !errors.Is(err, unix.ESRCH) {
+		if err := write(leaf, "cgroup.procs", strconv.Itoa(int(pid))); err != nil && !errors.Is(err, unix.ESRCH) {
 			return err
 		}
 	}

@@ -3,11 +3,13 @@ package cgroup
 import (
 	"slices"
 	"strconv"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // A Reader is a process, and the bytes that it and those that it has reaped have asked any disk for.
 type Reader struct {
-	Pid   int
+	Pid   pidns.HostPID
 	Bytes int64
 }
 
@@ -20,7 +22,7 @@ func (g *Group) Readers() (readers []Reader, known bool) {
 	}
 	slices.Sort(pids)
 	for _, pid := range pids {
-		n, err := readKey("/proc/"+strconv.Itoa(pid), "io", "read_bytes:")
+		n, err := readKey("/proc/"+strconv.Itoa(int(pid)), "io", "read_bytes:")
 		if err != nil {
 			return nil, false
 		}

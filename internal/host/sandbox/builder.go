@@ -13,6 +13,7 @@ import (
 	"github.com/moby/sys/reexec"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/base/priority"
 	"github.com/stet-run/stet/internal/host/devnum"
 )
@@ -87,7 +88,7 @@ func build(p plan, secrets []string) error {
 }
 
 type child struct {
-	pid           int
+	pid           pidns.HostPID
 	plan, failure *os.File
 }
 
@@ -144,5 +145,5 @@ func startChild(p plan) (c child, err error) {
 			Setsid: true,
 		},
 	})
-	return child{pid: pid, plan: planW, failure: failureR}, err
+	return child{pid: pidns.HostPID(pid), plan: planW, failure: failureR}, err
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/host/devnum"
 )
 
@@ -33,7 +34,7 @@ func (a *assembly) pinned() []string {
 }
 
 // assemble mounts the actor's root at newRoot, for the user namespace of process pid.
-func assemble(p plan, pid int) ([]mount, error) {
+func assemble(p plan, pid pidns.HostPID) ([]mount, error) {
 	userns, err := os.Open(fmt.Sprintf("/proc/%d/ns/user", pid))
 	if err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/host/cgroup"
 	"github.com/stet-run/stet/internal/host/devnum"
 	"github.com/stet-run/stet/internal/host/volume"
@@ -59,7 +60,7 @@ func attach(dir string, st state) (_ *Sandbox, err error) {
 	if s.proc, err = os.Open(fmt.Sprintf("/proc/%d", st.Pid)); err != nil {
 		return nil, err
 	}
-	fd, err := unix.PidfdOpen(st.Pid, unix.PIDFD_NONBLOCK)
+	fd, err := unix.PidfdOpen(int(st.Pid), unix.PIDFD_NONBLOCK)
 	if err != nil {
 		s.proc.Close()
 		return nil, fmt.Errorf("open init: %w", err)
@@ -146,7 +147,7 @@ func (s *Sandbox) Kill() error { return s.group.Kill() }
 func (s *Sandbox) Close() error { return s.close() }
 
 // Pid returns init's pid on the host.
-func (s *Sandbox) Pid() int { return s.state.Pid }
+func (s *Sandbox) Pid() pidns.HostPID { return s.state.Pid }
 
 // Root returns [Config.Root], if this release started the sandbox.
 func (s *Sandbox) Root() string { return s.state.Root }

@@ -22,6 +22,7 @@ import (
 	"github.com/moby/sys/reexec"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/host/cgroup"
 	"github.com/stet-run/stet/internal/host/devnum"
 	"github.com/stet-run/stet/internal/host/volume"
@@ -77,7 +78,7 @@ type plan struct {
 
 // built is the builder's answer.
 type built struct {
-	Pid    int
+	Pid    pidns.HostPID
 	Mounts []mount
 }
 

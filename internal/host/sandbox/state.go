@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/base/statefile"
 	"github.com/stet-run/stet/internal/host/cgroup"
 )
@@ -20,7 +21,7 @@ type state struct {
 	Limits cgroup.Limits
 	HostID int
 	Root   string `json:",omitempty"`
-	Pid    int
+	Pid    pidns.HostPID
 	// Offsets and OwnOffsets are those of the actor's and the starter's time namespaces.
 	Offsets, OwnOffsets clocks
 	Mounts              []mount

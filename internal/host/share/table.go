@@ -179,8 +179,8 @@ func (t *Table) pin(m *member) error {
 		}
 		moved = false
 		for _, tid := range threads {
-			if unix.SchedGetaffinity(tid, &mask) == nil && mask == m.mask {
-				moved = unix.SchedSetaffinity(tid, &next) == nil || moved
+			if unix.SchedGetaffinity(int(tid), &mask) == nil && mask == m.mask {
+				moved = unix.SchedSetaffinity(int(tid), &next) == nil || moved
 			}
 		}
 	}

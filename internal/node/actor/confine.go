@@ -27,7 +27,7 @@ func (in *parts) confine() error {
 		}
 	}
 	err := in.host.shares.Add(in.ctx, share.Actor{
-		Limits: in.limits(), Dir: in.shareDir(), Group: in.sandbox.Cgroup(), Init: in.sandbox.Pid(), HostID: in.sandbox.HostID(),
+		Limits: in.limits(), Dir: in.shareDir(), Group: in.sandbox.Cgroup(), Init: int(in.sandbox.Pid()), HostID: in.sandbox.HostID(),
 		Terminals: func() (*os.File, error) { return in.sandbox.Open("/dev/pts", os.O_RDONLY|unix.O_DIRECTORY) },
 	})
 	if err != nil || s.CPUs == 0 {

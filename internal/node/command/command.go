@@ -20,6 +20,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
@@ -42,7 +43,7 @@ var ErrRemoved = errors.New("the command has been removed")
 // methods take are called before any cut can fall.
 type Process interface {
 	ID() string
-	Pid() int
+	Pid() pidns.ActorPID
 	TTY() bool
 	Through(engine.Conduit)
 	ReadOutput(ctx context.Context, p []byte, deliver func(n int, stderr bool) error) error

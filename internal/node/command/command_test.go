@@ -13,6 +13,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine"
 )
 
@@ -28,7 +29,7 @@ type script struct {
 }
 
 func (*script) ID() string                                         { return "s" }
-func (*script) Pid() int                                           { return 2 }
+func (*script) Pid() pidns.ActorPID                                { return 2 }
 func (*script) TTY() bool                                          { return false }
 func (*script) CloseInput() error                                  { return nil }
 func (*script) Resize(_, _ uint16) error                           { return nil }

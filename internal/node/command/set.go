@@ -212,7 +212,7 @@ func (s *Set) announce(spec Spec) (*Command, error) {
 
 // join gives an announced command its process, and adds it to the set.
 func (c *Command) join(p Process) {
-	c.process, c.Pid, c.TTY, c.fullNote = p, p.Pid(), p.TTY(), -noteEvery
+	c.process, c.Pid, c.TTY, c.fullNote = p, int(p.Pid()), p.TTY(), -noteEvery
 	c.noteLocked()
 	c.awaitReaders()
 	c.set.add(c)

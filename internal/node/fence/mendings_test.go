@@ -16,6 +16,7 @@ import (
 	"github.com/moby/sys/reexec"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -50,7 +51,7 @@ func TestAThawStopsNoThreadOutsideTheActor(t *testing.T) {
 	output, errOut := actor.StdoutPipe()
 	must(t, errors.Join(errIn, errOut, actor.Start()))
 	defer func() { _ = errors.Join(actor.Process.Kill(), actor.Wait()) }()
-	var tid int
+	var tid pidns.HostPID
 	_, err = fmt.Fscanln(output, &tid)
 	must(t, err)
 	_, err = output.Read([]byte{0})

@@ -6,12 +6,13 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/cilium/ebpf"
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // An actor's splice or sendfile keeps its pipe locked while it waits, and not even SIGKILL ends a worker's read of that pipe.
@@ -24,7 +25,7 @@ func freeDyingWorker(worker int, table *ebpf.Map) {
 			continue
 		}
 		actors, _ := readTable(table) // The watchdog's own loop reports a failure.
-		var tids []int
+		var tids []pidns.HostPID
 		for _, e := range actors {
 			tids = append(tids, splicing(filepath.Dir(e.freezer()))...)
 		}
@@ -44,14 +45,14 @@ func dying(pid int) bool {
 }
 
 // splicing lists the threads of a cgroup that wait in splice, or in a sendfile to a pipe.
-func splicing(cgroup string) []int {
-	return slices.DeleteFunc(threadsOf(cgroup), func(tid int) bool { return !mayHoldAPipe(tid) })
+func splicing(cgroup string) []pidns.HostPID {
+	return slices.DeleteFunc(threadsOf(cgroup), func(tid pidns.HostPID) bool { return !mayHoldAPipe(tid) })
 }
 
-func threadsOf(cgroup string) (tids []int) {
+func threadsOf(cgroup string) (tids []pidns.HostPID) {
 	threads, _ := os.ReadFile(filepath.Join(cgroup, "cgroup.threads"))
 	for name := range strings.FieldsSeq(string(threads)) {
-		if tid, err := strconv.Atoi(name); err == nil {
+		if tid, err := pidns.Parse[pidns.HostPID](name); err == nil {
 			tids = append(tids, tid)
 		}
 	}
@@ -59,7 +60,7 @@ func threadsOf(cgroup string) (tids []int) {
 }
 
 // mayHoldAPipe leaves out other calls of sendfile, which a stop would shorten. One to a pipe returns after its first bytes anyway.
-func mayHoldAPipe(tid int) bool {
+func mayHoldAPipe(tid pidns.HostPID) bool {
 	call, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", tid))
 	var number int
 	var out uint64
@@ -72,7 +73,7 @@ func mayHoldAPipe(tid int) bool {
 
 // interrupt stops threads for a moment, after which they make their calls again.
 // The end of the tracing thread lets them go in whatever state they are, with any signal that they have taken.
-func interrupt(tids []int) {
+func interrupt(tids []pidns.HostPID) {
 	const moment = 20 * time.Millisecond
 	done := make(chan struct{})
 	go func() {
@@ -84,8 +85,8 @@ func interrupt(tids []int) {
 			return
 		}
 		for _, tid := range tids {
-			if unix.PtraceSeize(tid) == nil {
-				_ = unix.PtraceInterrupt(tid) // It may have ended.
+			if unix.PtraceSeize(int(tid)) == nil {
+				_ = unix.PtraceInterrupt(int(tid)) // It may have ended.
 			}
 		}
 		time.Sleep(moment)

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -90,7 +91,7 @@ func (all mendings) begin(e *entry, seen preview) {
 		<-m.due
 		// The id of a thread that was killed meanwhile may be a stranger's by now.
 		left := threadsOf(cgroup)
-		transferring = slices.DeleteFunc(transferring, func(tid int) bool { return !slices.Contains(left, tid) })
+		transferring = slices.DeleteFunc(transferring, func(tid pidns.HostPID) bool { return !slices.Contains(left, tid) })
 		ctx, cancel := context.WithTimeout(context.Background(), finishLimit)
 		defer cancel()
 		tracee.FinishFrozen(ctx, transferring, filters, ready, m.over)
@@ -98,7 +99,7 @@ func (all mendings) begin(e *entry, seen preview) {
 }
 
 // fewestFilters returns how many seccomp filters are the sandbox's own, since its init has no others.
-func fewestFilters(tids []int) int {
+func fewestFilters(tids []pidns.HostPID) int {
 	fewest := math.MaxInt
 	for _, tid := range tids {
 		if status, err := tracee.ReadStatus(tid); err == nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/moby/sys/reexec"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -59,7 +60,7 @@ func TestAFenceFailsNoWaitWithoutATimeout(t *testing.T) {
 	output, errOut := actor.StdoutPipe()
 	must(t, errors.Join(errIn, errOut, actor.Start()))
 	defer func() { _ = errors.Join(actor.Process.Kill(), actor.Wait()) }()
-	var tid int
+	var tid pidns.HostPID
 	_, err = fmt.Fscan(output, &tid)
 	must(t, err)
 	for i := range 2 {
@@ -102,7 +103,7 @@ func TestAFenceShortensNoWrite(t *testing.T) {
 		got += n
 		must(t, err)
 		eventually(t, "the last mending has let go", func() bool {
-			return !slices.ContainsFunc(threadsOf(r.cgroup), func(tid int) bool {
+			return !slices.ContainsFunc(threadsOf(r.cgroup), func(tid pidns.HostPID) bool {
 				status, _ := tracee.ReadStatus(tid)
 				return status.TracerPid != 0
 			})

@@ -23,13 +23,13 @@ func (p *pressure) frames() map[place]uint64 {
 	p.check(err)
 	for _, pid := range pids {
 		// One whose leader has exited shows none.
-		proc, err := procfs.NewProc(pid)
+		proc, err := procfs.NewProc(int(pid))
 		if err != nil {
 			continue
 		}
 		status, _ := proc.NewStatus()
 		mappings, _ := proc.ProcMaps()
-		pagemap, err := os.Open("/proc/" + strconv.Itoa(pid) + "/pagemap")
+		pagemap, err := os.Open("/proc/" + strconv.Itoa(int(pid)) + "/pagemap")
 		if err != nil {
 			continue
 		}
