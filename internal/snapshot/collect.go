@@ -155,6 +155,9 @@ func (w *Writer) deleteGarbage(ctx context.Context) error {
 	if err != nil {
 		w.markUntidy()
 	}
+	if errors.Is(err, blob.ErrNotOwner) { // The actor has left since the warrant was read.
+		return nil
+	}
 	return unlessUnwarranted(err)
 }
 

@@ -56,7 +56,7 @@ func (r *Repo) PutHostFile(ctx context.Context, hash string, open func() (io.Rea
 	if err != nil {
 		return err
 	}
-	return withContent(open, func(content io.Reader) error {
+	err = withContent(open, func(content io.Reader) error {
 		return r.putFile(ctx, hostFilePrefix(hash), content, func(part []byte) error {
 			if len(sums) == 0 || sums[0] != xxh3.Hash128(part) {
 				return errors.New("the file changed while it was being saved")
@@ -65,6 +65,7 @@ func (r *Repo) PutHostFile(ctx context.Context, hash string, open func() (io.Rea
 			return nil
 		})
 	})
+	return unlessFinished(err)
 }
 
 func withContent(open func() (io.ReadCloser, error), use func(io.Reader) error) error {

@@ -44,13 +44,15 @@ type Head struct {
 	Version int    `json:"version"`
 	ID      string `json:"id"`
 	// Token is unique to the write, which keeps a store's tags from repeating.
-	Token      string     `json:"token"`
-	Epoch      uint64     `json:"epoch"`
-	Generation uint64     `json:"generation"`
-	Owner      Owner      `json:"owner"`
-	State      State      `json:"state"`
-	ExitCode   int        `json:"exit_code,omitempty"`
-	Spec       spec.Actor `json:"spec"`
+	Token      string `json:"token"`
+	Epoch      uint64 `json:"epoch"`
+	Generation uint64 `json:"generation"`
+	// Grant is set only in a [Repo.Claim], where it is a controller's leave. Like Token, it must come before Owner: see [Title].
+	Grant    string     `json:"grant,omitempty"`
+	Owner    Owner      `json:"owner"`
+	State    State      `json:"state"`
+	ExitCode int        `json:"exit_code,omitempty"`
+	Spec     spec.Actor `json:"spec"`
 	// Due says that a Suspended head only waits for a worker: nobody has asked for it to rest.
 	Due bool `json:"due,omitempty"`
 	// LastOwner is whom a tombstone has taken the head from. It may not have heard yet.

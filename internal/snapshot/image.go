@@ -24,6 +24,7 @@ import (
 // entry before it looks for such actors. So one of the two always sees the other.
 const (
 	imagePrefix, buildsPrefix = "images/", "imagedata/"
+	descriptionName           = "image"
 	// importLimit bounds the time from the start of a build to its entry.
 	importLimit = 6 * time.Hour
 )
@@ -74,11 +75,14 @@ func (r *Repo) PutImage(ctx context.Context, tenant string, m Image, blocks page
 // enterImage gives a tenant the build that m describes, whose packs are stored.
 // If the tenant has the image by then, it deletes the build and returns that entry.
 func (r *Repo) enterImage(ctx context.Context, tenant string, m Image) (ImageEntry, error) {
-	err := r.putSealed(ctx, buildPrefix(m.Build)+"image", m)
+	if e, err := r.Image(ctx, tenant, m.ID); err == nil { // A worker cannot delete a build that has its description.
+		return e, r.deleteBuild(ctx, m.Build)
+	}
+	err := unlessFinished(r.putSealed(ctx, buildPrefix(m.Build)+descriptionName, m))
 	for err == nil {
 		var e ImageEntry
 		if e, err = r.readEntry(ctx, entriesPrefix(tenant)+m.ID); err == nil && e.Build != m.Build && !e.Removed {
-			return e, r.deleteBuild(ctx, m.Build)
+			return e, unlessFinished(r.deleteBuild(ctx, m.Build)) // A collection finds what that leaves.
 		} else if err != nil || !e.Removed {
 			return e, err
 		}
@@ -92,7 +96,7 @@ func (r *Repo) enterImage(ctx context.Context, tenant string, m Image) (ImageEnt
 
 // Build describes the build that an actor runs on.
 func (r *Repo) Build(ctx context.Context, build string) (m Image, err error) {
-	err = r.getSealed(ctx, buildPrefix(build)+"image", &m)
+	err = r.getSealed(ctx, buildPrefix(build)+descriptionName, &m)
 	return m, err
 }
 

@@ -37,8 +37,12 @@ func (r *Repo) Takeover(ctx context.Context, id string, from, to Owner) (Head, e
 // Claim is like [Repo.Takeover], but only from a head that stands as the caller has seen it.
 // With unrun, its owner is known never to have run the actor in that epoch, and no loss is recorded.
 // If none is, the new owner must [Repo.Accept] it before it runs.
+// A worker that the head does not name must have put its grant in seen.
 func (r *Repo) Claim(ctx context.Context, seen Head, to Owner, unrun bool) (Head, error) {
-	return r.takeover(ctx, seen.ID, to, unrun, true, func(h *Head) bool { return h.StandsAs(seen.Token) })
+	return r.takeover(ctx, seen.ID, to, unrun, true, func(h *Head) bool {
+		h.Grant = seen.Grant
+		return h.StandsAs(seen.Token)
+	})
 }
 
 func (r *Repo) takeover(ctx context.Context, id string, to Owner, unrun, accepts bool, expected func(*Head) bool) (Head, error) {

@@ -36,6 +36,7 @@ type Repo struct {
 	// recovery is the last that [Repo.LastRecovery] has heard of.
 	recovery *atomic.Value
 	charges  *knownCharges
+	sweeper  func(ctx context.Context, id string) error // may be nil
 }
 
 // NewRepo returns the snapshots in s.
@@ -86,7 +87,9 @@ func (r *Repo) read(ctx context.Context, id string) (h tagged, err error) {
 		if err != nil {
 			return err
 		}
-		h.Head, err = decodeHead(data)
+		if h.Head, err = decodeHead(data); err == nil && h.ID != id { // An edit of it would go to that other actor.
+			err = fmt.Errorf("%w: the head of %s is that of %q", ErrCorrupt, id, h.ID)
+		}
 		h.etag = etag
 		return err
 	})
@@ -128,7 +131,7 @@ func (r *Repo) swap(ctx context.Context, cur tagged, stalled func(error), change
 func (r *Repo) swapWith(ctx context.Context, cur tagged, c blob.Commit, stalled func(error), change edit) (tagged, error) {
 	for again := false; ; again = true {
 		next := cur.Head
-		next.Kept, next.Pins = slices.Clone(next.Kept), slices.Clone(next.Pins)
+		next.Kept, next.Pins, next.Grant = slices.Clone(next.Kept), slices.Clone(next.Pins), ""
 		if err := change(&next, again); errors.Is(err, errDone) {
 			return cur, nil
 		} else if err != nil {
@@ -189,11 +192,11 @@ func (r *Repo) update(ctx context.Context, id string, change edit) (Head, error)
 	return cur.Head, err
 }
 
-// insist repeats step until it succeeds, its condition fails, it gives up or ctx ends.
+// insist repeats step until it succeeds, it is refused, it gives up or ctx ends.
 func insist(ctx context.Context, stalled func(error), step func() error) error {
 	return retry.Do(ctx, 100*time.Millisecond, 100*time.Millisecond, func() error {
 		err := step()
-		if err == nil || errors.Is(err, blob.ErrPrecondition) || errors.Is(err, ErrNotCommitted) {
+		if err == nil || errors.Is(err, blob.ErrPrecondition) || errors.Is(err, ErrNotCommitted) || errors.Is(err, blob.ErrNotOwner) {
 			return retry.Stop(err)
 		}
 		if stalled != nil {

@@ -24,7 +24,7 @@ func (r *Repo) Sweep(ctx context.Context, id string) error {
 	if err != nil {
 		return err
 	}
-	return r.sweep(ctx, r.warrant(h, func(Head) bool { return true }), keys, h, h.manifests(), nil, h.running)
+	return r.orSweeper(ctx, id, r.sweep(ctx, r.warrant(h, func(Head) bool { return true }), keys, h, h.manifests(), nil, h.running))
 }
 
 // StrayTime is how long after its caller has given it up an upload may still land.
@@ -78,10 +78,11 @@ func (w *Writer) Sweep(ctx context.Context) (err error) {
 	}
 	// After a recovery the head may keep generations that the ledger has finished with.
 	unknown := slices.DeleteFunc(h.manifests(), func(ref Ref) bool { return h.Recovery == "" && w.wrote(ref.Key) })
-	return unlessUnwarranted(w.repo.sweep(ctx, warrant, keys, h, unknown, followed, func(key string) bool {
+	err = unlessUnwarranted(w.repo.sweep(ctx, warrant, keys, h, unknown, followed, func(key string) bool {
 		// A commit of this writer has fenced any other writer of its epoch.
 		return h.running(key) && !committed && !w.wrote(key)
 	}))
+	return w.repo.orSweeper(ctx, w.id, err)
 }
 
 // running reports whether a key is of the epoch that may still commit.

@@ -76,7 +76,7 @@ type baseline struct {
 
 // Upload stores cut as the successor of the last committed generation.
 // After an error nothing has changed, and the next cut must include this one's changes,
-// and after a [*LostError] also the pages that it names.
+// and after a [*LostError] also the pages that it names. [ErrFenced] means that the actor has another owner.
 func (w *Writer) Upload(ctx context.Context, cut Cut) (u *Upload, err error) {
 	w.mu.Lock()
 	base, number, lost := w.base, w.head.next(), w.lost
@@ -103,6 +103,9 @@ func (w *Writer) Upload(ctx context.Context, cut Cut) (u *Upload, err error) {
 		}
 		return err
 	})
+	if errors.Is(err, blob.ErrNotOwner) {
+		err = fmt.Errorf("%w: %w", ErrFenced, err)
+	}
 	if errors.Is(err, ErrMargin) {
 		if allowed.most < math.MaxInt64 { // Otherwise it had the room, until others took that.
 			base.refused = allowed

@@ -106,7 +106,7 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 	calls.Handle(statusPath, operators(peer.Handle(n.serveStatus)))
 	others := pki.WorkerKeys{Key: pki.StoreKey{Access: cfg.AccessKey, Secret: cfg.SecretKey}, Previous: cfg.PreviousKey, Identity: cfg.Identity}
 	key := sigv4.Key{Access: cfg.AccessKey, Secret: cfg.SecretKey, Others: others}
-	objects := n.monitored(calls, s3.NewServer(n, key, others.Worker, cfg.Bucket, cfg.Log))
+	objects := n.monitored(calls, s3.NewServer(n, key, others, cfg.Bucket, cfg.Log))
 	if err := n.listen(cfg.PeerListen, cfg.Identity.ServerTLS(pki.Store, pki.Controller, pki.Admin, pki.Monitor), n.notingPeers(calls)); err != nil {
 		return err
 	}

@@ -831,7 +831,9 @@ type StartRequest struct {
 	// The head's owner has said that it never ran that epoch.
 	Unrun bool `protobuf:"varint,50,opt,name=unrun,proto3" json:"unrun,omitempty"`
 	// The actor's tenant, by which the worker shares its restores.
-	Tenant        string `protobuf:"bytes,6,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Tenant string `protobuf:"bytes,6,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// The leader's leave to take that head, which the worker shows to the store.
+	Grant         string `protobuf:"bytes,7,opt,name=grant,proto3" json:"grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -918,6 +920,13 @@ func (x *StartRequest) GetUnrun() bool {
 func (x *StartRequest) GetTenant() string {
 	if x != nil {
 		return x.Tenant
+	}
+	return ""
+}
+
+func (x *StartRequest) GetGrant() string {
+	if x != nil {
+		return x.Grant
 	}
 	return ""
 }
@@ -2748,7 +2757,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x02to\x18\x04 \x01(\v2\x0e.stet.v1.OwnerR\x02toB\t\n" +
 	"\a_cordon\"\x17\n" +
 	"\x15ResetForwardedRequest\"\x18\n" +
-	"\x16ResetForwardedResponse\"\xcb\x01\n" +
+	"\x16ResetForwardedResponse\"\xe1\x01\n" +
 	"\fStartRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x1d\n" +
@@ -2758,7 +2767,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x06handed\x18\x05 \x01(\bR\x06handed\x12\x1a\n" +
 	"\bfailover\x18G \x01(\bR\bfailover\x12\x14\n" +
 	"\x05unrun\x182 \x01(\bR\x05unrun\x12\x16\n" +
-	"\x06tenant\x18\x06 \x01(\tR\x06tenant\"\x8a\x01\n" +
+	"\x06tenant\x18\x06 \x01(\tR\x06tenant\x12\x14\n" +
+	"\x05grant\x18\a \x01(\tR\x05grant\"\x8a\x01\n" +
 	"\x0ePrepareRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x14\n" +

@@ -111,6 +111,22 @@ func (w WorkerKeys) Worker(access string, state *tls.ConnectionState) (string, e
 	return node, nil
 }
 
+// Grant signs a text, for [WorkerKeys.Granted]. It returns nothing if k's store knows no workers' keys.
+func (k StoreKey) Grant(text string) string {
+	if !strings.HasPrefix(k.Access, derivable) {
+		return ""
+	}
+	return k.Access + " " + digest(k.Secret, "grant "+text)
+}
+
+// Granted reports whether a valid key that is no worker's has made grant of text.
+func (w WorkerKeys) Granted(grant, text string) bool {
+	access, _, _ := strings.Cut(grant, " ")
+	secret, valid := w.Secret(access)
+	_, role, _ := w.find(access)
+	return valid && role != Worker && grant != "" && hmac.Equal([]byte(grant), []byte(StoreKey{access, secret}.Grant(text)))
+}
+
 // storeKeyRole stands in a [RevocationList] before a key that a revoked store node has held.
 const storeKeyRole Role = "store-key"
 

@@ -118,8 +118,11 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 		Rejoin: db.Rejoin, JoinSecret: config.Store.SecretKey,
 	})
 	self := candidate{
-		link:   link,
-		leader: leader.Config{Name: config.Name, Advertise: config.Advertise, Store: store, Repo: repo, Clients: clients, Voter: voter, Revocations: revocations},
+		link: link,
+		leader: leader.Config{
+			Name: config.Name, Advertise: config.Advertise, Store: store, Repo: repo, Clients: clients, Voter: voter, Revocations: revocations,
+			StoreKey: pki.StoreKey{Access: config.Store.AccessKey, Secret: config.Store.SecretKey},
+		},
 		service: service.Config{
 			Name: config.Name, Identity: config.Identity, Clients: clients, Store: store, Repo: repo, AccessKey: config.Store.AccessKey,
 			StoreSize: config.StoreSize, StorePeers: config.StorePeers, HostFiles: config.HostFiles, Revocations: revocations,

@@ -28,7 +28,7 @@ type Config struct {
 	Link  *Link
 	Proxy *proxy.Proxy
 	Voter *Voter
-	// Repo tells egress nodes which instances have ended.
+	// Repo tells egress nodes which instances have ended, and sweeps for workers.
 	Repo *snapshot.Repo
 	// Revoked serves [rpc.RevokedPath], and Reach [peer.ReachPath].
 	Revoked, Reach http.Handler
@@ -68,6 +68,7 @@ func Handler(c Config) http.Handler {
 	allow(request.ClockPath, leader, pki.Controller)
 	allow(rpc.RevokedPath, c.Revoked, pki.Egress, pki.Gateway)
 	allow(rpc.EndedPattern, serveEnded(c.Repo), pki.Egress)
+	allow(rpc.SweepPattern, serveSweep(c.Repo), pki.Worker)
 	allow(peer.ReachPath, c.Reach, pki.Controller)
 	allow(api.ControlServiceRejoinProcedure, connect.NewUnaryHandler(api.ControlServiceRejoinProcedure, c.Rejoin, HandlerOptions), pki.Controller)
 	c.Link.monitor(mux, leader)

@@ -66,7 +66,7 @@ func (d dispatcher) commandWorker(ctx context.Context, c placement.Command) plac
 	case placement.Start:
 		res, err = d.t.config.Clients.Worker(c.Address).Start(ctx, connect.NewRequest(&v1.StartRequest{
 			Id: c.ID, Tenant: c.Tenant, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken, Handed: c.From == c.To, Unrun: c.Unrun,
-			Failover: c.From != c.To && c.From != lease.Owner{},
+			Failover: c.From != c.To && c.From != lease.Owner{}, Grant: d.t.config.StoreKey.Grant(snapshot.GrantText(c.ID, c.HeadToken, c.To.Node)),
 		}))
 	default:
 		to := &v1.Owner{Node: c.To.Node, Lease: c.To.Lease}

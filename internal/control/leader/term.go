@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/chans"
+	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/control/index"
 	"github.com/stet-run/stet/internal/control/peer"
 	"github.com/stet-run/stet/internal/control/placement"
@@ -43,6 +44,8 @@ type Config struct {
 	Clients         *peer.Clients
 	Voter           Voter
 	Revocations     revocation.Lists
+	// StoreKey signs grants.
+	StoreKey pki.StoreKey
 	// Vouched is the last count of writes to the index that the controller has heard of, or 0.
 	Vouched uint64
 }
@@ -128,6 +131,7 @@ func (t *Term) Run(reread func(context.Context) error) error {
 	go dispatcher{t}.tellFollowers()
 	go reaper{t}.run()
 	go t.Members.keepGateway()
+	go t.Members.confineWorkers()
 	go reachWatch{t, peer.Prober{Clients: t.config.Clients, Store: t.config.Store}}.watchReach()
 	return t.write()
 }

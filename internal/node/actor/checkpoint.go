@@ -94,6 +94,9 @@ func (in *saver) cutAndCommit(ctx context.Context, writer *snapshot.Writer, req 
 	if err == nil && hold {
 		opts.Handover, err = req.handover.await(upload)
 	}
+	if errors.Is(err, snapshot.ErrFenced) {
+		in.cancel(err)
+	}
 	if err != nil {
 		return saved{err: err}
 	}

@@ -59,7 +59,7 @@ func (in *Instance) commitExit(ctx context.Context, code int) (err error) {
 	defer func() { in.resave(err, changes, nil) }()
 	upload, err := backoff.Retry(ctx, func() (*snapshot.Upload, error) {
 		upload, err := writer.Upload(ctx, snapshot.Cut{At: at, Changes: changes})
-		if isLost(err) {
+		if isLost(err) || errors.Is(err, snapshot.ErrFenced) {
 			err = backoff.Permanent(err)
 		}
 		return upload, err

@@ -63,6 +63,8 @@ type Config struct {
 	Bandwidth, StageMemory int64
 	// AdmitLabel, if not nil, may refuse a label that an actor asks for by itself.
 	AdmitLabel func(ctx context.Context, actor string) error
+	// Sweep, if not nil, sweeps an actor where the store does not let this node.
+	Sweep func(ctx context.Context, id string) error
 }
 
 // A Host is the actors of one node. Goroutines may share it.
@@ -114,7 +116,7 @@ func OpenHost(config Config) (*Host, error) {
 	}
 	scheduler := sched.New(sched.Config{Bandwidth: config.Bandwidth, Processors: runtime.GOMAXPROCS(0), Policy: sched.EqualShares})
 	h := &Host{
-		ballast: make([]byte, ballastBytes), config: config, repo: snapshot.NewRepo(blob.Metered(store)).WithLinks(scheduler.Uploads, scheduler.Fetches),
+		ballast: make([]byte, ballastBytes), config: config, repo: snapshot.NewRepo(blob.Metered(store)).WithLinks(scheduler.Uploads, scheduler.Fetches).WithSweeper(config.Sweep),
 		budget: stage.NewBudget(config.StageMemory), scheduler: scheduler,
 		wave: newWave(), keeping: semaphore.NewWeighted(1),
 		instances: map[string]*Instance{}, warm: map[string]*warmCopy{}, savedFiles: map[string]*savedFile{},

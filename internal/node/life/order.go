@@ -37,6 +37,8 @@ type Order struct {
 	ID, Lease string
 	Epoch     uint64
 	HeadToken string
+	// Grant lets a Start take a head that does not name the worker.
+	Grant string
 	// Tenant is the actor's, for a Start or a Prepare.
 	Tenant string
 	// Handed says that the head names Lease already.

@@ -63,6 +63,7 @@ func (l *life) start(o *Order) {
 			l.launch(seen, why)
 		default:
 			// It lands on exactly the head that was seen, so the copy is still the one that it names.
+			seen.Grant = o.Grant
 			l.do(Step{Kind: Claim, Head: seen, Owner: self, Unrun: o.Unrun || l.unrun(seen)}, swapped)
 		}
 	})

@@ -66,7 +66,7 @@ type Config struct {
 
 	images  *importer     // nil on a host that is not this machine
 	relay   relay.Config  // the same
-	labels  *labelGate    // the same
+	leader  *controlLink  // the same
 	home    string        // the same, and Listen then stands in
 	examine func() health // nil on such a host too
 }
@@ -122,7 +122,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	config.Network.Intercept = len(config.Egress) > 0
-	config.labels = &labelGate{}
+	config.leader = &controlLink{}
 	host, err := openHost(config)
 	if err != nil {
 		return err
@@ -174,8 +174,8 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 		tenure: newTenure(""), version: uint64(fence.Now()), pauses: newPauses(), inherited: newInheritance(host.Note()),
 		running: map[string]*running{}, browsers: fair.Places{Total: maxBrowsers}, savedReaders: fair.Places{Total: maxSavedReaders},
 	}
-	if w.labels != nil {
-		w.labels.worker.Store(w)
+	if w.leader != nil {
+		w.leader.worker.Store(w)
 	}
 	if err := w.openRelay(); err != nil {
 		return err

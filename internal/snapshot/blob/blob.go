@@ -1,6 +1,6 @@
 // Package blob is the seam between Stet and an object store with conditional writes.
 //
-// Each call makes one attempt. An error other than [ErrNotFound], [ErrPrecondition] or
+// Each call makes one attempt. An error other than [ErrNotFound], [ErrPrecondition], [ErrNotOwner] or
 // [ErrFull] leaves a write's outcome unknown: it may still land later.
 package blob
 
@@ -19,7 +19,12 @@ var (
 	ErrPrecondition = errors.New("precondition failed")
 	// ErrFull means that this attempt wrote nothing, for lack of room.
 	ErrFull = errors.New("the store is full: remove actors or labels, or add store nodes")
+	// ErrNotOwner means that this attempt changed nothing, as it came from a worker and the object is not that worker's.
+	ErrNotOwner = errors.New("the object is not this worker's to change")
 )
+
+// NotOwnerCode is how Stet's own store says [ErrNotOwner].
+const NotOwnerCode = "NotOwner"
 
 // A Condition guards a write. The zero value lets it replace anything.
 type Condition struct {

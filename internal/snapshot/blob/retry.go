@@ -49,7 +49,7 @@ func (direct) PackSize() int { return 1 << 30 }
 
 // Definite reports whether err, which may be nil, is the store's answer to a call.
 func Definite(err error) bool {
-	return err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrPrecondition) || errors.Is(err, ErrFull)
+	return err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrPrecondition) || errors.Is(err, ErrFull) || errors.Is(err, ErrNotOwner)
 }
 
 // Retry repeats a call that moves about size bytes until the store gives a definite

@@ -238,6 +238,8 @@ func classify(err error) error {
 			return ErrNotFound
 		case "PreconditionFailed":
 			return ErrPrecondition
+		case NotOwnerCode:
+			return ErrNotOwner
 		case "InsufficientStorage", "QuotaExceeded", "XMinioStorageFull", "XMinioAdminBucketQuotaExceeded":
 			return ErrFull
 		}

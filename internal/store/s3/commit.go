@@ -127,6 +127,16 @@ func (s *commitStream) land(in blob.Entry) (etag string, _ error) {
 	if err != nil {
 		return "", err
 	}
+	switch err := s.permitCommit(in, c); {
+	case errors.Is(err, errRepeated): // It writes nothing again. Its deletions are left to a sweep if it has given the actor away.
+		if s.permitCommit(blob.Entry{Drop: in.Drop}, catalog.Command{}) != nil {
+			c.Drop = nil
+		}
+	case errors.Is(err, catalog.ErrPrecondition) || errors.Is(err, catalog.ErrNotFound):
+		return "", err
+	case err != nil:
+		return "", blob.Unsent(err)
+	}
 	if c.Swap == nil {
 		return "", s.backend.Land(s.ctx, c, in.Pack)
 	}

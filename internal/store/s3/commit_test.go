@@ -99,17 +99,20 @@ func TestANodeWithoutTurnsOrMemoryRefusesPacksUnsentAndTakesHeads(t *testing.T) 
 type revocable struct{ revoked atomic.Bool }
 
 func (r *revocable) Secret(string) (string, bool) { return "secret", !r.revoked.Load() }
+func (*revocable) Granted(string, string) bool    { return false }
+
+func (r *revocable) Worker(string, *tls.ConnectionState) (string, error) {
+	if r.revoked.Load() {
+		return "", pki.ErrRevoked
+	}
+	return "w", nil
+}
 
 func TestARevokedKeyCommitsNoMoreOnItsOpenStream(t *testing.T) {
 	s, backend := newServer()
 	var keys revocable
 	s.key.Others = &keys
-	s.workerOf = func(string, *tls.ConnectionState) (string, error) {
-		if keys.revoked.Load() {
-			return "", pki.ErrRevoked
-		}
-		return "w", nil
-	}
+	s.keys, s.backend = &keys, unconfined{backend}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(blob.GroupsHeader, "L")
 		w.Header().Set(blob.StreamsHeader, "1")

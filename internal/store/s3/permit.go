@@ -12,8 +12,11 @@ import (
 	"github.com/stet-run/stet/internal/store/sigv4"
 )
 
-// A WorkerOf does what [pki.WorkerKeys.Worker] does.
-type WorkerOf func(access string, state *tls.ConnectionState) (name string, err error)
+// Keys do what [pki.WorkerKeys] do.
+type Keys interface {
+	Worker(access string, state *tls.ConnectionState) (name string, err error)
+	Granted(grant, text string) bool
+}
 
 // An action is what a request does to an object.
 type action int
@@ -24,7 +27,7 @@ const (
 	remove
 )
 
-// workersRights gives, by prefix, the most that a worker does. Any actor may be placed on it, so it cannot be held to some.
+// workersRights gives, by prefix, the most that a worker does. [request.permitChange] narrows that to its own actors.
 // Beyond these it may write only its own lease.
 var workersRights = map[string]action{
 	"heads/":     write,
@@ -39,7 +42,7 @@ var errDenied = &apiError{http.StatusForbidden, "AccessDenied", "a worker's key 
 
 // caller returns the worker whose rights the request has, or nothing if it may do everything.
 func (q *request) caller() (worker string, _ error) {
-	switch worker, err := q.workerOf(q.sig.Access, q.r.TLS); {
+	switch worker, err := q.keys.Worker(q.sig.Access, q.r.TLS); {
 	case errors.Is(err, pki.ErrExposed):
 		return "", &apiError{http.StatusForbidden, "AccessDenied", err.Error()}
 	case err != nil:

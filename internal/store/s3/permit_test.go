@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/sigv4"
@@ -18,12 +19,28 @@ type anyWorker struct{}
 
 func (anyWorker) Secret(string) (string, bool) { return "s", true }
 
-func noWorker(string, *tls.ConnectionState) (string, error) { return "", nil }
+// A workerNamed is the keys of a store in which all requests are one worker's, or nobody's.
+type workerNamed string
+
+const noWorker workerNamed = ""
+
+func (w workerNamed) Worker(string, *tls.ConnectionState) (string, error) { return string(w), nil }
+func (workerNamed) Granted(string, string) bool                           { return false }
+
+// An unconfined is a backend of a cluster that is being upgraded.
+type unconfined struct{ recorder }
+
+func (u unconfined) Get(ctx context.Context, key string) (catalog.Object, error) {
+	if strings.HasSuffix(key, snapshot.ConfinedKey) {
+		return catalog.Object{}, catalog.ErrNotFound
+	}
+	return u.recorder.Get(ctx, key)
+}
 
 func newWorkersServer() (*Server, recorder) {
 	s, backend := newServer()
 	s.key = sigv4.Key{Access: "the store's", Secret: "own", Others: anyWorker{}}
-	s.workerOf = func(string, *tls.ConnectionState) (string, error) { return "w", nil }
+	s.keys, s.backend = workerNamed("w"), unconfined{backend}
 	return s, backend
 }
 

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -65,11 +66,12 @@ type Server struct {
 
 	backend  Backend
 	key      sigv4.Key
-	workerOf WorkerOf
+	keys     Keys
 	bucket   string
 	log      *slog.Logger
 	slots    chan struct{}
-	buckets  sync.Map // names known to exist; a bucket is never deleted
+	buckets  sync.Map    // names known to exist; a bucket is never deleted
+	confined atomic.Bool // [snapshot.ConfinedKey] is known to exist
 
 	// Packs and listings wait for admission. Reads, and swaps of heads and leases, do not.
 	commitTurns, requestTurns *admission
@@ -77,9 +79,9 @@ type Server struct {
 }
 
 // NewServer returns a server in which the given bucket always exists.
-func NewServer(backend Backend, key sigv4.Key, workerOf WorkerOf, bucket string, log *slog.Logger) *Server {
+func NewServer(backend Backend, key sigv4.Key, keys Keys, bucket string, log *slog.Logger) *Server {
 	s := &Server{
-		Committed: func(int, time.Duration) {}, backend: backend, key: key, workerOf: workerOf, bucket: bucket, log: log,
+		Committed: func(int, time.Duration) {}, backend: backend, key: key, keys: keys, bucket: bucket, log: log,
 		slots:       make(chan struct{}, maxRequests),
 		commitTurns: newAdmission(commitsPerCore, true, backend.Lag), requestTurns: newAdmission(requestsPerCore, false, backend.Lag),
 		packMemory: semaphore.NewWeighted(packMemory), headMemory: semaphore.NewWeighted(headMemory),
@@ -141,6 +143,11 @@ func (q *request) serve() (err error) {
 	}
 	if op.needsBucket() {
 		if err := q.findBucket(); err != nil {
+			return err
+		}
+	}
+	if op.level == object && q.action() != read && (op.method != http.MethodPut || op.selector != "") { // A put may be a swap.
+		if err := q.permitChange(q.name, q.action()); err != nil {
 			return err
 		}
 	}

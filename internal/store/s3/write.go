@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/md5"
 	"crypto/rand"
@@ -15,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/catalog"
 )
@@ -67,6 +69,16 @@ func (q *request) put(c catalog.Command, spare int64) error {
 	if err != nil {
 		return err
 	}
+	var r io.Reader = b
+	err = q.permitSwap(q.name, c.Condition, "", func() ([]byte, error) {
+		start := make([]byte, min(b.size, snapshot.TitleSize))
+		_, err := io.ReadFull(b, start)
+		r = io.MultiReader(bytes.NewReader(start), b)
+		return start, err
+	})
+	if err != nil {
+		return err
+	}
 	if c.Condition == (catalog.Condition{}) {
 		leave, err := q.requestTurns.enter(q.ctx, requestWait)
 		if err != nil {
@@ -74,11 +86,10 @@ func (q *request) put(c catalog.Command, spare int64) error {
 		}
 		defer leave()
 	}
-	var r io.Reader = b
 	sum := b.sums["Content-Md5"]
 	if sum == nil && b.size <= maxHashed {
 		sum = md5.New()
-		r = io.TeeReader(b, sum)
+		r = io.TeeReader(r, sum)
 	}
 	if err := q.backend.Stage(q.ctx, &c, r, b.size, spare); err != nil {
 		return err
@@ -164,6 +175,13 @@ func (q *request) delete(name string, cond catalog.Condition) error {
 	return err
 }
 
+func (q *request) permitDeletion(name string) error {
+	if err := cmp.Or(checkName(name), q.permit(name, remove)); err != nil {
+		return err
+	}
+	return q.permitChange(name, remove)
+}
+
 func (q *request) deleteObjects() error {
 	var in struct {
 		Quiet  bool
@@ -182,7 +200,7 @@ func (q *request) deleteObjects() error {
 		g.Go(func() error {
 			if cmp.Or(o.VersionId, "null") != "null" || o.Size != "" || o.LastModifiedTime != "" {
 				results[i] = unsupported("deleting by version, size or time")
-			} else if results[i] = cmp.Or(checkName(o.Key), q.permit(o.Key, remove)); results[i] == nil {
+			} else if results[i] = q.permitDeletion(o.Key); results[i] == nil {
 				results[i] = q.delete(o.Key, catalog.Condition{ETag: unquote(o.ETag)})
 			}
 			return nil

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -19,11 +20,19 @@ const (
 	refusalRest = time.Second
 )
 
-// A labelGate holds the labels that actors ask for by themselves to their tenants' quotas.
-type labelGate struct{ worker atomic.Pointer[worker] }
+// A controlLink takes the host's questions to the controllers. The host is opened before the worker that reaches those.
+type controlLink struct{ worker atomic.Pointer[worker] }
 
-// admit returns the leader's refusal, if it gives one. Without controllers an actor still gets its labels.
-func (g *labelGate) admit(ctx context.Context, name string) (refusal error) {
+func (g *controlLink) sweep(ctx context.Context, id string) error {
+	w := g.worker.Load()
+	if w == nil {
+		return errors.New("the worker is starting")
+	}
+	return w.controllers.Sweep(ctx, id)
+}
+
+// admitLabel holds a label that an actor asks for by itself to its tenant's quota. It returns the leader's refusal, if it gives one. Without controllers an actor still gets its labels.
+func (g *controlLink) admitLabel(ctx context.Context, name string) (refusal error) {
 	ctx, cancel := context.WithTimeout(ctx, quotaWait)
 	defer cancel()
 	w, began := g.worker.Load(), time.Now()

@@ -1,0 +1,193 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+)
+
+// A keyedCluster holds workers to their own actors. Its actor "a" is that of the worker "owner".
+type keyedCluster struct {
+	*cluster
+	key   pki.StoreKey
+	admin blob.Store
+	head  snapshot.Head
+}
+
+func startKeyedCluster(t *testing.T, nodes int) keyedCluster {
+	c := keyedCluster{cluster: newCluster(t, nodes), key: pki.NewStoreKey()}
+	for i, n := range c.nodes {
+		n.cfg.AccessKey, n.cfg.SecretKey = c.key.Access, c.key.Secret
+		c.start(i)
+	}
+	c.waitReady()
+	c.admin = c.clientWith(c.key)
+	c.head = must(snapshot.NewRepo(c.admin).Create(t.Context(), "a", spec.Actor{Name: "a"}, snapshot.Owner{Node: "owner", Lease: "1"}))
+	must(c.admin.Put(t.Context(), snapshot.ConfinedKey, nil, blob.Condition{}))
+	return c
+}
+
+func (c keyedCluster) clientWith(key pki.StoreKey) blob.Store {
+	cfg := c.clientConfig(0)
+	cfg.AccessKey, cfg.SecretKey = key.Access, key.Secret
+	s := must(blob.NewS3(cfg))
+	c.eventually("hear of commits", func() error {
+		if _, _, err := s.Get(c.t.Context(), "heads/none"); s.Group("heads/none") == blob.NoGroup {
+			return errors.Join(errors.New("it has no stream"), err)
+		}
+		return nil
+	})
+	return s
+}
+
+// beside returns a key with that prefix which a commit can carry with a head.
+func beside(s blob.Store, head, prefix string) string {
+	for s.Group(prefix) != s.Group(head) {
+		prefix += "0"
+	}
+	return prefix
+}
+
+// The client's node lacks some groups, and has to ask for their heads.
+func TestAWorkersKeyChangesNoOtherWorkersActor(t *testing.T) {
+	t.Parallel()
+	c, ctx := startKeyedCluster(t, 5), t.Context()
+	owner, other := c.clientWith(c.key.ForWorker("owner")), c.clientWith(c.key.ForWorker("other"))
+	must(snapshot.NewRepo(c.admin).Create(ctx, "b", spec.Actor{Name: "b"}, snapshot.Owner{Node: "other", Lease: "1"}))
+	pack, x := beside(other, "heads/b", "data/a/1"), []byte("x")
+	must(owner.Put(ctx, pack, []byte("pack"), blob.Condition{}))
+	head, tag, err := other.Get(ctx, "heads/a")
+	head = must(head, err)
+	own, ownTag, err := other.Get(ctx, "heads/b")
+	own, taken := must(own, err), []byte(strings.ReplaceAll(string(head), `"node":"owner"`, `"node":"other"`))
+
+	for what, commit := range map[string]blob.Commit{
+		"overwrite the head":      {Key: "heads/a", Data: taken},
+		"swap any head":           {Key: "heads/a", Data: taken, Condition: blob.Condition{ETag: "*"}},
+		"swap the head":           {Key: "heads/a", Data: taken, Condition: blob.Condition{ETag: tag}},
+		"create a head":           {Key: "heads/new", Data: taken, Condition: blob.Condition{Absent: true}},
+		"delete a pack":           {Drop: []string{pack}},
+		"delete beside its own":   {Key: "heads/b", Data: append(own, ' '), Condition: blob.Condition{ETag: ownTag}, Drop: []string{pack}},
+		"overwrite beside it":     {Key: "heads/b", Data: own, Condition: blob.Condition{ETag: ownTag}, PackKey: pack, Pack: x},
+		"write for a future head": {Key: "data/new/seed/0", Data: x},
+	} {
+		if _, err := other.Commit(ctx, commit); !errors.Is(err, blob.ErrNotOwner) {
+			t.Errorf("a commit to %s gave %v", what, err)
+		}
+		if _, tag, _ := other.Get(ctx, "heads/b"); commit.Key == "heads/b" {
+			commit.ETag = tag
+		}
+		if commit.Key == "heads/b" && commit.PackKey == "" { // Its own swap would land.
+			continue
+		}
+		if _, err := blob.CommitInTurn(ctx, other, commit); !errors.Is(err, blob.ErrNotOwner) {
+			t.Errorf("a request to %s gave %v", what, err)
+		}
+	}
+	if data, _, err := owner.Get(ctx, pack); string(data) != "pack" {
+		t.Errorf("the pack holds %q: %v", data, err)
+	}
+	if _, now, err := owner.Get(ctx, "heads/a"); now != tag {
+		t.Errorf("the head has changed: %v", err)
+	}
+	if err := owner.Delete(ctx, pack); err != nil {
+		t.Errorf("the owner cannot collect: %v", err)
+	}
+}
+
+func TestAWorkerTakesAHeadOnlyWithItsGrant(t *testing.T) {
+	t.Parallel()
+	c, ctx := startKeyedCluster(t, 3), t.Context()
+	leader, to := c.key.ForController("leader"), snapshot.Owner{Node: "other", Lease: "1"}
+	owner, other := snapshot.NewRepo(c.clientWith(c.key.ForWorker("owner"))), snapshot.NewRepo(c.clientWith(c.key.ForWorker("other")))
+	writer, _, err := owner.NewWriter(ctx, c.head)
+	writer = must(writer, err)
+	seen, text := c.head, snapshot.GrantText("a", c.head.Token, "other")
+	for whose, grant := range map[string]string{
+		"no":               "",
+		"its own":          c.key.ForWorker("other").Grant(text),
+		"a made-up":        pki.StoreKey{Access: leader.Access, Secret: "guess"}.Grant(text),
+		"another worker's": leader.Grant(snapshot.GrantText("a", seen.Token, "third")),
+		"another actor's":  leader.Grant(snapshot.GrantText("b", seen.Token, "other")),
+		"an earlier":       leader.Grant(snapshot.GrantText("a", "earlier", "other")),
+	} {
+		seen.Grant = grant
+		if _, err := other.Claim(ctx, seen, to, false); !errors.Is(err, blob.ErrNotOwner) {
+			t.Fatalf("a claim with %s grant gave %v", whose, err)
+		}
+	}
+	// A new spec leaves the grant valid, and makes the head too large for a commit.
+	must(snapshot.NewRepo(c.admin).Respec(ctx, "a", func(h snapshot.Head) (spec.Actor, error) {
+		h.Spec.Args = []string{strings.Repeat("x", blob.MaxCarried)}
+		return h.Spec, nil
+	}))
+	seen.Grant = leader.Grant(text)
+	taken := must(other.Claim(ctx, seen, to, false))
+	if h := must(other.Reclaim(ctx, "a", taken.Epoch, to)); h.Grant != "" {
+		t.Error("a later head has kept the grant")
+	}
+	if _, err := writer.Upload(ctx, snapshot.Cut{At: time.Now()}); !errors.Is(err, snapshot.ErrFenced) {
+		t.Errorf("the last owner's upload gave %v", err)
+	}
+}
+
+func TestARepeatedHandoverGetsTheFirstAnswer(t *testing.T) {
+	t.Parallel()
+	c, ctx := startKeyedCluster(t, 3), t.Context()
+	owner := c.clientWith(c.key.ForWorker("owner"))
+	head, tag, err := owner.Get(ctx, "heads/a")
+	pack := beside(owner, "heads/a", "data/a/2")
+	given := strings.ReplaceAll(string(must(head, err)), `"node":"owner"`, `"node":"other"`)
+	commit := blob.Commit{Key: "heads/a", Data: []byte(given), Condition: blob.Condition{ETag: tag}, Drop: []string{pack}}
+	first := must(owner.Commit(ctx, commit))
+	must(c.admin.Put(ctx, pack, []byte("the successor's"), blob.Condition{}))
+	c.eventually("repeat", func() error { // Until the node's own copy has the swap, it takes the sender for the owner.
+		if second, err := owner.Commit(ctx, commit); second != first {
+			t.Fatalf("the repetition gave %q after %q: %v", second, first, err)
+		}
+		_, _, err := owner.Get(ctx, pack)
+		must(c.admin.Put(ctx, pack, []byte("the successor's"), blob.Condition{}))
+		return err
+	})
+}
+
+func TestAWorkerChangesNoWholeHostFileOrImage(t *testing.T) {
+	t.Parallel()
+	c, ctx := startKeyedCluster(t, 3), t.Context()
+	worker := c.clientWith(c.key.ForWorker("other"))
+	for part, last := range map[string]string{"hostfiles/hash/0": "hostfiles/hash/count", "imagedata/build/1": "imagedata/build/image"} {
+		must(worker.Put(ctx, part, []byte("x"), blob.Condition{}))
+		must(worker.Put(ctx, last, []byte("x"), blob.Condition{}))
+		for _, key := range []string{part, last} {
+			if _, err := worker.Put(ctx, key, nil, blob.Condition{}); !errors.Is(err, blob.ErrNotOwner) || worker.Delete(ctx, key) == nil {
+				t.Errorf("it has changed %s: %v", key, err)
+			}
+		}
+	}
+	repo, content := snapshot.NewRepo(worker), func() (io.ReadCloser, error) { return io.NopCloser(strings.NewReader("x")), nil }
+	overtaken := func() (io.ReadCloser, error) {
+		must(0, repo.PutHostFile(ctx, "raced", content))
+		return content()
+	}
+	if err := repo.PutHostFile(ctx, "raced", overtaken); err != nil {
+		t.Errorf("the second to store a host file failed: %v", err)
+	}
+}
+
+// A controller would apply its edits to the actor that the content names.
+func TestAHeadThatNamesAnotherActorIsDamaged(t *testing.T) {
+	t.Parallel()
+	c, ctx := startKeyedCluster(t, 3), t.Context()
+	head, _, err := c.admin.Get(ctx, "heads/a")
+	must(c.admin.Put(ctx, "heads/b", must(head, err), blob.Condition{}))
+	if _, err := snapshot.NewRepo(c.admin).Head(ctx, "b"); !errors.Is(err, snapshot.ErrCorrupt) {
+		t.Errorf("reading it gave %v", err)
+	}
+}

@@ -1,0 +1,62 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stet-run/stet/internal/cli/config"
+	"github.com/stet-run/stet/internal/cli/local"
+	"github.com/stet-run/stet/internal/cli/local/localtest"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+)
+
+// storeAs reaches the store with a node's key.
+func storeAs(t *testing.T, c *localtest.Cluster, node string) blob.Store {
+	bundle, err := config.Load(config.BundlePath(c.Dir, node))
+	must(t, err)
+	ca, err := os.ReadFile(filepath.Join(c.Dir, config.CAFile))
+	must(t, err)
+	endpoints, _ := local.Find(c.Dir)
+	s3 := bundle.S3()
+	s3.Endpoints, s3.Region, s3.CA = endpoints.S3, "here", string(ca)
+	store, err := blob.NewS3(s3)
+	must(t, err)
+	return store
+}
+
+func TestAWorkerIsHeldToItsActorsAndStillCollectsThoseThatLeave(t *testing.T) {
+	t.Parallel()
+	c, ctx := localtest.Start(t, "--workers", "2"), t.Context()
+	c.Run("run", "--name", "a", "--node", "worker-1", "--", "sleep", "infinity")
+	var actor struct{ ID string }
+	c.JSON(&actor, "inspect", "a")
+	stray, first, second := "data/"+actor.ID+"/stray", storeAs(t, c, "worker-1"), storeAs(t, c, "worker-2")
+	refused := func(s blob.Store) func() error {
+		return func() error {
+			if err := s.Delete(ctx, stray); !errors.Is(err, blob.ErrNotOwner) {
+				return fmt.Errorf("a deletion gave %w", err)
+			}
+			return nil
+		}
+	}
+	c.Eventually(refused(second))
+
+	c.Run("suspend", "a")
+	must(t, refused(first)())
+	_, err := storeAs(t, c, "store-1").Put(ctx, stray, []byte("an upload that has landed late"), blob.Condition{})
+	must(t, err)
+	c.Eventually(func() error {
+		if _, _, err := first.Get(ctx, stray); !errors.Is(err, blob.ErrNotFound) {
+			return fmt.Errorf("reading the stray pack gave %w", err)
+		}
+		return nil
+	})
+
+	c.Run("resume", "a")
+	c.Run("fault", "kill", c.Inspect("a").Node)
+	c.Await("a", func(a localtest.Actor) bool { return a.State == "running" && a.Epoch > 2 })
+	c.Checkpoint("a")
+}
