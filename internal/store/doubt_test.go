@@ -265,3 +265,32 @@ func TestNodesThatAreCopiedOneAtATimeNeedNoRecovery(t *testing.T) {
 	}
 	c.expect(0, objects)
 }
+
+// Their bytes are those of a power cut, after which the store must serve unattended.
+func TestSnapshotsOfAllMachinesAreCopiesOnlyWithoutTheirMarks(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	objects := c.fill(0, "before", 6)
+	c.powerOff(rand.New(rand.NewPCG(1, 1)), c.all()...)
+	var disks []*vfs.MemFS
+	var hosts []machine
+	for i, n := range c.nodes {
+		disks, hosts = append(disks, c.copyDisk(i)), append(hosts, n.host.restarted())
+	}
+	for i := range c.nodes {
+		c.start(i)
+	}
+	c.expect(0, objects)
+	c.fill(0, "lost", 6)
+	for i, n := range c.nodes {
+		c.shutDown(i)
+		n.setDisk(disks[i])
+		n.host = hosts[i]
+		must(0, n.disk.Remove("/node/"+markFile))
+	}
+	for i := range c.nodes {
+		c.start(i)
+	}
+	c.waitReason(0, "are copies or gone")
+	c.expectNoAnswer(0, "lost0")
+}

@@ -35,3 +35,44 @@ A worker's key deleted a suspended actor's head, after which `resume` hung. The 
 | The leader signs a grant for a worker and an actor, which each request carries | This would work. Grants must also cover a fork's ancestors and relays, outlive a worker's restart without the controllers, reach running actors before the store demands them, and end with the epoch. A mistake in any leaves actors unsaved. It changes the worker's protocol, its records and the commit stream, and was not built. |
 
 **Tests.** `TestAWorkersKeyDoesOnlyWhatAWorkerNeeds` and `TestAWorkersCommitsDoOnlyWhatAWorkerNeeds`, which extend the two above.
+
+## Only its own actors
+
+By a model that had not written the above. This replaces "Left". `store/s3/owner.go` and `snapshot/rights.go` have the rules.
+
+The two ways above each fail alone, and fit together. The head already says who owns an actor, for as long as that holds and through any restart. Only becoming the owner needs the leader's word.
+
+| A worker's | Is allowed if | Why that is enough |
+|---|---|---|
+| Swap | The head with the condition's tag names it | Commits, handovers, `Accept`, `Reclaim` and giving up are all the owner's. Tags never repeat, so any copy with that tag is exact, and no state machine had to change. |
+| Takeover | The new head has a grant: an HMAC by a controller's store key of the actor, the worker and the old head's standing token | The claim changes that token, so the grant is spent. Nothing keeps or renews it, and it costs no call. |
+| Pack or deletion beside a swap | It is that actor's | |
+| Other put of a pack | The node's own copy of the head names it, or else a linearizable read does | A copy that lags favours only an earlier owner. |
+| Other deletion | A linearizable read names it | It is on no commit's path. |
+| Host file or image | Its last object does not exist yet | The loser of a race takes the refusal for success. |
+
+A follower and a standby only read. What is left is collection: of an actor that has gone to sleep or elsewhere, of a fork's ancestors, and of forks that never came.
+A sweep is safe whoever asks for it, so a worker that is refused has any controller make it. On another maker's service nothing is refused, and nothing changes.
+
+| Not chosen (reasoned only) | Why |
+|---|---|
+| The store checks that a deleted pack is unreachable, and each change of pins | It would repeat the collector, with its rules for recoveries, relays and bypasses. |
+| Packs may only be created, by anyone | No head would be read, but keys can be foreseen: another worker could store the next one first. |
+| The leader writes the heir into the head | One more swap in each failover and resume. |
+| A chore reads whether to enforce | A node would allow everything for its first seconds. It reads `access/confined` only when it is about to refuse. |
+
+**Found on the way,** by reading.
+
+- A controller applied an edit to the actor that a head's *content* names. So the owner of one actor could have had the controllers unpin another. Such a head now counts as damaged.
+- An instance that had lost its head learnt that at its commit. Now its upload is refused first, and it would have tried for ever. That refusal fences it.
+- A handover that is sent through two nodes reaches the second when its sender is no longer the owner. It still gets the first answer.
+
+**Cost.** Expanding a head and reading its start takes 13, 20 and 43 µs of processor time with 13, 60 and 256 kept generations, where a commit takes the store about 1,300. A commit waits for no other node unless its own copy is behind.
+On a node that lacks the head's group, a pack that travels alone costs one read more. Those sweeps wait while all controllers are down.
+An instance whose head has gone back to another worker, in a store that was put back unnoticed, can no longer skip its numbers; the leader still does.
+Two imports of one image that end together leave a build until the collection of images finds it.
+
+**Left.** A worker is trusted with the actors that are placed on it, also for a grant that it has not used. It can be first to store a host file under a wrong hash, and can point a tenant's entry at a build of its own (`TestKnownAWorkerCanBeFirstToStoreAWrongHostFile`).
+The first needs the store to hash a file across groups. The second needs imports on a trusted node, since an importer makes the blocks. Neither was built.
+
+**Tests.** `store/owner_test.go`, and on a cluster `TestAWorkerIsHeldToItsActorsAndStillCollectsThoseThatLeave`.

@@ -183,3 +183,25 @@ func TestAForgottenRecoverysNumbersAreNotUsedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestForgottenRecoveriesOnTopOfEachOtherArePassedAfterTwelveDaysEach(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)))
+		ctx, store := t.Context(), blobtest.NewMemory()
+		repo := snapshot.NewRepo(store)
+		fence := func() snapshot.Head {
+			must(rescue.Fence(ctx, store, func(string) bool { return true }, nil))
+			return must(repo.Head(ctx, "a"))
+		}
+		must(repo.Create(ctx, "a", spec.Actor{Name: "a"}, snapshot.Owner{Node: "a", Lease: "1"}))
+		backup, _, err := store.Get(ctx, "heads/a")
+		fence()
+		fence()
+		third := fence()
+		time.Sleep(2 * 12 * 24 * time.Hour)
+		must(store.Put(ctx, "heads/a", must(backup, err), blob.Condition{}))
+		if h := fence(); h.Epoch <= third.Epoch || h.Used <= third.Used {
+			t.Errorf("epoch %d follows %d, and generation %d follows %d", h.Epoch, third.Epoch, h.Used, third.Used)
+		}
+	})
+}
