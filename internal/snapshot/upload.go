@@ -103,9 +103,6 @@ func (w *Writer) Upload(ctx context.Context, cut Cut) (u *Upload, err error) {
 		}
 		return err
 	})
-	if errors.Is(err, blob.ErrNotOwner) {
-		err = fmt.Errorf("%w: %w", ErrFenced, err)
-	}
 	if errors.Is(err, ErrMargin) {
 		if allowed.most < math.MaxInt64 { // Otherwise it had the room, until others took that.
 			base.refused = allowed
@@ -134,6 +131,9 @@ func (w *Writer) withPacker(ctx context.Context, forCut bool, fill func(*packer)
 	}
 	if err = cmp.Or(err, p.finish()); err != nil {
 		w.abandon(p)
+	}
+	if errors.Is(err, blob.ErrNotOwner) {
+		err = fmt.Errorf("%w: %w", ErrFenced, err)
 	}
 	return p, err
 }

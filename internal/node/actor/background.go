@@ -1,11 +1,13 @@
 package actor
 
 import (
+	"errors"
 	"log/slog"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/node/sched"
+	"github.com/stet-run/stet/internal/snapshot"
 )
 
 // latestLoad is when a volume loads itself, if its turn has not come.
@@ -47,7 +49,7 @@ func (in *saver) awaitLoading() bool {
 // compact runs a compaction that the scheduler has granted.
 func (in *saver) compact() {
 	stored, err := in.writer.Load().Compact(sched.InBackground(in.ctx))
-	if err != nil && in.ctx.Err() == nil {
+	if err != nil && in.ctx.Err() == nil && !errors.Is(err, snapshot.ErrFenced) { // A handover may overtake it.
 		slog.Warn("compaction put off", "actor", in.record.Spec.Name, "error", err)
 	}
 	in.updateStatus(func(s *Status) { s.StoredBytes += stored })
