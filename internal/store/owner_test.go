@@ -191,3 +191,23 @@ func TestAHeadThatNamesAnotherActorIsDamaged(t *testing.T) {
 		t.Errorf("reading it gave %v", err)
 	}
 }
+
+func TestAForkLetsGoOfAnotherWorkersActorThroughTheSweeper(t *testing.T) {
+	t.Parallel()
+	c, ctx, now := startKeyedCluster(t, 3), t.Context(), time.Now()
+	admin := snapshot.NewRepo(c.admin)
+	commit := func(h snapshot.Head, minutes ...time.Duration) *snapshot.Writer {
+		w, _, err := snapshot.NewRepo(c.clientWith(c.key.ForWorker(h.Owner.Node))).WithSweeper(admin.Sweep).NewWriter(ctx, h)
+		for _, m := range minutes {
+			must(must(w, err).Commit(ctx, must(w.Upload(ctx, snapshot.Cut{At: now.Add(m * time.Minute)})), snapshot.CommitOptions{}))
+		}
+		return w
+	}
+	commit(c.head, 0)
+	must(admin.Fork(ctx, "a", 0, "b", spec.Actor{Name: "b"}))
+	fork := must(admin.Takeover(ctx, "b", snapshot.Owner{}, snapshot.Owner{Node: "other", Lease: "1"}))
+	must(0, commit(fork, 1, 3).Sweep(ctx))
+	if a, b := must(admin.Head(ctx, "a")), must(admin.Head(ctx, "b")); len(a.Pins) > 0 || b.Parent != "" {
+		t.Errorf("the pins are %v, and the fork's parent is %q", a.Pins, b.Parent)
+	}
+}
