@@ -1,12 +1,17 @@
 package cli_test
 
 import (
-	"testing"
+"testing"
 
-	"github.com/stet-run/stet/internal/cli/local/localtest"
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/blob"
+
+
+"github.com/stet-run/stet/internal/cli/local/localtest"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/blob"
+
 )
+
+
 
 // A recovery has let the instance carry on, and its worker restarts before it has saved it again.
 func TestAnInstanceThatIsToCatchUpOutlivesItsWorker(t *testing.T) {
@@ -32,10 +37,10 @@ func TestAnInstanceThatIsToCatchUpOutlivesItsWorker(t *testing.T) {
 		t.Fatal(err)
 	}
 	repo := snapshot.NewRepo(store)
-	if _, err := repo.Mark(ctx, a.ID, "recovery"); err != nil {
+	if _, err := repo.Heads.Mark(ctx, a.ID, "recovery"); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := repo.CatchUp(ctx, a.ID, a.Epoch, a.Generation); err != nil {
+	if _, err := repo.Recovery.CatchUp(ctx, a.ID, a.Epoch, a.Generation); err != nil {
 		t.Fatal(err)
 	}
 	c.Run("fault", "restart", "worker-1")

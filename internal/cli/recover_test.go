@@ -1,22 +1,26 @@
 package cli_test
 
 import (
-	"errors"
-	"fmt"
-	"os/exec"
-	"path/filepath"
-	"strings"
-	"testing"
+"errors"
+"fmt"
+"os/exec"
+"path/filepath"
+"strings"
+"testing"
 
-	"github.com/google/go-containerregistry/pkg/name"
-	oci "github.com/google/go-containerregistry/pkg/v1"
-	"github.com/google/go-containerregistry/pkg/v1/tarball"
+"github.com/google/go-containerregistry/pkg/name"
+"github.com/google/go-containerregistry/pkg/v1/tarball"
+oci "github.com/google/go-containerregistry/pkg/v1"
 
-	"github.com/stet-run/stet/internal/cli/local/localtest"
-	"github.com/stet-run/stet/internal/host/image/imagetest"
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/cli/local/localtest"
+"github.com/stet-run/stet/internal/host/image/imagetest"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
 )
+
+
 
 // The survivor missed a revocation and a move, so the head of that actor names an instance that was replaced.
 func TestRecoverFromTheLastStoreDisk(t *testing.T) {
@@ -72,7 +76,7 @@ func TestRecoverFromTheLastStoreDisk(t *testing.T) {
 	if now, note := c.Inspect("calm"), c.Run("exec", "calm", "--", "cat", "note"); now.Epoch != calm.Epoch || note != "unsaved\n" {
 		t.Errorf("the actor whose head was right is now %+v, with %q", now, note)
 	}
-	now := c.Await("moved", func(a localtest.Actor) bool { return a.State == "running" && a.Epoch > snapshot.Skipped })
+	now := c.Await("moved", func(a localtest.Actor) bool { return a.State == "running" && a.Epoch > heads.Skipped })
 	if note := c.Run("exec", "moved", "--", "cat", "note"); now.RestoredFrom <= moved.Generation || note != "saved\n" {
 		t.Errorf("the actor whose move was lost was %+v and is %+v, with %q", moved, now, note)
 	}
@@ -82,6 +86,7 @@ func TestRecoverFromTheLastStoreDisk(t *testing.T) {
 	c.Run("rm", "newer")
 	c.Run("fsck")
 }
+
 
 // Nothing is left of what the actors had saved but their heads. One is saved again unasked, and one as it exits.
 func TestActorsThatOutliveARecoverySaveAgainWhatItHasLost(t *testing.T) {
@@ -103,8 +108,8 @@ func TestActorsThatOutliveARecoverySaveAgainWhatItHasLost(t *testing.T) {
 			}
 		}
 	}
-	for id, err := range repo.IDs(ctx) {
-		if _, failed := repo.Mark(ctx, id, "recovery"); errors.Join(err, failed) != nil {
+	for id, err := range repo.Heads.IDs(ctx) {
+		if _, failed := repo.Heads.Mark(ctx, id, "recovery"); errors.Join(err, failed) != nil {
 			t.Fatal(err, failed)
 		}
 	}
@@ -121,7 +126,7 @@ func TestActorsThatOutliveARecoverySaveAgainWhatItHasLost(t *testing.T) {
 	c.Await("exiting", func(a localtest.Actor) bool { return a.State == "exited" })
 	awaitWhole("exiting")
 
-	if err := repo.Announce(ctx, "recovery"); err != nil {
+	if err := repo.Recovery.Announce(ctx, "recovery"); err != nil {
 		t.Fatal(err)
 	}
 	awaitWhole("idle")
@@ -134,11 +139,13 @@ func TestActorsThatOutliveARecoverySaveAgainWhatItHasLost(t *testing.T) {
 	}
 }
 
+
 // addFile has an actor write a file that its sums cover, and saves it.
 func addFile(c *localtest.Cluster, actor, file string) uint64 {
 	c.Run("exec", actor, "--", "sh", "-c", "head -c 1M /dev/urandom >$0; sha1sum $0 >>sums; sync", file)
 	return c.Checkpoint(actor)
 }
+
 
 // expectFenced fails unless an actor has gone back to the first of its files, whole, under new numbers.
 func expectFenced(t *testing.T, c *localtest.Cluster, actor string) {
@@ -147,10 +154,11 @@ func expectFenced(t *testing.T, c *localtest.Cluster, actor string) {
 	c.Run("suspend", actor)
 	c.Run("resume", actor)
 	files, err := c.Try("exec", actor, "--", "sha1sum", "-c", "sums")
-	if a := c.Inspect(actor); err != nil || files != "first: OK\n" || a.RestoredFrom < snapshot.Skipped {
+	if a := c.Inspect(actor); err != nil || files != "first: OK\n" || a.RestoredFrom < heads.Skipped {
 		t.Errorf("it is %+v, with %q: %v", a, files, err)
 	}
 }
+
 
 // The new process has never seen the heads that the lost disks had.
 func TestARecoveryAfterAWorkersRestartFencesOnlyWhatHasLostCommits(t *testing.T) {
@@ -196,6 +204,7 @@ func TestARecoveryAfterAWorkersRestartFencesOnlyWhatHasLostCommits(t *testing.T)
 	}
 }
 
+
 // Its volume gives only the blocks that have changed since the commit which the head lacks.
 func TestARestartedWorkerBuildsOnNoHeadThatHasLostItsCommits(t *testing.T) {
 	t.Parallel()
@@ -220,6 +229,7 @@ func TestARestartedWorkerBuildsOnNoHeadThatHasLostItsCommits(t *testing.T) {
 	expectFenced(t, c, "a")
 }
 
+
 // The new process cannot open the generation that it would build on.
 func TestARestartedWorkerSavesAgainWhatARecoveryHasLost(t *testing.T) {
 	t.Parallel()
@@ -240,7 +250,7 @@ func TestARestartedWorkerSavesAgainWhatARecoveryHasLost(t *testing.T) {
 	}
 	c.Run("fault", "restart", "worker-1")
 	c.Await("a", func(a localtest.Actor) bool { return strings.Contains(a.LastError, "not being saved: fetch") })
-	if _, err := snapshot.NewRepo(store).Mark(ctx, a.ID, "recovery"); err != nil {
+	if _, err := snapshot.NewRepo(store).Heads.Mark(ctx, a.ID, "recovery"); err != nil {
 		t.Fatal(err)
 	}
 	c.Eventually(func() error { _, err := c.Try("checkpoint", "a"); return err })
@@ -252,6 +262,7 @@ func TestARestartedWorkerSavesAgainWhatARecoveryHasLost(t *testing.T) {
 		t.Errorf("its files give %q, and its output is %q", got, logs)
 	}
 }
+
 
 // The store and the controllers come back from one cold backup, so nobody remembers what followed it.
 func TestAColdBackupOfAClusterServesOnlyAfterARecovery(t *testing.T) {
@@ -290,6 +301,7 @@ func TestAColdBackupOfAClusterServesOnlyAfterARecovery(t *testing.T) {
 	}
 }
 
+
 // The actor has freed blocks of its image, and then loses every generation that says so.
 func TestARestartedWorkerSavesAnImagesActorAgain(t *testing.T) {
 	t.Parallel()
@@ -308,7 +320,7 @@ func TestARestartedWorkerSavesAnImagesActorAgain(t *testing.T) {
 	var a struct{ ID string }
 	c.JSON(&a, "inspect", "a")
 	store := storeOf(t, c)
-	h, err := snapshot.NewRepo(store).Mark(ctx, a.ID, "recovery")
+	h, err := snapshot.NewRepo(store).Heads.Mark(ctx, a.ID, "recovery")
 	if err = errors.Join(err, store.Delete(ctx, h.Latest().Manifest.Key)); err != nil {
 		t.Fatal(err)
 	}

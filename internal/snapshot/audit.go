@@ -1,33 +1,43 @@
 package snapshot
 
 import (
-	"cmp"
-	"context"
-	"errors"
-	"fmt"
-	"maps"
-	"path"
-	"slices"
-	"strings"
-	"time"
+"cmp"
+"context"
+"errors"
+"fmt"
+"maps"
+"path"
+"slices"
+"strings"
+"time"
 
-	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/snapshot/blob"
+
+
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
 )
+
+
 
 // This file keeps a writer from building on what a recovery of the store has lost.
 
 // vetTime bounds what [Writer.Vet] adds to a pause if the store does not answer.
 const vetTime = time.Second
 
+
 // errRecovered is how a commit's edit says that the head has a mark which the writer has not dealt with.
 var errRecovered = errors.New("the store has been recovered")
 
-// A LostError says that a generation would need pages which the store has lost. It is an [ErrNotCommitted].
+
+// A LostError says that a generation would need pages which the store has lost. It is an [heads.ErrNotCommitted].
 type LostError struct {
 	// Spaces must be written again in full. It is empty if only the generation's own upload was lost.
 	Spaces []string
 }
+
 
 func (e *LostError) Error() string {
 	if len(e.Spaces) == 0 {
@@ -36,26 +46,28 @@ func (e *LostError) Error() string {
 	return "a recovery of the store has lost saved pages of " + strings.Join(e.Spaces[:min(len(e.Spaces), 3)], ", ")
 }
 
-func (e *LostError) Unwrap() error { return ErrNotCommitted }
 
-// Audit deals with a recovery of the store before a commit would. It returns [ErrFenced] if the instance must end,
+func (e *LostError) Unwrap() error { return heads.ErrNotCommitted }
+
+
+// Audit deals with a recovery of the store before a commit would. It returns [heads.ErrFenced] if the instance must end,
 // and otherwise whether the store still has the last generation that was committed.
 func (w *Writer) Audit(ctx context.Context) (whole bool, _ error) {
-	cur, err := w.repo.read(ctx, w.id)
+	cur, err := w.repo.Heads.Read(ctx, w.id)
 	if err != nil {
 		return false, err
 	}
 	w.mu.Lock()
 	known, base := w.head.Head, w.base
 	w.mu.Unlock()
-	if !w.owns(cur.Head) || cur.next() != known.next() {
+	if !w.owns(cur.Head) || cur.NextGeneration() != known.NextGeneration() {
 		_, err := w.fenced(ctx, cur)
 		return false, err
 	}
 	if cur.Recovery == "" {
 		return true, nil
 	}
-	lost, err := w.repo.missing(ctx, base.manifest.reads(known.Latest().Manifest))
+	lost, err := w.repo.Packs.Missing(ctx, base.manifest.Reads(known.Latest().Manifest))
 	if err != nil {
 		return false, err
 	}
@@ -69,12 +81,13 @@ func (w *Writer) Audit(ctx context.Context) (whole bool, _ error) {
 	return current && len(lost) == 0, nil
 }
 
+
 // Vet is for a caller who could not go on after a refused commit. If the store has been recovered, it does now what
 // [Writer.Commit] would, with again as in [CommitOptions]. It leaves an outage to the commit.
 func (w *Writer) Vet(ctx context.Context, u *Upload, again func(context.Context) error) error {
 	brief, cancel := context.WithTimeout(ctx, vetTime)
 	defer cancel()
-	cur, _ := w.repo.read(brief, w.id)
+	cur, _ := w.repo.Heads.Read(brief, w.id)
 	w.mu.Lock()
 	audited := w.audited
 	w.mu.Unlock()
@@ -88,24 +101,26 @@ func (w *Writer) Vet(ctx context.Context, u *Upload, again func(context.Context)
 	return err
 }
 
-// void uses up the number of a last commit that an audit has refused, so that [Repo.Finish] cannot make it either.
+
+// void uses up the number of a last commit that an audit has refused, so that [heads.Table.Finish] cannot make it either.
 // It returns the refusal, which is an [ErrVoid] unless the commit has landed.
-func (w *Writer) void(ctx context.Context, cur tagged, mine Kept, refusal error) (tagged, error) {
-	cur, err := w.repo.swap(ctx, cur, w.Stalled, func(h *Head, _ bool) error {
+func (w *Writer) void(ctx context.Context, cur heads.Tagged, mine heads.Kept, refusal error) (heads.Tagged, error) {
+	cur, err := w.repo.Heads.Swap(ctx, cur, w.Stalled, func(h *heads.Head, _ bool) error {
 		switch {
-		case h.has(mine) || w.owns(*h) && h.Used == mine.Generation:
-			return errDone
-		case !w.owns(*h) || h.next() != mine.Generation:
-			return ErrFenced
+		case h.Has(mine) || w.owns(*h) && h.Used == mine.Generation:
+			return heads.ErrDone
+		case !w.owns(*h) || h.NextGeneration() != mine.Generation:
+			return heads.ErrFenced
 		}
 		h.Used = mine.Generation
 		return nil
 	})
-	if err != nil || cur.has(mine) {
+	if err != nil || cur.Has(mine) {
 		return cur, cmp.Or(err, refusal)
 	}
 	return cur, fmt.Errorf("%w: %w", ErrVoid, refusal)
 }
+
 
 // noteLostLocked has the next upload do without some packs.
 func (w *Writer) noteLostLocked(lost map[string]bool) {
@@ -114,10 +129,11 @@ func (w *Writer) noteLostLocked(lost map[string]bool) {
 	}
 }
 
-// auditUpload returns an [ErrNotCommitted] unless the store has all that u needs, and the packs that it lacks of u and of its base.
+
+// auditUpload returns an [heads.ErrNotCommitted] unless the store has all that u needs, and the packs that it lacks of u and of its base.
 // Like a commit, it waits out an outage.
-func (w *Writer) auditUpload(ctx context.Context, h Head, u *Upload, landed bool, again func(context.Context) error) (lost map[string]bool, _ error) {
-	keys := u.next.manifest.reads(u.ref)
+func (w *Writer) auditUpload(ctx context.Context, h heads.Head, u *Upload, landed bool, again func(context.Context) error) (lost map[string]bool, _ error) {
+	keys := u.next.manifest.Reads(u.ref)
 	if !landed {
 		keys = slices.DeleteFunc(keys, func(key string) bool { return key == u.deferred.PackKey })
 	}
@@ -125,11 +141,11 @@ func (w *Writer) auditUpload(ctx context.Context, h Head, u *Upload, landed bool
 	inherited := slices.Collect(maps.Keys(w.base.manifest.Packs))
 	w.mu.Unlock()
 	var image error
-	err := insist(ctx, w.Stalled, func() (err error) {
-		if lost, err = w.repo.missing(ctx, slices.Concat(keys, inherited)); err != nil {
+	err := heads.Insist(ctx, w.Stalled, func() (err error) {
+		if lost, err = w.repo.Packs.Missing(ctx, slices.Concat(keys, inherited)); err != nil {
 			return err
 		}
-		if image = w.repo.checkImage(ctx, w.repo.newPackChecker(false), h.Spec); !isDamage(image) {
+		if image = w.repo.Images.Check(ctx, w.repo.Packs.NewChecker(false), h.Spec); !heads.IsDamage(image) {
 			return image
 		}
 		return nil
@@ -140,55 +156,26 @@ func (w *Writer) auditUpload(ctx context.Context, h Head, u *Upload, landed bool
 	case slices.ContainsFunc(keys, func(key string) bool { return lost[key] }):
 		return lost, &LostError{Spaces: slices.Sorted(maps.Keys(u.next.lacking(lost)))}
 	case image != nil:
-		return nil, fmt.Errorf("%w: a recovery of the store has lost the actor's image: %w", ErrNotCommitted, image)
+		return nil, fmt.Errorf("%w: a recovery of the store has lost the actor's image: %w", heads.ErrNotCommitted, image)
 	case again != nil:
 		if err := again(ctx); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrNotCommitted, err)
+			return nil, fmt.Errorf("%w: %w", heads.ErrNotCommitted, err)
 		}
 	}
 	return nil, nil
 }
 
-// reads returns the keys that the generation with this manifest, stored at ref, cannot do without.
-func (m *manifest) reads(ref Ref) []string {
-	keys := slices.Collect(maps.Keys(m.Packs))
-	if ref != (Ref{}) {
-		keys = append(keys, ref.Key)
-	}
-	return keys
-}
-
-// missing returns those of the keys that the store lacks.
-func (r *Repo) missing(ctx context.Context, keys []string) (map[string]bool, error) {
-	missing, folders := map[string]bool{}, map[string]bool{}
-	for _, key := range keys {
-		missing[key], folders[path.Dir(key)+"/"] = true, true
-	}
-	for folder := range folders {
-		var present []string
-		err := blob.Retry(ctx, partBytes, func(ctx context.Context) (err error) {
-			present, err = r.keysUnder(ctx, folder)
-			return err
-		})
-		if err != nil {
-			return nil, err
-		}
-		for _, key := range present {
-			delete(missing, key)
-		}
-	}
-	return missing, nil
-}
 
 // lacking returns the pages of each space that cannot be read without some packs.
 func (g *baseline) lacking(packs map[string]bool) map[string]page.Ranges {
 	lacking := map[string]page.Ranges{}
-	for name, s := range g.index.in(packs) {
-		name = strings.TrimPrefix(name, patchPrefix)
-		lacking[name] = lacking[name].Union(s.ranges())
+	for name, s := range g.index.In(packs) {
+		name = strings.TrimPrefix(name, format.PatchPrefix)
+		lacking[name] = lacking[name].Union(s.Ranges())
 	}
 	return lacking
 }
+
 
 // without returns a base that reads nothing of the lost packs, or a [*LostError] unless changes replace all that those held.
 func (g *baseline) without(lost map[string]bool, changes []page.Change) (*baseline, error) {
@@ -202,13 +189,13 @@ func (g *baseline) without(lost map[string]bool, changes []page.Change) (*baseli
 	if len(short) > 0 {
 		return nil, &LostError{Spaces: short}
 	}
-	gone := index{}
+	gone := format.Index{}
 	for name, ranges := range lacking {
 		for _, r := range ranges {
-			gone[name] = append(gone[name], extent{Range: r, frame: absent})
+			gone[name] = append(gone[name], format.Extent{Range: r, Frame: format.Absent})
 		}
-		gone[patchPrefix+name] = gone[name]
+		gone[format.PatchPrefix+name] = gone[name]
 	}
-	rest := g.index.under(gone, true)
-	return &baseline{manifest: g.manifest, index: rest, layers: []layer{{index: rest}}, largest: g.largest}, nil
+	rest := g.index.Under(gone, true)
+	return &baseline{manifest: g.manifest, index: rest, layers: []format.Layer{{Index: rest}}, largest: g.largest}, nil
 }

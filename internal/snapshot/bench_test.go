@@ -1,16 +1,23 @@
 package snapshot
 
 import (
-	"bytes"
-	"fmt"
-	"math/rand/v2"
-	"sync/atomic"
-	"testing"
-	"time"
+"bytes"
+"fmt"
+"math/rand/v2"
+"sync/atomic"
+"testing"
+"time"
 
-	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+
+
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
 )
+
+
 
 // sample returns memory of which half is random with so many bits a byte, like the workloads'.
 func sample(size int, bits uint) []byte {
@@ -24,9 +31,11 @@ func sample(size int, bits uint) []byte {
 	return p
 }
 
+
 func whole(data []byte) Cut {
 	return Cut{Changes: []page.Change{{Space: "m", Written: page.Ranges{{End: uint64(len(data))}}, Data: bytes.NewReader(data)}}}
 }
+
 
 func BenchmarkUploadAndLoad(b *testing.B) {
 	for _, bits := range []uint{4, 8} {
@@ -46,13 +55,14 @@ func BenchmarkUploadAndLoad(b *testing.B) {
 		b.Run(fmt.Sprint("load/bits=", bits), func(b *testing.B) {
 			b.SetBytes(int64(len(data)))
 			for b.Loop() {
-				g, err := repo.Open(bg, u.ref)
+				g, err := repo.Packs.Open(bg, u.ref)
 				must(b, err)
 				must(b, g.Space("m").Load(bg, page.All(), func([]byte, uint64) error { return nil }))
 			}
 		})
 	}
 }
+
 
 // BenchmarkHistory commits scattered changes to a 1 GiB space, and reports what each
 // stored byte of change costs in uploads, and what is stored in the end.
@@ -66,7 +76,7 @@ func BenchmarkHistory(b *testing.B) {
 			cut := whole(data)
 			var first, later Stats
 			for i := 0; b.Loop(); i++ {
-				cut.At = cut.At.Add(KeepFor / 12)
+				cut.At = cut.At.Add(heads.KeepFor / 12)
 				u, err := a.Upload(bg, cut)
 				must(b, err)
 				_, err = a.Commit(bg, u, CommitOptions{})
@@ -80,7 +90,7 @@ func BenchmarkHistory(b *testing.B) {
 				later.ChangedBytes += cut.Changes[0].Written.Len()
 			}
 			must(b, a.Sweep(bg))
-			stored, err := repo.Stored(bg, "a")
+			stored, err := repo.GC.Stored(bg, "a")
 			must(b, err)
 			b.ReportMetric(float64(later.StoredBytes)/float64(later.ChangedBytes)*size/float64(first.StoredBytes), "sent/changed")
 			b.ReportMetric(float64(stored)/float64(first.StoredBytes), "stored/full")
@@ -90,12 +100,14 @@ func BenchmarkHistory(b *testing.B) {
 	}
 }
 
+
 // An agent changes so many bytes a second at random, an eighth of them in its files. Its data has so many random bits in every other byte.
 type agent struct {
 	memory, files, rate int
 	bits                uint
 	interval            time.Duration
 }
+
 
 // BenchmarkAgentHistory commits what an agent changes in each interval, on a clock of its own. The hot one
 // has a sixteenth of the full size. Run it with -benchtime 10x and 2000x.
@@ -108,6 +120,7 @@ func BenchmarkAgentHistory(b *testing.B) {
 		b.Run(name, a.history)
 	}
 }
+
 
 func (of agent) history(b *testing.B) {
 	const chunk = 4 * page.Size
@@ -151,16 +164,17 @@ func (of agent) history(b *testing.B) {
 	b.ReportMetric(float64(sent)/1e6/float64(b.N-1)/interval.Seconds(), "MB/s-sent")
 	b.ReportMetric(float64(len(a.base.manifest.Packs)), "packs")
 	for _, s := range spaces {
-		frames := map[*frame]bool{}
+		frames := map[*format.Frame]bool{}
 		var fetched uint64
 		for _, e := range a.base.index[s.name] {
-			if !frames[e.frame] {
-				frames[e.frame], fetched = true, fetched+uint64(e.frame.pages)*page.Size
+			if !frames[e.Frame] {
+				frames[e.Frame], fetched = true, fetched+uint64(e.Frame.Pages)*page.Size
 			}
 		}
 		b.ReportMetric(float64(fetched)/float64(len(s.data)), s.name+"-fetched/live")
 	}
 }
+
 
 // scribble changes every part of n random chunks of data, and returns where they are.
 func scribble(random *rand.Rand, data []byte, chunk uint64, n int) page.Ranges {
@@ -168,12 +182,13 @@ func scribble(random *rand.Rand, data []byte, chunk uint64, n int) page.Ranges {
 	for i := range dirty {
 		start := random.Uint64N(uint64(len(data))/chunk) * chunk
 		dirty[i] = page.Range{Start: start, End: start + chunk}
-		for off := start; off < start+chunk; off += partSize {
+		for off := start; off < start+chunk; off += format.PartSize {
 			data[off]++
 		}
 	}
 	return page.Normalize(dirty)
 }
+
 
 // BenchmarkScattered loads 128 MiB in which each of 100 generations has changed a byte in a tenth of the
 // pages, as a database does. It reports what a generation sent, and what a load and one page's fault ask for.
@@ -186,7 +201,7 @@ func BenchmarkScattered(b *testing.B) {
 		cut.Patchable = func(string) uint64 { return patchable }
 		var sent uint64
 		for i := range generations {
-			cut.At = cut.At.Add(KeepFor / 12)
+			cut.At = cut.At.Add(heads.KeepFor / 12)
 			u, err := a.Upload(bg, cut)
 			must(b, err)
 			_, err = a.Commit(bg, u, CommitOptions{})

@@ -1,19 +1,23 @@
 package snapshot
 
 import (
-	"cmp"
-	"context"
-	"fmt"
-	"maps"
-	"slices"
-	"sort"
-	"sync"
+"cmp"
+"context"
+"fmt"
+"maps"
+"slices"
+"sort"
+"sync"
 
-	"golang.org/x/sync/errgroup"
+"golang.org/x/sync/errgroup"
 
-	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/format"
+
 )
+
+
 
 const (
 	// A pack has settle generations for its hot pages to die by themselves.
@@ -26,21 +30,24 @@ const (
 	maxMove, moveBatch, moveWidth = 32 << 20, 8 << 20, 4
 )
 
+
 // Each pack costs a restore one request, and every manifest one entry. So only so many may have under so many live bytes.
 var crowds = []struct {
 	most int
 	live int64
 }{{28, smallPack}, {768, 1 << 20}}
 
+
 // A compaction is a second copy of the live pages of some packs. The next generation reads those in their place.
 type compaction struct {
 	victims map[string]bool
 	// from is where the pages were.
-	from index
+	from format.Index
 	// moved and sizes are nil until the copies are durable.
-	moved index
+	moved format.Index
 	sizes map[string]uint64
 }
+
 
 // Wasteful reports whether Compact has anything to do.
 func (w *Writer) Wasteful() bool {
@@ -50,8 +57,10 @@ func (w *Writer) Wasteful() bool {
 	return pending == nil && len(base.victims(w.short.Load())) > 0
 }
 
+
 // Compacted reports whether a compaction waits for the next generation.
 func (w *Writer) Compacted() bool { return w.readyCompaction() != nil }
+
 
 func (w *Writer) readyCompaction() *compaction {
 	w.mu.Lock()
@@ -61,6 +70,7 @@ func (w *Writer) readyCompaction() *compaction {
 	}
 	return w.compaction
 }
+
 
 // Compact stores again the live pages of packs that are mostly dead or too many, and returns
 // the bytes that it uploaded. It runs beside Upload and Commit, and delays neither.
@@ -74,8 +84,8 @@ func (w *Writer) Compact(ctx context.Context) (stored uint64, err error) {
 	w.compaction = c
 	w.mu.Unlock()
 
-	var moved index
-	from := base.index.in(c.victims)
+	var moved format.Index
+	from := base.index.In(c.victims)
 	p, err := w.withPacker(blob.Patient(ctx), false, func(p *packer) (err error) {
 		moved, err = p.move(from)
 		return err
@@ -90,24 +100,27 @@ func (w *Writer) Compact(ctx context.Context) (stored uint64, err error) {
 	return p.stats.StoredBytes, nil
 }
 
+
 // layer returns the copies of those pages that x still has where they were copied from.
 // One that has been borrowed since may lie elsewhere in the victims.
-func (c *compaction) layer(x index) index {
-	still := x.in(c.victims)
+func (c *compaction) layer(x format.Index) format.Index {
+	still := x.In(c.victims)
 	for name, s := range still {
-		still[name] = c.moved[name].within(s.ranges().Subtract(s.differences(c.from[name])))
+		still[name] = c.moved[name].Within(s.Ranges().Subtract(s.Differences(c.from[name])))
 	}
 	return still
 }
 
+
 // live returns the bytes that g's pages and layers take of each pack.
 func (g *baseline) live() map[string]int64 {
-	live := maps.Clone(g.weight.packs)
+	live := maps.Clone(g.weight.Packs)
 	for i := 0; live != nil && i < len(g.layers); i++ {
-		live[g.layers[i].ref.Key] += int64(g.layers[i].ref.Length)
+		live[g.layers[i].Ref.Key] += int64(g.layers[i].Ref.Length)
 	}
 	return live
 }
+
 
 // A pack is one that compaction might empty. Its age is in generations.
 type pack struct {
@@ -115,8 +128,10 @@ type pack struct {
 	live, size, age int64
 }
 
+
 // gain weighs what emptying it frees against what that copies. The live pages of a young pack may yet die by themselves.
 func (p pack) gain() float64 { return float64(p.age) * float64(p.size-p.live) / float64(p.live) }
+
 
 // victims chooses the packs whose live bytes should move: those that gain most, and enough of
 // them that the next compaction is some way off. It tolerates less waste if the store is short of room.
@@ -145,7 +160,7 @@ func (g *baseline) victims(short bool) map[string]bool {
 			}
 		}
 	}
-	allowed := min(g.weight.pages*wastePercent/100, live*5/4)
+	allowed := min(g.weight.Pages*wastePercent/100, live*5/4)
 	if short {
 		allowed /= 4
 	}
@@ -160,33 +175,21 @@ func (g *baseline) victims(short bool) map[string]bool {
 	return victims
 }
 
-// in returns the part of x that lies in some packs.
-func (x index) in(packs map[string]bool) index {
-	part := index{}
-	for name, s := range x {
-		for _, e := range s {
-			if packs[e.frame.Key] {
-				part[name] = append(part[name], e)
-			}
-		}
-	}
-	return part
-}
 
 // move stores the pages of x again, large spaces in packs of their own, and returns where they now are.
-func (p *packer) move(x index) (index, error) {
+func (p *packer) move(x format.Index) (format.Index, error) {
 	for name, s := range x {
 		p.flushOver(2 * smallPack)
 		// The pages may be far larger than what they compress to, so move a bounded number at once.
 		for len(s) > 0 {
-			n := s.prefix(moveBatch)
+			n := s.Prefix(moveBatch)
 			pages := &pageMap{pages: map[uint64][]byte{}}
-			if err := p.repo.load(page.WithWidth(p.ctx, moveWidth), s[:n], pages.put); err != nil {
+			if err := p.repo.Packs.LoadStored(page.WithWidth(p.ctx, moveWidth), s[:n], pages.put); err != nil {
 				return nil, err
 			}
 			var work errgroup.Group
 			work.SetLimit(1)
-			p.addPages(&work, input{name: name, data: pages}, s[:n].ranges())
+			p.addPages(&work, input{name: name, data: pages}, s[:n].Ranges())
 			if err := cmp.Or(work.Wait(), p.ctx.Err()); err != nil {
 				return nil, err
 			}
@@ -196,11 +199,13 @@ func (p *packer) move(x index) (index, error) {
 	return p.takeIndex(), nil
 }
 
+
 // A pageMap holds pages by their offset.
 type pageMap struct {
 	mu    sync.Mutex
 	pages map[uint64][]byte
 }
+
 
 func (m *pageMap) put(p []byte, off uint64) error {
 	p = slices.Clone(p)
@@ -211,6 +216,7 @@ func (m *pageMap) put(p []byte, off uint64) error {
 	}
 	return nil
 }
+
 
 // ReadAt may run only after the last put.
 func (m *pageMap) ReadAt(p []byte, off int64) (n int, _ error) {

@@ -1,14 +1,20 @@
 package snapshot
 
 import (
-	"errors"
-	"fmt"
-	"math/rand/v2"
-	"sync"
-	"testing"
+"errors"
+"fmt"
+"math/rand/v2"
+"sync"
+"testing"
 
-	"github.com/stet-run/stet/internal/base/page"
+
+
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/snapshot/format"
+
 )
+
+
 
 // A compaction may begin, fail or end at any point of the commits, discards and collection around it.
 func TestCompactionBesideCommitsBringsBackNoOldPage(t *testing.T) {
@@ -21,7 +27,7 @@ func TestCompactionBesideCommitsBringsBackNoOldPage(t *testing.T) {
 		var adopted int
 		for generation := range uint64(300) {
 			a.write("m", random.Uint64N(size), 1+random.Uint64N(40), 2*generation+3)
-			a.edit("m", random.Uint64N(size), 8, 1<<random.UintN(pageParts), 1)
+			a.edit("m", random.Uint64N(size), 8, 1<<random.UintN(format.PageParts), 1)
 			a.discard("m", random.Uint64N(size), 2)
 			if a.Wasteful() {
 				background.Go(func() { _, _ = a.Compact(bg) }) // Its victims may be collected first.
@@ -49,6 +55,7 @@ func TestCompactionBesideCommitsBringsBackNoOldPage(t *testing.T) {
 	}
 }
 
+
 func TestOnlyPagesBeyondAnActorsGreatestSizeCountAsGrowth(t *testing.T) {
 	_, _, a := newActor(t)
 	grown := func() float64 {
@@ -72,20 +79,21 @@ func TestOnlyPagesBeyondAnActorsGreatestSizeCountAsGrowth(t *testing.T) {
 	}
 }
 
+
 func TestAnActorThatOnlyAppendsKeepsFewPacks(t *testing.T) {
 	for _, size := range []int64{20 << 10, 200 << 10} {
-		g := &baseline{manifest: manifest{Packs: map[string]packInfo{}}, weight: weight{packs: map[string]int64{}}}
+		g := &baseline{manifest: format.Manifest{Packs: map[string]format.PackInfo{}}, weight: format.Weight{Packs: map[string]int64{}}}
 		add := func(size int64) {
 			g.manifest.Generation++
 			key := fmt.Sprint(g.manifest.Generation)
-			g.manifest.Packs[key], g.weight.packs[key] = packInfo{uint64(size), g.manifest.Generation}, size
+			g.manifest.Packs[key], g.weight.Packs[key] = format.PackInfo{Size: uint64(size), Generation: g.manifest.Generation}, size
 		}
 		for range 1500 {
 			add(size)
 			var moved int64
 			for key := range g.victims(false) {
-				moved += g.weight.packs[key]
-				delete(g.weight.packs, key)
+				moved += g.weight.Packs[key]
+				delete(g.weight.Packs, key)
 				delete(g.manifest.Packs, key)
 			}
 			for ; moved > 0; moved -= packBytes {

@@ -1,9 +1,17 @@
-// Package snapshot stores the generations of actors and commits them.
+// Package snapshot writes the generations of actors and commits them. Its [Repo] joins the packages below it.
 //
 // A generation is an opaque state and a set of spaces (see package page). Its pages
 // lie in frames, in immutable packs. A stack of index layers says where each page is,
 // a manifest names the layers, and the actor's head names the manifest. Every link
 // of that chain carries the checksum of the next. docs/format.md has the bytes.
+//
+// Each package uses only those above it here:
+//
+//   - blob is the client of a bucket, and format the bytes in it.
+//   - packstore reads and stores what is written once.
+//   - heads swaps the one record of an actor that changes, and images those of tenants' images.
+//   - recovery mends them after the store has lost writes.
+//   - gc deletes what no head needs, and fsck checks what they do.
 //
 // Safety rests on two rules:
 //
@@ -14,23 +22,6 @@
 //
 // Only a recovery of the store breaks them. It therefore marks every head. A deletion needs a head
 // that was just read and has no new mark, and a commit that meets one first looks for all that it builds on.
+//
+// Lock order: Writer.sweeping, packer.mu, Writer.mu.
 package snapshot
-
-import "errors"
-
-var (
-	// ErrNotFound means that there is no such actor, kept generation or image.
-	ErrNotFound = errors.New("not found")
-	// ErrExists means that the ID has a head already.
-	ErrExists = errors.New("the actor exists already")
-	// ErrFenced means that the head has another owner or epoch than the caller thought. Stop.
-	ErrFenced = errors.New("fenced: the actor has another owner")
-	// ErrNotCommitted means that the store did not take a deferred upload. As after a failed upload, nothing has changed.
-	ErrNotCommitted = errors.New("not stored")
-)
-
-// ErrVoid comes with an [ErrNotCommitted] from a handover whose swap has not landed, and that nobody can make any more.
-var ErrVoid = errors.New("not committed")
-
-// ErrCorrupt means that stored bytes fail their checksum or make no sense.
-var ErrCorrupt = errors.New("corrupt snapshot")

@@ -1,13 +1,19 @@
 package snapshot
 
 import (
-	"errors"
-	"os"
-	"testing"
+"errors"
+"os"
+"testing"
 
-	"github.com/stet-run/stet/internal/snapshot/blob"
-	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+
+
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+"github.com/stet-run/stet/internal/snapshot/packstore"
+
 )
+
+
 
 func TestAFollowerFetchesEachPackOnceAndRestoresWithoutTheStore(t *testing.T) {
 	store, repo, a := newActor(t)
@@ -22,16 +28,16 @@ func TestAFollowerFetchesEachPackOnceAndRestoresWithoutTheStore(t *testing.T) {
 		if _, again, err := cache.Follow(bg, upTo(size)); fetched == 0 || again != 0 || err != nil {
 			t.Fatalf("it fetched %d bytes, and then %d: %v", fetched, again, err)
 		}
-		if _, _, err := cache.Follow(bg, upTo(size-1)); !errors.Is(err, ErrTooLarge) {
+		if _, _, err := cache.Follow(bg, upTo(size-1)); !errors.Is(err, packstore.ErrTooLarge) {
 			t.Fatalf("%d bytes fit in fewer: %v", size, err)
 		}
 
 		store.SetFault(func(blobtest.Op, func() error) error { return blob.ErrNotFound })
 		must(t, differs(repo.WithCache(dir), ref, a.now))
-		g, err := repo.WithCache(dir).Open(bg, ref)
+		g, err := repo.Packs.WithCache(dir).Open(bg, ref)
 		must(t, err)
-		if files, _ := os.ReadDir(dir); len(files) != len(g.manifest.Packs) {
-			t.Fatalf("the cache has %d packs of %d", len(files), len(g.manifest.Packs))
+		if files, _ := os.ReadDir(dir); len(files) != len(g.Manifest.Packs) {
+			t.Fatalf("the cache has %d packs of %d", len(files), len(g.Manifest.Packs))
 		}
 		store.SetFault(nil)
 	}

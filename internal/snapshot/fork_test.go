@@ -1,37 +1,49 @@
 package snapshot
 
 import (
-	"errors"
-	"fmt"
-	"slices"
-	"testing"
-	"testing/synctest"
-	"time"
+"errors"
+"fmt"
+"slices"
+"testing"
+"testing/synctest"
+"time"
 
-	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/snapshot/blob"
-	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+
+
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/base/spec"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/gc"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
+"github.com/stet-run/stet/internal/snapshot/fsck"
 )
 
-func forkMany(t *testing.T, repo *Repo, n int) (forks []Head) {
+
+
+func forkMany(t *testing.T, repo *Repo, n int) (forks []heads.Head) {
 	for range n {
-		h, err := repo.Fork(bg, "a", 0, NewID(), spec.Actor{})
+		h, err := repo.Heads.Fork(bg, "a", 0, format.NewID(), spec.Actor{})
 		must(t, err)
 		forks = append(forks, h)
 	}
 	return forks
 }
 
+
 func discardActor(t *testing.T, repo *Repo, id string) {
-	must(t, errors.Join(repo.Remove(bg, id), repo.Sweep(bg, id)))
+	must(t, errors.Join(repo.Heads.Remove(bg, id), repo.GC.Sweep(bg, id)))
 }
 
+
 func storesNothing(t *testing.T, repo *Repo) {
-	for id, err := range repo.Holders(bg) {
+	for id, err := range repo.GC.Holders(bg) {
 		t.Fatalf("%s still has objects: %v", id, err)
 	}
 }
+
 
 // A full store swaps only the heads that travel in a commit stream.
 func TestATemplatesHeadStaysSmallHoweverManyForksItHas(t *testing.T) {
@@ -40,29 +52,30 @@ func TestATemplatesHeadStaysSmallHoweverManyForksItHas(t *testing.T) {
 	store, repo, a := newActor(t)
 	a.save(t)
 	forkMany(t, repo, made)
-	head, _, err := store.Get(bg, headPrefix+"a")
+	head, _, err := store.Get(bg, format.HeadPrefix+"a")
 	if must(t, err); len(head)*many/made >= blob.MaxCarried {
 		t.Errorf("%d forks make a head of %d bytes, so %d make one that a full store refuses", made, len(head), many)
 	}
 }
+
 
 func TestRelayedForksOutliveTheirTemplateAndThenFreeIt(t *testing.T) {
 	t.Parallel()
 	_, repo, a := newActor(t)
 	a.write("m", 0, 10, 1)
 	a.save(t)
-	forks := forkMany(t, repo, directPins+2)
+	forks := forkMany(t, repo, heads.DirectPins+2)
 
 	// The first relay loses its last child, and must get no other.
-	closed := forks[directPins].Parent
-	must(t, repo.unpin(bg, closed, forks[directPins]))
-	must(t, repo.unpin(bg, closed, forks[directPins+1]))
+	closed := forks[heads.DirectPins].Parent
+	must(t, repo.GC.Unpin(bg, closed, forks[heads.DirectPins]))
+	must(t, repo.GC.Unpin(bg, closed, forks[heads.DirectPins+1]))
 	forks = append(forks, forkMany(t, repo, 2)...)
 	last := forks[len(forks)-1]
-	if !isRelay(closed) || !isRelay(last.Parent) || last.Parent == closed {
+	if !heads.IsRelay(closed) || !heads.IsRelay(last.Parent) || last.Parent == closed {
 		t.Fatalf("the relays are %s and %s", closed, last.Parent)
 	}
-	again, err := repo.Fork(bg, "a", 0, last.ID, spec.Actor{})
+	again, err := repo.Heads.Fork(bg, "a", 0, last.ID, spec.Actor{})
 	if must(t, err); again.Token != last.Token {
 		t.Error("a repetition has made another head")
 	}
@@ -72,7 +85,7 @@ func TestRelayedForksOutliveTheirTemplateAndThenFreeIt(t *testing.T) {
 		discardActor(t, repo, h.ID)
 	}
 	headHolds(t, repo, last.ID, a.now)
-	report, err := repo.Survey(bg, last.ID)
+	report, err := fsck.New(repo.Packs, nil).Survey(bg, last.ID)
 	if must(t, err); len(report.Problems) > 0 {
 		t.Error(report.Problems)
 	}
@@ -80,42 +93,55 @@ func TestRelayedForksOutliveTheirTemplateAndThenFreeIt(t *testing.T) {
 	storesNothing(t, repo)
 }
 
+
 func TestAFullRelayIsFollowedByAnother(t *testing.T) {
 	t.Parallel()
 	_, repo, a := newActor(t)
 	a.save(t)
-	relay := forkMany(t, repo, directPins+1)[directPins].Parent
-	_, err := repo.update(bg, relay, func(h *Head, _ bool) error {
-		h.Pins = slices.Repeat(h.Pins, relayPins)
+	relay := forkMany(t, repo, heads.DirectPins+1)[heads.DirectPins].Parent
+	_, err := repo.Heads.Update(bg, relay, func(h *heads.Head, _ bool) error {
+		h.Pins = slices.Repeat(h.Pins, heads.RelayPins)
 		return nil
 	})
 	must(t, err)
-	if next := forkMany(t, repo, 2); next[0].Parent == relay || next[0].Parent != next[1].Parent || !isRelay(next[0].Parent) {
+	if next := forkMany(t, repo, 2); next[0].Parent == relay || next[0].Parent != next[1].Parent || !heads.IsRelay(next[0].Parent) {
 		t.Errorf("after %s come %s and %s", relay, next[0].Parent, next[1].Parent)
 	}
 }
 
+
 func TestAForkThatNeverCameLeavesItsRelay(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		_, repo, a := newActor(t)
+		store, repo, a := newActor(t)
 		a.save(t)
-		forks := forkMany(t, repo, directPins)
-		cur, err := repo.existing(bg, "a")
-		must(t, err)
-		_, _, _, err = repo.pinFor(bg, cur, 0, "never")
-		must(t, err)
+		forks := forkMany(t, repo, heads.DirectPins)
+		ctx, crash := context.WithCancel(bg)
+		store.SetFault(func(op blobtest.Op, apply func() error) error {
+			if op == (blobtest.Op{Verb: "put", Key: format.HeadPrefix + "never"}) {
+				crash()
+				return ctx.Err()
+			}
+			return apply()
+		})
+		_, err := repo.Heads.Fork(ctx, "a", 0, "never", spec.Actor{})
+		store.SetFault(nil)
+		h, _ := repo.Heads.Get(bg, "a")
+		if err == nil || !slices.ContainsFunc(h.Pins, heads.Pin.Relayed) {
+			t.Fatalf("the fork should have ended after its relay's pin: %v", err)
+		}
 		for _, h := range forks {
 			discardActor(t, repo, h.ID)
 		}
-		time.Sleep(2 * abandonedFork)
+		time.Sleep(2 * gc.AbandonedFork)
 		discardActor(t, repo, "a")
 		for range 2 {
-			must(t, repo.Sweep(bg, "a"))
+			must(t, repo.GC.Sweep(bg, "a"))
 		}
 		storesNothing(t, repo)
 	})
 }
+
 
 // The recovery passes between the fork's pin and its head.
 func TestARecoveryMarksOrUndoesARelayedFork(t *testing.T) {
@@ -123,56 +149,58 @@ func TestARecoveryMarksOrUndoesARelayedFork(t *testing.T) {
 	for _, lost := range []string{"nothing", "the fork's pin", "the relay's pin"} {
 		store, repo, a := newActor(t)
 		a.save(t)
-		relay := forkMany(t, repo, directPins+1)[directPins].Parent
+		relay := forkMany(t, repo, heads.DirectPins+1)[heads.DirectPins].Parent
 		store.SetFault(func(op blobtest.Op, apply func() error) error {
-			if op == (blobtest.Op{Verb: "put", Key: headPrefix + "late"}) {
+			if op == (blobtest.Op{Verb: "put", Key: format.HeadPrefix + "late"}) {
 				store.SetFault(nil)
 				if from, ok := map[string][2]string{"the fork's pin": {relay, "late"}, "the relay's pin": {"a", relay}}[lost]; ok {
-					must(t, repo.unpin(bg, from[0], Head{ID: from[1]}))
+					must(t, repo.GC.Unpin(bg, from[0], heads.Head{ID: from[1]}))
 				}
-				_, err := repo.Mark(bg, "a", "r")
+				_, err := repo.Heads.Mark(bg, "a", "r")
 				must(t, err)
 			}
 			return apply()
 		})
-		h, err := repo.Fork(bg, "a", 0, "late", spec.Actor{})
-		if got, want := fmt.Sprint(h.Recovery == "r", errors.Is(err, ErrNotFound)), fmt.Sprint(lost == "nothing", lost != "nothing"); got != want {
+		h, err := repo.Heads.Fork(bg, "a", 0, "late", spec.Actor{})
+		if got, want := fmt.Sprint(h.Recovery == "r", errors.Is(err, heads.ErrNotFound)), fmt.Sprint(lost == "nothing", lost != "nothing"); got != want {
 			t.Errorf("with %s lost, it has the mark %q: %v", lost, h.Recovery, err)
 		}
 	}
 }
 
+
 func TestAHeadStaysSmallEnoughForAFullStoreHoweverManyGenerationsAreForked(t *testing.T) {
 	t.Parallel()
 	store, repo, a := newActor(t)
 	manifest := a.save(t).Latest().Manifest
-	_, err := repo.update(bg, "a", func(h *Head, _ bool) error {
-		for len(h.Pins) < maxPins-1 {
+	_, err := repo.Heads.Update(bg, "a", func(h *heads.Head, _ bool) error {
+		for len(h.Pins) < heads.MaxPins-1 {
 			other := manifest
 			other.Key += fmt.Sprint("-", 1<<40+len(h.Pins))
-			h.Pins = append(h.Pins, Pin{Child: NewID(), Manifest: other, At: time.Now()})
+			h.Pins = append(h.Pins, heads.Pin{Child: format.NewID(), Manifest: other, At: time.Now()})
 		}
 		return nil
 	})
 	must(t, err)
 	last := forkMany(t, repo, 1)[0]
-	if _, err := repo.Fork(bg, "a", 0, last.ID, spec.Actor{}); err != nil {
+	if _, err := repo.Heads.Fork(bg, "a", 0, last.ID, spec.Actor{}); err != nil {
 		t.Errorf("a repetition of the last fork: %v", err)
 	}
-	if _, err := repo.Fork(bg, "a", 0, NewID(), spec.Actor{}); !errors.Is(err, ErrTooManyForks) {
+	if _, err := repo.Heads.Fork(bg, "a", 0, format.NewID(), spec.Actor{}); !errors.Is(err, heads.ErrTooManyForks) {
 		t.Errorf("one more fork: %v", err)
 	}
-	if head, _, err := store.Get(bg, headPrefix+"a"); err != nil || len(head) > 8<<20 {
+	if head, _, err := store.Get(bg, format.HeadPrefix+"a"); err != nil || len(head) > 8<<20 {
 		t.Errorf("the head has %d bytes: %v", len(head), err)
 	}
 }
+
 
 // A fork owns nothing, and a check reads all that it shares.
 func TestACheckSaysHowMuchItHasRead(t *testing.T) {
 	t.Parallel()
 	const size = 256 * page.Size
 	repo, _ := rewritten(t, size/page.Size)
-	report, err := repo.Check(bg, forkMany(t, repo, 1)[0].ID)
+	report, err := fsck.New(repo.Packs, nil).Check(bg, forkMany(t, repo, 1)[0].ID)
 	if err != nil || report.ReadBytes < size || report.ReadBytes > size*11/10 {
 		t.Errorf("it says that it read %d bytes of %d: %v", report.ReadBytes, size, err)
 	}

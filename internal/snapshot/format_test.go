@@ -1,30 +1,37 @@
 package snapshot
 
 import (
-	"bytes"
-	"errors"
-	"io"
-	"math/rand/v2"
-	"os"
-	"slices"
-	"sync/atomic"
-	"testing"
+"bytes"
+"errors"
+"io"
+"math/rand/v2"
+"os"
+"slices"
+"sync/atomic"
+"testing"
 
-	"pgregory.net/rapid"
+"pgregory.net/rapid"
 
-	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/version"
-	"github.com/stet-run/stet/internal/snapshot/blob"
-	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/base/version"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/heads"
+"github.com/stet-run/stet/internal/snapshot/packstore"
+
+"github.com/stet-run/stet/internal/snapshot/fsck"
 )
+
+
 
 func TestEveryKeptGenerationMatchesItsModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		_, repo, a := newActor(t)
 		saved := map[uint64]model{0: {}}
 		name, first, n := rapid.SampledFrom([]string{"x", "y", "z"}), rapid.Uint64Range(0, 150), rapid.Uint64Range(1, 100)
-		restart := func(from Owner) {
-			h, err := repo.Takeover(bg, "a", from, Owner{"n", NewID()})
+		restart := func(from heads.Owner) {
+			h, err := repo.Heads.Takeover(bg, "a", from, heads.Owner{Node: "n", Lease: format.NewID()})
 			must(t, err)
 			a = resume(t, repo, h, saved[h.Generation])
 		}
@@ -52,7 +59,7 @@ func TestEveryKeptGenerationMatchesItsModel(t *testing.T) {
 			"discard":          func(t *rapid.T) { a.discard(name.Draw(t, "space"), first.Draw(t, "first"), n.Draw(t, "n")) },
 			"drop":             func(t *rapid.T) { delete(a.now, name.Draw(t, "space")) },
 			"abandon":          func(t *rapid.T) { _, err := a.upload(bg); must(t, err) },
-			"sweep":            func(t *rapid.T) { must(t, errors.Join(a.Sweep(bg), repo.Sweep(bg, "a"))) },
+			"sweep":            func(t *rapid.T) { must(t, errors.Join(a.Sweep(bg), repo.GC.Sweep(bg, "a"))) },
 			"collect":          func(t *rapid.T) { must(t, a.collector().collect(bg)) },
 			"shed":             func(t *rapid.T) { must(t, a.shed(bg, nil)) },
 			"fail over":        func(*rapid.T) { restart(a.Head().Owner) },
@@ -61,22 +68,22 @@ func TestEveryKeptGenerationMatchesItsModel(t *testing.T) {
 					t.Skip()
 				}
 				target := rapid.SampledFrom(a.Head().Kept).Draw(t, "target").Generation
-				released, err := repo.Claim(bg, a.Head(), Owner{}, false)
+				released, err := repo.Heads.Claim(bg, a.Head(), heads.Owner{}, false)
 				must(t, err)
 				released.RollbackID++
-				h, err := repo.Rollback(bg, released, target)
+				h, err := repo.Heads.Rollback(bg, released, target)
 				must(t, err)
-				if again, err := repo.Rollback(bg, h, target); err != nil || again.Generation != h.Generation {
+				if again, err := repo.Heads.Rollback(bg, h, target); err != nil || again.Generation != h.Generation {
 					t.Fatalf("a repetition of the rollback to generation %d made %d: %v", h.Generation, again.Generation, err)
 				}
-				if _, err := repo.Claim(bg, released, second, false); !errors.Is(err, ErrFenced) {
+				if _, err := repo.Heads.Claim(bg, released, second, false); !errors.Is(err, heads.ErrFenced) {
 					t.Fatalf("a claim on an outdated head: %v", err)
 				}
 				if saved[h.Generation] != nil {
 					t.Fatalf("generation %d was used again", h.Generation)
 				}
 				saved[h.Generation] = saved[target]
-				restart(Owner{})
+				restart(heads.Owner{})
 			},
 		})
 		for _, k := range a.Head().Kept {
@@ -84,6 +91,7 @@ func TestEveryKeptGenerationMatchesItsModel(t *testing.T) {
 		}
 	})
 }
+
 
 func TestHistoryCostsNeitherStorageNorRestoreRequests(t *testing.T) {
 	const size = 2048
@@ -94,7 +102,7 @@ func TestHistoryCostsNeitherStorageNorRestoreRequests(t *testing.T) {
 	for generation := range uint64(2000) {
 		for range 12 {
 			a.write("m", random.Uint64N(size), 1, 2*generation+3)
-			a.edit("m", random.Uint64N(size), 1, 1<<random.UintN(pageParts), 1)
+			a.edit("m", random.Uint64N(size), 1, 1<<random.UintN(format.PageParts), 1)
 		}
 		if a.save(t); generation%10 == 9 {
 			if must(t, a.Sweep(bg)); generation >= 1000 {
@@ -102,9 +110,9 @@ func TestHistoryCostsNeitherStorageNorRestoreRequests(t *testing.T) {
 			}
 		}
 	}
-	report, err := repo.Check(bg, "a")
+	report, err := fsck.New(repo.Packs, nil).Check(bg, "a")
 	must(t, err)
-	stored, err := repo.Stored(bg, "a")
+	stored, err := repo.GC.Stored(bg, "a")
 	must(t, err)
 	if len(report.Problems) > 0 || report.LiveBytes != size*page.Size || uint64(stored) > 3*report.LiveBytes {
 		t.Errorf("after 2,000 generations %d bytes are stored: %+v", stored, report)
@@ -114,6 +122,7 @@ func TestHistoryCostsNeitherStorageNorRestoreRequests(t *testing.T) {
 	}
 	headHolds(t, repo, "a", a.now)
 }
+
 
 func TestUnchangedAndZeroPagesAreNotStored(t *testing.T) {
 	_, repo, a := newActor(t)
@@ -130,12 +139,13 @@ func TestUnchangedAndZeroPagesAreNotStored(t *testing.T) {
 	must(t, differs(repo, u.ref, a.now))
 }
 
+
 func TestAFlippedBitIsAnErrorAndNeverAWrongPage(t *testing.T) {
 	store, repo, a := newActor(t)
 	a.write("m", 0, 4, 2)
 	h := a.save(t)
 	m := a.base.manifest
-	for _, ref := range []Ref{h.Latest().Manifest, m.State, m.Layers[0], a.base.index["m"][0].frame.Ref, {Key: "heads/a", Offset: 90}} {
+	for _, ref := range []format.Ref{h.Latest().Manifest, m.State, m.Layers[0], a.base.index["m"][0].Frame.Ref, {Key: "heads/a", Offset: 90}} {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
 			damaged := blobtest.NewMemory()
@@ -148,11 +158,11 @@ func TestAFlippedBitIsAnErrorAndNeverAWrongPage(t *testing.T) {
 				_, err = damaged.Put(bg, key, data, blob.Condition{})
 				must(t, err)
 			}
-			h, err := NewRepo(damaged).Head(bg, "a")
+			h, err := NewRepo(damaged).Heads.Get(bg, "a")
 			if err == nil {
 				err = differs(NewRepo(damaged), h.Latest().Manifest, a.now)
 			}
-			if !errors.Is(err, ErrCorrupt) {
+			if !errors.Is(err, format.ErrCorrupt) {
 				t.Errorf("damage in %+v: got %v", ref, err)
 			}
 		})
@@ -160,78 +170,35 @@ func TestAFlippedBitIsAnErrorAndNeverAWrongPage(t *testing.T) {
 	headHolds(t, repo, "a", a.now)
 }
 
+
 type brokenReader struct{}
+
 
 func (brokenReader) Read([]byte) (int, error) { return 0, io.ErrUnexpectedEOF }
 
+
 func TestFilesComeBackWholeOrNotAtAll(t *testing.T) {
 	repo := NewRepo(blobtest.NewMemory())
-	for _, size := range []int{0, 1, partBytes, 9*partBytes + 5} {
-		id, want := NewID(), bytes.Repeat([]byte("0123456"), size/7+1)[:size]
+	for _, size := range []int{0, 1, packstore.PartBytes, 9*packstore.PartBytes + 5} {
+		id, want := format.NewID(), bytes.Repeat([]byte("0123456"), size/7+1)[:size]
 		var got bytes.Buffer
-		if repo.PutSeed(bg, id, io.MultiReader(bytes.NewReader(want), brokenReader{})) == nil || repo.GetSeed(bg, id, &got) == nil {
+		if repo.Packs.PutSeed(bg, id, io.MultiReader(bytes.NewReader(want), brokenReader{})) == nil || repo.Packs.GetSeed(bg, id, &got) == nil {
 			t.Fatalf("an upload that broke after %d bytes counts as a file", size)
 		}
-		must(t, repo.PutSeed(bg, id, bytes.NewReader(want)))
-		must(t, repo.GetSeed(bg, id, &got))
+		must(t, repo.Packs.PutSeed(bg, id, bytes.NewReader(want)))
+		must(t, repo.Packs.GetSeed(bg, id, &got))
 		if !bytes.Equal(got.Bytes(), want) {
 			t.Fatalf("%d bytes came back as %d others", size, got.Len())
 		}
 	}
 }
 
-func FuzzLayer(f *testing.F) {
-	_, _, a := newActor(f)
-	a.write("m", 3, 70, 2)
-	a.write("n", 0, 2, 0)
-	a.save(f)
-	seed, err := encoding.Marshal(a.base.index.columns())
-	must(f, err)
-	f.Add(seed)
-	f.Fuzz(func(t *testing.T, data []byte) {
-		var stored storedLayer
-		if decoding.Unmarshal(data, &stored) != nil {
-			return
-		}
-		x, err := stored.index()
-		if err != nil {
-			return
-		}
-		for _, s := range (index{}).under(x, true) {
-			var end uint64
-			for _, e := range s {
-				if e.Start < end || e.End <= e.Start || e.frame.stored() && e.skip+e.Len() > uint64(e.frame.pages)*page.Size {
-					t.Fatalf("accepted %+v", e)
-				}
-				end = e.End
-			}
-		}
-	})
-}
-
-func FuzzHeadAndManifest(f *testing.F) {
-	_, _, a := newActor(f)
-	head, err := a.save(f).encode()
-	must(f, err)
-	record, err := encodeRecord(a.base.manifest)
-	must(f, err)
-	f.Add(head)
-	f.Add(record)
-	f.Fuzz(func(t *testing.T, data []byte) {
-		if h, err := decodeHead(data); err == nil && (h.Version < 1 || h.Version > version.Record.Stamp(version.Current)) {
-			t.Fatalf("accepted version %d", h.Version)
-		}
-		if err := decodeRecord(data, &manifest{}); err != nil && !errors.Is(err, ErrCorrupt) {
-			t.Fatalf("unclassified error: %v", err)
-		}
-	})
-}
 
 func TestACacheSparesReadsAndIsNeverTrusted(t *testing.T) {
 	store, repo, a := newActor(t)
 	dir := t.TempDir()
 	cache := repo.NewCache("a", dir)
-	var h Head
+	var h heads.Head
 	for i := range uint64(3) {
 		a.write("m", i*100, 3000>>i, 2*i+1)
 		h = a.save(t)
@@ -239,16 +206,21 @@ func TestACacheSparesReadsAndIsNeverTrusted(t *testing.T) {
 		must(t, err)
 	}
 	store.SetFault(func(blobtest.Op, func() error) error { return blob.ErrNotFound })
-	g, err := repo.WithCache(dir).Open(bg, h.Latest().Manifest)
+	g, err := repo.Packs.WithCache(dir).Open(bg, h.Latest().Manifest)
 	must(t, err)
 	must(t, g.Space("m").Load(bg, page.All(), func([]byte, uint64) error { return nil }))
 
 	store.SetFault(nil)
-	for key := range g.manifest.Packs {
-		must(t, os.WriteFile(cachePath(dir, key), make([]byte, 2*packBytes), 0o600))
+	copies, _ := filepath.Glob(dir + "/*")
+	if len(copies) < len(g.Manifest.Packs) {
+		t.Fatalf("the cache has %d of %d packs", len(copies), len(g.Manifest.Packs))
+	}
+	for _, path := range copies {
+		must(t, os.WriteFile(path, make([]byte, 2*packBytes), 0o600))
 	}
 	must(t, differs(repo.WithCache(dir), h.Latest().Manifest, a.now))
 }
+
 
 func TestACacheDropsOldPacksAndKeepsToItsLimit(t *testing.T) {
 	_, repo, a := newActor(t)
@@ -256,11 +228,11 @@ func TestACacheDropsOldPacksAndKeepsToItsLimit(t *testing.T) {
 	cache := repo.NewCache("a", dir)
 	for i := range uint64(4) {
 		a.write("m", 0, 500, 2*i+1)
-		g, err := repo.Open(bg, a.save(t).Latest().Manifest)
+		g, err := repo.Packs.Open(bg, a.save(t).Latest().Manifest)
 		must(t, err)
 		size, err := cache.Stock(bg, Unlimited)
 		must(t, err)
-		if files, _ := os.ReadDir(dir); len(files) != len(g.manifest.Packs) || len(files) > 2 {
+		if files, _ := os.ReadDir(dir); len(files) != len(g.Manifest.Packs) || len(files) > 2 {
 			t.Fatalf("after %d generations the cache has %d packs", i+1, len(files))
 		}
 		if _, err := cache.Stock(bg, size-1); err == nil {
@@ -269,20 +241,22 @@ func TestACacheDropsOldPacksAndKeepsToItsLimit(t *testing.T) {
 	}
 }
 
+
 func TestTogetherNamesTheLivePagesOfTheSameFrames(t *testing.T) {
 	_, _, a := newActor(t)
-	a.write("m", 0, 2*framePages, 1)
+	a.write("m", 0, 2*format.FramePages, 1)
 	a.save(t)
 	a.write("m", 3, 1, 3)
 	a.write("m", 100, 2, 3)
 	a.save(t)
 	rewritten := span(3, 1).Union(span(100, 2))
-	for first, want := range map[uint64]page.Ranges{3: rewritten, 4: span(0, framePages).Subtract(rewritten), 500: span(500, 1)} {
+	for first, want := range map[uint64]page.Ranges{3: rewritten, 4: span(0, format.FramePages).Subtract(rewritten), 500: span(500, 1)} {
 		if got := a.opened().Space("m").(page.Bundled).Together(span(first, 1)); !slices.Equal(got, want) {
 			t.Errorf("with page %d come %v, want %v", first, got, want)
 		}
 	}
 }
+
 
 func TestACacheTurnsToANewerGenerationWhenItsOwnIsCollected(t *testing.T) {
 	store, repo, a := newActor(t)

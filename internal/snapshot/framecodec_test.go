@@ -1,40 +1,49 @@
 package snapshot
 
 import (
-	"bytes"
-	"testing"
+"bytes"
+"testing"
 
-	"pgregory.net/rapid"
+"github.com/klauspost/compress/zstd"
+"pgregory.net/rapid"
 
-	"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/images"
+
 )
+
+
 
 func TestEitherCodecShrinksAFrameAndGivesItBack(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		pages := sample(rapid.IntRange(1, framePages).Draw(t, "pages")*page.Size, rapid.UintRange(0, 8).Draw(t, "bits"))
+		pages := sample(rapid.IntRange(1, format.FramePages).Draw(t, "pages")*page.Size, rapid.UintRange(0, 8).Draw(t, "bits"))
 		copy(pages, rapid.SliceOfN(rapid.Byte(), 0, 512).Draw(t, "start"))
-		for _, codec := range []frameCodec{zstdFrame, minlzFrame} {
-			stored := codec(pages, new(frameBuffer))
+		for _, codec := range []format.Codec{format.ZstdFrame, format.MinlzFrame} {
+			stored := codec(pages, new(format.FrameBuffer))
 			if stored == nil || len(stored) > len(pages)*3/4 {
 				t.Fatalf("%d bytes became %d", len(pages), len(stored))
 			}
-			if back, err := decodeFrame(stored, new(frameBuffer)); err != nil || !bytes.Equal(back, pages) {
+			if back, err := (&format.Frame{Pages: uint32(len(pages) / page.Size)}).Decode(stored, new(format.FrameBuffer)); err != nil || !bytes.Equal(back, pages) {
 				t.Fatalf("the pages differ: %v", err)
 			}
 		}
 	})
 }
 
+
 func TestAnImageIsStoredWithZstd(t *testing.T) {
 	_, repo, _ := newActor(t)
-	e, err := repo.PutImage(bg, "tenant", Image{ID: "id"}, whole(sample(frameBytes, 4)).Changes[0])
+	e, err := repo.PutImage(bg, "tenant", images.Image{ID: "id"}, whole(sample(format.FrameBytes, 4)).Changes[0])
 	must(t, err)
-	g, err := repo.Open(bg, e.Manifest)
+	g, err := repo.Packs.Open(bg, e.Manifest)
 	must(t, err)
-	ref := g.index["m"][0].frame.Ref
+	ref := g.Index["m"][0].Frame.Ref
 	stored := make([]byte, ref.Length)
 	must(t, repo.store.ReadAt(bg, ref.Key, stored, int64(ref.Offset)))
-	if _, err := decompress(stored, nil); err != nil {
+	decoder, _ := zstd.NewReader(nil)
+defer decoder.Close()
+if _, err := decoder.DecodeAll(stored, nil); err != nil {
 		t.Errorf("zstd says %v", err)
 	}
 }

@@ -1,22 +1,27 @@
 package snapshot_test
 
 import (
-	"fmt"
-	"slices"
-	"testing"
+"fmt"
+"slices"
+"testing"
 
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+
+
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+
 )
+
+
 
 func TestHostPathsKeepTheNewestOnce(t *testing.T) {
 	repo := snapshot.NewRepo(blobtest.NewMemory())
 	add := func(paths ...string) []string {
 		t.Helper()
-		if _, err := repo.HostPaths(t.Context(), paths); err != nil {
+		if _, err := repo.Packs.HostPaths(t.Context(), paths); err != nil {
 			t.Fatal(err)
 		}
-		all, err := repo.HostPaths(t.Context(), nil)
+		all, err := repo.Packs.HostPaths(t.Context(), nil)
 		if err != nil {
 			t.Fatal(err)
 		}

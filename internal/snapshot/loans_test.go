@@ -1,12 +1,18 @@
 package snapshot
 
 import (
-	"errors"
-	"math/rand/v2"
-	"testing"
+"errors"
+"math/rand/v2"
+"testing"
 
-	"github.com/stet-run/stet/internal/base/page"
+
+
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/snapshot/format"
+
 )
+
+
 
 // borrow must be the last change to either space before a cut.
 func (a *instance) borrow(name, from string, first, n uint64) {
@@ -19,6 +25,7 @@ func (a *instance) borrow(name, from string, first, n uint64) {
 		}
 	}
 }
+
 
 func TestBorrowedPagesAreStoredOnceAndOutliveTheirLender(t *testing.T) {
 	_, repo, a := newActor(t)
@@ -37,6 +44,7 @@ func TestBorrowedPagesAreStoredOnceAndOutliveTheirLender(t *testing.T) {
 	headHolds(t, repo, "a", a.now)
 }
 
+
 // Each compaction has made its copies when the next cut borrows over some of those pages.
 func TestLoansBesidePatchesAndCompaction(t *testing.T) {
 	const size = 512
@@ -47,7 +55,7 @@ func TestLoansBesidePatchesAndCompaction(t *testing.T) {
 		for generation := range uint64(150) {
 			for i, name := range names {
 				a.write(name, random.Uint64N(size), 1+random.Uint64N(60), 4*generation+2*uint64(i)+3)
-				a.edit(name, random.Uint64N(size), 40, 1<<random.UintN(pageParts), 1)
+				a.edit(name, random.Uint64N(size), 40, 1<<random.UintN(format.PageParts), 1)
 				a.discard(name, random.Uint64N(size), 2)
 			}
 			if a.Compacted() {

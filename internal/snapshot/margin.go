@@ -1,18 +1,25 @@
 package snapshot
 
 import (
-	"context"
-	"errors"
-	"fmt"
-	"math"
-	"slices"
-	"strings"
-	"sync/atomic"
-	"time"
+"context"
+"errors"
+"fmt"
+"math"
+"slices"
+"strings"
+"sync/atomic"
+"time"
 
-	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/snapshot/blob"
+
+
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
 )
+
+
 
 // This file keeps the store's last room for those who hold least. An actor grows only as far as leaves
 // free a part of its charge, which is its own size or what the leader says. One that does not grow is never refused here.
@@ -30,23 +37,24 @@ const (
 	refusalStands = 30 * time.Second
 )
 
+
 // ChargesKey holds what [Repo.SetCharges] was last given.
 const ChargesKey = "charges"
+
 
 // ErrMargin refuses an upload that would take room which is kept for those who hold less. It is a [blob.ErrFull].
 var ErrMargin = fmt.Errorf("the last room is kept for those who hold less, as %w", blob.ErrFull)
 
-// ImageHolder returns the name under which a tenant's images are charged. An actor's is its ID.
-func ImageHolder(tenant string) string { return imagePrefix + tenant }
 
 // SetCharges tells writers how many stored bytes each holder answers for.
 func (r *Repo) SetCharges(ctx context.Context, charges map[string]int64) error {
-	stored, err := encodeRecord(charges)
+	stored, err := format.EncodeRecord(charges)
 	if err != nil {
 		return err
 	}
-	return r.overwrite(ctx, ChargesKey, stored)
+	return r.Packs.Overwrite(ctx, ChargesKey, stored)
 }
+
 
 // knownCharges is what a repo has last read of them.
 type knownCharges struct {
@@ -54,12 +62,14 @@ type knownCharges struct {
 	read     atomic.Pointer[time.Time]
 }
 
+
 func (c *knownCharges) of(holder string) int64 {
 	if all := c.byHolder.Load(); all != nil {
 		return (*all)[holder]
 	}
 	return 0
 }
+
 
 // learnMargins brings up to date what uploads know of the room and the charges. Its callers share the work, and no upload waits for it.
 func (r *Repo) learnMargins(ctx context.Context) {
@@ -75,13 +85,15 @@ func (r *Repo) learnMargins(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, chargesFresh)
 	defer cancel()
 	var all map[string]int64
-	if stored, _, err := r.store.Get(ctx, ChargesKey); errors.Is(err, blob.ErrNotFound) || err == nil && decodeRecord(stored, &all) == nil {
+	if stored, _, err := r.store.Get(ctx, ChargesKey); errors.Is(err, blob.ErrNotFound) || err == nil && format.DecodeRecord(stored, &all) == nil {
 		c.byHolder.Store(&all)
 	}
 }
 
+
 // sizes has the stored bytes that some pages take of each pack.
 type sizes map[string]int64
+
 
 func (s sizes) total() (bytes int64) {
 	for _, n := range s {
@@ -90,18 +102,20 @@ func (s sizes) total() (bytes int64) {
 	return bytes
 }
 
+
 // sizes counts the pages that several spaces share once at most.
 func (g *baseline) sizes() sizes {
 	w := g.weight
-	if w.packs == nil {
-		w = weightOf(g.index)
+	if w.Packs == nil {
+		w = format.WeightOf(g.index)
 	}
-	s := make(sizes, len(w.packs))
-	for key, live := range w.packs {
+	s := make(sizes, len(w.Packs))
+	for key, live := range w.Packs {
 		s[key] = min(live, int64(g.manifest.Packs[key].Size))
 	}
 	return s
 }
+
 
 // lasting returns the part of base's sizes that would stay stored without it, and how much of that is an ancestor's.
 // A label that is about to move keeps nothing.
@@ -117,7 +131,7 @@ func (w *Writer) lasting(base *baseline, all sizes, moving string) (lasting size
 	}
 	lasting = sizes{}
 	for key, bytes := range all {
-		own := strings.HasPrefix(key, dataPrefix(w.id))
+		own := strings.HasPrefix(key, format.DataPrefix(w.id))
 		if !own {
 			inherited += bytes
 		}
@@ -127,6 +141,7 @@ func (w *Writer) lasting(base *baseline, all sizes, moving string) (lasting size
 	}
 	return lasting, inherited
 }
+
 
 // An allowance says how large one upload may leave its actor.
 type allowance struct {
@@ -142,6 +157,7 @@ type allowance struct {
 	margin int64
 	at     time.Time
 }
+
 
 func (w *Writer) allowance(ctx context.Context, base *baseline, cut Cut) (a allowance, _ error) {
 	for _, c := range cut.Changes {
@@ -171,11 +187,12 @@ func (w *Writer) allowance(ctx context.Context, base *baseline, cut Cut) (a allo
 		return a, ErrMargin
 	}
 	// A new label would keep the pages that later cuts replace.
-	if spare < 0 && cut.Name != "" && !slices.ContainsFunc(w.Head().Kept, func(k Kept) bool { return k.Name == cut.Name }) {
+	if spare < 0 && cut.Name != "" && !slices.ContainsFunc(w.Head().Kept, func(k heads.Kept) bool { return k.Name == cut.Name }) {
 		return a, fmt.Errorf("a new label: %w", ErrMargin)
 	}
 	return a, nil
 }
+
 
 // mustLeave returns the room that the store must still have once the upload has added so many bytes. Others may have taken what it was told of.
 // The pages that it replaces count as free.
@@ -186,25 +203,27 @@ func (a allowance) mustLeave(added int64) int64 {
 	return 0
 }
 
-func (a allowance) replacedBy(old index, changes []page.Change) int64 {
+
+func (a allowance) replacedBy(old format.Index, changes []page.Change) int64 {
 	// The weights are rounded down, and a frame has a few bytes of its own.
-	slack := a.written/page.Size + frameBytes
+	slack := a.written/page.Size + format.FrameBytes
 	if a.written <= a.spared { // It fits even if it replaces nothing.
 		return slack
 	}
-	replaced := weight{packs: map[string]int64{}}
+	replaced := format.Weight{Packs: map[string]int64{}}
 	for name, gone := range discards(old, changes) {
-		replaced.add(old[name].within(gone.ranges()), 1)
+		replaced.Add(old[name].Within(gone.Ranges()), 1)
 	}
 	for _, c := range changes {
-		replaced.add(old[c.Space].within(c.Written), 1)
-		replaced.add(old[patchPrefix+c.Space].within(c.Written), 1)
+		replaced.Add(old[c.Space].Within(c.Written), 1)
+		replaced.Add(old[format.PatchPrefix+c.Space].Within(c.Written), 1)
 	}
 	for key := range a.lasting {
-		replaced.stored -= replaced.packs[key]
+		replaced.Stored -= replaced.Packs[key]
 	}
-	return min(replaced.stored, a.size) + slack
+	return min(replaced.Stored, a.size) + slack
 }
+
 
 // admit refuses a generation that is beyond the limit, and otherwise grants it its grace.
 func (a allowance) admit(u *Upload) error {

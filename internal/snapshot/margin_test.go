@@ -1,19 +1,27 @@
 package snapshot
 
 import (
-	"context"
-	"errors"
-	"fmt"
-	"testing"
-	"time"
+"context"
+"errors"
+"fmt"
+"testing"
+"time"
 
-	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/snapshot/blob"
-	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+
+
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/base/spec"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+"github.com/stet-run/stet/internal/snapshot/heads"
+"github.com/stet-run/stet/internal/snapshot/images"
+
 )
 
+
+
 const mib = 1 << 20
+
 
 // grow adds pages that do not compress, and takes them away again if they cannot be saved.
 func (a *instance) grow(mibs uint64) error {
@@ -30,6 +38,7 @@ func (a *instance) grow(mibs uint64) error {
 	return errors.Join(err, a.deleteGarbage(bg))
 }
 
+
 // crowded returns a store in which actor a has reached its margin.
 func crowded(t *testing.T) (*blobtest.Memory, *Repo, *instance) {
 	store, repo, a := newActor(t)
@@ -41,11 +50,13 @@ func crowded(t *testing.T) (*blobtest.Memory, *Repo, *instance) {
 	return store, repo, a
 }
 
+
 func neighbour(t *testing.T, repo *Repo) *instance {
-	h, err := repo.Create(bg, "b", spec.Actor{Name: "b"}, Owner{"n1", "l1"})
+	h, err := repo.Heads.Create(bg, "b", spec.Actor{Name: "b"}, heads.Owner{Node: "n1", Lease: "l1"})
 	must(t, err)
 	return resume(t, repo, h, model{})
 }
+
 
 func TestTheLastRoomGoesToThoseWhoHoldLeast(t *testing.T) {
 	t.Parallel()
@@ -69,6 +80,7 @@ func TestTheLastRoomGoesToThoseWhoHoldLeast(t *testing.T) {
 	must(t, a.grow(8))
 	headHolds(t, repo, "a", a.now)
 }
+
 
 func TestAnUploadThatIsRefusedDoesNotFillTheStoreFirst(t *testing.T) {
 	t.Parallel()
@@ -95,6 +107,7 @@ func TestAnUploadThatIsRefusedDoesNotFillTheStoreFirst(t *testing.T) {
 	}
 }
 
+
 func TestNoNewLabelAndNoImageTakesTheMargin(t *testing.T) {
 	t.Parallel()
 	store, repo, a := crowded(t)
@@ -108,14 +121,15 @@ func TestNoNewLabelAndNoImageTakesTheMargin(t *testing.T) {
 	must(t, err)
 
 	store.SetRoom(blob.Scarce)
-	must(t, repo.SetCharges(bg, map[string]int64{ImageHolder("large"): 59 * mib}))
+	must(t, repo.SetCharges(bg, map[string]int64{images.Holder("large"): 59 * mib}))
 	blocks := page.Change{Space: "blocks", Written: span(0, 100), Data: a.now["m"]}
-	if _, err := repo.PutImage(bg, "large", Image{ID: "x"}, blocks); !errors.Is(err, ErrMargin) {
+	if _, err := repo.PutImage(bg, "large", images.Image{ID: "x"}, blocks); !errors.Is(err, ErrMargin) {
 		t.Errorf("an image: %v", err)
 	}
-	_, err = repo.PutImage(bg, "small", Image{ID: "x"}, blocks)
+	_, err = repo.PutImage(bg, "small", images.Image{ID: "x"}, blocks)
 	must(t, err)
 }
+
 
 func TestASmallActorAnswersForWhatItIsCharged(t *testing.T) {
 	t.Parallel()
@@ -128,6 +142,7 @@ func TestASmallActorAnswersForWhatItIsCharged(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
 
 // Whatever keeps the old pages, each actor here stays as large as it was.
 func TestReplacingPagesThatStayStoredIsGrowth(t *testing.T) {
@@ -145,7 +160,7 @@ func TestReplacingPagesThatStayStoredIsGrowth(t *testing.T) {
 				fork := forkMany(t, repo, 1)[0]
 				a.save(t)
 				if keeper == "its parent" {
-					h, err := repo.Takeover(bg, fork.ID, Owner{}, Owner{"n1", "l1"})
+					h, err := repo.Heads.Takeover(bg, fork.ID, heads.Owner{}, heads.Owner{Node: "n1", Lease: "l1"})
 					must(t, err)
 					a = resume(t, repo, h, a.now)
 				}
@@ -167,6 +182,7 @@ func TestReplacingPagesThatStayStoredIsGrowth(t *testing.T) {
 	}
 }
 
+
 // An actor that is refused makes no swap, by which it would hear that the pin has gone.
 func TestRemovingAForkEndsTheRefusalsThatItCaused(t *testing.T) {
 	t.Parallel()
@@ -186,6 +202,7 @@ func TestRemovingAForkEndsTheRefusalsThatItCaused(t *testing.T) {
 	headHolds(t, repo, "a", a.now)
 }
 
+
 func TestAnIdleActorGivesAShortStoreWhatARemovedForkKept(t *testing.T) {
 	t.Parallel()
 	store, repo, a := newActor(t)
@@ -202,18 +219,21 @@ func TestAnIdleActorGivesAShortStoreWhatARemovedForkKept(t *testing.T) {
 	holdsJustWhatIsReached(t, repo, "a")
 }
 
+
 // toldOnce is a store that gives every caller the same word on its room.
 type toldOnce struct {
 	*blobtest.Memory
 	free int64
 }
 
+
 func (s toldOnce) Free(context.Context, time.Duration) int64 { return s.free }
+
 
 // growThree has three actors try to take 23 MiB each.
 func growThree(t *testing.T, repo *Repo) (saved []*instance) {
 	for i := range 3 {
-		h, err := repo.Create(bg, fmt.Sprint("greedy", i), spec.Actor{}, Owner{"n1", "l1"})
+		h, err := repo.Heads.Create(bg, fmt.Sprint("greedy", i), spec.Actor{}, heads.Owner{Node: "n1", Lease: "l1"})
 		must(t, err)
 		a := resume(t, repo, h, model{})
 		if err := a.grow(23); !errors.Is(err, ErrMargin) {
@@ -223,6 +243,7 @@ func growThree(t *testing.T, repo *Repo) (saved []*instance) {
 	}
 	return saved
 }
+
 
 // All of them have asked for the room before any has sent a byte.
 func TestTheStoreKeepsTheMarginFromActorsThatWereToldOfTheSameRoom(t *testing.T) {
@@ -240,13 +261,16 @@ func TestTheStoreKeepsTheMarginFromActorsThatWereToldOfTheSameRoom(t *testing.T)
 	headHolds(t, a.repo, a.id, a.now)
 }
 
+
 // unjudged is a store that takes what a write has asked it to leave.
 type unjudged struct{ toldOnce }
+
 
 func (s unjudged) Put(ctx context.Context, key string, data []byte, cond blob.Condition) (string, error) {
 	cond.Leave = 0
 	return s.toldOnce.Put(ctx, key, data, cond)
 }
+
 
 // S3 has no call that tells of room, and no way to ask that some be left.
 func TestAnotherMakersStoreOfAKnownSizeKeepsTheMargin(t *testing.T) {

@@ -1,25 +1,34 @@
 package snapshot
 
 import (
-	"bytes"
-	"context"
-	"fmt"
-	"maps"
-	"math/rand/v2"
-	"reflect"
-	"strings"
-	"sync"
-	"time"
+"bytes"
+"context"
+"fmt"
+"maps"
+"math/rand/v2"
+"reflect"
+"strings"
+"sync"
+"time"
 
-	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+
+
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/base/spec"
+"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/heads"
+"github.com/stet-run/stet/internal/snapshot/packstore"
+
 )
+
+
 
 type failer interface {
 	Helper()
 	Fatalf(string, ...any)
 }
+
 
 func must(t failer, err error) {
 	t.Helper()
@@ -28,11 +37,14 @@ func must(t failer, err error) {
 	}
 }
 
+
 // A model gives the seed of each present page of each space. Seed 0 is a page of zeros.
 // The bits of a seed from 32 to 47 say which parts are edited, and those above how.
 type model map[string]pages
 
+
 type pages map[uint64]uint64
+
 
 func content(seed uint64) []byte {
 	p := make([]byte, page.Size)
@@ -40,11 +52,12 @@ func content(seed uint64) []byte {
 		// Odd seeds do not compress.
 		_, _ = rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16), byte(seed >> 24)}).Read(p[:page.Size>>(1-seed%2)])
 	}
-	for part := range pageParts {
-		p[part*partSize+part] += byte(seed >> (32 + part) & 1 * (seed >> 48))
+	for part := range format.PageParts {
+		p[part*format.PartSize+part] += byte(seed >> (32 + part) & 1 * (seed >> 48))
 	}
 	return p
 }
+
 
 func (s pages) ReadAt(p []byte, off int64) (int, error) {
 	for i := 0; i < len(p); i += page.Size {
@@ -53,6 +66,7 @@ func (s pages) ReadAt(p []byte, off int64) (int, error) {
 	return len(p), nil
 }
 
+
 func (m model) clone() model {
 	out := model{}
 	for name, s := range m {
@@ -60,6 +74,7 @@ func (m model) clone() model {
 	}
 	return out
 }
+
 
 // An instance is a pretend actor: a model, its uncommitted changes and a writer.
 type instance struct {
@@ -71,31 +86,37 @@ type instance struct {
 	whole bool
 }
 
+
 func plenty(string) uint64 { return 1 << 30 }
 
+
 var bg = context.Background()
+
 
 func newActor(t failer) (*blobtest.Memory, *Repo, *instance) {
 	store := blobtest.NewMemory()
 	repo := NewRepo(store)
-	h, err := repo.Create(bg, "a", spec.Actor{Name: "a"}, Owner{"n1", "l1"})
+	h, err := repo.Heads.Create(bg, "a", spec.Actor{Name: "a"}, heads.Owner{Node: "n1", Lease: "l1"})
 	must(t, err)
 	return store, repo, resume(t, repo, h, model{})
 }
 
-func resume(t failer, repo *Repo, h Head, from model) *instance {
+
+func resume(t failer, repo *Repo, h heads.Head, from model) *instance {
 	t.Helper()
 	w, _, err := repo.NewWriter(bg, h)
 	must(t, err)
 	return &instance{Writer: w, now: from.clone(), pending: map[string]*page.Change{}, clock: time.Now()}
 }
 
+
 // opened returns the writer's base for reading.
-func (a *instance) opened() *Generation {
-	g, _ := a.repo.Open(bg, Ref{})
-	g.index = a.base.index
+func (a *instance) opened() *packstore.Generation {
+	g, _ := a.repo.Packs.Open(bg, format.Ref{})
+	g.Index = a.base.index
 	return g
 }
+
 
 func (a *instance) change(name string) *page.Change {
 	if a.now[name] == nil {
@@ -108,9 +129,11 @@ func (a *instance) change(name string) *page.Change {
 	return a.pending[name]
 }
 
+
 func span(first, n uint64) page.Ranges {
 	return page.Ranges{{Start: first * page.Size, End: (first + n) * page.Size}}
 }
+
 
 func (a *instance) write(name string, first, n, seed uint64) {
 	c := a.change(name)
@@ -119,6 +142,7 @@ func (a *instance) write(name string, first, n, seed uint64) {
 		a.now[name][i*page.Size] = seed * (i + 1)
 	}
 }
+
 
 // edit changes a byte in some parts of each page.
 func (a *instance) edit(name string, first, n uint64, parts uint16, value byte) {
@@ -129,6 +153,7 @@ func (a *instance) edit(name string, first, n uint64, parts uint16, value byte) 
 	}
 }
 
+
 func (a *instance) discard(name string, first, n uint64) {
 	c := a.change(name)
 	c.Written, c.Discarded = c.Written.Subtract(span(first, n)), c.Discarded.Union(span(first, n))
@@ -136,6 +161,7 @@ func (a *instance) discard(name string, first, n uint64) {
 		delete(a.now[name], i*page.Size)
 	}
 }
+
 
 func (a *instance) upload(ctx context.Context) (*Upload, error) {
 	a.clock = a.clock.Add(5 * time.Second)
@@ -149,16 +175,17 @@ func (a *instance) upload(ctx context.Context) (*Upload, error) {
 		cut.Changes = append(cut.Changes, c)
 	}
 	u, err := a.Upload(ctx, cut)
-	if err == nil && !reflect.DeepEqual(u.next.weight, weightOf(u.next.index)) {
+	if err == nil && !reflect.DeepEqual(u.next.weight, format.WeightOf(u.next.index)) {
 		panic("a generation's weight is not that of its index")
 	}
 	return u, err
 }
 
-func (a *instance) commit(ctx context.Context, opts CommitOptions) (Head, error) {
+
+func (a *instance) commit(ctx context.Context, opts CommitOptions) (heads.Head, error) {
 	u, err := a.upload(ctx)
 	if err != nil {
-		return Head{}, err
+		return heads.Head{}, err
 	}
 	h, err := a.Commit(ctx, u, opts)
 	if err == nil {
@@ -168,21 +195,23 @@ func (a *instance) commit(ctx context.Context, opts CommitOptions) (Head, error)
 	return h, err
 }
 
-func (a *instance) save(t failer) Head {
+
+func (a *instance) save(t failer) heads.Head {
 	t.Helper()
 	h, err := a.commit(bg, CommitOptions{})
 	must(t, err)
 	return h
 }
 
+
 // differs returns an error unless the generation at ref holds exactly want.
-func differs(repo *Repo, ref Ref, want model) error {
-	g, err := repo.Open(bg, ref)
+func differs(repo *Repo, ref format.Ref, want model) error {
+	g, err := repo.Packs.Open(bg, ref)
 	if err != nil {
 		return err
 	}
-	for name := range g.index {
-		if len(want[strings.TrimPrefix(name, patchPrefix)]) == 0 {
+	for name := range g.Index {
+		if len(want[strings.TrimPrefix(name, format.PatchPrefix)]) == 0 {
 			return fmt.Errorf("space %s should be empty", name)
 		}
 	}
@@ -210,13 +239,15 @@ func differs(repo *Repo, ref Ref, want model) error {
 	return nil
 }
 
-func headHolds(t failer, repo *Repo, id string, want model) Head {
+
+func headHolds(t failer, repo *Repo, id string, want model) heads.Head {
 	t.Helper()
-	h, err := repo.Head(bg, id)
+	h, err := repo.Heads.Get(bg, id)
 	must(t, err)
 	must(t, differs(repo, h.Latest().Manifest, want))
 	return h
 }
+
 
 func keys(t failer, store *blobtest.Memory, prefix string) (found []string) {
 	for o, err := range store.List(bg, prefix) {

@@ -1,19 +1,23 @@
 package snapshot
 
 import (
-	"cmp"
-	"context"
-	"errors"
-	"slices"
-	"sync"
+"cmp"
+"context"
+"errors"
+"slices"
+"sync"
 
-	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/errgroup"
+"github.com/zeebo/xxh3"
+"golang.org/x/sync/errgroup"
 
-	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/pool"
-	"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/base/pool"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/format"
+
 )
+
+
 
 const (
 	// A pack is full at packBytes or, on a narrow link, less.
@@ -24,12 +28,14 @@ const (
 	ownPack = 2 << 20
 )
 
-var packBuffers = pool.Pool[[packBytes + frameBytes]byte]{}
+
+var packBuffers = pool.Pool[[packBytes + format.FrameBytes]byte]{}
+
 
 // A packer turns the pages and records of one generation into packs, and uploads each when it is full.
 type packer struct {
 	repo    *Repo
-	codec   frameCodec
+	codec   format.Codec
 	ctx     context.Context
 	uploads *errgroup.Group
 	newKey  func() string
@@ -39,24 +45,26 @@ type packer struct {
 	key     string     // of the open pack, or empty
 	open    []byte
 	size    int                           // at which it is full
-	buffer  *[packBytes + frameBytes]byte // under open, until that outgrows it
+	buffer  *[packBytes + format.FrameBytes]byte // under open, until that outgrows it
 	sizes   map[string]uint64
-	written map[string][]extent // in no order
+	written map[string][]format.Extent // in no order
 	stats   Stats
 	// allowed, if not nil, bounds what is added, and overrun is called once that is beyond its most.
 	allowed *allowance
 	overrun func()
 }
 
-func newPacker(ctx context.Context, repo *Repo, codec frameCodec, newKey func() string) *packer {
-	p := &packer{repo: repo, codec: codec, size: min(packBytes, repo.uploads.PackSize()), newKey: newKey, sizes: map[string]uint64{}, written: map[string][]extent{}}
+
+func newPacker(ctx context.Context, repo *Repo, codec format.Codec, newKey func() string) *packer {
+	p := &packer{repo: repo, codec: codec, size: min(packBytes, repo.Packs.Uploads().PackSize()), newKey: newKey, sizes: map[string]uint64{}, written: map[string][]format.Extent{}}
 	p.uploads, p.ctx = errgroup.WithContext(ctx)
 	p.uploads.SetLimit(parallelUploads)
 	return p
 }
 
+
 // add appends stored bytes to the open pack.
-func (p *packer) add(stored []byte) Ref {
+func (p *packer) add(stored []byte) format.Ref {
 	sum := xxh3.Hash(stored)
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -64,7 +72,7 @@ func (p *packer) add(stored []byte) Ref {
 		p.buffer = packBuffers.Get()
 		p.key, p.open = p.newKey(), p.buffer[:0]
 	}
-	ref := Ref{Key: p.key, Offset: uint64(len(p.open)), Length: uint64(len(stored)), Sum: sum}
+	ref := format.Ref{Key: p.key, Offset: uint64(len(p.open)), Length: uint64(len(stored)), Sum: sum}
 	p.open = append(p.open, stored...)
 	p.sizes[p.key] += ref.Length
 	p.stats.StoredBytes += ref.Length
@@ -77,13 +85,15 @@ func (p *packer) add(stored []byte) Ref {
 	return ref
 }
 
-func (p *packer) addRecord(v any) (Ref, error) {
-	stored, err := encodeRecord(v)
+
+func (p *packer) addRecord(v any) (format.Ref, error) {
+	stored, err := format.EncodeRecord(v)
 	if err != nil {
-		return Ref{}, err
+		return format.Ref{}, err
 	}
 	return p.add(stored), nil
 }
+
 
 // flushLocked starts the open pack's upload. It returns when the link has room for that,
 // so one cut can fill the link, and many do not pile up packs in memory.
@@ -93,7 +103,7 @@ func (p *packer) flushLocked() {
 		return
 	}
 	p.key = ""
-	p.size = min(packBytes, p.repo.uploads.PackSize())
+	p.size = min(packBytes, p.repo.Packs.Uploads().PackSize())
 	var cond blob.Condition
 	if p.allowed != nil {
 		cond.Leave = p.allowed.mustLeave(int64(p.stats.StoredBytes))
@@ -108,7 +118,7 @@ func (p *packer) flushLocked() {
 		if p.beside != nil {
 			copying.Go(func() { p.beside(p.ctx, key, data) })
 		}
-		err := p.repo.putAnd(p.ctx, key, data, cond, begin)
+		err := p.repo.Packs.PutPack(p.ctx, key, data, cond, begin)
 		if cond.Leave > 0 && errors.Is(err, blob.ErrFull) {
 			return ErrMargin
 		}
@@ -116,6 +126,7 @@ func (p *packer) flushLocked() {
 	})
 	<-sending
 }
+
 
 // takeOnly returns the open pack, not to be uploaded, if it is the only one and smaller than limit.
 func (p *packer) takeOnly(limit int) (key string, data []byte) {
@@ -129,6 +140,7 @@ func (p *packer) takeOnly(limit int) (key string, data []byte) {
 	return key, slices.Clone(p.open)
 }
 
+
 // flushOver starts the open pack's upload if it has more than so many bytes.
 func (p *packer) flushOver(size int) {
 	p.mu.Lock()
@@ -138,11 +150,13 @@ func (p *packer) flushOver(size int) {
 	}
 }
 
+
 // finish returns once every pack is durable.
 func (p *packer) finish() error {
 	p.flushOver(0)
 	return p.uploads.Wait()
 }
+
 
 // addPages stores the wanted pages of a space, except those that are unchanged.
 func (p *packer) addPages(work *errgroup.Group, in input, want page.Ranges) {
@@ -155,10 +169,10 @@ func (p *packer) addPages(work *errgroup.Group, in input, want page.Ranges) {
 	}
 	for _, r := range want {
 		for r.Start < r.End && p.ctx.Err() == nil {
-			n := min(r.Len(), frameBytes-size)
+			n := min(r.Len(), format.FrameBytes-size)
 			batch = append(batch, page.Range{Start: r.Start, End: r.Start + n})
 			r.Start += n
-			if size += n; size == frameBytes {
+			if size += n; size == format.FrameBytes {
 				start()
 			}
 		}
@@ -168,12 +182,13 @@ func (p *packer) addPages(work *errgroup.Group, in input, want page.Ranges) {
 	}
 }
 
+
 // takeIndex returns where the pages added since the last call lie.
 // Precondition: no page is being added.
-func (p *packer) takeIndex() index {
-	x := index{}
+func (p *packer) takeIndex() format.Index {
+	x := format.Index{}
 	for name, s := range p.written {
-		slices.SortFunc(s, func(a, b extent) int { return cmp.Compare(a.Start, b.Start) })
+		slices.SortFunc(s, func(a, b format.Extent) int { return cmp.Compare(a.Start, b.Start) })
 		if len(s) > 0 {
 			x[name] = s
 		}

@@ -1,13 +1,20 @@
 package snapshot
 
 import (
-	"bytes"
-	"errors"
-	"testing"
+"bytes"
+"errors"
+"testing"
 
-	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/version"
+
+
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/base/version"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/packstore"
+
 )
+
+
 
 // rewritten returns an actor whose n pages do not compress, and have their prints.
 func rewritten(t failer, n uint64) (*Repo, *instance) {
@@ -22,6 +29,7 @@ func rewritten(t failer, n uint64) (*Repo, *instance) {
 	return repo, a
 }
 
+
 func (a *instance) cost(t failer) uint64 {
 	u, err := a.upload(bg)
 	must(t, err)
@@ -29,7 +37,9 @@ func (a *instance) cost(t failer) uint64 {
 	return u.StoredBytes
 }
 
-func (a *instance) hasPatches() bool { return len(a.base.index[patchPrefix+"m"]) > 0 }
+
+func (a *instance) hasPatches() bool { return len(a.base.index[format.PatchPrefix+"m"]) > 0 }
+
 
 func TestASmallChangeCostsItsPartsUntilThePageIsWorthStoringWhole(t *testing.T) {
 	const n, records = 100, 2000
@@ -38,9 +48,9 @@ func TestASmallChangeCostsItsPartsUntilThePageIsWorthStoringWhole(t *testing.T) 
 		flip    uint16
 		parts   uint64
 		patched bool
-	}{{1, 1, true}, {0, 0, true}, {6, 3, true}, {7, 0, false}, {0xff, 8, true}, {0x100, pageParts, false}} {
+	}{{1, 1, true}, {0, 0, true}, {6, 3, true}, {7, 0, false}, {0xff, 8, true}, {0x100, format.PageParts, false}} {
 		a.edit("m", 0, n, step.flip, 1)
-		if cost, want := a.cost(t), n*step.parts*partSize; cost < want || cost > want+want/8+records {
+		if cost, want := a.cost(t), n*step.parts*format.PartSize; cost < want || cost > want+want/8+records {
 			t.Errorf("step %d stored %d bytes, want about %d", i, cost, want)
 		}
 		if got := a.hasPatches(); got != step.patched {
@@ -52,6 +62,7 @@ func TestASmallChangeCostsItsPartsUntilThePageIsWorthStoringWhole(t *testing.T) 
 	}
 }
 
+
 func TestNothingIsPatchedUntilThatIsAllowed(t *testing.T) {
 	_, a := rewritten(t, 10)
 	a.whole = true
@@ -61,8 +72,9 @@ func TestNothingIsPatchedUntilThatIsAllowed(t *testing.T) {
 	}
 }
 
+
 func TestPatchedPagesLoadAcrossWindows(t *testing.T) {
-	data := sample(patchWindow+frameBytes, 1)
+	data := sample(packstore.PatchWindow+format.FrameBytes, 1)
 	_, _, a := newActor(t)
 	for range 3 {
 		for off := 0; off < len(data); off += page.Size {
@@ -77,24 +89,26 @@ func TestPatchedPagesLoadAcrossWindows(t *testing.T) {
 	}
 	got := make([]byte, len(data))
 	must(t, a.opened().Space("m").Read(bg, got, 0))
-	if patched := a.base.index["patch/m"].ranges().Len(); patched != uint64(len(data)) || !bytes.Equal(got, data) {
+	if patched := a.base.index["patch/m"].Ranges().Len(); patched != uint64(len(data)) || !bytes.Equal(got, data) {
 		t.Errorf("%d bytes are patched, and the content is right: %v", patched, bytes.Equal(got, data))
 	}
 }
+
 
 func TestAPatchOnAnotherBaseIsAnError(t *testing.T) {
 	_, a := rewritten(t, 2)
 	a.edit("m", 0, 2, 1, 1)
 	a.save(t)
 	base := a.base.index["m"][0]
-	swapped := extents{{span(0, 1)[0], base.frame, page.Size}, {span(1, 1)[0], base.frame, 0}}
-	for _, bases := range []extents{swapped, nil} {
+	swapped := format.Extents{{Range: span(0, 1)[0], Frame: base.Frame, Skip: page.Size}, {Range: span(1, 1)[0], Frame: base.Frame, Skip: 0}}
+	for _, bases := range []format.Extents{swapped, nil} {
 		a.base.index["m"] = bases
-		if err := a.opened().Space("m").Read(bg, make([]byte, page.Size), 0); !errors.Is(err, ErrCorrupt) {
+		if err := a.opened().Space("m").Read(bg, make([]byte, page.Size), 0); !errors.Is(err, format.ErrCorrupt) {
 			t.Errorf("on %v: got %v", bases, err)
 		}
 	}
 }
+
 
 func TestPrintsAreKeptOnlyWherePatchesPay(t *testing.T) {
 	const n = 256 * blockPages
@@ -112,26 +126,4 @@ func TestPrintsAreKeptOnlyWherePatchesPay(t *testing.T) {
 	if a.save(t); len(a.prints["m"].blocks) > 0 || len(a.base.index) > 0 {
 		t.Errorf("an empty space keeps %d blocks and %v", len(a.prints["m"].blocks), a.base.index)
 	}
-}
-
-func FuzzPatch(f *testing.F) {
-	base, seed := content(1), make([]byte, page.Size)
-	edited := content(1 | 0x07a500<<32)
-	makePatch(seed, edited, 0xff00)
-	f.Add(seed)
-	f.Add([]byte{0xff, 0xff})
-	f.Fuzz(func(t *testing.T, data []byte) {
-		stored, got := make([]byte, page.Size), bytes.Clone(base)
-		copy(stored, data)
-		patch, err := trimPatch(stored)
-		if err != nil {
-			if !errors.Is(err, ErrCorrupt) {
-				t.Fatalf("unclassified error: %v", err)
-			}
-			return
-		}
-		if fits := applyPatch(got, patch); bytes.Equal(patch[2:patchHeader], seed[2:patchHeader]) && fits != bytes.Equal(got, edited) {
-			t.Fatalf("the patch %x fits: %v", patch, fits)
-		}
-	})
 }

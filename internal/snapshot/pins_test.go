@@ -1,41 +1,52 @@
 package snapshot
 
 import (
-	"context"
-	"fmt"
-	"math/rand/v2"
-	"runtime"
-	"slices"
-	"strings"
-	"sync"
-	"testing"
-	"testing/synctest"
-	"time"
+"context"
+"fmt"
+"math/rand/v2"
+"runtime"
+"slices"
+"strings"
+"sync"
+"testing"
+"testing/synctest"
+"time"
 
-	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/snapshot/blob"
-	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+
+
+"github.com/stet-run/stet/internal/base/spec"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/gc"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
+"github.com/stet-run/stet/internal/snapshot/fsck"
 )
+
+
 
 // branch forks an instance's newest generation, and starts the fork.
 func (a *instance) branch(t *testing.T) *instance {
-	h, err := a.repo.Fork(bg, a.id, 0, NewID(), spec.Actor{})
+	h, err := a.repo.Heads.Fork(bg, a.id, 0, format.NewID(), spec.Actor{})
 	must(t, err)
-	h, err = a.repo.Claim(bg, h, Owner{"n1", "l1"}, false)
+	h, err = a.repo.Heads.Claim(bg, h, heads.Owner{Node: "n1", Lease: "l1"}, false)
 	must(t, err)
 	fork := resume(t, a.repo, h, a.now)
 	fork.clock = a.clock
 	return fork
 }
 
+
 func isWhole(t *testing.T, a *instance) {
 	t.Helper()
-	report, err := a.repo.Check(bg, a.id)
+	report, err := fsck.New(a.repo.Packs, nil).Check(bg, a.id)
 	if must(t, err); len(report.Problems) > 0 {
 		t.Fatal(report.Problems)
 	}
 	headHolds(t, a.repo, a.id, a.now)
 }
+
 
 // Each step makes two forks, goes on with one, and removes the other and their parent.
 func TestALineOfForksStoresOnlyWhatItsLastOneReads(t *testing.T) {
@@ -52,20 +63,21 @@ func TestALineOfForksStoresOnlyWhatItsLastOneReads(t *testing.T) {
 		a = next
 	}
 	isWhole(t, a)
-	ancestors, err := repo.RemovedAncestors(bg, a.id)
-	if left := keys(t, store, dataRoot); err != nil || len(ancestors) > 4 || len(left) > 10 {
+	ancestors, err := repo.GC.RemovedAncestors(bg, a.id)
+	if left := keys(t, store, format.DataRoot); err != nil || len(ancestors) > 4 || len(left) > 10 {
 		t.Errorf("it has %d ancestors, and the store %d objects: %v", len(ancestors), len(left), err)
 	}
 	discardActor(t, repo, a.id)
 	storesNothing(t, repo)
 }
 
+
 func TestAForkThatJoinsARelayLateGetsTheWholeGeneration(t *testing.T) {
 	t.Parallel()
 	_, repo, a := newActor(t)
 	a.write("m", 0, 200, 1)
 	a.save(t)
-	direct := forkMany(t, repo, directPins)
+	direct := forkMany(t, repo, heads.DirectPins)
 	first := a.branch(t)
 	first.write("m", 0, 200, 3)
 	first.save(t)
@@ -78,6 +90,7 @@ func TestAForkThatJoinsARelayLateGetsTheWholeGeneration(t *testing.T) {
 	isWhole(t, late)
 }
 
+
 func TestSweepsThatRaceAndCrashTakeNothingFromAFamilyOfForks(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(12) {
@@ -86,6 +99,7 @@ func TestSweepsThatRaceAndCrashTakeNothingFromAFamilyOfForks(t *testing.T) {
 		})
 	}
 }
+
 
 func growFamily(t *testing.T, random *rand.Rand) {
 	store, repo, first := newActor(t)
@@ -101,7 +115,7 @@ func growFamily(t *testing.T, random *rand.Rand) {
 		living, all = append(living, fork), append(all, fork.id)
 		for len(living) > 1+random.IntN(3) {
 			i := random.IntN(len(living) - 1)
-			must(t, repo.Remove(bg, living[i].id))
+			must(t, repo.Heads.Remove(bg, living[i].id))
 			living = slices.Delete(living, i, i+1)
 		}
 		ctx, crash := context.WithCancel(bg)
@@ -119,7 +133,7 @@ func growFamily(t *testing.T, random *rand.Rand) {
 		})
 		var sweeps sync.WaitGroup
 		for _, id := range all {
-			sweeps.Go(func() { _ = repo.Sweep(ctx, id) }) // It may be cut short.
+			sweeps.Go(func() { _ = repo.GC.Sweep(ctx, id) }) // It may be cut short.
 		}
 		sweeps.Wait()
 		crash()
@@ -131,12 +145,13 @@ func growFamily(t *testing.T, random *rand.Rand) {
 	for _, a := range living {
 		discardActor(t, repo, a.id)
 	}
-	time.Sleep(2 * abandonedFork)
+	time.Sleep(2 * gc.AbandonedFork)
 	for _, id := range slices.Backward(all) {
-		must(t, repo.Sweep(bg, id))
+		must(t, repo.GC.Sweep(bg, id))
 	}
 	storesNothing(t, repo)
 }
+
 
 // line returns four actors, each a fork of the last. The last reads pages of the first, and none of the second's.
 func line(t *testing.T) (*blobtest.Memory, *Repo, []*instance) {
@@ -154,27 +169,30 @@ func line(t *testing.T) (*blobtest.Memory, *Repo, []*instance) {
 	return store, repo, all
 }
 
+
 // survivingHead is survivor for one head.
 func survivingHead(t *testing.T, store *blobtest.Memory, id string) (goBack func()) {
-	then, _, err := store.Get(bg, headPrefix+id)
+	then, _, err := store.Get(bg, format.HeadPrefix+id)
 	must(t, err)
 	return func() {
-		_, err := store.Put(bg, headPrefix+id, then, blob.Condition{})
+		_, err := store.Put(bg, format.HeadPrefix+id, then, blob.Condition{})
 		must(t, err)
 	}
 }
 
+
 // recoverAll takes the steps of a recovery in their order.
 func recoverAll(t *testing.T, repo *Repo, actors []*instance) {
-	name := NewID()
+	name := format.NewID()
 	for _, a := range actors {
-		_, err := repo.Mark(bg, a.id, name)
+		_, err := repo.Heads.Mark(bg, a.id, name)
 		must(t, err)
 	}
 	for _, a := range actors {
-		must(t, repo.Repin(bg, a.id, name))
+		must(t, repo.Recovery.Repin(bg, a.id, name))
 	}
 }
+
 
 // A sweep stands still at each of its steps in turn, while a recovery takes each set of heads back.
 func TestASweepThatOutlastsARecoveryTakesNothingFromAFork(t *testing.T) {
@@ -183,7 +201,7 @@ func TestASweepThatOutlastsARecoveryTakesNothingFromAFork(t *testing.T) {
 		for stall, reached := 1, true; reached; stall++ {
 			store, repo, all := line(t)
 			for _, a := range all[:3] {
-				must(t, repo.Remove(bg, a.id))
+				must(t, repo.Heads.Remove(bg, a.id))
 			}
 			var goBack []func()
 			for i, a := range all[:3] {
@@ -194,7 +212,7 @@ func TestASweepThatOutlastsARecoveryTakesNothingFromAFork(t *testing.T) {
 			steps := 0
 			reached = false
 			store.SetFault(func(op blobtest.Op, apply func() error) error {
-				if !strings.HasPrefix(op.Key, headPrefix) {
+				if !strings.HasPrefix(op.Key, format.HeadPrefix) {
 					return apply()
 				}
 				if steps++; steps == stall {
@@ -207,11 +225,11 @@ func TestASweepThatOutlastsARecoveryTakesNothingFromAFork(t *testing.T) {
 				}
 				return apply()
 			})
-			_ = repo.Sweep(bg, all[2].id) // It may be refused.
+			_ = repo.GC.Sweep(bg, all[2].id) // It may be refused.
 			store.SetFault(nil)
 			for range 2 {
 				for _, a := range slices.Backward(all[:3]) {
-					_ = repo.Sweep(bg, a.id) // A head that went back may name a manifest that is gone.
+					_ = repo.GC.Sweep(bg, a.id) // A head that went back may name a manifest that is gone.
 				}
 			}
 			if found := problems(t, repo, all[3].id); found != "" {
@@ -220,6 +238,7 @@ func TestASweepThatOutlastsARecoveryTakesNothingFromAFork(t *testing.T) {
 		}
 	}
 }
+
 
 // The sweep has found that the fork shares nothing any more, in a future that is lost.
 func TestAForkThatARecoveryTakesBackStaysWithItsParent(t *testing.T) {
@@ -230,18 +249,19 @@ func TestAForkThatARecoveryTakesBackStaysWithItsParent(t *testing.T) {
 	fork := a.branch(t)
 	discardActor(t, repo, a.id)
 	goBack := survivor(t, store, "")
-	must(t, repo.Remove(bg, fork.id))
+	must(t, repo.Heads.Remove(bg, fork.id))
 	store.SetFault(func(op blobtest.Op, apply func() error) error {
-		if op.Key == headPrefix+a.id {
+		if op.Key == format.HeadPrefix+a.id {
 			store.SetFault(nil)
 			goBack()
 			recoverAll(t, repo, []*instance{a, fork})
 		}
 		return apply()
 	})
-	_ = repo.Sweep(bg, fork.id) // It may be refused.
+	_ = repo.GC.Sweep(bg, fork.id) // It may be refused.
 	isWhole(t, fork)
 }
+
 
 // Whatever is whole after a recovery must stay so, whichever heads went back, and though older builds drop the bits of pins.
 func TestWhatARecoveryLeavesOfAFamilyOfForksStaysWhole(t *testing.T) {
@@ -254,6 +274,7 @@ func TestWhatARecoveryLeavesOfAFamilyOfForksStaysWhole(t *testing.T) {
 	}
 }
 
+
 func recoverFamily(t *testing.T, random *rand.Rand) {
 	store, repo, first := newActor(t)
 	first.write("0", 0, 20, 1)
@@ -261,14 +282,14 @@ func recoverFamily(t *testing.T, random *rand.Rand) {
 	living, all := []*instance{first}, []*instance{first}
 	removeOne := func(among int) {
 		i := random.IntN(among)
-		must(t, repo.Remove(bg, living[i].id))
+		must(t, repo.Heads.Remove(bg, living[i].id))
 		living = slices.Delete(living, i, i+1)
 	}
 	sweepSome := func() {
 		for _, i := range random.Perm(len(all)) {
 			switch random.IntN(8) {
 			case 0:
-				_, err := repo.update(bg, all[i].id, func(h *Head, _ bool) error {
+				_, err := repo.Heads.Update(bg, all[i].id, func(h *heads.Head, _ bool) error {
 					for i := range h.Pins {
 						h.Pins[i].Unread = nil
 					}
@@ -276,7 +297,7 @@ func recoverFamily(t *testing.T, random *rand.Rand) {
 				})
 				must(t, err)
 			case 1, 2, 3, 4:
-				_ = repo.Sweep(bg, all[i].id) // A head that went back may name a manifest that is gone.
+				_ = repo.GC.Sweep(bg, all[i].id) // A head that went back may name a manifest that is gone.
 			}
 		}
 	}
@@ -284,7 +305,7 @@ func recoverFamily(t *testing.T, random *rand.Rand) {
 	for step := range uint64(10) {
 		a := living[random.IntN(len(living))]
 		for range random.IntN(3) {
-			a.clock = a.clock.Add(KeepFor)
+			a.clock = a.clock.Add(heads.KeepFor)
 			a.write(fmt.Sprint(random.IntN(3)), 0, 20, 2*step+3)
 			a.save(t)
 		}
@@ -305,14 +326,14 @@ func recoverFamily(t *testing.T, random *rand.Rand) {
 	}
 	recoverAll(t, repo, all)
 	living = slices.DeleteFunc(slices.Clone(all), func(a *instance) bool {
-		h, err := repo.Head(bg, a.id)
+		h, err := repo.Heads.Get(bg, a.id)
 		must(t, err)
-		return h.State == Removed || problems(t, repo, a.id) != ""
+		return h.State == heads.Removed || problems(t, repo, a.id) != ""
 	})
 	for ; len(living) > 0; removeOne(len(living)) {
 		for range 3 {
 			sweepSome()
-			time.Sleep(abandonedFork)
+			time.Sleep(gc.AbandonedFork)
 		}
 		for _, a := range living {
 			if found := problems(t, repo, a.id); found != "" {
@@ -322,22 +343,23 @@ func recoverFamily(t *testing.T, random *rand.Rand) {
 	}
 }
 
+
 func TestACheckIsNotMisledByASweepThatShortensTheLine(t *testing.T) {
 	t.Parallel()
 	store, repo, all := line(t)
 	last := all[3].branch(t)
 	for _, a := range all[2:] {
-		must(t, repo.Remove(bg, a.id))
+		must(t, repo.Heads.Remove(bg, a.id))
 	}
 	store.SetFault(func(op blobtest.Op, apply func() error) error {
-		if op.Key == headPrefix+all[2].id {
+		if op.Key == format.HeadPrefix+all[2].id {
 			store.SetFault(nil)
-			must(t, repo.Sweep(bg, all[3].id))
+			must(t, repo.GC.Sweep(bg, all[3].id))
 		}
 		return apply()
 	})
 	isWhole(t, last)
-	if h, err := repo.Head(bg, all[3].id); err != nil || h.Parent != all[1].id {
+	if h, err := repo.Heads.Get(bg, all[3].id); err != nil || h.Parent != all[1].id {
 		t.Errorf("the line is as long as it was: %v", err)
 	}
 }

@@ -1,27 +1,34 @@
 package snapshot
 
 import (
-	"bytes"
-	"context"
-	"crypto/sha256"
-	"errors"
-	"fmt"
-	"io"
-	"maps"
-	"slices"
-	"strings"
-	"testing"
-	"testing/iotest"
-	"testing/synctest"
-	"time"
+"bytes"
+"context"
+"crypto/sha256"
+"errors"
+"fmt"
+"io"
+"maps"
+"slices"
+"strings"
+"testing"
+"testing/iotest"
+"testing/synctest"
+"time"
 
-	"pgregory.net/rapid"
+"pgregory.net/rapid"
 
-	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/snapshot/blob"
-	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/base/spec"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/heads"
+"github.com/stet-run/stet/internal/snapshot/images"
+
+"github.com/stet-run/stet/internal/snapshot/fsck"
 )
+
+
 
 // survivor returns a function that takes the keys under a prefix back to what they are now.
 func survivor(t failer, store *blobtest.Memory, prefix string) (goBack func()) {
@@ -40,26 +47,33 @@ func survivor(t failer, store *blobtest.Memory, prefix string) (goBack func()) {
 	}
 }
 
+
 func mark(t failer, repo *Repo, ids ...string) {
-	name := NewID()
+	name := format.NewID()
 	for _, id := range ids {
-		_, err := repo.Mark(bg, id, name)
-		must(t, errors.Join(err, repo.Repin(bg, id, name)))
+		_, err := repo.Heads.Mark(bg, id, name)
+		must(t, errors.Join(err, repo.Recovery.Repin(bg, id, name)))
 	}
 }
 
+
 func problems(t failer, repo *Repo, id string) string {
-	deep, err := repo.Check(bg, id)
-	must(t, err)
-	shallow, err := repo.Survey(bg, id)
+return problemsBy(t, fsck.New(repo.Packs, nil), id)
+}
+
+func problemsBy(t failer, checker *fsck.Checker, id string) string {
+deep, err := checker.Check(bg, id)
+must(t, err)
+shallow, err := checker.Survey(bg, id)
 	if must(t, err); len(deep.Problems) != len(shallow.Problems) || deep.Stuck != shallow.Stuck {
 		t.Fatalf("a check finds %+v, and a survey %+v", deep, shallow)
 	}
 	return strings.Join(deep.Problems, "\n")
 }
 
+
 // saveAgain does what a worker does: it writes anew the spaces that a commit says are lost.
-func (a *instance) saveAgain(t failer) Head {
+func (a *instance) saveAgain(t failer) heads.Head {
 	for range 3 {
 		h, err := a.commit(bg, CommitOptions{})
 		lost, ok := errors.AsType[*LostError](err)
@@ -75,8 +89,9 @@ func (a *instance) saveAgain(t failer) Head {
 		}
 	}
 	t.Fatalf("three cuts were not enough")
-	return Head{}
+	return heads.Head{}
 }
+
 
 // The writer's ledger is from a future that is lost, in which the surviving generation was garbage.
 func TestAWriterThatARecoveryHasFencedDeletesNothing(t *testing.T) {
@@ -96,16 +111,17 @@ func TestAWriterThatARecoveryHasFencedDeletesNothing(t *testing.T) {
 			}
 			must(t, a.findGarbage(bg))
 			goBack()
-			_, err := repo.Skip(bg, "a")
+			_, err := repo.Recovery.Skip(bg, "a")
 			must(t, err)
 			act(a)
 			headHolds(t, repo, "a", wanted)
-			if _, err := a.Audit(bg); !errors.Is(err, ErrFenced) {
+			if _, err := a.Audit(bg); !errors.Is(err, heads.ErrFenced) {
 				t.Errorf("its audit gives %v", err)
 			}
 		})
 	}
 }
+
 
 // The removal is lost, while the sweep that followed it has listed the keys and read the tombstone.
 func TestASweepStopsAtARecovery(t *testing.T) {
@@ -113,7 +129,7 @@ func TestASweepStopsAtARecovery(t *testing.T) {
 	a.write("m", 0, 8, 1)
 	a.save(t)
 	goBack := survivor(t, store, "")
-	must(t, repo.Remove(bg, "a"))
+	must(t, repo.Heads.Remove(bg, "a"))
 	reads := 0
 	store.SetFault(func(op blobtest.Op, apply func() error) error {
 		if op.Verb == "list" {
@@ -126,11 +142,12 @@ func TestASweepStopsAtARecovery(t *testing.T) {
 		}
 		return apply()
 	})
-	if err := repo.Sweep(bg, "a"); err == nil {
+	if err := repo.GC.Sweep(bg, "a"); err == nil {
 		t.Error("the sweep went on")
 	}
 	headHolds(t, repo, "a", a.now)
 }
+
 
 // A labelled commit lands unanswered, and its writer finds it in the head of a later epoch, which has rolled back.
 func TestAFencedWriterCollectsNothingThatARollbackKeeps(t *testing.T) {
@@ -142,11 +159,11 @@ func TestAFencedWriterCollectsNothingThatARollbackKeeps(t *testing.T) {
 	var successor *instance
 	onceOnHead(store, func(apply func() error) error {
 		must(t, apply())
-		h, err := repo.Takeover(bg, "a", old.Head().Owner, Owner{})
+		h, err := repo.Heads.Takeover(bg, "a", old.Head().Owner, heads.Owner{})
 		must(t, err)
-		_, err = repo.Rollback(bg, h, target)
+		_, err = repo.Heads.Rollback(bg, h, target)
 		must(t, err)
-		h, err = repo.Takeover(bg, "a", Owner{}, second)
+		h, err = repo.Heads.Takeover(bg, "a", heads.Owner{}, second)
 		must(t, err)
 		successor = resume(t, repo, h, wanted)
 		successor.clock = time.Now().Add(time.Minute)
@@ -163,6 +180,7 @@ func TestAFencedWriterCollectsNothingThatARollbackKeeps(t *testing.T) {
 	}
 	headHolds(t, repo, "a", successor.now)
 }
+
 
 func TestWhatIsAcknowledgedAfterARecoveryIsWhole(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -181,7 +199,7 @@ func TestWhatIsAcknowledgedAfterARecoveryIsWhole(t *testing.T) {
 			}
 		}
 		lose := func() {
-			for _, key := range keys(t, store, dataPrefix("a")) {
+			for _, key := range keys(t, store, format.DataPrefix("a")) {
 				if rapid.IntRange(0, 3).Draw(t, "fate") == 0 {
 					must(t, store.Delete(bg, key))
 				}
@@ -209,29 +227,31 @@ func TestWhatIsAcknowledgedAfterARecoveryIsWhole(t *testing.T) {
 	})
 }
 
+
 // A cache may let an instance start from a generation that the store no longer has whole.
 func TestANewWriterDoesNotBuildOnWhatARecoveryHasLost(t *testing.T) {
 	store, repo, a := newActor(t)
 	a.write("m", 0, 3000, 1)
 	h := a.save(t)
-	all := keys(t, store, dataPrefix("a"))
+	all := keys(t, store, format.DataPrefix("a"))
 	mark(t, repo, "a")
-	_, err := repo.Fork(bg, "a", 0, "child", spec.Actor{})
+	_, err := repo.Heads.Fork(bg, "a", 0, "child", spec.Actor{})
 	must(t, err)
 	must(t, store.Delete(bg, all[slices.IndexFunc(all, func(key string) bool { return key != h.Latest().Manifest.Key })]))
-	for id, from := range map[string]Owner{"a": h.Owner, "child": {}} {
-		h, err := repo.Takeover(bg, id, from, second)
+	for id, from := range map[string]heads.Owner{"a": h.Owner, "child": {}} {
+		h, err := repo.Heads.Takeover(bg, id, from, second)
 		must(t, err)
 		b := resume(t, repo, h, a.now)
 		u, err := b.upload(bg)
 		must(t, err)
-		if err := b.Vet(bg, u, nil); !errors.Is(err, ErrNotCommitted) {
+		if err := b.Vet(bg, u, nil); !errors.Is(err, heads.ErrNotCommitted) {
 			t.Errorf("%s: vetting gives %v", id, err)
 		}
 		b.saveAgain(t)
 		headHolds(t, repo, id, a.now)
 	}
 }
+
 
 func TestACommitAfterARecoveryStoresItsOtherNeedsAgain(t *testing.T) {
 	_, repo, a := newActor(t)
@@ -242,17 +262,18 @@ func TestACommitAfterARecoveryStoresItsOtherNeedsAgain(t *testing.T) {
 			mark(t, repo, "a")
 			failure = io.EOF
 		}
-		if _, err := a.commit(bg, opts); calls != want || errors.Is(err, ErrNotCommitted) != (failure != nil) {
+		if _, err := a.commit(bg, opts); calls != want || errors.Is(err, heads.ErrNotCommitted) != (failure != nil) {
 			t.Fatalf("commit %d: %d calls, and %v", i, calls, err)
 		}
 	}
 }
 
+
 func TestAnInstanceThatIsAheadOfItsHeadCanCatchUp(t *testing.T) {
 	store, repo, a := newActor(t)
 	a.write("m", 0, 8, 1)
 	a.save(t)
-	goBack, c := survivor(t, store, headPrefix), a.collector()
+	goBack, c := survivor(t, store, format.HeadPrefix), a.collector()
 	for i := range uint64(20) {
 		a.write("m", 0, 8, 3+i)
 		a.save(t)
@@ -260,7 +281,7 @@ func TestAnInstanceThatIsAheadOfItsHeadCanCatchUp(t *testing.T) {
 	}
 	goBack()
 	mark(t, repo, "a")
-	_, err := repo.CatchUp(bg, "a", 1, 21)
+	_, err := repo.Recovery.CatchUp(bg, "a", 1, 21)
 	must(t, err)
 	if whole, err := a.Audit(bg); whole || err != nil {
 		t.Fatalf("its audit gives %v, %v", whole, err)
@@ -272,19 +293,21 @@ func TestAnInstanceThatIsAheadOfItsHeadCanCatchUp(t *testing.T) {
 	headHolds(t, repo, "a", a.now)
 }
 
+
 func TestSkipMovesPastTheNumbersOfAHeadThatHadNoGeneration(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { // Its clock adds nothing.
 		_, repo, _ := newActor(t)
-		h, err := repo.Skip(bg, "a")
+		h, err := repo.Recovery.Skip(bg, "a")
 		must(t, err)
-		h, err = repo.Takeover(bg, "a", h.Owner, second)
+		h, err = repo.Heads.Takeover(bg, "a", h.Owner, second)
 		must(t, err)
 		a := resume(t, repo, h, model{})
-		if first, next := a.save(t).Generation, a.save(t).Generation; first != Skipped+1 || next != first+1 {
+		if first, next := a.save(t).Generation, a.save(t).Generation; first != heads.Skipped+1 || next != first+1 {
 			t.Fatalf("it committed generations %d and %d", first, next)
 		}
 	})
 }
+
 
 // The grandchild reads objects of both its ancestors.
 func TestARecoveryPutsLostPinsBack(t *testing.T) {
@@ -293,16 +316,16 @@ func TestARecoveryPutsLostPinsBack(t *testing.T) {
 			store, repo, a := newActor(t)
 			a.write("m", 0, 8, 1)
 			a.save(t)
-			goBack := map[string]func(){"a": survivor(t, store, headPrefix+"a"), "the child's head": survivor(t, store, headPrefix+"child")}
-			_, err := repo.Fork(bg, "a", 0, "child", spec.Actor{})
+			goBack := map[string]func(){"a": survivor(t, store, format.HeadPrefix+"a"), "the child's head": survivor(t, store, format.HeadPrefix+"child")}
+			_, err := repo.Heads.Fork(bg, "a", 0, "child", spec.Actor{})
 			must(t, err)
-			h, err := repo.Takeover(bg, "child", Owner{}, second)
+			h, err := repo.Heads.Takeover(bg, "child", heads.Owner{}, second)
 			must(t, err)
 			child := resume(t, repo, h, a.now)
 			child.write("m", 8, 8, 3)
 			child.save(t)
-			goBack["child"] = survivor(t, store, headPrefix+"child")
-			_, err = repo.Fork(bg, "child", 0, "grandchild", spec.Actor{})
+			goBack["child"] = survivor(t, store, format.HeadPrefix+"child")
+			_, err = repo.Heads.Fork(bg, "child", 0, "grandchild", spec.Actor{})
 			must(t, err)
 			if got := problems(t, repo, "grandchild"); got != "" {
 				t.Fatal(got)
@@ -314,7 +337,7 @@ func TestARecoveryPutsLostPinsBack(t *testing.T) {
 			}
 			mark(t, repo, "grandchild")
 			for _, id := range []string{"child", "a"} {
-				must(t, errors.Join(repo.Remove(bg, id), repo.Sweep(bg, id)))
+				must(t, errors.Join(repo.Heads.Remove(bg, id), repo.GC.Sweep(bg, id)))
 			}
 			headHolds(t, repo, "grandchild", child.now)
 			if got := problems(t, repo, "grandchild"); got != "" {
@@ -324,42 +347,46 @@ func TestARecoveryPutsLostPinsBack(t *testing.T) {
 	}
 }
 
+
 func putHostFile(t failer, repo *Repo, content []byte) (hash string) {
 	hash = fmt.Sprintf("%x", sha256.Sum256(content))
-	must(t, repo.PutHostFile(bg, hash, func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(content)), nil }))
+	must(t, repo.Packs.PutHostFile(bg, hash, func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(content)), nil }))
 	return hash
 }
+
 
 func TestAHostFileThatHasLostAPartIsReportedAndStoredAgain(t *testing.T) {
 	store, repo, a := newActor(t)
 	a.save(t)
 	content := bytes.Repeat([]byte("file"), 3<<20)
 	hash, sound := putHostFile(t, repo, content), putHostFile(t, repo, nil)
-	repo = repo.WithHostFiles(func([]byte) (map[string]string, error) {
+	checker := fsck.New(repo.Packs, func([]byte) (map[string]string, error) {
 		return map[string]string{hash: "/bin/big", sound: "/empty"}, nil
 	})
-	must(t, errors.Join(store.Delete(bg, hostFilePrefix(hash)+"1"), repo.DropBrokenHostFiles(bg)))
-	if got := problems(t, repo, "a"); !strings.Contains(got, "host file /bin/big") {
+	must(t, errors.Join(store.Delete(bg, format.HostFilePrefix(hash)+"1"), repo.Packs.DropBrokenHostFiles(bg)))
+	if got := problemsBy(t, checker, "a"); !strings.Contains(got, "host file /bin/big") {
 		t.Fatalf("a check finds %q", got)
 	}
 	putHostFile(t, repo, content)
+	if got := problemsBy(t, checker, "a"); got != "" {
+		t.Fatal(got)
+	}
+}
+
+
+func TestACheckCoversTheSeed(t *testing.T) {
+	repo := NewRepo(blobtest.NewMemory())
+	_, err := repo.Heads.Create(bg, "a", spec.Actor{Seeded: true}, heads.Owner{})
+	must(t, err)
+	if got := problems(t, repo, "a"); !strings.Contains(got, "copied files") {
+		t.Fatalf("a check finds %q", got)
+	}
+	must(t, repo.Packs.PutSeed(bg, "a", strings.NewReader("archive")))
 	if got := problems(t, repo, "a"); got != "" {
 		t.Fatal(got)
 	}
 }
 
-func TestACheckCoversTheSeed(t *testing.T) {
-	repo := NewRepo(blobtest.NewMemory())
-	_, err := repo.Create(bg, "a", spec.Actor{Seeded: true}, Owner{})
-	must(t, err)
-	if got := problems(t, repo, "a"); !strings.Contains(got, "copied files") {
-		t.Fatalf("a check finds %q", got)
-	}
-	must(t, repo.PutSeed(bg, "a", strings.NewReader("archive")))
-	if got := problems(t, repo, "a"); got != "" {
-		t.Fatal(got)
-	}
-}
 
 func TestACheckGoesOnPastWhatItCannotRead(t *testing.T) {
 	store, repo, a := newActor(t)
@@ -374,11 +401,12 @@ func TestACheckGoesOnPastWhatItCannotRead(t *testing.T) {
 		}
 		return apply()
 	})
-	r, err := repo.Check(bg, "a")
+	r, err := fsck.New(repo.Packs, nil).Check(bg, "a")
 	if must(t, err); r.Generations != 2 || len(r.Problems) != 1 || !strings.Contains(r.Problems[0], "generation 1: cannot be read") {
 		t.Fatalf("got %+v", r)
 	}
 }
+
 
 // An upgrade replaces the file on one worker while another stores it. Only the end of a reading tells.
 func TestAFailedUploadWritesNoWrongPartOfAHostFile(t *testing.T) {
@@ -394,7 +422,7 @@ func TestAFailedUploadWritesNoWrongPartOfAHostFile(t *testing.T) {
 			}
 			return all
 		}
-		_ = repo.PutHostFile(bg, hash, func() (io.ReadCloser, error) {
+		_ = repo.Packs.PutHostFile(bg, hash, func() (io.ReadCloser, error) {
 			putHostFile(t, repo, old)
 			stored = objects()
 			if opens++; opens <= replacedAt {
@@ -408,41 +436,43 @@ func TestAFailedUploadWritesNoWrongPartOfAHostFile(t *testing.T) {
 	}
 }
 
+
 func TestCollectionGoesOnPastManifestsThatARecoveryHasLost(t *testing.T) {
 	store, repo, a := newActor(t)
 	a.write("m", 0, 8, 1)
 	h, err := a.commit(bg, CommitOptions{Name: "lost"})
 	must(t, err)
-	_, err = repo.Fork(bg, "a", 0, "child", spec.Actor{})
+	_, err = repo.Heads.Fork(bg, "a", 0, "child", spec.Actor{})
 	must(t, errors.Join(err, store.Delete(bg, h.Latest().Manifest.Key)))
 	mark(t, repo, "a", "child")
 	for c, i := a.collector(), uint64(0); i < 40; i++ {
 		a.write("m", 0, 8, 3+i)
 		a.saveAgain(t)
-		must(t, errors.Join(c.collect(bg), a.Sweep(bg), repo.Sweep(bg, "a")))
+		must(t, errors.Join(c.collect(bg), a.Sweep(bg), repo.GC.Sweep(bg, "a")))
 	}
-	if left := keys(t, store, dataPrefix("a")); len(left) > 20 {
+	if left := keys(t, store, format.DataPrefix("a")); len(left) > 20 {
 		t.Errorf("%d packs are left", len(left))
 	}
 	headHolds(t, repo, "a", a.now)
 }
 
+
 func TestNothingIsAcknowledgedOnAnImageThatARecoveryHasLost(t *testing.T) {
 	store := blobtest.NewMemory()
-	repo, images := NewRepo(store), map[string]ImageEntry{}
+	repo, entries := NewRepo(store), map[string]images.Entry{}
 	for _, id := range []string{"broken", "sound"} {
 		var err error
-		images[id], err = repo.PutImage(bg, "", Image{ID: id}, page.Change{Space: "s", Written: span(0, 1), Data: pages{0: 1}})
+		entries[id], err = repo.PutImage(bg, "", images.Image{ID: id}, page.Change{Space: "s", Written: span(0, 1), Data: pages{0: 1}})
 		must(t, err)
 	}
-	must(t, store.Delete(bg, images["broken"].Manifest.Key))
-	dropped, err := repo.DropBrokenImages(bg)
+	must(t, store.Delete(bg, entries["broken"].Manifest.Key))
+	dropped, err := repo.Images.DropBroken(bg)
 	must(t, err)
-	if left, err := repo.Images(bg, ""); !slices.Equal(dropped, []string{"broken"}) || len(left) != 1 || left[0].ID != "sound" {
+	if left, err := repo.Images.List(bg, ""); !slices.Equal(dropped, []string{"broken"}) || len(left) != 1 || left[0].ID != "sound" {
 		t.Errorf("%v were dropped, and %v are left: %v", dropped, left, err)
 	}
-	for id, e := range images {
-		h, err := repo.Create(bg, id, spec.Actor{Image: e.ID + "/" + e.Build}, second)
+	for id, e := range entries {
+		h, err := repo.Heads.Create(bg, id, spec.Actor{Image: e.ID + "/" + e.Build}, second)
 		must(t, err)
 		a := resume(t, repo, h, model{})
 		mark(t, repo, id)
@@ -452,23 +482,24 @@ func TestNothingIsAcknowledgedOnAnImageThatARecoveryHasLost(t *testing.T) {
 	}
 }
 
+
 func TestNoRollbackOrForkStartsFromWhatARecoveryHasLost(t *testing.T) {
 	t.Parallel()
 	store, repo, a := newActor(t)
 	must(t, a.grow(20))
-	h, err := repo.Mark(bg, "a", "recovery")
+	h, err := repo.Heads.Mark(bg, "a", "recovery")
 	must(t, err)
-	_, target, err := repo.PrepareRollback(bg, "a", h.Generation)
+	_, target, err := repo.Heads.PrepareRollback(bg, "a", h.Generation)
 	must(t, err)
-	_, err = repo.Fork(bg, "a", h.Generation, "sound", spec.Actor{})
+	_, err = repo.Heads.Fork(bg, "a", h.Generation, "sound", spec.Actor{})
 	must(t, err)
-	m, err := repo.manifest(bg, target.Manifest)
+	m, err := repo.Packs.Manifest(bg, target.Manifest)
 	must(t, err)
-	must(t, store.Delete(bg, slices.Min(m.reads(target.Manifest)))) // The first pack has only pages.
-	if _, _, err := repo.PrepareRollback(bg, "a", h.Generation); !errors.Is(err, blob.ErrNotFound) {
+	must(t, store.Delete(bg, slices.Min(m.Reads(target.Manifest)))) // The first pack has only pages.
+	if _, _, err := repo.Heads.PrepareRollback(bg, "a", h.Generation); !errors.Is(err, blob.ErrNotFound) {
 		t.Fatalf("without a pack: %v", err)
 	}
-	if _, err := repo.Fork(bg, "a", h.Generation, "child", spec.Actor{}); !errors.Is(err, blob.ErrNotFound) {
+	if _, err := repo.Heads.Fork(bg, "a", h.Generation, "child", spec.Actor{}); !errors.Is(err, blob.ErrNotFound) {
 		t.Fatalf("a fork without a pack: %v", err)
 	}
 }

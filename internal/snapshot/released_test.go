@@ -1,16 +1,23 @@
 package snapshot
 
 import (
-	"archive/zip"
-	"encoding/json"
-	"io/fs"
-	"strings"
-	"testing"
+"archive/zip"
+"encoding/json"
+"io/fs"
+"strings"
+"testing"
 
-	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/snapshot/blob"
-	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+
+
+"github.com/stet-run/stet/internal/base/spec"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
+"github.com/stet-run/stet/internal/snapshot/fsck"
 )
+
+
 
 // releasedBucket returns a bucket that commit ddd961b wrote, and the model of each kept
 // generation by actor. Never write it again with later code.
@@ -36,21 +43,22 @@ func releasedBucket(t *testing.T) (*blobtest.Memory, map[string]map[uint64]model
 	return store, models
 }
 
+
 // keepsExactly fails unless each actor keeps the generations of its models, and no others.
 func keepsExactly(t *testing.T, repo *Repo, models map[string]map[uint64]model) {
 	t.Helper()
 	for id, want := range models {
-		must(t, repo.Sweep(bg, id))
-		h, err := repo.Head(bg, id)
+		must(t, repo.GC.Sweep(bg, id))
+		h, err := repo.Heads.Get(bg, id)
 		must(t, err)
-		report, err := repo.Check(bg, id)
+		report, err := fsck.New(repo.Packs, nil).Check(bg, id)
 		must(t, err)
 		if h.Spec.Name != id || report.Generations != len(want) || len(report.Problems) > 0 {
 			t.Fatalf("%s, named %q, should keep %d generations: %+v", id, h.Spec.Name, len(want), report)
 		}
 		for _, k := range h.Kept {
 			must(t, differs(repo, k.Manifest, want[k.Generation]))
-			g, err := repo.Open(bg, k.Manifest)
+			g, err := repo.Packs.Open(bg, k.Manifest)
 			if must(t, err); string(g.State) != "state" {
 				t.Fatalf("%s, generation %d has the state %q", id, k.Generation, g.State)
 			}
@@ -58,29 +66,31 @@ func keepsExactly(t *testing.T, repo *Repo, models map[string]map[uint64]model) 
 	}
 }
 
+
 func TestTheReleasedFormatOpensWhole(t *testing.T) {
 	store, models := releasedBucket(t)
 	repo := NewRepo(store)
 	keepsExactly(t, repo, models)
 
 	var seed, library strings.Builder
-	must(t, repo.GetSeed(bg, "c", &seed))
-	must(t, repo.GetHostFile(bg, "hash", &library))
+	must(t, repo.Packs.GetSeed(bg, "c", &seed))
+	must(t, repo.Packs.GetHostFile(bg, "hash", &library))
 	if seed.String() != "an archive" || library.String() != "a library" {
 		t.Errorf("the seed is %q and the host file %q", &seed, &library)
 	}
 	a, b := headHolds(t, repo, "a", models["a"][60]), headHolds(t, repo, "b", models["b"][32])
-	if a.Kept[0].Name != "early" || !a.heldBy(Owner{"n1", "l1"}, 1) || len(a.Pins) != 1 || b.Parent != "a" || b.State != Suspended {
+	if a.Kept[0].Name != "early" || !a.HeldBy(heads.Owner{Node: "n1", Lease: "l1"}, 1) || len(a.Pins) != 1 || b.Parent != "a" || b.State != heads.Suspended {
 		t.Errorf("the heads are %+v and %+v", a, b)
 	}
 }
 
+
 func TestActorsOfTheReleasedFormatCarryOn(t *testing.T) {
 	store, models := releasedBucket(t)
 	repo := NewRepo(store)
-	_, err := repo.Fork(bg, "a", 4, "d", spec.Actor{Name: "d"})
+	_, err := repo.Heads.Fork(bg, "a", 4, "d", spec.Actor{Name: "d"})
 	must(t, err)
-	h, err := repo.Takeover(bg, "a", Owner{"n1", "l1"}, second)
+	h, err := repo.Heads.Takeover(bg, "a", heads.Owner{Node: "n1", Lease: "l1"}, second)
 	must(t, err)
 	a := resume(t, repo, h, models["a"][60])
 	a.clock = h.Latest().CutAt

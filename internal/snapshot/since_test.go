@@ -1,19 +1,23 @@
 package snapshot
 
 import (
-	"bytes"
-	"testing"
+"bytes"
+"testing"
 
-	"pgregory.net/rapid"
+"pgregory.net/rapid"
 
-	"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/snapshot/packstore"
+
 )
+
+
 
 func TestSinceNamesEveryPageThatDiffers(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		_, repo, a := newActor(t)
-		commit := func() (*Generation, pages) {
-			g, err := repo.Open(bg, a.save(t).Latest().Manifest)
+		commit := func() (*packstore.Generation, pages) {
+			g, err := repo.Packs.Open(bg, a.save(t).Latest().Manifest)
 			must(t, err)
 			return g, a.now.clone()["x"]
 		}
@@ -38,7 +42,7 @@ func TestSinceNamesEveryPageThatDiffers(t *testing.T) {
 					t.Fatalf("the page at %#x went from %#x to %#x, and Since gives %x", off, was, is, named)
 				}
 			}
-			if again, err := repo.Open(bg, a.Head().Latest().Manifest); err != nil || len(again.Since(g, "x")) > 0 {
+			if again, err := repo.Packs.Open(bg, a.Head().Latest().Manifest); err != nil || len(again.Since(g, "x")) > 0 {
 				t.Fatal("a generation differs from itself:", err)
 			}
 			if rapid.Bool().Draw(t, "catch up") {

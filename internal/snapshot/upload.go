@@ -1,27 +1,38 @@
 package snapshot
 
 import (
-	"cmp"
-	"context"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"math"
-	"slices"
-	"time"
+"bytes"
+"cmp"
+"context"
+"encoding/json"
+"errors"
+"fmt"
+"maps"
+"math"
+"slices"
+"sort"
+"time"
 
-	"golang.org/x/sync/errgroup"
+"github.com/minio/minlz"
+"github.com/zeebo/xxh3"
+"golang.org/x/sync/errgroup"
 
-	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/version"
-	"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/base/version"
+"github.com/stet-run/stet/internal/base/wallclock"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
 )
+
+
 
 // A Cut is the content of a new generation.
 type Cut struct {
 	State     []byte
 	Needs     json.RawMessage
-	Footprint Footprint
+	Footprint format.Footprint
 	At        time.Time
 	// Name is the one that its commit will give it.
 	Name string
@@ -29,11 +40,12 @@ type Cut struct {
 	Changes []page.Change
 	// Patchable returns how many bytes of a space may be watched for changes that fit in a patch.
 	Patchable func(space string) uint64
-	// Defer lets a small generation be stored by its commit, in one call, which may then fail with [ErrNotCommitted].
+	// Defer lets a small generation be stored by its commit, in one call, which may then fail with [heads.ErrNotCommitted].
 	Defer bool
 	// Beside, if not nil, is given each pack while that is being stored. See [Cache.Add].
 	Beside func(ctx context.Context, key string, pack []byte)
 }
+
 
 // Stats is what a generation cost.
 type Stats struct {
@@ -45,6 +57,7 @@ type Stats struct {
 	GrownBytes uint64
 }
 
+
 // An Upload is a generation that is not yet committed. It is durable, unless its cut was deferred.
 type Upload struct {
 	Stats
@@ -52,21 +65,22 @@ type Upload struct {
 	Generation uint64
 
 	next *baseline
-	ref  Ref
+	ref  format.Ref
 	// deferred holds its one pack, if that has not been stored.
 	deferred blob.Commit
 	// compaction is the one that it takes up, or nil.
 	compaction *compaction
 }
 
+
 // A baseline is a generation as its writer knows it: what the next cut's changes are against.
 type baseline struct {
-	manifest manifest
-	layers   []layer
-	index    index
+	manifest format.Manifest
+	layers   []format.Layer
+	index    format.Index
 	// weight and largest are zero in the one that the writer began with.
 	// Largest is the most stored bytes that its pages or an earlier one's have taken.
-	weight  weight
+	weight  format.Weight
 	largest int64
 	// granted is the size that its successor may have however full the store is, or 0 if that is yet to be decided.
 	granted int64
@@ -74,13 +88,14 @@ type baseline struct {
 	refused allowance
 }
 
+
 // Upload stores cut as the successor of the last committed generation.
 // After an error nothing has changed, and the next cut must include this one's changes,
-// and after a [*LostError] also the pages that it names. [ErrFenced] means that the actor has another owner.
+// and after a [*LostError] also the pages that it names. [heads.ErrFenced] means that the actor has another owner.
 func (w *Writer) Upload(ctx context.Context, cut Cut) (u *Upload, err error) {
 	w.mu.Lock()
-	base, number, lost := w.base, w.head.next(), w.lost
-	cut.Defer = cut.Defer && !w.troubled && w.repo.store.Group(headPrefix+w.id) != blob.NoGroup
+	base, number, lost := w.base, w.head.NextGeneration(), w.lost
+	cut.Defer = cut.Defer && !w.troubled && w.repo.store.Group(format.HeadPrefix+w.id) != blob.NoGroup
 	w.mu.Unlock()
 	if len(lost) > 0 {
 		if base, err = base.without(lost, cut.Changes); err != nil {
@@ -115,6 +130,7 @@ func (w *Writer) Upload(ctx context.Context, cut Cut) (u *Upload, err error) {
 	return u, nil
 }
 
+
 // withPacker returns once all that fill has added to a packer is durable. After an error no upload is under way.
 func (w *Writer) withPacker(ctx context.Context, forCut bool, fill func(*packer) error) (*packer, error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -133,10 +149,11 @@ func (w *Writer) withPacker(ctx context.Context, forCut bool, fill func(*packer)
 		w.abandon(p)
 	}
 	if errors.Is(err, blob.ErrNotOwner) {
-		err = fmt.Errorf("%w: %w", ErrFenced, err)
+		err = fmt.Errorf("%w: %w", heads.ErrFenced, err)
 	}
 	return p, err
 }
+
 
 // firstCause prefers the failure that ended ctx to the errors that followed from it.
 func firstCause(ctx context.Context, err error) error {
@@ -146,13 +163,14 @@ func firstCause(ctx context.Context, err error) error {
 	return err
 }
 
+
 // addChanges packs the pages of a cut, and returns the layer that takes old to it.
-func (w *Writer) addChanges(p *packer, old index, cut Cut) (index, error) {
+func (w *Writer) addChanges(p *packer, old format.Index, cut Cut) (format.Index, error) {
 	w.prints = printsFor(w.prints, cut)
 	var work errgroup.Group
 	work.SetLimit(parallelFrames)
 	for _, c := range cut.Changes {
-		in := input{name: c.Space, data: c.Data, bases: old[c.Space], patches: old[patchPrefix+c.Space], prints: w.prints[c.Space]}
+		in := input{name: c.Space, data: c.Data, bases: old[c.Space], patches: old[format.PatchPrefix+c.Space], prints: w.prints[c.Space]}
 		p.addPages(&work, in, c.Written)
 		if c.Written.Len() > ownPack && work.Wait() == nil {
 			p.flushOver(ownPack)
@@ -165,8 +183,9 @@ func (w *Writer) addChanges(p *packer, old index, cut Cut) (index, error) {
 	for name, s := range w.prints {
 		s.trim(gone[name])
 	}
-	return withLoans(old, gone.under(p.takeIndex(), false), cut.Changes), nil
+	return withLoans(old, gone.Under(p.takeIndex(), false), cut.Changes), nil
 }
+
 
 // pack adds the pages, then the records, of the generation that follows base.
 func (w *Writer) pack(p *packer, base *baseline, number uint64, cut Cut) (*Upload, error) {
@@ -175,27 +194,27 @@ func (w *Writer) pack(p *packer, base *baseline, number uint64, cut Cut) (*Uploa
 		return nil, err
 	}
 	p.allowed = nil // Records are not held against an actor.
-	next := &baseline{index: base.index.under(change, true)}
+	next := &baseline{index: base.index.Under(change, true)}
 	dirty, c := len(base.layers), w.readyCompaction()
 	if c != nil {
 		moved := c.layer(next.index)
-		change, next.index = change.under(moved, false), next.index.under(moved, true)
-		if i := slices.IndexFunc(base.layers, func(l layer) bool { return c.victims[l.ref.Key] }); i >= 0 {
+		change, next.index = change.Under(moved, false), next.index.Under(moved, true)
+		if i := slices.IndexFunc(base.layers, func(l format.Layer) bool { return c.victims[l.Ref.Key] }); i >= 0 {
 			dirty = i
 		}
 	}
 	next.weight = base.weightUnder(change)
-	next.layers = stack(base.layers, change, dirty)
+	next.layers = format.Stack(base.layers, change, dirty)
 
-	m := manifest{Version: version.Record.Stamp(version.Oldest), Generation: number, CutAt: cut.At, Needs: cut.Needs, Footprint: cut.Footprint, Packs: map[string]packInfo{}}
+	m := format.Manifest{Version: version.Record.Stamp(version.Oldest), Generation: number, CutAt: cut.At, Needs: cut.Needs, Footprint: cut.Footprint, Packs: map[string]format.PackInfo{}}
 	for i := range next.layers {
 		l := &next.layers[i]
-		if l.ref == (Ref{}) {
-			if l.ref, err = p.addRecord(l.index.columns()); err != nil {
+		if l.Ref == (format.Ref{}) {
+			if l.Ref, err = p.addRecord(l.Index.Columns()); err != nil {
 				return nil, err
 			}
 		}
-		m.Layers = append(m.Layers, l.ref)
+		m.Layers = append(m.Layers, l.Ref)
 	}
 	if m.State, err = p.addRecord(cut.State); err != nil {
 		return nil, err
@@ -203,25 +222,26 @@ func (w *Writer) pack(p *packer, base *baseline, number uint64, cut Cut) (*Uploa
 	for key := range next.live() {
 		m.Packs[key] = base.manifest.Packs[key]
 		if c != nil && c.sizes[key] > 0 {
-			m.Packs[key] = packInfo{Size: c.sizes[key], Generation: number}
+			m.Packs[key] = format.PackInfo{Size: c.sizes[key], Generation: number}
 		}
 	}
 	for key, size := range p.sizes {
-		m.Packs[key] = packInfo{Size: size, Generation: number}
+		m.Packs[key] = format.PackInfo{Size: size, Generation: number}
 	}
 	next.manifest = m
 	ref, err := p.addRecord(m)
 	largest := base.largest
 	if largest == 0 { // It is the generation that the writer began with.
-		largest = weightOf(base.index).stored
+		largest = format.WeightOf(base.index).Stored
 	}
-	next.largest = max(next.weight.stored, largest)
+	next.largest = max(next.weight.Stored, largest)
 	p.stats.GrownBytes = min(uint64(next.largest-largest), p.stats.StoredBytes)
 	return &Upload{Stats: p.stats, Generation: number, next: next, ref: ref, compaction: c}, err
 }
 
+
 // discards returns a layer that marks absent what changes take out of old.
-func discards(old index, changes []page.Change) index {
+func discards(old format.Index, changes []page.Change) format.Index {
 	gone := make(map[string]page.Ranges, len(old))
 	for name := range old {
 		gone[name] = page.All()
@@ -231,13 +251,42 @@ func discards(old index, changes []page.Change) index {
 			c.Discarded = page.All()
 		}
 		gone[c.Space] = c.Discarded.Subtract(c.Written)
-		gone[patchPrefix+c.Space] = gone[c.Space]
+		gone[format.PatchPrefix+c.Space] = gone[c.Space]
 	}
-	x := index{}
+	x := format.Index{}
 	for name, ranges := range gone {
-		for _, r := range old[name].within(ranges).ranges() {
-			x[name] = append(x[name], extent{Range: r, frame: absent})
+		for _, r := range old[name].Within(ranges).Ranges() {
+			x[name] = append(x[name], format.Extent{Range: r, Frame: format.Absent})
 		}
 	}
 	return x
+}
+
+
+func (w *Writer) codec() format.Codec {
+	if w.image {
+		return format.ZstdFrame
+	}
+	return format.MinlzFrame
+}
+
+
+// weightUnder returns the weight of g's index with change laid over it, in time that follows the change.
+func (g *baseline) weightUnder(change format.Index) format.Weight {
+	w := g.weight
+	if w.Packs = maps.Clone(w.Packs); w.Packs == nil {
+		w = format.WeightOf(g.index)
+	}
+	for name, s := range change {
+		w.Add(g.index[name].Within(s.Ranges()), -1)
+		w.Add(s, 1)
+	}
+	return w
+}
+
+
+// Kept returns the generation that u becomes if it is committed. Another node can open it before that.
+func (u *Upload) Kept() heads.Kept {
+	at := u.next.manifest.CutAt
+	return heads.Kept{Generation: u.Generation, CutAt: at, Lag: wallclock.Lag(at), Manifest: u.ref}
 }

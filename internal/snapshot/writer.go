@@ -1,17 +1,25 @@
 package snapshot
 
 import (
-	"context"
-	"errors"
-	"fmt"
-	"strconv"
-	"sync"
-	"sync/atomic"
-	"time"
+"context"
+"errors"
+"fmt"
+"strconv"
+"sync"
+"sync/atomic"
+"time"
 
-	"github.com/stet-run/stet/internal/base/wallclock"
-	"github.com/stet-run/stet/internal/snapshot/blob"
+
+
+"github.com/stet-run/stet/internal/base/wallclock"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/heads"
+"github.com/stet-run/stet/internal/snapshot/packstore"
+
 )
+
+
 
 // A Writer commits the generations of one instance of an actor. Upload, Commit and Audit
 // take turns on one goroutine; its other methods may run beside them.
@@ -36,7 +44,7 @@ type Writer struct {
 	prints map[string]*prints
 
 	mu     sync.Mutex // guards the fields below
-	head   tagged
+	head   heads.Tagged
 	base   *baseline
 	ledger packLedger
 	// troubled says that the last commit failed. The next upload is then not deferred, so that it fails rather than waits.
@@ -50,64 +58,49 @@ type Writer struct {
 	compaction *compaction
 
 	sweeping sync.Mutex
-	pinned   map[Ref][]string // the keys that each pin reaches; guarded by sweeping
+	pinned   map[format.Ref][]string // the keys that each pin reaches; guarded by sweeping
 }
+
 
 // NewWriter starts committing for the owner and epoch in h. It also returns the
 // generation that the head names now, which the first cut's changes must be against.
-// It returns [ErrFenced] if the head has moved to another owner or epoch.
-func (r *Repo) NewWriter(ctx context.Context, h Head) (*Writer, *Generation, error) {
-	return r.newWriter(ctx, h, func(cur Head) Ref { return cur.Latest().Manifest })
+// It returns [heads.ErrFenced] if the head has moved to another owner or epoch.
+func (r *Repo) NewWriter(ctx context.Context, h heads.Head) (*Writer, *packstore.Generation, error) {
+	return r.newWriter(ctx, h, func(cur heads.Head) format.Ref { return cur.Latest().Manifest })
 }
 
+
 // NewWriterOfAll is NewWriter for a head whose generation cannot be opened. The first cut's changes must be against nothing.
-func (r *Repo) NewWriterOfAll(ctx context.Context, h Head) (*Writer, error) {
-	w, _, err := r.newWriter(ctx, h, func(Head) Ref { return Ref{} })
+func (r *Repo) NewWriterOfAll(ctx context.Context, h heads.Head) (*Writer, error) {
+	w, _, err := r.newWriter(ctx, h, func(heads.Head) format.Ref { return format.Ref{} })
 	return w, err
 }
 
-func (r *Repo) newWriter(ctx context.Context, h Head, from func(Head) Ref) (*Writer, *Generation, error) {
-	cur, err := r.existing(ctx, h.ID)
+
+func (r *Repo) newWriter(ctx context.Context, h heads.Head, from func(heads.Head) format.Ref) (*Writer, *packstore.Generation, error) {
+	cur, err := r.Heads.Existing(ctx, h.ID)
 	if err != nil {
 		return nil, nil, err
 	}
-	if !cur.heldBy(h.Owner, h.Epoch) {
-		return nil, nil, ErrFenced
+	if !cur.HeldBy(h.Owner, h.Epoch) {
+		return nil, nil, heads.ErrFenced
 	}
-	g, err := r.Open(ctx, from(cur.Head))
+	g, err := r.Packs.Open(ctx, from(cur.Head))
 	if err != nil {
 		return nil, nil, err
 	}
-	base := baseline{manifest: g.manifest, layers: g.layers, index: g.index}
-	prefix := fmt.Sprintf("%s%d-%s-", dataPrefix(h.ID), h.Epoch, NewID()[:12])
+	base := baseline{manifest: g.Manifest, layers: g.Layers, index: g.Index}
+	prefix := fmt.Sprintf("%s%d-%s-", format.DataPrefix(h.ID), h.Epoch, format.NewID()[:12])
 	ledger := packLedger{issued: map[string]bool{}, untidy: cur.Generation > 0 || cur.Epoch > 1 || cur.Spec.Seeded}
 	return &Writer{repo: r, id: h.ID, epoch: h.Epoch, prefix: prefix, collectNow: make(chan struct{}, 1), zero: time.Now().Add(-cur.Ran), head: cur, base: &base, ledger: ledger}, g, nil
 }
 
-// Reclaim swaps the head of an instance that is still alive on node to.Node over to
-// the lease in to, keeping its epoch. The instance's writer carries on, but a swap that
-// a dead one left in flight can no longer land. It returns [ErrFenced] if the actor was taken over.
-func (r *Repo) Reclaim(ctx context.Context, id string, epoch uint64, to Owner) (Head, error) {
-	return r.update(ctx, id, func(h *Head, _ bool) error {
-		if !h.heldBy(Owner{Node: to.Node, Lease: h.Owner.Lease}, epoch) {
-			return ErrFenced
-		}
-		if h.Owner = to; h.StopNote != nil && time.Now().After(h.StopNote.Until) {
-			h.StopNote = nil
-		}
-		return nil
-	})
-}
-
-func (h Head) heldBy(owner Owner, epoch uint64) bool {
-	return h.State == Active && h.Owner == owner && h.Epoch == epoch
-}
 
 // newKey names a pack of a cut, or else of a compaction. A key that is to be beside the head
 // skips serials until it falls in the head's group, so that one call can commit both.
 func (w *Writer) newKey(forCut, beside bool) string {
 	key := w.prefix + strconv.FormatUint(w.serial.Add(1), 10)
-	for group := w.repo.store.Group(headPrefix + w.id); beside && group != blob.NoGroup && w.repo.store.Group(key) != group; {
+	for group := w.repo.store.Group(format.HeadPrefix + w.id); beside && group != blob.NoGroup && w.repo.store.Group(key) != group; {
 		key = w.prefix + strconv.FormatUint(w.serial.Add(1), 10)
 	}
 	w.mu.Lock()
@@ -116,12 +109,14 @@ func (w *Writer) newKey(forCut, beside bool) string {
 	return key
 }
 
+
 // Head returns the head as the writer last saw it.
-func (w *Writer) Head() Head {
+func (w *Writer) Head() heads.Head {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.head.Head
 }
+
 
 // CommitOptions say what else changes in the swap that commits a generation.
 type CommitOptions struct {
@@ -130,8 +125,8 @@ type CommitOptions struct {
 	// Hold lists older generations that must stay, such as one still being fetched.
 	Hold []uint64
 	// Handover, if not nil, gives the actor to that owner, or suspends it for the zero Owner.
-	Handover *Owner
-	// Accepts says that this owner has promised a [Repo.Accept] before it runs the actor.
+	Handover *heads.Owner
+	// Accepts says that this owner has promised a [heads.Table.Accept] before it runs the actor.
 	Accepts bool
 	// ExitCode, if not nil, ends the actor.
 	ExitCode *int
@@ -139,11 +134,12 @@ type CommitOptions struct {
 	Again func(context.Context) error
 }
 
+
 // Commit makes u the actor's newest generation, and returns once that is durable.
-// It waits out a store's outage. After any error but [ErrNotCommitted] the writer is of no further use:
-// [ErrFenced] means that the actor has another owner, and any other that ctx ended
+// It waits out a store's outage. After any error but [heads.ErrNotCommitted] the writer is of no further use:
+// [heads.ErrFenced] means that the actor has another owner, and any other that ctx ended
 // and the commit may still land.
-func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (Head, error) {
+func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (heads.Head, error) {
 	m, mine := u.next.manifest, u.Kept()
 	mine.Name, mine.Final = opts.Name, opts.ExitCode != nil
 	w.mu.Lock()
@@ -151,54 +147,54 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (Hea
 	with.Drop = w.takeGarbageBesideLocked()
 	w.mu.Unlock()
 	if len(with.Drop) > 0 {
-		with.Guard = w.repo.guard(with.Drop[0], w.repo.knownRecovery())
+		with.Guard = w.repo.Recovery.Guard(with.Drop[0], w.repo.Recovery.Known())
 	}
 	short := w.short.Load()
-	change := func(h *Head, _ bool) error {
-		switch landed := h.has(mine); {
+	change := func(h *heads.Head, _ bool) error {
+		switch landed := h.Has(mine); {
 		// Only this node can change the lease without raising the epoch, so the epoch decides.
-		case !landed && (!w.owns(*h) || h.next() != mine.Generation):
-			return ErrFenced
+		case !landed && (!w.owns(*h) || h.NextGeneration() != mine.Generation):
+			return heads.ErrFenced
 		case h.Recovery != audited:
 			return errRecovered
 		case landed:
-			return errDone
+			return heads.ErrDone
 		}
-		h.push(mine)
-		h.retire(opts.Hold)
+		h.Push(mine)
+		h.Retire(opts.Hold)
 		if short {
-			h.shed(wallclock.Now(), opts.Hold)
+			h.Shed(wallclock.Now(), opts.Hold)
 		}
 		h.Needs, h.Footprint, h.Ran = m.Needs, m.Footprint, time.Since(w.zero)
 		switch {
 		case opts.ExitCode != nil:
-			h.Owner, h.State, h.ExitCode = Owner{}, Exited, *opts.ExitCode
+			h.Owner, h.State, h.ExitCode = heads.Owner{}, heads.Exited, *opts.ExitCode
 		case opts.Handover != nil:
-			h.handOver(*opts.Handover)
+			h.HandOver(*opts.Handover)
 			h.Unrun = opts.Accepts
 		}
 		return nil
 	}
-	cur, err := w.repo.swapWith(ctx, cur, with, w.Stalled, change)
+	cur, err := w.repo.Heads.SwapWith(ctx, cur, with, w.Stalled, change)
 	var lost map[string]bool
 	for errors.Is(err, errRecovered) {
 		with.Drop = nil
 		w.markUntidy()
-		if lost, err = w.auditUpload(ctx, cur.Head, u, cur.has(mine), opts.Again); err == nil {
+		if lost, err = w.auditUpload(ctx, cur.Head, u, cur.Has(mine), opts.Again); err == nil {
 			audited = cur.Recovery
-			cur, err = w.repo.swapWith(ctx, cur, with, w.Stalled, change)
-		} else if opts.Handover != nil && errors.Is(err, ErrNotCommitted) {
+			cur, err = w.repo.Heads.SwapWith(ctx, cur, with, w.Stalled, change)
+		} else if opts.Handover != nil && errors.Is(err, heads.ErrNotCommitted) {
 			cur, err = w.void(ctx, cur, mine, err)
 		}
 	}
-	if errors.Is(err, ErrFenced) {
+	if errors.Is(err, heads.ErrFenced) {
 		cur, err = w.fenced(ctx, cur)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.troubled = errors.Is(err, ErrNotCommitted)
+	w.troubled = errors.Is(err, heads.ErrNotCommitted)
 	switch {
-	case err == nil || w.troubled && cur.has(mine): // One that has landed is the base, even if it cannot be acknowledged.
+	case err == nil || w.troubled && cur.Has(mine): // One that has landed is the base, even if it cannot be acknowledged.
 		w.supersedeLocked(u)
 		w.adoptLocked(cur)
 		w.base, w.lost = u.next, lost
@@ -220,20 +216,27 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (Hea
 	return cur.Head, nil
 }
 
-// fenced returns [ErrFenced] for a head that the writer cannot commit to. One that has lost the writer's commits
+
+// fenced returns [heads.ErrFenced] for a head that the writer cannot commit to. One that has lost the writer's commits
 // is first moved past their numbers, which nobody else may remember.
-func (w *Writer) fenced(ctx context.Context, cur tagged) (tagged, error) {
-	cur, err := w.repo.pass(ctx, cur, w.Stalled, Numbers{Epoch: w.epoch, Generation: w.Head().Generation})
-	return cur, errors.Join(ErrFenced, err)
+func (w *Writer) fenced(ctx context.Context, cur heads.Tagged) (heads.Tagged, error) {
+	cur, err := w.repo.Recovery.SkipIfBehind(ctx, cur, w.Stalled, heads.Numbers{Epoch: w.epoch, Generation: w.Head().Generation})
+	return cur, errors.Join(heads.ErrFenced, err)
 }
 
+
 // owns reports whether the writer's instance is the one that may commit to h.
-func (w *Writer) owns(h Head) bool { return h.owned() && h.Epoch == w.epoch }
+func (w *Writer) owns(h heads.Head) bool { return h.Owned() && h.Epoch == w.epoch }
+
 
 // adoptLocked makes h the writer's head. What was garbage before a recovery may be needed after it, and a compaction's packs may be gone.
-func (w *Writer) adoptLocked(h tagged) {
+func (w *Writer) adoptLocked(h heads.Tagged) {
 	if h.Recovery != w.head.Recovery {
 		w.ledger.garbage, w.ledger.untidy, w.compaction = nil, true, nil
 	}
 	w.head = h
 }
+
+
+// ErrVoid comes with an [heads.ErrNotCommitted] from a handover whose swap has not landed, and that nobody can make any more.
+var ErrVoid = errors.New("not committed")

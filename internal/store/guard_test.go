@@ -1,19 +1,25 @@
 package store
 
 import (
-	"errors"
-	"testing"
+"errors"
+"testing"
 
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/blob"
-	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+
+
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+"github.com/stet-run/stet/internal/snapshot/recovery"
+
 )
+
+
 
 func TestAGuardStopsOnlyTheDeletionsThatNameAnotherValue(t *testing.T) {
 	t.Parallel()
 	c, ctx := startCluster(t, 3), t.Context()
 	s := c.committer(c.all()...)
-	key, guard := blobtest.Beside(s, "head", "pack"), blobtest.Beside(s, "head", snapshot.GuardPrefix)
+	key, guard := blobtest.Beside(s, "head", "pack"), blobtest.Beside(s, "head", recovery.GuardPrefix)
 	deletes := func(commit blob.Commit, value string, want error) bool {
 		must(s.Put(ctx, key, []byte("x"), blob.Condition{}))
 		commit.Drop, commit.Guard = []string{key}, blob.Guard{Key: guard, Value: value}

@@ -1,25 +1,33 @@
 package store
 
 import (
-	"errors"
-	"io"
-	"strings"
-	"testing"
-	"time"
+"errors"
+"io"
+"strings"
+"testing"
+"time"
 
-	"github.com/stet-run/stet/internal/base/pki"
-	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/blob"
+
+
+"github.com/stet-run/stet/internal/base/pki"
+"github.com/stet-run/stet/internal/base/spec"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
 )
+
+
 
 // A keyedCluster holds workers to their own actors. Its actor "a" is that of the worker "owner".
 type keyedCluster struct {
 	*cluster
 	key   pki.StoreKey
 	admin blob.Store
-	head  snapshot.Head
+	head  heads.Head
 }
+
 
 func startKeyedCluster(t *testing.T, nodes int) keyedCluster {
 	c := keyedCluster{cluster: newCluster(t, nodes), key: pki.NewStoreKey()}
@@ -29,10 +37,11 @@ func startKeyedCluster(t *testing.T, nodes int) keyedCluster {
 	}
 	c.waitReady()
 	c.admin = c.clientWith(c.key)
-	c.head = must(snapshot.NewRepo(c.admin).Create(t.Context(), "a", spec.Actor{Name: "a"}, snapshot.Owner{Node: "owner", Lease: "1"}))
-	must(c.admin.Put(t.Context(), snapshot.ConfinedKey, nil, blob.Condition{}))
+	c.head = must(snapshot.NewRepo(c.admin).Heads.Create(t.Context(), "a", spec.Actor{Name: "a"}, heads.Owner{Node: "owner", Lease: "1"}))
+	must(c.admin.Put(t.Context(), heads.ConfinedKey, nil, blob.Condition{}))
 	return c
 }
+
 
 func (c keyedCluster) clientWith(key pki.StoreKey) blob.Store {
 	cfg := c.clientConfig(0)
@@ -47,6 +56,7 @@ func (c keyedCluster) clientWith(key pki.StoreKey) blob.Store {
 	return s
 }
 
+
 // beside returns a key with that prefix which a commit can carry with a head.
 func beside(s blob.Store, head, prefix string) string {
 	for s.Group(prefix) != s.Group(head) {
@@ -55,12 +65,13 @@ func beside(s blob.Store, head, prefix string) string {
 	return prefix
 }
 
+
 // The client's node lacks some groups, and has to ask for their heads.
 func TestAWorkersKeyChangesNoOtherWorkersActor(t *testing.T) {
 	t.Parallel()
 	c, ctx := startKeyedCluster(t, 5), t.Context()
 	owner, other := c.clientWith(c.key.ForWorker("owner")), c.clientWith(c.key.ForWorker("other"))
-	must(snapshot.NewRepo(c.admin).Create(ctx, "b", spec.Actor{Name: "b"}, snapshot.Owner{Node: "other", Lease: "1"}))
+	must(snapshot.NewRepo(c.admin).Heads.Create(ctx, "b", spec.Actor{Name: "b"}, heads.Owner{Node: "other", Lease: "1"}))
 	pack, x := beside(other, "heads/b", "data/a/1"), []byte("x")
 	must(owner.Put(ctx, pack, []byte("pack"), blob.Condition{}))
 	head, tag, err := other.Get(ctx, "heads/a")
@@ -102,41 +113,43 @@ func TestAWorkersKeyChangesNoOtherWorkersActor(t *testing.T) {
 	}
 }
 
+
 func TestAWorkerTakesAHeadOnlyWithItsGrant(t *testing.T) {
 	t.Parallel()
 	c, ctx := startKeyedCluster(t, 3), t.Context()
-	leader, to := c.key.ForController("leader"), snapshot.Owner{Node: "other", Lease: "1"}
+	leader, to := c.key.ForController("leader"), heads.Owner{Node: "other", Lease: "1"}
 	owner, other := snapshot.NewRepo(c.clientWith(c.key.ForWorker("owner"))), snapshot.NewRepo(c.clientWith(c.key.ForWorker("other")))
 	writer, _, err := owner.NewWriter(ctx, c.head)
 	writer = must(writer, err)
-	seen, text := c.head, snapshot.GrantText("a", c.head.Token, "other")
+	seen, text := c.head, heads.GrantText("a", c.head.Token, "other")
 	for whose, grant := range map[string]string{
 		"no":               "",
 		"its own":          c.key.ForWorker("other").Grant(text),
 		"a made-up":        pki.StoreKey{Access: leader.Access, Secret: "guess"}.Grant(text),
-		"another worker's": leader.Grant(snapshot.GrantText("a", seen.Token, "third")),
-		"another actor's":  leader.Grant(snapshot.GrantText("b", seen.Token, "other")),
-		"an earlier":       leader.Grant(snapshot.GrantText("a", "earlier", "other")),
+		"another worker's": leader.Grant(heads.GrantText("a", seen.Token, "third")),
+		"another actor's":  leader.Grant(heads.GrantText("b", seen.Token, "other")),
+		"an earlier":       leader.Grant(heads.GrantText("a", "earlier", "other")),
 	} {
 		seen.Grant = grant
-		if _, err := other.Claim(ctx, seen, to, false); !errors.Is(err, blob.ErrNotOwner) {
+		if _, err := other.Heads.Claim(ctx, seen, to, false); !errors.Is(err, blob.ErrNotOwner) {
 			t.Fatalf("a claim with %s grant gave %v", whose, err)
 		}
 	}
 	// A new spec leaves the grant valid, and makes the head too large for a commit.
-	must(snapshot.NewRepo(c.admin).Respec(ctx, "a", func(h snapshot.Head) (spec.Actor, error) {
+	must(snapshot.NewRepo(c.admin).Heads.Respec(ctx, "a", func(h heads.Head) (spec.Actor, error) {
 		h.Spec.Args = []string{strings.Repeat("x", blob.MaxCarried)}
 		return h.Spec, nil
 	}))
 	seen.Grant = leader.Grant(text)
-	taken := must(other.Claim(ctx, seen, to, false))
-	if h := must(other.Reclaim(ctx, "a", taken.Epoch, to)); h.Grant != "" {
+	taken := must(other.Heads.Claim(ctx, seen, to, false))
+	if h := must(other.Heads.Reclaim(ctx, "a", taken.Epoch, to)); h.Grant != "" {
 		t.Error("a later head has kept the grant")
 	}
-	if _, err := writer.Upload(ctx, snapshot.Cut{At: time.Now()}); !errors.Is(err, snapshot.ErrFenced) {
+	if _, err := writer.Upload(ctx, snapshot.Cut{At: time.Now()}); !errors.Is(err, heads.ErrFenced) {
 		t.Errorf("the last owner's upload gave %v", err)
 	}
 }
+
 
 func TestARepeatedHandoverGetsTheFirstAnswer(t *testing.T) {
 	t.Parallel()
@@ -158,6 +171,7 @@ func TestARepeatedHandoverGetsTheFirstAnswer(t *testing.T) {
 	})
 }
 
+
 func TestAWorkerChangesNoWholeHostFileOrImage(t *testing.T) {
 	t.Parallel()
 	c, ctx := startKeyedCluster(t, 3), t.Context()
@@ -173,13 +187,14 @@ func TestAWorkerChangesNoWholeHostFileOrImage(t *testing.T) {
 	}
 	repo, content := snapshot.NewRepo(worker), func() (io.ReadCloser, error) { return io.NopCloser(strings.NewReader("x")), nil }
 	overtaken := func() (io.ReadCloser, error) {
-		must(0, repo.PutHostFile(ctx, "raced", content))
+		must(0, repo.Packs.PutHostFile(ctx, "raced", content))
 		return content()
 	}
-	if err := repo.PutHostFile(ctx, "raced", overtaken); err != nil {
+	if err := repo.Packs.PutHostFile(ctx, "raced", overtaken); err != nil {
 		t.Errorf("the second to store a host file failed: %v", err)
 	}
 }
+
 
 // A controller would apply its edits to the actor that the content names.
 func TestAHeadThatNamesAnotherActorIsDamaged(t *testing.T) {
@@ -187,27 +202,28 @@ func TestAHeadThatNamesAnotherActorIsDamaged(t *testing.T) {
 	c, ctx := startKeyedCluster(t, 3), t.Context()
 	head, _, err := c.admin.Get(ctx, "heads/a")
 	must(c.admin.Put(ctx, "heads/b", must(head, err), blob.Condition{}))
-	if _, err := snapshot.NewRepo(c.admin).Head(ctx, "b"); !errors.Is(err, snapshot.ErrCorrupt) {
+	if _, err := snapshot.NewRepo(c.admin).Heads.Get(ctx, "b"); !errors.Is(err, format.ErrCorrupt) {
 		t.Errorf("reading it gave %v", err)
 	}
 }
+
 
 func TestAForkLetsGoOfAnotherWorkersActorThroughTheSweeper(t *testing.T) {
 	t.Parallel()
 	c, ctx, now := startKeyedCluster(t, 3), t.Context(), time.Now()
 	admin := snapshot.NewRepo(c.admin)
-	commit := func(h snapshot.Head, minutes ...time.Duration) *snapshot.Writer {
-		w, _, err := snapshot.NewRepo(c.clientWith(c.key.ForWorker(h.Owner.Node))).WithSweeper(admin.Sweep).NewWriter(ctx, h)
+	commit := func(h heads.Head, minutes ...time.Duration) *snapshot.Writer {
+		w, _, err := snapshot.NewRepo(c.clientWith(c.key.ForWorker(h.Owner.Node))).WithSweeper(admin.GC.Sweep).NewWriter(ctx, h)
 		for _, m := range minutes {
 			must(must(w, err).Commit(ctx, must(w.Upload(ctx, snapshot.Cut{At: now.Add(m * time.Minute)})), snapshot.CommitOptions{}))
 		}
 		return w
 	}
 	commit(c.head, 0)
-	must(admin.Fork(ctx, "a", 0, "b", spec.Actor{Name: "b"}))
-	fork := must(admin.Takeover(ctx, "b", snapshot.Owner{}, snapshot.Owner{Node: "other", Lease: "1"}))
+	must(admin.Heads.Fork(ctx, "a", 0, "b", spec.Actor{Name: "b"}))
+	fork := must(admin.Heads.Takeover(ctx, "b", heads.Owner{}, heads.Owner{Node: "other", Lease: "1"}))
 	must(0, commit(fork, 1, 3).Sweep(ctx))
-	if a, b := must(admin.Head(ctx, "a")), must(admin.Head(ctx, "b")); len(a.Pins) > 0 || b.Parent != "" {
+	if a, b := must(admin.Heads.Get(ctx, "a")), must(admin.Heads.Get(ctx, "b")); len(a.Pins) > 0 || b.Parent != "" {
 		t.Errorf("the pins are %v, and the fork's parent is %q", a.Pins, b.Parent)
 	}
 }

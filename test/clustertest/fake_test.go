@@ -1,42 +1,50 @@
 package clustertest
 
 import (
-	"bytes"
-	"cmp"
-	"context"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"io"
-	"net"
-	"net/http"
-	"os"
-	"path/filepath"
-	"strconv"
-	"strings"
-	"sync"
-	"sync/atomic"
-	"syscall"
-	"time"
+"bytes"
+"cmp"
+"context"
+"encoding/json"
+"errors"
+"fmt"
+"io"
+"net"
+"net/http"
+"os"
+"path/filepath"
+"strconv"
+"strings"
+"sync"
+"sync/atomic"
+"syscall"
+"time"
 
-	"github.com/stet-run/stet/internal/base/pidns"
-	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/engine"
-	"github.com/stet-run/stet/internal/engine/sockets"
-	"github.com/stet-run/stet/internal/node/actor"
-	"github.com/stet-run/stet/internal/node/command"
-	"github.com/stet-run/stet/internal/node/life"
-	"github.com/stet-run/stet/internal/node/worker"
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/outlog"
+
+
+"github.com/stet-run/stet/internal/base/pidns"
+"github.com/stet-run/stet/internal/base/spec"
+"github.com/stet-run/stet/internal/base/timers"
+"github.com/stet-run/stet/internal/engine"
+"github.com/stet-run/stet/internal/engine/sockets"
+"github.com/stet-run/stet/internal/node/actor"
+"github.com/stet-run/stet/internal/node/command"
+"github.com/stet-run/stet/internal/node/life"
+"github.com/stet-run/stet/internal/node/worker"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/heads"
+"github.com/stet-run/stet/internal/snapshot/outlog"
+
 )
+
+
 
 // The ports of a fake actor. Nothing listens on any other.
 const (
 	httpPort = 80
 	echoPort = 7
 )
+
 
 // A fakeHost runs fake actors, which commit for real.
 type fakeHost struct {
@@ -75,14 +83,19 @@ type fakeHost struct {
 	leases sync.Map
 }
 
+
 func (h *fakeHost) Disk() (size, spare int64) { return 0, 0 }
+
 func (h *fakeHost) CPU() (f engine.Features)  { return f }
+
 func (h *fakeHost) Extend(lease string, deadline time.Duration) error {
 	h.deadlines.Store(lease, deadline)
 	return nil
 }
 
+
 func (h *fakeHost) Reprieve(id string, deadline time.Duration) error { return h.Extend(id, deadline) }
+
 
 func (h *fakeHost) Deadline(id string) (latest time.Duration) {
 	if lease, admitted := h.leases.Load(id); admitted {
@@ -95,20 +108,24 @@ func (h *fakeHost) Deadline(id string) (latest time.Duration) {
 	return latest
 }
 
+
 func (h *fakeHost) Note() string {
 	note, _ := h.note.Load().(string)
 	return note
 }
+
 
 func (h *fakeHost) SetNote(note string) error {
 	h.note.Store(note)
 	return nil
 }
 
+
 func (h *fakeHost) Admitted(id, lease string) bool {
 	admitted, _ := h.leases.Load(id)
 	return admitted == lease
 }
+
 
 func (h *fakeHost) Detach() error {
 	h.detaching.Lock()
@@ -116,10 +133,12 @@ func (h *fakeHost) Detach() error {
 	return nil
 }
 
+
 func (in *fakeInstance) Settle(context.Context) {
 	in.host.loading.Lock()
 	defer in.host.loading.Unlock()
 }
+
 
 func (h *fakeHost) Recover(context.Context) (found []worker.Instance, _ error) {
 	h.mu.Lock()
@@ -132,10 +151,12 @@ func (h *fakeHost) Recover(context.Context) (found []worker.Instance, _ error) {
 	return found, nil
 }
 
+
 func (h *fakeHost) all() []worker.Instance {
 	found, _ := h.Recover(context.Background())
 	return found
 }
+
 
 // fakeState is all that a fake actor remembers.
 type fakeState struct {
@@ -143,6 +164,7 @@ type fakeState struct {
 	SeedSize int
 	Sessions map[string]*fakeSession
 }
+
 
 type fakeInstance struct {
 	host *fakeHost
@@ -166,6 +188,7 @@ type fakeInstance struct {
 	state fakeState
 }
 
+
 func (h *fakeHost) Rebuild(ctx context.Context, plan life.Plan) (worker.Instance, error) {
 	head := plan.Head
 	head.Epoch, head.Generation = plan.Epoch, plan.From.Generation
@@ -183,14 +206,14 @@ func (h *fakeHost) Rebuild(ctx context.Context, plan life.Plan) (worker.Instance
 	if _, cursed := h.cursed.Load(head.ID); cursed || h.broken.Load() {
 		return nil, errors.New("the disk is on fire")
 	}
-	saved, err := h.repo.Open(ctx, plan.From.Manifest)
+	saved, err := h.repo.Packs.Open(ctx, plan.From.Manifest)
 	if err != nil {
 		return nil, err
 	}
 	in := &fakeInstance{host: h, plan: plan, opened: make(chan struct{}), exited: make(chan int, 1), state: fakeState{Sessions: map[string]*fakeSession{}}}
 	in.ctx, in.end = context.WithCancelCause(context.Background())
 	for space, t := range map[string]**outlog.Log{outlog.LogSpace: &in.logs, outlog.EventSpace: &in.events} {
-		if *t, err = outlog.Open(filepath.Join(h.dir, snapshot.NewID()), 1<<20); err != nil {
+		if *t, err = outlog.Open(filepath.Join(h.dir, format.NewID()), 1<<20); err != nil {
 			return nil, err
 		}
 		if err := (*t).Load(ctx, saved.Space(space)); err != nil {
@@ -201,7 +224,7 @@ func (h *fakeHost) Rebuild(ctx context.Context, plan life.Plan) (worker.Instance
 		err = json.Unmarshal(saved.State, &in.state)
 	} else if head.Spec.Seeded {
 		var seed bytes.Buffer
-		err = h.repo.GetSeed(ctx, head.ID, &seed)
+		err = h.repo.Packs.GetSeed(ctx, head.ID, &seed)
 		in.state.SeedSize = seed.Len()
 	}
 	if err = errors.Join(err, in.events.AppendEvent(outlog.Event{Kind: "start", Message: fmt.Sprint("epoch ", head.Epoch)})); err != nil {
@@ -230,13 +253,21 @@ func (h *fakeHost) Rebuild(ctx context.Context, plan life.Plan) (worker.Instance
 	return in, nil
 }
 
+
 func (in *fakeInstance) ID() string            { return in.plan.Head.ID }
+
 func (in *fakeInstance) Spec() spec.Actor      { return in.plan.Head.Spec }
+
 func (in *fakeInstance) Logs() *outlog.Log     { return in.logs }
+
 func (in *fakeInstance) Events() *outlog.Log   { return in.events }
+
 func (in *fakeInstance) Done() <-chan struct{} { return in.ctx.Done() }
+
 func (in *fakeInstance) Err() error            { return context.Cause(in.ctx) }
+
 func (in *fakeInstance) Exited() <-chan int    { return in.exited }
+
 
 func (in *fakeInstance) Status() actor.Status {
 	now := in.plan.From
@@ -252,11 +283,13 @@ func (in *fakeInstance) Status() actor.Status {
 	}
 }
 
+
 // A fakeCut is uploaded, and keeps its actor stopped until it is closed.
 type fakeCut struct {
 	*snapshot.Upload
 	close func(committed bool)
 }
+
 
 func (in *fakeInstance) cut(ctx context.Context, last bool) (*fakeCut, error) {
 	if in.host.unsavable.Load() {
@@ -289,6 +322,7 @@ func (in *fakeInstance) cut(ctx context.Context, last bool) (*fakeCut, error) {
 	return c, nil
 }
 
+
 func (in *fakeInstance) save(ctx context.Context, opts snapshot.CommitOptions) (uint64, error) {
 	c, err := in.cut(ctx, opts.ExitCode != nil)
 	if err != nil {
@@ -301,6 +335,7 @@ func (in *fakeInstance) save(ctx context.Context, opts snapshot.CommitOptions) (
 	return c.Generation, err
 }
 
+
 func (in *fakeInstance) Checkpoint(ctx context.Context, name string) (uint64, error) {
 	if wait := in.host.beforeCheckpoint.Swap(nil); wait != nil {
 		(*wait)()
@@ -308,9 +343,13 @@ func (in *fakeInstance) Checkpoint(ctx context.Context, name string) (uint64, er
 	return in.save(ctx, snapshot.CommitOptions{Name: name})
 }
 
+
 func (in *fakeInstance) Arrived() []sockets.End   { return nil }
+
 func (in *fakeInstance) NetNS() (*os.File, error) { return nil, errors.ErrUnsupported }
+
 func (in *fakeInstance) Rehearsal() bool          { return false }
+
 
 func (in *fakeInstance) Round(ctx context.Context, _ bool, _ actor.Beside) error {
 	in.departing.Store(true)
@@ -322,6 +361,7 @@ func (in *fakeInstance) Round(ctx context.Context, _ bool, _ actor.Beside) error
 	return nil
 }
 
+
 // Carry holds its caller to the real one's rule.
 func (in *fakeInstance) Carry(*sockets.Carry) {
 	if !in.departing.Load() {
@@ -329,12 +369,14 @@ func (in *fakeInstance) Carry(*sockets.Carry) {
 	}
 }
 
+
 func (in *fakeInstance) Fence(context.Context) error {
 	in.host.leases.Delete(in.ID())
 	return nil
 }
 
-func (in *fakeInstance) Cut(ctx context.Context, quiet func(), _ actor.Beside) (kept snapshot.Kept, err error) {
+
+func (in *fakeInstance) Cut(ctx context.Context, quiet func(), _ actor.Beside) (kept heads.Kept, err error) {
 	quiet()
 	if in.last, err = in.cut(ctx, true); err != nil {
 		return kept, err
@@ -342,10 +384,11 @@ func (in *fakeInstance) Cut(ctx context.Context, quiet func(), _ actor.Beside) (
 	return in.last.Kept(), nil
 }
 
-func (in *fakeInstance) Commit(ctx context.Context, to snapshot.Owner, accepts bool) (snapshot.Head, error) {
+
+func (in *fakeInstance) Commit(ctx context.Context, to heads.Owner, accepts bool) (heads.Head, error) {
 	head, err := in.writer.Commit(ctx, in.last.Upload, snapshot.CommitOptions{Handover: &to, Accepts: accepts})
 	if errors.Is(context.Cause(ctx), actor.ErrCommitted) {
-		head, err = snapshot.Head{}, nil
+		head, err = heads.Head{}, nil
 	}
 	if err == nil {
 		in.commands.Settle(true)
@@ -353,12 +396,14 @@ func (in *fakeInstance) Commit(ctx context.Context, to snapshot.Owner, accepts b
 	return head, err
 }
 
+
 func (in *fakeInstance) Exit(ctx context.Context, code int) error {
 	_, err := in.save(ctx, snapshot.CommitOptions{ExitCode: &code})
 	return err
 }
 
-func (in *fakeInstance) Thaw(_ context.Context, head snapshot.Head) error {
+
+func (in *fakeInstance) Thaw(_ context.Context, head heads.Head) error {
 	in.departing.Store(false)
 	in.started.CompareAndSwap(nil, time.Now())
 	in.host.leases.Store(in.ID(), head.Owner.Lease)
@@ -371,10 +416,12 @@ func (in *fakeInstance) Thaw(_ context.Context, head snapshot.Head) error {
 	return in.Err()
 }
 
+
 func (in *fakeInstance) End(cause error) {
 	in.end(cause)
 	in.abandon()
 }
+
 
 func (in *fakeInstance) abandon() {
 	if in.last != nil {
@@ -383,7 +430,8 @@ func (in *fakeInstance) abandon() {
 	}
 }
 
-func (in *fakeInstance) Open(ctx context.Context, head snapshot.Head) (err error) {
+
+func (in *fakeInstance) Open(ctx context.Context, head heads.Head) (err error) {
 	if err := in.host.read(ctx); err != nil || in.writer != nil { // It may have outlived a worker.
 		return err
 	}
@@ -393,13 +441,18 @@ func (in *fakeInstance) Open(ctx context.Context, head snapshot.Head) (err error
 	return err
 }
 
+
 func (h *fakeHost) AddPack(string, string, []byte) error { return nil }
+
 
 func (h *fakeHost) Warm(context.Context, string) error { return nil }
 
+
 func (h *fakeHost) Follow([]string) {}
 
+
 func (h *fakeHost) read(ctx context.Context) error { return h.pass(ctx, &h.slow) }
+
 
 func (h *fakeHost) pass(ctx context.Context, gate *sync.RWMutex) error {
 	h.reading.Add(1)
@@ -413,8 +466,10 @@ func (h *fakeHost) pass(ctx context.Context, gate *sync.RWMutex) error {
 	return nil
 }
 
+
 // A portServer serves an actor's ports on loopback until ctx ends.
 type portServer struct{ addresses map[int]string }
+
 
 func newServer(ctx context.Context, h http.Handler) *portServer {
 	s := &portServer{map[int]string{}}
@@ -443,13 +498,17 @@ func newServer(ctx context.Context, h http.Handler) *portServer {
 	return s
 }
 
+
 func (in *fakeInstance) Now() actor.Moment                 { return 0 }
+
 func (in *fakeInstance) Activity() (actor.Activity, error) { return actor.Activity{}, nil }
+
 
 func (in *fakeInstance) Save(ctx context.Context, _ actor.Moment) error {
 	_, err := in.Checkpoint(ctx, "")
 	return err
 }
+
 
 func (in *fakeInstance) Dial(_ context.Context, port int) (net.Conn, error) {
 	if address := in.server.addresses[port]; address != "" {
@@ -457,6 +516,7 @@ func (in *fakeInstance) Dial(_ context.Context, port int) (net.Conn, error) {
 	}
 	return nil, syscall.ECONNREFUSED
 }
+
 
 func (in *fakeInstance) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch r.URL.Path {
@@ -499,6 +559,7 @@ func (in *fakeInstance) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+
 // A fakeSession is cat, with a pipe of 4 KiB, which exits with 7.
 type fakeSession struct {
 	in     *fakeInstance
@@ -511,7 +572,9 @@ type fakeSession struct {
 	changes atomic.Int32
 }
 
+
 func (in *fakeInstance) Commands() *command.Set { return in.commands }
+
 
 func (in *fakeInstance) spawn(_ context.Context, cmd command.Spec) (command.Process, error) {
 	if cmd.Args[0] != "cat" {
@@ -520,6 +583,7 @@ func (in *fakeInstance) spawn(_ context.Context, cmd command.Spec) (command.Proc
 	s := &fakeSession{in: in, Name: cmd.ID, Closed: !cmd.Stdin, Code: 7}
 	return s, s.when(in.ctx, func() bool { in.state.Sessions[cmd.ID] = s; return true })
 }
+
 
 // when calls try, between cuts, until it succeeds.
 func (s *fakeSession) when(ctx context.Context, try func() bool) error {
@@ -534,6 +598,7 @@ func (s *fakeSession) when(ctx context.Context, try func() bool) error {
 	}
 }
 
+
 // change fails twice if the session's name begins with "frozen".
 func (s *fakeSession) change(f func()) error {
 	if strings.HasPrefix(s.Name, "frozen") && s.changes.Add(1) <= 2 {
@@ -542,24 +607,33 @@ func (s *fakeSession) change(f func()) error {
 	return s.when(s.in.ctx, func() bool { f(); return true })
 }
 
+
 func (s *fakeSession) ID() string          { return s.Name }
+
 func (s *fakeSession) Pid() pidns.ActorPID { return 2 }
+
 func (s *fakeSession) TTY() bool           { return false }
+
 func (s *fakeSession) CloseInput() error   { return s.change(func() { s.Closed = true }) }
+
 func (s *fakeSession) Forget() error       { return s.change(func() { delete(s.in.state.Sessions, s.Name) }) }
+
 
 func (s *fakeSession) Resize(rows, cols uint16) error {
 	return s.change(func() { s.Note += fmt.Sprintf("%dx%d ", rows, cols) })
 }
 
+
 func (s *fakeSession) SignalGroup(sig syscall.Signal, _ func(bool) error) error {
 	return s.change(func() { s.Closed, s.Code = true, 128+int(sig) })
 }
+
 
 func (s *fakeSession) Wait(ctx context.Context) (code int, err error) {
 	err = s.when(ctx, func() bool { code = s.Code; return s.Closed })
 	return code, err
 }
+
 
 func (s *fakeSession) WriteInputNoting(ctx context.Context, p []byte, wrote func(int)) (n int, err error) {
 	err = s.when(ctx, func() bool {
@@ -572,7 +646,9 @@ func (s *fakeSession) WriteInputNoting(ctx context.Context, p []byte, wrote func
 	return n, err
 }
 
+
 func (s *fakeSession) Through(engine.Conduit) {}
+
 
 func (s *fakeSession) ReadOutput(ctx context.Context, p []byte, deliver func(int, bool) error) error {
 	result := io.EOF

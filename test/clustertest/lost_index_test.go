@@ -1,23 +1,26 @@
 package clustertest
 
 import (
-	"context"
-	"errors"
-	"os"
-	"path/filepath"
-	"slices"
-	"strings"
-	"testing"
-	"time"
+"context"
+"errors"
+"os"
+"path/filepath"
+"slices"
+"strings"
+"testing"
+"time"
 
-	"connectrpc.com/connect"
+"connectrpc.com/connect"
 
-	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/internal/control/index"
-	"github.com/stet-run/stet/internal/control/lease"
-	"github.com/stet-run/stet/internal/node/fence"
-	"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/control/index"
+"github.com/stet-run/stet/internal/control/lease"
+"github.com/stet-run/stet/internal/node/fence"
+"github.com/stet-run/stet/internal/snapshot"
+v1 "github.com/stet-run/stet/api/stet/v1"
+
 )
+
+
 
 func TestANewIndexShowsURLsWithoutItsGateway(t *testing.T) {
 	t.Parallel()
@@ -42,6 +45,7 @@ func TestANewIndexShowsURLsWithoutItsGateway(t *testing.T) {
 	equal(t, len(c.inspect("a").Urls), 0)
 }
 
+
 func TestARepeatedRunOrForkFindsItsActorAfterTheIndexIsLost(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 1)
@@ -61,6 +65,7 @@ func TestARepeatedRunOrForkFindsItsActorAfterTheIndexIsLost(t *testing.T) {
 	refused(t, errOf(run("another")), connect.CodeAlreadyExists, "exists")
 }
 
+
 // Only that head can tell whether the name is taken.
 func TestARunWaitsForAnUnreadHead(t *testing.T) {
 	t.Parallel()
@@ -79,6 +84,7 @@ func TestARunWaitsForAnUnreadHead(t *testing.T) {
 	refused(t, taken(), connect.CodeAlreadyExists, "exists")
 	check(t, free())
 }
+
 
 // If both are back before the leader has missed them, both learn that they are outdated, and no quorum is left to take them in.
 func TestTwoControllersFromBackupsCostNoActorAnything(t *testing.T) {
@@ -111,5 +117,5 @@ func TestTwoControllersFromBackupsCostNoActorAnything(t *testing.T) {
 	time.Sleep(2 * lease.TTL)
 	equal(t, c.get(urls["w1-0"]+"/count"), "1")
 	equal(t, c.nodes["w1"].host.Deadline(id) > fence.Now(), true)
-	equal(t, must(snapshot.NewRepo(c.store).Head(c.ctx, id))(t).Epoch, 1)
+	equal(t, must(snapshot.NewRepo(c.store).Heads.Get(c.ctx, id))(t).Epoch, 1)
 }

@@ -1,14 +1,19 @@
 package clustertest
 
 import (
-	"testing"
+"testing"
 
-	"connectrpc.com/connect"
+"connectrpc.com/connect"
 
-	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/heads"
+v1 "github.com/stet-run/stet/api/stet/v1"
+
 )
+
+
 
 // backUp returns a function that puts an actor's objects back as they are now, and tells nobody.
 func (c *cluster) backUp(id string) (putBack func()) {
@@ -27,15 +32,16 @@ func (c *cluster) backUp(id string) (putBack func()) {
 	}
 }
 
+
 // expectPast fails unless an actor tells of its loss, and commits under numbers that it has not had.
-func (c *cluster) expectPast(lost snapshot.Head, survivor uint64) {
+func (c *cluster) expectPast(lost heads.Head, survivor uint64) {
 	c.t.Helper()
 	var a *v1.Actor
 	c.eventually("it runs in another instance", func() bool {
 		a = c.inspect("a")
 		return a.State == "running" && a.LastLoss != nil
 	})
-	manifests := map[uint64]snapshot.Ref{} // A takeover names the survivor by its new number.
+	manifests := map[uint64]format.Ref{} // A takeover names the survivor by its new number.
 	for _, k := range c.storedHead(a.Id).Kept {
 		manifests[k.Generation] = k.Manifest
 	}
@@ -45,6 +51,7 @@ func (c *cluster) expectPast(lost snapshot.Head, survivor uint64) {
 		c.t.Errorf("epoch %d and generation %d follow %d and %d, and the loss is %v", a.Epoch, next, lost.Epoch, lost.Generation, a.LastLoss)
 	}
 }
+
 
 func TestAnActorAtRestOutlivesABackupOfTheStore(t *testing.T) {
 	t.Parallel()
@@ -79,6 +86,7 @@ func TestAnActorAtRestOutlivesABackupOfTheStore(t *testing.T) {
 	}
 }
 
+
 // The backup has its epoch, so only the generations tell.
 func TestAnActorThatRanThroughABackupOfTheStoreUsesNoGenerationTwice(t *testing.T) {
 	t.Parallel()
@@ -111,6 +119,7 @@ func TestAnActorThatRanThroughABackupOfTheStoreUsesNoGenerationTwice(t *testing.
 		})
 	}
 }
+
 
 func TestAnActorWhoseExitABackupOfTheStoreLacksGoesOn(t *testing.T) {
 	t.Parallel()

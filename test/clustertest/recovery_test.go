@@ -1,18 +1,21 @@
 package clustertest
 
 import (
-	"strings"
-	"sync"
-	"sync/atomic"
-	"testing"
+"strings"
+"sync"
+"sync/atomic"
+"testing"
 
-	"connectrpc.com/connect"
+"connectrpc.com/connect"
 
-	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/blob"
-	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+v1 "github.com/stet-run/stet/api/stet/v1"
+
 )
+
+
 
 // The store stops between the last upload and its swap, and is recovered without that upload.
 func TestAnActorOutlivesTheLossOfItsLastCommit(t *testing.T) {
@@ -37,7 +40,7 @@ func TestAnActorOutlivesTheLossOfItsLastCommit(t *testing.T) {
 					for key := range packs.Range {
 						check(t, c.store.Delete(c.ctx, key.(string)))
 					}
-					check(t, errOf(snapshot.NewRepo(c.store).Mark(c.ctx, before.Id, "recovery")))
+					check(t, errOf(snapshot.NewRepo(c.store).Heads.Mark(c.ctx, before.Id, "recovery")))
 				}
 				return apply()
 			})
@@ -52,12 +55,13 @@ func TestAnActorOutlivesTheLossOfItsLastCommit(t *testing.T) {
 	}
 }
 
+
 func TestASuspendedActorIsNotSaidToBeSavedInWhatARecoveryHasLost(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 1)
 	c.run("a", "")
 	a := must(c.Suspend(c.ctx, "a"))(t)
-	check(t, errOf(snapshot.NewRepo(c.store).Mark(c.ctx, a.Id, "recovery")))
+	check(t, errOf(snapshot.NewRepo(c.store).Heads.Mark(c.ctx, a.Id, "recovery")))
 	must(c.Save(c.ctx, "a", ""))(t)
 	for o, err := range c.store.List(c.ctx, "data/"+a.Id) {
 		check(t, err)
@@ -67,6 +71,7 @@ func TestASuspendedActorIsNotSaidToBeSavedInWhatARecoveryHasLost(t *testing.T) {
 	refused(t, errOf(c.Fork(c.ctx, "a", "b", 0)), connect.CodeFailedPrecondition, "has lost part of a")
 	refused(t, errOf(c.Suspend(c.ctx, "a")), connect.CodeFailedPrecondition, "has lost part of a")
 }
+
 
 func TestDamageIsRefusedWithACode(t *testing.T) {
 	t.Parallel()
@@ -95,6 +100,7 @@ func TestDamageIsRefusedWithACode(t *testing.T) {
 		})
 	}
 }
+
 
 func TestAHeadThatIsTooDamagedForANewIndexIsReported(t *testing.T) {
 	t.Parallel()

@@ -1,19 +1,23 @@
 package clustertest
 
 import (
-	"context"
-	"os"
-	"path/filepath"
-	"strings"
-	"testing"
-	"time"
+"context"
+"os"
+"path/filepath"
+"strings"
+"testing"
+"time"
 
-	"connectrpc.com/connect"
+"connectrpc.com/connect"
 
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/blob"
-	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+"github.com/stet-run/stet/internal/snapshot/recovery"
+
 )
+
+
 
 // However late the store hears of the index's writes, each actor that has a head is listed after a restore.
 func TestABackupOfEtcdThatIsJustBehindHidesNoActor(t *testing.T) {
@@ -56,6 +60,7 @@ func TestABackupOfEtcdThatIsJustBehindHidesNoActor(t *testing.T) {
 	}
 }
 
+
 // It has stored nothing, so only its head tells of it. The leader changes before it has seen the recovery.
 func TestAHeadThatARecoveryBringsBackIsListed(t *testing.T) {
 	t.Parallel()
@@ -68,13 +73,14 @@ func TestAHeadThatARecoveryBringsBackIsListed(t *testing.T) {
 	c.kill("c1")
 	must(c.store.Put(c.ctx, "heads/"+id, head, blob.Condition{}))(t)
 	repo := snapshot.NewRepo(c.store)
-	must(repo.Skip(c.ctx, id))(t)
-	check(t, repo.Announce(c.ctx, "recovery"))
+	must(repo.Recovery.Skip(c.ctx, id))(t)
+	check(t, repo.Recovery.Announce(c.ctx, "recovery"))
 	c.start("c1")
 	c.awaitReady()
 	c.eventually("it is listed", func() bool { return strings.Contains(names(c, c.Client), "a ") })
 	check(t, c.Remove(c.ctx, "a"))
 }
+
 
 // Until the store has heard of a write, a backup of etcd that lacks it passes for new.
 func TestNoCallSucceedsThatABackupOfEtcdCouldUndo(t *testing.T) {

@@ -1,28 +1,33 @@
 package main
 
 import (
-	"bytes"
-	"context"
-	"crypto/rand"
-	"errors"
-	"fmt"
-	mathrand "math/rand/v2"
-	"slices"
-	"sync"
-	"sync/atomic"
-	"time"
+"bytes"
+"context"
+"crypto/rand"
+"errors"
+"fmt"
+"slices"
+"sync"
+"sync/atomic"
+"time"
+mathrand "math/rand/v2"
 
-	"github.com/spf13/pflag"
-	"golang.org/x/sync/errgroup"
+"github.com/spf13/pflag"
+"golang.org/x/sync/errgroup"
 
-	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/pki"
-	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/cli/config"
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/base/pki"
+"github.com/stet-run/stet/internal/base/spec"
+"github.com/stet-run/stet/internal/base/timers"
+"github.com/stet-run/stet/internal/cli/config"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
 )
+
+
 
 var (
 	packKiB = pflag.Int("pack", 64, "load: `KiB` that each commit changes")
@@ -30,8 +35,10 @@ var (
 	rate    = pflag.Float64("rate", 0, "load: commits a second; 0 for as many as the store takes")
 )
 
+
 // clientsPerWorker is how many of the load's writers share connections to the store.
 const clientsPerWorker = 75
+
 
 // A loader is the writers of one run of the load, and what they have measured.
 type loader struct {
@@ -43,6 +50,7 @@ type loader struct {
 	took   []time.Duration
 	failed int
 }
+
 
 // load has writers commit and collect as actors' do, prints their rate and latency, and reads back
 // each one's last generation. It removes them at the end. Dir is the cluster's STET_DIR.
@@ -97,6 +105,7 @@ func load(ctx context.Context, dir string, clients int, period time.Duration, cp
 	return nil
 }
 
+
 // loadOwn runs the load on three store nodes of its own, in the new directory dir.
 func loadOwn(ctx context.Context, stet, dir string) error {
 	r, err := newRig(stet, dir)
@@ -115,10 +124,11 @@ func loadOwn(ctx context.Context, stet, dir string) error {
 	})
 }
 
+
 func (l *loader) write(ctx context.Context, repo *snapshot.Repo, clients float64) error {
 	warm := sync.OnceFunc(l.warming.Done)
 	defer warm()
-	head, err := repo.Create(ctx, snapshot.NewID(), spec.Actor{Name: "load"}, snapshot.Owner{Node: "load", Lease: "load"})
+	head, err := repo.Heads.Create(ctx, format.NewID(), spec.Actor{Name: "load"}, heads.Owner{Node: "load", Lease: "load"})
 	if err != nil {
 		return err
 	}
@@ -149,10 +159,10 @@ func (l *loader) write(ctx context.Context, repo *snapshot.Repo, clients float64
 		for at := 0; at < len(memory); at += page.Size {
 			memory[at+mathrand.N(page.Size)]++
 		}
-		cut.At = cut.At.Add(snapshot.KeepFor / time.Duration(*history))
+		cut.At = cut.At.Add(heads.KeepFor / time.Duration(*history))
 		upload, err := writer.Upload(ctx, cut)
 		if err == nil {
-			if head, err = writer.Commit(ctx, upload, snapshot.CommitOptions{}); err != nil && !errors.Is(err, snapshot.ErrNotCommitted) {
+			if head, err = writer.Commit(ctx, upload, snapshot.CommitOptions{}); err != nil && !errors.Is(err, heads.ErrNotCommitted) {
 				return err
 			}
 		}
@@ -162,8 +172,9 @@ func (l *loader) write(ctx context.Context, repo *snapshot.Repo, clients float64
 		}
 	}
 	stop()
-	return errors.Join(readBack(ctx, repo, head, memory), repo.Remove(ctx, head.ID), repo.Sweep(ctx, head.ID))
+	return errors.Join(readBack(ctx, repo, head, memory), repo.Heads.Remove(ctx, head.ID), repo.GC.Sweep(ctx, head.ID))
 }
+
 
 func (l *loader) note(due time.Time, err error) {
 	if from := l.from.Load(); from == 0 || due.UnixNano() < from || time.Now().UnixNano() > l.until.Load() {
@@ -178,16 +189,17 @@ func (l *loader) note(due time.Time, err error) {
 	}
 }
 
+
 // readBack fails unless the store's head has the acknowledged generation, and that holds want.
-func readBack(ctx context.Context, repo *snapshot.Repo, acknowledged snapshot.Head, want []byte) error {
-	head, err := repo.Head(ctx, acknowledged.ID)
+func readBack(ctx context.Context, repo *snapshot.Repo, acknowledged heads.Head, want []byte) error {
+	head, err := repo.Heads.Get(ctx, acknowledged.ID)
 	if err != nil {
 		return err
 	}
 	if head.Generation != acknowledged.Generation {
 		return fmt.Errorf("%s has generation %d, not %d", head.ID, head.Generation, acknowledged.Generation)
 	}
-	saved, err := repo.Open(ctx, head.Latest().Manifest)
+	saved, err := repo.Packs.Open(ctx, head.Latest().Manifest)
 	if err != nil {
 		return err
 	}

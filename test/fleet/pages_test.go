@@ -1,13 +1,20 @@
 package main
 
 import (
-	"testing"
-	"time"
+"testing"
+"time"
 
-	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+
+
+"github.com/stet-run/stet/internal/base/spec"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
 )
+
+
 
 func TestAnEmulatedActorPassesItsCheckAndOnlyThat(t *testing.T) {
 	ctx, repo := t.Context(), snapshot.NewRepo(blobtest.NewMemory())
@@ -18,11 +25,11 @@ func TestAnEmulatedActorPassesItsCheckAndOnlyThat(t *testing.T) {
 		}
 	}
 	for _, p := range []*pace{idle, typical, hot} {
-		id := snapshot.NewID()
+		id := format.NewID()
 		for paceOf(id) != p {
-			id = snapshot.NewID()
+			id = format.NewID()
 		}
-		head, err := repo.Create(ctx, id, spec.Actor{}, snapshot.Owner{Node: "n"})
+		head, err := repo.Heads.Create(ctx, id, spec.Actor{}, heads.Owner{Node: "n"})
 		must(err)
 		writer, _, err := repo.NewWriter(ctx, head)
 		must(err)

@@ -65,3 +65,31 @@ func TestPackagesKeepToTheirLayers(t *testing.T) {
 		}
 	}
 }
+
+// Within a folder, a package imports only those of earlier rows.
+func TestStoragePackagesKeepTheirOrder(t *testing.T) {
+	for top, rows := range map[string][]string{
+		"snapshot": {"blob format", "blob/blobtest packstore", "heads", "images recovery", "gc fsck", "", "outlog"},
+	} {
+		rank := map[string]int{}
+		for i, row := range rows {
+			for _, name := range strings.Split(row, " ") {
+				rank[path.Join(internal, top, name)] = i + 1
+			}
+		}
+		for _, line := range goList(t, `{{.ImportPath}} {{join .Imports " "}}`, internal+top+"/...") {
+			paths := strings.Fields(line)
+			for _, used := range paths[1:] {
+				if folder(used) == top && rank[used] >= rank[paths[0]] {
+					t.Errorf("%s may not import %s", paths[0], used)
+				}
+			}
+		}
+	}
+	// The store reads who owns a head, and so knows nothing of how generations are written or collected.
+	for _, used := range goList(t, `{{join .Deps "\n"}}`, internal+"store") {
+		if used == internal+"snapshot" || used == internal+"snapshot/gc" {
+			t.Errorf("the store may not depend on %s", used)
+		}
+	}
+}

@@ -1,12 +1,18 @@
 package sim
 
 import (
-	"time"
+"time"
 
-	"github.com/stet-run/stet/internal/control/placement"
-	"github.com/stet-run/stet/internal/node/life"
-	"github.com/stet-run/stet/internal/snapshot"
+
+
+"github.com/stet-run/stet/internal/control/placement"
+"github.com/stet-run/stet/internal/node/life"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/format"
+
 )
+
+
 
 // An instance is an actor's processes on a machine.
 type instance struct {
@@ -14,7 +20,7 @@ type instance struct {
 	// lease is the one that the fence has it under.
 	id, lease string
 	epoch     uint64
-	from      snapshot.Ref
+	from      format.Ref
 	// reprieve is until when the fence lets it run whatever that lease.
 	reprieve time.Duration
 	// thawed says that it has been let run, and open that it can commit.
@@ -27,11 +33,12 @@ type instance struct {
 	fetching bool
 }
 
+
 // A lastCut is a generation that a handover has uploaded.
 type lastCut struct {
 	// lost says that a recovery of the store has lost its upload.
 	lost      bool
-	manifest  snapshot.Ref
+	manifest  format.Ref
 	rebuiltOn string
 	// outrun says that its instance has run since.
 	outrun bool
@@ -39,11 +46,14 @@ type lastCut struct {
 	accepts bool
 }
 
+
 func (in *instance) live() bool {
 	return in.thawed && in.cut == nil && in.worker.clock() < in.deadline()
 }
 
+
 func (in *instance) deadline() time.Duration { return max(in.worker.fence[in.lease], in.reprieve) }
+
 
 // starved reports whether its worker would call it so.
 func (in *instance) starved() bool {
@@ -51,8 +61,9 @@ func (in *instance) starved() bool {
 	return in.fetching && w.storeAway() && w.sim.now-w.storeSeen > 10*time.Second
 }
 
+
 // commit returns the change of a head that commits a generation.
-func (in *instance) commit(manifest snapshot.Ref) func(*head) bool {
+func (in *instance) commit(manifest format.Ref) func(*head) bool {
 	return func(h *head) bool {
 		if !in.open {
 			in.worker.sim.violate("%s commits before it is open", in.id)
@@ -62,6 +73,7 @@ func (in *instance) commit(manifest snapshot.Ref) func(*head) bool {
 	}
 }
 
+
 // release ends the stop of a handover.
 func (in *instance) release() {
 	if in.cut != nil && in.lease != "" {
@@ -69,6 +81,7 @@ func (in *instance) release() {
 	}
 	in.cut = nil
 }
+
 
 func (in *instance) thaw(lease string) {
 	w, s := in.worker, in.worker.sim
@@ -99,6 +112,7 @@ func (in *instance) thaw(lease string) {
 	}
 	s.ran[epoch], s.LastThaw = true, s.now
 }
+
 
 // checkThaw is called when an instance may have begun to run.
 func (s *Sim) checkThaw(in *instance) {

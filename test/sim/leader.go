@@ -1,17 +1,24 @@
 package sim
 
 import (
-	"cmp"
-	"maps"
-	"slices"
-	"strings"
-	"time"
+"cmp"
+"maps"
+"slices"
+"strings"
+"time"
 
-	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/control/lease"
-	"github.com/stet-run/stet/internal/control/placement"
-	"github.com/stet-run/stet/internal/snapshot"
+
+
+"github.com/stet-run/stet/internal/base/spec"
+"github.com/stet-run/stet/internal/control/lease"
+"github.com/stet-run/stet/internal/control/placement"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
 )
+
+
 
 // An index is the model of etcd's content.
 type index struct {
@@ -23,11 +30,13 @@ type index struct {
 	complete bool
 }
 
+
 func set[V any](m map[string]V, key string, v V, remove bool) {
 	if m[key] = v; remove {
 		delete(m, key)
 	}
 }
+
 
 func (x *index) apply(w placement.Write) {
 	switch {
@@ -42,12 +51,14 @@ func (x *index) apply(w placement.Write) {
 	}
 }
 
+
 func values[V any](m map[string]V) (list []V) {
 	for _, key := range slices.Sorted(maps.Keys(m)) {
 		list = append(list, m[key])
 	}
 	return list
 }
+
 
 type leader struct {
 	process
@@ -60,11 +71,13 @@ type leader struct {
 	committing bool
 }
 
+
 // LoseIndex ends the leader and erases etcd.
 func (s *Sim) LoseIndex() {
 	s.KillLeader()
 	s.index = index{actors: map[string]placement.Record{}, nodes: map[string]placement.NodeRecord{}, leases: map[string]lease.Owner{}}
 }
+
 
 // KillLeader leaves the cluster without a leader until Elect.
 func (s *Sim) KillLeader() {
@@ -72,6 +85,7 @@ func (s *Sim) KillLeader() {
 		s.leader.dead, s.leader = true, nil
 	}
 }
+
 
 // Elect makes a new leader. The last one, if there is one, is paused for a time and then goes on unawares.
 func (s *Sim) Elect(pause time.Duration) {
@@ -95,6 +109,7 @@ func (s *Sim) Elect(pause time.Duration) {
 	l.step()
 }
 
+
 // Do calls f with the leader's scheduler, if there is a leader.
 func (s *Sim) Do(f func(*placement.Scheduler)) {
 	if l := s.leader; l != nil {
@@ -102,6 +117,7 @@ func (s *Sim) Do(f func(*placement.Scheduler)) {
 		l.step()
 	}
 }
+
 
 // Create makes an actor whose ID is its name, on node if that is not empty.
 func (s *Sim) Create(name, node string) {
@@ -115,6 +131,7 @@ func (s *Sim) Create(name, node string) {
 		})
 	})
 }
+
 
 func (l *leader) step() {
 	s := l.sim
@@ -139,6 +156,7 @@ func (l *leader) step() {
 	s.wake(&l.process, l.sched.Next()-s.now, l.step)
 }
 
+
 // noteDrained marks the workers that a drain would now report as empty.
 func (l *leader) noteDrained() {
 	if s := l.sim; s.leader == l && l.sched.Warm() {
@@ -149,6 +167,7 @@ func (l *leader) noteDrained() {
 		}
 	}
 }
+
 
 // Cordon starts or ends the drain of a worker. From the end of a drain until that of its cordon, no actor may start there.
 func (s *Sim) Cordon(w *Worker, on bool) {
@@ -161,6 +180,7 @@ func (s *Sim) Cordon(w *Worker, on bool) {
 		}
 	})
 }
+
 
 func (l *leader) commit() {
 	s, writes, pending := l.sim, l.writes, l.pending
@@ -188,6 +208,7 @@ func (l *leader) commit() {
 	})
 }
 
+
 func (l *leader) check(c lease.Check, then func()) {
 	l.store.update(c.Owner.Node, c.Apply, func(r lease.Record, _ bool, err error) {
 		if err == nil {
@@ -198,11 +219,13 @@ func (l *leader) check(c lease.Check, then func()) {
 	})
 }
 
+
 type renewed struct {
 	closed, keeps bool
 	version       uint64
 	cordon        uint64
 }
+
 
 func (l *leader) renew(r placement.Renewal, reply func(renewed)) {
 	if state, version := l.sched.Renew(l.sim.now, r); state == lease.Unlisted {
@@ -213,6 +236,7 @@ func (l *leader) renew(r placement.Renewal, reply func(renewed)) {
 	}
 	l.step()
 }
+
 
 func (l *leader) command(c placement.Command) {
 	s := l.sim
@@ -280,7 +304,7 @@ func (l *leader) command(c placement.Command) {
 			}
 		})
 	case placement.Finish:
-		cut := snapshot.Ref{Key: c.Cut}
+		cut := format.Ref{Key: c.Cut}
 		if h := s.heads[c.ID]; h.manifest == cut {
 			s.after(&l.process, time.Millisecond, func() { done(placement.Result{}) })
 			return
@@ -300,7 +324,7 @@ func (l *leader) command(c placement.Command) {
 		})
 	case placement.NoteStop:
 		swap(func(h *head) bool {
-			h.stopNote, h.stopNoteEnds = &snapshot.StopNote{Epoch: c.Epoch, Force: c.Force}, s.now+c.Life
+			h.stopNote, h.stopNoteEnds = &heads.StopNote{Epoch: c.Epoch, Force: c.Force}, s.now+c.Life
 			return h.Epoch == c.Epoch && h.Owner != lease.Owner{}
 		})
 	case placement.WithdrawStop:
@@ -328,6 +352,7 @@ func (l *leader) command(c placement.Command) {
 			})
 	}
 }
+
 
 func prefixed(prefix, s string) string {
 	if s == "" {

@@ -8,17 +8,24 @@
 package sim
 
 import (
-	"fmt"
-	"io"
-	"math/rand/v2"
-	"time"
+"fmt"
+"io"
+"math/rand/v2"
+"time"
 
-	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/control/lease"
-	"github.com/stet-run/stet/internal/control/placement"
-	"github.com/stet-run/stet/internal/node/life"
-	"github.com/stet-run/stet/internal/snapshot"
+
+
+"github.com/stet-run/stet/internal/base/timers"
+"github.com/stet-run/stet/internal/control/lease"
+"github.com/stet-run/stet/internal/control/placement"
+"github.com/stet-run/stet/internal/node/life"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
 )
+
+
 
 // A Sim is one cluster. Its exported fields may be changed between calls of Run.
 type Sim struct {
@@ -77,24 +84,26 @@ type Sim struct {
 	records   map[string]lease.Record
 	instances map[string][]*instance
 	manifests int
-	lastCuts  map[snapshot.Ref]*lastCut
+	lastCuts  map[format.Ref]*lastCut
 	ran       map[life.Epoch]bool
 	// removed has the leader that last buried each actor.
 	removed map[string]*leader
 }
+
 
 // A head is the model of an actor's head. Version stands for its tag.
 type head struct {
 	placement.Head
 	version    int
 	generation uint64
-	manifest   snapshot.Ref
+	manifest   format.Ref
 	unrun      bool
 	// deposed says that its epoch is a Depose's, so that an earlier one may still run on its owner.
 	deposed      bool
-	stopNote     *snapshot.StopNote
+	stopNote     *heads.StopNote
 	stopNoteEnds time.Duration
 }
+
 
 // New returns a cluster with a leader and no workers.
 func New(seed uint64) *Sim {
@@ -102,12 +111,13 @@ func New(seed uint64) *Sim {
 		HeadDownUntil: map[string]time.Duration{},
 		rand:          rand.New(rand.NewPCG(seed, 1)), byName: map[string]*Worker{},
 		heads: map[string]*head{}, records: map[string]lease.Record{}, instances: map[string][]*instance{},
-		lastCuts: map[snapshot.Ref]*lastCut{}, ran: map[life.Epoch]bool{}, removed: map[string]*leader{},
+		lastCuts: map[format.Ref]*lastCut{}, ran: map[life.Epoch]bool{}, removed: map[string]*leader{},
 	}
 	s.LoseIndex()
 	s.Elect(0)
 	return s
 }
+
 
 // Run lets time pass.
 func (s *Sim) Run(d time.Duration) {
@@ -120,15 +130,18 @@ func (s *Sim) Run(d time.Duration) {
 	s.now = end
 }
 
+
 func (s *Sim) tracef(format string, args ...any) {
 	if s.Trace != nil {
 		fmt.Fprintf(s.Trace, "%6.2fs %s\n", s.now.Seconds(), fmt.Sprintf(format, args...))
 	}
 }
 
+
 func (s *Sim) violate(format string, args ...any) {
 	s.Violations = append(s.Violations, fmt.Sprintf("%v: %s", s.now, fmt.Sprintf(format, args...)))
 }
+
 
 // A process is something that can be paused or die.
 type process struct {
@@ -137,6 +150,7 @@ type process struct {
 	// alarm is when its state machine is next woken.
 	alarm time.Duration
 }
+
 
 // after runs f in p after d, or when p's pause is over. A nil p is always there.
 func (s *Sim) after(p *process, d time.Duration, f func()) {
@@ -152,6 +166,7 @@ func (s *Sim) after(p *process, d time.Duration, f func()) {
 	s.events.Set(&event, s.now+max(d, 0))
 }
 
+
 // wake makes sure that f runs in p no later than after d.
 func (s *Sim) wake(p *process, d time.Duration, f func()) {
 	at := s.now + min(max(d, 0), time.Hour) + time.Microsecond
@@ -166,6 +181,7 @@ func (s *Sim) wake(p *process, d time.Duration, f func()) {
 	})
 }
 
+
 // send delivers a message, unless the link is cut until later or it is lost.
 func (s *Sim) send(to *process, cutUntil time.Duration, deliver func()) {
 	if s.now < cutUntil || s.rand.Float64() < s.Loss {
@@ -177,6 +193,7 @@ func (s *Sim) send(to *process, cutUntil time.Duration, deliver func()) {
 	}
 	s.after(to, delay, deliver)
 }
+
 
 // call makes a request, and calls done once: with the reply, or at the timeout.
 // The request may still arrive after that.

@@ -1,21 +1,30 @@
 package sim
 
 import (
-	"context"
-	"errors"
-	"fmt"
-	"time"
+"context"
+"errors"
+"fmt"
+"time"
 
-	"github.com/stet-run/stet/internal/control/lease"
-	"github.com/stet-run/stet/internal/control/placement"
-	"github.com/stet-run/stet/internal/node/life"
-	"github.com/stet-run/stet/internal/snapshot"
+
+
+"github.com/stet-run/stet/internal/control/lease"
+"github.com/stet-run/stet/internal/control/placement"
+"github.com/stet-run/stet/internal/node/life"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
 )
+
+
 
 // restoreTime is how long a rebuild takes, and localTime any other step on an instance.
 const restoreTime, localTime = 300 * time.Millisecond, 2 * time.Millisecond
 
+
 var errInjected = errors.New("it failed")
+
 
 // A task is one step of a worker's state machine, as the simulated machine carries it out.
 type task struct {
@@ -23,6 +32,7 @@ type task struct {
 	*life.Step
 	over bool
 }
+
 
 func (t *task) finish(r life.Result) {
 	if !t.over {
@@ -33,12 +43,15 @@ func (t *task) finish(r life.Result) {
 	}
 }
 
+
 func (t *task) fail(err error) { t.finish(life.Result{Err: err}) }
+
 
 // cancel ends the task soon, unless it ends first. What it has sent may still arrive.
 func (t *task) cancel() {
 	t.sim.after(&t.process, max(time.Millisecond, t.hang()), func() { t.fail(context.Canceled) })
 }
+
 
 // hang returns for how much longer the task waits for the disk.
 func (t *task) hang() time.Duration {
@@ -48,6 +61,7 @@ func (t *task) hang() time.Duration {
 	}
 	return 0
 }
+
 
 // later calls f after d, unless the task is over by then or a fault is drawn for it.
 func (t *task) later(d time.Duration, f func()) {
@@ -65,10 +79,12 @@ func (t *task) later(d time.Duration, f func()) {
 	})
 }
 
+
 // swapped ends a task with the outcome of a swap.
 func (t *task) swapped(h head, o placement.Outcome) {
-	t.finish(life.Result{Head: h.stored(t.ID), Err: map[placement.Outcome]error{placement.Stale: snapshot.ErrFenced, placement.Failed: errTimeout}[o]})
+	t.finish(life.Result{Head: h.stored(t.ID), Err: map[placement.Outcome]error{placement.Stale: heads.ErrFenced, placement.Failed: errTimeout}[o]})
 }
+
 
 func (t *task) begin() {
 	switch t.Kind {
@@ -109,6 +125,7 @@ func (t *task) begin() {
 	}
 }
 
+
 func (t *task) rebuild() {
 	s, took := t.sim, restoreTime
 	if t.Plan.Why != life.Move {
@@ -132,6 +149,7 @@ func (t *task) rebuild() {
 		t.finish(life.Result{Rehearsal: in.rehearsal})
 	})
 }
+
 
 func (t *task) callPeer() {
 	s, peer, wait := t.sim, t.sim.byName[t.Address].run, time.Duration(0)
@@ -158,6 +176,7 @@ func (t *task) callPeer() {
 	})
 }
 
+
 func (t *task) onInstance() {
 	s, in := t.sim, t.instances[t.ID]
 	if in == nil {
@@ -177,7 +196,7 @@ func (t *task) onInstance() {
 			case !ok:
 				t.fail(errTimeout)
 			case h.Epoch != in.epoch || h.Owner != lease.Owner(t.Head.Owner):
-				t.fail(snapshot.ErrFenced)
+				t.fail(heads.ErrFenced)
 			default:
 				in.open = true
 				t.fail(nil)
@@ -208,6 +227,7 @@ func (t *task) onInstance() {
 	}
 }
 
+
 func (t *task) cut(in *instance) {
 	s := t.sim
 	if t.IfIdle && s.Busy != nil && s.Busy(t.ID) {
@@ -218,12 +238,13 @@ func (t *task) cut(in *instance) {
 	in.cut, s.lastCuts[c.manifest] = c, c
 	t.store.read(t.ID, func(h head, ok bool) { // It stands for the upload.
 		if ok {
-			t.finish(life.Result{Cut: snapshot.Kept{Generation: h.generation + 1, Manifest: c.manifest}})
+			t.finish(life.Result{Cut: heads.Kept{Generation: h.generation + 1, Manifest: c.manifest}})
 		} else {
 			t.fail(errTimeout)
 		}
 	})
 }
+
 
 func (t *task) handOver(in *instance) {
 	s, c := t.sim, in.cut
@@ -247,6 +268,7 @@ func (t *task) handOver(in *instance) {
 	})
 }
 
+
 // insist repeats a swap until it is known to have landed or failed.
 func (t *task) insist(change func(*head) bool) {
 	t.store.swap(t.ID, change, func(h head, o placement.Outcome) {
@@ -258,7 +280,8 @@ func (t *task) insist(change func(*head) bool) {
 	})
 }
 
-func (s *Sim) newManifest() snapshot.Ref {
+
+func (s *Sim) newManifest() format.Ref {
 	s.manifests++
-	return snapshot.Ref{Key: fmt.Sprint(s.manifests)}
+	return format.Ref{Key: fmt.Sprint(s.manifests)}
 }

@@ -1,22 +1,27 @@
 package leader
 
 import (
-	"context"
-	"encoding/json"
-	"errors"
-	"log/slog"
-	"time"
+"context"
+"encoding/json"
+"errors"
+"log/slog"
+"time"
 
-	"connectrpc.com/connect"
+"connectrpc.com/connect"
 
-	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/internal/base/pki"
-	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/control/lease"
-	"github.com/stet-run/stet/internal/control/placement"
-	"github.com/stet-run/stet/internal/control/request"
-	"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/base/pki"
+"github.com/stet-run/stet/internal/base/rpc"
+"github.com/stet-run/stet/internal/control/lease"
+"github.com/stet-run/stet/internal/control/placement"
+"github.com/stet-run/stet/internal/control/request"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/heads"
+v1 "github.com/stet-run/stet/api/stet/v1"
+
 )
+
+
 
 var (
 	stopModes = map[placement.Kind]v1.StopRequest_Mode{
@@ -27,13 +32,15 @@ var (
 		v1.Outcome_RESULT_DONE: placement.Done, v1.Outcome_RESULT_STALE: placement.Stale,
 		v1.Outcome_RESULT_FAILED: placement.Failed, v1.Outcome_RESULT_BAD_COMMAND: placement.BadCommand,
 	}
-	phases = map[snapshot.State]placement.Phase{
-		snapshot.Active: placement.Running, snapshot.Suspended: placement.Suspended, snapshot.Exited: placement.Exited, snapshot.Removed: placement.Removed,
+	phases = map[heads.State]placement.Phase{
+		heads.Active: placement.Running, heads.Suspended: placement.Suspended, heads.Exited: placement.Exited, heads.Removed: placement.Removed,
 	}
 )
 
+
 // A dispatcher turns the scheduler's commands into calls of workers and swaps of heads.
 type dispatcher struct{ t *Term }
+
 
 // command carries out one of the scheduler's commands.
 func (d dispatcher) command(ctx context.Context, c placement.Command) {
@@ -57,6 +64,7 @@ func (d dispatcher) command(ctx context.Context, c placement.Command) {
 	})
 }
 
+
 func (d dispatcher) commandWorker(ctx context.Context, c placement.Command) placement.Result {
 	var res *connect.Response[v1.Outcome]
 	var err error
@@ -66,7 +74,7 @@ func (d dispatcher) commandWorker(ctx context.Context, c placement.Command) plac
 	case placement.Start:
 		res, err = d.t.config.Clients.Worker(c.Address).Start(ctx, connect.NewRequest(&v1.StartRequest{
 			Id: c.ID, Tenant: c.Tenant, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken, Handed: c.From == c.To, Unrun: c.Unrun,
-			Failover: c.From != c.To && c.From != lease.Owner{}, Grant: d.t.config.StoreKey.Grant(snapshot.GrantText(c.ID, c.HeadToken, c.To.Node)),
+			Failover: c.From != c.To && c.From != lease.Owner{}, Grant: d.t.config.StoreKey.Grant(heads.GrantText(c.ID, c.HeadToken, c.To.Node)),
 		}))
 	default:
 		to := &v1.Owner{Node: c.To.Node, Lease: c.To.Lease}
@@ -83,6 +91,7 @@ func (d dispatcher) commandWorker(ctx context.Context, c placement.Command) plac
 		Outcome: outcomes[res.Msg.Result], Error: res.Msg.Error, TargetFailed: res.Msg.TargetFailed, TargetAway: res.Msg.TargetAway, Report: reportOf(res.Msg.Report),
 	}
 }
+
 
 func reportOf(r *v1.Report) *placement.Report {
 	if r == nil {
@@ -113,6 +122,7 @@ func reportOf(r *v1.Report) *placement.Report {
 	return report
 }
 
+
 func (d dispatcher) commandStore(ctx context.Context, c placement.Command) (r placement.Result) {
 	brief, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
@@ -121,35 +131,35 @@ func (d dispatcher) commandStore(ctx context.Context, c placement.Command) (r pl
 	case placement.Read:
 		r.Head, err = d.readHead(brief, c.ID)
 	case placement.Finish:
-		var cut snapshot.LastCut
+		var cut heads.LastCut
 		if err = json.Unmarshal([]byte(c.Cut), &cut); err == nil {
-			err = d.t.config.Repo.Finish(brief, c.ID, c.Epoch, snapshot.Owner(c.From), cut, snapshot.Owner(c.To))
+			err = d.t.config.Repo.Heads.Finish(brief, c.ID, c.Epoch, heads.Owner(c.From), cut, heads.Owner(c.To))
 		}
 	case placement.NoteStop:
-		err = d.t.config.Repo.NoteStop(brief, c.ID, c.Epoch, c.Force, c.Life)
+		err = d.t.config.Repo.Heads.NoteStop(brief, c.ID, c.Epoch, c.Force, c.Life)
 	case placement.WithdrawStop:
-		err = d.t.config.Repo.WithdrawStop(brief, c.ID, c.Epoch)
+		err = d.t.config.Repo.Heads.WithdrawStop(brief, c.ID, c.Epoch)
 	case placement.Depose:
-		if err = d.t.config.Repo.Depose(brief, c.ID, c.Epoch, c.From.Node); err == nil {
+		if err = d.t.config.Repo.Heads.Depose(brief, c.ID, c.Epoch, c.From.Node); err == nil {
 			r.Head, err = d.readHead(brief, c.ID)
 		}
 	case placement.Release:
-		_, err = d.t.config.Repo.Claim(brief, snapshot.Head{ID: c.ID, Token: c.HeadToken}, snapshot.Owner{}, c.Unrun)
+		_, err = d.t.config.Repo.Heads.Claim(brief, heads.Head{ID: c.ID, Token: c.HeadToken}, heads.Owner{}, c.Unrun)
 	case placement.Suspend:
-		_, err = d.t.config.Repo.Suspend(brief, c.ID)
+		_, err = d.t.config.Repo.Heads.Suspend(brief, c.ID)
 	case placement.Rollback:
-		_, err = d.t.config.Repo.Rollback(brief, snapshot.Head{ID: c.ID, Token: c.HeadToken, RollbackID: c.RollbackID}, c.Generation)
+		_, err = d.t.config.Repo.Heads.Rollback(brief, heads.Head{ID: c.ID, Token: c.HeadToken, RollbackID: c.RollbackID}, c.Generation)
 	case placement.Bury:
-		if err = d.t.config.Repo.Remove(brief, c.ID); err == nil {
+		if err = d.t.config.Repo.Heads.Remove(brief, c.ID); err == nil {
 			r.Head, err = d.readHead(brief, c.ID)
 		}
 	case placement.Sweep:
-		err = request.WhileStoreAnswers(ctx, func(ctx context.Context) error { return d.t.config.Repo.Sweep(ctx, c.ID) })
+		err = request.WhileStoreAnswers(ctx, func(ctx context.Context) error { return d.t.config.Repo.GC.Sweep(ctx, c.ID) })
 	}
 	switch {
-	case errors.Is(err, snapshot.ErrFenced):
+	case errors.Is(err, heads.ErrFenced):
 		r.Outcome = placement.Stale
-	case errors.Is(err, snapshot.ErrNotFound) || errors.Is(err, snapshot.ErrCorrupt):
+	case errors.Is(err, heads.ErrNotFound) || errors.Is(err, format.ErrCorrupt):
 		r.Outcome, r.Error = placement.Failed, err.Error()
 	case err != nil:
 		r.Outcome, r.Error = placement.Unanswered, err.Error()
@@ -157,9 +167,10 @@ func (d dispatcher) commandStore(ctx context.Context, c placement.Command) (r pl
 	return r
 }
 
+
 func (d dispatcher) readHead(ctx context.Context, id string) (*placement.Head, error) {
 	h, err := d.t.Heads.Stored(ctx, id)
-	if errors.Is(err, snapshot.ErrNotFound) {
+	if errors.Is(err, heads.ErrNotFound) {
 		err = nil
 	}
 	return &placement.Head{
@@ -167,6 +178,7 @@ func (d dispatcher) readHead(ctx context.Context, id string) (*placement.Head, e
 		Due: h.Due, Needs: string(h.Needs), Memory: h.Footprint.Memory, Disk: h.Footprint.Disk, Spec: h.Spec,
 	}, err
 }
+
 
 // retire does what a removal would for a worker that was drained and has long been down. The scheduler asks again if that fails.
 func (d dispatcher) retire(name string) {

@@ -1,19 +1,24 @@
 package leader
 
 import (
-	"context"
-	"errors"
-	"log/slog"
-	"sync/atomic"
-	"time"
+"context"
+"errors"
+"log/slog"
+"sync/atomic"
+"time"
 
-	"golang.org/x/sync/errgroup"
+"golang.org/x/sync/errgroup"
 
-	"github.com/stet-run/stet/internal/base/keylock"
-	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/control/placement"
-	"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/base/keylock"
+"github.com/stet-run/stet/internal/base/spec"
+"github.com/stet-run/stet/internal/control/placement"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
 )
+
+
 
 // Heads reads actors' heads, in the light of what the leader remembers, and orders the changes that users make to them.
 type Heads struct {
@@ -24,25 +29,28 @@ type Heads struct {
 	turns keylock.Map
 }
 
+
 func newHeads(t *Term, followed string) *Heads {
 	hs := &Heads{t: t}
 	hs.followed.Store(&followed)
 	return hs
 }
 
+
 // Named reads the head of a named actor.
-func (hs *Heads) Named(ctx context.Context, name string) (snapshot.Head, error) {
+func (hs *Heads) Named(ctx context.Context, name string) (heads.Head, error) {
 	v, err := hs.t.Lookup(ctx, name)
 	if err != nil {
-		return snapshot.Head{}, err
+		return heads.Head{}, err
 	}
 	return hs.Get(ctx, v.ID)
 }
 
+
 // Get reads the head of the actor with an ID, once it has one.
-func (hs *Heads) Get(ctx context.Context, id string) (snapshot.Head, error) {
+func (hs *Heads) Get(ctx context.Context, id string) (heads.Head, error) {
 	if _, err := hs.t.Watch(ctx, id, func(v placement.View) (bool, error) { return v.Phase != placement.Creating, nil }); err != nil {
-		return snapshot.Head{}, err
+		return heads.Head{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
@@ -51,8 +59,9 @@ func (hs *Heads) Get(ctx context.Context, id string) (snapshot.Head, error) {
 	return h, err
 }
 
+
 // Each calls f, on many goroutines, with the heads of those actors that have one.
-func (hs *Heads) Each(ctx context.Context, ids []string, f func(snapshot.Head) error) error {
+func (hs *Heads) Each(ctx context.Context, ids []string, f func(heads.Head) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(64)
 	for _, id := range ids {
@@ -60,7 +69,7 @@ func (hs *Heads) Each(ctx context.Context, ids []string, f func(snapshot.Head) e
 			ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 			defer cancel()
 			h, err := hs.Stored(ctx, id)
-			if errors.Is(err, snapshot.ErrNotFound) || errors.Is(err, snapshot.ErrCorrupt) { // It is being created, or can run nowhere.
+			if errors.Is(err, heads.ErrNotFound) || errors.Is(err, format.ErrCorrupt) { // It is being created, or can run nowhere.
 				return nil
 			} else if err != nil {
 				return err
@@ -71,8 +80,9 @@ func (hs *Heads) Each(ctx context.Context, ids []string, f func(snapshot.Head) e
 	return group.Wait()
 }
 
+
 // Spec returns the spec of a head, with the updates that a recovery may have taken out of it. The index has all that were acknowledged.
-func (hs *Heads) Spec(h snapshot.Head) spec.Actor {
+func (hs *Heads) Spec(h heads.Head) spec.Actor {
 	a := h.Spec
 	if h.Recovery == "" || h.Recovery == *hs.followed.Load() {
 		return a
@@ -86,12 +96,13 @@ func (hs *Heads) Spec(h snapshot.Head) spec.Actor {
 	return a
 }
 
+
 // Stored reads a head. One that is behind the numbers which the leader remembers, as after a backup of the store
 // was put back, records that loss and is moved past them first.
-func (hs *Heads) Stored(ctx context.Context, id string) (snapshot.Head, error) {
+func (hs *Heads) Stored(ctx context.Context, id string) (heads.Head, error) {
 	var reached placement.Numbers
 	hs.t.look(func(time.Duration) { reached = hs.t.sched.Reached(id) }) // First, so that only a loss puts the head behind them.
-	h, skipped, err := hs.t.config.Repo.HeadPast(ctx, id, snapshot.Numbers(reached))
+	h, skipped, err := hs.t.config.Repo.Recovery.HeadPast(ctx, id, heads.Numbers(reached))
 	if err != nil {
 		return h, err
 	}
@@ -103,6 +114,7 @@ func (hs *Heads) Stored(ctx context.Context, id string) (snapshot.Head, error) {
 	return h, nil
 }
 
+
 // Reach remembers numbers that an actor's head has had. That gives the scheduler nothing to do.
 func (hs *Heads) Reach(id string, epoch, generation uint64) {
 	hs.t.mu.Lock()
@@ -110,9 +122,11 @@ func (hs *Heads) Reach(id string, epoch, generation uint64) {
 	hs.t.sched.Reach(id, placement.Numbers{Epoch: epoch, Generation: generation})
 }
 
+
 // A change that a user makes to a head leaves it alone for a time afterwards, so that a steady stream of them cannot keep a
 // worker from swapping it: briefly if the actor runs, and for longer while it is on its way to a worker.
 const restRunning, restStarting = 20 * time.Millisecond, 250 * time.Millisecond
+
 
 // Take waits for the turn to change an actor's head. The caller must call end.
 func (hs *Heads) Take(ctx context.Context, id string) (end func(), err error) {

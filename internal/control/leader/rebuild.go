@@ -1,17 +1,23 @@
 package leader
 
 import (
-	"log/slog"
-	"time"
+"log/slog"
+"time"
 
-	"github.com/stet-run/stet/internal/base/chans"
-	"github.com/stet-run/stet/internal/base/retry"
-	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/control/index"
+
+
+"github.com/stet-run/stet/internal/base/chans"
+"github.com/stet-run/stet/internal/base/retry"
+"github.com/stet-run/stet/internal/base/timers"
+"github.com/stet-run/stet/internal/control/index"
+
 )
+
+
 
 // A reconciler makes the index agree with the store: after the index was lost, after the store went back, and where removals have left something.
 type reconciler struct{ t *Term }
+
 
 // completeIndex rebuilds the index if need be, once that is known not to be an old copy.
 func (r reconciler) completeIndex() {
@@ -25,10 +31,11 @@ func (r reconciler) completeIndex() {
 	}
 }
 
+
 // rebuild makes a record for each head in the store.
 func (r reconciler) rebuild() {
 	err := retry.Do(r.t.ctx, 200*time.Millisecond, 200*time.Millisecond, func() error {
-		for id, err := range r.t.config.Repo.IDs(r.t.ctx) {
+		for id, err := range r.t.config.Repo.Heads.IDs(r.t.ctx) {
 			if err != nil {
 				slog.Warn("cannot list the actors in the store", "error", err)
 				return err

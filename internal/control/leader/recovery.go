@@ -1,23 +1,33 @@
 package leader
 
 import (
-	"context"
-	"errors"
-	"fmt"
-	"log/slog"
-	"slices"
-	"time"
+"context"
+"errors"
+"fmt"
+"log/slog"
+"slices"
+"time"
 
-	"github.com/stet-run/stet/internal/base/chans"
-	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/control/index"
-	"github.com/stet-run/stet/internal/snapshot"
+
+
+"github.com/stet-run/stet/internal/base/chans"
+"github.com/stet-run/stet/internal/base/spec"
+"github.com/stet-run/stet/internal/base/timers"
+"github.com/stet-run/stet/internal/control/index"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/fsck"
+"github.com/stet-run/stet/internal/snapshot/heads"
+"github.com/stet-run/stet/internal/snapshot/recovery"
+
 )
+
+
 
 // This file makes what the leader remembers agree with the store again, once a recovery or a backup has taken back some of its writes.
 
 const recoveryPoll = 3 * time.Second
+
 
 // followRecoveries calls reread and goes over all heads after each recovery.
 func (r reconciler) followRecoveries(reread func(context.Context) error) {
@@ -27,12 +37,12 @@ func (r reconciler) followRecoveries(reread func(context.Context) error) {
 	for rest := recoveryPoll; timers.Sleep(r.t.ctx, rest) == nil; {
 		began := time.Now()
 		ctx, cancel := context.WithTimeout(r.t.ctx, storeTimeout)
-		last, err := r.t.config.Repo.LastRecovery(ctx)
+		last, err := r.t.config.Repo.Recovery.Last(ctx)
 		cancel()
 		if rest = recoveryPoll; err != nil || last == *r.t.Heads.followed.Load() {
 			continue
 		}
-		if err := errors.Join(reread(r.t.ctx), r.search(r.t.config.Repo.IDs(r.t.ctx), r.mend)); err != nil {
+		if err := errors.Join(reread(r.t.ctx), r.search(r.t.config.Repo.Heads.IDs(r.t.ctx), r.mend)); err != nil {
 			slog.Warn("cannot look for what a recovery has taken back", "error", err)
 			rest += time.Since(began)
 			continue
@@ -41,6 +51,7 @@ func (r reconciler) followRecoveries(reread func(context.Context) error) {
 		r.t.do(func(time.Duration) { r.t.queueLocked(index.PutRecovery(last)) })
 	}
 }
+
 
 // mend compares an actor's record with its head. What was wished for it stands, and what it has reached is as the head says.
 func (r reconciler) mend(id string) error {
@@ -54,11 +65,11 @@ func (r reconciler) mend(id string) error {
 	h, err := r.t.Heads.Stored(ctx, id)
 	if was, is := h.Spec, r.t.Heads.Spec(h); err == nil &&
 		(!slices.Equal(was.Ports, is.Ports) || was.Lifetime != is.Lifetime || !was.Expires.Equal(is.Expires) || was.Shared != is.Shared || was.Name != is.Name) {
-		h, err = r.t.config.Repo.Respec(ctx, id, func(h snapshot.Head) (spec.Actor, error) {
+		h, err = r.t.config.Repo.Heads.Respec(ctx, id, func(h heads.Head) (spec.Actor, error) {
 			return r.t.Heads.Spec(h), r.t.Sync(ctx) // A leader that has been replaced must not undo its successor's update.
 		})
 	}
-	if errors.Is(err, snapshot.ErrNotFound) || errors.Is(err, snapshot.ErrCorrupt) { // That is for fsck.
+	if errors.Is(err, heads.ErrNotFound) || errors.Is(err, format.ErrCorrupt) { // That is for fsck.
 		return nil
 	} else if err != nil {
 		return err
@@ -68,7 +79,7 @@ func (r reconciler) mend(id string) error {
 		r.t.sched.Recovered(id, phases[h.State])
 		_, known = r.t.sched.View(now, id)
 	})
-	if !known && h.State != snapshot.Removed {
+	if !known && h.State != heads.Removed {
 		return fmt.Errorf("%s has come back as its removal ended", id) // The next search adopts it.
 	}
 	return nil

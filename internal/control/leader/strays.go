@@ -1,18 +1,25 @@
 package leader
 
 import (
-	"context"
-	"errors"
-	"iter"
-	"log/slog"
-	"time"
+"context"
+"errors"
+"iter"
+"log/slog"
+"time"
 
-	"golang.org/x/sync/errgroup"
+"golang.org/x/sync/errgroup"
 
-	"github.com/stet-run/stet/internal/base/chans"
-	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/base/chans"
+"github.com/stet-run/stet/internal/base/timers"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/fsck"
+"github.com/stet-run/stet/internal/snapshot/gc"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
 )
+
+
 
 // This file looks in the store for what no record of the index answers for.
 
@@ -23,15 +30,16 @@ const (
 	straysRest = 20
 )
 
+
 // collectStrays deletes the uploads that have landed after their actor's removal. Their worker does that too, if it lives
 // long enough. So there is a search whenever a lease has begun or ended, which may also have been before this term.
 func (r reconciler) collectStrays() {
 	if chans.Await(r.t.ctx, r.t.usable) != nil {
 		return
 	}
-	for timers.Sleep(r.t.ctx, snapshot.StrayTime) == nil {
+	for timers.Sleep(r.t.ctx, gc.StrayTime) == nil {
 		began := time.Now()
-		err := r.search(r.t.config.Repo.Holders(r.t.ctx), nil)
+		err := r.search(r.t.config.Repo.GC.Holders(r.t.ctx), nil)
 		if timers.Sleep(r.t.ctx, min(straysRest*time.Since(began), time.Hour)) != nil {
 			return
 		}
@@ -47,6 +55,7 @@ func (r reconciler) collectStrays() {
 		}
 	}
 }
+
 
 // search takes each ID that the scheduler does not know. It frees a removed actor's storage, and returns once any other has its record.
 // Every ID then goes to visit, unless that is nil.
@@ -72,19 +81,20 @@ func (r reconciler) search(ids iter.Seq2[string, error], visit func(id string) e
 	return group.Wait()
 }
 
+
 func (r reconciler) settleStray(id string) error {
 	ctx, cancel := context.WithTimeout(r.t.ctx, time.Minute)
 	defer cancel()
-	h, err := r.t.config.Repo.Head(ctx, id)
-	if err == nil && h.State == snapshot.Removed {
-		err = r.t.config.Repo.Sweep(ctx, id)
+	h, err := r.t.config.Repo.Heads.Get(ctx, id)
+	if err == nil && h.State == heads.Removed {
+		err = r.t.config.Repo.GC.Sweep(ctx, id)
 	} else if err == nil {
 		r.t.do(func(time.Duration) { r.t.sched.Discover(id) })
 		for waits := true; waits && err == nil; err = timers.Sleep(ctx, 20*time.Millisecond) {
 			r.t.look(func(time.Duration) { waits = r.t.sched.Unadopted(id) })
 		}
 	}
-	if errors.Is(err, snapshot.ErrNotFound) || errors.Is(err, snapshot.ErrCorrupt) { // That is for fsck.
+	if errors.Is(err, heads.ErrNotFound) || errors.Is(err, format.ErrCorrupt) { // That is for fsck.
 		return nil
 	}
 	return err

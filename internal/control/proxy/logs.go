@@ -1,32 +1,40 @@
 package proxy
 
 import (
-	"context"
-	"errors"
-	"time"
+"context"
+"errors"
+"time"
 
-	"connectrpc.com/connect"
+"connectrpc.com/connect"
 
-	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
-	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/control/request"
-	"github.com/stet-run/stet/internal/control/wire"
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/outlog"
+"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+"github.com/stet-run/stet/internal/base/timers"
+"github.com/stet-run/stet/internal/control/request"
+"github.com/stet-run/stet/internal/control/wire"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/heads"
+"github.com/stet-run/stet/internal/snapshot/outlog"
+"github.com/stet-run/stet/internal/snapshot/packstore"
+v1 "github.com/stet-run/stet/api/stet/v1"
+
 )
+
+
 
 // Logs implements the API.
 func (s *Proxy) Logs(ctx context.Context, req *connect.Request[v1.LogsRequest], stream *connect.ServerStream[v1.Record]) error {
 	return s.records(ctx, req.Msg, stream, outlog.LogSpace, stetv1connect.WorkerServiceClient.Logs)
 }
 
+
 // Events implements the API.
 func (s *Proxy) Events(ctx context.Context, req *connect.Request[v1.LogsRequest], stream *connect.ServerStream[v1.Record]) error {
 	return s.records(ctx, req.Msg, stream, outlog.EventSpace, stetv1connect.WorkerServiceClient.Events)
 }
 
+
 type recordsMethod func(stetv1connect.WorkerServiceClient, context.Context, *connect.Request[v1.LogsRequest]) (*connect.ServerStreamForClient[v1.Record], error)
+
 
 // records streams one of an actor's logs from its worker or, while it runs nowhere, from the store.
 func (s *Proxy) records(ctx context.Context, req *v1.LogsRequest, stream *connect.ServerStream[v1.Record], space string, method recordsMethod) error {
@@ -88,41 +96,44 @@ func (s *Proxy) records(ctx context.Context, req *v1.LogsRequest, stream *connec
 	}
 }
 
+
 var errSuperseded = errors.New("the generation was collected while it was read")
+
 
 // replay passes on the records of a log in an actor's newest generation.
 func (s *Proxy) replay(ctx context.Context, id, space string, after *v1.Cursor, send func(*v1.Record) error) error {
 	brief, cancel := context.WithTimeout(ctx, request.StoreTimeout)
 	defer cancel()
-	head, err := s.config.Repo.Head(brief, id)
+	head, err := s.config.Repo.Heads.Get(brief, id)
 	if err != nil {
 		return err
 	}
-	if head.State == snapshot.Removed {
+	if head.State == heads.Removed {
 		return request.ErrRemoved
 	}
-	generation, err := s.config.Repo.Open(brief, head.Latest().Manifest)
+	generation, err := s.config.Repo.Packs.Open(brief, head.Latest().Manifest)
 	if err == nil {
 		err = wire.Log(func(_ bool, each func(outlog.Record) error) error {
 			return outlog.Replay(ctx, generation.Space(space), 0, each)
 		}).Send(space, after, wire.RolledBackSince(head.Losses, after.GetEpoch()), false, send)
 	}
-	if !snapshot.Lost(err) {
+	if !packstore.Lost(err) {
 		return err
 	}
 	// Nothing keeps a generation for its reader, so what is missing is damage only if that is still the newest.
 	brief, cancel = context.WithTimeout(ctx, request.StoreTimeout)
 	defer cancel()
-	switch now, headErr := s.config.Repo.Head(brief, id); {
+	switch now, headErr := s.config.Repo.Heads.Get(brief, id); {
 	case headErr != nil:
 		return headErr
-	case now.State == snapshot.Removed:
+	case now.State == heads.Removed:
 		return request.ErrRemoved
 	case now.Latest().Manifest != head.Latest().Manifest:
 		return errSuperseded
 	}
 	return err
 }
+
 
 func relayLog(ctx context.Context, method recordsMethod, worker stetv1connect.WorkerServiceClient, req *v1.LogsRequest, send func(*v1.Record) error) error {
 	ctx, cancel := context.WithCancel(ctx)

@@ -1,37 +1,48 @@
 package rescue_test
 
 import (
-	"context"
-	"errors"
-	"math"
-	"testing"
-	"testing/synctest"
-	"time"
+"context"
+"errors"
+"math"
+"testing"
+"testing/synctest"
+"time"
 
-	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/control/rescue"
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/blob"
-	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+
+
+"github.com/stet-run/stet/internal/base/spec"
+"github.com/stet-run/stet/internal/control/rescue"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+"github.com/stet-run/stet/internal/snapshot/heads"
+"github.com/stet-run/stet/internal/snapshot/recovery"
+
+"github.com/stet-run/stet/internal/snapshot/fsck"
 )
 
+
+
 func everything(string) bool { return true }
+
 
 // saved returns a store of 24 groups with the actor "a", which has one generation.
 func saved(t *testing.T) (*blobtest.Memory, *snapshot.Repo) {
 	ctx, store := t.Context(), blobtest.NewMemory()
 	store.Groups = 24
 	repo := snapshot.NewRepo(store)
-	w, _, err := repo.NewWriter(ctx, must(repo.Create(ctx, "a", spec.Actor{Name: "a"}, snapshot.Owner{Node: "a", Lease: "1"})))
+	w, _, err := repo.NewWriter(ctx, must(repo.Heads.Create(ctx, "a", spec.Actor{Name: "a"}, heads.Owner{Node: "a", Lease: "1"})))
 	must(must(w, err).Commit(ctx, must(w.Upload(ctx, snapshot.Cut{At: time.Now()})), snapshot.CommitOptions{}))
 	return store, repo
 }
+
 
 // survivor returns a function that takes an object back to what it is now.
 func survivor(ctx context.Context, store blob.Store, key string) (goBack func()) {
 	data, _, err := store.Get(ctx, key)
 	return func() { must(store.Put(ctx, key, must(data, err), blob.Condition{})) }
 }
+
 
 func objects(ctx context.Context, store blob.Store, prefix string) (n int) {
 	for _, err := range store.List(ctx, prefix) {
@@ -40,11 +51,13 @@ func objects(ctx context.Context, store blob.Store, prefix string) (n int) {
 	return n
 }
 
+
 // A delayer is a network that holds back every deletion.
 type delayer struct {
 	blob.Store
 	held []blob.Commit
 }
+
 
 func (d *delayer) Commit(ctx context.Context, c blob.Commit) (string, error) {
 	if c.Key != "" {
@@ -54,6 +67,7 @@ func (d *delayer) Commit(ctx context.Context, c blob.Commit) (string, error) {
 	return "", context.DeadlineExceeded
 }
 
+
 // The removal is lost. The deletions that followed it arrive after the recovery.
 func TestADeletionFromBeforeARecoveryNeverLandsAfterIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -62,10 +76,10 @@ func TestADeletionFromBeforeARecoveryNeverLandsAfterIt(t *testing.T) {
 		network := &delayer{Store: store}
 		remover := snapshot.NewRepo(network)
 		for range 2 {
-			must(remover.LastRecovery(ctx))
+			must(remover.Recovery.Last(ctx))
 			goBack := survivor(ctx, store, "heads/a")
-			must(0, remover.Remove(ctx, "a"))
-			if remover.Sweep(ctx, "a") == nil {
+			must(0, remover.Heads.Remove(ctx, "a"))
+			if remover.GC.Sweep(ctx, "a") == nil {
 				t.Fatal("nothing was held back")
 			}
 			goBack()
@@ -73,16 +87,17 @@ func TestADeletionFromBeforeARecoveryNeverLandsAfterIt(t *testing.T) {
 			for _, c := range network.held {
 				_, _ = store.Commit(ctx, c)
 			}
-			if r := must(repo.Check(ctx, "a")); len(r.Problems) > 0 {
+			if r := must(fsck.New(repo.Packs, nil).Check(ctx, "a")); len(r.Problems) > 0 {
 				t.Fatal(r.Problems)
 			}
 		}
 		// One that has heard of neither recovery still deletes what is garbage now.
-		if err := errors.Join(repo.Remove(ctx, "a"), repo.Sweep(ctx, "a")); err != nil || objects(ctx, store, "data/") > 0 {
+		if err := errors.Join(repo.Heads.Remove(ctx, "a"), repo.GC.Sweep(ctx, "a")); err != nil || objects(ctx, store, "data/") > 0 {
 			t.Errorf("%d objects are left: %v", objects(ctx, store, "data/"), err)
 		}
 	})
 }
+
 
 // The pin is lost, and the fork's head is written only when the recovery is over.
 func TestAForkThatSpansARecoveryIsPinnedOrFails(t *testing.T) {
@@ -100,9 +115,9 @@ func TestAForkThatSpansARecoveryIsPinnedOrFails(t *testing.T) {
 				}
 				return apply()
 			})
-			_, err := repo.Fork(ctx, "a", 0, "child", spec.Actor{})
-			switch h := must(repo.Head(ctx, "child")); {
-			case pinLost && (err == nil || h.State != snapshot.Removed):
+			_, err := repo.Heads.Fork(ctx, "a", 0, "child", spec.Actor{})
+			switch h := must(repo.Heads.Get(ctx, "child")); {
+			case pinLost && (err == nil || h.State != heads.Removed):
 				t.Errorf("without its pin, the fork is %s: %v", h.State, err)
 			case !pinLost && (err != nil || h.Recovery == ""):
 				t.Errorf("with its pin, the fork has the mark %q: %v", h.Recovery, err)
@@ -111,14 +126,15 @@ func TestAForkThatSpansARecoveryIsPinnedOrFails(t *testing.T) {
 	}
 }
 
+
 func TestAnActorWhosePinNamesALostManifestCanBeSweptOnceRemoved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx := t.Context()
 		store, repo := saved(t)
-		must(0, store.Delete(ctx, must(repo.Fork(ctx, "a", 0, "child", spec.Actor{})).Latest().Manifest.Key))
+		must(0, store.Delete(ctx, must(repo.Heads.Fork(ctx, "a", 0, "child", spec.Actor{})).Latest().Manifest.Key))
 		must(rescue.Fence(ctx, store, everything, nil))
 		must(store.Put(ctx, "data/a/garbage", []byte("x"), blob.Condition{}))
-		if err := errors.Join(repo.Remove(ctx, "a"), repo.Sweep(ctx, "a")); err != nil {
+		if err := errors.Join(repo.Heads.Remove(ctx, "a"), repo.GC.Sweep(ctx, "a")); err != nil {
 			t.Fatal(err)
 		}
 		if objects(ctx, store, "data/a/garbage") > 0 {
@@ -127,8 +143,10 @@ func TestAnActorWhosePinNamesALostManifestCanBeSweptOnceRemoved(t *testing.T) {
 	})
 }
 
+
 // A full store takes only conditional writes, and nobody can make room in one that is closed.
 type full struct{ blob.Store }
+
 
 func (f full) Put(ctx context.Context, key string, data []byte, c blob.Condition) (string, error) {
 	if c == (blob.Condition{}) {
@@ -137,12 +155,13 @@ func (f full) Put(ctx context.Context, key string, data []byte, c blob.Condition
 	return f.Store.Put(ctx, key, data, c)
 }
 
+
 func TestAFullStoreCanBeRecovered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx := t.Context()
 		store, repo := saved(t)
 		goBack := survivor(ctx, store, "heads/a")
-		must(repo.Fork(ctx, "a", 0, "child", spec.Actor{}))
+		must(repo.Heads.Fork(ctx, "a", 0, "child", spec.Actor{}))
 		for range 2 {
 			goBack()
 			if _, err := rescue.Fence(ctx, full{store}, everything, nil); err != nil {
@@ -152,6 +171,7 @@ func TestAFullStoreCanBeRecovered(t *testing.T) {
 	})
 }
 
+
 // No controller tells the second recovery of the first. The backup may itself come after a recovery.
 func TestAForgottenRecoverysNumbersAreNotUsedAgain(t *testing.T) {
 	for _, year := range []int{2027, 2085} {
@@ -160,16 +180,16 @@ func TestAForgottenRecoverysNumbersAreNotUsedAgain(t *testing.T) {
 				time.Sleep(time.Until(time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC)))
 				ctx, store := t.Context(), blobtest.NewMemory()
 				repo := snapshot.NewRepo(store)
-				fence := func() snapshot.Head {
+				fence := func() heads.Head {
 					must(rescue.Fence(ctx, store, func(string) bool { return true }, nil))
-					return must(repo.Head(ctx, "a"))
+					return must(repo.Heads.Get(ctx, "a"))
 				}
-				must(repo.Create(ctx, "a", spec.Actor{Name: "a"}, snapshot.Owner{Node: "a", Lease: "1"}))
+				must(repo.Heads.Create(ctx, "a", spec.Actor{Name: "a"}, heads.Owner{Node: "a", Lease: "1"}))
 				for range earlier {
 					fence()
 				}
 				backup, _, err := store.Get(ctx, "heads/a")
-				var heads [2]snapshot.Head
+				var heads [2]heads.Head
 				for i := range heads {
 					time.Sleep(time.Hour)
 					must(store.Put(ctx, "heads/a", must(backup, err), blob.Condition{}))
@@ -184,16 +204,17 @@ func TestAForgottenRecoverysNumbersAreNotUsedAgain(t *testing.T) {
 	}
 }
 
+
 func TestForgottenRecoveriesOnTopOfEachOtherArePassedAfterTwelveDaysEach(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)))
 		ctx, store := t.Context(), blobtest.NewMemory()
 		repo := snapshot.NewRepo(store)
-		fence := func() snapshot.Head {
+		fence := func() heads.Head {
 			must(rescue.Fence(ctx, store, func(string) bool { return true }, nil))
-			return must(repo.Head(ctx, "a"))
+			return must(repo.Heads.Get(ctx, "a"))
 		}
-		must(repo.Create(ctx, "a", spec.Actor{Name: "a"}, snapshot.Owner{Node: "a", Lease: "1"}))
+		must(repo.Heads.Create(ctx, "a", spec.Actor{Name: "a"}, heads.Owner{Node: "a", Lease: "1"}))
 		backup, _, err := store.Get(ctx, "heads/a")
 		fence()
 		fence()

@@ -9,28 +9,37 @@
 package rescue
 
 import (
-	"context"
-	"errors"
-	"fmt"
-	"maps"
-	"math"
-	"slices"
-	"strings"
-	"sync"
+"context"
+"errors"
+"fmt"
+"maps"
+"math"
+"slices"
+"strings"
+"sync"
 
-	"golang.org/x/sync/errgroup"
+"golang.org/x/sync/errgroup"
 
-	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/control/lease"
-	"github.com/stet-run/stet/internal/engine"
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/base/timers"
+"github.com/stet-run/stet/internal/control/lease"
+"github.com/stet-run/stet/internal/engine"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/gc"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
+"github.com/stet-run/stet/internal/snapshot/fsck"
+"github.com/stet-run/stet/internal/snapshot/packstore"
 )
+
+
 
 const (
 	parallel   = 32
 	headPrefix = "heads/"
 )
+
 
 // An Instance is what the controllers knew of an actor after the store had stopped. If it has a node, they saw it running there
 // under a live lease. No takeover can have passed it then, so a head that agrees with it has lost nothing.
@@ -41,9 +50,11 @@ type Instance struct {
 	Headless bool
 }
 
-func (in Instance) owns(h snapshot.Head) bool {
+
+func (in Instance) owns(h heads.Head) bool {
 	return in.Node != "" && h.Owner.Node == in.Node && h.Epoch == in.Epoch
 }
+
 
 // An Outcome is what became of an actor whose head was in doubt, or that has lost something.
 type Outcome struct {
@@ -56,11 +67,12 @@ type Outcome struct {
 	Lost string `json:"lost,omitempty"`
 }
 
+
 // Fence does the work on a store that serves nobody else the keys that are in doubt.
 // Known holds actors by their IDs. It is safe to repeat.
 func Fence(ctx context.Context, store blob.Store, inDoubt func(key string) bool, known map[string]Instance) ([]Outcome, error) {
 	r := &recovery{
-		repo: snapshot.NewRepo(store).WithHostFiles(engine.HostFilesOf), name: snapshot.NewID(),
+		repo: snapshot.NewRepo(store), checker: fsck.New(packstore.New(store), engine.HostFilesOf), name: format.NewID(),
 		inDoubt: inDoubt, known: known, outcomes: map[string]Outcome{},
 	}
 	for id, in := range known {
@@ -71,27 +83,28 @@ func Fence(ctx context.Context, store blob.Store, inDoubt func(key string) bool,
 	if err := sealLeases(ctx, store); err != nil {
 		return nil, fmt.Errorf("seal leases: %w", err)
 	}
-	if err := r.repo.DropBrokenHostFiles(ctx); err != nil {
+	if err := r.repo.Packs.DropBrokenHostFiles(ctx); err != nil {
 		return nil, fmt.Errorf("check host files: %w", err)
 	}
 	if err := each(ctx, store, headPrefix, func(id string) error { return r.mark(ctx, id) }); err != nil {
 		return nil, fmt.Errorf("mark heads: %w", err)
 	}
-	if err := r.repo.RaiseGuards(ctx, r.name); err != nil {
+	if err := r.repo.Recovery.RaiseGuards(ctx, r.name); err != nil {
 		return nil, fmt.Errorf("stop earlier deletions: %w", err)
 	}
 	// From then on an instance runs only by a controller's grant, which it gets by reporting itself, and no earlier deletion is under way.
-	if err := timers.Sleep(ctx, max(lease.TTL, snapshot.DeletionTime)*11/10); err != nil {
+	if err := timers.Sleep(ctx, max(lease.TTL, gc.DeletionTime)*11/10); err != nil {
 		return nil, err
 	}
 	if err := each(ctx, store, headPrefix, func(id string) error { return r.settle(ctx, id) }); err != nil {
 		return nil, fmt.Errorf("fence heads: %w", err)
 	}
-	if err := r.repo.Announce(ctx, r.name); err != nil {
+	if err := r.repo.Recovery.Announce(ctx, r.name); err != nil {
 		return nil, fmt.Errorf("tell the workers: %w", err)
 	}
 	return slices.SortedFunc(maps.Values(r.outcomes), func(a, b Outcome) int { return strings.Compare(a.Name, b.Name) }), nil
 }
+
 
 func sealLeases(ctx context.Context, store blob.Store) error {
 	return each(ctx, store, "leases/", func(node string) error {
@@ -104,9 +117,11 @@ func sealLeases(ctx context.Context, store blob.Store) error {
 	})
 }
 
+
 // A recovery is one run of [Fence].
 type recovery struct {
 	repo    *snapshot.Repo
+checker *fsck.Checker
 	name    string
 	inDoubt func(key string) bool
 	known   map[string]Instance
@@ -116,9 +131,10 @@ type recovery struct {
 	outcomes map[string]Outcome
 }
 
+
 func (r *recovery) mark(ctx context.Context, id string) error {
-	_, err := r.repo.Mark(ctx, id, r.name)
-	if errors.Is(err, snapshot.ErrCorrupt) {
+	_, err := r.repo.Heads.Mark(ctx, id, r.name)
+	if errors.Is(err, format.ErrCorrupt) {
 		return nil // Nobody can commit to it or start from it.
 	}
 	r.mu.Lock()
@@ -127,18 +143,19 @@ func (r *recovery) mark(ctx context.Context, id string) error {
 	return err
 }
 
+
 // settle puts back an actor's pins, finds what it has lost, and decides whether its instance carries on.
 func (r *recovery) settle(ctx context.Context, id string) error {
-	h, err := r.repo.Mark(ctx, id, r.name) // It may be a fork that was made meanwhile.
-	if errors.Is(err, snapshot.ErrCorrupt) || err == nil && h.State == snapshot.Removed {
+	h, err := r.repo.Heads.Mark(ctx, id, r.name) // It may be a fork that was made meanwhile.
+	if errors.Is(err, format.ErrCorrupt) || err == nil && h.State == heads.Removed {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if err := r.repo.Repin(ctx, id, r.name); err != nil {
+	if err := r.repo.Recovery.Repin(ctx, id, r.name); err != nil {
 		return fmt.Errorf("%s: %w", h.Spec.Name, err)
 	}
-	report, err := r.repo.Survey(ctx, id)
+	report, err := r.checker.Survey(ctx, id)
 	if err != nil {
 		return fmt.Errorf("%s: %w", h.Spec.Name, err)
 	}
@@ -153,16 +170,17 @@ func (r *recovery) settle(ctx context.Context, id string) error {
 		return nil
 	case !inDoubt, in.owns(h) && h.Generation >= in.Generation:
 	case in.owns(h) && report.Stuck && !in.Headless: // The instance is the only whole copy.
-		_, err = r.repo.CatchUp(ctx, id, in.Epoch, in.Generation)
+		_, err = r.repo.Recovery.CatchUp(ctx, id, in.Epoch, in.Generation)
 	default:
 		o.Fenced = true
-		_, err = r.repo.Skip(ctx, id, snapshot.Numbers{Epoch: in.Epoch, Generation: in.Generation})
+		_, err = r.repo.Recovery.Skip(ctx, id, heads.Numbers{Epoch: in.Epoch, Generation: in.Generation})
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.outcomes[id] = o
 	return err
 }
+
 
 // each visits the names under a prefix, several at once.
 func each(ctx context.Context, store blob.Store, prefix string, visit func(name string) error) error {

@@ -1,20 +1,27 @@
 package rescue_test
 
 import (
-	"errors"
-	"fmt"
-	"slices"
-	"testing"
-	"testing/synctest"
-	"time"
+"errors"
+"fmt"
+"slices"
+"testing"
+"testing/synctest"
+"time"
 
-	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/control/lease"
-	"github.com/stet-run/stet/internal/control/rescue"
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/blob"
-	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+
+
+"github.com/stet-run/stet/internal/base/spec"
+"github.com/stet-run/stet/internal/control/lease"
+"github.com/stet-run/stet/internal/control/rescue"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
+"github.com/stet-run/stet/internal/snapshot/fsck"
 )
+
+
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -23,10 +30,11 @@ func must[T any](v T, err error) T {
 	return v
 }
 
+
 // The store has forgotten that node a was sealed and its actors taken over, so a's old writers hold the right tags.
 func TestOnlyAnInstanceThatIsKnownToRunMayCommitAfterwards(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, store, a := t.Context(), blobtest.NewMemory(), snapshot.Owner{Node: "a", Lease: "1"}
+		ctx, store, a := t.Context(), blobtest.NewMemory(), heads.Owner{Node: "a", Lease: "1"}
 		_, _, err := lease.Update(ctx, store, "a", lease.Attempt{Way: lease.Open, Lease: "1"}.Apply)
 		repo := must(snapshot.NewRepo(store), err)
 		commit := func(w *snapshot.Writer) error {
@@ -35,7 +43,7 @@ func TestOnlyAnInstanceThatIsKnownToRunMayCommitAfterwards(t *testing.T) {
 		}
 		writers := map[string]*snapshot.Writer{}
 		for _, id := range []string{"agrees", "behind", "moved", "sound", "unseen"} {
-			w, _, err := repo.NewWriter(ctx, must(repo.Create(ctx, id, spec.Actor{Name: id}, a)))
+			w, _, err := repo.NewWriter(ctx, must(repo.Heads.Create(ctx, id, spec.Actor{Name: id}, a)))
 			writers[id] = must(w, errors.Join(err, commit(w)))
 		}
 		running := map[string]rescue.Instance{
@@ -57,27 +65,28 @@ func TestOnlyAnInstanceThatIsKnownToRunMayCommitAfterwards(t *testing.T) {
 		}
 		for id, w := range writers {
 			fenced, err := id != "agrees" && id != "sound", commit(w)
-			if h := must(repo.Head(ctx, id)); errors.Is(err, snapshot.ErrFenced) != fenced ||
-				fenced && (h.Epoch <= snapshot.Skipped || h.Generation <= snapshot.Skipped || h.Owner != a) {
+			if h := must(repo.Heads.Get(ctx, id)); errors.Is(err, heads.ErrFenced) != fenced ||
+				fenced && (h.Epoch <= heads.Skipped || h.Generation <= heads.Skipped || h.Owner != a) {
 				t.Errorf("%s: its commit gave %v, and left %+v", id, err, h)
 			}
-			if r := must(repo.Check(ctx, id)); len(r.Problems) > 0 {
+			if r := must(fsck.New(repo.Packs, nil).Check(ctx, id)); len(r.Problems) > 0 {
 				t.Errorf("%s: %v", id, r.Problems)
 			}
 		}
 	})
 }
 
+
 // Only the heads of "ahead" and "gone" are in doubt. Each actor but "whole" has lost its one pack.
 func TestEveryActorThatHasLostSomethingIsNamed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, store := t.Context(), blobtest.NewMemory()
 		repo, writers := snapshot.NewRepo(store), map[string]*snapshot.Writer{}
-		commit := func(id string) (snapshot.Head, error) {
+		commit := func(id string) (heads.Head, error) {
 			return writers[id].Commit(ctx, must(writers[id].Upload(ctx, snapshot.Cut{At: time.Now()})), snapshot.CommitOptions{})
 		}
 		for _, id := range []string{"ahead", "holed", "whole"} {
-			w, _, err := repo.NewWriter(ctx, must(repo.Create(ctx, id, spec.Actor{Name: id}, snapshot.Owner{Node: "a", Lease: "1"})))
+			w, _, err := repo.NewWriter(ctx, must(repo.Heads.Create(ctx, id, spec.Actor{Name: id}, heads.Owner{Node: "a", Lease: "1"})))
 			writers[id] = must(w, err)
 			if h := must(commit(id)); id != "whole" {
 				must(0, store.Delete(ctx, h.Latest().Manifest.Key))
@@ -98,11 +107,12 @@ func TestEveryActorThatHasLostSomethingIsNamed(t *testing.T) {
 		if h, err := commit("ahead"); err != nil || h.Generation != 3 {
 			t.Errorf("the instance that is the only whole copy commits generation %d: %v", h.Generation, err)
 		}
-		if name, err := repo.LastRecovery(ctx); name == "" || must(repo.Head(ctx, "whole")).Recovery != name {
+		if name, err := repo.Recovery.Last(ctx); name == "" || must(repo.Heads.Get(ctx, "whole")).Recovery != name {
 			t.Errorf("the recovery is announced as %q: %v", name, err)
 		}
 	})
 }
+
 
 // Of an actor that runs nowhere, the controllers know only the epoch.
 // Such an instance has no writer that could find what it must save again.
@@ -110,7 +120,7 @@ func TestAnInstanceWithoutItsHeadDoesNotCatchUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, store := t.Context(), blobtest.NewMemory()
 		repo := snapshot.NewRepo(store)
-		w, _, err := repo.NewWriter(ctx, must(repo.Create(ctx, "a", spec.Actor{Name: "a"}, snapshot.Owner{Node: "a", Lease: "1"})))
+		w, _, err := repo.NewWriter(ctx, must(repo.Heads.Create(ctx, "a", spec.Actor{Name: "a"}, heads.Owner{Node: "a", Lease: "1"})))
 		h := must(must(w, err).Commit(ctx, must(w.Upload(ctx, snapshot.Cut{At: time.Now()})), snapshot.CommitOptions{}))
 		must(0, store.Delete(ctx, h.Latest().Manifest.Key))
 		known := map[string]rescue.Instance{"a": {Name: "a", Node: "a", Epoch: 1, Generation: 2, Headless: true}}
@@ -120,19 +130,20 @@ func TestAnInstanceWithoutItsHeadDoesNotCatchUp(t *testing.T) {
 	})
 }
 
+
 func TestASecondRecoveryFromOneBackupUsesNoNumberTwice(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, store, all := t.Context(), blobtest.NewMemory(), func(string) bool { return true }
 		repo := snapshot.NewRepo(store)
-		w, _, err := repo.NewWriter(ctx, must(repo.Create(ctx, "a", spec.Actor{Name: "a"}, snapshot.Owner{Node: "a", Lease: "1"})))
+		w, _, err := repo.NewWriter(ctx, must(repo.Heads.Create(ctx, "a", spec.Actor{Name: "a"}, heads.Owner{Node: "a", Lease: "1"})))
 		must(must(w, err).Commit(ctx, must(w.Upload(ctx, snapshot.Cut{At: time.Now()})), snapshot.CommitOptions{}))
 		backup, _, err := store.Get(ctx, "heads/a")
-		var last snapshot.Head
+		var last heads.Head
 		for range 3 {
 			must(store.Put(ctx, "heads/a", must(backup, err), blob.Condition{}))
 			must(rescue.Fence(ctx, store, all, map[string]rescue.Instance{"a": {Epoch: last.Epoch}}))
-			h := must(repo.Head(ctx, "a"))
-			if h.Epoch < last.Epoch+snapshot.Skipped/2 || h.Generation < last.Generation+snapshot.Skipped/2 {
+			h := must(repo.Heads.Get(ctx, "a"))
+			if h.Epoch < last.Epoch+heads.Skipped/2 || h.Generation < last.Generation+heads.Skipped/2 {
 				t.Fatalf("epoch %d and generation %d follow %d and %d", h.Epoch, h.Generation, last.Epoch, last.Generation)
 			}
 			last = h

@@ -1,29 +1,35 @@
 package service
 
 import (
-	"cmp"
-	"context"
-	"errors"
-	"fmt"
-	"slices"
-	"strings"
-	"time"
+"cmp"
+"context"
+"errors"
+"fmt"
+"slices"
+"strings"
+"time"
 
-	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/types/known/durationpb"
-	"google.golang.org/protobuf/types/known/timestamppb"
+"connectrpc.com/connect"
+"golang.org/x/sync/errgroup"
+"google.golang.org/protobuf/types/known/durationpb"
+"google.golang.org/protobuf/types/known/timestamppb"
 
-	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/control/caller"
-	"github.com/stet-run/stet/internal/control/leader"
-	"github.com/stet-run/stet/internal/control/peer"
-	"github.com/stet-run/stet/internal/control/placement"
-	"github.com/stet-run/stet/internal/control/wire"
-	"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/base/rpc"
+"github.com/stet-run/stet/internal/base/spec"
+"github.com/stet-run/stet/internal/control/caller"
+"github.com/stet-run/stet/internal/control/leader"
+"github.com/stet-run/stet/internal/control/peer"
+"github.com/stet-run/stet/internal/control/placement"
+"github.com/stet-run/stet/internal/control/wire"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/fsck"
+"github.com/stet-run/stet/internal/snapshot/heads"
+v1 "github.com/stet-run/stet/api/stet/v1"
+
 )
+
+
 
 const (
 	defaultPage, maxPage = 500, 1000
@@ -33,13 +39,15 @@ const (
 	describeTimeout = 2 * time.Second
 )
 
+
 // A describeService tells users about their actors.
 type describeService struct {
 	term      *leader.Term
 	repo      *snapshot.Repo
 	clients   *peer.Clients
-	hostFiles snapshot.HostFiles
+	hostFiles fsck.HostFiles
 }
+
 
 // List implements the API.
 func (svc describeService) List(ctx context.Context, req *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error) {
@@ -69,6 +77,7 @@ func (svc describeService) List(ctx context.Context, req *connect.Request[v1.Lis
 	return connect.NewResponse(res), ctx.Err()
 }
 
+
 // Inspect implements the API.
 func (svc describeService) Inspect(ctx context.Context, req *connect.Request[v1.InspectRequest]) (*connect.Response[v1.InspectResponse], error) {
 	v, err := svc.term.Lookup(ctx, req.Msg.Name)
@@ -82,6 +91,7 @@ func (svc describeService) Inspect(ctx context.Context, req *connect.Request[v1.
 	return connect.NewResponse(&v1.InspectResponse{Actor: a}), err
 }
 
+
 // conclude describes an actor once what is known of it is in the index.
 func (svc describeService) conclude(ctx context.Context, v placement.View) (*v1.Actor, error) {
 	if err := svc.term.Members.AwaitGateway(ctx, v); err != nil {
@@ -92,6 +102,7 @@ func (svc describeService) conclude(ctx context.Context, v placement.View) (*v1.
 	}
 	return svc.describe(ctx, v)[0], ctx.Err()
 }
+
 
 // describe adds to views what the actors' workers know, or else what their heads say.
 // If ctx has ended, as it does with the term, it has heard from neither, and its caller must fail.
@@ -126,6 +137,7 @@ func (svc describeService) describe(ctx context.Context, views ...placement.View
 	return actors
 }
 
+
 func (svc describeService) addStatus(ctx context.Context, address string, actors map[string]*v1.Actor) {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
@@ -148,6 +160,7 @@ func (svc describeService) addStatus(ctx context.Context, address string, actors
 	}
 }
 
+
 func (svc describeService) addHead(ctx context.Context, a *v1.Actor) {
 	h, err := svc.term.Heads.Stored(ctx, a.Id)
 	if err != nil {
@@ -159,16 +172,17 @@ func (svc describeService) addHead(ctx context.Context, a *v1.Actor) {
 	}
 	a.Epoch, a.Generation, a.LastLoss, a.GenerationUnknown = h.Epoch, h.Generation, wire.LastLoss(h), false
 	svc.addAge(a, h)
-	if h.State == snapshot.Exited {
+	if h.State == heads.Exited {
 		a.State, a.Node, a.ExitCode = string(placement.StateExited), "", new(int32(h.ExitCode))
 	} else if a.State == string(placement.StateRunning) && a.Usage == nil {
 		a.State = string(placement.StateStarting) // Its worker has just said that it has no instance.
 	}
 }
 
+
 // addAge tells how much of an actor's work its head may lack.
-func (svc describeService) addAge(a *v1.Actor, h snapshot.Head) {
-	at, mayRun := h.Latest().CutAt, h.Owner != (snapshot.Owner{}) && !h.Unrun
+func (svc describeService) addAge(a *v1.Actor, h heads.Head) {
+	at, mayRun := h.Latest().CutAt, h.Owner != (heads.Owner{}) && !h.Unrun
 	switch {
 	case at.IsZero() && mayRun && a.Created != nil: // All that it has done is unsaved.
 		a.CheckpointAge = durationpb.New(max(time.Since(a.Created.AsTime()), 0))
@@ -186,6 +200,7 @@ func (svc describeService) addAge(a *v1.Actor, h snapshot.Head) {
 	}
 }
 
+
 // History implements the API.
 func (svc describeService) History(ctx context.Context, req *connect.Request[v1.HistoryRequest]) (*connect.Response[v1.HistoryResponse], error) {
 	h, err := svc.term.Heads.Named(ctx, req.Msg.Name)
@@ -198,22 +213,24 @@ func (svc describeService) History(ctx context.Context, req *connect.Request[v1.
 	return connect.NewResponse(res), err
 }
 
+
 // Check implements the API.
 func (svc describeService) Check(ctx context.Context, req *connect.Request[v1.CheckRequest]) (*connect.Response[v1.CheckResponse], error) {
 	if req.Msg.Name == "" && !caller.IsTenant(ctx) {
 		return svc.checkNameless(ctx)
 	}
 	h, err := svc.term.Heads.Named(ctx, req.Msg.Name)
-	if errors.Is(err, snapshot.ErrNotFound) {
+	if errors.Is(err, heads.ErrNotFound) {
 		return connect.NewResponse(&v1.CheckResponse{Problems: []string{"its head is missing from the store"}}), nil
-	} else if errors.Is(err, snapshot.ErrCorrupt) {
+	} else if errors.Is(err, format.ErrCorrupt) {
 		return connect.NewResponse(&v1.CheckResponse{Problems: []string{err.Error()}}), nil
 	} else if err != nil {
 		return nil, err
 	}
-	r, err := svc.repo.WithHostFiles(svc.hostFiles).Check(ctx, h.ID)
+	r, err := fsck.New(svc.repo.Packs, svc.hostFiles).Check(ctx, h.ID)
 	return connect.NewResponse(&v1.CheckResponse{Generations: uint64(r.Generations), Bytes: int64(r.ReadBytes), Problems: r.Problems}), err
 }
+
 
 // checkNameless reports the actors that a rebuilt index lacks, since only their damaged heads had their names.
 func (svc describeService) checkNameless(ctx context.Context) (*connect.Response[v1.CheckResponse], error) {
@@ -230,14 +247,15 @@ func (svc describeService) checkNameless(ctx context.Context) (*connect.Response
 	return connect.NewResponse(res), nil
 }
 
+
 // checkSurvived fails if a recovery of the store has lost part of what an actor rests in. No commit is there to find that out.
-func (svc describeService) checkSurvived(ctx context.Context, h snapshot.Head) error {
+func (svc describeService) checkSurvived(ctx context.Context, h heads.Head) error {
 	if h.Recovery == "" {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	report, err := svc.repo.WithHostFiles(svc.hostFiles).SurveyNewest(ctx, h.ID)
+	report, err := fsck.New(svc.repo.Packs, svc.hostFiles).SurveyNewest(ctx, h.ID)
 	if err != nil || !report.Stuck {
 		return err
 	}

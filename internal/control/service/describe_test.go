@@ -1,29 +1,37 @@
 package service
 
 import (
-	"context"
-	"testing"
-	"time"
+"context"
+"testing"
+"time"
 
-	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/control/index"
-	"github.com/stet-run/stet/internal/control/leader"
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+
+
+"github.com/stet-run/stet/internal/base/spec"
+"github.com/stet-run/stet/internal/control/index"
+"github.com/stet-run/stet/internal/control/leader"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+"github.com/stet-run/stet/internal/snapshot/heads"
+v1 "github.com/stet-run/stet/api/stet/v1"
+
 )
+
+
 
 type emptyIndex struct{ leader.Index }
 
+
 func (emptyIndex) Load(context.Context) (*index.Contents, error) { return &index.Contents{}, nil }
+
 
 // Its worker does not answer, and the last cut is ten minutes old.
 func TestAnAgeIsRightOrSaysThatItIsAnEstimate(t *testing.T) {
-	w1, w2 := snapshot.Owner{Node: "w1", Lease: "1"}, snapshot.Owner{Node: "w2", Lease: "1"}
+	w1, w2 := heads.Owner{Node: "w1", Lease: "1"}, heads.Owner{Node: "w2", Lease: "1"}
 	for name, c := range map[string]struct {
 		ahead     time.Duration
 		heard     string
-		handover  *snapshot.Owner
+		handover  *heads.Owner
 		want      time.Duration
 		estimated bool
 	}{
@@ -32,10 +40,10 @@ func TestAnAgeIsRightOrSaysThatItIsAnEstimate(t *testing.T) {
 		"behind":       {ahead: -time.Hour, heard: "w1", want: 70 * time.Minute},
 		"never heard":  {ahead: time.Hour, estimated: true},
 		"another's":    {ahead: -time.Hour, heard: "w2", handover: &w2, want: 70 * time.Minute, estimated: true},
-		"put to sleep": {ahead: -time.Hour, handover: &snapshot.Owner{}},
+		"put to sleep": {ahead: -time.Hour, handover: &heads.Owner{}},
 	} {
 		repo := snapshot.NewRepo(blobtest.NewMemory())
-		h, err := repo.Create(t.Context(), "a", spec.Actor{Name: "a"}, w1)
+		h, err := repo.Heads.Create(t.Context(), "a", spec.Actor{Name: "a"}, w1)
 		if err != nil {
 			t.Fatal(err)
 		}

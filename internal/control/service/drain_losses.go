@@ -1,20 +1,24 @@
 package service
 
 import (
-	"context"
-	"maps"
-	"math"
-	"slices"
-	"sync"
-	"time"
+"context"
+"maps"
+"math"
+"slices"
+"sync"
+"time"
 
-	"connectrpc.com/connect"
+"connectrpc.com/connect"
 
-	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/control/leader"
-	"github.com/stet-run/stet/internal/control/request"
-	"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/base/rpc"
+"github.com/stet-run/stet/internal/control/leader"
+"github.com/stet-run/stet/internal/control/request"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
 )
+
+
 
 // findLost looks for the actors that the workers have lost, or were losing, between the call's start and its arrival.
 func (d *drain) findLost(ctx context.Context, deadline time.Time) error {
@@ -44,6 +48,7 @@ func (d *drain) findLost(ctx context.Context, deadline time.Time) error {
 	return err
 }
 
+
 // unaccounted reports whether the workers may have lost, in a call that began then, an actor whose head cannot be read.
 func (d *drain) unaccounted(began time.Time) (doubt bool) {
 	t := d.term
@@ -52,6 +57,7 @@ func (d *drain) unaccounted(began time.Time) (doubt bool) {
 	})
 	return doubt
 }
+
 
 // findLostUnread ends a drain that began while some heads could not be read. It needs those only if the workers may have lost their actors.
 func (d *drain) findLostUnread(ctx context.Context) error {
@@ -69,6 +75,7 @@ func (d *drain) findLostUnread(ctx context.Context) error {
 	return err
 }
 
+
 // readLost notes the actors whose heads tell of a loss on the workers since the call's start.
 func (d *drain) readLost(ctx context.Context) error {
 	t, since := d.term, request.StartOf(ctx).Earliest.Add(slack)
@@ -80,8 +87,8 @@ func (d *drain) readLost(ctx context.Context) error {
 	})
 	var mu sync.Mutex
 	d.lost = map[string]map[string]uint64{}
-	drained := func(l snapshot.Loss) bool { return slices.Contains(d.nodes, l.Node) }
-	return t.Heads.Each(ctx, ids, func(h snapshot.Head) error {
+	drained := func(l heads.Loss) bool { return slices.Contains(d.nodes, l.Node) }
+	return t.Heads.Each(ctx, ids, func(h heads.Head) error {
 		first, err := d.finder.firstLoss(ctx, h, drained)
 		if first == nil && drained(h.Loss()) {
 			first = new(h.Loss())
@@ -98,6 +105,7 @@ func (d *drain) readLost(ctx context.Context) error {
 	})
 }
 
+
 // losses returns by name how far those residents went back that lost an instance on a drained worker.
 func (d *drain) losses(ctx context.Context, empty bool) (map[string]string, error) {
 	var ids []string
@@ -106,11 +114,11 @@ func (d *drain) losses(ctx context.Context, empty bool) (map[string]string, erro
 	}
 	var mu sync.Mutex
 	lost := map[string]string{}
-	err := d.term.Heads.Each(ctx, ids, func(h snapshot.Head) error {
+	err := d.term.Heads.Each(ctx, ids, func(h heads.Head) error {
 		if empty && h.Owner.Node != "" && !h.Unrun { // If that is a drained one, the actor waits for a worker, which will record the loss.
 			h.Losses = append(h.Losses, h.Loss())
 		}
-		i := slices.IndexFunc(h.Losses, func(l snapshot.Loss) bool {
+		i := slices.IndexFunc(h.Losses, func(l heads.Loss) bool {
 			epoch, resided := d.residents[l.Node][h.ID]
 			return resided && l.Epoch >= epoch
 		})

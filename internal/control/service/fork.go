@@ -1,21 +1,25 @@
 package service
 
 import (
-	"cmp"
-	"context"
-	"errors"
-	"maps"
+"cmp"
+"context"
+"errors"
+"maps"
 
-	"connectrpc.com/connect"
+"connectrpc.com/connect"
 
-	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/control/leader"
-	"github.com/stet-run/stet/internal/control/placement"
-	"github.com/stet-run/stet/internal/control/request"
-	"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/base/rpc"
+"github.com/stet-run/stet/internal/base/spec"
+"github.com/stet-run/stet/internal/control/leader"
+"github.com/stet-run/stet/internal/control/placement"
+"github.com/stet-run/stet/internal/control/request"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/heads"
+v1 "github.com/stet-run/stet/api/stet/v1"
+
 )
+
+
 
 // Fork implements the API.
 func (svc createService) Fork(ctx context.Context, req *connect.Request[v1.ForkRequest]) (*connect.Response[v1.ForkResponse], error) {
@@ -24,6 +28,7 @@ func (svc createService) Fork(ctx context.Context, req *connect.Request[v1.ForkR
 		return &v1.ForkResponse{Actor: a}, err
 	})
 }
+
 
 func (svc createService) forkOnce(ctx context.Context, try *request.Attempt, req *v1.ForkRequest) (*v1.Actor, error) {
 	if try.Earlier != nil {
@@ -67,18 +72,19 @@ func (svc createService) forkOnce(ctx context.Context, try *request.Attempt, req
 			}
 		}
 		err = request.WhileStoreAnswers(ctx, func(ctx context.Context) error {
-			_, err := svc.repo.Fork(ctx, parent.ID, generation, id, actor)
+			_, err := svc.repo.Heads.Fork(ctx, parent.ID, generation, id, actor)
 			return err
 		})
-		if errors.Is(err, snapshot.ErrTooManyForks) {
-			return rpc.Errorf(connect.CodeFailedPrecondition, "%s: %w", parent.Spec.Name, snapshot.ErrTooManyForks)
+		if errors.Is(err, heads.ErrTooManyForks) {
+			return rpc.Errorf(connect.CodeFailedPrecondition, "%s: %w", parent.Spec.Name, heads.ErrTooManyForks)
 		}
 		return blameGeneration(ctx, svc.term, parent.ID, parent.Spec.Name, generation, err)
 	})
 }
 
+
 // source returns the head to fork, and the generation that is asked for.
-func (svc createService) source(ctx context.Context, req *v1.ForkRequest) (h snapshot.Head, generation uint64, err error) {
+func (svc createService) source(ctx context.Context, req *v1.ForkRequest) (h heads.Head, generation uint64, err error) {
 	name := cmp.Or(req.Template, req.Name)
 	if req.Template != "" && req.Name != "" {
 		return h, 0, rpc.Errorf(connect.CodeInvalidArgument, "both an actor and a template are named: leave one out")
@@ -94,13 +100,14 @@ func (svc createService) source(ctx context.Context, req *v1.ForkRequest) (h sna
 	case err != nil:
 	case req.Generation != 0:
 		err = checkKept(name, h, req.Generation)
-	case h.State == snapshot.Exited:
+	case h.State == heads.Exited:
 		err = rpc.Errorf(connect.CodeFailedPrecondition, "%s has exited: fork one of the generations in its history", name)
 	case req.Template != "" && h.Generation == 0:
 		err = rpc.Errorf(connect.CodeFailedPrecondition, "%s has not been saved yet: try again", name)
 	}
 	return h, req.Generation, err
 }
+
 
 // present returns a generation that holds the present state of an actor. For one whose restores fail, that is its newest,
 // unless its last instance was lost with work that came after that.
@@ -113,7 +120,7 @@ func (svc createService) present(ctx context.Context, id string, since baseline)
 		if err != nil {
 			return 0, err
 		}
-		if h, err := svc.term.Heads.Get(ctx, id); err == nil && h.State == snapshot.Active && h.Owner == (snapshot.Owner{}) {
+		if h, err := svc.term.Heads.Get(ctx, id); err == nil && h.State == heads.Active && h.Owner == (heads.Owner{}) {
 			if n := len(h.Losses); h.Abandoned && n > 0 {
 				return 0, rpc.Errorf(connect.CodeAborted, "%s: name that generation to fork it all the same", describeLoss(h.Spec.Name, h.Losses[n-1]))
 			}

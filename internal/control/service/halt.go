@@ -1,26 +1,31 @@
 package service
 
 import (
-	"cmp"
-	"context"
-	"sync"
-	"time"
+"cmp"
+"context"
+"sync"
+"time"
 
-	"connectrpc.com/connect"
+"connectrpc.com/connect"
 
-	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/control/leader"
-	"github.com/stet-run/stet/internal/control/placement"
-	"github.com/stet-run/stet/internal/control/request"
-	"github.com/stet-run/stet/internal/control/request/ledger"
-	"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/base/rpc"
+"github.com/stet-run/stet/internal/control/leader"
+"github.com/stet-run/stet/internal/control/placement"
+"github.com/stet-run/stet/internal/control/request"
+"github.com/stet-run/stet/internal/control/request/ledger"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/heads"
+v1 "github.com/stet-run/stet/api/stet/v1"
+
 )
+
+
 
 // A haltService stops and starts all actors at once.
 type haltService struct {
 	term *leader.Term
 }
+
 
 // Halt implements the API.
 func (svc haltService) Halt(ctx context.Context, req *connect.Request[v1.HaltRequest]) (*connect.Response[v1.HaltResponse], error) {
@@ -32,21 +37,23 @@ func (svc haltService) Halt(ctx context.Context, req *connect.Request[v1.HaltReq
 	})
 }
 
+
 // confirmUnsaved makes problems agree with the heads: an actor may have an error and yet be saved, or have lost its worker without one.
 func (svc haltService) confirmUnsaved(ctx context.Context, ids []string, problems map[string]string) error {
 	var mu sync.Mutex
-	return svc.term.Heads.Each(ctx, ids, func(h snapshot.Head) error {
+	return svc.term.Heads.Each(ctx, ids, func(h heads.Head) error {
 		mu.Lock()
 		defer mu.Unlock()
 		switch name := h.Spec.Name; {
 		case h.Abandoned:
 			problems[name] = cmp.Or(problems[name], "it has lost its worker")
-		case h.Owner == snapshot.Owner{}:
+		case h.Owner == heads.Owner{}:
 			delete(problems, name)
 		}
 		return nil
 	})
 }
+
 
 // Wake implements the API.
 func (svc haltService) Wake(ctx context.Context, req *connect.Request[v1.WakeRequest]) (*connect.Response[v1.WakeResponse], error) {
@@ -60,6 +67,7 @@ func (svc haltService) Wake(ctx context.Context, req *connect.Request[v1.WakeReq
 		return &v1.WakeResponse{Pending: pending}, err
 	})
 }
+
 
 // halt starts or ends a halt, waits until judge is done with each actor that
 // it concerns, and returns the problems by name. It stops waiting when no actor has finished for long.

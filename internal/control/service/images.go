@@ -1,34 +1,40 @@
 package service
 
 import (
-	"cmp"
-	"context"
-	"errors"
-	"log/slog"
-	"math/rand/v2"
-	"time"
+"cmp"
+"context"
+"errors"
+"log/slog"
+"math/rand/v2"
+"time"
 
-	"connectrpc.com/connect"
-	"github.com/zeebo/xxh3"
+"connectrpc.com/connect"
+"github.com/zeebo/xxh3"
 
-	v1 "github.com/stet-run/stet/api/stet/v1"
-	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
-	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/control/caller"
-	"github.com/stet-run/stet/internal/control/leader"
-	"github.com/stet-run/stet/internal/control/lease"
-	"github.com/stet-run/stet/internal/control/peer"
-	"github.com/stet-run/stet/internal/control/request"
-	"github.com/stet-run/stet/internal/control/request/ledger"
-	"github.com/stet-run/stet/internal/control/wire"
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/base/rpc"
+"github.com/stet-run/stet/internal/base/spec"
+"github.com/stet-run/stet/internal/base/timers"
+"github.com/stet-run/stet/internal/control/caller"
+"github.com/stet-run/stet/internal/control/leader"
+"github.com/stet-run/stet/internal/control/lease"
+"github.com/stet-run/stet/internal/control/peer"
+"github.com/stet-run/stet/internal/control/request"
+"github.com/stet-run/stet/internal/control/request/ledger"
+"github.com/stet-run/stet/internal/control/wire"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/heads"
+"github.com/stet-run/stet/internal/snapshot/images"
+api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
+v1 "github.com/stet-run/stet/api/stet/v1"
+
 )
+
+
 
 // An image is collected once no actor has had it for keepImages, which is looked at every collectEvery.
 const keepImages, collectEvery = time.Hour, 10 * time.Minute
+
 
 // An imageService keeps tenants' images.
 type imageService struct {
@@ -37,6 +43,7 @@ type imageService struct {
 	clients *peer.Clients
 	quotas  *quotaService
 }
+
 
 // importer chooses the worker that unpacks an image. Equal seeds give the same worker, which does the work once.
 func (svc imageService) importer(ctx context.Context, seed uint64) (api.ImageServiceClient, error) {
@@ -68,6 +75,7 @@ func (svc imageService) importer(ctx context.Context, seed uint64) (api.ImageSer
 	return api.NewImageServiceClient(svc.clients.Workers, "https://"+address), nil
 }
 
+
 // imported passes on a worker's answer.
 func imported(res *connect.Response[v1.Image], err error) (*connect.Response[v1.Image], error) {
 	if rpc.Passing(err) {
@@ -77,6 +85,7 @@ func imported(res *connect.Response[v1.Image], err error) (*connect.Response[v1.
 	}
 	return connect.NewResponse(res.Msg), nil
 }
+
 
 // PullImage implements the API.
 func (svc imageService) PullImage(ctx context.Context, req *connect.Request[v1.PullImageRequest]) (*connect.Response[v1.Image], error) {
@@ -88,6 +97,7 @@ func (svc imageService) PullImage(ctx context.Context, req *connect.Request[v1.P
 	pull.Header().Set(wire.Tenant, caller.Tenant(ctx))
 	return imported(worker.PullImage(ctx, pull))
 }
+
 
 // ImportImage implements the API.
 func (svc imageService) ImportImage(ctx context.Context, user *connect.ClientStream[v1.ImportImageRequest]) (*connect.Response[v1.Image], error) {
@@ -109,28 +119,31 @@ func (svc imageService) ImportImage(ctx context.Context, user *connect.ClientStr
 	return imported(stream.CloseAndReceive())
 }
 
+
 // image reads the caller's entry for an image with find.
-func (svc imageService) image(ctx context.Context, id string, find func(ctx context.Context, tenant, id string) (snapshot.ImageEntry, error)) (e snapshot.ImageEntry, err error) {
+func (svc imageService) image(ctx context.Context, id string, find func(ctx context.Context, tenant, id string) (images.Entry, error)) (e images.Entry, err error) {
 	if !spec.IsImageID(id) {
 		return e, rpc.Errorf(connect.CodeInvalidArgument, "invalid image id %.80q: write sha256: and 64 hexadecimal digits", id)
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	if e, err = find(ctx, caller.Tenant(ctx), id); errors.Is(err, snapshot.ErrNotFound) {
+	if e, err = find(ctx, caller.Tenant(ctx), id); errors.Is(err, heads.ErrNotFound) {
 		return e, rpc.Errorf(connect.CodeNotFound, "no image has the id %s: pull or import it", id)
 	}
 	return e, err
 }
 
+
 // GetImage implements the API.
 func (svc imageService) GetImage(ctx context.Context, req *connect.Request[v1.ImageRequest]) (*connect.Response[v1.Image], error) {
-	e, err := svc.image(ctx, req.Msg.Id, svc.repo.UseImage)
+	e, err := svc.image(ctx, req.Msg.Id, svc.repo.Images.Use)
 	return connect.NewResponse(wire.Image(e)), err
 }
 
+
 // ListImages implements the API.
 func (svc imageService) ListImages(ctx context.Context, _ *connect.Request[v1.ListImagesRequest]) (*connect.Response[v1.ListImagesResponse], error) {
-	entries, err := svc.repo.Images(ctx, caller.Tenant(ctx))
+	entries, err := svc.repo.Images.List(ctx, caller.Tenant(ctx))
 	res := &v1.ListImagesResponse{}
 	for _, e := range entries {
 		res.Images = append(res.Images, wire.Image(e))
@@ -138,13 +151,15 @@ func (svc imageService) ListImages(ctx context.Context, _ *connect.Request[v1.Li
 	return connect.NewResponse(res), err
 }
 
+
 // RemoveImage implements the API.
 func (svc imageService) RemoveImage(ctx context.Context, req *connect.Request[v1.ImageRequest]) (*connect.Response[v1.Image], error) {
 	return once(ctx, svc.term, req.Msg, func(try *request.Attempt) (*v1.Image, error) { return svc.removeImage(ctx, try, req.Msg.Id) })
 }
 
+
 func (svc imageService) removeImage(ctx context.Context, try *request.Attempt, id string) (*v1.Image, error) {
-	e, err := svc.image(ctx, id, svc.repo.Image)
+	e, err := svc.image(ctx, id, svc.repo.Images.Get)
 	if try.Earlier != nil && (connect.CodeOf(err) == connect.CodeNotFound || err == nil && e.Build != try.Earlier.Build) {
 		return &v1.Image{Id: id}, nil
 	}
@@ -161,11 +176,12 @@ func (svc imageService) removeImage(ctx context.Context, try *request.Attempt, i
 	if user := users[e.Build]; user != "" {
 		return nil, rpc.Errorf(connect.CodeFailedPrecondition, "%s has the image: remove that actor first", spec.Bare(user))
 	}
-	if err = svc.repo.RemoveImage(ctx, e); errors.Is(err, blob.ErrPrecondition) {
+	if err = svc.repo.Images.Remove(ctx, e); errors.Is(err, blob.ErrPrecondition) {
 		err = rpc.Errorf(connect.CodeAborted, "the image has just been used: try again")
 	}
 	return wire.Image(e), err
 }
+
 
 // imageUsers names an actor for each build that has one. It leaves out none that was on record before the call.
 func (svc imageService) imageUsers(ctx context.Context) (users map[string]string, err error) {
@@ -181,6 +197,7 @@ func (svc imageService) imageUsers(ctx context.Context) (users map[string]string
 	return users, err
 }
 
+
 // chooseImage pins the image that a new actor asks for, and takes its command from it.
 func (svc imageService) chooseImage(ctx context.Context, actor *spec.Actor, entrypoint *string) error {
 	var config spec.ImageConfig
@@ -192,7 +209,7 @@ func (svc imageService) chooseImage(ctx context.Context, actor *spec.Actor, entr
 			}
 			id = pulled.Msg.Id
 		}
-		e, err := svc.image(ctx, id, svc.repo.Image)
+		e, err := svc.image(ctx, id, svc.repo.Images.Get)
 		if err != nil {
 			return err
 		}
@@ -202,22 +219,24 @@ func (svc imageService) chooseImage(ctx context.Context, actor *spec.Actor, entr
 	return nil
 }
 
+
 // claimImage keeps the image of an actor that is on record from being collected.
 func (svc imageService) claimImage(ctx context.Context, actor spec.Actor) error {
 	if actor.Image == "" {
 		return nil
 	}
-	e, err := svc.image(ctx, actor.ImageID(), svc.repo.UseImage)
+	e, err := svc.image(ctx, actor.ImageID(), svc.repo.Images.Use)
 	if err == nil && e.Build != actor.ImageBuild() {
 		return rpc.Errorf(connect.CodeAborted, "the image has just been replaced: try again")
 	}
 	return err
 }
 
+
 // collectImages runs until the term ends.
 func (svc imageService) collectImages() {
-	for seen := (snapshot.Sightings{}); timers.Sleep(svc.term.Context(), collectEvery) == nil; {
-		if err := svc.repo.CollectImages(svc.term.Context(), seen, keepImages, svc.imageUsers); err != nil && svc.term.Context().Err() == nil {
+	for seen := (images.Sightings{}); timers.Sleep(svc.term.Context(), collectEvery) == nil; {
+		if err := svc.repo.Images.Collect(svc.term.Context(), seen, keepImages, svc.imageUsers); err != nil && svc.term.Context().Err() == nil {
 			slog.Warn("the collection of images is put off", "error", err)
 		}
 	}

@@ -1,19 +1,23 @@
 package service
 
 import (
-	"cmp"
-	"context"
+"cmp"
+"context"
 
-	"connectrpc.com/connect"
+"connectrpc.com/connect"
 
-	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/control/leader"
-	"github.com/stet-run/stet/internal/control/placement"
-	"github.com/stet-run/stet/internal/control/request"
-	"github.com/stet-run/stet/internal/control/request/ledger"
-	"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/base/rpc"
+"github.com/stet-run/stet/internal/control/leader"
+"github.com/stet-run/stet/internal/control/placement"
+"github.com/stet-run/stet/internal/control/request"
+"github.com/stet-run/stet/internal/control/request/ledger"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/heads"
+v1 "github.com/stet-run/stet/api/stet/v1"
+
 )
+
+
 
 // A lifecycleService moves, suspends, resumes, rolls back and removes actors.
 type lifecycleService struct {
@@ -22,6 +26,7 @@ type lifecycleService struct {
 	describer describeService
 	losses    lossFinder
 }
+
 
 // Remove implements the API.
 func (svc lifecycleService) Remove(ctx context.Context, req *connect.Request[v1.RemoveRequest]) (*connect.Response[v1.RemoveResponse], error) {
@@ -41,6 +46,7 @@ func (svc lifecycleService) Remove(ctx context.Context, req *connect.Request[v1.
 	})
 }
 
+
 // remove returns once the actor has ended and its storage is free, or once freeing it has failed and is left for later.
 func (svc lifecycleService) remove(ctx context.Context, id string) error {
 	svc.term.Update(func(tx leader.Tx) { tx.Remove(id) })
@@ -52,6 +58,7 @@ func (svc lifecycleService) remove(ctx context.Context, id string) error {
 	}
 	return svc.term.Sync(ctx)
 }
+
 
 // change makes a request of an actor, and describes the actor once it has settled after that.
 func (svc lifecycleService) change(ctx context.Context, id string, try *request.Attempt, begin func(leader.Tx, placement.View) (*placement.Request, error)) (*v1.Actor, error) {
@@ -79,6 +86,7 @@ func (svc lifecycleService) change(ctx context.Context, id string, try *request.
 	return svc.describer.conclude(ctx, v)
 }
 
+
 // handOver is change for a request that must lose no work. Begin puts since in its mark.
 func (svc lifecycleService) handOver(ctx context.Context, try *request.Attempt, name string, begin func(tx leader.Tx, v placement.View, since uint64) (*placement.Request, error)) (*v1.Actor, error) {
 	id, err := subject(ctx, svc.term, try, name)
@@ -100,7 +108,7 @@ func (svc lifecycleService) handOver(ctx context.Context, try *request.Attempt, 
 	if lost == nil {
 		lost = since.check(ctx, h)
 	}
-	if err == nil && lost == nil && h.State == snapshot.Suspended {
+	if err == nil && lost == nil && h.State == heads.Suspended {
 		lost = svc.describer.checkSurvived(ctx, h)
 	}
 	if connect.CodeOf(lost) == connect.CodeAborted { // That matters more than why the request failed.
@@ -108,6 +116,7 @@ func (svc lifecycleService) handOver(ctx context.Context, try *request.Attempt, 
 	}
 	return a, cmp.Or(err, lost)
 }
+
 
 // Move implements the API.
 func (svc lifecycleService) Move(ctx context.Context, req *connect.Request[v1.MoveRequest]) (*connect.Response[v1.MoveResponse], error) {
@@ -135,6 +144,7 @@ func (svc lifecycleService) Move(ctx context.Context, req *connect.Request[v1.Mo
 	})
 }
 
+
 // Suspend implements the API.
 func (svc lifecycleService) Suspend(ctx context.Context, req *connect.Request[v1.SuspendRequest]) (*connect.Response[v1.SuspendResponse], error) {
 	return once(ctx, svc.term, req.Msg, func(try *request.Attempt) (*v1.SuspendResponse, error) {
@@ -156,6 +166,7 @@ func (svc lifecycleService) Suspend(ctx context.Context, req *connect.Request[v1
 		return &v1.SuspendResponse{Actor: a}, err
 	})
 }
+
 
 // Resume implements the API.
 func (svc lifecycleService) Resume(ctx context.Context, req *connect.Request[v1.ResumeRequest]) (*connect.Response[v1.ResumeResponse], error) {

@@ -1,22 +1,27 @@
 package service
 
 import (
-	"cmp"
-	"context"
-	"errors"
-	"fmt"
-	"slices"
+"cmp"
+"context"
+"errors"
+"fmt"
+"slices"
 
-	"connectrpc.com/connect"
+"connectrpc.com/connect"
 
-	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/control/leader"
-	"github.com/stet-run/stet/internal/control/placement"
-	"github.com/stet-run/stet/internal/control/request"
-	"github.com/stet-run/stet/internal/control/request/ledger"
-	"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/base/rpc"
+"github.com/stet-run/stet/internal/control/leader"
+"github.com/stet-run/stet/internal/control/placement"
+"github.com/stet-run/stet/internal/control/request"
+"github.com/stet-run/stet/internal/control/request/ledger"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/heads"
+"github.com/stet-run/stet/internal/snapshot/packstore"
+v1 "github.com/stet-run/stet/api/stet/v1"
+
 )
+
+
 
 // Rollback implements the API.
 func (svc lifecycleService) Rollback(ctx context.Context, req *connect.Request[v1.RollbackRequest]) (*connect.Response[v1.RollbackResponse], error) {
@@ -37,7 +42,7 @@ func (svc lifecycleService) Rollback(ctx context.Context, req *connect.Request[v
 		prepare, cancel := context.WithTimeout(ctx, storeTimeout)
 		defer cancel()
 		id := h.ID
-		h, target, err := svc.repo.PrepareRollback(prepare, id, generation)
+		h, target, err := svc.repo.Heads.PrepareRollback(prepare, id, generation)
 		if err != nil {
 			return nil, blameGeneration(ctx, svc.term, id, name, generation, err)
 		}
@@ -48,6 +53,7 @@ func (svc lifecycleService) Rollback(ctx context.Context, req *connect.Request[v
 		return &v1.RollbackResponse{Actor: a}, err
 	})
 }
+
 
 // endRollback waits for the rollback that an earlier attempt began. Only the head still tells how it went.
 func (svc lifecycleService) endRollback(ctx context.Context, try *request.Attempt) (*v1.Actor, error) {
@@ -60,7 +66,7 @@ func (svc lifecycleService) endRollback(ctx context.Context, try *request.Attemp
 		return nil, err
 	}
 	h, err := svc.term.Heads.Get(ctx, a.Id)
-	if err == nil && !slices.ContainsFunc(h.Kept, func(k snapshot.Kept) bool {
+	if err == nil && !slices.ContainsFunc(h.Kept, func(k heads.Kept) bool {
 		return k.Generation > try.Earlier.Generation && fmt.Sprint(k.Manifest) == try.Earlier.Manifest
 	}) {
 		err = rpc.Errorf(connect.CodeAborted, "the rollback of %s failed, or is too long ago to tell: see its events", a.Name)
@@ -68,13 +74,14 @@ func (svc lifecycleService) endRollback(ctx context.Context, try *request.Attemp
 	return a, err
 }
 
+
 // blameGeneration gives a code to a failure to use one of an actor's generations, or with 0 its newest, if that is damaged or gone.
 func blameGeneration(ctx context.Context, t *leader.Term, id, name string, generation uint64, cause error) error {
-	if !snapshot.Lost(cause) && !errors.Is(cause, snapshot.ErrNotFound) {
+	if !packstore.Lost(cause) && !errors.Is(cause, heads.ErrNotFound) {
 		return cause
 	}
 	h, err := t.Heads.Get(ctx, id) // One that was retired and collected meanwhile is not damaged.
-	if errors.Is(err, snapshot.ErrNotFound) {
+	if errors.Is(err, heads.ErrNotFound) {
 		return rpc.Errorf(connect.CodeFailedPrecondition, "%s is no longer in the store (%w)", name, cause)
 	} else if err != nil {
 		return err
@@ -83,14 +90,15 @@ func blameGeneration(ctx context.Context, t *leader.Term, id, name string, gener
 	if err := checkKept(name, h, generation); err != nil {
 		return err
 	}
-	if !snapshot.Lost(cause) {
+	if !packstore.Lost(cause) {
 		return rpc.Errorf(connect.CodeAborted, "%w: try again", cause)
 	}
 	return rpc.Errorf(connect.CodeFailedPrecondition, "generation %d of %s is damaged: choose one that stet fsck does not name (%w)", generation, name, cause)
 }
 
-func checkKept(name string, h snapshot.Head, generation uint64) error {
-	if !slices.ContainsFunc(h.Kept, func(k snapshot.Kept) bool { return k.Generation == generation && !k.Final }) {
+
+func checkKept(name string, h heads.Head, generation uint64) error {
+	if !slices.ContainsFunc(h.Kept, func(k heads.Kept) bool { return k.Generation == generation && !k.Final }) {
 		return rpc.Errorf(connect.CodeNotFound, "%s keeps no generation %d: stet history shows those that it keeps", name, generation)
 	}
 	return nil

@@ -1,21 +1,26 @@
 package service
 
 import (
-	"cmp"
-	"context"
-	"sync"
-	"time"
+"cmp"
+"context"
+"sync"
+"time"
 
-	"golang.org/x/sync/errgroup"
+"golang.org/x/sync/errgroup"
 
-	"github.com/stet-run/stet/internal/base/keylock"
-	"github.com/stet-run/stet/internal/control/leader"
-	"github.com/stet-run/stet/internal/control/quota"
-	"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/base/keylock"
+"github.com/stet-run/stet/internal/control/leader"
+"github.com/stet-run/stet/internal/control/quota"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/images"
+
 )
+
+
 
 // measureEvery is for how long a tenant's stored bytes are taken as known.
 const measureEvery = 5 * time.Second
+
 
 // A usageMeter measures what tenants have in the store.
 type usageMeter struct {
@@ -26,10 +31,12 @@ type usageMeter struct {
 	measures sync.Map // From a tenant to its measure.
 }
 
+
 type measure struct {
 	held map[string]int64
 	at   time.Time
 }
+
 
 // countActors counts a tenant's actors and their limits on memory, and returns their IDs.
 func countActors(s leader.State, tenant string) (use quota.Amounts, ids []string) {
@@ -39,6 +46,7 @@ func countActors(s leader.State, tenant string) (use quota.Amounts, ids []string
 	return use, ids
 }
 
+
 func (svc *usageMeter) stored(ctx context.Context, tenant string) (total int64, _ error) {
 	held, err := svc.holdings(ctx, tenant)
 	for _, bytes := range held {
@@ -46,6 +54,7 @@ func (svc *usageMeter) stored(ctx context.Context, tenant string) (total int64, 
 	}
 	return total, err
 }
+
 
 // holdings returns the stored bytes of a tenant's actors by their IDs, and those of its images. Nobody may modify the result.
 func (svc *usageMeter) holdings(ctx context.Context, tenant string) (map[string]int64, error) {
@@ -72,18 +81,18 @@ func (svc *usageMeter) holdings(ctx context.Context, tenant string) (map[string]
 	for i, id := range ids {
 		group.Go(func() error {
 			// A removed actor's objects stay for its forks, and nobody else answers for them.
-			owners, err := svc.repo.RemovedAncestors(ctx, id)
+			owners, err := svc.repo.GC.RemovedAncestors(ctx, id)
 			for _, owner := range append(owners, id) {
 				if _, done := counted.LoadOrStore(owner, true); !done && err == nil {
 					var bytes int64
-					bytes, err = svc.repo.Stored(ctx, owner)
+					bytes, err = svc.repo.GC.Stored(ctx, owner)
 					sizes[i] += bytes
 				}
 			}
 			return err
 		})
 	}
-	images, err := svc.repo.Images(ctx, tenant)
+	entries, err := svc.repo.Images.List(ctx, tenant)
 	if err := cmp.Or(group.Wait(), err); err != nil {
 		return nil, err
 	}
@@ -91,8 +100,8 @@ func (svc *usageMeter) holdings(ctx context.Context, tenant string) (map[string]
 	for i, id := range ids {
 		held[id] = sizes[i]
 	}
-	for _, e := range images {
-		held[snapshot.ImageHolder(tenant)] += e.Stored
+	for _, e := range entries {
+		held[images.Holder(tenant)] += e.Stored
 	}
 	svc.measures.Store(tenant, measure{held, time.Now()})
 	return held, nil

@@ -1,21 +1,26 @@
 package wire
 
 import (
-	"slices"
+"slices"
 
-	"google.golang.org/protobuf/types/known/timestamppb"
+"google.golang.org/protobuf/types/known/timestamppb"
 
-	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/heads"
+v1 "github.com/stet-run/stet/api/stet/v1"
+
 )
 
+
+
 // RolledBackSince reports whether a user's rollback has ended that epoch or a later one.
-func RolledBackSince(losses []snapshot.Loss, epoch uint64) bool {
-	return slices.ContainsFunc(losses, func(l snapshot.Loss) bool { return l.Requested() && l.Epoch >= epoch })
+func RolledBackSince(losses []heads.Loss, epoch uint64) bool {
+	return slices.ContainsFunc(losses, func(l heads.Loss) bool { return l.Requested() && l.Epoch >= epoch })
 }
 
+
 // LastLoss returns the last time that h went back without a user's asking, or nil.
-func LastLoss(h snapshot.Head) *v1.Loss {
+func LastLoss(h heads.Head) *v1.Loss {
 	for _, l := range slices.Backward(h.Losses) {
 		if l.Requested() {
 			continue

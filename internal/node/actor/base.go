@@ -1,31 +1,41 @@
 package actor
 
 import (
-	"context"
-	"fmt"
-	"sync"
-	"sync/atomic"
-	"time"
+"context"
+"fmt"
+"sync"
+"sync/atomic"
+"time"
 
-	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/host/volume"
-	"github.com/stet-run/stet/internal/node/life"
-	"github.com/stet-run/stet/internal/snapshot"
+
+
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/host/volume"
+"github.com/stet-run/stet/internal/node/life"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/heads"
+"github.com/stet-run/stet/internal/snapshot/images"
+"github.com/stet-run/stet/internal/snapshot/packstore"
+
 )
 
+
+
 func (in *parts) openImage(ctx context.Context) (page.Space, error) {
-	image, err := in.host.repo.WithCache(in.host.images.cache(in.record.Spec.ImageBuild())).Open(ctx, in.record.ImageManifest)
+	image, err := in.host.repo.Packs.WithCache(in.host.images.cache(in.record.Spec.ImageBuild())).Open(ctx, in.record.ImageManifest)
 	if err != nil {
 		return nil, err
 	}
 	return image.Space(volume.Space), nil
 }
 
+
 // base returns the opener of the blocks that the instance's volume began with, or nil if there are none.
 // saved is the generation of its record, or nil if that has not been read.
-func (in *parts) base(saved *snapshot.Generation) volume.Opener {
+func (in *parts) base(saved *packstore.Generation) volume.Opener {
 	r, repo := in.record, in.host.repo
-	if r.Manifest == (snapshot.Ref{}) && r.ImageManifest == (snapshot.Ref{}) {
+	if r.Manifest == (format.Ref{}) && r.ImageManifest == (format.Ref{}) {
 		return nil
 	}
 	var own page.Space
@@ -38,12 +48,12 @@ func (in *parts) base(saved *snapshot.Generation) volume.Opener {
 		var own page.Space
 		if first := given.Swap(nil); first != nil && *first != nil {
 			own = *first
-		} else if saved, err := repo.WithCache(in.cache()).Open(ctx, r.Manifest); err == nil {
+		} else if saved, err := repo.Packs.WithCache(in.cache()).Open(ctx, r.Manifest); err == nil {
 			own = saved.Space(volume.Space)
 		} else {
 			return nil, err
 		}
-		if r.ImageManifest == (snapshot.Ref{}) {
+		if r.ImageManifest == (format.Ref{}) {
 			return own, nil
 		}
 		image, err := in.openImage(ctx)
@@ -54,8 +64,9 @@ func (in *parts) base(saved *snapshot.Generation) volume.Opener {
 	}
 }
 
+
 // describeBase tells a volume what a generation knows of its blocks.
-func describeBase(ctx context.Context, disk *volume.Config, plan life.Plan, saved *snapshot.Generation) (err error) {
+func describeBase(ctx context.Context, disk *volume.Config, plan life.Plan, saved *packstore.Generation) (err error) {
 	read := func(name string) ([]byte, error) {
 		space := saved.Space(name)
 		content := make([]byte, space.Present().Len())
@@ -76,14 +87,15 @@ func describeBase(ctx context.Context, disk *volume.Config, plan life.Plan, save
 	case keepsFailing(plan.Head):
 		disk.Check = volume.Always
 	}
-	if disk.Unlinked, err = read(volume.UnlinkedSpace); err != nil && !snapshot.Lost(err) {
+	if disk.Unlinked, err = read(volume.UnlinkedSpace); err != nil && !packstore.Lost(err) {
 		return fmt.Errorf("read generation %d: %w", plan.From.Generation, err)
 	}
 	return nil
 }
 
+
 // keepsFailing reports whether the actor has lost three instances in a minute of running, as it would to a damaged file system.
-func keepsFailing(h snapshot.Head) bool {
+func keepsFailing(h heads.Head) bool {
 	n := len(h.Losses)
 	return h.Abandoned && n >= 3 && h.RanSince(h.Losses[n-3]) < time.Minute
 }

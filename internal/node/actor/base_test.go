@@ -1,23 +1,29 @@
 package actor
 
 import (
-	"testing"
-	"time"
+"testing"
+"time"
 
-	"github.com/stet-run/stet/internal/snapshot"
+
+
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
 )
 
+
+
 func TestOnlyThreeQuickLossesForceARepair(t *testing.T) {
-	head := func(abandoned bool, ran time.Duration, losses ...time.Duration) snapshot.Head {
-		h := snapshot.Head{Abandoned: abandoned, Ran: ran}
+	head := func(abandoned bool, ran time.Duration, losses ...time.Duration) heads.Head {
+		h := heads.Head{Abandoned: abandoned, Ran: ran}
 		for _, at := range losses {
-			h.Losses = append(h.Losses, snapshot.Loss{Ran: at})
+			h.Losses = append(h.Losses, heads.Loss{Ran: at})
 		}
 		return h
 	}
 	const s, hour = time.Second, time.Hour
 	for name, c := range map[string]struct {
-		head snapshot.Head
+		head heads.Head
 		want bool
 	}{
 		"none":               {head(true, s), false},

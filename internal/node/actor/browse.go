@@ -1,18 +1,24 @@
 package actor
 
 import (
-	"context"
-	"errors"
-	"slices"
+"context"
+"errors"
+"slices"
 
-	"github.com/stet-run/stet/internal/host/volume"
-	"github.com/stet-run/stet/internal/node/life"
-	"github.com/stet-run/stet/internal/snapshot"
+
+
+"github.com/stet-run/stet/internal/host/volume"
+"github.com/stet-run/stet/internal/node/life"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/packstore"
+
 )
+
+
 
 // browse builds the files of saved and none of its processes. Commands can be started there. With no
 // lease and no writer, they reach no network and nothing of them is kept.
-func (in builder) browse(ctx context.Context, plan life.Plan, saved *snapshot.Generation, with *helpers) error {
+func (in builder) browse(ctx context.Context, plan life.Plan, saved *packstore.Generation, with *helpers) error {
 	if !slices.Contains(saved.Spaces(), volume.Space) {
 		if plan.From.Final {
 			return &StartError{errors.New("it exited under an earlier release, which kept no files: fork one of its earlier generations")}

@@ -1,37 +1,42 @@
 package actor
 
 import (
-	"cmp"
-	"context"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"io"
-	"os"
-	"strings"
-	"syscall"
-	"time"
+"cmp"
+"context"
+"encoding/json"
+"errors"
+"fmt"
+"io"
+"os"
+"strings"
+"syscall"
+"time"
 
-	"golang.org/x/sync/errgroup"
+"golang.org/x/sync/errgroup"
 
-	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/engine"
-	"github.com/stet-run/stet/internal/engine/stub"
-	"github.com/stet-run/stet/internal/host/sandbox"
-	"github.com/stet-run/stet/internal/host/stage"
-	"github.com/stet-run/stet/internal/host/volume"
-	"github.com/stet-run/stet/internal/node/command"
-	"github.com/stet-run/stet/internal/node/life"
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/blob"
-	"github.com/stet-run/stet/internal/snapshot/outlog"
+"github.com/stet-run/stet/internal/base/spec"
+"github.com/stet-run/stet/internal/engine"
+"github.com/stet-run/stet/internal/engine/stub"
+"github.com/stet-run/stet/internal/host/sandbox"
+"github.com/stet-run/stet/internal/host/stage"
+"github.com/stet-run/stet/internal/host/volume"
+"github.com/stet-run/stet/internal/node/command"
+"github.com/stet-run/stet/internal/node/life"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/outlog"
+"github.com/stet-run/stet/internal/snapshot/packstore"
+
 )
+
+
 
 // A builder makes an instance's parts, or finds those that an earlier worker has made.
 type builder struct{ *parts }
 
+
 // build makes an empty sandbox, on a volume that holds the files of saved.
-func (in builder) build(ctx context.Context, plan life.Plan, saved *snapshot.Generation, with *helpers) (err error) {
+func (in builder) build(ctx context.Context, plan life.Plan, saved *packstore.Generation, with *helpers) (err error) {
 	config, actor, from := in.host.config, in.record.Spec, plan.From
 	disk := volume.Config{ID: in.ID(), Epoch: plan.Epoch, Dir: in.path(volumeDir), Size: actor.Disk, LoadAfter: latestLoad, Server: with.server}
 	var needs engine.Needs
@@ -53,7 +58,7 @@ func (in builder) build(ctx context.Context, plan life.Plan, saved *snapshot.Gen
 			return err
 		}
 	}
-	disk.Base, disk.Lost, disk.Fetched = in.base(saved), snapshot.Lost, func() { blob.Advanced(ctx) }
+	disk.Base, disk.Lost, disk.Fetched = in.base(saved), packstore.Lost, func() { blob.Advanced(ctx) }
 	if err := errors.Join(describeBase(ctx, &disk, plan, saved), in.writeRunDir()); err != nil {
 		return err
 	}
@@ -74,6 +79,7 @@ func (in builder) build(ctx context.Context, plan life.Plan, saved *snapshot.Gen
 	}
 	return in.join()
 }
+
 
 // join connects the worker to a sandbox, new or recovered.
 func (in builder) join() error {
@@ -108,6 +114,7 @@ func (in builder) join() error {
 	return nil
 }
 
+
 // seed fills /app, and returns the actor's program.
 func (in builder) seed(ctx context.Context) (engine.Command, error) {
 	cmd, err := in.complete(command.Spec{Args: in.record.Spec.Args})
@@ -119,7 +126,7 @@ func (in builder) seed(ctx context.Context) (engine.Command, error) {
 		archive, w := io.Pipe()
 		fetched := make(chan error, 1)
 		go func() {
-			err := in.host.repo.GetSeed(ctx, in.ID(), w)
+			err := in.host.repo.Packs.GetSeed(ctx, in.ID(), w)
 			w.CloseWithError(err)
 			fetched <- err
 		}()
@@ -137,6 +144,7 @@ func (in builder) seed(ctx context.Context) (engine.Command, error) {
 	return cmd, nil
 }
 
+
 // blame holds the actor to account for err, unless the node may be at fault.
 func (in builder) blame(ctx context.Context, err error) error {
 	if ctx.Err() != nil || in.volume.Err() != nil {
@@ -145,7 +153,8 @@ func (in builder) blame(ctx context.Context, err error) error {
 	return &StartError{err}
 }
 
-func (in builder) restore(ctx context.Context, saved *snapshot.Generation, why life.Occasion) error {
+
+func (in builder) restore(ctx context.Context, saved *packstore.Generation, why life.Occasion) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return in.logs.Load(ctx, saved.Space(outlog.LogSpace)) })
 	group.Go(func() error { return in.events.Load(ctx, saved.Space(outlog.EventSpace)) })
@@ -153,6 +162,7 @@ func (in builder) restore(ctx context.Context, saved *snapshot.Generation, why l
 	group.Go(func() error { return in.restoreProcesses(ctx, saved, why) })
 	return group.Wait()
 }
+
 
 // writeRunDir writes what the actor reads under /run/stet.
 func (in builder) writeRunDir() error {
@@ -169,6 +179,7 @@ func (in builder) writeRunDir() error {
 	return errors.Join(errs...)
 }
 
+
 // attach finds the parts of an instance that an earlier worker started.
 func (in builder) attach() error {
 	data, err := os.ReadFile(in.path(recordFile))
@@ -180,7 +191,7 @@ func (in builder) attach() error {
 	}
 	in.record.Started = cmp.Or(in.record.Started, time.Now()) // An earlier release kept none.
 	in.recallCommit()
-	if in.volume, err = volume.Attach(in.path(volumeDir), volume.Source{Base: in.base(nil), Image: in.openImage, Lost: snapshot.Lost}); err != nil {
+	if in.volume, err = volume.Attach(in.path(volumeDir), volume.Source{Base: in.base(nil), Image: in.openImage, Lost: packstore.Lost}); err != nil {
 		return err
 	}
 	if in.sandbox, err = sandbox.Attach(in.path(sandboxDir)); err != nil {

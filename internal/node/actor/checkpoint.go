@@ -1,18 +1,22 @@
 package actor
 
 import (
-	"context"
-	"errors"
-	"fmt"
-	"log/slog"
-	"time"
+"context"
+"errors"
+"fmt"
+"log/slog"
+"time"
 
-	"golang.org/x/sync/errgroup"
+"golang.org/x/sync/errgroup"
 
-	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/engine"
-	"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/engine"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
 )
+
+
 
 // A request says what a checkpoint is for.
 type request struct {
@@ -22,15 +26,17 @@ type request struct {
 	routine  bool // Nobody waits for it.
 }
 
+
 // A saved is the outcome of a checkpoint.
 type saved struct {
 	generation uint64
 	stats      snapshot.Stats
 	pause      time.Duration
 	// head may be newer than the commit, if the instance has been fenced since.
-	head snapshot.Head
+	head heads.Head
 	err  error
 }
+
 
 // saveBegun takes, uploads and commits the cut that the scheduler knows to have begun, and accounts for the outcome.
 // Precondition: it runs on the instance's goroutine.
@@ -64,6 +70,7 @@ func (in *saver) saveBegun(ctx context.Context, req request) (result saved) {
 	return result
 }
 
+
 func (in *saver) cutAndCommit(ctx context.Context, writer *snapshot.Writer, req request) (result saved) {
 	began, hold := time.Now(), req.handover != nil
 	in.committedCut.Store(0)
@@ -94,7 +101,7 @@ func (in *saver) cutAndCommit(ctx context.Context, writer *snapshot.Writer, req 
 	if err == nil && hold {
 		opts.Handover, err = req.handover.await(upload)
 	}
-	if errors.Is(err, snapshot.ErrFenced) {
+	if errors.Is(err, heads.ErrFenced) {
 		in.cancel(err)
 	}
 	if err != nil {
@@ -105,7 +112,7 @@ func (in *saver) cutAndCommit(ctx context.Context, writer *snapshot.Writer, req 
 	}
 	head, err := req.handover.commit(in.ctx, writer, upload, opts)
 	if err != nil {
-		if !errors.Is(err, snapshot.ErrNotCommitted) {
+		if !errors.Is(err, heads.ErrNotCommitted) {
 			in.cancel(err)
 		}
 		return saved{err: err}
@@ -132,11 +139,13 @@ func (in *saver) cutAndCommit(ctx context.Context, writer *snapshot.Writer, req 
 	return saved{generation: upload.Generation, head: head, stats: upload.Stats, pause: c.Pause}
 }
 
+
 // lastingNeeds returns the part of a cut's needs that the cut of a move is likely to have too.
 func lastingNeeds(f engine.Features) string {
 	f.Inside = false
 	return string(f.JSON())
 }
+
 
 // upload makes everything durable that the cut refers to, except a pack that its commit can carry.
 func (in *saver) upload(ctx context.Context, writer *snapshot.Writer, c *cut, changes []page.Change, req request) (upload *snapshot.Upload, err error) {

@@ -1,18 +1,22 @@
 package actor
 
 import (
-	"context"
-	"runtime"
-	"sync"
-	"time"
+"context"
+"runtime"
+"sync"
+"time"
 
-	"golang.org/x/sync/semaphore"
+"golang.org/x/sync/semaphore"
 
-	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/engine"
-	"github.com/stet-run/stet/internal/node/life"
-	"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/engine"
+"github.com/stet-run/stet/internal/node/life"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/packstore"
+
 )
+
+
 
 const (
 	// A node loads the memory of at most maxOnDemand busy actors on demand at once. In a
@@ -24,6 +28,7 @@ const (
 	lastLoad = 20 * time.Second
 )
 
+
 // A loads decides which of a node's actors run before their memory is loaded. Goroutines may share it.
 type loads struct {
 	busy *semaphore.Weighted
@@ -32,12 +37,14 @@ type loads struct {
 	failed sync.Map
 }
 
+
 func newLoads(w *wave) *loads {
 	return &loads{busy: semaphore.NewWeighted(maxOnDemand), wave: w}
 }
 
+
 // choose returns how to load an actor on demand, or nil if it is to be loaded first. The caller calls Ended.
-func (l *loads) choose(id string, why life.Occasion, saved *snapshot.Generation) *engine.Demand {
+func (l *loads) choose(id string, why life.Occasion, saved *packstore.Generation) *engine.Demand {
 	// After a failure the next restore loads everything first, and so reports what is wrong.
 	if _, failed := l.failed.LoadAndDelete(id); failed {
 		return nil
@@ -61,8 +68,9 @@ func (l *loads) choose(id string, why life.Occasion, saved *snapshot.Generation)
 	return d
 }
 
+
 // restoreTree rebuilds the processes of saved from src, and leaves their memory to be loaded on demand if it can.
-func (in builder) restoreTree(ctx context.Context, saved *snapshot.Generation, src page.Source, why life.Occasion) error {
+func (in builder) restoreTree(ctx context.Context, saved *packstore.Generation, src page.Source, why life.Occasion) error {
 	loads := in.host.loads
 	d := loads.choose(in.ID(), why, saved)
 	if d == nil {
@@ -76,7 +84,7 @@ func (in builder) restoreTree(ctx context.Context, saved *snapshot.Generation, s
 		release(err)
 		in.loading.Done()
 	}
-	d.Passing = func(err error) bool { return !snapshot.Lost(err) }
+	d.Passing = func(err error) bool { return !packstore.Lost(err) }
 	d.Ended = func(err error) {
 		if err != nil && in.ctx.Err() == nil {
 			loads.failed.Store(in.ID(), nil)
@@ -90,6 +98,7 @@ func (in builder) restoreTree(ctx context.Context, saved *snapshot.Generation, s
 	}
 	return err
 }
+
 
 // finishLoad gives the actor's memory time to come in before its worker stops.
 // It fails if no later worker could recover the actor.

@@ -1,17 +1,23 @@
 package actor
 
 import (
-	"context"
-	"errors"
-	"log/slog"
-	"sync"
-	"time"
+"context"
+"errors"
+"log/slog"
+"sync"
+"time"
 
-	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/node/sched"
-	"github.com/stet-run/stet/internal/snapshot"
+
+
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/base/timers"
+"github.com/stet-run/stet/internal/node/sched"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/packstore"
+
 )
+
+
 
 // A worker follows the actors that it is likely to take over: it keeps their packs in warm copies. See journal/followers.md.
 const (
@@ -26,17 +32,20 @@ const (
 	busyStored = 2 << 20
 )
 
+
 // following is the actors that a worker follows. Goroutines may share it.
 type following struct {
 	mu   sync.Mutex
 	byID map[string]*followed
 }
 
+
 // A followed belongs to [Host.keepFollowing] once it is listed.
 type followed struct {
 	id        string
 	last, due time.Time
 }
+
 
 // Follow replaces the list of the actors to follow. The copies of others expire.
 func (h *Host) Follow(ids []string) {
@@ -52,6 +61,7 @@ func (h *Host) Follow(ids []string) {
 	}
 }
 
+
 // next returns the one that has been due for longest, or nil.
 func (f *following) next() (next *followed) {
 	f.mu.Lock()
@@ -65,6 +75,7 @@ func (f *following) next() (next *followed) {
 	return next
 }
 
+
 // keepFollowing updates one copy at a time, while no rebuild is under way. It returns when the host is closed.
 func (h *Host) keepFollowing() {
 	for timers.Sleep(h.ctx, time.Second) == nil {
@@ -72,7 +83,7 @@ func (h *Host) keepFollowing() {
 			began := time.Now()
 			fetched, err := h.follow(a.id)
 			wait := followSoonest
-			if errors.Is(err, snapshot.ErrTooLarge) {
+			if errors.Is(err, packstore.ErrTooLarge) {
 				wait = followLatest
 			} else if err == nil && !a.last.IsZero() {
 				// An actor that has been quiet may be about to work, so the wait only doubles.
@@ -86,6 +97,7 @@ func (h *Host) keepFollowing() {
 		}
 	}
 }
+
 
 // follow brings one copy up to date, unless its actor is here.
 func (h *Host) follow(id string) (fetched uint64, _ error) {
@@ -112,7 +124,7 @@ func (h *Host) follow(id string) (fetched uint64, _ error) {
 		w.followed, w.busy, w.kept = size, busy, 0
 		h.mu.Unlock()
 	}
-	if errors.Is(err, snapshot.ErrTooLarge) && ctx.Err() == nil {
+	if errors.Is(err, packstore.ErrTooLarge) && ctx.Err() == nil {
 		h.drop(w)
 	}
 	if err != nil && ctx.Err() == nil {
@@ -120,6 +132,7 @@ func (h *Host) follow(id string) (fetched uint64, _ error) {
 	}
 	return fetched, err
 }
+
 
 // roomToFollow returns the bytes that the copies of other actors leave to this one's. A busy actor, which
 // cannot work before all its memory is in, takes the room of idle ones. Those find that out at their next update.

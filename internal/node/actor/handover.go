@@ -1,25 +1,35 @@
 package actor
 
 import (
-	"context"
-	"errors"
-	"sync"
-	"time"
+"context"
+"errors"
+"sync"
+"time"
 
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/blob"
+
+
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
 )
+
+
 
 // heldUpload bounds how long an actor stays stopped for a last cut of which the store takes nothing.
 const heldUpload = time.Minute
 
+
 var errCalledOff = errors.New("the handover was called off")
+
 
 // ErrCommitted, as the cause of its context's end, tells [Instance.Commit] that another has made its swap.
 var ErrCommitted = errors.New("another has committed the last cut")
 
+
 // A Beside sends a pack straight to the target of a move. The store has it too, so it may fail in silence.
 type Beside = func(ctx context.Context, key string, pack []byte)
+
 
 // A departure is a handover or an exit under way. It has the instance's goroutine to itself, so no other cut is taken.
 type departure struct {
@@ -31,13 +41,14 @@ type departure struct {
 	rounds sync.WaitGroup
 }
 
+
 // A lastCut is a checkpoint that keeps its actor stopped, and waits between its upload and its commit.
 type lastCut struct {
 	// quiet is called just before the actor stops.
 	quiet    func()
-	uploaded chan snapshot.Kept
+	uploaded chan heads.Kept
 	// next takes the next owner, and is closed if there is none. Accepts is set before that.
-	next    chan snapshot.Owner
+	next    chan heads.Owner
 	accepts bool
 	// committing bounds the commit, until endCommit says that another has made it.
 	committing context.Context
@@ -47,8 +58,9 @@ type lastCut struct {
 	done   chan struct{}
 }
 
+
 // await offers the upload, and returns whom its commit is to name.
-func (c *lastCut) await(upload *snapshot.Upload) (*snapshot.Owner, error) {
+func (c *lastCut) await(upload *snapshot.Upload) (*heads.Owner, error) {
 	c.uploaded <- upload.Kept()
 	to, ok := <-c.next
 	if !ok {
@@ -57,18 +69,20 @@ func (c *lastCut) await(upload *snapshot.Upload) (*snapshot.Owner, error) {
 	return &to, nil
 }
 
+
 // commit commits an upload, unless it is a last cut that another commits first. C may be nil.
-func (c *lastCut) commit(ctx context.Context, writer *snapshot.Writer, upload *snapshot.Upload, opts snapshot.CommitOptions) (snapshot.Head, error) {
+func (c *lastCut) commit(ctx context.Context, writer *snapshot.Writer, upload *snapshot.Upload, opts snapshot.CommitOptions) (heads.Head, error) {
 	if c == nil {
 		return writer.Commit(ctx, upload, opts)
 	}
 	opts.Accepts = c.accepts
 	head, err := writer.Commit(c.committing, upload, opts)
 	if err != nil && errors.Is(context.Cause(c.committing), ErrCommitted) {
-		return snapshot.Head{}, nil
+		return heads.Head{}, nil
 	}
 	return head, err
 }
+
 
 // depart begins a departure once the checkpoint under way is over, unless one has begun.
 func (in *Instance) depart(ctx context.Context) error {
@@ -84,6 +98,7 @@ func (in *Instance) depart(ctx context.Context) error {
 		return context.Cause(ctx)
 	}
 }
+
 
 // endDeparture abandons the last cut unless that was committed, calls then, and lets other cuts begin.
 func (in *Instance) endDeparture(then func() error) (err error) {
@@ -107,6 +122,7 @@ func (in *Instance) endDeparture(then func() error) (err error) {
 	return err
 }
 
+
 // Round commits a checkpoint for a handover, outside the byte budget. From then until Thaw no other is taken.
 func (in *Instance) Round(ctx context.Context, slowed bool, beside Beside) error {
 	ctx, cancel := in.bound(ctx)
@@ -127,18 +143,19 @@ func (in *Instance) Round(ctx context.Context, slowed bool, beside Beside) error
 	}
 }
 
+
 // Cut stops the actor and uploads all that it has done. It returns the generation that Commit would
 // make of that. Quiet is called just before the actor stops, perhaps more than once. Whatever
 // the outcome, the actor may stay stopped until Thaw.
-func (in *Instance) Cut(ctx context.Context, quiet func(), beside Beside) (snapshot.Kept, error) {
+func (in *Instance) Cut(ctx context.Context, quiet func(), beside Beside) (heads.Kept, error) {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
 	if err := in.depart(ctx); err != nil {
-		return snapshot.Kept{}, err
+		return heads.Kept{}, err
 	}
 	ctx, cancel = blob.WhileAdvancing(ctx, heldUpload)
 	defer cancel()
-	c := &lastCut{quiet: quiet, uploaded: make(chan snapshot.Kept), next: make(chan snapshot.Owner), done: make(chan struct{})}
+	c := &lastCut{quiet: quiet, uploaded: make(chan heads.Kept), next: make(chan heads.Owner), done: make(chan struct{})}
 	c.committing, c.endCommit = context.WithCancelCause(in.ctx)
 	in.departure.last = c
 	go func() {
@@ -150,9 +167,10 @@ func (in *Instance) Cut(ctx context.Context, quiet func(), beside Beside) (snaps
 	case kept := <-c.uploaded:
 		return kept, nil
 	case <-c.done:
-		return snapshot.Kept{}, c.result.err
+		return heads.Kept{}, c.result.err
 	}
 }
+
 
 // Fence takes the instance's lease away, so that it stays frozen and cut off even if the worker dies.
 // After a Cut, it fails unless that cut holds all that the actor has done.
@@ -168,9 +186,10 @@ func (in *Instance) Fence(ctx context.Context) error {
 	return in.tree.CheckHeld()
 }
 
+
 // Commit commits the Cut and gives the actor away in the same swap, or suspends it for the zero Owner.
 // After an error other than [snapshot.ErrVoid] the swap may still land, so the instance must never be thawed. After [ErrCommitted] the head is zero.
-func (in *Instance) Commit(ctx context.Context, to snapshot.Owner, accepts bool) (snapshot.Head, error) {
+func (in *Instance) Commit(ctx context.Context, to heads.Owner, accepts bool) (heads.Head, error) {
 	c := in.departure.last
 	c.accepts = accepts
 	c.next <- to
@@ -178,7 +197,7 @@ func (in *Instance) Commit(ctx context.Context, to snapshot.Owner, accepts bool)
 	case <-c.done:
 	case <-ctx.Done():
 		if err := context.Cause(ctx); !errors.Is(err, ErrCommitted) {
-			return snapshot.Head{}, err
+			return heads.Head{}, err
 		}
 		c.endCommit(ErrCommitted)
 		<-c.done

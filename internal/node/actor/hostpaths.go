@@ -1,10 +1,15 @@
 package actor
 
 import (
-	"time"
+"time"
 
-	"github.com/stet-run/stet/internal/engine/fileref"
+
+
+"github.com/stet-run/stet/internal/engine/fileref"
+
 )
+
+
 
 // A restore must know the content of each host file that its actor has mapped. To read and hash a runtime
 // takes up to a second, so workers tell each other which large files are in use, and do that ahead of time.
@@ -12,6 +17,7 @@ const (
 	largeHostFile, mostLearnt = 1 << 20, 2 << 30
 	learnEvery                = 30 * time.Second
 )
+
 
 // noteHostFile has other workers told of a file that an actor here uses.
 func (h *Host) noteHostFile(f fileref.HostFile) {
@@ -24,6 +30,7 @@ func (h *Host) noteHostFile(f fileref.HostFile) {
 	}
 }
 
+
 // learnHostFiles returns when the host is closed.
 func (h *Host) learnHostFiles() {
 	var untold []string
@@ -32,7 +39,7 @@ func (h *Host) learnHostFiles() {
 			untold = append(untold, <-h.usedPaths)
 		}
 		wait := learnEvery / 6
-		paths, err := h.repo.HostPaths(h.ctx, untold)
+		paths, err := h.repo.Packs.HostPaths(h.ctx, untold)
 		if err == nil {
 			untold, wait = nil, learnEvery
 		}

@@ -1,20 +1,27 @@
 package actor
 
 import (
-	"context"
-	"errors"
-	"fmt"
-	"log/slog"
-	"os"
-	"path/filepath"
-	"sync"
-	"time"
+"context"
+"errors"
+"fmt"
+"log/slog"
+"os"
+"path/filepath"
+"sync"
+"time"
 
-	"github.com/stet-run/stet/internal/base/retry"
-	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/host/volume"
-	"github.com/stet-run/stet/internal/snapshot"
+
+
+"github.com/stet-run/stet/internal/base/retry"
+"github.com/stet-run/stet/internal/base/timers"
+"github.com/stet-run/stet/internal/host/volume"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/images"
+
 )
+
+
 
 const (
 	// A node keeps its copy of an image for keepImage after the last actor has left it.
@@ -22,6 +29,7 @@ const (
 	// stockedFile exists in a copy that is whole.
 	stockedFile = "stocked"
 )
+
 
 // An imageCache is the node's copies of images, each a cache that all its actors read.
 type imageCache struct {
@@ -32,12 +40,14 @@ type imageCache struct {
 	copies map[string]*imageCopy // by build
 }
 
+
 type imageCopy struct {
 	users  int
 	expiry *time.Timer
 	// stop ends the fetching, and is nil before that has begun.
 	stop func()
 }
+
 
 func openImageCache(dir string, repo *snapshot.Repo) (*imageCache, error) {
 	c := &imageCache{dir: dir, repo: repo, copies: map[string]*imageCopy{}}
@@ -51,7 +61,9 @@ func openImageCache(dir string, repo *snapshot.Repo) (*imageCache, error) {
 	return c, err
 }
 
+
 func (c *imageCache) cache(build string) string { return filepath.Join(c.dir, filepath.Base(build)) }
+
 
 func (c *imageCache) copyLocked(build string) *imageCopy {
 	if c.copies[build] == nil {
@@ -71,6 +83,7 @@ func (c *imageCache) copyLocked(build string) *imageCopy {
 	return c.copies[build]
 }
 
+
 // dropUnused removes the copies that no actor reads.
 func (c *imageCache) dropUnused() {
 	c.mu.Lock()
@@ -81,6 +94,7 @@ func (c *imageCache) dropUnused() {
 		}
 	}
 }
+
 
 // hold keeps a copy of a build until ctx ends, and fetches all of it in the background.
 func (c *imageCache) hold(ctx context.Context, build string) error {
@@ -102,6 +116,7 @@ func (c *imageCache) hold(ctx context.Context, build string) error {
 	return os.MkdirAll(c.cache(build), 0o700)
 }
 
+
 // stock makes the actors on a build independent of the store. It lets their first reads go ahead.
 func (c *imageCache) stock(ctx context.Context, build string) {
 	stocked := filepath.Join(c.cache(build), stockedFile)
@@ -110,9 +125,9 @@ func (c *imageCache) stock(ctx context.Context, build string) {
 		if _, err := os.Stat(stocked); err == nil || ctx.Err() != nil {
 			return nil
 		}
-		m, err := c.repo.Build(ctx, build)
+		m, err := c.repo.Images.Build(ctx, build)
 		if err == nil {
-			err = c.repo.WithCache(c.cache(build)).StockWhole(ctx, m.Manifest)
+			err = c.repo.Packs.WithCache(c.cache(build)).StockWhole(ctx, m.Manifest)
 		}
 		if err == nil {
 			err = os.WriteFile(stocked, nil, 0o600)
@@ -124,6 +139,7 @@ func (c *imageCache) stock(ctx context.Context, build string) {
 	})
 }
 
+
 // holdImage keeps the actor's image, if it has one, on the node while the instance lasts.
 func (in builder) holdImage() error {
 	if in.record.Spec.Image == "" {
@@ -132,10 +148,11 @@ func (in builder) holdImage() error {
 	return in.host.images.hold(in.ctx, in.record.Spec.ImageBuild())
 }
 
+
 // useImage puts the actor's image under its volume, which grows to have the actor's disk free.
 func (in builder) useImage(ctx context.Context, disk *volume.Config) error {
 	actor := in.record.Spec
-	m, err := in.host.repo.Build(ctx, actor.ImageBuild())
+	m, err := in.host.repo.Images.Build(ctx, actor.ImageBuild())
 	if err = errors.Join(err, in.holdImage()); err != nil {
 		return fmt.Errorf("open image %s: %w", actor.ImageID(), err)
 	}
@@ -144,6 +161,6 @@ func (in builder) useImage(ctx context.Context, disk *volume.Config) error {
 	}
 	in.record.ImageSize, in.record.ImageManifest = m.Size, m.Manifest
 	disk.Size = min(max(m.DiskSize, m.Size+actor.Disk), volume.MaxSize)
-	disk.Grow = in.record.Manifest == snapshot.Ref{}
+	disk.Grow = in.record.Manifest == format.Ref{}
 	return nil
 }

@@ -1,20 +1,26 @@
 package actor
 
 import (
-	"cmp"
-	"context"
-	"errors"
-	"log/slog"
-	"os"
-	"path/filepath"
-	"sync"
-	"time"
+"cmp"
+"context"
+"errors"
+"log/slog"
+"os"
+"path/filepath"
+"sync"
+"time"
 
-	"github.com/stet-run/stet/internal/node/life"
-	"github.com/stet-run/stet/internal/node/network"
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/outlog"
+
+
+"github.com/stet-run/stet/internal/node/life"
+"github.com/stet-run/stet/internal/node/network"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/heads"
+"github.com/stet-run/stet/internal/snapshot/outlog"
+
 )
+
+
 
 // An Instance is one epoch of an actor, on this node. Goroutines may share it, but the steps of its
 // life (Thaw, Open, Round, Cut, Fence, Commit, Exit and End) take turns, in an order that package life decides.
@@ -25,9 +31,10 @@ type Instance struct {
 	ending  sync.Once
 	exited  chan int
 	// begin, if not nil, is what its first Thaw has yet to do. Only steps use it and departure.
-	begin     func(context.Context, snapshot.Head) error
+	begin     func(context.Context, heads.Head) error
 	departure *departure
 }
+
 
 func (h *Host) newInstance(r record) *Instance {
 	in := &Instance{
@@ -40,12 +47,14 @@ func (h *Host) newInstance(r record) *Instance {
 	return in
 }
 
+
 // Exited delivers the exit code of the actor's program, once its output is kept.
 func (in *Instance) Exited() <-chan int { return in.exited }
 
+
 // Thaw lets the actor run under the lease that head names: for the first time, after a change
 // of lease, or after a handover that was never committed. If it fails, the instance must end.
-func (in *Instance) Thaw(ctx context.Context, head snapshot.Head) error {
+func (in *Instance) Thaw(ctx context.Context, head heads.Head) error {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
 	if err := errors.Join(in.Err(), in.admit(head.Owner.Lease)); err != nil {
@@ -72,11 +81,14 @@ func (in *Instance) Thaw(ctx context.Context, head snapshot.Head) error {
 	return in.endDeparture(in.tree.Resume)
 }
 
+
 // End takes the instance apart. Unless the cause is [ErrDetached], nothing of it stays.
 func (in *Instance) End(cause error) { in.ending.Do(func() { in.end(cause) }) }
 
+
 // cutPatience is how long an instance that ends waits for its cut to give up.
 const cutPatience = 2 * time.Second
+
 
 // kill removes the record first, so that no later worker takes the remains for an actor.
 func (in *Instance) kill() error {
@@ -86,6 +98,7 @@ func (in *Instance) kill() error {
 	}
 	return err
 }
+
 
 // cutOff keeps a kill from ending the actor's streams in good order. It resets them where the kernel can, and closes the link.
 func (in *Instance) cutOff() error {
@@ -101,6 +114,7 @@ func (in *Instance) cutOff() error {
 	}
 	return config.Fence.Release(in.ID())
 }
+
 
 func (in *Instance) end(cause error) {
 	in.cancel(cause)

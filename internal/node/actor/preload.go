@@ -1,33 +1,39 @@
 package actor
 
 import (
-	"context"
-	"slices"
-	"strings"
-	"sync"
-	"time"
+"context"
+"slices"
+"strings"
+"sync"
+"time"
 
-	"github.com/prometheus/procfs"
+"github.com/prometheus/procfs"
 
-	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/host/preload"
-	"github.com/stet-run/stet/internal/node/life"
-	"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/host/preload"
+"github.com/stet-run/stet/internal/node/life"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/packstore"
+
 )
+
+
 
 // preloadFor is how long preloaded pages wait for the next round of a move that may have been called off.
 const preloadFor = time.Minute
+
 
 // A preloaded is the memory of an actor that is about to move here. The zero value has none.
 type preloaded struct {
 	mu     sync.Mutex
 	pages  *preload.Copy
-	of     *snapshot.Generation // in which all those pages are the same
+	of     *packstore.Generation // in which all those pages are the same
 	expiry *time.Timer
 }
 
+
 // memorySpaces returns the spaces that a restore loads into processes, and their size.
-func memorySpaces(g *snapshot.Generation) (names []string, size uint64) {
+func memorySpaces(g *packstore.Generation) (names []string, size uint64) {
 	for _, name := range g.Spaces() {
 		if strings.HasPrefix(name, "mem/") || strings.HasPrefix(name, "shm/") {
 			names, size = append(names, name), size+g.Space(name).Present().Len()
@@ -36,10 +42,11 @@ func memorySpaces(g *snapshot.Generation) (names []string, size uint64) {
 	return names, size
 }
 
+
 // update brings the pages up to a generation, and reports whether it holds all of its memory.
 // It holds none of an actor whose forks make that more than its limit, or that the host can hardly spare.
 // It calls yield between pages.
-func (p *preloaded) update(ctx context.Context, g *snapshot.Generation, limit int64, yield func()) bool {
+func (p *preloaded) update(ctx context.Context, g *packstore.Generation, limit int64, yield func()) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	names, size := memorySpaces(g)
@@ -56,10 +63,12 @@ func (p *preloaded) update(ctx context.Context, g *snapshot.Generation, limit in
 	return !slices.ContainsFunc(names, func(name string) bool { return p.pages.Fill(ctx, name, yielding{g.Space(name), yield}) != nil })
 }
 
+
 type yielding struct {
 	page.Space
 	yield func()
 }
+
 
 func (y yielding) Load(ctx context.Context, want page.Ranges, put func([]byte, uint64) error) error {
 	return y.Space.Load(ctx, want, func(p []byte, off uint64) error {
@@ -68,7 +77,8 @@ func (y yielding) Load(ctx context.Context, want page.Ranges, put func([]byte, u
 	})
 }
 
-func (p *preloaded) forgetChangesLocked(g *snapshot.Generation, names []string) {
+
+func (p *preloaded) forgetChangesLocked(g *packstore.Generation, names []string) {
 	if p.pages.Retain(names); p.of != nil {
 		for _, name := range names {
 			p.pages.Discard(name, g.Since(p.of, name))
@@ -77,9 +87,10 @@ func (p *preloaded) forgetChangesLocked(g *snapshot.Generation, names []string) 
 	p.of = g
 }
 
+
 // handOver returns a generation's spaces, with the pages that have not changed in it taken from here.
 // It gives those up for good, and the caller must call done once it has no more use for them.
-func (p *preloaded) handOver(g *snapshot.Generation) (src page.Source, done func()) {
+func (p *preloaded) handOver(g *packstore.Generation) (src page.Source, done func()) {
 	if !p.mu.TryLock() { // The round of a move that was called off must not hold up a restore.
 		return g, func() {}
 	}
@@ -95,6 +106,7 @@ func (p *preloaded) handOver(g *snapshot.Generation) (src page.Source, done func
 	return pages.Over(g), func() { pages.Retain(nil) }
 }
 
+
 func (p *preloaded) drop() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -105,6 +117,7 @@ func (p *preloaded) drop() {
 	}
 }
 
+
 func availableMemory() uint64 {
 	fs, _ := procfs.NewDefaultFS()
 	if info, err := fs.Meminfo(); err == nil && info.MemAvailableBytes != nil {
@@ -113,8 +126,9 @@ func availableMemory() uint64 {
 	return 0
 }
 
+
 // restoreProcesses rebuilds the tree of a generation, with what has been preloaded of it.
-func (in builder) restoreProcesses(ctx context.Context, saved *snapshot.Generation, why life.Occasion) error {
+func (in builder) restoreProcesses(ctx context.Context, saved *packstore.Generation, why life.Occasion) error {
 	memory, limit := &in.warmCopy.memory, in.record.Spec.Memory
 	if why == life.Move {
 		in.tree.Receive(in.ctx)

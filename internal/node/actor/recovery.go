@@ -1,22 +1,30 @@
 package actor
 
 import (
-	"context"
-	"errors"
-	"fmt"
-	"log/slog"
-	"slices"
-	"sync"
-	"time"
+"context"
+"errors"
+"fmt"
+"log/slog"
+"slices"
+"sync"
+"time"
 
-	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/retry"
-	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/engine"
-	"github.com/stet-run/stet/internal/host/volume"
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/outlog"
+
+
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/base/retry"
+"github.com/stet-run/stet/internal/base/timers"
+"github.com/stet-run/stet/internal/engine"
+"github.com/stet-run/stet/internal/host/volume"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/fsck"
+"github.com/stet-run/stet/internal/snapshot/heads"
+"github.com/stet-run/stet/internal/snapshot/outlog"
+"github.com/stet-run/stet/internal/snapshot/recovery"
+
 )
+
+
 
 // This file deals with a recovery of the store, which may have fenced an instance or lost what it had saved.
 // Every commit finds that out by itself. The watch is for instances that would not commit soon.
@@ -27,12 +35,14 @@ const (
 	resaveCuts = 3
 )
 
+
 // recoveries is what a host has heard of them. The zero value has heard of none.
 type recoveries struct {
 	mu   sync.Mutex
 	last string
 	news chan struct{}
 }
+
 
 // latest returns the last one's name, and a channel that the next closes.
 func (r *recoveries) latest() (string, <-chan struct{}) {
@@ -44,6 +54,7 @@ func (r *recoveries) latest() (string, <-chan struct{}) {
 	return r.last, r.news
 }
 
+
 func (r *recoveries) note(name string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -54,16 +65,18 @@ func (r *recoveries) note(name string) {
 	r.last = name
 }
 
+
 // watchRecoveries returns when the host is closed.
 func (h *Host) watchRecoveries() {
 	for timers.Sleep(h.ctx, recoveryPoll) == nil {
 		ctx, cancel := context.WithTimeout(h.ctx, 2*recoveryPoll)
-		if name, err := h.repo.LastRecovery(ctx); err == nil {
+		if name, err := h.repo.Recovery.Last(ctx); err == nil {
 			h.recoveries.note(name)
 		}
 		cancel()
 	}
 }
+
 
 // outliveRecoveries ends the instance if one has fenced it, and has it saved if one has damaged its last generation.
 func (in *saver) outliveRecoveries() {
@@ -79,6 +92,7 @@ func (in *saver) outliveRecoveries() {
 	}
 }
 
+
 func (in *saver) outliveRecovery() (err error) {
 	writer, whole, audited := in.writer.Load(), false, make(chan struct{})
 	select {
@@ -87,12 +101,12 @@ func (in *saver) outliveRecovery() (err error) {
 	case <-in.ctx.Done():
 		return nil
 	}
-	if errors.Is(err, snapshot.ErrFenced) {
+	if errors.Is(err, heads.ErrFenced) {
 		in.cancel(err)
 	}
 	if err == nil && whole && writer.Head().Recovery != "" {
-		var report snapshot.Report
-		report, err = in.host.repo.WithHostFiles(engine.HostFilesOf).Survey(in.ctx, in.ID())
+		var report fsck.Report
+		report, err = fsck.New(in.host.repo.Packs, engine.HostFilesOf).Survey(in.ctx, in.ID())
 		whole = !report.Stuck
 	}
 	if err != nil || whole {
@@ -103,9 +117,10 @@ func (in *saver) outliveRecovery() (err error) {
 	return err
 }
 
+
 // beginAnew returns a writer that builds on nothing, for an instance that has outlived its worker and whose last generation a
 // recovery has lost. Its next cut holds all of it. If that cannot be, its status says so.
-func (in *saver) beginAnew(ctx context.Context, repo *snapshot.Repo, head snapshot.Head, loss error) (*snapshot.Writer, error) {
+func (in *saver) beginAnew(ctx context.Context, repo *snapshot.Repo, head heads.Head, loss error) (*snapshot.Writer, error) {
 	writer, err := repo.NewWriterOfAll(ctx, head)
 	switch {
 	case err != nil:
@@ -125,10 +140,12 @@ func (in *saver) beginAnew(ctx context.Context, repo *snapshot.Repo, head snapsh
 	return writer, nil
 }
 
+
 func isLost(err error) bool {
 	_, lost := errors.AsType[*snapshot.LostError](err)
 	return lost
 }
+
 
 // resave has the next cut hold in full those spaces of a failed one that err says the store has lost pages of.
 // Memory names the engine's. Precondition: it runs on the instance's goroutine, or in a departure.

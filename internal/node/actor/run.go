@@ -1,15 +1,22 @@
 package actor
 
 import (
-	"context"
-	"fmt"
-	"time"
+"context"
+"fmt"
+"time"
 
-	"github.com/stet-run/stet/internal/node/command"
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/blob"
-	"github.com/stet-run/stet/internal/snapshot/outlog"
+
+
+"github.com/stet-run/stet/internal/node/command"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/heads"
+"github.com/stet-run/stet/internal/snapshot/outlog"
+"github.com/stet-run/stet/internal/snapshot/packstore"
+
 )
+
+
 
 const (
 	// retryAfter is the longest wait after a checkpoint has failed for the first time.
@@ -18,9 +25,10 @@ const (
 	lastOutput = 300 * time.Millisecond
 )
 
+
 // Open readies the instance to commit to head, which names it, and has it saved from then on.
-// It returns [snapshot.ErrFenced] if the actor has been taken over, or if the head has lost commits of the instance.
-func (in *saver) Open(ctx context.Context, head snapshot.Head) error {
+// It returns [heads.ErrFenced] if the actor has been taken over, or if the head has lost commits of the instance.
+func (in *saver) Open(ctx context.Context, head heads.Head) error {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
 	repo := in.host.repo.WithCache(in.cache())
@@ -28,7 +36,7 @@ func (in *saver) Open(ctx context.Context, head snapshot.Head) error {
 	if err == nil && in.awaitedBy(writer.Head()) {
 		err = fmt.Errorf("generation %d: %w", in.recalled, blob.ErrNotFound)
 	}
-	if snapshot.Lost(err) {
+	if packstore.Lost(err) {
 		writer, err = in.beginAnew(ctx, repo, head, err)
 	}
 	if err != nil {
@@ -44,6 +52,7 @@ func (in *saver) Open(ctx context.Context, head snapshot.Head) error {
 	in.running.Go(in.run)
 	return nil
 }
+
 
 // run is the instance's goroutine. It returns when the instance should end.
 func (in *saver) run() {
@@ -65,6 +74,7 @@ func (in *saver) run() {
 		}
 	}
 }
+
 
 // watchProgram keeps the program's output, and reports its exit once that is all kept.
 func (in *Instance) watchProgram() {
@@ -89,10 +99,12 @@ func (in *Instance) watchProgram() {
 	in.exited <- code
 }
 
+
 type logWriter struct {
 	in     *Instance
 	stream outlog.Stream
 }
+
 
 // Write ends the instance if the node's disk fails, so that no generation lacks output.
 func (w logWriter) Write(p []byte) (int, error) {

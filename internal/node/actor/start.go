@@ -1,19 +1,25 @@
 package actor
 
 import (
-	"context"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"log/slog"
-	"os"
-	"time"
+"context"
+"encoding/json"
+"errors"
+"fmt"
+"log/slog"
+"os"
+"time"
 
-	"github.com/stet-run/stet/internal/engine"
-	"github.com/stet-run/stet/internal/node/life"
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/outlog"
+
+
+"github.com/stet-run/stet/internal/engine"
+"github.com/stet-run/stet/internal/node/life"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/heads"
+"github.com/stet-run/stet/internal/snapshot/outlog"
+
 )
+
+
 
 // The entries of an instance's directory.
 const (
@@ -23,14 +29,19 @@ const (
 	runDir     = "run"
 )
 
+
 // The bytes of output and of events that an actor keeps.
 const logLimit, eventLimit = 16 << 20, 1 << 20
+
 
 // A StartError means that an actor's own files or command cannot work, on any node.
 type StartError struct{ Err error }
 
+
 func (e *StartError) Error() string { return e.Err.Error() }
+
 func (e *StartError) Unwrap() error { return e.Err }
+
 
 // Rebuild makes the instance that plan describes. It has no lease and runs nothing until its first
 // [Instance.Thaw], and by then all that can fail in a restore has been done. ctx bounds only the call.
@@ -50,6 +61,7 @@ func (h *Host) Rebuild(ctx context.Context, plan life.Plan) (*Instance, error) {
 	return in, nil
 }
 
+
 func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	began, from, b := time.Now(), plan.From, builder{in.parts}
 	giveWay := in.host.wave.hurry()
@@ -62,7 +74,7 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	if err := os.MkdirAll(in.dir, 0o700); err != nil {
 		return err
 	}
-	saved, err := in.host.repo.WithCache(in.cache()).Open(ctx, from.Manifest)
+	saved, err := in.host.repo.Packs.WithCache(in.cache()).Open(ctx, from.Manifest)
 	if err != nil {
 		return fmt.Errorf("read generation %d: %w", from.Generation, err)
 	}
@@ -83,7 +95,7 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	built := time.Now()
 	if from.Generation == 0 {
 		cmd, err := b.seed(ctx)
-		in.begin = func(ctx context.Context, head snapshot.Head) error { return in.launch(ctx, cmd, head) }
+		in.begin = func(ctx context.Context, head heads.Head) error { return in.launch(ctx, cmd, head) }
 		return err
 	}
 	if plan.Why == life.Recovery && isHot(saved) {
@@ -105,12 +117,13 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	took := time.Since(began)
 	slog.Info("rebuilt", "actor", in.record.Spec.Name, "epoch", plan.Epoch, "early", !plan.Final, "rehearsal", in.Rehearsal(),
 		"index", round(opened.Sub(began)), "sandbox", round(built.Sub(opened)), "processes", round(time.Since(built)))
-	in.begin = func(_ context.Context, head snapshot.Head) error { return in.resume(head, took) }
+	in.begin = func(_ context.Context, head heads.Head) error { return in.resume(head, took) }
 	return in.adoptCommands()
 }
 
+
 // launch starts the actor's program.
-func (in *Instance) launch(ctx context.Context, cmd engine.Command, head snapshot.Head) error {
+func (in *Instance) launch(ctx context.Context, cmd engine.Command, head heads.Head) error {
 	_, err := in.tree.Spawn(ctx, mainSession, cmd)
 	if _, ok := errors.AsType[*engine.ExecError](err); ok {
 		return builder{in.parts}.blame(ctx, err)
@@ -126,8 +139,9 @@ func (in *Instance) launch(ctx context.Context, cmd engine.Command, head snapsho
 	return errors.Join(err, in.markRunning())
 }
 
+
 // resume lets the restored processes run. Their rebuild has taken so long.
-func (in *Instance) resume(head snapshot.Head, took time.Duration) error {
+func (in *Instance) resume(head heads.Head, took time.Duration) error {
 	from := head.Latest()
 	note := fmt.Sprintf("restored generation %d on %s, epoch %d", from.Generation, in.host.config.Node, head.Epoch)
 	in.event("restore", "%s, in %v, from a cut %v old", note, round(took), round(time.Since(from.CutAt)))
@@ -146,7 +160,9 @@ func (in *Instance) resume(head snapshot.Head, took time.Duration) error {
 	return in.markRunning()
 }
 
+
 func round(d time.Duration) time.Duration { return d.Round(100 * time.Microsecond) }
+
 
 // markRunning begins to watch the program, and marks the instance as one that a later worker may recover.
 func (in *Instance) markRunning() error {

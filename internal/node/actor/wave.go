@@ -1,20 +1,24 @@
 package actor
 
 import (
-	"context"
-	"runtime"
-	"sync"
-	"sync/atomic"
-	"time"
+"context"
+"runtime"
+"sync"
+"sync/atomic"
+"time"
 
-	"golang.org/x/sync/semaphore"
+"golang.org/x/sync/semaphore"
 
-	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/host/volume"
-	"github.com/stet-run/stet/internal/node/sched"
-	"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/base/timers"
+"github.com/stet-run/stet/internal/host/volume"
+"github.com/stet-run/stet/internal/node/sched"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/packstore"
+
 )
+
+
 
 const (
 	// longestYield is how long a load that can wait gives way to urgent ones.
@@ -27,6 +31,7 @@ const (
 	smallVolume, busyFiles = 1 << 30, 1 << 20
 )
 
+
 // A wave orders the loads of actors that arrive together. All are rebuilt at once, and what busy ones cannot work without is urgent.
 // The rest follows, at a pace that leaves processors to the actors. See journal/wave-of-rebuilds.md. Goroutines may share it.
 type wave struct {
@@ -34,9 +39,11 @@ type wave struct {
 	backfills *semaphore.Weighted
 }
 
+
 func newWave() *wave {
 	return &wave{backfills: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/processorsPerBackfill)))}
 }
+
 
 // hurry counts an urgent load until done is first called.
 func (w *wave) hurry() (done func()) {
@@ -44,12 +51,15 @@ func (w *wave) hurry() (done func()) {
 	return sync.OnceFunc(func() { w.urgent.Add(-1) })
 }
 
+
 func (w *wave) calm() bool { return w.urgent.Load() == 0 }
+
 
 // yield returns once no load is urgent, or it has waited long enough, and reports whether it waited at all.
 func (w *wave) yield(ctx context.Context) (waited bool) {
 	return w.yieldUntil(ctx, time.Now().Add(longestYield))
 }
+
 
 func (w *wave) yieldUntil(ctx context.Context, end time.Time) (waited bool) {
 	for ; !w.calm() && time.Now().Before(end) && ctx.Err() == nil; waited = true {
@@ -57,6 +67,7 @@ func (w *wave) yieldUntil(ctx context.Context, end time.Time) (waited bool) {
 	}
 	return waited
 }
+
 
 // yielder is yield for the pieces of one load, which share one allowance from their first wait. Goroutines may share it.
 func (w *wave) yielder(ctx context.Context) func() {
@@ -68,6 +79,7 @@ func (w *wave) yielder(ctx context.Context) func() {
 	}
 }
 
+
 // backfillTurn is the [engine.Demand.Turn] of an idle actor.
 func (w *wave) backfillTurn(ctx context.Context) (done func()) {
 	w.yield(ctx)
@@ -77,8 +89,10 @@ func (w *wave) backfillTurn(ctx context.Context) (done func()) {
 	return func() { w.backfills.Release(1) }
 }
 
+
 // isHot reports whether the actor was rewriting much of its memory.
-func isHot(saved *snapshot.Generation) bool { return saved.Recent("mem/") > hotMemory }
+func isHot(saved *packstore.Generation) bool { return saved.Recent("mem/") > hotMemory }
+
 
 // last lets the others go first when a hot actor fails over, and returns the context for its load.
 // It is as large as several of them, and has lost far more already.
@@ -89,9 +103,10 @@ func (w *wave) last(ctx context.Context) context.Context {
 	return sched.InBackground(ctx)
 }
 
+
 // fetchAhead begins the load of a small volume whose actor was at work on it. Each block that
 // such an actor has to ask for stops it for milliseconds.
-func (in builder) fetchAhead(saved *snapshot.Generation) {
+func (in builder) fetchAhead(saved *packstore.Generation) {
 	if in.Rehearsal() || saved.Recent(volume.Space) < busyFiles || saved.Space(volume.Space).Present().Len() > smallVolume {
 		return
 	}

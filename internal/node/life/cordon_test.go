@@ -1,28 +1,34 @@
 package life
 
 import (
-	"errors"
-	"testing"
-	"time"
+"errors"
+"testing"
+"time"
 
-	"github.com/stet-run/stet/internal/snapshot"
+
+
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
 )
+
+
 
 func TestAStoppingNodeTakesOnlyWhatHasBeenHandedToIt(t *testing.T) {
 	for name, c := range map[string]struct {
 		kind  OrderKind
-		owner snapshot.Owner
+		owner heads.Owner
 		want  error
 	}{
-		"a start":    {Start, snapshot.Owner{}, errStopping},
-		"a new move": {Prepare, snapshot.Owner{}, errStopping},
-		"a handover": {Start, snapshot.Owner{Node: "w", Lease: "l"}, nil},
+		"a start":    {Start, heads.Owner{}, errStopping},
+		"a new move": {Prepare, heads.Owner{}, errStopping},
+		"a handover": {Start, heads.Owner{Node: "w", Lease: "l"}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := New("w", 1)
 			n.SetLease(0, "l", time.Hour)
 			n.TurnAway()
-			head := snapshot.Head{Epoch: 1, Owner: c.owner, Token: "t"}
+			head := heads.Head{Epoch: 1, Owner: c.owner, Token: "t"}
 			n.Submit(0, &Order{Kind: c.kind, ID: "a", Lease: "l", Epoch: 1, HeadToken: head.Token})
 			ready := n.Ready(0)
 			if len(ready.Steps) == 1 && ready.Steps[0].Kind == Read {

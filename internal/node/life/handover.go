@@ -1,20 +1,28 @@
 package life
 
 import (
-	"context"
-	"errors"
-	"fmt"
-	"time"
+"context"
+"errors"
+"fmt"
+"time"
 
-	"github.com/stet-run/stet/internal/snapshot"
+
+
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
 )
+
+
 
 // firstBlackout is how long a move may keep its actor stopped before the commit. It then
 // lets the actor run for a breather and begins anew, with twice the time: a slow restore must get through too.
 const firstBlackout, breather = 4 * time.Second, time.Second
 
+
 // errUnopened refuses a Stop for an instance that has not reached the store since it began.
 var errUnopened = errors.New("save: its worker cannot read its last generation from the store")
+
 
 func (l *life) stop(o *Order) {
 	switch {
@@ -27,13 +35,14 @@ func (l *life) stop(o *Order) {
 	case l.state != Running || l.plan.Epoch != o.Epoch || !l.node.grants(l.owner.Lease):
 		l.finish(ErrStale)
 	default:
-		h := &handover{life: l, moves: o.To != snapshot.Owner{}}
+		h := &handover{life: l, moves: o.To != heads.Owner{}}
 		if h.moves && o.Kind == Stop {
 			h.blackout = firstBlackout
 		}
 		h.begin()
 	}
 }
+
 
 func (h *handover) begin() {
 	if h.warms = h.moves; h.moves {
@@ -51,6 +60,7 @@ func (h *handover) begin() {
 	})
 }
 
+
 // giveUp releases the head of an actor that does not run here.
 func (l *life) giveUp(o *Order) {
 	l.do(Step{Kind: Read}, func(r Result) {
@@ -66,6 +76,7 @@ func (l *life) giveUp(o *Order) {
 	})
 }
 
+
 // A handover is a move or a suspension under way.
 type handover struct {
 	*life
@@ -78,6 +89,7 @@ type handover struct {
 	// delay precedes the next step.
 	delay time.Duration
 }
+
 
 // try takes a step after whose failure the actor runs on.
 func (h *handover) try(s Step, then func(Result)) {
@@ -105,6 +117,7 @@ func (h *handover) try(s Step, then func(Result)) {
 	})
 }
 
+
 func (h *handover) warm(then func()) {
 	if h.warms {
 		h.try(Step{Kind: Warm}, func(Result) { then() })
@@ -112,6 +125,7 @@ func (h *handover) warm(then func()) {
 		then()
 	}
 }
+
 
 // round also proves that the store works before the actor stops.
 func (h *handover) round() {
@@ -127,6 +141,7 @@ func (h *handover) round() {
 	})
 }
 
+
 func (h *handover) cut() {
 	began := h.node.now
 	h.try(Step{Kind: Cut, IfIdle: h.order.IfIdle, Limit: h.blackout}, func(r Result) {
@@ -140,6 +155,7 @@ func (h *handover) cut() {
 		h.try(Step{Kind: Send, Order: h.offer, Limit: left}, func(r Result) { h.commit(r.Accepts) })
 	})
 }
+
 
 func (h *handover) commit(accepts bool) {
 	h.try(Step{Kind: Fence}, func(Result) {
@@ -162,18 +178,21 @@ func (h *handover) commit(accepts bool) {
 	})
 }
 
+
 // wake has the target thaw its copy. The leader would too, but later, and only if there is one.
-func (h *handover) wake(head snapshot.Head) {
+func (h *handover) wake(head heads.Head) {
 	if to := h.order.To; head.Owner == to { // It may have been taken from the target already.
 		h.post(&Order{Kind: Start, ID: h.id, Lease: to.Lease, Epoch: head.Epoch, HeadToken: head.Token, Handed: true})
 	}
 	h.finish(nil)
 }
 
+
 // post sends the target an order that nothing waits for.
 func (h *handover) post(o *Order) {
 	h.node.ready.Steps = append(h.node.ready.Steps, &Step{Kind: Send, ID: h.id, Address: h.order.ToAddress, Order: o})
 }
+
 
 // withdraw has the target drop what it was offered.
 func (h *handover) withdraw() {
@@ -183,6 +202,7 @@ func (h *handover) withdraw() {
 		h.post(&drop) // A copy that this misses expires.
 	}
 }
+
 
 // abort lets the actor run on. Precondition: the Commit has not been sent, or is void.
 func (h *handover) abort(err error) {

@@ -14,13 +14,19 @@
 package life
 
 import (
-	"maps"
-	"slices"
-	"time"
+"maps"
+"slices"
+"time"
 
-	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/snapshot"
+
+
+"github.com/stet-run/stet/internal/base/timers"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
 )
+
+
 
 // A Node is the actors of one worker process. It is not safe for concurrent use.
 // Its times are readings of the clock that its lease's deadline is on.
@@ -28,7 +34,7 @@ type Node struct {
 	// Room, if not nil, returns the bytes of memory that are left beside the instances which have been rebuilt.
 	Room func() int64
 
-	self          snapshot.Owner
+	self          heads.Owner
 	now, deadline time.Duration
 	actors        map[string]*life
 	timers        timers.Queue[*life]
@@ -46,6 +52,7 @@ type Node struct {
 	fault    error
 }
 
+
 // Ready is what the caller must do.
 type Ready struct {
 	// Steps must each end in [Node.Done], even if they are canceled.
@@ -59,15 +66,17 @@ type Ready struct {
 	Changed bool
 }
 
+
 // New returns a node with no lease and no actors, which restores up to coldStarts of one tenant's from the store at once.
 // A crowd that shares a slow store would all run out of time together.
 func New(name string, coldStarts int) *Node {
 	return &Node{
-		self: snapshot.Owner{Node: name}, places: places{usual: coldStarts, held: map[string]int{}},
+		self: heads.Owner{Node: name}, places: places{usual: coldStarts, held: map[string]int{}},
 		failovers: places{usual: coldStarts, held: map[string]int{}},
 		actors:    map[string]*life{}, offers: map[string]*Order{},
 	}
 }
+
 
 func (n *Node) life(id string) *life {
 	l := n.actors[id]
@@ -78,6 +87,7 @@ func (n *Node) life(id string) *life {
 	return l
 }
 
+
 func (n *Node) sorted() []*life {
 	all := make([]*life, 0, len(n.actors))
 	for _, id := range slices.Sorted(maps.Keys(n.actors)) {
@@ -86,15 +96,17 @@ func (n *Node) sorted() []*life {
 	return all
 }
 
+
 // Recovered adds an instance that an earlier process has left, and that the fence lets run until deadline.
 func (n *Node) Recovered(now time.Duration, id string, epoch uint64, deadline time.Duration) {
 	n.now = now
 	l := n.life(id)
 	l.ran = epoch
-	l.instance = instance{plan: Plan{Epoch: epoch}, owner: snapshot.Owner{Node: n.self.Node}, custody: custody{safeUntil: deadline}}
+	l.instance = instance{plan: Plan{Epoch: epoch}, owner: heads.Owner{Node: n.self.Node}, custody: custody{safeUntil: deadline}}
 	l.fence()
 	l.advance()
 }
+
 
 // SetLease says which lease is open, if any, and until when it is granted. With none, that is the inherited one's deadline.
 func (n *Node) SetLease(now time.Duration, lease string, deadline time.Duration) {
@@ -110,10 +122,12 @@ func (n *Node) SetLease(now time.Duration, lease string, deadline time.Duration)
 	}
 }
 
+
 // grants reports whether lease is the open one, and has not run out.
 func (n *Node) grants(lease string) bool {
 	return lease != "" && lease == n.self.Lease && n.now < n.deadline
 }
+
 
 // Exited says that the program of an instance has ended.
 func (n *Node) Exited(now time.Duration, id string, code int) {
@@ -126,6 +140,7 @@ func (n *Node) Exited(now time.Duration, id string, code int) {
 	}
 }
 
+
 // Broke says that an instance cannot go on.
 func (n *Node) Broke(now time.Duration, id string, cause error) {
 	n.now = now
@@ -134,6 +149,7 @@ func (n *Node) Broke(now time.Duration, id string, cause error) {
 		l.advance()
 	}
 }
+
 
 // Done takes the result of a step.
 func (n *Node) Done(now time.Duration, s *Step, r Result) {
@@ -145,8 +161,10 @@ func (n *Node) Done(now time.Duration, s *Step, r Result) {
 	}
 }
 
+
 // Next returns when Ready is next due, if no event comes first.
 func (n *Node) Next() time.Duration { return min(n.timers.Next(), n.offerEnds.Next()) }
+
 
 // Ready lets time pass and returns what is to be done.
 func (n *Node) Ready(now time.Duration) Ready {
@@ -166,11 +184,13 @@ func (n *Node) Ready(now time.Duration) Ready {
 	return ready
 }
 
+
 // An Epoch names one instance.
 type Epoch struct {
 	ID    string
 	Epoch uint64
 }
+
 
 // Spent is an epoch that has ended here. Unrun says that it never ran, if it was had under the open lease.
 type Spent struct {
@@ -178,6 +198,7 @@ type Spent struct {
 	Epoch uint64
 	Unrun bool
 }
+
 
 // A Report is what the leader should know of a node.
 type Report struct {
@@ -197,9 +218,10 @@ type Report struct {
 	Arriving []Epoch
 }
 
+
 // Report describes the node.
 func (n *Node) Report() Report {
-	self := snapshot.Owner{Node: n.self.Node, Lease: n.renewed()}
+	self := heads.Owner{Node: n.self.Node, Lease: n.renewed()}
 	r := Report{Lease: self.Lease, Cordon: n.cordon, Arriving: n.arriving()}
 	for _, l := range n.sorted() {
 		kept := l.kept()
@@ -212,7 +234,7 @@ func (n *Node) Report() Report {
 			if l.stuck() {
 				s := Stuck{ID: l.id, Epoch: l.plan.Epoch}
 				if l.step.Kind == Commit {
-					s.Cut, s.To = snapshot.LastCut{Kept: l.lastCut, Accepts: l.step.Accepts}, l.step.Owner
+					s.Cut, s.To = heads.LastCut{Kept: l.lastCut, Accepts: l.step.Accepts}, l.step.Owner
 				}
 				r.Stuck = append(r.Stuck, s)
 			}
@@ -224,6 +246,7 @@ func (n *Node) Report() Report {
 	}
 	return r
 }
+
 
 // Census counts the instances in each state.
 func (n *Node) Census() map[State]int {

@@ -1,11 +1,17 @@
 package life
 
 import (
-	"slices"
-	"time"
+"slices"
+"time"
 
-	"github.com/stet-run/stet/internal/snapshot"
+
+
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
 )
+
+
 
 const (
 	// A frozen copy waits so long for its head: from a lease's end, which a limit on failovers can put off, or from one swap.
@@ -14,11 +20,12 @@ const (
 	secondChance = 2 * time.Second
 )
 
+
 func (l *life) start(o *Order) {
 	self := l.node.self
 	switch {
 	case l.state.thawed() && l.plan.Epoch < o.Epoch:
-		l.again(snapshot.ErrFenced) // The head has moved on from it.
+		l.again(heads.ErrFenced) // The head has moved on from it.
 		return
 	case l.state.thawed() || !l.node.grants(o.Lease) || l.node.cordon != 0 && !o.Handed:
 		l.finish(ErrStale)
@@ -32,7 +39,7 @@ func (l *life) start(o *Order) {
 		handed := seen.Owner == self && seen.Epoch > l.spent
 		if handed {
 			why, epoch = Move, seen.Epoch
-		} else if seen.State == snapshot.Suspended {
+		} else if seen.State == heads.Suspended {
 			why = Resume
 		}
 		refusal := l.reserve(seen) // One that has been handed over has nowhere else to go.
@@ -69,8 +76,9 @@ func (l *life) start(o *Order) {
 	})
 }
 
+
 // launch runs the instance that head gives to this worker.
-func (l *life) launch(head snapshot.Head, why Occasion) {
+func (l *life) launch(head heads.Head, why Occasion) {
 	l.own(head)
 	l.node.setOffer(l.id, nil)
 	thaw := func() { l.accept(func() { l.thaw(func() { l.finish(nil) }) }) }
@@ -80,6 +88,7 @@ func (l *life) launch(head snapshot.Head, why Occasion) {
 		l.rebuild(Plan{Head: head, Epoch: head.Epoch, From: head.Latest(), Why: why, Final: true}, thaw)
 	}
 }
+
 
 // accept calls then once the head no longer says that the instance has not run. If that fails, the instance ends.
 func (l *life) accept(then func()) {
@@ -97,6 +106,7 @@ func (l *life) accept(then func()) {
 	})
 }
 
+
 func (l *life) rebuild(plan Plan, then func()) {
 	l.plan = plan
 	l.become(Restoring)
@@ -112,6 +122,7 @@ func (l *life) rebuild(plan Plan, then func()) {
 		}
 	})
 }
+
 
 func (l *life) prepare(o *Order) {
 	if l.state.thawed() || !l.node.grants(o.Lease) {
@@ -151,7 +162,7 @@ func (l *life) prepare(o *Order) {
 		switch {
 		case r.Err != nil:
 			l.finish(r.Err)
-		case r.Head.State != snapshot.Active || r.Head.Epoch != o.Epoch:
+		case r.Head.State != heads.Active || r.Head.Epoch != o.Epoch:
 			l.finish(ErrStale)
 		case l.state != Frozen:
 			if err := l.reserve(r.Head); err != nil {
@@ -167,10 +178,12 @@ func (l *life) prepare(o *Order) {
 	})
 }
 
+
 // standsBy reports whether the instance is a copy that a leader has asked for, and that no Start is busy with.
 func (l *life) standsBy() bool {
 	return l.state == Frozen && l.preparedBy != nil && l.preparedBy.Cut.Generation == 0 && (l.order == nil || l.order == l.preparedBy)
 }
+
 
 // drop undoes the Prepare that o names, however far it has come, unless a Start wants its copy.
 func (l *life) drop(o *Order) {

@@ -1,15 +1,22 @@
 package life
 
 import (
-	"errors"
-	"fmt"
-	"time"
+"errors"
+"fmt"
+"time"
 
-	"github.com/stet-run/stet/internal/snapshot"
+
+
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
 )
+
+
 
 // A StepKind is one thing that a worker can do.
 type StepKind string
+
 
 // Steps on the store. Each gives up after some seconds, and may then still land.
 const (
@@ -22,6 +29,7 @@ const (
 	// Reclaim swaps a head that names this worker in Epoch over to the lease of Owner, and returns it.
 	Reclaim StepKind = "reclaim"
 )
+
 
 // Steps on the instance.
 const (
@@ -45,6 +53,7 @@ const (
 	End StepKind = "end"
 )
 
+
 // Steps on the worker at Address, which a move is for.
 const (
 	// Warm has it fetch the newest generation.
@@ -53,13 +62,14 @@ const (
 	Send StepKind = "send"
 )
 
+
 // A Step is one thing to do for the actor ID. Its kind says which fields are set.
 type Step struct {
 	Kind  StepKind
 	ID    string
 	Epoch uint64
-	Head  snapshot.Head
-	Owner snapshot.Owner
+	Head  heads.Head
+	Owner heads.Owner
 	Plan  Plan
 	// IfIdle makes a Cut fail if the actor is busy.
 	Slowed, IfIdle bool
@@ -81,10 +91,11 @@ type Step struct {
 	optional bool
 }
 
+
 // A Result is the end of a step.
 type Result struct {
-	Head snapshot.Head
-	Cut  snapshot.Kept
+	Head heads.Head
+	Cut  heads.Kept
 	// Rehearsal says that a Rebuild has worked, but that its copy must not run: an older one on the
 	// same kernel holds something that it needs. It is never so for a plan that is Final.
 	Rehearsal bool
@@ -93,8 +104,10 @@ type Result struct {
 	Err     error
 }
 
+
 // An Occasion is why an instance is made.
 type Occasion int
+
 
 // The occasions.
 const (
@@ -104,24 +117,27 @@ const (
 	Browse                   // its files are wanted, and the instance is no part of its life
 )
 
+
 // A Plan says what an instance is made of.
 type Plan struct {
 	// Head is the actor's head as last seen. It may have yet to reach Epoch and From.
-	Head  snapshot.Head
+	Head  heads.Head
 	Epoch uint64
 	// From is zero for an actor that starts anew.
-	From snapshot.Kept
+	From heads.Kept
 	Why  Occasion
 	// Final says that the head names the instance already.
 	Final bool
 }
 
+
 // is reports whether the plan makes exactly the instance that h names.
-func (p Plan) is(epoch uint64, from snapshot.Kept) bool {
+func (p Plan) is(epoch uint64, from heads.Kept) bool {
 	return p.Epoch == epoch && p.From.Generation == from.Generation && p.From.Manifest == from.Manifest
 }
 
-// The causes of an instance's end, besides [*ExitError], [snapshot.ErrFenced] and its own failures.
+
+// The causes of an instance's end, besides [*ExitError], [heads.ErrFenced] and its own failures.
 var (
 	ErrHandedOver = errors.New("the actor was handed over")
 	ErrSuspended  = fmt.Errorf("%w to nobody", ErrHandedOver)
@@ -130,7 +146,9 @@ var (
 	ErrUnused = errors.New("the copy was not needed")
 )
 
+
 // An ExitError says that an actor's program ended by itself, and that its head says so.
 type ExitError struct{ Code int }
+
 
 func (e *ExitError) Error() string { return fmt.Sprintf("exited with code %d", e.Code) }

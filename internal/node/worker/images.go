@@ -1,35 +1,42 @@
 package worker
 
 import (
-	"cmp"
-	"context"
-	"errors"
-	"fmt"
-	"io"
-	"net/http"
-	"os"
-	"path/filepath"
-	"strings"
-	"sync"
-	"time"
+"cmp"
+"context"
+"errors"
+"fmt"
+"io"
+"net/http"
+"os"
+"path/filepath"
+"strings"
+"sync"
+"time"
 
-	"connectrpc.com/connect"
+"connectrpc.com/connect"
 
-	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
-	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/control/wire"
-	"github.com/stet-run/stet/internal/host/image"
-	"github.com/stet-run/stet/internal/host/sandbox"
-	"github.com/stet-run/stet/internal/host/volume"
-	"github.com/stet-run/stet/internal/node/network"
-	"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+"github.com/stet-run/stet/internal/base/rpc"
+"github.com/stet-run/stet/internal/control/wire"
+"github.com/stet-run/stet/internal/host/image"
+"github.com/stet-run/stet/internal/host/sandbox"
+"github.com/stet-run/stet/internal/host/volume"
+"github.com/stet-run/stet/internal/node/network"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/heads"
+"github.com/stet-run/stet/internal/snapshot/images"
+v1 "github.com/stet-run/stet/api/stet/v1"
+
 )
+
+
 
 const (
 	importTimeout = time.Hour
 	maxSource     = 512
 )
+
 
 // An importer turns images into file systems in the store, for the controllers.
 type importer struct {
@@ -42,6 +49,7 @@ type importer struct {
 	building sync.Map
 }
 
+
 func newImporter(dir string, repo *snapshot.Repo, node *network.Node, spare func() int64) (*importer, error) {
 	m := &importer{
 		dir: filepath.Join(dir, "import"), repo: repo, shares: newImportShares(spare),
@@ -49,6 +57,7 @@ func newImporter(dir string, repo *snapshot.Repo, node *network.Node, spare func
 	}
 	return m, errors.Join(os.RemoveAll(m.dir), os.Mkdir(m.dir, 0o700))
 }
+
 
 // PullImage implements the API.
 func (m *importer) PullImage(ctx context.Context, req *connect.Request[v1.PullImageRequest]) (*connect.Response[v1.Image], error) {
@@ -73,6 +82,7 @@ func (m *importer) PullImage(ctx context.Context, req *connect.Request[v1.PullIm
 	}
 	return m.keep(ctx, end, tenant, req.Msg.Reference, found)
 }
+
 
 // ImportImage implements the API.
 func (m *importer) ImportImage(ctx context.Context, stream *connect.ClientStream[v1.ImportImageRequest]) (*connect.Response[v1.Image], error) {
@@ -111,6 +121,7 @@ func (m *importer) ImportImage(ctx context.Context, stream *connect.ClientStream
 	return m.keep(ctx, end, tenant, upload.source, found)
 }
 
+
 func badImage(err error) error {
 	if errors.Is(err, errNoRoomForImage) {
 		return rpc.Errorf(connect.CodeResourceExhausted, "%v", errNoRoomForImage)
@@ -118,12 +129,14 @@ func badImage(err error) error {
 	return rpc.Errorf(connect.CodeInvalidArgument, "read the image: %.1000s", text(err.Error()))
 }
 
+
 // An upload reads the data of a stream of requests.
 type upload struct {
 	stream *connect.ClientStream[v1.ImportImageRequest]
 	source string
 	data   []byte
 }
+
 
 func (u *upload) Read(p []byte) (int, error) {
 	for len(u.data) == 0 {
@@ -136,6 +149,7 @@ func (u *upload) Read(p []byte) (int, error) {
 	u.data = u.data[n:]
 	return n, nil
 }
+
 
 // spool writes an archive to file, decompressed.
 func (m *importer) spool(ctx context.Context, file *os.File, archive io.Reader) (size int64, _ error) {
@@ -161,6 +175,7 @@ func (m *importer) spool(ctx context.Context, file *os.File, archive io.Reader) 
 	return 0, fmt.Errorf("the archive is over the limit of %d GiB", image.MaxBytes>>30)
 }
 
+
 // keep stores an image for a tenant, unless the tenant has it. End ends ctx, and with that any download of a layer.
 func (m *importer) keep(ctx context.Context, end context.CancelCauseFunc, tenant, source string, found *image.Image) (*connect.Response[v1.Image], error) {
 	mine, key := make(chan struct{}), tenant+"/"+found.ID
@@ -174,8 +189,8 @@ func (m *importer) keep(ctx context.Context, end context.CancelCauseFunc, tenant
 	defer close(mine)
 	defer m.building.Delete(key)
 
-	entry, err := m.repo.UseImage(ctx, tenant, found.ID)
-	if errors.Is(err, snapshot.ErrNotFound) {
+	entry, err := m.repo.Images.Use(ctx, tenant, found.ID)
+	if errors.Is(err, heads.ErrNotFound) {
 		entry, err = m.build(ctx, end, tenant, strings.ToValidUTF8(source[:min(len(source), maxSource)], ""), found)
 	}
 	if err != nil && errors.Is(context.Cause(ctx), errTurnOver) {
@@ -184,12 +199,13 @@ func (m *importer) keep(ctx context.Context, end context.CancelCauseFunc, tenant
 	return connect.NewResponse(wire.Image(entry)), err
 }
 
-func (m *importer) build(ctx context.Context, end context.CancelCauseFunc, tenant, source string, found *image.Image) (entry snapshot.ImageEntry, _ error) {
+
+func (m *importer) build(ctx context.Context, end context.CancelCauseFunc, tenant, source string, found *image.Image) (entry images.Entry, _ error) {
 	done, err := m.shares.build(ctx, tenant, end)
 	if err != nil {
 		return entry, err
 	}
-	dir := filepath.Join(m.dir, snapshot.NewID())
+	dir := filepath.Join(m.dir, format.NewID())
 	defer func() {
 		go func() { _ = os.RemoveAll(dir); done() }() // The next worker clears what is left.
 	}()
@@ -204,6 +220,6 @@ func (m *importer) build(ctx context.Context, end context.CancelCauseFunc, tenan
 		return entry, badImage(err)
 	}
 	defer disk.Close()
-	description := snapshot.Image{ID: found.ID, Source: source, Config: found.Config, DiskSize: disk.Size, Size: int64(disk.Blocks.Written.Len())}
+	description := images.Image{ID: found.ID, Source: source, Config: found.Config, DiskSize: disk.Size, Size: int64(disk.Blocks.Written.Len())}
 	return m.repo.PutImage(ctx, tenant, description, disk.Blocks)
 }

@@ -1,25 +1,30 @@
 package worker
 
 import (
-	"context"
-	"errors"
-	"strings"
-	"sync"
-	"sync/atomic"
-	"time"
+"context"
+"errors"
+"strings"
+"sync"
+"sync/atomic"
+"time"
 
-	"connectrpc.com/connect"
+"connectrpc.com/connect"
 
-	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/engine"
-	"github.com/stet-run/stet/internal/engine/sockets"
-	"github.com/stet-run/stet/internal/node/fence"
-	"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/base/rpc"
+"github.com/stet-run/stet/internal/engine"
+"github.com/stet-run/stet/internal/engine/sockets"
+"github.com/stet-run/stet/internal/node/fence"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/heads"
+v1 "github.com/stet-run/stet/api/stet/v1"
+
 )
+
+
 
 // errGone makes a controller look for the actor again.
 var errGone = rpc.Errorf(connect.CodeUnavailable, "the actor does not run on this worker")
+
 
 // A running is an instance with what the worker keeps about it.
 type running struct {
@@ -48,8 +53,9 @@ type running struct {
 	// attached has the attachment of each command that has one.
 	attached sync.Map
 	// losses are those of its head, from its first thaw on.
-	losses atomic.Pointer[[]snapshot.Loss]
+	losses atomic.Pointer[[]heads.Loss]
 }
+
 
 func newRunning(ctx context.Context, in Instance) *running {
 	s := in.Status()
@@ -61,6 +67,7 @@ func newRunning(ctx context.Context, in Instance) *running {
 	return r
 }
 
+
 // adopt lets calls find an instance that has been thawed, unless they can already.
 func (w *worker) adopt(r *running) {
 	w.mu.Lock()
@@ -71,6 +78,7 @@ func (w *worker) adopt(r *running) {
 	}
 }
 
+
 // forAll calls f on every instance at once.
 func (w *worker) forAll(f func(*running)) {
 	var wg sync.WaitGroup
@@ -80,21 +88,24 @@ func (w *worker) forAll(f func(*running)) {
 	wg.Wait()
 }
 
+
 func (w *worker) find(id string) *running {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.running[id]
 }
 
+
 // live reports whether the instance may act and be heard at this instant. R may be nil.
 func (r *running) live() bool {
 	return r != nil && r.ctx.Err() == nil && (r.tenure.Load().live() || int64(fence.Now()) < r.reprieved.Load())
 }
 
+
 // explain turns the failure of a call on an instance into errGone if the
 // instance is ending or frozen, and otherwise gives it code. A lease is live a moment before its actors thaw.
 func (r *running) explain(code connect.Code, err error) error {
-	if !r.live() || r.Err() != nil || r.phase.Load() == cutting || errors.Is(err, snapshot.ErrFenced) || errors.Is(err, engine.ErrFrozen) {
+	if !r.live() || r.Err() != nil || r.phase.Load() == cutting || errors.Is(err, heads.ErrFenced) || errors.Is(err, engine.ErrFrozen) {
 		return errGone
 	}
 	if err == context.DeadlineExceeded || err == context.Canceled { //nolint:errorlint // Only the caller's own is bare. It is no verdict on the call.
@@ -103,8 +114,10 @@ func (r *running) explain(code connect.Code, err error) error {
 	return rpc.Errorf(code, "%s", text(err.Error()))
 }
 
+
 // text makes a message, which may quote an actor's file names, fit for the API's strings.
 func text(s string) string { return strings.ToValidUTF8(s, "\uFFFD") }
+
 
 // Carry tells the instance only of a change. A thaw that follows no last cut may come during a routine one.
 func (r *running) Carry(c *sockets.Carry) {

@@ -1,18 +1,23 @@
 package worker
 
 import (
-	"sync/atomic"
-	"testing"
-	"testing/synctest"
+"sync/atomic"
+"testing"
+"testing/synctest"
 
-	"connectrpc.com/connect"
+"connectrpc.com/connect"
 
-	"github.com/stet-run/stet/internal/base/fair"
-	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/node/command"
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+"github.com/stet-run/stet/internal/base/fair"
+"github.com/stet-run/stet/internal/base/spec"
+"github.com/stet-run/stet/internal/node/command"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
 )
+
+
 
 func TestATenantReadsSavedCommandsAFewAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -21,8 +26,8 @@ func TestATenantReadsSavedCommandsAFewAtATime(t *testing.T) {
 		var reading atomic.Int64
 		proceed, answers := make(chan struct{}), make(chan error)
 		call := func(tenant string, times int, want int64) {
-			id := snapshot.NewID()
-			if _, err := w.repo.Create(t.Context(), id, spec.Actor{Name: tenant + "/a"}, snapshot.Owner{Node: "w", Lease: "1"}); err != nil {
+			id := format.NewID()
+			if _, err := w.repo.Heads.Create(t.Context(), id, spec.Actor{Name: tenant + "/a"}, heads.Owner{Node: "w", Lease: "1"}); err != nil {
 				t.Fatal(err)
 			}
 			for range times {
@@ -50,10 +55,11 @@ func TestATenantReadsSavedCommandsAFewAtATime(t *testing.T) {
 	})
 }
 
+
 func TestACallThatGetsNoPlaceSaysSo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w, id := commandService{&worker{repo: snapshot.NewRepo(blobtest.NewMemory()), savedReaders: fair.Places{Total: maxSavedReaders}}}, snapshot.NewID()
-		if _, err := w.repo.Create(t.Context(), id, spec.Actor{Name: "acme/a"}, snapshot.Owner{Node: "w", Lease: "1"}); err != nil {
+		w, id := commandService{&worker{repo: snapshot.NewRepo(blobtest.NewMemory()), savedReaders: fair.Places{Total: maxSavedReaders}}}, format.NewID()
+		if _, err := w.repo.Heads.Create(t.Context(), id, spec.Actor{Name: "acme/a"}, heads.Owner{Node: "w", Lease: "1"}); err != nil {
 			t.Fatal(err)
 		}
 		for range maxSavedReaders {

@@ -1,31 +1,40 @@
 package worker
 
 import (
-	"context"
-	"errors"
-	"log/slog"
-	"slices"
-	"sync"
-	"time"
+"context"
+"errors"
+"log/slog"
+"slices"
+"sync"
+"time"
 
-	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/control/wire"
-	"github.com/stet-run/stet/internal/node/actor"
-	"github.com/stet-run/stet/internal/node/life"
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/blob"
+
+
+"github.com/stet-run/stet/internal/base/timers"
+"github.com/stet-run/stet/internal/control/wire"
+"github.com/stet-run/stet/internal/node/actor"
+"github.com/stet-run/stet/internal/node/life"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/heads"
+
 )
+
+
 
 // storeTimeout bounds a read or swap of a head, so that another worker gets its chance.
 const storeTimeout = 5 * time.Second
+
 
 // transferTimeout bounds a restore or a save of so many bytes.
 func transferTimeout(bytes int64) time.Duration {
 	return time.Minute + time.Duration(bytes/(50<<20))*time.Second
 }
 
+
 // blackoutSteps are logged even if they work, as an actor stands still through them.
 var blackoutSteps = []life.StepKind{life.Cut, life.Send, life.Commit, life.Thaw}
+
 
 // stepTimeout returns how long a step may take, or a transfer may stand still. It is 0 if there is no limit.
 func stepTimeout(s *life.Step, r *running) time.Duration {
@@ -46,6 +55,7 @@ func stepTimeout(s *life.Step, r *running) time.Duration {
 	}
 	return 0
 }
+
 
 // step carries out s. R is the actor's instance, if it has one.
 func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Result) {
@@ -71,13 +81,13 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 	repo, began := l.worker.repo, time.Now()
 	switch s.Kind {
 	case life.Read:
-		res.Head, res.Err = repo.Head(ctx, s.ID)
+		res.Head, res.Err = repo.Heads.Get(ctx, s.ID)
 	case life.Claim:
-		res.Head, res.Err = repo.Claim(ctx, s.Head, s.Owner, s.Unrun)
+		res.Head, res.Err = repo.Heads.Claim(ctx, s.Head, s.Owner, s.Unrun)
 	case life.Accept:
-		res.Head, res.Err = repo.Accept(ctx, s.ID, s.Epoch, s.Owner)
+		res.Head, res.Err = repo.Heads.Accept(ctx, s.ID, s.Epoch, s.Owner)
 	case life.Reclaim:
-		res.Head, res.Err = repo.Reclaim(ctx, s.ID, s.Epoch, s.Owner)
+		res.Head, res.Err = repo.Heads.Reclaim(ctx, s.ID, s.Epoch, s.Owner)
 	case life.Rebuild:
 		res.Rehearsal, res.Err = l.rebuild(ctx, s.Plan)
 	case life.Thaw:
@@ -120,6 +130,7 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 	return res
 }
 
+
 func (l *lives) rebuild(ctx context.Context, plan life.Plan) (rehearsal bool, _ error) {
 	l.rebuilds.Store(plan.Head.ID, ctx)
 	defer l.rebuilds.Delete(plan.Head.ID)
@@ -132,8 +143,9 @@ func (l *lives) rebuild(ctx context.Context, plan life.Plan) (rehearsal bool, _ 
 	return in.Rehearsal(), nil
 }
 
+
 // thaw lets an instance run, and be heard while the lease that head names lasts.
-func (l *lives) thaw(ctx context.Context, r *running, head snapshot.Head) error {
+func (l *lives) thaw(ctx context.Context, r *running, head heads.Head) error {
 	w := l.worker
 	t := w.currentTenure()
 	r.Carry(nil)
@@ -152,8 +164,9 @@ func (l *lives) thaw(ctx context.Context, r *running, head snapshot.Head) error 
 	return nil
 }
 
+
 // lastCut makes gateways hold new requests, and stops the instance.
-func (r *running) lastCut(ctx context.Context, ifIdle, moves bool, beside actor.Beside) (snapshot.Kept, error) {
+func (r *running) lastCut(ctx context.Context, ifIdle, moves bool, beside actor.Beside) (heads.Kept, error) {
 	ctx, callOff := context.WithCancelCause(ctx)
 	defer callOff(nil)
 	r.Carry(r.connections.Depart())
@@ -168,20 +181,22 @@ func (r *running) lastCut(ctx context.Context, ifIdle, moves bool, beside actor.
 	return r.Cut(ctx, sync.OnceFunc(quiet), beside)
 }
 
+
 // handOver gives the stopped instance's head away. If that works, those who wait on the instance are sent on.
-func (r *running) handOver(ctx context.Context, to snapshot.Owner, accepts bool) (snapshot.Head, error) {
+func (r *running) handOver(ctx context.Context, to heads.Owner, accepts bool) (heads.Head, error) {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	r.endCommit.Store(&end)
 	left := r.leaving()
 	head, err := r.Commit(ctx, to, accepts)
-	left(err == nil, to != snapshot.Owner{})
+	left(err == nil, to != heads.Owner{})
 	if err == nil {
 		r.handedOver.Store(true)
 		r.end()
 	}
 	return head, err
 }
+
 
 // noteCommitted ends a handover in good order whose swap the leader has made, so that the connections outlive it as after any other.
 func (r *running) noteCommitted() {

@@ -1,35 +1,43 @@
 package worker
 
 import (
-	"context"
-	"errors"
-	"net/http"
-	"net/http/httptest"
-	"testing"
-	"testing/synctest"
-	"time"
+"context"
+"errors"
+"net/http"
+"net/http/httptest"
+"testing"
+"testing/synctest"
+"time"
 
-	"connectrpc.com/connect"
+"connectrpc.com/connect"
 
-	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
-	"github.com/stet-run/stet/internal/node/actor"
-	"github.com/stet-run/stet/internal/node/life"
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+"github.com/stet-run/stet/internal/node/actor"
+"github.com/stet-run/stet/internal/node/life"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/heads"
+v1 "github.com/stet-run/stet/api/stet/v1"
+
 )
+
+
 
 type smallInstance struct{ Instance }
 
+
 func (smallInstance) Status() actor.Status { return actor.Status{} }
 
+
 var errRebuilt = errors.New("the rebuild is over")
+
 
 // A slowHost takes ten minutes over a rebuild, whatever its context says, and advances for the first part of that.
 type slowHost struct {
 	Host
 	advances time.Duration
 }
+
 
 func (h slowHost) Rebuild(ctx context.Context, _ life.Plan) (Instance, error) {
 	for began := time.Now(); time.Since(began) < 10*time.Minute; time.Sleep(time.Second) {
@@ -40,17 +48,19 @@ func (h slowHost) Rebuild(ctx context.Context, _ life.Plan) (Instance, error) {
 	return nil, errRebuilt
 }
 
+
 // A rebuilder is a worker that takes only the Rebuild step of a Prepare.
 type rebuilder struct {
 	stetv1connect.UnimplementedWorkerServiceHandler
 	target orders
 }
 
+
 func (r rebuilder) Prepare(ctx context.Context, req *connect.Request[v1.PrepareRequest]) (*connect.Response[v1.Outcome], error) {
 	over := make(chan struct{})
 	r.target.stepping.Go(func() {
 		defer close(over)
-		r.target.step(context.Background(), &life.Step{Kind: life.Rebuild, Plan: life.Plan{Head: snapshot.Head{ID: req.Msg.Id}}}, nil)
+		r.target.step(context.Background(), &life.Step{Kind: life.Rebuild, Plan: life.Plan{Head: heads.Head{ID: req.Msg.Id}}}, nil)
 	})
 	select {
 	case <-over:
@@ -60,9 +70,11 @@ func (r rebuilder) Prepare(ctx context.Context, req *connect.Request[v1.PrepareR
 	}
 }
 
+
 func (r rebuilder) Advancing(ctx context.Context, req *connect.Request[v1.AdvancingRequest]) (*connect.Response[v1.AdvancingResponse], error) {
 	return r.target.Advancing(ctx, req)
 }
+
 
 func (r rebuilder) RoundTrip(req *http.Request) (*http.Response, error) {
 	w := httptest.NewRecorder()
@@ -70,6 +82,7 @@ func (r rebuilder) RoundTrip(req *http.Request) (*http.Response, error) {
 	handler.ServeHTTP(w, req)
 	return w.Result(), nil
 }
+
 
 func TestAMoveWaitsForARebuildForAsLongAsItAdvances(t *testing.T) {
 	for advances, want := range map[time.Duration]error{time.Hour: nil, 2 * time.Minute: context.DeadlineExceeded, 0: context.DeadlineExceeded} {

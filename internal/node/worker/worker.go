@@ -5,37 +5,41 @@
 package worker
 
 import (
-	"cmp"
-	"context"
-	"errors"
-	"fmt"
-	"log/slog"
-	"net"
-	"net/http"
-	"sync"
-	"sync/atomic"
-	"time"
+"cmp"
+"context"
+"errors"
+"fmt"
+"log/slog"
+"net"
+"net/http"
+"sync"
+"sync/atomic"
+"time"
 
-	"connectrpc.com/connect"
-	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/errgroup"
+"connectrpc.com/connect"
+"github.com/prometheus/client_golang/prometheus"
+"golang.org/x/sync/errgroup"
 
-	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
-	"github.com/stet-run/stet/internal/base/fair"
-	"github.com/stet-run/stet/internal/base/pki"
-	"github.com/stet-run/stet/internal/base/retry"
-	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/base/tunnel"
-	"github.com/stet-run/stet/internal/base/version"
-	"github.com/stet-run/stet/internal/control/lease"
-	"github.com/stet-run/stet/internal/host/volume"
-	"github.com/stet-run/stet/internal/node/fence"
-	"github.com/stet-run/stet/internal/node/network"
-	"github.com/stet-run/stet/internal/node/relay"
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+"github.com/stet-run/stet/internal/base/fair"
+"github.com/stet-run/stet/internal/base/pki"
+"github.com/stet-run/stet/internal/base/retry"
+"github.com/stet-run/stet/internal/base/rpc"
+"github.com/stet-run/stet/internal/base/tunnel"
+"github.com/stet-run/stet/internal/base/version"
+"github.com/stet-run/stet/internal/control/lease"
+"github.com/stet-run/stet/internal/host/volume"
+"github.com/stet-run/stet/internal/node/fence"
+"github.com/stet-run/stet/internal/node/network"
+"github.com/stet-run/stet/internal/node/relay"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/heads"
+v1 "github.com/stet-run/stet/api/stet/v1"
+
 )
+
+
 
 // Config describes one worker.
 type Config struct {
@@ -70,6 +74,7 @@ type Config struct {
 	home    string        // the same, and Listen then stands in
 	examine func() health // nil on such a host too
 }
+
 
 type worker struct {
 	Config
@@ -111,6 +116,7 @@ type worker struct {
 	calm           calm
 }
 
+
 // Run serves until ctx ends. The actors outlive it, for the next worker in Dir to find,
 // unless the host is shutting down: then it first hands them all over.
 func Run(ctx context.Context, config Config) error {
@@ -139,6 +145,7 @@ func Run(ctx context.Context, config Config) error {
 	return errors.Join(err, host.close())
 }
 
+
 func (c Config) validate() error {
 	if id := c.Identity; id == nil || id.Role != pki.Worker || id.Node != c.Name {
 		return fmt.Errorf("worker %q needs a certificate of role worker in that name", c.Name)
@@ -148,6 +155,7 @@ func (c Config) validate() error {
 	}
 	return nil
 }
+
 
 // RunOn is Run with a host and a store in place of those that config describes.
 func RunOn(parent context.Context, config Config, host Host, store blob.Store) error {
@@ -252,6 +260,7 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 	return err
 }
 
+
 // recoverActors finds the actors of the last worker.
 func (w *worker) recoverActors() error {
 	instances, err := w.host.Recover(w.ctx)
@@ -265,6 +274,7 @@ func (w *worker) recoverActors() error {
 	w.carryOn()
 	return nil
 }
+
 
 // probeStore waits for the store, and checks that it is fit.
 func (w *worker) probeStore() error {
@@ -282,6 +292,7 @@ func (w *worker) probeStore() error {
 		return err
 	})
 }
+
 
 func (w *worker) handler() http.Handler {
 	mux := http.NewServeMux()
@@ -314,6 +325,7 @@ func (w *worker) handler() http.Handler {
 	return mux
 }
 
-func ownerOf(o *v1.Owner) snapshot.Owner {
-	return snapshot.Owner{Node: o.GetNode(), Lease: o.GetLease()}
+
+func ownerOf(o *v1.Owner) heads.Owner {
+	return heads.Owner{Node: o.GetNode(), Lease: o.GetLease()}
 }

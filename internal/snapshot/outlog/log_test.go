@@ -1,20 +1,25 @@
 package outlog_test
 
 import (
-	"bytes"
-	"path/filepath"
-	"testing"
+"bytes"
+"path/filepath"
+"testing"
 
-	"pgregory.net/rapid"
+"pgregory.net/rapid"
 
-	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-	"github.com/stet-run/stet/internal/snapshot/outlog"
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/base/spec"
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+"github.com/stet-run/stet/internal/snapshot/heads"
+"github.com/stet-run/stet/internal/snapshot/outlog"
+
 )
 
+
+
 const limit = 64 << 10
+
 
 func collect(into *[]byte) func(outlog.Record) error {
 	return func(r outlog.Record) error {
@@ -22,6 +27,7 @@ func collect(into *[]byte) func(outlog.Record) error {
 		return nil
 	}
 }
+
 
 func TestATapeMovesWithItsCutAndKeepsItsNewestBytes(t *testing.T) {
 	ctx := t.Context()
@@ -32,7 +38,7 @@ func TestATapeMovesWithItsCutAndKeepsItsNewestBytes(t *testing.T) {
 			}
 		}
 		repo := snapshot.NewRepo(blobtest.NewMemory())
-		head, err := repo.Create(ctx, "a", spec.Actor{}, snapshot.Owner{Node: "n"})
+		head, err := repo.Heads.Create(ctx, "a", spec.Actor{}, heads.Owner{Node: "n"})
 		must(err)
 		var all []byte
 		check := func(got []byte) {
@@ -70,6 +76,7 @@ func TestATapeMovesWithItsCutAndKeepsItsNewestBytes(t *testing.T) {
 		}
 	})
 }
+
 
 func TestAFollowerGetsEverythingUpToTheClose(t *testing.T) {
 	tp, err := outlog.Open(filepath.Join(t.TempDir(), "tape"), 1<<20)

@@ -1,30 +1,39 @@
 package s3
 
 import (
-	"bytes"
-	"errors"
-	"net/http"
+"bytes"
+"errors"
+"net/http"
 
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/blob"
-	"github.com/stet-run/stet/internal/store/catalog"
+
+
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/format"
+"github.com/stet-run/stet/internal/snapshot/heads"
+"github.com/stet-run/stet/internal/store/catalog"
+
 )
+
+
 
 // This file holds a worker to the actors whose heads name it. It takes another's head only with a controller's grant.
 // A commit is judged by this node's own copy of the head, so it waits for no other node unless that is missing or behind.
 
 var errNotOwner = &apiError{http.StatusForbidden, blob.NotOwnerCode, "a worker changes only its own actors, and no host file or image that is whole"}
 
+
 // refuse returns errNotOwner, unless the cluster still has nodes that know no grants.
 func (q *request) refuse() error {
 	if !q.confined.Load() {
-		if found, err := q.exists(snapshot.ConfinedKey); !found {
+		if found, err := q.exists(heads.ConfinedKey); !found {
 			return err
 		}
 		q.confined.Store(true)
 	}
 	return errNotOwner
 }
+
 
 func (q *request) exists(name string) (bool, error) {
 	_, err := q.backend.Get(q.ctx, catalog.ObjectKey(q.bucket, name))
@@ -34,24 +43,26 @@ func (q *request) exists(name string) (bool, error) {
 	return err == nil, err
 }
 
-func (q *request) titleOf(key string, head catalog.Object) (snapshot.Title, error) {
+
+func (q *request) titleOf(key string, head catalog.Object) (heads.Title, error) {
 	var start bytes.Buffer
-	err := q.backend.Read(q.ctx, key, head, 0, min(head.Size, snapshot.TitleSize), &start)
-	return snapshot.ReadTitle(start.Bytes()), err
+	err := q.backend.Read(q.ctx, key, head, 0, min(head.Size, heads.TitleSize), &start)
+	return heads.ReadTitle(start.Bytes()), err
 }
+
 
 // permitChange judges a write or a deletion that is no swap of a head.
 func (q *request) permitChange(name string, does action) error {
 	if q.worker == "" {
 		return nil
 	}
-	if last := snapshot.LastOf(name); last != "" {
+	if last := format.LastOf(name); last != "" {
 		if whole, err := q.exists(last); !whole {
 			return err
 		}
 		return q.refuse()
 	}
-	switch _, head := snapshot.HeadOf(name); head {
+	switch _, head := format.HeadOf(name); head {
 	case "":
 		return nil
 	case name:
@@ -60,6 +71,7 @@ func (q *request) permitChange(name string, does action) error {
 		return q.permitOwner(catalog.ObjectKey(q.bucket, head), does)
 	}
 }
+
 
 func (q *request) permitOwner(key string, does action) error {
 	if head, found := q.backend.Peek(key); found && does == write {
@@ -79,10 +91,11 @@ func (q *request) permitOwner(key string, does action) error {
 	return q.refuse()
 }
 
+
 // permitSwap judges a write that has a condition. Tags never repeat, so a head that has the condition's is the one that would be replaced.
 // Tag is the new object's, if that is known already, and start returns its first bytes.
 func (q *request) permitSwap(name string, cond catalog.Condition, tag string, start func() ([]byte, error)) (err error) {
-	id, head := snapshot.HeadOf(name)
+	id, head := format.HeadOf(name)
 	if q.worker == "" || head != name || cond.ETag == "" || cond.ETag == "*" {
 		return q.permitChange(name, write)
 	}
@@ -105,14 +118,16 @@ func (q *request) permitSwap(name string, cond catalog.Condition, tag string, st
 		return err
 	}
 	next, err := start()
-	if err != nil || q.keys.Granted(snapshot.ReadTitle(next).Grant, snapshot.GrantText(id, was.Token, q.worker)) {
+	if err != nil || q.keys.Granted(heads.ReadTitle(next).Grant, heads.GrantText(id, was.Token, q.worker)) {
 		return err
 	}
 	return q.refuse()
 }
 
+
 // errRepeated means that a swap has been made already, as when it is sent through two nodes.
 var errRepeated = errors.New("repeated")
+
 
 // permitCommit judges all of a commit. A swap that is allowed covers the keys of its actor.
 func (q *request) permitCommit(in blob.Entry, c catalog.Command) (err error) {
@@ -122,7 +137,7 @@ func (q *request) permitCommit(in blob.Entry, c catalog.Command) (err error) {
 		judged[in.Key] = true
 	}
 	judge := func(name string, does action) {
-		if _, head := snapshot.HeadOf(name); err == nil && (head == "" || head == name || !judged[head]) {
+		if _, head := format.HeadOf(name); err == nil && (head == "" || head == name || !judged[head]) {
 			err, judged[head] = q.permitChange(name, does), true
 		}
 	}

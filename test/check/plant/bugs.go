@@ -26,7 +26,7 @@ var Bugs = []Bug{
 		{"internal/store/groups/stamp.go", "last := s.Load()", "var last uint64"},
 	}},
 	{"restore-older", judge.Durable, history.Plain, times(2, "death-after-ack"), []Edit{{
-		"internal/snapshot/lifecycle.go", "epoch = h.Epoch",
+		"internal/snapshot/heads/lifecycle.go", "epoch = h.Epoch",
 		"epoch = h.Epoch; if n := len(h.Kept); n > 1 { h.Kept = h.Kept[:n-1]; h.Generation = h.Latest().Generation }",
 	}}},
 	{"files-after-memory", judge.Whole, history.Plain, times(2, "death"), []Edit{
@@ -34,8 +34,8 @@ var Bugs = []Bug{
 		{"internal/node/actor/cut.go", "return c, nil", "time.Sleep(20 * time.Millisecond); c.files, err = in.cutVolume(ctx, mayBeLong); return c, err"},
 	}},
 	{"no-epoch-test", judge.OneCommitter, history.Plain, times(1, "pause", "partition"), []Edit{
-		{"internal/snapshot/writer.go", "!w.owns(*h) || h.next() != mine.Generation", "!h.owned()"},
-		{"internal/snapshot/writer.go", "!h.heldBy(Owner{Node: to.Node, Lease: h.Owner.Lease}, epoch)", "false"},
+		{"internal/snapshot/writer.go", "!w.owns(*h) || h.NextGeneration() != mine.Generation", "!h.Owned()"},
+		{"internal/snapshot/heads/lifecycle.go", "!h.HeldBy(Owner{Node: to.Node, Lease: h.Owner.Lease}, epoch)", "false"},
 	}},
 	{"long-pause", judge.ShortPauses, history.Plain, times(2, "suspend"), []Edit{{
 		"internal/node/actor/cut.go", "Stopped: func() (err error) {", "Stopped: func() (err error) { time.Sleep(150 * time.Millisecond)",
@@ -115,7 +115,7 @@ var Bugs = []Bug{
 	}}},
 	{"short-patch", judge.Whole, history.Large, times(1, "calm", "death"), []Edit{
 		{"internal/snapshot/prints.go", "mask |= 1 << i", "mask |= 1 << i & 0x7fff"},
-		{"internal/snapshot/patch.go", "return uint32(xxh3.Hash(base))", "return true || uint32(xxh3.Hash(base))"}, // Otherwise the restore fails.
+		{"internal/snapshot/format/patch.go", "return uint32(xxh3.Hash(base))", "return true || uint32(xxh3.Hash(base))"}, // Otherwise the restore fails.
 	}},
 	{"load-hides-writes", judge.Whole, history.Large, times(3, "calm"), []Edit{
 		{"internal/engine/memory/lazy.go", "r.is == isPresent {", "r.is&isPresent != 0 {"},
@@ -146,7 +146,7 @@ var Bugs = []Bug{
 		"internal/control/request/once.go", "dropped = append(dropped, l.Put(e)...)", "_ = e",
 	}}},
 	{"rollback-to-latest", judge.Branches, history.Branching, times(1, "calm"), []Edit{{
-		"internal/snapshot/lifecycle.go", "target, err := h.restorable(generation)", "target, err := h.restorable(0)",
+		"internal/snapshot/heads/lifecycle.go", "target, err := h.restorable(generation)", "target, err := h.restorable(0)",
 	}}},
 	{"fork-without-cut", judge.Branches, history.Branching, times(2, "calm"), []Edit{{
 		"internal/control/service/fork.go", `saved, err := svc.checkpoints.checkpointSince(ctx, id, "", since)`, "saved, err := &v1.CheckpointResponse{}, error(nil)",
@@ -173,7 +173,7 @@ var Bugs = []Bug{
 		"internal/control/placement/forwarded.go", "slices.Clone(n.forwarded)", "slices.Clone(n.forwarded[:0])",
 	}}},
 	{"labels-expire", judge.Durable, history.Plain, times(8, "calm"), []Edit{{
-		"internal/snapshot/head.go", `recent || k.Name != "" ||`, "recent ||",
+		"internal/snapshot/heads/head.go", `recent || k.Name != "" ||`, "recent ||",
 	}}},
 	{"log-starts-afresh", judge.Logged, history.Plain, times(1, "death"), []Edit{{
 		"internal/snapshot/outlog/log.go", "if len(present) == 0 {", "if len(present) >= 0 {",

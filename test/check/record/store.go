@@ -1,21 +1,27 @@
 package record
 
 import (
-	"bytes"
-	"context"
-	"crypto/rand"
-	"errors"
-	"fmt"
-	mathrand "math/rand/v2"
-	"path"
-	"strconv"
-	"strings"
-	"time"
+"bytes"
+"context"
+"crypto/rand"
+"errors"
+"fmt"
+"path"
+"strconv"
+"strings"
+"time"
+mathrand "math/rand/v2"
 
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/blob"
-	"github.com/stet-run/stet/test/check/history"
+
+
+"github.com/stet-run/stet/internal/snapshot"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/heads"
+"github.com/stet-run/stet/test/check/history"
+
 )
+
+
 
 const (
 	keys = 4
@@ -23,11 +29,13 @@ const (
 	nameLength, largeValue = 16, 8192
 )
 
+
 // A register is a client that reads and swaps a few keys through one server.
 type register struct {
 	r     *Recorder
 	store blob.Store
 }
+
 
 // openStore returns a register for each of the store's servers.
 func (r *Recorder) openStore(config blob.Config) (registers []register, err error) {
@@ -50,7 +58,9 @@ func (r *Recorder) openStore(config blob.Config) (registers []register, err erro
 	return registers, nil
 }
 
+
 func (g register) key(n int) string { return fmt.Sprintf("check/%s/%d", g.r.prefix, n) }
+
 
 // read notes the value of a key, and reports whether it got one.
 func (g register) read(ctx context.Context, key string) (value, etag string, ok bool) {
@@ -67,12 +77,14 @@ func (g register) read(ctx context.Context, key string) (value, etag string, ok 
 	return string(name), etag, true
 }
 
+
 // peek only reads, and so goes on asking a server that is cut off while a swap waits there.
 func (g register) peek(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout/4)
 	defer cancel()
 	g.read(ctx, g.key(mathrand.N(keys)))
 }
+
 
 // step reads a key, and soon afterwards swaps it from what it read.
 func (g register) step(ctx context.Context) {
@@ -98,9 +110,11 @@ func (g register) step(ctx context.Context) {
 	g.note(start, swap)
 }
 
+
 func (g register) note(start time.Duration, a history.Access) {
 	g.r.note(start, func(s history.Span) { a.Span = s; g.r.h.Accesses = append(g.r.h.Accesses, a) })
 }
+
 
 // close deletes the keys.
 func (g register) close(ctx context.Context) (err error) {
@@ -110,10 +124,13 @@ func (g register) close(ctx context.Context) (err error) {
 	return err
 }
 
+
 func (a *actor) readHead(ctx context.Context) { a.owner(ctx) }
+
 
 // Owner reads the head of the nth actor and returns the node that it names, if any.
 func (r *Recorder) Owner(ctx context.Context, n int) string { return r.actor(n).owner(ctx) }
+
 
 func (a *actor) owner(ctx context.Context) string {
 	if a.r.repo == nil {
@@ -122,12 +139,12 @@ func (a *actor) owner(ctx context.Context) string {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	start := a.r.Now()
-	h, err := a.r.repo.Head(ctx, a.id)
-	if err != nil && !errors.Is(err, snapshot.ErrNotFound) { // A missing head reads as one that went back to zero.
+	h, err := a.r.repo.Heads.Get(ctx, a.id)
+	if err != nil && !errors.Is(err, heads.ErrNotFound) { // A missing head reads as one that went back to zero.
 		return ""
 	}
 	a.r.note(start, func(s history.Span) {
-		a.Heads = append(a.Heads, history.Head{Span: s, Epoch: h.Epoch, Generation: h.Generation, Node: h.Owner.Node, Suspended: h.State == snapshot.Suspended})
+		a.Heads = append(a.Heads, history.Head{Span: s, Epoch: h.Epoch, Generation: h.Generation, Node: h.Owner.Node, Suspended: h.State == heads.Suspended})
 		for _, k := range h.Kept {
 			c := history.Commit{Generation: k.Generation, Manifest: path.Base(k.Manifest.Key)}
 			epoch, _, _ := strings.Cut(c.Manifest, "-")

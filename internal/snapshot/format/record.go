@@ -1,0 +1,159 @@
+package format
+
+import (
+"cmp"
+"context"
+"encoding/json"
+"errors"
+"fmt"
+"iter"
+"maps"
+"math"
+"path"
+"slices"
+"strings"
+"time"
+
+"github.com/fxamacker/cbor/v2"
+"github.com/klauspost/compress/zstd"
+"github.com/zeebo/xxh3"
+"golang.org/x/sync/errgroup"
+
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/base/pool"
+"github.com/stet-run/stet/internal/base/spec"
+"github.com/stet-run/stet/internal/base/version"
+"github.com/stet-run/stet/internal/snapshot/blob"
+
+)
+
+
+
+// Reads returns the keys that the generation with this manifest, stored at ref, cannot do without.
+func (m *Manifest) Reads(ref Ref) []string {
+	keys := slices.Collect(maps.Keys(m.Packs))
+	if ref != (Ref{}) {
+		keys = append(keys, ref.Key)
+	}
+	return keys
+}
+
+
+// MaxRecord bounds a state, a layer or a manifest, compressed or not.
+const MaxRecord = 1 << 30
+
+
+// The options below are constant, so their errors are impossible.
+var (
+	encoders = pool.Pool[zstd.Encoder]{New: func() *zstd.Encoder {
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1),
+			zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(FrameBytes), zstd.WithLowerEncoderMem(true))
+		return e
+	}}
+	decoders = pool.Pool[zstd.Decoder]{New: func() *zstd.Decoder {
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(MaxRecord))
+		return d
+	}}
+	encoding, _ = cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode()
+	decoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32}.DecMode()
+)
+
+
+// compress appends plain, compressed, to dst. The library's own sharing would keep an
+// encoder's buffers for each processor, however few are in use.
+func compress(plain, dst []byte) []byte {
+	e := encoders.Get()
+	defer encoders.Put(e)
+	return e.EncodeAll(plain, dst)
+}
+
+
+func decompress(stored, dst []byte) ([]byte, error) {
+	d := decoders.Get()
+	defer decoders.Put(d)
+	return d.DecodeAll(stored, dst)
+}
+
+
+// A Ref names a stretch of a pack and its checksum. The zero value names nothing.
+type Ref struct {
+	Key    string `json:"key"`
+	Offset uint64 `json:"offset"`
+	Length uint64 `json:"length"`
+	Sum    uint64 `json:"sum,string"`
+}
+
+
+// Verify returns an [ErrCorrupt] unless stored has the checksum of ref.
+func (ref Ref) Verify(stored []byte) error {
+	if xxh3.Hash(stored) != ref.Sum {
+		return fmt.Errorf("%w: %s at %d: checksum mismatch", ErrCorrupt, ref.Key, ref.Offset)
+	}
+	return nil
+}
+
+
+// A Manifest names everything in one generation.
+type Manifest struct {
+	Version    int             `json:"version"`
+	Generation uint64          `json:"generation"`
+	CutAt      time.Time       `json:"cut_at"`
+	Needs      json.RawMessage `json:"needs"`
+	Footprint  Footprint       `json:"footprint,omitempty"`
+	State      Ref             `json:"state"`
+	// Layers are the index, bottom first.
+	Layers []Ref `json:"layers"`
+	// Packs are all the objects that the generation reads, by key.
+	Packs map[string]PackInfo `json:"packs"`
+}
+
+
+// A PackInfo is a pack's size, and the first generation that read it.
+type PackInfo struct {
+	Size       uint64 `json:"size"`
+	Generation uint64 `json:"generation"`
+}
+
+
+// EncodeRecord returns v as compressed CBOR.
+func EncodeRecord(v any) ([]byte, error) {
+	plain, err := encoding.Marshal(v)
+	if err != nil {
+		return nil, err
+	}
+	if len(plain) > MaxRecord/2 {
+		return nil, fmt.Errorf("a record of %d bytes is too large to save", len(plain))
+	}
+	return compress(plain, nil), nil
+}
+
+
+// DecodeRecord undoes [EncodeRecord]. Any error is an [ErrCorrupt].
+func DecodeRecord(stored []byte, v any) error {
+	plain, err := decompress(stored, nil)
+	if err == nil {
+		err = decoding.Unmarshal(plain, v)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return nil
+}
+
+
+// ErrCorrupt means that stored bytes fail their checksum or make no sense.
+var ErrCorrupt = errors.New("corrupt snapshot")
+
+
+// A Footprint is the bytes that an actor took of its worker at a cut. It is zero if that was not recorded.
+type Footprint struct {
+	Memory int64 `json:"memory,omitempty"`
+	Disk   int64 `json:"disk,omitempty"`
+}
+
+
+// IsRecent reports whether a pack is from one of the last few generations.
+func (m *Manifest) IsRecent(pack PackInfo) bool {
+	const few = 8
+	return pack.Generation+few > m.Generation
+}

@@ -1,0 +1,232 @@
+package heads
+
+import (
+"cmp"
+"context"
+"errors"
+"fmt"
+"slices"
+"strconv"
+"sync"
+"sync/atomic"
+"time"
+
+
+
+"github.com/stet-run/stet/internal/base/spec"
+"github.com/stet-run/stet/internal/base/wallclock"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/gc"
+
+)
+
+
+
+// Create writes the first head of an actor, at generation 0. Its first owner,
+// given here or by a takeover, has epoch 1.
+func (t *Table) Create(ctx context.Context, id string, actor spec.Actor, owner Owner) (Head, error) {
+	first := Head{ID: id, Spec: actor}
+	first.hand(owner)
+	return t.Insert(ctx, first)
+}
+
+
+// Insert writes a head for an ID that has none. Otherwise it returns the head as it is, and [ErrExists].
+func (t *Table) Insert(ctx context.Context, first Head) (Head, error) {
+	h, err := t.Swap(ctx, Tagged{Head: first}, nil, func(_ *Head, again bool) error {
+		if again {
+			return ErrExists
+		}
+		return nil
+	})
+	return h.Head, err
+}
+
+
+// Takeover gives the actor to a new owner under a higher epoch, or to nobody if to
+// is zero. The caller must know that from runs it no longer. If the owner is not from,
+// or the actor has ended, it returns the head as it is and [ErrFenced].
+func (t *Table) Takeover(ctx context.Context, id string, from, to Owner) (Head, error) {
+	return t.takeover(ctx, id, to, false, false, func(h *Head) bool { return h.Owner == from })
+}
+
+
+// Claim is like [Table.Takeover], but only from a head that stands as the caller has seen it.
+// With unrun, its owner is known never to have run the actor in that epoch, and no loss is recorded.
+// If none is, the new owner must [Table.Accept] it before it runs.
+// A worker that the head does not name must have put its grant in seen.
+func (t *Table) Claim(ctx context.Context, seen Head, to Owner, unrun bool) (Head, error) {
+	return t.takeover(ctx, seen.ID, to, unrun, true, func(h *Head) bool {
+		h.Grant = seen.Grant
+		return h.StandsAs(seen.Token)
+	})
+}
+
+
+func (t *Table) takeover(ctx context.Context, id string, to Owner, unrun, accepts bool, expected func(*Head) bool) (Head, error) {
+	var epoch uint64
+	return t.Update(ctx, id, func(h *Head, again bool) error {
+		switch {
+		case h.State == Exited || h.State == Removed:
+			return ErrFenced
+		case again && h.HeldBy(to, epoch):
+			return ErrDone
+		case !expected(h):
+			return ErrFenced
+		}
+		lost := !unrun && h.abandon()
+		h.hand(to)
+		h.Unrun = accepts && !lost && h.Owned()
+		epoch = h.Epoch
+		return nil
+	})
+}
+
+
+// abandon records the loss of whatever the owner has not committed, and reports whether it can have run at all.
+func (h *Head) abandon() (lost bool) {
+	if lost = h.Owned() && !h.Unrun; lost {
+		h.Abandoned = true
+		h.lose(h.Latest())
+	}
+	return lost
+}
+
+
+// Depose fences the instance of an epoch, which may still run, and does nothing unless node has that epoch.
+// The head stays with its owner's lease under the next epoch, so nobody takes the actor over before that lease has ended.
+func (t *Table) Depose(ctx context.Context, id string, epoch uint64, node string) error {
+	_, err := t.Update(ctx, id, func(h *Head, _ bool) error {
+		if !h.HeldBy(Owner{Node: node, Lease: h.Owner.Lease}, epoch) {
+			return ErrDone
+		}
+		h.abandon()
+		h.hand(h.Owner)
+		h.Unrun = true
+		return nil
+	})
+	return err
+}
+
+
+// Accept notes that an owner is about to run the epoch that it was handed or has claimed. It returns [ErrFenced] if the head is not its any more.
+func (t *Table) Accept(ctx context.Context, id string, epoch uint64, owner Owner) (Head, error) {
+	return t.Update(ctx, id, func(h *Head, _ bool) error {
+		if !h.HeldBy(owner, epoch) {
+			return ErrFenced
+		}
+		if !h.Unrun {
+			return ErrDone
+		}
+		h.Unrun, h.aside = false, true
+		return nil
+	})
+}
+
+
+// Suspend marks an actor that has no owner as one that should not run.
+// It returns [ErrFenced] if the actor has an owner or has ended.
+func (t *Table) Suspend(ctx context.Context, id string) (Head, error) {
+	return t.Update(ctx, id, func(h *Head, _ bool) error {
+		if h.Owned() || h.State == Exited || h.State == Removed {
+			return ErrFenced
+		}
+		h.State, h.Due = Suspended, false
+		return nil
+	})
+}
+
+
+// Remove leaves a tombstone, which fences the owner and also bars a later Create.
+// [gc.Collector.Sweep] then frees the storage.
+func (t *Table) Remove(ctx context.Context, id string) error {
+	cur, err := t.Read(ctx, id)
+	if err != nil {
+		return err
+	}
+	_, err = t.Swap(ctx, cur, nil, func(h *Head, _ bool) error {
+		if h.State == Removed {
+			return ErrDone
+		}
+		// The spec goes too: its environment may hold secrets.
+		*h = Head{ID: id, State: Removed, LastOwner: h.Owner, Epoch: h.Epoch, Generation: h.Generation, Parent: h.Parent, Pins: h.Pins, Recovery: h.Recovery}
+		return nil
+	})
+	return err
+}
+
+
+// Rollback commits a kept generation again as the newest, and leaves the actor
+// suspended. It returns [ErrFenced] if the actor has an owner, or a head other than seen.
+// If seen has a RollbackID, a repetition does nothing while that generation is the newest.
+func (t *Table) Rollback(ctx context.Context, seen Head, generation uint64) (Head, error) {
+	var pushed Kept
+	return t.Update(ctx, seen.ID, func(h *Head, again bool) error {
+		if again && h.Has(pushed) || seen.RollbackID != 0 && h.RollbackID == seen.RollbackID {
+			return ErrDone
+		}
+		if h.Owned() || !h.StandsAs(seen.Token) {
+			return ErrFenced
+		}
+		target, err := h.restorable(generation)
+		if err != nil {
+			return err
+		}
+		m, err := t.packs.Manifest(ctx, target.Manifest)
+		if err != nil {
+			return err
+		}
+		h.lose(target)
+		h.hold(target.Generation, true, wallclock.Now())
+		now := time.Now()
+		h.Push(Kept{CutAt: now, Lag: wallclock.Lag(now), Manifest: target.Manifest})
+		h.State, h.Due, h.ExitCode, h.Needs, h.Footprint, h.RollbackID = Suspended, true, 0, m.Needs, m.Footprint, seen.RollbackID
+		pushed = h.Latest()
+		return nil
+	})
+}
+
+
+// Has reports whether h keeps that generation with that manifest.
+func (h Head) Has(k Kept) bool {
+	return slices.ContainsFunc(h.Kept, func(o Kept) bool { return o.Generation == k.Generation && o.Manifest == k.Manifest })
+}
+
+
+// Ended reports whether it is certain that no instance carries on from that epoch of an actor.
+func (t *Table) Ended(ctx context.Context, id string, epoch uint64) bool {
+	h, err := t.Get(ctx, id)
+	return err == nil && (h.State != Active || slices.ContainsFunc(h.Losses, func(l Loss) bool { return l.Epoch >= epoch }))
+}
+
+
+// Respec replaces an actor's spec with what change makes of its head, which may be called several times. Its owner carries on.
+func (t *Table) Respec(ctx context.Context, id string, change func(Head) (spec.Actor, error)) (Head, error) {
+	return t.Update(ctx, id, func(h *Head, _ bool) (err error) {
+		if h.State == Removed {
+			return ErrNotFound
+		}
+		name := h.Spec.Name
+		if h.Spec, err = change(*h); h.Spec.Name != name {
+			h.FirstName = cmp.Or(h.FirstName, name)
+		}
+		h.aside = true
+		return err
+	})
+}
+
+
+// Reclaim swaps the head of an instance that is still alive on node to.Node over to
+// the lease in to, keeping its epoch. The instance's writer carries on, but a swap that
+// a dead one left in flight can no longer land. It returns [ErrFenced] if the actor was taken over.
+func (t *Table) Reclaim(ctx context.Context, id string, epoch uint64, to Owner) (Head, error) {
+	return t.Update(ctx, id, func(h *Head, _ bool) error {
+		if !h.HeldBy(Owner{Node: to.Node, Lease: h.Owner.Lease}, epoch) {
+			return ErrFenced
+		}
+		if h.Owner = to; h.StopNote != nil && time.Now().After(h.StopNote.Until) {
+			h.StopNote = nil
+		}
+		return nil
+	})
+}

@@ -1,0 +1,211 @@
+package packstore
+
+import (
+"cmp"
+"context"
+"encoding/json"
+"errors"
+"fmt"
+"maps"
+"math"
+"os"
+"path/filepath"
+"slices"
+"strings"
+"time"
+
+"github.com/zeebo/xxh3"
+"golang.org/x/sync/errgroup"
+
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/base/room"
+"github.com/stet-run/stet/internal/base/spec"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/format"
+
+)
+
+
+
+func cachePath(dir, key string) string {
+	return filepath.Join(dir, fmt.Sprintf("%x", xxh3.HashString128(key).Bytes()))
+}
+
+
+func (ps *Store) readCache(key string, p []byte, off uint64) bool {
+	if ps.cache == "" {
+		return false
+	}
+	f, err := os.Open(cachePath(ps.cache, key))
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	_, err = f.ReadAt(p, int64(off))
+	return err == nil
+}
+
+
+func (ps *Store) writeCache(key string, p []byte, off uint64) error {
+	if err := room.Of(ps.cache).CheckCache(int64(len(p))); err != nil {
+		return err
+	}
+	f, err := os.OpenFile(cachePath(ps.cache, key), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteAt(p, int64(off))
+	return errors.Join(err, f.Close())
+}
+
+
+// A Cache fills the directory of a [Store] with sparse copies of packs. One goroutine at a time may use it.
+type Cache struct {
+	packs    *Store
+	stocked map[format.Ref]bool
+	// whole has the keys of the packs that Follow has copied.
+	whole map[string]bool
+}
+
+
+// NewCache returns an empty cache in the directory that was given to [Store.WithCache].
+func (ps *Store) NewCache() *Cache {
+	return &Cache{packs: ps, stocked: map[format.Ref]bool{}, whole: map[string]bool{}}
+}
+
+
+// ErrTooLarge means that a generation does not fit in a cache's limit.
+var ErrTooLarge = errors.New("it does not fit in the cache")
+
+
+// Stock drops the packs that g, whose manifest is at ref, does not read, and fetches what the cache lacks of its pages.
+// It returns the most that the cache can then hold, or [ErrTooLarge] if that is over limit.
+func (s *Cache) Stock(ctx context.Context, ref format.Ref, g *Generation, limit uint64) (size uint64, _ error) {
+	size, err := s.prune(ref, g.Manifest, limit)
+	if err != nil {
+		return 0, err
+	}
+	return size, s.stock(ctx, slices.Collect(maps.Values(g.Index))...)
+}
+
+
+// prune drops the packs that the manifest at ref does not read, and returns the size of those that it does.
+func (s *Cache) prune(ref format.Ref, m format.Manifest, limit uint64) (size uint64, _ error) {
+	live := map[string]bool{cachePath(s.packs.cache, ref.Key): true}
+	for key, pack := range m.Packs {
+		live[cachePath(s.packs.cache, key)], size = true, size+pack.Size
+	}
+	if size > limit {
+		return 0, fmt.Errorf("%w: %d bytes of %d", ErrTooLarge, size, limit)
+	}
+	maps.DeleteFunc(s.stocked, func(ref format.Ref, _ bool) bool {
+		_, read := m.Packs[ref.Key]
+		return !read
+	})
+	maps.DeleteFunc(s.whole, func(key string, _ bool) bool { return !live[cachePath(s.packs.cache, key)] })
+	entries, err := os.ReadDir(s.packs.cache)
+	for _, entry := range entries {
+		if path := filepath.Join(s.packs.cache, entry.Name()); !live[path] {
+			err = errors.Join(err, os.Remove(path))
+		}
+	}
+	return size, err
+}
+
+
+// Add puts a whole pack in the cache, which need not be in the store yet. Any goroutine may call it.
+func (s *Cache) Add(key string, pack []byte) error { return s.packs.writeCache(key, pack, 0) }
+
+
+// TopUp fetches what the cache lacks of one space of g.
+func (s *Cache) TopUp(ctx context.Context, g *Generation, space string) error {
+	return s.stock(ctx, g.Index[space], g.Index[format.PatchPrefix+space])
+}
+
+
+func (s *Cache) stock(ctx context.Context, spaces ...format.Extents) error {
+	var lacking format.Extents
+	for _, space := range spaces {
+		for _, e := range space {
+			if e.Frame.Stored() && !s.stocked[e.Frame.Ref] && !s.whole[e.Frame.Key] {
+				lacking = append(lacking, e)
+			}
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(page.Width(ctx, parallelReads))
+	for batch := range spans(lacking) {
+		group.Go(func() error {
+			return s.packs.fetchSpan(ctx, batch, func(stored []byte) error {
+				return s.packs.writeCache(batch[0].Frame.Key, stored, batch[0].Frame.Offset)
+			})
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for _, e := range lacking {
+		s.stocked[e.Frame.Ref] = true
+	}
+	return nil
+}
+
+
+// Follow copies whole the packs that the manifest at ref lists, and drops all others. It returns their size, and how much it has fetched.
+// If limit, given how much the last few generations have stored, is less than that size, it returns [ErrTooLarge].
+func (s *Cache) Follow(ctx context.Context, ref format.Ref, limit func(recent uint64) uint64) (size, fetched uint64, _ error) {
+	m, err := s.packs.Manifest(ctx, ref)
+	if err != nil {
+		return 0, 0, err
+	}
+	var recent uint64
+	for _, pack := range m.Packs {
+		if m.IsRecent(pack) {
+			recent += pack.Size
+		}
+	}
+	if size, err = s.prune(ref, m, limit(recent)); err != nil {
+		return 0, 0, err
+	}
+	for key, pack := range m.Packs {
+		if s.whole[key] {
+			continue
+		}
+		if err := s.copyPack(ctx, key, pack.Size); err != nil {
+			return size, fetched, err
+		}
+		s.whole[key], fetched = true, fetched+pack.Size
+	}
+	return size, fetched, nil
+}
+
+
+func (s *Cache) copyPack(ctx context.Context, key string, size uint64) error {
+	group, ctx := errgroup.WithContext(blob.Patient(blob.Immutable(ctx)))
+	group.SetLimit(page.Width(ctx, parallelReads))
+	for off := uint64(0); off < size; off += maxSpan {
+		group.Go(func() error {
+			buffer := spanBuffers.Get()
+			defer spanBuffers.Put(buffer)
+			part := buffer[:min(maxSpan, size-off)]
+			err := blob.RetryOn(ctx, s.packs.downloads, len(part), func(ctx context.Context) error {
+				return s.packs.store.ReadAt(ctx, key, part, int64(off))
+			})
+			if err != nil {
+				return err
+			}
+			return s.packs.writeCache(key, part, off)
+		})
+	}
+	return group.Wait()
+}
+
+
+// StockWhole fetches all of a generation that no head names, such as an image's, to the directory of [Store.WithCache].
+func (ps *Store) StockWhole(ctx context.Context, manifest format.Ref) error {
+	g, err := ps.Open(ctx, manifest)
+	if err != nil {
+		return err
+	}
+	return ps.NewCache().stock(ctx, slices.Collect(maps.Values(g.Index))...)
+}

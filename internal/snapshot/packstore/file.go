@@ -1,0 +1,230 @@
+package packstore
+
+import (
+"bytes"
+"cmp"
+"context"
+"encoding/binary"
+"encoding/json"
+"errors"
+"fmt"
+"io"
+"maps"
+"path"
+"slices"
+"strings"
+"time"
+
+"github.com/zeebo/xxh3"
+"golang.org/x/sync/errgroup"
+
+"github.com/stet-run/stet/internal/base/version"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/format"
+
+)
+
+
+
+// A file is stored as numbered, compressed parts, and then an object with their count.
+// Each object ends in a checksum that also covers its key.
+const (
+	PartBytes     = 4 << 20
+	parallelParts = 8
+)
+
+
+// PutSeed stores the archive that fills an actor's /app at its first start.
+func (ps *Store) PutSeed(ctx context.Context, id string, archive io.Reader) error {
+	return ps.putFile(ctx, format.SeedPrefix(id), archive, func([]byte) error { return nil })
+}
+
+
+// GetSeed writes an actor's archive to w. It is collected after the first commit.
+func (ps *Store) GetSeed(ctx context.Context, id string, w io.Writer) error {
+	return ps.getFile(ctx, format.SeedPrefix(id), w)
+}
+
+
+// PutHostFile stores a host's file under the hash of its content, unless it is there.
+// All actors share these files, and nothing collects them. A reader must fail, at its end at the latest, unless its content has that hash.
+func (ps *Store) PutHostFile(ctx context.Context, hash string, open func() (io.ReadCloser, error)) error {
+	if err := ps.FindHostFile(ctx, hash); !errors.Is(err, blob.ErrNotFound) {
+		return err
+	}
+	// Only the reader's end shows that it had the right content, and another worker may have stored these parts by then.
+	// So they are read twice, and each is stored only if it is as it was in a reading that ended well.
+	var sums []xxh3.Uint128
+	err := withContent(open, func(content io.Reader) error {
+		return eachPart(ctx, content, func(part []byte) error {
+			sums = append(sums, xxh3.Hash128(part))
+			return nil
+		})
+	})
+	if err != nil {
+		return err
+	}
+	err = withContent(open, func(content io.Reader) error {
+		return ps.putFile(ctx, format.HostFilePrefix(hash), content, func(part []byte) error {
+			if len(sums) == 0 || sums[0] != xxh3.Hash128(part) {
+				return errors.New("the file changed while it was being saved")
+			}
+			sums = sums[1:]
+			return nil
+		})
+	})
+	return UnlessFinished(err)
+}
+
+
+func withContent(open func() (io.ReadCloser, error), use func(io.Reader) error) error {
+	content, err := open()
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	return use(content)
+}
+
+
+// FindHostFile returns [blob.ErrNotFound] unless a host file counts as stored. It reads none of its parts.
+func (ps *Store) FindHostFile(ctx context.Context, hash string) error {
+	_, err := ps.partCount(ctx, format.HostFilePrefix(hash))
+	return err
+}
+
+
+// GetHostFile writes the host file with that hash to w.
+func (ps *Store) GetHostFile(ctx context.Context, hash string, w io.Writer) error {
+	return ps.getFile(ctx, format.HostFilePrefix(hash), w)
+}
+
+
+// eachPart passes on the parts of a file, of which only the last is short.
+func eachPart(ctx context.Context, content io.Reader, use func(part []byte) error) error {
+	for ctx.Err() == nil {
+		part, err := io.ReadAll(io.LimitReader(content, PartBytes))
+		if err == nil {
+			err = use(part)
+		}
+		if err != nil || len(part) < PartBytes {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+
+// putFile stores a file, unless check refuses one of its parts.
+func (ps *Store) putFile(ctx context.Context, prefix string, content io.Reader, check func(part []byte) error) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelParts)
+	var count uint64
+	readErr := eachPart(groupCtx, content, func(part []byte) error {
+		if err := check(part); err != nil {
+			return err
+		}
+		key := fmt.Sprint(prefix, count)
+		count++
+		group.Go(func() error { return ps.PutSealed(groupCtx, key, part) })
+		return nil
+	})
+	if err := cmp.Or(group.Wait(), readErr); err != nil {
+		return err
+	}
+	return ps.PutSealed(ctx, prefix+format.CountName, count)
+}
+
+
+func (ps *Store) getFile(ctx context.Context, prefix string, w io.Writer) error {
+	count, err := ps.partCount(ctx, prefix)
+	for first := uint64(0); first < count && err == nil; first += parallelParts {
+		parts := make([][]byte, min(parallelParts, count-first))
+		var group errgroup.Group
+		for i := range parts {
+			group.Go(func() error { return ps.GetSealed(ctx, fmt.Sprint(prefix, first+uint64(i)), &parts[i]) })
+		}
+		err = group.Wait()
+		for i := 0; i < len(parts) && err == nil; i++ {
+			_, err = w.Write(parts[i])
+		}
+	}
+	return err
+}
+
+
+func (ps *Store) partCount(ctx context.Context, prefix string) (count uint64, err error) {
+	err = ps.GetSealed(ctx, prefix+format.CountName, &count)
+	return count, err
+}
+
+
+func seal(key string, body []byte) uint64 { return xxh3.HashSeed(body, xxh3.HashString(key)) }
+
+
+// PutSealed stores a record as an object of its own, with a checksum that also covers its key.
+func (ps *Store) PutSealed(ctx context.Context, key string, v any) error {
+	var body []byte
+	var err error
+	if late := ps.Compressing(ctx, func() { body, err = format.EncodeRecord(v) }); late != nil {
+		return late
+	}
+	if err != nil {
+		return err
+	}
+	return ps.put(ctx, key, binary.LittleEndian.AppendUint64(body, seal(key, body)))
+}
+
+
+// GetSealed reads what [Store.PutSealed] has stored into v.
+func (ps *Store) GetSealed(ctx context.Context, key string, v any) error {
+	return blob.Retry(ctx, PartBytes, func(ctx context.Context) error {
+		data, _, err := ps.store.Get(ctx, key)
+		if err != nil {
+			return err
+		}
+		n := len(data) - 8
+		if n < 0 || seal(key, data[:n]) != binary.LittleEndian.Uint64(data[n:]) {
+			return fmt.Errorf("%w: %s: checksum mismatch", format.ErrCorrupt, key)
+		}
+		return format.DecodeRecord(data[:n], v)
+	})
+}
+
+
+// DropBrokenHostFiles makes each host file that has lost a part count as not stored, so that the next worker to need it stores it again.
+func (ps *Store) DropBrokenHostFiles(ctx context.Context) error {
+	keys, err := ps.KeysUnder(ctx, format.HostFilesPrefix)
+	if err != nil {
+		return err
+	}
+	for _, key := range keys {
+		prefix, isCount := strings.CutSuffix(key, format.CountName)
+		if !isCount {
+			continue
+		}
+		count, err := ps.partCount(ctx, prefix)
+		if err != nil && !Lost(err) {
+			return err
+		}
+		whole := err == nil
+		for i := uint64(0); i < count && whole; i++ {
+			_, whole = slices.BinarySearch(keys, fmt.Sprint(prefix, i))
+		}
+		if !whole {
+			if err := blob.Retry(ctx, 0, func(ctx context.Context) error { return ps.store.Delete(ctx, key) }); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+
+// UnlessFinished passes over the refusal to change a host file or an image that is whole.
+func UnlessFinished(err error) error {
+	if errors.Is(err, blob.ErrNotOwner) {
+		return nil
+	}
+	return err
+}

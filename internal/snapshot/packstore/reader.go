@@ -1,0 +1,226 @@
+package packstore
+
+import (
+"cmp"
+"context"
+"fmt"
+"iter"
+"maps"
+"slices"
+"strings"
+
+"golang.org/x/sync/errgroup"
+
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/base/pool"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/format"
+
+)
+
+
+
+const (
+	// One request reads neighbouring frames up to maxSpan bytes, across gaps up to maxGap.
+	maxSpan       = 2 << 20
+	maxGap        = 64 << 10
+	parallelReads = 16
+)
+
+
+var spanBuffers = pool.Pool[[maxSpan]byte]{}
+
+
+// A Generation is one saved cut, opened for reading. Goroutines may share it.
+// It implements [page.Source].
+type Generation struct {
+	// State is what the committer gave as [Cut.State].
+	State []byte
+
+	packs     *Store
+	Manifest format.Manifest
+	Layers   []format.Layer
+	Index    format.Index
+}
+
+
+// Open reads the state and index of the generation whose manifest is at ref.
+// The zero Ref opens generation 0, which is empty.
+func (ps *Store) Open(ctx context.Context, ref format.Ref) (*Generation, error) {
+	g := &Generation{packs: ps}
+	if ref == (format.Ref{}) {
+		return g, nil
+	}
+	var err error
+	if g.Manifest, err = ps.Manifest(ctx, ref); err != nil {
+		return nil, err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return ps.Record(ctx, g.Manifest.State, &g.State) })
+	g.Layers = make([]format.Layer, len(g.Manifest.Layers))
+	for i, ref := range g.Manifest.Layers {
+		group.Go(func() error {
+			var stored format.StoredLayer
+			if err := ps.Record(ctx, ref, &stored); err != nil {
+				return err
+			}
+			x, err := stored.Index()
+			g.Layers[i] = format.Layer{Index: x, Ref: ref}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, fmt.Errorf("fetch generation %d: %w", g.Manifest.Generation, err)
+	}
+	for _, l := range g.Layers {
+		g.Index = g.Index.Under(l.Index, true)
+	}
+	return g, nil
+}
+
+
+// Space implements [page.Source].
+func (g *Generation) Space(name string) page.Space {
+	return patchedSpace{newFramedSpace(space{g.packs, g.Index[name]}), space{g.packs, g.Index[format.PatchPrefix+name]}}
+}
+
+
+// A space is pages as they are stored, with no patch applied.
+type space struct {
+	packs    *Store
+	extents format.Extents
+}
+
+
+func (s space) Present() page.Ranges { return s.extents.Ranges() }
+
+
+func (s space) Load(ctx context.Context, want page.Ranges, put func([]byte, uint64) error) error {
+	var stored format.Extents
+	for _, e := range s.extents.Within(want) {
+		if e.Frame != format.Zeros {
+			stored = append(stored, e)
+			continue
+		}
+		for off := e.Start; off < e.End; off += format.FrameBytes {
+			if err := put(format.ZeroFrame[:min(format.FrameBytes, e.End-off)], off); err != nil {
+				return err
+			}
+		}
+	}
+	group, ctx := errgroup.WithContext(blob.Immutable(ctx))
+	group.SetLimit(page.Width(ctx, parallelReads))
+	for batch := range spans(stored) {
+		group.Go(func() error {
+			return s.packs.fetchSpan(ctx, batch, func(stored []byte) error { return unpack(batch, stored, put) })
+		})
+	}
+	return group.Wait()
+}
+
+
+// LoadStored passes the pages of some extents to put as they are stored, with no patch applied.
+func (ps *Store) LoadStored(ctx context.Context, s format.Extents, put func([]byte, uint64) error) error {
+	return space{ps, s}.Load(ctx, page.All(), put)
+}
+
+
+// spans sorts extents by where they are stored, and yields those that one request should read.
+func spans(s format.Extents) iter.Seq[format.Extents] {
+	slices.SortFunc(s, func(a, b format.Extent) int {
+		if a.Frame == b.Frame {
+			return cmp.Compare(a.Skip, b.Skip)
+		}
+		return cmp.Or(cmp.Compare(a.Frame.Key, b.Frame.Key), cmp.Compare(a.Frame.Offset, b.Frame.Offset))
+	})
+	return func(yield func(format.Extents) bool) {
+		for first, i := 0, 1; i <= len(s); i++ {
+			if i < len(s) && sameSpan(s[first].Frame, s[i-1].Frame, s[i].Frame) {
+				continue
+			}
+			if !yield(s[first:i]) {
+				return
+			}
+			first = i
+		}
+	}
+}
+
+
+func sameSpan(first, previous, f *format.Frame) bool {
+	return f.Key == first.Key && f.End() <= first.Offset+maxSpan && f.Offset <= previous.End()+maxGap
+}
+
+
+// fetchSpan reads and verifies the frames of one span, and lends their bytes to use.
+func (ps *Store) fetchSpan(ctx context.Context, s format.Extents, use func(stored []byte) error) error {
+	first, end := s[0].Frame, uint64(0)
+	for _, e := range s {
+		end = max(end, e.Frame.End())
+	}
+	buffer := spanBuffers.Get()
+	defer spanBuffers.Put(buffer)
+	span := buffer[:end-first.Offset]
+	err := ps.fetch(ctx, first.Key, span, first.Offset, func() (err error) {
+		for i := 0; i < len(s) && err == nil; i++ {
+			if f := s[i].Frame; i == 0 || f != s[i-1].Frame {
+				err = f.Verify(f.In(span, first))
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("fetch pages: %w", err)
+	}
+	return use(span)
+}
+
+
+// unpack passes the pages of a span's extents to put.
+func unpack(s format.Extents, span []byte, put func([]byte, uint64) error) (err error) {
+	scratch := format.FrameBuffers.Get()
+	defer format.FrameBuffers.Put(scratch)
+	var pages []byte
+	for i, e := range s {
+		if f := e.Frame; i == 0 || f != s[i-1].Frame {
+			if pages, err = f.Decode(f.In(span, s[0].Frame), scratch); err != nil {
+				return err
+			}
+		}
+		if err := put(pages[e.Skip:][:e.Len()], e.Start); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+
+// Recent returns how many bytes of the spaces whose names begin so were written in the last few generations.
+// It tells a hot actor from a typical one, and that from an idle one.
+func (g *Generation) Recent(prefix string) (size uint64) {
+	for name, s := range g.Index {
+		if !strings.HasPrefix(strings.TrimPrefix(name, format.PatchPrefix), prefix) {
+			continue
+		}
+		for _, e := range s {
+			if e.Frame.Stored() && g.Manifest.IsRecent(g.Manifest.Packs[e.Frame.Key]) {
+				size += e.Len()
+			}
+		}
+	}
+	return size
+}
+
+
+// Since returns the pages of a space that may differ from those of another generation, or be present in only one of the two.
+// It goes by where they are stored, and reads none.
+func (g *Generation) Since(other *Generation, space string) page.Ranges {
+	patches := format.PatchPrefix + space
+	return g.Index[space].Differences(other.Index[space]).Union(g.Index[patches].Differences(other.Index[patches]))
+}
+
+
+// Spaces returns the names of the generation's spaces, in order.
+func (g *Generation) Spaces() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(g.Index)), format.IsPatches)
+}

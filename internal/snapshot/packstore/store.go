@@ -1,0 +1,200 @@
+package packstore
+
+import (
+"cmp"
+"context"
+"crypto/rand"
+"crypto/sha256"
+"encoding/hex"
+"encoding/json"
+"errors"
+"fmt"
+"io"
+"iter"
+"maps"
+"math"
+"path"
+"runtime"
+"slices"
+"strings"
+"sync/atomic"
+"time"
+
+"github.com/fxamacker/cbor/v2"
+"github.com/klauspost/compress/zstd"
+"github.com/zeebo/xxh3"
+"golang.org/x/sync/semaphore"
+
+"github.com/stet-run/stet/internal/base/page"
+"github.com/stet-run/stet/internal/base/pool"
+"github.com/stet-run/stet/internal/base/retry"
+"github.com/stet-run/stet/internal/base/spec"
+"github.com/stet-run/stet/internal/base/timers"
+"github.com/stet-run/stet/internal/base/version"
+"github.com/stet-run/stet/internal/snapshot/blob"
+"github.com/stet-run/stet/internal/snapshot/format"
+
+)
+
+// A Store is the objects of one bucket that are written once. Goroutines may share it.
+type Store struct {
+	store blob.Store
+	// compressors leaves processors free for the pauses of other actors.
+	compressors *semaphore.Weighted
+	// Heads and leases use neither link, so that they never wait behind data.
+	uploads, downloads blob.Link
+	cache              string // a directory, or empty
+}
+
+// New returns the pack store in s.
+func New(s blob.Store) *Store {
+	return &Store{store: s, uploads: blob.Direct, downloads: blob.Direct, compressors: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))}
+}
+
+// WithLinks returns a store whose packs wait for their turn on these links.
+func (ps *Store) WithLinks(uploads, downloads blob.Link) *Store {
+	linked := *ps
+	linked.uploads, linked.downloads = uploads, downloads
+	return &linked
+}
+
+// WithCache returns a store that looks in the directory of a [Cache] before it asks the bucket.
+// What it finds there counts only if its checksums hold, so the directory may be
+// incomplete, damaged or removed at any time. It leaves there the records that it reads,
+// so that another process opens the same generation without the bucket.
+func (ps *Store) WithCache(dir string) *Store {
+	cached := *ps
+	cached.cache = dir
+	return &cached
+}
+
+// Bucket returns where its objects are.
+func (ps *Store) Bucket() blob.Store { return ps.store }
+
+// Uploads returns the link on which packs wait to be sent.
+func (ps *Store) Uploads() blob.Link { return ps.uploads }
+
+
+
+
+// Missing returns those of the keys that the store lacks.
+func (ps *Store) Missing(ctx context.Context, keys []string) (map[string]bool, error) {
+	missing, folders := map[string]bool{}, map[string]bool{}
+	for _, key := range keys {
+		missing[key], folders[path.Dir(key)+"/"] = true, true
+	}
+	for folder := range folders {
+		var present []string
+		err := blob.Retry(ctx, PartBytes, func(ctx context.Context) (err error) {
+			present, err = ps.KeysUnder(ctx, folder)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, key := range present {
+			delete(missing, key)
+		}
+	}
+	return missing, nil
+}
+
+
+// Lost reports whether a read has failed because stored bytes are missing or altered, which trying again cannot mend.
+func Lost(err error) bool { return errors.Is(err, format.ErrCorrupt) || errors.Is(err, blob.ErrNotFound) }
+
+
+// Record reads and decodes what ref names.
+func (ps *Store) Record(ctx context.Context, ref format.Ref, v any) error {
+	if ref.Length > format.MaxRecord {
+		return fmt.Errorf("%w: a record of %d bytes", format.ErrCorrupt, ref.Length)
+	}
+	stored := make([]byte, ref.Length)
+	if err := ps.fetch(ctx, ref.Key, stored, ref.Offset, func() error { return ref.Verify(stored) }); err != nil {
+		return err
+	}
+	if ps.cache != "" {
+		_ = ps.writeCache(ref.Key, stored, ref.Offset) // The next reader then asks the store.
+	}
+	return format.DecodeRecord(stored, v)
+}
+
+
+// Manifest reads a manifest, and refuses one whose stamp is newer than this build.
+func (ps *Store) Manifest(ctx context.Context, ref format.Ref) (m format.Manifest, err error) {
+	if err := ps.Record(ctx, ref, &m); err != nil {
+		return m, fmt.Errorf("fetch manifest: %w", err)
+	}
+	return m, version.Record.Check(m.Version)
+}
+
+
+// Overwrite sets a key that nobody else writes. It does so on a condition, since a full store takes no other writes.
+func (ps *Store) Overwrite(ctx context.Context, key string, data []byte) error {
+	for {
+		err := blob.Retry(ctx, len(data), func(ctx context.Context) error {
+			_, etag, err := ps.store.Get(ctx, key)
+			if err == nil || errors.Is(err, blob.ErrNotFound) {
+				_, err = ps.store.Put(ctx, key, data, blob.Condition{ETag: etag, Absent: err != nil})
+			}
+			return err
+		})
+		if !errors.Is(err, blob.ErrPrecondition) { // An earlier attempt may have landed meanwhile.
+			return err
+		}
+	}
+}
+
+
+// Compressing runs work once a processor can be spared for it. It fails only if ctx ends first.
+func (ps *Store) Compressing(ctx context.Context, work func()) error {
+	if err := ps.compressors.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer ps.compressors.Release(1)
+	work()
+	return nil
+}
+
+
+// put uploads an immutable object.
+func (ps *Store) put(ctx context.Context, key string, data []byte) error {
+	return ps.PutPack(ctx, key, data, blob.Condition{}, func() {})
+}
+
+
+// PutPack is put, and calls sending at each attempt that has its turn on the link.
+func (ps *Store) PutPack(ctx context.Context, key string, data []byte, cond blob.Condition, sending func()) error {
+	return blob.RetryOn(ctx, ps.uploads, len(data), func(ctx context.Context) error {
+		sending()
+		_, err := ps.store.Put(ctx, key, data, cond)
+		return err
+	})
+}
+
+
+// fetch fills p from an object and hands it to check. Bytes that check refuses are
+// asked for again, which gives the store's other servers and replicas their turn.
+func (ps *Store) fetch(ctx context.Context, key string, p []byte, off uint64, check func() error) error {
+	if ps.readCache(key, p, off) && check() == nil {
+		return nil
+	}
+	return blob.RetryOn(ctx, ps.downloads, len(p), func(ctx context.Context) error {
+		if err := ps.store.ReadAt(ctx, key, p, int64(off)); err != nil {
+			return err
+		}
+		return check()
+	})
+}
+
+
+// KeysUnder lists the keys with a prefix, in order.
+func (ps *Store) KeysUnder(ctx context.Context, prefix string) (keys []string, _ error) {
+	for o, err := range ps.store.List(ctx, prefix) {
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, o.Key)
+	}
+	return keys, nil
+}
