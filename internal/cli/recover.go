@@ -1,34 +1,30 @@
 package cli
 
 import (
-"context"
-"errors"
-"fmt"
-"io"
-"iter"
-"maps"
-"os"
-"path/filepath"
-"slices"
-"strings"
-"time"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
 
-"github.com/spf13/cobra"
+	"github.com/spf13/cobra"
 
-"github.com/stet-run/stet/internal/base/pki"
-"github.com/stet-run/stet/internal/cli/config"
-"github.com/stet-run/stet/internal/cli/local"
-"github.com/stet-run/stet/internal/control/rescue"
-"github.com/stet-run/stet/internal/control/token"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/recovery"
-"github.com/stet-run/stet/internal/store"
-v1 "github.com/stet-run/stet/api/stet/v1"
-
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/cli/config"
+	"github.com/stet-run/stet/internal/cli/local"
+	"github.com/stet-run/stet/internal/control/rescue"
+	"github.com/stet-run/stet/internal/control/token"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/store"
 )
-
-
 
 const mayBeLost = `Every write that only the lost disks had is gone. There is none if the survivor
 was 'ready' until the end. Otherwise, for what happened while it was away, or
@@ -45,7 +41,6 @@ A running actor carries on if its head agrees with it, or has nothing whole to g
 back to, and saves again what the store has lost of it. Any other whose head is in
 doubt is fenced, and goes on from its newest surviving generation, with its epoch
 and generation at least a million higher.`
-
 
 func (a *app) recoverStore() *cobra.Command {
 	var accept bool
@@ -101,7 +96,6 @@ It needs STET_DIR, and is safe to repeat.
 	return cmd
 }
 
-
 // A recovery is what was done to the store.
 type recovery struct {
 	Groups  int              `json:"groups"`
@@ -112,7 +106,6 @@ type recovery struct {
 	// Revoked lists the IDs of the tokens that were not known to be valid.
 	Revoked []string `json:"revoked_tokens"`
 }
-
 
 func (a *app) rebuildStore(ctx context.Context, admin *store.Admin, addr string, s3 blob.Config, known map[string]rescue.Instance, tokens []string) error {
 	bucket, err := blob.NewS3(s3)
@@ -169,7 +162,6 @@ func (a *app) rebuildStore(ctx context.Context, admin *store.Admin, addr string,
 	})
 }
 
-
 // reachStore returns the ways to a cluster's own store, both with an admin's certificate.
 func reachStore(dir string) (s3 blob.Config, _ *store.Admin, err error) {
 	cluster, err := config.OpenCluster(dir)
@@ -195,7 +187,6 @@ func reachStore(dir string) (s3 blob.Config, _ *store.Admin, err error) {
 	return s3, store.NewAdmin(conf), nil
 }
 
-
 // assess asks the endpoints in turn, and returns the address of the one that told the damage.
 func assess(ctx context.Context, admin *store.Admin, endpoints []string) (addr string, d store.Damage, err error) {
 	failures := []error{errors.New("the store cannot be assessed")}
@@ -208,7 +199,6 @@ func assess(ctx context.Context, admin *store.Admin, endpoints []string) (addr s
 	}
 	return "", d, errors.Join(failures...)
 }
-
 
 // adminBundle returns the path of an admin's bundle for the cluster in dir. To a tenant, or for another
 // cluster, the controllers would list none of the actors that should carry on.
@@ -227,7 +217,6 @@ func adminBundle(dir string) string {
 	return filepath.Join(dir, config.AdminFile)
 }
 
-
 // knownActors returns the actors that the controllers list, by their IDs.
 func knownActors(ctx context.Context) (map[string]rescue.Instance, error) {
 	c, err := connectWith(adminBundle(clusterDir()))
@@ -238,11 +227,9 @@ func knownActors(ctx context.Context) (map[string]rescue.Instance, error) {
 	return instancesOf(ctx, c.List)
 }
 
-
 // listPatience is how long a recovery waits for the next actor. The client would wait without end for controllers
 // that have all restarted, and those wait for the store.
 const listPatience = 30 * time.Second
-
 
 func instancesOf(ctx context.Context, list func(context.Context) iter.Seq2[*v1.Actor, error]) (map[string]rescue.Instance, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -264,7 +251,6 @@ func instancesOf(ctx context.Context, list func(context.Context) iter.Seq2[*v1.A
 	}
 	return known, nil
 }
-
 
 // validTokens returns the IDs of the tokens that the leader takes.
 func validTokens(ctx context.Context) (ids []string, _ error) {

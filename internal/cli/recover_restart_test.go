@@ -1,17 +1,12 @@
 package cli_test
 
 import (
-"testing"
+	"testing"
 
-
-
-"github.com/stet-run/stet/internal/cli/local/localtest"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-
+	"github.com/stet-run/stet/internal/cli/local/localtest"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
-
-
 
 // A recovery has let the instance carry on, and its worker restarts before it has saved it again.
 func TestAnInstanceThatIsToCatchUpOutlivesItsWorker(t *testing.T) {

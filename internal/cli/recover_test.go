@@ -1,26 +1,23 @@
 package cli_test
 
 import (
-"errors"
-"fmt"
-"os/exec"
-"path/filepath"
-"strings"
-"testing"
+	"errors"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
 
-"github.com/google/go-containerregistry/pkg/name"
-"github.com/google/go-containerregistry/pkg/v1/tarball"
-oci "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/google/go-containerregistry/pkg/name"
+	oci "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/google/go-containerregistry/pkg/v1/tarball"
 
-"github.com/stet-run/stet/internal/cli/local/localtest"
-"github.com/stet-run/stet/internal/host/image/imagetest"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/cli/local/localtest"
+	"github.com/stet-run/stet/internal/host/image/imagetest"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // The survivor missed a revocation and a move, so the head of that actor names an instance that was replaced.
 func TestRecoverFromTheLastStoreDisk(t *testing.T) {
@@ -87,7 +84,6 @@ func TestRecoverFromTheLastStoreDisk(t *testing.T) {
 	c.Run("fsck")
 }
 
-
 // Nothing is left of what the actors had saved but their heads. One is saved again unasked, and one as it exits.
 func TestActorsThatOutliveARecoverySaveAgainWhatItHasLost(t *testing.T) {
 	t.Parallel()
@@ -139,13 +135,11 @@ func TestActorsThatOutliveARecoverySaveAgainWhatItHasLost(t *testing.T) {
 	}
 }
 
-
 // addFile has an actor write a file that its sums cover, and saves it.
 func addFile(c *localtest.Cluster, actor, file string) uint64 {
 	c.Run("exec", actor, "--", "sh", "-c", "head -c 1M /dev/urandom >$0; sha1sum $0 >>sums; sync", file)
 	return c.Checkpoint(actor)
 }
-
 
 // expectFenced fails unless an actor has gone back to the first of its files, whole, under new numbers.
 func expectFenced(t *testing.T, c *localtest.Cluster, actor string) {
@@ -158,7 +152,6 @@ func expectFenced(t *testing.T, c *localtest.Cluster, actor string) {
 		t.Errorf("it is %+v, with %q: %v", a, files, err)
 	}
 }
-
 
 // The new process has never seen the heads that the lost disks had.
 func TestARecoveryAfterAWorkersRestartFencesOnlyWhatHasLostCommits(t *testing.T) {
@@ -204,7 +197,6 @@ func TestARecoveryAfterAWorkersRestartFencesOnlyWhatHasLostCommits(t *testing.T)
 	}
 }
 
-
 // Its volume gives only the blocks that have changed since the commit which the head lacks.
 func TestARestartedWorkerBuildsOnNoHeadThatHasLostItsCommits(t *testing.T) {
 	t.Parallel()
@@ -228,7 +220,6 @@ func TestARestartedWorkerBuildsOnNoHeadThatHasLostItsCommits(t *testing.T) {
 	c.Run("fault", "restart", "worker-1")
 	expectFenced(t, c, "a")
 }
-
 
 // The new process cannot open the generation that it would build on.
 func TestARestartedWorkerSavesAgainWhatARecoveryHasLost(t *testing.T) {
@@ -262,7 +253,6 @@ func TestARestartedWorkerSavesAgainWhatARecoveryHasLost(t *testing.T) {
 		t.Errorf("its files give %q, and its output is %q", got, logs)
 	}
 }
-
 
 // The store and the controllers come back from one cold backup, so nobody remembers what followed it.
 func TestAColdBackupOfAClusterServesOnlyAfterARecovery(t *testing.T) {
@@ -300,7 +290,6 @@ func TestAColdBackupOfAClusterServesOnlyAfterARecovery(t *testing.T) {
 		t.Errorf("a token that was revoked after the backup: %v", err)
 	}
 }
-
 
 // The actor has freed blocks of its image, and then loses every generation that says so.
 func TestARestartedWorkerSavesAnImagesActorAgain(t *testing.T) {

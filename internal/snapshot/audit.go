@@ -1,43 +1,33 @@
 package snapshot
 
 import (
-"cmp"
-"context"
-"errors"
-"fmt"
-"maps"
-"path"
-"slices"
-"strings"
-"time"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // This file keeps a writer from building on what a recovery of the store has lost.
 
 // vetTime bounds what [Writer.Vet] adds to a pause if the store does not answer.
 const vetTime = time.Second
 
-
 // errRecovered is how a commit's edit says that the head has a mark which the writer has not dealt with.
 var errRecovered = errors.New("the store has been recovered")
-
 
 // A LostError says that a generation would need pages which the store has lost. It is an [heads.ErrNotCommitted].
 type LostError struct {
 	// Spaces must be written again in full. It is empty if only the generation's own upload was lost.
 	Spaces []string
 }
-
 
 func (e *LostError) Error() string {
 	if len(e.Spaces) == 0 {
@@ -46,9 +36,7 @@ func (e *LostError) Error() string {
 	return "a recovery of the store has lost saved pages of " + strings.Join(e.Spaces[:min(len(e.Spaces), 3)], ", ")
 }
 
-
 func (e *LostError) Unwrap() error { return heads.ErrNotCommitted }
-
 
 // Audit deals with a recovery of the store before a commit would. It returns [heads.ErrFenced] if the instance must end,
 // and otherwise whether the store still has the last generation that was committed.
@@ -81,7 +69,6 @@ func (w *Writer) Audit(ctx context.Context) (whole bool, _ error) {
 	return current && len(lost) == 0, nil
 }
 
-
 // Vet is for a caller who could not go on after a refused commit. If the store has been recovered, it does now what
 // [Writer.Commit] would, with again as in [CommitOptions]. It leaves an outage to the commit.
 func (w *Writer) Vet(ctx context.Context, u *Upload, again func(context.Context) error) error {
@@ -100,7 +87,6 @@ func (w *Writer) Vet(ctx context.Context, u *Upload, again func(context.Context)
 	w.noteLostLocked(lost)
 	return err
 }
-
 
 // void uses up the number of a last commit that an audit has refused, so that [heads.Table.Finish] cannot make it either.
 // It returns the refusal, which is an [ErrVoid] unless the commit has landed.
@@ -121,14 +107,12 @@ func (w *Writer) void(ctx context.Context, cur heads.Tagged, mine heads.Kept, re
 	return cur, fmt.Errorf("%w: %w", ErrVoid, refusal)
 }
 
-
 // noteLostLocked has the next upload do without some packs.
 func (w *Writer) noteLostLocked(lost map[string]bool) {
 	if len(lost) > 0 {
 		w.lost, w.compaction = lost, nil
 	}
 }
-
 
 // auditUpload returns an [heads.ErrNotCommitted] unless the store has all that u needs, and the packs that it lacks of u and of its base.
 // Like a commit, it waits out an outage.
@@ -165,7 +149,6 @@ func (w *Writer) auditUpload(ctx context.Context, h heads.Head, u *Upload, lande
 	return nil, nil
 }
 
-
 // lacking returns the pages of each space that cannot be read without some packs.
 func (g *baseline) lacking(packs map[string]bool) map[string]page.Ranges {
 	lacking := map[string]page.Ranges{}
@@ -175,7 +158,6 @@ func (g *baseline) lacking(packs map[string]bool) map[string]page.Ranges {
 	}
 	return lacking
 }
-
 
 // without returns a base that reads nothing of the lost packs, or a [*LostError] unless changes replace all that those held.
 func (g *baseline) without(lost map[string]bool, changes []page.Change) (*baseline, error) {

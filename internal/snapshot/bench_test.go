@@ -1,23 +1,18 @@
 package snapshot
 
 import (
-"bytes"
-"fmt"
-"math/rand/v2"
-"sync/atomic"
-"testing"
-"time"
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // sample returns memory of which half is random with so many bits a byte, like the workloads'.
 func sample(size int, bits uint) []byte {
@@ -31,11 +26,9 @@ func sample(size int, bits uint) []byte {
 	return p
 }
 
-
 func whole(data []byte) Cut {
 	return Cut{Changes: []page.Change{{Space: "m", Written: page.Ranges{{End: uint64(len(data))}}, Data: bytes.NewReader(data)}}}
 }
-
 
 func BenchmarkUploadAndLoad(b *testing.B) {
 	for _, bits := range []uint{4, 8} {
@@ -62,7 +55,6 @@ func BenchmarkUploadAndLoad(b *testing.B) {
 		})
 	}
 }
-
 
 // BenchmarkHistory commits scattered changes to a 1 GiB space, and reports what each
 // stored byte of change costs in uploads, and what is stored in the end.
@@ -100,14 +92,12 @@ func BenchmarkHistory(b *testing.B) {
 	}
 }
 
-
 // An agent changes so many bytes a second at random, an eighth of them in its files. Its data has so many random bits in every other byte.
 type agent struct {
 	memory, files, rate int
 	bits                uint
 	interval            time.Duration
 }
-
 
 // BenchmarkAgentHistory commits what an agent changes in each interval, on a clock of its own. The hot one
 // has a sixteenth of the full size. Run it with -benchtime 10x and 2000x.
@@ -120,7 +110,6 @@ func BenchmarkAgentHistory(b *testing.B) {
 		b.Run(name, a.history)
 	}
 }
-
 
 func (of agent) history(b *testing.B) {
 	const chunk = 4 * page.Size
@@ -175,7 +164,6 @@ func (of agent) history(b *testing.B) {
 	}
 }
 
-
 // scribble changes every part of n random chunks of data, and returns where they are.
 func scribble(random *rand.Rand, data []byte, chunk uint64, n int) page.Ranges {
 	dirty := make([]page.Range, n)
@@ -188,7 +176,6 @@ func scribble(random *rand.Rand, data []byte, chunk uint64, n int) page.Ranges {
 	}
 	return page.Normalize(dirty)
 }
-
 
 // BenchmarkScattered loads 128 MiB in which each of 100 generations has changed a byte in a tenth of the
 // pages, as a database does. It reports what a generation sent, and what a load and one page's fault ask for.

@@ -1,27 +1,14 @@
 package snapshot
 
 import (
-"context"
-"errors"
-"fmt"
-"maps"
-"math"
-"os"
-"path/filepath"
-"slices"
+	"context"
+	"errors"
+	"math"
 
-"github.com/zeebo/xxh3"
-"golang.org/x/sync/errgroup"
-
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/base/room"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/packstore"
-
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
-
-
 
 // A Cache keeps an actor's newest pages in a local directory, so that a restore here has little left to fetch.
 // One goroutine at a time may use it.
@@ -31,17 +18,14 @@ type Cache struct {
 	packs *packstore.Cache
 }
 
-
 // NewCache returns an empty cache for an actor, in a directory that exists.
 func (r *Repo) NewCache(id, dir string) *Cache {
 	cached := r.WithCache(dir)
 	return &Cache{repo: cached, id: id, packs: cached.Packs.NewCache()}
 }
 
-
 // Unlimited is a size that every generation fits.
 const Unlimited = math.MaxUint64
-
 
 // Stock fetches what the cache lacks of the actor's newest generation, drops the packs that this
 // does not read, and returns the most that the cache can then hold. It fetches no page if that is over limit.
@@ -52,7 +36,6 @@ func (s *Cache) Stock(ctx context.Context, limit uint64) (size uint64, _ error) 
 	}
 	return s.packs.Stock(ctx, h.Latest().Manifest, g, limit)
 }
-
 
 // StockAll is Stock without a limit. It returns the head and the generation that it has fetched.
 func (s *Cache) StockAll(ctx context.Context) (heads.Head, *packstore.Generation, error) {
@@ -69,7 +52,6 @@ func (s *Cache) StockAll(ctx context.Context) (heads.Head, *packstore.Generation
 	}
 }
 
-
 func (s *Cache) newest(ctx context.Context) (heads.Head, *packstore.Generation, error) {
 	h, err := s.repo.Heads.Get(ctx, s.id)
 	if err != nil {
@@ -79,16 +61,13 @@ func (s *Cache) newest(ctx context.Context) (heads.Head, *packstore.Generation, 
 	return h, g, err
 }
 
-
 // Add puts a whole pack in the cache, which need not be in the store yet. Any goroutine may call it.
 func (s *Cache) Add(key string, pack []byte) error { return s.packs.Add(key, pack) }
-
 
 // TopUp fetches what the cache lacks of one space of g.
 func (s *Cache) TopUp(ctx context.Context, g *packstore.Generation, space string) error {
 	return s.packs.TopUp(ctx, g, space)
 }
-
 
 // Follow is like [Cache.Stock], but copies whole packs as the manifest lists them. That takes more room
 // and far less processor time, since it reads no index. It also returns how many bytes it has fetched.

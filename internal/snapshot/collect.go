@@ -1,31 +1,21 @@
 package snapshot
 
 import (
-"cmp"
-"context"
-"errors"
-"fmt"
-"log/slog"
-"maps"
-"math/rand/v2"
-"slices"
-"strings"
-"sync"
-"time"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
 
-"golang.org/x/sync/errgroup"
-
-"github.com/stet-run/stet/internal/base/retry"
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/base/wallclock"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/gc"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/base/wallclock"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/gc"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 const (
 	// Garbage is looked for after so long, or after so many commits.
@@ -35,7 +25,6 @@ const (
 	// sweepAnyway catches what leaves no trace, such as an upload that landed long after its timeout.
 	sweepAnyway = 6 * time.Hour
 )
-
 
 // A packLedger follows each pack that a writer has named or read, so that it is collected without a listing.
 // A pack passes from issued to the writer's base, from there to superseded, and on to garbage.
@@ -49,13 +38,11 @@ type packLedger struct {
 	untidy bool
 }
 
-
 // A lifetime is the generations outside which none reads a pack.
 type lifetime struct {
 	key         string
 	first, last uint64
 }
-
 
 // lifetimesLocked yields the packs that the writer's base reads.
 func (w *Writer) lifetimesLocked(yield func(lifetime) bool) {
@@ -70,7 +57,6 @@ func (w *Writer) lifetimesLocked(yield func(lifetime) bool) {
 		yield(lifetime{key, m.Generation, last})
 	}
 }
-
 
 // supersedeLocked books the commit of u, before that becomes the writer's base.
 func (w *Writer) supersedeLocked(u *Upload) {
@@ -101,7 +87,6 @@ func (w *Writer) supersedeLocked(u *Upload) {
 	}
 }
 
-
 // abandon gives up the packs of an upload that will never be committed.
 func (w *Writer) abandon(p *packer) {
 	w.mu.Lock()
@@ -111,12 +96,10 @@ func (w *Writer) abandon(p *packer) {
 	}
 }
 
-
 func (l *packLedger) abandon(key string) {
 	delete(l.issued, key)
 	l.garbage, l.untidy = append(l.garbage, key), true // Its upload may land after its deletion.
 }
-
 
 // followed returns the packs that the writer may still commit, and all that its own generations read.
 func (w *Writer) followed() []string {
@@ -129,9 +112,7 @@ func (w *Writer) followed() []string {
 	return keys
 }
 
-
 func (w *Writer) wrote(key string) bool { return strings.HasPrefix(key, w.prefix) }
-
 
 // findGarbage moves to the garbage the superseded packs that the writer's head does not reach.
 func (w *Writer) findGarbage(ctx context.Context) (err error) {
@@ -164,7 +145,6 @@ func (w *Writer) findGarbage(ctx context.Context) (err error) {
 	return nil
 }
 
-
 // deleteGarbage deletes what findGarbage has found.
 func (w *Writer) deleteGarbage(ctx context.Context) error {
 	w.mu.Lock()
@@ -181,7 +161,6 @@ func (w *Writer) deleteGarbage(ctx context.Context) error {
 	return gc.UnlessUnwarranted(err)
 }
 
-
 // takeGarbageBesideLocked returns the garbage that a commit can delete in the call that it makes anyway. Its swap is the warrant.
 func (w *Writer) takeGarbageBesideLocked() (keys []string) {
 	group := w.repo.store.Group(format.HeadPrefix + w.id)
@@ -195,7 +174,6 @@ func (w *Writer) takeGarbageBesideLocked() (keys []string) {
 	return keys
 }
 
-
 // Tidy reports whether the writer has swept since there was last cause to. One that is short-lived never has.
 func (w *Writer) Tidy() bool {
 	w.mu.Lock()
@@ -203,13 +181,11 @@ func (w *Writer) Tidy() bool {
 	return !w.ledger.untidy
 }
 
-
 func (w *Writer) markUntidy() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.ledger.untidy = true
 }
-
 
 // Collect deletes what the actor no longer needs, until ctx ends. While the store is short of room,
 // it also retires the unnamed generations, other than the newest and those that hold returns.
@@ -230,7 +206,6 @@ func (w *Writer) Collect(ctx context.Context, hold func() []uint64) {
 	}
 }
 
-
 // A collector is what [Writer.Collect] remembers from one round to the next.
 type collector struct {
 	*Writer
@@ -241,7 +216,6 @@ type collector struct {
 	generation uint64
 	inherited  int
 }
-
 
 func (c *collector) collect(ctx context.Context) (err error) {
 	c.repo.learnMargins(ctx)
@@ -273,9 +247,7 @@ func (c *collector) collect(ctx context.Context) (err error) {
 	return errors.Join(err, c.findGarbage(ctx), c.deleteGarbage(ctx))
 }
 
-
 func (w *Writer) warrantLocked() *gc.Warrant { return w.repo.GC.Warrant(w.head.Head, w.owns) }
-
 
 // shed retires history by a swap that commits nothing.
 func (w *Writer) shed(ctx context.Context, hold []uint64) error {
@@ -290,7 +262,6 @@ func (w *Writer) shed(ctx context.Context, hold []uint64) error {
 	})
 }
 
-
 // renewHead adopts what renew returns for the writer's head, unless a commit or another owner has come between.
 func (w *Writer) renewHead(renew func(before heads.Tagged) (heads.Tagged, error)) error {
 	w.mu.Lock()
@@ -304,7 +275,6 @@ func (w *Writer) renewHead(renew func(before heads.Tagged) (heads.Tagged, error)
 	}
 	return err
 }
-
 
 // Sweep is [gc.Collector.Sweep], and also collects what this epoch has finished with.
 // [Writer.Collect] calls it when there is cause. It does nothing once the writer is fenced.

@@ -1,34 +1,30 @@
 package snapshot
 
 import (
-"context"
-"errors"
-"fmt"
-"maps"
-"slices"
-"strings"
-"sync/atomic"
-"testing"
-"testing/synctest"
-"time"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
 
-"pgregory.net/rapid"
+	"pgregory.net/rapid"
 
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/gc"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/gc"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 func (a *instance) collector(hold ...uint64) *collector {
 	return &collector{Writer: a.Writer, hold: func() []uint64 { return hold }, swept: time.Now()}
 }
-
 
 // holdsJustWhatIsReached fails unless the store has exactly those objects of an actor that its head reaches.
 func holdsJustWhatIsReached(t failer, repo *Repo, id string) {
@@ -45,7 +41,6 @@ func holdsJustWhatIsReached(t failer, repo *Repo, id string) {
 		t.Fatalf("the store has %v, and the head reaches %v", got, want)
 	}
 }
-
 
 func TestRoutineCollectionIsExactAndReadsOnlyTheHead(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -96,7 +91,6 @@ func TestRoutineCollectionIsExactAndReadsOnlyTheHead(t *testing.T) {
 	})
 }
 
-
 func TestCollectionFindsWhatAnEarlierOwnerLeft(t *testing.T) {
 	_, repo, a := newActor(t)
 	rewrite := func(c *collector) {
@@ -118,7 +112,6 @@ func TestCollectionFindsWhatAnEarlierOwnerLeft(t *testing.T) {
 	holdsJustWhatIsReached(t, repo, "a")
 }
 
-
 func kept(t failer, repo *Repo) (generations []uint64) {
 	h, err := repo.Heads.Get(bg, "a")
 	must(t, err)
@@ -127,7 +120,6 @@ func kept(t failer, repo *Repo) (generations []uint64) {
 	}
 	return generations
 }
-
 
 // history commits six generations, of which the second is named and the fourth forked.
 func history(t *testing.T) (*blobtest.Memory, *Repo, *instance, model) {
@@ -145,7 +137,6 @@ func history(t *testing.T) (*blobtest.Memory, *Repo, *instance, model) {
 	}
 	return store, repo, a, forked
 }
-
 
 func TestHistoryGivesWayOnAFullStore(t *testing.T) {
 	store, repo, a, forked := history(t)
@@ -184,7 +175,6 @@ func TestHistoryGivesWayOnAFullStore(t *testing.T) {
 	headHolds(t, repo, "a", a.now)
 }
 
-
 func TestAnActorAtRestShedsAllButItsLastRunnableGeneration(t *testing.T) {
 	_, repo, a, _ := history(t)
 	_, err := a.commit(bg, CommitOptions{ExitCode: new(0)})
@@ -196,7 +186,6 @@ func TestAnActorAtRestShedsAllButItsLastRunnableGeneration(t *testing.T) {
 	}
 	holdsJustWhatIsReached(t, repo, "a")
 }
-
 
 // The writer then knows an older head than the store has.
 func TestSheddingSparesACommitWhoseAnswerIsOutstanding(t *testing.T) {
@@ -220,7 +209,6 @@ func TestSheddingSparesACommitWhoseAnswerIsOutstanding(t *testing.T) {
 	headHolds(t, repo, "a", a.now)
 }
 
-
 func TestRemovingAForkCostsTheSameHoweverManySiblingsItHas(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, repo, a := newActor(t)
@@ -243,7 +231,6 @@ func TestRemovingAForkCostsTheSameHoweverManySiblingsItHas(t *testing.T) {
 	})
 }
 
-
 // The upload was under way when its host stalled, and the store is away when the instance has ended.
 func TestAnUploadThatLandsAfterARemovalIsDeleted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -264,7 +251,6 @@ func TestAnUploadThatLandsAfterARemovalIsDeleted(t *testing.T) {
 	})
 }
 
-
 func TestAForkAnswersForItsRemovedAncestors(t *testing.T) {
 	_, repo, a := newActor(t)
 	a.save(t)
@@ -282,7 +268,6 @@ func TestAForkAnswersForItsRemovedAncestors(t *testing.T) {
 		}
 	}
 }
-
 
 func TestAnActorThatIsNeverAwakeForLongIsCollected(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

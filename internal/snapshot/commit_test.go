@@ -1,27 +1,21 @@
 package snapshot
 
 import (
-"context"
-"errors"
-"io"
-"strings"
-"sync"
-"sync/atomic"
-"testing"
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
 
-
-
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
-
-
 var second = heads.Owner{Node: "n2", Lease: "l2"}
-
 
 // onceOnHead runs fault in place of the next write of a head.
 func onceOnHead(store *blobtest.Memory, fault func(apply func() error) error) {
@@ -33,7 +27,6 @@ func onceOnHead(store *blobtest.Memory, fault func(apply func() error) error) {
 		return fault(apply)
 	})
 }
-
 
 func TestACrashAtAnyStepLeavesAWholeGeneration(t *testing.T) {
 	for step := int64(1); ; step++ {
@@ -72,7 +65,6 @@ func TestACrashAtAnyStepLeavesAWholeGeneration(t *testing.T) {
 	}
 }
 
-
 func TestAFailedUploadLosesNoDirtyPage(t *testing.T) {
 	store, repo, a := newActor(t)
 	a.write("m", 0, 2, 1)
@@ -88,12 +80,14 @@ func TestAFailedUploadLosesNoDirtyPage(t *testing.T) {
 	headHolds(t, repo, "a", a.now)
 }
 
-
 func TestAnOwnerRecognisesACommitWhoseReplyWasLost(t *testing.T) {
 	for name, meanwhile := range map[string]func(*Repo) error{
-		"alone":         func(*Repo) error { return nil },
-		"under a pin":   func(r *Repo) error { _, err := r.Heads.Fork(bg, "a", 0, "b", spec.Actor{}); return err },
-		"under a lease": func(r *Repo) error { _, err := r.Heads.Reclaim(bg, "a", 1, heads.Owner{Node: "n1", Lease: "new"}); return err },
+		"alone":       func(*Repo) error { return nil },
+		"under a pin": func(r *Repo) error { _, err := r.Heads.Fork(bg, "a", 0, "b", spec.Actor{}); return err },
+		"under a lease": func(r *Repo) error {
+			_, err := r.Heads.Reclaim(bg, "a", 1, heads.Owner{Node: "n1", Lease: "new"})
+			return err
+		},
 	} {
 		store, repo, a := newActor(t)
 		onceOnHead(store, func(apply func() error) error {
@@ -109,7 +103,6 @@ func TestAnOwnerRecognisesACommitWhoseReplyWasLost(t *testing.T) {
 		}
 	}
 }
-
 
 func TestADelayedSwapCannotLandAfterATakeover(t *testing.T) {
 	store, repo, a := newActor(t)
@@ -133,7 +126,6 @@ func TestADelayedSwapCannotLandAfterATakeover(t *testing.T) {
 	headHolds(t, repo, "a", before)
 }
 
-
 func TestAnOldOwnerCanNeitherCommitNorCollectWhatIsNeeded(t *testing.T) {
 	_, repo, old := newActor(t)
 	old.write("m", 0, 50, 1)
@@ -156,7 +148,6 @@ func TestAnOldOwnerCanNeitherCommitNorCollectWhatIsNeeded(t *testing.T) {
 	}
 }
 
-
 func TestOneOfManyTakeoversWins(t *testing.T) {
 	_, repo, a := newActor(t)
 	var wins atomic.Int64
@@ -173,7 +164,6 @@ func TestOneOfManyTakeoversWins(t *testing.T) {
 		t.Fatalf("%d winners, epoch %d", wins.Load(), h.Epoch)
 	}
 }
-
 
 func TestARemovedActorStaysRemovedAndHoldsNoStorage(t *testing.T) {
 	store, repo, a := newActor(t)
@@ -192,7 +182,6 @@ func TestARemovedActorStaysRemovedAndHoldsNoStorage(t *testing.T) {
 		t.Fatalf("left behind: %v", left)
 	}
 }
-
 
 func TestCommitsFinishWhileDeletesFail(t *testing.T) {
 	store, repo, a := newActor(t)
@@ -218,7 +207,6 @@ func TestCommitsFinishWhileDeletesFail(t *testing.T) {
 	headHolds(t, repo, "a", a.now)
 }
 
-
 func TestHeldAndNamedGenerationsOutliveCollection(t *testing.T) {
 	_, repo, a := newActor(t)
 	want := map[uint64]model{}
@@ -240,7 +228,6 @@ func TestHeldAndNamedGenerationsOutliveCollection(t *testing.T) {
 	}
 }
 
-
 func TestForksOutliveTheirAncestorsAndThenFreeThem(t *testing.T) {
 	store, repo, a := newActor(t)
 	parent := "a"
@@ -259,7 +246,6 @@ func TestForksOutliveTheirAncestorsAndThenFreeThem(t *testing.T) {
 		t.Fatalf("left behind: %v", left)
 	}
 }
-
 
 // A restore may read its generation for as long as it commits nothing, or holds that generation.
 func TestARestoreThatIsHeldOpenOutlastsCompactionAndCollection(t *testing.T) {

@@ -1,23 +1,20 @@
 package snapshot
 
 import (
-"cmp"
-"context"
-"fmt"
-"maps"
-"slices"
-"sort"
-"sync"
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+	"sync"
 
-"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/errgroup"
 
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/format"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
 )
-
-
 
 const (
 	// A pack has settle generations for its hot pages to die by themselves.
@@ -30,13 +27,11 @@ const (
 	maxMove, moveBatch, moveWidth = 32 << 20, 8 << 20, 4
 )
 
-
 // Each pack costs a restore one request, and every manifest one entry. So only so many may have under so many live bytes.
 var crowds = []struct {
 	most int
 	live int64
 }{{28, smallPack}, {768, 1 << 20}}
-
 
 // A compaction is a second copy of the live pages of some packs. The next generation reads those in their place.
 type compaction struct {
@@ -48,7 +43,6 @@ type compaction struct {
 	sizes map[string]uint64
 }
 
-
 // Wasteful reports whether Compact has anything to do.
 func (w *Writer) Wasteful() bool {
 	w.mu.Lock()
@@ -57,10 +51,8 @@ func (w *Writer) Wasteful() bool {
 	return pending == nil && len(base.victims(w.short.Load())) > 0
 }
 
-
 // Compacted reports whether a compaction waits for the next generation.
 func (w *Writer) Compacted() bool { return w.readyCompaction() != nil }
-
 
 func (w *Writer) readyCompaction() *compaction {
 	w.mu.Lock()
@@ -70,7 +62,6 @@ func (w *Writer) readyCompaction() *compaction {
 	}
 	return w.compaction
 }
-
 
 // Compact stores again the live pages of packs that are mostly dead or too many, and returns
 // the bytes that it uploaded. It runs beside Upload and Commit, and delays neither.
@@ -100,7 +91,6 @@ func (w *Writer) Compact(ctx context.Context) (stored uint64, err error) {
 	return p.stats.StoredBytes, nil
 }
 
-
 // layer returns the copies of those pages that x still has where they were copied from.
 // One that has been borrowed since may lie elsewhere in the victims.
 func (c *compaction) layer(x format.Index) format.Index {
@@ -111,7 +101,6 @@ func (c *compaction) layer(x format.Index) format.Index {
 	return still
 }
 
-
 // live returns the bytes that g's pages and layers take of each pack.
 func (g *baseline) live() map[string]int64 {
 	live := maps.Clone(g.weight.Packs)
@@ -121,17 +110,14 @@ func (g *baseline) live() map[string]int64 {
 	return live
 }
 
-
 // A pack is one that compaction might empty. Its age is in generations.
 type pack struct {
 	key             string
 	live, size, age int64
 }
 
-
 // gain weighs what emptying it frees against what that copies. The live pages of a young pack may yet die by themselves.
 func (p pack) gain() float64 { return float64(p.age) * float64(p.size-p.live) / float64(p.live) }
-
 
 // victims chooses the packs whose live bytes should move: those that gain most, and enough of
 // them that the next compaction is some way off. It tolerates less waste if the store is short of room.
@@ -175,7 +161,6 @@ func (g *baseline) victims(short bool) map[string]bool {
 	return victims
 }
 
-
 // move stores the pages of x again, large spaces in packs of their own, and returns where they now are.
 func (p *packer) move(x format.Index) (format.Index, error) {
 	for name, s := range x {
@@ -199,13 +184,11 @@ func (p *packer) move(x format.Index) (format.Index, error) {
 	return p.takeIndex(), nil
 }
 
-
 // A pageMap holds pages by their offset.
 type pageMap struct {
 	mu    sync.Mutex
 	pages map[uint64][]byte
 }
-
 
 func (m *pageMap) put(p []byte, off uint64) error {
 	p = slices.Clone(p)
@@ -216,7 +199,6 @@ func (m *pageMap) put(p []byte, off uint64) error {
 	}
 	return nil
 }
-
 
 // ReadAt may run only after the last put.
 func (m *pageMap) ReadAt(p []byte, off int64) (n int, _ error) {

@@ -1,20 +1,15 @@
 package snapshot
 
 import (
-"errors"
-"fmt"
-"math/rand/v2"
-"sync"
-"testing"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
 
-
-
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/snapshot/format"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/format"
 )
-
-
 
 // A compaction may begin, fail or end at any point of the commits, discards and collection around it.
 func TestCompactionBesideCommitsBringsBackNoOldPage(t *testing.T) {
@@ -55,7 +50,6 @@ func TestCompactionBesideCommitsBringsBackNoOldPage(t *testing.T) {
 	}
 }
 
-
 func TestOnlyPagesBeyondAnActorsGreatestSizeCountAsGrowth(t *testing.T) {
 	_, _, a := newActor(t)
 	grown := func() float64 {
@@ -78,7 +72,6 @@ func TestOnlyPagesBeyondAnActorsGreatestSizeCountAsGrowth(t *testing.T) {
 		t.Errorf("%.2f of the first upload was growth, and %.2f of one that took its place", first, again)
 	}
 }
-
 
 func TestAnActorThatOnlyAppendsKeepsFewPacks(t *testing.T) {
 	for _, size := range []int64{20 << 10, 200 << 10} {

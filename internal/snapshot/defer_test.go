@@ -1,31 +1,25 @@
 package snapshot
 
 import (
-"context"
-"errors"
-"io"
-"slices"
-"strings"
-"testing"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"testing"
 
-
-
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // A batching store notes its commits, and refuses what one call could not carry.
 type batching struct {
 	*blobtest.Memory
 	commits []blob.Commit
 }
-
 
 func (s *batching) Commit(ctx context.Context, c blob.Commit) (string, error) {
 	s.commits = append(s.commits, c)
@@ -35,7 +29,6 @@ func (s *batching) Commit(ctx context.Context, c blob.Commit) (string, error) {
 	return s.Memory.Commit(ctx, c)
 }
 
-
 func newDeferringActor(t *testing.T) (*batching, *Repo, *instance) {
 	store := &batching{Memory: blobtest.NewMemory()}
 	store.Groups = 24
@@ -44,7 +37,6 @@ func newDeferringActor(t *testing.T) (*batching, *Repo, *instance) {
 	must(t, err)
 	return store, repo, resume(t, repo, h, model{})
 }
-
 
 func TestARoutineCommitIsOneCallWithItsCollection(t *testing.T) {
 	store, repo, a := newDeferringActor(t)
@@ -66,7 +58,6 @@ func TestARoutineCommitIsOneCallWithItsCollection(t *testing.T) {
 	headHolds(t, repo, "a", a.now)
 }
 
-
 func TestADeferredUploadThatIsRefusedChangesNothing(t *testing.T) {
 	store, repo, a := newDeferringActor(t)
 	a.write("m", 0, 10, 1)
@@ -83,7 +74,6 @@ func TestADeferredUploadThatIsRefusedChangesNothing(t *testing.T) {
 	}
 	headHolds(t, repo, "a", a.now)
 }
-
 
 // The swap has landed unanswered, and the store then refuses the repetitions for a while.
 func TestACommitInDoubtIsNeverGivenUp(t *testing.T) {

@@ -1,16 +1,11 @@
 package snapshot
 
 import (
-"errors"
-"testing"
+	"errors"
+	"testing"
 
-
-
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 func TestADeposedInstanceCanNeitherCommitNorChangeItsLease(t *testing.T) {
 	repo, w, u := lastCut(t)

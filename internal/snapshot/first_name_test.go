@@ -1,15 +1,10 @@
 package snapshot
 
 import (
-"testing"
+	"testing"
 
-
-
-"github.com/stet-run/stet/internal/base/spec"
-
+	"github.com/stet-run/stet/internal/base/spec"
 )
-
-
 
 func TestAForkKnowsItsOldestAncestorsName(t *testing.T) {
 	_, repo, a := newActor(t)

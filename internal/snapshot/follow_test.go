@@ -1,19 +1,14 @@
 package snapshot
 
 import (
-"errors"
-"os"
-"testing"
+	"errors"
+	"os"
+	"testing"
 
-
-
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-"github.com/stet-run/stet/internal/snapshot/packstore"
-
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
-
-
 
 func TestAFollowerFetchesEachPackOnceAndRestoresWithoutTheStore(t *testing.T) {
 	store, repo, a := newActor(t)

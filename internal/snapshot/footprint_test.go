@@ -1,18 +1,13 @@
 package snapshot
 
 import (
-"testing"
-"time"
+	"testing"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 func TestAHeadHasTheFootprintOfItsNewestGeneration(t *testing.T) {
 	repo, w, _ := lastCut(t)

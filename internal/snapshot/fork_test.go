@@ -1,27 +1,24 @@
 package snapshot
 
 import (
-"errors"
-"fmt"
-"slices"
-"testing"
-"testing/synctest"
-"time"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/gc"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 
-
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/gc"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
-"github.com/stet-run/stet/internal/snapshot/fsck"
+	"github.com/stet-run/stet/internal/snapshot/fsck"
 )
-
-
 
 func forkMany(t *testing.T, repo *Repo, n int) (forks []heads.Head) {
 	for range n {
@@ -32,18 +29,15 @@ func forkMany(t *testing.T, repo *Repo, n int) (forks []heads.Head) {
 	return forks
 }
 
-
 func discardActor(t *testing.T, repo *Repo, id string) {
 	must(t, errors.Join(repo.Heads.Remove(bg, id), repo.GC.Sweep(bg, id)))
 }
-
 
 func storesNothing(t *testing.T, repo *Repo) {
 	for id, err := range repo.GC.Holders(bg) {
 		t.Fatalf("%s still has objects: %v", id, err)
 	}
 }
-
 
 // A full store swaps only the heads that travel in a commit stream.
 func TestATemplatesHeadStaysSmallHoweverManyForksItHas(t *testing.T) {
@@ -57,7 +51,6 @@ func TestATemplatesHeadStaysSmallHoweverManyForksItHas(t *testing.T) {
 		t.Errorf("%d forks make a head of %d bytes, so %d make one that a full store refuses", made, len(head), many)
 	}
 }
-
 
 func TestRelayedForksOutliveTheirTemplateAndThenFreeIt(t *testing.T) {
 	t.Parallel()
@@ -93,7 +86,6 @@ func TestRelayedForksOutliveTheirTemplateAndThenFreeIt(t *testing.T) {
 	storesNothing(t, repo)
 }
 
-
 func TestAFullRelayIsFollowedByAnother(t *testing.T) {
 	t.Parallel()
 	_, repo, a := newActor(t)
@@ -108,7 +100,6 @@ func TestAFullRelayIsFollowedByAnother(t *testing.T) {
 		t.Errorf("after %s come %s and %s", relay, next[0].Parent, next[1].Parent)
 	}
 }
-
 
 func TestAForkThatNeverCameLeavesItsRelay(t *testing.T) {
 	t.Parallel()
@@ -142,7 +133,6 @@ func TestAForkThatNeverCameLeavesItsRelay(t *testing.T) {
 	})
 }
 
-
 // The recovery passes between the fork's pin and its head.
 func TestARecoveryMarksOrUndoesARelayedFork(t *testing.T) {
 	t.Parallel()
@@ -168,7 +158,6 @@ func TestARecoveryMarksOrUndoesARelayedFork(t *testing.T) {
 	}
 }
 
-
 func TestAHeadStaysSmallEnoughForAFullStoreHoweverManyGenerationsAreForked(t *testing.T) {
 	t.Parallel()
 	store, repo, a := newActor(t)
@@ -193,7 +182,6 @@ func TestAHeadStaysSmallEnoughForAFullStoreHoweverManyGenerationsAreForked(t *te
 		t.Errorf("the head has %d bytes: %v", len(head), err)
 	}
 }
-
 
 // A fork owns nothing, and a check reads all that it shares.
 func TestACheckSaysHowMuchItHasRead(t *testing.T) {

@@ -1,29 +1,27 @@
 package snapshot
 
 import (
-"bytes"
-"errors"
-"io"
-"math/rand/v2"
-"os"
-"slices"
-"sync/atomic"
-"testing"
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
 
-"pgregory.net/rapid"
+	"pgregory.net/rapid"
 
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/base/version"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/packstore"
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 
-"github.com/stet-run/stet/internal/snapshot/fsck"
+	"github.com/stet-run/stet/internal/snapshot/fsck"
 )
-
-
 
 func TestEveryKeptGenerationMatchesItsModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -92,7 +90,6 @@ func TestEveryKeptGenerationMatchesItsModel(t *testing.T) {
 	})
 }
 
-
 func TestHistoryCostsNeitherStorageNorRestoreRequests(t *testing.T) {
 	const size = 2048
 	store, repo, a := newActor(t)
@@ -123,7 +120,6 @@ func TestHistoryCostsNeitherStorageNorRestoreRequests(t *testing.T) {
 	headHolds(t, repo, "a", a.now)
 }
 
-
 func TestUnchangedAndZeroPagesAreNotStored(t *testing.T) {
 	_, repo, a := newActor(t)
 	a.write("m", 0, 100, 1)
@@ -138,7 +134,6 @@ func TestUnchangedAndZeroPagesAreNotStored(t *testing.T) {
 	}
 	must(t, differs(repo, u.ref, a.now))
 }
-
 
 func TestAFlippedBitIsAnErrorAndNeverAWrongPage(t *testing.T) {
 	store, repo, a := newActor(t)
@@ -170,12 +165,9 @@ func TestAFlippedBitIsAnErrorAndNeverAWrongPage(t *testing.T) {
 	headHolds(t, repo, "a", a.now)
 }
 
-
 type brokenReader struct{}
 
-
 func (brokenReader) Read([]byte) (int, error) { return 0, io.ErrUnexpectedEOF }
-
 
 func TestFilesComeBackWholeOrNotAtAll(t *testing.T) {
 	repo := NewRepo(blobtest.NewMemory())
@@ -192,7 +184,6 @@ func TestFilesComeBackWholeOrNotAtAll(t *testing.T) {
 		}
 	}
 }
-
 
 func TestACacheSparesReadsAndIsNeverTrusted(t *testing.T) {
 	store, repo, a := newActor(t)
@@ -221,7 +212,6 @@ func TestACacheSparesReadsAndIsNeverTrusted(t *testing.T) {
 	must(t, differs(repo.WithCache(dir), h.Latest().Manifest, a.now))
 }
 
-
 func TestACacheDropsOldPacksAndKeepsToItsLimit(t *testing.T) {
 	_, repo, a := newActor(t)
 	dir := t.TempDir()
@@ -241,7 +231,6 @@ func TestACacheDropsOldPacksAndKeepsToItsLimit(t *testing.T) {
 	}
 }
 
-
 func TestTogetherNamesTheLivePagesOfTheSameFrames(t *testing.T) {
 	_, _, a := newActor(t)
 	a.write("m", 0, 2*format.FramePages, 1)
@@ -256,7 +245,6 @@ func TestTogetherNamesTheLivePagesOfTheSameFrames(t *testing.T) {
 		}
 	}
 }
-
 
 func TestACacheTurnsToANewerGenerationWhenItsOwnIsCollected(t *testing.T) {
 	store, repo, a := newActor(t)

@@ -1,19 +1,16 @@
 package snapshot
 
 import (
-"bytes"
-"errors"
-"fmt"
-"io"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
 
-"github.com/zeebo/xxh3"
+	"github.com/zeebo/xxh3"
 
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/snapshot/format"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/format"
 )
-
-
 
 // An input is where the pages of one space come from, and what they replace.
 type input struct {
@@ -25,7 +22,6 @@ type input struct {
 	prints *prints
 }
 
-
 // A framer gathers pages of one space, in the order of their offsets, into one frame.
 type framer struct {
 	name    string
@@ -35,18 +31,14 @@ type framer struct {
 	plain   *format.FrameBuffer
 }
 
-
 func newFramer(name string, old format.Extents) *framer {
 	return &framer{name: name, old: old, frame: &format.Frame{}, plain: format.FrameBuffers.Get()}
 }
 
-
 func (f *framer) size() uint64 { return uint64(len(f.frame.Hashes)) * page.Size }
-
 
 // free returns the part of the frame's buffer that is not taken yet.
 func (f *framer) free() []byte { return f.plain[f.size():format.FrameBytes] }
-
 
 // was returns the frame that had a page, and the page's hash if that is known.
 func (f *framer) was(off uint64) (*format.Frame, xxh3.Uint128) {
@@ -60,14 +52,12 @@ func (f *framer) was(off uint64) (*format.Frame, xxh3.Uint128) {
 	return e.Frame, e.Frame.Hashes[(e.Skip+off-e.Start)/page.Size]
 }
 
-
 // mark makes a page absent or zeros, unless it is so already.
 func (f *framer) mark(off uint64, as *format.Frame) {
 	if was, _ := f.was(off); was != as {
 		f.changed = f.changed.Append(format.Extent{Range: page.Range{Start: off, End: off + page.Size}, Frame: as})
 	}
 }
-
 
 // store adds a page to the frame, unless it is unchanged. The content may lie in what is free.
 func (f *framer) store(off uint64, content []byte, hash xxh3.Uint128) {
@@ -77,7 +67,6 @@ func (f *framer) store(off uint64, content []byte, hash xxh3.Uint128) {
 		f.frame.Hashes = append(f.frame.Hashes, hash)
 	}
 }
-
 
 // addFrame stores up to a frame's worth of pages: each as nothing, zeros, a patch or whole.
 func (p *packer) addFrame(in input, ranges page.Ranges) error {
@@ -95,7 +84,6 @@ func (p *packer) addFrame(in input, ranges page.Ranges) error {
 	}
 	return errors.Join(p.seal(bases), p.seal(patches))
 }
-
 
 // file decides how one page is stored.
 func (in input) file(off uint64, content []byte, bases, patches *framer) {
@@ -117,7 +105,6 @@ func (in input) file(off uint64, content []byte, bases, patches *framer) {
 	bases.store(off, content, hash)
 	patches.mark(off, format.Absent)
 }
-
 
 // seal compresses a framer's frame into the open pack, and notes where its pages are.
 func (p *packer) seal(f *framer) error {

@@ -1,19 +1,16 @@
 package snapshot
 
 import (
-"bytes"
-"testing"
+	"bytes"
+	"testing"
 
-"github.com/klauspost/compress/zstd"
-"pgregory.net/rapid"
+	"github.com/klauspost/compress/zstd"
+	"pgregory.net/rapid"
 
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/images"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/images"
 )
-
-
 
 func TestEitherCodecShrinksAFrameAndGivesItBack(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -31,7 +28,6 @@ func TestEitherCodecShrinksAFrameAndGivesItBack(t *testing.T) {
 	})
 }
 
-
 func TestAnImageIsStoredWithZstd(t *testing.T) {
 	_, repo, _ := newActor(t)
 	e, err := repo.PutImage(bg, "tenant", images.Image{ID: "id"}, whole(sample(format.FrameBytes, 4)).Changes[0])
@@ -42,8 +38,8 @@ func TestAnImageIsStoredWithZstd(t *testing.T) {
 	stored := make([]byte, ref.Length)
 	must(t, repo.store.ReadAt(bg, ref.Key, stored, int64(ref.Offset)))
 	decoder, _ := zstd.NewReader(nil)
-defer decoder.Close()
-if _, err := decoder.DecodeAll(stored, nil); err != nil {
+	defer decoder.Close()
+	if _, err := decoder.DecodeAll(stored, nil); err != nil {
 		t.Errorf("zstd says %v", err)
 	}
 }

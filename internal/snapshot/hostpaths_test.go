@@ -1,18 +1,13 @@
 package snapshot_test
 
 import (
-"fmt"
-"slices"
-"testing"
+	"fmt"
+	"slices"
+	"testing"
 
-
-
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
-
-
 
 func TestHostPathsKeepTheNewestOnce(t *testing.T) {
 	repo := snapshot.NewRepo(blobtest.NewMemory())

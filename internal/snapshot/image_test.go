@@ -1,23 +1,19 @@
 package snapshot
 
 import (
-"bytes"
-"context"
-"errors"
-"testing"
-"time"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"testing"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/images"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/images"
 )
-
-
 
 func TestImagesAreCollectedOnlyWhenNothingNeedsThem(t *testing.T) {
 	store, ctx := blobtest.NewMemory(), t.Context()
@@ -30,7 +26,9 @@ func TestImagesAreCollectedOnlyWhenNothingNeedsThem(t *testing.T) {
 		}
 		return e
 	}
-	whole := func(e images.Entry) bool { return repo.Packs.WithCache(t.TempDir()).StockWhole(ctx, e.Image.Manifest) == nil }
+	whole := func(e images.Entry) bool {
+		return repo.Packs.WithCache(t.TempDir()).StockWhole(ctx, e.Image.Manifest) == nil
+	}
 	seen := images.Sightings{}
 	collect := func(passed time.Duration, users func() map[string]string) {
 		for what, since := range seen {

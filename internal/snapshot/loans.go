@@ -1,16 +1,9 @@
 package snapshot
 
 import (
-
-
-
-
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/snapshot/format"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/format"
 )
-
-
 
 // withLoans adds the borrowed pages to a layer that takes old to the rest of the changes.
 // They are stored once: the extents of both spaces name the same frames.

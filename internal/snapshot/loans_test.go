@@ -1,18 +1,13 @@
 package snapshot
 
 import (
-"errors"
-"math/rand/v2"
-"testing"
+	"errors"
+	"math/rand/v2"
+	"testing"
 
-
-
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/snapshot/format"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/format"
 )
-
-
 
 // borrow must be the last change to either space before a cut.
 func (a *instance) borrow(name, from string, first, n uint64) {
@@ -25,7 +20,6 @@ func (a *instance) borrow(name, from string, first, n uint64) {
 		}
 	}
 }
-
 
 func TestBorrowedPagesAreStoredOnceAndOutliveTheirLender(t *testing.T) {
 	_, repo, a := newActor(t)
@@ -43,7 +37,6 @@ func TestBorrowedPagesAreStoredOnceAndOutliveTheirLender(t *testing.T) {
 	must(t, errors.Join(a.shed(bg, nil), a.collector().collect(bg), a.Sweep(bg)))
 	headHolds(t, repo, "a", a.now)
 }
-
 
 // Each compaction has made its copies when the next cut borrows over some of those pages.
 func TestLoansBesidePatchesAndCompaction(t *testing.T) {

@@ -1,25 +1,20 @@
 package snapshot
 
 import (
-"context"
-"errors"
-"fmt"
-"math"
-"slices"
-"strings"
-"sync/atomic"
-"time"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // This file keeps the store's last room for those who hold least. An actor grows only as far as leaves
 // free a part of its charge, which is its own size or what the leader says. One that does not grow is never refused here.
@@ -37,14 +32,11 @@ const (
 	refusalStands = 30 * time.Second
 )
 
-
 // ChargesKey holds what [Repo.SetCharges] was last given.
 const ChargesKey = "charges"
 
-
 // ErrMargin refuses an upload that would take room which is kept for those who hold less. It is a [blob.ErrFull].
 var ErrMargin = fmt.Errorf("the last room is kept for those who hold less, as %w", blob.ErrFull)
-
 
 // SetCharges tells writers how many stored bytes each holder answers for.
 func (r *Repo) SetCharges(ctx context.Context, charges map[string]int64) error {
@@ -55,13 +47,11 @@ func (r *Repo) SetCharges(ctx context.Context, charges map[string]int64) error {
 	return r.Packs.Overwrite(ctx, ChargesKey, stored)
 }
 
-
 // knownCharges is what a repo has last read of them.
 type knownCharges struct {
 	byHolder atomic.Pointer[map[string]int64]
 	read     atomic.Pointer[time.Time]
 }
-
 
 func (c *knownCharges) of(holder string) int64 {
 	if all := c.byHolder.Load(); all != nil {
@@ -69,7 +59,6 @@ func (c *knownCharges) of(holder string) int64 {
 	}
 	return 0
 }
-
 
 // learnMargins brings up to date what uploads know of the room and the charges. Its callers share the work, and no upload waits for it.
 func (r *Repo) learnMargins(ctx context.Context) {
@@ -90,10 +79,8 @@ func (r *Repo) learnMargins(ctx context.Context) {
 	}
 }
 
-
 // sizes has the stored bytes that some pages take of each pack.
 type sizes map[string]int64
-
 
 func (s sizes) total() (bytes int64) {
 	for _, n := range s {
@@ -101,7 +88,6 @@ func (s sizes) total() (bytes int64) {
 	}
 	return bytes
 }
-
 
 // sizes counts the pages that several spaces share once at most.
 func (g *baseline) sizes() sizes {
@@ -115,7 +101,6 @@ func (g *baseline) sizes() sizes {
 	}
 	return s
 }
-
 
 // lasting returns the part of base's sizes that would stay stored without it, and how much of that is an ancestor's.
 // A label that is about to move keeps nothing.
@@ -142,7 +127,6 @@ func (w *Writer) lasting(base *baseline, all sizes, moving string) (lasting size
 	return lasting, inherited
 }
 
-
 // An allowance says how large one upload may leave its actor.
 type allowance struct {
 	// size is the base's, fair as far as the margin allows, and limit that or what is left of the grace.
@@ -157,7 +141,6 @@ type allowance struct {
 	margin int64
 	at     time.Time
 }
-
 
 func (w *Writer) allowance(ctx context.Context, base *baseline, cut Cut) (a allowance, _ error) {
 	for _, c := range cut.Changes {
@@ -193,7 +176,6 @@ func (w *Writer) allowance(ctx context.Context, base *baseline, cut Cut) (a allo
 	return a, nil
 }
 
-
 // mustLeave returns the room that the store must still have once the upload has added so many bytes. Others may have taken what it was told of.
 // The pages that it replaces count as free.
 func (a allowance) mustLeave(added int64) int64 {
@@ -202,7 +184,6 @@ func (a allowance) mustLeave(added int64) int64 {
 	}
 	return 0
 }
-
 
 func (a allowance) replacedBy(old format.Index, changes []page.Change) int64 {
 	// The weights are rounded down, and a frame has a few bytes of its own.
@@ -223,7 +204,6 @@ func (a allowance) replacedBy(old format.Index, changes []page.Change) int64 {
 	}
 	return min(replaced.Stored, a.size) + slack
 }
-
 
 // admit refuses a generation that is beyond the limit, and otherwise grants it its grace.
 func (a allowance) admit(u *Upload) error {

@@ -1,27 +1,21 @@
 package snapshot
 
 import (
-"context"
-"errors"
-"fmt"
-"testing"
-"time"
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/images"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/images"
 )
 
-
-
 const mib = 1 << 20
-
 
 // grow adds pages that do not compress, and takes them away again if they cannot be saved.
 func (a *instance) grow(mibs uint64) error {
@@ -38,7 +32,6 @@ func (a *instance) grow(mibs uint64) error {
 	return errors.Join(err, a.deleteGarbage(bg))
 }
 
-
 // crowded returns a store in which actor a has reached its margin.
 func crowded(t *testing.T) (*blobtest.Memory, *Repo, *instance) {
 	store, repo, a := newActor(t)
@@ -50,13 +43,11 @@ func crowded(t *testing.T) (*blobtest.Memory, *Repo, *instance) {
 	return store, repo, a
 }
 
-
 func neighbour(t *testing.T, repo *Repo) *instance {
 	h, err := repo.Heads.Create(bg, "b", spec.Actor{Name: "b"}, heads.Owner{Node: "n1", Lease: "l1"})
 	must(t, err)
 	return resume(t, repo, h, model{})
 }
-
 
 func TestTheLastRoomGoesToThoseWhoHoldLeast(t *testing.T) {
 	t.Parallel()
@@ -80,7 +71,6 @@ func TestTheLastRoomGoesToThoseWhoHoldLeast(t *testing.T) {
 	must(t, a.grow(8))
 	headHolds(t, repo, "a", a.now)
 }
-
 
 func TestAnUploadThatIsRefusedDoesNotFillTheStoreFirst(t *testing.T) {
 	t.Parallel()
@@ -107,7 +97,6 @@ func TestAnUploadThatIsRefusedDoesNotFillTheStoreFirst(t *testing.T) {
 	}
 }
 
-
 func TestNoNewLabelAndNoImageTakesTheMargin(t *testing.T) {
 	t.Parallel()
 	store, repo, a := crowded(t)
@@ -130,7 +119,6 @@ func TestNoNewLabelAndNoImageTakesTheMargin(t *testing.T) {
 	must(t, err)
 }
 
-
 func TestASmallActorAnswersForWhatItIsCharged(t *testing.T) {
 	t.Parallel()
 	store, repo, _ := crowded(t)
@@ -142,7 +130,6 @@ func TestASmallActorAnswersForWhatItIsCharged(t *testing.T) {
 		t.Fatal(err)
 	}
 }
-
 
 // Whatever keeps the old pages, each actor here stays as large as it was.
 func TestReplacingPagesThatStayStoredIsGrowth(t *testing.T) {
@@ -182,7 +169,6 @@ func TestReplacingPagesThatStayStoredIsGrowth(t *testing.T) {
 	}
 }
 
-
 // An actor that is refused makes no swap, by which it would hear that the pin has gone.
 func TestRemovingAForkEndsTheRefusalsThatItCaused(t *testing.T) {
 	t.Parallel()
@@ -202,7 +188,6 @@ func TestRemovingAForkEndsTheRefusalsThatItCaused(t *testing.T) {
 	headHolds(t, repo, "a", a.now)
 }
 
-
 func TestAnIdleActorGivesAShortStoreWhatARemovedForkKept(t *testing.T) {
 	t.Parallel()
 	store, repo, a := newActor(t)
@@ -219,16 +204,13 @@ func TestAnIdleActorGivesAShortStoreWhatARemovedForkKept(t *testing.T) {
 	holdsJustWhatIsReached(t, repo, "a")
 }
 
-
 // toldOnce is a store that gives every caller the same word on its room.
 type toldOnce struct {
 	*blobtest.Memory
 	free int64
 }
 
-
 func (s toldOnce) Free(context.Context, time.Duration) int64 { return s.free }
-
 
 // growThree has three actors try to take 23 MiB each.
 func growThree(t *testing.T, repo *Repo) (saved []*instance) {
@@ -243,7 +225,6 @@ func growThree(t *testing.T, repo *Repo) (saved []*instance) {
 	}
 	return saved
 }
-
 
 // All of them have asked for the room before any has sent a byte.
 func TestTheStoreKeepsTheMarginFromActorsThatWereToldOfTheSameRoom(t *testing.T) {
@@ -261,16 +242,13 @@ func TestTheStoreKeepsTheMarginFromActorsThatWereToldOfTheSameRoom(t *testing.T)
 	headHolds(t, a.repo, a.id, a.now)
 }
 
-
 // unjudged is a store that takes what a write has asked it to leave.
 type unjudged struct{ toldOnce }
-
 
 func (s unjudged) Put(ctx context.Context, key string, data []byte, cond blob.Condition) (string, error) {
 	cond.Leave = 0
 	return s.toldOnce.Put(ctx, key, data, cond)
 }
-
 
 // S3 has no call that tells of room, and no way to ask that some be left.
 func TestAnotherMakersStoreOfAKnownSizeKeepsTheMargin(t *testing.T) {

@@ -1,34 +1,28 @@
 package snapshot
 
 import (
-"bytes"
-"context"
-"fmt"
-"maps"
-"math/rand/v2"
-"reflect"
-"strings"
-"sync"
-"time"
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"strings"
+	"sync"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/packstore"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
-
-
 
 type failer interface {
 	Helper()
 	Fatalf(string, ...any)
 }
-
 
 func must(t failer, err error) {
 	t.Helper()
@@ -37,14 +31,11 @@ func must(t failer, err error) {
 	}
 }
 
-
 // A model gives the seed of each present page of each space. Seed 0 is a page of zeros.
 // The bits of a seed from 32 to 47 say which parts are edited, and those above how.
 type model map[string]pages
 
-
 type pages map[uint64]uint64
-
 
 func content(seed uint64) []byte {
 	p := make([]byte, page.Size)
@@ -58,14 +49,12 @@ func content(seed uint64) []byte {
 	return p
 }
 
-
 func (s pages) ReadAt(p []byte, off int64) (int, error) {
 	for i := 0; i < len(p); i += page.Size {
 		copy(p[i:], content(s[uint64(off)+uint64(i)]))
 	}
 	return len(p), nil
 }
-
 
 func (m model) clone() model {
 	out := model{}
@@ -74,7 +63,6 @@ func (m model) clone() model {
 	}
 	return out
 }
-
 
 // An instance is a pretend actor: a model, its uncommitted changes and a writer.
 type instance struct {
@@ -86,12 +74,9 @@ type instance struct {
 	whole bool
 }
 
-
 func plenty(string) uint64 { return 1 << 30 }
 
-
 var bg = context.Background()
-
 
 func newActor(t failer) (*blobtest.Memory, *Repo, *instance) {
 	store := blobtest.NewMemory()
@@ -101,7 +86,6 @@ func newActor(t failer) (*blobtest.Memory, *Repo, *instance) {
 	return store, repo, resume(t, repo, h, model{})
 }
 
-
 func resume(t failer, repo *Repo, h heads.Head, from model) *instance {
 	t.Helper()
 	w, _, err := repo.NewWriter(bg, h)
@@ -109,14 +93,12 @@ func resume(t failer, repo *Repo, h heads.Head, from model) *instance {
 	return &instance{Writer: w, now: from.clone(), pending: map[string]*page.Change{}, clock: time.Now()}
 }
 
-
 // opened returns the writer's base for reading.
 func (a *instance) opened() *packstore.Generation {
 	g, _ := a.repo.Packs.Open(bg, format.Ref{})
 	g.Index = a.base.index
 	return g
 }
-
 
 func (a *instance) change(name string) *page.Change {
 	if a.now[name] == nil {
@@ -129,11 +111,9 @@ func (a *instance) change(name string) *page.Change {
 	return a.pending[name]
 }
 
-
 func span(first, n uint64) page.Ranges {
 	return page.Ranges{{Start: first * page.Size, End: (first + n) * page.Size}}
 }
-
 
 func (a *instance) write(name string, first, n, seed uint64) {
 	c := a.change(name)
@@ -142,7 +122,6 @@ func (a *instance) write(name string, first, n, seed uint64) {
 		a.now[name][i*page.Size] = seed * (i + 1)
 	}
 }
-
 
 // edit changes a byte in some parts of each page.
 func (a *instance) edit(name string, first, n uint64, parts uint16, value byte) {
@@ -153,7 +132,6 @@ func (a *instance) edit(name string, first, n uint64, parts uint16, value byte) 
 	}
 }
 
-
 func (a *instance) discard(name string, first, n uint64) {
 	c := a.change(name)
 	c.Written, c.Discarded = c.Written.Subtract(span(first, n)), c.Discarded.Union(span(first, n))
@@ -161,7 +139,6 @@ func (a *instance) discard(name string, first, n uint64) {
 		delete(a.now[name], i*page.Size)
 	}
 }
-
 
 func (a *instance) upload(ctx context.Context) (*Upload, error) {
 	a.clock = a.clock.Add(5 * time.Second)
@@ -181,7 +158,6 @@ func (a *instance) upload(ctx context.Context) (*Upload, error) {
 	return u, err
 }
 
-
 func (a *instance) commit(ctx context.Context, opts CommitOptions) (heads.Head, error) {
 	u, err := a.upload(ctx)
 	if err != nil {
@@ -195,14 +171,12 @@ func (a *instance) commit(ctx context.Context, opts CommitOptions) (heads.Head, 
 	return h, err
 }
 
-
 func (a *instance) save(t failer) heads.Head {
 	t.Helper()
 	h, err := a.commit(bg, CommitOptions{})
 	must(t, err)
 	return h
 }
-
 
 // differs returns an error unless the generation at ref holds exactly want.
 func differs(repo *Repo, ref format.Ref, want model) error {
@@ -239,7 +213,6 @@ func differs(repo *Repo, ref format.Ref, want model) error {
 	return nil
 }
 
-
 func headHolds(t failer, repo *Repo, id string, want model) heads.Head {
 	t.Helper()
 	h, err := repo.Heads.Get(bg, id)
@@ -247,7 +220,6 @@ func headHolds(t failer, repo *Repo, id string, want model) heads.Head {
 	must(t, differs(repo, h.Latest().Manifest, want))
 	return h
 }
-
 
 func keys(t failer, store *blobtest.Memory, prefix string) (found []string) {
 	for o, err := range store.List(bg, prefix) {

@@ -1,23 +1,20 @@
 package snapshot
 
 import (
-"cmp"
-"context"
-"errors"
-"slices"
-"sync"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
 
-"github.com/zeebo/xxh3"
-"golang.org/x/sync/errgroup"
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/base/pool"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/format"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pool"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
 )
-
-
 
 const (
 	// A pack is full at packBytes or, on a narrow link, less.
@@ -28,9 +25,7 @@ const (
 	ownPack = 2 << 20
 )
 
-
 var packBuffers = pool.Pool[[packBytes + format.FrameBytes]byte]{}
-
 
 // A packer turns the pages and records of one generation into packs, and uploads each when it is full.
 type packer struct {
@@ -44,7 +39,7 @@ type packer struct {
 	mu      sync.Mutex // guards the fields below
 	key     string     // of the open pack, or empty
 	open    []byte
-	size    int                           // at which it is full
+	size    int                                  // at which it is full
 	buffer  *[packBytes + format.FrameBytes]byte // under open, until that outgrows it
 	sizes   map[string]uint64
 	written map[string][]format.Extent // in no order
@@ -54,14 +49,12 @@ type packer struct {
 	overrun func()
 }
 
-
 func newPacker(ctx context.Context, repo *Repo, codec format.Codec, newKey func() string) *packer {
 	p := &packer{repo: repo, codec: codec, size: min(packBytes, repo.Packs.Uploads().PackSize()), newKey: newKey, sizes: map[string]uint64{}, written: map[string][]format.Extent{}}
 	p.uploads, p.ctx = errgroup.WithContext(ctx)
 	p.uploads.SetLimit(parallelUploads)
 	return p
 }
-
 
 // add appends stored bytes to the open pack.
 func (p *packer) add(stored []byte) format.Ref {
@@ -85,7 +78,6 @@ func (p *packer) add(stored []byte) format.Ref {
 	return ref
 }
 
-
 func (p *packer) addRecord(v any) (format.Ref, error) {
 	stored, err := format.EncodeRecord(v)
 	if err != nil {
@@ -93,7 +85,6 @@ func (p *packer) addRecord(v any) (format.Ref, error) {
 	}
 	return p.add(stored), nil
 }
-
 
 // flushLocked starts the open pack's upload. It returns when the link has room for that,
 // so one cut can fill the link, and many do not pile up packs in memory.
@@ -127,7 +118,6 @@ func (p *packer) flushLocked() {
 	<-sending
 }
 
-
 // takeOnly returns the open pack, not to be uploaded, if it is the only one and smaller than limit.
 func (p *packer) takeOnly(limit int) (key string, data []byte) {
 	p.mu.Lock()
@@ -140,7 +130,6 @@ func (p *packer) takeOnly(limit int) (key string, data []byte) {
 	return key, slices.Clone(p.open)
 }
 
-
 // flushOver starts the open pack's upload if it has more than so many bytes.
 func (p *packer) flushOver(size int) {
 	p.mu.Lock()
@@ -150,13 +139,11 @@ func (p *packer) flushOver(size int) {
 	}
 }
 
-
 // finish returns once every pack is durable.
 func (p *packer) finish() error {
 	p.flushOver(0)
 	return p.uploads.Wait()
 }
-
 
 // addPages stores the wanted pages of a space, except those that are unchanged.
 func (p *packer) addPages(work *errgroup.Group, in input, want page.Ranges) {
@@ -181,7 +168,6 @@ func (p *packer) addPages(work *errgroup.Group, in input, want page.Ranges) {
 		start()
 	}
 }
-
 
 // takeIndex returns where the pages added since the last call lie.
 // Precondition: no page is being added.

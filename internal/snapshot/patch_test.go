@@ -1,20 +1,15 @@
 package snapshot
 
 import (
-"bytes"
-"errors"
-"testing"
+	"bytes"
+	"errors"
+	"testing"
 
-
-
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/base/version"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/packstore"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
-
-
 
 // rewritten returns an actor whose n pages do not compress, and have their prints.
 func rewritten(t failer, n uint64) (*Repo, *instance) {
@@ -29,7 +24,6 @@ func rewritten(t failer, n uint64) (*Repo, *instance) {
 	return repo, a
 }
 
-
 func (a *instance) cost(t failer) uint64 {
 	u, err := a.upload(bg)
 	must(t, err)
@@ -37,9 +31,7 @@ func (a *instance) cost(t failer) uint64 {
 	return u.StoredBytes
 }
 
-
 func (a *instance) hasPatches() bool { return len(a.base.index[format.PatchPrefix+"m"]) > 0 }
-
 
 func TestASmallChangeCostsItsPartsUntilThePageIsWorthStoringWhole(t *testing.T) {
 	const n, records = 100, 2000
@@ -62,7 +54,6 @@ func TestASmallChangeCostsItsPartsUntilThePageIsWorthStoringWhole(t *testing.T) 
 	}
 }
 
-
 func TestNothingIsPatchedUntilThatIsAllowed(t *testing.T) {
 	_, a := rewritten(t, 10)
 	a.whole = true
@@ -71,7 +62,6 @@ func TestNothingIsPatchedUntilThatIsAllowed(t *testing.T) {
 		t.Error("it wrote patches")
 	}
 }
-
 
 func TestPatchedPagesLoadAcrossWindows(t *testing.T) {
 	data := sample(packstore.PatchWindow+format.FrameBytes, 1)
@@ -94,7 +84,6 @@ func TestPatchedPagesLoadAcrossWindows(t *testing.T) {
 	}
 }
 
-
 func TestAPatchOnAnotherBaseIsAnError(t *testing.T) {
 	_, a := rewritten(t, 2)
 	a.edit("m", 0, 2, 1, 1)
@@ -108,7 +97,6 @@ func TestAPatchOnAnotherBaseIsAnError(t *testing.T) {
 		}
 	}
 }
-
 
 func TestPrintsAreKeptOnlyWherePatchesPay(t *testing.T) {
 	const n = 256 * blockPages

@@ -1,30 +1,26 @@
 package snapshot
 
 import (
-"context"
-"fmt"
-"math/rand/v2"
-"runtime"
-"slices"
-"strings"
-"sync"
-"testing"
-"testing/synctest"
-"time"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/gc"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 
-
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/gc"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
-"github.com/stet-run/stet/internal/snapshot/fsck"
+	"github.com/stet-run/stet/internal/snapshot/fsck"
 )
-
-
 
 // branch forks an instance's newest generation, and starts the fork.
 func (a *instance) branch(t *testing.T) *instance {
@@ -37,7 +33,6 @@ func (a *instance) branch(t *testing.T) *instance {
 	return fork
 }
 
-
 func isWhole(t *testing.T, a *instance) {
 	t.Helper()
 	report, err := fsck.New(a.repo.Packs, nil).Check(bg, a.id)
@@ -46,7 +41,6 @@ func isWhole(t *testing.T, a *instance) {
 	}
 	headHolds(t, a.repo, a.id, a.now)
 }
-
 
 // Each step makes two forks, goes on with one, and removes the other and their parent.
 func TestALineOfForksStoresOnlyWhatItsLastOneReads(t *testing.T) {
@@ -71,7 +65,6 @@ func TestALineOfForksStoresOnlyWhatItsLastOneReads(t *testing.T) {
 	storesNothing(t, repo)
 }
 
-
 func TestAForkThatJoinsARelayLateGetsTheWholeGeneration(t *testing.T) {
 	t.Parallel()
 	_, repo, a := newActor(t)
@@ -90,7 +83,6 @@ func TestAForkThatJoinsARelayLateGetsTheWholeGeneration(t *testing.T) {
 	isWhole(t, late)
 }
 
-
 func TestSweepsThatRaceAndCrashTakeNothingFromAFamilyOfForks(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(12) {
@@ -99,7 +91,6 @@ func TestSweepsThatRaceAndCrashTakeNothingFromAFamilyOfForks(t *testing.T) {
 		})
 	}
 }
-
 
 func growFamily(t *testing.T, random *rand.Rand) {
 	store, repo, first := newActor(t)
@@ -152,7 +143,6 @@ func growFamily(t *testing.T, random *rand.Rand) {
 	storesNothing(t, repo)
 }
 
-
 // line returns four actors, each a fork of the last. The last reads pages of the first, and none of the second's.
 func line(t *testing.T) (*blobtest.Memory, *Repo, []*instance) {
 	store, repo, a := newActor(t)
@@ -169,7 +159,6 @@ func line(t *testing.T) (*blobtest.Memory, *Repo, []*instance) {
 	return store, repo, all
 }
 
-
 // survivingHead is survivor for one head.
 func survivingHead(t *testing.T, store *blobtest.Memory, id string) (goBack func()) {
 	then, _, err := store.Get(bg, format.HeadPrefix+id)
@@ -179,7 +168,6 @@ func survivingHead(t *testing.T, store *blobtest.Memory, id string) (goBack func
 		must(t, err)
 	}
 }
-
 
 // recoverAll takes the steps of a recovery in their order.
 func recoverAll(t *testing.T, repo *Repo, actors []*instance) {
@@ -192,7 +180,6 @@ func recoverAll(t *testing.T, repo *Repo, actors []*instance) {
 		must(t, repo.Recovery.Repin(bg, a.id, name))
 	}
 }
-
 
 // A sweep stands still at each of its steps in turn, while a recovery takes each set of heads back.
 func TestASweepThatOutlastsARecoveryTakesNothingFromAFork(t *testing.T) {
@@ -239,7 +226,6 @@ func TestASweepThatOutlastsARecoveryTakesNothingFromAFork(t *testing.T) {
 	}
 }
 
-
 // The sweep has found that the fork shares nothing any more, in a future that is lost.
 func TestAForkThatARecoveryTakesBackStaysWithItsParent(t *testing.T) {
 	t.Parallel()
@@ -262,7 +248,6 @@ func TestAForkThatARecoveryTakesBackStaysWithItsParent(t *testing.T) {
 	isWhole(t, fork)
 }
 
-
 // Whatever is whole after a recovery must stay so, whichever heads went back, and though older builds drop the bits of pins.
 func TestWhatARecoveryLeavesOfAFamilyOfForksStaysWhole(t *testing.T) {
 	t.Parallel()
@@ -273,7 +258,6 @@ func TestWhatARecoveryLeavesOfAFamilyOfForksStaysWhole(t *testing.T) {
 		})
 	}
 }
-
 
 func recoverFamily(t *testing.T, random *rand.Rand) {
 	store, repo, first := newActor(t)
@@ -342,7 +326,6 @@ func recoverFamily(t *testing.T, random *rand.Rand) {
 		}
 	}
 }
-
 
 func TestACheckIsNotMisledByASweepThatShortensTheLine(t *testing.T) {
 	t.Parallel()

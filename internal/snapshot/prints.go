@@ -1,19 +1,16 @@
 package snapshot
 
 import (
-"cmp"
-"maps"
-"math/bits"
-"sync"
+	"cmp"
+	"maps"
+	"math/bits"
+	"sync"
 
-"github.com/zeebo/xxh3"
+	"github.com/zeebo/xxh3"
 
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/snapshot/format"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/format"
 )
-
-
 
 const (
 	// Prints are kept in blocks.
@@ -26,7 +23,6 @@ const (
 	trialPages = 256
 )
 
-
 // A pagePrint describes a base by the hash of each part, so that the writer can tell
 // which parts of a page have changed without keeping its old content.
 type pagePrint struct {
@@ -34,7 +30,6 @@ type pagePrint struct {
 	of    uint64
 	parts [format.PageParts]uint64
 }
-
 
 func printOf(content []byte, hash xxh3.Uint128) pagePrint {
 	p := pagePrint{of: hash.Lo}
@@ -44,13 +39,11 @@ func printOf(content []byte, hash xxh3.Uint128) pagePrint {
 	return p
 }
 
-
 type printBlock struct {
 	pages [blockPages]pagePrint
 	// used says that it has led to a patch.
 	used bool
 }
-
 
 // prints are those of one space's rewritten pages. They are a cache: a page without its
 // print is stored whole. Goroutines may share them, each for pages of its own.
@@ -63,9 +56,7 @@ type prints struct {
 	compared, saved int
 }
 
-
 func isSampled(block uint64) bool { return block*0x9e3779b97f4a7c15>>32%sampled == 0 }
-
 
 // block returns the place of a page's print, or nil if it is to have none.
 func (s *prints) block(off uint64) *printBlock {
@@ -77,7 +68,6 @@ func (s *prints) block(off uint64) *printBlock {
 	}
 	return s.blocks[n]
 }
-
 
 // differing returns the parts in which a page differs from its base, given the hashes of
 // both. If the page should be stored whole it returns 0, and takes it for the new base.
@@ -105,7 +95,6 @@ func (s *prints) differing(off uint64, content []byte, hash, base xxh3.Uint128) 
 	return 0
 }
 
-
 // trim frees the prints of pages that are gone, and most of them where patches do not pay.
 // At the limit, those that have not been of use make room.
 // Precondition: no page is being compared.
@@ -122,7 +111,6 @@ func (s *prints) trim(gone format.Extents) {
 	s.sparse, s.compared, s.saved = s.saved*worthwhile < s.compared, 0, 0
 	maps.DeleteFunc(s.blocks, func(n uint64, b *printBlock) bool { return full && !b.used || s.sparse && !isSampled(n) })
 }
-
 
 // printsFor returns the prints of each space of a cut that may have some, and forgets the others.
 func printsFor(old map[string]*prints, cut Cut) map[string]*prints {

@@ -1,34 +1,32 @@
 package snapshot
 
 import (
-"bytes"
-"context"
-"crypto/sha256"
-"errors"
-"fmt"
-"io"
-"maps"
-"slices"
-"strings"
-"testing"
-"testing/iotest"
-"testing/synctest"
-"time"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+	"testing/synctest"
+	"time"
 
-"pgregory.net/rapid"
+	"pgregory.net/rapid"
 
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/images"
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/images"
 
-"github.com/stet-run/stet/internal/snapshot/fsck"
+	"github.com/stet-run/stet/internal/snapshot/fsck"
 )
-
-
 
 // survivor returns a function that takes the keys under a prefix back to what they are now.
 func survivor(t failer, store *blobtest.Memory, prefix string) (goBack func()) {
@@ -47,7 +45,6 @@ func survivor(t failer, store *blobtest.Memory, prefix string) (goBack func()) {
 	}
 }
 
-
 func mark(t failer, repo *Repo, ids ...string) {
 	name := format.NewID()
 	for _, id := range ids {
@@ -56,21 +53,19 @@ func mark(t failer, repo *Repo, ids ...string) {
 	}
 }
 
-
 func problems(t failer, repo *Repo, id string) string {
-return problemsBy(t, fsck.New(repo.Packs, nil), id)
+	return problemsBy(t, fsck.New(repo.Packs, nil), id)
 }
 
 func problemsBy(t failer, checker *fsck.Checker, id string) string {
-deep, err := checker.Check(bg, id)
-must(t, err)
-shallow, err := checker.Survey(bg, id)
+	deep, err := checker.Check(bg, id)
+	must(t, err)
+	shallow, err := checker.Survey(bg, id)
 	if must(t, err); len(deep.Problems) != len(shallow.Problems) || deep.Stuck != shallow.Stuck {
 		t.Fatalf("a check finds %+v, and a survey %+v", deep, shallow)
 	}
 	return strings.Join(deep.Problems, "\n")
 }
-
 
 // saveAgain does what a worker does: it writes anew the spaces that a commit says are lost.
 func (a *instance) saveAgain(t failer) heads.Head {
@@ -91,7 +86,6 @@ func (a *instance) saveAgain(t failer) heads.Head {
 	t.Fatalf("three cuts were not enough")
 	return heads.Head{}
 }
-
 
 // The writer's ledger is from a future that is lost, in which the surviving generation was garbage.
 func TestAWriterThatARecoveryHasFencedDeletesNothing(t *testing.T) {
@@ -122,7 +116,6 @@ func TestAWriterThatARecoveryHasFencedDeletesNothing(t *testing.T) {
 	}
 }
 
-
 // The removal is lost, while the sweep that followed it has listed the keys and read the tombstone.
 func TestASweepStopsAtARecovery(t *testing.T) {
 	store, repo, a := newActor(t)
@@ -147,7 +140,6 @@ func TestASweepStopsAtARecovery(t *testing.T) {
 	}
 	headHolds(t, repo, "a", a.now)
 }
-
 
 // A labelled commit lands unanswered, and its writer finds it in the head of a later epoch, which has rolled back.
 func TestAFencedWriterCollectsNothingThatARollbackKeeps(t *testing.T) {
@@ -180,7 +172,6 @@ func TestAFencedWriterCollectsNothingThatARollbackKeeps(t *testing.T) {
 	}
 	headHolds(t, repo, "a", successor.now)
 }
-
 
 func TestWhatIsAcknowledgedAfterARecoveryIsWhole(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -227,7 +218,6 @@ func TestWhatIsAcknowledgedAfterARecoveryIsWhole(t *testing.T) {
 	})
 }
 
-
 // A cache may let an instance start from a generation that the store no longer has whole.
 func TestANewWriterDoesNotBuildOnWhatARecoveryHasLost(t *testing.T) {
 	store, repo, a := newActor(t)
@@ -252,7 +242,6 @@ func TestANewWriterDoesNotBuildOnWhatARecoveryHasLost(t *testing.T) {
 	}
 }
 
-
 func TestACommitAfterARecoveryStoresItsOtherNeedsAgain(t *testing.T) {
 	_, repo, a := newActor(t)
 	calls, failure := 0, error(nil)
@@ -267,7 +256,6 @@ func TestACommitAfterARecoveryStoresItsOtherNeedsAgain(t *testing.T) {
 		}
 	}
 }
-
 
 func TestAnInstanceThatIsAheadOfItsHeadCanCatchUp(t *testing.T) {
 	store, repo, a := newActor(t)
@@ -293,7 +281,6 @@ func TestAnInstanceThatIsAheadOfItsHeadCanCatchUp(t *testing.T) {
 	headHolds(t, repo, "a", a.now)
 }
 
-
 func TestSkipMovesPastTheNumbersOfAHeadThatHadNoGeneration(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { // Its clock adds nothing.
 		_, repo, _ := newActor(t)
@@ -307,7 +294,6 @@ func TestSkipMovesPastTheNumbersOfAHeadThatHadNoGeneration(t *testing.T) {
 		}
 	})
 }
-
 
 // The grandchild reads objects of both its ancestors.
 func TestARecoveryPutsLostPinsBack(t *testing.T) {
@@ -347,13 +333,11 @@ func TestARecoveryPutsLostPinsBack(t *testing.T) {
 	}
 }
 
-
 func putHostFile(t failer, repo *Repo, content []byte) (hash string) {
 	hash = fmt.Sprintf("%x", sha256.Sum256(content))
 	must(t, repo.Packs.PutHostFile(bg, hash, func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(content)), nil }))
 	return hash
 }
-
 
 func TestAHostFileThatHasLostAPartIsReportedAndStoredAgain(t *testing.T) {
 	store, repo, a := newActor(t)
@@ -373,7 +357,6 @@ func TestAHostFileThatHasLostAPartIsReportedAndStoredAgain(t *testing.T) {
 	}
 }
 
-
 func TestACheckCoversTheSeed(t *testing.T) {
 	repo := NewRepo(blobtest.NewMemory())
 	_, err := repo.Heads.Create(bg, "a", spec.Actor{Seeded: true}, heads.Owner{})
@@ -386,7 +369,6 @@ func TestACheckCoversTheSeed(t *testing.T) {
 		t.Fatal(got)
 	}
 }
-
 
 func TestACheckGoesOnPastWhatItCannotRead(t *testing.T) {
 	store, repo, a := newActor(t)
@@ -406,7 +388,6 @@ func TestACheckGoesOnPastWhatItCannotRead(t *testing.T) {
 		t.Fatalf("got %+v", r)
 	}
 }
-
 
 // An upgrade replaces the file on one worker while another stores it. Only the end of a reading tells.
 func TestAFailedUploadWritesNoWrongPartOfAHostFile(t *testing.T) {
@@ -436,7 +417,6 @@ func TestAFailedUploadWritesNoWrongPartOfAHostFile(t *testing.T) {
 	}
 }
 
-
 func TestCollectionGoesOnPastManifestsThatARecoveryHasLost(t *testing.T) {
 	store, repo, a := newActor(t)
 	a.write("m", 0, 8, 1)
@@ -455,7 +435,6 @@ func TestCollectionGoesOnPastManifestsThatARecoveryHasLost(t *testing.T) {
 	}
 	headHolds(t, repo, "a", a.now)
 }
-
 
 func TestNothingIsAcknowledgedOnAnImageThatARecoveryHasLost(t *testing.T) {
 	store := blobtest.NewMemory()
@@ -481,7 +460,6 @@ func TestNothingIsAcknowledgedOnAnImageThatARecoveryHasLost(t *testing.T) {
 		}
 	}
 }
-
 
 func TestNoRollbackOrForkStartsFromWhatARecoveryHasLost(t *testing.T) {
 	t.Parallel()

@@ -1,23 +1,19 @@
 package snapshot
 
 import (
-"archive/zip"
-"encoding/json"
-"io/fs"
-"strings"
-"testing"
+	"archive/zip"
+	"encoding/json"
+	"io/fs"
+	"strings"
+	"testing"
 
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 
-
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
-"github.com/stet-run/stet/internal/snapshot/fsck"
+	"github.com/stet-run/stet/internal/snapshot/fsck"
 )
-
-
 
 // releasedBucket returns a bucket that commit ddd961b wrote, and the model of each kept
 // generation by actor. Never write it again with later code.
@@ -43,7 +39,6 @@ func releasedBucket(t *testing.T) (*blobtest.Memory, map[string]map[uint64]model
 	return store, models
 }
 
-
 // keepsExactly fails unless each actor keeps the generations of its models, and no others.
 func keepsExactly(t *testing.T, repo *Repo, models map[string]map[uint64]model) {
 	t.Helper()
@@ -66,7 +61,6 @@ func keepsExactly(t *testing.T, repo *Repo, models map[string]map[uint64]model) 
 	}
 }
 
-
 func TestTheReleasedFormatOpensWhole(t *testing.T) {
 	store, models := releasedBucket(t)
 	repo := NewRepo(store)
@@ -83,7 +77,6 @@ func TestTheReleasedFormatOpensWhole(t *testing.T) {
 		t.Errorf("the heads are %+v and %+v", a, b)
 	}
 }
-
 
 func TestActorsOfTheReleasedFormatCarryOn(t *testing.T) {
 	store, models := releasedBucket(t)

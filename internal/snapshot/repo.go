@@ -1,34 +1,24 @@
 package snapshot
 
 import (
-"cmp"
-"context"
-"encoding/json"
-"errors"
-"fmt"
-"maps"
-"slices"
-"strings"
-"time"
+	"context"
+	"fmt"
+	"time"
 
-"golang.org/x/sync/errgroup"
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/images"
 
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/base/wallclock"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/images"
-
-"github.com/stet-run/stet/internal/snapshot/packstore"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/gc"
-"github.com/stet-run/stet/internal/snapshot/recovery"
+	"github.com/stet-run/stet/internal/snapshot/gc"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
+	"github.com/stet-run/stet/internal/snapshot/recovery"
 )
 
 // A Repo is all the snapshots in one bucket. Goroutines may share it.
 type Repo struct {
-	Packs *packstore.Store
+	Packs    *packstore.Store
 	Heads    *heads.Table
 	Images   *images.Catalog
 	Recovery *recovery.Service
@@ -52,7 +42,9 @@ func (r Repo) on(packs *packstore.Store) *Repo {
 }
 
 // WithLinks returns a repo on [packstore.Store.WithLinks].
-func (r *Repo) WithLinks(uploads, downloads blob.Link) *Repo { return r.on(r.Packs.WithLinks(uploads, downloads)) }
+func (r *Repo) WithLinks(uploads, downloads blob.Link) *Repo {
+	return r.on(r.Packs.WithLinks(uploads, downloads))
+}
 
 // WithSweeper returns a repo whose collector leaves to sweeper what a worker has no right to do.
 func (r *Repo) WithSweeper(sweeper gc.Sweeper) *Repo {
@@ -63,9 +55,6 @@ func (r *Repo) WithSweeper(sweeper gc.Sweeper) *Repo {
 
 // WithCache returns a repo on [packstore.Store.WithCache].
 func (r *Repo) WithCache(dir string) *Repo { return r.on(r.Packs.WithCache(dir)) }
-
-
-
 
 // PutImage stores the blocks of an image for a tenant, and fills in the rest of its
 // description. If the tenant has the image by then, it returns that entry.
@@ -82,7 +71,6 @@ func (r *Repo) PutImage(ctx context.Context, tenant string, m images.Image, bloc
 	m.Manifest, m.Stored = u.ref, int64(u.StoredBytes)
 	return r.Images.Enter(ctx, tenant, m)
 }
-
 
 // Room says how full the store is.
 func (r *Repo) Room(ctx context.Context) blob.Room { return r.store.Room(ctx) }

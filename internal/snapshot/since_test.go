@@ -1,17 +1,14 @@
 package snapshot
 
 import (
-"bytes"
-"testing"
+	"bytes"
+	"testing"
 
-"pgregory.net/rapid"
+	"pgregory.net/rapid"
 
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/snapshot/packstore"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
-
-
 
 func TestSinceNamesEveryPageThatDiffers(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {

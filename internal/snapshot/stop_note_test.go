@@ -1,25 +1,19 @@
 package snapshot
 
 import (
-"context"
-"errors"
-"testing"
-"time"
+	"context"
+	"errors"
+	"testing"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
-
-
 var source, target = heads.Owner{Node: "source", Lease: "1"}, heads.Owner{Node: "target", Lease: "1"}
-
 
 // lastCut returns an actor's repo, its writer, and a generation that is uploaded and not committed.
 func lastCut(t *testing.T) (*Repo, *Writer, *Upload) {
@@ -32,7 +26,6 @@ func lastCut(t *testing.T) (*Repo, *Writer, *Upload) {
 	must(t, err)
 	return repo, w, u
 }
-
 
 func TestAnotherCanFinishAHandover(t *testing.T) {
 	repo, w, u := lastCut(t)
@@ -61,7 +54,6 @@ func TestAnotherCanFinishAHandover(t *testing.T) {
 	}
 }
 
-
 func TestOnlyASuspensionSaysThatAnActorShouldRest(t *testing.T) {
 	repo, w, u := lastCut(t)
 	expect := func(due bool) func(heads.Head, error) heads.Head {
@@ -78,7 +70,6 @@ func TestOnlyASuspensionSaysThatAnActorShouldRest(t *testing.T) {
 	expect(true)(repo.Heads.Rollback(bg, h, 1))
 	expect(true)(repo.Heads.Fork(bg, "a", 0, "b", spec.Actor{}))
 }
-
 
 func TestChangesAsideMakeNoTakeoverStale(t *testing.T) {
 	repo, w, u := lastCut(t)
@@ -105,7 +96,6 @@ func TestChangesAsideMakeNoTakeoverStale(t *testing.T) {
 	must(t, err)
 }
 
-
 func TestAStopNoteLapses(t *testing.T) {
 	for life, stands := range map[time.Duration]bool{time.Hour: true, -time.Second: false} {
 		repo, _, _ := lastCut(t)
@@ -115,7 +105,6 @@ func TestAStopNoteLapses(t *testing.T) {
 		}
 	}
 }
-
 
 func TestAHandoverIsLostOnlyIfItsTargetMayHaveRunIt(t *testing.T) {
 	nothing := func(*Repo) (heads.Head, error) { return heads.Head{}, nil }
@@ -146,7 +135,6 @@ func TestAHandoverIsLostOnlyIfItsTargetMayHaveRunIt(t *testing.T) {
 	}
 }
 
-
 func TestAStopNoteCanBeTakenBack(t *testing.T) {
 	repo, _, _ := lastCut(t)
 	must(t, repo.Heads.NoteStop(bg, "a", 1, true, time.Hour))
@@ -157,7 +145,6 @@ func TestAStopNoteCanBeTakenBack(t *testing.T) {
 		}
 	}
 }
-
 
 // The instance runs on after ErrVoid, so no leader may hand its head to another, whatever the store has by then.
 func TestALastCommitThatARecoveryRefusesIsVoidForGood(t *testing.T) {

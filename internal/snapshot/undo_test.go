@@ -1,20 +1,15 @@
 package snapshot
 
 import (
-"fmt"
-"testing"
-"testing/synctest"
-"time"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 func TestARollbackKeepsItsTargetAndTheHistoryAroundIt(t *testing.T) {
 	start := time.Now()
@@ -46,7 +41,6 @@ func TestARollbackKeepsItsTargetAndTheHistoryAroundIt(t *testing.T) {
 		}
 	}
 }
-
 
 func TestASkipIsALossOfEveryEpochBeforeIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { // Its clock adds nothing.

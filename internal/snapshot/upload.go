@@ -1,32 +1,25 @@
 package snapshot
 
 import (
-"bytes"
-"cmp"
-"context"
-"encoding/json"
-"errors"
-"fmt"
-"maps"
-"math"
-"slices"
-"sort"
-"time"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
 
-"github.com/minio/minlz"
-"github.com/zeebo/xxh3"
-"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/errgroup"
 
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/base/version"
-"github.com/stet-run/stet/internal/base/wallclock"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/base/wallclock"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // A Cut is the content of a new generation.
 type Cut struct {
@@ -46,7 +39,6 @@ type Cut struct {
 	Beside func(ctx context.Context, key string, pack []byte)
 }
 
-
 // Stats is what a generation cost.
 type Stats struct {
 	// ChangedBytes counts the pages that were stored, before compression.
@@ -56,7 +48,6 @@ type Stats struct {
 	// GrownBytes is the part of that by which the actor is larger than this writer has ever seen it.
 	GrownBytes uint64
 }
-
 
 // An Upload is a generation that is not yet committed. It is durable, unless its cut was deferred.
 type Upload struct {
@@ -72,7 +63,6 @@ type Upload struct {
 	compaction *compaction
 }
 
-
 // A baseline is a generation as its writer knows it: what the next cut's changes are against.
 type baseline struct {
 	manifest format.Manifest
@@ -87,7 +77,6 @@ type baseline struct {
 	// refused is that of the last successor which went beyond it. Only Upload uses it.
 	refused allowance
 }
-
 
 // Upload stores cut as the successor of the last committed generation.
 // After an error nothing has changed, and the next cut must include this one's changes,
@@ -130,7 +119,6 @@ func (w *Writer) Upload(ctx context.Context, cut Cut) (u *Upload, err error) {
 	return u, nil
 }
 
-
 // withPacker returns once all that fill has added to a packer is durable. After an error no upload is under way.
 func (w *Writer) withPacker(ctx context.Context, forCut bool, fill func(*packer) error) (*packer, error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -154,7 +142,6 @@ func (w *Writer) withPacker(ctx context.Context, forCut bool, fill func(*packer)
 	return p, err
 }
 
-
 // firstCause prefers the failure that ended ctx to the errors that followed from it.
 func firstCause(ctx context.Context, err error) error {
 	if ctx.Err() != nil {
@@ -162,7 +149,6 @@ func firstCause(ctx context.Context, err error) error {
 	}
 	return err
 }
-
 
 // addChanges packs the pages of a cut, and returns the layer that takes old to it.
 func (w *Writer) addChanges(p *packer, old format.Index, cut Cut) (format.Index, error) {
@@ -185,7 +171,6 @@ func (w *Writer) addChanges(p *packer, old format.Index, cut Cut) (format.Index,
 	}
 	return withLoans(old, gone.Under(p.takeIndex(), false), cut.Changes), nil
 }
-
 
 // pack adds the pages, then the records, of the generation that follows base.
 func (w *Writer) pack(p *packer, base *baseline, number uint64, cut Cut) (*Upload, error) {
@@ -239,7 +224,6 @@ func (w *Writer) pack(p *packer, base *baseline, number uint64, cut Cut) (*Uploa
 	return &Upload{Stats: p.stats, Generation: number, next: next, ref: ref, compaction: c}, err
 }
 
-
 // discards returns a layer that marks absent what changes take out of old.
 func discards(old format.Index, changes []page.Change) format.Index {
 	gone := make(map[string]page.Ranges, len(old))
@@ -262,14 +246,12 @@ func discards(old format.Index, changes []page.Change) format.Index {
 	return x
 }
 
-
 func (w *Writer) codec() format.Codec {
 	if w.image {
 		return format.ZstdFrame
 	}
 	return format.MinlzFrame
 }
-
 
 // weightUnder returns the weight of g's index with change laid over it, in time that follows the change.
 func (g *baseline) weightUnder(change format.Index) format.Weight {
@@ -283,7 +265,6 @@ func (g *baseline) weightUnder(change format.Index) format.Weight {
 	}
 	return w
 }
-
 
 // Kept returns the generation that u becomes if it is committed. Another node can open it before that.
 func (u *Upload) Kept() heads.Kept {

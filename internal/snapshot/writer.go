@@ -1,25 +1,20 @@
 package snapshot
 
 import (
-"context"
-"errors"
-"fmt"
-"strconv"
-"sync"
-"sync/atomic"
-"time"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/wallclock"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/packstore"
-
+	"github.com/stet-run/stet/internal/base/wallclock"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
-
-
 
 // A Writer commits the generations of one instance of an actor. Upload, Commit and Audit
 // take turns on one goroutine; its other methods may run beside them.
@@ -61,7 +56,6 @@ type Writer struct {
 	pinned   map[format.Ref][]string // the keys that each pin reaches; guarded by sweeping
 }
 
-
 // NewWriter starts committing for the owner and epoch in h. It also returns the
 // generation that the head names now, which the first cut's changes must be against.
 // It returns [heads.ErrFenced] if the head has moved to another owner or epoch.
@@ -69,13 +63,11 @@ func (r *Repo) NewWriter(ctx context.Context, h heads.Head) (*Writer, *packstore
 	return r.newWriter(ctx, h, func(cur heads.Head) format.Ref { return cur.Latest().Manifest })
 }
 
-
 // NewWriterOfAll is NewWriter for a head whose generation cannot be opened. The first cut's changes must be against nothing.
 func (r *Repo) NewWriterOfAll(ctx context.Context, h heads.Head) (*Writer, error) {
 	w, _, err := r.newWriter(ctx, h, func(heads.Head) format.Ref { return format.Ref{} })
 	return w, err
 }
-
 
 func (r *Repo) newWriter(ctx context.Context, h heads.Head, from func(heads.Head) format.Ref) (*Writer, *packstore.Generation, error) {
 	cur, err := r.Heads.Existing(ctx, h.ID)
@@ -95,7 +87,6 @@ func (r *Repo) newWriter(ctx context.Context, h heads.Head, from func(heads.Head
 	return &Writer{repo: r, id: h.ID, epoch: h.Epoch, prefix: prefix, collectNow: make(chan struct{}, 1), zero: time.Now().Add(-cur.Ran), head: cur, base: &base, ledger: ledger}, g, nil
 }
 
-
 // newKey names a pack of a cut, or else of a compaction. A key that is to be beside the head
 // skips serials until it falls in the head's group, so that one call can commit both.
 func (w *Writer) newKey(forCut, beside bool) string {
@@ -109,14 +100,12 @@ func (w *Writer) newKey(forCut, beside bool) string {
 	return key
 }
 
-
 // Head returns the head as the writer last saw it.
 func (w *Writer) Head() heads.Head {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.head.Head
 }
-
 
 // CommitOptions say what else changes in the swap that commits a generation.
 type CommitOptions struct {
@@ -133,7 +122,6 @@ type CommitOptions struct {
 	// Again, if not nil, is called before the swap if the store has been recovered. It stores anew what else the generation needs.
 	Again func(context.Context) error
 }
-
 
 // Commit makes u the actor's newest generation, and returns once that is durable.
 // It waits out a store's outage. After any error but [heads.ErrNotCommitted] the writer is of no further use:
@@ -216,7 +204,6 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (hea
 	return cur.Head, nil
 }
 
-
 // fenced returns [heads.ErrFenced] for a head that the writer cannot commit to. One that has lost the writer's commits
 // is first moved past their numbers, which nobody else may remember.
 func (w *Writer) fenced(ctx context.Context, cur heads.Tagged) (heads.Tagged, error) {
@@ -224,10 +211,8 @@ func (w *Writer) fenced(ctx context.Context, cur heads.Tagged) (heads.Tagged, er
 	return cur, errors.Join(heads.ErrFenced, err)
 }
 
-
 // owns reports whether the writer's instance is the one that may commit to h.
 func (w *Writer) owns(h heads.Head) bool { return h.Owned() && h.Epoch == w.epoch }
-
 
 // adoptLocked makes h the writer's head. What was garbage before a recovery may be needed after it, and a compaction's packs may be gone.
 func (w *Writer) adoptLocked(h heads.Tagged) {
@@ -236,7 +221,6 @@ func (w *Writer) adoptLocked(h heads.Tagged) {
 	}
 	w.head = h
 }
-
 
 // ErrVoid comes with an [heads.ErrNotCommitted] from a handover whose swap has not landed, and that nobody can make any more.
 var ErrVoid = errors.New("not committed")

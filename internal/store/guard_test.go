@@ -1,19 +1,13 @@
 package store
 
 import (
-"errors"
-"testing"
+	"errors"
+	"testing"
 
-
-
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-"github.com/stet-run/stet/internal/snapshot/recovery"
-
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/recovery"
 )
-
-
 
 func TestAGuardStopsOnlyTheDeletionsThatNameAnotherValue(t *testing.T) {
 	t.Parallel()

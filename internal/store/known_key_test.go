@@ -3,17 +3,12 @@
 package store
 
 import (
-"io"
-"strings"
-"testing"
+	"io"
+	"strings"
+	"testing"
 
-
-
-"github.com/stet-run/stet/internal/snapshot"
-
+	"github.com/stet-run/stet/internal/snapshot"
 )
-
-
 
 func TestKnownAWorkerCanBeFirstToStoreAWrongHostFile(t *testing.T) {
 	c := startKeyedCluster(t, 3)

@@ -1,24 +1,19 @@
 package store
 
 import (
-"errors"
-"io"
-"strings"
-"testing"
-"time"
+	"errors"
+	"io"
+	"strings"
+	"testing"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/pki"
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // A keyedCluster holds workers to their own actors. Its actor "a" is that of the worker "owner".
 type keyedCluster struct {
@@ -27,7 +22,6 @@ type keyedCluster struct {
 	admin blob.Store
 	head  heads.Head
 }
-
 
 func startKeyedCluster(t *testing.T, nodes int) keyedCluster {
 	c := keyedCluster{cluster: newCluster(t, nodes), key: pki.NewStoreKey()}
@@ -42,7 +36,6 @@ func startKeyedCluster(t *testing.T, nodes int) keyedCluster {
 	return c
 }
 
-
 func (c keyedCluster) clientWith(key pki.StoreKey) blob.Store {
 	cfg := c.clientConfig(0)
 	cfg.AccessKey, cfg.SecretKey = key.Access, key.Secret
@@ -56,7 +49,6 @@ func (c keyedCluster) clientWith(key pki.StoreKey) blob.Store {
 	return s
 }
 
-
 // beside returns a key with that prefix which a commit can carry with a head.
 func beside(s blob.Store, head, prefix string) string {
 	for s.Group(prefix) != s.Group(head) {
@@ -64,7 +56,6 @@ func beside(s blob.Store, head, prefix string) string {
 	}
 	return prefix
 }
-
 
 // The client's node lacks some groups, and has to ask for their heads.
 func TestAWorkersKeyChangesNoOtherWorkersActor(t *testing.T) {
@@ -113,7 +104,6 @@ func TestAWorkersKeyChangesNoOtherWorkersActor(t *testing.T) {
 	}
 }
 
-
 func TestAWorkerTakesAHeadOnlyWithItsGrant(t *testing.T) {
 	t.Parallel()
 	c, ctx := startKeyedCluster(t, 3), t.Context()
@@ -150,7 +140,6 @@ func TestAWorkerTakesAHeadOnlyWithItsGrant(t *testing.T) {
 	}
 }
 
-
 func TestARepeatedHandoverGetsTheFirstAnswer(t *testing.T) {
 	t.Parallel()
 	c, ctx := startKeyedCluster(t, 3), t.Context()
@@ -170,7 +159,6 @@ func TestARepeatedHandoverGetsTheFirstAnswer(t *testing.T) {
 		return err
 	})
 }
-
 
 func TestAWorkerChangesNoWholeHostFileOrImage(t *testing.T) {
 	t.Parallel()
@@ -195,7 +183,6 @@ func TestAWorkerChangesNoWholeHostFileOrImage(t *testing.T) {
 	}
 }
 
-
 // A controller would apply its edits to the actor that the content names.
 func TestAHeadThatNamesAnotherActorIsDamaged(t *testing.T) {
 	t.Parallel()
@@ -206,7 +193,6 @@ func TestAHeadThatNamesAnotherActorIsDamaged(t *testing.T) {
 		t.Errorf("reading it gave %v", err)
 	}
 }
-
 
 func TestAForkLetsGoOfAnotherWorkersActorThroughTheSweeper(t *testing.T) {
 	t.Parallel()

@@ -1,20 +1,17 @@
 package clustertest
 
 import (
-"context"
-"math"
-"sync/atomic"
-"testing"
-"time"
+	"context"
+	"math"
+	"sync/atomic"
+	"testing"
+	"time"
 
-"connectrpc.com/connect"
+	"connectrpc.com/connect"
 
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
-
-
 
 // refuseSwaps has the store fail every write of an actor's head. The context outlasts any call that ends by itself.
 func (c *cluster) refuseSwaps(name string) context.Context {
@@ -30,7 +27,6 @@ func (c *cluster) refuseSwaps(name string) context.Context {
 	return ctx
 }
 
-
 func TestAForkEndsAlthoughTheStoreGoesInItsSwap(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 1)
@@ -40,7 +36,6 @@ func TestAForkEndsAlthoughTheStoreGoesInItsSwap(t *testing.T) {
 	c.store.SetFault(nil)
 	must(c.Fork(c.ctx, "a", "b", 0))(t)
 }
-
 
 func TestARemovalEndsAlthoughTheStoreGoesInItsSweep(t *testing.T) {
 	t.Parallel()
@@ -54,7 +49,6 @@ func TestARemovalEndsAlthoughTheStoreGoesInItsSweep(t *testing.T) {
 		return len(must(snapshot.NewRepo(c.store).Heads.Get(c.ctx, id))(t).Pins) == 0
 	})
 }
-
 
 // The outage outlasts the tries of one call to the store, or else the patience of a user's call.
 func TestACallOutlastsOnlyABriefOutageOfTheStore(t *testing.T) {
@@ -74,7 +68,6 @@ func TestACallOutlastsOnlyABriefOutageOfTheStore(t *testing.T) {
 	failures.Store(math.MaxInt64)
 	refused(t, errOf(c.History(c.ctx, "a")), connect.CodeDeadlineExceeded, "the store does not answer")
 }
-
 
 // A leader reads the quotas for its first new actor.
 func TestARunOutlastsOnlyABriefOutageOfTheQuotas(t *testing.T) {

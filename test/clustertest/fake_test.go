@@ -1,50 +1,44 @@
 package clustertest
 
 import (
-"bytes"
-"cmp"
-"context"
-"encoding/json"
-"errors"
-"fmt"
-"io"
-"net"
-"net/http"
-"os"
-"path/filepath"
-"strconv"
-"strings"
-"sync"
-"sync/atomic"
-"syscall"
-"time"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/pidns"
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/engine"
-"github.com/stet-run/stet/internal/engine/sockets"
-"github.com/stet-run/stet/internal/node/actor"
-"github.com/stet-run/stet/internal/node/command"
-"github.com/stet-run/stet/internal/node/life"
-"github.com/stet-run/stet/internal/node/worker"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/outlog"
-
+	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/sockets"
+	"github.com/stet-run/stet/internal/node/actor"
+	"github.com/stet-run/stet/internal/node/command"
+	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/node/worker"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
-
-
 
 // The ports of a fake actor. Nothing listens on any other.
 const (
 	httpPort = 80
 	echoPort = 7
 )
-
 
 // A fakeHost runs fake actors, which commit for real.
 type fakeHost struct {
@@ -83,19 +77,16 @@ type fakeHost struct {
 	leases sync.Map
 }
 
-
 func (h *fakeHost) Disk() (size, spare int64) { return 0, 0 }
 
-func (h *fakeHost) CPU() (f engine.Features)  { return f }
+func (h *fakeHost) CPU() (f engine.Features) { return f }
 
 func (h *fakeHost) Extend(lease string, deadline time.Duration) error {
 	h.deadlines.Store(lease, deadline)
 	return nil
 }
 
-
 func (h *fakeHost) Reprieve(id string, deadline time.Duration) error { return h.Extend(id, deadline) }
-
 
 func (h *fakeHost) Deadline(id string) (latest time.Duration) {
 	if lease, admitted := h.leases.Load(id); admitted {
@@ -108,24 +99,20 @@ func (h *fakeHost) Deadline(id string) (latest time.Duration) {
 	return latest
 }
 
-
 func (h *fakeHost) Note() string {
 	note, _ := h.note.Load().(string)
 	return note
 }
-
 
 func (h *fakeHost) SetNote(note string) error {
 	h.note.Store(note)
 	return nil
 }
 
-
 func (h *fakeHost) Admitted(id, lease string) bool {
 	admitted, _ := h.leases.Load(id)
 	return admitted == lease
 }
-
 
 func (h *fakeHost) Detach() error {
 	h.detaching.Lock()
@@ -133,12 +120,10 @@ func (h *fakeHost) Detach() error {
 	return nil
 }
 
-
 func (in *fakeInstance) Settle(context.Context) {
 	in.host.loading.Lock()
 	defer in.host.loading.Unlock()
 }
-
 
 func (h *fakeHost) Recover(context.Context) (found []worker.Instance, _ error) {
 	h.mu.Lock()
@@ -151,12 +136,10 @@ func (h *fakeHost) Recover(context.Context) (found []worker.Instance, _ error) {
 	return found, nil
 }
 
-
 func (h *fakeHost) all() []worker.Instance {
 	found, _ := h.Recover(context.Background())
 	return found
 }
-
 
 // fakeState is all that a fake actor remembers.
 type fakeState struct {
@@ -164,7 +147,6 @@ type fakeState struct {
 	SeedSize int
 	Sessions map[string]*fakeSession
 }
-
 
 type fakeInstance struct {
 	host *fakeHost
@@ -187,7 +169,6 @@ type fakeInstance struct {
 	mu    sync.Mutex // Held for all of the last cut.
 	state fakeState
 }
-
 
 func (h *fakeHost) Rebuild(ctx context.Context, plan life.Plan) (worker.Instance, error) {
 	head := plan.Head
@@ -253,21 +234,19 @@ func (h *fakeHost) Rebuild(ctx context.Context, plan life.Plan) (worker.Instance
 	return in, nil
 }
 
+func (in *fakeInstance) ID() string { return in.plan.Head.ID }
 
-func (in *fakeInstance) ID() string            { return in.plan.Head.ID }
+func (in *fakeInstance) Spec() spec.Actor { return in.plan.Head.Spec }
 
-func (in *fakeInstance) Spec() spec.Actor      { return in.plan.Head.Spec }
+func (in *fakeInstance) Logs() *outlog.Log { return in.logs }
 
-func (in *fakeInstance) Logs() *outlog.Log     { return in.logs }
-
-func (in *fakeInstance) Events() *outlog.Log   { return in.events }
+func (in *fakeInstance) Events() *outlog.Log { return in.events }
 
 func (in *fakeInstance) Done() <-chan struct{} { return in.ctx.Done() }
 
-func (in *fakeInstance) Err() error            { return context.Cause(in.ctx) }
+func (in *fakeInstance) Err() error { return context.Cause(in.ctx) }
 
-func (in *fakeInstance) Exited() <-chan int    { return in.exited }
-
+func (in *fakeInstance) Exited() <-chan int { return in.exited }
 
 func (in *fakeInstance) Status() actor.Status {
 	now := in.plan.From
@@ -283,13 +262,11 @@ func (in *fakeInstance) Status() actor.Status {
 	}
 }
 
-
 // A fakeCut is uploaded, and keeps its actor stopped until it is closed.
 type fakeCut struct {
 	*snapshot.Upload
 	close func(committed bool)
 }
-
 
 func (in *fakeInstance) cut(ctx context.Context, last bool) (*fakeCut, error) {
 	if in.host.unsavable.Load() {
@@ -322,7 +299,6 @@ func (in *fakeInstance) cut(ctx context.Context, last bool) (*fakeCut, error) {
 	return c, nil
 }
 
-
 func (in *fakeInstance) save(ctx context.Context, opts snapshot.CommitOptions) (uint64, error) {
 	c, err := in.cut(ctx, opts.ExitCode != nil)
 	if err != nil {
@@ -335,7 +311,6 @@ func (in *fakeInstance) save(ctx context.Context, opts snapshot.CommitOptions) (
 	return c.Generation, err
 }
 
-
 func (in *fakeInstance) Checkpoint(ctx context.Context, name string) (uint64, error) {
 	if wait := in.host.beforeCheckpoint.Swap(nil); wait != nil {
 		(*wait)()
@@ -343,13 +318,11 @@ func (in *fakeInstance) Checkpoint(ctx context.Context, name string) (uint64, er
 	return in.save(ctx, snapshot.CommitOptions{Name: name})
 }
 
-
-func (in *fakeInstance) Arrived() []sockets.End   { return nil }
+func (in *fakeInstance) Arrived() []sockets.End { return nil }
 
 func (in *fakeInstance) NetNS() (*os.File, error) { return nil, errors.ErrUnsupported }
 
-func (in *fakeInstance) Rehearsal() bool          { return false }
-
+func (in *fakeInstance) Rehearsal() bool { return false }
 
 func (in *fakeInstance) Round(ctx context.Context, _ bool, _ actor.Beside) error {
 	in.departing.Store(true)
@@ -361,7 +334,6 @@ func (in *fakeInstance) Round(ctx context.Context, _ bool, _ actor.Beside) error
 	return nil
 }
 
-
 // Carry holds its caller to the real one's rule.
 func (in *fakeInstance) Carry(*sockets.Carry) {
 	if !in.departing.Load() {
@@ -369,12 +341,10 @@ func (in *fakeInstance) Carry(*sockets.Carry) {
 	}
 }
 
-
 func (in *fakeInstance) Fence(context.Context) error {
 	in.host.leases.Delete(in.ID())
 	return nil
 }
-
 
 func (in *fakeInstance) Cut(ctx context.Context, quiet func(), _ actor.Beside) (kept heads.Kept, err error) {
 	quiet()
@@ -383,7 +353,6 @@ func (in *fakeInstance) Cut(ctx context.Context, quiet func(), _ actor.Beside) (
 	}
 	return in.last.Kept(), nil
 }
-
 
 func (in *fakeInstance) Commit(ctx context.Context, to heads.Owner, accepts bool) (heads.Head, error) {
 	head, err := in.writer.Commit(ctx, in.last.Upload, snapshot.CommitOptions{Handover: &to, Accepts: accepts})
@@ -396,12 +365,10 @@ func (in *fakeInstance) Commit(ctx context.Context, to heads.Owner, accepts bool
 	return head, err
 }
 
-
 func (in *fakeInstance) Exit(ctx context.Context, code int) error {
 	_, err := in.save(ctx, snapshot.CommitOptions{ExitCode: &code})
 	return err
 }
-
 
 func (in *fakeInstance) Thaw(_ context.Context, head heads.Head) error {
 	in.departing.Store(false)
@@ -416,12 +383,10 @@ func (in *fakeInstance) Thaw(_ context.Context, head heads.Head) error {
 	return in.Err()
 }
 
-
 func (in *fakeInstance) End(cause error) {
 	in.end(cause)
 	in.abandon()
 }
-
 
 func (in *fakeInstance) abandon() {
 	if in.last != nil {
@@ -429,7 +394,6 @@ func (in *fakeInstance) abandon() {
 		in.last = nil
 	}
 }
-
 
 func (in *fakeInstance) Open(ctx context.Context, head heads.Head) (err error) {
 	if err := in.host.read(ctx); err != nil || in.writer != nil { // It may have outlived a worker.
@@ -441,18 +405,13 @@ func (in *fakeInstance) Open(ctx context.Context, head heads.Head) (err error) {
 	return err
 }
 
-
 func (h *fakeHost) AddPack(string, string, []byte) error { return nil }
-
 
 func (h *fakeHost) Warm(context.Context, string) error { return nil }
 
-
 func (h *fakeHost) Follow([]string) {}
 
-
 func (h *fakeHost) read(ctx context.Context) error { return h.pass(ctx, &h.slow) }
-
 
 func (h *fakeHost) pass(ctx context.Context, gate *sync.RWMutex) error {
 	h.reading.Add(1)
@@ -466,10 +425,8 @@ func (h *fakeHost) pass(ctx context.Context, gate *sync.RWMutex) error {
 	return nil
 }
 
-
 // A portServer serves an actor's ports on loopback until ctx ends.
 type portServer struct{ addresses map[int]string }
-
 
 func newServer(ctx context.Context, h http.Handler) *portServer {
 	s := &portServer{map[int]string{}}
@@ -498,17 +455,14 @@ func newServer(ctx context.Context, h http.Handler) *portServer {
 	return s
 }
 
-
-func (in *fakeInstance) Now() actor.Moment                 { return 0 }
+func (in *fakeInstance) Now() actor.Moment { return 0 }
 
 func (in *fakeInstance) Activity() (actor.Activity, error) { return actor.Activity{}, nil }
-
 
 func (in *fakeInstance) Save(ctx context.Context, _ actor.Moment) error {
 	_, err := in.Checkpoint(ctx, "")
 	return err
 }
-
 
 func (in *fakeInstance) Dial(_ context.Context, port int) (net.Conn, error) {
 	if address := in.server.addresses[port]; address != "" {
@@ -516,7 +470,6 @@ func (in *fakeInstance) Dial(_ context.Context, port int) (net.Conn, error) {
 	}
 	return nil, syscall.ECONNREFUSED
 }
-
 
 func (in *fakeInstance) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch r.URL.Path {
@@ -559,7 +512,6 @@ func (in *fakeInstance) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-
 // A fakeSession is cat, with a pipe of 4 KiB, which exits with 7.
 type fakeSession struct {
 	in     *fakeInstance
@@ -572,9 +524,7 @@ type fakeSession struct {
 	changes atomic.Int32
 }
 
-
 func (in *fakeInstance) Commands() *command.Set { return in.commands }
-
 
 func (in *fakeInstance) spawn(_ context.Context, cmd command.Spec) (command.Process, error) {
 	if cmd.Args[0] != "cat" {
@@ -583,7 +533,6 @@ func (in *fakeInstance) spawn(_ context.Context, cmd command.Spec) (command.Proc
 	s := &fakeSession{in: in, Name: cmd.ID, Closed: !cmd.Stdin, Code: 7}
 	return s, s.when(in.ctx, func() bool { in.state.Sessions[cmd.ID] = s; return true })
 }
-
 
 // when calls try, between cuts, until it succeeds.
 func (s *fakeSession) when(ctx context.Context, try func() bool) error {
@@ -598,7 +547,6 @@ func (s *fakeSession) when(ctx context.Context, try func() bool) error {
 	}
 }
 
-
 // change fails twice if the session's name begins with "frozen".
 func (s *fakeSession) change(f func()) error {
 	if strings.HasPrefix(s.Name, "frozen") && s.changes.Add(1) <= 2 {
@@ -607,33 +555,28 @@ func (s *fakeSession) change(f func()) error {
 	return s.when(s.in.ctx, func() bool { f(); return true })
 }
 
-
-func (s *fakeSession) ID() string          { return s.Name }
+func (s *fakeSession) ID() string { return s.Name }
 
 func (s *fakeSession) Pid() pidns.ActorPID { return 2 }
 
-func (s *fakeSession) TTY() bool           { return false }
+func (s *fakeSession) TTY() bool { return false }
 
-func (s *fakeSession) CloseInput() error   { return s.change(func() { s.Closed = true }) }
+func (s *fakeSession) CloseInput() error { return s.change(func() { s.Closed = true }) }
 
-func (s *fakeSession) Forget() error       { return s.change(func() { delete(s.in.state.Sessions, s.Name) }) }
-
+func (s *fakeSession) Forget() error { return s.change(func() { delete(s.in.state.Sessions, s.Name) }) }
 
 func (s *fakeSession) Resize(rows, cols uint16) error {
 	return s.change(func() { s.Note += fmt.Sprintf("%dx%d ", rows, cols) })
 }
 
-
 func (s *fakeSession) SignalGroup(sig syscall.Signal, _ func(bool) error) error {
 	return s.change(func() { s.Closed, s.Code = true, 128+int(sig) })
 }
-
 
 func (s *fakeSession) Wait(ctx context.Context) (code int, err error) {
 	err = s.when(ctx, func() bool { code = s.Code; return s.Closed })
 	return code, err
 }
-
 
 func (s *fakeSession) WriteInputNoting(ctx context.Context, p []byte, wrote func(int)) (n int, err error) {
 	err = s.when(ctx, func() bool {
@@ -646,9 +589,7 @@ func (s *fakeSession) WriteInputNoting(ctx context.Context, p []byte, wrote func
 	return n, err
 }
 
-
 func (s *fakeSession) Through(engine.Conduit) {}
-
 
 func (s *fakeSession) ReadOutput(ctx context.Context, p []byte, deliver func(int, bool) error) error {
 	result := io.EOF

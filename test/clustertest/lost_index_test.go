@@ -1,26 +1,23 @@
 package clustertest
 
 import (
-"context"
-"errors"
-"os"
-"path/filepath"
-"slices"
-"strings"
-"testing"
-"time"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
 
-"connectrpc.com/connect"
+	"connectrpc.com/connect"
 
-"github.com/stet-run/stet/internal/control/index"
-"github.com/stet-run/stet/internal/control/lease"
-"github.com/stet-run/stet/internal/node/fence"
-"github.com/stet-run/stet/internal/snapshot"
-v1 "github.com/stet-run/stet/api/stet/v1"
-
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/control/index"
+	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/node/fence"
+	"github.com/stet-run/stet/internal/snapshot"
 )
-
-
 
 func TestANewIndexShowsURLsWithoutItsGateway(t *testing.T) {
 	t.Parallel()
@@ -45,7 +42,6 @@ func TestANewIndexShowsURLsWithoutItsGateway(t *testing.T) {
 	equal(t, len(c.inspect("a").Urls), 0)
 }
 
-
 func TestARepeatedRunOrForkFindsItsActorAfterTheIndexIsLost(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 1)
@@ -65,7 +61,6 @@ func TestARepeatedRunOrForkFindsItsActorAfterTheIndexIsLost(t *testing.T) {
 	refused(t, errOf(run("another")), connect.CodeAlreadyExists, "exists")
 }
 
-
 // Only that head can tell whether the name is taken.
 func TestARunWaitsForAnUnreadHead(t *testing.T) {
 	t.Parallel()
@@ -84,7 +79,6 @@ func TestARunWaitsForAnUnreadHead(t *testing.T) {
 	refused(t, taken(), connect.CodeAlreadyExists, "exists")
 	check(t, free())
 }
-
 
 // If both are back before the leader has missed them, both learn that they are outdated, and no quorum is left to take them in.
 func TestTwoControllersFromBackupsCostNoActorAnything(t *testing.T) {

@@ -1,19 +1,15 @@
 package clustertest
 
 import (
-"testing"
+	"testing"
 
-"connectrpc.com/connect"
+	"connectrpc.com/connect"
 
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-v1 "github.com/stet-run/stet/api/stet/v1"
-
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // backUp returns a function that puts an actor's objects back as they are now, and tells nobody.
 func (c *cluster) backUp(id string) (putBack func()) {
@@ -31,7 +27,6 @@ func (c *cluster) backUp(id string) (putBack func()) {
 		head()
 	}
 }
-
 
 // expectPast fails unless an actor tells of its loss, and commits under numbers that it has not had.
 func (c *cluster) expectPast(lost heads.Head, survivor uint64) {
@@ -51,7 +46,6 @@ func (c *cluster) expectPast(lost heads.Head, survivor uint64) {
 		c.t.Errorf("epoch %d and generation %d follow %d and %d, and the loss is %v", a.Epoch, next, lost.Epoch, lost.Generation, a.LastLoss)
 	}
 }
-
 
 func TestAnActorAtRestOutlivesABackupOfTheStore(t *testing.T) {
 	t.Parallel()
@@ -86,7 +80,6 @@ func TestAnActorAtRestOutlivesABackupOfTheStore(t *testing.T) {
 	}
 }
 
-
 // The backup has its epoch, so only the generations tell.
 func TestAnActorThatRanThroughABackupOfTheStoreUsesNoGenerationTwice(t *testing.T) {
 	t.Parallel()
@@ -119,7 +112,6 @@ func TestAnActorThatRanThroughABackupOfTheStoreUsesNoGenerationTwice(t *testing.
 		})
 	}
 }
-
 
 func TestAnActorWhoseExitABackupOfTheStoreLacksGoesOn(t *testing.T) {
 	t.Parallel()

@@ -1,21 +1,18 @@
 package clustertest
 
 import (
-"strings"
-"sync"
-"sync/atomic"
-"testing"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
 
-"connectrpc.com/connect"
+	"connectrpc.com/connect"
 
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-v1 "github.com/stet-run/stet/api/stet/v1"
-
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
-
-
 
 // The store stops between the last upload and its swap, and is recovered without that upload.
 func TestAnActorOutlivesTheLossOfItsLastCommit(t *testing.T) {
@@ -55,7 +52,6 @@ func TestAnActorOutlivesTheLossOfItsLastCommit(t *testing.T) {
 	}
 }
 
-
 func TestASuspendedActorIsNotSaidToBeSavedInWhatARecoveryHasLost(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 1)
@@ -71,7 +67,6 @@ func TestASuspendedActorIsNotSaidToBeSavedInWhatARecoveryHasLost(t *testing.T) {
 	refused(t, errOf(c.Fork(c.ctx, "a", "b", 0)), connect.CodeFailedPrecondition, "has lost part of a")
 	refused(t, errOf(c.Suspend(c.ctx, "a")), connect.CodeFailedPrecondition, "has lost part of a")
 }
-
 
 func TestDamageIsRefusedWithACode(t *testing.T) {
 	t.Parallel()
@@ -100,7 +95,6 @@ func TestDamageIsRefusedWithACode(t *testing.T) {
 		})
 	}
 }
-
 
 func TestAHeadThatIsTooDamagedForANewIndexIsReported(t *testing.T) {
 	t.Parallel()

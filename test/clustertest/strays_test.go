@@ -1,23 +1,19 @@
 package clustertest
 
 import (
-"context"
-"os"
-"path/filepath"
-"strings"
-"testing"
-"time"
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
 
-"connectrpc.com/connect"
+	"connectrpc.com/connect"
 
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-"github.com/stet-run/stet/internal/snapshot/recovery"
-
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
-
-
 
 // However late the store hears of the index's writes, each actor that has a head is listed after a restore.
 func TestABackupOfEtcdThatIsJustBehindHidesNoActor(t *testing.T) {
@@ -60,7 +56,6 @@ func TestABackupOfEtcdThatIsJustBehindHidesNoActor(t *testing.T) {
 	}
 }
 
-
 // It has stored nothing, so only its head tells of it. The leader changes before it has seen the recovery.
 func TestAHeadThatARecoveryBringsBackIsListed(t *testing.T) {
 	t.Parallel()
@@ -80,7 +75,6 @@ func TestAHeadThatARecoveryBringsBackIsListed(t *testing.T) {
 	c.eventually("it is listed", func() bool { return strings.Contains(names(c, c.Client), "a ") })
 	check(t, c.Remove(c.ctx, "a"))
 }
-
 
 // Until the store has heard of a write, a backup of etcd that lacks it passes for new.
 func TestNoCallSucceedsThatABackupOfEtcdCouldUndo(t *testing.T) {

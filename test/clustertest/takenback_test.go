@@ -1,24 +1,21 @@
 package clustertest
 
 import (
-"errors"
-"slices"
-"strings"
-"sync/atomic"
-"testing"
-"time"
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
 
-"connectrpc.com/connect"
+	"connectrpc.com/connect"
 
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-"github.com/stet-run/stet/internal/snapshot/heads"
-v1 "github.com/stet-run/stet/api/stet/v1"
-
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // keep returns a function that puts an object back as it is now, as a recovery from an older disk does.
 func (c *cluster) keep(key string) (takeBack func()) {
@@ -30,7 +27,6 @@ func (c *cluster) keep(key string) (takeBack func()) {
 	return func() { must(c.store.Put(c.ctx, key, data, blob.Condition{}))(c.t) }
 }
 
-
 // recoverHead does to a head what a recovery does that has heard nothing from the controllers.
 func (c *cluster) recoverHead(id string) {
 	repo := snapshot.NewRepo(c.store)
@@ -38,16 +34,13 @@ func (c *cluster) recoverHead(id string) {
 	must(repo.Recovery.Skip(c.ctx, id))(c.t)
 }
 
-
 func (c *cluster) announceRecovery() {
 	check(c.t, snapshot.NewRepo(c.store).Recovery.Announce(c.ctx, "recovery"))
 }
 
-
 func (c *cluster) storedHead(id string) heads.Head {
 	return must(snapshot.NewRepo(c.store).Heads.Get(c.ctx, id))(c.t)
 }
-
 
 func TestAnUpdateOutlivesARecoveryThatLosesIt(t *testing.T) {
 	t.Parallel()
@@ -77,7 +70,6 @@ func TestAnUpdateOutlivesARecoveryThatLosesIt(t *testing.T) {
 	}
 }
 
-
 func TestAnActorWhoseExitARecoveryLosesGoesOn(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 1)
@@ -95,7 +87,6 @@ func TestAnActorWhoseExitARecoveryLosesGoesOn(t *testing.T) {
 	c.eventually("it runs again", func() bool { return c.inspect("a").State == "running" })
 }
 
-
 // Otherwise it would run once the controllers had lost their disks.
 func TestASuspensionThatARecoveryLosesIsStoredAgain(t *testing.T) {
 	t.Parallel()
@@ -110,7 +101,6 @@ func TestASuspensionThatARecoveryLosesIsStoredAgain(t *testing.T) {
 	c.announceRecovery()
 	c.eventually("the head rests", func() bool { return c.storedHead(id).State == heads.Suspended })
 }
-
 
 func TestAnActorRunsAfterASecondRecoveryFromOneBackup(t *testing.T) {
 	t.Parallel()
@@ -130,7 +120,6 @@ func TestAnActorRunsAfterASecondRecoveryFromOneBackup(t *testing.T) {
 	})
 	equal(t, must(c.Resume(c.ctx, "a"))(t).State, "running")
 }
-
 
 func TestTheLeaderForgetsTheTokensAndQuotasThatARecoveryLoses(t *testing.T) {
 	t.Parallel()
@@ -156,7 +145,6 @@ func TestTheLeaderForgetsTheTokensAndQuotasThatARecoveryLoses(t *testing.T) {
 	c.eventually("the quota is gone", func() bool { return len(must(c.Quotas(c.ctx))(t)) == 0 })
 }
 
-
 func TestARemovalWhoseTombstoneARecoveryLosesEnds(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 1)
@@ -180,7 +168,6 @@ func TestARemovalWhoseTombstoneARecoveryLosesEnds(t *testing.T) {
 	c.store.SetFault(nil)
 	check(t, removal())
 }
-
 
 // Of two heads with one name, a rebuild of the index would give it to whichever it read first.
 func TestAnActorThatComesBackUnderAnotherNameKeepsThat(t *testing.T) {

@@ -1,33 +1,28 @@
 package main
 
 import (
-"context"
-"errors"
-"log/slog"
-"math/rand/v2"
-"net"
-"os"
-"runtime"
-"sync"
-"sync/atomic"
-"time"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/engine/sockets"
-"github.com/stet-run/stet/internal/node/actor"
-"github.com/stet-run/stet/internal/node/command"
-"github.com/stet-run/stet/internal/node/life"
-"github.com/stet-run/stet/internal/node/sched"
-"github.com/stet-run/stet/internal/node/worker"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/outlog"
-
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/engine/sockets"
+	"github.com/stet-run/stet/internal/node/actor"
+	"github.com/stet-run/stet/internal/node/command"
+	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/node/sched"
+	"github.com/stet-run/stet/internal/node/worker"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
-
-
 
 // A hollow is an instance with no process. Its worker's scheduler has it commit, compact and collect as a real one does.
 type hollow struct {
@@ -45,7 +40,6 @@ type hollow struct {
 	saved time.Time
 	last  *snapshot.Upload
 }
-
 
 func (h hollowHost) Rebuild(ctx context.Context, plan life.Plan) (worker.Instance, error) {
 	from, err := h.repo.Packs.Open(ctx, plan.From.Manifest)
@@ -66,55 +60,51 @@ func (h hollowHost) Rebuild(ctx context.Context, plan life.Plan) (worker.Instanc
 	return in, nil
 }
 
-
 var errHollow = errors.New("an emulated actor has no process")
 
+func (in *hollow) ID() string { return in.plan.Head.ID }
 
-func (in *hollow) ID() string                                      { return in.plan.Head.ID }
+func (in *hollow) Spec() spec.Actor { return in.plan.Head.Spec }
 
-func (in *hollow) Spec() spec.Actor                                { return in.plan.Head.Spec }
+func (in *hollow) Done() <-chan struct{} { return in.ctx.Done() }
 
-func (in *hollow) Done() <-chan struct{}                           { return in.ctx.Done() }
+func (in *hollow) Err() error { return context.Cause(in.ctx) }
 
-func (in *hollow) Err() error                                      { return context.Cause(in.ctx) }
+func (in *hollow) End(cause error) { in.end(cause) }
 
-func (in *hollow) End(cause error)                                 { in.end(cause) }
+func (in *hollow) Exited() <-chan int { return nil }
 
-func (in *hollow) Exited() <-chan int                              { return nil }
+func (in *hollow) Logs() *outlog.Log { return in.host.blank }
 
-func (in *hollow) Logs() *outlog.Log                               { return in.host.blank }
+func (in *hollow) Events() *outlog.Log { return in.host.blank }
 
-func (in *hollow) Events() *outlog.Log                             { return in.host.blank }
+func (in *hollow) Dial(context.Context, int) (net.Conn, error) { return nil, errHollow }
 
-func (in *hollow) Dial(context.Context, int) (net.Conn, error)     { return nil, errHollow }
+func (in *hollow) Now() actor.Moment { return 0 }
 
-func (in *hollow) Now() actor.Moment                               { return 0 }
+func (in *hollow) Save(context.Context, actor.Moment) error { return errHollow }
 
-func (in *hollow) Save(context.Context, actor.Moment) error        { return errHollow }
+func (in *hollow) Settle(context.Context) {}
 
-func (in *hollow) Settle(context.Context)                          {}
+func (in *hollow) Activity() (actor.Activity, error) { return actor.Activity{}, nil }
 
-func (in *hollow) Activity() (actor.Activity, error)               { return actor.Activity{}, nil }
+func (in *hollow) Carry(*sockets.Carry) {}
 
-func (in *hollow) Carry(*sockets.Carry)                            {}
+func (in *hollow) Arrived() []sockets.End { return nil }
 
-func (in *hollow) Arrived() []sockets.End                          { return nil }
+func (in *hollow) NetNS() (*os.File, error) { return nil, errors.ErrUnsupported }
 
-func (in *hollow) NetNS() (*os.File, error)                        { return nil, errors.ErrUnsupported }
-
-func (in *hollow) Rehearsal() bool                                 { return false }
+func (in *hollow) Rehearsal() bool { return false }
 
 func (in *hollow) Round(context.Context, bool, actor.Beside) error { return nil }
 
-func (in *hollow) Fence(context.Context) error                     { return nil }
+func (in *hollow) Fence(context.Context) error { return nil }
 
-func (in *hollow) Exit(context.Context, int) error                 { return errHollow }
-
+func (in *hollow) Exit(context.Context, int) error { return errHollow }
 
 func (in *hollow) Commands() *command.Set {
 	return command.NewSet(in.ctx, command.Config{Spawn: func(context.Context, command.Spec) (command.Process, error) { return nil, errHollow }})
 }
-
 
 func (in *hollow) Status() actor.Status {
 	s := actor.Status{Epoch: in.plan.Epoch, Generation: in.plan.From.Generation, RestoredFrom: in.plan.From.Generation, Memory: 1 << 20}
@@ -124,7 +114,6 @@ func (in *hollow) Status() actor.Status {
 	return s
 }
 
-
 // acknowledged returns the least generation that its head may have. Only an actor without an interval may have none.
 func (in *hollow) acknowledged() uint64 {
 	if in.Spec().Interval == spec.Never {
@@ -132,7 +121,6 @@ func (in *hollow) acknowledged() uint64 {
 	}
 	return max(in.Status().Generation, 1)
 }
-
 
 func (in *hollow) Open(ctx context.Context, head heads.Head) error {
 	writer, _, err := in.host.repo.NewWriter(ctx, head)
@@ -143,7 +131,6 @@ func (in *hollow) Open(ctx context.Context, head heads.Head) error {
 	return err
 }
 
-
 func (in *hollow) Thaw(context.Context, heads.Head) error {
 	if in.hold(false); in.plan.Why == life.Recovery && in.plan.From.Generation > 0 && paceOf(in.ID()) == typical {
 		in.host.tally.sample(timeLost, time.Since(in.plan.From.CutAt))
@@ -151,14 +138,12 @@ func (in *hollow) Thaw(context.Context, heads.Head) error {
 	return nil
 }
 
-
 // hold stops or resumes the actor's routine checkpoints.
 func (in *hollow) hold(held bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.held = held
 }
-
 
 func (in *hollow) grant(job sched.Job) {
 	if job.Kind == sched.Compact {
@@ -168,13 +153,11 @@ func (in *hollow) grant(job sched.Job) {
 	}
 }
 
-
 func (in *hollow) compact() {
 	stored, err := in.writer.Load().Compact(sched.InBackground(in.ctx))
 	in.host.tally.count(stored, err)
 	in.client().Finish(sched.Compact, stored)
 }
-
 
 func (in *hollow) saveGranted(limit uint64) {
 	in.mu.Lock()
@@ -205,9 +188,7 @@ func (in *hollow) saveGranted(limit uint64) {
 	}
 }
 
-
 var runQueue = make(chan struct{}, 2)
-
 
 // awaitProcessor lets cuts begin only as fast as the process gets round to them. A real worker's scheduler keeps processors
 // free for its heartbeats, but those of the many workers in one emulator do not know of each other.
@@ -216,7 +197,6 @@ func awaitProcessor() {
 	runtime.Gosched()
 	<-runQueue
 }
-
 
 func (in *hollow) saveLocked(ctx context.Context, name string) (stats snapshot.Stats, err error) {
 	writer, cut, began := in.writer.Load(), in.memory.cut(), time.Now()
@@ -238,7 +218,6 @@ func (in *hollow) saveLocked(ctx context.Context, name string) (stats snapshot.S
 	return stats, nil
 }
 
-
 func (in *hollow) Checkpoint(ctx context.Context, name string) (uint64, error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -250,7 +229,6 @@ func (in *hollow) Checkpoint(ctx context.Context, name string) (uint64, error) {
 	return in.Status().Generation, err
 }
 
-
 func (in *hollow) Cut(ctx context.Context, _ func(), _ actor.Beside) (kept heads.Kept, err error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -261,7 +239,6 @@ func (in *hollow) Cut(ctx context.Context, _ func(), _ actor.Beside) (kept heads
 	}
 	return in.last.Kept(), nil
 }
-
 
 func (in *hollow) Commit(ctx context.Context, to heads.Owner, accepts bool) (heads.Head, error) {
 	in.mu.Lock()

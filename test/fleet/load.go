@@ -1,33 +1,30 @@
 package main
 
 import (
-"bytes"
-"context"
-"crypto/rand"
-"errors"
-"fmt"
-"slices"
-"sync"
-"sync/atomic"
-"time"
-mathrand "math/rand/v2"
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
-"github.com/spf13/pflag"
-"golang.org/x/sync/errgroup"
+	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
 
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/base/pki"
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/cli/config"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/cli/config"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 var (
 	packKiB = pflag.Int("pack", 64, "load: `KiB` that each commit changes")
@@ -35,10 +32,8 @@ var (
 	rate    = pflag.Float64("rate", 0, "load: commits a second; 0 for as many as the store takes")
 )
 
-
 // clientsPerWorker is how many of the load's writers share connections to the store.
 const clientsPerWorker = 75
-
 
 // A loader is the writers of one run of the load, and what they have measured.
 type loader struct {
@@ -50,7 +45,6 @@ type loader struct {
 	took   []time.Duration
 	failed int
 }
-
 
 // load has writers commit and collect as actors' do, prints their rate and latency, and reads back
 // each one's last generation. It removes them at the end. Dir is the cluster's STET_DIR.
@@ -105,7 +99,6 @@ func load(ctx context.Context, dir string, clients int, period time.Duration, cp
 	return nil
 }
 
-
 // loadOwn runs the load on three store nodes of its own, in the new directory dir.
 func loadOwn(ctx context.Context, stet, dir string) error {
 	r, err := newRig(stet, dir)
@@ -123,7 +116,6 @@ func loadOwn(ctx context.Context, stet, dir string) error {
 		return seconds
 	})
 }
-
 
 func (l *loader) write(ctx context.Context, repo *snapshot.Repo, clients float64) error {
 	warm := sync.OnceFunc(l.warming.Done)
@@ -175,7 +167,6 @@ func (l *loader) write(ctx context.Context, repo *snapshot.Repo, clients float64
 	return errors.Join(readBack(ctx, repo, head, memory), repo.Heads.Remove(ctx, head.ID), repo.GC.Sweep(ctx, head.ID))
 }
 
-
 func (l *loader) note(due time.Time, err error) {
 	if from := l.from.Load(); from == 0 || due.UnixNano() < from || time.Now().UnixNano() > l.until.Load() {
 		return
@@ -188,7 +179,6 @@ func (l *loader) note(due time.Time, err error) {
 		l.took = append(l.took, time.Since(due))
 	}
 }
-
 
 // readBack fails unless the store's head has the acknowledged generation, and that holds want.
 func readBack(ctx context.Context, repo *snapshot.Repo, acknowledged heads.Head, want []byte) error {

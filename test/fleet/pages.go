@@ -1,28 +1,24 @@
 package main
 
 import (
-"bytes"
-"context"
-"encoding/binary"
-"errors"
-"fmt"
-"math/rand/v2"
-"slices"
-"time"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
 
-"github.com/spf13/pflag"
-"github.com/zeebo/xxh3"
+	"github.com/spf13/pflag"
+	"github.com/zeebo/xxh3"
 
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/packstore"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
 
-
-
 var shrink = pflag.Int("shrink", 500, "emulate, scale: by how much actors' changes and workers' bandwidth are scaled down")
-
 
 // A pace is how an emulated actor changes its memory.
 type pace struct {
@@ -33,14 +29,12 @@ type pace struct {
 	size, ratio int
 }
 
-
 // An idle actor changes a page a minute, whatever the scale.
 var (
 	idle    = &pace{"idle", 0, 8, 4}
 	typical = &pace{"typical", 5 << 20, 32, 4}
 	hot     = &pace{"hot", 300 << 20, 256, 2}
 )
-
 
 // paceOf makes 60% of all actors idle, 36% typical and 4% hot, by chance, and so unevenly over the workers.
 func paceOf(id string) *pace {
@@ -53,9 +47,7 @@ func paceOf(id string) *pace {
 	return hot
 }
 
-
 const memorySpace = "mem/1"
-
 
 // Pages are an emulated actor's memory. Each page's content follows from its version, and the versions are the actor's state.
 type pages struct {
@@ -68,7 +60,6 @@ type pages struct {
 	ran   time.Time
 }
 
-
 // newPages returns the memory that a generation's state describes, or without a state that of a new actor.
 func newPages(id string, state []byte) *pages {
 	m := &pages{pace: paceOf(id), versions: slices.Clone(state), owed: rand.Float64(), ran: time.Now()}
@@ -79,7 +70,6 @@ func newPages(id string, state []byte) *pages {
 	m.seed = binary.LittleEndian.Uint64(m.versions)
 	return m
 }
-
 
 // run writes the pages that the time since the last call is worth.
 func (m *pages) run() {
@@ -93,11 +83,9 @@ func (m *pages) run() {
 	}
 }
 
-
 func (m *pages) cut() snapshot.Cut {
 	return snapshot.Cut{At: m.ran, State: m.versions, Changes: []page.Change{{Space: memorySpace, Written: m.dirty, Data: m}}}
 }
-
 
 // ReadAt reads whole pages.
 func (m *pages) ReadAt(p []byte, off int64) (int, error) {
@@ -111,7 +99,6 @@ func (m *pages) ReadAt(p []byte, off int64) (int, error) {
 	}
 	return len(p), nil
 }
-
 
 // checkHead fails unless an actor's head has an acknowledged generation or a later one, whose pages are as its state says.
 func checkHead(ctx context.Context, repo *snapshot.Repo, id string, acknowledged uint64) error {
@@ -134,7 +121,6 @@ func checkHead(ctx context.Context, repo *snapshot.Repo, id string, acknowledged
 	_, _ = m.ReadAt(want, 0)
 	return holds(ctx, saved, want)
 }
-
 
 // holds fails unless a generation's memory is want.
 func holds(ctx context.Context, saved *packstore.Generation, want []byte) error {

@@ -2,6 +2,7 @@ package manual
 
 import (
 	"os/exec"
+	"path"
 	"regexp"
 	"slices"
 	"strings"

@@ -1,25 +1,18 @@
 package sim
 
 import (
-"errors"
-"time"
+	"errors"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/control/placement"
-"github.com/stet-run/stet/internal/node/life"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 var orderKinds = map[placement.Kind]life.OrderKind{
 	placement.Start: life.Start, placement.Prepare: life.Prepare, placement.Drop: life.Drop,
 	placement.Stop: life.Stop, placement.ForceStop: life.ForceStop, placement.Evict: life.Evict, placement.Kill: life.Kill,
 }
-
 
 // command turns one of the leader's into an order, as the controller and the worker do between them.
 func (r *run) command(c placement.Command, reply func(placement.Result)) {
@@ -45,10 +38,8 @@ func (r *run) command(c placement.Command, reply func(placement.Result)) {
 	})
 }
 
-
 // callTimeout is how long the leader or a worker waits for a worker.
 func (s *Sim) callTimeout() time.Duration { return 6*time.Second + s.WarmTime + s.FetchTime }
-
 
 func (r *run) submit(o *life.Order, reply func(life.Reply)) {
 	r.callers[o] = reply
@@ -62,7 +53,6 @@ func (r *run) submit(o *life.Order, reply func(life.Reply)) {
 	})
 	r.carryOut()
 }
-
 
 // carryOut does what the worker's state machine asks for.
 func (r *run) carryOut() {

@@ -1,18 +1,12 @@
 package sim
 
 import (
-"time"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/control/placement"
-"github.com/stet-run/stet/internal/node/life"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/format"
-
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/snapshot/format"
 )
-
-
 
 // An instance is an actor's processes on a machine.
 type instance struct {
@@ -33,7 +27,6 @@ type instance struct {
 	fetching bool
 }
 
-
 // A lastCut is a generation that a handover has uploaded.
 type lastCut struct {
 	// lost says that a recovery of the store has lost its upload.
@@ -46,21 +39,17 @@ type lastCut struct {
 	accepts bool
 }
 
-
 func (in *instance) live() bool {
 	return in.thawed && in.cut == nil && in.worker.clock() < in.deadline()
 }
 
-
 func (in *instance) deadline() time.Duration { return max(in.worker.fence[in.lease], in.reprieve) }
-
 
 // starved reports whether its worker would call it so.
 func (in *instance) starved() bool {
 	w := in.worker
 	return in.fetching && w.storeAway() && w.sim.now-w.storeSeen > 10*time.Second
 }
-
 
 // commit returns the change of a head that commits a generation.
 func (in *instance) commit(manifest format.Ref) func(*head) bool {
@@ -73,7 +62,6 @@ func (in *instance) commit(manifest format.Ref) func(*head) bool {
 	}
 }
 
-
 // release ends the stop of a handover.
 func (in *instance) release() {
 	if in.cut != nil && in.lease != "" {
@@ -81,7 +69,6 @@ func (in *instance) release() {
 	}
 	in.cut = nil
 }
-
 
 func (in *instance) thaw(lease string) {
 	w, s := in.worker, in.worker.sim
@@ -112,7 +99,6 @@ func (in *instance) thaw(lease string) {
 	}
 	s.ran[epoch], s.LastThaw = true, s.now
 }
-
 
 // checkThaw is called when an instance may have begun to run.
 func (s *Sim) checkThaw(in *instance) {

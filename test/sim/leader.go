@@ -1,24 +1,18 @@
 package sim
 
 import (
-"cmp"
-"maps"
-"slices"
-"strings"
-"time"
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/control/lease"
-"github.com/stet-run/stet/internal/control/placement"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // An index is the model of etcd's content.
 type index struct {
@@ -30,13 +24,11 @@ type index struct {
 	complete bool
 }
 
-
 func set[V any](m map[string]V, key string, v V, remove bool) {
 	if m[key] = v; remove {
 		delete(m, key)
 	}
 }
-
 
 func (x *index) apply(w placement.Write) {
 	switch {
@@ -51,14 +43,12 @@ func (x *index) apply(w placement.Write) {
 	}
 }
 
-
 func values[V any](m map[string]V) (list []V) {
 	for _, key := range slices.Sorted(maps.Keys(m)) {
 		list = append(list, m[key])
 	}
 	return list
 }
-
 
 type leader struct {
 	process
@@ -71,13 +61,11 @@ type leader struct {
 	committing bool
 }
 
-
 // LoseIndex ends the leader and erases etcd.
 func (s *Sim) LoseIndex() {
 	s.KillLeader()
 	s.index = index{actors: map[string]placement.Record{}, nodes: map[string]placement.NodeRecord{}, leases: map[string]lease.Owner{}}
 }
-
 
 // KillLeader leaves the cluster without a leader until Elect.
 func (s *Sim) KillLeader() {
@@ -85,7 +73,6 @@ func (s *Sim) KillLeader() {
 		s.leader.dead, s.leader = true, nil
 	}
 }
-
 
 // Elect makes a new leader. The last one, if there is one, is paused for a time and then goes on unawares.
 func (s *Sim) Elect(pause time.Duration) {
@@ -109,7 +96,6 @@ func (s *Sim) Elect(pause time.Duration) {
 	l.step()
 }
 
-
 // Do calls f with the leader's scheduler, if there is a leader.
 func (s *Sim) Do(f func(*placement.Scheduler)) {
 	if l := s.leader; l != nil {
@@ -117,7 +103,6 @@ func (s *Sim) Do(f func(*placement.Scheduler)) {
 		l.step()
 	}
 }
-
 
 // Create makes an actor whose ID is its name, on node if that is not empty.
 func (s *Sim) Create(name, node string) {
@@ -131,7 +116,6 @@ func (s *Sim) Create(name, node string) {
 		})
 	})
 }
-
 
 func (l *leader) step() {
 	s := l.sim
@@ -156,7 +140,6 @@ func (l *leader) step() {
 	s.wake(&l.process, l.sched.Next()-s.now, l.step)
 }
 
-
 // noteDrained marks the workers that a drain would now report as empty.
 func (l *leader) noteDrained() {
 	if s := l.sim; s.leader == l && l.sched.Warm() {
@@ -167,7 +150,6 @@ func (l *leader) noteDrained() {
 		}
 	}
 }
-
 
 // Cordon starts or ends the drain of a worker. From the end of a drain until that of its cordon, no actor may start there.
 func (s *Sim) Cordon(w *Worker, on bool) {
@@ -180,7 +162,6 @@ func (s *Sim) Cordon(w *Worker, on bool) {
 		}
 	})
 }
-
 
 func (l *leader) commit() {
 	s, writes, pending := l.sim, l.writes, l.pending
@@ -208,7 +189,6 @@ func (l *leader) commit() {
 	})
 }
 
-
 func (l *leader) check(c lease.Check, then func()) {
 	l.store.update(c.Owner.Node, c.Apply, func(r lease.Record, _ bool, err error) {
 		if err == nil {
@@ -219,13 +199,11 @@ func (l *leader) check(c lease.Check, then func()) {
 	})
 }
 
-
 type renewed struct {
 	closed, keeps bool
 	version       uint64
 	cordon        uint64
 }
-
 
 func (l *leader) renew(r placement.Renewal, reply func(renewed)) {
 	if state, version := l.sched.Renew(l.sim.now, r); state == lease.Unlisted {
@@ -236,7 +214,6 @@ func (l *leader) renew(r placement.Renewal, reply func(renewed)) {
 	}
 	l.step()
 }
-
 
 func (l *leader) command(c placement.Command) {
 	s := l.sim
@@ -352,7 +329,6 @@ func (l *leader) command(c placement.Command) {
 			})
 	}
 }
-
 
 func prefixed(prefix, s string) string {
 	if s == "" {

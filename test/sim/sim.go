@@ -8,24 +8,18 @@
 package sim
 
 import (
-"fmt"
-"io"
-"math/rand/v2"
-"time"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/control/lease"
-"github.com/stet-run/stet/internal/control/placement"
-"github.com/stet-run/stet/internal/node/life"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // A Sim is one cluster. Its exported fields may be changed between calls of Run.
 type Sim struct {
@@ -90,7 +84,6 @@ type Sim struct {
 	removed map[string]*leader
 }
 
-
 // A head is the model of an actor's head. Version stands for its tag.
 type head struct {
 	placement.Head
@@ -103,7 +96,6 @@ type head struct {
 	stopNote     *heads.StopNote
 	stopNoteEnds time.Duration
 }
-
 
 // New returns a cluster with a leader and no workers.
 func New(seed uint64) *Sim {
@@ -118,7 +110,6 @@ func New(seed uint64) *Sim {
 	return s
 }
 
-
 // Run lets time pass.
 func (s *Sim) Run(d time.Duration) {
 	end := s.now + d
@@ -130,18 +121,15 @@ func (s *Sim) Run(d time.Duration) {
 	s.now = end
 }
 
-
 func (s *Sim) tracef(format string, args ...any) {
 	if s.Trace != nil {
 		fmt.Fprintf(s.Trace, "%6.2fs %s\n", s.now.Seconds(), fmt.Sprintf(format, args...))
 	}
 }
 
-
 func (s *Sim) violate(format string, args ...any) {
 	s.Violations = append(s.Violations, fmt.Sprintf("%v: %s", s.now, fmt.Sprintf(format, args...)))
 }
-
 
 // A process is something that can be paused or die.
 type process struct {
@@ -150,7 +138,6 @@ type process struct {
 	// alarm is when its state machine is next woken.
 	alarm time.Duration
 }
-
 
 // after runs f in p after d, or when p's pause is over. A nil p is always there.
 func (s *Sim) after(p *process, d time.Duration, f func()) {
@@ -166,7 +153,6 @@ func (s *Sim) after(p *process, d time.Duration, f func()) {
 	s.events.Set(&event, s.now+max(d, 0))
 }
 
-
 // wake makes sure that f runs in p no later than after d.
 func (s *Sim) wake(p *process, d time.Duration, f func()) {
 	at := s.now + min(max(d, 0), time.Hour) + time.Microsecond
@@ -181,7 +167,6 @@ func (s *Sim) wake(p *process, d time.Duration, f func()) {
 	})
 }
 
-
 // send delivers a message, unless the link is cut until later or it is lost.
 func (s *Sim) send(to *process, cutUntil time.Duration, deliver func()) {
 	if s.now < cutUntil || s.rand.Float64() < s.Loss {
@@ -193,7 +178,6 @@ func (s *Sim) send(to *process, cutUntil time.Duration, deliver func()) {
 	}
 	s.after(to, delay, deliver)
 }
-
 
 // call makes a request, and calls done once: with the reply, or at the timeout.
 // The request may still arrive after that.

@@ -1,30 +1,23 @@
 package sim
 
 import (
-"context"
-"errors"
-"fmt"
-"time"
+	"context"
+	"errors"
+	"fmt"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/control/lease"
-"github.com/stet-run/stet/internal/control/placement"
-"github.com/stet-run/stet/internal/node/life"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // restoreTime is how long a rebuild takes, and localTime any other step on an instance.
 const restoreTime, localTime = 300 * time.Millisecond, 2 * time.Millisecond
 
-
 var errInjected = errors.New("it failed")
-
 
 // A task is one step of a worker's state machine, as the simulated machine carries it out.
 type task struct {
@@ -32,7 +25,6 @@ type task struct {
 	*life.Step
 	over bool
 }
-
 
 func (t *task) finish(r life.Result) {
 	if !t.over {
@@ -43,15 +35,12 @@ func (t *task) finish(r life.Result) {
 	}
 }
 
-
 func (t *task) fail(err error) { t.finish(life.Result{Err: err}) }
-
 
 // cancel ends the task soon, unless it ends first. What it has sent may still arrive.
 func (t *task) cancel() {
 	t.sim.after(&t.process, max(time.Millisecond, t.hang()), func() { t.fail(context.Canceled) })
 }
-
 
 // hang returns for how much longer the task waits for the disk.
 func (t *task) hang() time.Duration {
@@ -61,7 +50,6 @@ func (t *task) hang() time.Duration {
 	}
 	return 0
 }
-
 
 // later calls f after d, unless the task is over by then or a fault is drawn for it.
 func (t *task) later(d time.Duration, f func()) {
@@ -79,12 +67,10 @@ func (t *task) later(d time.Duration, f func()) {
 	})
 }
 
-
 // swapped ends a task with the outcome of a swap.
 func (t *task) swapped(h head, o placement.Outcome) {
 	t.finish(life.Result{Head: h.stored(t.ID), Err: map[placement.Outcome]error{placement.Stale: heads.ErrFenced, placement.Failed: errTimeout}[o]})
 }
-
 
 func (t *task) begin() {
 	switch t.Kind {
@@ -125,7 +111,6 @@ func (t *task) begin() {
 	}
 }
 
-
 func (t *task) rebuild() {
 	s, took := t.sim, restoreTime
 	if t.Plan.Why != life.Move {
@@ -149,7 +134,6 @@ func (t *task) rebuild() {
 		t.finish(life.Result{Rehearsal: in.rehearsal})
 	})
 }
-
 
 func (t *task) callPeer() {
 	s, peer, wait := t.sim, t.sim.byName[t.Address].run, time.Duration(0)
@@ -175,7 +159,6 @@ func (t *task) callPeer() {
 			})
 	})
 }
-
 
 func (t *task) onInstance() {
 	s, in := t.sim, t.instances[t.ID]
@@ -227,7 +210,6 @@ func (t *task) onInstance() {
 	}
 }
 
-
 func (t *task) cut(in *instance) {
 	s := t.sim
 	if t.IfIdle && s.Busy != nil && s.Busy(t.ID) {
@@ -244,7 +226,6 @@ func (t *task) cut(in *instance) {
 		}
 	})
 }
-
 
 func (t *task) handOver(in *instance) {
 	s, c := t.sim, in.cut
@@ -268,7 +249,6 @@ func (t *task) handOver(in *instance) {
 	})
 }
 
-
 // insist repeats a swap until it is known to have landed or failed.
 func (t *task) insist(change func(*head) bool) {
 	t.store.swap(t.ID, change, func(h head, o placement.Outcome) {
@@ -279,7 +259,6 @@ func (t *task) insist(change func(*head) bool) {
 		}
 	})
 }
-
 
 func (s *Sim) newManifest() format.Ref {
 	s.manifests++

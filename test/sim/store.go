@@ -1,26 +1,18 @@
 package sim
 
 import (
-"errors"
-"strconv"
-"time"
+	"errors"
+	"strconv"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/control/lease"
-"github.com/stet-run/stet/internal/control/placement"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 const storeTimeout = 5 * time.Second
 
-
 var errTimeout = errors.New("timeout")
-
 
 // A storeClient is one process's way to the store.
 type storeClient struct {
@@ -29,7 +21,6 @@ type storeClient struct {
 	// headsCutUntil, if not nil, counts for heads only.
 	cutUntil, headsCutUntil *time.Duration
 }
-
 
 // storeCall is about the head of id, or else about a lease.
 func storeCall[T any](c storeClient, id string, serve func() T, done func(T, bool)) {
@@ -42,7 +33,6 @@ func storeCall[T any](c storeClient, id string, serve func() T, done func(T, boo
 	}
 	call(c.sim, c.from, nil, cut, storeTimeout, func(reply func(T)) { reply(serve()) }, done)
 }
-
 
 // update is lease.Update.
 func (c storeClient) update(node string, apply func(lease.Record) (lease.Record, bool), done func(lease.Record, bool, error)) {
@@ -75,7 +65,6 @@ func (c storeClient) update(node string, apply func(lease.Record) (lease.Record,
 	})
 }
 
-
 func (c storeClient) read(id string, done func(head, bool)) {
 	storeCall(c, id, func() head {
 		if h := c.sim.heads[id]; h != nil {
@@ -84,7 +73,6 @@ func (c storeClient) read(id string, done func(head, bool)) {
 		return head{}
 	}, done)
 }
-
 
 // swap reads a head, and swaps in what change makes of it unless change refuses.
 func (c storeClient) swap(id string, change func(*head) bool, done func(head, placement.Outcome)) {
@@ -108,7 +96,6 @@ func (c storeClient) swap(id string, change func(*head) bool, done func(head, pl
 		}
 	})
 }
-
 
 // put replaces the head of h's version.
 func (s *Sim) put(id string, h head) bool {
@@ -142,7 +129,6 @@ func (s *Sim) put(id string, h head) bool {
 	return true
 }
 
-
 // next returns the head with the version and token that storing it gives it.
 func (h head) next() head {
 	h.version++
@@ -150,11 +136,9 @@ func (h head) next() head {
 	return h
 }
 
-
 var states = map[placement.Phase]heads.State{
 	placement.Running: heads.Active, placement.Suspended: heads.Suspended, placement.Exited: heads.Exited, placement.Removed: heads.Removed,
 }
-
 
 // stored returns the head as a worker reads it.
 func (h head) stored(id string) heads.Head {
@@ -165,7 +149,6 @@ func (h head) stored(id string) heads.Head {
 	}
 	return stored
 }
-
 
 // takeover is the change that snapshot's Takeover makes.
 func takeover(from, to lease.Owner) func(*head) bool {
@@ -178,13 +161,11 @@ func takeover(from, to lease.Owner) func(*head) bool {
 	}
 }
 
-
 func hand(h *head, to lease.Owner) {
 	if h.Owner, h.Phase, h.unrun, h.deposed = to, placement.Running, false, false; to != (lease.Owner{}) {
 		h.Epoch++
 	}
 }
-
 
 // handOver is the change that an instance's last commit makes.
 func handOver(h *head, to lease.Owner) {

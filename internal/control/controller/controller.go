@@ -5,33 +5,30 @@
 package controller
 
 import (
-"cmp"
-"context"
-"errors"
-"fmt"
-"net"
-"net/http"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
 
-"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/errgroup"
 
-"github.com/stet-run/stet/internal/base/fair"
-"github.com/stet-run/stet/internal/base/pki"
-"github.com/stet-run/stet/internal/base/rpc"
-"github.com/stet-run/stet/internal/control/front"
-"github.com/stet-run/stet/internal/control/index"
-"github.com/stet-run/stet/internal/control/leader"
-"github.com/stet-run/stet/internal/control/peer"
-"github.com/stet-run/stet/internal/control/proxy"
-"github.com/stet-run/stet/internal/control/request"
-"github.com/stet-run/stet/internal/control/revocation"
-"github.com/stet-run/stet/internal/control/service"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/fsck"
-
+	"github.com/stet-run/stet/internal/base/fair"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/front"
+	"github.com/stet-run/stet/internal/control/index"
+	"github.com/stet-run/stet/internal/control/leader"
+	"github.com/stet-run/stet/internal/control/peer"
+	"github.com/stet-run/stet/internal/control/proxy"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/control/revocation"
+	"github.com/stet-run/stet/internal/control/service"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/fsck"
 )
-
-
 
 // Config describes one controller.
 type Config struct {
@@ -60,7 +57,6 @@ type Config struct {
 	HostFiles fsck.HostFiles
 }
 
-
 // A candidate is a controller's parts that outlast its terms.
 type candidate struct {
 	link    *front.Link
@@ -68,10 +64,8 @@ type candidate struct {
 	service service.Config
 }
 
-
 // Follow implements [index.Candidate].
 func (c candidate) Follow(address string) { c.link.SetLeader(address, nil) }
-
 
 // Lead implements [index.Candidate].
 func (c candidate) Lead(ctx context.Context, w *index.Writer) error {
@@ -87,7 +81,6 @@ func (c candidate) Lead(ctx context.Context, w *index.Writer) error {
 	return term.Run(services.Reread)
 }
 
-
 // Run serves until ctx ends.
 func Run(ctx context.Context, config Config) error {
 	store, err := blob.NewS3(config.Store)
@@ -96,7 +89,6 @@ func Run(ctx context.Context, config Config) error {
 	}
 	return RunOn(ctx, config, store)
 }
-
 
 // RunOn is Run with a store in place of the one in config.
 func RunOn(ctx context.Context, config Config, store blob.Store) error {
@@ -165,7 +157,6 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 	group.Go(func() error { link.Announce(running, config.Advertise); return nil })
 	return unlessDone(ctx, group.Wait())
 }
-
 
 func unlessDone(ctx context.Context, err error) error {
 	if ctx.Err() != nil {

@@ -1,18 +1,13 @@
 package front
 
 import (
-"context"
-"net/http"
-"strconv"
+	"context"
+	"net/http"
+	"strconv"
 
-
-
-"github.com/stet-run/stet/internal/control/request"
-"github.com/stet-run/stet/internal/snapshot"
-
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/snapshot"
 )
-
-
 
 // serveEnded reads a head for an egress node, which cannot.
 func serveEnded(repo *snapshot.Repo) http.HandlerFunc {

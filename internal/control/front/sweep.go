@@ -1,23 +1,19 @@
 package front
 
 import (
-"context"
-"net/http"
-"time"
+	"context"
+	"net/http"
+	"time"
 
-"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/semaphore"
 
-"github.com/stet-run/stet/internal/control/request"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/packstore"
-
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
-
-
 
 // A controller makes maxSweeps at a time, each within sweepTime. A worker repeats one that fails, and what was deleted stays so.
 const maxSweeps, sweepTime = 32, 5 * time.Minute
-
 
 // serveSweep sweeps any actor for any worker, as that deletes only what nothing needs.
 func serveSweep(repo *snapshot.Repo) http.HandlerFunc {

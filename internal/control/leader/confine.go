@@ -1,17 +1,11 @@
 package leader
 
 import (
-"time"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // confineWorkers has the store hold each worker to its own actors, as soon as all nodes know grants.
 func (ms *Members) confineWorkers() {

@@ -1,27 +1,23 @@
 package leader
 
 import (
-"context"
-"encoding/json"
-"errors"
-"log/slog"
-"time"
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"time"
 
-"connectrpc.com/connect"
+	"connectrpc.com/connect"
 
-"github.com/stet-run/stet/internal/base/pki"
-"github.com/stet-run/stet/internal/base/rpc"
-"github.com/stet-run/stet/internal/control/lease"
-"github.com/stet-run/stet/internal/control/placement"
-"github.com/stet-run/stet/internal/control/request"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-v1 "github.com/stet-run/stet/api/stet/v1"
-
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 var (
 	stopModes = map[placement.Kind]v1.StopRequest_Mode{
@@ -37,10 +33,8 @@ var (
 	}
 )
 
-
 // A dispatcher turns the scheduler's commands into calls of workers and swaps of heads.
 type dispatcher struct{ t *Term }
-
 
 // command carries out one of the scheduler's commands.
 func (d dispatcher) command(ctx context.Context, c placement.Command) {
@@ -63,7 +57,6 @@ func (d dispatcher) command(ctx context.Context, c placement.Command) {
 		}
 	})
 }
-
 
 func (d dispatcher) commandWorker(ctx context.Context, c placement.Command) placement.Result {
 	var res *connect.Response[v1.Outcome]
@@ -91,7 +84,6 @@ func (d dispatcher) commandWorker(ctx context.Context, c placement.Command) plac
 		Outcome: outcomes[res.Msg.Result], Error: res.Msg.Error, TargetFailed: res.Msg.TargetFailed, TargetAway: res.Msg.TargetAway, Report: reportOf(res.Msg.Report),
 	}
 }
-
 
 func reportOf(r *v1.Report) *placement.Report {
 	if r == nil {
@@ -121,7 +113,6 @@ func reportOf(r *v1.Report) *placement.Report {
 	}
 	return report
 }
-
 
 func (d dispatcher) commandStore(ctx context.Context, c placement.Command) (r placement.Result) {
 	brief, cancel := context.WithTimeout(ctx, storeTimeout)
@@ -167,7 +158,6 @@ func (d dispatcher) commandStore(ctx context.Context, c placement.Command) (r pl
 	return r
 }
 
-
 func (d dispatcher) readHead(ctx context.Context, id string) (*placement.Head, error) {
 	h, err := d.t.Heads.Stored(ctx, id)
 	if errors.Is(err, heads.ErrNotFound) {
@@ -178,7 +168,6 @@ func (d dispatcher) readHead(ctx context.Context, id string) (*placement.Head, e
 		Due: h.Due, Needs: string(h.Needs), Memory: h.Footprint.Memory, Disk: h.Footprint.Disk, Spec: h.Spec,
 	}, err
 }
-
 
 // retire does what a removal would for a worker that was drained and has long been down. The scheduler asks again if that fails.
 func (d dispatcher) retire(name string) {

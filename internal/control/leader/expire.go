@@ -1,24 +1,17 @@
 package leader
 
 import (
-"context"
-"log/slog"
-"time"
+	"context"
+	"log/slog"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/control/placement"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // expireEvery is how late an actor may outlive its lifetime.
 const expireEvery = 250 * time.Millisecond
-
 
 // Expiry returns the end of a lifetime that begins now. In doubt about the time, it takes the later.
 func (t *Term) Expiry(lifetime time.Duration) time.Time {
@@ -29,7 +22,6 @@ func (t *Term) Expiry(lifetime time.Duration) time.Time {
 	return time.Now().Add(ahead + lifetime)
 }
 
-
 // lifetimes holds when actors expire, on the term's clock, so that a later step of the wall clock ends none early. The term's lock guards it.
 type lifetimes struct {
 	start time.Time
@@ -37,7 +29,6 @@ type lifetimes struct {
 	// ahead is how far the present was last found ahead of the leader's clock, at least.
 	ahead time.Duration
 }
-
 
 // note takes an actor's record as it is written.
 func (l *lifetimes) note(r placement.Record) {
@@ -52,10 +43,8 @@ func (l *lifetimes) note(r placement.Record) {
 	l.due.Set(r.ID, at)
 }
 
-
 // A reaper removes the actors whose lifetimes are over.
 type reaper struct{ t *Term }
-
 
 func (rp reaper) run() {
 	for timers.Sleep(rp.t.ctx, expireEvery) == nil {
@@ -74,7 +63,6 @@ func (rp reaper) run() {
 		})
 	}
 }
-
 
 // expire goes by the head, in which a leader that has died since may have extended the lifetime.
 func (rp reaper) expire(id string) {

@@ -1,24 +1,20 @@
 package leader
 
 import (
-"context"
-"errors"
-"log/slog"
-"sync/atomic"
-"time"
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
 
-"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/errgroup"
 
-"github.com/stet-run/stet/internal/base/keylock"
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/control/placement"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/base/keylock"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // Heads reads actors' heads, in the light of what the leader remembers, and orders the changes that users make to them.
 type Heads struct {
@@ -29,13 +25,11 @@ type Heads struct {
 	turns keylock.Map
 }
 
-
 func newHeads(t *Term, followed string) *Heads {
 	hs := &Heads{t: t}
 	hs.followed.Store(&followed)
 	return hs
 }
-
 
 // Named reads the head of a named actor.
 func (hs *Heads) Named(ctx context.Context, name string) (heads.Head, error) {
@@ -45,7 +39,6 @@ func (hs *Heads) Named(ctx context.Context, name string) (heads.Head, error) {
 	}
 	return hs.Get(ctx, v.ID)
 }
-
 
 // Get reads the head of the actor with an ID, once it has one.
 func (hs *Heads) Get(ctx context.Context, id string) (heads.Head, error) {
@@ -58,7 +51,6 @@ func (hs *Heads) Get(ctx context.Context, id string) (heads.Head, error) {
 	h.Spec = hs.Spec(h)
 	return h, err
 }
-
 
 // Each calls f, on many goroutines, with the heads of those actors that have one.
 func (hs *Heads) Each(ctx context.Context, ids []string, f func(heads.Head) error) error {
@@ -80,7 +72,6 @@ func (hs *Heads) Each(ctx context.Context, ids []string, f func(heads.Head) erro
 	return group.Wait()
 }
 
-
 // Spec returns the spec of a head, with the updates that a recovery may have taken out of it. The index has all that were acknowledged.
 func (hs *Heads) Spec(h heads.Head) spec.Actor {
 	a := h.Spec
@@ -95,7 +86,6 @@ func (hs *Heads) Spec(h heads.Head) spec.Actor {
 	})
 	return a
 }
-
 
 // Stored reads a head. One that is behind the numbers which the leader remembers, as after a backup of the store
 // was put back, records that loss and is moved past them first.
@@ -114,7 +104,6 @@ func (hs *Heads) Stored(ctx context.Context, id string) (heads.Head, error) {
 	return h, nil
 }
 
-
 // Reach remembers numbers that an actor's head has had. That gives the scheduler nothing to do.
 func (hs *Heads) Reach(id string, epoch, generation uint64) {
 	hs.t.mu.Lock()
@@ -122,11 +111,9 @@ func (hs *Heads) Reach(id string, epoch, generation uint64) {
 	hs.t.sched.Reach(id, placement.Numbers{Epoch: epoch, Generation: generation})
 }
 
-
 // A change that a user makes to a head leaves it alone for a time afterwards, so that a steady stream of them cannot keep a
 // worker from swapping it: briefly if the actor runs, and for longer while it is on its way to a worker.
 const restRunning, restStarting = 20 * time.Millisecond, 250 * time.Millisecond
-
 
 // Take waits for the turn to change an actor's head. The caller must call end.
 func (hs *Heads) Take(ctx context.Context, id string) (end func(), err error) {

@@ -1,23 +1,17 @@
 package leader
 
 import (
-"log/slog"
-"time"
+	"log/slog"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/chans"
-"github.com/stet-run/stet/internal/base/retry"
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/control/index"
-
+	"github.com/stet-run/stet/internal/base/chans"
+	"github.com/stet-run/stet/internal/base/retry"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/index"
 )
-
-
 
 // A reconciler makes the index agree with the store: after the index was lost, after the store went back, and where removals have left something.
 type reconciler struct{ t *Term }
-
 
 // completeIndex rebuilds the index if need be, once that is known not to be an old copy.
 func (r reconciler) completeIndex() {
@@ -30,7 +24,6 @@ func (r reconciler) completeIndex() {
 		r.rebuild()
 	}
 }
-
 
 // rebuild makes a record for each head in the store.
 func (r reconciler) rebuild() {

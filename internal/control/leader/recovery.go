@@ -1,33 +1,24 @@
 package leader
 
 import (
-"context"
-"errors"
-"fmt"
-"log/slog"
-"slices"
-"time"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/chans"
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/control/index"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/fsck"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/recovery"
-
+	"github.com/stet-run/stet/internal/base/chans"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/index"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // This file makes what the leader remembers agree with the store again, once a recovery or a backup has taken back some of its writes.
 
 const recoveryPoll = 3 * time.Second
-
 
 // followRecoveries calls reread and goes over all heads after each recovery.
 func (r reconciler) followRecoveries(reread func(context.Context) error) {
@@ -51,7 +42,6 @@ func (r reconciler) followRecoveries(reread func(context.Context) error) {
 		r.t.do(func(time.Duration) { r.t.queueLocked(index.PutRecovery(last)) })
 	}
 }
-
 
 // mend compares an actor's record with its head. What was wished for it stands, and what it has reached is as the head says.
 func (r reconciler) mend(id string) error {

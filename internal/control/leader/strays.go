@@ -1,25 +1,20 @@
 package leader
 
 import (
-"context"
-"errors"
-"iter"
-"log/slog"
-"time"
+	"context"
+	"errors"
+	"iter"
+	"log/slog"
+	"time"
 
-"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/errgroup"
 
-"github.com/stet-run/stet/internal/base/chans"
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/fsck"
-"github.com/stet-run/stet/internal/snapshot/gc"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/base/chans"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/gc"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // This file looks in the store for what no record of the index answers for.
 
@@ -29,7 +24,6 @@ const (
 	// straysRest is how many times as long as a search has taken the next is put off.
 	straysRest = 20
 )
-
 
 // collectStrays deletes the uploads that have landed after their actor's removal. Their worker does that too, if it lives
 // long enough. So there is a search whenever a lease has begun or ended, which may also have been before this term.
@@ -56,7 +50,6 @@ func (r reconciler) collectStrays() {
 	}
 }
 
-
 // search takes each ID that the scheduler does not know. It frees a removed actor's storage, and returns once any other has its record.
 // Every ID then goes to visit, unless that is nil.
 func (r reconciler) search(ids iter.Seq2[string, error], visit func(id string) error) error {
@@ -80,7 +73,6 @@ func (r reconciler) search(ids iter.Seq2[string, error], visit func(id string) e
 	}
 	return group.Wait()
 }
-
 
 func (r reconciler) settleStray(id string) error {
 	ctx, cancel := context.WithTimeout(r.t.ctx, time.Minute)

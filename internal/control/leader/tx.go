@@ -1,21 +1,15 @@
 package leader
 
 import (
-"iter"
-"time"
+	"iter"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/base/version"
-"github.com/stet-run/stet/internal/control/index"
-"github.com/stet-run/stet/internal/control/placement"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/format"
-
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/control/index"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/snapshot/format"
 )
-
-
 
 // A State shows what the leader knows at one instant. It is valid only within the function that was given it,
 // which has the term's lock: that must not wait, nor call the [Term].
@@ -24,19 +18,15 @@ type State struct {
 	now time.Duration
 }
 
-
 // A Tx is a [State] in which users' wishes can be made. They reach the index, with the marks of their
 // calls, before any worker hears of them. The methods are those of [placement.Scheduler].
 type Tx struct{ State }
 
-
 // Read calls f with the present state.
 func (t *Term) Read(f func(State)) { t.look(func(now time.Duration) { f(State{t, now}) }) }
 
-
 // Update calls f, and has what that wishes for stored and carried out. [Term.Sync] waits for the first.
 func (t *Term) Update(f func(Tx)) { t.do(func(now time.Duration) { f(Tx{State{t, now}}) }) }
-
 
 // Actor is [State.Actor] by itself.
 func (t *Term) Actor(id string) (v placement.View, ok bool) {
@@ -44,18 +34,14 @@ func (t *Term) Actor(id string) (v placement.View, ok bool) {
 	return v, ok
 }
 
-
 // Actor returns the one with an ID.
 func (s State) Actor(id string) (placement.View, bool) { return s.t.sched.View(s.now, id) }
-
 
 // Named returns the actor with a qualified name.
 func (s State) Named(name string) (placement.View, bool) { return s.Actor(s.t.sched.Lookup(name)) }
 
-
 // Page returns the IDs of some actors in the order of their names, from the first whose name comes after the given one.
 func (s State) Page(after string, limit int) []string { return s.t.sched.Page(after, limit) }
-
 
 // Actors gives the actors of a tenant, or with all set those of every tenant, from the first whose name comes after the given one.
 func (s State) Actors(tenant, after string, all bool) iter.Seq[placement.View] {
@@ -81,14 +67,11 @@ func (s State) Actors(tenant, after string, all bool) iter.Seq[placement.View] {
 	}
 }
 
-
 // Census counts the actors in each state.
 func (s State) Census() map[placement.State]int { return s.t.sched.Census(s.now) }
 
-
 // ImageUsers names an actor for each build of an image that has one.
 func (s State) ImageUsers() map[string]string { return s.t.sched.ImageUsers() }
-
 
 // Unindexed counts the actors whose heads have not been read, and how many of those are not known to be damaged.
 func (s State) Unindexed() (all, undamaged int) {
@@ -96,22 +79,17 @@ func (s State) Unindexed() (all, undamaged int) {
 	return all, undamaged
 }
 
-
 // Damaged says by ID why the others cannot be read.
 func (s State) Damaged() map[string]string { return s.t.sched.Damaged() }
-
 
 // EpochAt returns the first epoch of an actor whose loss can have been under way at that time or later. It is 0 if nothing is known.
 func (s State) EpochAt(id string, when time.Time) uint64 { return s.t.epochs.at(id, when) }
 
-
 // ChangedSince returns the actors that have not stayed in one epoch since a time within the term.
 func (s State) ChangedSince(when time.Time) []string { return s.t.epochs.changedSince(when) }
 
-
 // Worker returns the one with a name.
 func (s State) Worker(name string) (placement.NodeView, bool) { return s.t.sched.Node(s.now, name) }
-
 
 // Workers gives all of them by name.
 func (s State) Workers(yield func(string, placement.NodeView) bool) {
@@ -122,20 +100,16 @@ func (s State) Workers(yield func(string, placement.NodeView) bool) {
 	}
 }
 
-
 // Residents returns the actors that have yet to leave a worker.
 func (s State) Residents(worker string) []placement.View { return s.t.sched.Residents(s.now, worker) }
-
 
 // Unaccounted reports whether a worker may have lost, since then, an actor whose head has not been read.
 func (s State) Unaccounted(worker string, since time.Time) bool {
 	return s.t.sched.Unaccounted(s.now, worker, since.Sub(s.t.start))
 }
 
-
 // Since returns how long ago a time in a view was.
 func (s State) Since(at time.Duration) time.Duration { return s.now - at }
-
 
 // Members gives each controller and gateway, and whether it has announced itself of late.
 func (s State) Members(yield func(m index.Member, present bool) bool) {
@@ -146,24 +120,19 @@ func (s State) Members(yield func(m index.Member, present bool) bool) {
 	}
 }
 
-
 // UnheardVoters names the controllers that have a vote in the embedded etcd, and are no members.
 func (s State) UnheardVoters() []string { return s.t.Members.unheardVotersLocked() }
-
 
 // Halted reports whether all actors are to rest.
 func (s State) Halted() bool { return s.t.sched.Halted() }
 
-
 // Version returns the cluster's.
 func (s State) Version() version.Version { return s.t.sched.Version() }
-
 
 // Room fails if the worker, or with "" any, cannot take a new actor, and then says for how long that is worth waiting out.
 func (tx Tx) Room(worker string) (wait time.Duration, err error) {
 	return tx.t.sched.Room(tx.now, worker)
 }
-
 
 // Create records an actor under a new ID, which it returns. Parent is the ID of the actor that it is forked from, or "".
 func (tx Tx) Create(r placement.Record, parent string) string {
@@ -172,46 +141,36 @@ func (tx Tx) Create(r placement.Record, parent string) string {
 	return r.ID
 }
 
-
 // Launch starts an actor that has been created, and now has its head.
 func (tx Tx) Launch(id string) { tx.t.sched.Launch(id) }
-
 
 // Remove ends an actor and frees its storage.
 func (tx Tx) Remove(id string) { tx.t.sched.Remove(id) }
 
-
 // Move takes an actor to a worker, or with "" to any other.
 func (tx Tx) Move(id, worker string) *placement.Request { return tx.t.sched.Move(id, worker) }
-
 
 // MoveOn is Move for a repeated call, which began in that epoch.
 func (tx Tx) MoveOn(id, worker string, epoch uint64) *placement.Request {
 	return tx.t.sched.MoveOn(id, worker, epoch)
 }
 
-
 // Suspend saves and stops an actor.
 func (tx Tx) Suspend(id string) *placement.Request { return tx.t.sched.Suspend(id) }
 
-
 // Resume runs it again.
 func (tx Tx) Resume(id string) { tx.t.sched.Resume(id) }
-
 
 // Rollback takes an actor back to a generation.
 func (tx Tx) Rollback(id string, generation uint64) *placement.Request {
 	return tx.t.sched.Rollback(id, generation)
 }
 
-
 // BeginUpdate notes that the spec in an actor's head is about to change.
 func (tx Tx) BeginUpdate(id, update string) error { return tx.t.sched.BeginUpdate(id, update) }
 
-
 // Respec takes the spec that its head has.
 func (tx Tx) Respec(id string, changed spec.Actor) { tx.t.sched.Respec(id, changed) }
-
 
 // NoteRest records, of an actor that has been suspended since before this term, that the epochs before this one are over.
 func (tx Tx) NoteRest(id string, epoch uint64) {
@@ -220,22 +179,17 @@ func (tx Tx) NoteRest(id string, epoch uint64) {
 	}
 }
 
-
 // Halt starts or ends the rest of all actors, and returns those that it concerns.
 func (tx Tx) Halt(on bool) []string { return tx.t.sched.Halt(on) }
-
 
 // Cordon starts or ends the drain of a worker.
 func (tx Tx) Cordon(worker string, on bool) { tx.t.sched.Cordon(worker, on) }
 
-
 // Line marks a worker as the next to be drained.
 func (tx Tx) Line(worker string) { tx.t.sched.Line(worker) }
 
-
 // Evict says how to stop the actors that remain on a drained worker, or with "" to leave them.
 func (tx Tx) Evict(worker string, how placement.Kind) { tx.t.sched.Evict(worker, how) }
-
 
 // Forget removes a worker, unless its lease has yet to end.
 func (tx Tx) Forget(worker string) bool { return tx.t.sched.Forget(worker) }

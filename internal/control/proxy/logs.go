@@ -1,40 +1,33 @@
 package proxy
 
 import (
-"context"
-"errors"
-"time"
+	"context"
+	"errors"
+	"time"
 
-"connectrpc.com/connect"
+	"connectrpc.com/connect"
 
-"github.com/stet-run/stet/api/stet/v1/stetv1connect"
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/control/request"
-"github.com/stet-run/stet/internal/control/wire"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/outlog"
-"github.com/stet-run/stet/internal/snapshot/packstore"
-v1 "github.com/stet-run/stet/api/stet/v1"
-
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/control/wire"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/outlog"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
-
-
 
 // Logs implements the API.
 func (s *Proxy) Logs(ctx context.Context, req *connect.Request[v1.LogsRequest], stream *connect.ServerStream[v1.Record]) error {
 	return s.records(ctx, req.Msg, stream, outlog.LogSpace, stetv1connect.WorkerServiceClient.Logs)
 }
 
-
 // Events implements the API.
 func (s *Proxy) Events(ctx context.Context, req *connect.Request[v1.LogsRequest], stream *connect.ServerStream[v1.Record]) error {
 	return s.records(ctx, req.Msg, stream, outlog.EventSpace, stetv1connect.WorkerServiceClient.Events)
 }
 
-
 type recordsMethod func(stetv1connect.WorkerServiceClient, context.Context, *connect.Request[v1.LogsRequest]) (*connect.ServerStreamForClient[v1.Record], error)
-
 
 // records streams one of an actor's logs from its worker or, while it runs nowhere, from the store.
 func (s *Proxy) records(ctx context.Context, req *v1.LogsRequest, stream *connect.ServerStream[v1.Record], space string, method recordsMethod) error {
@@ -96,9 +89,7 @@ func (s *Proxy) records(ctx context.Context, req *v1.LogsRequest, stream *connec
 	}
 }
 
-
 var errSuperseded = errors.New("the generation was collected while it was read")
-
 
 // replay passes on the records of a log in an actor's newest generation.
 func (s *Proxy) replay(ctx context.Context, id, space string, after *v1.Cursor, send func(*v1.Record) error) error {
@@ -133,7 +124,6 @@ func (s *Proxy) replay(ctx context.Context, id, space string, after *v1.Cursor, 
 	}
 	return err
 }
-
 
 func relayLog(ctx context.Context, method recordsMethod, worker stetv1connect.WorkerServiceClient, req *v1.LogsRequest, send func(*v1.Record) error) error {
 	ctx, cancel := context.WithCancel(ctx)

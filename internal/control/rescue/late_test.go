@@ -1,30 +1,24 @@
 package rescue_test
 
 import (
-"context"
-"errors"
-"math"
-"testing"
-"testing/synctest"
-"time"
+	"context"
+	"errors"
+	"math"
+	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/rescue"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 
-
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/control/rescue"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/recovery"
-
-"github.com/stet-run/stet/internal/snapshot/fsck"
+	"github.com/stet-run/stet/internal/snapshot/fsck"
 )
 
-
-
 func everything(string) bool { return true }
-
 
 // saved returns a store of 24 groups with the actor "a", which has one generation.
 func saved(t *testing.T) (*blobtest.Memory, *snapshot.Repo) {
@@ -36,13 +30,11 @@ func saved(t *testing.T) (*blobtest.Memory, *snapshot.Repo) {
 	return store, repo
 }
 
-
 // survivor returns a function that takes an object back to what it is now.
 func survivor(ctx context.Context, store blob.Store, key string) (goBack func()) {
 	data, _, err := store.Get(ctx, key)
 	return func() { must(store.Put(ctx, key, must(data, err), blob.Condition{})) }
 }
-
 
 func objects(ctx context.Context, store blob.Store, prefix string) (n int) {
 	for _, err := range store.List(ctx, prefix) {
@@ -51,13 +43,11 @@ func objects(ctx context.Context, store blob.Store, prefix string) (n int) {
 	return n
 }
 
-
 // A delayer is a network that holds back every deletion.
 type delayer struct {
 	blob.Store
 	held []blob.Commit
 }
-
 
 func (d *delayer) Commit(ctx context.Context, c blob.Commit) (string, error) {
 	if c.Key != "" {
@@ -66,7 +56,6 @@ func (d *delayer) Commit(ctx context.Context, c blob.Commit) (string, error) {
 	d.held = append(d.held, c)
 	return "", context.DeadlineExceeded
 }
-
 
 // The removal is lost. The deletions that followed it arrive after the recovery.
 func TestADeletionFromBeforeARecoveryNeverLandsAfterIt(t *testing.T) {
@@ -98,7 +87,6 @@ func TestADeletionFromBeforeARecoveryNeverLandsAfterIt(t *testing.T) {
 	})
 }
 
-
 // The pin is lost, and the fork's head is written only when the recovery is over.
 func TestAForkThatSpansARecoveryIsPinnedOrFails(t *testing.T) {
 	for _, pinLost := range []bool{false, true} {
@@ -126,7 +114,6 @@ func TestAForkThatSpansARecoveryIsPinnedOrFails(t *testing.T) {
 	}
 }
 
-
 func TestAnActorWhosePinNamesALostManifestCanBeSweptOnceRemoved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx := t.Context()
@@ -143,10 +130,8 @@ func TestAnActorWhosePinNamesALostManifestCanBeSweptOnceRemoved(t *testing.T) {
 	})
 }
 
-
 // A full store takes only conditional writes, and nobody can make room in one that is closed.
 type full struct{ blob.Store }
-
 
 func (f full) Put(ctx context.Context, key string, data []byte, c blob.Condition) (string, error) {
 	if c == (blob.Condition{}) {
@@ -154,7 +139,6 @@ func (f full) Put(ctx context.Context, key string, data []byte, c blob.Condition
 	}
 	return f.Store.Put(ctx, key, data, c)
 }
-
 
 func TestAFullStoreCanBeRecovered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -170,7 +154,6 @@ func TestAFullStoreCanBeRecovered(t *testing.T) {
 		}
 	})
 }
-
 
 // No controller tells the second recovery of the first. The backup may itself come after a recovery.
 func TestAForgottenRecoverysNumbersAreNotUsedAgain(t *testing.T) {
@@ -203,7 +186,6 @@ func TestAForgottenRecoverysNumbersAreNotUsedAgain(t *testing.T) {
 		}
 	}
 }
-
 
 func TestForgottenRecoveriesOnTopOfEachOtherArePassedAfterTwelveDaysEach(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -9,37 +9,34 @@
 package rescue
 
 import (
-"context"
-"errors"
-"fmt"
-"maps"
-"math"
-"slices"
-"strings"
-"sync"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"sync"
 
-"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/errgroup"
 
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/control/lease"
-"github.com/stet-run/stet/internal/engine"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/gc"
-"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/gc"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 
-"github.com/stet-run/stet/internal/snapshot/fsck"
-"github.com/stet-run/stet/internal/snapshot/packstore"
+	"github.com/stet-run/stet/internal/snapshot/fsck"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
-
-
 
 const (
 	parallel   = 32
 	headPrefix = "heads/"
 )
-
 
 // An Instance is what the controllers knew of an actor after the store had stopped. If it has a node, they saw it running there
 // under a live lease. No takeover can have passed it then, so a head that agrees with it has lost nothing.
@@ -50,11 +47,9 @@ type Instance struct {
 	Headless bool
 }
 
-
 func (in Instance) owns(h heads.Head) bool {
 	return in.Node != "" && h.Owner.Node == in.Node && h.Epoch == in.Epoch
 }
-
 
 // An Outcome is what became of an actor whose head was in doubt, or that has lost something.
 type Outcome struct {
@@ -66,7 +61,6 @@ type Outcome struct {
 	// Lost says what of it can no longer be restored.
 	Lost string `json:"lost,omitempty"`
 }
-
 
 // Fence does the work on a store that serves nobody else the keys that are in doubt.
 // Known holds actors by their IDs. It is safe to repeat.
@@ -105,7 +99,6 @@ func Fence(ctx context.Context, store blob.Store, inDoubt func(key string) bool,
 	return slices.SortedFunc(maps.Values(r.outcomes), func(a, b Outcome) int { return strings.Compare(a.Name, b.Name) }), nil
 }
 
-
 func sealLeases(ctx context.Context, store blob.Store) error {
 	return each(ctx, store, "leases/", func(node string) error {
 		return blob.Retry(ctx, 0, func(ctx context.Context) error {
@@ -117,11 +110,10 @@ func sealLeases(ctx context.Context, store blob.Store) error {
 	})
 }
 
-
 // A recovery is one run of [Fence].
 type recovery struct {
 	repo    *snapshot.Repo
-checker *fsck.Checker
+	checker *fsck.Checker
 	name    string
 	inDoubt func(key string) bool
 	known   map[string]Instance
@@ -130,7 +122,6 @@ checker *fsck.Checker
 	// outcomes are by ID. A known actor counts as lost until its head is found.
 	outcomes map[string]Outcome
 }
-
 
 func (r *recovery) mark(ctx context.Context, id string) error {
 	_, err := r.repo.Heads.Mark(ctx, id, r.name)
@@ -142,7 +133,6 @@ func (r *recovery) mark(ctx context.Context, id string) error {
 	delete(r.outcomes, id)
 	return err
 }
-
 
 // settle puts back an actor's pins, finds what it has lost, and decides whether its instance carries on.
 func (r *recovery) settle(ctx context.Context, id string) error {
@@ -180,7 +170,6 @@ func (r *recovery) settle(ctx context.Context, id string) error {
 	r.outcomes[id] = o
 	return err
 }
-
 
 // each visits the names under a prefix, several at once.
 func each(ctx context.Context, store blob.Store, prefix string, visit func(name string) error) error {

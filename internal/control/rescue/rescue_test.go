@@ -1,27 +1,23 @@
 package rescue_test
 
 import (
-"errors"
-"fmt"
-"slices"
-"testing"
-"testing/synctest"
-"time"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/control/rescue"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 
-
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/control/lease"
-"github.com/stet-run/stet/internal/control/rescue"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
-"github.com/stet-run/stet/internal/snapshot/fsck"
+	"github.com/stet-run/stet/internal/snapshot/fsck"
 )
-
-
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -29,7 +25,6 @@ func must[T any](v T, err error) T {
 	}
 	return v
 }
-
 
 // The store has forgotten that node a was sealed and its actors taken over, so a's old writers hold the right tags.
 func TestOnlyAnInstanceThatIsKnownToRunMayCommitAfterwards(t *testing.T) {
@@ -76,7 +71,6 @@ func TestOnlyAnInstanceThatIsKnownToRunMayCommitAfterwards(t *testing.T) {
 	})
 }
 
-
 // Only the heads of "ahead" and "gone" are in doubt. Each actor but "whole" has lost its one pack.
 func TestEveryActorThatHasLostSomethingIsNamed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -113,7 +107,6 @@ func TestEveryActorThatHasLostSomethingIsNamed(t *testing.T) {
 	})
 }
 
-
 // Of an actor that runs nowhere, the controllers know only the epoch.
 // Such an instance has no writer that could find what it must save again.
 func TestAnInstanceWithoutItsHeadDoesNotCatchUp(t *testing.T) {
@@ -129,7 +122,6 @@ func TestAnInstanceWithoutItsHeadDoesNotCatchUp(t *testing.T) {
 		}
 	})
 }
-
 
 func TestASecondRecoveryFromOneBackupUsesNoNumberTwice(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -1,29 +1,22 @@
 package service
 
 import (
-"cmp"
-"context"
-"log/slog"
-"maps"
-"slices"
-"time"
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/control/leader"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/images"
-
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/leader"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/images"
 )
-
-
 
 // maxCharges keeps the charges small enough for a full store to take them. The smallest are left out.
 const maxCharges = 20_000
-
 
 // publishCharges tells the workers what each actor answers for while room is scarce, so that
 // a tenant gets no more of the last of it with many actors than with one.
@@ -38,7 +31,6 @@ func (svc roomKeeper) publishCharges() {
 		rest = shedEvery + 4*time.Since(began)
 	}
 }
-
 
 func (svc roomKeeper) measureCharges(ctx context.Context) error {
 	if err := svc.term.Informed(ctx); err != nil {
@@ -69,7 +61,6 @@ func (svc roomKeeper) measureCharges(ctx context.Context) error {
 	defer cancel()
 	return svc.config.Repo.SetCharges(ctx, charges)
 }
-
 
 // chargesOf charges each of a tenant's holders with what all of them hold, none counted as larger than itself.
 // So a small actor does not answer for a huge one beside it. New images answer for everything.

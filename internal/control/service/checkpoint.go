@@ -1,28 +1,24 @@
 package service
 
 import (
-"cmp"
-"context"
-"slices"
-"time"
+	"cmp"
+	"context"
+	"slices"
+	"time"
 
-"connectrpc.com/connect"
+	"connectrpc.com/connect"
 
-"github.com/stet-run/stet/internal/base/rpc"
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/control/leader"
-"github.com/stet-run/stet/internal/control/peer"
-"github.com/stet-run/stet/internal/control/placement"
-"github.com/stet-run/stet/internal/control/request"
-"github.com/stet-run/stet/internal/control/request/ledger"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-v1 "github.com/stet-run/stet/api/stet/v1"
-
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/leader"
+	"github.com/stet-run/stet/internal/control/peer"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/control/request/ledger"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // A checkpointService saves actors on request.
 type checkpointService struct {
@@ -32,7 +28,6 @@ type checkpointService struct {
 	losses    lossFinder
 	quotas    *quotaService
 }
-
 
 // Checkpoint implements the API.
 func (svc checkpointService) Checkpoint(ctx context.Context, req *connect.Request[v1.CheckpointRequest]) (*connect.Response[v1.CheckpointResponse], error) {
@@ -83,7 +78,6 @@ func (svc checkpointService) Checkpoint(ctx context.Context, req *connect.Reques
 	})
 }
 
-
 // labelled returns a generation that has the label and whose cut began after a call's first attempt, or nil.
 func (svc checkpointService) labelled(ctx context.Context, try *request.Attempt, id, label string, since baseline) (*v1.CheckpointResponse, error) {
 	if m := try.Earlier; m != nil && m.Stored {
@@ -105,7 +99,6 @@ func (svc checkpointService) labelled(ctx context.Context, try *request.Attempt,
 	}
 	return nil, nil
 }
-
 
 // checkpointSince returns a committed generation that holds all that the actor did before the call.
 func (svc checkpointService) checkpointSince(ctx context.Context, id, label string, since baseline) (*v1.CheckpointResponse, error) {
@@ -158,7 +151,6 @@ func (svc checkpointService) checkpointSince(ctx context.Context, id, label stri
 		}
 	}
 }
-
 
 // whileStoreReached returns a context that ends once an actor's worker has lacked the store for all of our patience. End then says so.
 func (svc checkpointService) whileStoreReached(ctx context.Context, v placement.View) (_ context.Context, end func() error) {

@@ -1,33 +1,29 @@
 package service
 
 import (
-"cmp"
-"context"
-"crypto/rand"
-"errors"
-"fmt"
-"io"
-"strings"
-"time"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
 
-"connectrpc.com/connect"
+	"connectrpc.com/connect"
 
-"github.com/stet-run/stet/internal/base/rpc"
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/control/caller"
-"github.com/stet-run/stet/internal/control/leader"
-"github.com/stet-run/stet/internal/control/placement"
-"github.com/stet-run/stet/internal/control/request"
-"github.com/stet-run/stet/internal/control/request/ledger"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/images"
-v1 "github.com/stet-run/stet/api/stet/v1"
-
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/caller"
+	"github.com/stet-run/stet/internal/control/leader"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/control/request/ledger"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // A createService makes actors, new or as forks.
 type createService struct {
@@ -45,12 +41,10 @@ type createService struct {
 	room           roomKeeper
 }
 
-
 // Run implements the API.
 func (svc createService) Run(ctx context.Context, req *connect.Request[v1.RunRequest]) (*connect.Response[v1.RunResponse], error) {
 	return svc.run(ctx, req.Msg, nil)
 }
-
 
 // RunArchive implements the API.
 func (svc createService) RunArchive(ctx context.Context, stream *connect.ClientStream[v1.RunArchiveRequest]) (*connect.Response[v1.RunResponse], error) {
@@ -60,7 +54,6 @@ func (svc createService) RunArchive(ctx context.Context, stream *connect.ClientS
 	return svc.run(ctx, stream.Msg().Run, &archive{stream: stream, data: stream.Msg().Data})
 }
 
-
 // An archive reads the data of a stream of requests.
 type archive struct {
 	stream *connect.ClientStream[v1.RunArchiveRequest]
@@ -69,7 +62,6 @@ type archive struct {
 	// limit bounds size.
 	limit int64
 }
-
 
 func (a *archive) Read(p []byte) (int, error) {
 	for len(a.data) == 0 {
@@ -88,14 +80,12 @@ func (a *archive) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-
 func (svc createService) run(ctx context.Context, req *v1.RunRequest, seed *archive) (*connect.Response[v1.RunResponse], error) {
 	return once(ctx, svc.term, req, func(try *request.Attempt) (*v1.RunResponse, error) {
 		a, err := svc.runOnce(ctx, try, req, seed)
 		return &v1.RunResponse{Actor: a}, err
 	})
 }
-
 
 func (svc createService) runOnce(ctx context.Context, try *request.Attempt, req *v1.RunRequest, seed *archive) (*v1.Actor, error) {
 	if try.Earlier != nil {
@@ -136,7 +126,6 @@ func (svc createService) runOnce(ctx context.Context, try *request.Attempt, req 
 		return err
 	})
 }
-
 
 // create reserves a name, has write make the head, and returns once the actor
 // runs. A repeated request joins the first. On failure it removes the actor.
@@ -179,7 +168,6 @@ func (svc createService) create(ctx context.Context, try *request.Attempt, actor
 	return svc.awaitStart(ctx, id)
 }
 
-
 // awaitStart describes a new actor once it runs, or removes it if it cannot.
 func (svc createService) awaitStart(ctx context.Context, id string) (*v1.Actor, error) {
 	if err := svc.term.Informed(ctx); err != nil {
@@ -205,7 +193,6 @@ func (svc createService) awaitStart(ctx context.Context, id string) (*v1.Actor, 
 	}
 	return svc.describer.conclude(ctx, v)
 }
-
 
 // reserve takes a name and an ID for r, or returns the actor that the same request has already launched.
 func (svc createService) reserve(ctx context.Context, r placement.Record, parent string) (id string, fresh bool, err error) {
@@ -255,7 +242,6 @@ func (svc createService) reserve(ctx context.Context, r placement.Record, parent
 		}
 	}
 }
-
 
 // undo removes an actor that did not start, and returns the cause. If the store is away, the removal ends later.
 func (svc createService) undo(ctx context.Context, id string, cause error) error {

@@ -1,35 +1,32 @@
 package service
 
 import (
-"cmp"
-"context"
-"errors"
-"fmt"
-"slices"
-"strings"
-"time"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
 
-"connectrpc.com/connect"
-"golang.org/x/sync/errgroup"
-"google.golang.org/protobuf/types/known/durationpb"
-"google.golang.org/protobuf/types/known/timestamppb"
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
-"github.com/stet-run/stet/internal/base/rpc"
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/control/caller"
-"github.com/stet-run/stet/internal/control/leader"
-"github.com/stet-run/stet/internal/control/peer"
-"github.com/stet-run/stet/internal/control/placement"
-"github.com/stet-run/stet/internal/control/wire"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/fsck"
-"github.com/stet-run/stet/internal/snapshot/heads"
-v1 "github.com/stet-run/stet/api/stet/v1"
-
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/caller"
+	"github.com/stet-run/stet/internal/control/leader"
+	"github.com/stet-run/stet/internal/control/peer"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/wire"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/fsck"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 const (
 	defaultPage, maxPage = 500, 1000
@@ -39,7 +36,6 @@ const (
 	describeTimeout = 2 * time.Second
 )
 
-
 // A describeService tells users about their actors.
 type describeService struct {
 	term      *leader.Term
@@ -47,7 +43,6 @@ type describeService struct {
 	clients   *peer.Clients
 	hostFiles fsck.HostFiles
 }
-
 
 // List implements the API.
 func (svc describeService) List(ctx context.Context, req *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error) {
@@ -77,7 +72,6 @@ func (svc describeService) List(ctx context.Context, req *connect.Request[v1.Lis
 	return connect.NewResponse(res), ctx.Err()
 }
 
-
 // Inspect implements the API.
 func (svc describeService) Inspect(ctx context.Context, req *connect.Request[v1.InspectRequest]) (*connect.Response[v1.InspectResponse], error) {
 	v, err := svc.term.Lookup(ctx, req.Msg.Name)
@@ -91,7 +85,6 @@ func (svc describeService) Inspect(ctx context.Context, req *connect.Request[v1.
 	return connect.NewResponse(&v1.InspectResponse{Actor: a}), err
 }
 
-
 // conclude describes an actor once what is known of it is in the index.
 func (svc describeService) conclude(ctx context.Context, v placement.View) (*v1.Actor, error) {
 	if err := svc.term.Members.AwaitGateway(ctx, v); err != nil {
@@ -102,7 +95,6 @@ func (svc describeService) conclude(ctx context.Context, v placement.View) (*v1.
 	}
 	return svc.describe(ctx, v)[0], ctx.Err()
 }
-
 
 // describe adds to views what the actors' workers know, or else what their heads say.
 // If ctx has ended, as it does with the term, it has heard from neither, and its caller must fail.
@@ -137,7 +129,6 @@ func (svc describeService) describe(ctx context.Context, views ...placement.View
 	return actors
 }
 
-
 func (svc describeService) addStatus(ctx context.Context, address string, actors map[string]*v1.Actor) {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
@@ -160,7 +151,6 @@ func (svc describeService) addStatus(ctx context.Context, address string, actors
 	}
 }
 
-
 func (svc describeService) addHead(ctx context.Context, a *v1.Actor) {
 	h, err := svc.term.Heads.Stored(ctx, a.Id)
 	if err != nil {
@@ -178,7 +168,6 @@ func (svc describeService) addHead(ctx context.Context, a *v1.Actor) {
 		a.State = string(placement.StateStarting) // Its worker has just said that it has no instance.
 	}
 }
-
 
 // addAge tells how much of an actor's work its head may lack.
 func (svc describeService) addAge(a *v1.Actor, h heads.Head) {
@@ -200,7 +189,6 @@ func (svc describeService) addAge(a *v1.Actor, h heads.Head) {
 	}
 }
 
-
 // History implements the API.
 func (svc describeService) History(ctx context.Context, req *connect.Request[v1.HistoryRequest]) (*connect.Response[v1.HistoryResponse], error) {
 	h, err := svc.term.Heads.Named(ctx, req.Msg.Name)
@@ -212,7 +200,6 @@ func (svc describeService) History(ctx context.Context, req *connect.Request[v1.
 	}
 	return connect.NewResponse(res), err
 }
-
 
 // Check implements the API.
 func (svc describeService) Check(ctx context.Context, req *connect.Request[v1.CheckRequest]) (*connect.Response[v1.CheckResponse], error) {
@@ -231,7 +218,6 @@ func (svc describeService) Check(ctx context.Context, req *connect.Request[v1.Ch
 	return connect.NewResponse(&v1.CheckResponse{Generations: uint64(r.Generations), Bytes: int64(r.ReadBytes), Problems: r.Problems}), err
 }
 
-
 // checkNameless reports the actors that a rebuilt index lacks, since only their damaged heads had their names.
 func (svc describeService) checkNameless(ctx context.Context) (*connect.Response[v1.CheckResponse], error) {
 	if err := cmp.Or(svc.term.Informed(ctx), svc.term.Sync(ctx)); err != nil {
@@ -246,7 +232,6 @@ func (svc describeService) checkNameless(ctx context.Context) (*connect.Response
 	slices.Sort(res.Problems)
 	return connect.NewResponse(res), nil
 }
-
 
 // checkSurvived fails if a recovery of the store has lost part of what an actor rests in. No commit is there to find that out.
 func (svc describeService) checkSurvived(ctx context.Context, h heads.Head) error {

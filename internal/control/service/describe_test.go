@@ -1,29 +1,22 @@
 package service
 
 import (
-"context"
-"testing"
-"time"
+	"context"
+	"testing"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/control/index"
-"github.com/stet-run/stet/internal/control/leader"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-"github.com/stet-run/stet/internal/snapshot/heads"
-v1 "github.com/stet-run/stet/api/stet/v1"
-
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/index"
+	"github.com/stet-run/stet/internal/control/leader"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 type emptyIndex struct{ leader.Index }
 
-
 func (emptyIndex) Load(context.Context) (*index.Contents, error) { return &index.Contents{}, nil }
-
 
 // Its worker does not answer, and the last cut is ten minutes old.
 func TestAnAgeIsRightOrSaysThatItIsAnEstimate(t *testing.T) {

@@ -1,24 +1,20 @@
 package service
 
 import (
-"context"
-"maps"
-"math"
-"slices"
-"sync"
-"time"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
 
-"connectrpc.com/connect"
+	"connectrpc.com/connect"
 
-"github.com/stet-run/stet/internal/base/rpc"
-"github.com/stet-run/stet/internal/control/leader"
-"github.com/stet-run/stet/internal/control/request"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/leader"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // findLost looks for the actors that the workers have lost, or were losing, between the call's start and its arrival.
 func (d *drain) findLost(ctx context.Context, deadline time.Time) error {
@@ -48,7 +44,6 @@ func (d *drain) findLost(ctx context.Context, deadline time.Time) error {
 	return err
 }
 
-
 // unaccounted reports whether the workers may have lost, in a call that began then, an actor whose head cannot be read.
 func (d *drain) unaccounted(began time.Time) (doubt bool) {
 	t := d.term
@@ -57,7 +52,6 @@ func (d *drain) unaccounted(began time.Time) (doubt bool) {
 	})
 	return doubt
 }
-
 
 // findLostUnread ends a drain that began while some heads could not be read. It needs those only if the workers may have lost their actors.
 func (d *drain) findLostUnread(ctx context.Context) error {
@@ -74,7 +68,6 @@ func (d *drain) findLostUnread(ctx context.Context) error {
 	t.Update(func(tx leader.Tx) { d.enlist(tx) })
 	return err
 }
-
 
 // readLost notes the actors whose heads tell of a loss on the workers since the call's start.
 func (d *drain) readLost(ctx context.Context) error {
@@ -104,7 +97,6 @@ func (d *drain) readLost(ctx context.Context) error {
 		return err
 	})
 }
-
 
 // losses returns by name how far those residents went back that lost an instance on a drained worker.
 func (d *drain) losses(ctx context.Context, empty bool) (map[string]string, error) {

@@ -1,25 +1,21 @@
 package service
 
 import (
-"cmp"
-"context"
-"errors"
-"maps"
+	"cmp"
+	"context"
+	"errors"
+	"maps"
 
-"connectrpc.com/connect"
+	"connectrpc.com/connect"
 
-"github.com/stet-run/stet/internal/base/rpc"
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/control/leader"
-"github.com/stet-run/stet/internal/control/placement"
-"github.com/stet-run/stet/internal/control/request"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-v1 "github.com/stet-run/stet/api/stet/v1"
-
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/leader"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // Fork implements the API.
 func (svc createService) Fork(ctx context.Context, req *connect.Request[v1.ForkRequest]) (*connect.Response[v1.ForkResponse], error) {
@@ -28,7 +24,6 @@ func (svc createService) Fork(ctx context.Context, req *connect.Request[v1.ForkR
 		return &v1.ForkResponse{Actor: a}, err
 	})
 }
-
 
 func (svc createService) forkOnce(ctx context.Context, try *request.Attempt, req *v1.ForkRequest) (*v1.Actor, error) {
 	if try.Earlier != nil {
@@ -82,7 +77,6 @@ func (svc createService) forkOnce(ctx context.Context, try *request.Attempt, req
 	})
 }
 
-
 // source returns the head to fork, and the generation that is asked for.
 func (svc createService) source(ctx context.Context, req *v1.ForkRequest) (h heads.Head, generation uint64, err error) {
 	name := cmp.Or(req.Template, req.Name)
@@ -107,7 +101,6 @@ func (svc createService) source(ctx context.Context, req *v1.ForkRequest) (h hea
 	}
 	return h, req.Generation, err
 }
-
 
 // present returns a generation that holds the present state of an actor. For one whose restores fail, that is its newest,
 // unless its last instance was lost with work that came after that.

@@ -1,31 +1,26 @@
 package service
 
 import (
-"cmp"
-"context"
-"sync"
-"time"
+	"cmp"
+	"context"
+	"sync"
+	"time"
 
-"connectrpc.com/connect"
+	"connectrpc.com/connect"
 
-"github.com/stet-run/stet/internal/base/rpc"
-"github.com/stet-run/stet/internal/control/leader"
-"github.com/stet-run/stet/internal/control/placement"
-"github.com/stet-run/stet/internal/control/request"
-"github.com/stet-run/stet/internal/control/request/ledger"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-v1 "github.com/stet-run/stet/api/stet/v1"
-
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/leader"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/control/request/ledger"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // A haltService stops and starts all actors at once.
 type haltService struct {
 	term *leader.Term
 }
-
 
 // Halt implements the API.
 func (svc haltService) Halt(ctx context.Context, req *connect.Request[v1.HaltRequest]) (*connect.Response[v1.HaltResponse], error) {
@@ -36,7 +31,6 @@ func (svc haltService) Halt(ctx context.Context, req *connect.Request[v1.HaltReq
 		return &v1.HaltResponse{Unsaved: unsaved}, err
 	})
 }
-
 
 // confirmUnsaved makes problems agree with the heads: an actor may have an error and yet be saved, or have lost its worker without one.
 func (svc haltService) confirmUnsaved(ctx context.Context, ids []string, problems map[string]string) error {
@@ -54,7 +48,6 @@ func (svc haltService) confirmUnsaved(ctx context.Context, ids []string, problem
 	})
 }
 
-
 // Wake implements the API.
 func (svc haltService) Wake(ctx context.Context, req *connect.Request[v1.WakeRequest]) (*connect.Response[v1.WakeResponse], error) {
 	return once(ctx, svc.term, req.Msg, func(try *request.Attempt) (*v1.WakeResponse, error) {
@@ -67,7 +60,6 @@ func (svc haltService) Wake(ctx context.Context, req *connect.Request[v1.WakeReq
 		return &v1.WakeResponse{Pending: pending}, err
 	})
 }
-
 
 // halt starts or ends a halt, waits until judge is done with each actor that
 // it concerns, and returns the problems by name. It stops waiting when no actor has finished for long.

@@ -1,40 +1,36 @@
 package service
 
 import (
-"cmp"
-"context"
-"errors"
-"log/slog"
-"math/rand/v2"
-"time"
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
 
-"connectrpc.com/connect"
-"github.com/zeebo/xxh3"
+	"connectrpc.com/connect"
+	"github.com/zeebo/xxh3"
 
-"github.com/stet-run/stet/internal/base/rpc"
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/control/caller"
-"github.com/stet-run/stet/internal/control/leader"
-"github.com/stet-run/stet/internal/control/lease"
-"github.com/stet-run/stet/internal/control/peer"
-"github.com/stet-run/stet/internal/control/request"
-"github.com/stet-run/stet/internal/control/request/ledger"
-"github.com/stet-run/stet/internal/control/wire"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/images"
-api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
-v1 "github.com/stet-run/stet/api/stet/v1"
-
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/caller"
+	"github.com/stet-run/stet/internal/control/leader"
+	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/control/peer"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/control/request/ledger"
+	"github.com/stet-run/stet/internal/control/wire"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/images"
 )
-
-
 
 // An image is collected once no actor has had it for keepImages, which is looked at every collectEvery.
 const keepImages, collectEvery = time.Hour, 10 * time.Minute
-
 
 // An imageService keeps tenants' images.
 type imageService struct {
@@ -43,7 +39,6 @@ type imageService struct {
 	clients *peer.Clients
 	quotas  *quotaService
 }
-
 
 // importer chooses the worker that unpacks an image. Equal seeds give the same worker, which does the work once.
 func (svc imageService) importer(ctx context.Context, seed uint64) (api.ImageServiceClient, error) {
@@ -75,7 +70,6 @@ func (svc imageService) importer(ctx context.Context, seed uint64) (api.ImageSer
 	return api.NewImageServiceClient(svc.clients.Workers, "https://"+address), nil
 }
 
-
 // imported passes on a worker's answer.
 func imported(res *connect.Response[v1.Image], err error) (*connect.Response[v1.Image], error) {
 	if rpc.Passing(err) {
@@ -85,7 +79,6 @@ func imported(res *connect.Response[v1.Image], err error) (*connect.Response[v1.
 	}
 	return connect.NewResponse(res.Msg), nil
 }
-
 
 // PullImage implements the API.
 func (svc imageService) PullImage(ctx context.Context, req *connect.Request[v1.PullImageRequest]) (*connect.Response[v1.Image], error) {
@@ -97,7 +90,6 @@ func (svc imageService) PullImage(ctx context.Context, req *connect.Request[v1.P
 	pull.Header().Set(wire.Tenant, caller.Tenant(ctx))
 	return imported(worker.PullImage(ctx, pull))
 }
-
 
 // ImportImage implements the API.
 func (svc imageService) ImportImage(ctx context.Context, user *connect.ClientStream[v1.ImportImageRequest]) (*connect.Response[v1.Image], error) {
@@ -119,7 +111,6 @@ func (svc imageService) ImportImage(ctx context.Context, user *connect.ClientStr
 	return imported(stream.CloseAndReceive())
 }
 
-
 // image reads the caller's entry for an image with find.
 func (svc imageService) image(ctx context.Context, id string, find func(ctx context.Context, tenant, id string) (images.Entry, error)) (e images.Entry, err error) {
 	if !spec.IsImageID(id) {
@@ -133,13 +124,11 @@ func (svc imageService) image(ctx context.Context, id string, find func(ctx cont
 	return e, err
 }
 
-
 // GetImage implements the API.
 func (svc imageService) GetImage(ctx context.Context, req *connect.Request[v1.ImageRequest]) (*connect.Response[v1.Image], error) {
 	e, err := svc.image(ctx, req.Msg.Id, svc.repo.Images.Use)
 	return connect.NewResponse(wire.Image(e)), err
 }
-
 
 // ListImages implements the API.
 func (svc imageService) ListImages(ctx context.Context, _ *connect.Request[v1.ListImagesRequest]) (*connect.Response[v1.ListImagesResponse], error) {
@@ -151,12 +140,10 @@ func (svc imageService) ListImages(ctx context.Context, _ *connect.Request[v1.Li
 	return connect.NewResponse(res), err
 }
 
-
 // RemoveImage implements the API.
 func (svc imageService) RemoveImage(ctx context.Context, req *connect.Request[v1.ImageRequest]) (*connect.Response[v1.Image], error) {
 	return once(ctx, svc.term, req.Msg, func(try *request.Attempt) (*v1.Image, error) { return svc.removeImage(ctx, try, req.Msg.Id) })
 }
-
 
 func (svc imageService) removeImage(ctx context.Context, try *request.Attempt, id string) (*v1.Image, error) {
 	e, err := svc.image(ctx, id, svc.repo.Images.Get)
@@ -182,7 +169,6 @@ func (svc imageService) removeImage(ctx context.Context, try *request.Attempt, i
 	return wire.Image(e), err
 }
 
-
 // imageUsers names an actor for each build that has one. It leaves out none that was on record before the call.
 func (svc imageService) imageUsers(ctx context.Context) (users map[string]string, err error) {
 	if err := cmp.Or(svc.term.Informed(ctx), svc.term.Sync(ctx)); err != nil {
@@ -196,7 +182,6 @@ func (svc imageService) imageUsers(ctx context.Context) (users map[string]string
 	})
 	return users, err
 }
-
 
 // chooseImage pins the image that a new actor asks for, and takes its command from it.
 func (svc imageService) chooseImage(ctx context.Context, actor *spec.Actor, entrypoint *string) error {
@@ -219,7 +204,6 @@ func (svc imageService) chooseImage(ctx context.Context, actor *spec.Actor, entr
 	return nil
 }
 
-
 // claimImage keeps the image of an actor that is on record from being collected.
 func (svc imageService) claimImage(ctx context.Context, actor spec.Actor) error {
 	if actor.Image == "" {
@@ -231,7 +215,6 @@ func (svc imageService) claimImage(ctx context.Context, actor spec.Actor) error 
 	}
 	return err
 }
-
 
 // collectImages runs until the term ends.
 func (svc imageService) collectImages() {

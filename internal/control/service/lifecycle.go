@@ -1,23 +1,20 @@
 package service
 
 import (
-"cmp"
-"context"
+	"cmp"
+	"context"
 
-"connectrpc.com/connect"
+	"connectrpc.com/connect"
 
-"github.com/stet-run/stet/internal/base/rpc"
-"github.com/stet-run/stet/internal/control/leader"
-"github.com/stet-run/stet/internal/control/placement"
-"github.com/stet-run/stet/internal/control/request"
-"github.com/stet-run/stet/internal/control/request/ledger"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-v1 "github.com/stet-run/stet/api/stet/v1"
-
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/leader"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/control/request/ledger"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // A lifecycleService moves, suspends, resumes, rolls back and removes actors.
 type lifecycleService struct {
@@ -26,7 +23,6 @@ type lifecycleService struct {
 	describer describeService
 	losses    lossFinder
 }
-
 
 // Remove implements the API.
 func (svc lifecycleService) Remove(ctx context.Context, req *connect.Request[v1.RemoveRequest]) (*connect.Response[v1.RemoveResponse], error) {
@@ -46,7 +42,6 @@ func (svc lifecycleService) Remove(ctx context.Context, req *connect.Request[v1.
 	})
 }
 
-
 // remove returns once the actor has ended and its storage is free, or once freeing it has failed and is left for later.
 func (svc lifecycleService) remove(ctx context.Context, id string) error {
 	svc.term.Update(func(tx leader.Tx) { tx.Remove(id) })
@@ -58,7 +53,6 @@ func (svc lifecycleService) remove(ctx context.Context, id string) error {
 	}
 	return svc.term.Sync(ctx)
 }
-
 
 // change makes a request of an actor, and describes the actor once it has settled after that.
 func (svc lifecycleService) change(ctx context.Context, id string, try *request.Attempt, begin func(leader.Tx, placement.View) (*placement.Request, error)) (*v1.Actor, error) {
@@ -85,7 +79,6 @@ func (svc lifecycleService) change(ctx context.Context, id string, try *request.
 	}
 	return svc.describer.conclude(ctx, v)
 }
-
 
 // handOver is change for a request that must lose no work. Begin puts since in its mark.
 func (svc lifecycleService) handOver(ctx context.Context, try *request.Attempt, name string, begin func(tx leader.Tx, v placement.View, since uint64) (*placement.Request, error)) (*v1.Actor, error) {
@@ -117,7 +110,6 @@ func (svc lifecycleService) handOver(ctx context.Context, try *request.Attempt, 
 	return a, cmp.Or(err, lost)
 }
 
-
 // Move implements the API.
 func (svc lifecycleService) Move(ctx context.Context, req *connect.Request[v1.MoveRequest]) (*connect.Response[v1.MoveResponse], error) {
 	node := req.Msg.Node
@@ -144,7 +136,6 @@ func (svc lifecycleService) Move(ctx context.Context, req *connect.Request[v1.Mo
 	})
 }
 
-
 // Suspend implements the API.
 func (svc lifecycleService) Suspend(ctx context.Context, req *connect.Request[v1.SuspendRequest]) (*connect.Response[v1.SuspendResponse], error) {
 	return once(ctx, svc.term, req.Msg, func(try *request.Attempt) (*v1.SuspendResponse, error) {
@@ -166,7 +157,6 @@ func (svc lifecycleService) Suspend(ctx context.Context, req *connect.Request[v1
 		return &v1.SuspendResponse{Actor: a}, err
 	})
 }
-
 
 // Resume implements the API.
 func (svc lifecycleService) Resume(ctx context.Context, req *connect.Request[v1.ResumeRequest]) (*connect.Response[v1.ResumeResponse], error) {

@@ -1,26 +1,21 @@
 package service
 
 import (
-"context"
-"fmt"
-"time"
+	"context"
+	"fmt"
+	"time"
 
-"connectrpc.com/connect"
+	"connectrpc.com/connect"
 
-"github.com/stet-run/stet/internal/base/rpc"
-"github.com/stet-run/stet/internal/control/leader"
-"github.com/stet-run/stet/internal/control/placement"
-"github.com/stet-run/stet/internal/control/request"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/leader"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // A failover's last slack, in which the actor already runs again or is about to, is no part of it.
 const slack = 100 * time.Millisecond
-
 
 // A baseline says which of an actor's losses fall within a call: those of its epoch or a later one.
 type baseline struct {
@@ -31,18 +26,15 @@ type baseline struct {
 	faults bool
 }
 
-
 func (b baseline) covers(l heads.Loss) bool {
 	return l.Epoch >= b.epoch && (b.last == 0 || l.Epoch <= b.last) && (!b.faults || !l.Requested())
 }
-
 
 // A lossFinder tells which of an actor's losses of work a call must report.
 type lossFinder struct {
 	term      *leader.Term
 	describer describeService
 }
-
 
 // baseline returns that of the call's first attempt, which must put it in its mark.
 func (svc lossFinder) baseline(ctx context.Context, a *request.Attempt, id string, faults bool) (baseline, error) {
@@ -51,7 +43,6 @@ func (svc lossFinder) baseline(ctx context.Context, a *request.Attempt, id strin
 	}
 	return svc.baselineOf(ctx, id, faults)
 }
-
 
 // baselineOf pins the epoch that an actor had when the call began. A failover that was under way then falls within the call.
 func (svc lossFinder) baselineOf(ctx context.Context, id string, faults bool) (baseline, error) {
@@ -88,7 +79,6 @@ func (svc lossFinder) baselineOf(ctx context.Context, id string, faults bool) (b
 	}
 	return b, err
 }
-
 
 // firstLoss returns the first of the losses in h that count and that are not known to have been over when the call began, or nil.
 // It fails if a repetition of the call could tell.
@@ -130,7 +120,6 @@ func (svc lossFinder) firstLoss(ctx context.Context, h heads.Head, counts func(h
 	return doubtful, began.Narrow()
 }
 
-
 // intact returns an error that says how far an actor went back, if it did within a call.
 func (svc lossFinder) intact(ctx context.Context, id string, b baseline) error {
 	h, err := svc.term.Heads.Get(ctx, id)
@@ -139,7 +128,6 @@ func (svc lossFinder) intact(ctx context.Context, id string, b baseline) error {
 	}
 	return b.check(ctx, h)
 }
-
 
 func (b baseline) check(ctx context.Context, h heads.Head) error {
 	for _, l := range h.Losses {
@@ -150,7 +138,6 @@ func (b baseline) check(ctx context.Context, h heads.Head) error {
 	}
 	return nil
 }
-
 
 // describeLoss gives no length of time: the cut and the loss are dated by different machines.
 func describeLoss(name string, l heads.Loss) string {

@@ -1,18 +1,12 @@
 package service
 
 import (
-"strings"
-"testing"
-"time"
+	"strings"
+	"testing"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 func TestALossIsNotTimedByTwoClocks(t *testing.T) {
 	cut := time.Date(2026, 1, 2, 3, 4, 5, 0, time.UTC)

@@ -1,27 +1,23 @@
 package service
 
 import (
-"cmp"
-"context"
-"errors"
-"fmt"
-"slices"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
 
-"connectrpc.com/connect"
+	"connectrpc.com/connect"
 
-"github.com/stet-run/stet/internal/base/rpc"
-"github.com/stet-run/stet/internal/control/leader"
-"github.com/stet-run/stet/internal/control/placement"
-"github.com/stet-run/stet/internal/control/request"
-"github.com/stet-run/stet/internal/control/request/ledger"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/packstore"
-v1 "github.com/stet-run/stet/api/stet/v1"
-
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/leader"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/control/request/ledger"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
-
-
 
 // Rollback implements the API.
 func (svc lifecycleService) Rollback(ctx context.Context, req *connect.Request[v1.RollbackRequest]) (*connect.Response[v1.RollbackResponse], error) {
@@ -54,7 +50,6 @@ func (svc lifecycleService) Rollback(ctx context.Context, req *connect.Request[v
 	})
 }
 
-
 // endRollback waits for the rollback that an earlier attempt began. Only the head still tells how it went.
 func (svc lifecycleService) endRollback(ctx context.Context, try *request.Attempt) (*v1.Actor, error) {
 	id, err := subject(ctx, svc.term, try, "")
@@ -73,7 +68,6 @@ func (svc lifecycleService) endRollback(ctx context.Context, try *request.Attemp
 	}
 	return a, err
 }
-
 
 // blameGeneration gives a code to a failure to use one of an actor's generations, or with 0 its newest, if that is damaged or gone.
 func blameGeneration(ctx context.Context, t *leader.Term, id, name string, generation uint64, cause error) error {
@@ -95,7 +89,6 @@ func blameGeneration(ctx context.Context, t *leader.Term, id, name string, gener
 	}
 	return rpc.Errorf(connect.CodeFailedPrecondition, "generation %d of %s is damaged: choose one that stet fsck does not name (%w)", generation, name, cause)
 }
-
 
 func checkKept(name string, h heads.Head, generation uint64) error {
 	if !slices.ContainsFunc(h.Kept, func(k heads.Kept) bool { return k.Generation == generation && !k.Final }) {

@@ -7,32 +7,27 @@
 package service
 
 import (
-"context"
-"errors"
-"math/rand/v2"
-"net/http"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
 
-"connectrpc.com/connect"
+	"connectrpc.com/connect"
 
-"github.com/stet-run/stet/internal/base/pki"
-"github.com/stet-run/stet/internal/control/leader"
-"github.com/stet-run/stet/internal/control/peer"
-"github.com/stet-run/stet/internal/control/request"
-"github.com/stet-run/stet/internal/control/revocation"
-"github.com/stet-run/stet/internal/control/token"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/fsck"
-"github.com/stet-run/stet/internal/snapshot/images"
-api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
-v1 "github.com/stet-run/stet/api/stet/v1"
-
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/control/leader"
+	"github.com/stet-run/stet/internal/control/peer"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/control/revocation"
+	"github.com/stet-run/stet/internal/control/token"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/fsck"
 )
 
-
-
 const patience, storeTimeout, again = request.Patience, request.StoreTimeout, request.Again
-
 
 // Config is what the services need of their controller.
 type Config struct {
@@ -54,14 +49,12 @@ type Config struct {
 	CheckIndexRoom func() error
 }
 
-
 // Services are those of one term.
 type Services struct {
 	term      *leader.Term
 	calls     calls
 	overviews *overviews
 }
-
 
 // calls gathers the handlers, one part for each job, into the sets that the API's services are.
 type calls struct {
@@ -82,18 +75,15 @@ type calls struct {
 	servedByTheFront
 }
 
-
 type announcer interface {
 	Announce(context.Context, *connect.Request[v1.AnnounceRequest]) (*connect.Response[v1.AnnounceResponse], error)
 }
-
 
 // servedByTheFront stands in for the calls that each controller serves by itself, and that so never come here.
 type servedByTheFront struct {
 	api.UnimplementedStetServiceHandler
 	api.UnimplementedControlServiceHandler
 }
-
 
 // Start returns the services of a term, and starts their background work, which ends with it.
 func Start(t *leader.Term, config Config) *Services {
@@ -126,7 +116,6 @@ func Start(t *leader.Term, config Config) *Services {
 	}}
 }
 
-
 // Handler serves the calls that are the leader's. Their contexts must have a caller and a start, which the front gives them.
 func (s *Services) Handler(options connect.HandlerOption) http.Handler {
 	options = connect.WithHandlerOptions(options, connect.WithInterceptors(s.term.Interceptor()))
@@ -141,7 +130,6 @@ func (s *Services) Handler(options connect.HandlerOption) http.Handler {
 	mux.Handle(request.ClockPath, clock)
 	return clock.TakeStart(mux)
 }
-
 
 // Reread reads the tokens and quotas anew, after a recovery of the store.
 func (s *Services) Reread(ctx context.Context) error {

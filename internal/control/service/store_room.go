@@ -1,28 +1,24 @@
 package service
 
 import (
-"context"
-"log/slog"
-"sync"
-"time"
+	"context"
+	"log/slog"
+	"sync"
+	"time"
 
-"connectrpc.com/connect"
-"golang.org/x/sync/errgroup"
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
-"github.com/stet-run/stet/internal/base/retry"
-"github.com/stet-run/stet/internal/base/rpc"
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/control/leader"
-"github.com/stet-run/stet/internal/control/placement"
-"github.com/stet-run/stet/internal/control/request"
-"github.com/stet-run/stet/internal/snapshot/blob"
-
+	"github.com/stet-run/stet/internal/base/retry"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/leader"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
-
-
 const shedEvery = 2 * time.Second
-
 
 // A roomKeeper keeps a store that is short of room working.
 type roomKeeper struct {
@@ -31,7 +27,6 @@ type roomKeeper struct {
 	usage  *usageMeter
 }
 
-
 // checkStoreRoom refuses a new actor while the running ones need the store's last room.
 func (svc roomKeeper) checkStoreRoom(ctx context.Context) error {
 	if svc.config.Repo.Room(ctx) >= blob.Scarce {
@@ -39,7 +34,6 @@ func (svc roomKeeper) checkStoreRoom(ctx context.Context) error {
 	}
 	return nil
 }
-
 
 // measureStore keeps telling the workers how full another maker's service is, if its size is known.
 func (svc roomKeeper) measureStore() {
@@ -58,7 +52,6 @@ func (svc roomKeeper) measureStore() {
 		_ = timers.Sleep(svc.term.Context(), shedEvery+4*time.Since(began))
 	}
 }
-
 
 // shedHistory retires the unnamed history of actors that run nowhere, while the store is short of room.
 func (svc roomKeeper) shedHistory() {
@@ -93,7 +86,6 @@ func (svc roomKeeper) shedHistory() {
 		}
 	}
 }
-
 
 // resting yields the actors that no worker runs, and that no request is busy with.
 func (svc roomKeeper) resting(yield func(placement.View) bool) {

@@ -1,33 +1,29 @@
 package service
 
 import (
-"cmp"
-"context"
-"errors"
-"slices"
-"time"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
 
-"connectrpc.com/connect"
+	"connectrpc.com/connect"
 
-"github.com/stet-run/stet/internal/base/rpc"
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/control/caller"
-"github.com/stet-run/stet/internal/control/leader"
-"github.com/stet-run/stet/internal/control/placement"
-"github.com/stet-run/stet/internal/control/request"
-"github.com/stet-run/stet/internal/control/request/ledger"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-v1 "github.com/stet-run/stet/api/stet/v1"
-
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/caller"
+	"github.com/stet-run/stet/internal/control/leader"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/control/request/ledger"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // surelyLeads is for how long after a sync no other controller can have been elected and have stored an update.
 const surelyLeads = 500 * time.Millisecond
-
 
 // An updateService changes the spec of an actor that exists.
 type updateService struct {
@@ -37,7 +33,6 @@ type updateService struct {
 	losses      lossFinder
 	checkpoints checkpointService
 }
-
 
 // Update implements the API.
 func (svc updateService) Update(ctx context.Context, req *connect.Request[v1.UpdateRequest]) (*connect.Response[v1.UpdateResponse], error) {
@@ -62,7 +57,6 @@ func (svc updateService) Update(ctx context.Context, req *connect.Request[v1.Upd
 	})
 }
 
-
 // saveForSharing brings the newest generation up to date, so that no copy has what was deleted before the actor was shared.
 func (svc updateService) saveForSharing(ctx context.Context, id string) error {
 	h, err := svc.term.Heads.Get(ctx, id)
@@ -76,7 +70,6 @@ func (svc updateService) saveForSharing(ctx context.Context, id string) error {
 	return err
 }
 
-
 // checkStays refuses an actor whose removal has been decided, although its head may not say so yet.
 func checkStays(v placement.View) error {
 	if v.Phase == "" || v.Phase == placement.Removing || v.Phase == placement.Removed {
@@ -84,7 +77,6 @@ func checkStays(v placement.View) error {
 	}
 	return nil
 }
-
 
 // An update is one attempt to change a spec.
 type update struct {
@@ -96,7 +88,6 @@ type update struct {
 	// expires is the end of the new lifetime.
 	expires time.Time
 }
-
 
 // run changes the head and then the index. Changes of one actor, and its expiry, take turns.
 func (u *update) run(ctx context.Context) error {
@@ -124,7 +115,6 @@ func (u *update) run(ctx context.Context) error {
 	}
 	return u.store(h)
 }
-
 
 // store marks the update as the actor's last, and makes it.
 func (u *update) store(seen heads.Head) error {
@@ -178,14 +168,12 @@ func (u *update) store(seen heads.Head) error {
 	return err
 }
 
-
 // heldBy reports whether a has all that the update asks for, with a lifetime that ends no sooner than expires.
 func (u *update) heldBy(a spec.Actor, expires time.Time) bool {
 	m := u.req
 	return slices.Equal(withPorts(a.Ports, m.Publish), withPorts(a.Ports, nil)) && (m.Shared == nil || *m.Shared == a.Shared) &&
 		(m.Lifetime == nil || m.Lifetime.AsDuration() == a.Lifetime && !a.Expires.Before(expires))
 }
-
 
 func (u *update) apply(a spec.Actor) (spec.Actor, error) {
 	m := u.req
@@ -206,7 +194,6 @@ func (u *update) apply(a spec.Actor) (spec.Actor, error) {
 	}
 	return a, nil
 }
-
 
 func withPorts(ports []int, more []uint32) []int {
 	ports = slices.Clone(ports)

@@ -1,26 +1,22 @@
 package service
 
 import (
-"cmp"
-"context"
-"sync"
-"time"
+	"cmp"
+	"context"
+	"sync"
+	"time"
 
-"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/errgroup"
 
-"github.com/stet-run/stet/internal/base/keylock"
-"github.com/stet-run/stet/internal/control/leader"
-"github.com/stet-run/stet/internal/control/quota"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/images"
-
+	"github.com/stet-run/stet/internal/base/keylock"
+	"github.com/stet-run/stet/internal/control/leader"
+	"github.com/stet-run/stet/internal/control/quota"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/images"
 )
-
-
 
 // measureEvery is for how long a tenant's stored bytes are taken as known.
 const measureEvery = 5 * time.Second
-
 
 // A usageMeter measures what tenants have in the store.
 type usageMeter struct {
@@ -31,12 +27,10 @@ type usageMeter struct {
 	measures sync.Map // From a tenant to its measure.
 }
 
-
 type measure struct {
 	held map[string]int64
 	at   time.Time
 }
-
 
 // countActors counts a tenant's actors and their limits on memory, and returns their IDs.
 func countActors(s leader.State, tenant string) (use quota.Amounts, ids []string) {
@@ -46,7 +40,6 @@ func countActors(s leader.State, tenant string) (use quota.Amounts, ids []string
 	return use, ids
 }
 
-
 func (svc *usageMeter) stored(ctx context.Context, tenant string) (total int64, _ error) {
 	held, err := svc.holdings(ctx, tenant)
 	for _, bytes := range held {
@@ -54,7 +47,6 @@ func (svc *usageMeter) stored(ctx context.Context, tenant string) (total int64, 
 	}
 	return total, err
 }
-
 
 // holdings returns the stored bytes of a tenant's actors by their IDs, and those of its images. Nobody may modify the result.
 func (svc *usageMeter) holdings(ctx context.Context, tenant string) (map[string]int64, error) {

@@ -1,23 +1,18 @@
 package wire
 
 import (
-"slices"
+	"slices"
 
-"google.golang.org/protobuf/types/known/timestamppb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-v1 "github.com/stet-run/stet/api/stet/v1"
-
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // RolledBackSince reports whether a user's rollback has ended that epoch or a later one.
 func RolledBackSince(losses []heads.Loss, epoch uint64) bool {
 	return slices.ContainsFunc(losses, func(l heads.Loss) bool { return l.Requested() && l.Epoch >= epoch })
 }
-
 
 // LastLoss returns the last time that h went back without a user's asking, or nil.
 func LastLoss(h heads.Head) *v1.Loss {

@@ -1,24 +1,17 @@
 package actor
 
 import (
-"errors"
-"log/slog"
-"time"
+	"errors"
+	"log/slog"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/node/sched"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/node/sched"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // latestLoad is when a volume loads itself, if its turn has not come.
 const latestLoad = 10 * time.Minute
-
 
 // loadFiles fetches the blocks that the actor has not asked for, removes its warm copy,
 // and then helps it over its cold page cache. Any earlier, that would compete with the load.
@@ -39,7 +32,6 @@ func (in *saver) loadFiles() {
 	}
 }
 
-
 // awaitLoading returns true when it is the volume's turn to load, or false if it needs none.
 func (in *saver) awaitLoading() bool {
 	if !in.volume.Fetching() {
@@ -54,7 +46,6 @@ func (in *saver) awaitLoading() bool {
 	}
 }
 
-
 // compact runs a compaction that the scheduler has granted.
 func (in *saver) compact() {
 	stored, err := in.writer.Load().Compact(sched.InBackground(in.ctx))
@@ -64,7 +55,6 @@ func (in *saver) compact() {
 	in.updateStatus(func(s *Status) { s.StoredBytes += stored })
 	in.client().Finish(sched.Compact, stored)
 }
-
 
 // collect has the actor's objects collected. After a restart of the worker, the writer comes with the new lease.
 func (in *saver) collect() {
@@ -77,7 +67,6 @@ func (in *saver) collect() {
 	go in.host.sweepStrays(in.ID(), in.writer.Load().Tidy())
 }
 
-
 // sweepStrays is apart from the instance, so that it keeps none of that in memory.
 // While one sweep waits, an actor that often sleeps and wakes gets one more at most.
 func (h *Host) sweepStrays(id string, tidy bool) {
@@ -89,13 +78,11 @@ func (h *Host) sweepStrays(id string, tidy bool) {
 	}
 }
 
-
 func (h *Host) sweepAfterStrays(id string, tidy bool) {
 	if err := h.repo.GC.SweepStrays(h.ctx, id, tidy); err != nil && h.ctx.Err() == nil {
 		slog.Warn("an actor's last uploads may stay in the store", "id", id, "error", err)
 	}
 }
-
 
 // held returns the generations that the instance still reads.
 func (in *saver) held() []uint64 {

@@ -1,26 +1,19 @@
 package actor
 
 import (
-"context"
-"fmt"
-"sync"
-"sync/atomic"
-"time"
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/host/volume"
-"github.com/stet-run/stet/internal/node/life"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/images"
-"github.com/stet-run/stet/internal/snapshot/packstore"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
-
-
 
 func (in *parts) openImage(ctx context.Context) (page.Space, error) {
 	image, err := in.host.repo.Packs.WithCache(in.host.images.cache(in.record.Spec.ImageBuild())).Open(ctx, in.record.ImageManifest)
@@ -29,7 +22,6 @@ func (in *parts) openImage(ctx context.Context) (page.Space, error) {
 	}
 	return image.Space(volume.Space), nil
 }
-
 
 // base returns the opener of the blocks that the instance's volume began with, or nil if there are none.
 // saved is the generation of its record, or nil if that has not been read.
@@ -64,7 +56,6 @@ func (in *parts) base(saved *packstore.Generation) volume.Opener {
 	}
 }
 
-
 // describeBase tells a volume what a generation knows of its blocks.
 func describeBase(ctx context.Context, disk *volume.Config, plan life.Plan, saved *packstore.Generation) (err error) {
 	read := func(name string) ([]byte, error) {
@@ -92,7 +83,6 @@ func describeBase(ctx context.Context, disk *volume.Config, plan life.Plan, save
 	}
 	return nil
 }
-
 
 // keepsFailing reports whether the actor has lost three instances in a minute of running, as it would to a damaged file system.
 func keepsFailing(h heads.Head) bool {

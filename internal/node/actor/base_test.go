@@ -1,17 +1,11 @@
 package actor
 
 import (
-"testing"
-"time"
+	"testing"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 func TestOnlyThreeQuickLossesForceARepair(t *testing.T) {
 	head := func(abandoned bool, ran time.Duration, losses ...time.Duration) heads.Head {

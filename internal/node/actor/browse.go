@@ -1,20 +1,14 @@
 package actor
 
 import (
-"context"
-"errors"
-"slices"
+	"context"
+	"errors"
+	"slices"
 
-
-
-"github.com/stet-run/stet/internal/host/volume"
-"github.com/stet-run/stet/internal/node/life"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/packstore"
-
+	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
-
-
 
 // browse builds the files of saved and none of its processes. Commands can be started there. With no
 // lease and no writer, they reach no network and nothing of them is kept.

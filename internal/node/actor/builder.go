@@ -1,39 +1,34 @@
 package actor
 
 import (
-"cmp"
-"context"
-"encoding/json"
-"errors"
-"fmt"
-"io"
-"os"
-"strings"
-"syscall"
-"time"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"syscall"
+	"time"
 
-"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/errgroup"
 
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/engine"
-"github.com/stet-run/stet/internal/engine/stub"
-"github.com/stet-run/stet/internal/host/sandbox"
-"github.com/stet-run/stet/internal/host/stage"
-"github.com/stet-run/stet/internal/host/volume"
-"github.com/stet-run/stet/internal/node/command"
-"github.com/stet-run/stet/internal/node/life"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/outlog"
-"github.com/stet-run/stet/internal/snapshot/packstore"
-
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/stub"
+	"github.com/stet-run/stet/internal/host/sandbox"
+	"github.com/stet-run/stet/internal/host/stage"
+	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/command"
+	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/outlog"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
-
-
 
 // A builder makes an instance's parts, or finds those that an earlier worker has made.
 type builder struct{ *parts }
-
 
 // build makes an empty sandbox, on a volume that holds the files of saved.
 func (in builder) build(ctx context.Context, plan life.Plan, saved *packstore.Generation, with *helpers) (err error) {
@@ -80,7 +75,6 @@ func (in builder) build(ctx context.Context, plan life.Plan, saved *packstore.Ge
 	return in.join()
 }
 
-
 // join connects the worker to a sandbox, new or recovered.
 func (in builder) join() error {
 	in.volume.CountReadsBy(func() (uint64, bool) { return engine.Reads(in.sandbox) })
@@ -114,7 +108,6 @@ func (in builder) join() error {
 	return nil
 }
 
-
 // seed fills /app, and returns the actor's program.
 func (in builder) seed(ctx context.Context) (engine.Command, error) {
 	cmd, err := in.complete(command.Spec{Args: in.record.Spec.Args})
@@ -144,7 +137,6 @@ func (in builder) seed(ctx context.Context) (engine.Command, error) {
 	return cmd, nil
 }
 
-
 // blame holds the actor to account for err, unless the node may be at fault.
 func (in builder) blame(ctx context.Context, err error) error {
 	if ctx.Err() != nil || in.volume.Err() != nil {
@@ -152,7 +144,6 @@ func (in builder) blame(ctx context.Context, err error) error {
 	}
 	return &StartError{err}
 }
-
 
 func (in builder) restore(ctx context.Context, saved *packstore.Generation, why life.Occasion) error {
 	group, ctx := errgroup.WithContext(ctx)
@@ -162,7 +153,6 @@ func (in builder) restore(ctx context.Context, saved *packstore.Generation, why 
 	group.Go(func() error { return in.restoreProcesses(ctx, saved, why) })
 	return group.Wait()
 }
-
 
 // writeRunDir writes what the actor reads under /run/stet.
 func (in builder) writeRunDir() error {
@@ -178,7 +168,6 @@ func (in builder) writeRunDir() error {
 	}
 	return errors.Join(errs...)
 }
-
 
 // attach finds the parts of an instance that an earlier worker started.
 func (in builder) attach() error {

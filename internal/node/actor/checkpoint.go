@@ -1,22 +1,19 @@
 package actor
 
 import (
-"context"
-"errors"
-"fmt"
-"log/slog"
-"time"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
 
-"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/errgroup"
 
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/engine"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // A request says what a checkpoint is for.
 type request struct {
@@ -25,7 +22,6 @@ type request struct {
 	beside   Beside
 	routine  bool // Nobody waits for it.
 }
-
 
 // A saved is the outcome of a checkpoint.
 type saved struct {
@@ -36,7 +32,6 @@ type saved struct {
 	head heads.Head
 	err  error
 }
-
 
 // saveBegun takes, uploads and commits the cut that the scheduler knows to have begun, and accounts for the outcome.
 // Precondition: it runs on the instance's goroutine.
@@ -69,7 +64,6 @@ func (in *saver) saveBegun(ctx context.Context, req request) (result saved) {
 	}
 	return result
 }
-
 
 func (in *saver) cutAndCommit(ctx context.Context, writer *snapshot.Writer, req request) (result saved) {
 	began, hold := time.Now(), req.handover != nil
@@ -139,13 +133,11 @@ func (in *saver) cutAndCommit(ctx context.Context, writer *snapshot.Writer, req 
 	return saved{generation: upload.Generation, head: head, stats: upload.Stats, pause: c.Pause}
 }
 
-
 // lastingNeeds returns the part of a cut's needs that the cut of a move is likely to have too.
 func lastingNeeds(f engine.Features) string {
 	f.Inside = false
 	return string(f.JSON())
 }
-
 
 // upload makes everything durable that the cut refers to, except a pack that its commit can carry.
 func (in *saver) upload(ctx context.Context, writer *snapshot.Writer, c *cut, changes []page.Change, req request) (upload *snapshot.Upload, err error) {

@@ -1,22 +1,18 @@
 package actor
 
 import (
-"context"
-"runtime"
-"sync"
-"time"
+	"context"
+	"runtime"
+	"sync"
+	"time"
 
-"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/semaphore"
 
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/engine"
-"github.com/stet-run/stet/internal/node/life"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/packstore"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
-
-
 
 const (
 	// A node loads the memory of at most maxOnDemand busy actors on demand at once. In a
@@ -28,7 +24,6 @@ const (
 	lastLoad = 20 * time.Second
 )
 
-
 // A loads decides which of a node's actors run before their memory is loaded. Goroutines may share it.
 type loads struct {
 	busy *semaphore.Weighted
@@ -37,11 +32,9 @@ type loads struct {
 	failed sync.Map
 }
 
-
 func newLoads(w *wave) *loads {
 	return &loads{busy: semaphore.NewWeighted(maxOnDemand), wave: w}
 }
-
 
 // choose returns how to load an actor on demand, or nil if it is to be loaded first. The caller calls Ended.
 func (l *loads) choose(id string, why life.Occasion, saved *packstore.Generation) *engine.Demand {
@@ -67,7 +60,6 @@ func (l *loads) choose(id string, why life.Occasion, saved *packstore.Generation
 	}
 	return d
 }
-
 
 // restoreTree rebuilds the processes of saved from src, and leaves their memory to be loaded on demand if it can.
 func (in builder) restoreTree(ctx context.Context, saved *packstore.Generation, src page.Source, why life.Occasion) error {
@@ -98,7 +90,6 @@ func (in builder) restoreTree(ctx context.Context, saved *packstore.Generation, 
 	}
 	return err
 }
-
 
 // finishLoad gives the actor's memory time to come in before its worker stops.
 // It fails if no later worker could recover the actor.

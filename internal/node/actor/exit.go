@@ -1,22 +1,19 @@
 package actor
 
 import (
-"context"
-"errors"
-"fmt"
-"time"
+	"context"
+	"errors"
+	"fmt"
+	"time"
 
-"github.com/cenkalti/backoff/v5"
+	"github.com/cenkalti/backoff/v5"
 
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/outlog"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
-
-
 
 // Exit commits the files, the output and the exit code that the program has left. It waits out an
 // outage of the store. Precondition: Fence has stopped whatever the program left running.
@@ -43,7 +40,6 @@ func (in *Instance) Exit(ctx context.Context, code int) error {
 	}
 	return err
 }
-
 
 func (in *Instance) commitExit(ctx context.Context, code int) (err error) {
 	// If the volume has failed, the exit may be the node's doing.
@@ -76,7 +72,6 @@ func (in *Instance) commitExit(ctx context.Context, code int) (err error) {
 	_, err = writer.Commit(ctx, upload, snapshot.CommitOptions{ExitCode: &code})
 	return err
 }
-
 
 // awaitFrozen returns once nothing can change the volume. A process that waits in the kernel
 // for another that is frozen already never freezes, and writes nothing either.

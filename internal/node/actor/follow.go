@@ -1,23 +1,17 @@
 package actor
 
 import (
-"context"
-"errors"
-"log/slog"
-"sync"
-"time"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/node/sched"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/packstore"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/node/sched"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
-
-
 
 // A worker follows the actors that it is likely to take over: it keeps their packs in warm copies. See journal/followers.md.
 const (
@@ -32,20 +26,17 @@ const (
 	busyStored = 2 << 20
 )
 
-
 // following is the actors that a worker follows. Goroutines may share it.
 type following struct {
 	mu   sync.Mutex
 	byID map[string]*followed
 }
 
-
 // A followed belongs to [Host.keepFollowing] once it is listed.
 type followed struct {
 	id        string
 	last, due time.Time
 }
-
 
 // Follow replaces the list of the actors to follow. The copies of others expire.
 func (h *Host) Follow(ids []string) {
@@ -61,7 +52,6 @@ func (h *Host) Follow(ids []string) {
 	}
 }
 
-
 // next returns the one that has been due for longest, or nil.
 func (f *following) next() (next *followed) {
 	f.mu.Lock()
@@ -74,7 +64,6 @@ func (f *following) next() (next *followed) {
 	}
 	return next
 }
-
 
 // keepFollowing updates one copy at a time, while no rebuild is under way. It returns when the host is closed.
 func (h *Host) keepFollowing() {
@@ -97,7 +86,6 @@ func (h *Host) keepFollowing() {
 		}
 	}
 }
-
 
 // follow brings one copy up to date, unless its actor is here.
 func (h *Host) follow(id string) (fetched uint64, _ error) {
@@ -132,7 +120,6 @@ func (h *Host) follow(id string) (fetched uint64, _ error) {
 	}
 	return fetched, err
 }
-
 
 // roomToFollow returns the bytes that the copies of other actors leave to this one's. A busy actor, which
 // cannot work before all its memory is in, takes the room of idle ones. Those find that out at their next update.

@@ -1,35 +1,26 @@
 package actor
 
 import (
-"context"
-"errors"
-"sync"
-"time"
+	"context"
+	"errors"
+	"sync"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // heldUpload bounds how long an actor stays stopped for a last cut of which the store takes nothing.
 const heldUpload = time.Minute
 
-
 var errCalledOff = errors.New("the handover was called off")
-
 
 // ErrCommitted, as the cause of its context's end, tells [Instance.Commit] that another has made its swap.
 var ErrCommitted = errors.New("another has committed the last cut")
 
-
 // A Beside sends a pack straight to the target of a move. The store has it too, so it may fail in silence.
 type Beside = func(ctx context.Context, key string, pack []byte)
-
 
 // A departure is a handover or an exit under way. It has the instance's goroutine to itself, so no other cut is taken.
 type departure struct {
@@ -40,7 +31,6 @@ type departure struct {
 	// rounds counts those whose commit is under way, which may outlast their call.
 	rounds sync.WaitGroup
 }
-
 
 // A lastCut is a checkpoint that keeps its actor stopped, and waits between its upload and its commit.
 type lastCut struct {
@@ -58,7 +48,6 @@ type lastCut struct {
 	done   chan struct{}
 }
 
-
 // await offers the upload, and returns whom its commit is to name.
 func (c *lastCut) await(upload *snapshot.Upload) (*heads.Owner, error) {
 	c.uploaded <- upload.Kept()
@@ -68,7 +57,6 @@ func (c *lastCut) await(upload *snapshot.Upload) (*heads.Owner, error) {
 	}
 	return &to, nil
 }
-
 
 // commit commits an upload, unless it is a last cut that another commits first. C may be nil.
 func (c *lastCut) commit(ctx context.Context, writer *snapshot.Writer, upload *snapshot.Upload, opts snapshot.CommitOptions) (heads.Head, error) {
@@ -82,7 +70,6 @@ func (c *lastCut) commit(ctx context.Context, writer *snapshot.Writer, upload *s
 	}
 	return head, err
 }
-
 
 // depart begins a departure once the checkpoint under way is over, unless one has begun.
 func (in *Instance) depart(ctx context.Context) error {
@@ -98,7 +85,6 @@ func (in *Instance) depart(ctx context.Context) error {
 		return context.Cause(ctx)
 	}
 }
-
 
 // endDeparture abandons the last cut unless that was committed, calls then, and lets other cuts begin.
 func (in *Instance) endDeparture(then func() error) (err error) {
@@ -122,7 +108,6 @@ func (in *Instance) endDeparture(then func() error) (err error) {
 	return err
 }
 
-
 // Round commits a checkpoint for a handover, outside the byte budget. From then until Thaw no other is taken.
 func (in *Instance) Round(ctx context.Context, slowed bool, beside Beside) error {
 	ctx, cancel := in.bound(ctx)
@@ -142,7 +127,6 @@ func (in *Instance) Round(ctx context.Context, slowed bool, beside Beside) error
 		return context.Cause(ctx)
 	}
 }
-
 
 // Cut stops the actor and uploads all that it has done. It returns the generation that Commit would
 // make of that. Quiet is called just before the actor stops, perhaps more than once. Whatever
@@ -171,7 +155,6 @@ func (in *Instance) Cut(ctx context.Context, quiet func(), beside Beside) (heads
 	}
 }
 
-
 // Fence takes the instance's lease away, so that it stays frozen and cut off even if the worker dies.
 // After a Cut, it fails unless that cut holds all that the actor has done.
 func (in *Instance) Fence(ctx context.Context) error {
@@ -185,7 +168,6 @@ func (in *Instance) Fence(ctx context.Context) error {
 	}
 	return in.tree.CheckHeld()
 }
-
 
 // Commit commits the Cut and gives the actor away in the same swap, or suspends it for the zero Owner.
 // After an error other than [snapshot.ErrVoid] the swap may still land, so the instance must never be thawed. After [ErrCommitted] the head is zero.

@@ -6,36 +6,33 @@
 package actor
 
 import (
-"context"
-"errors"
-"fmt"
-"io"
-"log/slog"
-"maps"
-"os"
-"path/filepath"
-"runtime"
-"runtime/debug"
-"slices"
-"sync"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
 
-"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/semaphore"
 
-"github.com/stet-run/stet/internal/engine"
-"github.com/stet-run/stet/internal/engine/fileref"
-"github.com/stet-run/stet/internal/host/devnum"
-"github.com/stet-run/stet/internal/host/share"
-"github.com/stet-run/stet/internal/host/stage"
-"github.com/stet-run/stet/internal/host/volume"
-"github.com/stet-run/stet/internal/node/fence"
-"github.com/stet-run/stet/internal/node/network"
-"github.com/stet-run/stet/internal/node/sched"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/host/devnum"
+	"github.com/stet-run/stet/internal/host/share"
+	"github.com/stet-run/stet/internal/host/stage"
+	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/fence"
+	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/node/sched"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
-
-
 
 // Defaults for a node.
 const (
@@ -43,16 +40,13 @@ const (
 	DefaultStageMemory = 2 << 30
 )
 
-
 // gcPercent keeps the garbage of a worker small. Its heap is
 // mostly large buffers without pointers, so collecting often costs little.
 const gcPercent = 30
 
-
 // ballastBytes of heap are never touched, and so take no memory. Without them a small
 // heap would be collected during most pauses.
 const ballastBytes = 64 << 20
-
 
 // Config describes a node.
 type Config struct {
@@ -72,7 +66,6 @@ type Config struct {
 	// Sweep, if not nil, sweeps an actor where the store does not let this node.
 	Sweep func(ctx context.Context, id string) error
 }
-
 
 // A Host is the actors of one node. Goroutines may share it.
 type Host struct {
@@ -106,7 +99,6 @@ type Host struct {
 	// savedFiles has, for the hash of a host file, the turn to store it.
 	savedFiles map[string]*savedFile
 }
-
 
 // OpenHost prepares a node, and tunes the process's garbage collector for it.
 // Call [Host.Recover] before the first Rebuild.
@@ -164,9 +156,7 @@ func OpenHost(config Config) (*Host, error) {
 	return h, nil
 }
 
-
 func (h *Host) actorsDir() string { return filepath.Join(h.config.Dir, "actors") }
-
 
 // Recover returns the instances that outlived the last worker, and begins to clear away the
 // remains of all others. Each needs Thaw and Open before it commits again.
@@ -203,7 +193,6 @@ func (h *Host) Recover(ctx context.Context) ([]*Instance, error) {
 	return alive, ctx.Err()
 }
 
-
 // claim makes in the node's only instance of its actor, once the remains of any other are gone.
 func (h *Host) claim(ctx context.Context, in *Instance) error {
 	for {
@@ -224,17 +213,14 @@ func (h *Host) claim(ctx context.Context, in *Instance) error {
 	}
 }
 
-
 func (h *Host) forget(in *Instance) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	delete(h.instances, in.ID())
 }
 
-
 // ErrDetached is the error of an instance that [Host.Close] left running.
 var ErrDetached = errors.New("the worker has stopped")
-
 
 // Close lets go of every instance, which runs on for the next worker to recover. No step may be under way.
 func (h *Host) Close() error {

@@ -1,24 +1,20 @@
 package actor
 
 import (
-"context"
-"fmt"
-"io"
+	"context"
+	"fmt"
+	"io"
 
-"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/errgroup"
 
-"github.com/stet-run/stet/internal/engine/fileref"
-
+	"github.com/stet-run/stet/internal/engine/fileref"
 )
-
-
 
 // A savedFile lets one actor at a time find out whether the store holds a host file.
 type savedFile struct {
 	turn  chan struct{}
 	noted bool // guarded by turn
 }
-
 
 // saveHostFiles returns once the store holds the content of each file. Each instance asks the store for itself:
 // only its own head tells it of a recovery, which may have lost what the worker had stored.

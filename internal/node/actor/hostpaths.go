@@ -1,15 +1,10 @@
 package actor
 
 import (
-"time"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/engine/fileref"
-
+	"github.com/stet-run/stet/internal/engine/fileref"
 )
-
-
 
 // A restore must know the content of each host file that its actor has mapped. To read and hash a runtime
 // takes up to a second, so workers tell each other which large files are in use, and do that ahead of time.
@@ -17,7 +12,6 @@ const (
 	largeHostFile, mostLearnt = 1 << 20, 2 << 30
 	learnEvery                = 30 * time.Second
 )
-
 
 // noteHostFile has other workers told of a file that an actor here uses.
 func (h *Host) noteHostFile(f fileref.HostFile) {
@@ -29,7 +23,6 @@ func (h *Host) noteHostFile(f fileref.HostFile) {
 	default: // It is only a hint.
 	}
 }
-
 
 // learnHostFiles returns when the host is closed.
 func (h *Host) learnHostFiles() {

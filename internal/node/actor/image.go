@@ -1,27 +1,21 @@
 package actor
 
 import (
-"context"
-"errors"
-"fmt"
-"log/slog"
-"os"
-"path/filepath"
-"sync"
-"time"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/retry"
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/host/volume"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/images"
-
+	"github.com/stet-run/stet/internal/base/retry"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/format"
 )
-
-
 
 const (
 	// A node keeps its copy of an image for keepImage after the last actor has left it.
@@ -29,7 +23,6 @@ const (
 	// stockedFile exists in a copy that is whole.
 	stockedFile = "stocked"
 )
-
 
 // An imageCache is the node's copies of images, each a cache that all its actors read.
 type imageCache struct {
@@ -40,14 +33,12 @@ type imageCache struct {
 	copies map[string]*imageCopy // by build
 }
 
-
 type imageCopy struct {
 	users  int
 	expiry *time.Timer
 	// stop ends the fetching, and is nil before that has begun.
 	stop func()
 }
-
 
 func openImageCache(dir string, repo *snapshot.Repo) (*imageCache, error) {
 	c := &imageCache{dir: dir, repo: repo, copies: map[string]*imageCopy{}}
@@ -61,9 +52,7 @@ func openImageCache(dir string, repo *snapshot.Repo) (*imageCache, error) {
 	return c, err
 }
 
-
 func (c *imageCache) cache(build string) string { return filepath.Join(c.dir, filepath.Base(build)) }
-
 
 func (c *imageCache) copyLocked(build string) *imageCopy {
 	if c.copies[build] == nil {
@@ -83,7 +72,6 @@ func (c *imageCache) copyLocked(build string) *imageCopy {
 	return c.copies[build]
 }
 
-
 // dropUnused removes the copies that no actor reads.
 func (c *imageCache) dropUnused() {
 	c.mu.Lock()
@@ -94,7 +82,6 @@ func (c *imageCache) dropUnused() {
 		}
 	}
 }
-
 
 // hold keeps a copy of a build until ctx ends, and fetches all of it in the background.
 func (c *imageCache) hold(ctx context.Context, build string) error {
@@ -115,7 +102,6 @@ func (c *imageCache) hold(ctx context.Context, build string) error {
 	}
 	return os.MkdirAll(c.cache(build), 0o700)
 }
-
 
 // stock makes the actors on a build independent of the store. It lets their first reads go ahead.
 func (c *imageCache) stock(ctx context.Context, build string) {
@@ -139,7 +125,6 @@ func (c *imageCache) stock(ctx context.Context, build string) {
 	})
 }
 
-
 // holdImage keeps the actor's image, if it has one, on the node while the instance lasts.
 func (in builder) holdImage() error {
 	if in.record.Spec.Image == "" {
@@ -147,7 +132,6 @@ func (in builder) holdImage() error {
 	}
 	return in.host.images.hold(in.ctx, in.record.Spec.ImageBuild())
 }
-
 
 // useImage puts the actor's image under its volume, which grows to have the actor's disk free.
 func (in builder) useImage(ctx context.Context, disk *volume.Config) error {

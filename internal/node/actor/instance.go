@@ -1,26 +1,20 @@
 package actor
 
 import (
-"cmp"
-"context"
-"errors"
-"log/slog"
-"os"
-"path/filepath"
-"sync"
-"time"
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/node/life"
-"github.com/stet-run/stet/internal/node/network"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/outlog"
-
+	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
-
-
 
 // An Instance is one epoch of an actor, on this node. Goroutines may share it, but the steps of its
 // life (Thaw, Open, Round, Cut, Fence, Commit, Exit and End) take turns, in an order that package life decides.
@@ -35,7 +29,6 @@ type Instance struct {
 	departure *departure
 }
 
-
 func (h *Host) newInstance(r record) *Instance {
 	in := &Instance{
 		saver:   &saver{parts: &parts{host: h, record: r, dir: filepath.Join(h.actorsDir(), r.ID)}, tasks: make(chan func())},
@@ -47,10 +40,8 @@ func (h *Host) newInstance(r record) *Instance {
 	return in
 }
 
-
 // Exited delivers the exit code of the actor's program, once its output is kept.
 func (in *Instance) Exited() <-chan int { return in.exited }
-
 
 // Thaw lets the actor run under the lease that head names: for the first time, after a change
 // of lease, or after a handover that was never committed. If it fails, the instance must end.
@@ -81,14 +72,11 @@ func (in *Instance) Thaw(ctx context.Context, head heads.Head) error {
 	return in.endDeparture(in.tree.Resume)
 }
 
-
 // End takes the instance apart. Unless the cause is [ErrDetached], nothing of it stays.
 func (in *Instance) End(cause error) { in.ending.Do(func() { in.end(cause) }) }
 
-
 // cutPatience is how long an instance that ends waits for its cut to give up.
 const cutPatience = 2 * time.Second
-
 
 // kill removes the record first, so that no later worker takes the remains for an actor.
 func (in *Instance) kill() error {
@@ -98,7 +86,6 @@ func (in *Instance) kill() error {
 	}
 	return err
 }
-
 
 // cutOff keeps a kill from ending the actor's streams in good order. It resets them where the kernel can, and closes the link.
 func (in *Instance) cutOff() error {
@@ -114,7 +101,6 @@ func (in *Instance) cutOff() error {
 	}
 	return config.Fence.Release(in.ID())
 }
-
 
 func (in *Instance) end(cause error) {
 	in.cancel(cause)

@@ -1,28 +1,21 @@
 package actor
 
 import (
-"context"
-"errors"
-"fmt"
-"log/slog"
-"os"
-"strconv"
-"time"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strconv"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // This file tells the next worker of an instance's last commit, which the head may be unable to, or may have lost.
 
 // commitFile holds its generation, in an instance's directory. The time of the record is that of its cut.
 const commitFile = "committed"
-
 
 // noteCommit comes before the volume hears of the commit, and before its acknowledgment.
 func (in *parts) noteCommit(generation uint64, cutAt time.Time) {
@@ -36,7 +29,6 @@ func (in *parts) noteCommit(generation uint64, cutAt time.Time) {
 	}
 }
 
-
 // recallCommit gives an attached instance the status that it has until its head is read. An earlier release has noted nothing.
 func (in *parts) recallCommit() {
 	data, _ := os.ReadFile(in.path(commitFile))
@@ -47,13 +39,11 @@ func (in *parts) recallCommit() {
 	}
 }
 
-
 // awaitedBy reports whether a recovery has found the instance to be the only whole copy of its actor, and has
 // left it the numbers of the commits that head has lost. It must then be saved in full.
 func (in *parts) awaitedBy(head heads.Head) bool {
 	return head.Generation < in.recalled && in.recalled <= head.Used
 }
-
 
 // checkBase fences an instance whose head has lost commits that an earlier worker made. Its volume gives only
 // what has changed since the last of those, which must not be laid over an older generation.

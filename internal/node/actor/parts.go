@@ -1,33 +1,27 @@
 package actor
 
 import (
-"cmp"
-"context"
-"errors"
-"fmt"
-"log/slog"
-"os"
-"path/filepath"
-"sync"
-"sync/atomic"
-"time"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/engine"
-"github.com/stet-run/stet/internal/host/sandbox"
-"github.com/stet-run/stet/internal/host/stage"
-"github.com/stet-run/stet/internal/host/volume"
-"github.com/stet-run/stet/internal/node/command"
-"github.com/stet-run/stet/internal/node/network"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/outlog"
-
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/host/sandbox"
+	"github.com/stet-run/stet/internal/host/stage"
+	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/command"
+	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
-
-
 
 // A record is what a later worker needs to know of an instance. It never changes.
 type record struct {
@@ -45,7 +39,6 @@ type record struct {
 	// Image is zero for an actor on the host's files.
 	Image spec.ImageConfig `json:"image,omitzero"`
 }
-
 
 // parts is what an instance consists of. A [builder] sets its fields, which then do not change. Goroutines may share it.
 type parts struct {
@@ -88,7 +81,6 @@ type parts struct {
 	status Status
 }
 
-
 // Status is a summary of an instance.
 type Status struct {
 	Epoch uint64
@@ -122,33 +114,25 @@ type Status struct {
 	Waiting bool
 }
 
-
 func (in *parts) path(name string) string { return filepath.Join(in.dir, name) }
-
 
 // ID returns the actor's ID.
 func (in *parts) ID() string { return in.record.ID }
 
-
 // Spec returns what the actor was asked to be.
 func (in *parts) Spec() spec.Actor { return in.record.Spec }
-
 
 // Logs returns the output of the actor's program. A System record marks each restore.
 func (in *parts) Logs() *outlog.Log { return in.logs }
 
-
 // Events returns the actor's [outlog.Event] records.
 func (in *parts) Events() *outlog.Log { return in.events }
-
 
 // Done is closed once the instance cannot go on, or End has been called. Err then says why.
 func (in *parts) Done() <-chan struct{} { return in.ctx.Done() }
 
-
 // Err is nil until Done is closed.
 func (in *parts) Err() error { return context.Cause(in.ctx) }
-
 
 func (in *parts) readStatus() Status {
 	in.mu.Lock()
@@ -171,7 +155,6 @@ func (in *parts) readStatus() Status {
 	return s
 }
 
-
 // footprint returns what a worker needs room for, to restore the actor as it is now.
 func (in *parts) footprint() format.Footprint {
 	r, _ := in.sandbox.Cgroup().Resident() // It fails only as the instance ends.
@@ -180,20 +163,17 @@ func (in *parts) footprint() format.Footprint {
 	return format.Footprint{Memory: r.Private + r.Shared, Disk: in.status.Disk}
 }
 
-
 func (in *parts) updateStatus(change func(*Status)) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	change(&in.status)
 }
 
-
 func (in *parts) event(kind, format string, args ...any) {
 	if err := in.events.AppendEvent(outlog.Event{Kind: kind, Message: fmt.Sprintf(format, args...)}); err != nil {
 		slog.Warn("record an event", "actor", in.record.Spec.Name, "error", err)
 	}
 }
-
 
 // admit lets the actor run and talk while a lease lasts, and under "" not at all.
 func (in *parts) admit(lease string) error {
@@ -202,7 +182,6 @@ func (in *parts) admit(lease string) error {
 	}
 	return in.host.config.Fence.Admit(in.ID(), in.sandbox.Cgroup().UnifiedPath(), in.link, lease)
 }
-
 
 // destroy removes whatever exists of the instance on this node.
 func (in *parts) destroy() error {
@@ -225,14 +204,12 @@ func (in *parts) destroy() error {
 	return os.RemoveAll(in.dir)
 }
 
-
 // bound returns a context that also ends with the instance.
 func (in *parts) bound(ctx context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	stop := context.AfterFunc(in.ctx, func() { cancel(context.Cause(in.ctx)) })
 	return ctx, func() { stop(); cancel(nil) }
 }
-
 
 func (in *parts) watchParts() {
 	for in.Err() == nil {

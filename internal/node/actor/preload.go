@@ -1,27 +1,22 @@
 package actor
 
 import (
-"context"
-"slices"
-"strings"
-"sync"
-"time"
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"time"
 
-"github.com/prometheus/procfs"
+	"github.com/prometheus/procfs"
 
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/host/preload"
-"github.com/stet-run/stet/internal/node/life"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/packstore"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/host/preload"
+	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
-
-
 
 // preloadFor is how long preloaded pages wait for the next round of a move that may have been called off.
 const preloadFor = time.Minute
-
 
 // A preloaded is the memory of an actor that is about to move here. The zero value has none.
 type preloaded struct {
@@ -30,7 +25,6 @@ type preloaded struct {
 	of     *packstore.Generation // in which all those pages are the same
 	expiry *time.Timer
 }
-
 
 // memorySpaces returns the spaces that a restore loads into processes, and their size.
 func memorySpaces(g *packstore.Generation) (names []string, size uint64) {
@@ -41,7 +35,6 @@ func memorySpaces(g *packstore.Generation) (names []string, size uint64) {
 	}
 	return names, size
 }
-
 
 // update brings the pages up to a generation, and reports whether it holds all of its memory.
 // It holds none of an actor whose forks make that more than its limit, or that the host can hardly spare.
@@ -63,12 +56,10 @@ func (p *preloaded) update(ctx context.Context, g *packstore.Generation, limit i
 	return !slices.ContainsFunc(names, func(name string) bool { return p.pages.Fill(ctx, name, yielding{g.Space(name), yield}) != nil })
 }
 
-
 type yielding struct {
 	page.Space
 	yield func()
 }
-
 
 func (y yielding) Load(ctx context.Context, want page.Ranges, put func([]byte, uint64) error) error {
 	return y.Space.Load(ctx, want, func(p []byte, off uint64) error {
@@ -76,7 +67,6 @@ func (y yielding) Load(ctx context.Context, want page.Ranges, put func([]byte, u
 		return put(p, off)
 	})
 }
-
 
 func (p *preloaded) forgetChangesLocked(g *packstore.Generation, names []string) {
 	if p.pages.Retain(names); p.of != nil {
@@ -86,7 +76,6 @@ func (p *preloaded) forgetChangesLocked(g *packstore.Generation, names []string)
 	}
 	p.of = g
 }
-
 
 // handOver returns a generation's spaces, with the pages that have not changed in it taken from here.
 // It gives those up for good, and the caller must call done once it has no more use for them.
@@ -106,7 +95,6 @@ func (p *preloaded) handOver(g *packstore.Generation) (src page.Source, done fun
 	return pages.Over(g), func() { pages.Retain(nil) }
 }
 
-
 func (p *preloaded) drop() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -117,7 +105,6 @@ func (p *preloaded) drop() {
 	}
 }
 
-
 func availableMemory() uint64 {
 	fs, _ := procfs.NewDefaultFS()
 	if info, err := fs.Meminfo(); err == nil && info.MemAvailableBytes != nil {
@@ -125,7 +112,6 @@ func availableMemory() uint64 {
 	}
 	return 0
 }
-
 
 // restoreProcesses rebuilds the tree of a generation, with what has been preloaded of it.
 func (in builder) restoreProcesses(ctx context.Context, saved *packstore.Generation, why life.Occasion) error {

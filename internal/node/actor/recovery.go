@@ -1,30 +1,24 @@
 package actor
 
 import (
-"context"
-"errors"
-"fmt"
-"log/slog"
-"slices"
-"sync"
-"time"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/base/retry"
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/engine"
-"github.com/stet-run/stet/internal/host/volume"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/fsck"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/outlog"
-"github.com/stet-run/stet/internal/snapshot/recovery"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/retry"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/fsck"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
-
-
 
 // This file deals with a recovery of the store, which may have fenced an instance or lost what it had saved.
 // Every commit finds that out by itself. The watch is for instances that would not commit soon.
@@ -35,14 +29,12 @@ const (
 	resaveCuts = 3
 )
 
-
 // recoveries is what a host has heard of them. The zero value has heard of none.
 type recoveries struct {
 	mu   sync.Mutex
 	last string
 	news chan struct{}
 }
-
 
 // latest returns the last one's name, and a channel that the next closes.
 func (r *recoveries) latest() (string, <-chan struct{}) {
@@ -54,7 +46,6 @@ func (r *recoveries) latest() (string, <-chan struct{}) {
 	return r.last, r.news
 }
 
-
 func (r *recoveries) note(name string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -64,7 +55,6 @@ func (r *recoveries) note(name string) {
 	}
 	r.last = name
 }
-
 
 // watchRecoveries returns when the host is closed.
 func (h *Host) watchRecoveries() {
@@ -76,7 +66,6 @@ func (h *Host) watchRecoveries() {
 		cancel()
 	}
 }
-
 
 // outliveRecoveries ends the instance if one has fenced it, and has it saved if one has damaged its last generation.
 func (in *saver) outliveRecoveries() {
@@ -91,7 +80,6 @@ func (in *saver) outliveRecoveries() {
 		}
 	}
 }
-
 
 func (in *saver) outliveRecovery() (err error) {
 	writer, whole, audited := in.writer.Load(), false, make(chan struct{})
@@ -117,7 +105,6 @@ func (in *saver) outliveRecovery() (err error) {
 	return err
 }
 
-
 // beginAnew returns a writer that builds on nothing, for an instance that has outlived its worker and whose last generation a
 // recovery has lost. Its next cut holds all of it. If that cannot be, its status says so.
 func (in *saver) beginAnew(ctx context.Context, repo *snapshot.Repo, head heads.Head, loss error) (*snapshot.Writer, error) {
@@ -140,12 +127,10 @@ func (in *saver) beginAnew(ctx context.Context, repo *snapshot.Repo, head heads.
 	return writer, nil
 }
 
-
 func isLost(err error) bool {
 	_, lost := errors.AsType[*snapshot.LostError](err)
 	return lost
 }
-
 
 // resave has the next cut hold in full those spaces of a failed one that err says the store has lost pages of.
 // Memory names the engine's. Precondition: it runs on the instance's goroutine, or in a departure.

@@ -1,22 +1,16 @@
 package actor
 
 import (
-"context"
-"fmt"
-"time"
+	"context"
+	"fmt"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/node/command"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/outlog"
-"github.com/stet-run/stet/internal/snapshot/packstore"
-
+	"github.com/stet-run/stet/internal/node/command"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/outlog"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
-
-
 
 const (
 	// retryAfter is the longest wait after a checkpoint has failed for the first time.
@@ -24,7 +18,6 @@ const (
 	// lastOutput is how long an exit waits for processes that still hold the program's output.
 	lastOutput = 300 * time.Millisecond
 )
-
 
 // Open readies the instance to commit to head, which names it, and has it saved from then on.
 // It returns [heads.ErrFenced] if the actor has been taken over, or if the head has lost commits of the instance.
@@ -53,7 +46,6 @@ func (in *saver) Open(ctx context.Context, head heads.Head) error {
 	return nil
 }
 
-
 // run is the instance's goroutine. It returns when the instance should end.
 func (in *saver) run() {
 	in.beginSaving()
@@ -74,7 +66,6 @@ func (in *saver) run() {
 		}
 	}
 }
-
 
 // watchProgram keeps the program's output, and reports its exit once that is all kept.
 func (in *Instance) watchProgram() {
@@ -99,12 +90,10 @@ func (in *Instance) watchProgram() {
 	in.exited <- code
 }
 
-
 type logWriter struct {
 	in     *Instance
 	stream outlog.Stream
 }
-
 
 // Write ends the instance if the node's disk fails, so that no generation lacks output.
 func (w logWriter) Write(p []byte) (int, error) {

@@ -1,25 +1,19 @@
 package actor
 
 import (
-"context"
-"encoding/json"
-"errors"
-"fmt"
-"log/slog"
-"os"
-"time"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/engine"
-"github.com/stet-run/stet/internal/node/life"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/outlog"
-
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
-
-
 
 // The entries of an instance's directory.
 const (
@@ -29,19 +23,15 @@ const (
 	runDir     = "run"
 )
 
-
 // The bytes of output and of events that an actor keeps.
 const logLimit, eventLimit = 16 << 20, 1 << 20
-
 
 // A StartError means that an actor's own files or command cannot work, on any node.
 type StartError struct{ Err error }
 
-
 func (e *StartError) Error() string { return e.Err.Error() }
 
 func (e *StartError) Unwrap() error { return e.Err }
-
 
 // Rebuild makes the instance that plan describes. It has no lease and runs nothing until its first
 // [Instance.Thaw], and by then all that can fail in a restore has been done. ctx bounds only the call.
@@ -60,7 +50,6 @@ func (h *Host) Rebuild(ctx context.Context, plan life.Plan) (*Instance, error) {
 	go in.watchParts()
 	return in, nil
 }
-
 
 func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	began, from, b := time.Now(), plan.From, builder{in.parts}
@@ -121,7 +110,6 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	return in.adoptCommands()
 }
 
-
 // launch starts the actor's program.
 func (in *Instance) launch(ctx context.Context, cmd engine.Command, head heads.Head) error {
 	_, err := in.tree.Spawn(ctx, mainSession, cmd)
@@ -138,7 +126,6 @@ func (in *Instance) launch(ctx context.Context, cmd engine.Command, head heads.H
 	}
 	return errors.Join(err, in.markRunning())
 }
-
 
 // resume lets the restored processes run. Their rebuild has taken so long.
 func (in *Instance) resume(head heads.Head, took time.Duration) error {
@@ -160,9 +147,7 @@ func (in *Instance) resume(head heads.Head, took time.Duration) error {
 	return in.markRunning()
 }
 
-
 func round(d time.Duration) time.Duration { return d.Round(100 * time.Microsecond) }
-
 
 // markRunning begins to watch the program, and marks the instance as one that a later worker may recover.
 func (in *Instance) markRunning() error {

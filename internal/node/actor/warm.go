@@ -1,29 +1,26 @@
 package actor
 
 import (
-"cmp"
-"context"
-"errors"
-"log/slog"
-"maps"
-"os"
-"path/filepath"
-"slices"
-"sync"
-"time"
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
 
-"golang.org/x/sys/unix"
+	"golang.org/x/sys/unix"
 
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/host/volume"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/packstore"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
-
-
 
 const (
 	// warmFor is how long a warm copy waits for an actor that is neither here nor suspended.
@@ -33,7 +30,6 @@ const (
 	// They are fetched one at a time, with keptWidth requests at once.
 	keptWidth = 2
 )
-
 
 // A warmCopy is a cache with the pages of an actor that is about to move here, is being
 // restored here, is followed, or was suspended here. It may be dropped under its readers.
@@ -61,9 +57,7 @@ type warmCopy struct {
 	stopKeeping func()
 }
 
-
 func (h *Host) warmDir() string { return filepath.Join(h.config.Dir, "warm") }
-
 
 // Warm fetches the newest generation of an actor that runs elsewhere, so that a Rebuild
 // soon after has only the changes to fetch. Each call fetches what the last one lacked.
@@ -85,12 +79,10 @@ func (h *Host) Warm(ctx context.Context, id string) error {
 	return err
 }
 
-
 // AddPack takes a pack of an actor that is about to move here, straight from its worker.
 func (h *Host) AddPack(id, key string, pack []byte) error {
 	return h.warmCopyOf(id).cache.Add(key, pack)
 }
-
 
 // warmCopyOf returns an actor's warm copy, which may be new, for some use other than keeping it.
 func (h *Host) warmCopyOf(id string) *warmCopy {
@@ -98,7 +90,6 @@ func (h *Host) warmCopyOf(id string) *warmCopy {
 	defer h.mu.Unlock()
 	return h.warmCopyOfLocked(id)
 }
-
 
 func (h *Host) warmCopyOfLocked(id string) *warmCopy {
 	w := h.warm[id]
@@ -113,7 +104,6 @@ func (h *Host) warmCopyOfLocked(id string) *warmCopy {
 	w.stopKeeping()
 	return w
 }
-
 
 // expire drops a warm copy once nothing is likely to read it.
 func (h *Host) expire(w *warmCopy) {
@@ -135,7 +125,6 @@ func (h *Host) expire(w *warmCopy) {
 	h.drop(w)
 }
 
-
 // drop forgets a warm copy, and removes it in the background.
 func (h *Host) drop(w *warmCopy) {
 	h.mu.Lock()
@@ -156,7 +145,6 @@ func (h *Host) drop(w *warmCopy) {
 	}()
 }
 
-
 // takeWarm gives the instance its actor's warm copy, and returns the helpers for its start.
 func (in builder) takeWarm() *helpers {
 	h := in.host
@@ -170,7 +158,6 @@ func (in builder) takeWarm() *helpers {
 	return standby
 }
 
-
 // cache returns the directory of the instance's warm copy, or "" for one that a worker has recovered.
 func (in *parts) cache() string {
 	if in.warmCopy == nil {
@@ -178,7 +165,6 @@ func (in *parts) cache() string {
 	}
 	return in.warmCopy.dir
 }
-
 
 // dropWarm removes the instance's warm copy. With unlessKept, that of an actor
 // which has slept here stays, so that its next suspension fetches only what has changed.
@@ -191,7 +177,6 @@ func (in *parts) dropWarm(unlessKept bool) {
 	}
 }
 
-
 // topUp fetches the blocks that a move's last cut has changed, all at once. They are the likeliest to be read next.
 func (w *warmCopy) topUp(ctx context.Context, saved *packstore.Generation) {
 	if w.stocking.TryLock() {
@@ -202,7 +187,6 @@ func (w *warmCopy) topUp(ctx context.Context, saved *packstore.Generation) {
 		}
 	}
 }
-
 
 // keep fetches, in the background, the warm copy of an actor that has just been suspended here.
 func (h *Host) keep(id string) {
@@ -232,7 +216,6 @@ func (h *Host) keep(id string) {
 	}()
 }
 
-
 // roomToKeep returns the bytes that the copies of suspended actors may take in all.
 func (h *Host) roomToKeep() uint64 {
 	var disk unix.Statfs_t
@@ -245,7 +228,6 @@ func (h *Host) roomToKeep() uint64 {
 	}
 	return min(room/keptShare, keptBytes)
 }
-
 
 // noteKept records the size of a copy, and returns the least recently used ones that no longer fit.
 func (h *Host) noteKept(w *warmCopy, size, room uint64) (surplus []*warmCopy) {
@@ -260,7 +242,6 @@ func (h *Host) noteKept(w *warmCopy, size, room uint64) (surplus []*warmCopy) {
 	}
 	return surplus
 }
-
 
 func removeCache(dir string) {
 	if gone := dir + ".gone"; os.Rename(dir, gone) == nil { // So that nothing more is written to it.

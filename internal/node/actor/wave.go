@@ -1,24 +1,20 @@
 package actor
 
 import (
-"context"
-"runtime"
-"sync"
-"sync/atomic"
-"time"
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
 
-"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/semaphore"
 
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/host/volume"
-"github.com/stet-run/stet/internal/node/sched"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/packstore"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/sched"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
-
-
 
 const (
 	// longestYield is how long a load that can wait gives way to urgent ones.
@@ -31,7 +27,6 @@ const (
 	smallVolume, busyFiles = 1 << 30, 1 << 20
 )
 
-
 // A wave orders the loads of actors that arrive together. All are rebuilt at once, and what busy ones cannot work without is urgent.
 // The rest follows, at a pace that leaves processors to the actors. See journal/wave-of-rebuilds.md. Goroutines may share it.
 type wave struct {
@@ -39,11 +34,9 @@ type wave struct {
 	backfills *semaphore.Weighted
 }
 
-
 func newWave() *wave {
 	return &wave{backfills: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/processorsPerBackfill)))}
 }
-
 
 // hurry counts an urgent load until done is first called.
 func (w *wave) hurry() (done func()) {
@@ -51,15 +44,12 @@ func (w *wave) hurry() (done func()) {
 	return sync.OnceFunc(func() { w.urgent.Add(-1) })
 }
 
-
 func (w *wave) calm() bool { return w.urgent.Load() == 0 }
-
 
 // yield returns once no load is urgent, or it has waited long enough, and reports whether it waited at all.
 func (w *wave) yield(ctx context.Context) (waited bool) {
 	return w.yieldUntil(ctx, time.Now().Add(longestYield))
 }
-
 
 func (w *wave) yieldUntil(ctx context.Context, end time.Time) (waited bool) {
 	for ; !w.calm() && time.Now().Before(end) && ctx.Err() == nil; waited = true {
@@ -67,7 +57,6 @@ func (w *wave) yieldUntil(ctx context.Context, end time.Time) (waited bool) {
 	}
 	return waited
 }
-
 
 // yielder is yield for the pieces of one load, which share one allowance from their first wait. Goroutines may share it.
 func (w *wave) yielder(ctx context.Context) func() {
@@ -79,7 +68,6 @@ func (w *wave) yielder(ctx context.Context) func() {
 	}
 }
 
-
 // backfillTurn is the [engine.Demand.Turn] of an idle actor.
 func (w *wave) backfillTurn(ctx context.Context) (done func()) {
 	w.yield(ctx)
@@ -89,10 +77,8 @@ func (w *wave) backfillTurn(ctx context.Context) (done func()) {
 	return func() { w.backfills.Release(1) }
 }
 
-
 // isHot reports whether the actor was rewriting much of its memory.
 func isHot(saved *packstore.Generation) bool { return saved.Recent("mem/") > hotMemory }
-
 
 // last lets the others go first when a hot actor fails over, and returns the context for its load.
 // It is as large as several of them, and has lost far more already.
@@ -102,7 +88,6 @@ func (w *wave) last(ctx context.Context) context.Context {
 	}
 	return sched.InBackground(ctx)
 }
-
 
 // fetchAhead begins the load of a small volume whose actor was at work on it. Each block that
 // such an actor has to ask for stops it for milliseconds.

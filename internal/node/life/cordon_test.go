@@ -1,18 +1,12 @@
 package life
 
 import (
-"errors"
-"testing"
-"time"
+	"errors"
+	"testing"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 func TestAStoppingNodeTakesOnlyWhatHasBeenHandedToIt(t *testing.T) {
 	for name, c := range map[string]struct {

@@ -1,28 +1,21 @@
 package life
 
 import (
-"context"
-"errors"
-"fmt"
-"time"
+	"context"
+	"errors"
+	"fmt"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // firstBlackout is how long a move may keep its actor stopped before the commit. It then
 // lets the actor run for a breather and begins anew, with twice the time: a slow restore must get through too.
 const firstBlackout, breather = 4 * time.Second, time.Second
 
-
 // errUnopened refuses a Stop for an instance that has not reached the store since it began.
 var errUnopened = errors.New("save: its worker cannot read its last generation from the store")
-
 
 func (l *life) stop(o *Order) {
 	switch {
@@ -43,7 +36,6 @@ func (l *life) stop(o *Order) {
 	}
 }
 
-
 func (h *handover) begin() {
 	if h.warms = h.moves; h.moves {
 		h.become(HandingOver)
@@ -60,7 +52,6 @@ func (h *handover) begin() {
 	})
 }
 
-
 // giveUp releases the head of an actor that does not run here.
 func (l *life) giveUp(o *Order) {
 	l.do(Step{Kind: Read}, func(r Result) {
@@ -76,7 +67,6 @@ func (l *life) giveUp(o *Order) {
 	})
 }
 
-
 // A handover is a move or a suspension under way.
 type handover struct {
 	*life
@@ -89,7 +79,6 @@ type handover struct {
 	// delay precedes the next step.
 	delay time.Duration
 }
-
 
 // try takes a step after whose failure the actor runs on.
 func (h *handover) try(s Step, then func(Result)) {
@@ -117,7 +106,6 @@ func (h *handover) try(s Step, then func(Result)) {
 	})
 }
 
-
 func (h *handover) warm(then func()) {
 	if h.warms {
 		h.try(Step{Kind: Warm}, func(Result) { then() })
@@ -125,7 +113,6 @@ func (h *handover) warm(then func()) {
 		then()
 	}
 }
-
 
 // round also proves that the store works before the actor stops.
 func (h *handover) round() {
@@ -141,7 +128,6 @@ func (h *handover) round() {
 	})
 }
 
-
 func (h *handover) cut() {
 	began := h.node.now
 	h.try(Step{Kind: Cut, IfIdle: h.order.IfIdle, Limit: h.blackout}, func(r Result) {
@@ -155,7 +141,6 @@ func (h *handover) cut() {
 		h.try(Step{Kind: Send, Order: h.offer, Limit: left}, func(r Result) { h.commit(r.Accepts) })
 	})
 }
-
 
 func (h *handover) commit(accepts bool) {
 	h.try(Step{Kind: Fence}, func(Result) {
@@ -178,7 +163,6 @@ func (h *handover) commit(accepts bool) {
 	})
 }
 
-
 // wake has the target thaw its copy. The leader would too, but later, and only if there is one.
 func (h *handover) wake(head heads.Head) {
 	if to := h.order.To; head.Owner == to { // It may have been taken from the target already.
@@ -187,12 +171,10 @@ func (h *handover) wake(head heads.Head) {
 	h.finish(nil)
 }
 
-
 // post sends the target an order that nothing waits for.
 func (h *handover) post(o *Order) {
 	h.node.ready.Steps = append(h.node.ready.Steps, &Step{Kind: Send, ID: h.id, Address: h.order.ToAddress, Order: o})
 }
-
 
 // withdraw has the target drop what it was offered.
 func (h *handover) withdraw() {
@@ -202,7 +184,6 @@ func (h *handover) withdraw() {
 		h.post(&drop) // A copy that this misses expires.
 	}
 }
-
 
 // abort lets the actor run on. Precondition: the Commit has not been sent, or is void.
 func (h *handover) abort(err error) {

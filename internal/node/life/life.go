@@ -1,26 +1,18 @@
 package life
 
 import (
-"context"
-"errors"
-"time"
+	"context"
+	"errors"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // retryAfter spaces the attempts at a step that has to succeed in the end.
 const retryAfter = 500 * time.Millisecond
 
-
 // A State is how far an instance has come.
 type State int
-
 
 // The states.
 const (
@@ -45,15 +37,12 @@ const (
 	Ending
 )
 
-
 func (s State) String() string {
 	return [...]string{"gone", "starting", "restoring", "frozen", "running", "fenced", "handing over", "suspending", "exiting", "ending"}[s]
 }
 
-
 // thawed reports whether an instance in this state has run, and is still the actor.
 func (s State) thawed() bool { return s >= Running && s < Ending }
-
 
 // A life is all that a worker has to do with one actor.
 type life struct {
@@ -78,7 +67,6 @@ type life struct {
 	reserved int64
 }
 
-
 // An instance is what is known of one, from its Rebuild to its End.
 type instance struct {
 	plan Plan
@@ -102,14 +90,12 @@ type instance struct {
 	ended func()
 }
 
-
 func (l *life) become(s State) {
 	l.node.ready.Changed = l.node.ready.Changed || l.state.thawed() != s.thawed() || l.standsBy() || l.node.cordon != 0
 	if l.state = s; s != Restoring {
 		l.reserved = 0
 	}
 }
-
 
 // run begins a step, whose result goes to then.
 func (l *life) run(s Step, then func(Result)) {
@@ -118,14 +104,12 @@ func (l *life) run(s Step, then func(Result)) {
 	l.node.ready.Steps = append(l.node.ready.Steps, &s)
 }
 
-
 // do is run, except for an instance that must end.
 func (l *life) do(s Step, then func(Result)) {
 	if l.cause == nil {
 		l.run(s, then)
 	}
 }
-
 
 // interrupt has the instance ended as soon as its step is over.
 func (l *life) interrupt(cause error) {
@@ -137,14 +121,12 @@ func (l *life) interrupt(cause error) {
 	}
 }
 
-
 // callOff makes way for something more pressing, if the step under way can be given up.
 func (l *life) callOff() {
 	if l.step != nil && l.step.optional {
 		l.node.ready.Canceled = append(l.node.ready.Canceled, l.step)
 	}
 }
-
 
 // advance begins the most pressing step, unless one is under way.
 func (l *life) advance() {
@@ -154,7 +136,6 @@ func (l *life) advance() {
 		delete(l.node.actors, l.id)
 	}
 }
-
 
 // decide does one thing, and reports whether there was any.
 func (l *life) decide() bool {
@@ -189,7 +170,6 @@ func (l *life) decide() bool {
 	return true
 }
 
-
 // failed takes the error of a step that is repeated until it works or the actor proves to be another's.
 func (l *life) failed(err error) bool {
 	if errors.Is(err, heads.ErrFenced) {
@@ -199,7 +179,6 @@ func (l *life) failed(err error) bool {
 	}
 	return err != nil
 }
-
 
 // rebind moves the instance to the open lease. The swap also rules out any handover that an earlier process had sent.
 func (l *life) rebind() {
@@ -212,7 +191,6 @@ func (l *life) rebind() {
 	})
 }
 
-
 // heed takes the order that a leader which cannot reach this worker has left in the head, if there is one.
 func (l *life) heed(stopNote *heads.StopNote) {
 	if stopNote != nil && stopNote.Epoch == l.plan.Epoch {
@@ -224,13 +202,11 @@ func (l *life) heed(stopNote *heads.StopNote) {
 	}
 }
 
-
 // own notes that head names the instance.
 func (l *life) own(head heads.Head) {
 	l.head, l.owner, l.spent = head, head.Owner, 0
 	l.node.ready.Changed = l.node.ready.Changed || l.state.thawed()
 }
-
 
 // thaw lets the instance run, and then calls then. If it cannot, the instance ends.
 func (l *life) thaw(then func()) {
@@ -247,12 +223,10 @@ func (l *life) thaw(then func()) {
 	})
 }
 
-
 // openWriter comes after the thaw, so that the actor does not wait for it.
 func (l *life) openWriter() {
 	l.do(Step{Kind: Open, Head: l.head, optional: true}, func(r Result) { l.open = !l.failed(r.Err) })
 }
-
 
 func (l *life) recordExit() {
 	l.become(Exiting)
@@ -272,7 +246,6 @@ func (l *life) recordExit() {
 	})
 }
 
-
 // fail ends the instance for err, which also is the reply to the order under way. The head is given up first,
 // so that the leader finds it free.
 func (l *life) fail(err error) {
@@ -281,7 +254,6 @@ func (l *life) fail(err error) {
 	}
 	l.interrupt(err)
 }
-
 
 func (l *life) end() {
 	l.become(Ending)
@@ -301,7 +273,6 @@ func (l *life) end() {
 		}
 	})
 }
-
 
 // release tries once to give up the head of the spent epoch.
 func (l *life) release(then func(error)) {
@@ -325,7 +296,6 @@ func (l *life) release(then func(error)) {
 		l.do(Step{Kind: Claim, Head: r.Head, Unrun: l.unrun(r.Head)}, func(r Result) { over(r.Err) })
 	})
 }
-
 
 // unrun reports whether head names an epoch of this worker's that never ran. Of an earlier process's that is not known.
 func (l *life) unrun(head heads.Head) bool {

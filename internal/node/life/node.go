@@ -14,19 +14,13 @@
 package life
 
 import (
-"maps"
-"slices"
-"time"
+	"maps"
+	"slices"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // A Node is the actors of one worker process. It is not safe for concurrent use.
 // Its times are readings of the clock that its lease's deadline is on.
@@ -52,7 +46,6 @@ type Node struct {
 	fault    error
 }
 
-
 // Ready is what the caller must do.
 type Ready struct {
 	// Steps must each end in [Node.Done], even if they are canceled.
@@ -66,7 +59,6 @@ type Ready struct {
 	Changed bool
 }
 
-
 // New returns a node with no lease and no actors, which restores up to coldStarts of one tenant's from the store at once.
 // A crowd that shares a slow store would all run out of time together.
 func New(name string, coldStarts int) *Node {
@@ -77,7 +69,6 @@ func New(name string, coldStarts int) *Node {
 	}
 }
 
-
 func (n *Node) life(id string) *life {
 	l := n.actors[id]
 	if l == nil {
@@ -87,7 +78,6 @@ func (n *Node) life(id string) *life {
 	return l
 }
 
-
 func (n *Node) sorted() []*life {
 	all := make([]*life, 0, len(n.actors))
 	for _, id := range slices.Sorted(maps.Keys(n.actors)) {
@@ -95,7 +85,6 @@ func (n *Node) sorted() []*life {
 	}
 	return all
 }
-
 
 // Recovered adds an instance that an earlier process has left, and that the fence lets run until deadline.
 func (n *Node) Recovered(now time.Duration, id string, epoch uint64, deadline time.Duration) {
@@ -106,7 +95,6 @@ func (n *Node) Recovered(now time.Duration, id string, epoch uint64, deadline ti
 	l.fence()
 	l.advance()
 }
-
 
 // SetLease says which lease is open, if any, and until when it is granted. With none, that is the inherited one's deadline.
 func (n *Node) SetLease(now time.Duration, lease string, deadline time.Duration) {
@@ -122,12 +110,10 @@ func (n *Node) SetLease(now time.Duration, lease string, deadline time.Duration)
 	}
 }
 
-
 // grants reports whether lease is the open one, and has not run out.
 func (n *Node) grants(lease string) bool {
 	return lease != "" && lease == n.self.Lease && n.now < n.deadline
 }
-
 
 // Exited says that the program of an instance has ended.
 func (n *Node) Exited(now time.Duration, id string, code int) {
@@ -140,7 +126,6 @@ func (n *Node) Exited(now time.Duration, id string, code int) {
 	}
 }
 
-
 // Broke says that an instance cannot go on.
 func (n *Node) Broke(now time.Duration, id string, cause error) {
 	n.now = now
@@ -149,7 +134,6 @@ func (n *Node) Broke(now time.Duration, id string, cause error) {
 		l.advance()
 	}
 }
-
 
 // Done takes the result of a step.
 func (n *Node) Done(now time.Duration, s *Step, r Result) {
@@ -161,10 +145,8 @@ func (n *Node) Done(now time.Duration, s *Step, r Result) {
 	}
 }
 
-
 // Next returns when Ready is next due, if no event comes first.
 func (n *Node) Next() time.Duration { return min(n.timers.Next(), n.offerEnds.Next()) }
-
 
 // Ready lets time pass and returns what is to be done.
 func (n *Node) Ready(now time.Duration) Ready {
@@ -184,13 +166,11 @@ func (n *Node) Ready(now time.Duration) Ready {
 	return ready
 }
 
-
 // An Epoch names one instance.
 type Epoch struct {
 	ID    string
 	Epoch uint64
 }
-
 
 // Spent is an epoch that has ended here. Unrun says that it never ran, if it was had under the open lease.
 type Spent struct {
@@ -198,7 +178,6 @@ type Spent struct {
 	Epoch uint64
 	Unrun bool
 }
-
 
 // A Report is what the leader should know of a node.
 type Report struct {
@@ -217,7 +196,6 @@ type Report struct {
 	Cordon   uint64
 	Arriving []Epoch
 }
-
 
 // Report describes the node.
 func (n *Node) Report() Report {
@@ -246,7 +224,6 @@ func (n *Node) Report() Report {
 	}
 	return r
 }
-
 
 // Census counts the instances in each state.
 func (n *Node) Census() map[State]int {

@@ -1,22 +1,15 @@
 package life
 
 import (
-"errors"
-"slices"
-"time"
+	"errors"
+	"slices"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // An OrderKind is one thing that the leader, or the source of a move, can ask.
 type OrderKind string
-
 
 // The orders. Each may be repeated, or arrive late.
 const (
@@ -37,7 +30,6 @@ const (
 	// Kill ends whatever the worker has of the actor, ahead of other orders.
 	Kill OrderKind = "kill"
 )
-
 
 // An Order is a request about the actor ID. Its kind says which fields count.
 type Order struct {
@@ -62,7 +54,6 @@ type Order struct {
 	IfIdle bool
 }
 
-
 // A Reply is the end of an order.
 type Reply struct {
 	Order *Order
@@ -71,10 +62,8 @@ type Reply struct {
 	Unsaved error
 }
 
-
 // ErrStale means that the head or the instance is not as an order says. Nothing was done.
 var ErrStale = errors.New("stale")
-
 
 // A TargetError says that a move failed at its target. The actor runs on where it was.
 type TargetError struct {
@@ -82,9 +71,7 @@ type TargetError struct {
 	Err  error
 }
 
-
 func (e *TargetError) Error() string { return e.Node + " could not take it: " + e.Err.Error() }
-
 
 // Away reports whether the target was not there under the lease that the move was for, as when it restarts.
 func (e *TargetError) Away() bool {
@@ -92,13 +79,10 @@ func (e *TargetError) Away() bool {
 	return away
 }
 
-
 // An AwayError is the failure of a step on a worker that does not answer, is stopping, or has another lease.
 type AwayError struct{ Err error }
 
-
 func (e AwayError) Error() string { return e.Err.Error() }
-
 
 // Submit takes an order, which gets one Reply. An actor's orders are carried out in turn.
 func (n *Node) Submit(now time.Duration, o *Order) {
@@ -125,7 +109,6 @@ func (n *Node) Submit(now time.Duration, o *Order) {
 	l.advance()
 }
 
-
 // Withdraw forgets an order that nobody waits for, unless it has begun: a change of leader interrupts no restore.
 func (n *Node) Withdraw(o *Order) {
 	if l := n.actors[o.ID]; l != nil && slices.Contains(l.queue, o) {
@@ -134,7 +117,6 @@ func (n *Node) Withdraw(o *Order) {
 	}
 }
 
-
 func (n *Node) reply(r Reply) {
 	if _, exited := errors.AsType[*ExitError](r.Err); exited || errors.Is(r.Err, heads.ErrFenced) || errors.Is(r.Err, ErrUnused) {
 		r.Err = ErrStale
@@ -142,10 +124,8 @@ func (n *Node) reply(r Reply) {
 	n.ready.Replies = append(n.ready.Replies, r)
 }
 
-
 // finish ends the order under way.
 func (l *life) finish(err error) { l.finishWith(Reply{Err: err}) }
-
 
 func (l *life) finishWith(r Reply) {
 	r.Order, l.order = l.order, nil
@@ -157,7 +137,6 @@ func (l *life) finishWith(r Reply) {
 	}
 }
 
-
 // kill ends the instance, and leaves o to be answered once it is gone.
 func (l *life) kill(o *Order) {
 	for _, overtaken := range l.queue {
@@ -166,7 +145,6 @@ func (l *life) kill(o *Order) {
 	l.queue = []*Order{o}
 	l.interrupt(ErrKilled)
 }
-
 
 // begin carries out the first order that waits, and reports whether it could.
 func (l *life) begin() bool {
@@ -190,7 +168,6 @@ func (l *life) begin() bool {
 	}
 	return true
 }
-
 
 // again puts the order under way back, to begin anew once the instance that is in its way has ended.
 func (l *life) again(cause error) {

@@ -1,22 +1,15 @@
 package life
 
 import (
-"fmt"
+	"fmt"
 
-
-
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // A leader's figures are up to a second old, and a new one does not know what the last has sent. So the worker has the last word on what fits.
 
 // SetFault has the node take on no further actor for that reason, but for those that have been handed to it. Nil ends that.
 func (n *Node) SetFault(fault error) { n.fault = fault }
-
 
 // refusal returns why the node takes on no actor, whatever its size.
 func (n *Node) refusal() error {
@@ -25,7 +18,6 @@ func (n *Node) refusal() error {
 	}
 	return n.fault
 }
-
 
 // reserve keeps memory for the newest generation of h until that is rebuilt, or until the order ends.
 // It returns why the actor should rather go elsewhere, if it should.

@@ -1,17 +1,11 @@
 package life
 
 import (
-"slices"
-"time"
+	"slices"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 const (
 	// A frozen copy waits so long for its head: from a lease's end, which a limit on failovers can put off, or from one swap.
@@ -19,7 +13,6 @@ const (
 	// secondChance is what is left of that after a Start that failed. The leader comes again at once, or not at all.
 	secondChance = 2 * time.Second
 )
-
 
 func (l *life) start(o *Order) {
 	self := l.node.self
@@ -76,7 +69,6 @@ func (l *life) start(o *Order) {
 	})
 }
 
-
 // launch runs the instance that head gives to this worker.
 func (l *life) launch(head heads.Head, why Occasion) {
 	l.own(head)
@@ -88,7 +80,6 @@ func (l *life) launch(head heads.Head, why Occasion) {
 		l.rebuild(Plan{Head: head, Epoch: head.Epoch, From: head.Latest(), Why: why, Final: true}, thaw)
 	}
 }
-
 
 // accept calls then once the head no longer says that the instance has not run. If that fails, the instance ends.
 func (l *life) accept(then func()) {
@@ -106,7 +97,6 @@ func (l *life) accept(then func()) {
 	})
 }
 
-
 func (l *life) rebuild(plan Plan, then func()) {
 	l.plan = plan
 	l.become(Restoring)
@@ -122,7 +112,6 @@ func (l *life) rebuild(plan Plan, then func()) {
 		}
 	})
 }
-
 
 func (l *life) prepare(o *Order) {
 	if l.state.thawed() || !l.node.grants(o.Lease) {
@@ -178,12 +167,10 @@ func (l *life) prepare(o *Order) {
 	})
 }
 
-
 // standsBy reports whether the instance is a copy that a leader has asked for, and that no Start is busy with.
 func (l *life) standsBy() bool {
 	return l.state == Frozen && l.preparedBy != nil && l.preparedBy.Cut.Generation == 0 && (l.order == nil || l.order == l.preparedBy)
 }
-
 
 // drop undoes the Prepare that o names, however far it has come, unless a Start wants its copy.
 func (l *life) drop(o *Order) {

@@ -1,22 +1,15 @@
 package life
 
 import (
-"errors"
-"fmt"
-"time"
+	"errors"
+	"fmt"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // A StepKind is one thing that a worker can do.
 type StepKind string
-
 
 // Steps on the store. Each gives up after some seconds, and may then still land.
 const (
@@ -29,7 +22,6 @@ const (
 	// Reclaim swaps a head that names this worker in Epoch over to the lease of Owner, and returns it.
 	Reclaim StepKind = "reclaim"
 )
-
 
 // Steps on the instance.
 const (
@@ -53,7 +45,6 @@ const (
 	End StepKind = "end"
 )
 
-
 // Steps on the worker at Address, which a move is for.
 const (
 	// Warm has it fetch the newest generation.
@@ -61,7 +52,6 @@ const (
 	// Send gives it Order, and returns the error of its reply.
 	Send StepKind = "send"
 )
-
 
 // A Step is one thing to do for the actor ID. Its kind says which fields are set.
 type Step struct {
@@ -91,7 +81,6 @@ type Step struct {
 	optional bool
 }
 
-
 // A Result is the end of a step.
 type Result struct {
 	Head heads.Head
@@ -104,10 +93,8 @@ type Result struct {
 	Err     error
 }
 
-
 // An Occasion is why an instance is made.
 type Occasion int
-
 
 // The occasions.
 const (
@@ -116,7 +103,6 @@ const (
 	Resume                   // it was suspended, or is a fork
 	Browse                   // its files are wanted, and the instance is no part of its life
 )
-
 
 // A Plan says what an instance is made of.
 type Plan struct {
@@ -130,12 +116,10 @@ type Plan struct {
 	Final bool
 }
 
-
 // is reports whether the plan makes exactly the instance that h names.
 func (p Plan) is(epoch uint64, from heads.Kept) bool {
 	return p.Epoch == epoch && p.From.Generation == from.Generation && p.From.Manifest == from.Manifest
 }
-
 
 // The causes of an instance's end, besides [*ExitError], [heads.ErrFenced] and its own failures.
 var (
@@ -146,9 +130,7 @@ var (
 	ErrUnused = errors.New("the copy was not needed")
 )
 
-
 // An ExitError says that an actor's program ended by itself, and that its head says so.
 type ExitError struct{ Code int }
-
 
 func (e *ExitError) Error() string { return fmt.Sprintf("exited with code %d", e.Code) }

@@ -1,20 +1,13 @@
 package life
 
 import (
-"time"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // stuckAfter is how long an instance's last commit may take before the leader hears of it.
 const stuckAfter = 5 * time.Second
-
 
 // Stuck is an instance that will not run again, and has long been waiting for its last commit.
 type Stuck struct {
@@ -25,19 +18,16 @@ type Stuck struct {
 	To  heads.Owner
 }
 
-
 // awaitLastCommit begins the time in which the commit that an instance ends with is due.
 func (l *life) awaitLastCommit() {
 	l.stuckAt = l.node.now + stuckAfter
 	l.node.timers.Set(l, l.stuckAt)
 }
 
-
 // stuck leaves out an exit that no ForceStop waits for: to end it would lose work, and it keeps nothing from running.
 func (l *life) stuck() bool {
 	return l.step != nil && l.cause == nil && l.node.now >= l.stuckAt && (l.step.Kind == Commit || l.state == Exiting && l.forced)
 }
-
 
 // IsStuck reports whether an actor's instance is [Stuck], or cannot go on for want of the store since a restart.
 func (n *Node) IsStuck(id string) bool {

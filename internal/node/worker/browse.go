@@ -1,30 +1,25 @@
 package worker
 
 import (
-"context"
-"errors"
-"time"
+	"context"
+	"errors"
+	"time"
 
-"connectrpc.com/connect"
+	"connectrpc.com/connect"
 
-"github.com/stet-run/stet/internal/base/fair"
-"github.com/stet-run/stet/internal/base/rpc"
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/node/actor"
-"github.com/stet-run/stet/internal/node/life"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/base/fair"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/node/actor"
+	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // maxBrowsers bounds the copies of saved files that a worker has at once. One tenant can have half.
 // A further call waits for browsePatience.
 const maxBrowsers, browsePatience = 16, time.Minute
-
 
 // browse returns a throwaway instance with the files of an actor's newest generation. The caller calls end.
 func (w commandService) browse(ctx context.Context, id string) (_ *running, end func(), _ error) {
@@ -48,7 +43,6 @@ func (w commandService) browse(ctx context.Context, id string) (_ *running, end 
 	}, nil
 }
 
-
 func (w commandService) rebuildFiles(ctx context.Context, id string) (_ Instance, free func(), _ error) {
 	ctx, cancel := context.WithTimeout(ctx, browsePatience+transferTimeout(0))
 	defer cancel()
@@ -64,9 +58,7 @@ func (w commandService) rebuildFiles(ctx context.Context, id string) (_ Instance
 	return in, free, err
 }
 
-
 var errBrowsersTaken = errors.New("too many calls are reading the files of actors that do not run: finish or end some")
-
 
 // headInPlace returns an actor's head once its tenant has one of the places. The caller calls free.
 func (w commandService) headInPlace(ctx context.Context, places *fair.Places, id string) (head heads.Head, free func(), err error) {

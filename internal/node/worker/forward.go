@@ -1,22 +1,19 @@
 package worker
 
 import (
-"context"
-"errors"
-"log/slog"
-"time"
+	"context"
+	"errors"
+	"log/slog"
+	"time"
 
-"connectrpc.com/connect"
+	"connectrpc.com/connect"
 
-"github.com/stet-run/stet/internal/base/pki"
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/node/fence"
-"github.com/stet-run/stet/internal/node/relay"
-v1 "github.com/stet-run/stet/api/stet/v1"
-
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/node/fence"
+	"github.com/stet-run/stet/internal/node/relay"
 )
-
-
 
 // openRelay takes over the connections that the last worker has left.
 func (w *worker) openRelay() (err error) {
@@ -36,13 +33,11 @@ func (w *worker) openRelay() (err error) {
 	return err
 }
 
-
 // forwardUnderLease passes each lease on to the connections that are forwarded.
 func (w *worker) forwardUnderLease() error {
 	followLeases(w.ctx, w.currentTenure, w.relay.SetLease)
 	return nil
 }
-
 
 // followLeases calls set for each tenure until ctx ends, and says whether the one before has lapsed.
 // A lease that was closed counts until its deadline, as the next may be open by then.
@@ -62,7 +57,6 @@ func followLeases(ctx context.Context, current func() *tenure, set func(lease st
 		}
 	}
 }
-
 
 // leaving readies the connections that an instance made itself to outlive it, while its last
 // cut is committed. If that works, left has them forwarded, or reset unless the actor has moved.
@@ -86,7 +80,6 @@ func (r *running) leaving() (left func(committed, moved bool)) {
 	}
 }
 
-
 // flush sends what a program that has exited had sent last. A far end that does not take it is reset with the instance.
 func (r *running) flush(ctx context.Context) {
 	netns, err := r.NetNS()
@@ -99,7 +92,6 @@ func (r *running) flush(ctx context.Context) {
 	}
 }
 
-
 func (w *worker) reportForwarded() (all []*v1.Report_Forwarded) {
 	for _, f := range w.relay.Forwarded() {
 		all = append(all, &v1.Report_Forwarded{Id: f.Actor, Remote: f.Remote.String(), Lost: f.Lost, Serial: f.Serial})
@@ -107,14 +99,12 @@ func (w *worker) reportForwarded() (all []*v1.Report_Forwarded) {
 	return all
 }
 
-
 // ResetForwarded implements the API.
 func (w *worker) ResetForwarded(context.Context, *connect.Request[v1.ResetForwardedRequest]) (*connect.Response[v1.ResetForwardedResponse], error) {
 	w.relay.ResetForwarded()
 	w.changed()
 	return connect.NewResponse(&v1.ResetForwardedResponse{}), nil
 }
-
 
 // changed has the leader told at once that the forwarded connections have changed.
 func (w *worker) changed() {

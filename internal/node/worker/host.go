@@ -1,31 +1,27 @@
 package worker
 
 import (
-"context"
-"errors"
-"net"
-"os"
-"path/filepath"
-"sync"
-"time"
+	"context"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
 
-"golang.org/x/sys/unix"
+	"golang.org/x/sys/unix"
 
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/engine"
-"github.com/stet-run/stet/internal/engine/sockets"
-"github.com/stet-run/stet/internal/node/actor"
-"github.com/stet-run/stet/internal/node/command"
-"github.com/stet-run/stet/internal/node/fence"
-"github.com/stet-run/stet/internal/node/life"
-"github.com/stet-run/stet/internal/node/network"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/outlog"
-
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/sockets"
+	"github.com/stet-run/stet/internal/node/actor"
+	"github.com/stet-run/stet/internal/node/command"
+	"github.com/stet-run/stet/internal/node/fence"
+	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
-
-
 
 // A Host is what a worker needs of [actor.Host] and of the node's [fence.Fence].
 type Host interface {
@@ -45,7 +41,6 @@ type Host interface {
 	// Detach lets go of every instance, for the next worker to recover. It may take many seconds.
 	Detach() error
 }
-
 
 // An Instance is what a worker needs of [actor.Instance].
 type Instance interface {
@@ -68,7 +63,6 @@ type Instance interface {
 	Steps
 }
 
-
 // Steps are what package life has an instance do, one at a time, and what it hears from it.
 type Steps interface {
 	Rehearsal() bool
@@ -85,7 +79,6 @@ type Steps interface {
 	Err() error
 }
 
-
 // A realHost is this machine.
 type realHost struct {
 	*fence.Fence
@@ -95,11 +88,9 @@ type realHost struct {
 	detached sync.Once
 }
 
-
 // lockPatience is how long a worker waits for its directory. A child of the last worker has
 // copies of its lock and its sockets until it has executed its program.
 const lockPatience = 10 * time.Second
-
 
 // lockDir returns a file that keeps other workers out of dir while it is open.
 func lockDir(dir string, patience time.Duration) (*os.File, error) {
@@ -117,7 +108,6 @@ func lockDir(dir string, patience time.Duration) (*os.File, error) {
 		}
 	}
 }
-
 
 func openHost(c Config) (_ *realHost, err error) {
 	h := &realHost{}
@@ -145,7 +135,6 @@ func openHost(c Config) (_ *realHost, err error) {
 	return h, err
 }
 
-
 func (h *realHost) close() (err error) {
 	err = h.Detach()
 	if h.Fence != nil {
@@ -160,7 +149,6 @@ func (h *realHost) close() (err error) {
 	return err
 }
 
-
 func (h *realHost) Detach() (err error) {
 	h.detached.Do(func() {
 		if h.actors != nil {
@@ -170,21 +158,15 @@ func (h *realHost) Detach() (err error) {
 	return err
 }
 
-
 func (h *realHost) Disk() (size, spare int64) { return h.actors.Disk() }
-
 
 func (h *realHost) CPU() engine.Features { return engine.LocalCPU() }
 
-
 func (h *realHost) AddPack(id, key string, pack []byte) error { return h.actors.AddPack(id, key, pack) }
-
 
 func (h *realHost) Warm(ctx context.Context, id string) error { return h.actors.Warm(ctx, id) }
 
-
 func (h *realHost) Follow(ids []string) { h.actors.Follow(ids) }
-
 
 func (h *realHost) Recover(ctx context.Context) (instances []Instance, _ error) {
 	found, err := h.actors.Recover(ctx)
@@ -193,7 +175,6 @@ func (h *realHost) Recover(ctx context.Context) (instances []Instance, _ error) 
 	}
 	return instances, err
 }
-
 
 func (h *realHost) Rebuild(ctx context.Context, plan life.Plan) (Instance, error) {
 	return h.actors.Rebuild(ctx, plan)

@@ -1,42 +1,38 @@
 package worker
 
 import (
-"cmp"
-"context"
-"errors"
-"fmt"
-"io"
-"net/http"
-"os"
-"path/filepath"
-"strings"
-"sync"
-"time"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
 
-"connectrpc.com/connect"
+	"connectrpc.com/connect"
 
-"github.com/stet-run/stet/api/stet/v1/stetv1connect"
-"github.com/stet-run/stet/internal/base/rpc"
-"github.com/stet-run/stet/internal/control/wire"
-"github.com/stet-run/stet/internal/host/image"
-"github.com/stet-run/stet/internal/host/sandbox"
-"github.com/stet-run/stet/internal/host/volume"
-"github.com/stet-run/stet/internal/node/network"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/images"
-v1 "github.com/stet-run/stet/api/stet/v1"
-
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/wire"
+	"github.com/stet-run/stet/internal/host/image"
+	"github.com/stet-run/stet/internal/host/sandbox"
+	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/images"
 )
-
-
 
 const (
 	importTimeout = time.Hour
 	maxSource     = 512
 )
-
 
 // An importer turns images into file systems in the store, for the controllers.
 type importer struct {
@@ -49,7 +45,6 @@ type importer struct {
 	building sync.Map
 }
 
-
 func newImporter(dir string, repo *snapshot.Repo, node *network.Node, spare func() int64) (*importer, error) {
 	m := &importer{
 		dir: filepath.Join(dir, "import"), repo: repo, shares: newImportShares(spare),
@@ -57,7 +52,6 @@ func newImporter(dir string, repo *snapshot.Repo, node *network.Node, spare func
 	}
 	return m, errors.Join(os.RemoveAll(m.dir), os.Mkdir(m.dir, 0o700))
 }
-
 
 // PullImage implements the API.
 func (m *importer) PullImage(ctx context.Context, req *connect.Request[v1.PullImageRequest]) (*connect.Response[v1.Image], error) {
@@ -82,7 +76,6 @@ func (m *importer) PullImage(ctx context.Context, req *connect.Request[v1.PullIm
 	}
 	return m.keep(ctx, end, tenant, req.Msg.Reference, found)
 }
-
 
 // ImportImage implements the API.
 func (m *importer) ImportImage(ctx context.Context, stream *connect.ClientStream[v1.ImportImageRequest]) (*connect.Response[v1.Image], error) {
@@ -121,7 +114,6 @@ func (m *importer) ImportImage(ctx context.Context, stream *connect.ClientStream
 	return m.keep(ctx, end, tenant, upload.source, found)
 }
 
-
 func badImage(err error) error {
 	if errors.Is(err, errNoRoomForImage) {
 		return rpc.Errorf(connect.CodeResourceExhausted, "%v", errNoRoomForImage)
@@ -129,14 +121,12 @@ func badImage(err error) error {
 	return rpc.Errorf(connect.CodeInvalidArgument, "read the image: %.1000s", text(err.Error()))
 }
 
-
 // An upload reads the data of a stream of requests.
 type upload struct {
 	stream *connect.ClientStream[v1.ImportImageRequest]
 	source string
 	data   []byte
 }
-
 
 func (u *upload) Read(p []byte) (int, error) {
 	for len(u.data) == 0 {
@@ -149,7 +139,6 @@ func (u *upload) Read(p []byte) (int, error) {
 	u.data = u.data[n:]
 	return n, nil
 }
-
 
 // spool writes an archive to file, decompressed.
 func (m *importer) spool(ctx context.Context, file *os.File, archive io.Reader) (size int64, _ error) {
@@ -175,7 +164,6 @@ func (m *importer) spool(ctx context.Context, file *os.File, archive io.Reader) 
 	return 0, fmt.Errorf("the archive is over the limit of %d GiB", image.MaxBytes>>30)
 }
 
-
 // keep stores an image for a tenant, unless the tenant has it. End ends ctx, and with that any download of a layer.
 func (m *importer) keep(ctx context.Context, end context.CancelCauseFunc, tenant, source string, found *image.Image) (*connect.Response[v1.Image], error) {
 	mine, key := make(chan struct{}), tenant+"/"+found.ID
@@ -198,7 +186,6 @@ func (m *importer) keep(ctx context.Context, end context.CancelCauseFunc, tenant
 	}
 	return connect.NewResponse(wire.Image(entry)), err
 }
-
 
 func (m *importer) build(ctx context.Context, end context.CancelCauseFunc, tenant, source string, found *image.Image) (entry images.Entry, _ error) {
 	done, err := m.shares.build(ctx, tenant, end)

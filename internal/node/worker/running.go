@@ -1,30 +1,25 @@
 package worker
 
 import (
-"context"
-"errors"
-"strings"
-"sync"
-"sync/atomic"
-"time"
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
 
-"connectrpc.com/connect"
+	"connectrpc.com/connect"
 
-"github.com/stet-run/stet/internal/base/rpc"
-"github.com/stet-run/stet/internal/engine"
-"github.com/stet-run/stet/internal/engine/sockets"
-"github.com/stet-run/stet/internal/node/fence"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/heads"
-v1 "github.com/stet-run/stet/api/stet/v1"
-
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/sockets"
+	"github.com/stet-run/stet/internal/node/fence"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // errGone makes a controller look for the actor again.
 var errGone = rpc.Errorf(connect.CodeUnavailable, "the actor does not run on this worker")
-
 
 // A running is an instance with what the worker keeps about it.
 type running struct {
@@ -56,7 +51,6 @@ type running struct {
 	losses atomic.Pointer[[]heads.Loss]
 }
 
-
 func newRunning(ctx context.Context, in Instance) *running {
 	s := in.Status()
 	r := &running{
@@ -66,7 +60,6 @@ func newRunning(ctx context.Context, in Instance) *running {
 	r.ctx, r.end = context.WithCancel(ctx)
 	return r
 }
-
 
 // adopt lets calls find an instance that has been thawed, unless they can already.
 func (w *worker) adopt(r *running) {
@@ -78,7 +71,6 @@ func (w *worker) adopt(r *running) {
 	}
 }
 
-
 // forAll calls f on every instance at once.
 func (w *worker) forAll(f func(*running)) {
 	var wg sync.WaitGroup
@@ -88,19 +80,16 @@ func (w *worker) forAll(f func(*running)) {
 	wg.Wait()
 }
 
-
 func (w *worker) find(id string) *running {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.running[id]
 }
 
-
 // live reports whether the instance may act and be heard at this instant. R may be nil.
 func (r *running) live() bool {
 	return r != nil && r.ctx.Err() == nil && (r.tenure.Load().live() || int64(fence.Now()) < r.reprieved.Load())
 }
-
 
 // explain turns the failure of a call on an instance into errGone if the
 // instance is ending or frozen, and otherwise gives it code. A lease is live a moment before its actors thaw.
@@ -114,10 +103,8 @@ func (r *running) explain(code connect.Code, err error) error {
 	return rpc.Errorf(code, "%s", text(err.Error()))
 }
 
-
 // text makes a message, which may quote an actor's file names, fit for the API's strings.
 func text(s string) string { return strings.ToValidUTF8(s, "\uFFFD") }
-
 
 // Carry tells the instance only of a change. A thaw that follows no last cut may come during a routine one.
 func (r *running) Carry(c *sockets.Carry) {

@@ -1,30 +1,24 @@
 package worker
 
 import (
-"context"
-"errors"
+	"context"
+	"errors"
 
-"connectrpc.com/connect"
+	"connectrpc.com/connect"
 
-"github.com/stet-run/stet/internal/base/rpc"
-"github.com/stet-run/stet/internal/control/wire"
-"github.com/stet-run/stet/internal/node/command"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/packstore"
-v1 "github.com/stet-run/stet/api/stet/v1"
-
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/wire"
+	"github.com/stet-run/stet/internal/node/command"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
-
-
 
 // maxSavedReaders bounds the calls that read saved commands at once, each with about 20 MiB. One tenant can have half.
 const maxSavedReaders = 16
 
-
 // wantsSavedAnswer reports whether a call only asks what has come of its request in the actor's newest generation.
 func wantsSavedAnswer(req connect.AnyRequest) bool { return req.Header().Get(wire.SavedAnswer) != "" }
-
 
 // savedAnswer answers such a call with what ask finds.
 func savedAnswer[Res any](ctx context.Context, w commandService, actor string, ask func(command.Record) (*Res, error)) (*connect.Response[Res], error) {
@@ -60,9 +54,7 @@ func savedAnswer[Res any](ctx context.Context, w commandService, actor string, a
 	return nil, refusal
 }
 
-
 var errUnfinished = errors.New("the request has been served in part")
-
 
 func (w commandService) savedStart(ctx context.Context, m *v1.StartCommandRequest) (*connect.Response[v1.Command], error) {
 	return savedAnswer(ctx, w, m.Name, func(r command.Record) (*v1.Command, error) {
@@ -74,13 +66,11 @@ func (w commandService) savedStart(ctx context.Context, m *v1.StartCommandReques
 	})
 }
 
-
 func (w commandService) savedOnce(ctx context.Context, actor, id, request string) (*connect.Response[v1.Command], error) {
 	return savedAnswer(ctx, w, actor, func(r command.Record) (*v1.Command, error) {
 		return &v1.Command{Id: id}, r.Done(ctx, request)
 	})
 }
-
 
 func (w commandService) savedWrite(ctx context.Context, m *v1.WriteCommandRequest, fresh bool) (*connect.Response[v1.WriteCommandResponse], error) {
 	return savedAnswer(ctx, w, m.Name, func(r command.Record) (*v1.WriteCommandResponse, error) {

@@ -1,23 +1,20 @@
 package worker
 
 import (
-"sync/atomic"
-"testing"
-"testing/synctest"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
 
-"connectrpc.com/connect"
+	"connectrpc.com/connect"
 
-"github.com/stet-run/stet/internal/base/fair"
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/node/command"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/base/fair"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/node/command"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 func TestATenantReadsSavedCommandsAFewAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -54,7 +51,6 @@ func TestATenantReadsSavedCommandsAFewAtATime(t *testing.T) {
 		}
 	})
 }
-
 
 func TestACallThatGetsNoPlaceSaysSo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

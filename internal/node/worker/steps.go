@@ -1,40 +1,31 @@
 package worker
 
 import (
-"context"
-"errors"
-"log/slog"
-"slices"
-"sync"
-"time"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/control/wire"
-"github.com/stet-run/stet/internal/node/actor"
-"github.com/stet-run/stet/internal/node/life"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/wire"
+	"github.com/stet-run/stet/internal/node/actor"
+	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // storeTimeout bounds a read or swap of a head, so that another worker gets its chance.
 const storeTimeout = 5 * time.Second
-
 
 // transferTimeout bounds a restore or a save of so many bytes.
 func transferTimeout(bytes int64) time.Duration {
 	return time.Minute + time.Duration(bytes/(50<<20))*time.Second
 }
 
-
 // blackoutSteps are logged even if they work, as an actor stands still through them.
 var blackoutSteps = []life.StepKind{life.Cut, life.Send, life.Commit, life.Thaw}
-
 
 // stepTimeout returns how long a step may take, or a transfer may stand still. It is 0 if there is no limit.
 func stepTimeout(s *life.Step, r *running) time.Duration {
@@ -55,7 +46,6 @@ func stepTimeout(s *life.Step, r *running) time.Duration {
 	}
 	return 0
 }
-
 
 // step carries out s. R is the actor's instance, if it has one.
 func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Result) {
@@ -130,7 +120,6 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 	return res
 }
 
-
 func (l *lives) rebuild(ctx context.Context, plan life.Plan) (rehearsal bool, _ error) {
 	l.rebuilds.Store(plan.Head.ID, ctx)
 	defer l.rebuilds.Delete(plan.Head.ID)
@@ -142,7 +131,6 @@ func (l *lives) rebuild(ctx context.Context, plan life.Plan) (rehearsal bool, _ 
 	l.worker.resampleMemory() // Its reservation ends with this step.
 	return in.Rehearsal(), nil
 }
-
 
 // thaw lets an instance run, and be heard while the lease that head names lasts.
 func (l *lives) thaw(ctx context.Context, r *running, head heads.Head) error {
@@ -164,7 +152,6 @@ func (l *lives) thaw(ctx context.Context, r *running, head heads.Head) error {
 	return nil
 }
 
-
 // lastCut makes gateways hold new requests, and stops the instance.
 func (r *running) lastCut(ctx context.Context, ifIdle, moves bool, beside actor.Beside) (heads.Kept, error) {
 	ctx, callOff := context.WithCancelCause(ctx)
@@ -181,7 +168,6 @@ func (r *running) lastCut(ctx context.Context, ifIdle, moves bool, beside actor.
 	return r.Cut(ctx, sync.OnceFunc(quiet), beside)
 }
 
-
 // handOver gives the stopped instance's head away. If that works, those who wait on the instance are sent on.
 func (r *running) handOver(ctx context.Context, to heads.Owner, accepts bool) (heads.Head, error) {
 	ctx, end := context.WithCancelCause(ctx)
@@ -196,7 +182,6 @@ func (r *running) handOver(ctx context.Context, to heads.Owner, accepts bool) (h
 	}
 	return head, err
 }
-
 
 // noteCommitted ends a handover in good order whose swap the leader has made, so that the connections outlive it as after any other.
 func (r *running) noteCommitted() {

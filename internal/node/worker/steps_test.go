@@ -1,43 +1,35 @@
 package worker
 
 import (
-"context"
-"errors"
-"net/http"
-"net/http/httptest"
-"testing"
-"testing/synctest"
-"time"
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
 
-"connectrpc.com/connect"
+	"connectrpc.com/connect"
 
-"github.com/stet-run/stet/api/stet/v1/stetv1connect"
-"github.com/stet-run/stet/internal/node/actor"
-"github.com/stet-run/stet/internal/node/life"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/heads"
-v1 "github.com/stet-run/stet/api/stet/v1"
-
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/node/actor"
+	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 type smallInstance struct{ Instance }
 
-
 func (smallInstance) Status() actor.Status { return actor.Status{} }
 
-
 var errRebuilt = errors.New("the rebuild is over")
-
 
 // A slowHost takes ten minutes over a rebuild, whatever its context says, and advances for the first part of that.
 type slowHost struct {
 	Host
 	advances time.Duration
 }
-
 
 func (h slowHost) Rebuild(ctx context.Context, _ life.Plan) (Instance, error) {
 	for began := time.Now(); time.Since(began) < 10*time.Minute; time.Sleep(time.Second) {
@@ -48,13 +40,11 @@ func (h slowHost) Rebuild(ctx context.Context, _ life.Plan) (Instance, error) {
 	return nil, errRebuilt
 }
 
-
 // A rebuilder is a worker that takes only the Rebuild step of a Prepare.
 type rebuilder struct {
 	stetv1connect.UnimplementedWorkerServiceHandler
 	target orders
 }
-
 
 func (r rebuilder) Prepare(ctx context.Context, req *connect.Request[v1.PrepareRequest]) (*connect.Response[v1.Outcome], error) {
 	over := make(chan struct{})
@@ -70,11 +60,9 @@ func (r rebuilder) Prepare(ctx context.Context, req *connect.Request[v1.PrepareR
 	}
 }
 
-
 func (r rebuilder) Advancing(ctx context.Context, req *connect.Request[v1.AdvancingRequest]) (*connect.Response[v1.AdvancingResponse], error) {
 	return r.target.Advancing(ctx, req)
 }
-
 
 func (r rebuilder) RoundTrip(req *http.Request) (*http.Response, error) {
 	w := httptest.NewRecorder()
@@ -82,7 +70,6 @@ func (r rebuilder) RoundTrip(req *http.Request) (*http.Response, error) {
 	handler.ServeHTTP(w, req)
 	return w.Result(), nil
 }
-
 
 func TestAMoveWaitsForARebuildForAsLongAsItAdvances(t *testing.T) {
 	for advances, want := range map[time.Duration]error{time.Hour: nil, 2 * time.Minute: context.DeadlineExceeded, 0: context.DeadlineExceeded} {

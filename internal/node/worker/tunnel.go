@@ -1,29 +1,23 @@
 package worker
 
 import (
-"context"
-"fmt"
-"net/http"
-"strconv"
-"sync/atomic"
-"time"
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/base/tunnel"
-"github.com/stet-run/stet/internal/control/lease"
-"github.com/stet-run/stet/internal/node/actor"
-"github.com/stet-run/stet/internal/node/relay"
-
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/tunnel"
+	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/node/actor"
+	"github.com/stet-run/stet/internal/node/relay"
 )
-
-
 
 // maxQuiet bounds how long a move waits for the tunnels that it would end.
 const maxQuiet = 250 * time.Millisecond
-
 
 // The phases of an instance's traffic.
 const (
@@ -33,7 +27,6 @@ const (
 	// cutting is the last cut. A call that fails now may have failed with the actor.
 	cutting
 )
-
 
 // traffic is what a worker knows of an instance's users.
 type traffic struct {
@@ -45,7 +38,6 @@ type traffic struct {
 	successor string
 }
 
-
 // use keeps the actor from counting as idle until done is called.
 func (t *traffic) use() (done func()) {
 	t.users.Add(1)
@@ -55,12 +47,10 @@ func (t *traffic) use() (done func()) {
 	}
 }
 
-
 // inUse reports whether a call or a gateway's connection is open, or the actor's last bytes on another are on their way.
 func (t *traffic) inUse() bool {
 	return t.users.Load() > 0 || t.connections.Inbound() > 0 || t.connections.Owes()
 }
-
 
 // quiet makes gateways hold new requests. Unless the actor's connections go with it, they get a moment to finish.
 func (t *traffic) quiet(carried bool) {
@@ -73,28 +63,22 @@ func (t *traffic) quiet(carried bool) {
 	}
 }
 
-
 // Tenant implements relay.Actor.
 func (r *running) Tenant() string { return spec.Tenant(r.Spec().Name) }
-
 
 // Heard implements relay.Actor.
 func (r *running) Heard() bool { return r.live() && r.Err() == nil }
 
-
 // Moment implements relay.Actor.
 func (r *running) Moment() uint64 { return uint64(r.Now()) }
-
 
 // SaveMoment implements relay.Actor.
 func (r *running) SaveMoment(ctx context.Context, moment uint64) error {
 	return r.Save(ctx, actor.Moment(moment))
 }
 
-
 // tunnels joins gateways, and the workers that forward, to actors.
 type tunnels struct{ *worker }
-
 
 // admit returns the instance that a gateway asks for, or refuses the request.
 func (w tunnels) admit(rw http.ResponseWriter, req *http.Request) *running {
@@ -107,7 +91,6 @@ func (w tunnels) admit(rw http.ResponseWriter, req *http.Request) *running {
 	return r
 }
 
-
 // noteMove has gateways sent on to an instance's successor, for as long as a controller may be away.
 func (w *worker) noteMove(r *running) {
 	const remembered = time.Hour
@@ -116,7 +99,6 @@ func (w *worker) noteMove(r *running) {
 	time.AfterFunc(remembered, func() { w.moves.Delete(key) })
 }
 
-
 // inTransit reports whether an instance is here, and stands still for a move that will soon be decided.
 func (w tunnels) inTransit(id, epoch string) bool {
 	w.mu.Lock()
@@ -124,7 +106,6 @@ func (w tunnels) inTransit(id, epoch string) bool {
 	r := w.lives.built[id]
 	return r != nil && strconv.FormatUint(r.epoch, 10) == epoch && (w.running[id] != r || r.phase.Load() != open)
 }
-
 
 // serveProbe answers as soon as a move is decided. A gateway that asked again and again would come later.
 func (w tunnels) serveProbe(rw http.ResponseWriter, req *http.Request) {
@@ -145,7 +126,6 @@ func (w tunnels) serveProbe(rw http.ResponseWriter, req *http.Request) {
 	}
 }
 
-
 // serveOwner tells a gateway that hears no controller where an actor is.
 func (w tunnels) serveOwner(rw http.ResponseWriter, req *http.Request) {
 	ctx, cancel := context.WithTimeout(req.Context(), storeTimeout)
@@ -161,7 +141,6 @@ func (w tunnels) serveOwner(rw http.ResponseWriter, req *http.Request) {
 	}
 	rw.Header().Set(tunnel.MovedHeader, fmt.Sprint(head.Epoch, " ", record.Address))
 }
-
 
 func (w tunnels) serveTunnel(rw http.ResponseWriter, req *http.Request) {
 	r := w.admit(rw, req)
@@ -193,13 +172,11 @@ func (w tunnels) serveTunnel(rw http.ResponseWriter, req *http.Request) {
 	})
 }
 
-
 func (w tunnels) serveResume(rw http.ResponseWriter, req *http.Request) {
 	if r := w.admit(rw, req); r != nil {
 		tunnel.Serve(rw, tunnel.Streaming, func(accept tunnel.Accepter) error { return r.connections.Resume(req.PathValue("stream"), accept) })
 	}
 }
-
 
 func (w tunnels) serveForwarded(rw http.ResponseWriter, req *http.Request) {
 	epoch, _ := strconv.ParseUint(req.PathValue("epoch"), 10, 64) // No stream is for epoch 0.

@@ -5,41 +5,38 @@
 package worker
 
 import (
-"cmp"
-"context"
-"errors"
-"fmt"
-"log/slog"
-"net"
-"net/http"
-"sync"
-"sync/atomic"
-"time"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
 
-"connectrpc.com/connect"
-"github.com/prometheus/client_golang/prometheus"
-"golang.org/x/sync/errgroup"
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 
-"github.com/stet-run/stet/api/stet/v1/stetv1connect"
-"github.com/stet-run/stet/internal/base/fair"
-"github.com/stet-run/stet/internal/base/pki"
-"github.com/stet-run/stet/internal/base/retry"
-"github.com/stet-run/stet/internal/base/rpc"
-"github.com/stet-run/stet/internal/base/tunnel"
-"github.com/stet-run/stet/internal/base/version"
-"github.com/stet-run/stet/internal/control/lease"
-"github.com/stet-run/stet/internal/host/volume"
-"github.com/stet-run/stet/internal/node/fence"
-"github.com/stet-run/stet/internal/node/network"
-"github.com/stet-run/stet/internal/node/relay"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/heads"
-v1 "github.com/stet-run/stet/api/stet/v1"
-
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/fair"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/retry"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/tunnel"
+	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/fence"
+	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/node/relay"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // Config describes one worker.
 type Config struct {
@@ -74,7 +71,6 @@ type Config struct {
 	home    string        // the same, and Listen then stands in
 	examine func() health // nil on such a host too
 }
-
 
 type worker struct {
 	Config
@@ -116,7 +112,6 @@ type worker struct {
 	calm           calm
 }
 
-
 // Run serves until ctx ends. The actors outlive it, for the next worker in Dir to find,
 // unless the host is shutting down: then it first hands them all over.
 func Run(ctx context.Context, config Config) error {
@@ -145,7 +140,6 @@ func Run(ctx context.Context, config Config) error {
 	return errors.Join(err, host.close())
 }
 
-
 func (c Config) validate() error {
 	if id := c.Identity; id == nil || id.Role != pki.Worker || id.Node != c.Name {
 		return fmt.Errorf("worker %q needs a certificate of role worker in that name", c.Name)
@@ -155,7 +149,6 @@ func (c Config) validate() error {
 	}
 	return nil
 }
-
 
 // RunOn is Run with a host and a store in place of those that config describes.
 func RunOn(parent context.Context, config Config, host Host, store blob.Store) error {
@@ -260,7 +253,6 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 	return err
 }
 
-
 // recoverActors finds the actors of the last worker.
 func (w *worker) recoverActors() error {
 	instances, err := w.host.Recover(w.ctx)
@@ -274,7 +266,6 @@ func (w *worker) recoverActors() error {
 	w.carryOn()
 	return nil
 }
-
 
 // probeStore waits for the store, and checks that it is fit.
 func (w *worker) probeStore() error {
@@ -292,7 +283,6 @@ func (w *worker) probeStore() error {
 		return err
 	})
 }
-
 
 func (w *worker) handler() http.Handler {
 	mux := http.NewServeMux()
@@ -324,7 +314,6 @@ func (w *worker) handler() http.Handler {
 	statusService{w}.monitor(mux)
 	return mux
 }
-
 
 func ownerOf(o *v1.Owner) heads.Owner {
 	return heads.Owner{Node: o.GetNode(), Lease: o.GetLease()}

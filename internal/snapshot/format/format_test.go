@@ -1,26 +1,13 @@
 package format
 
 import (
-"bytes"
-"errors"
-"io"
-"math/rand/v2"
-"os"
-"slices"
-"sync/atomic"
-"testing"
-"math/rand/v2"
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"testing"
 
-"pgregory.net/rapid"
-
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/base/version"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-
+	"github.com/stet-run/stet/internal/base/page"
 )
-
-
 
 func FuzzLayer(f *testing.F) {
 	stored := &Frame{Ref: Ref{Key: "pack", Length: 100}, Pages: 64}
@@ -49,7 +36,6 @@ func FuzzLayer(f *testing.F) {
 		}
 	})
 }
-
 
 func FuzzPatch(f *testing.F) {
 	base, seed := make([]byte, page.Size), make([]byte, page.Size)

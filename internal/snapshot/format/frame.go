@@ -1,31 +1,19 @@
 package format
 
 import (
-"bytes"
-"cmp"
-"context"
-"fmt"
-"iter"
-"slices"
-"strings"
+	"bytes"
+	"fmt"
 
-"github.com/minio/minlz"
-"golang.org/x/sync/errgroup"
+	"github.com/minio/minlz"
 
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/base/pool"
-"github.com/stet-run/stet/internal/snapshot/blob"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pool"
 )
-
-
 
 // A Codec compresses pages into dst. It may return nil if they are best stored as they are.
 type Codec func(pages []byte, dst *FrameBuffer) []byte
 
-
 func ZstdFrame(pages []byte, dst *FrameBuffer) []byte { return compress(pages, dst[:0]) }
-
 
 // MinlzFrame decodes what it has encoded, which adds a sixth to its time. A frame's checksum is
 // of the stored bytes, so a fault of the encoder would otherwise show only in a restore.
@@ -42,7 +30,6 @@ func MinlzFrame(pages []byte, dst *FrameBuffer) []byte {
 	return stored
 }
 
-
 // decodeFrame undoes either codec. A MinLZ block begins with a zero, which no zstd frame does.
 func decodeFrame(stored []byte, dst *FrameBuffer) ([]byte, error) {
 	if stored[0] == 0 {
@@ -50,7 +37,6 @@ func decodeFrame(stored []byte, dst *FrameBuffer) ([]byte, error) {
 	}
 	return decompress(stored, dst[:0])
 }
-
 
 // Decode returns the pages of a frame, given its stored bytes. They lie in those or in scratch.
 func (f *Frame) Decode(stored []byte, scratch *FrameBuffer) (pages []byte, err error) {
@@ -64,10 +50,8 @@ func (f *Frame) Decode(stored []byte, scratch *FrameBuffer) (pages []byte, err e
 	return pages, nil
 }
 
-
 // A FrameBuffer has slack, with which the decoder is faster.
 type FrameBuffer [FrameBytes + 64]byte
-
 
 var (
 	// FrameBuffers lends them.
@@ -76,10 +60,8 @@ var (
 	ZeroFrame [FrameBytes]byte
 )
 
-
 // End returns the offset in its pack that follows the frame.
 func (f *Frame) End() uint64 { return f.Offset + f.Length }
-
 
 // In returns the frame's bytes in a span that begins with first.
 func (f *Frame) In(span []byte, first *Frame) []byte { return span[f.Offset-first.Offset:][:f.Length] }

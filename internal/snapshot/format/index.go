@@ -1,30 +1,20 @@
 package format
 
 import (
-"cmp"
-"context"
-"fmt"
-"maps"
-"slices"
-"sort"
-"sync"
+	"maps"
+	"slices"
+	"sort"
 
-"github.com/zeebo/xxh3"
-"golang.org/x/sync/errgroup"
+	"github.com/zeebo/xxh3"
 
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/snapshot/blob"
-
+	"github.com/stet-run/stet/internal/base/page"
 )
 
-
-
 const (
-// FramePages is the most pages of a frame, and FrameBytes their size.
+	// FramePages is the most pages of a frame, and FrameBytes their size.
 	FramePages = 64
 	FrameBytes = FramePages * page.Size
 )
-
 
 // A Frame is up to framePages pages, compressed together unless that does not pay.
 // It is stored as it is exactly when its length is that of its pages.
@@ -35,17 +25,14 @@ type Frame struct {
 	Hashes []xxh3.Uint128
 }
 
-
 // Absent and Zeros stand for pages that take no storage.
 var (
 	Absent = &Frame{}
 	Zeros  = &Frame{}
 )
 
-
 // Stored reports whether f is neither [Absent] nor [Zeros].
 func (f *Frame) Stored() bool { return f != Absent && f != Zeros }
-
 
 // An Extent maps consecutive pages of a space to consecutive pages of a frame.
 type Extent struct {
@@ -54,7 +41,6 @@ type Extent struct {
 	// Skip is the offset of the first page in the frame.
 	Skip uint64
 }
-
 
 // clip returns the part of e inside r, which must overlap it.
 func (e Extent) clip(r page.Range) Extent {
@@ -68,10 +54,8 @@ func (e Extent) clip(r page.Range) Extent {
 	return e
 }
 
-
 // Extents are sorted and do not overlap. Once built they never change.
 type Extents []Extent
-
 
 // Append adds an extent that follows all of s, and joins it to the last if it can.
 func (s Extents) Append(e Extent) Extents {
@@ -82,12 +66,10 @@ func (s Extents) Append(e Extent) Extents {
 	return append(s, e)
 }
 
-
 // From drops the extents that end at or before off.
 func (s Extents) From(off uint64) Extents {
 	return s[sort.Search(len(s), func(i int) bool { return s[i].End > off }):]
 }
-
 
 // Within returns the part of s that maps wanted pages.
 func (s Extents) Within(want page.Ranges) (out Extents) {
@@ -102,7 +84,6 @@ func (s Extents) Within(want page.Ranges) (out Extents) {
 	return out
 }
 
-
 // Prefix returns how many of the first extents it takes to reach size bytes.
 func (s Extents) Prefix(size uint64) (n int) {
 	for sum := uint64(0); n < len(s) && sum < size; n++ {
@@ -111,7 +92,6 @@ func (s Extents) Prefix(size uint64) (n int) {
 	return n
 }
 
-
 // Ranges returns the pages that s maps.
 func (s Extents) Ranges() (out page.Ranges) {
 	for _, e := range s {
@@ -119,7 +99,6 @@ func (s Extents) Ranges() (out page.Ranges) {
 	}
 	return out
 }
-
 
 // Under returns s with top laid over it.
 func (s Extents) Under(top Extents) Extents {
@@ -147,10 +126,8 @@ func (s Extents) Under(top Extents) Extents {
 	return out
 }
 
-
 // An Index maps the pages of each space. As a layer above another it may mark pages absent.
 type Index map[string]Extents
-
 
 // Under returns x with top laid over it. If x is a bottom layer, so is the result.
 func (x Index) Under(top Index, bottom bool) Index {
@@ -169,7 +146,6 @@ func (x Index) Under(top Index, bottom bool) Index {
 	return out
 }
 
-
 // cost estimates the work of writing x.
 func (x Index) cost() int {
 	n := 64
@@ -179,7 +155,6 @@ func (x Index) cost() int {
 	return n
 }
 
-
 // A Weight is what an index reads.
 type Weight struct {
 	// Packs has the stored bytes that it reads of each, and stored their sum.
@@ -188,7 +163,6 @@ type Weight struct {
 	// Pages is the size of those bytes as pages.
 	Pages int64
 }
-
 
 // Add counts extents, or with a sign of -1 takes them out. Every page of a frame weighs the same and more than nothing,
 // so a pack is listed exactly while the index reads it.
@@ -205,7 +179,6 @@ func (w *Weight) Add(s Extents, sign int64) {
 	}
 }
 
-
 // WeightOf weighs all of an index.
 func WeightOf(x Index) Weight {
 	w := Weight{Packs: map[string]int64{}}
@@ -214,7 +187,6 @@ func WeightOf(x Index) Weight {
 	}
 	return w
 }
-
 
 // In returns the part of x that lies in some packs.
 func (x Index) In(packs map[string]bool) Index {
@@ -228,7 +200,6 @@ func (x Index) In(packs map[string]bool) Index {
 	}
 	return part
 }
-
 
 // Differences returns the pages that s and t do not have in the same place.
 func (s Extents) Differences(t Extents) page.Ranges {

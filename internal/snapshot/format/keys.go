@@ -1,74 +1,38 @@
 package format
 
 import (
-"bytes"
-"cmp"
-"context"
-"crypto/rand"
-"encoding/binary"
-"encoding/hex"
-"encoding/json"
-"errors"
-"fmt"
-"io"
-"iter"
-"maps"
-"path"
-"runtime"
-"slices"
-"strings"
-"sync/atomic"
-"time"
-
-"github.com/zeebo/xxh3"
-"golang.org/x/sync/errgroup"
-"golang.org/x/sync/semaphore"
-
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/base/retry"
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/base/version"
-"github.com/stet-run/stet/internal/snapshot/blob"
-
+	"crypto/rand"
+	"encoding/hex"
+	"path"
+	"strings"
 )
-
-
 
 // CountName ends the key of the object that makes a file exist.
 const CountName = "count"
 
-
 // HostFilesPrefix begins the keys of all host files.
 const HostFilesPrefix = "hostfiles/"
-
 
 // SeedPrefix begins the keys of the archive that an actor starts with.
 func SeedPrefix(id string) string { return DataPrefix(id) + "seed/" }
 
-
 // HostFilePrefix begins the keys of the host file with that hash.
 func HostFilePrefix(hash string) string { return HostFilesPrefix + hash + "/" }
-
 
 // BuildsPrefix begins the keys of all images' builds.
 const BuildsPrefix = "imagedata/"
 
-
 // DescriptionName ends the key of the object that describes a build.
 const DescriptionName = "image"
-
 
 // OwnerOf returns the actor among whose objects a pack lies.
 func OwnerOf(key string) string { return path.Base(path.Dir(key)) }
 
-
 // HeadPrefix begins the keys of heads, and DataRoot those of all actors' packs and seeds.
 const HeadPrefix, DataRoot = "heads/", "data/"
 
-
 // DataPrefix begins the keys of an actor's packs and seed.
 func DataPrefix(id string) string { return DataRoot + id + "/" }
-
 
 // NewID returns an identifier that has never been used.
 func NewID() string {
@@ -76,7 +40,6 @@ func NewID() string {
 	rand.Read(id[:])
 	return hex.EncodeToString(id[:])
 }
-
 
 // HeadOf returns the actor whose head or pack a key names, and the key of that head. Both are empty for any other key.
 func HeadOf(key string) (id, head string) {
@@ -89,7 +52,6 @@ func HeadOf(key string) (id, head string) {
 	}
 	return "", ""
 }
-
 
 // LastOf returns the key that is written last of the host file or the image to which a key belongs, or nothing.
 func LastOf(key string) string {

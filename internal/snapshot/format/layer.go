@@ -1,22 +1,16 @@
 package format
 
 import (
-"fmt"
+	"fmt"
 
-
-
-"github.com/stet-run/stet/internal/base/page"
-
+	"github.com/stet-run/stet/internal/base/page"
 )
-
-
 
 // A Layer is one stored part of an index.
 type Layer struct {
 	Index Index
 	Ref   Ref
 }
-
 
 // Stack lays change on layers. It merges the top ones until each is much lighter than
 // the one below, and at least all from position dirty up, so the stack stays logarithmic.
@@ -32,7 +26,6 @@ func Stack(layers []Layer, change Index, dirty int) []Layer {
 	return append(layers[:n:n], Layer{Index: change})
 }
 
-
 // A StoredLayer is an index in columns of numbers, which compress well.
 type StoredLayer struct {
 	Packs []string `json:"packs"`
@@ -42,7 +35,6 @@ type StoredLayer struct {
 	// pages, its frame (0 for absent, 1 for zeros, then 2 and up) and the pages to skip there.
 	Spaces map[string][]uint64 `json:"spaces"`
 }
-
 
 // Columns returns x as it is stored.
 func (x Index) Columns() StoredLayer {
@@ -69,7 +61,6 @@ func (x Index) Columns() StoredLayer {
 	}
 	return l
 }
-
 
 // Index undoes [Index.Columns]. It accepts only extents that are in order and within their frames.
 func (l StoredLayer) Index() (Index, error) {

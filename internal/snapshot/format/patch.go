@@ -1,22 +1,15 @@
 package format
 
 import (
-"context"
-"encoding/binary"
-"fmt"
-"math/bits"
-"slices"
-"strings"
-"sync"
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+	"strings"
 
-"github.com/zeebo/xxh3"
-"golang.org/x/sync/errgroup"
+	"github.com/zeebo/xxh3"
 
-"github.com/stet-run/stet/internal/base/page"
-
+	"github.com/stet-run/stet/internal/base/page"
 )
-
-
 
 // A page that has changed only a little is stored as a patch: the parts in which it differs
 // from its base, which is the version last stored whole. A new patch replaces the old one,
@@ -35,10 +28,8 @@ const (
 	PatchPrefix = "patch/"
 )
 
-
 // IsPatches reports whether a space holds the patches of another.
 func IsPatches(name string) bool { return strings.HasPrefix(name, PatchPrefix) }
-
 
 // MakePatch fills the page dst with the parts of content that are in mask.
 func MakePatch(dst, content []byte, mask uint16) {
@@ -50,7 +41,6 @@ func MakePatch(dst, content []byte, mask uint16) {
 	clear(dst[len(patch):])
 }
 
-
 // TrimPatch returns a stored patch without its padding.
 func TrimPatch(stored []byte) ([]byte, error) {
 	parts := bits.OnesCount16(binary.LittleEndian.Uint16(stored))
@@ -59,7 +49,6 @@ func TrimPatch(stored []byte) ([]byte, error) {
 	}
 	return stored[:patchHeader+parts*PartSize], nil
 }
-
 
 // ApplyPatch turns a base into its page, and reports whether that has the right checksum.
 // Precondition: the patch comes from trimPatch.

@@ -1,33 +1,20 @@
 package format
 
 import (
-"cmp"
-"context"
-"encoding/json"
-"errors"
-"fmt"
-"iter"
-"maps"
-"math"
-"path"
-"slices"
-"strings"
-"time"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
 
-"github.com/fxamacker/cbor/v2"
-"github.com/klauspost/compress/zstd"
-"github.com/zeebo/xxh3"
-"golang.org/x/sync/errgroup"
+	"github.com/fxamacker/cbor/v2"
+	"github.com/klauspost/compress/zstd"
+	"github.com/zeebo/xxh3"
 
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/base/pool"
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/base/version"
-"github.com/stet-run/stet/internal/snapshot/blob"
-
+	"github.com/stet-run/stet/internal/base/pool"
 )
-
-
 
 // Reads returns the keys that the generation with this manifest, stored at ref, cannot do without.
 func (m *Manifest) Reads(ref Ref) []string {
@@ -38,10 +25,8 @@ func (m *Manifest) Reads(ref Ref) []string {
 	return keys
 }
 
-
 // MaxRecord bounds a state, a layer or a manifest, compressed or not.
 const MaxRecord = 1 << 30
-
 
 // The options below are constant, so their errors are impossible.
 var (
@@ -58,7 +43,6 @@ var (
 	decoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32}.DecMode()
 )
 
-
 // compress appends plain, compressed, to dst. The library's own sharing would keep an
 // encoder's buffers for each processor, however few are in use.
 func compress(plain, dst []byte) []byte {
@@ -67,13 +51,11 @@ func compress(plain, dst []byte) []byte {
 	return e.EncodeAll(plain, dst)
 }
 
-
 func decompress(stored, dst []byte) ([]byte, error) {
 	d := decoders.Get()
 	defer decoders.Put(d)
 	return d.DecodeAll(stored, dst)
 }
-
 
 // A Ref names a stretch of a pack and its checksum. The zero value names nothing.
 type Ref struct {
@@ -83,7 +65,6 @@ type Ref struct {
 	Sum    uint64 `json:"sum,string"`
 }
 
-
 // Verify returns an [ErrCorrupt] unless stored has the checksum of ref.
 func (ref Ref) Verify(stored []byte) error {
 	if xxh3.Hash(stored) != ref.Sum {
@@ -91,7 +72,6 @@ func (ref Ref) Verify(stored []byte) error {
 	}
 	return nil
 }
-
 
 // A Manifest names everything in one generation.
 type Manifest struct {
@@ -107,13 +87,11 @@ type Manifest struct {
 	Packs map[string]PackInfo `json:"packs"`
 }
 
-
 // A PackInfo is a pack's size, and the first generation that read it.
 type PackInfo struct {
 	Size       uint64 `json:"size"`
 	Generation uint64 `json:"generation"`
 }
-
 
 // EncodeRecord returns v as compressed CBOR.
 func EncodeRecord(v any) ([]byte, error) {
@@ -127,7 +105,6 @@ func EncodeRecord(v any) ([]byte, error) {
 	return compress(plain, nil), nil
 }
 
-
 // DecodeRecord undoes [EncodeRecord]. Any error is an [ErrCorrupt].
 func DecodeRecord(stored []byte, v any) error {
 	plain, err := decompress(stored, nil)
@@ -140,17 +117,14 @@ func DecodeRecord(stored []byte, v any) error {
 	return nil
 }
 
-
 // ErrCorrupt means that stored bytes fail their checksum or make no sense.
 var ErrCorrupt = errors.New("corrupt snapshot")
-
 
 // A Footprint is the bytes that an actor took of its worker at a cut. It is zero if that was not recorded.
 type Footprint struct {
 	Memory int64 `json:"memory,omitempty"`
 	Disk   int64 `json:"disk,omitempty"`
 }
-
 
 // IsRecent reports whether a pack is from one of the last few generations.
 func (m *Manifest) IsRecent(pack PackInfo) bool {

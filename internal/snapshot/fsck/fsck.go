@@ -1,32 +1,21 @@
 package fsck
 
 import (
-"context"
-"crypto/sha256"
-"encoding/hex"
-"errors"
-"fmt"
-"io"
-"maps"
-"slices"
-"strings"
-"sync/atomic"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync/atomic"
 
-
-
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/images"
-"github.com/stet-run/stet/internal/snapshot/packstore"
-
-"github.com/stet-run/stet/internal/snapshot/fsck"
-"github.com/stet-run/stet/internal/snapshot/gc"
-"github.com/stet-run/stet/internal/snapshot/recovery"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/images"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
-
-
 
 // A Report is what [Checker.Check] found.
 type Report struct {
@@ -42,14 +31,12 @@ type Report struct {
 	Stuck bool `json:"-"`
 }
 
-
 // HostFiles returns the paths, by their hashes, of the host files that a generation's state needs.
 type HostFiles func(state []byte) (map[string]string, error)
 
-
 // A Checker checks the actors in one bucket. Goroutines may share it.
 type Checker struct {
-	packs *packstore.Store
+	packs     *packstore.Store
 	heads     *heads.Table
 	images    *images.Catalog
 	hostFiles HostFiles
@@ -69,20 +56,17 @@ func (k *Checker) Check(ctx context.Context, id string) (Report, error) {
 	return report, err
 }
 
-
 // A readMeter counts the bytes that are read from a store.
 type readMeter struct {
 	blob.Store
 	bytes atomic.Uint64
 }
 
-
 func (m *readMeter) Get(ctx context.Context, key string) ([]byte, string, error) {
 	data, etag, err := m.Store.Get(ctx, key)
 	m.bytes.Add(uint64(len(data)))
 	return data, etag, err
 }
-
 
 func (m *readMeter) ReadAt(ctx context.Context, key string, p []byte, off int64) error {
 	err := m.Store.ReadAt(ctx, key, p, off)
@@ -92,12 +76,10 @@ func (m *readMeter) ReadAt(ctx context.Context, key string, p []byte, off int64)
 	return err
 }
 
-
 // Survey is a [Checker.Check] that only looks whether the objects exist, and gives no sizes. It fails if the store does not say.
 func (k *Checker) Survey(ctx context.Context, id string) (Report, error) {
 	return k.newCheck(false).actor(ctx, id)
 }
-
 
 // SurveyNewest is a [Checker.Survey] of only what the actor would start from.
 func (k *Checker) SurveyNewest(ctx context.Context, id string) (Report, error) {
@@ -105,7 +87,6 @@ func (k *Checker) SurveyNewest(ctx context.Context, id string) (Report, error) {
 	c.newest = true
 	return c.actor(ctx, id)
 }
-
 
 // A check is one check of one actor.
 type check struct {
@@ -118,11 +99,9 @@ type check struct {
 	files map[string]error
 }
 
-
 func (k *Checker) newCheck(deep bool) *check {
 	return &check{parts: k, deep: deep, packs: k.packs.NewChecker(deep), pins: k.heads.NewPinChecker(), files: map[string]error{}}
 }
-
 
 func (c *check) actor(ctx context.Context, id string) (Report, error) {
 	report := Report{Problems: []string{}}
@@ -170,7 +149,6 @@ func (c *check) actor(ctx context.Context, id string) (Report, error) {
 	return report, err
 }
 
-
 func (c *check) generation(ctx context.Context, h heads.Head, k heads.Kept) (size uint64, _ error) {
 	g, size, err := c.packs.Check(ctx, k.Manifest)
 	if err != nil {
@@ -203,7 +181,6 @@ func (c *check) generation(ctx context.Context, h heads.Head, k heads.Kept) (siz
 	}
 	return size, nil
 }
-
 
 func (c *check) hostFile(ctx context.Context, hash string) error {
 	if !c.deep {

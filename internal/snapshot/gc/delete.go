@@ -1,30 +1,24 @@
 package gc
 
 import (
-"cmp"
-"context"
-"errors"
-"slices"
-"sync"
-"time"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
 
-"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/errgroup"
 
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/recovery"
-
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // DeletionTime is how long after the reading of a head a deletion may still be under way on its strength.
 // It is a second defence, for the deletions that can have no guard: those that do not travel in a commit stream.
 const DeletionTime = 5 * time.Second
 
-
 var errUnwarranted = errors.New("the head has changed since the garbage was found")
-
 
 // UnlessUnwarranted passes over a deletion that was given up because its [Warrant] no longer held.
 func UnlessUnwarranted(err error) error {
@@ -34,10 +28,9 @@ func UnlessUnwarranted(err error) error {
 	return err
 }
 
-
 // A Warrant allows the deletion of what one head did not reach, while the present head still bears that out.
 type Warrant struct {
-	gc  *Collector
+	gc    *Collector
 	id    string
 	Holds func(now heads.Head) bool
 
@@ -47,12 +40,10 @@ type Warrant struct {
 	recovery string
 }
 
-
 // Warrant returns one that holds while the head has had no recovery since h, and also is true of it.
 func (c *Collector) Warrant(h heads.Head, also func(now heads.Head) bool) *Warrant {
 	return &Warrant{gc: c, id: h.ID, Holds: func(now heads.Head) bool { return now.Recovery == h.Recovery && also(now) }}
 }
-
 
 // renew returns until when the warrant holds, and after which recovery, or errUnwarranted.
 func (a *Warrant) renew(ctx context.Context) (_ time.Time, recovery string, _ error) {
@@ -71,7 +62,6 @@ func (a *Warrant) renew(ctx context.Context) (_ time.Time, recovery string, _ er
 	}
 	return a.read.Add(DeletionTime), recovery, nil
 }
-
 
 // Delete deletes objects, those of one group with one call.
 func (c *Collector) Delete(ctx context.Context, warrant *Warrant, keys []string) error {
@@ -93,7 +83,6 @@ func (c *Collector) Delete(ctx context.Context, warrant *Warrant, keys []string)
 	}
 	return deletes.Wait()
 }
-
 
 func (c *Collector) drop(ctx context.Context, warrant *Warrant, keys []string) error {
 	until, recovery, err := warrant.renew(ctx)

@@ -1,30 +1,23 @@
 package gc
 
 import (
-"cmp"
-"context"
-"errors"
-"math/rand/v2"
-"slices"
-"time"
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/wallclock"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/base/wallclock"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // AbandonedFork is how long a pin waits for its fork's head before the fork is called off.
 const AbandonedFork = time.Hour
 
-
 // pinsPerSweep is how many old pins one sweep asks about. A template has one for each fork, and is swept whenever a fork goes.
 const pinsPerSweep = 8
-
 
 // narrowPin is for a removed fork that still has forks. It lets its parent collect what those do not read.
 // A living fork's pin stays whole, which keeps one generation at most. So does a relay's, as more forks may join it.
@@ -55,7 +48,6 @@ func (c *Collector) narrowPin(ctx context.Context, h heads.Head, needed map[stri
 	return c.Sweep(ctx, h.Parent)
 }
 
-
 // updateKin is update for an edit that follows from h. It returns errUnwarranted for a head of another recovery,
 // which may have taken back h, or what has been done on its strength, and has chosen its own pins without this edit.
 func (c *Collector) updateKin(ctx context.Context, h heads.Head, id string, change heads.Edit) (heads.Head, error) {
@@ -67,7 +59,6 @@ func (c *Collector) updateKin(ctx context.Context, h heads.Head, id string, chan
 	})
 }
 
-
 // unlessLost passes over an ancestor's head or manifest that a recovery has lost, or has come to first.
 func unlessLost(err error) error {
 	if heads.IsDamage(err) {
@@ -75,7 +66,6 @@ func unlessLost(err error) error {
 	}
 	return UnlessUnwarranted(err)
 }
-
 
 // bypass makes h's only fork one of h's parent, so that a line of forks does not grow without end. It reports whether h
 // has lost its pin. Each step leaves every key pinned, and the next sweep repeats them.
@@ -120,7 +110,6 @@ func (c *Collector) bypass(ctx context.Context, h heads.Head, keys []string) (bo
 	return err == nil, UnlessUnwarranted(err)
 }
 
-
 // tendParent lets go of what a fork has stopped needing of its ancestors. Reached is that of all its manifests if it is removed.
 func (c *Collector) tendParent(ctx context.Context, h heads.Head, reached map[format.Ref][]string, needed map[string]bool) error {
 	shares := false
@@ -146,7 +135,6 @@ func (c *Collector) tendParent(ctx context.Context, h heads.Head, reached map[fo
 	return c.narrowPin(ctx, h, needed)
 }
 
-
 // leaveParent frees what a fork that shares nothing any more had pinned.
 func (c *Collector) leaveParent(ctx context.Context, h heads.Head) error {
 	err := c.Unpin(ctx, h.Parent, h)
@@ -168,7 +156,6 @@ func (c *Collector) leaveParent(ctx context.Context, h heads.Head) error {
 	return err
 }
 
-
 // Unpin ends the pins of a child that needs none, or returns errUnwarranted if a recovery may have taken that back.
 func (c *Collector) Unpin(ctx context.Context, parent string, child heads.Head) error {
 	_, err := c.heads.Update(ctx, parent, func(h *heads.Head, _ bool) error {
@@ -181,7 +168,6 @@ func (c *Collector) Unpin(ctx context.Context, parent string, child heads.Head) 
 	})
 	return err
 }
-
 
 // dropAbandonedPins calls off the forks that pinned a generation and never wrote a head.
 // The tombstone comes first, so that a fork that was only slow fails cleanly.

@@ -1,36 +1,30 @@
 package gc
 
 import (
-"bytes"
-"context"
-"encoding/json"
-"errors"
-"fmt"
-"slices"
-"strings"
-"time"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
 
+	"github.com/stet-run/stet/internal/base/retry"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/wallclock"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 
-
-"github.com/stet-run/stet/internal/base/retry"
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/base/wallclock"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
-"github.com/stet-run/stet/internal/snapshot/packstore"
-"github.com/stet-run/stet/internal/snapshot/images"
-"github.com/stet-run/stet/internal/snapshot/recovery"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
+	"github.com/stet-run/stet/internal/snapshot/recovery"
 )
 
 // A Collector frees the storage of the actors in one bucket. Goroutines may share it.
 type Collector struct {
 	store    blob.Store
-	packs *packstore.Store
+	packs    *packstore.Store
 	heads    *heads.Table
 	recovery *recovery.Service
-	sweeper Sweeper
+	sweeper  Sweeper
 }
 
 // A Sweeper does each [Collector.Sweep] that needs more than a worker's rights:
@@ -41,9 +35,6 @@ type Sweeper func(ctx context.Context, id string) error
 func New(packs *packstore.Store, recoveries *recovery.Service, sweeper Sweeper) *Collector {
 	return &Collector{store: packs.Bucket(), packs: packs, heads: heads.New(packs), recovery: recoveries, sweeper: sweeper}
 }
-
-
-
 
 // Sweep deletes the objects of an actor that nothing needs any more. It leaves those
 // of a running epoch to its writer. Anyone may call it at any time.
@@ -59,10 +50,8 @@ func (c *Collector) Sweep(ctx context.Context, id string) error {
 	return c.OrSweeper(ctx, id, c.SweepKeys(ctx, c.Warrant(h, func(heads.Head) bool { return true }), keys, h, h.Manifests(), nil, h.InFlight))
 }
 
-
 // StrayTime is how long after its caller has given it up an upload may still land.
 const StrayTime = 15 * time.Second
-
 
 // SweepStrays is for an instance that has just ended. Once its last uploads have landed, it sweeps the actor, unless
 // the instance was tidy and the actor has another, which will. It waits out an outage of the store until ctx ends.
@@ -82,12 +71,10 @@ func (c *Collector) SweepStrays(ctx context.Context, id string, tidy bool) error
 	})
 }
 
-
 // Keys lists an actor's objects.
 func (c *Collector) Keys(ctx context.Context, id string) ([]string, error) {
 	return c.packs.KeysUnder(ctx, format.DataPrefix(id))
 }
-
 
 // SweepKeys deletes those keys that are not reached from manifests, spared or in flight.
 // The keys must have been listed before h was read, so that h is at least as new as any of them.
@@ -110,7 +97,6 @@ func (c *Collector) SweepKeys(ctx context.Context, warrant *Warrant, keys []stri
 	return errors.Join(err, c.tendParent(ctx, h, reached, needed), c.dropAbandonedPins(ctx, h))
 }
 
-
 // ReachedFrom is reached for some manifests of h, of which a recovery may have lost some.
 func (c *Collector) ReachedFrom(ctx context.Context, h heads.Head, manifests []format.Ref, known map[format.Ref][]string) (map[format.Ref][]string, error) {
 	for {
@@ -126,7 +112,6 @@ func (c *Collector) ReachedFrom(ctx context.Context, h heads.Head, manifests []f
 		known = reached
 	}
 }
-
 
 // reached returns the keys that each manifest reaches, reading those that known lacks. After an error it has those before the one that failed.
 func (c *Collector) reached(ctx context.Context, manifests []format.Ref, known map[format.Ref][]string) (map[format.Ref][]string, error) {
@@ -147,7 +132,6 @@ func (c *Collector) reached(ctx context.Context, manifests []format.Ref, known m
 	return reached, nil
 }
 
-
 // lostInRecovery reports whether a manifest that was not found may count as reaching nothing. It must be lost, and not collected since
 // h was read. The recovery has then pinned anew what forks need. But an owner may still build on what the newest one reached.
 func (c *Collector) lostInRecovery(ctx context.Context, h heads.Head, ref format.Ref) bool {
@@ -158,7 +142,6 @@ func (c *Collector) lostInRecovery(ctx context.Context, h heads.Head, ref format
 	return err == nil && slices.Contains(now.Manifests(), ref)
 }
 
-
 // OrSweeper returns the outcome of a sweep, which the sweeper repeats if the store has refused it.
 func (c *Collector) OrSweeper(ctx context.Context, id string, err error) error {
 	if c.sweeper != nil && errors.Is(err, blob.ErrNotOwner) {
@@ -166,7 +149,6 @@ func (c *Collector) OrSweeper(ctx context.Context, id string, err error) error {
 	}
 	return err
 }
-
 
 // Shed retires and deletes the unnamed history of an actor that has no owner, to make room in the store.
 // It leaves an owner's alone: only that knows which generation its restore still reads.

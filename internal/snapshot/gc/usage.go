@@ -1,20 +1,15 @@
 package gc
 
 import (
-"context"
-"errors"
-"iter"
-"slices"
-"strings"
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"strings"
 
-
-
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // Stored adds up the objects of one actor. Those that it shares with its parent are the parent's.
 func (c *Collector) Stored(ctx context.Context, id string) (bytes int64, _ error) {
@@ -26,7 +21,6 @@ func (c *Collector) Stored(ctx context.Context, id string) (bytes int64, _ error
 	}
 	return bytes, nil
 }
-
 
 // Holders yields the ID of every actor that has objects, removed or not, and stops after an error. It lists all of those objects.
 func (c *Collector) Holders(ctx context.Context) iter.Seq2[string, error] {
@@ -41,7 +35,6 @@ func (c *Collector) Holders(ctx context.Context) iter.Seq2[string, error] {
 		}
 	}
 }
-
 
 // RemovedAncestors returns the actors that are gone, and whose objects are still stored because this fork may share them.
 // It stops at a living one, which answers for its own ancestors.

@@ -1,22 +1,17 @@
 package heads
 
 import (
-"cmp"
-"context"
-"errors"
-"fmt"
-"slices"
-"strings"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
 
-
-
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/base/wallclock"
-"github.com/stet-run/stet/internal/snapshot/format"
-
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/wallclock"
+	"github.com/stet-run/stet/internal/snapshot/format"
 )
-
-
 
 // A head with many pins passes further ones to relays, so that it stays small enough for a full store to swap.
 // A relay is a tombstone that pins one generation for its children, just as a removed fork does for its own. Every release collects those.
@@ -25,17 +20,13 @@ const (
 	relaySuffix           = "-relay"
 )
 
-
 // MaxPins keeps a head at about half of the 16 MiB that a full store still swaps.
 const MaxPins = 40_000
-
 
 // ErrTooManyForks means that an actor's head has no room for another pin.
 var ErrTooManyForks = fmt.Errorf("forks share %d of its generations already: remove some, or fork one of them", MaxPins)
 
-
 var errRelayClosed = errors.New("the relay takes no more pins")
-
 
 // Fork makes a suspended actor that starts from a kept generation of another (0 for
 // its newest) and shares that one's objects. It is safe to repeat.
@@ -72,7 +63,6 @@ func (t *Table) Fork(ctx context.Context, id string, generation uint64, newID st
 	}
 	return h, err
 }
-
 
 // pinFor pins a generation of cur for a child, and returns who holds that pin: cur or one of its relays.
 func (t *Table) pinFor(ctx context.Context, cur Tagged, generation uint64, child string) (_ Head, source Kept, holder string, err error) {
@@ -117,7 +107,6 @@ func (t *Table) pinFor(ctx context.Context, cur Tagged, generation uint64, child
 	return cur.Head, source, relay, nil
 }
 
-
 // joinRelay adds a child to the relay that has a pin. One that has had no children for an instant may have given that up.
 func (t *Table) joinRelay(ctx context.Context, relay Pin, child string) error {
 	_, err := t.Update(ctx, relay.Child, func(h *Head, _ bool) error {
@@ -136,20 +125,16 @@ func (t *Table) joinRelay(ctx context.Context, relay Pin, child string) error {
 	return err
 }
 
-
 // IsRelay reports whether an ID is that of a relay, and not of an actor.
 func IsRelay(id string) bool { return strings.HasSuffix(id, relaySuffix) }
 
-
 // Relayed reports whether the pin is held for a relay.
 func (p Pin) Relayed() bool { return IsRelay(p.Child) }
-
 
 // HasPin reports whether h itself keeps a generation for child.
 func (h Head) HasPin(child string) bool {
 	return slices.ContainsFunc(h.Pins, func(p Pin) bool { return p.Child == child })
 }
-
 
 // holdsPin reports whether parent has a pin for a fork, itself or through a relay.
 func (t *Table) holdsPin(ctx context.Context, parent, child Head) (bool, error) {

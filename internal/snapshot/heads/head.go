@@ -1,33 +1,18 @@
 package heads
 
 import (
-"context"
-"encoding/json"
-"errors"
-"fmt"
-"log/slog"
-"maps"
-"math/rand/v2"
-"slices"
-"strconv"
-"strings"
-"sync"
-"sync/atomic"
-"time"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
 
-"github.com/zeebo/xxh3"
+	"github.com/zeebo/xxh3"
 
-"github.com/stet-run/stet/internal/base/retry"
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/base/version"
-"github.com/stet-run/stet/internal/base/wallclock"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/format"
-
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/snapshot/format"
 )
-
-
 
 // Retention limits.
 const (
@@ -37,17 +22,14 @@ const (
 	MaxRecent, MaxNamed = 256, 64
 )
 
-
 // An Owner is the lease of the node that may commit. The zero value is nobody.
 type Owner struct {
 	Node  string `json:"node,omitempty"`
 	Lease string `json:"lease,omitempty"`
 }
 
-
 // A State says whether an actor should run. Only an Active head can have an owner.
 type State string
-
 
 // The states of a head.
 const (
@@ -56,7 +38,6 @@ const (
 	Exited    State = "exited"
 	Removed   State = "removed"
 )
-
 
 // A Head is the one mutable record of an actor.
 type Head struct {
@@ -112,7 +93,6 @@ type Head struct {
 	aside bool
 }
 
-
 // A Kept is one generation in a head.
 type Kept struct {
 	Generation uint64    `json:"generation"`
@@ -120,15 +100,13 @@ type Kept struct {
 	CutAt      time.Time `json:"cut_at"`
 	// Lag is by how much the clock that gave CutAt was behind most of the cluster's.
 	Lag      time.Duration `json:"lag,omitempty"`
-	Manifest format.Ref           `json:"manifest"`
+	Manifest format.Ref    `json:"manifest"`
 	// Final marks what an actor left when it exited: its output, and nothing to run.
 	Final bool `json:"final,omitempty"`
 }
 
-
 // agreed returns the time of the cut by most clocks, by which alone history is retired.
 func (k Kept) agreed() time.Time { return k.CutAt.Add(k.Lag) }
-
 
 // Latest returns the newest generation, or the zero Kept before the first commit.
 func (h Head) Latest() Kept {
@@ -138,12 +116,10 @@ func (h Head) Latest() Kept {
 	return h.Kept[len(h.Kept)-1]
 }
 
-
 // CutByOwner reports whether the present epoch has made the newest generation.
 func (h Head) CutByOwner() bool {
 	return h.Owned() && strings.HasPrefix(h.Latest().Manifest.Key, fmt.Sprintf("%s%d-", format.DataPrefix(h.ID), h.Epoch))
 }
-
 
 // restorable finds a kept generation that can run; 0 asks for the newest.
 func (h Head) restorable(generation uint64) (Kept, error) {
@@ -157,7 +133,6 @@ func (h Head) restorable(generation uint64) (Kept, error) {
 	return h.Kept[i], nil
 }
 
-
 // hand gives the actor to another owner under a new epoch, or leaves it waiting for one.
 func (h *Head) hand(to Owner) {
 	h.Due, h.Unrun, h.StopNote = false, false, nil
@@ -166,14 +141,11 @@ func (h *Head) hand(to Owner) {
 	}
 }
 
-
 // Owned reports whether anyone may commit.
 func (h Head) Owned() bool { return h.Owner != Owner{} }
 
-
 // NextGeneration returns the number of the next generation.
 func (h Head) NextGeneration() uint64 { return max(h.Generation, h.Used) + 1 }
-
 
 // Push adds k as the next generation. A name moves to it from an older one.
 func (h *Head) Push(k Kept) {
@@ -188,7 +160,6 @@ func (h *Head) Push(k Kept) {
 	h.Kept = append(h.Kept, k)
 }
 
-
 // Retire drops the generations that retention no longer covers, except those in hold.
 func (h *Head) Retire(hold []uint64) {
 	now := h.Latest().agreed()
@@ -202,7 +173,6 @@ func (h *Head) Retire(hold []uint64) {
 	}
 	h.Kept = kept
 }
-
 
 // CheckName returns an error unless a new generation can take the name, which may be empty.
 func (h Head) CheckName(name string) error {
@@ -221,13 +191,11 @@ func (h Head) CheckName(name string) error {
 	return spec.ValidateName(name)
 }
 
-
 // A sealedHead is a head as stored.
 type sealedHead struct {
 	Sum  uint64          `json:"sum,string"`
 	Head json.RawMessage `json:"head"`
 }
-
 
 func (h Head) encode() ([]byte, error) {
 	body, err := json.Marshal(h)
@@ -238,7 +206,6 @@ func (h Head) encode() ([]byte, error) {
 	return fmt.Appendf(make([]byte, 0, len(body)+48), `{"sum":"%d","head":%s}`, xxh3.Hash(body), body), nil
 }
 
-
 func decodeHead(data []byte) (h Head, err error) {
 	var sealed sealedHead
 	if json.Unmarshal(data, &sealed) != nil || xxh3.Hash(sealed.Head) != sealed.Sum || json.Unmarshal(sealed.Head, &h) != nil {
@@ -247,17 +214,14 @@ func decodeHead(data []byte) (h Head, err error) {
 	return h, version.Record.Check(h.Version)
 }
 
-
 // KeepsAny reports whether h keeps a generation from first to last.
 func (h Head) KeepsAny(first, last uint64) bool {
 	return slices.ContainsFunc(h.Kept, func(k Kept) bool { return first <= k.Generation && k.Generation <= last })
 }
 
-
 // shedAfter is how long a generation outlasts the next cut on a store that is short of room.
 // That lets a caller who has just been given its number fork it.
 const shedAfter = 3 * time.Second
-
 
 // Shed drops the unnamed generations, other than those in hold, those of a rollback and the newest that can run.
 // It reports whether it dropped any.
@@ -275,12 +239,10 @@ func (h *Head) Shed(now time.Time, hold []uint64) bool {
 	return dropped
 }
 
-
 // InFlight reports whether a key is of the epoch that may still commit.
 func (h Head) InFlight(key string) bool {
 	return h.Owned() && strings.HasPrefix(key, fmt.Sprint(format.DataPrefix(h.ID), h.Epoch, "-"))
 }
-
 
 // Manifests returns those of the kept generations and of the pins.
 func (h Head) Manifests() (refs []format.Ref) {
@@ -292,7 +254,6 @@ func (h Head) Manifests() (refs []format.Ref) {
 	}
 	return refs
 }
-
 
 // HeldBy reports whether that owner may commit in that epoch.
 func (h Head) HeldBy(owner Owner, epoch uint64) bool {

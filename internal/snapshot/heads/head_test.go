@@ -1,30 +1,13 @@
 package heads
 
 import (
-"bytes"
-"errors"
-"fmt"
-"io"
-"math/rand/v2"
-"os"
-"slices"
-"sync/atomic"
-"testing"
-"testing/synctest"
-"time"
+	"errors"
+	"testing"
+	"time"
 
-"pgregory.net/rapid"
-
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/base/version"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-"github.com/stet-run/stet/internal/snapshot/format"
-
+	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/snapshot/format"
 )
-
-
 
 func FuzzHeadAndManifest(f *testing.F) {
 	stamp, ref := version.Record.Stamp(version.Current), format.Ref{Key: "data/a/1", Length: 9, Sum: 1}
@@ -41,7 +24,6 @@ func FuzzHeadAndManifest(f *testing.F) {
 		}
 	})
 }
-
 
 func TestRepeatedRollbacksKeepBoundedHistory(t *testing.T) {
 	for _, step := range []time.Duration{time.Second, 10 * time.Millisecond} {

@@ -1,26 +1,14 @@
 package heads
 
 import (
-"cmp"
-"context"
-"errors"
-"fmt"
-"slices"
-"strconv"
-"sync"
-"sync/atomic"
-"time"
+	"cmp"
+	"context"
+	"slices"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/base/wallclock"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/gc"
-
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/wallclock"
 )
-
-
 
 // Create writes the first head of an actor, at generation 0. Its first owner,
 // given here or by a takeover, has epoch 1.
@@ -29,7 +17,6 @@ func (t *Table) Create(ctx context.Context, id string, actor spec.Actor, owner O
 	first.hand(owner)
 	return t.Insert(ctx, first)
 }
-
 
 // Insert writes a head for an ID that has none. Otherwise it returns the head as it is, and [ErrExists].
 func (t *Table) Insert(ctx context.Context, first Head) (Head, error) {
@@ -42,14 +29,12 @@ func (t *Table) Insert(ctx context.Context, first Head) (Head, error) {
 	return h.Head, err
 }
 
-
 // Takeover gives the actor to a new owner under a higher epoch, or to nobody if to
 // is zero. The caller must know that from runs it no longer. If the owner is not from,
 // or the actor has ended, it returns the head as it is and [ErrFenced].
 func (t *Table) Takeover(ctx context.Context, id string, from, to Owner) (Head, error) {
 	return t.takeover(ctx, id, to, false, false, func(h *Head) bool { return h.Owner == from })
 }
-
 
 // Claim is like [Table.Takeover], but only from a head that stands as the caller has seen it.
 // With unrun, its owner is known never to have run the actor in that epoch, and no loss is recorded.
@@ -61,7 +46,6 @@ func (t *Table) Claim(ctx context.Context, seen Head, to Owner, unrun bool) (Hea
 		return h.StandsAs(seen.Token)
 	})
 }
-
 
 func (t *Table) takeover(ctx context.Context, id string, to Owner, unrun, accepts bool, expected func(*Head) bool) (Head, error) {
 	var epoch uint64
@@ -82,7 +66,6 @@ func (t *Table) takeover(ctx context.Context, id string, to Owner, unrun, accept
 	})
 }
 
-
 // abandon records the loss of whatever the owner has not committed, and reports whether it can have run at all.
 func (h *Head) abandon() (lost bool) {
 	if lost = h.Owned() && !h.Unrun; lost {
@@ -91,7 +74,6 @@ func (h *Head) abandon() (lost bool) {
 	}
 	return lost
 }
-
 
 // Depose fences the instance of an epoch, which may still run, and does nothing unless node has that epoch.
 // The head stays with its owner's lease under the next epoch, so nobody takes the actor over before that lease has ended.
@@ -108,7 +90,6 @@ func (t *Table) Depose(ctx context.Context, id string, epoch uint64, node string
 	return err
 }
 
-
 // Accept notes that an owner is about to run the epoch that it was handed or has claimed. It returns [ErrFenced] if the head is not its any more.
 func (t *Table) Accept(ctx context.Context, id string, epoch uint64, owner Owner) (Head, error) {
 	return t.Update(ctx, id, func(h *Head, _ bool) error {
@@ -123,7 +104,6 @@ func (t *Table) Accept(ctx context.Context, id string, epoch uint64, owner Owner
 	})
 }
 
-
 // Suspend marks an actor that has no owner as one that should not run.
 // It returns [ErrFenced] if the actor has an owner or has ended.
 func (t *Table) Suspend(ctx context.Context, id string) (Head, error) {
@@ -135,7 +115,6 @@ func (t *Table) Suspend(ctx context.Context, id string) (Head, error) {
 		return nil
 	})
 }
-
 
 // Remove leaves a tombstone, which fences the owner and also bars a later Create.
 // [gc.Collector.Sweep] then frees the storage.
@@ -154,7 +133,6 @@ func (t *Table) Remove(ctx context.Context, id string) error {
 	})
 	return err
 }
-
 
 // Rollback commits a kept generation again as the newest, and leaves the actor
 // suspended. It returns [ErrFenced] if the actor has an owner, or a head other than seen.
@@ -186,19 +164,16 @@ func (t *Table) Rollback(ctx context.Context, seen Head, generation uint64) (Hea
 	})
 }
 
-
 // Has reports whether h keeps that generation with that manifest.
 func (h Head) Has(k Kept) bool {
 	return slices.ContainsFunc(h.Kept, func(o Kept) bool { return o.Generation == k.Generation && o.Manifest == k.Manifest })
 }
-
 
 // Ended reports whether it is certain that no instance carries on from that epoch of an actor.
 func (t *Table) Ended(ctx context.Context, id string, epoch uint64) bool {
 	h, err := t.Get(ctx, id)
 	return err == nil && (h.State != Active || slices.ContainsFunc(h.Losses, func(l Loss) bool { return l.Epoch >= epoch }))
 }
-
 
 // Respec replaces an actor's spec with what change makes of its head, which may be called several times. Its owner carries on.
 func (t *Table) Respec(ctx context.Context, id string, change func(Head) (spec.Actor, error)) (Head, error) {
@@ -214,7 +189,6 @@ func (t *Table) Respec(ctx context.Context, id string, change func(Head) (spec.A
 		return err
 	})
 }
-
 
 // Reclaim swaps the head of an instance that is still alive on node to.Node over to
 // the lease in to, keeping its epoch. The instance's writer carries on, but a swap that

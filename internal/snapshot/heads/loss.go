@@ -1,20 +1,12 @@
 package heads
 
 import (
-"slices"
-"time"
-
-
-
-
-
+	"slices"
+	"time"
 )
-
-
 
 // maxLosses bounds the losses that a head remembers.
 const maxLosses = 5
-
 
 // A Loss records that an epoch ended, and the actor went on from an earlier state than it may have reached.
 type Loss struct {
@@ -30,23 +22,18 @@ type Loss struct {
 	Ran time.Duration `json:"ran,omitempty"`
 }
 
-
 // Requested reports whether a user's rollback is the cause.
 func (l Loss) Requested() bool { return l.Node == "" }
 
-
 // Loss returns what is lost if the present owner commits no more.
 func (h Head) Loss() Loss { return h.lossTo(h.Latest()) }
-
 
 func (h Head) lossTo(k Kept) Loss {
 	return Loss{Epoch: h.Epoch, Node: h.Owner.Node, Generation: k.Generation, CutAt: k.CutAt, At: time.Now(), Ran: h.Ran}
 }
 
-
 // RanSince returns a time that has passed since a loss at least, whatever the machines' clocks say.
 func (h Head) RanSince(l Loss) time.Duration { return h.Ran - l.Ran }
-
 
 // lose records that the present epoch ends and the actor goes back to k.
 // An owner that finds the actor abandoned and never commits adds nothing to what was lost,

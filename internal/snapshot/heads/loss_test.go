@@ -1,20 +1,9 @@
 package heads
 
 import (
-"fmt"
-"slices"
-"testing"
-"testing/synctest"
-"time"
-
-
-
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-
+	"slices"
+	"testing"
 )
-
-
 
 // Every order of eight losses, each asked for or not, and to a new generation or to the same. The last rollback stays too.
 func TestTheLastUnaskedLossStays(t *testing.T) {
@@ -39,7 +28,6 @@ func TestTheLastUnaskedLossStays(t *testing.T) {
 		}
 	}
 }
-
 
 func TestFailedRestoresDoNotCrowdOutTheLossBeforeThem(t *testing.T) {
 	h := Head{Owner: Owner{Node: "w"}}

@@ -1,41 +1,22 @@
 package heads
 
 import (
-"cmp"
-"context"
-"crypto/sha256"
-"encoding/hex"
-"errors"
-"fmt"
-"io"
-"maps"
-"math/rand/v2"
-"slices"
-"strings"
-"sync/atomic"
-"time"
+	"context"
+	"slices"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/base/wallclock"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/format"
-
+	"github.com/stet-run/stet/internal/snapshot/format"
 )
-
-
 
 // A Pin keeps a generation's objects for a fork.
 type Pin struct {
-	Child    string    `json:"child"`
-	Manifest format.Ref       `json:"manifest"`
-	At       time.Time `json:"at"`
+	Child    string     `json:"child"`
+	Manifest format.Ref `json:"manifest"`
+	At       time.Time  `json:"at"`
 	// Unread has a bit for each key that the manifest reads, in their order. It is set once neither the child nor
 	// any fork of that can read the key again. A build that drops it only keeps more.
 	Unread []byte `json:"unread,omitempty"`
 }
-
 
 // reads returns those of its manifest's keys that the child may still read.
 func (p Pin) reads(all []string) (keys []string) {
@@ -49,7 +30,6 @@ func (p Pin) reads(all []string) (keys []string) {
 	}
 	return keys
 }
-
 
 // Narrowed returns the pin without those of its manifest's keys that are not needed.
 func (p Pin) Narrowed(all []string, needed map[string]bool) Pin {
@@ -65,9 +45,7 @@ func (p Pin) Narrowed(all []string, needed map[string]bool) Pin {
 	return p
 }
 
-
 func ordered(keys []string) []string { return slices.Compact(slices.Sorted(slices.Values(keys))) }
-
 
 // NeededKeys returns the keys that h keeps, given what its manifests reach.
 func (h Head) NeededKeys(reached map[format.Ref][]string) map[string]bool {
@@ -89,7 +67,6 @@ func (h Head) NeededKeys(reached map[format.Ref][]string) map[string]bool {
 	return needed
 }
 
-
 // OnlyPassesOn reports whether h is a removed fork with one fork, which reads nothing of h's own. It returns what that reads.
 func (h Head) OnlyPassesOn(reached map[format.Ref][]string) ([]string, bool) {
 	if len(h.Pins) != 1 || len(h.Pins[0].Unread) == 0 {
@@ -98,7 +75,6 @@ func (h Head) OnlyPassesOn(reached map[format.Ref][]string) ([]string, bool) {
 	keys := h.Pins[0].reads(reached[h.Pins[0].Manifest])
 	return keys, !slices.ContainsFunc(keys, func(key string) bool { return format.OwnerOf(key) == h.ID })
 }
-
 
 // Unpin is an [Edit].
 func (h *Head) Unpin(child string) error {
@@ -109,7 +85,6 @@ func (h *Head) Unpin(child string) error {
 	return nil
 }
 
-
 // A PinChecker finds what one fork reads of its ancestors without a pin. One goroutine at a time may use it.
 type PinChecker struct {
 	table *Table
@@ -117,10 +92,8 @@ type PinChecker struct {
 	pinned map[string]bool
 }
 
-
 // NewPinChecker returns a checker that knows of no pin yet.
 func (t *Table) NewPinChecker() *PinChecker { return &PinChecker{table: t, pinned: map[string]bool{}} }
-
 
 // Unpinned returns those of the keys that are an ancestor's, and that its collection may delete. It counts a pin that is
 // passed up the line of parents, or that a key's owner has for one of that line. Others, which a recovery can leave, may end.
@@ -150,7 +123,6 @@ func (c *PinChecker) Unpinned(ctx context.Context, h Head, keys []string) ([]str
 	}
 	return slices.DeleteFunc(keys, settled), nil
 }
-
 
 // readPins notes which of its own keys an ancestor pins for holders. It returns its head, and all that it pins for child.
 func (c *PinChecker) readPins(ctx context.Context, id, child string, holders map[string]func(string) bool) (Head, map[string]bool, error) {

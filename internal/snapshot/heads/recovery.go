@@ -1,30 +1,11 @@
 package heads
 
 import (
-"cmp"
-"context"
-"crypto/sha256"
-"encoding/hex"
-"errors"
-"fmt"
-"io"
-"maps"
-"path"
-"slices"
-"strings"
-"sync/atomic"
-"time"
-
-"github.com/zeebo/xxh3"
-
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/base/version"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/recovery"
-
+	"cmp"
+	"context"
+	"fmt"
+	"time"
 )
-
-
 
 // Mark records a recovery in an actor's head. From then on no deletion that was decided earlier is begun,
 // and no generation is committed until its writer has found all that it builds on.
@@ -37,7 +18,6 @@ func (t *Table) Mark(ctx context.Context, id, recovery string) (Head, error) {
 		return nil
 	})
 }
-
 
 // settleFork is for a fork whose head has just been written. A recovery since its pin, which left the parent's head as pinned,
 // has not seen it. So it marks the fork, or calls it off if the pin is lost.
@@ -57,7 +37,6 @@ func (t *Table) settleFork(ctx context.Context, child, pinned Head) (Head, error
 	return Head{}, cmp.Or(t.Remove(ctx, child.ID), fmt.Errorf("a recovery of the store has undone this fork: %w", ErrNotFound))
 }
 
-
 // checkSurvival returns [blob.ErrNotFound] if a recovery of the store has lost a pack of one of h's generations.
 func (t *Table) checkSurvival(ctx context.Context, h Head, k Kept) error {
 	if h.Recovery == "" {
@@ -69,31 +48,25 @@ func (t *Table) checkSurvival(ctx context.Context, h Head, k Kept) error {
 	return nil
 }
 
-
 // Skipped is the least by which [recovery.Service.Skip] moves an actor's epoch and generation.
 const Skipped = 1_000_000
-
 
 // An earlier skip may be lost too, with nobody left who has seen its numbers. Only the time tells a later one from it,
 // so the numbers also keep up with a clock: the epoch with its seconds, and the generation with its milliseconds.
 // That clock starts late and stops early, so that an epoch fits in 31 bits.
 var clockStart, clockEnd = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC), time.Date(2090, 1, 1, 0, 0, 0, 0, time.UTC)
 
-
 func clockAt(t time.Time) time.Duration {
 	return min(max(t.Sub(clockStart), 0), clockEnd.Sub(clockStart))
 }
 
-
 // Numbers are an epoch and a generation that an actor has reached.
 type Numbers struct{ Epoch, Generation uint64 }
-
 
 // Behind reports whether h would use one of the numbers again. A tombstone uses none, nor does a head that is missing.
 func (h Head) Behind(reached Numbers) bool {
 	return h.State != "" && h.State != Removed && (h.Epoch < reached.Epoch || h.NextGeneration() <= reached.Generation)
 }
-
 
 // Skip moves the epoch and the generation past any that lost writes can have used, given numbers that others have seen.
 func (h *Head) Skip(seen ...Numbers) {

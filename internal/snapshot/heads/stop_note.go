@@ -1,18 +1,11 @@
 package heads
 
 import (
-"cmp"
-"context"
-"fmt"
-"time"
-
-
-
-
-
+	"cmp"
+	"context"
+	"fmt"
+	"time"
 )
-
-
 
 // A StopNote asks the owner to stop its instance of Epoch and leave the head to nobody: with Force, even if it cannot be saved.
 // The owner reads it at its next [Table.Reclaim]. Nothing's safety rests on it, and an older release ignores it.
@@ -21,7 +14,6 @@ type StopNote struct {
 	Force bool      `json:"force,omitempty"`
 	Until time.Time `json:"until"`
 }
-
 
 // NoteStop leaves a [StopNote] in the head, which stands for life. It returns [ErrFenced] if that epoch is over.
 func (t *Table) NoteStop(ctx context.Context, id string, epoch uint64, force bool, life time.Duration) error {
@@ -35,7 +27,6 @@ func (t *Table) NoteStop(ctx context.Context, id string, epoch uint64, force boo
 	return err
 }
 
-
 // WithdrawStop takes back the [StopNote] of an epoch, also one whose swap has yet to land.
 func (t *Table) WithdrawStop(ctx context.Context, id string, epoch uint64) error {
 	_, err := t.Update(ctx, id, func(h *Head, _ bool) error {
@@ -48,14 +39,12 @@ func (t *Table) WithdrawStop(ctx context.Context, id string, epoch uint64) error
 	return err
 }
 
-
 // A LastCut is the uploaded generation with which a handover ends.
 type LastCut struct {
 	Kept
 	// Accepts is that of [snapshot.CommitOptions].
 	Accepts bool `json:"accepts,omitempty"`
 }
-
 
 // Finish makes the last commit of a handover for an instance that has sent it, and so will never run again.
 // Whichever of the two swaps lands, the other finds it done. It returns [ErrFenced] if neither can land any more,
@@ -89,7 +78,6 @@ func (t *Table) Finish(ctx context.Context, id string, epoch uint64, from Owner,
 	})
 	return err
 }
-
 
 // HandOver is what the last commit of an instance does to the head's owner.
 func (h *Head) HandOver(to Owner) {

@@ -1,52 +1,34 @@
 package heads
 
 import (
-"context"
-"crypto/rand"
-"crypto/sha256"
-"encoding/hex"
-"errors"
-"fmt"
-"io"
-"iter"
-"maps"
-"runtime"
-"slices"
-"strings"
-"sync/atomic"
-"time"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+	"time"
 
-"golang.org/x/sync/semaphore"
-
-"github.com/stet-run/stet/internal/base/retry"
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/base/version"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/packstore"
-
-"github.com/stet-run/stet/internal/snapshot/images"
-"github.com/stet-run/stet/internal/snapshot/gc"
-"github.com/stet-run/stet/internal/snapshot/recovery"
+	"github.com/stet-run/stet/internal/base/retry"
+	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
 
 // A Table is the heads in one bucket. Goroutines may share it.
 type Table struct {
-	store   blob.Store
+	store blob.Store
 	packs *packstore.Store
 }
 
 // New returns the heads whose generations are in packs.
 func New(packs *packstore.Store) *Table { return &Table{store: packs.Bucket(), packs: packs} }
 
-
-
-
 // IsDamage tells what is wrong with stored data from a store that cannot be asked.
 func IsDamage(err error) bool {
 	return packstore.Lost(err) || errors.Is(err, ErrNotFound)
 }
-
 
 var (
 	// ErrNotFound means that there is no such actor, kept generation or image.
@@ -59,20 +41,17 @@ var (
 	ErrNotCommitted = errors.New("not stored")
 )
 
-
 // A Tagged is a head and its tag in the store. An empty tag means that there is no head.
 type Tagged struct {
 	Head
 	ETag string
 }
 
-
 // Get returns an actor's head, or [ErrNotFound].
 func (t *Table) Get(ctx context.Context, id string) (Head, error) {
 	h, err := t.Existing(ctx, id)
 	return h.Head, err
 }
-
 
 // Existing is [Table.Get], with the tag that a swap needs.
 func (t *Table) Existing(ctx context.Context, id string) (Tagged, error) {
@@ -82,7 +61,6 @@ func (t *Table) Existing(ctx context.Context, id string) (Tagged, error) {
 	}
 	return h, err
 }
-
 
 // Read is [Table.Existing], but gives a missing head as one with only its ID and no tag.
 func (t *Table) Read(ctx context.Context, id string) (h Tagged, err error) {
@@ -103,7 +81,6 @@ func (t *Table) Read(ctx context.Context, id string) (h Tagged, err error) {
 	return h, err
 }
 
-
 // IDs yields the ID of every head, tombstones included, and stops after an error.
 func (t *Table) IDs(ctx context.Context) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
@@ -115,10 +92,8 @@ func (t *Table) IDs(ctx context.Context) iter.Seq2[string, error] {
 	}
 }
 
-
 // ErrDone is how an edit says that the head already is as it should be.
 var ErrDone = errors.New("done")
-
 
 // An Edit changes a copy of the current head, or returns an error to leave it.
 // It is called again whenever its swap is refused. An earlier attempt may then have
@@ -126,14 +101,12 @@ var ErrDone = errors.New("done")
 // recognise its own effect.
 type Edit func(h *Head, again bool) error
 
-
 // Swap applies an edit to the head, starting from the guess cur. It returns the head
 // as it last saw it. It gives up only when ctx ends, and the outcome is then unknown.
 // stalled, if not nil, hears of the failures on the way.
 func (t *Table) Swap(ctx context.Context, cur Tagged, stalled func(error), change Edit) (Tagged, error) {
 	return t.SwapWith(ctx, cur, blob.Commit{}, stalled, change)
 }
-
 
 // SwapWith is swap, with the pack and the deletions of c. With a pack it also gives up,
 // with [ErrNotCommitted], if the store fails and no attempt can have reached it.
@@ -172,7 +145,6 @@ func (t *Table) SwapWith(ctx context.Context, cur Tagged, c blob.Commit, stalled
 	}
 }
 
-
 // commit repeats c until it lands or is refused.
 func (t *Table) commit(ctx context.Context, c blob.Commit, stalled func(error)) (etag string, _ error) {
 	link, inDoubt := blob.Direct, false
@@ -193,7 +165,6 @@ func (t *Table) commit(ctx context.Context, c blob.Commit, stalled func(error)) 
 	return etag, err
 }
 
-
 // Update reads an existing head and applies an edit to it.
 func (t *Table) Update(ctx context.Context, id string, change Edit) (Head, error) {
 	cur, err := t.Existing(ctx, id)
@@ -202,7 +173,6 @@ func (t *Table) Update(ctx context.Context, id string, change Edit) (Head, error
 	}
 	return cur.Head, err
 }
-
 
 // Insist repeats step until it succeeds, it is refused, it gives up or ctx ends.
 func Insist(ctx context.Context, stalled func(error), step func() error) error {

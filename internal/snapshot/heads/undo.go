@@ -1,22 +1,16 @@
 package heads
 
 import (
-"cmp"
-"context"
-"slices"
-"time"
+	"cmp"
+	"context"
+	"slices"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/base/wallclock"
-
+	"github.com/stet-run/stet/internal/base/wallclock"
 )
-
-
 
 // RollbackPatience is how long a rollback that has begun may take before its target can be retired.
 const RollbackPatience = time.Hour
-
 
 // An Undo keeps what a rollback needs: its target until it is made, and all earlier history for [KeepFor] after that.
 type Undo struct {
@@ -30,17 +24,14 @@ type Undo struct {
 	Over    uint64 `json:"over,omitempty"`
 }
 
-
 // A Hold keeps the generations up to Through for [KeepFor] from At.
 type Hold struct {
 	Through uint64    `json:"through"`
 	At      time.Time `json:"at"`
 }
 
-
 // maxHeld bounds the generations that rollbacks keep.
 const maxHeld = 2 * MaxRecent
-
 
 // hold notes that a rollback to target begins now or, with made, is made.
 func (h *Head) hold(target uint64, made bool, now time.Time) {
@@ -68,7 +59,6 @@ func (h *Head) hold(target uint64, made bool, now time.Time) {
 	h.Undo = next
 }
 
-
 // keeps reports whether a generation must stay in a head whose newest cut is from now. U may be nil.
 func (u *Undo) keeps(generation uint64, now time.Time) bool {
 	if u == nil || generation > u.Through {
@@ -80,7 +70,6 @@ func (u *Undo) keeps(generation uint64, now time.Time) bool {
 	}
 	return generation > u.Over && now.Before(since.Add(KeepFor)) || generation == u.Target && now.Before(u.At.Add(RollbackPatience))
 }
-
 
 // PrepareRollback keeps a generation, and the history around it, while the actor is saved and stopped for a rollback.
 // It returns [ErrNotFound] if the head no longer has that generation.

@@ -1,31 +1,13 @@
 package images
 
 import (
-"cmp"
-"context"
-"crypto/sha256"
-"encoding/hex"
-"errors"
-"fmt"
-"io"
-"maps"
-"path"
-"slices"
-"strings"
-"sync/atomic"
-"time"
+	"context"
+	"fmt"
 
-"github.com/zeebo/xxh3"
-
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/base/version"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/packstore"
-
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
-
-
 
 // Check checks the image that an actor runs on, if it has one.
 func (c *Catalog) Check(ctx context.Context, packs *packstore.Checker, actor spec.Actor) error {
@@ -35,7 +17,6 @@ func (c *Catalog) Check(ctx context.Context, packs *packstore.Checker, actor spe
 	return c.checkBuild(ctx, packs, actor.ImageBuild())
 }
 
-
 func (c *Catalog) checkBuild(ctx context.Context, packs *packstore.Checker, name string) error {
 	build, err := c.Build(ctx, name)
 	if err == nil {
@@ -43,7 +24,6 @@ func (c *Catalog) checkBuild(ctx context.Context, packs *packstore.Checker, name
 	}
 	return err
 }
-
 
 // DropBroken takes each image that has lost a pack out of its tenant's list, and returns their IDs.
 // A worker that has one in its cache would otherwise start new actors on it, which no other could restore.

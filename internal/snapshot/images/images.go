@@ -1,42 +1,32 @@
 package images
 
 import (
-"cmp"
-"context"
-"encoding/json"
-"errors"
-"fmt"
-"maps"
-"math"
-"slices"
-"strings"
-"sync/atomic"
-"time"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"strings"
+	"time"
 
-"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/errgroup"
 
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/packstore"
-
-"github.com/stet-run/stet/internal/snapshot/gc"
-"github.com/stet-run/stet/internal/snapshot/recovery"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
 
 // A Catalog is the images in one bucket. Goroutines may share it.
 type Catalog struct {
-	store   blob.Store
+	store blob.Store
 	packs *packstore.Store
 }
 
 // New returns the images whose builds are in packs.
 func New(packs *packstore.Store) *Catalog { return &Catalog{store: packs.Bucket(), packs: packs} }
-
-
-
 
 const (
 	imagePrefix = "images/"
@@ -44,12 +34,10 @@ const (
 	ImportLimit = 6 * time.Hour
 )
 
-
 func entriesPrefix(tenant string) string { return imagePrefix + "@" + tenant + "/" }
 
 // BuildPrefix begins the keys of one build.
-func BuildPrefix(build string) string    { return format.BuildsPrefix + build + "/" }
-
+func BuildPrefix(build string) string { return format.BuildsPrefix + build + "/" }
 
 // An Image describes a build.
 type Image struct {
@@ -58,13 +46,12 @@ type Image struct {
 	Build    string           `json:"build"`
 	Source   string           `json:"source"`
 	Config   spec.ImageConfig `json:"config"`
-	Manifest format.Ref              `json:"manifest"`
+	Manifest format.Ref       `json:"manifest"`
 	// DiskSize is that of its file system, Size what that holds, and Stored what it takes in the store.
 	DiskSize int64 `json:"disk_size"`
 	Size     int64 `json:"size"`
 	Stored   int64 `json:"stored"`
 }
-
 
 // An Entry is a tenant's hold on a build, as it was when it was read.
 type Entry struct {
@@ -75,7 +62,6 @@ type Entry struct {
 
 	key, etag string
 }
-
 
 // Enter gives a tenant the build that m describes, whose packs are stored.
 // If the tenant has the image by then, it deletes the build and returns that entry.
@@ -99,13 +85,11 @@ func (c *Catalog) Enter(ctx context.Context, tenant string, m Image) (Entry, err
 	return Entry{}, err
 }
 
-
 // Build describes the build that an actor runs on.
 func (c *Catalog) Build(ctx context.Context, build string) (m Image, err error) {
 	err = c.packs.GetSealed(ctx, BuildPrefix(build)+format.DescriptionName, &m)
 	return m, err
 }
-
 
 // readEntry gives a missing entry as a removed one.
 func (c *Catalog) readEntry(ctx context.Context, key string) (e Entry, err error) {
@@ -123,7 +107,6 @@ func (c *Catalog) readEntry(ctx context.Context, key string) (e Entry, err error
 	return e, err
 }
 
-
 // swapEntry gives [blob.ErrPrecondition] if the entry has changed since it was read, also by this very write.
 func (c *Catalog) swapEntry(ctx context.Context, e Entry) error {
 	e.Token = format.NewID()
@@ -137,7 +120,6 @@ func (c *Catalog) swapEntry(ctx context.Context, e Entry) error {
 	})
 }
 
-
 // Get returns a tenant's entry for an image, or [heads.ErrNotFound].
 func (c *Catalog) Get(ctx context.Context, tenant, id string) (Entry, error) {
 	e, err := c.readEntry(ctx, entriesPrefix(tenant)+id)
@@ -146,7 +128,6 @@ func (c *Catalog) Get(ctx context.Context, tenant, id string) (Entry, error) {
 	}
 	return e, err
 }
-
 
 // Use is [Catalog.Get], and also foils each removal by an entry that was read before the call.
 func (c *Catalog) Use(ctx context.Context, tenant, id string) (Entry, error) {
@@ -160,19 +141,16 @@ func (c *Catalog) Use(ctx context.Context, tenant, id string) (Entry, error) {
 	return e, err
 }
 
-
 // touch notes a use, or gives [blob.ErrPrecondition] if the entry has changed.
 func (c *Catalog) touch(ctx context.Context, e Entry) error {
 	e.Used = time.Now()
 	return c.swapEntry(ctx, e)
 }
 
-
 // List returns a tenant's entries.
 func (c *Catalog) List(ctx context.Context, tenant string) ([]Entry, error) {
 	return c.entries(ctx, entriesPrefix(tenant))
 }
-
 
 func (c *Catalog) entries(ctx context.Context, prefix string) (all []Entry, _ error) {
 	for o, err := range c.store.List(ctx, prefix) {
@@ -190,7 +168,6 @@ func (c *Catalog) entries(ctx context.Context, prefix string) (all []Entry, _ er
 	return all, nil
 }
 
-
 // Remove frees a build. The caller must have found no actor with it after reading
 // the entry. It gives [blob.ErrPrecondition] if the image has been used since.
 func (c *Catalog) Remove(ctx context.Context, e Entry) error {
@@ -205,16 +182,13 @@ func (c *Catalog) Remove(ctx context.Context, e Entry) error {
 	return c.deleteBuild(ctx, e.Build)
 }
 
-
 func (c *Catalog) deleteBuild(ctx context.Context, build string) error {
 	return c.deleteBuilds(ctx, BuildPrefix(build), func(string) bool { return true })
 }
 
-
 // Sightings holds since when the collections of images have seen each thing unchanged, by this machine's monotonic clock.
 // So no machine's wall clock decides what is old.
 type Sightings map[string]time.Time
-
 
 // Collect removes the images that it has seen unused for keep, and what imports and removals have left unfinished.
 // Each call must get the same seen. Users must return the builds of all actors that were on record before its call.
@@ -253,7 +227,6 @@ func (c *Catalog) Collect(ctx context.Context, seen Sightings, keep time.Duratio
 	return err
 }
 
-
 func (c *Catalog) deleteBuilds(ctx context.Context, prefix string, doomed func(build string) bool) error {
 	var deletes errgroup.Group
 	deletes.SetLimit(8)
@@ -269,7 +242,6 @@ func (c *Catalog) deleteBuilds(ctx context.Context, prefix string, doomed func(b
 	}
 	return deletes.Wait()
 }
-
 
 // Holder returns the name under which a tenant's images are charged. An actor's is its ID.
 func Holder(tenant string) string { return imagePrefix + tenant }

@@ -1,25 +1,21 @@
 package outlog_test
 
 import (
-"bytes"
-"path/filepath"
-"testing"
+	"bytes"
+	"path/filepath"
+	"testing"
 
-"pgregory.net/rapid"
+	"pgregory.net/rapid"
 
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/snapshot/outlog"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
 
-
-
 const limit = 64 << 10
-
 
 func collect(into *[]byte) func(outlog.Record) error {
 	return func(r outlog.Record) error {
@@ -27,7 +23,6 @@ func collect(into *[]byte) func(outlog.Record) error {
 		return nil
 	}
 }
-
 
 func TestATapeMovesWithItsCutAndKeepsItsNewestBytes(t *testing.T) {
 	ctx := t.Context()
@@ -76,7 +71,6 @@ func TestATapeMovesWithItsCutAndKeepsItsNewestBytes(t *testing.T) {
 		}
 	})
 }
-
 
 func TestAFollowerGetsEverythingUpToTheClose(t *testing.T) {
 	tp, err := outlog.Open(filepath.Join(t.TempDir(), "tape"), 1<<20)

@@ -1,36 +1,26 @@
 package packstore
 
 import (
-"cmp"
-"context"
-"encoding/json"
-"errors"
-"fmt"
-"maps"
-"math"
-"os"
-"path/filepath"
-"slices"
-"strings"
-"time"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
 
-"github.com/zeebo/xxh3"
-"golang.org/x/sync/errgroup"
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/base/room"
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/format"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/room"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
 )
-
-
 
 func cachePath(dir, key string) string {
 	return filepath.Join(dir, fmt.Sprintf("%x", xxh3.HashString128(key).Bytes()))
 }
-
 
 func (ps *Store) readCache(key string, p []byte, off uint64) bool {
 	if ps.cache == "" {
@@ -45,7 +35,6 @@ func (ps *Store) readCache(key string, p []byte, off uint64) bool {
 	return err == nil
 }
 
-
 func (ps *Store) writeCache(key string, p []byte, off uint64) error {
 	if err := room.Of(ps.cache).CheckCache(int64(len(p))); err != nil {
 		return err
@@ -58,25 +47,21 @@ func (ps *Store) writeCache(key string, p []byte, off uint64) error {
 	return errors.Join(err, f.Close())
 }
 
-
 // A Cache fills the directory of a [Store] with sparse copies of packs. One goroutine at a time may use it.
 type Cache struct {
-	packs    *Store
+	packs   *Store
 	stocked map[format.Ref]bool
 	// whole has the keys of the packs that Follow has copied.
 	whole map[string]bool
 }
-
 
 // NewCache returns an empty cache in the directory that was given to [Store.WithCache].
 func (ps *Store) NewCache() *Cache {
 	return &Cache{packs: ps, stocked: map[format.Ref]bool{}, whole: map[string]bool{}}
 }
 
-
 // ErrTooLarge means that a generation does not fit in a cache's limit.
 var ErrTooLarge = errors.New("it does not fit in the cache")
-
 
 // Stock drops the packs that g, whose manifest is at ref, does not read, and fetches what the cache lacks of its pages.
 // It returns the most that the cache can then hold, or [ErrTooLarge] if that is over limit.
@@ -87,7 +72,6 @@ func (s *Cache) Stock(ctx context.Context, ref format.Ref, g *Generation, limit 
 	}
 	return size, s.stock(ctx, slices.Collect(maps.Values(g.Index))...)
 }
-
 
 // prune drops the packs that the manifest at ref does not read, and returns the size of those that it does.
 func (s *Cache) prune(ref format.Ref, m format.Manifest, limit uint64) (size uint64, _ error) {
@@ -112,16 +96,13 @@ func (s *Cache) prune(ref format.Ref, m format.Manifest, limit uint64) (size uin
 	return size, err
 }
 
-
 // Add puts a whole pack in the cache, which need not be in the store yet. Any goroutine may call it.
 func (s *Cache) Add(key string, pack []byte) error { return s.packs.writeCache(key, pack, 0) }
-
 
 // TopUp fetches what the cache lacks of one space of g.
 func (s *Cache) TopUp(ctx context.Context, g *Generation, space string) error {
 	return s.stock(ctx, g.Index[space], g.Index[format.PatchPrefix+space])
 }
-
 
 func (s *Cache) stock(ctx context.Context, spaces ...format.Extents) error {
 	var lacking format.Extents
@@ -149,7 +130,6 @@ func (s *Cache) stock(ctx context.Context, spaces ...format.Extents) error {
 	}
 	return nil
 }
-
 
 // Follow copies whole the packs that the manifest at ref lists, and drops all others. It returns their size, and how much it has fetched.
 // If limit, given how much the last few generations have stored, is less than that size, it returns [ErrTooLarge].
@@ -179,7 +159,6 @@ func (s *Cache) Follow(ctx context.Context, ref format.Ref, limit func(recent ui
 	return size, fetched, nil
 }
 
-
 func (s *Cache) copyPack(ctx context.Context, key string, size uint64) error {
 	group, ctx := errgroup.WithContext(blob.Patient(blob.Immutable(ctx)))
 	group.SetLimit(page.Width(ctx, parallelReads))
@@ -199,7 +178,6 @@ func (s *Cache) copyPack(ctx context.Context, key string, size uint64) error {
 	}
 	return group.Wait()
 }
-
 
 // StockWhole fetches all of a generation that no head names, such as an image's, to the directory of [Store.WithCache].
 func (ps *Store) StockWhole(ctx context.Context, manifest format.Ref) error {

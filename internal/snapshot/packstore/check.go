@@ -1,42 +1,29 @@
 package packstore
 
 import (
-"context"
-"crypto/sha256"
-"encoding/hex"
-"errors"
-"fmt"
-"io"
-"maps"
-"slices"
-"strings"
-"sync/atomic"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
 
-
-
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/format"
-
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
 )
-
-
 
 // A Checker checks the packs of generations, and remembers what it has found, as those of one actor share most of them.
 // One goroutine at a time may use it.
 type Checker struct {
-	packs     *Store
+	packs    *Store
 	deep     bool
 	verified map[format.Ref]bool
 	present  map[string]bool
 }
 
-
 // NewChecker returns a checker that reads all bytes if it is deep, and otherwise only looks whether the packs exist.
 func (ps *Store) NewChecker(deep bool) *Checker {
 	return &Checker{packs: ps, deep: deep, verified: map[format.Ref]bool{}, present: map[string]bool{}}
 }
-
 
 // Check checks the packs of a generation. Unless the check is deep, what it returns has no index and no size.
 func (c *Checker) Check(ctx context.Context, ref format.Ref) (g *Generation, size uint64, err error) {
@@ -63,7 +50,6 @@ func (c *Checker) Check(ctx context.Context, ref format.Ref) (g *Generation, siz
 	}
 	return g, 0, c.packs.Record(ctx, g.Manifest.State, &g.State)
 }
-
 
 // readPages reads the frames of a generation that are not yet verified, and returns its size.
 func (c *Checker) readPages(ctx context.Context, g *Generation) (size uint64, _ error) {

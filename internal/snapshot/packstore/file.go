@@ -1,30 +1,21 @@
 package packstore
 
 import (
-"bytes"
-"cmp"
-"context"
-"encoding/binary"
-"encoding/json"
-"errors"
-"fmt"
-"io"
-"maps"
-"path"
-"slices"
-"strings"
-"time"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
 
-"github.com/zeebo/xxh3"
-"golang.org/x/sync/errgroup"
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
-"github.com/stet-run/stet/internal/base/version"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/format"
-
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
 )
-
-
 
 // A file is stored as numbered, compressed parts, and then an object with their count.
 // Each object ends in a checksum that also covers its key.
@@ -33,18 +24,15 @@ const (
 	parallelParts = 8
 )
 
-
 // PutSeed stores the archive that fills an actor's /app at its first start.
 func (ps *Store) PutSeed(ctx context.Context, id string, archive io.Reader) error {
 	return ps.putFile(ctx, format.SeedPrefix(id), archive, func([]byte) error { return nil })
 }
 
-
 // GetSeed writes an actor's archive to w. It is collected after the first commit.
 func (ps *Store) GetSeed(ctx context.Context, id string, w io.Writer) error {
 	return ps.getFile(ctx, format.SeedPrefix(id), w)
 }
-
 
 // PutHostFile stores a host's file under the hash of its content, unless it is there.
 // All actors share these files, and nothing collects them. A reader must fail, at its end at the latest, unless its content has that hash.
@@ -76,7 +64,6 @@ func (ps *Store) PutHostFile(ctx context.Context, hash string, open func() (io.R
 	return UnlessFinished(err)
 }
 
-
 func withContent(open func() (io.ReadCloser, error), use func(io.Reader) error) error {
 	content, err := open()
 	if err != nil {
@@ -86,19 +73,16 @@ func withContent(open func() (io.ReadCloser, error), use func(io.Reader) error) 
 	return use(content)
 }
 
-
 // FindHostFile returns [blob.ErrNotFound] unless a host file counts as stored. It reads none of its parts.
 func (ps *Store) FindHostFile(ctx context.Context, hash string) error {
 	_, err := ps.partCount(ctx, format.HostFilePrefix(hash))
 	return err
 }
 
-
 // GetHostFile writes the host file with that hash to w.
 func (ps *Store) GetHostFile(ctx context.Context, hash string, w io.Writer) error {
 	return ps.getFile(ctx, format.HostFilePrefix(hash), w)
 }
-
 
 // eachPart passes on the parts of a file, of which only the last is short.
 func eachPart(ctx context.Context, content io.Reader, use func(part []byte) error) error {
@@ -113,7 +97,6 @@ func eachPart(ctx context.Context, content io.Reader, use func(part []byte) erro
 	}
 	return ctx.Err()
 }
-
 
 // putFile stores a file, unless check refuses one of its parts.
 func (ps *Store) putFile(ctx context.Context, prefix string, content io.Reader, check func(part []byte) error) error {
@@ -135,7 +118,6 @@ func (ps *Store) putFile(ctx context.Context, prefix string, content io.Reader, 
 	return ps.PutSealed(ctx, prefix+format.CountName, count)
 }
 
-
 func (ps *Store) getFile(ctx context.Context, prefix string, w io.Writer) error {
 	count, err := ps.partCount(ctx, prefix)
 	for first := uint64(0); first < count && err == nil; first += parallelParts {
@@ -152,15 +134,12 @@ func (ps *Store) getFile(ctx context.Context, prefix string, w io.Writer) error 
 	return err
 }
 
-
 func (ps *Store) partCount(ctx context.Context, prefix string) (count uint64, err error) {
 	err = ps.GetSealed(ctx, prefix+format.CountName, &count)
 	return count, err
 }
 
-
 func seal(key string, body []byte) uint64 { return xxh3.HashSeed(body, xxh3.HashString(key)) }
-
 
 // PutSealed stores a record as an object of its own, with a checksum that also covers its key.
 func (ps *Store) PutSealed(ctx context.Context, key string, v any) error {
@@ -174,7 +153,6 @@ func (ps *Store) PutSealed(ctx context.Context, key string, v any) error {
 	}
 	return ps.put(ctx, key, binary.LittleEndian.AppendUint64(body, seal(key, body)))
 }
-
 
 // GetSealed reads what [Store.PutSealed] has stored into v.
 func (ps *Store) GetSealed(ctx context.Context, key string, v any) error {
@@ -190,7 +168,6 @@ func (ps *Store) GetSealed(ctx context.Context, key string, v any) error {
 		return format.DecodeRecord(data[:n], v)
 	})
 }
-
 
 // DropBrokenHostFiles makes each host file that has lost a part count as not stored, so that the next worker to need it stores it again.
 func (ps *Store) DropBrokenHostFiles(ctx context.Context) error {
@@ -219,7 +196,6 @@ func (ps *Store) DropBrokenHostFiles(ctx context.Context) error {
 	}
 	return nil
 }
-
 
 // UnlessFinished passes over the refusal to change a host file or an image that is whole.
 func UnlessFinished(err error) error {

@@ -1,22 +1,16 @@
 package packstore
 
 import (
-"context"
-"errors"
-"slices"
-"strings"
+	"context"
+	"errors"
+	"slices"
+	"strings"
 
-
-
-"github.com/stet-run/stet/internal/snapshot/blob"
-
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
-
-
 
 // One object lists the paths of the last mostHostPaths large host files that actors have begun to use, each ended by a zero byte.
 const hostPathsKey, mostHostPaths = "hostfiles/paths", 256
-
 
 // HostPaths adds some to the paths of the host files that actors use, and returns them all, newest first. They are only a hint.
 func (ps *Store) HostPaths(ctx context.Context, add []string) (paths []string, err error) {

@@ -1,34 +1,25 @@
 package packstore
 
 import (
-"context"
-"encoding/binary"
-"fmt"
-"math/bits"
-"slices"
-"strings"
-"sync"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
 
-"github.com/zeebo/xxh3"
-"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/errgroup"
 
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/snapshot/format"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/format"
 )
-
-
 
 // A load holds the patches of at most patchWindow bytes of pages at once.
 const PatchWindow = 64 << 20
-
 
 // A patchedSpace is a space as its users see it: its bases under their patches.
 type patchedSpace struct {
 	framedSpace
 	patches space
 }
-
 
 func (s patchedSpace) Read(ctx context.Context, p []byte, off uint64) error {
 	clear(p)
@@ -37,7 +28,6 @@ func (s patchedSpace) Read(ctx context.Context, p []byte, off uint64) error {
 		return nil
 	})
 }
-
 
 func (s patchedSpace) Load(ctx context.Context, want page.Ranges, put func([]byte, uint64) error) error {
 	patches := s.patches.extents.Within(want)
@@ -54,7 +44,6 @@ func (s patchedSpace) Load(ctx context.Context, want page.Ranges, put func([]byt
 	}
 	return s.space.Load(ctx, want, put)
 }
-
 
 // loadWindow fetches the wanted bases and their patches at the same time.
 func (s patchedSpace) loadWindow(ctx context.Context, want page.Ranges, patches format.Extents, put func([]byte, uint64) error) error {
@@ -94,7 +83,6 @@ func (s patchedSpace) loadWindow(ctx context.Context, want page.Ranges, patches 
 	})
 	return group.Wait()
 }
-
 
 func (s patchedSpace) fetchPatches(ctx context.Context, want page.Ranges) (map[uint64][]byte, error) {
 	var mu sync.Mutex

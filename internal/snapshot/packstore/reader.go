@@ -1,24 +1,21 @@
 package packstore
 
 import (
-"cmp"
-"context"
-"fmt"
-"iter"
-"maps"
-"slices"
-"strings"
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
 
-"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/errgroup"
 
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/base/pool"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/format"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pool"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
 )
-
-
 
 const (
 	// One request reads neighbouring frames up to maxSpan bytes, across gaps up to maxGap.
@@ -27,9 +24,7 @@ const (
 	parallelReads = 16
 )
 
-
 var spanBuffers = pool.Pool[[maxSpan]byte]{}
-
 
 // A Generation is one saved cut, opened for reading. Goroutines may share it.
 // It implements [page.Source].
@@ -37,12 +32,11 @@ type Generation struct {
 	// State is what the committer gave as [Cut.State].
 	State []byte
 
-	packs     *Store
+	packs    *Store
 	Manifest format.Manifest
 	Layers   []format.Layer
 	Index    format.Index
 }
-
 
 // Open reads the state and index of the generation whose manifest is at ref.
 // The zero Ref opens generation 0, which is empty.
@@ -78,22 +72,18 @@ func (ps *Store) Open(ctx context.Context, ref format.Ref) (*Generation, error) 
 	return g, nil
 }
 
-
 // Space implements [page.Source].
 func (g *Generation) Space(name string) page.Space {
 	return patchedSpace{newFramedSpace(space{g.packs, g.Index[name]}), space{g.packs, g.Index[format.PatchPrefix+name]}}
 }
 
-
 // A space is pages as they are stored, with no patch applied.
 type space struct {
-	packs    *Store
+	packs   *Store
 	extents format.Extents
 }
 
-
 func (s space) Present() page.Ranges { return s.extents.Ranges() }
-
 
 func (s space) Load(ctx context.Context, want page.Ranges, put func([]byte, uint64) error) error {
 	var stored format.Extents
@@ -118,12 +108,10 @@ func (s space) Load(ctx context.Context, want page.Ranges, put func([]byte, uint
 	return group.Wait()
 }
 
-
 // LoadStored passes the pages of some extents to put as they are stored, with no patch applied.
 func (ps *Store) LoadStored(ctx context.Context, s format.Extents, put func([]byte, uint64) error) error {
 	return space{ps, s}.Load(ctx, page.All(), put)
 }
-
 
 // spans sorts extents by where they are stored, and yields those that one request should read.
 func spans(s format.Extents) iter.Seq[format.Extents] {
@@ -146,11 +134,9 @@ func spans(s format.Extents) iter.Seq[format.Extents] {
 	}
 }
 
-
 func sameSpan(first, previous, f *format.Frame) bool {
 	return f.Key == first.Key && f.End() <= first.Offset+maxSpan && f.Offset <= previous.End()+maxGap
 }
-
 
 // fetchSpan reads and verifies the frames of one span, and lends their bytes to use.
 func (ps *Store) fetchSpan(ctx context.Context, s format.Extents, use func(stored []byte) error) error {
@@ -175,7 +161,6 @@ func (ps *Store) fetchSpan(ctx context.Context, s format.Extents, use func(store
 	return use(span)
 }
 
-
 // unpack passes the pages of a span's extents to put.
 func unpack(s format.Extents, span []byte, put func([]byte, uint64) error) (err error) {
 	scratch := format.FrameBuffers.Get()
@@ -194,7 +179,6 @@ func unpack(s format.Extents, span []byte, put func([]byte, uint64) error) (err 
 	return nil
 }
 
-
 // Recent returns how many bytes of the spaces whose names begin so were written in the last few generations.
 // It tells a hot actor from a typical one, and that from an idle one.
 func (g *Generation) Recent(prefix string) (size uint64) {
@@ -211,14 +195,12 @@ func (g *Generation) Recent(prefix string) (size uint64) {
 	return size
 }
 
-
 // Since returns the pages of a space that may differ from those of another generation, or be present in only one of the two.
 // It goes by where they are stored, and reads none.
 func (g *Generation) Since(other *Generation, space string) page.Ranges {
 	patches := format.PatchPrefix + space
 	return g.Index[space].Differences(other.Index[space]).Union(g.Index[patches].Differences(other.Index[patches]))
 }
-
 
 // Spaces returns the names of the generation's spaces, in order.
 func (g *Generation) Spaces() []string {

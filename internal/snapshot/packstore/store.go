@@ -1,39 +1,17 @@
 package packstore
 
 import (
-"cmp"
-"context"
-"crypto/rand"
-"crypto/sha256"
-"encoding/hex"
-"encoding/json"
-"errors"
-"fmt"
-"io"
-"iter"
-"maps"
-"math"
-"path"
-"runtime"
-"slices"
-"strings"
-"sync/atomic"
-"time"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"runtime"
 
-"github.com/fxamacker/cbor/v2"
-"github.com/klauspost/compress/zstd"
-"github.com/zeebo/xxh3"
-"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/semaphore"
 
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/base/pool"
-"github.com/stet-run/stet/internal/base/retry"
-"github.com/stet-run/stet/internal/base/spec"
-"github.com/stet-run/stet/internal/base/timers"
-"github.com/stet-run/stet/internal/base/version"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/format"
-
+	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
 )
 
 // A Store is the objects of one bucket that are written once. Goroutines may share it.
@@ -74,9 +52,6 @@ func (ps *Store) Bucket() blob.Store { return ps.store }
 // Uploads returns the link on which packs wait to be sent.
 func (ps *Store) Uploads() blob.Link { return ps.uploads }
 
-
-
-
 // Missing returns those of the keys that the store lacks.
 func (ps *Store) Missing(ctx context.Context, keys []string) (map[string]bool, error) {
 	missing, folders := map[string]bool{}, map[string]bool{}
@@ -99,10 +74,10 @@ func (ps *Store) Missing(ctx context.Context, keys []string) (map[string]bool, e
 	return missing, nil
 }
 
-
 // Lost reports whether a read has failed because stored bytes are missing or altered, which trying again cannot mend.
-func Lost(err error) bool { return errors.Is(err, format.ErrCorrupt) || errors.Is(err, blob.ErrNotFound) }
-
+func Lost(err error) bool {
+	return errors.Is(err, format.ErrCorrupt) || errors.Is(err, blob.ErrNotFound)
+}
 
 // Record reads and decodes what ref names.
 func (ps *Store) Record(ctx context.Context, ref format.Ref, v any) error {
@@ -119,7 +94,6 @@ func (ps *Store) Record(ctx context.Context, ref format.Ref, v any) error {
 	return format.DecodeRecord(stored, v)
 }
 
-
 // Manifest reads a manifest, and refuses one whose stamp is newer than this build.
 func (ps *Store) Manifest(ctx context.Context, ref format.Ref) (m format.Manifest, err error) {
 	if err := ps.Record(ctx, ref, &m); err != nil {
@@ -127,7 +101,6 @@ func (ps *Store) Manifest(ctx context.Context, ref format.Ref) (m format.Manifes
 	}
 	return m, version.Record.Check(m.Version)
 }
-
 
 // Overwrite sets a key that nobody else writes. It does so on a condition, since a full store takes no other writes.
 func (ps *Store) Overwrite(ctx context.Context, key string, data []byte) error {
@@ -145,7 +118,6 @@ func (ps *Store) Overwrite(ctx context.Context, key string, data []byte) error {
 	}
 }
 
-
 // Compressing runs work once a processor can be spared for it. It fails only if ctx ends first.
 func (ps *Store) Compressing(ctx context.Context, work func()) error {
 	if err := ps.compressors.Acquire(ctx, 1); err != nil {
@@ -156,12 +128,10 @@ func (ps *Store) Compressing(ctx context.Context, work func()) error {
 	return nil
 }
 
-
 // put uploads an immutable object.
 func (ps *Store) put(ctx context.Context, key string, data []byte) error {
 	return ps.PutPack(ctx, key, data, blob.Condition{}, func() {})
 }
-
 
 // PutPack is put, and calls sending at each attempt that has its turn on the link.
 func (ps *Store) PutPack(ctx context.Context, key string, data []byte, cond blob.Condition, sending func()) error {
@@ -171,7 +141,6 @@ func (ps *Store) PutPack(ctx context.Context, key string, data []byte, cond blob
 		return err
 	})
 }
-
 
 // fetch fills p from an object and hands it to check. Bytes that check refuses are
 // asked for again, which gives the store's other servers and replicas their turn.
@@ -186,7 +155,6 @@ func (ps *Store) fetch(ctx context.Context, key string, p []byte, off uint64, ch
 		return check()
 	})
 }
-
 
 // KeysUnder lists the keys with a prefix, in order.
 func (ps *Store) KeysUnder(ctx context.Context, prefix string) (keys []string, _ error) {

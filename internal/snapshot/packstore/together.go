@@ -1,23 +1,17 @@
 package packstore
 
 import (
-"sync"
+	"sync"
 
-
-
-"github.com/stet-run/stet/internal/base/page"
-"github.com/stet-run/stet/internal/snapshot/format"
-
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/format"
 )
-
-
 
 // A framedSpace is a space that can say which pages share frames.
 type framedSpace struct {
 	space
 	pagesOf func() map[*format.Frame]page.Ranges
 }
-
 
 func newFramedSpace(s space) framedSpace {
 	return framedSpace{s, sync.OnceValue(func() map[*format.Frame]page.Ranges {
@@ -30,7 +24,6 @@ func newFramedSpace(s space) framedSpace {
 		return pages
 	})}
 }
-
 
 // Together implements [page.Bundled].
 func (s framedSpace) Together(want page.Ranges) page.Ranges {

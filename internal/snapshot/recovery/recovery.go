@@ -1,53 +1,45 @@
 package recovery
 
 import (
-"cmp"
-"context"
-"errors"
-"fmt"
-"maps"
-"path"
-"slices"
-"strings"
-"time"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
 
-"github.com/zeebo/xxh3"
+	"github.com/zeebo/xxh3"
 
-"github.com/stet-run/stet/internal/base/version"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 
-"github.com/stet-run/stet/internal/snapshot/packstore"
-"github.com/stet-run/stet/internal/snapshot/images"
-"github.com/stet-run/stet/internal/snapshot/gc"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
 
 // A Service makes the steps of a recovery in one bucket, and remembers the last that it has heard of. Goroutines may share it.
 type Service struct {
-	store   blob.Store
+	store blob.Store
 	packs *packstore.Store
-	heads   *heads.Table
+	heads *heads.Table
 	// last is the name that [Service.Last] has read.
 	last atomic.Value
 }
 
 // New returns a service that has heard of no recovery.
-func New(packs *packstore.Store) *Service { return &Service{store: packs.Bucket(), packs: packs, heads: heads.New(packs)} }
-
-
-
-
+func New(packs *packstore.Store) *Service {
+	return &Service{store: packs.Bucket(), packs: packs, heads: heads.New(packs)}
+}
 
 // Key holds the name of the last recovery that has marked every head.
 const Key = "recovery"
-
 
 // Announce tells those who ask [Service.Last] that every head is marked.
 func (s *Service) Announce(ctx context.Context, recovery string) error {
 	return s.packs.Overwrite(ctx, Key, []byte(recovery))
 }
-
 
 // Last returns the name of the store's last recovery, or "" if it has had none. It makes one attempt.
 func (s *Service) Last(ctx context.Context) (string, error) {
@@ -58,7 +50,6 @@ func (s *Service) Last(ctx context.Context) (string, error) {
 	s.last.Store(string(name))
 	return string(name), nil
 }
-
 
 // Repin pins again the objects of its ancestors that a fork reads and that no pin keeps.
 // The manifest that a lost pin named may be gone, so the new one names one that only lists them.
@@ -94,7 +85,6 @@ func (s *Service) Repin(ctx context.Context, id, recovery string) error {
 	}
 	return nil
 }
-
 
 // pin keeps packs for a fork. An owner whose head is lost gets a tombstone to hold the pin.
 func (s *Service) pin(ctx context.Context, owner, child string, packs map[string]format.PackInfo, recovery string) error {

@@ -1,17 +1,10 @@
 package recovery
 
 import (
-"cmp"
-"context"
-"time"
+	"context"
 
-
-
-"github.com/stet-run/stet/internal/snapshot/heads"
-
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-
 
 // Skip is for a head whose newest writes the store may have lost. It fences every instance, and
 // moves the numbers past any that those writes can have used. The newest generation that is left
@@ -28,7 +21,6 @@ func (s *Service) Skip(ctx context.Context, id string, seen ...heads.Numbers) (h
 	})
 }
 
-
 // HeadPast returns an actor's head, given numbers that it is known to have had before the call. Those never go back,
 // so a head that lacks them has lost writes, as when the store was put back from a backup. It then does a [Service.Skip] first, and says so.
 func (s *Service) HeadPast(ctx context.Context, id string, reached heads.Numbers) (_ heads.Head, skipped bool, _ error) {
@@ -40,7 +32,6 @@ func (s *Service) HeadPast(ctx context.Context, id string, reached heads.Numbers
 	return cur.Head, err == nil, err
 }
 
-
 // SkipIfBehind skips a head for as long as it is behind. So those who find that at the same time skip it once.
 func (s *Service) SkipIfBehind(ctx context.Context, cur heads.Tagged, stalled func(error), reached heads.Numbers) (heads.Tagged, error) {
 	return s.heads.Swap(ctx, cur, stalled, func(h *heads.Head, _ bool) error {
@@ -51,7 +42,6 @@ func (s *Service) SkipIfBehind(ctx context.Context, cur heads.Tagged, stalled fu
 		return nil
 	})
 }
-
 
 // CatchUp is for a head that has lost commits of the instance that still runs in its epoch, up to generation.
 // That instance may then commit its next one.

@@ -1,31 +1,27 @@
 package s3
 
 import (
-"bufio"
-"cmp"
-"context"
-"encoding/hex"
-"errors"
-"fmt"
-"io"
-"net"
-"net/http"
-"strings"
-"sync"
-"time"
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
 
-"github.com/zeebo/xxh3"
+	"github.com/zeebo/xxh3"
 
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/recovery"
-"github.com/stet-run/stet/internal/store/buffer"
-"github.com/stet-run/stet/internal/store/catalog"
-"github.com/stet-run/stet/internal/store/record"
-
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/recovery"
+	"github.com/stet-run/stet/internal/store/buffer"
+	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/record"
 )
-
-
 
 const (
 	// packMemory bounds the commits with a pack that wait or are in progress, and headMemory the others.
@@ -33,7 +29,6 @@ const (
 	// commitOverhead is about what a commit takes besides its frame.
 	commitOverhead = 8 << 10
 )
-
 
 // A commitStream is one client's connection for commits, which are Stet's own addition to S3. Each succeeds or fails alone.
 type commitStream struct {
@@ -49,7 +44,6 @@ type commitStream struct {
 	writing  bool
 	seats    string // as the client last heard them
 }
-
 
 func (q *request) streamCommits() error {
 	if q.r.Header.Get("Upgrade") != blob.StreamProtocol || q.r.ContentLength != 0 {
@@ -73,7 +67,6 @@ func (q *request) streamCommits() error {
 	}
 	return nil
 }
-
 
 // receive reads one frame, and begins or refuses its commit. It never waits for another, so that a head passes the packs before it.
 func (s *commitStream) receive(r *bufio.Reader) error {
@@ -122,7 +115,6 @@ func (s *commitStream) receive(r *bufio.Reader) error {
 	return nil
 }
 
-
 func (s *commitStream) land(in blob.Entry) (etag string, _ error) {
 	if !in.Urgent() {
 		leave, err := s.commitTurns.enter(s.open, in.MaxWait)
@@ -162,7 +154,6 @@ func (s *commitStream) land(in blob.Entry) (etag string, _ error) {
 	return quote(c.Swap.Object.ETag), nil
 }
 
-
 // answer sends a commit's outcome, with any others that gather meanwhile, and returns the status that a request would have had.
 func (s *commitStream) answer(id uint32, etag string, err error) (status int) {
 	out, status := blob.Outcome{ID: id, ETag: etag, Unsent: errors.Is(err, blob.ErrUnsent)}, http.StatusOK
@@ -192,7 +183,6 @@ func (s *commitStream) answer(id uint32, etag string, err error) (status int) {
 	s.writing = false
 	return status
 }
-
 
 func (q *request) command(in blob.Entry) (c catalog.Command, err error) {
 	key := func(name string, does action) string {

@@ -1,27 +1,20 @@
 package s3
 
 import (
-"bytes"
-"errors"
-"net/http"
+	"bytes"
+	"errors"
+	"net/http"
 
-
-
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/format"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/store/catalog"
-
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/store/catalog"
 )
-
-
 
 // This file holds a worker to the actors whose heads name it. It takes another's head only with a controller's grant.
 // A commit is judged by this node's own copy of the head, so it waits for no other node unless that is missing or behind.
 
 var errNotOwner = &apiError{http.StatusForbidden, blob.NotOwnerCode, "a worker changes only its own actors, and no host file or image that is whole"}
-
 
 // refuse returns errNotOwner, unless the cluster still has nodes that know no grants.
 func (q *request) refuse() error {
@@ -34,7 +27,6 @@ func (q *request) refuse() error {
 	return errNotOwner
 }
 
-
 func (q *request) exists(name string) (bool, error) {
 	_, err := q.backend.Get(q.ctx, catalog.ObjectKey(q.bucket, name))
 	if errors.Is(err, catalog.ErrNotFound) {
@@ -43,13 +35,11 @@ func (q *request) exists(name string) (bool, error) {
 	return err == nil, err
 }
 
-
 func (q *request) titleOf(key string, head catalog.Object) (heads.Title, error) {
 	var start bytes.Buffer
 	err := q.backend.Read(q.ctx, key, head, 0, min(head.Size, heads.TitleSize), &start)
 	return heads.ReadTitle(start.Bytes()), err
 }
-
 
 // permitChange judges a write or a deletion that is no swap of a head.
 func (q *request) permitChange(name string, does action) error {
@@ -72,7 +62,6 @@ func (q *request) permitChange(name string, does action) error {
 	}
 }
 
-
 func (q *request) permitOwner(key string, does action) error {
 	if head, found := q.backend.Peek(key); found && does == write {
 		if t, err := q.titleOf(key, head); err == nil && t.Owner.Node == q.worker {
@@ -90,7 +79,6 @@ func (q *request) permitOwner(key string, does action) error {
 	}
 	return q.refuse()
 }
-
 
 // permitSwap judges a write that has a condition. Tags never repeat, so a head that has the condition's is the one that would be replaced.
 // Tag is the new object's, if that is known already, and start returns its first bytes.
@@ -124,10 +112,8 @@ func (q *request) permitSwap(name string, cond catalog.Condition, tag string, st
 	return q.refuse()
 }
 
-
 // errRepeated means that a swap has been made already, as when it is sent through two nodes.
 var errRepeated = errors.New("repeated")
-
 
 // permitCommit judges all of a commit. A swap that is allowed covers the keys of its actor.
 func (q *request) permitCommit(in blob.Entry, c catalog.Command) (err error) {

@@ -1,22 +1,16 @@
 package s3
 
 import (
-"crypto/tls"
-"errors"
-"net/http"
-"slices"
-"strings"
+	"crypto/tls"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
 
-
-
-"github.com/stet-run/stet/internal/base/pki"
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/recovery"
-"github.com/stet-run/stet/internal/store/sigv4"
-
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/snapshot/recovery"
+	"github.com/stet-run/stet/internal/store/sigv4"
 )
-
-
 
 // Keys do what [pki.WorkerKeys] do.
 type Keys interface {
@@ -24,17 +18,14 @@ type Keys interface {
 	Granted(grant, text string) bool
 }
 
-
 // An action is what a request does to an object.
 type action int
-
 
 const (
 	read action = iota
 	write
 	remove
 )
-
 
 // workersRights gives, by prefix, the most that a worker does. [request.permitChange] narrows that to its own actors.
 // Beyond these it may write only its own lease.
@@ -47,9 +38,7 @@ var workersRights = map[string]action{
 	"probe/":     remove,
 }
 
-
 var errDenied = &apiError{http.StatusForbidden, "AccessDenied", "a worker's key does not allow this"}
-
 
 // caller returns the worker whose rights the request has, or nothing if it may do everything.
 func (q *request) caller() (worker string, _ error) {
@@ -63,7 +52,6 @@ func (q *request) caller() (worker string, _ error) {
 	}
 }
 
-
 // action returns what the request does to the object that its path names.
 func (q *request) action() action {
 	switch q.r.Method {
@@ -75,7 +63,6 @@ func (q *request) action() action {
 	return write
 }
 
-
 // permit refuses what the request may not do to an object of its bucket. A worker must leave nothing that outlives its
 // revocation. So it reaches only the cluster's bucket, and there reads neither tokens and quotas nor the controllers' own state.
 func (q *request) permit(name string, does action) error {
@@ -84,7 +71,6 @@ func (q *request) permit(name string, does action) error {
 	}
 	return errDenied
 }
-
 
 func workerMay(worker, name string, does action) bool {
 	folder := name[:strings.IndexByte(name, '/')+1]

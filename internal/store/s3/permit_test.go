@@ -1,47 +1,35 @@
 package s3
 
 import (
-"context"
-"crypto/tls"
-"net/http"
-"net/http/httptest"
-"strings"
-"testing"
+	"context"
+	"crypto/tls"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
 
-
-
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/store/catalog"
-"github.com/stet-run/stet/internal/store/sigv4"
-
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/sigv4"
 )
-
-
 
 // anyWorker takes every access key, with the secret that exchange signs with.
 type anyWorker struct{}
 
-
 func (anyWorker) Secret(string) (string, bool) { return "s", true }
-
 
 // A workerNamed is the keys of a store in which all requests are one worker's, or nobody's.
 type workerNamed string
 
-
 const noWorker workerNamed = ""
-
 
 func (w workerNamed) Worker(string, *tls.ConnectionState) (string, error) { return string(w), nil }
 
-func (workerNamed) Granted(string, string) bool                           { return false }
-
+func (workerNamed) Granted(string, string) bool { return false }
 
 // An unconfined is a backend of a cluster that is being upgraded.
 type unconfined struct{ recorder }
-
 
 func (u unconfined) Get(ctx context.Context, key string) (catalog.Object, error) {
 	if strings.HasSuffix(key, heads.ConfinedKey) {
@@ -50,14 +38,12 @@ func (u unconfined) Get(ctx context.Context, key string) (catalog.Object, error)
 	return u.recorder.Get(ctx, key)
 }
 
-
 func newWorkersServer() (*Server, recorder) {
 	s, backend := newServer()
 	s.key = sigv4.Key{Access: "the store's", Secret: "own", Others: anyWorker{}}
 	s.keys, s.backend = workerNamed("w"), unconfined{backend}
 	return s, backend
 }
-
 
 func TestAWorkersKeyDoesOnlyWhatAWorkerNeeds(t *testing.T) {
 	for line, allowed := range map[string]bool{
@@ -107,7 +93,6 @@ func TestAWorkersKeyDoesOnlyWhatAWorkerNeeds(t *testing.T) {
 	}
 }
 
-
 func TestAWorkersCommitsDoOnlyWhatAWorkerNeeds(t *testing.T) {
 	s, backend := newWorkersServer()
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -137,10 +122,8 @@ func TestAWorkersCommitsDoOnlyWhatAWorkerNeeds(t *testing.T) {
 	}
 }
 
-
 // A refuser is a backend in which no swap holds.
 type refuser struct{ recorder }
-
 
 func (r refuser) Land(ctx context.Context, c catalog.Command, pack []byte) error {
 	if c.Swap == nil || len(c.Drop) > 0 {
@@ -151,7 +134,6 @@ func (r refuser) Land(ctx context.Context, c catalog.Command, pack []byte) error
 	}
 	return catalog.ErrPrecondition
 }
-
 
 func TestACommitDeletesOnlyIfItsSwapHolds(t *testing.T) {
 	frames := framesOf(blob.Entry{Key: "head", Data: []byte("x"), Size: 1, Drop: []string{"old"}})

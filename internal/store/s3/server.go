@@ -4,29 +4,25 @@
 package s3
 
 import (
-"context"
-"encoding/xml"
-"io"
-"log/slog"
-"net/http"
-"net/url"
-"slices"
-"strings"
-"sync"
-"sync/atomic"
-"time"
-"unicode/utf8"
+	"context"
+	"encoding/xml"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unicode/utf8"
 
-"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/semaphore"
 
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/store/catalog"
-"github.com/stet-run/stet/internal/store/sigv4"
-
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/sigv4"
 )
-
-
 
 // Limits of the service.
 const (
@@ -40,7 +36,6 @@ const (
 	// stallTime is how long a client may leave a body without progress.
 	stallTime = 30 * time.Second
 )
-
 
 // A Backend is a linearizable store of catalog keys. Its errors wrap a [catalog.Code] where one fits.
 type Backend interface {
@@ -64,7 +59,6 @@ type Backend interface {
 	Lag() time.Duration
 }
 
-
 // A Server is the HTTP handler.
 type Server struct {
 	// Committed hears of each commit of a stream: the status that a request would have had, and its time.
@@ -84,7 +78,6 @@ type Server struct {
 	packMemory, headMemory    *semaphore.Weighted
 }
 
-
 // NewServer returns a server in which the given bucket always exists.
 func NewServer(backend Backend, key sigv4.Key, keys Keys, bucket string, log *slog.Logger) *Server {
 	s := &Server{
@@ -96,7 +89,6 @@ func NewServer(backend Backend, key sigv4.Key, keys Keys, bucket string, log *sl
 	s.buckets.Store(bucket, true)
 	return s
 }
-
 
 // A request is one call in progress.
 type request struct {
@@ -112,9 +104,7 @@ type request struct {
 	leave        func() // frees its slot
 }
 
-
 func (q *request) objectKey() string { return catalog.ObjectKey(q.bucket, q.name) }
-
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	q := &request{Server: s, ctx: r.Context(), w: w, r: r}
@@ -122,7 +112,6 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		q.fail(err)
 	}
 }
-
 
 func (q *request) serve() (err error) {
 	if q.query, err = url.ParseQuery(q.r.URL.RawQuery); err != nil {
@@ -165,7 +154,6 @@ func (q *request) serve() (err error) {
 	return op.serve(q)
 }
 
-
 func checkName(name string) error {
 	switch {
 	case len(name) > maxKey:
@@ -176,17 +164,14 @@ func checkName(name string) error {
 	return nil
 }
 
-
 // A level is what a path names.
 type level int
-
 
 const (
 	service level = iota
 	bucket
 	object
 )
-
 
 // An operation is chosen by its level, its method and a query parameter, and accepts some more.
 type operation struct {
@@ -197,11 +182,9 @@ type operation struct {
 	serve    func(*request) error
 }
 
-
 func (op operation) needsBucket() bool {
 	return op.level == object || op.level == bucket && op.method != http.MethodPut
 }
-
 
 var (
 	readParams = []string{
@@ -236,7 +219,6 @@ var (
 	}
 )
 
-
 func (q *request) route() (operation, error) {
 	at := object
 	if q.name == "" {
@@ -267,16 +249,13 @@ func (q *request) route() (operation, error) {
 	return op, nil
 }
 
-
 const namespace = "http://s3.amazonaws.com/doc/2006-03-01/"
-
 
 // reply sends v as an XML document with the given root.
 func (q *request) reply(root string, v any) error {
 	q.send(http.StatusOK, xml.Name{Space: namespace, Local: root}, v)
 	return nil
 }
-
 
 // send ignores errors: they mean that the client has gone.
 func (q *request) send(status int, root xml.Name, v any) {
@@ -287,18 +266,15 @@ func (q *request) send(status int, root xml.Name, v any) {
 	_ = xml.NewEncoder(w).EncodeElement(v, xml.StartElement{Name: root})
 }
 
-
 // output and input return the bodies, which fail if the client stalls.
 func (q *request) output() io.Writer { return patient{q, http.NewResponseController(q.w)} }
 
-func (q *request) input() io.Reader  { return patient{q, http.NewResponseController(q.w)} }
-
+func (q *request) input() io.Reader { return patient{q, http.NewResponseController(q.w)} }
 
 type patient struct {
 	q *request
 	c *http.ResponseController
 }
-
 
 func (p patient) Read(b []byte) (int, error) {
 	p.q.reading = true
@@ -306,17 +282,15 @@ func (p patient) Read(b []byte) (int, error) {
 	return p.q.r.Body.Read(b)
 }
 
-
 func (p patient) Write(b []byte) (int, error) {
 	_ = p.c.SetWriteDeadline(time.Now().Add(stallTime))
 	return p.q.w.Write(b)
 }
 
-
 func isoTime(millis int64) string {
 	return time.UnixMilli(millis).UTC().Format("2006-01-02T15:04:05.000Z")
 }
 
-func quote(etag string) string   { return `"` + etag + `"` }
+func quote(etag string) string { return `"` + etag + `"` }
 
 func unquote(etag string) string { return strings.Trim(strings.TrimSpace(etag), `"`) }

@@ -1,44 +1,36 @@
 package s3
 
 import (
-"bytes"
-"cmp"
-"crypto/md5"
-"crypto/rand"
-"encoding/hex"
-"errors"
-"io"
-"net/http"
-"slices"
-"strconv"
-"strings"
-"time"
+	"bytes"
+	"cmp"
+	"crypto/md5"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
 
-"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/errgroup"
 
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/internal/store/catalog"
-
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/store/catalog"
 )
-
-
 
 // maxHashed is the size up to which an object's tag is its MD5. Hashing would halve the
 // speed of larger ones, which get a random tag in the form of a multipart upload's.
 const maxHashed = 1 << 20
 
-
 // opaque ends a tag that is no MD5, as a multipart upload's is none.
 const opaque = "-1"
 
-
 const metaPrefix = "X-Amz-Meta-"
 
-
 var keptHeaders = []string{"Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type", "Expires"}
-
 
 func (q *request) putObject() error {
 	c := catalog.Command{Op: catalog.Put, Key: q.objectKey()}
@@ -56,7 +48,6 @@ func (q *request) putObject() error {
 	return q.put(c, spare)
 }
 
-
 // checkRoom refuses a put that would not leave as much room as it asks to, and otherwise returns that.
 func (q *request) checkRoom() (int64, error) {
 	asked := q.r.Header.Get(blob.LeaveHeader)
@@ -72,7 +63,6 @@ func (q *request) checkRoom() (int64, error) {
 	}
 	return leave, nil
 }
-
 
 func (q *request) put(c catalog.Command, spare int64) error {
 	b, err := q.openBody(maxPut)
@@ -118,13 +108,11 @@ func (q *request) put(c catalog.Command, spare int64) error {
 	return nil
 }
 
-
 func randomID() string {
 	var id [16]byte
 	rand.Read(id[:])
 	return hex.EncodeToString(id[:])
 }
-
 
 // condition refuses what it cannot honour: an ignored condition would break a caller's fence.
 func (q *request) condition() (c catalog.Condition, err error) {
@@ -143,7 +131,6 @@ func (q *request) condition() (c catalog.Condition, err error) {
 	}
 	return c, nil
 }
-
 
 // objectHeader returns the headers that are kept with an object.
 func (q *request) objectHeader() (map[string]string, error) {
@@ -168,7 +155,6 @@ func (q *request) objectHeader() (map[string]string, error) {
 	return kept, nil
 }
 
-
 func (q *request) deleteObject() error {
 	cond, err := q.condition()
 	if err != nil {
@@ -181,7 +167,6 @@ func (q *request) deleteObject() error {
 	return nil
 }
 
-
 func (q *request) delete(name string, cond catalog.Condition) error {
 	err := q.backend.Do(q.ctx, catalog.Command{Op: catalog.Delete, Key: catalog.ObjectKey(q.bucket, name), Condition: cond})
 	if errors.Is(err, catalog.ErrNotFound) {
@@ -190,14 +175,12 @@ func (q *request) delete(name string, cond catalog.Condition) error {
 	return err
 }
 
-
 func (q *request) permitDeletion(name string) error {
 	if err := cmp.Or(checkName(name), q.permit(name, remove)); err != nil {
 		return err
 	}
 	return q.permitChange(name, remove)
 }
-
 
 func (q *request) deleteObjects() error {
 	var in struct {

@@ -1,27 +1,22 @@
 package record
 
 import (
-"bytes"
-"context"
-"crypto/rand"
-"errors"
-"fmt"
-"path"
-"strconv"
-"strings"
-"time"
-mathrand "math/rand/v2"
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"path"
+	"strconv"
+	"strings"
+	"time"
 
-
-
-"github.com/stet-run/stet/internal/snapshot"
-"github.com/stet-run/stet/internal/snapshot/blob"
-"github.com/stet-run/stet/internal/snapshot/heads"
-"github.com/stet-run/stet/test/check/history"
-
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/test/check/history"
 )
-
-
 
 const (
 	keys = 4
@@ -29,13 +24,11 @@ const (
 	nameLength, largeValue = 16, 8192
 )
 
-
 // A register is a client that reads and swaps a few keys through one server.
 type register struct {
 	r     *Recorder
 	store blob.Store
 }
-
 
 // openStore returns a register for each of the store's servers.
 func (r *Recorder) openStore(config blob.Config) (registers []register, err error) {
@@ -58,9 +51,7 @@ func (r *Recorder) openStore(config blob.Config) (registers []register, err erro
 	return registers, nil
 }
 
-
 func (g register) key(n int) string { return fmt.Sprintf("check/%s/%d", g.r.prefix, n) }
-
 
 // read notes the value of a key, and reports whether it got one.
 func (g register) read(ctx context.Context, key string) (value, etag string, ok bool) {
@@ -77,14 +68,12 @@ func (g register) read(ctx context.Context, key string) (value, etag string, ok 
 	return string(name), etag, true
 }
 
-
 // peek only reads, and so goes on asking a server that is cut off while a swap waits there.
 func (g register) peek(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout/4)
 	defer cancel()
 	g.read(ctx, g.key(mathrand.N(keys)))
 }
-
 
 // step reads a key, and soon afterwards swaps it from what it read.
 func (g register) step(ctx context.Context) {
@@ -110,11 +99,9 @@ func (g register) step(ctx context.Context) {
 	g.note(start, swap)
 }
 
-
 func (g register) note(start time.Duration, a history.Access) {
 	g.r.note(start, func(s history.Span) { a.Span = s; g.r.h.Accesses = append(g.r.h.Accesses, a) })
 }
-
 
 // close deletes the keys.
 func (g register) close(ctx context.Context) (err error) {
@@ -124,13 +111,10 @@ func (g register) close(ctx context.Context) (err error) {
 	return err
 }
 
-
 func (a *actor) readHead(ctx context.Context) { a.owner(ctx) }
-
 
 // Owner reads the head of the nth actor and returns the node that it names, if any.
 func (r *Recorder) Owner(ctx context.Context, n int) string { return r.actor(n).owner(ctx) }
-
 
 func (a *actor) owner(ctx context.Context) string {
 	if a.r.repo == nil {
