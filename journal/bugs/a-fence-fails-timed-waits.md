@@ -22,3 +22,7 @@ Reading the code showed a second bug of the kind. A restored `poll` or `nanoslee
 
 **Test.** `TestAFenceFailsNoWaitAndRestartsNoTimeout` holds six kinds of wait and an event loop, new and restored, through a real watchdog's freeze. It replaces the known test, which had no worker and so nobody to ring an alarm.
 It fails without the preview. On a local cluster the same program, with waits of 20 s, went through a worker's hang of 7 s and then its restart. All ended within 400 ms of their time.
+
+**Attempt to break it, by a model that had not written the fix.** 360 threads in six kinds of wait, Java, Node, Go, a static program on musl, busybox and bash waited 22 s on a local cluster. One run had two hangs of the worker. The other had a resumption, a hang, and a kill of the hung worker.
+No wait failed or was early, and nearly all were within 0.35 s. But in the first run `select` and bash's `read -t` were 2.65 s late, the time frozen. The kernel writes back what is left of those timeouts at the freeze, and counts on from the thaw. They do not fail, so the mending had passed over them.
+It now gives `select`, `pselect` and `ppoll` a tag with an alarm, as a restore does. The test has those three too. Its freeze of 200 ms had been well within its slack, and is now longer than that, with waits of 8 s to leave the same room before their end.

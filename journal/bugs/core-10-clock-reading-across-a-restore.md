@@ -57,3 +57,19 @@ The former known test is `TestAClockReadingThatAHandlerHoldsOnAnotherStackIsOfOn
 
 **Open:** an unknown form together with a frame on a stack that no thread is on. That frame is seen only as its page loads, when the vDSO has its place. The former known test skips on such a kernel, and
 `TestKnownAClockReadingOfAnUnknownFormOnAnotherStackMixesTwoHosts` shows the bug on all. The next thing to try is to put the stand-in in after a load that is not on demand.
+
+## Traced threads, and frames that are seen as they load
+
+**Attempt to break it, by a model that had not written the fix.** A debugger stepped a child to each instruction of a reading, and two read a wrong time after a restore. Such a thread cannot be sent back, so its process now gets the stand-in with the old data,
+but only if it is at one of the instructions in question. `TestAClockReadingOfATracedThreadIsOfOneHost` also checks that each stays where it was.
+
+**Unknown forms.** The restore notes the frames inside the vDSO as their pages pass, and puts the stand-in in after the load. Forks share pages that only one of them loads, so there is one list for all. It is the same search as for the known form, which such a kernel did not make before.
+A frame that a handler has left behind costs a stand-in too, once. The former known test passes as `TestAClockReadingOfAnUnknownFormIsFinishedOnAnotherStack`, and its sibling skips on no kernel.
+
+**Still open:** that frame in memory which is loaded on demand, since the program runs by then. The known test now loads so. These were only reasoned about.
+
+| Remedy | Obstacle |
+|---|---|
+| Load nothing on demand on such a kernel | Only one build is known to have the known form, so most hosts would lose that for every large actor. |
+| A stand-in at each such restore | Three mappings and two jumps more for each reading, for good. An actor that is woken often reaches its limit on mappings. |
+| Map a spare copy with the old data, move a late frame and its pointers to that, and unmap it after the load if unused | That page must then count as changed, which the loader cannot express. It is the next thing to try. |

@@ -1,4 +1,4 @@
-# A restore reset `/proc/sys`, and can repeat a directory's names
+# A restore reset `/proc/sys`, and repeated a directory's names
 
 **Settings.** A program in an actor opened every file under `/proc/sys` for writing. Only 16 opened: it has no right to its network's. One does nothing, and `ns_last_pid` was saved. Twelve are limits and defaults of IPC, of which six were saved, and only if a queue or semaphore existed.
 Each cut now reads the twelve, and keeps those that differ from a new namespace's in a field of their own. A restore sets them after it has made the objects.
@@ -6,12 +6,22 @@ Each cut now reads the twelve, and keeps those that differ from a new namespace'
 The other two are read-only now, as all of them are in a container. Setting `shm_rmid_forced` in a restore would destroy each unattached segment, whose creator is gone by then. `pid_max` can be read only from inside, and is the host's on older kernels.
 `TestScenes/settings` checks all 14.
 
-**Directories: open.** The names that a half-read system directory has yet to give are saved. On a host with another order they are not the end of its list, and a position can only name an end. So names repeat, and none is skipped. These were only reasoned about:
+**Directories.** The names that a half-read system directory has yet to give are saved. On a host with another order they are not the end of its list, and a position can only name an end. So names repeated, and none was skipped. These were only reasoned about:
 
 | Remedy | Obstacle |
 |---|---|
 | Whiteouts for the names already given, during the first read, whose list the overlay keeps | They need the directory's copy and disk space, which a restore may not, and other readers share that list. |
-| A lowest layer with placeholders in the old order, which the overlay follows | It must exist before the mount, and changes the layers from which inode numbers are made. It is the next thing to try. |
+| A lowest layer with placeholders in the old order, which the overlay follows | It must exist before the mount, and changes the layers from which inode numbers are made. This is the fix, below. |
 | Serve the descriptor through FUSE | `openat` and `fstat` on it must still reach the real directory. |
 
-`TestKnownAHalfReadSystemDirectoryRepeatsNames` shows it.
+## A layer that only gives the order
+
+A model that had not written the above took up the second remedy. Neither obstacle holds. The saved state is read before the sandbox is made, and inode numbers count file systems, not layers, so a directory on the mask's tmpfs changes none.
+The layer lies under the host's files and has a whiteout for each name, which hides nothing there. Names are sorted by how many readers have yet to give them, so that several readers of one directory each find their rest at the end.
+A directory on the way to it would move to the front of its parent's list. So a parent that is half read too, as under `find`, gets its whole order as well. The order of a tmpfs differs between kernels, and is probed.
+
+**Cost.** A restore reads each half-read system directory once more. Only if the host's order does not suit does it make the layer. The directories in it then have a link count of 1, as after any change in them.
+
+**Left,** by reading: a directory that the actor has renamed is not found under its new name on the host, so it has the old behaviour. Two readers whose lists had different orders cannot both be suited. Neither skips a name.
+
+**Test.** `TestAHalfReadSystemDirectoryGivesExactlyTheRestInAnotherOrder` shuffles the rests of four readers, restores twice, and compares names, types and inode numbers. It replaces the known test, and fails without the layer. No second host was used.

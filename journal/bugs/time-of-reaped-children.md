@@ -16,7 +16,53 @@ if a restore has moved it, and adds it to the sum that `getrusage` and `times` r
 
 **Test.** `TestReapingAChildCountsItsTimeBeforeARestore`, dynamic and static: a parent that waits through two restores, a second thread that waits, a stop, a zombie, a grandchild and a wait without a result. The zombie's check failed until its time was read.
 
-**Open.** Go, musl and glibc since 2.41 make the call in a function that all calls share. After it nothing tells which call it was, and the registers need not hold its arguments. The last is from memory of its source; musl was disassembled.
+**Left by that fix.** Go, musl and glibc since 2.41 make the call in a function that all calls share. After it nothing tells which call it was, and the registers need not hold its arguments. The last is from memory of its source; musl was disassembled.
 A thread that is found in such a wait could be sent back to its start, to meet a replacement there. That was not tried. `TestKnownAnotherWaitForgetsAChildsTime` shows it. The children's sum in `/proc/PID/stat` lacks this time too.
 
 **On a local cluster,** bash's `time` gave 12.0 s through three moves, for a Python grandchild and a musl program that each used 6 s. A program that reads all its clocks went from workers of 235eed42 to these, and no reading went back.
+
+## Every way of reaping
+
+**Attempt to break it, by a model that had not written the fix.** Sixteen programs on a local cluster reaped children of 0.5 s each, after three moves and a failover. With glibc 2.36, bash, dash, make, Python, Node and Java were right, and a thread in `wait4` could be cancelled.
+Go, musl, `waitid`, Debian 13's glibc 2.41 and busybox's `time` gave about 0, as did `/proc/PID/stat`. A static program on musl was not diverted at all: it has no `syscall` function unless it uses one, and its `errno` is no symbol. That is now read from `__errno_location`.
+By reading: a second restore between a wait's return and its replacement dropped the entry, a shorter table left old entries behind its end, and the children of a parent that ignores `SIGCHLD` had entries.
+
+**The question has two halves,** and only the smaller needs to see a wait.
+
+1. *The sums* of `getrusage` and `times` need only know that a child has gone. Before they read, they ask for each restored child's processor clock, which exists until it is reaped. That serves every way of reaping. One compare-and-swap on the entry decides who counts it: this, a wait, or the next restore.
+   `/proc/PID/stat` does the same in the worker. A gone child's mount is gone too, so a reaper's mount holds its children's time from the start and shows less while they are there. That outlasts a restart of the worker, and the saved state has no new field.
+2. *A wait's own result* matters only if it asks for the usage. One routine makes such a call and adds the past. A restore moves into it any thread that it finds in such a wait, whatever code made it. Later calls get there from `wait4` of musl or any glibc, and from Go's function for system calls.
+
+A moved thread must stay in its call, or a signal that came while it was away would no longer fail the wait, and `alarm(5); wait4()` would hang. The way back must survive the restart too, which overwrites the only two free registers.
+The kernel restarts a call by going back two bytes, so those two bytes are a jump. Where the library's instruction is followed by a return, the routine calls that very instruction, since musl and glibc 2.41 cancel a thread only there.
+
+| Option | Verdict |
+|---|---|
+| Send the thread back to the start of its call | It loses that `EINTR`. |
+| A seccomp listener, or syscall user dispatch | A listener sees no result. Dispatch turns every call into a signal. Only reasoned about. |
+| Ask by `waitid` with `WNOWAIT` whether the child is there | Exact when a pid is used again, but a call that a later filter is likelier to forbid. |
+| Replace the entry of `wait4` | It would no longer be a point of cancellation. |
+| Drop the first fix for this one | That one also sees a wait that a handler has interrupted, and keeps unwinding whole. It stays as one of three forms. |
+
+**Result.** The same run then gave the right time for Go, musl 1.2.3, glibc 2.41, `waitid` and busybox. The committed test has musl's and glibc 2.41's forms in assembly, and Go. All five of its cases failed without the change.
+
+**Cost.** Reading the children's time makes one system call for each restored child that is still there. A child whose pid is given out again before anyone reads the sum is counted when that process has gone too.
+Unwinding stops at the routine, so cancelling a thread there runs no C++ destructors. Handlers of `pthread_cleanup_push` ran.
+
+**Open:** the result of a wait that begins after the restore by the program's own instruction, or in a stripped static program. No function is known to replace. `TestKnownAnotherWaitForgetsAChildsTime` shows it. The library's `syscall` function could be served, at a jump for every futex of Rust's. That was not tried.
+
+## What these fixes add to a pause and a restore
+
+Two local clusters took turns on 8 shared cores: 235eed42, and main with all the fixes of clocks and whatever else had landed. These are medians of 21 checkpoints and of 9 resumptions.
+
+| Actor | Pause before, after (ms) | `stet resume` before, after (ms) |
+|---|---|---|
+| `sleep` | 1.12, 1.07 | 217, 214 |
+| Python with 512 MiB | 1.77, 1.80 | 335, 291 |
+| Node | 2.98, 3.33 | 237, 260 |
+| Java | 6.13, 5.98 | 239, 243 |
+| 101 shells and sleepers | 4.17, 4.23 | 455, 572 |
+| 500 zombies | 7.77, 11.89 | 989, 997 |
+
+The twelve reads of `/proc/sys` do not show, and a zombie adds 8 µs to a pause. Single resumptions varied by a factor of two, so the restore's step for processor time was timed by itself.
+All of it, with what the release did too, takes 0.5 ms for Python, 1.2 ms for Java and 25 ms for the 101 processes. So it explains at most a fifth of their difference.
