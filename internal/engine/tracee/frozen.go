@@ -83,6 +83,7 @@ func (t *Thread) mendWait(preview Preview, froze time.Duration) {
 	}
 	failed := undoInterruption(&t.Regs)
 	t.keepDeadline(n)
+	alarmCountdown(&t.Regs)
 	_, now := splitCall(&t.Regs)
 	if guessed := mark&tagTimed == 0 && now&tagTimed != 0 && !known; t.Regs != before && (!failed || !guessed) {
 		_ = t.setRegs(&t.Regs) // Likewise.
@@ -160,7 +161,7 @@ func (t *Thread) awaitHeld() error {
 }
 
 // disturbed waits for the thread to come to rest. It reports whether that is in, or just behind, a call that the freeze may have failed,
-// shortened, or parted from its tag.
+// shortened, delayed, or parted from its tag.
 func disturbed(ctx context.Context, tid pidns.HostPID) bool {
 	for b := newBackoff(); ctx.Err() == nil; b.wait() {
 		if status, _ := ReadStatus(tid); status.State == 'R' { // One that has gone has no state.
@@ -172,7 +173,8 @@ func disturbed(ctx context.Context, tid pidns.HostPID) bool {
 		}
 		_, moves := transfers[nr]
 		_, waits := waits[nr]
-		return ok && (moves || waits || nr == unix.SYS_RESTART_SYSCALL)
+		_, counts := countdowns[nr]
+		return ok && (moves || waits || counts || nr == unix.SYS_RESTART_SYSCALL)
 	}
 	return false
 }

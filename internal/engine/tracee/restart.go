@@ -302,6 +302,14 @@ func (t *Thread) keepCountdown(c countdown, mark tag) {
 	t.Regs.Orig_rax = joinCall(uint32(t.Regs.Orig_rax), timedTag(now, left))
 }
 
+// alarmCountdown asks for an alarm in such a call that has a tag, since its timeout stands still until the thread runs again.
+func alarmCountdown(regs *unix.PtraceRegs) {
+	nr, mark := splitCall(regs)
+	if _, counts := countdowns[nr]; counts && mark&tagTimed != 0 {
+		regs.Orig_rax = joinCall(nr, mark|tagAlarm)
+	}
+}
+
 // awaitsFirstMessage reports whether the thread goes back to a recvmmsg that has a timeout of its own.
 func (t *Thread) awaitsFirstMessage() bool {
 	nr, _ := splitCall(&t.Regs)
@@ -345,10 +353,8 @@ func (t *Thread) keepWaiting() {
 func (t *Thread) Portable() (unix.PtraceRegs, error) {
 	regs := t.Regs
 	forgetIdentity(&regs)
+	alarmCountdown(&regs)
 	nr, mark := splitCall(&regs)
-	if _, counts := countdowns[nr]; counts && mark&tagTimed != 0 {
-		regs.Orig_rax = joinCall(nr, mark|tagAlarm)
-	}
 	if regs.Orig_rax == noSyscall || regs.Rax != restartBlock && (nr != unix.SYS_RESTART_SYSCALL || regs.Rax != restartNoHand) {
 		return regs, nil
 	}

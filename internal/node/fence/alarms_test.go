@@ -37,7 +37,7 @@ func TestAFenceFailsNoWaitAndRestartsNoTimeout(t *testing.T) {
 				events, err = os.ReadFile(filepath.Join(cgroup, "cgroup.events"))
 				must(err)
 			}
-			time.Sleep(200 * time.Millisecond)
+			time.Sleep(2200 * time.Millisecond) // Longer than the slack of the waits.
 			must(f.Extend("lease", fence.Now()+time.Hour))
 			out.Send("\n")
 			out.Succeed()

@@ -4,7 +4,7 @@
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
-enum { LONG_MS = 6000, SLACK_MS = 2000, SHORT_MS = 40, KINDS = 6 };
+enum { LONG_MS = 8000, SLACK_MS = 2000, SHORT_MS = 40, KINDS = 9 };
 static struct timespec span = {LONG_MS / 1000};
 static int pair[2];
 static atomic_int over;
@@ -29,6 +29,9 @@ static void *wait_once(void *arg) {
 	if (kind == 3) CHECK(poll(0, 0, LONG_MS) == 0);
 	if (kind == 4) CHECK(syscall(SYS_nanosleep, &span, 0) == 0);
 	if (kind == 5) CHECK(syscall(SYS_epoll_pwait2, epoll, &event, 1, &span, 0, 8) == 0);
+	if (kind == 6) CHECK(syscall(SYS_select, 0, 0, 0, 0, &(struct timeval){LONG_MS / 1000}) == 0);
+	if (kind == 7) CHECK(pselect(0, 0, 0, 0, &span, 0) == 0);
+	if (kind == 8) CHECK(ppoll(0, 0, &span, 0) == 0);
 	long long took = now() - began;
 	if (took < LONG_MS - 1 || took > LONG_MS + SLACK_MS) dprintf(2, "FAIL: wait %ld took %lld ms\n", kind, took), _exit(1);
 	return 0;
