@@ -46,6 +46,9 @@ The kernel restarts a call by going back two bytes, so those two bytes are a jum
 
 **Result.** The same run then gave the right time for Go, musl 1.2.3, glibc 2.41, `waitid` and busybox. The committed test has musl's and glibc 2.41's forms in assembly, and Go. All five of its cases failed without the change.
 
+bash on glibc 2.41 timed `make -j4` with 80 s of work through 120 moves, and gave 80.9 s. `/proc` gave 74.3 s, since each restore rounded each process's ticks down. It now rounds to the nearest; that run was not repeated.
+The same programs also went from 235eed42 to these workers. None failed. What a child had used before that release's own restore stays lost.
+
 **Cost.** Reading the children's time makes one system call for each restored child that is still there. A child whose pid is given out again before anyone reads the sum is counted when that process has gone too.
 Unwinding stops at the routine, so cancelling a thread there runs no C++ destructors. Handlers of `pthread_cleanup_push` ran.
 

@@ -29,7 +29,7 @@ func (h History) node() node { return node(h.Start<<pidBits | uint64(h.Pid)) }
 // Add adds processor time, in the order of the file's fields.
 func (h *History) Add(user, system, childUser, childSystem time.Duration) {
 	for i, d := range []time.Duration{user, system, childUser, childSystem} {
-		h.Used[i] += uint64(d / sandbox.Tick)
+		h.Used[i] += uint64(d.Round(sandbox.Tick) / sandbox.Tick) // To round down would lose time with each restore.
 	}
 }
 

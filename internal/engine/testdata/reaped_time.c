@@ -31,7 +31,7 @@ static void expect_children(int burns) {
 	FILE *stat = fopen("/proc/self/stat", "r");
 	long user, system;
 	CHECK(fscanf(stat, "%*d %*s %*s %*d %*d %*d %*d %*d %*u %*u %*u %*u %*u %*u %*u %ld %ld", &user, &system) == 2 && fclose(stat) == 0);
-	long used = (user + system) * 10000; // Each restore rounds the two numbers of each process down.
+	long used = (user + system) * 10000; // Each restore rounds the two numbers of each process.
 	CHECK(used >= burns * (BURN - 40000) && used <= burns * BURN + SLACK);
 }
 
