@@ -33,3 +33,13 @@ Charging revocations would have delayed those of live workers, which fail nothin
 `test/sim/zone_test.go`. Without the last fix, 82 of 600 workers failed over in 5 s, where the test allows 60. Without sizes, the worker has to refuse; without reservations it takes six actors in the room for three.
 My first test of overfilling passed without reservations, as a new leader that knows the sizes counts the starts that it repeats. `TestAWorkerTakesOnlyWhatItHasRoomFor` makes the leader's figure stale instead.
 On a local cluster, three actors now use 908 MiB of the 1,024, and the others wait.
+
+## Attempt to break it, by a model that had not written the fix
+
+**A resumption that waited for ever.** `memory` only says when a worker takes no more, so an actor can grow past it. One of 1,020 MiB ran on a worker of 1 GiB, was suspended, and stayed `pending` beside that empty worker.
+The release before did the same until the leader changed, when it forgot the size (read, not run). With sizes in the head, only a new setting helped.
+
+Now an actor that is larger than every live worker goes to an empty one, and a worker's only actor is limited by the machine alone (`TestAnActorThatHasOutgrownEveryWorkerIsResumed`).
+To squeeze it in beside others would overfill them again. In a fleet with no empty worker it still waits, and its problem says what for.
+
+**Held.** I expected 1,200 MiB under `MADV_FREE` to count in the footprint, but a cut drops them first, and 3 MiB were restored. A hot actor's use showed no twin at twelve looks, and the footprint is read after the twin has been drained.

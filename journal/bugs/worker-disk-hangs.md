@@ -51,7 +51,7 @@ A drain also waited for ever for a rebuild that hung, since the worker listed it
 For a worker of the release before, the leader passes over such arrivals while it expels, if the actor runs elsewhere. To pass over only the expelled ones missed standbys that hung. A mixed cluster showed the need: all actors were freed, and the drain still ran out of time.
 Under a leader of that release, an upgraded worker refused all failovers, and kept its own actor as before.
 
-**Cost.** An expelled actor skips one epoch. Each is checked for room alone, so if several want the last room, some wait as `pending` after they have lost their work. A move that is under way at 30 s is given up with the rest.
+**Cost.** An expelled actor skips one epoch. A move that is under way at 30 s is given up with the rest.
 A hang that comes just before a start costs that actor about 40 s.
 
 ## Tests
@@ -60,3 +60,17 @@ A hang that comes just before a start costs that actor about 40 s.
 I planted seven bugs in these rules. One, the vouching, went unseen until a variant had instances hang as they end. Starting the actor without waiting for the lease trips the invariant.
 
 `TestAWorkerWithAHungDiskLosesItsActorsUntilThatIsBack` and `TestAForcedDrainEmptiesAWorkerWithAHungDisk` freeze a real file system. In the first the actor ran elsewhere 36 s after the freeze. `TestOnlyADiskThatFinishesNoWriteIsStalled` has the watch.
+
+## Attempt to break it, by a model that had not written the fix
+
+**Work was lost for nothing.** Three actors of 300 MiB hung, and the other worker had 512. Each was checked for room alone, so all were expelled, and two waited until their own disk came back.
+The worker that justifies an expulsion now counts that actor against further ones, until its lease has ended and its start counts instead (`TestNoMoreActorsAreExpelledThanFitElsewhere`; four of four before).
+Other starts ignore that promise: an actor that is down needs the room more. A fourth actor, which fitted nowhere, kept its epoch through the revocation and a freeze of 45 s.
+
+**A count that never moves.** With `queue/iostats` at 0 the device's file exists and stands still, so a busy disk was judged by the probe's age alone, with no grace. That is from reading, and shown with a stand-in.
+A probe that succeeds and leaves the count unchanged now marks the device as uncounted (`TestADeviceWhoseCountIsSwitchedOffIsNotTakenForHung`).
+
+**Held.** A loop device was throttled to 500 KB/s for 80 s, under a writer of 100 MB files, a loop of `sync` and a neighbour. The worker was `ready` at each look and nothing moved.
+The margin was thin: a request of 8 MB took 16 s, and only a pair of small writes every 4 to 5 s kept the count going. A disk that is slower still may be taken for hung.
+
+**The invariant** is as strict as a deposal allows. Only the model's `Depose` sets the mark, any `hand` clears it, the owner must stay the same lease, and a takeover from a live instance still trips it.

@@ -9,14 +9,29 @@ import (
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 )
 
-func TestPageCacheIsNotMemoryThatAnActorNeeds(t *testing.T) {
-	t.Parallel()
+// startWithMemory starts a cluster of one worker with that setting.
+func startWithMemory(t *testing.T, size string) *localtest.Cluster {
 	c := localtest.Start(t, "--workers", "1")
 	path := config.BundlePath(c.Dir, "worker-1")
 	bundle, err := os.ReadFile(path)
 	must(t, err)
-	must(t, os.WriteFile(path, append([]byte("memory: 512MiB\n"), bundle...), 0o600))
+	must(t, os.WriteFile(path, append([]byte("memory: "+size+"\n"), bundle...), 0o600))
 	c.Run("fault", "restart", "worker-1")
+	return c
+}
+
+func TestAnActorThatHasOutgrownEveryWorkerIsResumed(t *testing.T) {
+	t.Parallel()
+	c := startWithMemory(t, "128MiB")
+	c.Run("run", "--name", "a", "--", "python3", "-c", "import time; held = b'stet' * (40 << 20); open('ready', 'w'); time.sleep(1e6)")
+	c.Eventually(func() error { _, err := c.Try("exec", "a", "--", "test", "-e", "ready"); return err })
+	c.Run("suspend", "a")
+	c.Run("resume", "a")
+}
+
+func TestPageCacheIsNotMemoryThatAnActorNeeds(t *testing.T) {
+	t.Parallel()
+	c := startWithMemory(t, "512MiB")
 	// awaitUse waits until the worker counts so many MiB as taken.
 	awaitUse := func(least, most int64) {
 		c.Eventually(func() error {

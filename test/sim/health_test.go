@@ -80,6 +80,20 @@ func TestAStallCostsNoWorkIfItPassesOrNothingElseFits(t *testing.T) {
 	}
 }
 
+func TestNoMoreActorsAreExpelledThanFitElsewhere(t *testing.T) {
+	for seed := range *seeds / 10 {
+		s := saved(seed, 2, 8)
+		hung, other := s.Workers[0], s.Workers[1]
+		ids := hung.Actors()
+		other.Memory = int64(len(other.instances)+1)*ActorMemory + ActorMemory/2
+		hung.DiskHungUntil = s.now + 2*time.Minute
+		s.Run(3 * time.Minute)
+		if checkSettled(t, s, seed); s.Deposals != 1 || away(s, ids, hung) != 1 {
+			t.Fatalf("seed %d: %d of %d actors were expelled into the room for one, and %d have left", seed, s.Deposals, len(ids), away(s, ids, hung))
+		}
+	}
+}
+
 func TestOnlyAShareOfTheFleetIsSickAtOnce(t *testing.T) {
 	s := saved(1, 100, 400)
 	hung, ids := s.Workers[:30], map[*Worker][]string{}

@@ -119,6 +119,8 @@ type actor struct {
 	lastOwner lease.Owner
 	// deposedFrom is the last lease from which it has been expelled.
 	deposedFrom *tenure
+	// promisedBy is the worker that had room for it then.
+	promisedBy *node
 	// notedFrom is the lease that must end for its last StopNote to be read, and noteAgainAt when another may be sent.
 	notedFrom   *tenure
 	noteAgainAt time.Duration

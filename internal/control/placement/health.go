@@ -83,11 +83,30 @@ func (s *Scheduler) expel(a *actor, t *tenure, epoch uint64) {
 	}
 	need := a.need()
 	need.proven = true
-	if _, err := s.place(need); err != nil && !s.wantsForce(a, n) { // The disk may yet come back.
+	if a.promisedBy != nil {
+		delete(a.promisedBy.promised, a)
+	}
+	to, err := s.place(need)
+	if err != nil && !s.wantsForce(a, n) { // The disk may yet come back.
 		s.stall(a, why+"; "+err.Error())
 		return
 	}
+	if a.promisedBy = to; to != nil {
+		to.promised[a] = struct{}{}
+	}
 	s.send(a, Command{Kind: Depose, Epoch: epoch, From: t.owner})
+}
+
+// promisedMemory returns the room that expelled actors will want of a worker, once their leases have ended.
+func (n *node) promisedMemory() (bytes int64) {
+	for a := range n.promised {
+		if a.command != nil && a.command.Kind == Depose || a.holder != nil && a.holder == a.deposedFrom {
+			bytes += max(a.memory, leastMemory)
+		} else {
+			delete(n.promised, a)
+		}
+	}
+	return bytes
 }
 
 // deposed takes the head as a Depose has left it.

@@ -57,6 +57,8 @@ type node struct {
 	sickAt time.Duration
 	// provenAt is when it will have been without a Fault for long enough to be worth another's unsaved work.
 	provenAt time.Duration
+	// promised has the actors that were expelled from other workers because this one had room.
+	promised actorSet
 	// shunUntil is set when it fails a command.
 	shunUntil time.Duration
 	// doubtUntil is set when a start fails there. A worker that can restore nothing stays empty, and would draw every move.
@@ -183,7 +185,7 @@ func (n *node) busy() bool { return n.incoming >= max(1, n.CPUs/coresPerArrival)
 func (s *Scheduler) node(name string) *node {
 	n := s.nodes[name]
 	if n == nil {
-		n = &node{NodeRecord: NodeRecord{Name: name}, left: actorSet{}}
+		n = &node{NodeRecord: NodeRecord{Name: name}, left: actorSet{}, promised: actorSet{}}
 		s.nodes[name], s.nodeList = n, append(s.nodeList, n)
 		s.expiry.Set(n, s.now+Remembered)
 	}

@@ -50,8 +50,10 @@ type need struct {
 	resident bool
 	// anywhere says that it is brief, and may go to a worker that is being drained.
 	anywhere bool
-	// proven says that the worker must have had no fault of late.
+	// proven says that the worker must have had no fault of late, and have room beside what it has promised.
 	proven bool
+	// outsize says that it has outgrown every worker's memory setting. It then gets a worker to itself.
+	outsize bool
 	// published says that gateways must reach it.
 	published bool
 	// not is the worker that it is leaving.
@@ -109,9 +111,12 @@ func (s *Scheduler) misfit(n *node, need need) string {
 		return "has left a command unanswered"
 	case (need.not != nil || need.fresh) && n.lacksDisk(need.disk):
 		return "has too little free disk"
-	case !need.resident && n.MemoryFree-n.incomingMemory-n.Memory/50 < need.memory:
+	case need.outsize && (!n.vacant() || n.promisedMemory() > 0):
+		return "has less memory than it needs, and takes it only when empty"
+	case !need.resident && !need.outsize && n.room() < need.memory,
+		need.proven && !need.outsize && n.room()-n.promisedMemory() < need.memory:
 		return "has too little free memory"
-	case need.fresh && n.MemoryFree-n.incomingMemory-n.Memory/50-n.Memory/reserve < need.memory:
+	case need.fresh && n.room()-n.Memory/reserve < need.memory:
 		return "has too little free memory, beyond what it keeps for failovers"
 	}
 	if need.features != "" && need.features != n.features {
@@ -121,6 +126,10 @@ func (s *Scheduler) misfit(n *node, need need) string {
 	}
 	return ""
 }
+
+// room returns the memory that a worker has for further actors, and capacity what it has when it is empty.
+func (n *node) room() int64     { return n.MemoryFree - n.incomingMemory - n.Memory/50 }
+func (n *node) capacity() int64 { return n.Memory - n.Memory/50 }
 
 // cost ranks the workers that fit. Actors on their way count thrice, which scatters those of a dead node.
 // Hot actors share a worker's bandwidth, so to one of them each other weighs as much as a full memory.
@@ -159,6 +168,10 @@ func (s *Scheduler) placeAnywhere(need need) (*node, error) {
 	}
 	if best := s.cheapest(need, func(*node) bool { return true }); best != nil {
 		return best, nil
+	}
+	if !need.fresh && !need.outsize && !slices.ContainsFunc(s.nodeList, func(n *node) bool { return len(n.tenures) > 0 && n.capacity() >= need.memory }) {
+		need.outsize = true
+		return s.placeAnywhere(need)
 	}
 	reason := s.explain(need)
 	if need.not == nil && !need.fresh && !need.proven {

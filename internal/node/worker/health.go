@@ -54,6 +54,9 @@ type diskWatch struct {
 	// That probe has waited for waited, and for stalled since the device's count became last.
 	waited, stalled time.Duration
 	last            string
+	// before is the count as that probe began. Uncounted says that the last to succeed did not change it, as with iostats off.
+	before    string
+	uncounted bool
 }
 
 func newDiskWatch(dir string) *diskWatch {
@@ -96,23 +99,28 @@ func writeThrough(path string) error {
 
 // look is called every healthEvery, and never waits for the disk.
 func (d *diskWatch) look() health {
+	succeeded := false
 	select {
 	case d.failure = <-d.result:
-		d.result = nil
+		d.result, succeeded = nil, d.failure == nil
 	default:
 	}
 	count := d.written()
+	if succeeded {
+		d.uncounted = count == d.before
+	}
+	uncounted := d.uncounted || count == ""
 	d.waited, d.stalled = d.waited+healthEvery, d.stalled+healthEvery
-	if count != d.last || count == "" {
+	if count != d.last || uncounted {
 		d.last, d.stalled = count, 0
 	}
 	if d.result == nil {
 		result := make(chan error, 1)
-		d.result, d.waited, d.stalled = result, 0, 0
+		d.result, d.before, d.waited, d.stalled = result, count, 0, 0
 		go func() { result <- d.probe() }()
 	}
 	grace := longestBusy
-	if count == "" {
+	if uncounted {
 		grace = longestUncounted
 	}
 	if stalled := max(d.stalled, d.waited-grace); stalled >= leastStall {

@@ -39,6 +39,24 @@ func TestOnlyADiskThatFinishesNoWriteIsStalled(t *testing.T) {
 	}
 }
 
+func TestADeviceWhoseCountIsSwitchedOffIsNotTakenForHung(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		answer := make(chan struct{})
+		defer close(answer)
+		d := &diskWatch{probe: func() error { <-answer; return nil }, written: func() string { return "7" }}
+		d.look()
+		answer <- struct{}{}
+		synctest.Wait()
+		var waited time.Duration
+		for d.look() == (health{}) && waited < time.Hour {
+			waited += healthEvery
+		}
+		if waited != longestUncounted+leastStall {
+			t.Errorf("it is stalled after %v", waited)
+		}
+	})
+}
+
 func TestAFailingDiskAndANewLimitAreFaults(t *testing.T) {
 	for want, c := range map[string]struct{ disk, limit error }{
 		"":           {disk: unix.ENOSPC},

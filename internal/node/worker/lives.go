@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"runtime"
 	"sync"
 	"time"
@@ -38,7 +39,7 @@ func newLives(w *worker) *lives {
 		worker: w, peers: newPeers(w.Identity), node: life.New(w.Name, max(8, 2*runtime.GOMAXPROCS(0))),
 		cancels: map[*life.Step]context.CancelFunc{}, callers: map[*life.Order]chan<- life.Reply{}, built: map[string]*running{},
 	}
-	l.node.Room = func() int64 { return w.memory.Load().free }
+	l.node.Room = l.room
 	l.alarm = time.AfterFunc(timers.Never, func() { l.tell(func(time.Duration) {}) })
 	return l
 }
@@ -136,6 +137,16 @@ func (l *lives) tellStopped(grant func(now time.Duration)) {
 			slog.Warn("cannot extend the fence", "actor", p.ID, "error", err)
 		}
 	}
+}
+
+// room returns the memory for a further actor. The worker's setting does not limit its only one,
+// which may have grown past it while it ran, and could otherwise never run again.
+func (l *lives) room() int64 {
+	m := l.worker.memory.Load()
+	if len(l.built) == 0 && maps.Equal(l.node.Census(), map[life.State]int{life.Starting: 1}) {
+		return m.available
+	}
+	return m.free
 }
 
 // recovered takes charge of an instance that the last worker has left.

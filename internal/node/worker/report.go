@@ -19,7 +19,8 @@ import (
 	"github.com/stet-run/stet/internal/node/actor"
 )
 
-type memory struct{ total, free int64 }
+// A memory is in bytes. Available is what the machine has left, and free what the worker's setting leaves of that.
+type memory struct{ total, free, available int64 }
 
 // A usage is an instance's load as last reported, and its CPU time and checkpoints as last sampled.
 type usage struct {
@@ -208,7 +209,7 @@ func (w *worker) sampleMemory() error {
 	if err != nil {
 		return fmt.Errorf("read free memory: %w", err)
 	}
-	m := &memory{int64(*info.MemTotalBytes), int64(*info.MemAvailableBytes)}
+	m := &memory{total: int64(*info.MemTotalBytes), free: int64(*info.MemAvailableBytes), available: int64(*info.MemAvailableBytes)}
 	var used int64
 	w.mu.Lock()
 	for _, r := range w.lives.built {
