@@ -8,10 +8,10 @@ go vet -tags known ./...
 for program in internal/**/testdata/**/*.go; do go vet "$program"; done
 go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0 run --allow-parallel-runners ./...
 
-shellcheck --external-sources --source-path test/fidelity/programs/testdata:test/known .ci/run deploy/debian/postinst {scripts,test,examples,sdk/testdata,internal/host/fileop}/**/*.sh
+shellcheck --external-sources --source-path test/fidelity/programs/testdata:test/known .ci/run deploy/debian/postinst {scripts,test,examples,sdk/testdata}/**/*.sh
 for script in test/workloads/**/*.pl; do perl -c "$script"; done
 
-gcc -Wall -Wextra -Werror -fsyntax-only {test/workloads,internal/host/fileop}/**/*.c
+gcc -Wall -Wextra -Werror -fsyntax-only test/workloads/**/*.c
 gcc -Wall -Werror -fsyntax-only {test/check,internal/host/sandbox}/**/*.c
 # These are compiled as enginetest.CompileC does it.
 gcc -Wall -Werror -Wno-return-type -fsyntax-only -include internal/engine/enginetest/testdata/prelude.h {test/fidelity,internal/engine}/**/*.c

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/stub"
 	"github.com/stet-run/stet/internal/engine/task"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -24,8 +25,8 @@ var ErrSessions = fmt.Errorf("the actor has %d sessions, which is the limit: end
 type Command struct {
 	// Args[0] is looked up in the PATH of Env, unless it has a slash.
 	Args, Env []string
-	// Program, if not nil, is the executable, which is then run from a memfd. It must be small, as all of it is saved with the actor.
-	Program []byte
+	// Files, if any, are lent to it as the descriptors from 3 on, with O_PATH. The first is then the executable.
+	Files []*os.File
 	// Dir is the working directory, or "" for the root.
 	Dir string
 	// TTY gives it a terminal of Rows by Cols for all three streams.
@@ -148,21 +149,35 @@ func launch(init *tracee.Process, record *slot, c Command) (err error) {
 	if _, err := child.Call(unix.SYS_CHDIR, dir); err != nil {
 		return blame("enter", dir, err)
 	}
-	if c.Program != nil {
-		return executeFromMemory(child, c)
+	if len(c.Files) > 0 {
+		return executeLent(child, c)
 	}
 	return execute(child, c)
 }
 
-func executeFromMemory(child *tracee.Process, c Command) error {
-	fd, err := child.Call(unix.SYS_MEMFD_CREATE, path.Base(c.Args[0]), unix.MFD_CLOEXEC|unix.MFD_EXEC)
+// executeLent needs the child to have its first three descriptors, and no others.
+func executeLent(child *tracee.Process, c Command) error {
+	var handles []int
+	for _, f := range c.Files { // The child must not share a description, with its offset and locks.
+		handle, err := unix.Open(fileref.SelfLink(int(f.Fd())), unix.O_PATH|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return err
+		}
+		defer unix.Close(handle)
+		handles = append(handles, handle)
+	}
+	given, err := child.GiveFDs(handles)
 	if err != nil {
 		return err
 	}
-	if n, err := child.Call(unix.SYS_WRITE, fd, string(c.Program), len(c.Program)); err != nil || n != uint64(len(c.Program)) {
-		return fmt.Errorf("copy the program: %w", cmp.Or(err, error(unix.ENOMEM)))
+	var calls []tracee.Call
+	for i, fd := range given { // They are in rising order, above the pair that has brought them.
+		calls = append(calls, tracee.NewCall(unix.SYS_DUP2, fd, 3+i))
 	}
-	return child.Exec(fmt.Sprint("/proc/self/fd/", fd), c.Args, c.Env)
+	if err := child.Run(append(calls, tracee.NewCall(unix.SYS_CLOSE_RANGE, 3+len(given), ^uint32(0), 0))...); err != nil {
+		return err
+	}
+	return child.Exec("/proc/self/fd/3", c.Args, c.Env)
 }
 
 func openPipes(init *tracee.Process, record *slot, near []int32, stdin bool) error {

@@ -34,7 +34,7 @@ type fileCall struct {
 	op      fileop.Op
 	changes bool
 	start   *v1.StartCommandRequest
-	// complaint is its standard error. Only the shells of a rolling upgrade write any.
+	// complaint is its standard error. Only scripts write any, and the program if it cannot start.
 	complaint []byte
 	// passed counts the output that has been passed on, and sum is its hash.
 	passed int
@@ -63,14 +63,19 @@ func (f files) call(kind fileop.Kind, req *v1.FileRequest) (*fileCall, error) {
 	return &fileCall{commands: f.commands, op: op, changes: changes, start: start}, nil
 }
 
-// fallBack reports whether a worker of version 4 has refused the program, and then has the next start bring it along.
+// fallBack reports whether a worker has refused the program, as those of version 4 do, and then has the next start be a script's.
 func (s *fileCall) fallBack(err error) bool {
-	if connect.CodeOf(err) != connect.CodeInvalidArgument || !strings.Contains(err.Error(), fileop.Path) || s.start.Args[0] != fileop.Path {
+	if connect.CodeOf(err) != connect.CodeInvalidArgument || !strings.Contains(err.Error(), fileop.Path) || s.scripted() {
 		return false
 	}
-	s.start.Args = s.op.ShellArgs()
+	s.start.Args = scriptArgs(s.op)
+	if !s.changes { // It must not join the program, whose output has another form, if a failover brings that back.
+		s.start.Id, s.start.RequestId = s.start.Id+"-sh", s.start.RequestId+"-sh"
+	}
 	return true
 }
+
+func (s *fileCall) scripted() bool { return s.start.Args[0] != fileop.Path }
 
 // run passes the command's standard output to out, and returns its failure.
 func (s *fileCall) run(ctx context.Context, out func([]byte) error) error {

@@ -8,11 +8,13 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/stet-run/stet/internal/host/fileop/program"
 )
 
 // A file's metadata is its extended attributes with this prefix.
 const (
-	attributePrefix = "user.stet."
+	attributePrefix = program.AttributePrefix
 	// These keep it within the one block that ext4 has for a file's attributes.
 	maxMetadataKeys, maxMetadataBytes = 32, 2 << 10
 )

@@ -1,16 +1,16 @@
 package fileop
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -29,19 +29,35 @@ func must(t *testing.T, err error) {
 // A home is a directory in which operations begin, and which ~ stands for.
 type home struct {
 	*testing.T
-	dir, program string
+	dir     string
+	program Executable
 }
+
+// The test's own binary is the program, as the worker's is.
+var testProgram = sync.OnceValues(func() (Executable, error) {
+	return OpenExecutable(func(_ string, content *io.SectionReader) (*os.File, error) {
+		fd, err := unix.MemfdCreate("program", unix.MFD_CLOEXEC)
+		if err != nil {
+			return nil, err
+		}
+		f := os.NewFile(uintptr(fd), "program")
+		_, err = io.Copy(f, content)
+		return f, err
+	})
+})
 
 func newHome(t *testing.T) home {
 	dir, err := filepath.EvalSymlinks(t.TempDir())
-	h := home{t, dir, filepath.Join(t.TempDir(), "program")}
-	must(t, errors.Join(err, os.WriteFile(h.program, Program(), 0o700))) //nolint:gosec // It is to be run.
-	return h
+	must(t, err)
+	program, err := testProgram()
+	must(t, err)
+	return home{t, dir, program}
 }
 
 func (h home) command(op Op, input string) *exec.Cmd {
-	cmd := exec.CommandContext(h.Context(), h.program, op.Args()[1:]...)
-	cmd.Dir, cmd.Env, cmd.Stdin = h.dir, []string{"HOME=" + h.dir}, strings.NewReader(input)
+	cmd := exec.CommandContext(h.Context(), "/proc/self/fd/3")
+	cmd.Args, cmd.Env = h.program.Command(op.Args(), []string{"HOME=" + h.dir, "GOMEMLIMIT=malformed"})
+	cmd.Dir, cmd.ExtraFiles, cmd.Stdin = h.dir, h.program, strings.NewReader(input)
 	return cmd
 }
 
@@ -68,20 +84,6 @@ func (h home) describe(op Op) (found []*v1.File) {
 	must(h.T, errors.Join(err, Parse(out, func(f *v1.File) error { found = append(found, f); return nil })))
 	slices.SortFunc(found, func(a, b *v1.File) int { return strings.Compare(a.Path, b.Path) })
 	return found
-}
-
-func TestTheProgramIsBuiltFromItsSources(t *testing.T) {
-	sources, err := filepath.Glob("program/*")
-	must(t, err)
-	h := sha256.New()
-	for _, name := range sources {
-		text, err := os.ReadFile(name)
-		must(t, err)
-		h.Write(text)
-	}
-	if !bytes.HasSuffix(Program(), fmt.Appendf(nil, "%x\n", h.Sum(nil))) {
-		t.Error("the program is out of date: run go generate ./internal/host/fileop")
-	}
 }
 
 func TestOperations(t *testing.T) {
@@ -205,6 +207,15 @@ chown -h 12:34 link sub 2>/dev/null || :; touch -hd @1000000000.5 f link sub .`)
 	}
 }
 
+// inRuntimesCall reports whether a thread has stopped in a call of Go's scheduler or allocator. Those differ from run to run.
+func inRuntimesCall(tid int) bool {
+	var regs unix.PtraceRegs
+	return unix.PtraceGetRegs(tid, &regs) == nil && slices.Contains([]uint64{
+		unix.SYS_FUTEX, unix.SYS_NANOSLEEP, unix.SYS_SCHED_YIELD, unix.SYS_CLONE, unix.SYS_CLONE3, unix.SYS_GETPID, unix.SYS_TGKILL, unix.SYS_EPOLL_PWAIT,
+		unix.SYS_MMAP, unix.SYS_MPROTECT, unix.SYS_MUNMAP, unix.SYS_MADVISE, unix.SYS_RT_SIGPROCMASK, unix.SYS_RT_SIGACTION, unix.SYS_RT_SIGRETURN,
+	}, regs.Orig_rax)
+}
+
 // signalAt runs a write, and sends it sig at its nth stop in a system call. It returns the exit code, and whether it came that far.
 func (h home) signalAt(n int, sig syscall.Signal) (exit int, reached bool) {
 	runtime.LockOSThread()
@@ -216,7 +227,7 @@ func (h home) signalAt(n int, sig syscall.Signal) (exit int, reached bool) {
 	cmd.Stdin, cmd.SysProcAttr = input, &syscall.SysProcAttr{Ptrace: true}
 	must(h.T, cmd.Start())
 	defer cmd.Process.Release() //nolint:errcheck // It has been waited for.
-	for pid, stops := cmd.Process.Pid, 0; ; stops++ {
+	for pid, stops := cmd.Process.Pid, 0; ; {
 		var status unix.WaitStatus
 		_, err := unix.Wait4(pid, &status, 0, nil)
 		must(h.T, err)
@@ -225,10 +236,16 @@ func (h home) signalAt(n int, sig syscall.Signal) (exit int, reached bool) {
 			return status.ExitStatus(), reached
 		case status.Signaled():
 			return 128 + int(status.Signal()), reached
+		case status.StopSignal() != unix.SIGTRAP || inRuntimesCall(pid):
+			must(h.T, unix.PtraceSyscall(pid, 0))
 		case stops == n:
 			reached = true
-			must(h.T, errors.Join(unix.Kill(pid, sig), unix.PtraceDetach(pid)))
+			must(h.T, unix.Kill(pid, sig))
+			if err := unix.PtraceDetach(pid); !errors.Is(err, unix.ESRCH) { // Another thread may have ended it already.
+				must(h.T, err)
+			}
 		default:
+			stops++
 			must(h.T, unix.PtraceSyscall(pid, 0))
 		}
 	}
@@ -252,5 +269,30 @@ func TestAWriteIsCalledOffOnlyIfItHasChangedNothing(t *testing.T) {
 		if outcomes[0] < 4 || outcomes[ExitCalledOff] < 10 {
 			t.Errorf("%v gave the codes %v", sig, outcomes)
 		}
+	}
+}
+
+func TestTheEndOfAWritesInputDoesNotOvertakeItsSignal(t *testing.T) {
+	h := newHome(t)
+	for range 200 {
+		cmd := h.command(Op{Write, "f", ""}, "")
+		cmd.Stdin = nil
+		input, err := cmd.StdinPipe()
+		must(t, errors.Join(err, cmd.Start()))
+		_, err = input.Write(make([]byte, 1<<20)) // It is more than the pipe holds, so the filling has begun.
+		must(t, errors.Join(err, cmd.Process.Signal(syscall.SIGHUP), input.Close()))
+		_ = cmd.Wait() // The exit code says more.
+		if left, err := os.ReadDir(h.dir); cmd.ProcessState.ExitCode() != ExitCalledOff || len(left) > 0 || err != nil {
+			t.Fatalf("it ended with %v, and left %v: %v", cmd.ProcessState, left, err)
+		}
+	}
+}
+
+// The packages that wait for reflect take ten times as long to initialize as an operation does.
+func TestTheProgramStartsBeforeMostPackages(t *testing.T) {
+	cmd := newHome(t).command(Op{MakeDir, "d", ""}, "")
+	cmd.Env = append(cmd.Env, "GODEBUG=inittrace=1")
+	if trace, err := cmd.CombinedOutput(); err != nil || !strings.Contains(string(trace), "init os ") || strings.Contains(string(trace), "init reflect ") {
+		t.Errorf("it gave %v after these packages:\n%s", err, trace)
 	}
 }

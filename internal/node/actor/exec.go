@@ -73,7 +73,9 @@ func (in *parts) spawn(ctx context.Context, s command.Spec) (command.Process, er
 		return nil, err
 	}
 	if cmd.Args[0] == fileop.Path {
-		cmd.Program = fileop.Program()
+		if err := in.host.asFileCall(&cmd); err != nil {
+			return nil, err
+		}
 	}
 	cmd.Expendable = true
 	return in.tree.Spawn(ctx, s.ID, cmd)

@@ -70,11 +70,12 @@ type Config struct {
 // A Host is the actors of one node. Goroutines may share it.
 type Host struct {
 	// ctx ends at Close.
-	ctx       context.Context
-	cancel    context.CancelFunc
-	config    Config
-	repo      *snapshot.Repo
-	hostFiles *fileref.Cache
+	ctx         context.Context
+	cancel      context.CancelFunc
+	config      Config
+	repo        *snapshot.Repo
+	hostFiles   *fileref.Cache
+	fileProgram fileProgram
 	// usedPaths has the host files that other workers have yet to be told of.
 	usedPaths  chan string
 	images     *imageCache
@@ -152,6 +153,7 @@ func OpenHost(config Config) (*Host, error) {
 	}
 	h.usedPaths = make(chan string, 64)
 	go h.learnHostFiles()
+	go func() { _, _ = h.openFileProgram() }() // The first file call tries again.
 	go h.watchRecoveries()
 	return h, nil
 }

@@ -1,0 +1,55 @@
+package program
+
+import (
+	"syscall"
+	"unsafe"
+)
+
+// These are what package syscall lacks. Package unix has them, but is initialized milliseconds later.
+
+const (
+	atWorkingDir, atNoFollow, atRemoveDir = -100, 0x100, 0x200
+	seekData, seekHole                    = 3, 4
+	pathMax                               = 4096
+)
+
+func text(s string) unsafe.Pointer { return data([]byte(s + "\x00")) }
+
+func data(p []byte) unsafe.Pointer { return unsafe.Pointer(unsafe.SliceData(p)) }
+
+func result(n, _ uintptr, errno syscall.Errno) (int, error) {
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
+}
+
+func failure(n, _ uintptr, errno syscall.Errno) error {
+	_, err := result(n, 0, errno)
+	return err
+}
+
+func rmdirat(dir int, name string) error {
+	return failure(syscall.Syscall(syscall.SYS_UNLINKAT, uintptr(dir), uintptr(text(name)), atRemoveDir))
+}
+
+func lutimes(path string, times *[2]syscall.Timespec) error {
+	dir := atWorkingDir
+	return failure(syscall.Syscall6(syscall.SYS_UTIMENSAT, uintptr(dir), uintptr(text(path)), uintptr(unsafe.Pointer(times)), atNoFollow, 0, 0))
+}
+
+func llistxattr(path string, names []byte) (int, error) {
+	return result(syscall.Syscall(syscall.SYS_LLISTXATTR, uintptr(text(path)), uintptr(data(names)), uintptr(len(names))))
+}
+
+func lgetxattr(path, name string, value []byte) (int, error) {
+	return result(syscall.Syscall6(syscall.SYS_LGETXATTR, uintptr(text(path)), uintptr(text(name)), uintptr(data(value)), uintptr(len(value)), 0, 0))
+}
+
+func lsetxattr(path, name string, value []byte) error {
+	return failure(syscall.Syscall6(syscall.SYS_LSETXATTR, uintptr(text(path)), uintptr(text(name)), uintptr(data(value)), uintptr(len(value)), 0, 0))
+}
+
+func fsetxattr(fd int, name string, value []byte) error {
+	return failure(syscall.Syscall6(syscall.SYS_FSETXATTR, uintptr(fd), uintptr(text(name)), uintptr(data(value)), uintptr(len(value)), 0, 0))
+}

@@ -1,0 +1,50 @@
+package actor
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"os"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/host/fileop"
+)
+
+// A fileProgram is the host's copy of the program that makes file calls, once it has one.
+type fileProgram struct {
+	mu         sync.Mutex
+	executable fileop.Executable
+}
+
+// openFileProgram takes a while the first time.
+func (h *Host) openFileProgram() (_ fileop.Executable, err error) {
+	p := &h.fileProgram
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.executable != nil {
+		return p.executable, nil
+	}
+	p.executable, err = fileop.OpenExecutable(func(path string, content *io.SectionReader) (*os.File, error) {
+		return h.hostFiles.Lend(h.ctx, path, content)
+	})
+	if err != nil {
+		slog.Warn("cannot keep the program for file calls, so they need a shell in the actor", "err", err)
+		return nil, err
+	}
+	context.AfterFunc(h.ctx, p.executable.Close)
+	return p.executable, nil
+}
+
+// asFileCall has cmd run that program. If the host has none, it refuses as a worker of version 4 does, and is then sent a script.
+func (h *Host) asFileCall(cmd *engine.Command) error {
+	executable, err := h.openFileProgram()
+	if err != nil {
+		return &engine.ExecError{Op: "run", Path: fileop.Path, Err: unix.ENOENT}
+	}
+	cmd.Files = executable
+	cmd.Args, cmd.Env = executable.Command(cmd.Args, cmd.Env)
+	return nil
+}
