@@ -110,3 +110,10 @@ Placement goes by the footprint at the cut, so it sees the addition only after t
 To refuse a resumption or a move beyond the quota would stop an innocent tenant that is exactly at it. To reserve twice `--memory` would halve every quota. So a tenant that has filled its quota first can still come to twice that; it is then shown beyond it, and gets no further actor.
 
 `TestWhatARestoreAddsToALimitIsShownAndCharged` runs on a cluster. `TestAnActorThatSpendsWhatARestoreAddsIsStillLimited` replaces the known test.
+
+**Check of that proof,** by a model that had not written it: it does not hold, so the known issue and its test are back. Nothing below was built.
+The kernel charges nothing for a write to an unshared page, but Stet sees that write, as it tracks all writes for the next cut. A restore could record the pages that it failed to share, and each cut lower the addition by those that were since written or dropped.
+That is the charge which copy-on-write would have made, one interval late. The attempt above went by the actor's total use, which cannot show it.
+
+What the proof does show is that no limit can be exact between two cuts. The fix also needs the set of pages to survive forks, `mremap` and a worker's restart; a scan for actors with `--interval 0`; and a kill by Stet itself, since cgroup v1 refuses a limit below the use.
+A mistake in any of these kills an innocent actor, so it was not worth a hurried attempt.

@@ -31,3 +31,8 @@ The check comes each second, before each commit and before an exit, so no genera
 
 **Tests.** `TestCommandsAreKilledForMemoryBeforeTheProgram` runs on a cluster. A real shortage can hang the machine, so `TestAKillIsTheGroupsOwnOnlyAfterItHasRunOut` and `TestAKillByTheHostIsNoExit` use stand-ins.
 I also ran the watch in an emulated guest of 600 MiB: on Linux 6.12 with version 2, and on 6.1 with version 1, which Debian's 6.12 lacks. On both it judged and named the victim rightly for the group's limit, its parent's and the machine's memory. No whole worker was run there.
+
+## Attempt to break it, by a model that had not written the fix
+
+**A cost that the fix has** (by reading). The host's OOM killer weighs `oom_score_adj` too, so it now takes every actor's commands, however small, before the largest program. Each such kill ends an instance.
+A host's shortage can thus cost several actors their unsaved work, where it used to end one for good. No score applies within a group alone.

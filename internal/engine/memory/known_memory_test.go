@@ -15,6 +15,18 @@ import (
 	"github.com/stet-run/stet/internal/engine/memory"
 )
 
+// The addition is not tied to the pages that it was for, so it outlasts them.
+func TestKnownAnActorCanSpendWhatARestoreAddsToItsLimit(t *testing.T) {
+	const limit = 136 << 20
+	a, out := startWasteful(t, limit, "freed")
+	a.Move()
+	out.Send("0\n")
+	out.Expect("small\n")
+	if a.Run("sh", "-c", "python3 -c 'b\"x\" * (150 << 20)' && echo filled; true") == "filled\n" {
+		t.Errorf("it has filled 150 MiB with new pages, under a limit of %d", limit>>20)
+	}
+}
+
 // That takes 40 to 70 ms a GiB on four processors.
 func TestKnownAPauseHashesAllSharedMemory(t *testing.T) {
 	const size = 160 << 20
