@@ -36,3 +36,5 @@ I also ran the watch in an emulated guest of 600 MiB: on Linux 6.12 with version
 
 **A cost that the fix has** (by reading). The host's OOM killer weighs `oom_score_adj` too, so it now takes every actor's commands, however small, before the largest program. Each such kill ends an instance.
 A host's shortage can thus cost several actors their unsaved work, where it used to end one for good. No score applies within a group alone.
+
+**Held.** About 50 kills at four actors' own limits, under cgroup v1, went through checkpoints every 0.3 s, a stopped worker, three restarts of it, nine moves and a suspension. None was taken for the host's.

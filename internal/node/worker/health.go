@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
@@ -154,4 +155,20 @@ func (w *worker) watchHealth(ctx context.Context) {
 			go slog.Warn("the worker's health has changed", "fault", h.fault) // The log may be on that disk.
 		}
 	}
+}
+
+// whileHealthy returns the result of work that may hang on the disk, or the worker's fault as soon as it has one.
+func (w *worker) whileHealthy(work func() error) error {
+	result, fault := make(chan error, 1), w.health.Load().err()
+	if fault == nil {
+		go func() { result <- work() }()
+	}
+	for ; fault == nil; fault = w.health.Load().err() {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(healthEvery):
+		}
+	}
+	return connect.NewError(connect.CodeFailedPrecondition, fault)
 }

@@ -1,14 +1,20 @@
 package worker
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sys/unix"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
 )
 
 func TestOnlyADiskThatFinishesNoWriteIsStalled(t *testing.T) {
@@ -72,6 +78,42 @@ func TestAFailingDiskAndANewLimitAreFaults(t *testing.T) {
 			if h := examine(); first != (health{}) || h.stalled != 0 || !strings.Contains(h.fault, want) || (h.fault == "") != (want == "") {
 				t.Errorf("it has %+v, and then %+v; want %q", first, h, want)
 			}
+		})
+	}
+}
+
+// A hungHost finishes no write until thawed is closed.
+type hungHost struct {
+	Host
+	thawed chan struct{}
+}
+
+func (h hungHost) Warm(context.Context, string) error   { <-h.thawed; return nil }
+func (h hungHost) AddPack(string, string, []byte) error { <-h.thawed; return nil }
+
+// The source saves nothing and answers no call while it waits for these.
+func TestAMovesSourceIsNotHeldByADiskThatHangsUnderIt(t *testing.T) {
+	for name, call := range map[string]func(w *worker) string{
+		"warm": func(w *worker) string {
+			_, err := orders{&lives{worker: w}}.Warm(context.Background(), connect.NewRequest(&v1.WarmRequest{}))
+			return fmt.Sprint(err)
+		},
+		"pack": func(w *worker) string {
+			answer := httptest.NewRecorder()
+			w.servePack(answer, httptest.NewRequestWithContext(context.Background(), http.MethodPut, "/", nil))
+			return answer.Body.String()
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			host := hungHost{thawed: make(chan struct{})}
+			w := &worker{host: host}
+			w.health.Store(&health{})
+			time.AfterFunc(leastStall, func() { w.health.Store(&health{fault: "hangs"}) })
+			time.AfterFunc(leastStall+2*healthEvery, func() { close(host.thawed) })
+			if got := call(w); !strings.Contains(got, "it hangs") {
+				t.Errorf("%s waited for the disk, and gave %q", name, got)
+			}
+			<-host.thawed
 		})
 	}
 }

@@ -62,10 +62,8 @@ func (s orders) Prepare(ctx context.Context, req *connect.Request[v1.PrepareRequ
 
 // Warm implements the API.
 func (s orders) Warm(ctx context.Context, req *connect.Request[v1.WarmRequest]) (*connect.Response[v1.WarmResponse], error) {
-	if err := s.worker.health.Load().err(); err != nil {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
-	}
-	return connect.NewResponse(&v1.WarmResponse{}), s.worker.host.Warm(ctx, req.Msg.Id)
+	err := s.worker.whileHealthy(func() error { return s.worker.host.Warm(ctx, req.Msg.Id) })
+	return connect.NewResponse(&v1.WarmResponse{}), err
 }
 
 // Advancing implements the API.

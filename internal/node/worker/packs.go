@@ -40,7 +40,8 @@ func (w *worker) servePack(rw http.ResponseWriter, req *http.Request) {
 	pack := make([]byte, min(max(req.ContentLength, 0), maxPack))
 	_, err := io.ReadFull(req.Body, pack)
 	if err == nil {
-		err = w.host.AddPack(req.PathValue("id"), req.PathValue("key"), pack)
+		id, key := req.PathValue("id"), req.PathValue("key")
+		err = w.whileHealthy(func() error { return w.host.AddPack(id, key, pack) })
 	}
 	if err != nil {
 		http.Error(rw, err.Error(), http.StatusInternalServerError)
