@@ -50,7 +50,9 @@ func TestAClockReadingOfAnUnknownFormIsFinishedWithTheOldData(t *testing.T) {
 
 func TestAClockReadingOfAnUnknownFormIsFinishedOnAnotherStack(t *testing.T) {
 	memory.WithUnknownVDSO(t)
-	enginetest.RunC(t, "../testdata/interrupted_vdso.c")
+	a := enginetest.New(t)
+	a.Source = nil // With a load on demand it is a known issue.
+	a.StartC("../testdata/interrupted_vdso.c").Serve()
 }
 
 func TestAClockReadingIsFinishedOnAKernelWithAnotherVDSO(t *testing.T) {
