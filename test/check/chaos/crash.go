@@ -15,8 +15,12 @@ import (
 	"github.com/stet-run/stet/test/check/history"
 )
 
-// blockServer is the program that runs for as long as an instance exists.
-const blockServer = "stet-volume"
+const (
+	// blockServer is the program that runs for as long as an instance exists.
+	blockServer = "stet-volume"
+	// keeper is the program that starts a node's process again.
+	keeper = "stet-node"
+)
 
 // crash kills a node's processes that run one of Stet's inner programs.
 func (s *scene) crash(node, program string) {

@@ -180,6 +180,12 @@ func (s *scene) mend() {
 	s.open, s.err = nil, errors.Join(append(errs, s.err)...)
 }
 
+// settle mends the scene, and waits until the cluster has mended itself.
+func (s *scene) settle() {
+	s.mend()
+	s.do(func() error { return s.r.Settle(s.ctx) })
+}
+
 func (s *scene) command(args ...string) func() error {
 	return func() error { return s.c.stet(s.ctx, append([]string{"fault"}, args...)...) }
 }

@@ -30,6 +30,44 @@ func (s *scene) terminateAs(kind, node string) {
 		func() error { return unix.Kill(old, unix.SIGTERM) }, func() error { return await(func(pid int) bool { return pid != old }) })
 }
 
+// terminateSlowly is terminate with a supervisor that starts no new process until release is called.
+func (s *scene) terminateSlowly(node string) (release func()) {
+	var keepers []int
+	signal := func(sig unix.Signal) {
+		for _, pid := range keepers {
+			_ = unix.Kill(pid, sig) // The node may have been killed.
+		}
+	}
+	s.do(func() (err error) { keepers, err = s.c.find(node, keeper); return err })
+	signal(unix.SIGSTOP)
+	s.terminate(node)
+	return func() { signal(unix.SIGCONT) }
+}
+
+// slowRestart keeps a worker away for longer than any grant, while an actor of its is asked for. That must cost nothing.
+func slowRestart(s *scene) {
+	actor, node := s.victim()
+	release := s.terminateSlowly(node)
+	s.wait(1, 5)
+	defer beside(s.losslessCall(actor))()
+	s.wait(6, 15)
+	release()
+	s.mend()
+}
+
+// deathInRestart has a host die after its worker has announced a restart, and the leader change during the wait for it.
+func deathInRestart(s *scene) {
+	_, node := s.victim()
+	s.terminateSlowly(node)
+	s.wait(0.5, 8)
+	s.fail("kill", node)
+	s.wait(5, 15)
+	if leader := s.r.Leader(s.ctx); leader != "" {
+		s.fail("kill", leader)
+	}
+	s.replaced(node)
+}
+
 func plannedRestart(s *scene) { s.terminate(s.nodes(s.lane)[0]) }
 
 // hastyStop gives a gateway or an egress node less time to stop than connections last. Those that are left must not end as if complete.
@@ -41,8 +79,7 @@ func hastyStop(s *scene) {
 	for _, step := range []struct{ kind, next string }{{history.Terminate, "stop-timeout: 200ms\n"}, {"stop-timeout", ""}} {
 		s.do(func() error { return config.WritePrivate(path, append([]byte(step.next), settings...)) })
 		s.terminateAs(step.kind, node)
-		s.mend()
-		s.do(func() error { return s.r.Settle(s.ctx) })
+		s.settle()
 		s.wait(3, 4)
 	}
 }

@@ -73,8 +73,7 @@ func everyNeighbour(s *scene) {
 		s.terminate(node)
 	}
 	restartHiding(hidden)
-	s.mend()
-	s.do(func() error { return s.r.Settle(s.ctx) })
+	s.settle()
 	s.wait(8, 10) // The restart must excuse nothing that follows.
 	for _, greed := range append([]record.Greed{record.Prying(hidden)}, record.Greeds...) {
 		s.crowd(node, greed)
@@ -106,8 +105,7 @@ func (s *scene) resize(of lane, memory string) {
 		s.inflict(history.Fault{Kind: "kill", Node: node}, s.command("kill", node), func() error {
 			return s.c.run(s.ctx, "env", "GOMEMLIMIT="+memory, s.c.binary, "fault", "start", node)
 		})
-		s.mend()
-		s.do(func() error { return s.r.Settle(s.ctx) })
+		s.settle()
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/host/devnum"
 	"github.com/stet-run/stet/test/check/history"
 )
 
@@ -25,9 +26,8 @@ func diskStaysFull(s *scene) {
 	outlast(s)
 }
 
-// diskHangs moves a store to a file system of its own, and freezes that.
-func diskHangs(s *scene) {
-	const node = "store-1" // The others' disks are mounts.
+// onOwnDisk moves a node to a file system of its own, plays a story that may freeze that, and moves the node back.
+func (s *scene) onOwnDisk(node string, play func(freeze func())) {
 	disk := s.c.disk(node)
 	image, copied := disk+".img", disk+".copy"
 	thaw := func() error { return s.c.run(context.WithoutCancel(s.ctx), "fsfreeze", "--unfreeze", disk) }
@@ -38,20 +38,43 @@ func diskHangs(s *scene) {
 	}()
 	s.fail("kill", node)
 	s.do(func() error { return s.c.run(s.ctx, "mkfs.ext4", "-q", "-d", disk, image, "8G") })
-	s.do(func() error { return s.c.run(s.ctx, "mount", "-o", "loop,discard", image, disk) })
+	s.do(func() error {
+		return devnum.Guard(func() error { return s.c.run(s.ctx, "mount", "-o", "loop,discard", image, disk) })
+	})
 	s.do(func() error { return os.Remove(image) })
-	s.mend()
-	s.do(func() error { return s.r.Settle(s.ctx) })
+	s.settle()
 
-	s.inflict(history.Fault{Kind: "hung-disk", Node: node}, func() error { return s.c.run(s.ctx, "fsfreeze", "--freeze", disk) }, thaw)
-	outlast(s)
-	s.mend()
-	s.do(func() error { return s.r.Settle(s.ctx) })
+	play(func() {
+		s.inflict(history.Fault{Kind: history.HungDisk, Node: node}, func() error { return s.c.run(s.ctx, "fsfreeze", "--freeze", disk) }, thaw)
+	})
+	s.settle()
 
 	s.fail("kill", node)
 	s.do(func() error { return s.c.run(s.ctx, "cp", "-a", disk, copied) })
 	s.do(func() error { return unix.Unmount(disk, unix.MNT_DETACH) })
 	s.do(func() error { return errors.Join(os.RemoveAll(disk), os.Rename(copied, disk)) })
+}
+
+func diskHangs(s *scene) {
+	s.onOwnDisk("store-1", func(freeze func()) { freeze(); outlast(s) }) // The others' disks are mounts.
+}
+
+// workersDiskHangs freezes a busy worker's disk twice: briefly, which must cost nothing, and until its actors run elsewhere.
+func workersDiskHangs(s *scene) {
+	const node = "worker-1"
+	s.onOwnDisk(node, func(freeze func()) {
+		for range 5 {
+			s.r.Move(s.ctx, s.IntN(1<<20), node)
+		}
+		s.wait(6, 6.5) // The reboot must excuse nothing that follows.
+		freeze()
+		s.wait(2, 8)
+		s.settle()
+		s.wait(6, 6.5)
+		freeze()
+		s.replaced(node)
+		s.wait(0, 2)
+	})
 }
 
 // disksGoAndReturn starts most or all stores on empty directories, as if their volumes were not mounted, and then on their disks again.

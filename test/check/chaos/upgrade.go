@@ -14,7 +14,6 @@ func upgrade(reversed bool) func(*scene) {
 		if reversed {
 			slices.Reverse(lanes)
 		}
-		settle := func() { s.mend(); s.do(func() error { return s.r.Settle(s.ctx) }) }
 		for _, role := range lanes {
 			for i, node := range s.nodes(role) {
 				if role == onWorkers {
@@ -24,12 +23,12 @@ func upgrade(reversed bool) func(*scene) {
 				if s.mend(); role == onWorkers {
 					s.do(func() error { return s.r.Uncordon(s.ctx, node) })
 				}
-				settle()
+				s.settle()
 				if s.wait(3, 4); role == onWorkers && i == workers/2 {
 					s.r.Move(s.ctx, s.IntN(1<<20), node)
 					s.fail("kill", node)
 					s.replaced(node)
-					settle()
+					s.settle()
 				}
 			}
 		}

@@ -43,6 +43,8 @@ const (
 	ForgedHeaders ErrandKind = "forged-headers"
 	// TemplatesPast asks for what a template held before it was shared.
 	TemplatesPast ErrandKind = "templates-past"
+	// LineOfForks replaces an actor by its fork. One line lasts for the whole run, while its ancestors' storage is collected.
+	LineOfForks ErrandKind = "line-of-forks"
 	// Crowds sets a greedy neighbour up.
 	Crowds ErrandKind = "crowds"
 	// Bystander uses all that a worker shares, beside a greedy neighbour.

@@ -34,6 +34,9 @@ const (
 	Recover = "recover"
 )
 
+// HungDisk has every write to a node's disk wait.
+const HungDisk = "hung-disk"
+
 // ShortOfRoom leaves a store room for the live data, and not for their history.
 const ShortOfRoom = "short-of-room"
 

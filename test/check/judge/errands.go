@@ -12,7 +12,7 @@ var atStake = map[history.ErrandKind]Promise{
 	history.RepeatedUpdate: Once, history.LateUpdate: Durable, history.Deletes: Whole,
 	history.ForksForTasks: Restorable, history.WatchesRemoved: Restorable, history.StaysEmpty: Lossless,
 	history.RepeatedNap: Once, history.RevokedStreams: Private, history.Quotas: Private, history.Crowds: Isolated, history.Bystander: Isolated,
-	history.ForgedHeaders: Private, history.TemplatesPast: Private,
+	history.ForgedHeaders: Private, history.TemplatesPast: Private, history.LineOfForks: Branches,
 }
 
 // errandsGoRight requires of each errand the right outcome, or an open failure or a delay with a cause.

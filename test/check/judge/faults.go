@@ -15,6 +15,8 @@ const (
 	blip = time.Second
 	// thawPatience is how long a thaw waits for the watchdog to carry on the transfers that a fence has ended.
 	thawPatience = 100 * time.Millisecond
+	// diskPatience is how long a worker's disk may hang before its actors are taken from it.
+	diskPatience = 10 * time.Second
 	// egressSilence is how long an egress node waits for a worker before it resets its connections.
 	egressSilence = 2 * time.Second
 )
@@ -105,7 +107,7 @@ func (t *trial) mayEnd(node string, span history.Span) bool {
 			return true
 		}
 		for _, f := range s.faults {
-			if f.Node != node || !f.Overlaps(span) || f.Kind == history.Neighbour {
+			if f.Node != node || !f.Overlaps(span) || f.Kind == history.Neighbour || f.Kind == history.HungDisk && f.Length() < diskPatience && len(s.faults) == 1 {
 				continue
 			}
 			if t.restartsInTime(f) && len(s.faults)-t.hits(s, gateway)-t.hits(s, egress)-t.hits(s, store) == 1 {

@@ -300,6 +300,8 @@ func TestVerdicts(t *testing.T) {
 		{"as its worker is cut off, and it runs on", Whole, func(s *script) { s.fail(history.Isolate, "w1", 2*time.Second); s.shorten() }},
 		{"as it is restored after a death", Whole, func(s *script) { s.failover(); last(s.a.Replies).Shortened++ }},
 		{"as its worker restarts in time", Whole, func(s *script) { s.fail(history.Restart, "w1", ms); s.shorten() }},
+		{"a failover as a disk stalls", Unharmed, func(s *script) { s.fail(history.HungDisk, "w1", diskPatience/2); s.restore("w2") }},
+		{"one as it hangs", kept, func(s *script) { s.fail(history.HungDisk, "w1", 3*diskPatience); s.restore("w2") }},
 		{"a failover as a tracer dies", Unharmed, func(s *script) { s.fail(history.Tracer, "w1", lease); s.restore("w2") }},
 		{"a restart while memory loads", kept, func(s *script) {
 			s.a.Kind = history.Large

@@ -130,6 +130,7 @@ func Run(ctx context.Context, target Target, load Load, source Source) (*history
 	running.Go(func() { r.repeat(clients, 500*time.Millisecond, r.inspect) })
 	if load.Errands {
 		running.Go(func() { r.repeat(clients, time.Second, r.RunErrands) })
+		running.Go(func() { r.forkInLine(clients) })
 	}
 	if target.Outside != nil {
 		running.Go(func() { r.listen(clients, target.Outside) })
