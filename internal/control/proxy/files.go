@@ -235,6 +235,9 @@ func (s *fileCall) outcome(exit int, err error) error {
 		return rpc.Errorf(connect.CodeNotFound, "%.200q: %v", s.op.Path, failure)
 	}
 	complaint := strings.ToValidUTF8(string(bytes.TrimSpace(s.complaint)), "")
+	if strings.HasPrefix(complaint, "runtime: failed to create new OS thread") {
+		complaint = "the actor has too many processes and threads, and the call broke off: end some"
+	}
 	return rpc.Errorf(connect.CodeFailedPrecondition, "%.200q: %s", s.op.Path, cmp.Or(complaint, failure.Error()))
 }
 

@@ -296,3 +296,26 @@ func TestTheProgramStartsBeforeMostPackages(t *testing.T) {
 		t.Errorf("it gave %v after these packages:\n%s", err, trace)
 	}
 }
+
+func TestARenameToAnotherMountGainsNoRightsFromItsNewDirectory(t *testing.T) {
+	h := newHome(t)
+	other, err := os.MkdirTemp("/dev/shm", "fileop") //nolint:usetesting // It must be on another mount.
+	must(t, err)
+	defer os.RemoveAll(other)
+	h.sh("mkdir " + other + "/d; touch " + other + "/d/f")
+	const none = "\xff\xff\xff\xff" // All may do all, and so may user 99.
+	acl := "\x02\x00\x00\x00" + "\x01\x00\x07\x00" + none + "\x02\x00\x07\x00\x63\x00\x00\x00" + "\x04\x00\x07\x00" + none + "\x10\x00\x07\x00" + none + "\x20\x00\x07\x00" + none
+	if err := unix.Setxattr(h.dir, "system.posix_acl_default", []byte(acl), 0); errors.Is(err, unix.EOPNOTSUPP) {
+		t.Skip("the temporary directory has no ACLs")
+	} else {
+		must(t, err)
+	}
+	_, err = h.run(Op{Rename, other + "/d", "d"}, "")
+	must(t, err)
+	for _, name := range []string{"d", "d/f"} {
+		names := make([]byte, 1<<10)
+		if n, err := unix.Listxattr(filepath.Join(h.dir, name), names); err != nil || strings.Contains(string(names[:n]), "posix_acl") {
+			t.Errorf("%s has the attributes %q: %v", name, names[:max(n, 0)], err)
+		}
+	}
+}

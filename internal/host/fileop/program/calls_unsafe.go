@@ -50,6 +50,10 @@ func lsetxattr(path, name string, value []byte) error {
 	return failure(syscall.Syscall6(syscall.SYS_LSETXATTR, uintptr(text(path)), uintptr(text(name)), uintptr(data(value)), uintptr(len(value)), 0, 0))
 }
 
+func lremovexattr(path, name string) error {
+	return failure(syscall.Syscall(syscall.SYS_LREMOVEXATTR, uintptr(text(path)), uintptr(text(name)), 0))
+}
+
 func fsetxattr(fd int, name string, value []byte) error {
 	return failure(syscall.Syscall6(syscall.SYS_FSETXATTR, uintptr(fd), uintptr(text(name)), uintptr(data(value)), uintptr(len(value)), 0, 0))
 }

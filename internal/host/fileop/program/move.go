@@ -118,6 +118,9 @@ func (c *copier) copy(from, to string, depth int) error {
 		return err
 	}
 	owned := syscall.Lchown(to, int(st.Uid), int(st.Gid)) == nil
+	for _, acl := range []string{"system.posix_acl_access", "system.posix_acl_default"} {
+		_ = lremovexattr(to, acl) // It may have inherited one from its new directory.
+	}
 	eachAttribute(from, func(name string, value []byte) { _ = lsetxattr(to, name, value) })
 	if !is(&st, syscall.S_IFLNK) {
 		if err := syscall.Chmod(to, keptMode(&st, owned)); err != nil {
