@@ -11,6 +11,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/host/fileop/program"
 )
 
 // An Executable is this process's binary in the part of the program. It is its files: the binary alone if that is static, and
@@ -47,7 +49,7 @@ func (e Executable) Command(opArgs, userEnv []string) (args, env []string) {
 	// The runtime is to take few threads and little memory, and nothing that the user has meant for other programs.
 	env = []string{"GOMAXPROCS=1", "GOGC=25", "GOTRACEBACK=none", "GODEBUG=containermaxprocs=0,decoratemappings=0,disablethp=1"}
 	env = append(env, slices.DeleteFunc(slices.Clone(userEnv), func(entry string) bool { return !strings.HasPrefix(entry, "HOME=") })...)
-	args = []string{"stet-files"}
+	args = []string{program.Name}
 	if len(e) > 1 {
 		var loaded []string
 		for i := 1; i < len(e); i++ {

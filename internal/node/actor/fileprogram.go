@@ -1,7 +1,6 @@
 package actor
 
 import (
-	"context"
 	"io"
 	"log/slog"
 	"os"
@@ -19,13 +18,19 @@ type fileProgram struct {
 	executable fileop.Executable
 }
 
+func (p *fileProgram) close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.executable.Close()
+}
+
 // openFileProgram takes a while the first time.
 func (h *Host) openFileProgram() (_ fileop.Executable, err error) {
 	p := &h.fileProgram
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.executable != nil {
-		return p.executable, nil
+	if p.executable != nil || h.ctx.Err() != nil {
+		return p.executable, h.ctx.Err()
 	}
 	p.executable, err = fileop.OpenExecutable(func(path string, content *io.SectionReader) (*os.File, error) {
 		return h.hostFiles.Lend(h.ctx, path, content)
@@ -34,7 +39,6 @@ func (h *Host) openFileProgram() (_ fileop.Executable, err error) {
 		slog.Warn("cannot keep the program for file calls, so they need a shell in the actor", "err", err)
 		return nil, err
 	}
-	context.AfterFunc(h.ctx, p.executable.Close)
 	return p.executable, nil
 }
 

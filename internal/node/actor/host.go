@@ -235,5 +235,6 @@ func (h *Host) Close() error {
 		wg.Go(func() { in.End(ErrDetached) })
 	}
 	wg.Wait()
+	h.fileProgram.close()
 	return nil
 }

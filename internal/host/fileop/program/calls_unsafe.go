@@ -29,6 +29,10 @@ func failure(n, _ uintptr, errno syscall.Errno) error {
 	return err
 }
 
+func setName(name string) error {
+	return failure(syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_SET_NAME, uintptr(text(name)), 0))
+}
+
 func rmdirat(dir int, name string) error {
 	return failure(syscall.Syscall(syscall.SYS_UNLINKAT, uintptr(dir), uintptr(text(name)), atRemoveDir))
 }

@@ -17,6 +17,9 @@ import (
 // Path stands for the program in a command. No file can have it.
 const Path = "/proc/stet/files"
 
+// Name is that of its process.
+const Name = "stet-files"
+
 // The exit codes that are no errno. The scripts of version 4 share those for a missing file and for calling off.
 const (
 	ExitMissing, ExitIrregular = 44, 45
@@ -36,7 +39,7 @@ func init() {
 	if len(os.Args) < 2 || os.Args[1] != Path {
 		return
 	}
-	_ = os.WriteFile("/proc/self/comm", []byte("stet-files"), 0) // It is only for show.
+	_ = setName(Name) // It is only for show.
 	var err error = syscall.EINVAL
 	if args := os.Args[2:]; len(args) == 3 {
 		err = run(args[0], args[1], args[2])
