@@ -63,3 +63,7 @@ The recovery took 46 s, 40 of them waiting for controllers that had restarted to
 There only the comparison with the controllers' and instances' memory helps, unless the operator deletes `mark`.
 
 **Tests.** `TestAColdBackupOfAllNodesWaitsForARecovery`, and on a cluster `TestAColdBackupOfAClusterServesOnlyAfterARecovery`, which replaces the known script.
+
+**Attempt to break it, by a model that had not written the fix.** A local cluster that was renamed served at once. One that was copied waited, was recovered in 47 s and was whole, and its original still served.
+Archives of the directories of ddd961b, 5cecbc3 and 3e6ac60 opened whole as they were, and one of 235eed42 after a recovery. That recovery revokes all tokens, since no controller can vouch for them; a move to another volume pays this too, as it leaves the same bytes as a backup.
+`stet down` on a copy said both that the cluster was down and that its nodes stay up, which is mended. `TestSnapshotsOfAllMachinesAreCopiesOnlyWithoutTheirMarks` now covers what cannot be told.

@@ -33,3 +33,6 @@ What someone has seen is passed for each number by itself, as a generation's dis
 **Left.** Each further recovery on top of the first adds its million, 11.6 days of seconds. If all of them are forgotten within that time, the next epoch is lower than theirs.
 
 `TestAForgottenRecoverysNumbersAreNotUsedAgain` has both backups, in 2027 and 2085. Three tests that read the million off a number now run on a clock before 2026, or compare manifests.
+
+**A check of what is left, by a model that had not written the fix.** If each recovery adds a margin that rests on no clock, k of them add k margins in no time. A later recovery sees only the backup and the time, so no rule passes them for every k.
+A finer clock would shorten the 12 days, and overflow 31 bits. `TestForgottenRecoveriesOnTopOfEachOtherArePassedAfterTwelveDaysEach` has the bound.

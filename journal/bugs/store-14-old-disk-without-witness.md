@@ -118,3 +118,9 @@ The wait is for the node as a whole: a stamp belongs to the disk, and one replic
 
 **On a local cluster** with two busy actors, all stores were killed and their anchors given another boot, in four mixes with 235eed42. Saving went on within 0.8 s of the last start. With one store left off and all controllers restarted, `node ls` named it and the way on.
 No machine was really rebooted, and the cost of the `pwrite` was not measured.
+
+**Attempt to break it, by a model that had not written the fix.** Nothing was lost, and no power cut needed an operator.
+On a local cluster, with another boot written into the anchors: `down` and `up`, also from 235eed42; a kill of every node; `down` with one store dead, and with one wiped; and one store's reboot while another was down, which waited, named it, and went on when that returned.
+In process, 18 seeds grew stores of three to five nodes by two, refilled a disk and removed a node, under load, with one or two power cuts of all at random moments in each step. All came back by themselves, with a linearizable history. No machine was really rebooted.
+Of the changed tests, `TestLinearizableUnderFaults` asks for less service, but only while a node names the victim as the one it waits for, which is the choice above. The others, by reading, are as strict.
+A machine that is resumed with its memory cannot be told from one that was paused. A hypervisor's generation id would tell some, but nothing orders its notice before the node's first vote. That was reasoned only, and has no test.

@@ -29,11 +29,12 @@ func (c *cluster) as(role pki.Role, name string, peer pki.Role) *http.Client {
 	return &http.Client{Transport: rpc.NewTransport(c.issue(role, name), peer)}
 }
 
-// checkFreed fails unless the store holds nothing but heads, leases, the gateway's address and the count of writes to the index.
+// checkFreed fails unless the store holds nothing but heads, leases and the leader's own three keys.
 func (c *cluster) checkFreed() {
 	c.t.Helper()
 	for _, o := range collect(c.t, c.store.List(c.ctx, "")) {
-		if !strings.HasPrefix(o.Key, "heads/") && !strings.HasPrefix(o.Key, "leases/") && o.Key != "control/serial" && o.Key != "access/gateway" && !strings.HasPrefix(o.Key, "probe") {
+		if !strings.HasPrefix(o.Key, "heads/") && !strings.HasPrefix(o.Key, "leases/") && !strings.HasPrefix(o.Key, "probe") &&
+			o.Key != "control/serial" && o.Key != "access/gateway" && o.Key != "access/confined" {
 			c.t.Fatalf("%s is left in the store", o.Key)
 		}
 	}
