@@ -75,12 +75,16 @@ func (r *Restorer) createTerminal(i, number int) error {
 		}
 	}
 	pair := tty.Pair{Master: master, Slave: r.slaves[i]}
+	fill := pair.Fill
+	if t.Packet {
+		fill = pair.FillPackets
+	}
 	// The size comes before any foreground group, which would get SIGWINCH.
 	return script.Steps(
 		func() error { return pair.SetColumns(t.Columns) },
 		func() error { return unix.IoctlSetTermios(master, unix.TCSETS2, &t.Modes) },
 		func() error { return unix.IoctlSetWinsize(master, unix.TIOCSWINSZ, &t.Size) },
-		func() error { return pair.Fill(t.Queues) },
+		func() error { return fill(t.Queues) },
 	)
 }
 
@@ -152,9 +156,6 @@ func (r *Restorer) finishTerminals() error {
 		}
 		if t.Exclusive {
 			err = errors.Join(err, unix.IoctlSetInt(r.slaves[i], unix.TIOCEXCL, 0))
-		}
-		if t.Packet {
-			err = errors.Join(err, unix.IoctlSetPointerInt(r.masters[i], unix.TIOCPKT, 1))
 		}
 		if t.Locked {
 			err = errors.Join(err, unix.IoctlSetPointerInt(r.masters[i], unix.TIOCSPTLCK, 1))

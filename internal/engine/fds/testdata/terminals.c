@@ -140,4 +140,45 @@ static void busy_terminal(void) {
 	}
 }
 
-SCENARIOS(S(busy_terminal), S(queues), S(full_input), S(closed_ends), S(job_control), S(columns), S(signalled))
+// Each terminal of a pair does the same. One's status is read at once, and the other's after the cuts.
+static void unread_status(void) {
+	enum { ways = 12 };
+	int m[ways][2], s[ways][2];
+	char want[ways][8], got[8];
+	for (int way = 0; way < ways; way++) {
+		for (int i = 0; i < 2; i++) {
+			int master = m[way][i] = new_master(), slave = s[way][i] = open_slave(master);
+			struct termios t;
+			tcgetattr(slave, &t), t.c_lflag &= ~ECHO;
+			if (way == 4) t.c_iflag &= ~IXON;
+			if (way == 8) t.c_lflag |= EXTPROC;
+			CHECK(!tcsetattr(slave, TCSANOW, &t) && !ioctl(master, TIOCPKT, &(int){1}));
+			if (way == 0 || way == 9) OK(tcflush(slave, TCIOFLUSH));
+			put(slave, "out"), put(master, "in\n");
+			CHECK(poll(&(struct pollfd){slave, POLLIN}, 1, -1) == 1);
+			for (int n = 0; n < 3;) OK(ioctl(master, FIONREAD, &n));
+			if (way == 0) CHECK(gives(slave, "in\n"));
+			if (way == 1 || way == 2 || way == 10) OK(tcflow(slave, TCOOFF));
+			if (way == 2) OK(tcflow(slave, TCOON));
+			if (way == 3 || way == 4) t.c_iflag ^= IXON, OK(tcsetattr(slave, TCSANOW, &t));
+			if (way == 5) put(master, "\x13");
+			if (way == 6) OK(tcflush(slave, TCOFLUSH));
+			if (way == 7) t.c_lflag |= EXTPROC;
+			if (way == 7 || way == 8) OK(tcsetattr(slave, TCSANOW, &t));
+			if (way == 10) CHECK(read(master, got, sizeof got) == 1 && !tcflush(slave, TCOFLUSH));
+			if (way == 11) CHECK(gives(slave, "in\n") && !tcflush(slave, TCIFLUSH) && !close(slave));
+			while (!poll(&(struct pollfd){master, POLLPRI}, 1, 1)) {} // A stop by a key wakes no such poll.
+		}
+		CHECK(read(m[way][0], want[way], sizeof got) == 1);
+	}
+	await_cuts();
+	for (int way = 0; way < ways; way++) {
+		int notice = way == 9 ? TIOCPKT_DOSTOP : way == 10 ? TIOCPKT_STOP : 0; // These are true, and may be added.
+		CHECK(read(m[way][1], got, sizeof got) == 1 && (*got | notice) == (*want[way] | notice));
+		CHECK(read(m[way][1], got, sizeof got) == 4 && !memcmp(got, "\0out", 4));
+		if (way == 11) continue;
+		CHECK(events(s[way][0]) == events(s[way][1]) && (way == 0 || gives(s[way][1], "in\n")));
+	}
+}
+
+SCENARIOS(S(unread_status), S(busy_terminal), S(queues), S(full_input), S(closed_ends), S(job_control), S(columns), S(signalled))

@@ -24,6 +24,7 @@ type fields struct {
 	column, lineColumn                            uint64 // there too
 	next, written, read, data                     uint64 // in a buffer
 	port, lock, stopped                           uint64 // in a terminal
+	byCall, status                                uint64 // there too
 }
 
 var offsets = sync.OnceValues(func() (at fields, err error) {
@@ -33,6 +34,7 @@ var offsets = sync.OnceValues(func() (at fields, err error) {
 		"tty_struct.flow.stopped": &at.stopped, "tty_port.buf.lock.owner": &at.lock, "n_tty_data.no_room": &at.noRoom,
 		"n_tty_data.read_head": &at.head, "n_tty_data.read_tail": &at.tail, "n_tty_data.canon_head": &at.lineHead,
 		"n_tty_data.read_buf": &at.ring, "n_tty_data.read_flags": &at.ends,
+		"tty_struct.flow.tco_stopped": &at.byCall, "tty_struct.ctrl.pktstatus": &at.status,
 		"n_tty_data.column": &at.column, "n_tty_data.canon_column": &at.lineColumn,
 		"tty_buffer.next": &at.next, "tty_buffer.commit": &at.written, "tty_buffer.read": &at.read, "tty_buffer.data": &at.data,
 	})
@@ -51,7 +53,8 @@ type view struct {
 	ring, ends           []byte // ends has a bit for each byte of ring that ends a line
 	behind               []byte // what the line discipline has not taken
 	noRoom               bool   // it has refused more
-	stopped              bool   // the end's output is suspended
+	stop                 Stop   // of the end's output
+	status               byte   // what its master has yet to read in packet mode
 }
 
 // look copies a view of tty, and reports whether the kernel's worker has left it alone meanwhile.
@@ -61,7 +64,12 @@ func (at fields) look(r *kernel.Reader, tty uint64) (v view, whole bool) {
 	first := r.Pointer(port + at.buffers)
 	start := r.Number(first+at.read, 4)
 	v.tail, v.lineHead, v.head = r.Pointer(d+at.tail), r.Pointer(d+at.lineHead), r.Pointer(d+at.head)
-	v.noRoom, v.stopped = r.Number(d+at.noRoom, 1) != 0, r.Number(tty+at.stopped, 1) != 0
+	v.noRoom, v.status = r.Number(d+at.noRoom, 1) != 0, byte(r.Number(tty+at.status, 1))
+	if r.Number(tty+at.byCall, 1) != 0 {
+		v.stop = ByCall
+	} else if r.Number(tty+at.stopped, 1) != 0 {
+		v.stop = ByKey
+	}
 	if v.head != v.tail {
 		v.ring, v.ends = r.Bytes(d+at.ring, ringSize), r.Bytes(d+at.ends, ringSize/8)
 	}

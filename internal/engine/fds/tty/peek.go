@@ -11,7 +11,7 @@ import (
 
 // ErrUnsettled is returned while a terminal holds something that could not be put
 // back as it was. It passes when the terminal's users read.
-var ErrUnsettled = errors.New("terminal has unread status, or full input that cannot be copied")
+var ErrUnsettled = errors.New("terminal has unread status or full input that cannot be copied")
 
 // Peek returns what waits in the terminal, and leaves it there.
 func (p Pair) Peek(shield nscall.Shield) (Queues, error) { return p.peek(shield, false) }
@@ -21,8 +21,10 @@ func (p Pair) PeekQuietly(shield nscall.Shield) (Queues, error) { return p.peek(
 
 func (p Pair) peek(shield nscall.Shield, quietly bool) (Queues, error) {
 	ends := []int{p.Master}
+	unread := p.hasStatus()
+	quietly = quietly || unread
 	if p.Slave >= 0 {
-		if idle, _, err := p.inspect(); idle || err != nil {
+		if idle, _, err := p.inspect(); idle || err != nil && !unread {
 			return Queues{}, err
 		}
 		ends = append(ends, p.Slave)
@@ -35,16 +37,18 @@ func (p Pair) peek(shield nscall.Shield, quietly bool) (Queues, error) {
 	if err != nil {
 		return Queues{}, err
 	}
-	if quietly && input != nil && !input.stopped {
+	if quietly && input != nil && (input.stop == Flowing || len(input.behind) == 0 && input.head-input.tail < disciplineRoom) { // A key must fit.
 		var in, out Queues
 		if input.copyInput(&in, canonical(modes)) == nil && output.copyInput(&out, false) == nil {
-			in.Output = out.Input
+			if in.Output, in.Stop = out.Input, input.stop; unread {
+				in.Status = input.status
+			}
 			return in, nil
 		}
 	}
 	var known hints
 	if input != nil {
-		known = hints{Flows: !input.stopped, Full: len(input.behind) > 0}
+		known = hints{Flows: input.stop == Flowing, Full: len(input.behind) > 0}
 	}
 	seen, err := peekJob.Run(shield, known, ends...)
 	switch {
@@ -95,11 +99,13 @@ func (p Pair) inspect() (idle, full bool, err error) {
 	// In canonical mode the line being typed is not counted.
 	full = input > disciplineRoom-8 || canonical(modes) && input > disciplineRoom/2 ||
 		input > 0 && Poll(p.Master, unix.POLLOUT)&unix.POLLOUT == 0
-	if Poll(p.Master, unix.POLLPRI)&unix.POLLPRI != 0 || waiting(p.Master) == disciplineRoom && !p.canRefill() {
+	if p.hasStatus() || waiting(p.Master) == disciplineRoom && !p.canRefill() {
 		return false, false, ErrUnsettled
 	}
 	return input == 0 && waiting(p.Master) == 0 && !p.blocked() && !canonical(modes), full, nil
 }
+
+func (p Pair) hasStatus() bool { return Poll(p.Master, unix.POLLPRI)&unix.POLLPRI != 0 }
 
 // withSlave calls f with a pair that has a slave. If it has to open one, that leaves no trace.
 //

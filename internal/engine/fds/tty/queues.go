@@ -25,6 +25,8 @@ type Queues struct {
 	// Output waits for the master to read it.
 	Output []byte `cbor:",omitempty"`
 	Stop   Stop   `cbor:",omitempty"`
+	// Status has the TIOCPKT_ bits that a master in packet mode has yet to read.
+	Status byte `cbor:",omitempty"`
 }
 
 // A Stop says what has suspended a terminal's output.
@@ -89,12 +91,12 @@ func (p Pair) takeAndReturn(leaveInput bool) (q Queues, err error) {
 	// Whatever fails from here on, what was taken goes back.
 	packet, _ := unix.IoctlGetInt(p.Master, unix.TIOCGPKT)
 	if packet != 0 {
-		err = errors.Join(err, unix.IoctlSetPointerInt(p.Master, unix.TIOCPKT, 0))
+		err = errors.Join(err, p.setPacket(0))
 	}
 	err = errors.Join(err, p.takeOutput(&q), p.restart(&q, modes))
 	err = errors.Join(err, p.fill(q))
 	if packet != 0 {
-		err = errors.Join(err, unix.IoctlSetPointerInt(p.Master, unix.TIOCPKT, 1))
+		err = errors.Join(err, p.setPacket(1))
 	}
 	return q, err
 }
@@ -224,14 +226,18 @@ func (p Pair) fill(q Queues) error {
 	if err := p.setModes(&filling); err != nil {
 		return err
 	}
-	err = errors.Join(p.fillInput(q, canonical(modes)), p.fillOutput(q.Output), p.setModes(modes))
-	switch q.Stop {
+	return errors.Join(p.fillInput(q, canonical(modes)), p.fillOutput(q.Output), p.setModes(modes), p.suspend(q.Stop, modes))
+}
+
+// suspend stops flowing output in that way.
+func (p Pair) suspend(how Stop, modes *unix.Termios) error {
+	switch how {
 	case ByKey:
-		err = errors.Join(err, p.press(keyStop, modes))
+		return p.press(keyStop, modes)
 	case ByCall:
-		err = errors.Join(err, unix.IoctlSetInt(p.Slave, unix.TCXONC, unix.TCOOFF))
+		return unix.IoctlSetInt(p.Slave, unix.TCXONC, unix.TCOOFF)
 	}
-	return err
+	return nil
 }
 
 func (p Pair) fillInput(q Queues, canonical bool) error {

@@ -259,15 +259,18 @@ func TestInputForASlaveThatWasNeverOpened(t *testing.T) {
 	}
 }
 
-func TestUnreadStatusIsAnObstacle(t *testing.T) {
+func TestUnreadStatusIsSeenAndLeft(t *testing.T) {
 	p := openPair(func(*unix.Termios) {})
 	defer p.close()
 	check(unix.IoctlSetPointerInt(p.Master, unix.TIOCPKT, 1))
 	check(unix.IoctlSetInt(p.Slave, unix.TCFLSH, unix.TCOFLUSH))
-	if _, err := p.Peek(unshielded); !errors.Is(err, ErrUnsettled) {
-		t.Fatalf("got %v", err)
+	q, err := p.Peek(unshielded)
+	if _, hidden := offsets(); hidden != nil && !errors.Is(err, ErrUnsettled) || hidden == nil && (err != nil || q.Status != unix.TIOCPKT_FLUSHWRITE) {
+		t.Fatalf("got %+v, %v", q, err)
 	}
-	reads(p.Master)
+	if got := reads(p.Master); !reflect.DeepEqual(got, [][]byte{{unix.TIOCPKT_FLUSHWRITE}}) {
+		t.Errorf("the master read %q", got)
+	}
 	must(unix.Write(p.Slave, []byte("x")))
 	if q := must(p.Peek(unshielded)); string(q.Output) != "x" {
 		t.Errorf("saw %q", q.Output)
