@@ -48,3 +48,17 @@ Where the volume's number is taken too, one of Stet's own actors has the set, an
 **Defined.** With one machine the actor is still renumbered, for the reason under "Left". `TestAStrangersLastingMountCostsTheNumberAndNoMore` replaces the known test, and `TestAnActorIsRenumberedOnlyAfterEveryWorkerHasBeenTried` shows the rest.
 
 **Seen.** With the comparison of `st_dev` back in `TestChangedHostFiles`, 4 of about 670 scenarios lost `/usr`'s number on a machine where nine sets of tests ran at once, and none of 480 in a later run. A build that logged each loss found five events. One number had gone to a script's `mount -t tmpfs`. Three had gone to the mounts of other test processes' actors, and one to no visible mount. Those four fit a process with its own `/run`, and so its own lock and pool, but that was not shown. No wait for the lock was given up in the runs that logged that.
+
+## A slow holder was passed
+
+**Cause.** That log was of the losing process, and it is the others who give up. A second tester, a model, polled the lock's mark each 3 ms beside `TestChangedHostFiles`. At a load of 160 to 185 on 32 cores the lock was passed six times in 45 s, for up to 9 s. The one scenario that lost its number did so inside such a span.
+Waiters took two seconds in the same hands for a stopped holder, and a saturated host makes a running one as slow. That fits the mounts of other tests' actors without a second `/run`, which no committed test makes. The taker of that one number was not traced.
+
+**Fix.** A holder touches the lock four times a second, for up to 15 s. Waiters, also those of the last release, already wait on while the lock's change time moves. A stopped or frozen holder is passed as soon as before.
+To look up the holder's state in `/proc/locks` was rejected: a frozen process shows as sleeping, and so does a slow one.
+
+**Cost.** A holder that hangs in the kernel delays its machine's other starts once, by up to 19 s in place of 2.
+
+**Left.** A new sandbox's own four mounts are made without privilege, and show no sign of life. Other software's mounts remain as above.
+
+**Test.** `TestASlowHolderIsPassedOnlyOnceItsSignsOfLifeEnd`.

@@ -12,9 +12,9 @@ import (
 // dir is the machine's lock, and holds a link to the pool for each process that keeps it.
 const dir = "/run/stet-devices"
 
-// patience is how long a holder of the lock, which may be stopped, delays the others.
+// patience is how long a holder of the lock that is stopped delays the others, and slowest how long one that shows signs of life does.
 // To pass it only risks its own numbers.
-const patience = 2 * time.Second
+const patience, slowest = 2 * time.Second, 15 * time.Second
 
 // Whoever has waited that out marks dir as sticky. Until someone has had the lock alone again, all then wait only for a glance.
 const stuckMode, glance = 0o700 | os.ModeSticky, 20 * time.Millisecond
@@ -24,6 +24,8 @@ type Lock struct {
 	main gate
 	// relief keeps apart those who pass a holder of main. While main is marked, its holders take relief too.
 	relief gate
+	// lively is how long its holder shows signs of life, which takes privilege.
+	lively time.Duration
 }
 
 // A gate is a lock whose holder is passed if it keeps it for too long.
@@ -40,6 +42,7 @@ const LockFiles = 4
 func OpenLock() (Lock, error) { return openLock(dir) }
 
 func openLock(dir string) (l Lock, err error) {
+	l.lively = slowest
 	if l.main, err = openGate(dir); err != nil {
 		return l, err
 	}
@@ -72,7 +75,7 @@ func (l Lock) Files() [LockFiles]*os.File {
 // InheritedLock returns the lock whose Files are open from descriptor fd on.
 func InheritedLock(fd uintptr) Lock {
 	file := func(i uintptr) *os.File { return os.NewFile(fd+i, dir) }
-	return Lock{gate{file(0), file(1)}, gate{file(2), file(3)}}
+	return Lock{main: gate{file(0), file(1)}, relief: gate{file(2), file(3)}}
 }
 
 // Guard is like the function of that name, for a moment after a call of it.
@@ -93,6 +96,9 @@ func (l Lock) hold(how int, f func() error) error {
 	main := l.main.request(how)
 	defer main.release()
 	taken, marked := main.await(), l.main.marked()
+	if taken {
+		defer l.main.beat(l.lively)()
+	}
 	if taken && !marked {
 		l.relief.close()
 		main.touch()
@@ -102,6 +108,7 @@ func (l Lock) hold(how int, f func() error) error {
 	defer relief.release()
 	if relief.await() {
 		relief.touch()
+		defer l.relief.beat(l.lively)()
 	}
 	// Only a holder of both takes the mark away. The next holder of main then goes without relief, and must be waited for.
 	if main.taken() || marked && !l.main.marked() && main.await() {
@@ -160,7 +167,24 @@ func (r request) touch() {
 	}
 }
 
-// await reports whether the gate was taken. It gives up only while the gate stays in the same hands.
+// beat shows those who wait that the gate's holder still runs, for that long or until stop. On a saturated host it may take seconds.
+func (g gate) beat(length time.Duration) (stop func()) {
+	done := make(chan struct{})
+	var beating sync.WaitGroup
+	beating.Go(func() {
+		for began := time.Now(); time.Since(began) < length; {
+			select {
+			case <-done:
+				return
+			case <-time.After(patience / 8):
+				_ = unix.UtimesNanoAt(int(g.file.Fd()), ".", nil, 0) // Without it, the holder is passed sooner.
+			}
+		}
+	})
+	return func() { close(done); beating.Wait() }
+}
+
+// await reports whether the gate was taken. It gives up only while the gate stays in the same hands, and those show no sign of life.
 // A process without privilege cannot mark it, and leaves that to the next.
 func (r request) await() bool {
 	var seen unix.Stat_t

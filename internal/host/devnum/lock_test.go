@@ -10,10 +10,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// holdOn runs f under the lock on dir.
-func holdOn(t *testing.T, dir string, how int, f func()) {
+// holdOn runs f under the lock on dir. Like a holder that is stopped, it shows no sign of life.
+func holdOn(t *testing.T, dir string, how int, f func()) { holdLively(t, dir, how, 0, f) }
+
+func holdLively(t *testing.T, dir string, how int, lively time.Duration, f func()) {
 	l, err := openLock(dir)
 	if err == nil {
+		l.lively = min(l.lively, lively)
 		err = l.hold(how, func() error { f(); return nil })
 	}
 	if err != nil {
@@ -67,6 +70,24 @@ func TestAStoppedHolderIsPassed(t *testing.T) {
 				case <-time.After(time.Minute):
 					t.Error("an exclusive holder waits for ever")
 				}
+			})
+		})
+	}
+}
+
+func TestASlowHolderIsPassedOnlyOnceItsSignsOfLifeEnd(t *testing.T) {
+	t.Parallel()
+	for name, how := range map[string]int{"shared": unix.LOCK_SH, "exclusive": unix.LOCK_EX} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const lively = 2 * patience
+			dir, began := filepath.Join(t.TempDir(), "lock"), time.Now()
+			holdLively(t, dir, how, lively, func() {
+				holdOn(t, dir, unix.LOCK_EX, func() {
+					if waited := time.Since(began); waited < lively {
+						t.Errorf("it was passed after %v", waited)
+					}
+				})
 			})
 		})
 	}
