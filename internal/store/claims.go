@@ -71,7 +71,7 @@ func (n *node) hearClaim(theirs *roster.Roster) {
 	}
 }
 
-// notingPeers notes the calls of members, also those of a release that sends no roster.
+// notingPeers notes the calls of members to a node that belongs to no store.
 func (n *node) notingPeers(calls http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if n.roster.Load() == nil {

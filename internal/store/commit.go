@@ -7,14 +7,7 @@ import (
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/catalog"
-	"github.com/stet-run/stet/internal/store/roster"
 )
-
-// Upgraded reports whether every node knows commits and batches of blobs. It implements replicator.Store.
-func (n *node) Upgraded() bool {
-	r := n.roster.Load()
-	return r != nil && r.Level >= roster.Level
-}
 
 // Land stores a commit's pack, if it has one, and then runs all of it as one command. It implements s3.Backend.
 // An error that wraps [blob.ErrUnsent] means that nothing was proposed.
@@ -33,11 +26,8 @@ func (n *node) Land(ctx context.Context, c catalog.Command, pack []byte) error {
 func (n *node) groupOfAll(c catalog.Command) (int, error) {
 	keys := c.Keys()
 	group, err := n.groupOf(keys[0])
-	switch {
-	case err != nil:
+	if err != nil {
 		return 0, err
-	case !n.Upgraded():
-		return 0, errStarting
 	}
 	for _, key := range keys[1:] {
 		if catalog.GroupOf(key, n.groups()) != group {

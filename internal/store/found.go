@@ -88,13 +88,6 @@ func choose(me roster.NodeID, answers []*hello, groups int) (*roster.Roster, err
 	if first := slices.MinFunc(founders, func(a, b roster.Member) int { return cmp.Compare(a.Name, b.Name) }); first.ID != me {
 		return nil, fmt.Errorf("%s has yet to found the store", first.Name)
 	}
-	// A founder without a zone may be of a version that knows none, and all must compute one placement.
-	// The others name their zones again once they are members.
-	if slices.ContainsFunc(founders, func(m roster.Member) bool { return m.Zone == "" }) {
-		for i := range founders {
-			founders[i].Zone = ""
-		}
-	}
 	return roster.Found(rand.Uint64(), founders, groups), nil
 }
 

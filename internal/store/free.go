@@ -40,7 +40,7 @@ func (n *node) measureVacancy(mine fill, blobs int64) *vacancy {
 	return v
 }
 
-// room returns what the node has left once it has all its copies. One that does not tell, as of the last release, is taken to have plenty.
+// room returns what the node has left once it has all its copies. One that has not told yet is taken to have plenty.
 func (f fill) room() float64 {
 	if f.Used == 0 {
 		return math.Inf(1)

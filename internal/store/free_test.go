@@ -32,7 +32,7 @@ func TestTheFreeRoomIsThatOfTheFullestGroup(t *testing.T) {
 	}{
 		"one full disk is not needed":        {three, fills{1: tight, 2: roomy, 3: roomy}, 0, 900},
 		"it is while another is away":        {three, fills{1: tight, 2: roomy}, 0, 10},
-		"older nodes tell nothing":           {three, fills{1: tight}, 0, math.Inf(1)},
+		"others have not told yet":           {three, fills{1: tight}, 0, math.Inf(1)},
 		"two older ones may have room":       {three, fills{1: tight, 2: {}, 3: {}}, 0, math.Inf(1)},
 		"and so may one":                     {three, fills{1: tight, 2: roomy, 3: {}}, 0, 900},
 		"each node holds half":               {six, fills{1: roomy, 2: roomy, 3: roomy, 4: roomy, 5: tight, 6: tight}, 0, 20},

@@ -47,7 +47,11 @@ type Damage struct {
 	Dropped []string
 	// Copies says that some are so because their disks are copies.
 	Copies bool `cbor:",omitempty"`
-	// Guarded says that every node knows [catalog.Guard]. A node of an earlier release leaves it unset.
+}
+
+// An assessment is a [Damage] as it is sent. A client of version 4 recovers nothing unless Guarded is set.
+type assessment struct {
+	Damage
 	Guarded bool
 }
 
@@ -60,9 +64,6 @@ func (d Damage) Covers(bucket, key string) bool {
 // answers at the peer address of every member: only its successor there shows that a disk is gone.
 func (a *Admin) Assess(ctx context.Context, addr string) (d Damage, err error) {
 	err = a.call(ctx, addr, assessPath, nil, &d)
-	if err == nil && len(d.Survivors) > 0 && !d.Guarded { // Its replicas would delete what the others keep.
-		return Damage{}, fmt.Errorf("the store node at %s runs an earlier release: upgrade it", addr)
-	}
 	return d, err
 }
 
@@ -147,8 +148,6 @@ func (n *node) takeCensus(ctx context.Context) (census, error) {
 				return fmt.Errorf("another node than %s is at %s", m.Name, m.Addr)
 			case c[i].Waiting:
 				return fmt.Errorf("%s has not joined yet: 'stet node ls' says why", m.Name)
-			case len(c[i].Logs) != len(c[i].Reports):
-				return fmt.Errorf("%s runs an earlier release: upgrade it", m.Name)
 			case c[i].Roster.Version > r.Version:
 				return errors.New("the store's members are changing: try again")
 			}
@@ -194,7 +193,7 @@ func (c census) stuck(group int) bool {
 }
 
 func (c census) damage() (Damage, error) {
-	d := Damage{Groups: len(c[0].Reports), Survivors: map[int]string{}, Guarded: true} // A census fails at an earlier release.
+	d := Damage{Groups: len(c[0].Reports), Survivors: map[int]string{}}
 	d.Copies = slices.ContainsFunc(c, func(a account) bool { return len(a.Held) > 0 })
 	for g := range d.Groups {
 		if r := c.newest(g).Reports[g]; r.Index == 0 {
@@ -206,12 +205,13 @@ func (c census) damage() (Damage, error) {
 	return d, nil
 }
 
-func (n *node) serveAssess(ctx context.Context, _ struct{}) (Damage, error) {
+func (n *node) serveAssess(ctx context.Context, _ struct{}) (a assessment, err error) {
 	c, err := n.takeCensus(ctx)
-	if err != nil {
-		return Damage{}, err
+	if err == nil {
+		a.Damage, err = c.damage()
 	}
-	return c.damage()
+	a.Guarded = true
+	return a, err
 }
 
 func (n *node) serveRebuild(ctx context.Context, _ struct{}) (Damage, error) {

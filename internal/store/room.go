@@ -18,7 +18,7 @@ type fill struct {
 	Share float64
 	// Full says that the node takes no more data.
 	Full bool
-	// Used and Free are the bytes behind Share. The last release does not tell them.
+	// Used and Free are the bytes behind Share.
 	Used, Free int64
 	// Owed is the part of Free that will go to copies which the node lacks.
 	Owed int64 `cbor:",omitempty"`

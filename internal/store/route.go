@@ -169,8 +169,6 @@ func (n *node) withHints(s3 http.Handler) http.Handler {
 		seats, room := n.Hints()
 		if seats != "" {
 			w.Header().Set(blob.GroupsHeader, seats)
-		}
-		if n.Upgraded() {
 			w.Header().Set(blob.StreamsHeader, "1")
 		}
 		w.Header().Set(blob.RoomHeader, strconv.Itoa(int(room)))

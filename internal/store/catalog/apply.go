@@ -71,7 +71,7 @@ type Command struct {
 
 	Swap *Swap    `cbor:"13,keyasint,omitempty"`
 	Drop []string `cbor:"14,keyasint,omitempty"`
-	// Guard is ignored by earlier releases. Only a recovery writes what can fail it, and that needs this release on every node.
+	// Guard, if set, fails the command once a recovery has changed its key.
 	Guard *Guard `cbor:"15,keyasint,omitempty"`
 }
 

@@ -41,10 +41,8 @@ const (
 type Transport interface {
 	// Send queues a message, or drops it. It never blocks.
 	Send(group int, m *raftpb.Message)
-	// Deliver sends a snapshot to [Host.Install] and waits for that. Its data is in the pieces, or if those are nil, in m.
+	// Deliver sends a snapshot to [Host.Install] and waits for that. Its data is in the pieces.
 	Deliver(ctx context.Context, group int, m *raftpb.Message, pieces Pieces) error
-	// TakesPieces reports whether a node's release knows snapshots in pieces.
-	TakesPieces(node roster.NodeID) bool
 }
 
 // An Observer hears how a replica's need for blobs changes, before any reader can tell.
@@ -187,9 +185,11 @@ func (h *Host) send(group int, m *raftpb.Message) {
 
 // Step hands over a message from another node.
 func (h *Host) Step(group int, m *raftpb.Message) {
-	if m.GetType() == raftpb.MsgSnap { // An earlier release sends it in one piece, and finds out by itself if that was in vain.
-		_ = h.Install(group, m, func(emit func([]byte) error) error { return emit(m.GetSnapshot().GetData()) })
-	} else if r := h.addressee(group, m); r != nil {
+	// A snapshot counts only through Install. A node of version 4 may send one here before it has had an answer, and then sends it again.
+	if m.GetType() == raftpb.MsgSnap {
+		return
+	}
+	if r := h.addressee(group, m); r != nil {
 		r.do(func() { r.stepLocked(m) })
 	}
 }

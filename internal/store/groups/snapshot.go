@@ -2,7 +2,6 @@ package groups
 
 import (
 	"errors"
-	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,18 +10,13 @@ import (
 
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/record"
-	"github.com/stet-run/stet/internal/store/roster"
 )
 
 // Pieces passes the data of a snapshot to emit. Each piece is a Pebble batch that sets the next records of the group's
 // space, and is valid only during the call.
 type Pieces = func(emit func(piece []byte) error) error
 
-const (
-	pieceBytes = 1 << 20
-	// maxWhole is the most that a node of an earlier release takes, in one piece.
-	maxWhole = math.MaxUint32 - 64<<20
-)
+const pieceBytes = 1 << 20
 
 // startSnapshotLocked has the snapshot sent that m asks for. If too many are under way, Raft will ask again.
 func (r *replica) startSnapshotLocked(m *raftpb.Message) {
@@ -58,24 +52,11 @@ func (r *replica) sendSnapshot(m *raftpb.Message, v catalog.View, hold *hold) er
 		return errors.New("no longer the leader")
 	}
 	m = &raftpb.Message{Type: m.Type, To: m.To, From: m.From, Term: m.Term, Snapshot: at.snapshot()}
-	transport := r.host.cfg.Transport
-	if transport.TakesPieces(roster.NodeOf(m.GetTo())) {
-		return transport.Deliver(r.ctx, r.group, m, cut(v, pieceBytes, hold))
-	}
-	err := cut(v, maxWhole, hold)(func(piece []byte) error {
-		if m.Snapshot.Data = piece; len(piece) >= maxWhole {
-			return errors.New("the group is too large for the release that the node runs")
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return transport.Deliver(r.ctx, r.group, m, nil)
+	return r.host.cfg.Transport.Deliver(r.ctx, r.group, m, cut(v, hold))
 }
 
-// cut returns a state in pieces that end once they have reached a size.
-func cut(v catalog.View, size int, hold *hold) Pieces {
+// cut returns a state in pieces that end once they have reached pieceBytes.
+func cut(v catalog.View, hold *hold) Pieces {
 	return func(emit func([]byte) error) error {
 		var batch pebble.Batch
 		flush := func() error {
@@ -83,7 +64,7 @@ func cut(v catalog.View, size int, hold *hold) Pieces {
 			return emit(batch.Repr())
 		}
 		err := record.Scan(v.Reader, []byte(v.Space), func(key, value []byte) error {
-			if batch.Len() >= size {
+			if batch.Len() >= pieceBytes {
 				if err := flush(); err != nil {
 					return err
 				}

@@ -35,7 +35,6 @@ type trio struct {
 	t       *testing.T
 	hosts   [3]atomic.Pointer[Host]
 	inboxes [3]chan *raftpb.Message
-	whole   bool // as an earlier release
 	// gate is read-locked before a snapshot arrives.
 	gate              sync.RWMutex
 	snapshots, pieces atomic.Int64
@@ -43,9 +42,8 @@ type trio struct {
 	failure           atomic.Pointer[error]
 }
 
-func (*trio) Applied(int, catalog.Effects)     {}
-func (*trio) Reset(int)                        {}
-func (c *trio) TakesPieces(roster.NodeID) bool { return !c.whole }
+func (*trio) Applied(int, catalog.Effects) {}
+func (*trio) Reset(int)                    {}
 
 func (c *trio) Send(_ int, m *raftpb.Message) {
 	if m.GetType() == raftpb.MsgPreVote && roster.NodeOf(m.GetFrom()) != 1 {
@@ -62,10 +60,6 @@ func (c *trio) Deliver(_ context.Context, group int, m *raftpb.Message, pieces P
 	c.gate.RLock()
 	defer c.gate.RUnlock()
 	to := c.hosts[roster.NodeOf(m.GetTo())-1].Load()
-	if pieces == nil {
-		to.Step(group, m)
-		return nil
-	}
 	return to.Install(group, m, func(emit func([]byte) error) error {
 		return pieces(func(piece []byte) error {
 			c.pieces.Add(1)
@@ -99,8 +93,8 @@ func (c *trio) check(err error) {
 }
 
 // startTrio returns a group whose third replica is benched, and so far behind that it needs a snapshot of several pieces.
-func startTrio(t *testing.T, whole bool, third vfs.FS) *trio {
-	c := &trio{t: t, whole: whole}
+func startTrio(t *testing.T, third vfs.FS) *trio {
+	c := &trio{t: t}
 	for i := range c.inboxes {
 		c.inboxes[i] = make(chan *raftpb.Message, 1<<16)
 	}
@@ -173,27 +167,22 @@ func largeKeys(h *Host) (n int, err error) {
 
 func TestOneSnapshotIsEnoughHoweverSlow(t *testing.T) {
 	t.Parallel()
-	for _, whole := range []bool{false, true} {
-		t.Run(fmt.Sprint("whole ", whole), func(t *testing.T) {
-			t.Parallel()
-			c := startTrio(t, whole, vfs.NewMem())
-			c.gate.Lock()
-			arrive := sync.OnceFunc(c.gate.Unlock)
-			defer arrive()
-			c.hosts[2].Load().Bench(0, false)
-			c.waitFor("snapshot", func() bool { return c.snapshots.Load() > 0 })
-			term := c.hosts[0].Load().Report(0).Term
-			c.write(holdEntries+3*keepEntries, 0)
-			arrive()
-			c.catchUp()
-			// A leader that a busy machine has starved steps down, and begins again.
-			if n := c.snapshots.Load(); n != 1 && term == c.hosts[0].Load().Report(0).Term {
-				t.Errorf("%d snapshots were sent", n)
-			}
-			if n := must(largeKeys(c.hosts[2].Load())); n != 3*keepEntries || !whole && c.pieces.Load() < 3 {
-				t.Errorf("%d keys came in %d pieces", n, c.pieces.Load())
-			}
-		})
+	c := startTrio(t, vfs.NewMem())
+	c.gate.Lock()
+	arrive := sync.OnceFunc(c.gate.Unlock)
+	defer arrive()
+	c.hosts[2].Load().Bench(0, false)
+	c.waitFor("snapshot", func() bool { return c.snapshots.Load() > 0 })
+	term := c.hosts[0].Load().Report(0).Term
+	c.write(holdEntries+3*keepEntries, 0)
+	arrive()
+	c.catchUp()
+	// A leader that a busy machine has starved steps down, and begins again.
+	if n := c.snapshots.Load(); n != 1 && term == c.hosts[0].Load().Report(0).Term {
+		t.Errorf("%d snapshots were sent", n)
+	}
+	if n := must(largeKeys(c.hosts[2].Load())); n != 3*keepEntries || c.pieces.Load() < 3 {
+		t.Errorf("%d keys came in %d pieces", n, c.pieces.Load())
 	}
 }
 
@@ -203,7 +192,7 @@ func TestACrashLeavesASnapshotWholeOrOut(t *testing.T) {
 	var mu sync.Mutex
 	var crashes []*vfs.MemFS
 	var watching atomic.Bool
-	c := startTrio(t, false, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	c := startTrio(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if watching.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileWrite {
 			mu.Lock()
 			defer mu.Unlock()
@@ -230,7 +219,7 @@ func TestACrashLeavesASnapshotWholeOrOut(t *testing.T) {
 
 func TestALostSnapshotIsAHole(t *testing.T) {
 	t.Parallel()
-	c := startTrio(t, false, vfs.NewMem())
+	c := startTrio(t, vfs.NewMem())
 	third := c.hosts[2].Load()
 	third.Bench(0, false)
 	c.catchUp()
@@ -243,7 +232,7 @@ func TestALostSnapshotIsAHole(t *testing.T) {
 
 func TestAReplicaWithAnotherHistoryKeepsOut(t *testing.T) {
 	t.Parallel()
-	c := startTrio(t, false, vfs.NewMem())
+	c := startTrio(t, vfs.NewMem())
 	second := c.hosts[1].Load()
 	c.waitFor("applying", func() bool { return second.Report(0).Index > 1 })
 	for _, test := range []struct {

@@ -3,7 +3,6 @@ package peer
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/timers"
@@ -16,8 +15,6 @@ type link struct {
 	stop   context.CancelFunc
 	tried  chan struct{} // closed after the first ping
 	outbox chan outgoing
-	// takesPieces is what the node's last answer said.
-	takesPieces atomic.Bool
 
 	mu   sync.Mutex
 	seen liveness

@@ -205,7 +205,6 @@ func (m *Mesh) send(l *link, req *http.Request) (io.ReadCloser, error) {
 	}
 	switch resp.StatusCode {
 	case http.StatusOK, http.StatusInternalServerError:
-		l.takesPieces.Store(resp.Header.Get(piecesHeader) != "")
 		m.answered(l)
 	case http.StatusGone:
 		m.cfg.Outdated(l.to.Name)

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/roster"
 )
 
@@ -17,7 +18,7 @@ import (
 const SnapshotPath = "/peer/snapshot"
 
 const (
-	// piecesHeader is in each answer of a node that serves SnapshotPath.
+	// piecesHeader is in each answer, since a node of version 4 uses SnapshotPath only once it has seen that.
 	piecesHeader = "Stet-Pieces"
 	// pieceTime is how long a node may take over one piece, or to answer after the last.
 	pieceTime = time.Minute
@@ -26,21 +27,15 @@ const (
 // pieces passes the parts of a snapshot's data to emit.
 type pieces = func(emit func(piece []byte) error) error
 
-// TakesPieces reports whether a node has said that it takes snapshots in pieces.
-func (m *Mesh) TakesPieces(node roster.NodeID) bool {
-	l := m.link(node)
-	return l != nil && l.takesPieces.Load()
-}
-
-// Deliver sends a snapshot in a call of its own. If data is nil, all of it is in the message.
+// Deliver sends a snapshot in a call of its own.
 func (m *Mesh) Deliver(ctx context.Context, group int, message *raftpb.Message, data pieces) error {
 	node := roster.NodeOf(message.GetTo())
 	ctx, cancel := m.Watch(ctx, node)
 	defer cancel()
 	head := batch{Stamp: m.cfg.Stamp(), Envelopes: []envelope{outgoing{group, message}.seal()}}
 	l := m.link(node)
-	if data == nil || l == nil {
-		return m.Call(ctx, node, RaftPath, head, nil, nil)
+	if l == nil {
+		return catalog.ErrUnavailable
 	}
 	body, w := io.Pipe()
 	req, err := newRequest(ctx, l.to.Addr, SnapshotPath, body)

@@ -30,8 +30,6 @@ type Store interface {
 	Excused(group int) bool
 	// Stuck reports whether a node has said that its disk is full or hangs.
 	Stuck(node roster.NodeID) bool
-	// Upgraded reports whether every node takes batches of blobs.
-	Upgraded() bool
 }
 
 // Pace says how eagerly a keeper looks after its blob directory.

@@ -98,7 +98,7 @@ func (k *Keeper) Write(ctx context.Context, group int, e catalog.Extent, body io
 		}
 	}
 	straggler := stragglerTime
-	if frames := record[blobdir.HeaderSize:]; e.Size < blobdir.Small && k.Store.Upgraded() && len(terms.Spare) == 0 { // A batch is stored whole or not at all.
+	if frames := record[blobdir.HeaderSize:]; e.Size < blobdir.Small && len(terms.Spare) == 0 { // A batch is stored whole or not at all.
 		straggler /= 3
 		if err = blobdir.Fill(frames, e.Blob, 0, body); err == nil {
 			start(func(args writeArgs, done func(error)) {
@@ -188,7 +188,7 @@ type writeArgs struct {
 	Group   int
 	Replica uint64
 	Extent  catalog.Extent
-	// Leave is the room that must stay once the node has all its copies. The last release ignores it, and Swap.
+	// Leave is the room that must stay once the node has all its copies.
 	Leave int64 `cbor:",omitempty"`
 	Swap  bool  `cbor:",omitempty"`
 }
