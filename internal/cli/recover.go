@@ -24,6 +24,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store"
+	"github.com/stet-run/stet/internal/store/rebuild"
 )
 
 const mayBeLost = `Every write that only the lost disks had is gone. There is none if the survivor
@@ -188,7 +189,7 @@ func reachStore(dir string) (s3 blob.Config, _ *store.Admin, err error) {
 }
 
 // assess asks the endpoints in turn, and returns the address of the one that told the damage.
-func assess(ctx context.Context, admin *store.Admin, endpoints []string) (addr string, d store.Damage, err error) {
+func assess(ctx context.Context, admin *store.Admin, endpoints []string) (addr string, d rebuild.Damage, err error) {
 	failures := []error{errors.New("the store cannot be assessed")}
 	for _, url := range endpoints {
 		addr = strings.TrimPrefix(url, "https://")

@@ -4,8 +4,11 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/stet-run/stet/internal/store/peer"
+	"github.com/stet-run/stet/internal/store/rebuild"
 )
 
 // A State says how a node is doing.
@@ -24,9 +27,6 @@ const (
 	// Left means that the node holds nothing and may be turned off.
 	Left State = "left"
 )
-
-// FromBackup is the [Status.Reason] of a node that waits for a recovery.
-const FromBackup = "most disks of a group are copies or gone, and may lack writes: bring back the originals, or run 'stet node recover'"
 
 // Status is a node's account of itself.
 type Status struct {
@@ -81,3 +81,23 @@ func (a *Admin) Scrub(ctx context.Context, addr string) (damaged int, err error)
 
 // Close drops idle connections.
 func (a *Admin) Close() { a.client.Close() }
+
+// Assess asks the node at an S3 address for the damage, and changes nothing. It fails unless a node
+// answers at the peer address of every member: only its successor there shows that a disk is gone.
+func (a *Admin) Assess(ctx context.Context, addr string) (d rebuild.Damage, err error) {
+	err = a.call(ctx, addr, rebuild.AssessPath, nil, &d)
+	return d, err
+}
+
+// Rebuild has each damaged group start again from its survivor, which loses the writes that
+// the survivor missed. Until [Admin.Reopen], those groups serve only S3 clients with an admin's
+// certificate. It is safe to repeat.
+func (a *Admin) Rebuild(ctx context.Context, addr string) (d rebuild.Damage, err error) {
+	err = a.call(ctx, addr, rebuild.RebuildPath, nil, &d)
+	return d, err
+}
+
+// Reopen lets the groups that were rebuilt serve all clients again.
+func (a *Admin) Reopen(ctx context.Context, addr string, d rebuild.Damage) error {
+	return a.call(ctx, addr, rebuild.ReopenPath, slices.Collect(maps.Keys(d.Survivors)), nil)
+}

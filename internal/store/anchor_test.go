@@ -3,18 +3,14 @@ package store
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"math/rand/v2"
-	"os"
-	"path"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/host/devnum"
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/store/trust"
 )
 
 // Node 2 ends as a snapshot is made of node 0's volume. To the disks of nodes 0 and 2, what follows looks like an end of all three.
@@ -24,10 +20,10 @@ func TestASnapshotWhoseWitnessSawNoMoreLosesNothing(t *testing.T) {
 		"crash": func(c *cluster) { c.crash(rand.New(rand.NewPCG(1, 1)), 0, 2) },
 		"stop":  func(c *cluster) { c.shutDown(2); c.shutDown(0) },
 	} {
-		for why, putBack := range map[string]func(now, then machine) machine{
-			"this machine has seen it further on": func(now, _ machine) machine { return now },
-			"this machine has no note of it":      func(now, _ machine) machine { now.fs = vfs.NewCrashableMem(); return now },
-			"this machine was restarted":          func(_, then machine) machine { return then },
+		for why, putBack := range map[string]func(now, then trust.Machine) trust.Machine{
+			"this machine has seen it further on": func(now, _ trust.Machine) trust.Machine { return now },
+			"this machine has no note of it":      func(now, _ trust.Machine) trust.Machine { now.FS = vfs.NewCrashableMem(); return now },
+			"this machine was restarted":          func(_, then trust.Machine) trust.Machine { return then },
 		} {
 			t.Run(ending+", "+why, func(t *testing.T) {
 				t.Parallel()
@@ -35,7 +31,7 @@ func TestASnapshotWhoseWitnessSawNoMoreLosesNothing(t *testing.T) {
 				n := c.nodes[0]
 				n.env.witnessTime = 0
 				end(c)
-				backup, then := c.copyDisk(0), n.host.restarted()
+				backup, then := c.copyDisk(0), restarted(n.host)
 				c.start(0)
 				objects := c.fill(0, "acknowledged", 12)
 				c.powerOff(rand.New(rand.NewPCG(1, 1)), 0, 1)
@@ -99,68 +95,4 @@ func TestAMemberWhoseReplicasHaveMovedIsNotWaitedFor(t *testing.T) {
 	c.powerOff(rand.New(rand.NewPCG(1, 1)), 0)
 	c.start(0)
 	c.expect(0, objects)
-}
-
-func TestAnAnchorThatCannotBeWrittenVouchesForNothing(t *testing.T) {
-	t.Parallel()
-	var disk filler
-	a := newAnchor(machine{fs: disk.wrap(vfs.NewMem()), dir: "/anchors", boot: "first"}, 1, slog.New(slog.DiscardHandler))
-	if a.doubt(5, false).Why != "" {
-		t.Error("a disk of an earlier release is doubted")
-	}
-	for i, full := range []bool{false, true, false} {
-		disk.full.Store(full)
-		stamp := uint64(100 >> i)
-		a.note(stamp)
-		if a.keep(); (a.doubt(100, true).Why != "") != full || a.doubt(stamp-1, true).Why == "" {
-			t.Errorf("on a disk that is full (%v), the doubts are %q and %q", full, a.doubt(100, true).Why, a.doubt(stamp-1, true).Why)
-		}
-	}
-}
-
-func mountVolume(t *testing.T, dir string) {
-	if err := devnum.Guard(func() error { return unix.Mount("tmpfs", dir, "tmpfs", 0, "") }); err != nil {
-		t.Skip("cannot mount: ", err)
-	}
-	t.Cleanup(func() { _ = unix.Unmount(dir, unix.MNT_DETACH) })
-}
-
-// The node's directory lies below the top of its volume, and it may write nowhere else, as in many containers.
-func TestAVolumeThatCanBeSwappedDoesNotVouchForItself(t *testing.T) {
-	t.Parallel()
-	dir, system := t.TempDir(), t.TempDir()
-	mountVolume(t, system)
-	must(0, os.Mkdir(path.Join(system, anchorDir), 0o700))
-	must(0, unix.Mount("", system, "", unix.MS_REMOUNT|unix.MS_RDONLY, ""))
-	for _, given := range []bool{false, true} {
-		if given {
-			mountVolume(t, path.Join(system, anchorDir))
-		}
-		a := newAnchor(machineAmong(dir, path.Dir(dir), system), 1, slog.New(slog.DiscardHandler))
-		a.note(7)
-		a.keep()
-		if a.close(); a.dir != path.Join(system, anchorDir) || (a.doubt(7, true).Why == "") != given {
-			t.Errorf("with a place for anchors (%v), %+v has the doubt %q", given, a.machine, a.doubt(7, true).Why)
-		}
-	}
-}
-
-func TestAnAnchorLiesBesideAMountedDirectory(t *testing.T) {
-	t.Parallel()
-	parent := t.TempDir()
-	dir := path.Join(parent, "node")
-	if err := os.Mkdir(dir, 0o700); err != nil {
-		t.Fatal(err)
-	}
-	for _, mounted := range []bool{false, true} {
-		if mounted {
-			mountVolume(t, dir)
-		}
-		a := newAnchor(machineOf(dir), 1, slog.New(slog.DiscardHandler))
-		a.note(7)
-		a.keep()
-		if a.close(); a.dir != path.Join(parent, anchorDir) || a.doubt(7, true).Why != "" || a.doubt(6, true).Why == "" {
-			t.Errorf("mounted %v: %+v has the doubts %q and %q", mounted, a.machine, a.doubt(7, true).Why, a.doubt(6, true).Why)
-		}
-	}
 }

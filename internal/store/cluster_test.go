@@ -21,7 +21,9 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/blobdir"
+	"github.com/stet-run/stet/internal/store/data"
 	"github.com/stet-run/stet/internal/store/replicator"
+	"github.com/stet-run/stet/internal/store/trust"
 )
 
 // patience bounds every wait for something that must happen.
@@ -45,7 +47,7 @@ type testNode struct {
 	env  environment
 	disk *vfs.MemFS
 	// host is the machine, which has a volume of its own.
-	host  machine
+	host  trust.Machine
 	stop  func() // nil while the node is down
 	s3    blob.Store
 	blobs atomic.Pointer[blobdir.Dir]
@@ -113,7 +115,7 @@ func (c *cluster) add() int {
 		Bucket: "stet", AccessKey: "access", SecretKey: "secret",
 		Log: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: level})).With("node", name),
 	}}
-	n.host = machine{fs: vfs.NewCrashableMem(), dir: "/" + anchorDir, boot: "first"}
+	n.host = trust.Machine{FS: vfs.NewCrashableMem(), Dir: "/anchors", Boot: "first"}
 	if i > 0 {
 		n.cfg.Peers = c.nodes[0].cfg.Peers
 	}
@@ -178,7 +180,7 @@ func (c *cluster) start(i int) {
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
 	cfg, env, host := n.cfg, n.env, n.host
-	env.machine = func(string) machine { return host }
+	env.machine = func(string) trust.Machine { return host }
 	env.opened = n.blobs.Store
 	n.blobs.Store(nil)
 	go func() {
@@ -198,24 +200,24 @@ func (c *cluster) shutDown(i int) {
 }
 
 // powerOff stops nodes at one instant. Each keeps what it had synced, and a random share of the rest.
-func (c *cluster) powerOff(rng *rand.Rand, nodes ...int) { c.end(rng, machine.restarted, nodes) }
+func (c *cluster) powerOff(rng *rand.Rand, nodes ...int) { c.end(rng, restarted, nodes) }
 
 // crash is like powerOff, but the nodes' machines stay up.
 func (c *cluster) crash(rng *rand.Rand, nodes ...int) {
-	c.end(rng, func(m machine) machine {
-		m.fs = m.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+	c.end(rng, func(m trust.Machine) trust.Machine {
+		m.FS = m.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
 		return m
 	}, nodes)
 }
 
-func (c *cluster) end(rng *rand.Rand, after func(machine) machine, nodes []int) {
+func (c *cluster) end(rng *rand.Rand, after func(trust.Machine) trust.Machine, nodes []int) {
 	// Nothing that a node does after its disk is copied may reach another.
 	for _, i := range nodes {
 		c.nodes[i].outages.Add(1)
 		c.isolate(i)
 	}
 	var disks []*vfs.MemFS
-	var hosts []machine
+	var hosts []trust.Machine
 	for _, i := range nodes {
 		hosts = append(hosts, after(c.nodes[i].host))
 		disks = append(disks, c.nodes[i].disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * rng.IntN(2), RNG: rng}))
@@ -232,8 +234,8 @@ func (c *cluster) end(rng *rand.Rand, after func(machine) machine, nodes []int) 
 }
 
 // restarted returns the machine as it would come back from a power cut now.
-func (m machine) restarted() machine {
-	m.fs, m.boot = m.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}), fmt.Sprint(rand.Uint64())
+func restarted(m trust.Machine) trust.Machine {
+	m.FS, m.Boot = m.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}), fmt.Sprint(rand.Uint64())
 	return m
 }
 
@@ -392,7 +394,7 @@ func (c *cluster) fill(i int, prefix string, count int) map[string][]byte {
 	objects := map[string][]byte{}
 	for j := range count {
 		key := fmt.Sprint(prefix, j)
-		objects[key] = content(j+len(prefix)<<16, []int{100, maxInline + 1, 200_000}[j%3])
+		objects[key] = content(j+len(prefix)<<16, []int{100, data.MaxInline + 1, 200_000}[j%3])
 		c.put(i, key, objects[key])
 	}
 	return objects

@@ -23,6 +23,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 	"github.com/stet-run/stet/internal/store/blobdir"
 	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/data"
 )
 
 // damage flips a bit in one block of a node's only blob, as a failing disk would.
@@ -391,7 +392,7 @@ func TestRepeatedProposalIsNotRefusedByItself(t *testing.T) {
 	}
 	c.waitReady()
 	hang.Lock()
-	time.AfterFunc(5*firstTry/2, hang.Unlock)
+	time.AfterFunc(5*data.FirstTry/2, hang.Unlock)
 	var created atomic.Int64
 	var wg sync.WaitGroup
 	for i := range 40 {

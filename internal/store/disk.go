@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"path"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -14,35 +13,15 @@ import (
 
 	"github.com/stet-run/stet/internal/store/blobdir"
 	"github.com/stet-run/stet/internal/store/groups"
-	"github.com/stet-run/stet/internal/store/record"
-	"github.com/stet-run/stet/internal/store/roster"
+	"github.com/stet-run/stet/internal/store/member"
 )
 
 // The directories in a node's own.
 const (
 	metaDir     = "meta"
-	asideDir    = "meta.old"
 	dataDir     = "data"
 	incomingDir = "incoming"
 )
-
-// diskFormat is the version of everything that a node keeps. 2 added segments, which an older node would overlook.
-const diskFormat = 2
-
-// The node's own records. Packages groups and catalog keep theirs under other first letters.
-var (
-	selfKey    = []byte("n/self")
-	rosterKey  = []byte("n/roster")
-	witnessKey = []byte("n/witness")
-)
-
-// A self is who a disk belongs to.
-type self struct {
-	Format int
-	Name   string
-	ID     roster.NodeID
-	Run    uint64
-}
 
 func openDB(cfg Config, disk vfs.FS, fail func(error)) (*pebble.DB, error) {
 	dir := path.Join(cfg.Dir, metaDir)
@@ -67,14 +46,16 @@ func openDB(cfg Config, disk vfs.FS, fail func(error)) (*pebble.DB, error) {
 		L0StopWritesThreshold:       48,
 		Logger:                      groups.Logger{Log: cfg.Log},
 		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) { fail(fmt.Errorf("%w: %s is damaged", errOutdated, info.Path)) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				fail(fmt.Errorf("%w: %s is damaged", member.ErrOutdated, info.Path))
+			},
 		},
 	}
 	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	db, err := pebble.Open(dir, opts)
 	// Pebble does not count it as corruption when its manifest and its files disagree, or when the marker of its format is gone.
 	if err != nil && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "object size mismatch")) {
-		err = fmt.Errorf("%w: %w", errOutdated, err)
+		err = fmt.Errorf("%w: %w", member.ErrOutdated, err)
 	}
 	return db, err
 }
@@ -91,28 +72,12 @@ func removeOptions(disk vfs.FS, dir string) error {
 	return err
 }
 
-// beginRun durably starts a run of the disk's node, or of a new one if the disk is empty.
-func beginRun(db *pebble.DB, name string) (self, error) {
-	me := self{Format: diskFormat, Name: name, ID: roster.NewNodeID()}
-	switch _, err := record.Load(db, selfKey, &me); {
-	case err != nil:
-		return me, err
-	case me.Format > diskFormat:
-		return me, fmt.Errorf("it has format %d, and this version reads %d", me.Format, diskFormat)
-	case me.Name != name:
-		return me, fmt.Errorf("it belongs to node %s", me.Name)
-	}
-	// The clock keeps a disk that was copied back from repeating a run.
-	me.Format, me.Run = diskFormat, max(me.Run+1, uint64(time.Now().UnixMicro()))
-	return me, db.Set(selfKey, record.Encode(me), pebble.Sync)
-}
-
 // setAside keeps untrusted metadata until the node is ready without it. Blobs stay: each can be verified.
 // The first to be set aside is the last with which the node was ready. It stays, and holds the latest of any others.
 func setAside(disk vfs.FS, dir string) error {
-	aside := path.Join(dir, asideDir)
+	aside := path.Join(dir, member.AsideDir)
 	if hasAside(disk, dir) {
-		aside = path.Join(aside, asideDir)
+		aside = path.Join(aside, member.AsideDir)
 	}
 	if err := disk.RemoveAll(aside); err != nil {
 		return err
@@ -121,6 +86,6 @@ func setAside(disk vfs.FS, dir string) error {
 }
 
 func hasAside(disk vfs.FS, dir string) bool {
-	_, err := disk.Stat(path.Join(dir, asideDir))
+	_, err := disk.Stat(path.Join(dir, member.AsideDir))
 	return !errors.Is(err, fs.ErrNotExist)
 }

@@ -17,7 +17,9 @@ import (
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/groups"
+	"github.com/stet-run/stet/internal/store/member"
 	"github.com/stet-run/stet/internal/store/roster"
+	"github.com/stet-run/stet/internal/store/trust"
 )
 
 // expectNoAnswer fails if a node says anything of an object within a few elections' time.
@@ -45,7 +47,7 @@ func TestASnapshotOfAWholeMachineLosesNothing(t *testing.T) {
 			if c.isolate(2); !staysUp {
 				c.powerOff(rng, 2)
 			}
-			host, disk := n.host.restarted(), c.copyDisk(0)
+			host, disk := restarted(n.host), c.copyDisk(0)
 			objects := c.fill(0, "acknowledged", 12)
 			c.powerOff(rng, 0, 1)
 			n.setDisk(disk)
@@ -63,7 +65,7 @@ func TestASnapshotOfAWholeMachineLosesNothing(t *testing.T) {
 // forgetSightings has a node that is down know nothing of how far its peers had got, as of the second before a power cut.
 func (c *cluster) forgetSightings(i int) {
 	db := must(openDB(c.nodes[i].cfg, c.nodes[i].disk, func(error) {}))
-	if err := errors.Join(db.Delete(witnessKey, pebble.Sync), db.Close()); err != nil {
+	if err := errors.Join(db.Delete(trust.WitnessKey, pebble.Sync), db.Close()); err != nil {
 		c.t.Fatal(err)
 	}
 }
@@ -75,7 +77,7 @@ func TestASnapshotThatAllVouchForElectsNoShorterLog(t *testing.T) {
 	c := startCluster(t, 3)
 	n := c.nodes[0]
 	c.crash(rng, 2)
-	host, disk := n.host.restarted(), c.copyDisk(0)
+	host, disk := restarted(n.host), c.copyDisk(0)
 	objects := c.fill(0, "acknowledged", 24)
 	c.powerOff(rng, 0, 1)
 	c.forgetSightings(1)
@@ -106,7 +108,7 @@ func TestABarEndsWithTheDiskThatSetIt(t *testing.T) {
 	objects := c.fill(0, "before", 6)
 	c.waitReady()
 	c.crash(rng, 2)
-	host, disk := c.nodes[0].host.restarted(), c.copyDisk(0)
+	host, disk := restarted(c.nodes[0].host), c.copyDisk(0)
 	c.fill(0, "lost", 24)
 	c.powerOff(rng, 0, 1)
 	c.forgetSightings(1)
@@ -137,9 +139,9 @@ func TestAnAnchorIsExactWithoutASync(t *testing.T) {
 		c.crash(rng, 0, 1)
 		c.nodes[0].cfg.Log = slog.New(slog.DiscardHandler)
 		db := must(openDB(c.nodes[0].cfg, backup, func(error) {}))
-		me, stamp := must(beginRun(db, "store-0")), must(groups.LoadStamp(db))
+		me, stamp := must(member.BeginRun(db, "store-0")), must(groups.LoadStamp(db))
 		must(0, db.Close())
-		if d := newAnchor(c.nodes[0].host, me.ID, nil).doubt(stamp.Load(), true); !d.Copy {
+		if d := trust.NewAnchor(c.nodes[0].host, me.ID, nil).Doubt(stamp.Load(), true); !d.Copy {
 			t.Fatalf("a snapshot from just before a crash has the doubt %+v", d)
 		}
 		c.start(0)
@@ -216,8 +218,8 @@ func TestAColdBackupOfAllNodesWaitsForARecovery(t *testing.T) {
 			objects := c.fill(0, "before", 12)
 			all(c.shutDown)
 			var disks []*vfs.MemFS
-			var hosts []machine
-			all(func(i int) { disks, hosts = append(disks, c.copyDisk(i)), append(hosts, c.nodes[i].host.restarted()) })
+			var hosts []trust.Machine
+			all(func(i int) { disks, hosts = append(disks, c.copyDisk(i)), append(hosts, restarted(c.nodes[i].host)) })
 			all(c.start)
 			c.fill(0, "lost", 24)
 			all(c.shutDown)
@@ -273,9 +275,9 @@ func TestSnapshotsOfAllMachinesAreCopiesOnlyWithoutTheirMarks(t *testing.T) {
 	objects := c.fill(0, "before", 6)
 	c.powerOff(rand.New(rand.NewPCG(1, 1)), c.all()...)
 	var disks []*vfs.MemFS
-	var hosts []machine
+	var hosts []trust.Machine
 	for i, n := range c.nodes {
-		disks, hosts = append(disks, c.copyDisk(i)), append(hosts, n.host.restarted())
+		disks, hosts = append(disks, c.copyDisk(i)), append(hosts, restarted(n.host))
 	}
 	for i := range c.nodes {
 		c.start(i)
@@ -286,7 +288,7 @@ func TestSnapshotsOfAllMachinesAreCopiesOnlyWithoutTheirMarks(t *testing.T) {
 		c.shutDown(i)
 		n.setDisk(disks[i])
 		n.host = hosts[i]
-		must(0, n.disk.Remove("/node/"+markFile))
+		must(0, n.disk.Remove("/node/"+trust.MarkFile))
 	}
 	for i := range c.nodes {
 		c.start(i)

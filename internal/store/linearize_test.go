@@ -22,6 +22,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/store/data"
 )
 
 type callKind int
@@ -53,7 +54,7 @@ func valueOf(n int) []byte {
 
 func sizeOf(n int) int {
 	if n%4 == 0 {
-		return min(n, 1) * (maxInline + 1 + n%1000)
+		return min(n, 1) * (data.MaxInline + 1 + n%1000)
 	}
 	return 100 + n%1000
 }

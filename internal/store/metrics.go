@@ -29,7 +29,7 @@ func (n *node) monitored(calls *http.ServeMux, objects *s3.Server) http.Handler 
 	}, []string{"method", "code"})
 	monitor.Register(calls, requests, monitor.Reading(n.readMetrics))
 	monitor.RegisterHealth(calls, func() error {
-		if s := n.status(n.ctx); s.State != Ready {
+		if s := n.status(n.local.Ctx); s.State != Ready {
 			return fmt.Errorf("it is %s: %s", s.State, s.Reason)
 		}
 		return nil
@@ -48,16 +48,16 @@ func (n *node) monitored(calls *http.ServeMux, objects *s3.Server) http.Handler 
 }
 
 func (n *node) readMetrics(report monitor.Report) {
-	report(readyMetric, monitor.Bool(n.status(n.ctx).State == Ready))
+	report(readyMetric, monitor.Bool(n.status(n.local.Ctx).State == Ready))
 	if usage, err := n.env.fs.GetDiskUsage(n.cfg.Dir); err == nil {
 		report(freeMetric, float64(usage.AvailBytes))
 		report(sizeMetric, float64(usage.TotalBytes))
 	}
-	if n.serving.Load() {
-		report(fillMetric, n.fillOf(n.me.ID).Share)
+	if n.view.Serving() {
+		report(fillMetric, n.view.FillOf(n.local.Self.ID).Share)
 		all := 0
-		for g := range n.groups() {
-			missing, _ := n.ledger.Missing(g)
+		for g := range n.view.Groups() {
+			missing, _ := n.local.Ledger.Missing(g)
 			all += missing
 		}
 		report(missingMetric, float64(all))

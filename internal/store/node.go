@@ -10,112 +10,90 @@ import (
 	"net/http"
 	"path"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/stet-run/stet/internal/base/cork"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/store/blobdir"
+	"github.com/stet-run/stet/internal/store/data"
 	"github.com/stet-run/stet/internal/store/groups"
 	"github.com/stet-run/stet/internal/store/idle"
 	"github.com/stet-run/stet/internal/store/lag"
+	"github.com/stet-run/stet/internal/store/member"
 	"github.com/stet-run/stet/internal/store/peer"
-	"github.com/stet-run/stet/internal/store/record"
+	"github.com/stet-run/stet/internal/store/rebuild"
 	"github.com/stet-run/stet/internal/store/replicator"
-	"github.com/stet-run/stet/internal/store/roster"
 	"github.com/stet-run/stet/internal/store/s3"
 	"github.com/stet-run/stet/internal/store/sigv4"
+	"github.com/stet-run/stet/internal/store/trust"
 )
 
-// A node is one run of a store node under one ID.
+// A node is one run of a store node under one ID. It starts its parts, connects them and stops them.
 type node struct {
-	cfg    Config
-	env    environment
-	ctx    context.Context
-	fail   context.CancelCauseFunc
-	db     *pebble.DB
-	me     self
-	client *peer.Client
+	cfg   Config
+	env   environment
+	local *member.Local
+
+	view      *member.View
+	registrar *member.Registrar
+	data      *data.Service
+	rebuild   *rebuild.Service
+	// These are set before the node takes any call but hello and status.
+	disk   *trust.Disk
+	blobs  *blobdir.Dir
+	keeper *replicator.Keeper
+
 	// handlers is read-locked by each request, and locked for good when the node stops.
 	handlers sync.RWMutex
 	servers  sync.WaitGroup
-	waiting  atomic.Pointer[string] // what keeps the node out of the store
-	claims   claims
-
-	rosterMu sync.Mutex // held while a newer roster is adopted
-	roster   atomic.Pointer[roster.Roster]
-	seating  atomic.Pointer[seating]
-
-	// These are set before the node takes any call but hello and status.
-	witness *peer.Witness
-	mesh    *peer.Mesh
-	host    *groups.Host
-	ledger  *replicator.Ledger
-	keeper  *replicator.Keeper
-	blobs   *blobdir.Dir
-	gossip  gossip
-	company *companyBook
-	anchor  *anchor
-	doubt   atomic.Pointer[doubt]
-	tickets *tickets
-	serving atomic.Bool
-	lag     lag.Meter
-
-	fill atomic.Pointer[fill]
-	room atomic.Int32 // a blob.Room, of the whole store
 }
 
-func (n *node) member() roster.Member {
-	return roster.Member{Name: n.cfg.Name, Addr: n.cfg.PeerAdvertise, ID: n.me.ID, Zone: n.cfg.Zone, Level: roster.Level}
-}
-
-func (n *node) groups() int { return len(n.roster.Load().Placement) }
-
-// Lag implements s3.Backend.
-func (n *node) Lag() time.Duration { return n.lag.Recent() }
-
-// await notes why the node is not in the store yet.
-func (n *node) await(why error) {
-	if old := n.waiting.Swap(new(why.Error())); old == nil || *old != why.Error() {
-		n.cfg.Log.Info("waiting to join the store", "why", why)
-	}
+func newNode(local *member.Local, cfg Config, env environment) *node {
+	n := &node{cfg: cfg, env: env, local: local}
+	n.view = member.NewView(local, member.Config{
+		Addr: cfg.PeerAdvertise, Zone: cfg.Zone, Peers: cfg.Peers, Groups: cfg.Groups,
+		Stall: env.watch.Stall, HasAside: func() bool { return hasAside(env.fs, cfg.Dir) },
+	})
+	n.data = data.New(local, n.view, env.pace)
+	n.registrar = member.NewRegistrar(n.view, n.data, env.awayAfter)
+	n.rebuild = rebuild.New(local, n.view, n.registrar, n.data)
+	return n
 }
 
 // live runs a node until ctx ends or it fails.
 func live(ctx context.Context, cfg Config, env environment) (err error) {
-	n := &node{cfg: cfg, env: env, client: peer.NewClient(cfg.Identity.ClientTLS(pki.Store), env.dial)}
-	defer n.client.Close()
-	n.ctx, n.fail = context.WithCancelCause(ctx)
-	defer n.fail(nil)
+	var lags lag.Meter
+	n := newNode(&member.Local{Log: cfg.Log, Client: peer.NewClient(cfg.Identity.ClientTLS(pki.Store), env.dial), Lag: lags.Recent}, cfg, env)
+	defer n.local.Client.Close()
+	n.local.Ctx, n.local.Fail = context.WithCancelCause(ctx)
+	defer n.local.Fail(nil)
 	metaFS := patientFS{env.fs, ctx, env.watch, cfg.Log}
-	if n.db, err = openDB(cfg, metaFS, n.fail); err != nil {
-		return fmt.Errorf("open %s: %w", cfg.Dir, errors.Join(err, context.Cause(n.ctx)))
+	if n.local.DB, err = openDB(cfg, metaFS, n.local.Fail); err != nil {
+		return fmt.Errorf("open %s: %w", cfg.Dir, errors.Join(err, context.Cause(n.local.Ctx)))
 	}
-	defer func() { err = errors.Join(err, n.db.Close()) }()
-	if n.me, err = beginRun(n.db, cfg.Name); err != nil {
+	defer func() { err = errors.Join(err, n.local.DB.Close()) }()
+	if n.local.Self, err = member.BeginRun(n.local.DB, cfg.Name); err != nil {
 		return fmt.Errorf("open %s: %w", cfg.Dir, err)
 	}
 	defer n.shutDown()
 
-	n.servers.Go(func() { n.lag.Run(n.ctx) })
+	n.servers.Go(func() { lags.Run(n.local.Ctx) })
 	calls := newMux()
-	calls.Handle(helloPath, storesOnly(peer.Handle(n.serveHello)))
+	calls.Handle(member.HelloPath, storesOnly(peer.Handle(n.view.ServeHello)))
 	calls.Handle(statusPath, operators(peer.Handle(n.serveStatus)))
 	others := pki.WorkerKeys{Key: pki.StoreKey{Access: cfg.AccessKey, Secret: cfg.SecretKey}, Previous: cfg.PreviousKey, Identity: cfg.Identity}
 	key := sigv4.Key{Access: cfg.AccessKey, Secret: cfg.SecretKey, Others: others}
-	objects := n.monitored(calls, s3.NewServer(n, key, others, cfg.Bucket, cfg.Log))
-	if err := n.listen(cfg.PeerListen, cfg.Identity.ServerTLS(pki.Store, pki.Controller, pki.Admin, pki.Monitor), n.notingPeers(calls)); err != nil {
+	objects := n.monitored(calls, s3.NewServer(n.data, key, others, cfg.Bucket, cfg.Log))
+	if err := n.listen(cfg.PeerListen, cfg.Identity.ServerTLS(pki.Store, pki.Controller, pki.Admin, pki.Monitor), n.view.NotingPeers(calls)); err != nil {
 		return err
 	}
 	public := cfg.Identity.PublicTLS()
 	public.VerifyConnection = cfg.Identity.VerifyConnection
-	if err := n.listen(cfg.Listen, public, n.withIdentity(n.withHints(n.withRecovery(objects)))); err != nil {
+	if err := n.listen(cfg.Listen, public, n.view.WithIdentity(n.data.WithHints(n.rebuild.Wrap(objects)))); err != nil {
 		return err
 	}
-	if err := n.findStore(); err != nil {
+	if err := n.view.FindStore(); err != nil {
 		return err
 	}
 	if err := n.assemble(metaFS); err != nil {
@@ -123,106 +101,100 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 	}
 	n.start(calls)
 	n.upkeep()
-	return context.Cause(n.ctx)
+	return context.Cause(n.local.Ctx)
 }
 
+// assemble opens the parts that need a roster.
 func (n *node) assemble(metaFS patientFS) error {
-	var seen map[roster.NodeID]peer.Sighting
-	if _, err := record.Load(n.db, witnessKey, &seen); err != nil {
-		return err
-	}
-	stamp, err := groups.LoadStamp(n.db)
+	local, count := n.local, n.view.Groups()
+	stamp, err := groups.LoadStamp(local.DB)
 	if err != nil {
 		return err
 	}
-	if n.company, err = loadCompany(n.db, stamp); err != nil {
+	n.disk, err = trust.Open(local, n.view, trust.Config{
+		FS: n.env.fs, Dir: n.cfg.Dir, Machine: n.env.machine(n.cfg.Dir), Stamp: stamp, Timed: n.env.watch.Time,
+		FarewellTime: n.env.farewellTime, WitnessTime: n.env.witnessTime,
+	})
+	if err != nil {
 		return err
 	}
-	n.anchor = newAnchor(n.env.machine(n.cfg.Dir), n.me.ID, n.cfg.Log)
-	n.doubt.Store(new(n.findDoubt()))
-	stamp.Synced = func(stamp uint64) { n.env.watch.Time(func() { n.anchor.note(stamp) }) }
-	n.blobs, err = blobdir.Open(n.env.fs, path.Join(n.cfg.Dir, dataDir), n.groups())
-	if err != nil {
+	if n.blobs, err = blobdir.Open(n.env.fs, path.Join(n.cfg.Dir, dataDir), count); err != nil {
 		return err
 	}
 	if n.env.opened != nil {
 		n.env.opened(n.blobs)
 	}
-	n.tickets = newTickets(n.me, n.groups())
-	n.witness, n.ledger = peer.NewWitness(seen), replicator.NewLedger(n.groups())
-	n.mesh = peer.NewMesh(n.ctx, peer.Config{
-		Client: n.client, Store: n.roster.Load().Store, Node: n.me.ID, Run: n.me.Run,
-		Stamp: stamp.Load, Witness: n.witness, Ping: n.ping, Lag: n.Lag, Level: func() int { return n.roster.Load().Level },
-		Outdated: func(witness string) { n.fail(fmt.Errorf("%w: %s has seen it further on", errOutdated, witness)) },
+	local.Ledger = replicator.NewLedger(count)
+	local.Mesh = peer.NewMesh(local.Ctx, peer.Config{
+		Client: local.Client, Store: n.view.Roster().Store, Node: local.Self.ID, Run: local.Self.Run,
+		Stamp: stamp.Load, Witness: n.disk.Witness(), Ping: n.view.Ping, Lag: local.Lag, Level: func() int { return n.view.Roster().Level },
+		Outdated: func(witness string) {
+			local.Fail(fmt.Errorf("%w: %s has seen it further on", member.ErrOutdated, witness))
+		},
 	})
-	n.host, err = groups.Open(n.ctx, groups.Config{
-		DB: n.db, FS: n.env.fs, PatientFS: metaFS, Incoming: path.Join(n.cfg.Dir, incomingDir), Node: n.me.ID, Groups: n.groups(), Stamp: stamp,
-		Transport: n.mesh, Observer: n.ledger, Fail: n.fail, Log: n.cfg.Log,
+	local.Host, err = groups.Open(local.Ctx, groups.Config{
+		DB: local.DB, FS: n.env.fs, PatientFS: metaFS, Incoming: path.Join(n.cfg.Dir, incomingDir), Node: local.Self.ID, Groups: count, Stamp: stamp,
+		Transport: local.Mesh, Observer: local.Ledger, Fail: local.Fail, Log: local.Log,
 	})
 	if err != nil {
 		return err
 	}
-	n.keeper = replicator.New(n.ctx, replicator.Config{
-		Node: n.me.ID, BlobDir: n.blobs, Ledger: n.ledger, Host: n.host, Mesh: n.mesh, Store: n, Pace: n.env.pace,
-		UploadMemory: n.env.uploadMemory, Log: n.cfg.Log,
+	n.keeper = replicator.New(local.Ctx, replicator.Config{
+		Node: local.Self.ID, BlobDir: n.blobs, Ledger: local.Ledger, Host: local.Host, Mesh: local.Mesh, Store: n.view, Commit: n.data.Commit,
+		Pace: n.env.pace, UploadMemory: n.env.uploadMemory, Log: local.Log,
 	})
+	n.data.Attach(n.blobs, n.keeper)
 	return nil
 }
 
 // start takes part in Raft only after each peer that answers has vouched for the disk, and one that would know.
 func (n *node) start(calls *http.ServeMux) {
 	peers := newMux()
-	peers.Handle(pingPath, peer.Handle(n.servePing))
-	calls.Handle("/peer/", storesOnly(n.mesh.Guard(peers)))
-	calls.Handle(accountPath, storesOnly(peer.Handle(n.serveAccount)))
-	n.rosterMu.Lock()
-	n.mesh.Connect(n.roster.Load().Members)
-	n.rosterMu.Unlock()
-	n.mesh.Settle()
-	if !n.yieldIfReplaced() {
-		n.awaitWitness()
+	peers.Handle(member.PingPath, peer.Handle(n.view.ServePing))
+	calls.Handle("/peer/", storesOnly(n.local.Mesh.Guard(peers)))
+	calls.Handle(trust.AccountPath, storesOnly(peer.Handle(n.disk.ServeAccount)))
+	n.view.Connect()
+	n.local.Mesh.Settle()
+	if !n.view.YieldIfReplaced() {
+		n.disk.AwaitWitness()
 	}
-	if n.ctx.Err() != nil || n.yieldIfReplaced() {
+	if n.local.Ctx.Err() != nil || n.view.YieldIfReplaced() {
 		return
 	}
-	if err := n.beginCompany(); err != nil {
-		n.fail(err)
+	if err := n.disk.Begin(); err != nil {
+		n.local.Fail(err)
 		return
 	}
-	n.host.Start()
+	n.local.Host.Start()
 	n.keeper.Start()
 	n.keeper.Register(peers)
-	peers.Handle(peer.RaftPath, n.mesh.Receive(n.host.Step))
-	peers.Handle(peer.SnapshotPath, n.mesh.ReceiveSnapshot(n.host.Install))
-	peers.Handle(farewellPath, peer.Handle(n.serveFarewell))
-	peers.Handle(askPath, peer.Handle(n.serveAsk))
-	calls.Handle(removePath, operators(peer.Handle(n.serveRemove)))
+	peers.Handle(peer.RaftPath, n.local.Mesh.Receive(n.local.Host.Step))
+	peers.Handle(peer.SnapshotPath, n.local.Mesh.ReceiveSnapshot(n.local.Host.Install))
+	peers.Handle(trust.FarewellPath, peer.Handle(n.disk.ServeFarewell))
+	peers.Handle(data.AskPath, peer.Handle(n.data.ServeAsk))
+	calls.Handle(removePath, operators(peer.Handle(n.registrar.ServeRemove)))
 	calls.Handle(scrubPath, operators(peer.Handle(n.serveScrub)))
-	calls.Handle(forcePath, storesOnly(peer.Handle(n.serveForce)))
-	calls.Handle(lackingPath, storesOnly(peer.Handle(n.serveLacking)))
-	n.serving.Store(true)
-	n.cfg.Log.Info("store node started", "name", n.cfg.Name, "s3", n.cfg.Listen, "groups", n.groups())
+	calls.Handle(rebuild.ForcePath, storesOnly(peer.Handle(n.rebuild.ServeForce)))
+	calls.Handle(rebuild.LackingPath, storesOnly(peer.Handle(n.data.ServeLacking)))
+	n.view.Serve()
+	n.local.Log.Info("store node started", "name", n.cfg.Name, "s3", n.cfg.Listen, "groups", n.view.Groups())
 }
 
 func (n *node) shutDown() {
-	n.fail(nil)
+	n.local.Fail(nil)
 	n.handlers.Lock()
 	if n.keeper != nil {
 		n.keeper.Wait()
-		n.host.Close()
+		n.local.Host.Close()
 	}
 	if n.blobs != nil {
 		n.blobs.Close()
 	}
-	if n.mesh != nil {
-		n.mesh.Close()
-		if n.serving.Load() {
-			n.anchor.keep()
-			n.takeLeave()
-		}
-		n.saveWitness()
-		n.anchor.close()
+	if n.local.Mesh != nil {
+		n.local.Mesh.Close()
+		n.disk.Close()
 	}
+	n.view.Wait()
 	n.servers.Wait()
 }
 
@@ -245,17 +217,17 @@ func (n *node) listen(addr string, conf *tls.Config, handler http.Handler) error
 			defer n.handlers.RUnlock()
 			handler.ServeHTTP(w, r)
 		}),
-		BaseContext:       func(net.Listener) context.Context { return n.ctx },
+		BaseContext:       func(net.Listener) context.Context { return n.local.Ctx },
 		ReadHeaderTimeout: 10 * time.Second,
 		ConnState:         idle.New(n.env.maxIdle).Track,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    32 << 10,
-		ErrorLog:          slog.NewLogLogger(n.cfg.Log.Handler(), slog.LevelDebug),
+		ErrorLog:          slog.NewLogLogger(n.local.Log.Handler(), slog.LevelDebug),
 	}
-	context.AfterFunc(n.ctx, func() { server.Close() })
+	context.AfterFunc(n.local.Ctx, func() { server.Close() })
 	n.servers.Go(func() {
 		defer n.env.ports.RUnlock()
-		n.fail(server.Serve(cork.Listener(l, conf)))
+		n.local.Fail(server.Serve(cork.Listener(l, conf)))
 	})
 	return nil
 }

@@ -21,6 +21,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/store/data"
 )
 
 // countingRelay passes connections on to a node's S3 service, and returns its own URL.
@@ -80,7 +81,7 @@ func TestOverloadCostsTimeAndThenEnds(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
 	defer cancel()
 	hang.Lock()
-	time.AfterFunc(5*firstTry/2, hang.Unlock)
+	time.AfterFunc(5*data.FirstTry/2, hang.Unlock)
 	var group errgroup.Group
 	last := make([]blob.Commit, writers)
 	for w := range writers {

@@ -16,6 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/blobdir"
+	"github.com/stet-run/stet/internal/store/rebuild"
 )
 
 // operator returns what an admin reaches a node's S3 address with.
@@ -27,7 +28,7 @@ func (c *cluster) operator(i int) (*Admin, blob.Store) {
 	return admin, must(blob.NewS3(cfg))
 }
 
-func (c *cluster) rebuild(admin *Admin, i int) (d Damage) {
+func (c *cluster) rebuild(admin *Admin, i int) (d rebuild.Damage) {
 	c.t.Helper()
 	c.eventually("rebuild", func() (err error) {
 		d, err = admin.Rebuild(c.t.Context(), c.nodes[i].cfg.Listen)

@@ -7,14 +7,12 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
-	"path"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/roster"
@@ -148,7 +146,7 @@ func TestAnOldDiskWaitsForAWitness(t *testing.T) {
 	c := startPolite(t)
 	c.shutDown(2)
 	objects := c.fill(0, "before", 6)
-	host, backup := c.nodes[0].host.restarted(), c.copyDisk(0)
+	host, backup := restarted(c.nodes[0].host), c.copyDisk(0)
 	maps.Copy(objects, c.commitWithoutNode2(24))
 	c.nodes[0].host = host // The anchor is no help.
 	c.nodes[0].setDisk(backup)
@@ -225,23 +223,6 @@ func TestFilesThatWereCopiedAfterACrashWaitForAllMembers(t *testing.T) {
 	c.start(2)
 	c.start(0)
 	c.expectWitness(0, "its files were copied", objects)
-}
-
-func TestAMarkOutlivesAChangeOfOwner(t *testing.T) {
-	t.Parallel()
-	disk, dir := production().fs, t.TempDir()
-	mark := makeMark(disk, dir)
-	var x unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_BTIME, &x) != nil || x.Mask&unix.STATX_BTIME == 0 {
-		t.Skip("the file system keeps no time of birth")
-	}
-	time.Sleep(20 * time.Millisecond) // File times are coarse.
-	if err := os.Chown(path.Join(dir, markFile), os.Getuid(), os.Getgid()); err != nil {
-		t.Fatal(err)
-	}
-	if now := describeMark(disk, dir); mark == "" || now != mark || makeMark(disk, dir) == mark {
-		t.Errorf("the mark was %q and is %q, or a new one is the same", mark, now)
-	}
 }
 
 // Node 2 never returns from a crash of all. Node 0 stops as soon as it has started, and node 1 crashes again.
@@ -352,7 +333,7 @@ func TestAStoppedNodeWaitsForALateWitness(t *testing.T) {
 			c := startPolite(t)
 			c.shutDown(test.stops[0])
 			c.shutDown(test.stops[1])
-			snapshot, host := c.copyDisk(0), c.nodes[0].host.restarted()
+			snapshot, host := c.copyDisk(0), restarted(c.nodes[0].host)
 			c.start(0)
 			objects := c.commitWithoutNode2(12)
 			c.nodes[0].setDisk(snapshot)

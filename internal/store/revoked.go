@@ -13,17 +13,17 @@ import (
 func (n *node) revocationReader(name string) func() {
 	key, known := catalog.ObjectKey(n.cfg.Bucket, name), ""
 	return func() {
-		ctx, cancel := context.WithTimeout(n.ctx, 10*time.Second)
+		ctx, cancel := context.WithTimeout(n.local.Ctx, 10*time.Second)
 		defer cancel()
-		o, err := n.Get(ctx, key)
+		o, err := n.data.Get(ctx, key)
 		var data bytes.Buffer
-		if err != nil || o.ETag == known || n.Read(ctx, key, o, 0, o.Size, &data) != nil {
+		if err != nil || o.ETag == known || n.data.Read(ctx, key, o, 0, o.Size, &data) != nil {
 			n.cfg.Identity.Revoke(nil) // Its file may have yet to be written.
 			return
 		}
 		list, err := pki.ParseRevocations(data.Bytes())
 		if err != nil {
-			n.cfg.Log.Error("cannot read the revoked credentials", "key", name, "error", err)
+			n.local.Log.Error("cannot read the revoked credentials", "key", name, "error", err)
 		}
 		known = o.ETag
 		n.cfg.Identity.Revoke(list)

@@ -2,8 +2,9 @@
 //
 // A key hashes to one of many Raft groups. The group's three nodes hold its metadata (packages
 // catalog and groups) and, outside the log, its objects' data (replicator and blobdir). Any node
-// serves any request (s3). Package roster decides who holds what, and peer connects them.
-// This package joins them into a node.
+// serves any request (s3 and data). Package roster decides who holds what, member spreads and
+// changes that, and peer connects the members. Package trust keeps old disks from voting,
+// and rebuild recovers groups that have lost most of theirs. This package joins them into a node.
 package store
 
 import (
@@ -19,8 +20,10 @@ import (
 	"github.com/stet-run/stet/internal/store/blobdir"
 	"github.com/stet-run/stet/internal/store/groups"
 	"github.com/stet-run/stet/internal/store/idle"
+	"github.com/stet-run/stet/internal/store/member"
 	"github.com/stet-run/stet/internal/store/peer"
 	"github.com/stet-run/stet/internal/store/replicator"
+	"github.com/stet-run/stet/internal/store/trust"
 	"github.com/stet-run/stet/internal/store/watchfs"
 )
 
@@ -28,7 +31,7 @@ import (
 type environment struct {
 	fs vfs.FS
 	// machine returns what lies beside a node's directory.
-	machine func(dir string) machine
+	machine func(dir string) trust.Machine
 	// watch times the calls to fs, once the node runs.
 	watch *watchfs.Watch
 	// ports is read-locked for each port that the running node has open.
@@ -52,16 +55,13 @@ type environment struct {
 func production() environment {
 	return environment{
 		fs: privateFS{vfs.Default}, pace: replicator.DefaultPace, awayAfter: 10 * time.Minute, maxIdle: idle.Limit(), uploadMemory: 512 << 20,
-		farewellTime: 500 * time.Millisecond, witnessTime: 30 * time.Second, machine: machineOf,
+		farewellTime: 500 * time.Millisecond, witnessTime: 30 * time.Second, machine: trust.MachineOf,
 	}
 }
 
-// errOutdated ends a life whose disk no longer holds all that it has promised.
-var errOutdated = errors.New("this disk is out of date")
-
 // untrusted reports whether a life ended because its metadata is old or damaged.
 func untrusted(err error) bool {
-	return errors.Is(err, errOutdated) || errors.Is(err, groups.ErrHole) || pebble.IsCorruptionError(err)
+	return errors.Is(err, member.ErrOutdated) || errors.Is(err, groups.ErrHole) || pebble.IsCorruptionError(err)
 }
 
 // Run serves as a store node until ctx ends, and then returns nil.

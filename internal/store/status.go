@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/member"
 	"github.com/stet-run/stet/internal/store/roster"
 )
 
@@ -21,29 +22,26 @@ func (n *node) serveStatus(ctx context.Context, _ struct{}) (Status, error) {
 
 // status asks the groups' leaders, so that a node that is behind never calls itself ready.
 func (n *node) status(ctx context.Context) Status {
-	s := Status{Name: n.cfg.Name, Zone: n.cfg.Zone, State: Joining, Issued: n.cfg.Identity.Issued().Unix()}
-	if why := n.waiting.Load(); why != nil {
-		s.Reason = *why
-	}
-	if !n.serving.Load() {
+	s := Status{Name: n.cfg.Name, Zone: n.cfg.Zone, State: Joining, Reason: n.view.Waiting(), Issued: n.cfg.Identity.Issued().Unix()}
+	if !n.view.Serving() {
 		return s
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	var err error
-	if stall := n.stall(n.me.ID); stall >= stuckAfter {
+	if stall := n.view.Stall(n.local.Self.ID); stall >= member.StuckAfter {
 		err = fmt.Errorf("its disk has been full or stuck for %v", stall.Round(time.Second))
-	} else if err = cmp.Or(n.checkBars(), n.checkHistories()); err == nil {
-		_, _, err = n.readRoster(ctx)
+	} else if err = cmp.Or(n.disk.CheckBars(), n.checkHistories()); err == nil {
+		_, _, err = n.registrar.Read(ctx)
 	}
-	r := n.roster.Load()
+	r := n.view.Roster()
 	s.Members = map[string]string{}
 	for _, m := range r.Members {
 		s.Members[m.Name] = m.Addr
 	}
-	me, member := r.ByID(n.me.ID)
+	me, member := r.ByID(n.local.Self.ID)
 	switch {
-	case r.Former[n.me.ID] == roster.Removed:
+	case r.Former[n.local.Self.ID] == roster.Removed:
 		s.State, s.Reason = Left, ""
 	case !member || me.Away:
 	case me.Leaving:
@@ -60,8 +58,8 @@ func (n *node) status(ctx context.Context) Status {
 }
 
 func (n *node) checkHistories() error {
-	for g := range n.groups() {
-		if n.host.Diverged(g) {
+	for g := range n.view.Groups() {
+		if n.local.Host.Diverged(g) {
 			return fmt.Errorf("group %d has two histories, since an old disk was trusted: "+
 				"start either this node or the group's others on empty directories, and run 'stet node recover'", g)
 		}
@@ -72,9 +70,9 @@ func (n *node) checkHistories() error {
 func (n *node) checkGroups(ctx context.Context, r *roster.Roster) error {
 	var checks errgroup.Group
 	for g := range r.Placement {
-		if _, err := n.candidates(g); err != nil {
+		if _, err := n.view.Candidates(g); err != nil {
 			checks.Go(func() error { return err })
-		} else if slices.Contains(r.Holders(g), n.me.ID) {
+		} else if slices.Contains(r.Holders(g), n.local.Self.ID) {
 			checks.Go(func() error {
 				if err := n.checkGroup(ctx, g); err != nil {
 					return fmt.Errorf("group %d: %w", g, err)
@@ -83,45 +81,34 @@ func (n *node) checkGroups(ctx context.Context, r *roster.Roster) error {
 			})
 		}
 	}
-	if err := checks.Wait(); err != nil || n.doubt.Load().Why == "" {
+	if err := checks.Wait(); err != nil || !n.disk.Doubted() {
 		return err
 	}
 	return errors.New("its disk has yet to catch up")
 }
 
 func (n *node) checkGroup(ctx context.Context, group int) error {
-	if mine := n.host.Report(group); !slices.Contains(mine.Seats.Voters, mine.Replica) {
+	if mine := n.local.Host.Report(group); !slices.Contains(mine.Seats.Voters, mine.Replica) {
 		return errors.New("no vote yet")
 	}
-	if n.host.Read(ctx, group, func(catalog.View) error { return nil }) != nil {
+	if n.local.Host.Read(ctx, group, func(catalog.View) error { return nil }) != nil {
 		return errors.New("behind its leader, or without one")
 	}
 	// While the replica that this one relieves still counts, the group cannot lose another node.
-	mine := n.host.Report(group)
+	mine := n.local.Host.Report(group)
 	if mine.Closed {
 		return catalog.ErrClosed
 	}
 	if roster.SerialOf(mine.Replica) == mine.Seats.Serial && len(mine.Seats.Voters) > roster.Copies {
 		return errors.New("still taking over")
 	}
-	switch missing, audited := n.ledger.Missing(group); {
+	switch missing, audited := n.local.Ledger.Missing(group); {
 	case !audited:
 		return errors.New("data not checked yet")
 	case missing > 0:
 		return fmt.Errorf("%d blobs missing", missing)
 	}
 	return nil
-}
-
-func (n *node) serveRemove(ctx context.Context, name string) (struct{}, error) {
-	return struct{}{}, n.amend(ctx, func(r *roster.Roster) (*roster.Roster, error) {
-		m, ok := r.ByName(name)
-		if !ok {
-			return nil, fmt.Errorf("the store has no member called %q", name)
-		}
-		m.Leaving = true
-		return r.With(m)
-	})
 }
 
 func (n *node) serveScrub(ctx context.Context, _ struct{}) (int, error) {

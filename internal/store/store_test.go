@@ -13,6 +13,8 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/store/data"
+	"github.com/stet-run/stet/internal/store/member"
 	"github.com/stet-run/stet/internal/store/peer"
 )
 
@@ -117,12 +119,12 @@ func TestOnlyStoresMakePeerCalls(t *testing.T) {
 	if call(pki.Worker, statusPath) == nil {
 		t.Error("a worker may use the peer port")
 	}
-	for _, path := range []string{statusPath, removePath, scrubPath, helloPath, askPath, "/debug/pprof/heap"} {
+	for _, path := range []string{statusPath, removePath, scrubPath, member.HelloPath, data.AskPath, "/debug/pprof/heap"} {
 		if err := call(pki.Monitor, path); err == nil || !strings.Contains(err.Error(), "may not call") && !strings.Contains(err.Error(), "only a store") {
 			t.Errorf("a monitor's call of %s: %v", path, err)
 		}
 	}
-	for _, path := range []string{helloPath, askPath, peer.RaftPath} {
+	for _, path := range []string{member.HelloPath, data.AskPath, peer.RaftPath} {
 		if err := call(pki.Controller, path); err == nil || !strings.Contains(err.Error(), "only a store") {
 			t.Errorf("a controller's call of %s: %v", path, err)
 		}

@@ -19,7 +19,9 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/blobdir"
+	"github.com/stet-run/stet/internal/store/data"
 	"github.com/stet-run/stet/internal/store/peer"
+	"github.com/stet-run/stet/internal/store/trust"
 )
 
 // A filler is something else that takes all the room on a disk.
@@ -87,8 +89,8 @@ func (c *cluster) waitLead(nodes ...int) {
 	defer admin.Close()
 	c.eventually("lead", func() error {
 		for _, i := range nodes {
-			var a account
-			err := admin.Call(c.t.Context(), c.nodes[i].cfg.PeerListen, accountPath, struct{}{}, &a)
+			var a trust.Account
+			err := admin.Call(c.t.Context(), c.nodes[i].cfg.PeerListen, trust.AccountPath, struct{}{}, &a)
 			if err != nil || a.Reports[0].Leader == a.Reports[0].Replica {
 				return err
 			}
@@ -275,7 +277,7 @@ func TestAnUploadLeavesAHungDiskOnceAnotherNodeIsBack(t *testing.T) {
 	go func() {
 		defer close(done)
 		for writes.Load() == 0 && t.Context().Err() == nil {
-			_, _ = c.nodes[1].s3.Put(t.Context(), "pack", content(1, maxInline+1), blob.Condition{})
+			_, _ = c.nodes[1].s3.Put(t.Context(), "pack", content(1, data.MaxInline+1), blob.Condition{})
 		}
 	}()
 	c.waitReason(0, "full or stuck")

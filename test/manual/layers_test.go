@@ -71,6 +71,7 @@ func TestPackagesKeepToTheirLayers(t *testing.T) {
 func TestStoragePackagesKeepTheirOrder(t *testing.T) {
 	for top, rows := range map[string][]string{
 		"snapshot": {"blob format", "blob/blobtest packstore", "heads", "images recovery", "gc fsck", "", "outlog"},
+		"store":    {"buffer idle lag record roster sigv4 watchfs", "catalog", "blobdir groups peer", "replicator s3", "member", "data trust", "rebuild", ""},
 	} {
 		rank := map[string]int{}
 		for i, row := range rows {

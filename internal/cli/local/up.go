@@ -16,7 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/host/cgroup"
-	"github.com/stet-run/stet/internal/store"
+	"github.com/stet-run/stet/internal/store/trust"
 )
 
 const (
@@ -219,7 +219,7 @@ func (c *cluster) awaitReady(ctx context.Context, nodes []node, r Reporter) erro
 			waiting, why = "the controllers", fmt.Sprintf(" (%v)", err)
 			return false, nil
 		}
-		if slices.ContainsFunc(known, func(n *v1.Node) bool { return n.Detail == store.FromBackup }) {
+		if slices.ContainsFunc(known, func(n *v1.Node) bool { return n.Detail == trust.FromBackup }) {
 			return false, errFromBackup
 		}
 		waiting, why = strings.Join(unready(nodes, known), ", "), ""

@@ -24,8 +24,6 @@ import (
 type Store interface {
 	// Seats returns the newest seats of a group that this node has heard of.
 	Seats(group int) groups.Seats
-	// Commit runs a command in a group.
-	Commit(ctx context.Context, group int, c catalog.Command) error
 	// Excused reports whether the placement, knowing this node, puts a group on others that all answer, vote and have its data.
 	Excused(group int) bool
 	// Stuck reports whether a node has said that its disk is full or hangs.
@@ -53,7 +51,9 @@ type Config struct {
 	Host    *groups.Host
 	Mesh    *peer.Mesh
 	Store   Store
-	Pace    Pace
+	// Commit runs a command in a group.
+	Commit func(ctx context.Context, group int, c catalog.Command) error
+	Pace   Pace
 	// UploadMemory bounds the bytes of uploads in progress.
 	UploadMemory int64
 	Log          *slog.Logger

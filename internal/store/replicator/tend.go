@@ -127,7 +127,7 @@ func (k *Keeper) fence(ctx context.Context, group int, orphans map[catalog.Ticke
 		}
 	}
 	for _, blob := range newest {
-		if err := k.Store.Commit(ctx, group, catalog.Command{Op: catalog.Fence, Blob: blob}); err != nil {
+		if err := k.Commit(ctx, group, catalog.Command{Op: catalog.Fence, Blob: blob}); err != nil {
 			return err
 		}
 	}

@@ -107,7 +107,7 @@ var Bugs = []Bug{
 		"internal/store/groups/host.go", "r.barrier(ctx)", "ctx.Err()",
 	}}},
 	{"listing-skips-group", judge.Listed, history.Plain, times(1, "calm"), []Edit{{
-		"internal/store/objects.go", "catalog.Merge(pages, left)", "catalog.Merge(pages[1:], left)",
+		"internal/store/data/objects.go", "catalog.Merge(pages, left)", "catalog.Merge(pages[1:], left)",
 	}}},
 
 	{"ack-of-abandoned", judge.Durable, history.Plain, times(8, "death-in-call"), []Edit{{

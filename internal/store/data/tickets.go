@@ -1,10 +1,11 @@
-package store
+package data
 
 import (
 	"slices"
 	"sync"
 
 	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/member"
 )
 
 // tickets numbers a run's commands and blobs, and knows which of them are still in play.
@@ -18,7 +19,7 @@ type tickets struct {
 	untold []bool
 }
 
-func newTickets(me self, groups int) *tickets {
+func newTickets(me member.Self, groups int) *tickets {
 	return &tickets{
 		last:     catalog.Ticket{Node: me.ID, Run: me.Run},
 		commands: make([][]uint64, groups),

@@ -1,4 +1,4 @@
-package store
+package trust
 
 import (
 	"errors"
@@ -26,17 +26,17 @@ const (
 	anchorFormat = "%20d %36s\n"
 )
 
-// A machine is what a node has beside its directory.
-type machine struct {
-	fs vfs.FS
-	// dir holds anchors.
-	dir string
-	// boot changes when the machine is restarted.
-	boot string
+// A Machine is what a node has beside its directory.
+type Machine struct {
+	FS vfs.FS
+	// Dir holds anchors.
+	Dir string
+	// Boot changes when the machine is restarted.
+	Boot string
 }
 
-// machineOf keeps anchors beside a node's directory, unless only /var/lib is on another volume. A temporary node leaves nothing there.
-func machineOf(dir string) machine {
+// MachineOf keeps anchors beside a node's directory, unless only /var/lib is on another volume. A temporary node leaves nothing there.
+func MachineOf(dir string) Machine {
 	if strings.HasPrefix(dir, path.Clean(os.TempDir())+"/") {
 		return machineAmong(dir, path.Dir(dir))
 	}
@@ -45,26 +45,26 @@ func machineOf(dir string) machine {
 
 // machineAmong prefers a place on another volume than dir, also one that cannot be written:
 // if the machine has several, the node's can be put back without a reboot, and an anchor on it with it.
-func machineAmong(dir string, places ...string) machine {
+func machineAmong(dir string, places ...string) Machine {
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without it no anchor can be read, which errs on the safe side.
-	m := machine{fs: vfs.Default, dir: path.Join(places[0], anchorDir), boot: strings.TrimSpace(string(boot))}
+	m := Machine{FS: vfs.Default, Dir: path.Join(places[0], anchorDir), Boot: strings.TrimSpace(string(boot))}
 	for _, place := range places {
 		var own, other unix.Stat_t
 		if errors.Join(unix.Stat(dir, &own), unix.Stat(place, &other)) != nil || own.Dev == other.Dev {
 			continue
 		}
-		m.dir = path.Join(place, anchorDir)
-		if unix.Access(m.dir, unix.W_OK) == nil || unix.Access(place, unix.W_OK) == nil {
+		m.Dir = path.Join(place, anchorDir)
+		if unix.Access(m.Dir, unix.W_OK) == nil || unix.Access(place, unix.W_OK) == nil {
 			break
 		}
 	}
 	return m
 }
 
-// An anchor is a machine's note of one disk's stamp. It is never ahead of the disk, nor behind a promise that was sent.
+// An Anchor is a machine's note of one disk's stamp. It is never ahead of the disk, nor behind a promise that was sent.
 // Goroutines may share it.
-type anchor struct {
-	machine
+type Anchor struct {
+	Machine
 	file string
 	log  *slog.Logger
 
@@ -77,29 +77,30 @@ type anchor struct {
 	synced uint64 // owned by keep
 }
 
-func newAnchor(m machine, node roster.NodeID, log *slog.Logger) *anchor {
-	return &anchor{machine: m, file: path.Join(m.dir, fmt.Sprintf("%x", uint64(node))), log: log}
+// NewAnchor returns a machine's anchor for a disk, and touches no file.
+func NewAnchor(m Machine, node roster.NodeID, log *slog.Logger) *Anchor {
+	return &Anchor{Machine: m, file: path.Join(m.Dir, fmt.Sprintf("%x", uint64(node))), log: log}
 }
 
-// doubt returns why the machine cannot vouch for a disk with this stamp.
+// Doubt returns why the machine cannot vouch for a disk with this stamp.
 // Anchored says that the disk has had an anchor, as one from an earlier release has not.
-func (a *anchor) doubt(stamp uint64, anchored bool) doubt {
+func (a *Anchor) Doubt(stamp uint64, anchored bool) Doubt {
 	noted, boot, err := a.read()
 	switch {
 	case err != nil && !anchored:
-		return doubt{}
+		return Doubt{}
 	case err != nil:
-		return doubt{Why: "this machine has no note of it in " + a.dir}
+		return Doubt{Why: "this machine has no note of it in " + a.Dir}
 	case noted > stamp:
-		return doubt{Why: "this machine has seen it further on", Copy: true}
-	case boot != a.boot:
-		return doubt{Why: "this machine was restarted"}
+		return Doubt{Why: "this machine has seen it further on", Copy: true}
+	case boot != a.Boot:
+		return Doubt{Why: "this machine was restarted"}
 	}
-	return doubt{}
+	return Doubt{}
 }
 
-func (a *anchor) read() (stamp uint64, boot string, err error) {
-	f, err := a.fs.Open(a.file)
+func (a *Anchor) read() (stamp uint64, boot string, err error) {
+	f, err := a.FS.Open(a.file)
 	if err != nil {
 		return 0, "", err
 	}
@@ -109,7 +110,7 @@ func (a *anchor) read() (stamp uint64, boot string, err error) {
 }
 
 // note records a stamp that the disk has synced. It writes only to the machine's cache, and only after a keep.
-func (a *anchor) note(stamp uint64) {
+func (a *Anchor) note(stamp uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.stamp = stamp; a.open != nil {
@@ -119,7 +120,7 @@ func (a *anchor) note(stamp uint64) {
 
 // keep opens the anchor if need be, and syncs it, so that it tells an old copy also after a reboot. Calls must not overlap.
 // A sync that fails costs only that.
-func (a *anchor) keep() {
+func (a *Anchor) keep() {
 	a.mu.Lock()
 	stamp, fresh := a.stamp, a.open == nil
 	if fresh {
@@ -129,7 +130,7 @@ func (a *anchor) keep() {
 	if stamp == a.synced && !fresh {
 		return
 	}
-	f, err := a.fs.Open(a.file) // Notes go on meanwhile.
+	f, err := a.FS.Open(a.file) // Notes go on meanwhile.
 	if errors.Is(err, fs.ErrNotExist) {
 		a.close() // The next call makes it again.
 	}
@@ -138,28 +139,28 @@ func (a *anchor) keep() {
 	}
 	defer f.Close()
 	if a.synced = stamp; f.SyncData() == nil && fresh {
-		_ = errors.Join(blobdir.SyncDir(a.fs, a.dir), blobdir.SyncDir(a.fs, path.Dir(a.dir)))
+		_ = errors.Join(blobdir.SyncDir(a.FS, a.Dir), blobdir.SyncDir(a.FS, path.Dir(a.Dir)))
 	}
 }
 
-func (a *anchor) close() {
+func (a *Anchor) close() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.closeLocked()
 }
 
-func (a *anchor) closeLocked() {
+func (a *Anchor) closeLocked() {
 	if a.open != nil {
 		a.open.Close()
 		a.open = nil
 	}
 }
 
-func (a *anchor) openLocked() error {
-	if err := a.fs.MkdirAll(a.dir, 0o700); err != nil {
+func (a *Anchor) openLocked() error {
+	if err := a.FS.MkdirAll(a.Dir, 0o700); err != nil {
 		return err
 	}
-	f, err := a.fs.OpenReadWrite(a.file, vfs.WriteCategoryUnspecified)
+	f, err := a.FS.OpenReadWrite(a.file, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -167,16 +168,16 @@ func (a *anchor) openLocked() error {
 	return a.writeLocked()
 }
 
-func (a *anchor) writeLocked() error {
-	_, err := a.open.WriteAt(fmt.Appendf(nil, anchorFormat, a.stamp, a.boot), 0)
+func (a *Anchor) writeLocked() error {
+	_, err := a.open.WriteAt(fmt.Appendf(nil, anchorFormat, a.stamp, a.Boot), 0)
 	return err
 }
 
 // checkLocked removes an anchor that could not be written, as it would vouch for old copies.
-func (a *anchor) checkLocked(err error) {
+func (a *Anchor) checkLocked(err error) {
 	if err != nil {
 		a.closeLocked()
-		if err = errors.Join(err, a.fs.Remove(a.file)); !a.failing {
+		if err = errors.Join(err, a.FS.Remove(a.file)); !a.failing {
 			a.log.Warn("cannot keep the disk's anchor, so the next start will wait for the members of its groups", "err", err)
 		}
 	}

@@ -1,4 +1,4 @@
-package store
+package member
 
 import (
 	"context"
@@ -43,55 +43,55 @@ func (m *moment) recent() bool {
 
 // claimAddress tells whatever node is at a silent member's address that the store exists. If that node is of the store,
 // its roster is heard: after a long absence, none of the members that this node knows may be left.
-func (n *node) claimAddress(ctx context.Context, r *roster.Roster, member roster.NodeID) {
+func (v *View) claimAddress(ctx context.Context, r *roster.Roster, member roster.NodeID) {
 	m, ok := r.ByID(member)
 	if !ok || ctx.Err() != nil {
 		return
 	}
 	var h hello
-	if n.client.Call(ctx, m.Addr, helloPath, greeting{r}, &h) == nil && h.Roster != nil && h.Roster.Store == r.Store && h.Roster.Version > r.Version {
-		n.hear(h.Roster)
+	if v.local.Client.Call(ctx, m.Addr, HelloPath, greeting{r}, &h) == nil && h.Roster != nil && h.Roster.Store == r.Store && h.Roster.Version > r.Version {
+		v.hear(h.Roster)
 	}
 }
 
 // hearClaim takes note of another node's roster. A second store is never given up
 // for the first without an operator: it may have been founded on purpose.
-func (n *node) hearClaim(theirs *roster.Roster) {
-	_, listed := theirs.ByName(n.cfg.Name)
-	switch mine := n.roster.Load(); {
+func (v *View) hearClaim(theirs *roster.Roster) {
+	_, listed := theirs.ByName(v.local.Self.Name)
+	switch mine := v.roster.Load(); {
 	case !listed:
 	case mine == nil:
-		n.claims.invitation.Store(theirs)
+		v.claims.invitation.Store(theirs)
 	case theirs.Precedes(mine):
-		n.claims.invitation.Store(theirs)
-		known := n.claims.elder.recent()
-		if n.claims.elder.note(); !known {
-			n.cfg.Log.Error("refusing all clients", "err", errSecondStore)
+		v.claims.invitation.Store(theirs)
+		known := v.claims.elder.recent()
+		if v.claims.elder.note(); !known {
+			v.local.Log.Error("refusing all clients", "err", errSecondStore)
 		}
 	}
 }
 
-// notingPeers notes the calls of members to a node that belongs to no store.
-func (n *node) notingPeers(calls http.Handler) http.Handler {
+// NotingPeers notes the calls of members to a node that belongs to no store.
+func (v *View) NotingPeers(calls http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if n.roster.Load() == nil {
+		if v.roster.Load() == nil {
 			if role, _ := pki.Peer(r.TLS); role == pki.Store && peer.FromMember(r) {
-				n.claims.called.note()
+				v.claims.called.note()
 			}
 		}
 		calls.ServeHTTP(w, r)
 	})
 }
 
-// withIdentity names the store in each answer, and refuses a request that is meant for another.
-func (n *node) withIdentity(s3 http.Handler) http.Handler {
+// WithIdentity names the store in each answer, and refuses a request that is meant for another.
+func (v *View) WithIdentity(s3 http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		mine, meant := "", req.Header.Get(blob.StoreHeader)
-		if r := n.roster.Load(); r != nil {
+		if r := v.roster.Load(); r != nil {
 			mine = strconv.FormatUint(r.Store, 16)
 			w.Header().Set(blob.StoreHeader, mine)
 		} else if meant != "" {
-			n.claims.called.note()
+			v.claims.called.note()
 		}
 		if meant != "" && meant != mine {
 			peer.Refuse(w, "<Error><Code>ServiceUnavailable</Code><Message>this node is not in the store that was asked for</Message></Error>",

@@ -1,4 +1,4 @@
-package store
+package data
 
 import (
 	"maps"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/member"
 	"github.com/stet-run/stet/internal/store/roster"
 )
 
@@ -24,28 +25,20 @@ type vacancy struct {
 }
 
 // measureVacancy returns the room of the group that has least. A group takes data while enough of its nodes that answer do.
-func (n *node) measureVacancy(mine fill, blobs int64) *vacancy {
-	r, v := n.roster.Load(), &vacancy{blobs: []int64{blobs}}
-	if last := n.fillOf(n.me.ID).vacancy; last != nil {
+func (svc *Service) measureVacancy(mine member.Fill, blobs int64) *vacancy {
+	r, v := svc.view.Roster(), &vacancy{blobs: []int64{blobs}}
+	if last := svc.vacancy.Load(); last != nil {
 		v.blobs = append(v.blobs, last.blobs[:min(len(last.blobs), gossipLag)]...)
 	}
-	fills := map[roster.NodeID]fill{}
+	fills := map[roster.NodeID]member.Fill{}
 	for _, m := range r.Members {
-		if n.mesh.Alive(m.ID) {
-			fills[m.ID] = n.fillOf(m.ID)
+		if svc.local.Mesh.Alive(m.ID) {
+			fills[m.ID] = svc.view.FillOf(m.ID)
 		}
 	}
-	fills[n.me.ID] = mine
-	v.free, v.scale = leastFree(holdersOf(r), fills, n.me.ID, blobs-slices.Min(v.blobs))
+	fills[svc.local.Self.ID] = mine
+	v.free, v.scale = leastFree(holdersOf(r), fills, svc.local.Self.ID, blobs-slices.Min(v.blobs))
 	return v
-}
-
-// room returns what the node has left once it has all its copies. One that has not told yet is taken to have plenty.
-func (f fill) room() float64 {
-	if f.Used == 0 {
-		return math.Inf(1)
-	}
-	return float64(f.Free - f.Owed)
 }
 
 func holdersOf(r *roster.Roster) [][]roster.NodeID {
@@ -70,7 +63,7 @@ func scalesOf(groups [][]roster.NodeID) map[roster.NodeID]float64 {
 
 // leastFree returns the free room, which is infinite if it is unknown, and its scale at node me. That has lately taken so many bytes,
 // and the others are taken to have done the same if their news says that they hold less.
-func leastFree(groups [][]roster.NodeID, fills map[roster.NodeID]fill, me roster.NodeID, lately int64) (least, scale float64) {
+func leastFree(groups [][]roster.NodeID, fills map[roster.NodeID]member.Fill, me roster.NodeID, lately int64) (least, scale float64) {
 	scales := scalesOf(groups)
 	whole := func(node roster.NodeID, bytes int64) float64 { return float64(bytes) * scales[node] }
 	least = math.Inf(1)
@@ -79,7 +72,7 @@ func leastFree(groups [][]roster.NodeID, fills map[roster.NodeID]fill, me roster
 		for _, node := range holders {
 			if f, known := fills[node]; known {
 				untold := min(max(0, whole(me, fills[me].Used+fills[me].Owed)-whole(node, f.Used+f.Owed)), whole(me, lately))
-				free = append(free, f.room()*scales[node]-untold)
+				free = append(free, f.Room()*scales[node]-untold)
 			}
 		}
 		if slices.Sort(free); len(free) >= catalog.MinCopies {
@@ -91,24 +84,24 @@ func leastFree(groups [][]roster.NodeID, fills map[roster.NodeID]fill, me roster
 
 // mustSpare returns the room that each node of a group must keep, for the store to keep leave. The nodes judge that as they take a copy,
 // as news of them is too slow for uploads that arrive together.
-func (n *node) mustSpare(group int, leave int64) map[roster.NodeID]int64 {
+func (svc *Service) mustSpare(group int, leave int64) map[roster.NodeID]int64 {
 	if leave <= 0 {
 		return nil
 	}
-	groups, fills := holdersOf(n.roster.Load()), map[roster.NodeID]fill{}
+	groups, fills := holdersOf(svc.view.Roster()), map[roster.NodeID]member.Fill{}
 	for _, node := range groups[group] {
-		if n.mesh.Alive(node) {
-			fills[node] = n.fillOf(node)
+		if svc.local.Mesh.Alive(node) {
+			fills[node] = svc.view.FillOf(node)
 		}
 	}
 	return shareOut(leave, groups[group], scalesOf(groups), fills)
 }
 
 // shareOut is mustSpare. A node that has less room than those by which the group goes is asked for that much less, so that one full disk refuses nobody.
-func shareOut(leave int64, holders []roster.NodeID, scales map[roster.NodeID]float64, fills map[roster.NodeID]fill) map[roster.NodeID]int64 {
+func shareOut(leave int64, holders []roster.NodeID, scales map[roster.NodeID]float64, fills map[roster.NodeID]member.Fill) map[roster.NodeID]int64 {
 	rooms, spare := map[roster.NodeID]float64{}, map[roster.NodeID]int64{}
 	for node, f := range fills {
-		rooms[node] = f.room() * scales[node]
+		rooms[node] = f.Room() * scales[node]
 	}
 	sorted := slices.Sorted(maps.Values(rooms))
 	for _, node := range holders {
@@ -122,13 +115,10 @@ func shareOut(leave int64, holders []roster.NodeID, scales map[roster.NodeID]flo
 }
 
 // Free implements s3.Backend.
-func (n *node) Free() (bytes int64, known bool) {
-	var v *vacancy
-	if mine := n.fill.Load(); mine != nil {
-		v = mine.vacancy
-	}
+func (svc *Service) Free() (bytes int64, known bool) {
+	v := svc.vacancy.Load()
 	if v == nil || math.IsInf(v.free, 1) {
 		return 0, false
 	}
-	return int64(max(0, v.free-v.scale*float64(n.blobs.Used()+n.keeper.Owed()-v.blobs[0]))), true
+	return int64(max(0, v.free-v.scale*float64(svc.blobs.Used()+svc.keeper.Owed()-v.blobs[0]))), true
 }

@@ -1,4 +1,4 @@
-package store
+package trust
 
 import (
 	"errors"
@@ -11,13 +11,13 @@ import (
 	"github.com/stet-run/stet/internal/store/blobdir"
 )
 
-// markFile is made anew by each run. A copy of it is born later, which tells copied files from the disk's own.
-// Only the [anchor] tells a snapshot of the whole volume.
-const markFile = "mark"
+// MarkFile is made anew by each run. A copy of it is born later, which tells copied files from the disk's own.
+// Only the [Anchor] tells a snapshot of the whole volume.
+const MarkFile = "mark"
 
 // makeMark makes a new mark and describes it. It returns nothing if it cannot, as on a full disk.
 func makeMark(disk vfs.FS, dir string) string {
-	f, err := disk.Create(path.Join(dir, markFile), vfs.WriteCategoryUnspecified)
+	f, err := disk.Create(path.Join(dir, MarkFile), vfs.WriteCategoryUnspecified)
 	if err != nil || errors.Join(f.Sync(), f.Close(), blobdir.SyncDir(disk, dir)) != nil {
 		return ""
 	}
@@ -26,7 +26,7 @@ func makeMark(disk vfs.FS, dir string) string {
 
 // describeMark prefers the time of birth, which a change of owner leaves alone and no copying can set.
 func describeMark(disk vfs.FS, dir string) string {
-	f, err := disk.Open(path.Join(dir, markFile))
+	f, err := disk.Open(path.Join(dir, MarkFile))
 	if err != nil {
 		return ""
 	}

@@ -1,4 +1,4 @@
-package store
+package member
 
 import (
 	"cmp"
@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	helloPath = "/hello"
+	// HelloPath is where a node serves [View.ServeHello].
+	HelloPath = "/hello"
 	// listenFor is how long all founders must have been empty and uncalled. Members ping an address several times in that.
 	listenFor = time.Second
 	// On a node that is short of processors, a call may wait so many times its lag before it is heard.
@@ -39,15 +40,16 @@ type greeting struct {
 	Roster *roster.Roster `cbor:",omitempty"`
 }
 
-func (n *node) serveHello(_ context.Context, g greeting) (hello, error) {
+// ServeHello tells the caller which store this node's address belongs to.
+func (v *View) ServeHello(_ context.Context, g greeting) (hello, error) {
 	if g.Roster != nil {
-		n.hearClaim(g.Roster)
+		v.hearClaim(g.Roster)
 	}
-	h := hello{Member: n.member(), Roster: n.roster.Load()}
+	h := hello{Member: v.Member(), Roster: v.roster.Load()}
 	if h.Roster == nil {
-		h.Roster, h.Used, h.Called = n.claims.invitation.Load(), hasAside(n.env.fs, n.cfg.Dir), n.claims.called.recent()
-	} else if n.claims.elder.recent() {
-		h.Roster = n.claims.invitation.Load()
+		h.Roster, h.Used, h.Called = v.claims.invitation.Load(), v.cfg.HasAside(), v.claims.called.recent()
+	} else if v.claims.elder.recent() {
+		h.Roster = v.claims.invitation.Load()
 	}
 	return h, nil
 }
@@ -73,7 +75,7 @@ func choose(me roster.NodeID, answers []*hello, groups int) (*roster.Roster, err
 		case a == nil:
 			return nil, errors.New("not all founding nodes answer")
 		case a.Used:
-			return nil, fmt.Errorf("no node has the store's metadata, and %s has set some aside in %s", a.Member.Name, asideDir)
+			return nil, fmt.Errorf("no node has the store's metadata, and %s has set some aside in %s", a.Member.Name, AsideDir)
 		case a.Called:
 			return nil, fmt.Errorf("no founding node has the store's metadata, but other nodes know a store at the address of %s: "+
 				"bring back the disks, or to found a new store, stop all nodes and remove store-id on workers and controllers", a.Member.Name)
@@ -91,46 +93,46 @@ func choose(me roster.NodeID, answers []*hello, groups int) (*roster.Roster, err
 	return roster.Found(rand.Uint64(), founders, groups), nil
 }
 
-// findStore gives the node its first roster: from its disk, its peers, or by founding.
-func (n *node) findStore() error {
+// FindStore gives the node its first roster: from its disk, its peers, or by founding.
+func (v *View) FindStore() error {
 	saved := &roster.Roster{}
-	if found, err := record.Load(n.db, rosterKey, saved); found || err != nil {
-		n.roster.Store(saved)
+	if found, err := record.Load(v.local.DB, rosterKey, saved); found || err != nil {
+		v.roster.Store(saved)
 		return err
 	}
 	var emptySince time.Time
-	return retry.Do(n.ctx, 100*time.Millisecond, 100*time.Millisecond, func() error {
+	return retry.Do(v.local.Ctx, 100*time.Millisecond, 100*time.Millisecond, func() error {
 		asked := time.Now()
-		answers, failure := n.greet()
-		if r := n.claims.invitation.Load(); r != nil {
+		answers, failure := v.greet()
+		if r := v.claims.invitation.Load(); r != nil {
 			answers = append(answers, &hello{Roster: r})
 		}
-		r, err := choose(n.me.ID, answers, n.cfg.Groups)
+		r, err := choose(v.local.Self.ID, answers, v.cfg.Groups)
 		if err == nil && !slices.ContainsFunc(answers, func(a *hello) bool { return a != nil && a.Roster != nil }) {
-			if emptySince = cmp.Or(emptySince, time.Now()); asked.Sub(emptySince) < listenFor+lagsPerListen*n.Lag() {
+			if emptySince = cmp.Or(emptySince, time.Now()); asked.Sub(emptySince) < listenFor+lagsPerListen*v.local.Lag() {
 				return errors.New("listening for an earlier store")
 			}
 			r.Founded = time.Now().UnixMilli()
 		}
 		if err == nil {
-			return retry.Stop(n.enter(r))
+			return retry.Stop(v.enter(r))
 		}
 		emptySince = time.Time{}
 		if failure != nil {
 			err = fmt.Errorf("%w: %w", err, failure)
 		}
-		n.await(err)
+		v.Await(err)
 		return err
 	})
 }
 
-func (n *node) greet() ([]*hello, error) {
-	ctx, cancel := context.WithTimeout(n.ctx, time.Second)
+func (v *View) greet() ([]*hello, error) {
+	ctx, cancel := context.WithTimeout(v.local.Ctx, time.Second)
 	defer cancel()
-	answers, errs := make([]*hello, len(n.cfg.Peers)), make([]error, len(n.cfg.Peers))
+	answers, errs := make([]*hello, len(v.cfg.Peers)), make([]error, len(v.cfg.Peers))
 	var wg sync.WaitGroup
-	for i, addr := range n.cfg.Peers {
-		wg.Go(func() { errs[i] = n.client.Call(ctx, addr, helloPath, greeting{}, &answers[i]) })
+	for i, addr := range v.cfg.Peers {
+		wg.Go(func() { errs[i] = v.local.Client.Call(ctx, addr, HelloPath, greeting{}, &answers[i]) })
 	}
 	wg.Wait()
 	return answers, cmp.Or(errs...)
@@ -138,15 +140,15 @@ func (n *node) greet() ([]*hello, error) {
 
 // enter joins a store. Only the very disk that was a founder starts with replicas; a wiped
 // founder has a new ID, and gets its replicas from their leaders like any other newcomer.
-func (n *node) enter(r *roster.Roster) error {
-	batch := n.db.NewBatch()
+func (v *View) enter(r *roster.Roster) error {
+	batch := v.local.DB.NewBatch()
 	defer batch.Close()
-	if err := errors.Join(groups.Found(batch, r.First(), n.me.ID), batch.Set(rosterKey, record.Encode(r), nil)); err != nil {
+	if err := errors.Join(groups.Found(batch, r.First(), v.local.Self.ID), batch.Set(rosterKey, record.Encode(r), nil)); err != nil {
 		return err
 	}
 	if err := batch.Commit(pebble.Sync); err != nil {
 		return err
 	}
-	n.roster.Store(r)
+	v.roster.Store(r)
 	return nil
 }

@@ -1,0 +1,201 @@
+package data
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/member"
+	"github.com/stet-run/stet/internal/store/replicator"
+
+	"github.com/stet-run/stet/internal/store/blobdir"
+)
+
+// A Service answers for all of a store's objects at one node. It implements s3.Backend. Goroutines may share it.
+// It refuses requests until its view serves.
+type Service struct {
+	local *member.Local
+	view  *member.View
+	pace  replicator.Pace
+
+	// Attach sets these.
+	blobs   *blobdir.Dir
+	keeper  *replicator.Keeper
+	tickets *tickets
+
+	seating atomic.Pointer[seating]
+	vacancy atomic.Pointer[vacancy]
+	room    atomic.Int32 // a blob.Room, of the whole store
+}
+
+// New returns the service of a node that has yet to open its blobs.
+func New(local *member.Local, view *member.View, pace replicator.Pace) *Service {
+	return &Service{local: local, view: view, pace: pace}
+}
+
+// Attach gives the service the node's blobs and their keeper. It must come before [member.View.Serve].
+func (svc *Service) Attach(blobs *blobdir.Dir, keeper *replicator.Keeper) {
+	svc.blobs, svc.keeper, svc.tickets = blobs, keeper, newTickets(svc.local.Self, svc.view.Groups())
+}
+
+// Lag returns how long goroutines have had to wait for a processor of late.
+func (svc *Service) Lag() time.Duration { return svc.local.Lag() }
+
+// MaxInline is the size up to which an object lives in its metadata, and maxSwap that for one
+// which replaces a given other, as a head does. So a head does not wait for room among the blobs.
+const MaxInline, maxSwap = 16 << 10, 1 << 20
+
+func (svc *Service) groupOf(key string) (int, error) {
+	if err := svc.view.CheckServing(); err != nil {
+		return 0, err
+	}
+	return catalog.GroupOf(key, svc.view.Groups()), nil
+}
+
+// Get returns a key's newest value.
+func (svc *Service) Get(ctx context.Context, key string) (catalog.Object, error) {
+	group, err := svc.groupOf(key)
+	if err != nil {
+		return catalog.Object{}, err
+	}
+	a, err := svc.ask(ctx, question{Group: group, Key: key})
+	return a.Object, err
+}
+
+// Peek returns what this node's own replica has for a key, which may be out of date.
+func (svc *Service) Peek(key string) (o catalog.Object, found bool) {
+	group, err := svc.groupOf(key)
+	if err != nil || svc.local.Host.Report(group).Closed || svc.local.Host.Benched(group) {
+		return o, false
+	}
+	err = svc.local.Host.View(group, func(v catalog.View) (err error) {
+		o, err = v.Get(key)
+		return err
+	})
+	return o, err == nil
+}
+
+// Do runs a command in the group of its key.
+func (svc *Service) Do(ctx context.Context, c catalog.Command) error {
+	group, err := svc.groupOf(c.Key)
+	if err != nil {
+		return err
+	}
+	return svc.Commit(ctx, group, c)
+}
+
+// List asks each group for somewhat more than its share, and again if that was too little.
+func (svc *Service) List(ctx context.Context, q catalog.Query) (all catalog.Page, _ error) {
+	if err := svc.view.CheckServing(); err != nil {
+		return all, err
+	}
+	pages := make([]catalog.Page, svc.view.Groups())
+	for {
+		left := q.Limit - len(all.Entries)
+		share := q
+		share.Limit = min(left, 2*q.Limit/len(pages)+16)
+		tasks, ctx := errgroup.WithContext(ctx)
+		for g := range pages {
+			tasks.Go(func() error {
+				a, err := svc.ask(ctx, question{Group: g, Query: &share})
+				pages[g] = a.Page
+				return err
+			})
+		}
+		if err := tasks.Wait(); err != nil {
+			return catalog.Page{}, err
+		}
+		page := catalog.Merge(pages, left)
+		all = catalog.Page{Entries: append(all.Entries, page.Entries...), More: page.More}
+		if !all.More || len(all.Entries) == q.Limit {
+			return all, nil
+		}
+		q.After = all.Entries[len(all.Entries)-1].Key
+	}
+}
+
+// Stage stores the body of a put, inline or as extents, and notes in the command where it is.
+func (svc *Service) Stage(ctx context.Context, put *catalog.Command, body io.Reader, size, leave int64) error {
+	group, err := svc.groupOf(put.Key)
+	if err != nil {
+		return err
+	}
+	o := &put.Object
+	o.Size = size
+	if (size <= MaxInline || size <= maxSwap && put.Condition.ETag != "") && put.Upload == "" {
+		if err := svc.checkRoom(group); err != nil && put.Condition == (catalog.Condition{}) {
+			return err
+		}
+		o.Inline = make([]byte, size)
+		_, err := io.ReadFull(body, o.Inline)
+		return err
+	}
+	return svc.stageBlobs(ctx, group, put, body, size, leave)
+}
+
+func (svc *Service) stageBlobs(ctx context.Context, group int, put *catalog.Command, body io.Reader, size, leave int64) error {
+	o := &put.Object
+	// A full store takes a head that is beyond maxSwap too, or nothing could be done to make it smaller.
+	terms := replicator.Terms{Spare: svc.mustSpare(group, leave), Swap: put.Op == catalog.Put && put.Condition.ETag != "" && size <= replicator.MaxBlob}
+	for o.Size = size; size > 0; size -= replicator.MaxBlob {
+		e := catalog.Extent{Blob: svc.tickets.blob(group), Size: min(size, replicator.MaxBlob)}
+		holders, err := svc.keeper.Write(ctx, group, e, body, terms)
+		o.Extents, put.Holders = append(o.Extents, e), append(put.Holders, holders)
+		if err != nil {
+			for i, e := range o.Extents {
+				svc.keeper.Discard(context.WithoutCancel(ctx), group, e.Blob, put.Holders[i])
+			}
+			svc.tickets.end(group, put)
+			return err
+		}
+	}
+	return nil
+}
+
+// Read writes part of an object's bytes to w.
+func (svc *Service) Read(ctx context.Context, key string, o catalog.Object, off, length int64, w io.Writer) error {
+	if len(o.Extents) == 0 {
+		data, err := o.Inline, error(nil)
+		if o.Compressed {
+			data, err = blob.Expand(data)
+		}
+		if err != nil || int64(len(data)) < off+length {
+			return fmt.Errorf("%s was committed with data that does not expand to its size", key[1:])
+		}
+		_, err = w.Write(data[off : off+length])
+		return err
+	}
+	group := catalog.GroupOf(key, svc.view.Groups())
+	for _, e := range o.Extents {
+		if part := min(length, e.Size-off); part > 0 {
+			if err := svc.keeper.Read(ctx, group, e, off, part, w); err != nil {
+				return err
+			}
+			length -= part
+		}
+		off = max(off-e.Size, 0)
+	}
+	return nil
+}
+
+// ServeLacking maps each blob of a group that this node has no good copy of to its object's key.
+func (svc *Service) ServeLacking(ctx context.Context, group int) (map[string]string, error) {
+	ctx, cancel := context.WithTimeout(ctx, member.AskTimeout)
+	defer cancel()
+	lacking := map[string]string{}
+	return lacking, svc.local.Host.Read(ctx, group, func(v catalog.View) error {
+		return v.Objects(func(key string, o catalog.Object) {
+			for _, e := range o.Extents {
+				if svc.keeper.Lacks(group, e) {
+					lacking[e.Blob.String()] = key
+				}
+			}
+		})
+	})
+}

@@ -1,0 +1,161 @@
+package data
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/retry"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/member"
+	"github.com/stet-run/stet/internal/store/roster"
+)
+
+const (
+	// AskPath is where a node serves [Service.ServeAsk].
+	AskPath = "/peer/ask"
+)
+
+// A question is a command, a key to get or a query, for any replica of a group.
+// Asking it again is harmless.
+type question struct {
+	Group   int
+	Command *catalog.Command `cbor:",omitempty"`
+	Key     string           `cbor:",omitempty"`
+	Query   *catalog.Query   `cbor:",omitempty"`
+	// Privileged lets a read into a closed group.
+	Privileged bool `cbor:",omitempty"`
+}
+
+type answer struct {
+	Object catalog.Object `cbor:",omitzero"`
+	Page   catalog.Page   `cbor:",omitzero"`
+}
+
+// ServeAsk puts a question to the local replica.
+func (svc *Service) ServeAsk(ctx context.Context, q question) (a answer, err error) {
+	if q.Command != nil {
+		return a, svc.local.Host.Propose(ctx, q.Group, q.Command)
+	}
+	err = svc.local.Host.Read(ctx, q.Group, func(v catalog.View) (err error) {
+		if !q.Privileged && svc.local.Host.Report(q.Group).Closed {
+			return catalog.ErrClosed
+		} else if q.Query != nil {
+			a.Page, err = v.List(*q.Query)
+		} else {
+			a.Object, err = v.Get(q.Key)
+		}
+		return err
+	})
+	return a, err
+}
+
+// ask tries the group's replicas in turn until one gives a final answer.
+func (svc *Service) ask(ctx context.Context, q question) (answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, member.AskTimeout)
+	defer cancel()
+	start := time.Now()
+	q.Privileged = privileged(ctx)
+	pace := retry.NewPace(2*time.Millisecond, 100*time.Millisecond)
+	for try := 0; ; try++ {
+		nodes, err := svc.view.Candidates(q.Group)
+		if err != nil {
+			return answer{}, err
+		}
+		a, err := svc.askNode(ctx, nodes[try%len(nodes)], q, max(FirstTry, time.Since(start)))
+		if code, ok := errors.AsType[catalog.Code](err); err == nil {
+			return a, nil
+		} else if ok && code <= catalog.ErrVoid {
+			return answer{}, code
+		} else if code == catalog.ErrClosed {
+			return answer{}, fmt.Errorf("%w: %s", catalog.ErrUnavailable, code.Error())
+		}
+		if pace.Wait(ctx) != nil {
+			return answer{}, fmt.Errorf("%w: group %d does not answer", catalog.ErrUnavailable, q.Group)
+		}
+	}
+}
+
+func (svc *Service) askNode(ctx context.Context, node roster.NodeID, q question, timeout time.Duration) (a answer, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if node == svc.local.Self.ID {
+		return svc.ServeAsk(ctx, q)
+	}
+	ctx, unwatch := svc.local.Mesh.Watch(ctx, node)
+	defer unwatch()
+	err = svc.local.Mesh.Call(ctx, node, AskPath, q, nil, &a)
+	return a, err
+}
+
+// A seating is the node's [blob.Seat] in each group of a roster.
+type seating struct {
+	of    *roster.Roster
+	seats string
+}
+
+// Hints implements s3.Backend.
+func (svc *Service) Hints() (seats string, room blob.Room) {
+	s, r := svc.seating.Load(), svc.view.Roster()
+	if r == nil {
+		return "", blob.Ample
+	}
+	if s == nil || s.of != r {
+		seats := bytes.Repeat([]byte{blob.Forwards}, len(r.Placement))
+		for g := range seats {
+			if i := slices.Index(r.Holders(g), svc.local.Self.ID); i == 0 {
+				seats[g] = blob.Leads
+			} else if i > 0 {
+				seats[g] = blob.Follows
+			}
+		}
+		s = &seating{r, string(seats)}
+		svc.seating.Store(s)
+	}
+	return s.seats, blob.Room(svc.room.Load())
+}
+
+// WithHints tells S3 clients which groups this node holds, so that they can spare it the forwarding of others,
+// and how full the store is.
+func (svc *Service) WithHints(s3 http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		seats, room := svc.Hints()
+		if seats != "" {
+			w.Header().Set(blob.GroupsHeader, seats)
+			w.Header().Set(blob.StreamsHeader, "1")
+		}
+		w.Header().Set(blob.RoomHeader, strconv.Itoa(int(room)))
+		if free, known := svc.Free(); known {
+			w.Header().Set(blob.FreeHeader, strconv.FormatInt(free, 10))
+		}
+		s3.ServeHTTP(w, req)
+	})
+}
+
+// Commit runs a command in a group, once at most.
+func (svc *Service) Commit(ctx context.Context, group int, c catalog.Command) error {
+	c.Privileged = privileged(ctx)
+	news := svc.tickets.begin(group, &c)
+	defer svc.tickets.end(group, &c)
+	_, err := svc.ask(ctx, question{Group: group, Command: &c})
+	if err != nil && news {
+		svc.tickets.retell(group)
+	}
+	return err
+}
+
+// FirstTry bounds the first wait for one replica.
+const FirstTry = time.Second
+
+type clientKey struct{}
+
+// AsClient marks the context of a request that a closed group refuses.
+func AsClient(ctx context.Context) context.Context { return context.WithValue(ctx, clientKey{}, true) }
+
+func privileged(ctx context.Context) bool { return ctx.Value(clientKey{}) == nil }

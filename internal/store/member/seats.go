@@ -1,0 +1,138 @@
+package member
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/groups"
+	"github.com/stet-run/stet/internal/store/roster"
+)
+
+// holdings returns the replicas of a group that have a state, those with the newest seats first.
+func (v *View) holdings(group int) []holding {
+	all := []holding{v.holding(group)}
+	v.gossip.mu.RLock()
+	for _, heard := range v.gossip.heard {
+		all = append(all, heard[group])
+	}
+	v.gossip.mu.RUnlock()
+	all = slices.DeleteFunc(all, func(h holding) bool { return h.Seats.Since == 0 })
+	slices.SortFunc(all, func(a, b holding) int { return cmp.Compare(b.Seats.Since, a.Seats.Since) })
+	return all
+}
+
+// Seats implements replicator.Store.
+func (v *View) Seats(group int) groups.Seats { return v.SeatsKnownTo(1, group) }
+
+// SeatsKnownTo returns the newest seats that so many replicas have applied, or none.
+func (v *View) SeatsKnownTo(replicas, group int) groups.Seats {
+	if all := v.holdings(group); len(all) >= replicas {
+		return all[replicas-1].Seats
+	}
+	return groups.Seats{}
+}
+
+// Excused implements replicator.Store.
+func (v *View) Excused(group int) bool {
+	r := v.roster.Load()
+	_, member := r.ByID(v.local.Self.ID)
+	if r.Former[v.local.Self.ID] != roster.Removed && (!member || slices.Contains(r.Holders(group), v.local.Self.ID)) {
+		return false
+	}
+	all := v.holdings(group)
+	return !slices.ContainsFunc(r.Holders(group), func(node roster.NodeID) bool {
+		return !v.local.Mesh.Alive(node) || !slices.ContainsFunc(all, func(h holding) bool {
+			return roster.NodeOf(h.Replica) == node && slices.Contains(all[0].Seats.Voters, h.Replica) && h.WholeAt >= all[0].Seats.Since
+		})
+	})
+}
+
+// A survey is a node's knowledge of one group's replicas, as groups.Peers.
+type survey struct {
+	*View
+	all []holding
+}
+
+func (s survey) Steady(node roster.NodeID) bool { return s.local.Mesh.Steady(node) && !s.Stuck(node) }
+
+func (s survey) WholeAt(replica uint64) uint64 {
+	if i := slices.IndexFunc(s.all, func(h holding) bool { return h.Replica == replica }); i >= 0 {
+		return s.all[i].WholeAt
+	}
+	return 0
+}
+
+// Candidates returns the nodes of a group's voters, the most promising first.
+func (v *View) Candidates(group int) ([]roster.NodeID, error) {
+	all := v.holdings(group)
+	var nodes []roster.NodeID
+	rank := map[roster.NodeID]int{}
+	for _, h := range all {
+		switch node := roster.NodeOf(h.Replica); {
+		case h.Leader == 0 || !v.local.Mesh.Alive(node) || v.Stuck(node):
+		case node == v.local.Self.ID:
+			rank[node] = 3
+		case h.Leader == h.Replica:
+			rank[node] = 2
+		default:
+			rank[node] = 1
+		}
+	}
+	var voters []uint64
+	if len(all) > 0 {
+		voters = all[0].Seats.Voters
+	}
+	for _, replica := range voters {
+		if node := roster.NodeOf(replica); v.local.Mesh.Silent(node) < cutOffAfter {
+			nodes = append(nodes, node)
+		}
+	}
+	if 2*len(nodes) <= len(voters) {
+		return nil, fmt.Errorf("%w: most nodes of group %d are silent", catalog.ErrUnavailable, group)
+	}
+	if alive := slices.DeleteFunc(slices.Clone(nodes), func(node roster.NodeID) bool { return !v.local.Mesh.Alive(node) }); len(alive) > 0 {
+		nodes = alive
+	}
+	if sound := slices.DeleteFunc(slices.Clone(nodes), v.Stuck); 2*len(sound) > len(voters) {
+		nodes = sound
+	}
+	slices.SortFunc(nodes, func(a, b roster.NodeID) int { return rank[b] - rank[a] })
+	return nodes, nil
+}
+
+// AskTimeout bounds a question to a group or to a member.
+const AskTimeout = 10 * time.Second
+
+// cutOffAfter is how long most of a group may be silent before questions are refused at once.
+const cutOffAfter = 2 * time.Second
+
+// Steer brings each group that this node leads one step closer to its placement.
+func (v *View) Steer() {
+	r := v.roster.Load()
+	for g := range r.Placement {
+		all := v.holdings(g)
+		// Until a second replica knows that this one was removed, an election may still need it.
+		if len(all) > 1 {
+			v.local.Host.Learn(g, all[1].Seats)
+		}
+		v.local.Host.Steer(g, r, survey{v, all})
+	}
+}
+
+// seated reports whether any group may still count on a node.
+func (v *View) seated(node roster.NodeID) bool {
+	for g := range v.Groups() {
+		if v.seatedIn(g, node) {
+			return true
+		}
+	}
+	return false
+}
+
+func (v *View) seatedIn(group int, node roster.NodeID) bool {
+	replicas := slices.Concat(v.SeatsKnownTo(1, group).All(), v.SeatsKnownTo(2, group).All())
+	return len(v.holdings(group)) < 2 || slices.ContainsFunc(replicas, func(id uint64) bool { return roster.NodeOf(id) == node })
+}

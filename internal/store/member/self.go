@@ -1,0 +1,74 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/stet-run/stet/internal/store/groups"
+	"github.com/stet-run/stet/internal/store/peer"
+	"github.com/stet-run/stet/internal/store/record"
+	"github.com/stet-run/stet/internal/store/replicator"
+	"github.com/stet-run/stet/internal/store/roster"
+)
+
+// Local is what all parts of one run of a node share.
+type Local struct {
+	Self Self
+	// Ctx ends with the run, and Fail ends it.
+	Ctx    context.Context
+	Fail   context.CancelCauseFunc
+	Log    *slog.Logger
+	DB     *pebble.DB
+	Client *peer.Client
+	// Lag returns how long goroutines have had to wait for a processor of late.
+	Lag func() time.Duration
+
+	// These are set once the node has a roster, and before it takes any call but hello and status.
+	Mesh   *peer.Mesh
+	Host   *groups.Host
+	Ledger *replicator.Ledger
+}
+
+// diskFormat is the version of everything that a node keeps. 2 added segments, which an older node would overlook.
+const diskFormat = 2
+
+// The node's own records begin with "n/". Packages groups and catalog keep theirs under other first letters.
+var (
+	selfKey   = []byte("n/self")
+	rosterKey = []byte("n/roster")
+)
+
+// A Self is who a disk belongs to.
+type Self struct {
+	Format int
+	Name   string
+	ID     roster.NodeID
+	Run    uint64
+}
+
+// BeginRun durably starts a run of the disk's node, or of a new one if the disk is empty.
+func BeginRun(db *pebble.DB, name string) (Self, error) {
+	me := Self{Format: diskFormat, Name: name, ID: roster.NewNodeID()}
+	switch _, err := record.Load(db, selfKey, &me); {
+	case err != nil:
+		return me, err
+	case me.Format > diskFormat:
+		return me, fmt.Errorf("it has format %d, and this version reads %d", me.Format, diskFormat)
+	case me.Name != name:
+		return me, fmt.Errorf("it belongs to node %s", me.Name)
+	}
+	// The clock keeps a disk that was copied back from repeating a run.
+	me.Format, me.Run = diskFormat, max(me.Run+1, uint64(time.Now().UnixMicro()))
+	return me, db.Set(selfKey, record.Encode(me), pebble.Sync)
+}
+
+// AsideDir is where in its directory a node keeps metadata that it no longer trusts.
+const AsideDir = "meta.old"
+
+// ErrOutdated ends a life whose disk no longer holds all that it has promised.
+var ErrOutdated = errors.New("this disk is out of date")

@@ -1,0 +1,152 @@
+package member
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/roster"
+)
+
+// Config says how a node finds its store, and what it tells the other members.
+type Config struct {
+	// Addr is where they reach it.
+	Addr, Zone string
+	// Peers are the founders' addresses, and Groups the number of groups in a store that they found.
+	Peers  []string
+	Groups int
+	// Stall returns how long the node has been waiting for its disk.
+	Stall func() time.Duration
+	// HasAside reports whether the node has metadata in [AsideDir].
+	HasAside func() bool
+}
+
+// A View is what one run of a node knows of its store's members and their replicas. Goroutines may share it.
+// Until [View.FindStore] has returned, it only answers hellos and notes claims.
+type View struct {
+	cfg   Config
+	local *Local
+
+	waiting atomic.Pointer[string] // what keeps the node out of the store
+	serving atomic.Bool
+	claims  claims
+
+	rosterMu sync.Mutex // held while a newer roster is adopted
+	roster   atomic.Pointer[roster.Roster]
+	adopters sync.WaitGroup
+
+	gossip gossip
+	heard  chan struct{}
+	fill   atomic.Pointer[Fill]
+	// unlisted has, by name, each roster.Member that has called from another address or disk than its roster lists.
+	unlisted sync.Map
+}
+
+// NewView returns the view of a node that knows no store yet.
+func NewView(local *Local, cfg Config) *View {
+	return &View{cfg: cfg, local: local, heard: make(chan struct{}, 1)}
+}
+
+// Roster returns the newest roster that the node has adopted, or nil before the first.
+func (v *View) Roster() *roster.Roster { return v.roster.Load() }
+
+// Connect has the mesh call the members of the roster.
+func (v *View) Connect() {
+	v.rosterMu.Lock()
+	defer v.rosterMu.Unlock()
+	v.local.Mesh.Connect(v.roster.Load().Members)
+}
+
+// Serve notes that the node has started all its parts.
+func (v *View) Serve() { v.serving.Store(true) }
+
+// Serving reports whether it has.
+func (v *View) Serving() bool { return v.serving.Load() }
+
+// Waiting returns what [View.Await] was last told.
+func (v *View) Waiting() (why string) {
+	if noted := v.waiting.Load(); noted != nil {
+		why = *noted
+	}
+	return why
+}
+
+// Heard has a value once a member has answered a ping. It is for one receiver.
+func (v *View) Heard() <-chan struct{} { return v.heard }
+
+// SetFill has the gossip tell how full this node is.
+func (v *View) SetFill(mine Fill) { v.fill.Store(&mine) }
+
+// Wait returns once no roster is being saved. The mesh must have been closed.
+func (v *View) Wait() { v.adopters.Wait() }
+
+// AsCalled returns what a member has said of itself, if that differs from the roster.
+func (v *View) AsCalled(m roster.Member) roster.Member {
+	if said, ok := v.unlisted.Load(m.Name); ok {
+		return said.(roster.Member)
+	}
+	return m
+}
+
+// FollowMoves calls members where they now are. The roster may not be able to say so until this node votes.
+func (v *View) FollowMoves() {
+	v.rosterMu.Lock()
+	defer v.rosterMu.Unlock()
+	members := slices.Clone(v.roster.Load().Members)
+	for i, m := range members {
+		if said := v.AsCalled(m); said.ID == m.ID {
+			members[i].Addr = said.Addr
+		}
+	}
+	v.local.Mesh.Connect(members)
+}
+
+// Succeeded reports whether another disk answers under a member's name.
+func (v *View) Succeeded(m roster.Member) bool {
+	ctx, cancel := context.WithTimeout(v.local.Ctx, time.Second)
+	defer cancel()
+	var h hello
+	return v.local.Client.Call(ctx, v.AsCalled(m).Addr, HelloPath, greeting{}, &h) == nil && h.Member.Name == m.Name && h.Member.ID != m.ID
+}
+
+// Member describes this node as the roster should list it.
+func (v *View) Member() roster.Member {
+	return roster.Member{Name: v.local.Self.Name, Addr: v.cfg.Addr, ID: v.local.Self.ID, Zone: v.cfg.Zone, Level: roster.Level}
+}
+
+// Groups returns the number of the store's groups.
+func (v *View) Groups() int { return len(v.roster.Load().Placement) }
+
+// Await notes why the node is not in the store yet.
+func (v *View) Await(why error) {
+	if old := v.waiting.Swap(new(why.Error())); old == nil || *old != why.Error() {
+		v.local.Log.Info("waiting to join the store", "why", why)
+	}
+}
+
+// ErrStarting refuses a request to a node that does not serve yet.
+var ErrStarting = fmt.Errorf("%w: this node is starting", catalog.ErrUnavailable)
+
+// CheckServing fails unless the node may answer for the store.
+func (v *View) CheckServing() error {
+	switch {
+	case !v.serving.Load():
+		return ErrStarting
+	case v.claims.elder.recent():
+		return errSecondStore
+	}
+	return nil
+}
+
+// YieldIfReplaced ends the node's life if another disk has taken its name.
+func (v *View) YieldIfReplaced() bool {
+	replaced := v.roster.Load().Former[v.local.Self.ID] == roster.Replaced
+	if replaced {
+		v.local.Fail(fmt.Errorf("%w: another has taken its place", ErrOutdated))
+	}
+	return replaced
+}

@@ -1,0 +1,280 @@
+package rebuild
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/retry"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/data"
+	"github.com/stet-run/stet/internal/store/member"
+	"github.com/stet-run/stet/internal/store/peer"
+	"github.com/stet-run/stet/internal/store/roster"
+	"github.com/stet-run/stet/internal/store/trust"
+)
+
+// A Service leads a recovery for an admin, and does this node's part in one. Goroutines may share it.
+type Service struct {
+	local     *member.Local
+	view      *member.View
+	registrar *member.Registrar
+	data      *data.Service
+}
+
+// New returns the service of one run of a node.
+func New(local *member.Local, view *member.View, registrar *member.Registrar, objects *data.Service) *Service {
+	return &Service{local: local, view: view, registrar: registrar, data: objects}
+}
+
+// A census has the account of every member.
+type census []trust.Account
+
+func (c census) present(replicas []uint64) census { return census(trust.Census(c).Present(replicas)) }
+
+// An admin calls the first three at a node's S3 address, where no bucket's name starts as they do. Nodes call the others.
+const (
+	recoveryPrefix = "/-/"
+	AssessPath     = recoveryPrefix + "assess"
+	RebuildPath    = recoveryPrefix + "rebuild"
+	ReopenPath     = recoveryPrefix + "reopen"
+
+	ForcePath   = "/recover/force"
+	LackingPath = "/recover/lacking"
+
+	// rosterGap is more versions of the roster than can have been lost.
+	rosterGap = 1 << 20
+)
+
+// Damage describes the groups that cannot go on without a recovery.
+type Damage struct {
+	// Groups is the number of all groups.
+	Groups int
+	// Survivors maps each such group to the node with its newest copy.
+	Survivors map[int]string
+	// Dropped lists, as BUCKET/KEY, the objects that a rebuild deleted because no node has their bytes.
+	Dropped []string
+	// Copies says that some are so because their disks are copies.
+	Copies bool `cbor:",omitempty"`
+}
+
+// An assessment is a [Damage] as it is sent. A client of version 4 recovers nothing unless Guarded is set.
+type assessment struct {
+	Damage
+	Guarded bool
+}
+
+// Covers reports whether an object lies in a damaged group, and so may have gone back in time.
+func (d Damage) Covers(bucket, key string) bool {
+	return d.Survivors[catalog.GroupOf(catalog.ObjectKey(bucket, key), d.Groups)] != ""
+}
+
+// Wrap adds an admin's calls to the S3 service, and marks all others' requests.
+func (svc *Service) Wrap(s3 http.Handler) http.Handler {
+	calls := http.NewServeMux()
+	calls.Handle(AssessPath, peer.Handle(svc.serveAssess))
+	calls.Handle(RebuildPath, peer.Handle(svc.serveRebuild))
+	calls.Handle(ReopenPath, peer.Handle(svc.serveReopen))
+	admins := rpc.Only(calls, pki.Admin)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch role, _ := pki.Peer(r.TLS); {
+		case r.URL.Path == AssessPath || r.URL.Path == RebuildPath || r.URL.Path == ReopenPath:
+			admins.ServeHTTP(w, r)
+		case role == pki.Admin:
+			s3.ServeHTTP(w, r)
+		default:
+			s3.ServeHTTP(w, r.WithContext(data.AsClient(r.Context())))
+		}
+	})
+}
+
+func (svc *Service) takeCensus(ctx context.Context) (census, error) {
+	if !svc.view.Serving() {
+		return nil, member.ErrStarting
+	}
+	ctx, cancel := context.WithTimeout(ctx, member.AskTimeout)
+	defer cancel()
+	r := svc.view.Roster()
+	c := make(census, len(r.Members))
+	var calls errgroup.Group
+	for i, m := range r.Members {
+		calls.Go(func() error {
+			switch err := svc.local.Client.Call(ctx, m.Addr, trust.AccountPath, struct{}{}, &c[i]); {
+			case err != nil:
+				return fmt.Errorf("%s does not answer at %s: start it there with this version, on an empty directory if its disk is lost: %s", m.Name, m.Addr, err.Error())
+			case c[i].Roster.Store != r.Store || c[i].Member.Name != m.Name:
+				return fmt.Errorf("another node than %s is at %s", m.Name, m.Addr)
+			case c[i].Waiting:
+				return fmt.Errorf("%s has not joined yet: 'stet node ls' says why", m.Name)
+			case c[i].Roster.Version > r.Version:
+				return errors.New("the store's members are changing: try again")
+			}
+			return nil
+		})
+	}
+	return c, calls.Wait()
+}
+
+// longest returns the account with the most of a group's log.
+func (c census) longest(group int) trust.Account {
+	return slices.MaxFunc(c, func(a, b trust.Account) int { return a.Logs[group].Compare(b.Logs[group]) })
+}
+
+// survivors returns the replicas of a group that have a state.
+func (c census) survivors(group int) (replicas []uint64) {
+	for _, a := range c {
+		if r := a.Reports[group]; r.Index > 0 {
+			replicas = append(replicas, r.Replica)
+		}
+	}
+	return replicas
+}
+
+// newest returns the account that has applied the most of a group's log.
+func (c census) newest(group int) trust.Account {
+	return slices.MaxFunc(c, func(a, b trust.Account) int {
+		x, y := a.Reports[group], b.Reports[group]
+		return cmp.Or(cmp.Compare(x.Term, y.Term), cmp.Compare(x.Index, y.Index))
+	})
+}
+
+func (c census) stuck(group int) bool {
+	voters := c.newest(group).Reports[group].Seats.Voters
+	return 2*len(slices.DeleteFunc(c.present(voters), func(a trust.Account) bool { return slices.Contains(a.Held, group) })) <= len(voters)
+}
+
+func (c census) damage() (Damage, error) {
+	d := Damage{Groups: len(c[0].Reports), Survivors: map[int]string{}}
+	d.Copies = slices.ContainsFunc(c, func(a trust.Account) bool { return len(a.Held) > 0 })
+	for g := range d.Groups {
+		if r := c.newest(g).Reports[g]; r.Index == 0 {
+			return d, fmt.Errorf("no node has a copy of group %d", g)
+		} else if r.Closed || c.stuck(g) {
+			d.Survivors[g] = c.longest(g).Member.Name
+		}
+	}
+	return d, nil
+}
+
+func (svc *Service) serveAssess(ctx context.Context, _ struct{}) (a assessment, err error) {
+	c, err := svc.takeCensus(ctx)
+	if err == nil {
+		a.Damage, err = c.damage()
+	}
+	a.Guarded = true
+	return a, err
+}
+
+func (svc *Service) serveRebuild(ctx context.Context, _ struct{}) (Damage, error) {
+	c, err := svc.takeCensus(ctx)
+	if err != nil {
+		return Damage{}, err
+	}
+	d, err := c.damage()
+	if err != nil || len(d.Survivors) == 0 {
+		return d, err
+	}
+	for g := range d.Survivors {
+		if c.stuck(g) {
+			if err := svc.local.Client.Call(ctx, c.longest(g).Member.Addr, ForcePath, forceArgs{g, c.survivors(g)}, nil); err != nil {
+				return d, fmt.Errorf("rebuild group %d: %w", g, err)
+			}
+		}
+	}
+	if err := persist(ctx, func() error { return svc.registrar.Amend(ctx, svc.outrankLostRosters) }); err != nil {
+		return d, err
+	}
+	for g := range d.Survivors {
+		if err := persist(ctx, func() error { return svc.dropLost(ctx, g, &d) }); err != nil {
+			return d, fmt.Errorf("group %d: %w", g, err)
+		}
+	}
+	slices.Sort(d.Dropped)
+	return d, nil
+}
+
+// persist repeats a step for as long as a sound store may need to get there.
+func persist(ctx context.Context, step func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
+	return retry.Do(ctx, 200*time.Millisecond, 200*time.Millisecond, step)
+}
+
+// outrankLostRosters returns the newest roster known, under a version that no lost disk has seen.
+// So such a disk that comes back learns that it was replaced.
+func (svc *Service) outrankLostRosters(*roster.Roster) (*roster.Roster, error) {
+	r := *svc.view.Roster()
+	r.Version += rosterGap
+	return &r, nil
+}
+
+// dropLost deletes the objects of a group that need a blob which none of its replicas has.
+// It fails until the group has all its replicas again, since a new one may have kept the blobs of an old one.
+func (svc *Service) dropLost(ctx context.Context, group int, d *Damage) error {
+	c, err := svc.takeCensus(ctx)
+	if err != nil {
+		return err
+	}
+	holders := c.present(c.newest(group).Reports[group].Seats.All())
+	if len(holders) < roster.Copies || slices.ContainsFunc(svc.view.Roster().Holders(group), func(node roster.NodeID) bool {
+		return !slices.ContainsFunc(holders, func(a trust.Account) bool { return a.Member.ID == node })
+	}) {
+		return errors.New("it has too few replicas")
+	}
+	var lost map[string]string
+	// A blob may pass from a node that has yet to be asked to one that has been, and the first then give up its seat.
+	for i, holder := range slices.Concat(holders, holders) {
+		var lacking map[string]string
+		if err := svc.local.Client.Call(ctx, holder.Member.Addr, LackingPath, group, &lacking); err != nil {
+			return err
+		}
+		if i == 0 {
+			lost = lacking
+		}
+		if maps.DeleteFunc(lost, func(blob, _ string) bool { return lacking[blob] == "" }); len(lost) == 0 {
+			break
+		}
+	}
+	for _, key := range slices.Compact(slices.Sorted(maps.Values(lost))) {
+		svc.local.Log.Error("deleting an object whose bytes are lost", "key", key[1:])
+		if err := svc.data.Commit(ctx, group, catalog.Command{Op: catalog.Delete, Key: key}); err != nil {
+			return err
+		}
+		d.Dropped = append(d.Dropped, key[1:])
+	}
+	return nil
+}
+
+type forceArgs struct {
+	Group     int
+	Survivors []uint64
+}
+
+// ServeForce starts a group again from this node's replica.
+func (svc *Service) ServeForce(ctx context.Context, args forceArgs) (struct{}, error) {
+	return struct{}{}, svc.local.Host.Force(ctx, args.Group, args.Survivors)
+}
+
+func (svc *Service) serveReopen(ctx context.Context, closed []int) (struct{}, error) {
+	if !svc.view.Serving() {
+		return struct{}{}, member.ErrStarting
+	}
+	for _, g := range closed {
+		if g < 0 || g >= svc.view.Groups() {
+			return struct{}{}, fmt.Errorf("there is no group %d", g)
+		}
+		if err := svc.data.Commit(ctx, g, catalog.Command{Op: catalog.Reopen}); err != nil {
+			return struct{}{}, err
+		}
+	}
+	return struct{}{}, nil
+}

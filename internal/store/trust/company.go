@@ -1,0 +1,199 @@
+package trust
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/stet-run/stet/internal/base/retry"
+	"github.com/stet-run/stet/internal/store/groups"
+	"github.com/stet-run/stet/internal/store/peer"
+	"github.com/stet-run/stet/internal/store/record"
+	"github.com/stet-run/stet/internal/store/roster"
+)
+
+// This file has a disk that its machine vouches for also wait for one peer that was last in touch with it. That notices a copy which
+// has run elsewhere meanwhile. After an orderly stop the wait is limited, or a store that was stopped would need certain nodes to start.
+
+const (
+	// FarewellPath is where a node serves [Disk.ServeFarewell].
+	FarewellPath = "/peer/farewell"
+	// lastAnswer is how long after a farewell an answer may still be of the run that has ended.
+	lastAnswer = 500 * time.Millisecond
+	// absentAfter is how long a peer may be silent and still count as company.
+	absentAfter = 2 * time.Second
+)
+
+var companyKey = []byte("n/company")
+
+// A company is the peers that were last in touch with a disk.
+type company struct {
+	Nodes []roster.NodeID
+	// Mark describes the file that the disk's last run made, unless it could make none.
+	Mark string `cbor:",omitempty"`
+	// Anchored says that a machine has been asked to keep an anchor for the disk.
+	Anchored bool `cbor:",omitempty"`
+	// Stopped says that the run ended in good order.
+	Stopped bool `cbor:",omitempty"`
+	// Doubt is what the run began with, until the disk has caught up.
+	Doubt Doubt `cbor:",omitzero"`
+}
+
+// companyBook keeps a node's company up to date.
+type companyBook struct {
+	stamp *groups.Stamp
+
+	mu    sync.Mutex // held while the company is saved
+	saved company
+	// farewells has when each peer last said that it stops.
+	farewells map[roster.NodeID]time.Time
+}
+
+func loadCompany(db *pebble.DB, stamp *groups.Stamp) (*companyBook, error) {
+	b := &companyBook{stamp: stamp, farewells: map[roster.NodeID]time.Time{}}
+	_, err := record.Load(db, companyKey, &b.saved)
+	return b, err
+}
+
+// AwaitWitness returns once the disk may be trusted, or the node stops. The node must not advance its stamp before.
+func (disk *Disk) AwaitWitness() {
+	if disk.doubt.Load().Why != "" {
+		disk.awaitMembers()
+		return
+	}
+	last, began := disk.company.saved, time.Now()
+	_ = retry.Do(disk.local.Ctx, 100*time.Millisecond, 100*time.Millisecond, func() error { // It fails only if the node stops.
+		disk.view.FollowMoves()
+		var absent []string
+		for _, m := range disk.view.Roster().Members {
+			switch {
+			case !slices.Contains(last.Nodes, m.ID):
+			case disk.local.Mesh.Alive(m.ID):
+				return nil
+			case !disk.view.Succeeded(m):
+				absent = append(absent, m.Name)
+			}
+		}
+		if len(absent) == 0 {
+			return nil
+		}
+		names, advice := strings.Join(absent, " or "), "start one of them, or all on empty directories if their disks are lost"
+		switch {
+		case !last.Stopped || last.Mark == "":
+		case time.Since(began) < disk.cfg.WitnessTime:
+			advice = fmt.Sprintf("it was stopped in good order, and goes on without them after %v", disk.cfg.WitnessTime)
+		default:
+			disk.local.Log.Warn("trusting a disk that was stopped in good order, though no witness answers", "witnesses", absent)
+			return nil
+		}
+		err := fmt.Errorf("only %s can tell whether this disk is an old copy: %s", names, advice)
+		disk.view.Await(err)
+		return err
+	})
+}
+
+// Begin notes that the disk is in use, and gives it a new mark and anchor. A crash in between leaves it without a mark.
+// A peer that has seen nothing of this run is no company, unless the node is alone.
+func (disk *Disk) Begin() error {
+	var nodes []roster.NodeID
+	for _, m := range disk.view.Roster().Members {
+		if m.ID != disk.local.Self.ID && disk.local.Mesh.Alive(m.ID) {
+			nodes = append(nodes, m.ID)
+		}
+	}
+	if len(nodes) == 0 {
+		nodes = disk.company.saved.Nodes
+	}
+	c := company{Nodes: nodes, Anchored: disk.company.saved.Anchored, Doubt: *disk.doubt.Load()}
+	if err := disk.company.save(disk.local.DB, c); err != nil {
+		return err
+	}
+	disk.anchor.keep()
+	c.Anchored, c.Mark = true, makeMark(disk.cfg.FS, disk.cfg.Dir)
+	return disk.company.save(disk.local.DB, c)
+}
+
+func (b *companyBook) forgetDoubt(db *pebble.DB) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	c := b.saved
+	c.Doubt = Doubt{}
+	return b.save(db, c)
+}
+
+func (b *companyBook) save(db *pebble.DB, c company) error {
+	b.saved = c
+	batch := db.NewBatch()
+	defer batch.Close()
+	return errors.Join(batch.Set(companyKey, record.Encode(c), nil), b.stamp.Commit(batch))
+}
+
+// KeepCompany notes who comes and goes, until the node stops.
+func (disk *Disk) KeepCompany() {
+	for disk.local.Ctx.Err() == nil {
+		if err := disk.noteCompany(0); err != nil {
+			disk.local.Fail(err)
+		}
+		select {
+		case <-disk.local.Ctx.Done():
+		case <-disk.view.Heard():
+		case <-time.After(absentAfter / 8):
+		}
+	}
+}
+
+// noteCompany saves the company if it has changed or a peer is leaving. A node that is left alone keeps its last.
+func (disk *Disk) noteCompany(leaving roster.NodeID) error {
+	b := disk.company
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if leaving != 0 {
+		b.farewells[leaving] = time.Now()
+	}
+	var now []roster.NodeID
+	for _, m := range disk.view.Roster().Members {
+		near := disk.local.Mesh.Alive(m.ID) || slices.Contains(b.saved.Nodes, m.ID) && disk.local.Mesh.Silent(m.ID) < absentAfter
+		if m.ID != disk.local.Self.ID && near && !b.farewells[m.ID].Add(lastAnswer).After(disk.local.Mesh.Heard(m.ID)) {
+			now = append(now, m.ID)
+		}
+	}
+	if len(now) == 0 {
+		now = b.saved.Nodes
+	}
+	if leaving == 0 && slices.Equal(now, b.saved.Nodes) {
+		return nil
+	}
+	c := b.saved
+	c.Nodes = now
+	return b.save(disk.local.DB, c)
+}
+
+// ServeFarewell shows a peer that stops a stamp which no copy from the time of its company has.
+func (disk *Disk) ServeFarewell(_ context.Context, leaving roster.NodeID) (peer.Sighting, error) {
+	err := disk.noteCompany(leaving)
+	return peer.Sighting{Run: disk.local.Self.Run, Stamp: disk.company.stamp.Load()}, err
+}
+
+// takeLeave tells the peers and the disk that this node stops. Whatever fails here leaves things as after a crash.
+func (disk *Disk) takeLeave() {
+	ctx, cancel := context.WithTimeout(context.Background(), disk.cfg.FarewellTime)
+	defer cancel()
+	var wg sync.WaitGroup
+	for _, id := range disk.company.saved.Nodes {
+		wg.Go(func() {
+			var s peer.Sighting
+			if disk.local.Mesh.Call(ctx, id, FarewellPath, disk.local.Self.ID, nil, &s) == nil {
+				disk.witness.Vouch(id, s.Stamp, s)
+			}
+		})
+	}
+	wg.Wait()
+	disk.company.saved.Stopped = true
+	_ = disk.local.DB.Set(companyKey, record.Encode(disk.company.saved), pebble.Sync)
+}

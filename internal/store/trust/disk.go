@@ -1,0 +1,76 @@
+package trust
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/stet-run/stet/internal/store/groups"
+	"github.com/stet-run/stet/internal/store/member"
+	"github.com/stet-run/stet/internal/store/peer"
+	"github.com/stet-run/stet/internal/store/record"
+	"github.com/stet-run/stet/internal/store/roster"
+)
+
+// Config says where a disk is, and how long its node waits for peers.
+type Config struct {
+	FS      vfs.FS
+	Dir     string
+	Machine Machine
+	// Stamp counts the disk's syncs.
+	Stamp *groups.Stamp
+	// Timed runs a write to the machine, so that one which hangs counts as a stuck disk.
+	Timed func(write func())
+	// FarewellTime is how long a node that stops waits for its peers to take note.
+	FarewellTime time.Duration
+	// WitnessTime is how long a node that was stopped in good order waits for a witness.
+	WitnessTime time.Duration
+}
+
+// A Disk is the evidence that a node's disk holds all that it has promised. Goroutines may share it.
+type Disk struct {
+	cfg   Config
+	local *member.Local
+	view  *member.View
+
+	witness *peer.Witness
+	company *companyBook
+	anchor  *Anchor
+	doubt   atomic.Pointer[Doubt]
+}
+
+// Open reads what the disk and its machine remember. From then on the anchor follows the stamp.
+func Open(local *member.Local, view *member.View, cfg Config) (*Disk, error) {
+	var seen map[roster.NodeID]peer.Sighting
+	if _, err := record.Load(local.DB, WitnessKey, &seen); err != nil {
+		return nil, err
+	}
+	company, err := loadCompany(local.DB, cfg.Stamp)
+	if err != nil {
+		return nil, err
+	}
+	disk := &Disk{cfg: cfg, local: local, view: view, witness: peer.NewWitness(seen), company: company, anchor: NewAnchor(cfg.Machine, local.Self.ID, local.Log)}
+	disk.doubt.Store(new(disk.findDoubt()))
+	cfg.Stamp.Synced = func(stamp uint64) { cfg.Timed(func() { disk.anchor.note(stamp) }) }
+	return disk, nil
+}
+
+// Witness returns how far this node has seen the others' disks get.
+func (disk *Disk) Witness() *peer.Witness { return disk.witness }
+
+// Doubted reports whether the disk may have gone back in time, and has yet to catch up.
+func (disk *Disk) Doubted() bool { return disk.doubt.Load().Why != "" }
+
+// KeepAnchor syncs the anchor. Calls must not overlap.
+func (disk *Disk) KeepAnchor() { disk.anchor.keep() }
+
+// Close records an orderly stop. The node's replicas and its mesh must have been closed.
+func (disk *Disk) Close() {
+	if disk.view.Serving() {
+		disk.anchor.keep()
+		disk.takeLeave()
+	}
+	disk.saveWitness()
+	disk.anchor.close()
+}
