@@ -43,3 +43,4 @@ Now an actor that is larger than every live worker goes to an empty one, and a w
 To squeeze it in beside others would overfill them again. In a fleet with no empty worker it still waits, and its problem says what for.
 
 **Held.** I expected 1,200 MiB under `MADV_FREE` to count in the footprint, but a cut drops them first, and 3 MiB were restored. A hot actor's use showed no twin at twelve looks, and the footprint is read after the twin has been drained.
+Nine idle actors of 103 MiB failed over to a worker of 1 GiB within 4 s, with no refusal.

@@ -69,7 +69,7 @@ Other starts ignore that promise: an actor that is down needs the room more. A f
 
 **A hung target held a sound worker's actor.** A move began in the first seconds of its target's freeze. Three minutes later the actor was still `moving`, unsaved for 42 s, and `logs` and `events` had each waited a minute in vain.
 The target refused only requests that came after its fault was known. The source waited two minutes for the one under way, took the target for slow, and then hung in sending it a pack.
-Both requests now end with the fault (`TestAMovesSourceIsNotHeldByADiskThatHangsUnderIt`). A rebuild needs nothing new, as the blackout bounds it. A target of the release before still holds its source.
+Both requests now end with the fault (`TestAMovesSourceIsNotHeldByADiskThatHangsUnderIt`). With freezes at four points of a busy actor's move, it was refused after 7 to 10 s. A rebuild needs nothing new, as the blackout bounds it. A target of the release before still holds its source.
 
 **A count that never moves.** With `queue/iostats` at 0 the device's file exists and stands still, so a busy disk was judged by the probe's age alone, with no grace. That is from reading, and shown with a stand-in.
 A probe that succeeds and leaves the count unchanged now marks the device as uncounted (`TestADeviceWhoseCountIsSwitchedOffIsNotTakenForHung`).
@@ -77,6 +77,6 @@ A probe that succeeds and leaves the count unchanged now marks the device as unc
 **Held.** A loop device was throttled to 500 KB/s for 80 s, under a writer of 100 MB files, a loop of `sync` and a neighbour. The worker was `ready` at each look and nothing moved.
 The margin was thin: a request of 8 MB took 16 s, and only a pair of small writes every 4 to 5 s kept the count going. A disk that is slower still may be taken for hung.
 
-A freeze of 22 s with the worker's log on that disk lost nothing. Nor did one of 24 s under a move to it. A worker that crashed during a freeze had its actors failed over as at a death.
+A freeze of 22 s with the worker's log on that disk lost nothing. Nor did one of 24 s under a move to it. Forty actors, thawed at 32 s, all ran elsewhere within 12 s more. A worker that crashed during a freeze had its actors failed over as at a death.
 
 **The invariant** is as strict as a deposal allows. Only the model's `Depose` sets the mark, any `hand` clears it, the owner must stay the same lease, and a takeover from a live instance still trips it.
