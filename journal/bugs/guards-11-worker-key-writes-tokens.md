@@ -38,7 +38,7 @@ A worker's key deleted a suspended actor's head, after which `resume` hung. The 
 
 ## Only its own actors
 
-By a model that had not written the above. This replaces "Left". `store/s3/owner.go` and `snapshot/rights.go` have the rules.
+By a model that had not written the above. This replaces "Left". `store/s3/owner.go` and `snapshot/heads/title.go` have the rules.
 
 The two ways above each fail alone, and fit together. The head already says who owns an actor, for as long as that holds and through any restart. Only becoming the owner needs the leader's word.
 
@@ -76,3 +76,8 @@ Two imports of one image that end together leave a build until the collection of
 The first needs the store to hash a file across groups. The second needs imports on a trusted node, since an importer makes the blocks. Neither was built.
 
 **Tests.** `store/owner_test.go`, and on a cluster `TestAWorkerIsHeldToItsActorsAndStillCollectsThoseThatLeave`.
+With the refusal, the check of a head's ID or the sweeper taken out, those in `owner_test.go` fail.
+
+**Under faults.** The checker broke no promise in 40 random faults, `two-disks-lost` and an upgrade from 235eed42, nor did three rounds of `recoveries.sh`. In the first, four compactions that a handover had overtaken were refused; those now end without a warning.
+`upgrade-reversed`, at a load average of up to 235, timed out three requests to a sleeper and broke four connections, and was stopped after five minutes. No log of it has a refusal by the store.
+Sandboxes took 7 to 11 s to build at those three requests and at the first two connections; the other two were not traced. It was not run again. Nobody else has tried to break this fix.
