@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/pidns"
-	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
 // prepare does all that can be done while the actor runs.
@@ -75,7 +75,7 @@ func (c *cutter) watchShared(ctx context.Context, b *throttle, pids []pidns.Host
 	if err != nil || unwatched != nil {
 		c.memory.Unwatch()
 	}
-	if errors.Is(err, tracee.ErrBusy) {
+	if obstacle.In(err) {
 		return nil
 	}
 	return err
@@ -84,7 +84,7 @@ func (c *cutter) watchShared(ctx context.Context, b *throttle, pids []pidns.Host
 // briefStop stops the tree, and of its sleeping threads the wanted ones, while during runs.
 func (c *cutter) briefStop(ctx context.Context, wanted []pidns.HostPID, during func(*pause)) error {
 	defer c.rush()()
-	p, err := c.stopAll(ctx, false, func(tid pidns.HostPID) bool { return slices.Contains(wanted, tid) })
+	p, err := c.stopAll(ctx, c.checkpoint.PlanBriefStop(), nil, func(tid pidns.HostPID) bool { return slices.Contains(wanted, tid) })
 	if err != nil {
 		return err
 	}

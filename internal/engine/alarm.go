@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/policy"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -37,7 +38,7 @@ func (t *Tree) FindAlarms() {
 		return // Init needs no alarm.
 	}
 	if !tracee.CanLeaveSleepers() {
-		t.stopBriefly(0, tracee.Options{Limit: firstLimit})
+		t.stopBriefly(0, tracee.Options{Limit: policy.FirstLimit})
 		return
 	}
 	select {
@@ -68,6 +69,6 @@ func (t *Tree) stopBriefly(tid pidns.HostPID, options tracee.Options) {
 	if err == nil {
 		_ = p.end(false)
 	} else if tid != 0 && errors.Is(err, tracee.ErrDebugged) {
-		t.stopBriefly(0, tracee.Options{Limit: firstLimit})
+		t.stopBriefly(0, tracee.Options{Limit: policy.FirstLimit})
 	}
 }

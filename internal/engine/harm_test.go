@@ -22,6 +22,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
 	"github.com/stet-run/stet/internal/host/stage"
@@ -39,7 +40,7 @@ func capturer() {
 		log.Fatal(err)
 	}
 	tree, err := engine.Attach(engine.Config{Sandbox: sb, Stage: st, HostFiles: cache})
-	for err == nil || errors.Is(err, tracee.ErrBusy) {
+	for err == nil || obstacle.In(err) {
 		_, err = tree.Cut(context.Background(), engine.CutOptions{Method: memory.Method(method), Before: func(context.Context) error {
 			_, err := fmt.Println()
 			return err
@@ -91,7 +92,7 @@ func TestFailedCutsDoNoHarm(t *testing.T) {
 	for n := range 40 {
 		for _, o := range []engine.CutOptions{
 			{Before: func(context.Context) error { return failure }},
-			{Stopped: func() error { return failure }, Hold: true},
+			{Stopped: func(time.Duration) error { return failure }, Hold: true},
 		} {
 			if _, err := a.TryCut(o, true); !errors.Is(err, failure) {
 				t.Fatalf("the cut gave %v", err)
@@ -100,7 +101,7 @@ func TestFailedCutsDoNoHarm(t *testing.T) {
 		// The context ends a little later each time, and so at every step of a cut.
 		ctx, cancel := context.WithTimeout(t.Context(), time.Duration(n)*500*time.Microsecond)
 		_, err := a.Tree.Cut(ctx, engine.CutOptions{})
-		if cancel(); err != nil && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, tracee.ErrBusy) {
+		if cancel(); err != nil && !errors.Is(err, context.DeadlineExceeded) && !obstacle.In(err) {
 			t.Fatal(err)
 		}
 		if n%10 == 9 {
@@ -129,7 +130,7 @@ func TestFreezeDuringACut(t *testing.T) {
 		}
 		cancel()
 		must(t, errors.Join(<-frozen, freeze("0")))
-		if !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, tracee.ErrBusy) {
+		if !errors.Is(err, context.DeadlineExceeded) && !obstacle.In(err) {
 			t.Fatal(err)
 		}
 		a.Cut()

@@ -17,6 +17,8 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/engine/policy"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
@@ -131,21 +133,22 @@ func (t *Tree) adopt(l *load) error {
 		if err == nil {
 			break
 		}
-		if !errors.Is(err, tracee.ErrBusy) || timers.Sleep(t.ctx, rest) != nil { // It may be frozen.
+		if !obstacle.In(err) || timers.Sleep(t.ctx, rest) != nil { // It may be frozen.
 			return err
 		}
 	}
 	// No cut uses the tracker before the load is over. After any failure here the next one
 	// copies all of that memory, which only costs time.
 	for range tries {
-		options := tracee.Options{Limit: firstLimit}
-		p, allowForks, err := stopHoldingForks(&options, func() (*pause, error) { return t.stop(t.ctx, 0, options) })
+		p, allowForks, err := stopHoldingForks(func(beginning func()) (*pause, error) {
+			return t.stop(t.ctx, 0, tracee.Options{Limit: policy.FirstLimit, Beginning: beginning})
+		})
 		if err == nil {
 			_ = t.memory.Adopt(l.Loader)
 			_ = p.end(false)
 			allowForks()
 		}
-		if !errors.Is(err, tracee.ErrBusy) || timers.Sleep(t.ctx, rest) != nil {
+		if !obstacle.In(err) || timers.Sleep(t.ctx, rest) != nil {
 			break
 		}
 	}

@@ -2,12 +2,12 @@ package engine
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -48,11 +48,7 @@ func (c *cutter) meetNewcomers(ctx context.Context) error {
 			continue
 		}
 		// What is not learnt now is asked in the pause, which also reports any lasting error.
-		learn := func(p *pause) {
-			if err := c.tasks.Learn(p.Group, c.config.Sandbox, batch); errors.Is(err, tracee.ErrWoken) {
-				c.caution.note(err)
-			}
-		}
+		learn := func(p *pause) { c.checkpoint.NoteBriefWork(c.tasks.Learn(p.Group, c.config.Sandbox, batch)) }
 		if more, err := c.stopForBatch(ctx, batch, learn); !more {
 			return err
 		}
@@ -65,7 +61,7 @@ func (c *cutter) meetNewcomers(ctx context.Context) error {
 func (c *cutter) arm(ctx context.Context, pids []pidns.HostPID) error {
 	if len(pids) <= processBatch || !tracee.CanLeaveSleepers() {
 		err := c.briefStop(ctx, pids, func(p *pause) { _ = c.memory.Arm(p.Procs[1:]) })
-		if errors.Is(err, tracee.ErrBusy) {
+		if obstacle.In(err) {
 			return nil
 		}
 		return err
@@ -86,7 +82,7 @@ func (c *cutter) arm(ctx context.Context, pids []pidns.HostPID) error {
 func (c *cutter) stopForBatch(ctx context.Context, batch []pidns.HostPID, during func(*pause)) (ok bool, err error) {
 	began := time.Now()
 	err = c.briefStop(ctx, batch, during)
-	if errors.Is(err, tracee.ErrBusy) {
+	if obstacle.In(err) {
 		return false, nil
 	}
 	if err == nil {

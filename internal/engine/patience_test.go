@@ -17,42 +17,30 @@ import (
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
-	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/helper"
-	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
-func TestASlowFirstCutDoesNotUseUpACheckpoint(t *testing.T) {
-	now, longAgo := time.Now(), time.Now().Add(-time.Minute)
-	if !engine.WorthAnotherCut(tracee.ErrBusy, longAgo, 1) || !engine.WorthAnotherCut(tracee.ErrBusy, now.Add(time.Hour), 50) {
-		t.Error("gave up on a passing obstacle")
-	}
-	if !engine.WorthAnotherCut(memory.ErrTooMuch, longAgo, 3) {
-		t.Error("gave up on an actor that writes fast")
-	}
-	if !engine.WorthAnotherCut(fileref.ErrSearched, longAgo, 3) || engine.WorthAnotherCut(fileref.ErrSearched, longAgo, 50) {
-		t.Error("wrong about an actor that adds watches during a slow search")
-	}
-	if !engine.WorthAnotherCut(tracee.ErrWoken, longAgo, 4) {
-		t.Error("gave up before an attempt that stops every sleeper")
-	}
-	if engine.WorthAnotherCut(tracee.ErrBusy, longAgo, 2) || engine.WorthAnotherCut(errors.ErrUnsupported, now, 1) || engine.WorthAnotherCut(nil, now, 1) {
-		t.Error("went on for no gain")
-	}
-}
-
-// On a starved host a checkpoint's time can be over after a few attempts. Here it is over from the start.
+// On a starved host a checkpoint's time can be over after a few attempts. Here it is over before the first stop.
 func TestACheckpointIsNotGivenUpBeforeAStopHasHadItsLongestLimit(t *testing.T) {
 	t.Parallel()
 	a := enginetest.New(t)
 	a.StartC("testdata/latecomer.c").Expect("running\n")
 	pids, _ := tracee.Walk(a.Sandbox.Pid())
 	unlock := lockPipe(t, pids[1], 9)
-	var err error
-	for again := true; again; again = engine.WorthAnotherCut(err, time.Now().Add(-time.Minute), 50) {
-		_, err = a.Tree.Cut(t.Context(), engine.CutOptions{MayBeLong: true})
-	}
+	starved := true
+	_, err := a.Tree.Cut(t.Context(), engine.CutOptions{
+		MayBeLong: true,
+		Before: func(context.Context) error {
+			if starved {
+				time.Sleep(10 * time.Second)
+				return obstacle.Busy
+			}
+			return nil
+		},
+		After: func(err error) error { starved = false; return err },
+	})
 	limit := regexp.MustCompile(`did not stop in (.*?):`).FindStringSubmatch(fmt.Sprint(err))
 	if limit == nil {
 		t.Fatalf("the last cut gave %v", err)
@@ -127,9 +115,7 @@ func cutLatecomer(t *testing.T, delay time.Duration, checkpoints int) (err error
 		}
 	})
 	for range checkpoints {
-		for again, began, cuts := true, time.Now(), 1; again; again, cuts = engine.WorthAnotherCut(err, began, cuts), cuts+1 {
-			_, err = a.Tree.Cut(ctx, engine.CutOptions{MayBeLong: true})
-		}
+		_, err = a.Tree.Cut(ctx, engine.CutOptions{MayBeLong: true, After: func(err error) error { return err }})
 	}
 	if err != nil && waited.Load() { // On a busy host another obstacle may have met a checkpoint whose time was over.
 		a.Cut()

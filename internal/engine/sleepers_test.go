@@ -12,6 +12,7 @@ import (
 
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -61,8 +62,8 @@ func TestASleeperThatWakesInThePauseSpoilsTheCut(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), enginetest.Timeout)
 	defer cancel()
 	// The child has to run in order to take its stop.
-	_, err := a.Tree.Cut(ctx, engine.CutOptions{Stopped: func() error { return unix.Kill(int(child), unix.SIGSTOP) }})
-	if !errors.Is(err, tracee.ErrWoken) {
+	_, err := a.Tree.Cut(ctx, engine.CutOptions{Stopped: func(time.Duration) error { return unix.Kill(int(child), unix.SIGSTOP) }})
+	if !obstacle.In(err, obstacle.Woken, obstacle.Exposed) {
 		t.Fatalf("the cut's error is %v", err)
 	}
 	must(t, unix.Kill(int(child), unix.SIGCONT))
@@ -106,7 +107,7 @@ func TestRelayedInputWaitsForAPauseUnlessThatIsHeld(t *testing.T) {
 	a.Start("sleep", "3000")
 	ctx, cancel := context.WithTimeout(t.Context(), enginetest.Timeout)
 	defer cancel()
-	_, err := a.TryCut(engine.CutOptions{Stopped: func() error {
+	_, err := a.TryCut(engine.CutOptions{Stopped: func(time.Duration) error {
 		brief, cancel := context.WithTimeout(ctx, 10*time.Millisecond)
 		defer cancel()
 		if a.Tree.AwaitPause(brief); brief.Err() == nil {
@@ -177,7 +178,7 @@ func TestAnIgnoredSignalForAStoppedThreadWakesNoSleeper(t *testing.T) {
 		out.Expect("running\n")
 		pids, _ := tracee.Walk(a.Sandbox.Pid())
 		for range 6 {
-			_, err := a.TryCut(engine.CutOptions{Stopped: func() error { return unix.Kill(int(pids[1]), unix.SIGCHLD) }}, true)
+			_, err := a.TryCut(engine.CutOptions{Stopped: func(time.Duration) error { return unix.Kill(int(pids[1]), unix.SIGCHLD) }}, true)
 			must(t, err)
 		}
 		out.Send("\n")

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/engine/fds"
+	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/engine/policy"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -36,7 +38,7 @@ func (t *Tree) shutStreams(ctx context.Context) error {
 		}
 		if time.Since(began) > streamsLimit {
 			t.streams.open()
-			return fmt.Errorf("a command's input or output has been held up for %v: %w", streamsLimit, tracee.ErrBusy)
+			return fmt.Errorf("a command's input or output has been held up for %v: %w", streamsLimit, obstacle.Busy)
 		}
 		t.interrupt(ctx, empty)
 	}
@@ -46,7 +48,7 @@ func (t *Tree) shutStreams(ctx context.Context) error {
 func (t *Tree) interrupt(ctx context.Context, over <-chan struct{}) {
 	const moment = 10 * time.Millisecond
 	p := &pause{tree: t, whole: true}
-	if t.checkRunnable() != nil || p.stopWhole(ctx, t.describe(tracee.Options{Limit: firstLimit})) != nil {
+	if t.checkRunnable() != nil || p.stopWhole(ctx, t.describe(tracee.Options{Limit: policy.FirstLimit})) != nil {
 		return
 	}
 	select {
@@ -78,18 +80,17 @@ func (t *Tree) closeStreams(closing func()) {
 	closing()
 }
 
-// stopHoldingForks runs stop, which must use options, and keeps the worker from forking until allow.
+// stopHoldingForks runs stop, which must call beginning just before it interrupts a thread, and
+// keeps the worker from forking until allow.
 //
 // That hold is the whole worker's: a fork that waits for it makes every other actor's cut wait. So
 // it begins only just before the first thread is interrupted, and is suspended for a stop that is slow.
-func stopHoldingForks(options *tracee.Options, stop func() (*pause, error)) (p *pause, allow func(), err error) {
+func stopHoldingForks(stop func(beginning func()) (*pause, error)) (p *pause, allow func(), err error) {
 	var lapse *time.Timer
-	options.Beginning = func() {
+	p, err = stop(func() {
 		allow = fds.HoldForks()
-		lapse = time.AfterFunc(firstLimit, allow)
-	}
-	p, err = stop()
-	options.Beginning = nil
+		lapse = time.AfterFunc(policy.FirstLimit, allow)
+	})
 	switch held := lapse != nil && lapse.Stop(); {
 	case err != nil && held:
 		allow()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/priority"
 	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/engine/policy"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -61,7 +62,7 @@ func (b *throttle) Settle() error { return b.settle() }
 
 // hold stops the tree while during runs, which is told how long that took.
 func (b *throttle) hold(during func(stopping time.Duration)) error {
-	p, err := b.tree.stop(b.ctx, 0, tracee.Options{Limit: firstLimit, Daring: tracee.LeaveAll})
+	p, err := b.tree.stop(b.ctx, 0, tracee.Options{Limit: policy.FirstLimit, Daring: tracee.LeaveAll})
 	if err != nil {
 		return err
 	}

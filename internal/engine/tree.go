@@ -23,6 +23,8 @@ import (
 	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/engine/policy"
 	"github.com/stet-run/stet/internal/engine/procstat"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/shmem"
@@ -35,8 +37,8 @@ import (
 // ErrClosed is returned by a tree, and by its sessions, after Close.
 var ErrClosed = errors.New("the engine has let go of the actor")
 
-// ErrFrozen says that the actor's cgroup is frozen. It wraps [tracee.ErrBusy].
-var ErrFrozen = fmt.Errorf("the actor is frozen: %w", tracee.ErrBusy)
+// ErrFrozen says that the actor's cgroup is frozen. That is an obstacle of the kind [obstacle.Busy].
+var ErrFrozen = fmt.Errorf("the actor is frozen: %w", obstacle.Busy)
 
 // Config names the parts of an actor that the engine works on.
 type Config struct {
@@ -54,27 +56,27 @@ type Tree struct {
 	ctx     context.Context // Ends at Close.
 	cancel  context.CancelCauseFunc
 
+	checkpointing sync.Mutex // Held for a whole call of Cut, and before cutting. It guards policy.
+	policy        policy.Policy
+
 	cutting   sync.Mutex // Guards the rest of this group.
 	memory    *memory.Tracker
 	shared    *shmem.Tracker
 	files     *fds.Tracker
-	slowStops int // Since the last cut.
-	tardy     tardiness
 	tasks     task.Memo
-	caution   caution
 	lastPause time.Duration
 	cuts      int // Counts the attempts.
-	waste     waste
 	finder    fileref.Finder
 	visit     *visit           // Or nil, once the tree may have seen this processor.
 	limited   []processorLimit // Those that the restore found.
 
-	tracing  chan struct{}         // Holds a token while any thread of the actor is traced.
-	roster   tracee.Roster         // Belongs to whoever has the token.
-	failures failures              // So does this.
-	load     atomic.Pointer[load]  // Of a restore on demand.
-	delicate atomic.Pointer[pause] // See AwaitPause.
-	streams  gate                  // Shut while the whole tree is stopped.
+	tracing    chan struct{}         // Holds a token while any thread of the actor is traced.
+	roster     tracee.Roster         // Belongs to whoever has the token.
+	failures   failures              // Belongs to whoever has the token.
+	awaitsLate atomic.Bool           // A stop has given up the token while it waits for late threads.
+	load       atomic.Pointer[load]  // Of a restore on demand.
+	delicate   atomic.Pointer[pause] // See AwaitPause.
+	streams    gate                  // Shut while the whole tree is stopped.
 
 	rest  atomic.Pointer[rest] // Of the last cut, while it may still describe the tree.
 	moved atomic.Uint64        // Counts what the worker has done to init and the streams.
@@ -173,7 +175,7 @@ func (t *Tree) Resume() error {
 		go func() { p.load.end(t.escort(p)) }()
 	} else if p != nil {
 		// After a cut, a tracer that has died has let it go already.
-		if err := p.end(false); p.restored || !errors.Is(err, tracee.ErrBusy) {
+		if err := p.end(false); p.restored || !obstacle.In(err) {
 			return err
 		}
 	}
@@ -278,6 +280,25 @@ func (p *pause) stopWhole(ctx context.Context, options tracee.Options) (err erro
 	}
 	p.Group, err = tracee.Stop(ctx, t.config.Sandbox.Pid(), options)
 	return t.noteStop(err)
+}
+
+// stepAside gives up the token and opens the streams during wait, so that commands and alarms are not held up.
+// The pause has the token again afterwards, even after an error.
+func (p *pause) stepAside(ctx context.Context, wait func()) error {
+	t := p.tree
+	t.awaitsLate.Store(true)
+	defer t.awaitsLate.Store(false)
+	p.unlock()
+	p.over = nil
+	wait()
+	t.tracing <- struct{}{}
+	if err := t.checkRunnable(); err != nil {
+		return err
+	} else if err := t.shutStreams(ctx); err != nil {
+		return err
+	}
+	p.over = make(chan struct{})
+	return nil
 }
 
 // checkRunnable returns an error if the actor's threads could not run injected calls.

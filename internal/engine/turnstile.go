@@ -95,7 +95,7 @@ func (t *Tree) admitAttaches() {
 		case <-t.ctx.Done():
 			return
 		}
-		if t.tardy.awaited.Load() { // That stop has its threads without the token.
+		if t.awaitsLate.Load() { // That stop has its threads without the token.
 			<-t.tracing
 			time.Sleep(10 * time.Millisecond)
 			continue

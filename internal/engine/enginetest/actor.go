@@ -207,33 +207,33 @@ func (a *Actor) Kill() {
 }
 
 // TryCut takes a cut, retrying passing obstacles as a worker does, and commits it if
-// commit is true. It sets the options' Stopped and Method, and keeps the caller's Stopped.
+// commit is true. It sets the options' Stopped, After, Save and Method, and keeps the caller's Stopped.
 func (a *Actor) TryCut(o engine.CutOptions, commit bool) (*engine.Cut, error) {
 	ctx, cancel := a.context()
 	defer cancel()
 	var files *volume.Cut
 	var outputs map[string][]byte
 	stopped := o.Stopped
-	o.Method, o.Stopped = a.Method, func() (err error) {
+	o.Method, o.Stopped = a.Method, func(limit time.Duration) (err error) {
 		outputs = a.snapshotOutputs()
 		if files, err = a.Volume.Cut(); err == nil && stopped != nil {
-			err = stopped()
+			err = stopped(limit)
 		}
 		return err
 	}
-	for began, cuts := time.Now(), 1; ; cuts++ {
-		files = nil
-		cut, err := a.Tree.Cut(ctx, o)
-		if err == nil && commit {
+	o.After = func(err error) error {
+		if err != nil && files != nil {
+			err, files = errors.Join(err, files.Close(false)), nil
+		}
+		return err
+	}
+	o.Save = func(cut *engine.Cut) (err error) {
+		if commit {
 			err = a.commit(cut, files, outputs)
 		}
-		if files != nil {
-			err = errors.Join(err, files.Close(err == nil && commit))
-		}
-		if !engine.WorthAnotherCut(err, began, cuts) {
-			return cut, err
-		}
+		return errors.Join(err, files.Close(err == nil && commit))
 	}
+	return a.Tree.Cut(ctx, o)
 }
 
 func (a *Actor) commit(cut *engine.Cut, files *volume.Cut, outputs map[string][]byte) error {

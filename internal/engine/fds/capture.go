@@ -102,7 +102,7 @@ type capture struct {
 
 // Capture saves the descriptors of procs, the whole stopped tree with init first, and
 // adds the files behind them to files. It holds nothing of the actor's when it returns.
-// An error that wraps [tracee.ErrBusy] passes once the actor has run on.
+// An error with an obstacle passes once the actor has run on.
 func (t *Tracker) Capture(procs []*tracee.Process, files *fileref.Table) (*State, error) {
 	c := &capture{
 		Tracker: t, procs: procs, files: files,

@@ -18,8 +18,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/parallel"
-	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 // Where the host shows them, a cut reads the tables and the plainest descriptions straight from the kernel's
@@ -374,7 +374,7 @@ func (c *capture) readEpolls(view *kernelView) error {
 						c.noteAdder(d, in, items[i])
 					}
 				} else {
-					missing = fmt.Errorf("epoll entry %d is for a file that no process has open: %w", in.FD, tracee.ErrBusy)
+					missing = fmt.Errorf("epoll entry %d is for a file that no process has open: %w", in.FD, obstacle.Busy)
 				}
 				d.Epoll = append(d.Epoll, in)
 			})

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -145,7 +146,7 @@ func findTarget(epoll *slot, fd, nth int, candidates []*description, inPlace map
 			}
 		}
 	}
-	return 0, fmt.Errorf("epoll entry %d is for a file that no process has open: %w", fd, tracee.ErrBusy)
+	return 0, fmt.Errorf("epoll entry %d is for a file that no process has open: %w", fd, obstacle.Busy)
 }
 
 func epollEvent(events uint32, data uint64) []byte {

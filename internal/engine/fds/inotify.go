@@ -17,11 +17,11 @@ import (
 	"github.com/stet-run/stet/internal/engine/fds/notify"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/helper"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/sockets"
-	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 // An Inotify is the state of an inotify instance.
@@ -97,7 +97,7 @@ func (d *description) peekEvents(limit int) error {
 	defer unix.Close(fd)
 	switch d.Inotify.Events, err = notify.Peek(fd, limit); {
 	case errors.Is(err, notify.ErrAgain):
-		return fmt.Errorf("%w: %w", err, tracee.ErrBusy)
+		return fmt.Errorf("%w: %w", err, obstacle.Busy)
 	case errors.Is(err, notify.ErrUnavailable):
 		warnOnce.Do(func() {
 			slog.Warn("a restored actor will get IN_Q_OVERFLOW for inotify events that it had not read", "err", err)
@@ -125,7 +125,7 @@ func (c *capture) captureInotifies() error {
 		return err
 	}
 	if c.patience.wait(unread, time.Now()) {
-		return fmt.Errorf("inotify events wait to be read: %w", tracee.ErrBusy)
+		return fmt.Errorf("inotify events wait to be read: %w", obstacle.Busy)
 	}
 	if len(instances) == 0 {
 		return nil
@@ -270,7 +270,7 @@ func (d *description) watchedInodes(wds map[int]bool) (map[int]notify.Inode, err
 	defer unix.Close(fd)
 	inodes, err := notify.Inodes(fd, wds)
 	if errors.Is(err, notify.ErrAgain) {
-		return nil, fmt.Errorf("%w: %w", err, tracee.ErrBusy)
+		return nil, fmt.Errorf("%w: %w", err, obstacle.Busy)
 	}
 	return inodes, nil
 }

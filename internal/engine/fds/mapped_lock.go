@@ -13,6 +13,7 @@ import (
 
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -170,7 +171,7 @@ func (at lockFields) describe(m fileref.Mapped) (Desc, error) {
 		}
 	}
 	if r.Err != nil {
-		return d, fmt.Errorf("read the locks on a mapped file: %w: %w", r.Err, tracee.ErrBusy)
+		return d, fmt.Errorf("read the locks on a mapped file: %w: %w", r.Err, obstacle.Busy)
 	}
 	return d, nil
 }
@@ -205,7 +206,7 @@ func (s *State) tieByListing(mappings []fileref.Mapped) error {
 		m := byFile[f[5]][0]
 		open := slices.ContainsFunc(s.files, func(d *description) bool { return d.inode == inode{m.Dev, m.Ino} })
 		if open || len(byFile[f[5]]) > 1 || f[1] != classFlock {
-			return fmt.Errorf("a lock (%s) on a mapped file cannot be saved on a kernel without BTF: %w", f[1], tracee.ErrBusy)
+			return fmt.Errorf("a lock (%s) on a mapped file cannot be saved on a kernel without BTF: %w", f[1], obstacle.Busy)
 		}
 		d := Desc{Kind: KindFile, File: m.File, Flags: unix.O_RDONLY, Locks: []Lock{{Class: classFlock, Type: lockTypes[f[3]]}}}
 		if m.Shared && !m.ReadOnly {

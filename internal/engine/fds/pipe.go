@@ -13,9 +13,9 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/fds/tty"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/script"
-	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 // A Pipe is a pipe or the buffer of a FIFO.
@@ -176,7 +176,7 @@ func (p *Pipe) makeRoom(spare int) error {
 		return nil
 	}
 	if _, err := unix.FcntlInt(uintptr(spare), unix.F_SETPIPE_SZ, need); err != nil {
-		return fmt.Errorf("it is more than this host lets a pipe take: %w", tracee.ErrBusy)
+		return fmt.Errorf("it is more than this host lets a pipe take: %w", obstacle.Busy)
 	}
 	p.Capacity = need
 	return nil

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -75,7 +76,7 @@ func distinctTables(procs []*tracee.Process) (tables []*table, err error) {
 	for _, p := range procs {
 		for _, apart := range p.OwnTables() {
 			if slices.ContainsFunc(p.Threads, func(t *tracee.Thread) bool { return t.Vforked != nil }) { // The others would make that process's calls.
-				return nil, fmt.Errorf("pid %d has a second descriptor table, and waits in a vfork: %w", p.NSPid, tracee.ErrBusy)
+				return nil, fmt.Errorf("pid %d has a second descriptor table, and waits in a vfork: %w", p.NSPid, obstacle.Busy)
 			}
 			t := apart.Threads[0]
 			switch at := slices.IndexFunc(tables, func(other *table) bool { return t.Shares(tracee.Descriptors, other.proc.Threads[0]) }); {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fds/tty"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -102,7 +103,7 @@ func (c *capture) captureTerminals() error {
 		}
 		saved, err := c.captureTerminal(t)
 		if errors.Is(err, tty.ErrUnsettled) {
-			err = fmt.Errorf("%w: %w", err, tracee.ErrBusy)
+			err = fmt.Errorf("%w: %w", err, obstacle.Busy)
 		}
 		if err != nil {
 			return fmt.Errorf("%v: terminal %d: %w", t.ends[0].slot, t.index, err)
@@ -123,7 +124,7 @@ func (c *capture) captureTerminal(live *liveTerminal) (t Terminal, err error) {
 	if live.master == nil {
 		if !errors.Is(err, unix.EIO) {
 			// The worker lets go of a session's master a moment after init does.
-			return t, fmt.Errorf("its master is outside the actor: %w", tracee.ErrBusy)
+			return t, fmt.Errorf("its master is outside the actor: %w", obstacle.Busy)
 		}
 		return Terminal{Index: live.index, HungUp: true}, nil
 	} else if err != nil {
@@ -212,7 +213,7 @@ func (c *capture) captureControl(t *Terminal, master int) error {
 		}
 	}
 	if t.Session == 0 {
-		return fmt.Errorf("its session's leader is exiting: %w", tracee.ErrBusy)
+		return fmt.Errorf("its session's leader is exiting: %w", obstacle.Busy)
 	}
 	return nil
 }

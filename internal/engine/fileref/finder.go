@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
@@ -157,11 +158,8 @@ func (f *Finder) find(sb *sandbox.Sandbox, all []watched) error {
 		misses[id] = f.misses[id] + 1
 	}
 	f.known, f.misses = s.found, misses
-	return ErrSearched
+	return obstacle.Searched
 }
-
-// ErrSearched is the error of a cut that has spent its time finding what the next one needs.
-var ErrSearched = fmt.Errorf("new inotify watches had to be found: %w", tracee.ErrBusy)
 
 type search struct {
 	sb      *sandbox.Sandbox

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
@@ -20,7 +20,7 @@ type linked struct {
 }
 
 // errNames is the error of a cut that has spent its time finding the names that the next one needs.
-var errNames = fmt.Errorf("the hard links to a Unix socket had to be found: %w", tracee.ErrBusy)
+var errNames = fmt.Errorf("the hard links to a Unix socket had to be found: %w", obstacle.Busy)
 
 // Names returns every path of the inode behind fd, which has at least one. The actor must be stopped. If they
 // are neither known nor side by side, it returns some, and Finish searches and fails as for [Table.AddWatched].

@@ -185,7 +185,7 @@ func (t *Table) Deleted(dev, ino uint64) ID {
 
 // AddWatched names an inode that nothing holds open, by its device, number and handle
 // as inotify shows them. The actor must be stopped. If its path is not known yet, Finish
-// searches for it and returns an error that wraps [tracee.ErrBusy], since only a later
+// searches for it and returns [obstacle.Searched], since only a later
 // cut can tell that the path is right.
 func (t *Table) AddWatched(dev, ino uint64, h Handle, shape Watched) ID {
 	id := fid{dev, h.Type, string(h.Bytes), shape}

@@ -12,6 +12,7 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -101,7 +102,7 @@ func (t *Tracker) Capture(procs []*tracee.Process, table *fileref.Table, shared 
 		eachPart(func(i int) error { return c.hold(c.parts[i], groups[i][0]) }),
 	)
 	c.long = t.isLong(c.estimate(c.inPause.Load()))
-	if errors.Is(err, ErrTooMuch) {
+	if obstacle.In(err, obstacle.LongPause, obstacle.GrowingPause) {
 		t.givenUp, t.behind = t.givenUp+1, true
 	}
 	if err != nil {
@@ -362,7 +363,7 @@ func (c *Pending) Stats() (s Stats) {
 }
 
 // Finish stages the rest of the cut, and returns its state and the spaces that
-// it needs. An error that wraps [tracee.ErrBusy] calls for another cut.
+// it needs. An error with an obstacle calls for another cut.
 func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 	vdso, err := tracee.VDSO()
 	if err == nil {

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/host/stage"
 )
 
@@ -22,7 +22,7 @@ const batchSize = 512 << 10
 
 var (
 	buffers = sync.Pool{New: func() any { p := stage.Buffer(batchSize); return &p }}
-	errGone = fmt.Errorf("address space is gone: %w", tracee.ErrBusy)
+	errGone = fmt.Errorf("address space is gone: %w", obstacle.Busy)
 )
 
 // copiers is how many goroutines read one address space. More only fight over its lock.

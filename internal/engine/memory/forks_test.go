@@ -1,7 +1,6 @@
 package memory_test
 
 import (
-	"errors"
 	"strconv"
 	"strings"
 	"sync"
@@ -10,7 +9,7 @@ import (
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/memory"
-	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
 // startForks runs forks.c, and returns a function that gives it a command and waits for the answer.
@@ -103,7 +102,7 @@ func TestAProgramWithNoFreeDescriptorIsTracked(t *testing.T) {
 func TestACutThatInsistsTakesALongPause(t *testing.T) {
 	t.Parallel()
 	a, tell := startForks(t, memory.Auto, "nofiles", 384<<20)
-	if _, err := a.Tree.Cut(t.Context(), engine.CutOptions{}); !errors.Is(err, tracee.ErrBusy) {
+	if _, err := a.Tree.Cut(t.Context(), engine.CutOptions{}); !obstacle.In(err) {
 		t.Fatalf("a plain cut gives %v", err)
 	}
 	cut, err := a.TryCut(engine.CutOptions{MayBeLong: true}, true)

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
@@ -49,7 +50,7 @@ func TestKnownATwinKeepsItsProgramBusy(t *testing.T) {
 	out.Expect("<<cut>>")
 	program, err := os.Stat(fmt.Sprintf("/proc/%d/exe", slices.Collect(maps.Values(processes(a)))[0]))
 	check(t, err)
-	_, err = a.TryCut(engine.CutOptions{Hold: true, Stopped: func() error {
+	_, err = a.TryCut(engine.CutOptions{Hold: true, Stopped: func(time.Duration) error {
 		pid, err := awaitTwin(a)
 		if err != nil {
 			return err

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
 // A new fork has all its pages to save, but shares nearly all of them. A page that lies in the same frame as a relative's
@@ -93,7 +93,7 @@ func (pt *part) checkCopied(pagemap int, pages page.Ranges) error {
 		return err
 	}
 	if pt.vanished = pt.vanished.Union(pages.Subtract(held)); len(pt.vanished.Intersect(pt.lent)) > 0 {
-		return fmt.Errorf("the kernel has taken a freed page that a fork still has: %w", tracee.ErrBusy)
+		return fmt.Errorf("the kernel has taken a freed page that a fork still has: %w", obstacle.Busy)
 	}
 	return nil
 }

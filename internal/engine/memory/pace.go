@@ -1,10 +1,9 @@
 package memory
 
 import (
-	"fmt"
 	"time"
 
-	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
 // What holding a cut adds to its pause. See journal/holding-a-cut.md.
@@ -111,16 +110,9 @@ func (t *Tracker) checkPause(work time.Duration) error {
 	case !t.isLong(work):
 		return nil
 	case !t.Leaving && !t.Insistent:
-		return ErrTooMuch
+		return obstacle.LongPause
 	case work > longPause<<min(max(t.givenUp-int(Crawling)-1, 0), 20): // The strongest throttle must have failed twice.
-		return ErrNotYet
+		return obstacle.GrowingPause
 	}
 	return nil
 }
-
-// ErrNotYet is ErrTooMuch for a cut that insists. In the end each one lets the next pause
-// be longer, so cuts that follow one another end in success.
-var ErrNotYet = fmt.Errorf("%w", ErrTooMuch)
-
-// ErrTooMuch is why a pause was given up. The next cut slows the actor sooner and more.
-var ErrTooMuch = fmt.Errorf("the pause would be long: %w", tracee.ErrBusy)

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
 // However fast a program writes, the rounds end with a short pause, and few of them spill. A program that copying outruns
@@ -47,11 +49,11 @@ func TestRoundsConverge(t *testing.T) {
 
 func TestOnlyACutThatInsistsPausesForLong(t *testing.T) {
 	work := copyTime(256<<20, 0)
-	if err := (&Tracker{attempts: attempts{givenUp: 1000}}).checkPause(work); !errors.Is(err, ErrTooMuch) || errors.Is(err, ErrNotYet) {
+	if err := (&Tracker{attempts: attempts{givenUp: 1000}}).checkPause(work); !errors.Is(err, obstacle.LongPause) || errors.Is(err, obstacle.GrowingPause) {
 		t.Errorf("a routine cut gives %v", err)
 	}
 	for _, tracker := range []*Tracker{{Leaving: true}, {Insistent: true}} {
-		if tracker.givenUp = 3; !errors.Is(tracker.checkPause(work), ErrNotYet) {
+		if tracker.givenUp = 3; !errors.Is(tracker.checkPause(work), obstacle.GrowingPause) {
 			t.Errorf("%+v does not try the throttle first", tracker)
 		}
 		if tracker.givenUp = 1000; tracker.checkPause(work) != nil {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -43,7 +44,7 @@ func (t *Tracker) TryRebuild(ctx context.Context, state *State, lineage Lineage)
 		t.fits = shape
 		return nil
 	case frames.changed.Load():
-		return fmt.Errorf("a family of forks has changed while it was weighed: %w", tracee.ErrBusy)
+		return fmt.Errorf("a family of forks has changed while it was weighed: %w", obstacle.Busy)
 	default:
 		return tracee.Unsupported("forks whose pages cannot be shared again: a restore would take over twice the memory limit")
 	}

@@ -43,7 +43,7 @@ func TestLosingTheTwinCostsOnlyTime(t *testing.T) {
 	a, out := start(t, memory.Twin, enginetest.CompileC(t, "testdata/stories.c"), "incremental")
 	out.Expect("<<cut>>")
 	attempts := 0
-	_, err := a.TryCut(engine.CutOptions{Hold: true, Stopped: func() error {
+	_, err := a.TryCut(engine.CutOptions{Hold: true, Stopped: func(time.Duration) error {
 		if attempts++; attempts > 1 {
 			return nil
 		}
@@ -98,7 +98,7 @@ func TestFailedCutsLoseNoPage(t *testing.T) {
 			a, _ := start(t, method, program, "9")
 			planted := errors.New("planted")
 			for range 10 {
-				if _, err := a.TryCut(engine.CutOptions{Stopped: func() error { return planted }}, true); !errors.Is(err, planted) {
+				if _, err := a.TryCut(engine.CutOptions{Stopped: func(time.Duration) error { return planted }}, true); !errors.Is(err, planted) {
 					t.Fatal(err)
 				}
 				answer(t, a, "compare")

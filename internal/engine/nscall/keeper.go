@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/helper"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -18,7 +19,7 @@ import (
 const MaxFDs = helper.MaxFDs - 1
 
 // ErrStarting is returned until the keeper is ready. Its start takes too long for a pause.
-var ErrStarting = fmt.Errorf("the keeper is starting: %w", tracee.ErrBusy)
+var ErrStarting = fmt.Errorf("the keeper is starting: %w", obstacle.Busy)
 
 var (
 	keeper = helper.New("stet-keeper", serve)

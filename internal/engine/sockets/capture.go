@@ -10,6 +10,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/nscall"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
@@ -298,28 +299,17 @@ func (c *capture) innerCreds(u *unix.Ucred) Creds {
 	return Creds{Pid: c.nsPids[pidns.HostPID(u.Pid)], UID: c.innerID(u.Uid), GID: c.innerID(u.Gid)}
 }
 
-// A BacklogError is a passing obstacle that one process will clear by accepting
-// or reading. It helps to stop that process a little after the others.
-type BacklogError struct {
-	// Pid is the host's id of the process.
-	Pid pidns.HostPID
-	err error
-}
-
-func (e *BacklogError) Error() string { return e.err.Error() }
-func (e *BacklogError) Unwrap() error { return e.err }
-
-// backlog is like busy, for an obstacle that the holder of a socket can clear.
+// backlog is like busy, for an obstacle that the holder of a socket will clear by accepting or reading.
 func (c *capture) backlog(inode uint64, format string, args ...any) error {
-	e := &BacklogError{err: busy(format, args...)}
+	var holders []pidns.HostPID
 	for pid, nsPid := range c.nsPids {
 		if nsPid == c.holders[inode] {
-			e.Pid = pid
+			holders = append(holders, pid)
 		}
 	}
-	return e
+	return fmt.Errorf("%s: %w", fmt.Sprintf(format, args...), obstacle.Backlog.By(holders...))
 }
 
 func busy(format string, args ...any) error {
-	return fmt.Errorf("%s: %w", fmt.Sprintf(format, args...), tracee.ErrBusy)
+	return fmt.Errorf("%s: %w", fmt.Sprintf(format, args...), obstacle.Busy)
 }

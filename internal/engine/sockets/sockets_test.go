@@ -1,7 +1,6 @@
 package sockets_test
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -12,8 +11,8 @@ import (
 
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/sockets"
-	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/node/network"
 )
 
@@ -55,7 +54,7 @@ func TestHalfADatagramIsAnObstacle(t *testing.T) {
 	t.Parallel()
 	a, out := start(t, "inet", "half_a_datagram")
 	out.Expect("ready")
-	if _, err := a.Tree.Cut(t.Context(), engine.CutOptions{}); !errors.Is(err, tracee.ErrBusy) || !strings.Contains(err.Error(), "half-written") {
+	if _, err := a.Tree.Cut(t.Context(), engine.CutOptions{}); !obstacle.In(err) || !strings.Contains(err.Error(), "half-written") {
 		t.Fatalf("the cut gave %v", err)
 	}
 }
@@ -104,7 +103,7 @@ func TestHiddenBytes(t *testing.T) {
 			t.Parallel()
 			a, out := start(t, c.program, c.scene)
 			out.Expect("ready")
-			if _, err := a.Tree.Cut(t.Context(), engine.CutOptions{}); !errors.Is(err, tracee.ErrBusy) || !strings.Contains(err.Error(), c.want) {
+			if _, err := a.Tree.Cut(t.Context(), engine.CutOptions{}); !obstacle.In(err) || !strings.Contains(err.Error(), c.want) {
 				t.Fatalf("got %v, want a passing obstacle that says %q", err, c.want)
 			}
 			out.Send("\n")

@@ -9,7 +9,7 @@
 // changes it back even if the worker dies meanwhile, before the actor runs again.
 //
 // No system call shows the bytes in a connection that has not been accepted, so they are read
-// from the kernel's memory: see skb.go. Those that stay hidden fail a cut with a *BacklogError
+// from the kernel's memory: see skb.go. Those that stay hidden fail a cut with obstacle.Backlog
 // for a while, and TCP's are then brought out: see tcp_hidden.go.
 package sockets
 

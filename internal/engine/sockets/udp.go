@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
 func (c *capture) addUDP(fd int, com Common) error {
@@ -91,7 +91,7 @@ func (c *capture) saveDatagrams(fd int, u *UDP) error {
 		// Datagrams from outside may keep coming, so read no more than the buffer can hold.
 		pieces, err = c.peekDatagrams(fd, &u.Common, u.ReceiveBuffer+math.MaxUint16)
 	}
-	if direct || q != nil && errors.Is(err, tracee.ErrBusy) {
+	if direct || q != nil && obstacle.In(err) {
 		pieces, err = q.datagrams(q.sock(fd))
 	}
 	for _, p := range pieces {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -176,7 +177,7 @@ func (c *capture) saveUnixQueue(fd int, u *unixSocket) error {
 	if err == nil && u.Type == unix.SOCK_SEQPACKET && u.ShutRead {
 		err = checkNoneHidden(fd, pieces)
 	}
-	if q := newQueueReader(); q != nil && (urgent || u.Type != unix.SOCK_STREAM) && errors.Is(err, tracee.ErrBusy) {
+	if q := newQueueReader(); q != nil && (urgent || u.Type != unix.SOCK_STREAM) && obstacle.In(err) {
 		closePieces(pieces)
 		pieces, err = c.readUnixQueue(q, q.sock(fd), u.ID)
 	}

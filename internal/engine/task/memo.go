@@ -12,6 +12,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -143,7 +144,7 @@ func (c *capturer) recall(t *tracee.Thread) error {
 		now.readProcess(r.Row(v.process, address, room[:]), old)
 	}
 	if r.Err != nil {
-		return errors.Join(r.Err, tracee.ErrBusy) // It has been killed.
+		return errors.Join(r.Err, obstacle.Busy) // It has been killed.
 	}
 	if t.Vforked != nil {
 		now.threadFrom, now.processFrom = nil, nil // It answers nothing.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -24,7 +25,7 @@ func (c *capturer) vforking(t *tracee.Thread) error {
 	}
 	filters := t.Status.SeccompFilters - c.init.Threads[0].Status.SeccompFilters
 	if t.Vforked.Vforked != nil || child.ClearTid != 0 || filters > len(child.Filters) || !bytes.Equal(ids(task), ids(r.Task(t.Vforked.Tid, 0))) {
-		return fmt.Errorf("pid %d waits for the exec of a child that has changed too much: %w", t.NSTid, tracee.ErrBusy)
+		return fmt.Errorf("pid %d waits for the exec of a child that has changed too much: %w", t.NSTid, obstacle.Busy)
 	}
 	saved.recallThread(child)
 	saved.Extended, saved.Filters = child.Extended, child.Filters[:filters] // No vector register outlives a call.
@@ -57,7 +58,7 @@ func appendFields(b []byte, s kernel.Struct, names ...string) []byte {
 func (c *capturer) vforkingProcess(t *tracee.Thread, signal, handlers kernel.Struct) error {
 	saved, child := c.procs[t.Process.Tgid], c.procs[t.Vforked.Process.Tgid]
 	if t.Process.HasTimers() {
-		return fmt.Errorf("pid %d has timers, and waits for the exec of a child: %w", t.NSTid, tracee.ErrBusy)
+		return fmt.Errorf("pid %d has timers, and waits for the exec of a child: %w", t.NSTid, obstacle.Busy)
 	}
 	saved.Dumpable, saved.Membarrier, saved.Tiles = child.Dumpable, child.Membarrier, child.Tiles
 	saved.Subreaper, saved.Actions = signal.Number("is_child_subreaper") != 0, map[int][]byte{}

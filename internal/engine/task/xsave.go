@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -125,7 +126,7 @@ func savedExtended(t *tracee.Thread) (Extended, error) {
 	row := r.Row(v.vectors, t.Address(), nil)
 	area := r.Block(row.Word(v.saved, 0)+v.savedAt, int(row.Word(v.saved, 1)))
 	if r.Err != nil || len(area) < headerEnd {
-		return Extended{}, errors.Join(r.Err, tracee.ErrBusy)
+		return Extended{}, errors.Join(r.Err, obstacle.Busy)
 	}
 	e := localLayout().splitSaved(area, row.Number(v.keys))
 	return e, e.check(t)

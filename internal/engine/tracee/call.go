@@ -6,6 +6,8 @@ import (
 	"reflect"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
 var le = binary.LittleEndian
@@ -51,7 +53,7 @@ type Result struct {
 }
 
 // errCutShort is for a call that the kernel would have started again, as after the freezer has interrupted it.
-var errCutShort = fmt.Errorf("the call was interrupted: %w", ErrBusy)
+var errCutShort = fmt.Errorf("the call was interrupted: %w", obstacle.Busy)
 
 func resultOf(rax uint64) Result {
 	switch rax {

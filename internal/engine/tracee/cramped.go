@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
 // A process at its limit of address space or of data can map nothing, and a hard limit cannot be raised
@@ -18,7 +19,7 @@ func (t *Thread) scratchFromStackLocked() (Result, error) {
 	p, refused := t.Process, Result{Err: unix.ENOMEM}
 	// The first thread must not run meanwhile, as the stack is its own.
 	if first := p.Threads[0]; first != t && first.Sleep != nil {
-		return refused, ErrExposed
+		return refused, obstacle.Exposed
 	} else if first.Tid != p.Tgid && !hasExited(p.Tgid) {
 		return refused, nil
 	}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
 // CrossCheck returns an error if /proc or kcmp contradicts what was read from the kernel's
@@ -43,7 +45,7 @@ func (g *Group) CrossCheck() error {
 			return err
 		}
 		if slices.ContainsFunc(sleepers, (*Thread).returnedByItself) {
-			return ErrWoken
+			return obstacle.Woken
 		}
 		return nil
 	}, nil)

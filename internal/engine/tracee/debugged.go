@@ -8,6 +8,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
 // A thread has one tracer, so a stop borrows the threads that a program of the tree is tracing.
@@ -49,7 +50,7 @@ const (
 )
 
 // ErrDebugged is the error of [StopThread] for a thread that stops only with its debugger.
-var ErrDebugged = fmt.Errorf("a debugger is tracing it: %w", ErrBusy)
+var ErrDebugged = fmt.Errorf("a debugger is tracing it: %w", obstacle.Busy)
 
 // borrowDebugged takes over the threads that seizing has found traced. All others are stopped.
 func (s *stopper) borrowDebugged() error {
@@ -155,7 +156,7 @@ func (l *loan) halt() (sent unix.Signal, err error) {
 		case status.State == 't':
 			return sent, nil
 		case d.Resume == 0 && leave && b.elapsed() > vforkPatience, b.elapsed() > stragglerPatience:
-			return sent, fmt.Errorf("it does not stop: %w", ErrBusy)
+			return sent, fmt.Errorf("it does not stop: %w", obstacle.Busy)
 		case d.Resume != 0 || leave || risky:
 			continue
 		}
@@ -196,7 +197,7 @@ func (l *loan) inspect(sent unix.Signal) (stray unix.Signal, err error) {
 	err = l.debugger.Run(l.request(unix.PTRACE_GETSIGINFO, 0, info[:]), l.request(unix.PTRACE_GETREGS, 0, regsBytes(&l.Regs)),
 		l.request(unix.PTRACE_GETSIGMASK, 8, mask), l.request(unix.PTRACE_GET_RSEQ_CONFIGURATION, len(rseq), rseq))
 	if errors.Is(err, unix.EINVAL) || errors.Is(err, unix.ESRCH) {
-		return 0, fmt.Errorf("job control has stopped it: %w", ErrBusy)
+		return 0, fmt.Errorf("job control has stopped it: %w", obstacle.Busy)
 	}
 	var r kernel.Reader
 	task := r.Task(l.Tid, 0)
@@ -212,12 +213,12 @@ func (l *loan) inspect(sent unix.Signal) (stray unix.Signal, err error) {
 	case code == unix.PTRACE_EVENT_SECCOMP<<8|int32(unix.SIGTRAP) && l.isSyscall(l.Regs.Rip-2):
 		d.Stop, d.Resume = AtFilter, 0
 	case code > 0xff || info.Signal() == unix.SIGCONT:
-		return 0, fmt.Errorf("the debugger holds it at event %d: %w", code>>8, ErrBusy)
+		return 0, fmt.Errorf("the debugger holds it at event %d: %w", code>>8, obstacle.Busy)
 	case message == unix.PTRACE_EVENTMSG_SYSCALL_ENTRY:
 		d.Stop, d.Resume, d.Emulated = AtEntry, 0, work&emulates != 0
 	case message == unix.PTRACE_EVENTMSG_SYSCALL_EXIT:
 		if d.Stop = AtExit; d.Resume == 0 && l.Waiting() {
-			return 0, fmt.Errorf("a signal is interrupting its call: %w", ErrBusy)
+			return 0, fmt.Errorf("a signal is interrupting its call: %w", obstacle.Busy)
 		}
 	case info.Signal() == sent && code == byTkill:
 		d.Stop, sent = AtTrap, 0
@@ -251,7 +252,7 @@ func (l *loan) wayToLoop() (unix.PtraceRegs, error) {
 			return regs, nil
 		}
 	}
-	return regs, fmt.Errorf("its seccomp filter lets it take back no call: %w", ErrBusy)
+	return regs, fmt.Errorf("its seccomp filter lets it take back no call: %w", obstacle.Busy)
 }
 
 // detachParked has the debugger let the thread go into its loop, after it has taken the stray signal.

@@ -18,26 +18,13 @@
 package tracee
 
 import (
-	"errors"
 	"fmt"
 
-	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
-// ErrBusy marks a passing obstacle: the same request may succeed a moment later.
-var ErrBusy = errors.New("the actor is busy")
-
-// ErrSlow marks a stop that ran past its limit. It wraps [ErrBusy].
-var ErrSlow = fmt.Errorf("%w", ErrBusy)
-
-// A SlowError has the host's ids of the threads that a stop waited for in vain. It wraps [ErrSlow].
-type SlowError struct{ Tids []pidns.HostPID }
-
-func (*SlowError) Error() string { return ErrSlow.Error() }
-func (*SlowError) Unwrap() error { return ErrSlow }
-
 // errGone is the error for a thread that was killed while it was held.
-var errGone = fmt.Errorf("thread was killed: %w", ErrBusy)
+var errGone = fmt.Errorf("thread was killed: %w", obstacle.Busy)
 
 // An UnsupportedError names state that cannot be saved.
 type UnsupportedError struct{ What string }

@@ -1,7 +1,6 @@
 package tracee_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -64,7 +64,7 @@ func TestAnExecThatHangsCostsOtherTreesNothing(t *testing.T) {
 	second, options := secondThread(v.pid), patient
 	must(t, unix.PtraceSeize(int(second)))
 	options.Beginning = func() { beginExec(v.pid, second) }
-	if _, err := tracee.Stop(t.Context(), v.pid, options); !errors.Is(err, tracee.ErrBusy) {
+	if _, err := tracee.Stop(t.Context(), v.pid, options); !obstacle.In(err) {
 		t.Errorf("the stop gave %v", err)
 	}
 	_, err = unix.Wait4(int(second), nil, unix.WALL, nil)

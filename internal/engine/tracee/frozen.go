@@ -10,6 +10,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/helper"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
 // A Preview is what the threads of a running tree were waiting for, shortly before its freeze. The freezer
@@ -155,7 +156,7 @@ func (t *Thread) awaitHeld() error {
 			t.state = stopped
 			return t.getRegs(&t.Regs)
 		case e != event{} || t.tracer.group.ctx.Err() != nil:
-			return ErrBusy
+			return obstacle.Busy
 		}
 	}
 }

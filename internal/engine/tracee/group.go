@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
 // A Group is a set of stopped processes.
@@ -122,7 +123,7 @@ func (tr *tracer) members() []*Thread {
 	return slices.DeleteFunc(slices.Clone(tr.threads), func(t *Thread) bool { return !t.isMember() })
 }
 
-// Check returns an error that wraps [ErrBusy] if a sleeper has run or a process has been killed since the
+// Check returns an error with an obstacle if a sleeper has run or a process has been killed since the
 // stop, or a call has let it take a stop or continuation that was on its way. Its parent
 // hears of those, so what was read of the group may not be of one instant.
 func (g *Group) Check() error {
@@ -136,7 +137,7 @@ func (g *Group) Check() error {
 		threads := slices.DeleteFunc(tr.members(), func(t *Thread) bool { return t.state == vforking || t.state == asleep })
 		for _, t := range threads {
 			if t.jobMoved {
-				return fmt.Errorf("pid %d was being stopped or continued: %w", t.NSTid, ErrBusy)
+				return fmt.Errorf("pid %d was being stopped or continued: %w", t.NSTid, obstacle.Busy)
 			} else if t.state != stopped {
 				return errGone
 			}

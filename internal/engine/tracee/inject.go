@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
 const (
@@ -311,7 +313,7 @@ func (t *Thread) pointAt(p *program, entry uint64) error {
 
 func (p *Process) install(code *program) error {
 	if p.group.astray.Load() {
-		return fmt.Errorf("an earlier call has not returned: %w", ErrBusy)
+		return fmt.Errorf("an earlier call has not returned: %w", obstacle.Busy)
 	}
 	_, err := p.WriteAt(code.text, int64(code.base))
 	return err
@@ -387,9 +389,9 @@ func (t *Thread) await() (event, error) {
 		case b.elapsed() > callPatience && g.ctx.Err() != nil:
 			err = g.ctx.Err()
 		case b.elapsed() > astrayPatience && g.astray.Load() && !t.Process.made:
-			err = fmt.Errorf("no answer from several threads: %w", ErrBusy)
+			err = fmt.Errorf("no answer from several threads: %w", obstacle.Busy)
 		case b.elapsed() > callLimit && !t.Process.made:
-			err = fmt.Errorf("no answer in %v: %w", callLimit, ErrBusy)
+			err = fmt.Errorf("no answer in %v: %w", callLimit, obstacle.Busy)
 		default:
 			continue
 		}

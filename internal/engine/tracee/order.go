@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
 // A thread has only one tracer, so a program's own attach fails if its target is held while
@@ -87,12 +88,12 @@ func (r *Roster) endangers(tid pidns.HostPID) bool {
 	return false
 }
 
-// checkOrder returns [ErrExposed] if one of those sleepers could get a signal that would wake a fragile sibling which has been left alone.
+// checkOrder returns [obstacle.Exposed] if one of those sleepers could get a signal that would wake a fragile sibling which has been left alone.
 func (g *Group) checkOrder(threads ...*Thread) error {
 	for _, t := range threads {
 		if g.options.Roster.addressed(t.Tid) && !g.allSheltered() &&
 			slices.ContainsFunc(t.Process.Threads, func(sibling *Thread) bool { return sibling != t && sibling.Sleep != nil && sibling.Sleep.fragile }) {
-			return ErrExposed
+			return obstacle.Exposed
 		}
 	}
 	return nil

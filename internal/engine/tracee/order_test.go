@@ -10,6 +10,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -57,7 +58,7 @@ func TestACallInASleeperLetsNoIgnoredSignalShow(t *testing.T) {
 	for i := range 3 { // The first thread may not be back in its read at first.
 		g, err := tracee.Stop(t.Context(), root, options)
 		must(t, err)
-		if _, err := g.Procs[1].Call(unix.SYS_GETPID); err != nil && !errors.Is(err, tracee.ErrExposed) {
+		if _, err := g.Procs[1].Call(unix.SYS_GETPID); err != nil && !errors.Is(err, obstacle.Exposed) {
 			t.Error(err)
 		}
 		must(t, unix.Kill(int(pid), unix.SIGCHLD))
@@ -80,7 +81,7 @@ func TestAStopThatIsGivenUpWaitsForALateParent(t *testing.T) {
 		if err == nil {
 			_, err = g.Release()
 		}
-		if err != nil && !errors.Is(err, tracee.ErrSlow) {
+		if err != nil && !errors.Is(err, obstacle.SlowStop) {
 			t.Fatal(err)
 		}
 		out.Send("\n")

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/helper"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
 // A port takes requests to the thread that the kernel knows as the tracer.
@@ -87,7 +88,7 @@ func (r *relay) empty() bool { return r.message == nil }
 var messages = sync.Pool{New: func() any { return new([largestMessage]byte) }}
 
 // errNoDeputy is the error of every request once the deputy has died, which frees the tracees.
-var errNoDeputy = fmt.Errorf("the process that traces actors has ended: %w", ErrBusy)
+var errNoDeputy = fmt.Errorf("the process that traces actors has ended: %w", obstacle.Busy)
 
 // Prepare starts what a stop needs, so that the first one need not wait for it.
 func Prepare() error {
@@ -100,7 +101,7 @@ func Prepare() error {
 func dial(n int, o Options) (relays []*relay, err error) {
 	conn, err := deputy.Conn(o.Limit)
 	if errors.Is(err, helper.ErrStarting) {
-		return nil, fmt.Errorf("%w: %w", err, ErrBusy)
+		return nil, fmt.Errorf("%w: %w", err, obstacle.Busy)
 	} else if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
 // A stop interrupts the system call that a thread sleeps in. The kernel restarts most
@@ -361,7 +363,7 @@ func (t *Thread) Portable() (unix.PtraceRegs, error) {
 	kind := int(mark >> tagKindBit)
 	if kind == 0 || kind >= len(blockCalls) {
 		if t.unseen {
-			return regs, fmt.Errorf("pid %d is restarting a call: %w", t.NSTid, ErrBusy)
+			return regs, fmt.Errorf("pid %d is restarting a call: %w", t.NSTid, obstacle.Busy)
 		}
 		regs.Rax, regs.Orig_rax = interrupted, noSyscall
 		return regs, nil

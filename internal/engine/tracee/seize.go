@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
 // seize interrupts those of tids that are alive and not yet held, and then chases the
@@ -106,7 +107,7 @@ func (s *stopper) seizeSome(tr *tracer, tids []pidns.HostPID, descend bool) (boo
 		} else if s.isStranger(t.Tid) {
 			s.setState(ended, t)
 			tr.threads = append(tr.threads, &Thread{Tid: t.Tid, tracer: tr, state: undead}) // The tracer's end frees it.
-			err = cmp.Or(err, fmt.Errorf("a thread's id was reused: %w", ErrBusy))
+			err = cmp.Or(err, fmt.Errorf("a thread's id was reused: %w", obstacle.Busy))
 		} else {
 			tr.threads, interrupts = append(tr.threads, t), append(interrupts, t.order(unix.PTRACE_INTERRUPT, 0))
 		}
@@ -207,16 +208,16 @@ func (s *stopper) explainRefusal(tid pidns.HostPID, refusal error) error {
 	status, err := ReadStatus(tid)
 	switch {
 	case status.State == 'Z' && status.TracerPid != 0 && (status.Threads == 1 || status.Tgid != tid) && pidNamespace(status.TracerPid) == s.namespace && !s.killedUnderDebugger(status.Tgid) && !endedUnderParent(status):
-		return fmt.Errorf("the debugger of pid %d has yet to hear of its end: %w", status.NSTid, ErrBusy)
+		return fmt.Errorf("the debugger of pid %d has yet to hear of its end: %w", status.NSTid, obstacle.Busy)
 	case err != nil || errors.Is(refusal, errGone) || status.State == 'Z' || status.State == 'X' || pidNamespace(tid) != s.namespace:
 		return nil
 	case status.TracerPid == 0:
 		// An exec by another thread may just have taken over the id.
-		return fmt.Errorf("trace pid %d: %w: %w", status.NSTid, refusal, ErrBusy)
+		return fmt.Errorf("trace pid %d: %w: %w", status.NSTid, refusal, obstacle.Busy)
 	}
 	// A tracer outside the tree is an earlier one of ours on its way out, or an operator's.
 	if pidNamespace(status.TracerPid) != s.namespace {
-		return fmt.Errorf("pid %d is traced from the host, by pid %d there: %w", status.NSTid, status.TracerPid, ErrBusy)
+		return fmt.Errorf("pid %d is traced from the host, by pid %d there: %w", status.NSTid, status.TracerPid, obstacle.Busy)
 	}
 	s.threadsMu.Lock()
 	defer s.threadsMu.Unlock()
@@ -324,7 +325,7 @@ func (s *stopper) unblock(late []*Thread) error {
 			children, _ := Children(t.Tid)
 			for _, pid := range children {
 				if nr, _, _ := sleepingCall(pid); nr == unix.SYS_PTRACE { // That waits for the end of the pause.
-					return fmt.Errorf("pid %d is starting a child to trace: %w", status.NSTid, ErrBusy)
+					return fmt.Errorf("pid %d is starting a child to trace: %w", status.NSTid, obstacle.Busy)
 				}
 				switch child := s.threads[pid]; {
 				case Compare(AddressSpace, t.Tid, pid) != 0 || s.depths == nil || t.state != running:
@@ -353,7 +354,7 @@ func (s *stopper) unblock(late []*Thread) error {
 				continue
 			}
 			if s.rescue(t); t.lost {
-				return fmt.Errorf("a call in the child of a vfork has not returned: %w", ErrBusy)
+				return fmt.Errorf("a call in the child of a vfork has not returned: %w", obstacle.Busy)
 			} else if err := tr.detach(t); err != nil {
 				return err
 			}

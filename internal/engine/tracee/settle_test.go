@@ -14,6 +14,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -60,7 +61,7 @@ func TestAStopThatIsGivenUpAnywhereShortensNoWrite(t *testing.T) {
 	must(t, tracee.Prepare())
 	for name, spoil := range map[string]func(*tracee.Options){
 		"for its limit":  func(o *tracee.Options) { o.Limit = 1 },
-		"for its census": func(o *tracee.Options) { o.Census = func() ([]pidns.HostPID, error) { return nil, tracee.ErrBusy } },
+		"for its census": func(o *tracee.Options) { o.Census = func() ([]pidns.HostPID, error) { return nil, obstacle.Busy } },
 	} {
 		v := startVictim(t, "testdata/writer.c")
 		awaitCall(t, v.pid, unix.SYS_WRITE)

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
 // shieldTime is how long shielded threads stay still after their tracer's death.
@@ -33,12 +34,12 @@ type shield struct {
 // process has the descriptor latch any more. That is -1 for a group that does without the deputy.
 // If it dies, the root ends half way through that second, and the tree with it, unless f has succeeded by then.
 //
-// It returns [ErrExposed] if the stop has left alone a sleeper that could wake meanwhile.
+// It returns [obstacle.Exposed] if the stop has left alone a sleeper that could wake meanwhile.
 // Calls in the group's processes wait until f returns, so f must make none. Shields may
 // overlap and nest.
 func (p *Process) Shield(f func(latch int) error) (err error) {
 	if !p.group.allSheltered() {
-		return ErrExposed
+		return obstacle.Exposed
 	}
 	s := &p.group.shield
 	s.mu.Lock()

@@ -2,7 +2,6 @@ package tracee
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/parallel"
 )
 
@@ -41,12 +41,6 @@ const (
 	// sleepersShare is how many are worth another goroutine.
 	sleepersShare = 128
 )
-
-// ErrWoken says that a thread which a stop had left alone has run, or could have. It wraps [ErrBusy].
-var ErrWoken = fmt.Errorf("a sleeping thread woke: %w", ErrBusy)
-
-// ErrExposed is the [ErrWoken] for a step that cannot be taken beside a sleeper which could wake. [LeaveSheltered] avoids it.
-var ErrExposed = fmt.Errorf("%w, or could have", ErrWoken)
 
 // A Roster keeps what one stop of a tree has seen of its threads for the next. The zero value is empty.
 type Roster struct {
@@ -305,7 +299,7 @@ func (s *stopper) surveyZombies() map[pidns.HostPID]Status {
 	return statuses
 }
 
-// checkSleepers returns [ErrWoken] if one that has not been stopped has run.
+// checkSleepers returns [obstacle.Woken] if one that has not been stopped has run.
 func (tr *tracer) checkSleepers() error {
 	g, woke := tr.group, new(atomic.Bool)
 	_ = parallel.Each(tr.threads, 4*sleepersShare, func(t *Thread) error {
@@ -316,18 +310,18 @@ func (tr *tracer) checkSleepers() error {
 		return nil
 	})
 	if g.woken.Load() {
-		return ErrExposed
+		return obstacle.Exposed
 	} else if woke.Load() {
-		return ErrWoken
+		return obstacle.Woken
 	}
 	return nil
 }
 
-// checkAlarms returns [ErrWoken] if a [Process.DistantAlarm] may have fired.
+// checkAlarms returns [obstacle.Woken] if a [Process.DistantAlarm] may have fired.
 func (g *Group) checkAlarms() error {
 	for _, p := range g.Procs {
 		if left, _, ok := p.DistantAlarm(); ok && left == 0 {
-			return ErrWoken
+			return obstacle.Woken
 		}
 	}
 	return nil
@@ -352,11 +346,11 @@ func (tr *tracer) rouseAny(threads []*Thread) error {
 	g, soon := tr.group, Monotonic()+leastSleep/4
 	slices.SortStableFunc(threads, func(a, b *Thread) int { return g.options.Roster.rank(b.Tid) - g.options.Roster.rank(a.Tid) }) // See order.go.
 	if len(threads) > 0 && g.untouched && !g.allSheltered() {
-		return ErrExposed // Another could run beside its call.
+		return obstacle.Exposed // Another could run beside its call.
 	}
 	for _, t := range threads {
 		if !t.Sleep.pulse.lasts(t.Tid) {
-			return ErrWoken
+			return obstacle.Woken
 		}
 		// One that wakes by itself just now could be back in the same call, with the same counts, when it stops.
 		if t.Sleep.exposed || t.sketch.hasTimers(soon) || t.Sleep.endsBefore(soon) {
@@ -383,14 +377,14 @@ func (tr *tracer) rouseAny(threads []*Thread) error {
 		naps[t.Tid] = t.nap()
 		if t.state != stopped || k == nil || k.address != t.sketch.address || !naps[t.Tid].lasted(k.status.VoluntarySwitches) || t.Regs.Rip != t.Sleep.stopped.Rip {
 			delete(naps, t.Tid)
-			failure = ErrWoken
+			failure = obstacle.Woken
 		} else {
 			t.switches = k.status.VoluntarySwitches
 		}
 	}
 	if failure != nil {
 		g.woken.Store(true)
-		failure = ErrWoken
+		failure = obstacle.Woken
 	}
 	return cmp.Or(tr.settle(slices.DeleteFunc(threads, func(t *Thread) bool { return t.state != stopped }), naps), failure)
 }

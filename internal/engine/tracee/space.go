@@ -15,6 +15,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
 const (
@@ -138,7 +139,7 @@ func (t *Thread) mapped(r Result, err error) error {
 	if err != nil {
 		return err
 	}
-	if errors.Is(r.Err, ErrBusy) {
+	if obstacle.In(r.Err) {
 		return r.Err
 	} else if r.Err != nil {
 		return Unsupported("pid %d, which may not map 1 MiB of executable memory (%v)", t.Process.NSPid, r.Err)
@@ -297,7 +298,7 @@ func (p *Process) nicheLocked() (uint64, error) {
 	}
 	for _, t := range p.Threads {
 		if !p.made && t.caughtAt-niche < nicheSize {
-			return 0, fmt.Errorf("thread %d is still leaving an earlier cut: %w", t.NSTid, ErrBusy)
+			return 0, fmt.Errorf("thread %d is still leaving an earlier cut: %w", t.NSTid, obstacle.Busy)
 		}
 	}
 	p.space.niche = niche

@@ -31,7 +31,7 @@ type Status struct {
 }
 
 // ReadFile reads a file under /proc with as few system calls as it can, for use in a
-// pause. If the file's thread is gone, the error wraps [ErrBusy].
+// pause. If the file's thread is gone, the error wraps [obstacle.Busy].
 func ReadFile(path string) ([]byte, error) {
 	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {

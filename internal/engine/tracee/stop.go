@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
 // Options tune a stop.
@@ -76,7 +77,7 @@ const (
 
 // Stop stops root and all its descendants, with none of them in the middle of a fork, an
 // exec or an exit. If it cannot within the limit, it lets go and returns an error that
-// wraps [ErrSlow]. The context also bounds later calls in the group.
+// wraps [obstacle.SlowStop]. The context also bounds later calls in the group.
 func Stop(ctx context.Context, root pidns.HostPID, o Options) (*Group, error) {
 	if o.Nudging > 0 { // Few nudges succeed, and each waits for the caller to get a processor.
 		defer hurryCaller()()
@@ -276,7 +277,7 @@ func (s *stopper) checkLimit(since time.Time, tids ...pidns.HostPID) error {
 	status, _ := ReadStatus(tids[0])
 	where, _ := ReadFile(procPath(tids[0], "wchan"))
 	return fmt.Errorf("pid %d (state %c, in %s) did not stop in %v: %w",
-		status.NSTid, cmp.Or(status.State, 'X'), where, waited.Round(time.Millisecond), &SlowError{tids})
+		status.NSTid, cmp.Or(status.State, 'X'), where, waited.Round(time.Millisecond), obstacle.SlowStop.By(tids...))
 }
 
 func ids(threads []*Thread) (tids []pidns.HostPID) {
@@ -296,7 +297,9 @@ func (s *stopper) inState(state threadState) (found []*Thread) {
 }
 
 // replaced is the error for a leader whose id an exec has given to another tracer's thread.
-func replaced(s Status) error { return fmt.Errorf("an exec replaced pid %d: %w", s.NSTid, ErrBusy) }
+func replaced(s Status) error {
+	return fmt.Errorf("an exec replaced pid %d: %w", s.NSTid, obstacle.Busy)
+}
 
 // survey reads the status and children of the tracer's stopped threads. One that has
 // been killed counts as running again.
@@ -395,7 +398,7 @@ func (s *stopper) missing() (tids, pids []pidns.HostPID, err error) {
 	}
 	s.dead = dead
 	if len(tids) == 0 && reached != len(members) {
-		return nil, nil, fmt.Errorf("a process left the tree: %w", ErrBusy)
+		return nil, nil, fmt.Errorf("a process left the tree: %w", obstacle.Busy)
 	}
 	if len(tids) > 0 || s.options.Census == nil {
 		return tids, pids, nil

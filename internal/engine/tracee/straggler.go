@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
 // awaitTardy stops those of tids that [Options.Tardy] names, while all the others run. It returns the tree's threads as they are then.
@@ -48,7 +49,7 @@ func (tr *tracer) letGo() error {
 		if t.state != stopped {
 			continue
 		} else if tr.group.rescue(t); t.lost {
-			return fmt.Errorf("a call in pid %d has not returned: %w", t.NSTid, ErrBusy)
+			return fmt.Errorf("a call in pid %d has not returned: %w", t.NSTid, obstacle.Busy)
 		} else if err := tr.detach(t); err != nil {
 			return err
 		}

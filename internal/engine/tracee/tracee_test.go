@@ -23,6 +23,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -189,7 +190,7 @@ func TestDeputysDeathFailsTheStopAndEndsOnlyAFilteredTree(t *testing.T) {
 		must(t, err)
 		must(t, unix.Kill(int(g.Deputy()), unix.SIGKILL))
 		v.awaitUntraced()
-		if err := g.Check(); !errors.Is(err, tracee.ErrBusy) {
+		if err := g.Check(); !obstacle.In(err) {
 			t.Errorf("the stop seems to hold: %v", err)
 		}
 		_, _ = g.Release()
@@ -229,7 +230,7 @@ func TestSilentDeputyKeepsNoProgramStopped(t *testing.T) {
 		tracee.SetAfterRequest(silence)
 		err = exercise(v.pid)
 		tracee.SetAfterRequest(nil)
-		if undo(); !errors.Is(err, tracee.ErrBusy) {
+		if undo(); !obstacle.In(err) {
 			t.Fatalf("with silence after request %d, the cut gave %v", last, err)
 		}
 		v.check(fmt.Sprint("with silence after request ", last))
@@ -294,7 +295,7 @@ func TestThreadThatCannotStop(t *testing.T) {
 	v := startVictim(t, "testdata/vfork.c")
 	for range 3 {
 		_, err := tracee.Stop(t.Context(), v.pid, tracee.Options{Limit: 20 * time.Millisecond})
-		if !errors.Is(err, tracee.ErrSlow) || !errors.Is(err, tracee.ErrBusy) || !strings.Contains(err.Error(), "did not stop") {
+		if !errors.Is(err, obstacle.SlowStop) || !obstacle.In(err) || !strings.Contains(err.Error(), "did not stop") {
 			t.Fatalf("stopping a vfork that never ends gave %v", err)
 		}
 	}

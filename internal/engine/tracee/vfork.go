@@ -9,6 +9,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
 // The parent of a vfork cannot stop until its child executes or exits, which usually takes a
@@ -19,7 +20,7 @@ import (
 const vforkPatience = 10 * time.Millisecond
 
 // errVforking is the error of any request to such a parent.
-var errVforking = fmt.Errorf("it waits for the exec of a child: %w", ErrBusy)
+var errVforking = fmt.Errorf("it waits for the exec of a child: %w", obstacle.Busy)
 
 // holdVforking counts t as stopped if it waits for that stopped child, and reports whether it does.
 func (t *Thread) holdVforking(child *Thread) bool {

@@ -37,10 +37,7 @@ type saved struct {
 // Precondition: it runs on the instance's goroutine.
 func (in *saver) saveBegun(ctx context.Context, req request) (result saved) {
 	defer func() { in.report(result) }()
-	result = in.cutAndCommit(ctx, in.writer.Load(), req)
-	for cuts := 1; cuts < resaveCuts && isLost(result.err) && req.handover == nil; cuts++ {
-		result = in.cutAndCommit(ctx, in.writer.Load(), req)
-	}
+	result = in.cutAndCommit(ctx, req)
 	if in.ctx.Err() != nil && result.err != nil {
 		return saved{err: context.Cause(in.ctx)}
 	}
@@ -65,13 +62,9 @@ func (in *saver) saveBegun(ctx context.Context, req request) (result saved) {
 	return result
 }
 
-func (in *saver) cutAndCommit(ctx context.Context, writer *snapshot.Writer, req request) (result saved) {
-	began, hold := time.Now(), req.handover != nil
-	in.committedCut.Store(0)
-	c, err := in.takeCut(ctx, req)
-	if err != nil {
-		return saved{err: err}
-	}
+// commitCut uploads, commits and closes a cut, which the checkpoint began to take at that time.
+func (in *saver) commitCut(ctx context.Context, c *cut, req request, began time.Time) (result saved) {
+	writer, hold := in.writer.Load(), req.handover != nil
 	captured := time.Now()
 	defer func() {
 		if err := c.close(result.err == nil); err != nil {

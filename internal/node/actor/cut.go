@@ -11,20 +11,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/engine"
-	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/engine/policy"
 	"github.com/stet-run/stet/internal/host/volume"
 	"github.com/stet-run/stet/internal/node/command"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
-)
-
-const (
-	// A pause is given up when its flush takes longer than usualFlush. On a node where
-	// that keeps happening the limit grows towards longestFlush, so that actors are still saved.
-	usualFlush, longestFlush = 80 * time.Millisecond, 2 * time.Second
-	// A cut that may be long lets it grow to lastFlush. A routine one may once cuts have failed for longUnsaved.
-	lastFlush, longUnsaved = 10 * time.Second, 20 * time.Second
 )
 
 // A cut is the processes, files and logs of an actor at one instant.
@@ -34,45 +26,110 @@ type cut struct {
 	logs, events outlog.Mark
 	commands     *command.Set
 	moment       Moment
-	// longFlush says that its flush took over longestFlush.
+	// longFlush says that its flush took over [policy.LongFlush].
 	longFlush bool
 }
 
-// takeCut captures the actor. For a handover, the actor stays stopped if it succeeds.
-func (in *saver) takeCut(ctx context.Context, req request) (c *cut, _ error) {
-	began, cuts := time.Now(), 0
-	defer in.showIfLong(began)()
-	if req.handover != nil {
-		in.flushLimit = max(in.flushLimit, longestFlush) // The actor has to stop anyway.
-	}
-	err := retry.Do(ctx, 20*time.Millisecond, time.Second, func() (err error) {
-		limit := in.flushLimit
-		c, err = in.tryCut(ctx, req)
-		cuts++
-		// A cut that raised the limit on a flush has made the next more likely to work.
-		if !engine.WorthAnotherCut(err, began, cuts) && in.flushLimit <= limit {
-			return retry.Stop(err)
-		}
-		return err
-	})
-	switch {
-	case err == nil:
-		in.failingSince = time.Time{}
-	case in.failingSince.IsZero() && ctx.Err() == nil:
-		in.failingSince = began
-	}
-	if errors.Is(err, unix.ENOSPC) {
-		in.stage.Shed() // Its neighbours may have use for the room.
-	}
-	if err == nil && (c.Memory.Long || c.longFlush) {
-		in.event("pause", "paused for %v, because no shorter pause could save it", round(c.Pause))
-	}
-	return c, err
+// A checkpoint is the instance's part in one call of [engine.Tree.Cut], which runs its methods as the policy plans.
+type checkpoint struct {
+	saver   *saver
+	request request
+	result  saved // Of the last cut that it has tried to save.
+
+	began time.Time // When it set out to take the current cut.
+	taken func()    // Withdraws the note that this takes long.
+
+	// The rest belongs to one burst of attempts.
+	cut     *cut
+	release func()       // Lets the actor write its files at full speed again.
+	slow    func()       // Slows the actor for the rest of the burst.
+	unslow  func() error // Ends that.
 }
 
-// mayBeLong reports whether being saved matters more to the actor than the length of a pause.
-func (in *saver) mayBeLong(req request) bool {
-	return !req.routine || !in.failingSince.IsZero() && time.Since(in.failingSince) >= longUnsaved
+// cutAndCommit captures the actor and saves the cut. For a handover, the actor stays stopped once it is captured.
+func (in *saver) cutAndCommit(ctx context.Context, req request) saved {
+	k := &checkpoint{saver: in, request: req}
+	k.beginCut()
+	k.beginBurst()
+	_, err := in.tree.Cut(ctx, engine.CutOptions{
+		Hold: req.handover != nil, Routine: req.routine, MayBeLong: !req.routine,
+		Before:  k.prepare,
+		Stopped: func(limit time.Duration) error { return k.mark(ctx, limit) },
+		After:   k.endBurst,
+		Save:    func(c *engine.Cut) error { return k.save(ctx, c) },
+	})
+	if k.taken(); err != nil && !errors.Is(err, obstacle.Lost) {
+		return saved{err: err}
+	}
+	return k.result
+}
+
+func (k *checkpoint) beginCut() {
+	k.saver.committedCut.Store(0)
+	k.began = time.Now()
+	k.taken = sync.OnceFunc(k.saver.showIfLong(k.began))
+}
+
+func (k *checkpoint) beginBurst() {
+	k.cut, k.release, k.unslow = &cut{commands: k.saver.commands}, func() {}, func() error { return nil }
+	k.slow = sync.OnceFunc(func() { k.unslow = k.saver.tree.Slow() })
+}
+
+// prepare flushes the volume while the actor runs, so that little is left for the pause.
+func (k *checkpoint) prepare(ctx context.Context) error {
+	k.release()
+	lift, err := k.saver.volume.PrepareSlowing(ctx, k.slow)
+	if k.release = func() {}; err != nil {
+		return err
+	}
+	if k.release = lift; k.request.handover != nil {
+		k.request.handover.quiet()
+	}
+	return nil
+}
+
+// mark fixes the instant in the logs, the commands and the volume. The actor is stopped.
+func (k *checkpoint) mark(ctx context.Context, limit time.Duration) (err error) {
+	in, c := k.saver, k.cut
+	c.logs, c.events, c.moment = in.logs.Mark(), in.events.Mark(), in.watermark.stop()
+	c.commands.Mark(k.request.handover != nil)
+	began := time.Now()
+	limited, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	c.files, err = in.volume.CutContext(limited)
+	took := time.Since(began)
+	if c.longFlush = took > policy.LongFlush; err != nil && limited.Err() != nil && ctx.Err() == nil {
+		return fmt.Errorf("%w: files did not reach the disk in %v", obstacle.SlowFlush, round(took))
+	}
+	return err
+}
+
+// endBurst lets the actor go at full speed, and undoes the marks of a burst that has failed.
+func (k *checkpoint) endBurst(err error) error {
+	k.release()
+	if err = errors.Join(err, k.unslow()); err == nil {
+		return nil
+	}
+	if err = errors.Join(err, k.cut.close(false)); errors.Is(err, unix.ENOSPC) {
+		k.saver.stage.Shed() // Its neighbours may have use for the room.
+	}
+	k.beginBurst()
+	return err
+}
+
+// save uploads and commits the burst's cut.
+func (k *checkpoint) save(ctx context.Context, captured *engine.Cut) error {
+	in, c := k.saver, k.cut
+	k.taken()
+	if c.Cut = captured; c.Memory.Long || c.longFlush {
+		in.event("pause", "paused for %v, because no shorter pause could save it", round(c.Pause))
+	}
+	if k.result = in.commitCut(ctx, c, k.request, k.began); !isLost(k.result.err) {
+		return k.result.err
+	}
+	k.beginCut()
+	k.beginBurst()
+	return obstacle.Lost
 }
 
 // showIfLong has the status tell of a cut that is not over after longCut.
@@ -94,60 +151,6 @@ func (in *saver) showIfLong(began time.Time) (over func()) {
 			}
 		})
 	}
-}
-
-func (in *saver) tryCut(ctx context.Context, req request) (_ *cut, err error) {
-	c, handover := &cut{commands: in.commands}, req.handover
-	release, mayBeLong := func() {}, in.mayBeLong(req)
-	unslow := func() error { return nil }
-	slow := sync.OnceFunc(func() { unslow = in.tree.Slow() })
-	c.Cut, err = in.tree.Cut(ctx, engine.CutOptions{
-		Hold: handover != nil, Routine: req.routine, MayBeLong: mayBeLong,
-		Before: func(ctx context.Context) error {
-			release()
-			lift, err := in.volume.PrepareSlowing(ctx, slow)
-			if release = func() {}; err == nil {
-				release = lift
-			}
-			if err == nil && handover != nil {
-				handover.quiet()
-			}
-			return err
-		},
-		Stopped: func() (err error) {
-			c.logs, c.events, c.moment = in.logs.Mark(), in.events.Mark(), in.watermark.stop()
-			c.commands.Mark(handover != nil)
-			began := time.Now()
-			c.files, err = in.cutVolume(ctx, mayBeLong)
-			c.longFlush = time.Since(began) > longestFlush
-			return err
-		},
-	})
-	release()
-	if err = errors.Join(err, unslow()); err != nil {
-		return nil, errors.Join(err, c.close(false))
-	}
-	return c, nil
-}
-
-func (in *saver) cutVolume(ctx context.Context, mayBeLong bool) (*volume.Cut, error) {
-	most := longestFlush
-	if mayBeLong {
-		most = lastFlush
-	}
-	began := time.Now()
-	limited, cancel := context.WithTimeout(ctx, in.flushLimit)
-	defer cancel()
-	files, err := in.volume.CutContext(limited)
-	if err != nil && limited.Err() != nil && ctx.Err() == nil {
-		cause := tracee.ErrBusy
-		if in.flushLimit = min(in.flushLimit*3/2, most); in.flushLimit < longestFlush/2 {
-			cause = engine.ErrAdapting
-		}
-		return nil, fmt.Errorf("%w: files did not reach the disk in %v", cause, round(time.Since(began)))
-	}
-	in.flushLimit = min(max(usualFlush, 2*time.Since(began)), in.flushLimit)
-	return files, err
 }
 
 // changes lists every space of the cut.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/engine/policy"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
@@ -32,7 +33,7 @@ func (in *Instance) Exit(ctx context.Context, code int) error {
 		return err
 	}
 	err := in.commitExit(ctx, code)
-	for cuts := 1; cuts < resaveCuts && isLost(err); cuts++ {
+	for cuts := 1; cuts < policy.MostSaves && isLost(err); cuts++ {
 		err = in.commitExit(ctx, code)
 	}
 	if err == nil {

@@ -23,11 +23,7 @@ import (
 // This file deals with a recovery of the store, which may have fenced an instance or lost what it had saved.
 // Every commit finds that out by itself. The watch is for instances that would not commit soon.
 
-const (
-	recoveryPoll = 3 * time.Second
-	// resaveCuts is how many cuts a checkpoint may take: one finds the loss, and the next may find more of it.
-	resaveCuts = 3
-)
+const recoveryPoll = 3 * time.Second
 
 // recoveries is what a host has heard of them. The zero value has heard of none.
 type recoveries struct {

@@ -34,10 +34,6 @@ type saver struct {
 	requests requests
 	// committedCut is the generation of the last cut that was begun, or 0 if that is not committed.
 	committedCut atomic.Uint64
-	// flushLimit bounds the flush in a pause. Only the instance's goroutine uses it.
-	flushLimit time.Duration
-	// failingSince is when the first began of the cuts that have failed since the last that was taken, or zero.
-	failingSince time.Time
 	// historyLost says that the volume's saved history is to be dropped. Only the instance's goroutine uses it.
 	historyLost bool
 	// savedFiles has the hashes of the host files that the store was found to hold since its last recovery.
@@ -46,7 +42,7 @@ type saver struct {
 
 // initSaving prepares a new instance. Precondition: its host and ctx are set.
 func (in *saver) initSaving() {
-	in.work, in.mayLoad, in.flushLimit = make(chan func(), 1), make(chan struct{}), usualFlush
+	in.work, in.mayLoad = make(chan func(), 1), make(chan struct{})
 	in.client = sync.OnceValue(func() *sched.Client {
 		client := in.host.scheduler.Join(sched.Terms{Interval: max(in.record.Spec.Interval, 0), Sooner: in.record.Spec.Sooner, Phase: rand.Float64(), Unsaved: in.unsaved()}, in.grant)
 		context.AfterFunc(in.ctx, client.Leave)

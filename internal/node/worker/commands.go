@@ -18,7 +18,7 @@ import (
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/wire"
 	"github.com/stet-run/stet/internal/engine"
-	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/host/sandbox"
 	"github.com/stet-run/stet/internal/node/command"
 )
@@ -82,7 +82,7 @@ func (r *running) startCommand(req *v1.StartCommandRequest, background bool, see
 	if errors.Is(err, engine.ErrSessions) {
 		return nil, nil, connect.NewError(connect.CodeResourceExhausted, err)
 	}
-	if errors.Is(err, tracee.ErrBusy) || errors.Is(err, engine.ErrClosed) || errors.Is(err, sandbox.ErrGone) { // As when the actor is just exiting.
+	if obstacle.In(err) || errors.Is(err, engine.ErrClosed) || errors.Is(err, sandbox.ErrGone) { // As when the actor is just exiting.
 		return nil, nil, r.explain(connect.CodeUnavailable, err)
 	}
 	if errors.Is(err, unix.EAGAIN) {

@@ -17,7 +17,7 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/control/wire"
 	"github.com/stet-run/stet/internal/engine"
-	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/node/command"
 )
 
@@ -187,7 +187,7 @@ func (a *attachment) receive(ctx context.Context, input chan<- *v1.ExecRequest) 
 			}
 			insist(ctx, func() error {
 				err := a.command.Signal(unix.Signal(kind.Signal))
-				if errors.Is(err, engine.ErrFrozen) || errors.Is(err, tracee.ErrBusy) { // Nothing was sent.
+				if errors.Is(err, engine.ErrFrozen) || obstacle.In(err) { // Nothing was sent.
 					return err
 				}
 				return nil

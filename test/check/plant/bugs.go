@@ -30,15 +30,15 @@ var Bugs = []Bug{
 		"epoch = h.Epoch; if n := len(h.Kept); n > 1 { h.Kept = h.Kept[:n-1]; h.Generation = h.Latest().Generation }",
 	}}},
 	{"files-after-memory", judge.Whole, history.Plain, times(2, "death"), []Edit{
-		{"internal/node/actor/cut.go", "c.files, err = in.cutVolume(ctx, mayBeLong)", ""},
-		{"internal/node/actor/cut.go", "return c, nil", "time.Sleep(20 * time.Millisecond); c.files, err = in.cutVolume(ctx, mayBeLong); return c, err"},
+		{"internal/node/actor/cut.go", "c.files, err = in.volume.CutContext(limited)", ""},
+		{"internal/node/actor/cut.go", "k.unslow()); err == nil {\n\t\treturn nil", "k.unslow()); err == nil { time.Sleep(20 * time.Millisecond); k.cut.files, err = k.saver.volume.Cut(); return err"},
 	}},
 	{"no-epoch-test", judge.OneCommitter, history.Plain, times(1, "pause", "partition"), []Edit{
 		{"internal/snapshot/writer.go", "!w.owns(*h) || h.NextGeneration() != mine.Generation", "!h.Owned()"},
 		{"internal/snapshot/heads/lifecycle.go", "!h.HeldBy(Owner{Node: to.Node, Lease: h.Owner.Lease}, epoch)", "false"},
 	}},
 	{"long-pause", judge.ShortPauses, history.Plain, times(2, "suspend"), []Edit{{
-		"internal/node/actor/cut.go", "Stopped: func() (err error) {", "Stopped: func() (err error) { time.Sleep(150 * time.Millisecond)",
+		"internal/node/actor/cut.go", "limit time.Duration) (err error) {", "limit time.Duration) (err error) { time.Sleep(150 * time.Millisecond)",
 	}}},
 	{"slow-failover", judge.Back, history.Plain, times(1, "death"), []Edit{
 		{"internal/control/lease/lease.go", "wait = TTL + TTL/100", "wait = 13 * TTL"},
@@ -54,8 +54,8 @@ var Bugs = []Bug{
 		"internal/control/service/drain.go", "empty && v.Empty", "empty",
 	}}},
 	{"runs-after-last-cut", judge.Lossless, history.Plain, times(2, "death-after-drain"), []Edit{
-		{"internal/node/actor/cut.go", "Hold: handover != nil,", ""},
-		{"internal/node/actor/cut.go", "handover.quiet()", ""},
+		{"internal/node/actor/cut.go", "Hold: req.handover != nil,", ""},
+		{"internal/node/actor/cut.go", "k.request.handover.quiet()", ""},
 		{"internal/node/actor/handover.go", "in.tree.CheckHeld()", "nil"},
 		{"internal/node/actor/checkpoint.go", "captured := time.Now()", "captured := time.Now(); if hold { time.Sleep(200 * time.Millisecond) }"},
 	}},

@@ -1,4 +1,4 @@
-package engine
+package policy
 
 import (
 	"testing"
@@ -6,7 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
 func TestFailedCutsStopAnActorForAtMostAFiftiethOfItsTime(t *testing.T) {
@@ -18,7 +18,7 @@ func TestFailedCutsStopAnActorForAtMostAFiftiethOfItsTime(t *testing.T) {
 		for now := began; now.Add(w.wait(now)).Sub(began) < 10*time.Minute; {
 			pause := time.Duration(rapid.Int64Range(longest/2, longest).Draw(t, "pause"))
 			now, stopped = now.Add(w.wait(now)+pause), stopped+pause
-			w.note(now, pause, tracee.ErrBusy)
+			w.note(now, pause, obstacle.Busy)
 			most := now.Sub(began)/wasteShare + wasteAtOnce + pause
 			if time.Duration(longest) > checkpointTime/wasteShare {
 				most += 4 * time.Duration(longest) // The first waits are cut short.
@@ -37,18 +37,19 @@ func TestFailedCutsStopAnActorForAtMostAFiftiethOfItsTime(t *testing.T) {
 }
 
 func TestAttemptsThatAdaptToASlowHostDelayNoOther(t *testing.T) {
-	var w waste
+	var p Policy
 	now := time.Unix(1e9, 0)
-	for _, err := range []error{ErrAdapting, tracee.ErrWoken, ErrAdapting, tracee.ErrExposed} {
-		if w.note(now, wasteAtOnce, err); w.wait(now) != 0 {
-			t.Fatalf("the next attempt waits for %v after %q", w.wait(now), err)
+	for _, kind := range []obstacle.Kind{obstacle.SlowFlush, obstacle.Woken, obstacle.SlowFlush, obstacle.Exposed} {
+		p.Begin(Request{Routine: true}).learn(now, Outcome{Err: kind, Paused: wasteAtOnce, Flush: &Flush{Late: kind == obstacle.SlowFlush}})
+		if p.waste.wait(now) != 0 {
+			t.Fatalf("the next attempt waits for %v after %q", p.waste.wait(now), kind)
 		}
 	}
 }
 
 func TestLongFailedPausesPutOffNoRoutineCutForLongerThanTheyWarrant(t *testing.T) {
 	for _, pause := range []time.Duration{time.Second, 10 * time.Second} {
-		for _, err := range []error{tracee.ErrSlow, tracee.ErrBusy} {
+		for _, err := range []error{obstacle.SlowStop, obstacle.Busy} {
 			var w waste
 			now := time.Unix(1e9, 0)
 			if w.note(now, pause, err); w.wait(now) > max(checkpointTime, 2*pause) {
@@ -63,7 +64,7 @@ func TestAThreadThatWasLongLateIsSoonFoundToBeBack(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	for range 10 {
 		now = now.Add(w.wait(now) + lastLimit)
-		w.note(now, lastLimit, tracee.ErrSlow)
+		w.note(now, lastLimit, obstacle.SlowStop)
 	}
 	for last := now; w.wait(now) > checkpointTime; now = now.Add(time.Second) {
 		due := now.Sub(last) >= checkpointTime

@@ -1,21 +1,13 @@
-package engine
+package policy
 
 import (
-	"context"
-	"errors"
-	"fmt"
 	"time"
 
-	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
 // Routine cuts that keep failing may stop an actor for wasteAtOnce, and then for one part in wasteShare of its time.
 const wasteAtOnce, wasteShare = 250 * time.Millisecond, 100
-
-// ErrAdapting is for a [CutOptions.Stopped] that has failed and will allow more next time. It wraps [tracee.ErrBusy].
-// Later attempts do not wait to make up for its pause, so only a few in a row may return it.
-var ErrAdapting = fmt.Errorf("%w", tracee.ErrBusy)
 
 // waste accounts for the pauses of the attempts that have failed since the last cut.
 type waste struct {
@@ -30,9 +22,6 @@ func (w *waste) note(now time.Time, paused time.Duration, err error) {
 		*w = waste{}
 		return
 	}
-	if errors.Is(err, ErrAdapting) || errors.Is(err, tracee.ErrWoken) {
-		return // Only a few in a row end so, and each makes the next more likely to work.
-	}
 	if w.paid.Before(now) {
 		w.paid = now
 	}
@@ -44,10 +33,13 @@ func (w *waste) note(now time.Time, paused time.Duration, err error) {
 	w.paid = now.Add(min(w.paid.Sub(now)+wasteShare*paused, longestWait+wasteShare*wasteAtOnce))
 }
 
+// forgive takes a failed attempt whose pause the actor need not make up for.
+func (w *waste) forgive(now time.Time, err error) { w.last, w.seen = err, now }
+
 // probes reports whether a stop with the shortest limit may be tried now, to shorten a long wait. It costs
 // little, and works once a thread that was late has come back. If it is slow too, it is not to be noted.
 func (w *waste) probes(now time.Time) bool {
-	if !errors.Is(w.last, tracee.ErrSlow) || w.wait(now) <= checkpointTime || now.Sub(w.seen) < checkpointTime {
+	if !obstacle.In(w.last, obstacle.SlowStop) || w.wait(now) <= checkpointTime || now.Sub(w.seen) < checkpointTime {
 		return false
 	}
 	w.seen = now
@@ -57,17 +49,4 @@ func (w *waste) probes(now time.Time) bool {
 // wait returns how long the next attempt must wait.
 func (w *waste) wait(now time.Time) time.Duration {
 	return max(w.paid.Sub(now), wasteShare*wasteAtOnce) - wasteShare*wasteAtOnce
-}
-
-// await waits until another attempt may begin, or repeats the last one's error if that is far off.
-// A cut that someone has asked for waits for nothing.
-func (w *waste) await(ctx context.Context, routine bool) error {
-	wait := w.wait(time.Now())
-	if wait == 0 || !routine {
-		return nil
-	}
-	if wait > checkpointTime {
-		return fmt.Errorf("%w (the next attempt is in %v)", w.last, wait.Round(time.Second))
-	}
-	return timers.Sleep(ctx, wait)
 }

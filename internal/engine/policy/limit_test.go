@@ -1,4 +1,4 @@
-package engine
+package policy
 
 import (
 	"testing"
@@ -10,7 +10,7 @@ func TestSlowStopsDelayACutWithoutStarvingIt(t *testing.T) {
 	var stopped time.Duration
 	slow := 0
 	for ; stopLimit(slow) < lastLimit; slow++ {
-		if stopped += stopLimit(slow); slow < shortAttempts && stopLimit(slow) >= promise {
+		if stopped += stopLimit(slow); slow < shortStops && stopLimit(slow) >= promise {
 			t.Errorf("attempt %d may take %v", slow+1, stopLimit(slow))
 		}
 	}
@@ -27,10 +27,10 @@ func TestStopLimitGrowsSoonHoweverLongAttemptsTake(t *testing.T) {
 	for took := 10 * time.Millisecond; took < 4*time.Second; took += 10 * time.Millisecond {
 		var spent time.Duration
 		slow := 0
-		for ; stopLimit(slow) == firstLimit; spent += took {
+		for ; stopLimit(slow) == FirstLimit; spent += took {
 			slow = weigh(slow+1, took)
 		}
-		if spent > 4*time.Second+took || stopLimit(slow) != 2*firstLimit {
+		if spent > 4*time.Second+took || stopLimit(slow) != 2*FirstLimit {
 			t.Errorf("with attempts of %v the limit grows after %v, to %v", took, spent, stopLimit(slow))
 		}
 	}
