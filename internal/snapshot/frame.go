@@ -113,13 +113,10 @@ func (p *packer) seal(f *framer) error {
 		packed := format.FrameBuffers.Get()
 		defer format.FrameBuffers.Put(packed)
 		var stored []byte
-		if err := p.repo.Packs.Compressing(p.ctx, func() { stored = p.codec(f.plain[:size], packed) }); err != nil {
+		if err := p.repo.Packs.Compressing(p.ctx, func() { stored = f.frame.Encode(f.plain[:size], p.codec, packed) }); err != nil {
 			return err
 		}
-		if stored == nil || uint64(len(stored)) > size-size/16 {
-			stored = f.plain[:size]
-		}
-		f.frame.Ref, f.frame.Pages = p.add(stored), uint32(size/page.Size)
+		f.frame.Ref = p.add(stored)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/images"
 )
@@ -16,13 +17,16 @@ func TestEitherCodecShrinksAFrameAndGivesItBack(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		pages := sample(rapid.IntRange(1, format.FramePages).Draw(t, "pages")*page.Size, rapid.UintRange(0, 8).Draw(t, "bits"))
 		copy(pages, rapid.SliceOfN(rapid.Byte(), 0, 512).Draw(t, "start"))
-		for _, codec := range []format.Codec{format.ZstdFrame, format.MinlzFrame} {
-			stored := codec(pages, new(format.FrameBuffer))
-			if stored == nil || len(stored) > len(pages)*3/4 {
+		for _, codec := range []format.Codec{format.Zstd, format.MinLZ} {
+			var f format.Frame
+			stored := f.Encode(pages, codec, new(format.FrameBuffer))
+			if f.Codec != codec || len(stored) > len(pages)*3/4 {
 				t.Fatalf("%d bytes became %d", len(pages), len(stored))
 			}
-			if back, err := (&format.Frame{Pages: uint32(len(pages) / page.Size)}).Decode(stored, new(format.FrameBuffer)); err != nil || !bytes.Equal(back, pages) {
-				t.Fatalf("the pages differ: %v", err)
+			for _, f.Codec = range []format.Codec{codec, format.Unnamed} {
+				if back, err := f.Decode(stored, new(format.FrameBuffer)); err != nil || !bytes.Equal(back, pages) {
+					t.Fatalf("the pages differ: %v", err)
+				}
 			}
 		}
 	})
@@ -42,4 +46,35 @@ func TestAnImageIsStoredWithZstd(t *testing.T) {
 	if _, err := decoder.DecodeAll(stored, nil); err != nil {
 		t.Errorf("zstd says %v", err)
 	}
+}
+
+func TestFramesNameTheirCodecsOnlyOnceTheClusterAllows(t *testing.T) {
+	store, repo, a := newActor(t)
+	var cluster version.Cluster
+	a = resume(t, repo.WithVersion(&cluster), a.Head(), model{})
+	expect := func(stamp int, codecs map[string]format.Codec) {
+		t.Helper()
+		g, err := repo.Packs.Open(bg, a.save(t).Latest().Manifest)
+		if must(t, err); g.Manifest.Version != stamp {
+			t.Errorf("the stamp is %d, not %d", g.Manifest.Version, stamp)
+		}
+		for space, want := range codecs {
+			if got := g.Index[space][0].Frame.Codec; got != want {
+				t.Errorf("under stamp %d, %s has codec %d, not %d", stamp, space, got, want)
+			}
+		}
+		headHolds(t, repo, "a", a.now)
+	}
+	a.write("old", 0, 4, 2)
+	expect(3, map[string]format.Codec{"old": format.Unnamed})
+
+	a = resume(t, a.repo, a.Head(), a.now)
+	cluster.Raise(version.Named)
+	a.write("text", 0, 4, 2)
+	a.write("noise", 0, 1, 1)
+	expect(5, map[string]format.Codec{"old": format.Unnamed, "text": format.MinLZ, "noise": format.Raw})
+
+	a = resume(t, NewRepo(store), a.Head(), a.now) // This worker has heard from no leader yet.
+	a.write("more", 0, 4, 2)
+	expect(5, map[string]format.Codec{"text": format.MinLZ, "more": format.MinLZ})
 }

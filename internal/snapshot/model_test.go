@@ -13,6 +13,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
@@ -80,7 +81,9 @@ var bg = context.Background()
 
 func newActor(t failer) (*blobtest.Memory, *Repo, *instance) {
 	store := blobtest.NewMemory()
-	repo := NewRepo(store)
+	var cluster version.Cluster
+	cluster.Raise(version.Current)
+	repo := NewRepo(store).WithVersion(&cluster)
 	h, err := repo.Heads.Create(bg, "a", spec.Actor{Name: "a"}, heads.Owner{Node: "n1", Lease: "l1"})
 	must(t, err)
 	return store, repo, resume(t, repo, h, model{})

@@ -48,7 +48,7 @@ func TestASmallChangeCostsItsPartsUntilThePageIsWorthStoringWhole(t *testing.T) 
 		if got := a.hasPatches(); got != step.patched {
 			t.Errorf("step %d has patches: %v", i, got)
 		}
-		if h := headHolds(t, repo, "a", a.now); h.Version != version.Record.Stamp(version.Oldest) {
+		if h := headHolds(t, repo, "a", a.now); h.Version != version.Head.Stamp(version.Oldest) {
 			t.Errorf("the head has format %d, which older controllers cannot read", h.Version)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/fsck"
 )
 
@@ -21,7 +22,11 @@ import (
 // Actor a has had 60 generations, with discards, compaction and a sweep, and its fourth is
 // named. Actor b is a suspended fork of it with one commit of its own, and c has only a seed.
 func releasedBucket(t *testing.T) (*blobtest.Memory, map[string]map[uint64]model) {
-	archive, err := zip.OpenReader("testdata/format1.zip")
+	return bucketIn(t, "testdata/format1.zip")
+}
+
+func bucketIn(t *testing.T, name string) (*blobtest.Memory, map[string]map[uint64]model) {
+	archive, err := zip.OpenReader(name)
 	must(t, err)
 	defer archive.Close()
 	store := blobtest.NewMemory()
@@ -98,5 +103,22 @@ func TestActorsOfTheReleasedFormatCarryOn(t *testing.T) {
 		kept[k.Generation] = models["a"][k.Generation]
 	}
 	models["a"], models["d"] = kept, map[uint64]model{4: kept[4]}
+	keepsExactly(t, repo, models)
+}
+
+// Commit 235eed42 wrote the bucket. Actor a has raw and MinLZ frames that name no codec, and patches, and b is its fork.
+func TestFormat4OpensWholeAndCarriesOnInFormat5(t *testing.T) {
+	store, models := bucketIn(t, "testdata/format4.zip")
+	var cluster version.Cluster
+	cluster.Raise(version.Named)
+	repo := NewRepo(store).WithVersion(&cluster)
+	keepsExactly(t, repo, models)
+
+	h, err := repo.Heads.Takeover(bg, "a", heads.Owner{Node: "n1", Lease: "l1"}, second)
+	must(t, err)
+	a := resume(t, repo, h, models["a"][4])
+	a.clock = h.Latest().CutAt
+	a.write("m", 2, 3, 4)
+	models["a"][a.save(t).Generation] = a.now.clone()
 	keepsExactly(t, repo, models)
 }

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/images"
 
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/gc"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
@@ -27,12 +29,13 @@ type Repo struct {
 	store   blob.Store
 	charges *knownCharges
 	sweeper gc.Sweeper
+	cluster *version.Cluster
 }
 
-// NewRepo returns the snapshots in s.
+// NewRepo returns the snapshots in s. It writes the format of [version.Oldest].
 func NewRepo(s blob.Store) *Repo {
 	packs := packstore.New(s)
-	return Repo{Recovery: recovery.New(packs), store: s, charges: &knownCharges{}}.on(packs)
+	return Repo{Recovery: recovery.New(packs), store: s, charges: &knownCharges{}, cluster: &version.Cluster{}}.on(packs)
 }
 
 // on returns a repo that reads and writes through packs, and shares what r has heard of recoveries and charges.
@@ -51,6 +54,13 @@ func (r *Repo) WithSweeper(sweeper gc.Sweeper) *Repo {
 	with := *r
 	with.sweeper = sweeper
 	return with.on(r.Packs)
+}
+
+// WithVersion returns a repo whose writers use the newest format that the cluster's version allows, unless that is nil.
+func (r *Repo) WithVersion(cluster *version.Cluster) *Repo {
+	with := *r
+	with.cluster = cmp.Or(cluster, r.cluster)
+	return &with
 }
 
 // WithCache returns a repo on [packstore.Store.WithCache].

@@ -191,11 +191,13 @@ func (w *Writer) pack(p *packer, base *baseline, number uint64, cut Cut) (*Uploa
 	next.weight = base.weightUnder(change)
 	next.layers = format.Stack(base.layers, change, dirty)
 
-	m := format.Manifest{Version: version.Record.Stamp(version.Oldest), Generation: number, CutAt: cut.At, Needs: cut.Needs, Footprint: cut.Footprint, Packs: map[string]format.PackInfo{}}
+	// A worker may have yet to hear what its base's stamp shows, and the layers that it keeps need that stamp.
+	v := max(w.repo.cluster.Load(), version.Version(base.manifest.Version))
+	m := format.Manifest{Version: version.Manifest.Stamp(v), Generation: number, CutAt: cut.At, Needs: cut.Needs, Footprint: cut.Footprint, Packs: map[string]format.PackInfo{}}
 	for i := range next.layers {
 		l := &next.layers[i]
 		if l.Ref == (format.Ref{}) {
-			if l.Ref, err = p.addRecord(l.Index.Columns()); err != nil {
+			if l.Ref, err = p.addRecord(l.Index.Columns(v)); err != nil {
 				return nil, err
 			}
 		}
@@ -248,9 +250,9 @@ func discards(old format.Index, changes []page.Change) format.Index {
 
 func (w *Writer) codec() format.Codec {
 	if w.image {
-		return format.ZstdFrame
+		return format.Zstd
 	}
-	return format.MinlzFrame
+	return format.MinLZ
 }
 
 // weightUnder returns the weight of g's index with change laid over it, in time that follows the change.

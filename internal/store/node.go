@@ -15,6 +15,7 @@ import (
 	"github.com/stet-run/stet/internal/base/cork"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/store/blobdir"
 	"github.com/stet-run/stet/internal/store/data"
 	"github.com/stet-run/stet/internal/store/groups"
@@ -127,7 +128,7 @@ func (n *node) assemble(metaFS patientFS) error {
 	local.Ledger = replicator.NewLedger(count)
 	local.Mesh = peer.NewMesh(local.Ctx, peer.Config{
 		Client: local.Client, Store: n.view.Roster().Store, Node: local.Self.ID, Run: local.Self.Run,
-		Stamp: stamp.Load, Witness: n.disk.Witness(), Ping: n.view.Ping, Lag: local.Lag, Level: func() int { return n.view.Roster().Level },
+		Stamp: stamp.Load, Witness: n.disk.Witness(), Ping: n.view.Ping, Lag: local.Lag, Version: func() version.Version { return n.view.Roster().Format() },
 		Outdated: func(witness string) {
 			local.Fail(fmt.Errorf("%w: %s has seen it further on", member.ErrOutdated, witness))
 		},

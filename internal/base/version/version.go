@@ -23,6 +23,9 @@ const (
 	Current Version = 5
 )
 
+// Named is the first version in which a frame names its codec and key, and an extent its layout.
+const Named Version = 5
+
 // Of returns the version of a node that has reported n. Those of [Oldest] report none, or a lower number.
 func Of(n uint32) Version { return max(Version(n), Oldest) }
 
@@ -43,8 +46,10 @@ func (c *Cluster) Raise(v Version) {
 type Kind int
 
 const (
-	// Record is a head or a manifest.
-	Record Kind = iota
+	// Head is an actor's head.
+	Head Kind = iota
+	// Manifest is a generation's manifest, with its index and frames.
+	Manifest
 	// State is what the engine has captured, apart from pages.
 	State
 	// Disk is all that a store node keeps.
@@ -54,11 +59,11 @@ const (
 
 // stamps lists what each version writes. A version that changes a kind stamps it with its own number.
 var stamps = [Current + 1][kinds]int{
-	1: {Record: 1, State: 1, Disk: 1},
-	2: {Record: 2, State: 1, Disk: 1}, // patches
-	3: {Record: 3, State: 1, Disk: 2}, // MinLZ frames; limits, lifetimes and labels; segments
-	4: {Record: 3, State: 1, Disk: 2}, // more of the engine's state
-	5: {Record: 3, State: 1, Disk: 2},
+	1: {Head: 1, Manifest: 1, State: 1, Disk: 1},
+	2: {Head: 2, Manifest: 2, State: 1, Disk: 1}, // patches
+	3: {Head: 3, Manifest: 3, State: 1, Disk: 2}, // MinLZ frames; limits, lifetimes and labels; segments
+	4: {Head: 3, Manifest: 3, State: 1, Disk: 2}, // more of the engine's state
+	5: {Head: 3, Manifest: 5, State: 1, Disk: 5}, // a frame names its codec and key, and an extent its layout
 }
 
 // Stamp returns the stamp for data that is written while the cluster has version v.

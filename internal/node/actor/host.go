@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/host/devnum"
@@ -65,6 +66,8 @@ type Config struct {
 	AdmitLabel func(ctx context.Context, actor string) error
 	// Sweep, if not nil, sweeps an actor where the store does not let this node.
 	Sweep func(ctx context.Context, id string) error
+	// Version is the cluster's, which says what may be written. Nil stays at the oldest.
+	Version *version.Cluster
 }
 
 // A Host is the actors of one node. Goroutines may share it.
@@ -117,7 +120,7 @@ func OpenHost(config Config) (*Host, error) {
 	}
 	scheduler := sched.New(sched.Config{Bandwidth: config.Bandwidth, Processors: runtime.GOMAXPROCS(0), Policy: sched.EqualShares})
 	h := &Host{
-		ballast: make([]byte, ballastBytes), config: config, repo: snapshot.NewRepo(blob.Metered(store)).WithLinks(scheduler.Uploads, scheduler.Fetches).WithSweeper(config.Sweep),
+		ballast: make([]byte, ballastBytes), config: config, repo: snapshot.NewRepo(blob.Metered(store)).WithLinks(scheduler.Uploads, scheduler.Fetches).WithSweeper(config.Sweep).WithVersion(config.Version),
 		budget: stage.NewBudget(config.StageMemory), scheduler: scheduler,
 		wave: newWave(), keeping: semaphore.NewWeighted(1),
 		instances: map[string]*Instance{}, warm: map[string]*warmCopy{}, savedFiles: map[string]*savedFile{},

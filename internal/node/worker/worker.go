@@ -65,9 +65,11 @@ type Config struct {
 	// ShuttingDown, if not nil, tells a worker that is asked to stop whether its whole host is going down.
 	ShuttingDown func() bool
 
-	images  *importer     // nil on a host that is not this machine
-	relay   relay.Config  // the same
-	leader  *controlLink  // the same
+	images *importer    // nil on a host that is not this machine
+	relay  relay.Config // the same
+	leader *controlLink // the same
+	// cluster is the highest version that a leader has told of.
+	cluster *version.Cluster
 	home    string        // the same, and Listen then stands in
 	examine func() health // nil on such a host too
 }
@@ -96,10 +98,8 @@ type worker struct {
 	storeAway atomic.Bool
 	// leaving is set during the host's shutdown, and drained once the leader needs the worker no more.
 	leaving, drained atomic.Bool
-	// cluster is the highest version that a leader has told of.
-	cluster   version.Cluster
-	pauses    prometheus.Histogram
-	inherited *inheritance
+	pauses           prometheus.Histogram
+	inherited        *inheritance
 	// recovering ends once the last worker's actors have been found, or have had a restart's time for that.
 	recovering context.Context
 
@@ -123,7 +123,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	config.Network.Intercept = len(config.Egress) > 0
-	config.leader = &controlLink{}
+	config.leader, config.cluster = &controlLink{}, &version.Cluster{}
 	host, err := openHost(config)
 	if err != nil {
 		return err
@@ -134,7 +134,7 @@ func Run(ctx context.Context, config Config) error {
 	config.examine = machineHealth(newDiskWatch(config.Dir), volume.CheckLimits)
 	config.Identity.RememberRevocations(config.Dir)
 	config.relay = relay.Config{Dir: config.Dir, Egress: config.Egress, Network: host.network, Fence: host.Fence}
-	if config.images, err = newImporter(config.Dir, snapshot.NewRepo(blob.Metered(store)), host.network, func() int64 { _, spare := host.Disk(); return spare }); err == nil {
+	if config.images, err = newImporter(config.Dir, snapshot.NewRepo(blob.Metered(store)).WithVersion(config.cluster), host.network, func() int64 { _, spare := host.Disk(); return spare }); err == nil {
 		err = RunOn(ctx, config, host, store)
 	}
 	return errors.Join(err, host.close())
@@ -168,6 +168,7 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 	ctx, stop := context.WithCancel(context.WithoutCancel(parent))
 	defer stop()
 	group, ctx := errgroup.WithContext(ctx)
+	config.cluster = cmp.Or(config.cluster, &version.Cluster{})
 	w := &worker{
 		Config: config, ctx: ctx, host: host, store: store, repo: snapshot.NewRepo(store),
 		controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),

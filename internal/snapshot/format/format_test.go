@@ -4,17 +4,19 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/version"
 )
 
 func FuzzLayer(f *testing.F) {
-	stored := &Frame{Ref: Ref{Key: "pack", Length: 100}, Pages: 64}
+	stored := &Frame{Ref: Ref{Key: "pack", Length: 100}, Pages: 64, Codec: MinLZ}
 	seed, _ := encoding.Marshal(Index{
 		"m": {{Range: page.Range{Start: 3 * page.Size, End: 67 * page.Size}, Frame: stored}},
 		"n": {{Range: page.Range{End: 2 * page.Size}, Frame: Zeros}},
-	}.Columns())
+	}.Columns(version.Current))
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var stored StoredLayer
@@ -61,4 +63,22 @@ func FuzzPatch(f *testing.F) {
 			t.Fatalf("the patch %x fits: %v", patch, fits)
 		}
 	})
+}
+
+func TestALayerIsRefusedForWhatItsFramesName(t *testing.T) {
+	for want, frame := range map[string]Frame{"has codec 9": {Codec: 9}, "encrypted with key 2a": {Codec: Raw, KeyID: 42}} {
+		frame.Ref, frame.Pages = Ref{Key: "pack", Length: page.Size + 16}, 1
+		record, _ := EncodeRecord(Index{"m": {{Range: page.Range{End: page.Size}, Frame: &frame}}}.Columns(version.Current))
+		var stored StoredLayer
+		if err := DecodeRecord(record, &stored); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := stored.Index(); !errors.Is(err, ErrUnknown) || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), want) {
+			t.Errorf("a frame that %s gives %v", want, err)
+		}
+		stored.Codecs = append(stored.Codecs, Raw)
+		if _, err := stored.Index(); !errors.Is(err, ErrCorrupt) {
+			t.Errorf("a codec without a frame gives %v", err)
+		}
+	}
 }

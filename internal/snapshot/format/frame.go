@@ -2,6 +2,7 @@ package format
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/minio/minlz"
@@ -10,44 +11,101 @@ import (
 	"github.com/stet-run/stet/internal/base/pool"
 )
 
-// A Codec compresses pages into dst. It may return nil if they are best stored as they are.
-type Codec func(pages []byte, dst *FrameBuffer) []byte
+// A Codec says how a frame's pages are compressed. Its values are stored.
+type Codec uint8
 
-func ZstdFrame(pages []byte, dst *FrameBuffer) []byte { return compress(pages, dst[:0]) }
+const (
+	// Unnamed is that of a frame from before [version.Named], whose length and first byte tell its codec.
+	Unnamed Codec = iota
+	// Raw is pages as they are.
+	Raw
+	// Zstd is a zstd frame, which is the densest.
+	Zstd
+	// MinLZ is a MinLZ block, which is the fastest.
+	MinLZ
+	codecs
+)
 
-// MinlzFrame decodes what it has encoded, which adds a sixth to its time. A frame's checksum is
+// A KeyID names the key with which a frame is encrypted. Its values are stored.
+type KeyID uint64
+
+// NoKey is that of a frame which is not encrypted, the only kind that this build writes or reads.
+const NoKey KeyID = 0
+
+// ErrUnknown refuses a frame that names what this build does not know. It is not damage: a newer build reads it.
+var ErrUnknown = errors.New("this build cannot read it: upgrade stet")
+
+// checkKnown returns an [ErrUnknown] unless [Frame.Decode] knows the frame's codec and key.
+func (f *Frame) checkKnown() error {
+	switch {
+	case f.Codec >= codecs:
+		return fmt.Errorf("a frame of %s has codec %d, and %w", f.Key, f.Codec, ErrUnknown)
+	case f.KeyID != NoKey:
+		return fmt.Errorf("a frame of %s is encrypted with key %x, and %w", f.Key, f.KeyID, ErrUnknown)
+	}
+	return nil
+}
+
+// Encode returns what is stored of some pages, and notes in f how many they are and how to decode them.
+// It compresses them into dst with codec, and returns the pages themselves if that saves under a sixteenth.
+func (f *Frame) Encode(pages []byte, codec Codec, dst *FrameBuffer) (stored []byte) {
+	switch codec {
+	case Zstd:
+		stored = compress(pages, dst[:0])
+	case MinLZ:
+		stored = encodeMinLZ(pages, dst)
+	}
+	if stored == nil || len(stored) > len(pages)-len(pages)/16 {
+		stored, codec = pages, Raw
+	}
+	f.Pages, f.Codec = uint32(len(pages)/page.Size), codec
+	return stored
+}
+
+// encodeMinLZ decodes what it has encoded, which adds a sixth to its time. A frame's checksum is
 // of the stored bytes, so a fault of the encoder would otherwise show only in a restore.
-func MinlzFrame(pages []byte, dst *FrameBuffer) []byte {
+func encodeMinLZ(pages []byte, dst *FrameBuffer) []byte {
 	stored := minlz.TryEncode(dst[:0], pages, minlz.LevelFastestSIMD)
 	if stored == nil {
 		return nil
 	}
 	scratch := FrameBuffers.Get()
 	defer FrameBuffers.Put(scratch)
-	if back, err := decodeFrame(stored, scratch); err != nil || !bytes.Equal(back, pages) {
+	if back, err := minlz.Decode(scratch[:0], stored); err != nil || !bytes.Equal(back, pages) {
 		return nil
 	}
 	return stored
 }
 
-// decodeFrame undoes either codec. A MinLZ block begins with a zero, which no zstd frame does.
-func decodeFrame(stored []byte, dst *FrameBuffer) ([]byte, error) {
-	if stored[0] == 0 {
-		return minlz.Decode(dst[:0], stored)
-	}
-	return decompress(stored, dst[:0])
-}
-
 // Decode returns the pages of a frame, given its stored bytes. They lie in those or in scratch.
 func (f *Frame) Decode(stored []byte, scratch *FrameBuffer) (pages []byte, err error) {
-	size := int(f.Pages) * page.Size
-	if len(stored) == size {
-		return stored, nil
+	size, codec := int(f.Pages)*page.Size, f.Codec
+	if codec == Unnamed {
+		codec = codecOf(stored, size)
 	}
-	if pages, err = decodeFrame(stored, scratch); err != nil || len(pages) != size {
+	switch codec {
+	case Raw:
+		pages = stored
+	case Zstd:
+		pages, err = decompress(stored, scratch[:0])
+	case MinLZ:
+		pages, err = minlz.Decode(scratch[:0], stored)
+	}
+	if err != nil || len(pages) != size {
 		return nil, fmt.Errorf("%w: %s at %d does not hold %d pages", ErrCorrupt, f.Key, f.Offset, f.Pages)
 	}
 	return pages, nil
+}
+
+// codecOf tells the codec of an [Unnamed] frame whose pages have that size.
+func codecOf(stored []byte, size int) Codec {
+	switch {
+	case len(stored) == size:
+		return Raw
+	case stored[0] == 0: // No zstd frame begins so.
+		return MinLZ
+	}
+	return Zstd
 }
 
 // A FrameBuffer has slack, with which the decoder is faster.

@@ -17,10 +17,11 @@ const (
 )
 
 // A Frame is up to framePages pages, compressed together unless that does not pay.
-// It is stored as it is exactly when its length is that of its pages.
 type Frame struct {
 	Ref
 	Pages uint32
+	Codec Codec
+	KeyID KeyID
 	// Hashes identify each page's content. Only the writer that made the frame has them.
 	Hashes []xxh3.Uint128
 }

@@ -2,8 +2,10 @@ package format
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/version"
 )
 
 // A Layer is one stored part of an index.
@@ -31,13 +33,16 @@ type StoredLayer struct {
 	Packs []string `json:"packs"`
 	// Frames has five numbers for each: pack, offset, length, pages and checksum.
 	Frames []uint64 `json:"frames"`
+	// Codecs and Keys have one for each frame, from [version.Named] on. Either is left out if all of it is zero.
+	Codecs []Codec `json:"codecs,omitempty"`
+	Keys   []KeyID `json:"keys,omitempty"`
 	// Spaces has four numbers for each extent: the pages since the last one, its own
 	// pages, its frame (0 for absent, 1 for zeros, then 2 and up) and the pages to skip there.
 	Spaces map[string][]uint64 `json:"spaces"`
 }
 
-// Columns returns x as it is stored.
-func (x Index) Columns() StoredLayer {
+// Columns returns x as a cluster of that version stores it.
+func (x Index) Columns(v version.Version) StoredLayer {
 	l := StoredLayer{Spaces: make(map[string][]uint64, len(x))}
 	packs := map[string]uint64{}
 	frames := map[*Frame]uint64{Absent: 0, Zeros: 1}
@@ -53,28 +58,56 @@ func (x Index) Columns() StoredLayer {
 				}
 				frames[f] = uint64(len(frames))
 				l.Frames = append(l.Frames, packs[f.Key], f.Offset, f.Length, uint64(f.Pages), f.Sum)
+				l.Codecs, l.Keys = append(l.Codecs, f.Codec), append(l.Keys, f.KeyID)
 			}
 			row = append(row, (e.Start-end)/page.Size, e.Len()/page.Size, frames[f], e.Skip/page.Size)
 			end = e.End
 		}
 		l.Spaces[name] = row
 	}
+	if v < version.Named {
+		l.Codecs = nil
+	}
+	l.Codecs, l.Keys = unlessZero(l.Codecs), unlessZero(l.Keys)
 	return l
 }
 
-// Index undoes [Index.Columns]. It accepts only extents that are in order and within their frames.
+func unlessZero[T Codec | KeyID](column []T) []T {
+	if !slices.ContainsFunc(column, func(v T) bool { return v != 0 }) {
+		return nil
+	}
+	return column
+}
+
+// Index undoes [Index.Columns]. It accepts only extents that are in order and within their frames,
+// and returns [ErrUnknown] for a codec or a key that this build does not know.
 func (l StoredLayer) Index() (Index, error) {
 	malformed := fmt.Errorf("%w: malformed index", ErrCorrupt)
-	if len(l.Frames)%5 != 0 {
+	count := len(l.Frames) / 5
+	if len(l.Frames)%5 != 0 || len(l.Codecs) > 0 && len(l.Codecs) != count || len(l.Keys) > 0 && len(l.Keys) != count {
 		return nil, malformed
 	}
 	frames := []*Frame{Absent, Zeros}
-	for row := l.Frames; len(row) > 0; row = row[5:] {
+	for i := range count {
+		row := l.Frames[5*i:]
 		pack, off, length, pages, sum := row[0], row[1], row[2], row[3], row[4]
-		if pack >= uint64(len(l.Packs)) || off > MaxRecord || pages > FramePages || length == 0 || length > pages*page.Size {
+		if pack >= uint64(len(l.Packs)) {
 			return nil, malformed
 		}
-		frames = append(frames, &Frame{Ref: Ref{l.Packs[pack], off, length, sum}, Pages: uint32(pages)})
+		f := &Frame{Ref: Ref{l.Packs[pack], off, length, sum}, Pages: uint32(pages)}
+		if len(l.Codecs) > 0 {
+			f.Codec = l.Codecs[i]
+		}
+		if len(l.Keys) > 0 {
+			f.KeyID = l.Keys[i]
+		}
+		if err := f.checkKnown(); err != nil { // First, as the bounds below need not hold for an unknown frame.
+			return nil, err
+		}
+		if off > MaxRecord || pages > FramePages || length == 0 || length > pages*page.Size {
+			return nil, malformed
+		}
+		frames = append(frames, f)
 	}
 	limit := page.All()[0].End / page.Size
 	x := make(Index, len(l.Spaces))

@@ -41,7 +41,7 @@ const (
 
 // A Head is the one mutable record of an actor.
 type Head struct {
-	// Version is its [version.Record] stamp.
+	// Version is its [version.Head] stamp.
 	Version int    `json:"version"`
 	ID      string `json:"id"`
 	// Token is unique to the write, which keeps a store's tags from repeating.
@@ -211,7 +211,7 @@ func decodeHead(data []byte) (h Head, err error) {
 	if json.Unmarshal(data, &sealed) != nil || xxh3.Hash(sealed.Head) != sealed.Sum || json.Unmarshal(sealed.Head, &h) != nil {
 		return Head{}, fmt.Errorf("%w: head fails its checksum", format.ErrCorrupt)
 	}
-	return h, version.Record.Check(h.Version)
+	return h, version.Head.Check(h.Version)
 }
 
 // KeepsAny reports whether h keeps a generation from first to last.

@@ -10,13 +10,13 @@ import (
 )
 
 func FuzzHeadAndManifest(f *testing.F) {
-	stamp, ref := version.Record.Stamp(version.Current), format.Ref{Key: "data/a/1", Length: 9, Sum: 1}
+	stamp, ref := version.Head.Stamp(version.Current), format.Ref{Key: "data/a/1", Length: 9, Sum: 1}
 	head, _ := Head{Version: stamp, ID: "a", State: Active, Generation: 1, Kept: []Kept{{Generation: 1, Manifest: ref}}}.encode()
 	record, _ := format.EncodeRecord(format.Manifest{Version: stamp, Generation: 1, State: ref, Packs: map[string]format.PackInfo{ref.Key: {Size: 9}}})
 	f.Add(head)
 	f.Add(record)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if h, err := decodeHead(data); err == nil && (h.Version < 1 || h.Version > version.Record.Stamp(version.Current)) {
+		if h, err := decodeHead(data); err == nil && (h.Version < 1 || h.Version > version.Head.Stamp(version.Current)) {
 			t.Fatalf("accepted version %d", h.Version)
 		}
 		if err := format.DecodeRecord(data, &format.Manifest{}); err != nil && !errors.Is(err, format.ErrCorrupt) {

@@ -119,7 +119,7 @@ func (t *Table) SwapWith(ctx context.Context, cur Tagged, c blob.Commit, stalled
 		} else if err != nil {
 			return cur, err
 		}
-		next.Version = version.Record.Stamp(version.Oldest)
+		next.Version = version.Head.Stamp(version.Oldest)
 		next.stamp()
 		var err error
 		if c.Data, err = next.encode(); err != nil {

@@ -99,7 +99,7 @@ func (ps *Store) Manifest(ctx context.Context, ref format.Ref) (m format.Manifes
 	if err := ps.Record(ctx, ref, &m); err != nil {
 		return m, fmt.Errorf("fetch manifest: %w", err)
 	}
-	return m, version.Record.Check(m.Version)
+	return m, version.Manifest.Check(m.Version)
 }
 
 // Overwrite sets a key that nobody else writes. It does so on a condition, since a full store takes no other writes.

@@ -88,7 +88,7 @@ func (s *Service) Repin(ctx context.Context, id, recovery string) error {
 
 // pin keeps packs for a fork. An owner whose head is lost gets a tombstone to hold the pin.
 func (s *Service) pin(ctx context.Context, owner, child string, packs map[string]format.PackInfo, recovery string) error {
-	stored, err := format.EncodeRecord(format.Manifest{Version: version.Record.Stamp(version.Oldest), Packs: packs})
+	stored, err := format.EncodeRecord(format.Manifest{Version: version.Manifest.Stamp(version.Oldest), Packs: packs})
 	if err != nil {
 		return err
 	}

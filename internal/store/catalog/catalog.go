@@ -81,13 +81,6 @@ func ParseTicket(s string) (Ticket, error) {
 	return t, nil
 }
 
-// An Extent is a run of an object's bytes, kept as one blob on each of the group's nodes.
-type Extent struct {
-	_    struct{} `cbor:",toarray"`
-	Blob Ticket
-	Size int64
-}
-
 // An Object is the value of a key. Its bytes are Inline, or else its extents in order.
 type Object struct {
 	Size     int64             `cbor:"1,keyasint,omitempty"`

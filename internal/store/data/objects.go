@@ -144,7 +144,7 @@ func (svc *Service) stageBlobs(ctx context.Context, group int, put *catalog.Comm
 	// A full store takes a head that is beyond maxSwap too, or nothing could be done to make it smaller.
 	terms := replicator.Terms{Spare: svc.mustSpare(group, leave), Swap: put.Op == catalog.Put && put.Condition.ETag != "" && size <= replicator.MaxBlob}
 	for o.Size = size; size > 0; size -= replicator.MaxBlob {
-		e := catalog.Extent{Blob: svc.tickets.blob(group), Size: min(size, replicator.MaxBlob)}
+		e := catalog.Extent{Blob: svc.tickets.blob(group), Size: min(size, replicator.MaxBlob), Layout: catalog.CopiesIn(svc.view.Roster().Format())}
 		holders, err := svc.keeper.Write(ctx, group, e, body, terms)
 		o.Extents, put.Holders = append(o.Extents, e), append(put.Holders, holders)
 		if err != nil {

@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/store/groups"
 	"github.com/stet-run/stet/internal/store/record"
@@ -143,10 +141,10 @@ func (v *View) greet() ([]*hello, error) {
 func (v *View) enter(r *roster.Roster) error {
 	batch := v.local.DB.NewBatch()
 	defer batch.Close()
-	if err := errors.Join(groups.Found(batch, r.First(), v.local.Self.ID), batch.Set(rosterKey, record.Encode(r), nil)); err != nil {
+	if err := groups.Found(batch, r.First(), v.local.Self.ID); err != nil {
 		return err
 	}
-	if err := batch.Commit(pebble.Sync); err != nil {
+	if err := v.saveRoster(batch, r); err != nil {
 		return err
 	}
 	v.roster.Store(r)

@@ -7,10 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/stet-run/stet/internal/store/groups"
-	"github.com/stet-run/stet/internal/store/record"
 	"github.com/stet-run/stet/internal/store/roster"
 )
 
@@ -126,7 +123,9 @@ func (v *View) adopt(r *roster.Roster) {
 	if r.Version <= v.roster.Load().Version {
 		return
 	}
-	if err := v.local.DB.Set(rosterKey, record.Encode(r), pebble.Sync); err != nil {
+	batch := v.local.DB.NewBatch()
+	defer batch.Close()
+	if err := v.saveRoster(batch, r); err != nil {
 		v.local.Fail(err)
 		return
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/store/groups"
 	"github.com/stet-run/stet/internal/store/peer"
 	"github.com/stet-run/stet/internal/store/record"
@@ -34,9 +35,6 @@ type Local struct {
 	Ledger *replicator.Ledger
 }
 
-// diskFormat is the version of everything that a node keeps. 2 added segments, which an older node would overlook.
-const diskFormat = 2
-
 // The node's own records begin with "n/". Packages groups and catalog keep theirs under other first letters.
 var (
 	selfKey   = []byte("n/self")
@@ -45,6 +43,7 @@ var (
 
 // A Self is who a disk belongs to.
 type Self struct {
+	// Format is the [version.Disk] stamp of all that the node keeps.
 	Format int
 	Name   string
 	ID     roster.NodeID
@@ -53,17 +52,17 @@ type Self struct {
 
 // BeginRun durably starts a run of the disk's node, or of a new one if the disk is empty.
 func BeginRun(db *pebble.DB, name string) (Self, error) {
-	me := Self{Format: diskFormat, Name: name, ID: roster.NewNodeID()}
+	me := Self{Format: version.Disk.Stamp(version.Oldest), Name: name, ID: roster.NewNodeID()}
 	switch _, err := record.Load(db, selfKey, &me); {
 	case err != nil:
 		return me, err
-	case me.Format > diskFormat:
-		return me, fmt.Errorf("it has format %d, and this version reads %d", me.Format, diskFormat)
+	case version.Disk.Check(me.Format) != nil:
+		return me, version.Disk.Check(me.Format)
 	case me.Name != name:
 		return me, fmt.Errorf("it belongs to node %s", me.Name)
 	}
 	// The clock keeps a disk that was copied back from repeating a run.
-	me.Format, me.Run = diskFormat, max(me.Run+1, uint64(time.Now().UnixMicro()))
+	me.Format, me.Run = max(me.Format, version.Disk.Stamp(version.Oldest)), max(me.Run+1, uint64(time.Now().UnixMicro()))
 	return me, db.Set(selfKey, record.Encode(me), pebble.Sync)
 }
 
@@ -72,3 +71,13 @@ const AsideDir = "meta.old"
 
 // ErrOutdated ends a life whose disk no longer holds all that it has promised.
 var ErrOutdated = errors.New("this disk is out of date")
+
+// saveRoster commits a batch with a roster. It also gives the disk the stamp of the store's version, so that an older build leaves it alone.
+func (v *View) saveRoster(batch *pebble.Batch, r *roster.Roster) error {
+	me := v.local.Self
+	me.Format = max(me.Format, version.Disk.Stamp(r.Format()))
+	if err := errors.Join(batch.Set(rosterKey, record.Encode(r), nil), batch.Set(selfKey, record.Encode(me), nil)); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.Sync)
+}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/roster"
 )
@@ -115,7 +116,7 @@ func (v *View) Succeeded(m roster.Member) bool {
 
 // Member describes this node as the roster should list it.
 func (v *View) Member() roster.Member {
-	return roster.Member{Name: v.local.Self.Name, Addr: v.cfg.Addr, ID: v.local.Self.ID, Zone: v.cfg.Zone, Level: roster.Level}
+	return roster.Member{Name: v.local.Self.Name, Addr: v.cfg.Addr, ID: v.local.Self.ID, Zone: v.cfg.Zone, Level: uint32(version.Current)}
 }
 
 // Groups returns the number of the store's groups.

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/roster"
 )
@@ -47,8 +48,8 @@ type Config struct {
 	Stamp  func() uint64
 	// Witness must be saved whenever that is wanted.
 	Witness *Witness
-	// Level returns the store's, which every caller must know.
-	Level func() int
+	// Version returns the store's, which every caller must have.
+	Version func() version.Version
 	// Ping makes some call to a node. It is run for each node several times a second.
 	Ping func(context.Context, roster.NodeID)
 	// Lag returns how long goroutines have had to wait for a processor of late.
@@ -198,7 +199,7 @@ func (m *Mesh) Open(ctx context.Context, node roster.NodeID, path string, args a
 
 func (m *Mesh) send(l *link, req *http.Request) (io.ReadCloser, error) {
 	req.Header.Set(fromHeader, fmt.Sprintf(fromFormat, m.cfg.Store, l.to.ID, m.cfg.Node, m.cfg.Run, m.began, m.cfg.Stamp()))
-	req.Header.Set(levelHeader, strconv.Itoa(roster.Level))
+	req.Header.Set(levelHeader, strconv.Itoa(int(version.Current)))
 	resp, err := m.cfg.Client.transport.RoundTrip(req)
 	if err != nil {
 		return nil, fmt.Errorf("call %s: %w", l.to.Name, err)
@@ -249,11 +250,11 @@ func FromMember(r *http.Request) bool {
 func (m *Mesh) Guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		from, err := callerOf(r)
-		level, _ := strconv.Atoi(r.Header.Get(levelHeader)) // The first releases name none.
+		level, _ := strconv.ParseUint(r.Header.Get(levelHeader), 10, 32) // The first releases name none, and know no commits.
 		switch {
 		case err != nil || from.store != m.cfg.Store || from.to != m.cfg.Node:
 			Refuse(w, "another node has this address", http.StatusMisdirectedRequest)
-		case level < m.cfg.Level():
+		case level == 0 || version.Of(uint32(level)) < m.cfg.Version():
 			Refuse(w, "the store has been upgraded: upgrade this node too", http.StatusUpgradeRequired)
 		case !m.cfg.Witness.Vouch(from.node, from.began, from.Sighting):
 			Refuse(w, "the caller's disk has gone back in time", http.StatusGone)

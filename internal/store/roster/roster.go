@@ -9,13 +9,12 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+
+	"github.com/stet-run/stet/internal/base/version"
 )
 
 // Copies is the number of replicas of each group, and so of each object.
 const Copies = 3
-
-// Level is what this release knows of the commands and calls between nodes. 1 added commits and batches of blobs.
-const Level = 1
 
 // A NodeID names one life of a node's disk. A node that loses what it promised takes a new one.
 type NodeID uint64
@@ -44,8 +43,8 @@ type Member struct {
 	// Leaving is set by an operator, and Away by peers after a long silence.
 	// Either hands the member's replicas to others.
 	Leaving, Away bool
-	// Level is what the member's release knows.
-	Level int `cbor:",omitempty"`
+	// Level is the version of the member's release, as [version.Of] reads it.
+	Level uint32 `cbor:",omitempty"`
 }
 
 // A Fate says what became of a former member.
@@ -66,8 +65,8 @@ type Roster struct {
 	Former   map[NodeID]Fate
 	// Placement names the holders of each group, its preferred leader first.
 	Placement [][]string
-	// Level is the highest that all members have known at once. Nodes use no more, and shun any that knows less.
-	Level int `cbor:",omitempty"`
+	// Level is the highest that all members have had at once. See [Roster.Format].
+	Level uint32 `cbor:",omitempty"`
 	// Founded is in Unix milliseconds, or zero for a store that is older than this field.
 	Founded int64 `cbor:",omitempty"`
 }
@@ -77,6 +76,9 @@ func Found(store uint64, founders []Member, groups int) *Roster {
 	r := &Roster{Store: store, Founders: founders, Members: founders, Placement: make([][]string, groups)}
 	return r.next(func(*Roster) {})
 }
+
+// Format returns the store's version. Nodes write nothing newer, and shun any node that is older.
+func (r *Roster) Format() version.Version { return version.Of(r.Level) }
 
 // First returns the roster that r's store began with.
 func (r *Roster) First() *Roster {
