@@ -58,6 +58,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 ## Snapshots and their cadence
 
 - [The index, the packs and their compaction](snapshot-format.md)
+- [Splitting `snapshot` and `store`, and format 5](storage-packages.md)
 - [The codec of frames](codec.md)
 - [Patches](patches.md)
 - [Which packs to compact](compaction.md)
