@@ -27,7 +27,7 @@ func TestImagesAreCollectedOnlyWhenNothingNeedsThem(t *testing.T) {
 		return e
 	}
 	whole := func(e images.Entry) bool {
-		return repo.Packs.WithCache(t.TempDir()).StockWhole(ctx, e.Image.Manifest) == nil
+		return repo.Packs.WithCache(t.TempDir()).StockWhole(ctx, e.Manifest) == nil
 	}
 	seen := images.Sightings{}
 	collect := func(passed time.Duration, users func() map[string]string) {
