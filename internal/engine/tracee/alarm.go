@@ -3,14 +3,9 @@ package tracee
 import (
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/kernel"
 )
-
-// alarmBits are those of a tag that stay the same until its alarm.
-const alarmBits = tagTime | tagTimed | tagCoarse | tagAlarm
 
 // An Alarm is the deadline of a restarted call whose own timeout ends later. Stopping the
 // thread at that time, alone or with its tree, ends the call as if it had timed out.
@@ -19,7 +14,7 @@ type Alarm struct {
 	At  time.Time
 
 	// These tell whether the thread is still in that call: its tag, or on a host that does not show that, the others.
-	mark     tag
+	mark     AlarmTag
 	nsTid    pidns.ActorPID
 	switches int
 	restored bool
@@ -42,8 +37,8 @@ func (a Alarm) Due() (due, early bool) {
 
 // noteAlarm records the alarm, if any, that the thread needs once it is detached.
 func (t *Thread) noteAlarm() {
-	_, mark := splitCall(&t.Regs)
-	if t.Regs.Rax != restartNoHand && t.Regs.Rax != restartSys || t.Regs.Orig_rax == noSyscall || mark&tagAlarm == 0 {
+	mark := AlarmOfStopped(&t.Regs)
+	if mark == 0 {
 		return
 	}
 	s, _, err := t.readStatus()
@@ -56,8 +51,7 @@ func (t *Thread) noteAlarm() {
 	g := t.Process.group
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	left := max(mark.left(g.now()), 0)
-	g.alarms = append(g.alarms, Alarm{t.Tid, time.Now().Add(left), mark & alarmBits, s.NSTid, s.VoluntarySwitches, t.Process.made})
+	g.alarms = append(g.alarms, Alarm{t.Tid, time.Now().Add(mark.Left(g.now())), mark, s.NSTid, s.VoluntarySwitches, t.Process.made})
 }
 
 // FindAlarms returns the alarms that the tags of a tree's threads call for, and stops none. offset is the tree's
@@ -65,22 +59,20 @@ func (t *Thread) noteAlarm() {
 func FindAlarms(tids []pidns.HostPID, offset time.Duration) (alarms []Alarm) {
 	for _, tid := range tids {
 		if mark, _ := alarmTag(tid); mark != 0 {
-			alarms = append(alarms, Alarm{Tid: tid, At: time.Now().Add(max(mark.left(Monotonic()+offset), 0)), mark: mark})
+			alarms = append(alarms, Alarm{Tid: tid, At: time.Now().Add(mark.Left(Monotonic() + offset)), mark: mark})
 		}
 	}
 	return alarms
 }
 
-// alarmTag returns the alarmBits of the call that the thread is in or on its way back to, or 0 if that needs no alarm.
-func alarmTag(tid pidns.HostPID) (_ tag, asleep bool) {
+// alarmTag returns that of the call that the thread is in or on its way back to, or 0 if that needs no alarm.
+func alarmTag(tid pidns.HostPID) (_ AlarmTag, asleep bool) {
 	var r kernel.Reader
 	thread := r.Task(tid, 0)
 	regs := r.Registers(thread)
 	for _, field := range []string{"orig_ax", "ax"} { // An interrupt may come just before it makes the call again.
-		nr, mark := splitCall(&unix.PtraceRegs{Orig_rax: regs.Number(field)})
-		_, counts := countdowns[nr]
-		if _, known := waits[nr]; r.Err == nil && mark&tagAlarm != 0 && mark&tagTimed != 0 && (known || counts || nr == unix.SYS_RESTART_SYSCALL) {
-			return mark & alarmBits, field == "orig_ax" && thread.Number("__state")&stateBits == interruptible
+		if mark := AlarmIn(regs.Number(field)); r.Err == nil && mark != 0 {
+			return mark, field == "orig_ax" && thread.Number("__state")&stateBits == interruptible
 		}
 	}
 	return 0, false

@@ -63,7 +63,7 @@ func (b *brakes) release() {
 func (t *Thread) returnFromVDSO() uint64 {
 	const deepest = 4
 	var frame [16]byte
-	for n, at := 0, t.Regs.Rbp; n < deepest && t.peek(frame[:], at); n, at = n+1, le.Uint64(frame[:]) {
+	for n, at := 0, t.Regs.Rbp; n < deepest && readMemory(t.Tid, frame[:], at); n, at = n+1, le.Uint64(frame[:]) {
 		if caller := le.Uint64(frame[8:]); !t.inVDSO(caller) {
 			return caller
 		}

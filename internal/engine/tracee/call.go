@@ -153,3 +153,7 @@ func bufferSize(args ...any) (n int) {
 	}
 	return n
 }
+
+// scratchHint is where the memory for calls goes. It is far from where kernels and runtimes put things, so that
+// memory neither merges with a mapping of the program nor shifts a later one.
+const scratchHint = 0x4e57_e700_0000

@@ -121,3 +121,9 @@ func (p *program) jump(addr uint64) {
 	p.emit(0xff, 0x25, 0, 0, 0, 0) // JMP to the address that follows
 	p.text = le.AppendUint64(p.text, addr)
 }
+
+// sigSetMask is SIG_SETMASK.
+const sigSetMask = 2
+
+// allSignals is the mask that blocks all.
+const allSignals = ^uint64(0)

@@ -3,9 +3,6 @@ package tracee
 import (
 	"fmt"
 	"slices"
-	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/obstacle"
 )
@@ -58,15 +55,4 @@ func (g *Group) CrossCheck() error {
 // returnedByItself reports whether a sleeper's call had ended when it was stopped, with a timeout or a packet to explain that.
 func (t *Thread) returnedByItself() bool {
 	return !t.Waiting() && t.Regs.Rax != interrupted && (t.Sleep.exposed || t.Sleep.endsBefore(Monotonic()))
-}
-
-// SameCall reports whether two readings of a thread's registers differ only by a little in a deadline.
-func SameCall(a, b unix.PtraceRegs) bool {
-	_, first := splitCall(&a)
-	_, second := splitCall(&b)
-	const little = 5 * time.Second // A countdown stands still in each stop, and a loaded host has long ones.
-	if apart := time.Duration(max(first, second)-min(first, second)) * first.unit(); first&tagTimed != 0 && apart <= little {
-		a.Orig_rax = b.Orig_rax
-	}
-	return a == b
 }

@@ -210,7 +210,7 @@ func (l *loan) inspect(sent unix.Signal) (stray unix.Signal, err error) {
 	switch code := int32(le.Uint32(info[8:])); {
 	case code == unix.PTRACE_EVENT_STOP<<8|int32(unix.SIGTRAP):
 		d.Stop = AtTrap
-	case code == unix.PTRACE_EVENT_SECCOMP<<8|int32(unix.SIGTRAP) && l.isSyscall(l.Regs.Rip-2):
+	case code == unix.PTRACE_EVENT_SECCOMP<<8|int32(unix.SIGTRAP) && l.interrupted().hasSyscallAt(l.Regs.Rip-2):
 		d.Stop, d.Resume = AtFilter, 0
 	case code > 0xff || info.Signal() == unix.SIGCONT:
 		return 0, fmt.Errorf("the debugger holds it at event %d: %w", code>>8, obstacle.Busy)

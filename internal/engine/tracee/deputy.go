@@ -89,19 +89,16 @@ func (g *guardian) enforcePledges() {
 // serve is one tracer. Its thread ends with it, which frees all that it holds.
 func (e *estate) serve(conn int) {
 	runtime.LockOSThread()
-	defer unix.Close(conn)
+	client := Accept(conn)
+	defer client.Close()
 	g := &guardian{wards: map[pidns.HostPID]*ward{}, clones: map[pidns.HostPID]bool{}}
 	g.tracer = tracer{group: e.Group, port: direct{}, holder: pidns.HostPID(unix.Gettid())}
 	g.runner.Store(int64(g.holder)) // All that it does is one job.
 	guardians.Store(g, nil)
 	defer guardians.Delete(g)
 	hurry(g.holder)
-	message, room := messages.Get().(*[largestMessage]byte), messages.Get().(*[largestMessage]byte)
-	defer messages.Put(message)
-	defer messages.Put(room)
-	var list []operation
-	for got := receive(conn, message[:]); got != nil; got = receive(conn, message[:]) {
-		if list = parseRequests(list[:0], got, room[:]); list[0].op == opPledge {
+	for list := client.Next(); list != nil; list = client.Next() {
+		if list[0].op == opPledge {
 			g.pledges += int(list[0].data)
 			continue
 		}
@@ -129,7 +126,7 @@ func (e *estate) serve(conn int) {
 		default:
 			runOperations(list, g.make)
 		}
-		_ = send(conn, appendReplies(message[:0], list)) // The next read tells of the worker's death.
+		client.Reply()
 	}
 	g.enforcePledges()
 	if root := e.staked.Load(); root != 0 {
@@ -237,7 +234,7 @@ func (g *guardian) lead(w *ward, e event) {
 		if child, err := w.eventMessage(); err == nil {
 			g.clones[child] = true
 		}
-	case sig == doorbell && w.ptraceBuffer(unix.PTRACE_GETSIGINFO, 0, info[:]) == nil && info.isDoorbell():
+	case sig == doorbell && w.ptraceBuffer(unix.PTRACE_GETSIGINFO, 0, info[:]) == nil && isDoorbell(info[:]):
 		sig = 0
 	}
 	// The doorbell must be let in, so that it does not reach the program. Any other signal stays queued.
@@ -251,4 +248,11 @@ func (g *guardian) lead(w *ward, e event) {
 func (t *Thread) awaitsDoorbell() bool {
 	var mask [8]byte
 	return t.ptraceBuffer(unix.PTRACE_GETSIGMASK, 8, mask[:]) == nil && le.Uint64(mask[:])|unblockable == onlyDoorbell
+}
+
+// Prepare starts what a stop needs, so that the first one need not wait for it.
+func Prepare() error {
+	tasks()
+	_, err := deputy.Conn(time.Minute)
+	return err
 }

@@ -194,7 +194,7 @@ func (e *escort) handOver(depths map[pidns.HostPID]int) {
 		}
 		t.NSTid, t.switches = t.Status.NSTid, t.Status.VoluntarySwitches
 		t.Children, _ = Children(tid) // One that has gone has none.
-		if nr, _ := splitCall(&t.Regs); nr == c.call && !e.keepsItsFile(c) {
+		if nr := callNumber(&t.Regs); nr == c.call && !e.keepsItsFile(c) {
 			t.endCall()
 			_ = t.setRegs(&t.Regs) // It may have been killed.
 		}
@@ -235,13 +235,13 @@ func (e *escort) handle(c *charge, event event) error {
 		return err
 	case event.isSyscall() && e.wokenInVain(c):
 		return nil
-	case event.isSyscall() && waits[c.call].failsOnStop: // A sibling may have taken the signal that has woken it.
+	case event.isSyscall() && failsOnStop(c.call): // A sibling may have taken the signal that has woken it.
 		if undone, err := c.undoFailure(); err != nil {
 			return err
 		} else if undone { // The interrupt takes it through the kernel's code for signals, which restarts its call.
 			return errors.Join(c.ptrace(unix.PTRACE_INTERRUPT, 0), c.proceed(inProgram, 0))
 		}
-	case event.isSyscall() && slices.Contains(blockCalls[1:], c.call):
+	case event.isSyscall() && usesRestartBlock(c.call):
 		if err := c.avoidRestartCall(); err != nil {
 			return err
 		}
@@ -281,7 +281,7 @@ func (c *charge) undoFailure() (bool, error) {
 
 // inFilteredSleep reports whether the thread has filters of its own, and its last call may go on through restart_syscall.
 func (c *charge) inFilteredSleep() bool {
-	if !slices.Contains(blockCalls[1:], c.call) {
+	if !usesRestartBlock(c.call) {
 		return false
 	}
 	c.Status, _ = ReadStatus(c.Tid) // One that has gone has no filters.
@@ -290,7 +290,7 @@ func (c *charge) inFilteredSleep() bool {
 
 // avoidRestartCall has such a call start again if it was interrupted, and the filters object to that.
 func (c *charge) avoidRestartCall() error {
-	if err := c.getRegs(&c.Regs); err != nil || c.Regs.Rax != restartBlock || !c.inFilteredSleep() || c.mayRestart() {
+	if err := c.getRegs(&c.Regs); err != nil || c.Regs.Rax != restartBlock || !c.inFilteredSleep() || c.interrupted().mayRestart() {
 		return err
 	}
 	c.Regs.Rax = restartNoHand

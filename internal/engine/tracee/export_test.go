@@ -52,7 +52,7 @@ func (t *Thread) Brake() (hits func() uint64, undo func()) {
 
 // SeizeAndLeave has the deputy seize first, calls between, and asks it to seize second without waiting for the reply.
 func SeizeAndLeave(first, second pidns.HostPID, between func()) error {
-	relays, err := dial(1, Options{Limit: time.Minute})
+	relays, err := dial(deputy, 1, time.Minute, Tree{})
 	if err != nil {
 		return err
 	}
@@ -60,5 +60,5 @@ func SeizeAndLeave(first, second pidns.HostPID, between func()) error {
 		return err
 	}
 	between()
-	return send(relays[0].conn, appendRequests(nil, []operation{{request: request{op: unix.PTRACE_SEIZE, tid: second}}}))
+	return relays[0].Send([]operation{{request: request{op: unix.PTRACE_SEIZE, tid: second}}})
 }

@@ -13,17 +13,6 @@ import (
 // filters are the programs of a thread's own seccomp filters.
 type filters [][]byte
 
-func (t *Thread) ownFilters() (all filters, _ error) {
-	for n := t.tracer.group.options.Filters; n < t.Status.SeccompFilters; n++ {
-		code, _, err := t.SeccompFilter(n)
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, code)
-	}
-	return all, nil
-}
-
 // filtersOf is like ownFilters for a task that another traces. The oldest so many are not its own.
 func filtersOf(r *kernel.Reader, task kernel.Struct, inherited int) (all filters) {
 	at := task.Number("seccomp.filter")
@@ -70,20 +59,6 @@ func (f filters) judge(regs unix.PtraceRegs) action {
 		least = min(least, action(uint32(verdict)&unix.SECCOMP_RET_ACTION_FULL))
 	}
 	return least
-}
-
-// lets reports whether the thread's filters let through a call that returns to after, or ask a debugger that listens. Its last two arguments are those in regs.
-func (t *Thread) lets(f filters, nr uint32, after uint64, args [4]uint64, regs unix.PtraceRegs) bool {
-	regs.Orig_rax, regs.Rip, regs.Rdi, regs.Rsi, regs.Rdx, regs.R10 = uint64(nr), after, args[0], args[1], args[2], args[3]
-	verdict := f.judge(regs)
-	return verdict == allowed || verdict == logged || verdict == traced && t.Debug != nil && t.Debug.Options&unix.PTRACE_O_TRACESECCOMP != 0
-}
-
-// mayRestart reports whether the thread's filters let it go on with its call through restart_syscall, which no program makes itself.
-func (t *Thread) mayRestart() bool {
-	f, err := t.ownFilters()
-	r := t.Regs
-	return err == nil && t.lets(f, unix.SYS_RESTART_SYSCALL, r.Rip, arguments(&r), r)
 }
 
 // arguments returns the first four of a thread's system call.

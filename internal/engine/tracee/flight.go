@@ -142,7 +142,7 @@ func (f *flight) run(results [][]Result) error {
 	lane := program{base: s.scratch + uint64(tr.index*laneSize), text: tr.buffer}
 	batches := make([]batch, len(f.threads))
 	for i, t := range f.threads {
-		batches[i] = t.layOut(lane.here(), lane.text[len(lane.text):], f.queries[i].Calls, nil)
+		batches[i] = layOut(t.caller(), lane.here(), lane.text[len(lane.text):], f.queries[i].Calls, nil)
 		lane.text = lane.text[:len(lane.text)+padded(len(batches[i].code.text))]
 	}
 	if err := first.Process.install(&lane); err != nil {
@@ -185,7 +185,7 @@ func (tr *tracer) fly(threads []*Thread, batches []batch) error {
 		var landed, rest []*Thread
 		for i, t := range flying {
 			switch e := eventIn(answers[i][0].buf); {
-			case outcome(answers[i]) == nil && e.signal() == doorbell && (*Siginfo)(answers[i][1].buf).isDoorbell():
+			case outcome(answers[i]) == nil && e.signal() == doorbell && isDoorbell(answers[i][1].buf):
 				landed = append(landed, t)
 			case answers[i][0].err != nil || e != event{} || b.elapsed() > astrayPatience:
 				odd = append(odd, t)

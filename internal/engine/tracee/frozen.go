@@ -59,7 +59,7 @@ func MendFrozen(ctx context.Context, tids []pidns.HostPID, filters int, preview 
 			}
 			switch {
 			case t.awaitHeld() != nil || t.jobStop != 0:
-			case t.leavingTransfer():
+			case t.interrupted().leavingTransfer():
 				transferring = append(transferring, tid)
 			default:
 				tr.group.options.ClockOffset = clockOffset(tid)
@@ -77,16 +77,14 @@ func (t *Thread) mendWait(preview Preview, froze time.Duration) {
 	t.switches = t.Status.VoluntarySwitches
 	defer newProcess(t.tracer.group, t.Status.Tgid, []*Thread{t}, newSpace(t.Tid)).close()
 	before := t.Regs
-	_, mark := splitCall(&before)
 	n, known := preview.nap(t.Tid, t.switches, froze)
-	if mark == 0 && before.Rax == restartBlock && t.mayRestart() { // The kernel has kept its deadline.
+	if !hasTag(&before) && before.Rax == restartBlock && t.interrupted().mayRestart() { // The kernel has kept its deadline.
 		return
 	}
 	failed := undoInterruption(&t.Regs)
-	t.keepDeadline(n)
+	t.interrupted().keepDeadline(n)
 	alarmCountdown(&t.Regs)
-	_, now := splitCall(&t.Regs)
-	if guessed := mark&tagTimed == 0 && now&tagTimed != 0 && !known; t.Regs != before && (!failed || !guessed) {
+	if guessed := !hasDeadline(&before) && hasDeadline(&t.Regs) && !known; t.Regs != before && (!failed || !guessed) {
 		_ = t.setRegs(&t.Regs) // Likewise.
 	}
 }
@@ -116,7 +114,7 @@ func FinishFrozen(ctx context.Context, tids []pidns.HostPID, filters int, held f
 		}
 		held()
 		for _, t := range threads {
-			if t.awaitHeld() == nil && t.leavingTransfer() {
+			if t.awaitHeld() == nil && t.interrupted().leavingTransfer() {
 				tr.group.options.ClockOffset = clockOffset(t.Tid)
 				tr.group.rescue(t)
 			}
@@ -172,10 +170,7 @@ func disturbed(ctx context.Context, tid pidns.HostPID) bool {
 		if nr == unix.SYS_FUTEX { // Most threads are in one without a timeout, which starts again by itself.
 			return arg[3] != 0
 		}
-		_, moves := transfers[nr]
-		_, waits := waits[nr]
-		_, counts := countdowns[nr]
-		return ok && (moves || waits || counts || nr == unix.SYS_RESTART_SYSCALL)
+		return ok && (isTransfer(nr) || isWait(nr) || countsDown(nr) || nr == unix.SYS_RESTART_SYSCALL)
 	}
 	return false
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"path"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -38,7 +39,7 @@ const (
 // The variant's code, and the offsets in the page of the frame's second and third words.
 var gatedCode, gated, gateReturn, handlerEnd = func() (_ []byte, v variant, back, end uint64) {
 	p := program{base: gatedAt}
-	v = p.sequel(func() {
+	v = emitSequel(&p, func() {
 		p.moveStack(-16)
 		p.emit(0xff, 0x64, 0x24, gateAddress) // JMP [RSP+gateAddress]
 	}, func() { p.moveStack(gateFrame - 16) })
@@ -54,13 +55,13 @@ var gatedCode, gated, gateReturn, handlerEnd = func() (_ []byte, v variant, back
 // atGate reports whether the thread tid, which has those registers, is just behind the gate's SYSCALL, and goes on from there at back.
 func atGate(tid pidns.HostPID, regs *unix.PtraceRegs, back uint64) bool {
 	var frame [gateAddress + 8]byte
-	return (&Thread{Tid: tid}).peek(frame[:], regs.Rsp) && le.Uint64(frame[8:]) == back && le.Uint64(frame[gateAddress:])+2 == regs.Rip
+	return readMemory(tid, frame[:], regs.Rsp) && le.Uint64(frame[8:]) == back && le.Uint64(frame[gateAddress:])+2 == regs.Rip
 }
 
 // openGate writes a frame that leads to the offset back in the sequel's page at code, and has room for three words of a note.
 // It returns the address behind the gate's SYSCALL, or 0 if the thread must do without.
-func (t *Thread) openGate(code, back uint64, note [3]uint64) uint64 {
-	r := &t.Regs
+func (t *midCall) openGate(code, back uint64, note [3]uint64) uint64 {
+	r := t.Regs
 	g := t.findGate()
 	if g.syscall == 0 {
 		return 0
@@ -82,13 +83,16 @@ type gate struct {
 	syscall, skip uint64
 }
 
+// A GateCache keeps the last search in one address space. The zero value is empty.
+type GateCache struct{ last atomic.Pointer[gate] }
+
 // findGate looks around the thread's call, if that is in the C library. Other code, such as Go's, may have no room on its stack.
-func (t *Thread) findGate() *gate {
+func (t *midCall) findGate() *gate {
 	at := t.Regs.Rip
-	if g := t.Process.space.gate.Load(); g != nil && g.within.Start <= at && at < g.within.End {
+	if g := t.Process.Gates().last.Load(); g != nil && g.within.Start <= at && at < g.within.End {
 		return g
 	}
-	maps, err := unix.Open(t.Process.Path("maps"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	maps, err := unix.Open(procPath(t.Tid, "maps"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return &gate{}
 	}
@@ -98,19 +102,19 @@ func (t *Thread) findGate() *gate {
 	if err == nil && t.isCLibrary(m) {
 		g.search(t)
 	}
-	t.Process.space.gate.Store(g)
+	t.Process.Gates().last.Store(g)
 	return g
 }
 
 // search reads the code nearest to the thread's call first. That is the library's own, which its tables describe.
-func (g *gate) search(t *Thread) {
+func (g *gate) search(t *midCall) {
 	const chunk, overlap, farthest = 4 * page.Size, 8, 1 << 20
 	var syscall, skip uint64
 	room, at := make([]byte, chunk+overlap), t.Regs.Rip
 	for away := uint64(0); away < farthest; away += chunk {
 		for _, start := range []uint64{at - away - chunk, at + away} {
 			start, end := max(start, g.within.Start), min(start+chunk+overlap, g.within.End)
-			if start >= end || !t.peek(room[:end-start], start) {
+			if start >= end || !readMemory(t.Tid, room[:end-start], start) {
 				continue
 			}
 			text := room[:end-start]
@@ -132,15 +136,15 @@ func (g *gate) search(t *Thread) {
 }
 
 // isCLibrary reports whether the mapping is of the shared GNU C library, or of a static program that has that and no Go.
-func (t *Thread) isCLibrary(m kernel.Mapping) bool {
+func (t *midCall) isCLibrary(m kernel.Mapping) bool {
 	if name := path.Base(m.Name); strings.HasPrefix(name, "libc.so") || strings.HasPrefix(name, "libc-2.") {
 		return true
 	}
 	var st unix.Stat_t
-	if unix.Stat(t.Process.Path("exe"), &st) != nil || st.Ino != m.Inode {
+	if unix.Stat(procPath(t.Tid, "exe"), &st) != nil || st.Ino != m.Inode {
 		return false
 	}
-	f, err := elffile.Open(t.Process.Path("exe"))
+	f, err := elffile.Open(procPath(t.Tid, "exe"))
 	if err != nil {
 		return false
 	}

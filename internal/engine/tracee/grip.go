@@ -23,13 +23,13 @@ type grip struct {
 // gripOf returns that of the call nr, in which the thread sleeps with those registers, or nil.
 func gripOf(tid pidns.HostPID, p pulse, nr uint32, regs *unix.PtraceRegs, stack kernel.Stack) *grip {
 	g := &grip{pulse: p, site: siteOf(regs), fds: []uint32{uint32(regs.Rdi)}, stack: stack}
-	switch transfer, moves := transfers[nr]; {
-	case moves && transfer.form == between:
+	switch {
+	case filesOf(nr) == 2:
 		g.fds = append(g.fds, uint32(regs.Rdx))
-	case moves && transfer.form != bare:
-	case nr == unix.SYS_PPOLL && placeOf(tid, regs).waiting:
+	case filesOf(nr) == 1:
+	case nr == unix.SYS_PPOLL && waitsInSequel(tid, regs):
 		var fd [4]byte
-		if !(&Thread{Tid: tid}).peek(fd[:], regs.Rdi) {
+		if !readMemory(tid, fd[:], regs.Rdi) {
 			return nil
 		}
 		g.fds[0] = le.Uint32(fd[:])
@@ -99,7 +99,7 @@ func (t *Thread) mayHaveLostItsFile() bool {
 	g := roster.threads[t.Tid].grip
 	if g == nil || g.site != siteOf(&t.Regs) {
 		return false
-	} else if _, mark := splitCall(&t.Regs); mark == 0 {
+	} else if !hasTag(&t.Regs) {
 		return g.lost
 	}
 	closed, replaced := g.check()
@@ -117,7 +117,7 @@ func (t *Thread) endIfFileIsLost() bool {
 
 // endCall ends a call whose file is lost.
 func (t *Thread) endCall() {
-	if t.Waiting() || placeOf(t.Tid, &t.Regs).waiting { // A poll has already looked at the new file.
+	if t.Waiting() || waitsInSequel(t.Tid, &t.Regs) { // A poll has already looked at the new file.
 		t.Regs.Rax = ^uint64(unix.EBADF) + 1
 	}
 	t.Regs.Orig_rax = noSyscall

@@ -34,14 +34,14 @@ type check struct {
 // The code, its two checks, and the offset that follows the plain variant's wait.
 var checksCode, gatedCheck, plainCheck, afterCheckedWait = func() (_ []byte, ofGated, ofPlain check, afterWait uint64) {
 	p := program{base: checksAt}
-	ofGated = p.check(gated.afterWait)
+	ofGated = emitCheck(&p, gated.afterWait)
 	p.emit(0x0f, 0x05) // SYSCALL
 	afterWait = p.here()
-	ofPlain = p.check(plainly.afterWait)
+	ofPlain = emitCheck(&p, plainly.afterWait)
 	return p.text, ofGated, ofPlain, afterWait
 }()
 
-func (p *program) check(next uint64) check {
+func emitCheck(p *program, next uint64) check {
 	c := check{next: next}
 	p.emit(0x48, 0x85, 0xc0)   // TEST RAX, RAX
 	p.branch(next, 0x0f, 0x8e) // JLE
@@ -67,17 +67,17 @@ func (p *program) check(next uint64) check {
 }
 
 // identityOf returns the upper half of the wait's count for one of the thread's descriptors, or 0 if fstat does not tell its file from others.
-func (t *Thread) identityOf(fd uint32) uint64 {
+func (t *midCall) identityOf(fd uint32) uint64 {
 	const sharedTerminals = 5 // All masters have the one inode of /dev/ptmx.
 	var st unix.Stat_t
-	if unix.Stat(t.Path(fmt.Sprint("fd/", fd)), &st) != nil || st.Mode&unix.S_IFMT == unix.S_IFCHR && unix.Major(st.Rdev) == sharedTerminals {
+	if unix.Stat(procPath(t.Tid, fmt.Sprint("fd/", fd)), &st) != nil || st.Mode&unix.S_IFMT == unix.S_IFCHR && unix.Major(st.Rdev) == sharedTerminals {
 		return 0
 	}
 	return wantsIdentity | uint64(bits.ReverseBytes32(uint32(st.Dev))^uint32(st.Ino))<<identityShift
 }
 
 // identityToCheck is like identityOf, but also returns 0 if the thread's filters refuse the check at that place. regs have its record.
-func (t *Thread) identityToCheck(fd uint32, at place, regs unix.PtraceRegs, f filters) uint64 {
+func (t *midCall) identityToCheck(fd uint32, at place, regs unix.PtraceRegs, f filters) uint64 {
 	c := plainCheck
 	if at.gate != 0 {
 		c = gatedCheck
@@ -112,14 +112,10 @@ func forgetIdentity(regs *unix.PtraceRegs) {
 	}
 }
 
-// renewIdentities tells the restored threads that wait in the rest of a transfer which file they wait for.
-func (g *Group) renewIdentities() {
-	for _, p := range g.adopted {
-		for _, t := range p.Threads {
-			var fd [4]byte
-			if carriesIdentity(&t.Regs) && t.Regs.Rsi>>identityShift == 0 && t.peek(fd[:], t.Regs.Rdi) {
-				t.Regs.Rsi |= t.identityOf(le.Uint32(fd[:]))
-			}
-		}
+// renewIdentity tells a restored thread that waits in the rest of a transfer which file it waits for.
+func (t *midCall) renewIdentity() {
+	var fd [4]byte
+	if carriesIdentity(t.Regs) && t.Regs.Rsi>>identityShift == 0 && readMemory(t.Tid, fd[:], t.Regs.Rdi) {
+		t.Regs.Rsi |= t.identityOf(le.Uint32(fd[:]))
 	}
 }

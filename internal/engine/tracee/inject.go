@@ -7,13 +7,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
 const (
-	sigSetMask = 2
-	allSignals = ^uint64(0)
-
 	// A batch ends by sending its own thread the doorbell, which stops it for the tracer.
 	// Unlike a breakpoint, the signal is harmless if the tracer has died.
 	doorbell = unix.SIGURG
@@ -24,7 +22,9 @@ const (
 
 	// frameSize bounds the code and data that a batch adds to its calls.
 	frameSize = 4*callCodeSize + epilogueCodeSize + 2*siginfoSize
+)
 
+const (
 	// callPatience is how long a call may take after the group's context has ended.
 	callPatience = 200 * time.Millisecond
 	// astrayPatience is how long it may take once another has been given up.
@@ -118,7 +118,7 @@ func callSize(c Call) int { return callCodeSize + 8 + bufferSize(c.Args...) }
 
 // runBatch runs calls from memory at base, and appends their results to done.
 func (t *Thread) runBatch(base uint64, calls []Call, done []Result) ([]Result, error) {
-	b := t.layOut(base, t.tracer.buffer[:0], calls, done)
+	b := layOut(t.caller(), base, t.tracer.buffer[:0], calls, done)
 	t.tracer.buffer = b.code.text
 	if err := t.Process.install(&b.code); err != nil {
 		return nil, err
@@ -130,6 +130,17 @@ func (t *Thread) runBatch(base uint64, calls []Call, done []Result) ([]Result, e
 		return nil, err
 	}
 	return b.results(done), nil
+}
+
+// A Caller is the thread that makes calls, with the registers and the signal mask that it goes back to if its tracer dies.
+type Caller struct {
+	Pid, Tid pidns.ActorPID
+	Regs     *unix.PtraceRegs
+	Mask     uint64
+}
+
+func (t *Thread) caller() Caller {
+	return Caller{Pid: t.Process.NSPid, Tid: t.NSTid, Regs: &t.Regs, Mask: t.Mask}
 }
 
 // A batch is calls laid out for one thread: their results, their buffers, and then the code.
@@ -151,7 +162,7 @@ func (b *batch) results(done []Result) []Result {
 
 // layOut builds a batch for the address base in the empty buffer buf. done has the results
 // of the calls that came before these.
-func (t *Thread) layOut(base uint64, buf []byte, calls []Call, done []Result) batch {
+func layOut(t Caller, base uint64, buf []byte, calls []Call, done []Result) batch {
 	first := len(done)
 	a := arena{base: base, data: append(buf, make([]byte, 8*len(calls))...)}
 	slot := func(i int) uint64 { return base + 8*uint64(i) }
@@ -191,9 +202,9 @@ func (t *Thread) layOut(base uint64, buf []byte, calls []Call, done []Result) ba
 		p.syscall(c.Nr)
 		p.store(rax, slot(i))
 	}
-	p.syscall(unix.SYS_RT_TGSIGQUEUEINFO, uint64(t.Process.NSPid), uint64(t.NSTid), uint64(doorbell), bellAddr)
+	p.syscall(unix.SYS_RT_TGSIGQUEUEINFO, uint64(t.Pid), uint64(t.Tid), uint64(doorbell), bellAddr)
 	p.syscall(unix.SYS_RT_SIGPROCMASK, sigSetMask, maskAddr, 0, 8)
-	p.epilogue(t.Regs, t.Mask)
+	p.epilogue(*t.Regs, t.Mask)
 	a.data = p.text[:len(a.data)]
 	return batch{a, p, entry, len(calls)}
 }
@@ -207,7 +218,7 @@ func (t *Thread) land() error {
 	if err := t.ptraceBuffer(unix.PTRACE_GETSIGINFO, 0, info[:]); err != nil {
 		return err
 	}
-	if info.isDoorbell() {
+	if isDoorbell(info[:]) {
 		return t.tracer.ask(landing(nil, t)...)
 	}
 	// The program's own signal was pending and absorbed the doorbell. The kernel
@@ -244,7 +255,7 @@ func (t *Thread) stepLocked(c Call) (r Result, err error) {
 	if err == nil && !t.Process.made {
 		err = t.putBack()
 	}
-	if err == nil && len(a.outputs) > 0 && c.Nr != unix.SYS_EXECVE {
+	if err == nil && a.hasOutputs() && c.Nr != unix.SYS_EXECVE {
 		_, err = t.Process.ReadAt(a.data, int64(a.base))
 		a.copyBack()
 	}
@@ -252,18 +263,25 @@ func (t *Thread) stepLocked(c Call) (r Result, err error) {
 }
 
 // pointAtCall has the thread go on with c, and returns the call's buffers. The space must be locked.
-func (t *Thread) pointAtCall(c Call) (a arena, err error) {
+func (t *Thread) pointAtCall(c Call) (b batch, err error) {
 	// A program's thread runs from the niche when it can, because that outlasts the
 	// scratch. A new process avoids the niche, because a restore moves its vDSO.
-	a.base = t.Process.space.scratch
+	base := t.Process.space.scratch
 	switch size := bufferSize(c.Args...); {
 	case size > scratchSize-frameSize:
-		return a, unix.E2BIG
-	case a.base == 0 || size == 0 && !t.Process.made:
-		if a.base, err = t.Process.nicheLocked(); err != nil {
-			return a, err
+		return b, unix.E2BIG
+	case base == 0 || size == 0 && !t.Process.made:
+		if base, err = t.Process.nicheLocked(); err != nil {
+			return b, err
 		}
 	}
+	b = layOutOne(t.caller(), base, c)
+	return b, t.pointAt(&b.code, b.entry)
+}
+
+// layOutOne builds the code for one call, whose result the tracer takes from the thread's registers.
+func layOutOne(t Caller, base uint64, c Call) batch {
+	a := arena{base: base}
 	var values [6]uint64
 	for i, arg := range c.Args {
 		values[i] = a.value(arg)
@@ -274,9 +292,12 @@ func (t *Thread) pointAtCall(c Call) (a arena, err error) {
 	if c.Nr == unix.SYS_CLONE || c.Nr == unix.SYS_CLONE3 {
 		p.exitIfChild()
 	}
-	p.epilogue(t.Regs, t.Mask)
-	return a, t.pointAt(&p, entry)
+	p.epilogue(*t.Regs, t.Mask)
+	return batch{arena: a, code: p, entry: entry}
 }
+
+// hasOutputs reports whether any buffer is to be copied back.
+func (a *arena) hasOutputs() bool { return len(a.outputs) > 0 }
 
 // finishCall runs the thread to the end of its next system call.
 func (t *Thread) finishCall() (Result, error) {

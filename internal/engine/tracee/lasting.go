@@ -1,6 +1,10 @@
 package tracee
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // tagMarked stands in the place of a deadline. Unlike tagSeen, no stop gives it to a call.
 const tagMarked tag = 2
@@ -27,4 +31,15 @@ func InMarkedCall(marked, now unix.PtraceRegs) bool {
 		r.Orig_rax, r.Rax, r.Rcx, r.R11, r.Eflags = 0, 0, 0, 0, 0
 	}
 	return before&identity == after&identity && marked == now
+}
+
+// SameCall reports whether two readings of a thread's registers differ only by a little in a deadline.
+func SameCall(a, b unix.PtraceRegs) bool {
+	_, first := splitCall(&a)
+	_, second := splitCall(&b)
+	const little = 5 * time.Second // A countdown stands still in each stop, and a loaded host has long ones.
+	if apart := time.Duration(max(first, second)-min(first, second)) * first.unit(); first&tagTimed != 0 && apart <= little {
+		a.Orig_rax = b.Orig_rax
+	}
+	return a == b
 }

@@ -242,10 +242,3 @@ func (g *Group) stakeRoot(staked bool) error {
 	}
 	return g.tracers[0].do(func() error { return g.tracers[0].ask(stake) })
 }
-
-// isSyscall reports whether the thread has that instruction at addr.
-func (t *Thread) isSyscall(addr uint64) bool {
-	var code [2]byte
-	_, err := t.Process.ReadAt(code[:], int64(addr))
-	return err == nil && code == [2]byte{0x0f, 0x05}
-}

@@ -2,7 +2,6 @@ package tracee
 
 import (
 	"bytes"
-	"fmt"
 	"strconv"
 	"time"
 
@@ -89,19 +88,6 @@ func observeNaps(tids []pidns.HostPID) (naps map[pidns.HostPID]nap, executing []
 }
 
 func isExec(nr uint32) bool { return nr == unix.SYS_EXECVE || nr == unix.SYS_EXECVEAT }
-
-// sleepingCall returns the call that the thread sleeps in, and its first arguments.
-func sleepingCall(tid pidns.HostPID) (nr uint32, arg [4]uint64, ok bool) {
-	b, _ := ReadFile(procPath(tid, "syscall"))
-	_, err := fmt.Sscan(string(b), &nr, &arg[0], &arg[1], &arg[2], &arg[3])
-	return nr, arg, err == nil
-}
-
-// AsleepOutside reports whether the thread sleeps in a system call other than nr.
-func AsleepOutside(tid pidns.HostPID, nr uint32) bool {
-	call, _, ok := sleepingCall(tid)
-	return ok && call != nr
-}
 
 // identifyRestart finds out which call a thread in restart_syscall began with. Any wakeup
 // without a handler, such as a signal that another thread takes, drops the call's number

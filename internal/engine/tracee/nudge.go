@@ -74,7 +74,7 @@ func (t *Thread) inVDSO(addr uint64) bool {
 	var code [32]byte
 	at := addr &^ uint64(len(code)-1)
 	image, err := VDSO()
-	if err != nil || !t.peek(code[:], at) {
+	if err != nil || !readMemory(t.Tid, code[:], at) {
 		return false
 	}
 	for off := int(at % page.Size); off < len(image); off += page.Size {
@@ -83,10 +83,4 @@ func (t *Thread) inVDSO(addr uint64) bool {
 		}
 	}
 	return false
-}
-
-// peek fills b from the memory of a thread that has no [Process] yet, and reports whether it could.
-func (t *Thread) peek(b []byte, addr uint64) bool {
-	n, err := unix.ProcessVMReadv(int(t.Tid), []unix.Iovec{{Base: &b[0], Len: uint64(len(b))}}, []unix.RemoteIovec{{Base: uintptr(addr), Len: len(b)}}, 0)
-	return err == nil && n == len(b)
 }

@@ -3,6 +3,7 @@ package tracee
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -40,8 +41,7 @@ func (e *operation) inherit(previous *operation) (failed bool) {
 // afterRequest, if set, lets a test end the tracer at each step in turn. Each request then goes alone.
 var afterRequest func()
 
-// ask runs any number of operations, as [runOperations] does, and returns the first error.
-// That of a thread which has died is errGone.
+// ask runs operations on the tracer's port, which it connects if need be. See [ptrace.ExchangeAll].
 func (tr *tracer) ask(list ...operation) (first error) {
 	if len(list) == 0 {
 		return nil
@@ -52,26 +52,9 @@ func (tr *tracer) ask(list ...operation) (first error) {
 		}
 		return err
 	}
-	for from, to := 0, 1; from < len(list); from, to = to, to+1 {
-		if from > 0 && list[from].inherit(&list[from-1]) {
-			continue
-		}
-		for size := headerSize + len(list[from].buf); to < len(list) && afterRequest == nil; to++ {
-			if size += headerSize + len(list[to].buf); size > largestMessage {
-				break
-			}
-		}
-		if tr.port.exchange(list[from:to]); afterRequest != nil {
-			afterRequest()
-		}
-	}
-	for i := range list {
-		if e := &list[i]; e.err != nil {
-			if e.err = gone(e.err); errors.Is(e.err, errNoDeputy) {
-				tr.group.astray.Store(true)
-			}
-			first = cmp.Or(first, e.err)
-		}
+	first = exchangeAll(tr.port, list)
+	if first != nil && slices.ContainsFunc(list, func(e operation) bool { return errors.Is(e.err, errNoDeputy) }) {
+		tr.group.astray.Store(true)
 	}
 	return first
 }
@@ -147,4 +130,27 @@ func peek(p port, tid pidns.HostPID) (event, error) {
 		_, err = waitEvent(p, tid, 0)
 	}
 	return e, err
+}
+
+// exchangeAll runs any number of operations, in as few messages as they fit, and returns the first error.
+// That of a thread which has died is [hostproc.ErrGone].
+func exchangeAll(p port, list []operation) (first error) {
+	for from, to := 0, 1; from < len(list); from, to = to, to+1 {
+		if from > 0 && list[from].inherit(&list[from-1]) {
+			continue
+		}
+		for size := headerSize + len(list[from].buf); to < len(list) && afterRequest == nil; to++ {
+			if size += headerSize + len(list[to].buf); size > largestMessage {
+				break
+			}
+		}
+		if p.exchange(list[from:to]); afterRequest != nil {
+			afterRequest()
+		}
+	}
+	for i := range list {
+		list[i].err = gone(list[i].err)
+		first = cmp.Or(first, list[i].err)
+	}
+	return first
 }

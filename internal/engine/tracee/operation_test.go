@@ -34,16 +34,15 @@ func TestOperationsFareAlikeHoweverTheyAreSplitIntoMessages(t *testing.T) {
 	}
 	defer unix.Close(pair[0])
 	go func() {
-		defer unix.Close(pair[1])
-		message, room := make([]byte, largestMessage), make([]byte, largestMessage)
-		for got := receive(pair[1], message); got != nil; got = receive(pair[1], message) {
-			list := parseRequests(nil, got, room)
+		c := Accept(pair[1])
+		defer c.Close()
+		for list := c.Next(); list != nil; list = c.Next() {
 			runOperations(list, echo)
-			_ = send(pair[1], appendReplies(message[:0], list)) // The other end notices.
+			c.Reply()
 		}
 	}()
 	_ = unix.SetsockoptTimeval(pair[0], unix.SOL_SOCKET, unix.SO_RCVTIMEO, &unix.Timeval{Usec: 1000})
-	tr := &tracer{group: &Group{}, port: &relay{conn: pair[0], message: new([largestMessage]byte)}}
+	r := &relay{conn: pair[0], message: new([largestMessage]byte)}
 	ops := rapid.SampledFrom([]int{opWait, opDivert, unix.PTRACE_GETREGS, unix.PTRACE_GETREGSET, unix.PTRACE_SETREGSET, unix.PTRACE_SECCOMP_GET_FILTER})
 	rapid.Check(t, func(t *rapid.T) {
 		got := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) operation {
@@ -57,7 +56,7 @@ func TestOperationsFareAlikeHoweverTheyAreSplitIntoMessages(t *testing.T) {
 			want[i].buf = bytes.Clone(want[i].buf)
 		}
 		runOperations(want, echo)
-		err := tr.ask(got...)
+		err := exchangeAll(r, got)
 		if failed := slices.ContainsFunc(want, func(e operation) bool { return e.err != nil }); failed != (err != nil) {
 			t.Fatalf("the list gave %v", err)
 		}

@@ -101,12 +101,12 @@ func (g *Group) checkOrder(threads ...*Thread) error {
 
 // fragile is [Roster.fragile] for a stopped thread.
 func (t *Thread) fragile() bool {
-	nr, _ := splitCall(&t.Regs)
+	nr := callNumber(&t.Regs)
 	switch {
 	case len(t.Process.Threads) == 1:
 		return false
 	case t.Waiting():
-		return waits[nr].failsOnStop && t.Regs.Rax == restartNoHand
+		return failsOnStop(nr) && t.Regs.Rax == restartNoHand
 	}
 	return len(t.Children) == 0 && t.Tid != t.Process.Tgid
 }
@@ -179,7 +179,7 @@ func (o *releaseOrder) left(threads ...*Thread) {
 
 // attaching reports whether regs are those of a call that makes a thread a tracee.
 func attaching(regs *unix.PtraceRegs) bool {
-	nr, _ := splitCall(regs)
+	nr := callNumber(regs)
 	return nr == unix.SYS_PTRACE && (regs.Rdi == unix.PTRACE_TRACEME || regs.Rdi == unix.PTRACE_ATTACH || regs.Rdi == unix.PTRACE_SEIZE)
 }
 

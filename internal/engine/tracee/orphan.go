@@ -26,7 +26,7 @@ func (p *Process) ForkOrphan() (*Process, error) {
 		code := program{base: niche}
 		code.syscall(unix.SYS_CLONE, orphanFlags, 0, 0, 0, 0)
 		code.exitIfChild()
-		code.reapResult()
+		emitReapResult(&code)
 		code.epilogue(t.Regs, t.Mask)
 		var failure error
 		err = t.divert(&code, niche, func() error {
@@ -63,9 +63,9 @@ func (t *Thread) begetLocked(cloned Result) (grandchild *Thread, err error) {
 	return grandchild, errors.Join(err, child.Process.Kill())
 }
 
-// reapResult emits a wait for the child whose id the last call returned. It fails
+// emitReapResult emits a wait for the child whose id the last call returned. It fails
 // at once if that call did.
-func (p *program) reapResult() {
+func emitReapResult(p *program) {
 	p.emit(0x48, 0x89, 0xc6) // MOV RSI, RAX
 	p.set(rdi, unix.P_PID)
 	p.set(rdx, 0)

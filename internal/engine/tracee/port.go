@@ -77,8 +77,9 @@ func (r request) written(size, result int) int {
 type relay struct {
 	conn    int
 	tid     pidns.HostPID // Of that thread.
-	deputy  *os.File      // The connection that it was started through.
-	cpu     int           // That the thread is bound to, or -1.
+	server  *helper.Process
+	link    *os.File // The connection that it was started through.
+	cpu     int      // That the thread is bound to, or -1.
 	message *[largestMessage]byte
 }
 
@@ -90,16 +91,18 @@ var messages = sync.Pool{New: func() any { return new([largestMessage]byte) }}
 // errNoDeputy is the error of every request once the deputy has died, which frees the tracees.
 var errNoDeputy = fmt.Errorf("the process that traces actors has ended: %w", obstacle.Busy)
 
-// Prepare starts what a stop needs, so that the first one need not wait for it.
-func Prepare() error {
-	tasks()
-	_, err := deputy.Conn(time.Minute)
-	return err
+// A Tree is what the deputy must know in order to release a group by itself.
+type Tree struct {
+	Root pidns.HostPID
+	// ClockOffset is the tree's monotonic clock less the caller's.
+	ClockOffset time.Duration
+	// Filters is the number of seccomp filters that are not the programs' own.
+	Filters int
 }
 
-// dial has the deputy start n tracers for one group.
-func dial(n int, o Options) (relays []*relay, err error) {
-	conn, err := deputy.Conn(o.Limit)
+// dial has the deputy, which may take up to limit to start, run n tracers for one group.
+func dial(server *helper.Process, n int, limit time.Duration, tree Tree) (relays []*relay, err error) {
+	conn, err := server.Conn(limit)
 	if errors.Is(err, helper.ErrStarting) {
 		return nil, fmt.Errorf("%w: %w", err, obstacle.Busy)
 	} else if err != nil {
@@ -112,7 +115,7 @@ func dial(n int, o Options) (relays []*relay, err error) {
 	for len(relays) < n && err == nil {
 		var pair [2]int
 		if pair, err = unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0); err == nil {
-			relays, far = append(relays, &relay{conn: pair[0], deputy: conn, cpu: -1, message: messages.Get().(*[largestMessage]byte)}), append(far, pair[1])
+			relays, far = append(relays, &relay{conn: pair[0], server: server, link: conn, cpu: -1, message: messages.Get().(*[largestMessage]byte)}), append(far, pair[1])
 			err = errors.Join(unix.SetsockoptTimeval(pair[0], unix.SOL_SOCKET, unix.SO_RCVTIMEO, &unix.Timeval{Usec: 1000}),
 				unix.SetsockoptInt(pair[0], unix.SOL_SOCKET, unix.SO_SNDBUF, largestMessage), // The kernel doubles it.
 				unix.SetsockoptInt(pair[1], unix.SOL_SOCKET, unix.SO_SNDBUF, largestMessage))
@@ -127,7 +130,7 @@ func dial(n int, o Options) (relays []*relay, err error) {
 	for _, r := range relays {
 		if err == nil {
 			var tid int
-			tid, err = askOne(r, request{op: opBegin, tid: o.root, addr: uintptr(o.ClockOffset), data: uintptr(o.Filters)}, nil)
+			tid, err = askOne(r, request{op: opBegin, tid: tree.Root, addr: uintptr(tree.ClockOffset), data: uintptr(tree.Filters)}, nil)
 			r.tid = pidns.HostPID(tid)
 		}
 	}
@@ -148,7 +151,7 @@ func takeSpare(conn *os.File) []*relay {
 	for {
 		select {
 		case r := <-spares:
-			if r.deputy == conn {
+			if r.link == conn {
 				return []*relay{r}
 			}
 			r.end()
@@ -238,9 +241,24 @@ func appendReplies(message []byte, list []operation) []byte {
 	return message
 }
 
+// Send is the first half of an exchange.
+func (r *relay) Send(list []operation) error {
+	return send(r.conn, appendRequests(r.message[:0], list))
+}
+
+// FD returns the connection. The deputy takes its end for the caller's death.
+func (r *relay) FD() int { return r.conn }
+
+// tellPledge makes an opPledge request on a copy of a relay's connection.
+func tellPledge(conn, change int) {
+	message := appendHeader(nil, [5]int{opPledge, 0, 0, change})
+	for errors.Is(unix.Send(conn, message, unix.MSG_NOSIGNAL), unix.EINTR) { // A deputy that has died kills nothing.
+	}
+}
+
 func (r *relay) exchange(list []operation) {
 	var reply []byte
-	if send(r.conn, appendRequests(r.message[:0], list)) == nil {
+	if r.Send(list) == nil {
 		if reply = receiveAtOnce(r.conn, r.message[:]); reply == nil {
 			reply = r.await()
 		}
@@ -285,7 +303,7 @@ func (r *relay) await() []byte {
 
 func (r *relay) killDeputy(waited time.Duration) {
 	slog.Error("killing the process that traces actors, because it does not answer", "waited", waited)
-	deputy.Kill(r.deputy)
+	r.server.Kill(r.link)
 }
 
 // end has the deputy's thread end, and so let go of whatever it still holds.
@@ -311,4 +329,36 @@ func tryReceive(conn int, room []byte) (message []byte, again bool) {
 		return room[:n], false
 	}
 	return nil, errors.Is(err, unix.EINTR) || errors.Is(err, unix.EAGAIN)
+}
+
+// A Client is the deputy's end of a [Relay].
+type Client struct {
+	conn          int
+	message, room *[largestMessage]byte
+	list          []operation
+}
+
+// Accept takes over a connection that [Dial] has sent.
+func Accept(conn int) *Client {
+	return &Client{conn: conn, message: messages.Get().(*[largestMessage]byte), room: messages.Get().(*[largestMessage]byte)}
+}
+
+// Next waits for a message and returns its operations, which last until the next call. It returns nil at the end of the connection.
+func (c *Client) Next() []operation {
+	got := receive(c.conn, c.message[:])
+	if got == nil {
+		return nil
+	}
+	c.list = parseRequests(c.list[:0], got, c.room[:])
+	return c.list
+}
+
+// Reply sends the outcomes of those operations. If the other end has died, Next tells.
+func (c *Client) Reply() { _ = send(c.conn, appendReplies(c.message[:0], c.list)) }
+
+// Close ends the connection.
+func (c *Client) Close() {
+	unix.Close(c.conn)
+	messages.Put(c.message)
+	messages.Put(c.room)
 }

@@ -3,7 +3,6 @@ package tracee
 import (
 	"errors"
 	"fmt"
-	"strconv"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -57,10 +56,6 @@ func newProcess(g *Group, tgid pidns.HostPID, threads []*Thread, s *space) *Proc
 
 // Path returns the path of an entry in the process's directory under /proc.
 func (p *Process) Path(name string) string { return procPath(p.Pid, name) }
-
-func procPath(tid pidns.HostPID, name string) string {
-	return "/proc/" + strconv.Itoa(int(tid)) + "/" + name
-}
 
 // Syscall runs one system call. Its error wraps a [unix.Errno] if the call itself failed.
 func (p *Process) Syscall(nr uintptr, args ...uint64) (uint64, error) {
@@ -166,12 +161,4 @@ func (p *Process) GiveFDs(fds []int) (given []int, err error) {
 		fds = fds[n:]
 	}
 	return given, nil
-}
-
-// gone turns the errors that /proc and ptrace give for a dead thread into errGone.
-func gone(err error) error {
-	if errors.Is(err, unix.ESRCH) || errors.Is(err, unix.ENOENT) {
-		return errGone
-	}
-	return err
 }

@@ -56,7 +56,7 @@ func remainderAddress(nr uint32, args [4]uint64) uint64 {
 
 func readRemainder(tid pidns.HostPID, address uint64) remainder {
 	r := remainder{address: address}
-	if address == 0 || !(&Thread{Tid: tid}).peek(r.old[:], address) {
+	if address == 0 || !readMemory(tid, r.old[:], address) {
 		return remainder{}
 	}
 	return r
@@ -73,34 +73,33 @@ func observeRemainder(tid pidns.HostPID) nap {
 }
 
 // noteRemainder takes over that of n if the stop has just overwritten it.
-func (t *Thread) noteRemainder(n nap) {
-	nr, _ := splitCall(&t.Regs)
-	if t.Regs.Rax == restartBlock && t.Debug == nil && n.lasted(t.switches) && n.remainder.address == remainderAddress(nr, arguments(&t.Regs)) {
-		t.remainder = n.remainder
+func (t *midCall) noteRemainder(n nap) {
+	nr, _ := splitCall(t.Regs)
+	if t.Regs.Rax == restartBlock && !t.Debugged && n.lasted(t.Switches) && n.remainder.address == remainderAddress(nr, arguments(t.Regs)) {
+		t.Notes.remainder = n.remainder
 	}
 }
 
 // keepRemainder changes the thread's Regs so that it has that back once its sleep returns 0. Without a gate it stays overwritten.
-func (t *Thread) keepRemainder() error {
-	r := t.remainder
-	if t.remainder = (remainder{}); r.address == 0 ||
-		slices.ContainsFunc(sequelPages[:], func(code uint64) bool { return atGate(t.Tid, &t.Regs, code+afterSleep) }) {
+func (t *midCall) keepRemainder() error {
+	r := t.Notes.remainder
+	if t.Notes.remainder = (remainder{}); r.address == 0 ||
+		slices.ContainsFunc(sequelPages[:], func(code uint64) bool { return atGate(t.Tid, t.Regs, code+afterSleep) }) {
 		return nil
 	}
-	if !t.Waiting() { // Its alarm has ended it.
+	if !willRestart(t.Regs) { // Its alarm has ended it.
 		_, err := t.Process.WriteAt(r.old[:], int64(r.address))
 		return err
 	}
 	// A filter may judge a call by where it is made. A copy of the thread makes the original one.
-	filters, err := t.ownFilters()
-	nr, mark := splitCall(&t.Regs)
+	filters, err := t.Process.Filters()
+	nr, mark := splitCall(t.Regs)
 	g := t.findGate()
-	refused := func(nr uint32) bool { return !t.lets(filters, nr, g.syscall+2, arguments(&t.Regs), t.Regs) }
+	refused := func(nr uint32) bool { return !t.lets(filters, nr, g.syscall+2, arguments(t.Regs), *t.Regs) }
 	if err != nil || g.syscall == 0 || refused(nr) || refused(blockCalls[mark>>tagKindBit%tag(len(blockCalls))]) {
 		return err
 	}
-	t.Process.space.mu.Lock()
-	defer t.Process.space.mu.Unlock()
+	defer t.Process.LockMappings()()
 	for _, code := range sequelPages {
 		if ok, err := t.mapPageLocked(code); err != nil {
 			return err
@@ -116,4 +115,9 @@ func (t *Thread) keepRemainder() error {
 		break
 	}
 	return nil
+}
+
+// remainderOf reads that of the thread tid, which sleeps with those registers.
+func remainderOf(tid pidns.HostPID, regs *unix.PtraceRegs) remainder {
+	return readRemainder(tid, remainderAddress(uint32(regs.Orig_rax), arguments(regs)))
 }

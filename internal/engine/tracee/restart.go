@@ -2,6 +2,7 @@ package tracee
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -80,46 +81,46 @@ type wait struct {
 	// expired is its error when the time is up.
 	expired unix.Errno
 	// timeout returns its timeout, if it has one.
-	timeout func(*Thread) (time.Duration, bool)
+	timeout func(*midCall) (time.Duration, bool)
 }
 
 var (
-	epollWait   = wait{true, 0, func(t *Thread) (time.Duration, bool) { return milliseconds(t.Regs.R10) }}
-	endlessWait = wait{true, 0, func(*Thread) (time.Duration, bool) { return 0, false }}
-	receiveWait = wait{true, unix.EAGAIN, func(t *Thread) (time.Duration, bool) { return t.socketTimeout(t.Regs.Rdi, unix.SO_RCVTIMEO) }}
-	sendWait    = wait{true, unix.EAGAIN, func(t *Thread) (time.Duration, bool) { return t.socketTimeout(t.Regs.Rdi, unix.SO_SNDTIMEO) }}
+	epollWait   = wait{true, 0, func(t *midCall) (time.Duration, bool) { return milliseconds(t.Regs.R10) }}
+	endlessWait = wait{true, 0, func(*midCall) (time.Duration, bool) { return 0, false }}
+	receiveWait = wait{true, unix.EAGAIN, func(t *midCall) (time.Duration, bool) { return t.socketTimeout(t.Regs.Rdi, unix.SO_RCVTIMEO) }}
+	sendWait    = wait{true, unix.EAGAIN, func(t *midCall) (time.Duration, bool) { return t.socketTimeout(t.Regs.Rdi, unix.SO_SNDTIMEO) }}
 	// A stop does not fail a terminal's read, but the kernel restarts its timeout just the same.
-	terminalWait = wait{true, 0, (*Thread).terminalTimeout}
+	terminalWait = wait{true, 0, (*midCall).terminalTimeout}
 )
 
 var waits = map[uint32]wait{
 	unix.SYS_EPOLL_WAIT:      epollWait,
 	unix.SYS_EPOLL_PWAIT:     epollWait,
-	unix.SYS_EPOLL_PWAIT2:    {true, 0, func(t *Thread) (time.Duration, bool) { return t.timespec(t.Regs.R10) }},
-	unix.SYS_RT_SIGTIMEDWAIT: {true, unix.EAGAIN, func(t *Thread) (time.Duration, bool) { return t.timespec(t.Regs.Rdx) }},
+	unix.SYS_EPOLL_PWAIT2:    {true, 0, func(t *midCall) (time.Duration, bool) { return t.timespec(t.Regs.R10) }},
+	unix.SYS_RT_SIGTIMEDWAIT: {true, unix.EAGAIN, func(t *midCall) (time.Duration, bool) { return t.timespec(t.Regs.Rdx) }},
 	unix.SYS_SEMOP:           endlessWait,
 	unix.SYS_IOCTL:           endlessWait,
 	unix.SYS_FALLOCATE:       endlessWait,
-	unix.SYS_SEMTIMEDOP:      {true, unix.EAGAIN, func(t *Thread) (time.Duration, bool) { return t.timespec(t.Regs.R10) }},
+	unix.SYS_SEMTIMEDOP:      {true, unix.EAGAIN, func(t *midCall) (time.Duration, bool) { return t.timespec(t.Regs.R10) }},
 
 	unix.SYS_READ: receiveWait, unix.SYS_READV: receiveWait, unix.SYS_RECVFROM: receiveWait, unix.SYS_RECVMSG: receiveWait,
 	unix.SYS_RECVMMSG: receiveWait, unix.SYS_ACCEPT: receiveWait, unix.SYS_ACCEPT4: receiveWait,
 	unix.SYS_WRITE: sendWait, unix.SYS_WRITEV: sendWait, unix.SYS_SENDTO: sendWait, unix.SYS_SENDMSG: sendWait,
 	unix.SYS_SENDMMSG: sendWait, unix.SYS_SENDFILE: sendWait, unix.SYS_PREADV2: receiveWait, unix.SYS_PWRITEV2: sendWait,
 	unix.SYS_CONNECT: {true, unix.EINPROGRESS, sendWait.timeout},
-	unix.SYS_SPLICE:  {true, unix.EAGAIN, (*Thread).spliceTimeout},
+	unix.SYS_SPLICE:  {true, unix.EAGAIN, (*midCall).spliceTimeout},
 
-	unix.SYS_POLL:            {false, 0, func(t *Thread) (time.Duration, bool) { return milliseconds(t.Regs.Rdx) }},
-	unix.SYS_NANOSLEEP:       {false, 0, func(t *Thread) (time.Duration, bool) { return t.sleepLeft(t.Regs.Rdi, t.Regs.Rsi) }},
-	unix.SYS_CLOCK_NANOSLEEP: {false, 0, (*Thread).clockSleepLeft},
-	unix.SYS_FUTEX:           {false, unix.ETIMEDOUT, (*Thread).futexTimeout},
+	unix.SYS_POLL:            {false, 0, func(t *midCall) (time.Duration, bool) { return milliseconds(t.Regs.Rdx) }},
+	unix.SYS_NANOSLEEP:       {false, 0, func(t *midCall) (time.Duration, bool) { return t.sleepLeft(t.Regs.Rdi, t.Regs.Rsi) }},
+	unix.SYS_CLOCK_NANOSLEEP: {false, 0, (*midCall).clockSleepLeft},
+	unix.SYS_FUTEX:           {false, unix.ETIMEDOUT, (*midCall).futexTimeout},
 }
 
 func milliseconds(arg uint64) (time.Duration, bool) {
 	return time.Duration(int32(arg)) * time.Millisecond, int32(arg) >= 0
 }
 
-func (t *Thread) timespec(addr uint64) (time.Duration, bool) {
+func (t *midCall) timespec(addr uint64) (time.Duration, bool) {
 	var b [16]byte
 	if addr == 0 {
 		return 0, false
@@ -130,21 +131,21 @@ func (t *Thread) timespec(addr uint64) (time.Duration, bool) {
 }
 
 // sleepLeft prefers the remainder, which the kernel has just written, to the request.
-func (t *Thread) sleepLeft(request, remainder uint64) (time.Duration, bool) {
+func (t *midCall) sleepLeft(request, remainder uint64) (time.Duration, bool) {
 	if remainder != 0 {
 		return t.timespec(remainder)
 	}
 	return t.timespec(request)
 }
 
-func (t *Thread) clockSleepLeft() (time.Duration, bool) {
+func (t *midCall) clockSleepLeft() (time.Duration, bool) {
 	if clock := int32(t.Regs.Rdi); clock < 0 || clock == unix.CLOCK_PROCESS_CPUTIME_ID {
 		return 0, false
 	}
 	return t.sleepLeft(t.Regs.Rdx, t.Regs.R10)
 }
 
-func (t *Thread) futexTimeout() (time.Duration, bool) {
+func (t *midCall) futexTimeout() (time.Duration, bool) {
 	if !isRelativeFutexWait(t.Regs.Rsi) {
 		return 0, false
 	}
@@ -154,15 +155,15 @@ func (t *Thread) futexTimeout() (time.Duration, bool) {
 func isRelativeFutexWait(operation uint64) bool { return operation&0x7f == 0 }
 
 // spliceTimeout returns that of the end which is a socket.
-func (t *Thread) spliceTimeout() (time.Duration, bool) {
+func (t *midCall) spliceTimeout() (time.Duration, bool) {
 	if timeout, ok := receiveWait.timeout(t); ok {
 		return timeout, true
 	}
 	return t.socketTimeout(t.Regs.Rdx, unix.SO_SNDTIMEO)
 }
 
-func (t *Thread) socketTimeout(number uint64, option int) (time.Duration, bool) {
-	fd, err := t.Table().TakeFD(int(int32(number)))
+func (t *midCall) socketTimeout(number uint64, option int) (time.Duration, bool) {
+	fd, err := t.Process.CopyFD(int(int32(number)))
 	if err != nil {
 		return 0, false
 	}
@@ -174,8 +175,8 @@ func (t *Thread) socketTimeout(number uint64, option int) (time.Duration, bool) 
 	return time.Duration(tv.Nano()), tv.Nano() > 0
 }
 
-func (t *Thread) onUnixSocket() bool {
-	fd, err := t.Table().copyFD(int(int32(t.Regs.Rdi)))
+func (t *midCall) onUnixSocket() bool {
+	fd, err := t.Process.CopyFD(int(int32(t.Regs.Rdi)))
 	if err != nil {
 		return false
 	}
@@ -189,8 +190,8 @@ func isUnixSocket(fd int) bool {
 }
 
 // terminalTimeout returns that of a read which has no bytes yet.
-func (t *Thread) terminalTimeout() (time.Duration, bool) {
-	fd, err := t.Table().copyFD(int(int32(t.Regs.Rdi)))
+func (t *midCall) terminalTimeout() (time.Duration, bool) {
+	fd, err := t.Process.CopyFD(int(int32(t.Regs.Rdi)))
 	if err != nil {
 		return 0, false
 	}
@@ -214,17 +215,17 @@ func undoInterruption(regs *unix.PtraceRegs) bool {
 }
 
 // keepDeadline tags the call that the thread was interrupted in, or ends it if its time is up.
-func (t *Thread) keepDeadline(n nap) {
-	regs := &t.Regs
+func (t *midCall) keepDeadline(n nap) {
+	regs := t.Regs
 	nr, mark := splitCall(regs)
 	original := nr
 	if nr == unix.SYS_RESTART_SYSCALL {
 		original = blockCalls[mark>>tagKindBit%tag(len(blockCalls))]
-		if original == 0 && n.lasted(t.switches) {
+		if original == 0 && n.lasted(t.Switches) {
 			original = n.call
 		}
 		if original == 0 {
-			t.unseen = t.jobStop == 0 && !n.lasted(t.switches)
+			t.Notes.unseen = !t.JobStopped && !n.lasted(t.Switches)
 			return
 		}
 	}
@@ -244,10 +245,10 @@ func (t *Thread) keepDeadline(n nap) {
 	if !known || !throughBlock && !onTerminal && (regs.Rax != restartNoHand || !w.failsOnStop && mark == 0) {
 		return
 	}
-	now := t.Process.group.now()
+	now := t.Process.Now()
 	if mark == 0 {
 		if timeout, ok := w.timeout(t); ok {
-			mark = timedTag(now, n.left(timeout, t.switches))
+			mark = timedTag(now, n.left(timeout, t.Switches))
 		}
 	}
 	if mark&tagTimed != 0 && w.failsOnStop {
@@ -290,9 +291,9 @@ var countdowns = map[uint32]countdown{
 
 // keepCountdown tags such a call with its deadline. In a restored thread, whose timeout
 // lacks the time since the cut, it takes that off.
-func (t *Thread) keepCountdown(c countdown, mark tag) {
+func (t *midCall) keepCountdown(c countdown, mark tag) {
 	var b [16]byte
-	addr, now := c.address(&t.Regs), t.Process.group.now()
+	addr, now := c.address(t.Regs), t.Process.Now()
 	if _, err := t.Process.ReadAt(b[:], int64(addr)); addr == 0 || err != nil || le.Uint64(b[:]) >= 1<<32 {
 		return
 	}
@@ -304,7 +305,13 @@ func (t *Thread) keepCountdown(c countdown, mark tag) {
 	t.Regs.Orig_rax = joinCall(uint32(t.Regs.Orig_rax), timedTag(now, left))
 }
 
-// alarmCountdown asks for an alarm in such a call that has a tag, since its timeout stands still until the thread runs again.
+// countsDown reports whether the call nr has a timeout that the kernel shortens in place.
+func countsDown(nr uint32) bool {
+	_, ok := countdowns[nr]
+	return ok
+}
+
+// alarmCountdown asks for an alarm in a call that counts down and has a tag, since its timeout stands still until the thread runs again.
 func alarmCountdown(regs *unix.PtraceRegs) {
 	nr, mark := splitCall(regs)
 	if _, counts := countdowns[nr]; counts && mark&tagTimed != 0 {
@@ -313,28 +320,25 @@ func alarmCountdown(regs *unix.PtraceRegs) {
 }
 
 // awaitsFirstMessage reports whether the thread goes back to a recvmmsg that has a timeout of its own.
-func (t *Thread) awaitsFirstMessage() bool {
-	nr, _ := splitCall(&t.Regs)
-	return nr == unix.SYS_RECVMMSG && t.Regs.R8 != 0 && t.Waiting()
+func (t *midCall) awaitsFirstMessage() bool {
+	nr, _ := splitCall(t.Regs)
+	return nr == unix.SYS_RECVMMSG && t.Regs.R8 != 0 && willRestart(t.Regs)
 }
 
 // keepReceiptDeadline takes the time that such a call has waited off that timeout. The kernel does so itself when the call returns messages.
-func (t *Thread) keepReceiptDeadline(n nap) {
-	if t.settled || !t.awaitsFirstMessage() {
+func (t *midCall) keepReceiptDeadline(n nap) {
+	if !t.awaitsFirstMessage() {
 		return
 	}
 	if timeout, ok := t.timespec(t.Regs.R8); ok {
-		left := n.left(timeout, t.switches)
+		left := n.left(timeout, t.Switches)
 		_, _ = t.Process.WriteAt(Words(uint64(left/time.Second), uint64(left%time.Second)), int64(t.Regs.R8)) // Otherwise it ends late.
 	}
 }
 
-// Waiting reports whether the stop found the thread in a call that it goes back to.
-func (t *Thread) Waiting() bool { return rewound(t.Regs).Rip != t.Regs.Rip }
-
 // markSeen makes sure that a call which will restart has a tag.
-func (t *Thread) markSeen() {
-	if nr, mark := splitCall(&t.Regs); mark == 0 && t.Waiting() && t.Regs.Rax != restartBlock {
+func (t *midCall) markSeen() {
+	if nr, mark := splitCall(t.Regs); mark == 0 && willRestart(t.Regs) && t.Regs.Rax != restartBlock {
 		t.Regs.Orig_rax = joinCall(nr, tagSeen)
 	}
 }
@@ -342,18 +346,18 @@ func (t *Thread) markSeen() {
 // keepWaiting covers a call like ppoll that blocks, only while it waits, a signal which is
 // pending. The stop lifts that block. The handler then runs before the call starts again,
 // as after any stop, and must not make it fail.
-func (t *Thread) keepWaiting() {
+func (t *midCall) keepWaiting() {
 	pending := t.Status.Pending | t.Status.SharedPending
 	if t.Regs.Rax == restartNoHand && pending&^t.Status.Blocked == 0 && pending&^t.Mask != 0 {
-		t.Regs = rewound(t.Regs)
+		*t.Regs = rewound(*t.Regs)
 	}
 }
 
 // Portable returns the registers with which a copy of the thread carries on. A call that
-// would restart from state in this kernel starts again, and ends by an [Alarm]. If nothing
+// would restart from state in this kernel starts again, and ends by an alarm. If nothing
 // tells any more which call that was, it fails with EINTR.
-func (t *Thread) Portable() (unix.PtraceRegs, error) {
-	regs := t.Regs
+func (t *midCall) Portable() (unix.PtraceRegs, error) {
+	regs := *t.Regs
 	forgetIdentity(&regs)
 	alarmCountdown(&regs)
 	nr, mark := splitCall(&regs)
@@ -362,7 +366,7 @@ func (t *Thread) Portable() (unix.PtraceRegs, error) {
 	}
 	kind := int(mark >> tagKindBit)
 	if kind == 0 || kind >= len(blockCalls) {
-		if t.unseen {
+		if t.Notes.unseen {
 			return regs, fmt.Errorf("pid %d is restarting a call: %w", t.NSTid, obstacle.Busy)
 		}
 		regs.Rax, regs.Orig_rax = interrupted, noSyscall
@@ -380,11 +384,11 @@ func (t *Thread) Portable() (unix.PtraceRegs, error) {
 // If that is restart_syscall, it undoes this. A copy of the thread would otherwise call into state that its kernel lacks.
 // A thread that has yet to leave the kernel still names any other call, whose number in RAX would pass for its result.
 // A call that has returned is where RCX says.
-func (t *Thread) unwind() {
-	switch r := &t.Regs; {
-	case uint32(r.Rax) == unix.SYS_RESTART_SYSCALL && t.isSyscall(r.Rip):
+func (t *midCall) unwind() {
+	switch r := t.Regs; {
+	case uint32(r.Rax) == unix.SYS_RESTART_SYSCALL && t.hasSyscallAt(r.Rip):
 		r.Orig_rax, r.Rax, r.Rip = r.Rax, restartNoHand, r.Rip+2
-	case r.Rax == r.Orig_rax && r.Rip != r.Rcx && t.isSyscall(r.Rip):
+	case r.Rax == r.Orig_rax && r.Rip != r.Rcx && t.hasSyscallAt(r.Rip):
 		r.Orig_rax = noSyscall
 	}
 }
@@ -404,12 +408,35 @@ func rewound(regs unix.PtraceRegs) unix.PtraceRegs {
 	return regs
 }
 
-// now reads the tree's monotonic clock.
-func (g *Group) now() time.Duration { return Monotonic() + g.options.ClockOffset }
-
-// Monotonic reads the caller's monotonic clock.
-func Monotonic() time.Duration {
-	var ts unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &ts) // It cannot fail.
-	return time.Duration(ts.Nano())
+// hasSyscallAt reports whether the thread has a SYSCALL instruction at addr.
+func (t *midCall) hasSyscallAt(addr uint64) bool {
+	var code [2]byte
+	_, err := t.Process.ReadAt(code[:], int64(addr))
+	return err == nil && code == [2]byte{0x0f, 0x05}
 }
+
+// lets reports whether the thread's filters let through a call that returns to after, or ask a debugger that listens. Its last two arguments are those in regs.
+func (t *midCall) lets(f filters, nr uint32, after uint64, args [4]uint64, regs unix.PtraceRegs) bool {
+	regs.Orig_rax, regs.Rip, regs.Rdi, regs.Rsi, regs.Rdx, regs.R10 = uint64(nr), after, args[0], args[1], args[2], args[3]
+	verdict := f.judge(regs)
+	return verdict == allowed || verdict == logged || verdict == traced && t.DebuggerListens
+}
+
+// mayRestart reports whether the thread's filters let it go on with its call through restart_syscall, which no program makes itself.
+func (t *midCall) mayRestart() bool {
+	f, err := t.Process.Filters()
+	r := *t.Regs
+	return err == nil && t.lets(f, unix.SYS_RESTART_SYSCALL, r.Rip, arguments(&r), r)
+}
+
+// failsOnStop reports whether a stop makes the call nr fail with EINTR.
+func failsOnStop(nr uint32) bool { return waits[nr].failsOnStop }
+
+// isWait reports whether the call nr may sleep in a way that a stop would disturb.
+func isWait(nr uint32) bool {
+	_, ok := waits[nr]
+	return ok
+}
+
+// usesRestartBlock reports whether the kernel may go on with the call nr through restart_syscall.
+func usesRestartBlock(nr uint32) bool { return slices.Contains(blockCalls[1:], nr) }

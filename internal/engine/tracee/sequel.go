@@ -75,12 +75,12 @@ type variant struct{ afterWait, afterRest uint64 }
 // The sequel's code runs anywhere. Earlier releases know only this plain variant: see gate.go for the other.
 var sequelCode, plainly = func() ([]byte, variant) {
 	var p program
-	v := p.sequel(func() { p.emit(0x0f, 0x05) }, func() {}) // SYSCALL
+	v := emitSequel(&p, func() { p.emit(0x0f, 0x05) }, func() {}) // SYSCALL
 	return p.text, v
 }()
 
-// sequel emits a variant, whose system calls are what syscall emits, and which runs leave on its way out.
-func (p *program) sequel(syscall, leave func()) (v variant) {
+// emitSequel emits a variant, whose system calls are what syscall emits, and which runs leave on its way out.
+func emitSequel(p *program, syscall, leave func()) (v variant) {
 	var exits []int
 	exitIf := func(condition byte) {
 		p.emit(condition, 0)
@@ -108,12 +108,12 @@ func (p *program) sequel(syscall, leave func()) (v variant) {
 	leave()
 	p.emit(0x48, 0x89, 0xd8) // MOV RAX, RBX
 	p.emit(0x4d, 0x89, 0xfb) // MOV R11, R15
-	p.leaveRecord()
+	emitLeaveRecord(p)
 	return v
 }
 
-// leaveRecord emits the way back to the registers in the record that R11 points at, which it frees.
-func (p *program) leaveRecord() {
+// emitLeaveRecord emits the way back to the registers in the record that R11 points at, which it frees.
+func emitLeaveRecord(p *program) {
 	for i, r := range savedRegisters {
 		p.field(loadField, r, r11, recordSaved+8*i)
 	}
@@ -158,12 +158,12 @@ func (p place) returnsTo(waiting bool) uint64 {
 
 // enterSequel sets the thread's registers to make the first of ways that its filters allow. If there is none, or the
 // process has no room, it leaves them alone. Until they are set, nothing that it writes changes the result.
-func (t *Thread) enterSequel(ways []rest) error {
-	filters, err := t.ownFilters()
+func (t *midCall) enterSequel(ways []rest) error {
+	filters, err := t.Process.Filters()
 	if err != nil {
 		return err
 	}
-	regs := t.Regs
+	regs := *t.Regs
 	at := placeOf(t.Tid, &regs)
 	var taken []uint64
 	if at.code == 0 {
@@ -214,13 +214,13 @@ var afterWideCallCode = func() []byte {
 	p.emit(0x4d, 0x89, 0xfb) // MOV R11, R15
 	p.field(loadField, r8, r11, recordCall)
 	p.field(loadField, r9, r11, recordCall+8)
-	p.leaveRecord()
+	emitLeaveRecord(&p)
 	return p.text
 }()
 
 // completePage writes the code that a sequel's page lacks if it is new, or an earlier release has made it.
 // Other threads may be running in the page, so what is jumped to comes first.
-func (t *Thread) completePage(code uint64) error {
+func (t *midCall) completePage(code uint64) error {
 	for _, part := range []program{
 		{base: checksAt, text: checksCode}, {base: afterSleep, text: afterSleepCode}, {base: afterWideCall, text: afterWideCallCode}, {base: gatedAt, text: gatedCode},
 	} {
@@ -232,7 +232,7 @@ func (t *Thread) completePage(code uint64) error {
 }
 
 // tryRest sets the thread's registers to make r, and reports whether it may. regs are those for that place, with a record.
-func (t *Thread) tryRest(r rest, at place, regs unix.PtraceRegs, filters filters) (bool, error) {
+func (t *midCall) tryRest(r rest, at place, regs unix.PtraceRegs, filters filters) (bool, error) {
 	record, args := regs.R15, r.args
 	regs.R8, regs.R9 = r.last[0], r.last[1]
 	count := uint64(len(r.vectors) / vectorSize)
@@ -268,15 +268,14 @@ func (t *Thread) tryRest(r rest, at place, regs unix.PtraceRegs, filters filters
 		}
 	}
 	regs.Rdi, regs.Rsi, regs.Rdx, regs.R10 = args[0], args[1], args[2], args[3]
-	t.Regs = regs
+	*t.Regs = regs
 	return true, nil
 }
 
 // newRecord returns the addresses of the code and of a record that holds regs.
 // The second is 0 if the process has no room for them.
-func (t *Thread) newRecord(regs *unix.PtraceRegs) (code, record uint64, err error) {
-	t.Process.space.mu.Lock()
-	defer t.Process.space.mu.Unlock()
+func (t *midCall) newRecord(regs *unix.PtraceRegs) (code, record uint64, err error) {
+	defer t.Process.LockMappings()()
 	for _, code = range sequelPages {
 		if record, err = t.newRecordLocked(code, regs); record != 0 || err != nil {
 			break
@@ -286,11 +285,11 @@ func (t *Thread) newRecord(regs *unix.PtraceRegs) (code, record uint64, err erro
 }
 
 // mapPageLocked reports whether the process has the sequel's page at code, or could be given it there.
-func (t *Thread) mapPageLocked(code uint64) (bool, error) {
+func (t *midCall) mapPageLocked(code uint64) (bool, error) {
 	return t.readOrMap(make([]byte, len(sequelCode)), code, page.Size, unix.PROT_EXEC, sequelCode)
 }
 
-func (t *Thread) newRecordLocked(code uint64, r *unix.PtraceRegs) (uint64, error) {
+func (t *midCall) newRecordLocked(code uint64, r *unix.PtraceRegs) (uint64, error) {
 	if ok, err := t.mapPageLocked(code); !ok {
 		return 0, err
 	}
@@ -309,14 +308,16 @@ func (t *Thread) newRecordLocked(code uint64, r *unix.PtraceRegs) (uint64, error
 
 // readOrMap fills head from addr, and reports whether the memory there is ours, which begins with mark.
 // If there is none, it maps it. What a worker has mapped and died before it marked counts as the program's.
-func (t *Thread) readOrMap(head []byte, addr, size uint64, protection int, mark []byte) (bool, error) {
+func (t *midCall) readOrMap(head []byte, addr, size uint64, protection int, mark []byte) (bool, error) {
 	if _, err := t.Process.ReadAt(head, int64(addr)); err == nil {
 		return bytes.HasPrefix(head, mark), nil
 	}
-	r, err := t.stepLocked(NewCall(unix.SYS_MMAP, addr, size, unix.PROT_READ|protection,
-		unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_FIXED_NOREPLACE, -1, 0))
-	if err == nil && r.Err == nil {
+	mapped, err := t.Process.MapLocked(addr, size, unix.PROT_READ|protection)
+	if mapped {
 		_, err = t.Process.WriteAt(mark, int64(addr))
 	}
-	return err == nil && r.Err == nil, err
+	return mapped && err == nil, err
 }
+
+// waitsInSequel reports whether the thread tid, which has those registers, is in the sequel's poll.
+func waitsInSequel(tid pidns.HostPID, regs *unix.PtraceRegs) bool { return placeOf(tid, regs).waiting }

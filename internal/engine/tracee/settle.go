@@ -39,28 +39,24 @@ func (tr *tracer) settle(threads []*Thread, naps map[pidns.HostPID]nap) error {
 
 // hideStop changes the thread's Regs so that the stop does not show in what it was doing.
 func (t *Thread) hideStop(n nap) error {
-	if t.unwind(); t.Regs.Orig_rax == noSyscall {
+	call := t.interrupted()
+	if call.unwind(); t.Regs.Orig_rax == noSyscall {
 		return t.abortRseq()
 	} else if t.endIfFileIsLost() {
 		return nil
 	}
-	err := t.finishTransfer()
-	t.noteRemainder(n)
-	t.keepReceiptDeadline(n)
-	t.keepDeadline(n)
-	t.keepWaiting()
-	t.markSeen()
+	err := call.Hide(n, t.settled)
 	if t.Sleep == nil { // A sleeper is stopped in the middle of a capture, when no mapping may change. It waits for the release.
-		err = cmp.Or(err, t.keepRemainder())
+		err = cmp.Or(err, call.keepRemainder())
 	}
 	return err
 }
 
 // rescue settles a stopped thread that is about to go on unsettled, if its call would otherwise end short, lose its tag or start its timeout again.
 func (g *Group) rescue(t *Thread) {
-	nr, mark := splitCall(&t.Regs)
-	untagged := waits[nr].failsOnStop && mark == 0 && g.naps[t.Tid].ends != 0
-	if t.settled || t.lost || !t.leavingTransfer() && t.Regs.Rax != restartBlock && !untagged && !t.awaitsFirstMessage() && !t.mayHaveLostItsFile() {
+	nr := callNumber(&t.Regs)
+	untagged := failsOnStop(nr) && !hasTag(&t.Regs) && g.naps[t.Tid].ends != 0
+	if t.settled || t.lost || !t.interrupted().leavingTransfer() && t.Regs.Rax != restartBlock && !untagged && !t.interrupted().awaitsFirstMessage() && !t.mayHaveLostItsFile() {
 		return
 	}
 	var err error
@@ -113,7 +109,7 @@ func (tr *tracer) rescueRest() error {
 		if t.state == stopped {
 			tr.group.rescue(t)
 		}
-		if t.state == stopped && !t.lost && t.remainder.address != 0 && t.keepRemainder() == nil { // Otherwise it stays written.
+		if t.state == stopped && !t.lost && t.notes.OwesRemainder() && t.interrupted().keepRemainder() == nil { // Otherwise it stays written.
 			_ = t.setRegs(&t.Regs) // It may have been killed.
 		}
 	}

@@ -66,19 +66,14 @@ func (p *Process) Shield(f func(latch int) error) (err error) {
 // Pledge is for the process that has a shield's latch. If that dies before it has called redeem, the tree is killed and
 // so restored: what it had taken out of a queue is gone.
 func Pledge(latch int) (redeem func()) {
-	tell := func(change int) {
-		message := appendHeader(nil, [5]int{opPledge, 0, 0, change})
-		for errors.Is(unix.Send(latch, message, unix.MSG_NOSIGNAL), unix.EINTR) { // A deputy that has died kills nothing.
-		}
-	}
-	tell(1)
-	return func() { tell(-1) }
+	tellPledge(latch, 1)
+	return func() { tellPledge(latch, -1) }
 }
 
 // latch returns the connection to one of the deputy's tracers. They learn of the worker's death from its end, and wait for each other.
 func (g *Group) latch() int {
 	if r, ok := g.tracers[0].port.(*relay); ok && !r.empty() {
-		return r.conn
+		return r.FD()
 	}
 	return -1
 }

@@ -143,17 +143,15 @@ func sleepOf(tid pidns.HostPID, p pulse, offset time.Duration) (*Sleep, *grip) {
 	if now != p || r.Err != nil || regs.Cs != userCS64 || !settable(regs) || regs.Eflags&trapFlag != 0 || int64(regs.Rax) != -int64(unix.ENOSYS) || row.Word(v.stack, 2)&compatCall != 0 {
 		return nil, nil // The last two tell a SYSCALL instruction from a fault and from INT 0x80.
 	}
-	nr, mark := splitCall(regs)
-	if s.tagged = mark != 0; nr == unix.SYS_RESTART_SYSCALL {
-		if nr = blockCalls[mark>>tagKindBit%tag(len(blockCalls))]; nr == 0 {
-			return nil, nil
-		}
+	nr, known := originalCall(regs)
+	if s.tagged = hasTag(regs); !known {
+		return nil, nil
 	}
 	kind, known := kindOf(tid, nr, regs)
-	if known && kind.timeout != never {
+	if known && kind.hasTimeout() {
 		s.deadline, known = deadlineOf(&r, stack)
 	}
-	s.remainder = readRemainder(tid, remainderAddress(uint32(regs.Orig_rax), arguments(regs)))
+	s.remainder = remainderOf(tid, regs)
 	hold := gripOf(tid, p, nr, regs, stack)
 	if r.Err != nil || !p.lasts(tid) {
 		return nil, nil
@@ -166,9 +164,9 @@ func sleepOf(tid pidns.HostPID, p pulse, offset time.Duration) (*Sleep, *grip) {
 	} else if nr == unix.SYS_RT_SIGSUSPEND || row.Word(v.masks, 3) != 0 { // The first sets that flag only as it wakes.
 		s.Mask = row.Word(v.masks, 2)
 	}
-	s.fragile = kind.restart == restartNoHand && waits[nr].failsOnStop
-	s.interrupt(nr, mark, kind, offset)
-	s.Regs, _ = (&Thread{Regs: *regs}).Portable() // Its only error is for a call that is not known.
+	s.fragile = kind.restart == restartNoHand && failsOnStop(nr)
+	s.deadline = kind.interrupt(regs, nr, s.deadline, offset)
+	s.Regs, _ = (&midCall{Regs: regs, Notes: new(Notes)}).Portable() // Its only error is for a call that is not known.
 	return s, hold
 }
 
@@ -182,23 +180,29 @@ func deadlineOf(r *kernel.Reader, stack kernel.Stack) (deadline time.Duration, f
 	return Monotonic() + min(at-time.Duration(now.Nano()), 1<<62), err == nil
 }
 
-// interrupt does to the registers what the kernel and [Thread.hideStop] would.
-func (s *Sleep) interrupt(nr uint32, mark tag, kind sleepKind, offset time.Duration) {
+// interrupt does to the registers what the kernel and [Thread.Hide] would, if they interrupted the call nr. It takes and returns
+// the deadline of the sleep on the caller's monotonic clock. offset is the tree's less that.
+func (kind sleepKind) interrupt(regs *unix.PtraceRegs, nr uint32, deadline, offset time.Duration) time.Duration {
+	_, mark := splitCall(regs)
 	now := Monotonic()
 	if mark == tagSeen {
 		mark = 0
 	}
 	if mark&tagTimed != 0 {
-		s.deadline = min(s.deadline, now+mark.left(now+offset))
+		deadline = min(deadline, now+mark.left(now+offset))
 	} else if kind.timeout == relative {
-		mark |= timedTag(now+offset, max(s.deadline-now, 0))
+		mark |= timedTag(now+offset, max(deadline-now, 0))
 	}
 	if mark&tagTimed != 0 && waits[nr].failsOnStop {
 		mark |= tagAlarm
 	}
-	if s.stopped.Rax = kind.restart; kind.restart == restartBlock {
+	if regs.Rax = kind.restart; kind.restart == restartBlock {
 		mark |= tag(slices.Index(blockCalls[1:], nr)+1) << tagKindBit
-		nr, s.stopped.Rax = unix.SYS_RESTART_SYSCALL, restartNoHand
+		nr, regs.Rax = unix.SYS_RESTART_SYSCALL, restartNoHand
 	}
-	s.stopped.Orig_rax = joinCall(nr, max(mark, tagSeen))
+	regs.Orig_rax = joinCall(nr, max(mark, tagSeen))
+	return deadline
 }
+
+// hasTimeout reports whether the call gives up by itself.
+func (kind sleepKind) hasTimeout() bool { return kind.timeout != never }

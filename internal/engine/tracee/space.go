@@ -19,9 +19,6 @@ import (
 )
 
 const (
-	// scratchHint is far from where kernels and runtimes put things, so the scratch
-	// neither merges with a mapping of the program nor shifts a later one.
-	scratchHint = 0x4e57_e700_0000
 	// Each tracer has one lane of the scratch. A large batch takes them all.
 	laneSize    = 64 << 10
 	scratchSize = maxTracers * laneSize
@@ -38,7 +35,7 @@ type space struct {
 	mem   func() (int, error)
 	fd    int
 
-	gate atomic.Pointer[gate] // The last that was looked for.
+	gates GateCache
 
 	mu      sync.RWMutex // Held for reading to use one lane, for writing to use the niche or all lanes.
 	scratch uint64       // 0 until it is mapped.

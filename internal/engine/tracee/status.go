@@ -2,11 +2,13 @@ package tracee
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -125,6 +127,7 @@ func ReadStatus(tid pidns.HostPID) (s Status, err error) {
 // IDs are a thread's user or group ids, as the host sees them.
 type IDs struct{ Real, Effective, Saved, Files uint32 }
 
+// uniform reports whether the real, effective and saved ids are the same.
 func (i IDs) uniform() bool { return i.Real == i.Effective && i.Real == i.Saved }
 
 // ReadIDs returns those of the thread with the host's id tid.
@@ -220,4 +223,42 @@ func Compare(r Resource, a, b pidns.HostPID) int {
 		return -1
 	}
 	return 1
+}
+
+// Monotonic reads the caller's monotonic clock.
+func Monotonic() time.Duration {
+	var ts unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &ts) // It cannot fail.
+	return time.Duration(ts.Nano())
+}
+
+// sleepingCall returns the call that the thread sleeps in, and its first arguments.
+func sleepingCall(tid pidns.HostPID) (nr uint32, arg [4]uint64, ok bool) {
+	b, _ := ReadFile(procPath(tid, "syscall"))
+	_, err := fmt.Sscan(string(b), &nr, &arg[0], &arg[1], &arg[2], &arg[3])
+	return nr, arg, err == nil
+}
+
+// AsleepOutside reports whether the thread sleeps in a system call other than nr.
+func AsleepOutside(tid pidns.HostPID, nr uint32) bool {
+	call, _, ok := sleepingCall(tid)
+	return ok && call != nr
+}
+
+func procPath(tid pidns.HostPID, name string) string {
+	return "/proc/" + strconv.Itoa(int(tid)) + "/" + name
+}
+
+// gone turns the errors that /proc and ptrace give for a dead thread into errGone.
+func gone(err error) error {
+	if errors.Is(err, unix.ESRCH) || errors.Is(err, unix.ENOENT) {
+		return errGone
+	}
+	return err
+}
+
+// readMemory fills b from a thread's memory, if that allows reading, and reports whether it could.
+func readMemory(tid pidns.HostPID, b []byte, addr uint64) bool {
+	n, err := unix.ProcessVMReadv(int(tid), []unix.Iovec{{Base: &b[0], Len: uint64(len(b))}}, []unix.RemoteIovec{{Base: uintptr(addr), Len: len(b)}}, 0)
+	return err == nil && n == len(b)
 }

@@ -71,11 +71,10 @@ func worthWaiting(tid pidns.HostPID) bool {
 		call, err := ReadFile(procPath(tid, "syscall"))
 		return err == nil && !bytes.HasPrefix(call, []byte("-1"))
 	}
-	if transfer, ok := transfers[nr]; ok {
-		return transfer.form == bare || transfer.form == fromFile || transfer.form == between || !isRegular(tid, int32(args[0]))
+	if isTransfer(nr) {
+		return filesOf(nr) != 1 || nr == unix.SYS_SENDFILE || !isRegular(tid, int32(args[0]))
 	}
-	_, ok = waits[nr]
-	return ok
+	return isWait(nr)
 }
 
 // isRegular reports whether a thread's descriptor is for a regular file, whose reads and writes

@@ -30,15 +30,15 @@ type mixture struct {
 	dumpable, parentDeath uint64
 }
 
-// common returns the id that all three can become. Root's keeps the capabilities.
-func (i IDs) common(root uint32) uint32 {
+// commonID returns the id that all three can become. Root's keeps the capabilities.
+func commonID(i IDs, root uint32) uint32 {
 	if i.Effective == root || i.Saved == root {
 		return root
 	}
 	return i.Real
 }
 
-func (i IDs) inside(root uint32) IDs {
+func insideIDs(i IDs, root uint32) IDs {
 	return IDs{i.Real - root, i.Effective - root, i.Saved - root, i.Files - root}
 }
 
@@ -76,7 +76,7 @@ func (l *loan) revealing(d disguise) (revealing, hiding []ownCall) {
 		}
 		return c
 	}
-	u, g, uid, gid := m.uids, m.gids, m.uids.common(0), m.gids.common(0)
+	u, g, uid, gid := m.uids, m.gids, commonID(m.uids, 0), commonID(m.gids, 0)
 	// A change of the effective user, or of the one for files, may change the effective capabilities.
 	return []ownCall{raise, set(unix.SYS_SETRESGID, gid, gid, gid), set(unix.SYS_SETRESUID, uid, uid, uid), raise, dumpable(1)},
 		[]ownCall{
@@ -143,12 +143,12 @@ func (l *loan) swapIDs() (d disguise, err error) {
 	root := ownUIDs.Effective - uint32(euid)
 	if !uids.uniform() || !gids.uniform() {
 		var r kernel.Reader
-		d.mixed = &mixture{uids: uids.inside(root), gids: gids.inside(root), root: root, status: status, parentDeath: r.Task(l.Tid, 0).Number("pdeath_signal")}
+		d.mixed = &mixture{uids: insideIDs(uids, root), gids: insideIDs(gids, root), root: root, status: status, parentDeath: r.Task(l.Tid, 0).Number("pdeath_signal")}
 		if r.Err != nil {
 			return d, errGone
 		}
 	}
-	uid, gid := uids.common(root), gids.common(root)
+	uid, gid := commonID(uids, root), commonID(gids, root)
 	switch {
 	case d.mixed != nil && status.CapPermitted&(setUID|setGID) != setUID|setGID:
 		return d, Unsupported("it while its real, effective and saved ids differ, and it could not set them again")
@@ -187,7 +187,7 @@ func (l *loan) reveal(d disguise) error {
 func (l *loan) checkHidden(m *mixture) error {
 	user, group, errIDs := ReadIDs(l.Tid)
 	status, err := ReadStatus(l.Tid)
-	if err = errors.Join(err, errIDs); err == nil && (user.inside(m.root) != m.uids || group.inside(m.root) != m.gids || status.CapEffective != m.status.CapEffective) {
+	if err = errors.Join(err, errIDs); err == nil && (insideIDs(user, m.root) != m.uids || insideIDs(group, m.root) != m.gids || status.CapEffective != m.status.CapEffective) {
 		return errors.New("it has not got its credentials back")
 	}
 	return err

@@ -43,18 +43,17 @@ type Thread struct {
 	// The rest belongs to the tracer.
 	tracer     *tracer
 	state      threadState
-	ahead      readAhead     // Set only during a query's Then.
-	switches   int           // Its voluntary context switches when it stopped.
-	round      int           // Tells the round of the stop in which it was seized.
-	depth      int           // How many ancestors its process has in the tree.
-	caughtAt   uint64        // Its instruction pointer when it stopped.
-	jobStop    unix.Signal   // The signal of the job control stop that it last reported.
-	waited     bool          // The stop has waited a round for it.
-	unheld     bool          // It waits in a vfork, and could not be counted as stopped.
-	nudged     *nudge        // Nil unless it was caught inside the vDSO.
-	jobMoved   bool          // That has changed since the tree stopped.
-	unseen     bool          // It is in restart_syscall, and was not seen asleep there.
-	remainder  remainder     // What the stop has overwritten, until the thread is set to put it back.
+	ahead      readAhead   // Set only during a query's Then.
+	switches   int         // Its voluntary context switches when it stopped.
+	round      int         // Tells the round of the stop in which it was seized.
+	depth      int         // How many ancestors its process has in the tree.
+	caughtAt   uint64      // Its instruction pointer when it stopped.
+	jobStop    unix.Signal // The signal of the job control stop that it last reported.
+	waited     bool        // The stop has waited a round for it.
+	unheld     bool        // It waits in a vfork, and could not be counted as stopped.
+	nudged     *nudge      // Nil unless it was caught inside the vDSO.
+	jobMoved   bool        // That has changed since the tree stopped.
+	notes      Notes
 	cloned     pidns.HostPID // The host's id of its latest clone.
 	settled    bool          // The stop is hidden from its call.
 	lost       bool          // It runs injected code, and nobody waits for it.
@@ -81,7 +80,8 @@ type Siginfo [siginfoSize]byte
 // Signal returns the signal's number.
 func (s *Siginfo) Signal() unix.Signal { return unix.Signal(le.Uint32(s[:])) }
 
-func (s *Siginfo) isDoorbell() bool { return le.Uint32(s[4:]) == doorbellMark }
+// isDoorbell reports whether a siginfo is that of a batch, and not of a signal of the program's.
+func isDoorbell(siginfo []byte) bool { return le.Uint32(siginfo[4:]) == doorbellMark }
 
 // An event is what waitid reports. The zero value is no event.
 type event struct{ code, status int32 }

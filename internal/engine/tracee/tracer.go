@@ -50,7 +50,7 @@ func (g *Group) startTracers(n int) (err error) {
 	relays := make([]*relay, n)
 	if g.options.Direct {
 		muteStops()
-	} else if relays, err = dial(n, g.options); err != nil {
+	} else if relays, err = g.dial(n); err != nil {
 		return err
 	}
 	for _, r := range relays {
@@ -59,12 +59,17 @@ func (g *Group) startTracers(n int) (err error) {
 	return nil
 }
 
+func (g *Group) dial(n int) ([]*relay, error) {
+	o := g.options
+	return dial(deputy, n, o.Limit, Tree{Root: o.root, ClockOffset: o.ClockOffset, Filters: o.Filters})
+}
+
 // connect gives a tracer that was started with an empty relay a real one.
 func (tr *tracer) connect() error {
 	if r, ok := tr.port.(*relay); !ok || !r.empty() {
 		return nil
 	}
-	relays, err := dial(1, tr.group.options)
+	relays, err := tr.group.dial(1)
 	if err == nil {
 		tr.port, tr.holder = relays[0], relays[0].tid
 	}

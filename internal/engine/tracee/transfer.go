@@ -76,16 +76,16 @@ type rest struct {
 }
 
 // leavingTransfer reports whether the thread is on its way out of a transfer of some bytes.
-func (t *Thread) leavingTransfer() bool {
-	nr, _ := splitCall(&t.Regs)
+func (t *midCall) leavingTransfer() bool {
+	nr, _ := splitCall(t.Regs)
 	_, ok := transfers[nr]
-	return ok && t.jobStop == 0 && int64(t.Regs.Rax) > 0
+	return ok && !t.JobStopped && int64(t.Regs.Rax) > 0
 }
 
 // finishTransfer sends a thread whose transfer the stop has cut short on to the rest of
 // it. Where a filter of the program's own would object to that, the short count stands,
 // as it does after SIGSTOP.
-func (t *Thread) finishTransfer() error {
+func (t *midCall) finishTransfer() error {
 	r := t.restOfTransfer()
 	if r == nil {
 		return nil
@@ -93,7 +93,7 @@ func (t *Thread) finishTransfer() error {
 	var ways []rest
 	if !r.local || !r.sends { // The poll of a Unix socket shows no shutdown for writing.
 		ways = append(ways, *r)
-		ways[0].mustCheck = len(t.Process.Threads) > 1
+		ways[0].mustCheck = t.Process.HasSiblings()
 	}
 	if quiet := r.asSendmsg(); quiet != nil {
 		ways = append(ways, *quiet)
@@ -105,13 +105,13 @@ func (t *Thread) finishTransfer() error {
 }
 
 // restOfTransfer returns what is left of a transfer that would not have ended by itself, or nil.
-func (t *Thread) restOfTransfer() *rest {
+func (t *midCall) restOfTransfer() *rest {
 	if !t.leavingTransfer() {
 		return nil
 	}
-	nr, _ := splitCall(&t.Regs)
-	r := &rest{transfer: transfers[nr], nr: nr, args: arguments(&t.Regs), last: [2]uint64{t.Regs.R8, t.Regs.R9}, moved: t.Regs.Rax}
-	if !r.skip(t.Process, t.Regs.Rax) || !r.wouldHaveFinished(t.Table()) || t.mayEndShort(nr) {
+	nr, _ := splitCall(t.Regs)
+	r := &rest{transfer: transfers[nr], nr: nr, args: arguments(t.Regs), last: [2]uint64{t.Regs.R8, t.Regs.R9}, moved: t.Regs.Rax}
+	if !r.skip(t.Process, t.Regs.Rax) || !r.wouldHaveFinished(t.Process) || t.mayEndShort(nr) {
 		return nil
 	}
 	return r
@@ -134,7 +134,7 @@ func (r *rest) asSendmsg() *rest {
 }
 
 // mayEndShort reports whether the last two arguments of a call, which its rest would inherit, let it return early.
-func (t *Thread) mayEndShort(nr uint32) bool {
+func (t *midCall) mayEndShort(nr uint32) bool {
 	switch nr {
 	case unix.SYS_PREADV2, unix.SYS_PWRITEV2:
 		return t.Regs.R9&unix.RWF_NOWAIT != 0
@@ -146,7 +146,7 @@ func (t *Thread) mayEndShort(nr uint32) bool {
 }
 
 // skip takes the bytes that have moved off the call, and reports whether any are left.
-func (r *rest) skip(p *Process, moved uint64) bool {
+func (r *rest) skip(p midProcess, moved uint64) bool {
 	shorten := func(length *uint64) bool {
 		whole := *length
 		*length -= moved
@@ -184,7 +184,7 @@ func (r *rest) skip(p *Process, moved uint64) bool {
 }
 
 // skipMessages takes whole messages off the call. One that a stream has taken a part of ends it, as it always does.
-func (r *rest) skipMessages(p *Process, moved uint64) bool {
+func (r *rest) skipMessages(p midProcess, moved uint64) bool {
 	const size, lengthAt = 64, unix.SizeofMsghdr
 	var last [size]byte
 	count := uint64(uint32(r.args[2]))
@@ -198,7 +198,7 @@ func (r *rest) skipMessages(p *Process, moved uint64) bool {
 	return !r.sends || !new(rest).skipVectors(p, le.Uint64(last[16:]), le.Uint64(last[24:]), uint64(le.Uint32(last[lengthAt:])))
 }
 
-func (r *rest) skipVectors(p *Process, addr, count, moved uint64) bool {
+func (r *rest) skipVectors(p midProcess, addr, count, moved uint64) bool {
 	vectors := make([]byte, min(count, mostVectors)*vectorSize)
 	if _, err := p.ReadAt(vectors, int64(addr)); err != nil {
 		return false
@@ -221,11 +221,11 @@ func vectorsAfter(vectors []byte, moved uint64) (after []byte) {
 
 // wouldHaveFinished reports whether only a signal, a timeout or an error ends the
 // transfer early, and notes what it waits for.
-func (r *rest) wouldHaveFinished(p *Process) bool {
+func (r *rest) wouldHaveFinished(p midProcess) bool {
 	if r.form == bare {
 		return true
 	}
-	fd, err := p.copyFD(int(int32(r.args[0])))
+	fd, err := p.CopyFD(int(int32(r.args[0])))
 	if err != nil {
 		return false
 	}
@@ -256,8 +256,8 @@ func (r *rest) wouldHaveFinished(p *Process) bool {
 
 // drainsPipe reports whether a splice from source has left bytes in a pipe that it would have waited to pass on.
 // Any other ends with what there is, or what fits. The rest waits in the call, and for its target alone.
-func (r *rest) drainsPipe(p *Process, source int) bool {
-	target, err := p.copyFD(int(int32(r.args[2])))
+func (r *rest) drainsPipe(p midProcess, source int) bool {
+	target, err := p.CopyFD(int(int32(r.args[2])))
 	if err != nil {
 		return false
 	}
@@ -270,8 +270,8 @@ func (r *rest) drainsPipe(p *Process, source int) bool {
 }
 
 // fileHasMore reports whether sendfile has stopped before the end of its file.
-func (r *rest) fileHasMore(p *Process) bool {
-	fd, err := p.copyFD(int(int32(r.args[1])))
+func (r *rest) fileHasMore(p midProcess) bool {
+	fd, err := p.CopyFD(int(int32(r.args[1])))
 	if err != nil {
 		return false
 	}
@@ -365,3 +365,23 @@ func forgetInterruption(fd int) {
 		_, _ = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR)
 	}
 }
+
+// isTransfer reports whether the call nr moves bytes or messages, and so may end short.
+func isTransfer(nr uint32) bool {
+	_, ok := transfers[nr]
+	return ok
+}
+
+// filesOf returns how many descriptors the transfer nr may wait on: its first argument, and then its third. It is 0 for other calls.
+func filesOf(nr uint32) int {
+	switch transfer, ok := transfers[nr]; {
+	case !ok || transfer.form == bare:
+		return 0
+	case transfer.form == between:
+		return 2
+	}
+	return 1
+}
+
+// transferWasCutShort reports whether the thread is leaving a transfer that would not have ended by itself.
+func (t *midCall) transferWasCutShort() bool { return t.restOfTransfer() != nil }

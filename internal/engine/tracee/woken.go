@@ -32,7 +32,7 @@ func (e *escort) noteCall(c *charge, args [6]uint64) {
 		e.closes[descriptor{c.pid, int32(args[1])}]++
 	}
 	c.errand.on = [2]descriptor{first, first}
-	if transfers[c.call].form == between {
+	if filesOf(c.call) == 2 {
 		c.errand.on[1].number = int32(args[2])
 	}
 	c.errand.closes = e.closesOf(c.errand)
@@ -42,25 +42,24 @@ func (e *escort) closesOf(r errand) int { return e.closes[r.on[0]] + e.closes[r.
 
 // keepsItsFile reports whether the number by which a restart or a rest would go still names the transfer's file. It is true of other calls.
 func (e *escort) keepsItsFile(c *charge) bool {
-	t, moves := transfers[c.call]
-	return !moves || t.form == bare || e.closesOf(c.errand) == c.errand.closes
+	return filesOf(c.call) == 0 || e.closesOf(c.errand) == c.errand.closes
 }
 
 // wokenInVain reports whether a thread at the end of a call was woken from a transfer, and has no handler to run.
 // After any error the short count stands.
 func (e *escort) wokenInVain(c *charge) bool {
-	if _, moves := transfers[c.call]; !moves || !c.toldOfSignal() {
+	if !isTransfer(c.call) || !c.toldOfSignal() {
 		return false
 	}
 	t := &Thread{Tid: c.Tid, tracer: e.tracer, state: stopped}
-	if t.getRegs(&t.Regs) != nil || !t.leavingTransfer() {
+	if t.getRegs(&t.Regs) != nil || !t.interrupted().leavingTransfer() {
 		return false
 	}
 	if s, err := ReadStatus(c.Tid); err != nil || (s.Pending|s.SharedPending)&^s.Blocked&s.Caught != 0 {
 		return false
 	}
 	defer newProcess(e.group, c.pid, []*Thread{t}, newSpace(t.Tid)).close()
-	return !e.keepsItsFile(c) || t.restOfTransfer() != nil
+	return !e.keepsItsFile(c) || t.interrupted().transferWasCutShort()
 }
 
 // TIF_SIGPENDING is one of these, by the kernel's release.
