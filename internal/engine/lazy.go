@@ -110,12 +110,12 @@ func (l *load) end(err error) {
 	l.ended(l.lost)
 }
 
-// escort runs a restored tree while its memory comes in.
-func (t *Tree) escort(p *pause) error {
+// intercept runs a restored tree while its memory comes in.
+func (t *Tree) intercept(p *pause) error {
 	l := p.load
 	t.streams.open()
 	p.whole = false
-	err := p.Escort(t.ctx, l.Admit, l)
+	err := p.Intercept(t.ctx, l.Admit, l)
 	if err != nil {
 		l.Stop() // From here on nothing gets past a fault, a fork or a discard.
 	}

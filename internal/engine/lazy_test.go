@@ -285,7 +285,7 @@ func unread(t *testing.T, pid pidns.HostPID) (sum int) {
 	return sum
 }
 
-func TestAnEscortShowsInNoCall(t *testing.T) {
+func TestInterceptionShowsInNoCall(t *testing.T) {
 	for _, name := range []string{"waits", "transfers", "suspended"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

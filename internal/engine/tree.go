@@ -172,7 +172,7 @@ func (t *Tree) Resume() error {
 		return errors.New("the tree was rebuilt without its memory")
 	}
 	if p := t.takeHeld(); p != nil && p.load != nil {
-		go func() { p.load.end(t.escort(p)) }()
+		go func() { p.load.end(t.intercept(p)) }()
 	} else if p != nil {
 		// After a cut, a tracer that has died has let it go already.
 		if err := p.end(false); p.restored || !obstacle.In(err) {

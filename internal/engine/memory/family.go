@@ -61,10 +61,10 @@ type Rebuild struct {
 
 // A bequest is what a process does before one fork.
 type bequest struct {
-	plots          []Mapping   // to map
-	pass, withhold page.Ranges // the plots that this child needs, and that it does not
+	carriers       []Mapping   // to map
+	pass, withhold page.Ranges // the carriers that this child needs, and that it does not
 	pages          map[*view]page.Ranges
-	inherits       bool // the child begins with some plot
+	inherits       bool // the child begins with some carrier
 }
 
 // A share is what an address space keeps of what it has when the tree is built.
@@ -143,16 +143,16 @@ func (t *Tracker) planRebuild(ctx context.Context, state *State, site Site, line
 	return b, seams, nil
 }
 
-// planBequests works out where each plot is mapped, and who inherits it.
+// planBequests works out where each carrier is mapped, and who inherits it.
 func (b *Rebuild) planBequests(tree *pedigree) {
 	b.bequests = map[pidns.ActorPID][]*bequest{}
-	// All sets here are of whole plots.
+	// All sets here are of whole carriers.
 	needs := make([]page.Ranges, tree.nodes) // of a node and all that it forks, from the fork at hand on
 	for i, v := range b.views {
 		s, need := &b.shares[i], &needs[tree.leaves[i]]
 		for _, p := range v.parcels {
 			if len(tree.inherits[i].Intersect(p.pages)) > 0 {
-				s.parcels, *need = append(s.parcels, p), append(*need, p.plot)
+				s.parcels, *need = append(s.parcels, p), append(*need, p.carrier)
 				s.places, s.mappings = append(s.places, p.place), append(s.mappings, p.span())
 			}
 		}
@@ -169,12 +169,12 @@ func (b *Rebuild) planBequests(tree *pedigree) {
 		inherited := has[f.parent].Intersect(wanted[i])
 		q.pass, q.withhold = inherited.Subtract(passing[f.parent]), passing[f.parent].Subtract(inherited)
 		fresh := page.Normalize(slices.Concat(slices.Collect(maps.Values(f.pages))...)).Subtract(has[f.parent])
-		for n := 0; n < len(b.plots) && len(fresh) > 0; n++ {
-			if b.plots[n].meets(fresh) {
-				q.plots = append(q.plots, b.plots[n])
+		for n := 0; n < len(b.carriers) && len(fresh) > 0; n++ {
+			if b.carriers[n].meets(fresh) {
+				q.carriers = append(q.carriers, b.carriers[n])
 			}
 		}
-		has[f.parent], has[f.child] = has[f.parent].Union(spans(q.plots, nil)), inherited.Union(spans(q.plots, nil))
+		has[f.parent], has[f.child] = has[f.parent].Union(spans(q.carriers, nil)), inherited.Union(spans(q.carriers, nil))
 		passing[f.parent], passing[f.child], q.inherits = has[f.child], has[f.child], len(has[f.child]) > 0
 		b.bequests[f.pid] = append(b.bequests[f.pid], q)
 	}
@@ -191,7 +191,7 @@ func (b *Rebuild) BeforeFork(ctx context.Context, parent *tracee.Process) (bool,
 	var p plan
 	p.advise("pass on", q.pass, unix.MADV_DOFORK)
 	p.advise("withhold", q.withhold, unix.MADV_DONTFORK) // Its page tables would take memory.
-	if err := script.Steps(func() error { return p.run(parent, nil) }, func() error { return b.mapAll(parent, q.plots, nil) }); err != nil {
+	if err := script.Steps(func() error { return p.run(parent, nil) }, func() error { return b.mapAll(parent, q.carriers, nil) }); err != nil {
 		return false, fmt.Errorf("memory that pid %d passes on: %w", parent.NSPid, err)
 	}
 	for v, pages := range q.pages {
@@ -206,14 +206,14 @@ func (b *Rebuild) BeforeFork(ctx context.Context, parent *tracee.Process) (bool,
 	return q.inherits, nil
 }
 
-// clearInit takes the plots out of init, once its forks have them.
+// clearInit takes the carriers out of init, once its forks have them.
 func (b *Rebuild) clearInit() error {
 	if b.estate == nil {
 		return nil
 	}
 	var p plan
-	for _, plot := range b.plots {
-		p.add("unmap from init", plot.Start, unix.SYS_MUNMAP, plot.Start, plot.End-plot.Start)
+	for _, carrier := range b.carriers {
+		p.add("unmap from init", carrier.Start, unix.SYS_MUNMAP, carrier.Start, carrier.End-carrier.Start)
 	}
 	p.Add("allow huge pages", unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 0)
 	return p.run(b.Init, nil)

@@ -11,9 +11,9 @@ import (
 )
 
 // Two mappings of one process have the same origin when it has moved pages away, and has kept or filled
-// their old place. Both can be cut from one plot, as long as only one needs what the plot has there.
+// their old place. Both can be cut from one carrier, as long as only one needs what the carrier has there.
 
-// A layer is parcels of one stock that can be cut from the same plots. Those of a process that overlap come largest first.
+// A layer is parcels of one stock that can be cut from the same carriers. Those of a process that overlap come largest first.
 type layer struct {
 	stock   stock
 	parcels []parcel
@@ -24,14 +24,14 @@ type layer struct {
 func stack(ctx context.Context, s stock, parcels []parcel) (layers []layer, apart uint64, _ error) {
 	plain, parcels := splitOffContested(parcels)
 	layers = []layer{{s, plain}}
-	bonds, err := findBonds(ctx, parcels)
+	sharedSets, err := findSharedSets(ctx, parcels)
 	if err != nil {
 		return nil, 0, err
 	}
-	slices.SortStableFunc(bonds, func(b, c *bond) int { return cmp.Compare(c.size, b.size) })
+	slices.SortStableFunc(sharedSets, func(b, c *sharedSet) int { return cmp.Compare(c.size, b.size) })
 	k := newKinship(parcels)
 	for _, vague := range []bool{false, true} {
-		for _, b := range bonds {
+		for _, b := range sharedSets {
 			if b.vague == vague && ctx.Err() == nil {
 				k.join(b.parcels)
 			}
@@ -59,7 +59,7 @@ func stack(ctx context.Context, s stock, parcels []parcel) (layers []layer, apar
 		}
 		layers[n].parcels = append(layers[n].parcels, parcels[i])
 	}
-	for _, b := range bonds {
+	for _, b := range sharedSets {
 		clans := map[int]bool{}
 		for _, i := range b.parcels {
 			clans[k.clan[i]] = true

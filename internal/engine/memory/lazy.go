@@ -40,7 +40,7 @@ type lazySpace struct {
 // for a page: those of a stop, and those of anyone who reads the program's arguments.
 func (r *restorer) mayWait(m *Mapping) bool {
 	l := &r.Layout
-	direct := tracee.Sequels.Union(cputime.Places).Union(page.Ranges{{Start: l.ArgStart, End: l.ArgEnd}, {Start: l.EnvStart, End: l.EnvEnd}})
+	direct := tracee.Continuations.Union(cputime.Places).Union(page.Ranges{{Start: l.ArgStart, End: l.ArgEnd}, {Start: l.EnvStart, End: l.EnvEnd}})
 	return m.Kind == Anonymous && m.Flags&(Droppable|WipeOnFork|GrowsDown|Locked) == 0 && !m.meets(r.inherited.mappings) && !m.meets(direct)
 }
 

@@ -7,11 +7,11 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 )
 
-// A mapping is cut from one plot, so one that a process has joined from the pages of several gets copies of all but one's.
+// A mapping is cut from one carrier, so one that a process has joined from the pages of several gets copies of all but one's.
 // Where those would not fit, it is restored in parts, which only mremap tells from the whole.
 
-// mostParts keeps a process within the usual limit on mappings while it has each part both in a plot and in its place.
-const mostParts = mostPlots / 2
+// mostParts keeps a process within the usual limit on mappings while it has each part both in a carrier and in its place.
+const mostParts = mostCarriers / 2
 
 // A seam is an address at which a mapping's pages begin to be shared with other mappings than those before it.
 type seam struct {
@@ -36,12 +36,12 @@ func (p *parcel) ownSeams() (seams []seam) {
 func (as *AddressSpace) part(seams []seam, present page.Ranges) {
 	room := mostParts
 	for i := range as.Mappings {
-		if as.Mappings[i].meets(present) { // The others are mapped only once the plots have gone.
+		if as.Mappings[i].meets(present) { // The others are mapped only once the carriers have gone.
 			room--
 		}
 	}
 	slices.SortStableFunc(seams, func(s, t seam) int { return cmp.Compare(t.run, s.run) })
-	seams = seams[:min(len(seams), max(min(room, mostPlots-len(as.Mappings)), 0))]
+	seams = seams[:min(len(seams), max(min(room, mostCarriers-len(as.Mappings)), 0))]
 	slices.SortFunc(seams, func(s, t seam) int { return cmp.Compare(s.addr, t.addr) })
 	parts := make([]Mapping, 0, len(as.Mappings)+len(seams))
 	for _, m := range as.Mappings {

@@ -1,7 +1,7 @@
 // Package tracee stops process trees with ptrace and runs system calls in them.
 //
 // The caller may die at any instant without a program noticing, because another process does
-// the tracing for it: see deputy.go. Programs outlive the death of that one too.
+// the tracing for it: see server.go. Programs outlive the death of that one too.
 // A thread is only
 // ever pointed at code that ends by putting its signal mask and registers back,
 // and none of it is written to the program's own memory. That code lies in the unused

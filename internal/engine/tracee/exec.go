@@ -15,7 +15,7 @@ import (
 // A seize waits without a limit for an exec in that process, and no signal ends the wait. The exec in turn waits
 // for its file, and for tracers to reap the threads that it has killed. See journal/bugs/a-seize-waits-for-an-exec.md.
 
-// abortSeize makes the seize fail that the deputy's thread tid waits in, if any. The kernel restarts that
+// abortSeize makes the seize fail that the ptrace server's thread tid waits in, if any. The kernel restarts that
 // call after an interrupt, so the thread is stopped and given options that no kernel takes.
 func abortSeize(tid pidns.HostPID) {
 	const patience = 500 * time.Millisecond
@@ -39,18 +39,18 @@ func abortSeize(tid pidns.HostPID) {
 	})
 }
 
-// guardians holds the deputy's tracers as its keys.
-var guardians sync.Map
+// serverTracers holds the ptrace server's tracers as its keys.
+var serverTracers sync.Map
 
-// reapWards collects the dead among all that the deputy has seized. A worker sees to that while it lives: see [stopper.spread].
-func reapWards() {
-	for key := range guardians.Range {
-		g := key.(*guardian)
-		g.wardsMu.Lock()
-		tids := slices.Collect(maps.Keys(g.wards))
-		g.wardsMu.Unlock()
+// reapServed collects the dead among all that the ptrace server has seized. A worker sees to that while it lives: see [stopper.spread].
+func reapServed() {
+	for key := range serverTracers.Range {
+		g := key.(*serverTracer)
+		g.servedMu.Lock()
+		tids := slices.Collect(maps.Keys(g.served))
+		g.servedMu.Unlock()
 		for _, tid := range tids {
-			_, _ = peek(direct{}, tid) // Its guardian's next poll finds it gone.
+			_, _ = peek(direct{}, tid) // Its tracer's next poll finds it gone.
 		}
 	}
 }

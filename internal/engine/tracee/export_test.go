@@ -17,17 +17,17 @@ func StopListed(ctx context.Context, root pidns.HostPID, tids []pidns.HostPID, o
 // SetAfterRequest has f called after each ptrace request. Nothing may be traced yet.
 func SetAfterRequest(f func()) { afterRequest = f }
 
-// Deputy returns the id of a thread of the process that holds the group.
-func (g *Group) Deputy() pidns.HostPID { return g.tracers[0].holder }
+// Server returns the id of a thread of the process that holds the group.
+func (g *Group) Server() pidns.HostPID { return g.tracers[0].holder }
 
 // SetShieldTime sets how long shielded threads sleep after their tracer's death.
 func SetShieldTime(d time.Duration) { shieldTime = d }
 
-// SetDeputyPatience sets how long the deputy may be silent, until undo.
-func SetDeputyPatience(d time.Duration) (undo func()) {
-	old := deputyPatience
-	deputyPatience = d
-	return func() { deputyPatience = old }
+// SetServerPatience sets how long the ptrace server may be silent, until undo.
+func SetServerPatience(d time.Duration) (undo func()) {
+	old := serverPatience
+	serverPatience = d
+	return func() { serverPatience = old }
 }
 
 // HideMarks makes the kernel seem not to show which threads it has woken for a signal, until undo.
@@ -50,9 +50,9 @@ func (t *Thread) Brake() (hits func() uint64, undo func()) {
 	}, b.release
 }
 
-// SeizeAndLeave has the deputy seize first, calls between, and asks it to seize second without waiting for the reply.
+// SeizeAndLeave has the ptrace server seize first, calls between, and asks it to seize second without waiting for the reply.
 func SeizeAndLeave(first, second pidns.HostPID, between func()) error {
-	relays, err := dial(deputy, 1, time.Minute, Tree{})
+	relays, err := dial(ptraceServer, 1, time.Minute, Tree{})
 	if err != nil {
 		return err
 	}

@@ -65,7 +65,7 @@ func (t *Thread) clone(flags uint64, call Call, keep bool) (child *Thread, err e
 	return child, nil
 }
 
-// receive takes charge of the thread that t has just cloned, and returns it even after an
+// receive takes intercepted of the thread that t has just cloned, and returns it even after an
 // error. It runs on t's tracer.
 func (t *Thread) receive(cloned Result, flags uint64, keep bool) (*Thread, error) {
 	parent := t.Process

@@ -15,11 +15,11 @@ import (
 )
 
 // A handler may unwind the stack of the thread that it interrupts, as pthread_cancel does to run destructors. Nothing tells an
-// unwinder about the sequel. So a thread that comes from the C library makes the sequel's system calls in that, at the gate:
+// unwinder about the continuation. So a thread that comes from the C library makes the continuation's system calls in that, at the gate:
 // the end of a function that is only SYSCALL and RET. It has a frame on its stack that reads in two ways:
 //
 //	0   The address of a RET that follows ADD RSP, 8. An unwinder takes that addition to be still ahead.
-//	8   Where that RET goes: back into the sequel.
+//	8   Where that RET goes: back into the continuation.
 //	16  Where an unwinder goes: to the code that ends a handler, which it knows by its bytes.
 //	24  What it expects after that: a ucontext with the program's registers. The first word is the gate's address,
 //	    and the next three, which no unwinder reads, are a note for the code that the thread goes back to.
@@ -32,14 +32,14 @@ const (
 	gateFrame = gateAddress + 22*8 + 128
 	// gateWaits is set in RBX during the wait.
 	gateWaits = 1 << 63
-	// gatedAt is where that variant is in the sequel's page.
+	// gatedAt is where that variant is in the continuation's page.
 	gatedAt = page.Size / 2
 )
 
 // The variant's code, and the offsets in the page of the frame's second and third words.
 var gatedCode, gated, gateReturn, handlerEnd = func() (_ []byte, v variant, back, end uint64) {
 	p := program{base: gatedAt}
-	v = emitSequel(&p, func() {
+	v = emitContinuation(&p, func() {
 		p.moveStack(-16)
 		p.emit(0xff, 0x64, 0x24, gateAddress) // JMP [RSP+gateAddress]
 	}, func() { p.moveStack(gateFrame - 16) })
@@ -58,7 +58,7 @@ func atGate(tid pidns.HostPID, regs *unix.PtraceRegs, back uint64) bool {
 	return readMemory(tid, frame[:], regs.Rsp) && le.Uint64(frame[8:]) == back && le.Uint64(frame[gateAddress:])+2 == regs.Rip
 }
 
-// openGate writes a frame that leads to the offset back in the sequel's page at code, and has room for three words of a note.
+// openGate writes a frame that leads to the offset back in the continuation's page at code, and has room for three words of a note.
 // It returns the address behind the gate's SYSCALL, or 0 if the thread must do without.
 func (t *midCall) openGate(code, back uint64, note [3]uint64) uint64 {
 	r := t.Regs

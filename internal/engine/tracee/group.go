@@ -157,7 +157,7 @@ func (g *Group) Check() error {
 	}, nil)
 }
 
-// tieToTracer has the root die if the deputy does, in a tree with debuggers, or seccomp filters of its own. Injected
+// tieToTracer has the root die if the ptrace server does, in a tree with debuggers, or seccomp filters of its own. Injected
 // calls could trip those then, and kill one process of many. An actor that dies whole is restored.
 func (g *Group) tieToTracer() error {
 	root := g.Procs[0].Threads[0]

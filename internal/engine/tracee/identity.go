@@ -10,15 +10,15 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 )
 
-// Another thread may close a descriptor while the sequel polls it, and the number may then name another file. So the
-// sequel calls fstat after its wait, and ends with the count so far unless the file is the same. The file's identity
+// Another thread may close a descriptor while the continuation polls it, and the number may then name another file. So the
+// continuation calls fstat after its wait, and ends with the count so far unless the file is the same. The file's identity
 // rides in the upper half of ppoll's count of descriptors, which the kernel keeps but ignores.
 //
 // A restore gives files other numbers. So a saved thread only says that it wants an identity, and checks nothing until it has one.
 // See journal/bugs/core-4-descriptor-used-again.md.
 
 const (
-	// checksAt is where that code is in the sequel's page. The gated variant's check comes first.
+	// checksAt is where that code is in the continuation's page. The gated variant's check comes first.
 	checksAt = page.Size * 3 / 4
 
 	wantsIdentity, identityShift = 1 << 32, 33
@@ -88,9 +88,9 @@ func (t *midCall) identityToCheck(fd uint32, at place, regs unix.PtraceRegs, f f
 	return t.identityOf(fd)
 }
 
-// carriesIdentity reports whether regs are those of a thread between the start of the sequel's wait and its check.
+// carriesIdentity reports whether regs are those of a thread between the start of the continuation's wait and its check.
 func carriesIdentity(regs *unix.PtraceRegs) bool {
-	for _, code := range sequelPages {
+	for _, code := range continuationPages {
 		if code-regs.R15 <= mostRecords*recordSize {
 			return regs.Rdi == regs.R15+uint64(recordPoll) && regs.Rsi&(wantsIdentity|math.MaxUint32) == wantsIdentity|1
 		}
@@ -100,7 +100,7 @@ func carriesIdentity(regs *unix.PtraceRegs) bool {
 
 // forgetIdentity changes regs so that they hold for any copy of the thread's file.
 func forgetIdentity(regs *unix.PtraceRegs) {
-	for _, code := range sequelPages {
+	for _, code := range continuationPages {
 		for _, c := range []check{gatedCheck, plainCheck} {
 			if at := regs.Rip - code; c.asking <= at && at < c.afterStat {
 				regs.Rip, regs.Rax = code+c.next, 1

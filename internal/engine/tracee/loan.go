@@ -231,7 +231,7 @@ func (g *Group) settleLoans() error {
 	return errors.Join(err, g.stakeRoot(false))
 }
 
-// stakeRoot tells the deputy whether to kill the tree if the caller dies, since only the caller could give the loans back.
+// stakeRoot tells the ptrace server whether to kill the tree if the caller dies, since only the caller could give the loans back.
 func (g *Group) stakeRoot(staked bool) error {
 	if g.options.Direct {
 		return nil

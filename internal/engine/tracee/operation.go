@@ -10,7 +10,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pidns"
 )
 
-// An exchange with the deputy costs several times as much as a request. So the steps for one
+// An exchange with the ptrace server costs several times as much as a request. So the steps for one
 // thread, and the same steps for many, go as one list. See journal/large-trees.md.
 
 // An operation is a request with its buffer and its outcome. A port's refusal is a [unix.Errno].
@@ -53,7 +53,7 @@ func (tr *tracer) ask(list ...operation) (first error) {
 		return err
 	}
 	first = exchangeAll(tr.port, list)
-	if first != nil && slices.ContainsFunc(list, func(e operation) bool { return errors.Is(e.err, errNoDeputy) }) {
+	if first != nil && slices.ContainsFunc(list, func(e operation) bool { return errors.Is(e.err, errNoServer) }) {
 		tr.group.astray.Store(true)
 	}
 	return first

@@ -18,9 +18,9 @@ import (
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
-// killing is a job that kills those whom it names, of the deputy, the worker and the keeper.
+// killing is a job that kills those whom it names, of the ptrace server, the worker and the keeper.
 var killing = nscall.NewJob("killing", func(who string, _ []int) (none struct{}, err error) {
-	if strings.Contains(who, "deputy") {
+	if strings.Contains(who, "server") {
 		helpers, _ := tracee.Walk(pidns.HostPID(os.Getppid()))
 		for _, pid := range helpers[1:] {
 			if pid != pidns.Self() {
@@ -66,8 +66,8 @@ func killInAJob(t *testing.T, who string) (lives bool) {
 
 func TestAnActorDiesWithAKeeperThatHoldsItsQueue(t *testing.T) {
 	for who, want := range map[string]bool{
-		"nobody": true, "worker": true, "deputy": true,
-		"keeper": false, "worker and keeper": false, "deputy and keeper": false, "deputy, worker and keeper": false,
+		"nobody": true, "worker": true, "server": true,
+		"keeper": false, "worker and keeper": false, "server and keeper": false, "server, worker and keeper": false,
 	} {
 		t.Run(who, func(t *testing.T) {
 			t.Parallel()

@@ -73,7 +73,7 @@ func (r request) written(size, result int) int {
 	return size
 }
 
-// A relay is the port to one of the deputy's threads. One goroutine at a time may use it.
+// A relay is the port to one of the ptrace server's threads. One goroutine at a time may use it.
 type relay struct {
 	conn    int
 	tid     pidns.HostPID // Of that thread.
@@ -88,10 +88,10 @@ func (r *relay) empty() bool { return r.message == nil }
 
 var messages = sync.Pool{New: func() any { return new([largestMessage]byte) }}
 
-// errNoDeputy is the error of every request once the deputy has died, which frees the tracees.
-var errNoDeputy = fmt.Errorf("the process that traces actors has ended: %w", obstacle.Busy)
+// errNoServer is the error of every request once the ptrace server has died, which frees the tracees.
+var errNoServer = fmt.Errorf("the process that traces actors has ended: %w", obstacle.Busy)
 
-// A Tree is what the deputy must know in order to release a group by itself.
+// A Tree is what the ptrace server must know in order to release a group by itself.
 type Tree struct {
 	Root pidns.HostPID
 	// ClockOffset is the tree's monotonic clock less the caller's.
@@ -100,7 +100,7 @@ type Tree struct {
 	Filters int
 }
 
-// dial has the deputy, which may take up to limit to start, run n tracers for one group.
+// dial has the ptrace server, which may take up to limit to start, run n tracers for one group.
 func dial(server *helper.Process, n int, limit time.Duration, tree Tree) (relays []*relay, err error) {
 	conn, err := server.Conn(limit)
 	if errors.Is(err, helper.ErrStarting) {
@@ -122,7 +122,7 @@ func dial(server *helper.Process, n int, limit time.Duration, tree Tree) (relays
 		}
 	}
 	if err == nil && len(far) > 0 && helper.SendFDs(conn, far...) != nil {
-		err = errNoDeputy
+		err = errNoServer
 	}
 	for _, fd := range far {
 		unix.Close(fd)
@@ -146,7 +146,7 @@ func dial(server *helper.Process, n int, limit time.Duration, tree Tree) (relays
 // spares are relays to tracers that hold nothing. Starting and ending a thread would cost more than a small stop.
 var spares = make(chan *relay, 8)
 
-// takeSpare returns one relay to the deputy behind conn, or none.
+// takeSpare returns one relay to the ptrace server behind conn, or none.
 func takeSpare(conn *os.File) []*relay {
 	for {
 		select {
@@ -178,7 +178,7 @@ func (r *relay) retire(idle bool) {
 	r.end()
 }
 
-// join puts the deputy's thread and the caller's, which must be locked, on one processor until leave.
+// join puts the ptrace server's thread and the caller's, which must be locked, on one processor until leave.
 // They take turns, and waking another processor for each would cost more than the request.
 // It only saves time, so a refusal is no error.
 func (r *relay) join() (leave func()) {
@@ -246,13 +246,13 @@ func (r *relay) Send(list []operation) error {
 	return send(r.conn, appendRequests(r.message[:0], list))
 }
 
-// FD returns the connection. The deputy takes its end for the caller's death.
+// FD returns the connection. The ptrace server takes its end for the caller's death.
 func (r *relay) FD() int { return r.conn }
 
 // tellPledge makes an opPledge request on a copy of a relay's connection.
 func tellPledge(conn, change int) {
 	message := appendHeader(nil, [5]int{opPledge, 0, 0, change})
-	for errors.Is(unix.Send(conn, message, unix.MSG_NOSIGNAL), unix.EINTR) { // A deputy that has died kills nothing.
+	for errors.Is(unix.Send(conn, message, unix.MSG_NOSIGNAL), unix.EINTR) { // A ptrace server that has died kills nothing.
 	}
 }
 
@@ -266,7 +266,7 @@ func (r *relay) exchange(list []operation) {
 	for i := range list {
 		e := &list[i]
 		if len(reply) == 0 {
-			e.err = errNoDeputy
+			e.err = errNoServer
 			continue
 		}
 		var w [5]int
@@ -279,34 +279,34 @@ func (r *relay) exchange(list []operation) {
 	}
 }
 
-// deputyPatience is how long the deputy may leave an exchange unanswered. Its death frees the
+// serverPatience is how long the ptrace server may leave an exchange unanswered. Its death frees the
 // tracees, but may show in every program that is stopped just then, so this is a last resort.
-var deputyPatience = 3 * time.Second
+var serverPatience = 3 * time.Second
 
-// A read times out within a few ticks. If it took longer than longestRead, this process stood still, and the deputy may have too.
+// A read times out within a few ticks. If it took longer than longestRead, this process stood still, and the ptrace server may have too.
 const longestRead = 50 * time.Millisecond
 
-// await returns the reply, or nil at the end of the connection. It kills a deputy that takes too long.
+// await returns the reply, or nil at the end of the connection. It kills a ptrace server that takes too long.
 func (r *relay) await() []byte {
-	for left := deputyPatience; left > 0; {
+	for left := serverPatience; left > 0; {
 		began := time.Now()
 		if reply, again := tryReceive(r.conn, r.message[:]); !again {
 			return reply
 		}
-		if left -= min(time.Since(began), longestRead); left < deputyPatience*2/3 {
+		if left -= min(time.Since(began), longestRead); left < serverPatience*2/3 {
 			abortSeize(r.tid)
 		}
 	}
-	r.killDeputy(deputyPatience)
+	r.killServer(serverPatience)
 	return receive(r.conn, r.message[:])
 }
 
-func (r *relay) killDeputy(waited time.Duration) {
+func (r *relay) killServer(waited time.Duration) {
 	slog.Error("killing the process that traces actors, because it does not answer", "waited", waited)
 	r.server.Kill(r.link)
 }
 
-// end has the deputy's thread end, and so let go of whatever it still holds.
+// end has the ptrace server's thread end, and so let go of whatever it still holds.
 func (r *relay) end() {
 	_ = send(r.conn, appendHeader(r.message[:0], [5]int{opEnd})) // It may be gone already.
 	unix.Close(r.conn)
@@ -331,7 +331,7 @@ func tryReceive(conn int, room []byte) (message []byte, again bool) {
 	return nil, errors.Is(err, unix.EINTR) || errors.Is(err, unix.EAGAIN)
 }
 
-// A Client is the deputy's end of a [Relay].
+// A Client is the ptrace server's end of a [Relay].
 type Client struct {
 	conn          int
 	message, room *[largestMessage]byte

@@ -20,7 +20,7 @@ type remainder struct {
 	old     [16]byte
 }
 
-// afterSleep is where that code is in the sequel's page. The note in the gate's frame has the remainder.
+// afterSleep is where that code is in the continuation's page. The note in the gate's frame has the remainder.
 const afterSleep = page.Size * 7 / 8
 
 var afterSleepCode = func() []byte {
@@ -84,7 +84,7 @@ func (t *midCall) noteRemainder(n nap) {
 func (t *midCall) keepRemainder() error {
 	r := t.Notes.remainder
 	if t.Notes.remainder = (remainder{}); r.address == 0 ||
-		slices.ContainsFunc(sequelPages[:], func(code uint64) bool { return atGate(t.Tid, t.Regs, code+afterSleep) }) {
+		slices.ContainsFunc(continuationPages[:], func(code uint64) bool { return atGate(t.Tid, t.Regs, code+afterSleep) }) {
 		return nil
 	}
 	if !willRestart(t.Regs) { // Its alarm has ended it.
@@ -100,7 +100,7 @@ func (t *midCall) keepRemainder() error {
 		return err
 	}
 	defer t.Process.LockMappings()()
-	for _, code := range sequelPages {
+	for _, code := range continuationPages {
 		if ok, err := t.mapPageLocked(code); err != nil {
 			return err
 		} else if !ok {

@@ -62,7 +62,7 @@ func (s *stopper) spread(list []pidns.HostPID, f func(*tracer, []pidns.HostPID) 
 		}
 		var spare port = direct{}
 		if !s.options.Direct {
-			relays, err := dial(deputy, 1, 0, Tree{})
+			relays, err := dial(ptraceServer, 1, 0, Tree{})
 			if err != nil {
 				return
 			}

@@ -30,8 +30,8 @@ type shield struct {
 
 // Shield runs f, during which the death of the tracer would leave every thread of the
 // group asleep for another second. That lets a process which outlives the caller put back
-// what f has it change for a moment. If the deputy lives, it holds the threads besides until no
-// process has the descriptor latch any more. That is -1 for a group that does without the deputy.
+// what f has it change for a moment. If the ptrace server lives, it holds the threads besides until no
+// process has the descriptor latch any more. That is -1 for a group that does without the ptrace server.
 // If it dies, the root ends half way through that second, and the tree with it, unless f has succeeded by then.
 //
 // It returns [obstacle.Exposed] if the stop has left alone a sleeper that could wake meanwhile.
@@ -70,7 +70,7 @@ func Pledge(latch int) (redeem func()) {
 	return func() { tellPledge(latch, -1) }
 }
 
-// latch returns the connection to one of the deputy's tracers. They learn of the worker's death from its end, and wait for each other.
+// latch returns the connection to one of the ptrace server's tracers. They learn of the worker's death from its end, and wait for each other.
 func (g *Group) latch() int {
 	if r, ok := g.tracers[0].port.(*relay); ok && !r.empty() {
 		return r.FD()
@@ -155,7 +155,7 @@ func (g *Group) raiseShield() (lower func(whole bool) error, err error) {
 
 // pointAtSleep writes code at addr that sleeps and goes back to the program. Unlike
 // nanosleep, ppoll leaves alone what the kernel keeps to restart an interrupted call.
-// With a fuse it exits half way, unless the word at addr has been cleared or the deputy leads it past that.
+// With a fuse it exits half way, unless the word at addr has been cleared or the ptrace server leads it past that.
 func (t *Thread) pointAtSleep(addr uint64, fused bool) error {
 	span := func(d time.Duration) []byte { return Words(uint64(d/time.Second), uint64(d%time.Second)) }
 	p := program{base: addr, text: slices.Concat(Words(1), span(shieldTime))}

@@ -127,9 +127,9 @@ func kindOfRead(tid pidns.HostPID, number, flags uint64) (_ sleepKind, known boo
 	return kind, st.Mode&unix.S_IFMT == 0 // Such as an eventfd.
 }
 
-// sleepOf describes the sleep of the thread tid, which had that pulse, and its grip. Either may be nil.
+// sleepOf describes the sleep of the thread tid, which had that pulse, and its held file. Either may be nil.
 // offset is the tree's monotonic clock less the caller's.
-func sleepOf(tid pidns.HostPID, p pulse, offset time.Duration) (*Sleep, *grip) {
+func sleepOf(tid pidns.HostPID, p pulse, offset time.Duration) (*Sleep, *heldFile) {
 	const userCS64, trapFlag, selector, compatCall = 0x33, 0x100, 0xffff, 2
 	v := tasks()
 	var r kernel.Reader
@@ -152,7 +152,7 @@ func sleepOf(tid pidns.HostPID, p pulse, offset time.Duration) (*Sleep, *grip) {
 		s.deadline, known = deadlineOf(&r, stack)
 	}
 	s.remainder = remainderOf(tid, regs)
-	hold := gripOf(tid, p, nr, regs, stack)
+	hold := heldFileOf(tid, p, nr, regs, stack)
 	if r.Err != nil || !p.lasts(tid) {
 		return nil, nil
 	} else if !known {

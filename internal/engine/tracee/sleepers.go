@@ -51,9 +51,9 @@ type Roster struct {
 // A sighting is a thread as it was shortly before a stop.
 type sighting struct {
 	*sketch
-	sleep *Sleep // nil unless it was in one.
-	grip  *grip  // nil unless it slept on a file, beside other threads.
-	fresh bool   // That began since the stop before.
+	sleep    *Sleep    // nil unless it was in one.
+	heldFile *heldFile // nil unless it slept on a file, beside other threads.
+	fresh    bool      // That began since the stop before.
 	// restless counts the stops that will still include it, since it has woken in a pause.
 	restless int
 }
@@ -64,7 +64,7 @@ func (seen *sighting) follow(old *sighting) {
 		return
 	}
 	if seen.restless = max(old.restless-1, 0); old.pulse == seen.pulse {
-		seen.sleep, seen.grip = old.sleep, old.grip
+		seen.sleep, seen.heldFile = old.sleep, old.heldFile
 	}
 }
 
@@ -122,23 +122,23 @@ func (r *Roster) walk(root pidns.HostPID) (pids, tids []pidns.HostPID, depths ma
 	return pids, tids, depths
 }
 
-// describeSleeps finds out what the threads that have fallen asleep since the last stop wait for, and looks at every grip.
+// describeSleeps finds out what the threads that have fallen asleep since the last stop wait for, and looks at every held file.
 func (r *Roster) describeSleeps(offset time.Duration) {
 	var tids []pidns.HostPID
 	for tid, seen := range r.threads {
-		if seen.state == interruptible && (seen.sleep == nil || seen.grip != nil) {
+		if seen.state == interruptible && (seen.sleep == nil || seen.heldFile != nil) {
 			tids = append(tids, tid)
 		}
 	}
 	_ = parallel.Each(tids, sleepersShare, func(tid pidns.HostPID) error {
 		seen := r.threads[tid]
 		if seen.sleep == nil {
-			if seen.sleep, seen.grip = sleepOf(tid, seen.pulse, offset); seen.status.Threads == 1 {
-				seen.grip = nil
+			if seen.sleep, seen.heldFile = sleepOf(tid, seen.pulse, offset); seen.status.Threads == 1 {
+				seen.heldFile = nil
 			}
 			seen.fresh = seen.sleep != nil && !seen.sleep.tagged
 		}
-		seen.grip.look(tid)
+		seen.heldFile.look(tid)
 		return nil
 	})
 }
@@ -246,7 +246,7 @@ func (s *stopper) surveySleepers() (woken []pidns.HostPID) {
 	_ = parallel.Each(s.sleepers, sleepersShare, func(t *Thread) error {
 		k := sketchOf(t.Tid, t.sketch.address)
 		children, err := k.children(t.Tid)
-		replaced := s.roster.threads[t.Tid].grip.look(t.Tid)
+		replaced := s.roster.threads[t.Tid].heldFile.look(t.Tid)
 		if err != nil || replaced || !s.mayLeave(t.Tid, k, t.Sleep) || s.exposed(k, t.Sleep) && !s.exposed(t.sketch, t.Sleep) {
 			t.state = ended
 			return nil

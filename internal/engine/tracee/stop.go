@@ -46,7 +46,7 @@ type Options struct {
 	Census func() ([]pidns.HostPID, error)
 	// Slow, if set, all but keeps the tree from running until its result is called. It needs Census.
 	Slow func() (release func())
-	// Direct does without the deputy. That is quicker, and right if no program has run yet.
+	// Direct does without the ptrace server. That is quicker, and right if no program has run yet.
 	Direct bool
 	// Beginning, if set, is called just before the first thread is told to stop.
 	Beginning func()

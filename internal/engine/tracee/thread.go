@@ -127,7 +127,7 @@ func (t *Thread) polled(answer operation) (event, error) {
 
 func (t *Thread) note(e event, err error) (event, error) {
 	switch {
-	case errors.Is(err, errNoDeputy):
+	case errors.Is(err, errNoServer):
 		t.state = ended
 		t.tracer.group.astray.Store(true)
 	case errors.Is(err, unix.ECHILD):

@@ -117,7 +117,7 @@ func exercise(pid pidns.HostPID) error {
 }
 
 // doomedTracer exercises the pid in its first argument, and dies after as many requests as the
-// second says. With a third argument, its deputy dies first.
+// second says. With a third argument, its ptrace server dies first.
 func doomedTracer() {
 	pid, _ := pidns.Parse[pidns.HostPID](os.Args[1])
 	last, _ := strconv.Atoi(os.Args[2])
@@ -138,7 +138,7 @@ func doomedTracer() {
 	}
 }
 
-// awaitUntraced waits until a dead tracer's deputy has let go.
+// awaitUntraced waits until a dead tracer's ptrace server has let go.
 func (v *victim) awaitUntraced() {
 	for began := time.Now(); time.Since(began) < enginetest.Timeout; time.Sleep(time.Millisecond) {
 		_, tids := tracee.Walk(v.pid)
@@ -158,7 +158,7 @@ func TestTracerMayDieAfterAnyRequest(t *testing.T) {
 		args   []string
 	}{
 		"alone":                 {"victim.c", nil},
-		"with its deputy":       {"victim.c", []string{"both"}},
+		"with its server":       {"victim.c", []string{"both"}},
 		"with a touchy program": {"touchy.c", nil},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -182,20 +182,20 @@ func TestTracerMayDieAfterAnyRequest(t *testing.T) {
 	}
 }
 
-// Not parallel: other groups have the same deputy.
-func TestDeputysDeathFailsTheStopAndEndsOnlyAFilteredTree(t *testing.T) {
+// Not parallel: other groups have the same ptrace server.
+func TestServersDeathFailsTheStopAndEndsOnlyAFilteredTree(t *testing.T) {
 	for _, source := range []string{"victim.c", "touchy.c"} {
 		v := startVictim(t, "testdata/"+source)
 		g, err := tracee.Stop(t.Context(), v.pid, patient)
 		must(t, err)
-		must(t, unix.Kill(int(g.Deputy()), unix.SIGKILL))
+		must(t, unix.Kill(int(g.Server()), unix.SIGKILL))
 		v.awaitUntraced()
 		if err := g.Check(); !obstacle.In(err) {
 			t.Errorf("the stop seems to hold: %v", err)
 		}
 		_, _ = g.Release()
 		if source == "victim.c" {
-			v.check("after the deputy's death")
+			v.check("after the server's death")
 			must(t, exercise(v.pid))
 		} else if rest, err := io.ReadAll(v.output); err != nil || len(rest) > 0 {
 			t.Errorf("the filtered program says %q (%v)", rest, err)
@@ -203,14 +203,14 @@ func TestDeputysDeathFailsTheStopAndEndsOnlyAFilteredTree(t *testing.T) {
 	}
 }
 
-// Not parallel: other groups have the same deputy.
-func TestSilentDeputyKeepsNoProgramStopped(t *testing.T) {
+// Not parallel: other groups have the same ptrace server.
+func TestSilentServerKeepsNoProgramStopped(t *testing.T) {
 	v := startVictim(t, "testdata/victim.c")
 	// It falls silent before the stop, as threads are seized and caught, and in injected calls.
 	for _, last := range []int64{0, 2, 6, 12, 40, 60} {
 		g, err := tracee.Stop(t.Context(), v.pid, patient)
 		must(t, err)
-		status, err := tracee.ReadStatus(g.Deputy())
+		status, err := tracee.ReadStatus(g.Server())
 		must(t, err)
 		_, err = g.Release()
 		must(t, err)
@@ -226,7 +226,7 @@ func TestSilentDeputyKeepsNoProgramStopped(t *testing.T) {
 			}
 		}
 		silence()
-		undo := tracee.SetDeputyPatience(300 * time.Millisecond)
+		undo := tracee.SetServerPatience(300 * time.Millisecond)
 		tracee.SetAfterRequest(silence)
 		err = exercise(v.pid)
 		tracee.SetAfterRequest(nil)
@@ -237,7 +237,7 @@ func TestSilentDeputyKeepsNoProgramStopped(t *testing.T) {
 		v.awaitUntraced()
 	}
 	must(t, exercise(v.pid))
-	v.check("with a new deputy")
+	v.check("with a new server")
 }
 
 func TestStopLeavesNoTrace(t *testing.T) {
@@ -317,13 +317,13 @@ func TestStrangerInTheListingIsLeftAlone(t *testing.T) {
 }
 
 // The kernel frees an interrupted thread when its tracer dies, so its wait ends as after SIGSTOP. Nothing worse happens.
-func TestAKilledDeputyDoesNoMoreThanInterruptAWait(t *testing.T) {
+func TestAKilledServerDoesNoMoreThanInterruptAWait(t *testing.T) {
 	t.Parallel()
 	v := startVictim(t, "testdata/fragile.c", "repeat")
 	for step := 1; step < 30; step++ {
 		cmd := reexec.Command("doomed-tracer", strconv.Itoa(int(v.pid)), strconv.Itoa(step), "both")
 		cmd.SysProcAttr = nil
-		_ = cmd.Run() // It kills its deputy and itself.
+		_ = cmd.Run() // It kills its ptrace server and itself.
 		v.awaitUntraced()
 		v.check(fmt.Sprint("after request ", step))
 	}

@@ -27,7 +27,7 @@ const (
 var errReleased = errors.New("the process is no longer held")
 
 // A tracer holds tracees, and runs one job at a time on them. The kernel's tracer is a thread of the
-// deputy's or, for a direct group, one of this process's. When that ends, the kernel lets go of whatever it still holds.
+// ptrace server's or, for a direct group, one of this process's. When that ends, the kernel lets go of whatever it still holds.
 type tracer struct {
 	group  *Group
 	index  int
@@ -61,7 +61,7 @@ func (g *Group) startTracers(n int) (err error) {
 
 func (g *Group) dial(n int) ([]*relay, error) {
 	o := g.options
-	return dial(deputy, n, o.Limit, Tree{Root: o.root, ClockOffset: o.ClockOffset, Filters: o.Filters})
+	return dial(ptraceServer, n, o.Limit, Tree{Root: o.root, ClockOffset: o.ClockOffset, Filters: o.Filters})
 }
 
 // connect gives a tracer that was started with an empty relay a real one.
@@ -76,7 +76,7 @@ func (tr *tracer) connect() error {
 	return err
 }
 
-// addTracer starts a tracer, which is direct if r is nil. With an empty one, it does without the deputy until its first request.
+// addTracer starts a tracer, which is direct if r is nil. With an empty one, it does without the ptrace server until its first request.
 func (g *Group) addTracer(r *relay) {
 	tr := &tracer{group: g, index: len(g.tracers), done: make(chan struct{})}
 	if r != nil {
@@ -104,7 +104,7 @@ func (tr *tracer) serve(ready chan struct{}) error {
 	return nil
 }
 
-// do runs f as a job, or as part of the one that the caller is in. Through the deputy it runs in the
+// do runs f as a job, or as part of the one that the caller is in. Through the ptrace server it runs in the
 // caller's own thread, because handing it to another would cost more than most jobs do.
 func (tr *tracer) do(f func() error) (err error) {
 	if runner := tr.runner.Load(); runner != 0 && runner == int64(unix.Gettid()) {
@@ -192,7 +192,7 @@ func (tr *tracer) start(f func() error, result chan<- error) {
 }
 
 // awaitEnd returns once the kernel has ended the tracer's thread, and so let go of its tracees.
-// It kills a deputy whose thread takes too long.
+// It kills a ptrace server whose thread takes too long.
 func (tr *tracer) awaitEnd() {
 	<-tr.done
 	for b, left := newBackoff(), stragglerLimit; left > 0; {
@@ -204,7 +204,7 @@ func (tr *tracer) awaitEnd() {
 		left -= min(time.Since(began), longestRead)
 	}
 	if r, ok := tr.port.(*relay); ok {
-		r.killDeputy(stragglerLimit)
+		r.killServer(stragglerLimit)
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 // A stop cuts short a transfer that has moved some of its bytes: a blocking write to a
 // pipe, or a read from /dev/zero. The kernel cannot restart that, and the program has no
 // reason to expect it: dd would write a shorter file. This file works out what is left
-// of such a call, and sequel.go has the thread make it.
+// of such a call, and continuation.go has the thread make it.
 
 const (
 	// largestTransfer is the most that the kernel moves in one call.
@@ -101,7 +101,7 @@ func (t *midCall) finishTransfer() error {
 		ways = append(ways, *r)
 		ways[len(ways)-1].ready = 0
 	}
-	return t.enterSequel(append(ways, *r))
+	return t.enterContinuation(append(ways, *r))
 }
 
 // restOfTransfer returns what is left of a transfer that would not have ended by itself, or nil.

@@ -7,7 +7,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/kernel"
 )
 
-// An ignored signal wakes one thread of an escorted process, and another may take it. The first then leaves its
+// An ignored signal wakes one thread of an intercepted process, and another may take it. The first then leaves its
 // transfer with a short count, and meets no signal. This file tells such a transfer from one that has ended by itself.
 
 // A descriptor is a number in the process with the host's id pid.
@@ -16,14 +16,14 @@ type descriptor struct {
 	number int32
 }
 
-// An errand is a transfer that an escorted thread has begun.
+// An errand is a transfer that an intercepted thread has begun.
 type errand struct {
 	on     [2]descriptor // They are the same unless it has a source and a target.
 	closes int           // How often those had been closed by then.
 }
 
 // noteCall hears of each call that has passed the gate.
-func (e *escort) noteCall(c *charge, args [6]uint64) {
+func (e *interceptor) noteCall(c *intercepted, args [6]uint64) {
 	first := descriptor{c.pid, int32(args[0])}
 	switch c.call {
 	case unix.SYS_CLOSE:
@@ -38,16 +38,16 @@ func (e *escort) noteCall(c *charge, args [6]uint64) {
 	c.errand.closes = e.closesOf(c.errand)
 }
 
-func (e *escort) closesOf(r errand) int { return e.closes[r.on[0]] + e.closes[r.on[1]] }
+func (e *interceptor) closesOf(r errand) int { return e.closes[r.on[0]] + e.closes[r.on[1]] }
 
 // keepsItsFile reports whether the number by which a restart or a rest would go still names the transfer's file. It is true of other calls.
-func (e *escort) keepsItsFile(c *charge) bool {
+func (e *interceptor) keepsItsFile(c *intercepted) bool {
 	return filesOf(c.call) == 0 || e.closesOf(c.errand) == c.errand.closes
 }
 
 // wokenInVain reports whether a thread at the end of a call was woken from a transfer, and has no handler to run.
 // After any error the short count stands.
-func (e *escort) wokenInVain(c *charge) bool {
+func (e *interceptor) wokenInVain(c *intercepted) bool {
 	if !isTransfer(c.call) || !c.toldOfSignal() {
 		return false
 	}
@@ -69,7 +69,7 @@ var flagsField = "thread_info.flags"
 
 // toldOfSignal reports whether the kernel has marked the thread to look for signals. The mark outlasts a signal that another has taken.
 // Where it cannot be read, any thread may have it.
-func (c *charge) toldOfSignal() bool {
+func (c *intercepted) toldOfSignal() bool {
 	var r kernel.Reader
 	if c.task == 0 {
 		if task := r.FindTask(c.Tid); r.Err == nil {

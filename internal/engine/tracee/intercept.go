@@ -15,36 +15,36 @@ import (
 // haltPatience is how long the threads wait at the end for one that no signal concerns.
 const haltPatience = 10 * time.Millisecond
 
-// escortOptions follow new threads. They leave out PTRACE_O_EXITKILL, because only the
+// interceptOptions follow new threads. They leave out PTRACE_O_EXITKILL, because only the
 // tracer's end lets go of a thread that does not stop.
-const escortOptions = unix.PTRACE_O_TRACESYSGOOD | unix.PTRACE_O_TRACECLONE
+const interceptOptions = unix.PTRACE_O_TRACESYSGOOD | unix.PTRACE_O_TRACECLONE
 
 // A Gate hears of a 64-bit system call that a thread of the process with the host's id pid is
 // about to make, and reports whether it may. Every thread's next call waits for the answer.
 type Gate func(pid pidns.HostPID, nr uint64, args [6]uint64) bool
 
-// A Load is what an escort waits for.
+// A Load is what an interception waits for.
 type Load interface {
 	// Done is closed once it is over, and Err then says whether it has failed.
 	Done() <-chan struct{}
 	Err() error
 }
 
-// Escort starts the threads from [Thread.Clone], and returns once the load is over or ctx ends.
+// Intercept starts the threads from [Thread.Clone], and returns once the load is over or ctx ends.
 // Meanwhile each of their system calls has to pass the gate. A thread stands still from then on if its call
 // does not pass, or it meets a signal for which it has no handler, or one that a sibling takes cuts its transfer short.
 // The gate must refuse whatever makes a process or executes a program.
 //
 // In the end it stops them as [Stop] would, and the group's release must follow.
 // After an error that may interrupt calls. Precondition: the group is [Options.Direct].
-func (g *Group) Escort(ctx context.Context, gate Gate, load Load) error {
+func (g *Group) Intercept(ctx context.Context, gate Gate, load Load) error {
 	if err := g.Tidy(); err != nil {
 		return err
 	}
-	escorts := make([]*escort, len(g.tracers))
+	interceptors := make([]*interceptor, len(g.tracers))
 	err := g.onTracers(func(tr *tracer) error {
-		e := &escort{tracer: tr, gate: gate, charges: map[pidns.HostPID]*charge{}, closes: map[descriptor]int{}}
-		escorts[tr.index] = e
+		e := &interceptor{tracer: tr, gate: gate, byTid: map[pidns.HostPID]*intercepted{}, closes: map[descriptor]int{}}
+		interceptors[tr.index] = e
 		for _, t := range tr.threads {
 			if err := unlessGone(e.start(t)); err != nil {
 				return err
@@ -65,9 +65,9 @@ func (g *Group) Escort(ctx context.Context, gate Gate, load Load) error {
 		return err
 	}
 	return g.onTracers(func(tr *tracer) error {
-		err := escorts[tr.index].halt(ctx)
+		err := interceptors[tr.index].halt(ctx)
 		if err == nil {
-			escorts[tr.index].handOver(s.depths)
+			interceptors[tr.index].handOver(s.depths)
 		}
 		return err
 	}, nil)
@@ -82,15 +82,15 @@ func isClosed(c <-chan struct{}) bool {
 	}
 }
 
-type escort struct {
+type interceptor struct {
 	*tracer
-	gate    Gate // Nil once no thread is to go on.
-	charges map[pidns.HostPID]*charge
-	closes  map[descriptor]int // How often each has been closed or replaced.
+	gate   Gate // Nil once no thread is to go on.
+	byTid  map[pidns.HostPID]*intercepted
+	closes map[descriptor]int // How often each has been closed or replaced.
 }
 
-// A charge is an escorted thread.
-type charge struct {
+// An intercepted is an intercepted thread.
+type intercepted struct {
 	*Thread
 	pid    pidns.HostPID // Of its process. For a new thread it is 0 until that has made a call.
 	where  whereabouts
@@ -109,7 +109,7 @@ const (
 	atRest // Stopped, and not at the start of a call.
 )
 
-func (e *escort) start(t *Thread) error {
+func (e *interceptor) start(t *Thread) error {
 	switch {
 	case t.state != stopped:
 		return nil
@@ -118,9 +118,9 @@ func (e *escort) start(t *Thread) error {
 	case t.Regs.Rip == 0:
 		return fmt.Errorf("pid %d has no program", t.NSTid)
 	}
-	c := &charge{Thread: t, pid: t.Process.Tgid, where: atRest}
-	e.charges[t.Tid] = c
-	if err := errors.Join(t.putBack(), t.ptrace(unix.PTRACE_SETOPTIONS, escortOptions)); err != nil || t.jobStop != 0 {
+	c := &intercepted{Thread: t, pid: t.Process.Tgid, where: atRest}
+	e.byTid[t.Tid] = c
+	if err := errors.Join(t.putBack(), t.ptrace(unix.PTRACE_SETOPTIONS, interceptOptions)); err != nil || t.jobStop != 0 {
 		return err
 	}
 	// The interrupt takes it through the kernel's code for signals, which restarts its call.
@@ -128,23 +128,23 @@ func (e *escort) start(t *Thread) error {
 	return errors.Join(t.ptrace(unix.PTRACE_INTERRUPT, 0), c.proceed(inProgram, 0))
 }
 
-func (c *charge) proceed(to whereabouts, sig unix.Signal) error {
+func (c *intercepted) proceed(to whereabouts, sig unix.Signal) error {
 	c.where = to
 	return c.ptrace(unix.PTRACE_SYSCALL, uintptr(sig))
 }
 
 // follow handles events until done.
-func (e *escort) follow(ctx context.Context, done func() bool) error {
+func (e *interceptor) follow(ctx context.Context, done func() bool) error {
 	for b := newBackoff(); ctx.Err() == nil && !done(); {
 		tid, event := waitAny()
 		if tid == 0 {
 			b.wait()
 			continue
 		}
-		if e.charges[tid] == nil {
-			e.charges[tid] = &charge{Thread: &Thread{Tid: tid, tracer: e.tracer}}
+		if e.byTid[tid] == nil {
+			e.byTid[tid] = &intercepted{Thread: &Thread{Tid: tid, tracer: e.tracer}}
 		}
-		if err := unlessGone(e.handle(e.charges[tid], event)); err != nil {
+		if err := unlessGone(e.handle(e.byTid[tid], event)); err != nil {
 			return err
 		}
 		b = newBackoff()
@@ -154,9 +154,9 @@ func (e *escort) follow(ctx context.Context, done func() bool) error {
 
 // halt brings the threads to rest. One that was still asleep and traced as its tracer ended could be woken by
 // an ignored signal, with nobody left to hide that. It passes over those in long calls that no signal ends or is addressed to.
-func (e *escort) halt(ctx context.Context) error {
+func (e *interceptor) halt(ctx context.Context) error {
 	e.gate = nil
-	for _, c := range e.charges {
+	for _, c := range e.byTid {
 		if c.signal != 0 {
 			_ = c.takeSignal() // One that is gone reports that.
 		} else if c.where != atRest {
@@ -165,7 +165,7 @@ func (e *escort) halt(ctx context.Context) error {
 	}
 	began := time.Now()
 	return e.follow(ctx, func() bool {
-		for tid, c := range e.charges {
+		for tid, c := range e.byTid {
 			if c.where == inProgram || c.undone != nil ||
 				c.where == inCall && (time.Since(began) < haltPatience || e.group.options.Roster.addressed(tid) || worthWaiting(tid)) {
 				return false
@@ -176,17 +176,17 @@ func (e *escort) halt(ctx context.Context) error {
 }
 
 // takeSignal lets the thread take the one that it stands still for. It stops again before a handler's first instruction.
-func (c *charge) takeSignal() error {
+func (c *intercepted) takeSignal() error {
 	sig := c.signal
 	c.signal = 0
 	return errors.Join(c.ptrace(unix.PTRACE_INTERRUPT, 0), c.proceed(inProgram, sig))
 }
 
 // handOver makes the threads that have run and are at rest members of the group, and hides the stop from their calls.
-func (e *escort) handOver(depths map[pidns.HostPID]int) {
+func (e *interceptor) handOver(depths map[pidns.HostPID]int) {
 	g, members := e.group, map[pidns.HostPID][]*Thread{}
 	var all []*Thread
-	for tid, c := range e.charges {
+	for tid, c := range e.byTid {
 		t := &Thread{Tid: tid, tracer: e.tracer, state: stopped, jobStop: c.jobStop, depth: depths[tid]}
 		var err error
 		if t.Status, err = ReadStatus(tid); err != nil || c.where != atRest || c.state == stopped || t.getRegs(&t.Regs) != nil {
@@ -215,13 +215,13 @@ func (e *escort) handOver(depths map[pidns.HostPID]int) {
 }
 
 // handle lets a thread go on from an event, or leaves it at rest.
-func (e *escort) handle(c *charge, event event) error {
+func (e *interceptor) handle(c *intercepted, event event) error {
 	from, sig := c.where, event.signal()
 	switch c.where = atRest; {
 	case event.isExit():
-		delete(e.charges, c.Tid)
+		delete(e.byTid, c.Tid)
 		return nil
-	case from == atRest: // The stop from before the escort.
+	case from == atRest: // The stop from before the interception.
 		return nil
 	case c.undone != nil:
 		regs := *c.undone
@@ -272,7 +272,7 @@ func (e *escort) handle(c *charge, event event) error {
 }
 
 // undoFailure has a call that has just failed with EINTR restart unless a handler runs, and reports whether it had.
-func (c *charge) undoFailure() (bool, error) {
+func (c *intercepted) undoFailure() (bool, error) {
 	if err := c.getRegs(&c.Regs); err != nil || !undoInterruption(&c.Regs) {
 		return false, err
 	}
@@ -280,7 +280,7 @@ func (c *charge) undoFailure() (bool, error) {
 }
 
 // inFilteredSleep reports whether the thread has filters of its own, and its last call may go on through restart_syscall.
-func (c *charge) inFilteredSleep() bool {
+func (c *intercepted) inFilteredSleep() bool {
 	if !usesRestartBlock(c.call) {
 		return false
 	}
@@ -289,7 +289,7 @@ func (c *charge) inFilteredSleep() bool {
 }
 
 // avoidRestartCall has such a call start again if it was interrupted, and the filters object to that.
-func (c *charge) avoidRestartCall() error {
+func (c *intercepted) avoidRestartCall() error {
 	if err := c.getRegs(&c.Regs); err != nil || c.Regs.Rax != restartBlock || !c.inFilteredSleep() || c.interrupted().mayRestart() {
 		return err
 	}
@@ -298,7 +298,7 @@ func (c *charge) avoidRestartCall() error {
 }
 
 // admit lets a thread make the call at whose start it has stopped, or else sets it back to before that.
-func (e *escort) admit(c *charge) error {
+func (e *interceptor) admit(c *intercepted) error {
 	var info [88]byte // struct ptrace_syscall_info
 	if err := c.ptraceBuffer(unix.PTRACE_GET_SYSCALL_INFO, uintptr(len(info)), info[:]); err != nil {
 		return err

@@ -11,8 +11,8 @@ import (
 // and the rest of a transfer, go by the number, which may be another file's by then. The stop takes the last hold
 // on the old one, so such a call ends: with its count if it has one, and else with EBADF.
 
-// A grip is a sleeping call's hold on a file. Its stack in the kernel has that file's address, for letting go of it.
-type grip struct {
+// A heldFile is a sleeping call's hold on a file. Its stack in the kernel has that file's address, for letting go of it.
+type heldFile struct {
 	pulse pulse
 	site  callSite
 	fds   []uint32
@@ -20,14 +20,14 @@ type grip struct {
 	lost  bool // At the last look.
 }
 
-// gripOf returns that of the call nr, in which the thread sleeps with those registers, or nil.
-func gripOf(tid pidns.HostPID, p pulse, nr uint32, regs *unix.PtraceRegs, stack kernel.Stack) *grip {
-	g := &grip{pulse: p, site: siteOf(regs), fds: []uint32{uint32(regs.Rdi)}, stack: stack}
+// heldFileOf returns that of the call nr, in which the thread sleeps with those registers, or nil.
+func heldFileOf(tid pidns.HostPID, p pulse, nr uint32, regs *unix.PtraceRegs, stack kernel.Stack) *heldFile {
+	g := &heldFile{pulse: p, site: siteOf(regs), fds: []uint32{uint32(regs.Rdi)}, stack: stack}
 	switch {
 	case filesOf(nr) == 2:
 		g.fds = append(g.fds, uint32(regs.Rdx))
 	case filesOf(nr) == 1:
-	case nr == unix.SYS_PPOLL && waitsInSequel(tid, regs):
+	case nr == unix.SYS_PPOLL && waitsInContinuation(tid, regs):
 		var fd [4]byte
 		if !readMemory(tid, fd[:], regs.Rdi) {
 			return nil
@@ -42,7 +42,7 @@ func gripOf(tid pidns.HostPID, p pulse, nr uint32, regs *unix.PtraceRegs, stack 
 }
 
 // check reports whether a descriptor of the call's has been closed, or is another file's. If that cannot be told, it is neither.
-func (g *grip) check() (closed, replaced bool) {
+func (g *heldFile) check() (closed, replaced bool) {
 	for _, fd := range g.fds {
 		if closed, replaced = g.checkOne(fd); closed || replaced {
 			break
@@ -51,7 +51,7 @@ func (g *grip) check() (closed, replaced bool) {
 	return closed, replaced
 }
 
-func (g *grip) checkOne(fd uint32) (closed, replaced bool) {
+func (g *heldFile) checkOne(fd uint32) (closed, replaced bool) {
 	var r kernel.Reader
 	v := tasks()
 	row := r.Row(v.table, g.pulse.address, nil)
@@ -68,13 +68,13 @@ func (g *grip) checkOne(fd uint32) (closed, replaced bool) {
 }
 
 // holdsInside is for kernels whose calls keep only a file's socket.
-func (g *grip) holdsInside(r *kernel.Reader, file uint64) bool {
+func (g *heldFile) holdsInside(r *kernel.Reader, file uint64) bool {
 	inside := r.Field("file", file, "private_data")
 	return inside != 0 && g.stack.Holds(inside)
 }
 
 // look notes what has become of the descriptor while the thread tid still sleeps. Once it has woken, it may have closed that itself.
-func (g *grip) look(tid pidns.HostPID) (replaced bool) {
+func (g *heldFile) look(tid pidns.HostPID) (replaced bool) {
 	if g == nil {
 		return false
 	}
@@ -96,7 +96,7 @@ func (t *Thread) mayHaveLostItsFile() bool {
 	if roster == nil || roster.threads[t.Tid] == nil {
 		return false
 	}
-	g := roster.threads[t.Tid].grip
+	g := roster.threads[t.Tid].heldFile
 	if g == nil || g.site != siteOf(&t.Regs) {
 		return false
 	} else if !hasTag(&t.Regs) {
@@ -117,7 +117,7 @@ func (t *Thread) endIfFileIsLost() bool {
 
 // endCall ends a call whose file is lost.
 func (t *Thread) endCall() {
-	if t.Waiting() || waitsInSequel(t.Tid, &t.Regs) { // A poll has already looked at the new file.
+	if t.Waiting() || waitsInContinuation(t.Tid, &t.Regs) { // A poll has already looked at the new file.
 		t.Regs.Rax = ^uint64(unix.EBADF) + 1
 	}
 	t.Regs.Orig_rax = noSyscall

@@ -17,16 +17,16 @@ import (
 
 // The kernel lets go of a thread the moment that its tracer dies. A call that the stop has just
 // interrupted then fails, and injected calls meet the program's own seccomp filter. So the tracer
-// is another process, the deputy. It makes the requests that the worker sends it and, if the
+// is another process, the ptrace server. It makes the requests that the worker sends it and, if the
 // worker dies, leaves each thread as a release would. See journal/tracing-by-deputy.md.
 
-const deputyName = "stet-tracer"
+const serverName = "stet-tracer"
 
-var deputy *helper.Process
+var ptraceServer *helper.Process
 
-func init() { deputy = helper.New(deputyName, serveDeputy) }
+func init() { ptraceServer = helper.New(serverName, serveServer) }
 
-func serveDeputy(conn *os.File) {
+func serveServer(conn *os.File) {
 	muteStops()
 	priority.Preempt() // Every request is part of some actor's pause.
 	// While some are idle, Go leaves a thread its processor through a short wait.
@@ -35,7 +35,7 @@ func serveDeputy(conn *os.File) {
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("-1000"), 0)
 	var all sync.WaitGroup
 	defer func() {
-		defer repeat(10*time.Millisecond, reapWards)()
+		defer repeat(10*time.Millisecond, reapServed)()
 		all.Wait()
 	}()
 	for {
@@ -43,7 +43,7 @@ func serveDeputy(conn *os.File) {
 		if len(conns) == 0 {
 			return
 		}
-		e := &estate{stopper: stopper{Group: &Group{ctx: context.Background()}}}
+		e := &servedGroup{stopper: stopper{Group: &Group{ctx: context.Background()}}}
 		e.parked.Add(len(conns))
 		e.mended.Add(len(conns))
 		for _, conn := range conns {
@@ -52,8 +52,8 @@ func serveDeputy(conn *os.File) {
 	}
 }
 
-// An estate is what the deputy holds of one group.
-type estate struct {
+// A servedGroup is what the ptrace server holds of one group.
+type servedGroup struct {
 	stopper
 	described sync.Once
 	staked    atomic.Int64 // See opStake.
@@ -61,25 +61,25 @@ type estate struct {
 	parked, mended sync.WaitGroup
 }
 
-// A ward is a thread that the deputy has seized.
-type ward struct {
+// A servedThread is a thread that the ptrace server has seized.
+type servedThread struct {
 	*Thread
 	// end is where the last system call of its injected code returns to, or 0 if it is in none.
 	end uint64
 }
 
-// A guardian is one of the deputy's tracers.
-type guardian struct {
+// A serverTracer is one of the ptrace server's tracers.
+type serverTracer struct {
 	tracer
-	wards   map[pidns.HostPID]*ward
-	wardsMu sync.Mutex             // Is held to change wards, and by other goroutines to read it.
-	clones  map[pidns.HostPID]bool // The other threads that it holds.
-	root    pidns.HostPID
-	pledges int
+	served   map[pidns.HostPID]*servedThread
+	servedMu sync.Mutex             // Is held to change served, and by other goroutines to read it.
+	clones   map[pidns.HostPID]bool // The other threads that it holds.
+	root     pidns.HostPID
+	pledges  int
 }
 
 // enforcePledges kills the tree if an errand has died. While one lives, the worker sends no request, and the connection does not end.
-func (g *guardian) enforcePledges() {
+func (g *serverTracer) enforcePledges() {
 	if g.pledges != 0 && g.root != 0 {
 		_ = unix.Kill(int(g.root), unix.SIGKILL) // It may have ended.
 	}
@@ -87,15 +87,15 @@ func (g *guardian) enforcePledges() {
 }
 
 // serve is one tracer. Its thread ends with it, which frees all that it holds.
-func (e *estate) serve(conn int) {
+func (e *servedGroup) serve(conn int) {
 	runtime.LockOSThread()
 	client := Accept(conn)
 	defer client.Close()
-	g := &guardian{wards: map[pidns.HostPID]*ward{}, clones: map[pidns.HostPID]bool{}}
+	g := &serverTracer{served: map[pidns.HostPID]*servedThread{}, clones: map[pidns.HostPID]bool{}}
 	g.tracer = tracer{group: e.Group, port: direct{}, holder: pidns.HostPID(unix.Gettid())}
 	g.runner.Store(int64(g.holder)) // All that it does is one job.
-	guardians.Store(g, nil)
-	defer guardians.Delete(g)
+	serverTracers.Store(g, nil)
+	defer serverTracers.Delete(g)
 	hurry(g.holder)
 	for list := client.Next(); list != nil; list = client.Next() {
 		if list[0].op == opPledge {
@@ -116,9 +116,9 @@ func (e *estate) serve(conn int) {
 			if !holdsAny() {
 				list[0].result, e.described = 1, sync.Once{}
 				e.staked.Store(0)
-				g.wardsMu.Lock()
-				clear(g.wards)
-				g.wardsMu.Unlock()
+				g.servedMu.Lock()
+				clear(g.served)
+				g.servedMu.Unlock()
 				clear(g.clones)
 			}
 		case opStake:
@@ -136,7 +136,7 @@ func (e *estate) serve(conn int) {
 	g.park()
 	e.parked.Done()
 	e.parked.Wait()
-	for _, w := range g.wards {
+	for _, w := range g.served {
 		if w.state == stopped {
 			e.rescue(w.Thread)
 			_ = w.setOptions(baseOptions) // See tieToTracer.
@@ -147,19 +147,19 @@ func (e *estate) serve(conn int) {
 }
 
 // make makes a request, and notes what it changes.
-func (g *guardian) make(r request, buf []byte) (int, error) {
-	op, w := r.op, g.wards[r.tid]
+func (g *serverTracer) make(r request, buf []byte) (int, error) {
+	op, w := r.op, g.served[r.tid]
 	result, err := makeRequest(r, buf)
-	g.wardsMu.Lock()
-	defer g.wardsMu.Unlock()
+	g.servedMu.Lock()
+	defer g.servedMu.Unlock()
 	switch {
 	case err != nil:
 	case op == unix.PTRACE_SEIZE:
-		g.wards[r.tid] = &ward{Thread: &Thread{Tid: r.tid, tracer: &g.tracer}}
+		g.served[r.tid] = &servedThread{Thread: &Thread{Tid: r.tid, tracer: &g.tracer}}
 	case op == unix.PTRACE_GETEVENTMSG:
 		g.clones[pidns.HostPID(le.Uint64(buf))] = true
 	case op == unix.PTRACE_DETACH:
-		delete(g.wards, r.tid)
+		delete(g.served, r.tid)
 		delete(g.clones, r.tid)
 	case op == opDivert && w != nil:
 		copy(regsBytes(&w.Regs), buf[regsSize:])
@@ -172,8 +172,8 @@ func (g *guardian) make(r request, buf []byte) (int, error) {
 
 // park brings each thread to a stop in its program, with any interrupted call set to restart.
 // Injected code first runs to its end. A thread that takes too long is left to itself.
-func (g *guardian) park() {
-	for _, w := range g.wards {
+func (g *serverTracer) park() {
+	for _, w := range g.served {
 		_ = w.ptrace(unix.PTRACE_INTERRUPT, 0) // The poll notices one that is gone.
 		var regs unix.PtraceRegs
 		if w.getRegs(&regs) != nil {
@@ -195,7 +195,7 @@ func (g *guardian) park() {
 				_ = unix.Kill(int(tid), unix.SIGKILL)
 			}
 		}
-		for _, w := range g.wards {
+		for _, w := range g.served {
 			switch {
 			case w.state != running:
 			case w.end != 0:
@@ -212,7 +212,7 @@ func (g *guardian) park() {
 }
 
 // lead takes a thread that has stopped in injected code one step further. An error means that it was killed.
-func (g *guardian) lead(w *ward, e event) {
+func (g *serverTracer) lead(w *servedThread, e event) {
 	var regs unix.PtraceRegs
 	var info Siginfo
 	if w.getRegs(&regs) != nil {
@@ -253,6 +253,6 @@ func (t *Thread) awaitsDoorbell() bool {
 // Prepare starts what a stop needs, so that the first one need not wait for it.
 func Prepare() error {
 	tasks()
-	_, err := deputy.Conn(time.Minute)
+	_, err := ptraceServer.Conn(time.Minute)
 	return err
 }

@@ -10,17 +10,17 @@ import (
 	"github.com/stet-run/stet/internal/engine/fileref"
 )
 
-// A plot is a mapping through which shared pages are passed from fork to fork. It lies where no saved
-// process has anything. At the end each process moves its parts of plots into place, which keeps their
+// A carrier is a mapping through which shared pages are passed from fork to fork. It lies where no saved
+// process has anything. At the end each process moves its parts of carriers into place, which keeps their
 // pages shared. So relatives may have different mappings at one address, and one at different addresses.
 
 // worthSharing is the least that relatives may have in common for it to be looked for.
 const worthSharing = 64 << 10
 
-// mostPlots keeps a process that passes on all plots within the usual limit on mappings.
-const mostPlots = 60_000
+// mostCarriers keeps a process that passes on all carriers within the usual limit on mappings.
+const mostCarriers = 60_000
 
-// A stock is what the mappings that can be cut from one plot have in common.
+// A stock is what the mappings that can be cut from one carrier have in common.
 type stock struct {
 	family      uint64 // Relatives have their stack at the same random address. A wrong guess only costs time.
 	lineage     int
@@ -45,12 +45,12 @@ type parcel struct {
 	space int
 	saved page.Space
 	pages page.Ranges // by their origin, and once it has a place, by that
-	// inner says that it lies in the plot over a larger one of its process, which has no use for the pages there.
+	// inner says that it lies in the carrier over a larger one of its process, which has no use for the pages there.
 	inner bool
 	seams []uint64 // by their origin
-	// place is its address in its plot.
-	place page.Range
-	plot  page.Range
+	// place is its address in its carrier.
+	place   page.Range
+	carrier page.Range
 }
 
 func shift(pages page.Ranges, by uint64) page.Ranges {
@@ -87,10 +87,10 @@ func findParcels(state *State, src page.Source, excluded Flags) map[stock][]parc
 	return found
 }
 
-// An estate is the plots, in order, and each saved address space as it would lie in them.
+// An estate is the carriers, in order, and each saved address space as it would lie in them.
 type estate struct {
-	plots []Mapping
-	views []*view
+	carriers []Mapping
+	views    []*view
 }
 
 // findLayers returns the layers of all stocks, the bytes that lie in more than one, and the seams of each saved address space.
@@ -115,8 +115,8 @@ func findLayers(ctx context.Context, state *State, site Site) (layers []layer, a
 	return layers, apart, seams, nil
 }
 
-// layOut makes plots in the free range for the pages that several relatives have of one origin.
-// It returns nil if those are few. Apart is at most the bytes that cannot be shared for want of a plot.
+// layOut makes carriers in the free range for the pages that several relatives have of one origin.
+// It returns nil if those are few. Apart is at most the bytes that cannot be shared for want of a carrier.
 func layOut(state *State, src page.Source, layers []layer, free page.Range) (_ *estate, apart uint64) {
 	e := &estate{views: make([]*view, len(state.Spaces))}
 	for i := range e.views {
@@ -139,22 +139,22 @@ func layOut(state *State, src page.Source, layers []layer, free page.Range) (_ *
 			}
 		}
 		origins = page.Normalize(origins)
-		first := len(e.plots)
+		first := len(e.carriers)
 		for _, r := range origins {
-			if r.Len()+page.Size > free.Len() || len(e.plots) == mostPlots {
+			if r.Len()+page.Size > free.Len() || len(e.carriers) == mostCarriers {
 				break
 			}
-			plot := Mapping{Start: free.Start, End: free.Start + r.Len(), Flags: s.flags, File: s.file, Description: s.description}
+			carrier := Mapping{Start: free.Start, End: free.Start + r.Len(), Flags: s.flags, File: s.file, Description: s.description}
 			if s.file != 0 {
-				plot.Kind, plot.Offset = PrivateFile, r.Start
+				carrier.Kind, carrier.Offset = PrivateFile, r.Start
 			}
-			e.plots, free.Start = append(e.plots, plot), plot.End+page.Size
+			e.carriers, free.Start = append(e.carriers, carrier), carrier.End+page.Size
 		}
 		for _, p := range parcels {
 			n := sort.Search(len(origins), func(i int) bool { return origins[i].End >= p.origin().End })
-			if len(p.pages) > 0 && first+n < len(e.plots) {
-				p.plot = e.plots[first+n].span()
-				by := p.plot.Start - origins[n].Start
+			if len(p.pages) > 0 && first+n < len(e.carriers) {
+				p.carrier = e.carriers[first+n].span()
+				by := p.carrier.Start - origins[n].Start
 				p.place, p.pages = shift(page.Ranges{p.origin()}, by)[0], shift(p.pages, by)
 				v := e.views[p.space]
 				v.parcels, v.pages = append(v.parcels, p), append(v.pages, p.pages...)
@@ -188,14 +188,14 @@ func overlaps(all []page.Range) (common page.Ranges, repeated uint64) {
 	return common, repeated
 }
 
-// A view shows the pages of a saved address space that may be shared, at their places in the plots.
+// A view shows the pages of a saved address space that may be shared, at their places in the carriers.
 type view struct {
 	saved              page.Space
 	pages              page.Ranges
 	parcels, byAddress []parcel // the same, with each inner one before those that it lies over, and in order of their addresses
 }
 
-// own returns the addresses in the process of pages in the plots.
+// own returns the addresses in the process of pages in the carriers.
 func (v *view) own(pages page.Ranges) page.Ranges {
 	var out []page.Range
 	for _, p := range v.parcels {

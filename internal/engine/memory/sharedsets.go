@@ -13,8 +13,8 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 )
 
-// A bond is the pages that the same parcels have in common, each at one origin.
-type bond struct {
+// A sharedSet is the pages that the same parcels have in common, each at one origin.
+type sharedSet struct {
 	parcels []int
 	size    uint64
 	// vague says that some process has them twice, so that they do not tell which of its parcels came from where.
@@ -28,15 +28,15 @@ type specimen struct {
 	parcel int
 }
 
-// findBonds compares parcels that are in the order of their processes. It takes from each the pages that no other process has, and gives it its seams.
-func findBonds(ctx context.Context, parcels []parcel) (bonds []*bond, _ error) {
+// findSharedSets compares parcels that are in the order of their processes. It takes from each the pages that no other process has, and gives it its seams.
+func findSharedSets(ctx context.Context, parcels []parcel) (sharedSets []*sharedSet, _ error) {
 	var all []page.Range
 	spaces := map[int]bool{}
 	for _, p := range parcels {
 		all, spaces[p.space] = append(all, p.pages...), true
 	}
-	seed, known := rand.Uint64(), map[string]*bond{}
-	shared, last := make([]page.Ranges, len(parcels)), make([]*bond, len(parcels))
+	seed, known := rand.Uint64(), map[string]*sharedSet{}
+	shared, last := make([]page.Ranges, len(parcels)), make([]*sharedSet, len(parcels))
 	var key []byte
 	for window := range batches(page.Normalize(all), uint64(max(hashesAtOnce/max(len(spaces), 1), 1))*page.Size) {
 		rest, err := sample(ctx, parcels, window, seed)
@@ -58,8 +58,8 @@ func findBonds(ctx context.Context, parcels []parcel) (bonds []*bond, _ error) {
 			}
 			b := known[string(key)]
 			if b == nil {
-				b = newBond(parcels, alike)
-				known[string(key)], bonds = b, append(bonds, b)
+				b = newSharedSet(parcels, alike)
+				known[string(key)], sharedSets = b, append(sharedSets, b)
 			}
 			b.size += page.Size
 			for _, s := range alike {
@@ -74,11 +74,11 @@ func findBonds(ctx context.Context, parcels []parcel) (bonds []*bond, _ error) {
 	for i := range parcels {
 		parcels[i].pages = shared[i]
 	}
-	return bonds, nil
+	return sharedSets, nil
 }
 
-func newBond(parcels []parcel, alike []specimen) *bond {
-	b := &bond{}
+func newSharedSet(parcels []parcel, alike []specimen) *sharedSet {
+	b := &sharedSet{}
 	for i, s := range alike {
 		b.parcels = append(b.parcels, s.parcel)
 		b.vague = b.vague || i > 0 && parcels[s.parcel].space == parcels[alike[i-1].parcel].space

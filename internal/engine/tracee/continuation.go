@@ -12,12 +12,12 @@ import (
 	"github.com/stet-run/stet/internal/base/pidns"
 )
 
-// The sequel is a few instructions that make the rest of a transfer, add up the result and
+// The continuation is a few instructions that make the rest of a transfer, add up the result and
 // go back to the program. Each use has a record, which holds the call and the program's
 // registers. Code and records stay in the process and are saved like any other memory, so
 // neither a tracer nor a restore need know of them.
 //
-// The sequel waits in ppoll, not in the transfer. A handler with SA_RESTART would restart
+// The continuation waits in ppoll, not in the transfer. A handler with SA_RESTART would restart
 // a transfer that has moved nothing yet, where the original call returns its count.
 // That is the price where a poll would miss what the call waits for. A poll does not keep
 // its file as a transfer does, so identity.go checks that afterwards.
@@ -27,23 +27,23 @@ const (
 	// of a handler, stays in use.
 	recordSize, mostRecords = 5 * page.Size, 4096
 	recordMark              = "stetrest"
-	usualSequel             = scratchHint - 16*page.Size
+	usualContinuation       = scratchHint - 16*page.Size
 )
 
-// sequelPages are the places for the code. A process uses the first that its program has left free.
+// continuationPages are the places for the code. A process uses the first that its program has left free.
 // The sanitizers of threads and memory reserve the usual one, and leave the next to the program.
-var sequelPages = [...]uint64{usualSequel, 0x7e90_e6ff_0000, 0x5670_e6ff_0000}
+var continuationPages = [...]uint64{usualContinuation, 0x7e90_e6ff_0000, 0x5670_e6ff_0000}
 
 // Annex is where a restore may leave code and data of its own in a process.
 const (
-	Annex     = usualSequel - mostRecords*recordSize - 2*AnnexSize
+	Annex     = usualContinuation - mostRecords*recordSize - 2*AnnexSize
 	AnnexSize = 64 * page.Size
 )
 
-// Sequels is where a process may have the sequel, its records and the annex, which the engine reads and writes.
-var Sequels = func() page.Ranges {
-	all := page.Ranges{{Start: Annex, End: usualSequel}}
-	for _, at := range sequelPages {
+// Continuations is where a process may have the continuation, its records and the annex, which the engine reads and writes.
+var Continuations = func() page.Ranges {
+	all := page.Ranges{{Start: Annex, End: usualContinuation}}
+	for _, at := range continuationPages {
 		all = all.Union(page.Ranges{{Start: at - mostRecords*recordSize, End: at + page.Size}})
 	}
 	return all
@@ -62,25 +62,25 @@ const (
 	recordStat    = recordVectors + mostVectors*vectorSize
 )
 
-// In the sequel R15 points at the record, and RBX counts the bytes that have moved.
+// In the continuation R15 points at the record, and RBX counts the bytes that have moved.
 // A system call loses RCX and R11 anyway, so they serve for the way back.
 var (
 	savedRegisters = [...]register{rcx, rdi, rsi, rdx, r10, rbx, r15}
 	callRegisters  = [...]register{rax, rdi, rsi, rdx, r10}
 )
 
-// A variant is a copy of the sequel, by the offsets in its page that follow its two system calls.
+// A variant is a copy of the continuation, by the offsets in its page that follow its two system calls.
 type variant struct{ afterWait, afterRest uint64 }
 
-// The sequel's code runs anywhere. Earlier releases know only this plain variant: see gate.go for the other.
-var sequelCode, plainly = func() ([]byte, variant) {
+// The continuation's code runs anywhere. Earlier releases know only this plain variant: see gate.go for the other.
+var continuationCode, plainly = func() ([]byte, variant) {
 	var p program
-	v := emitSequel(&p, func() { p.emit(0x0f, 0x05) }, func() {}) // SYSCALL
+	v := emitContinuation(&p, func() { p.emit(0x0f, 0x05) }, func() {}) // SYSCALL
 	return p.text, v
 }()
 
-// emitSequel emits a variant, whose system calls are what syscall emits, and which runs leave on its way out.
-func emitSequel(p *program, syscall, leave func()) (v variant) {
+// emitContinuation emits a variant, whose system calls are what syscall emits, and which runs leave on its way out.
+func emitContinuation(p *program, syscall, leave func()) (v variant) {
 	var exits []int
 	exitIf := func(condition byte) {
 		p.emit(condition, 0)
@@ -129,7 +129,7 @@ func (p *program) field(opcode byte, r, base register, offset int) {
 	p.emit(0x48|byte(r>>3)<<2|byte(base>>3), opcode, 0x40|byte(r&7)<<3|byte(base&7), byte(offset))
 }
 
-// A place is where a thread is in the sequel, at the end of one of its system calls.
+// A place is where a thread is in the continuation, at the end of one of its system calls.
 type place struct {
 	code    uint64 // The address of the page, or 0 if it is in none.
 	waiting bool   // That call is the wait.
@@ -138,7 +138,7 @@ type place struct {
 
 // placeOf returns that of the thread tid, which has those registers.
 func placeOf(tid pidns.HostPID, regs *unix.PtraceRegs) place {
-	for _, code := range sequelPages {
+	for _, code := range continuationPages {
 		if at := regs.Rip - code; at == plainly.afterWait || at == afterCheckedWait || at == plainly.afterRest {
 			return place{code: code, waiting: at != plainly.afterRest}
 		} else if code-regs.R15 <= mostRecords*recordSize && atGate(tid, regs, code+gateReturn) {
@@ -156,9 +156,9 @@ func (p place) returnsTo(waiting bool) uint64 {
 	return cmp.Or(p.gate, p.code+plainly.afterRest)
 }
 
-// enterSequel sets the thread's registers to make the first of ways that its filters allow. If there is none, or the
+// enterContinuation sets the thread's registers to make the first of ways that its filters allow. If there is none, or the
 // process has no room, it leaves them alone. Until they are set, nothing that it writes changes the result.
-func (t *midCall) enterSequel(ways []rest) error {
+func (t *midCall) enterContinuation(ways []rest) error {
 	filters, err := t.Process.Filters()
 	if err != nil {
 		return err
@@ -169,7 +169,7 @@ func (t *midCall) enterSequel(ways []rest) error {
 	if at.code == 0 {
 		code, record, err := t.newRecord(&regs)
 		if taken = append(taken, record); record != 0 && err == nil && ways[0].form == between {
-			// The sequel saves too few registers for that, so it returns through code that has a record of its own.
+			// The continuation saves too few registers for that, so it returns through code that has a record of its own.
 			regs.Rip, regs.R15 = code+afterWideCall, record
 			if _, err = t.Process.WriteAt(Words(regs.R8, regs.R9), int64(record)+int64(recordCall)); err == nil {
 				err = t.completePage(code)
@@ -218,7 +218,7 @@ var afterWideCallCode = func() []byte {
 	return p.text
 }()
 
-// completePage writes the code that a sequel's page lacks if it is new, or an earlier release has made it.
+// completePage writes the code that a continuation's page lacks if it is new, or an earlier release has made it.
 // Other threads may be running in the page, so what is jumped to comes first.
 func (t *midCall) completePage(code uint64) error {
 	for _, part := range []program{
@@ -276,7 +276,7 @@ func (t *midCall) tryRest(r rest, at place, regs unix.PtraceRegs, filters filter
 // The second is 0 if the process has no room for them.
 func (t *midCall) newRecord(regs *unix.PtraceRegs) (code, record uint64, err error) {
 	defer t.Process.LockMappings()()
-	for _, code = range sequelPages {
+	for _, code = range continuationPages {
 		if record, err = t.newRecordLocked(code, regs); record != 0 || err != nil {
 			break
 		}
@@ -284,9 +284,9 @@ func (t *midCall) newRecord(regs *unix.PtraceRegs) (code, record uint64, err err
 	return code, record, err
 }
 
-// mapPageLocked reports whether the process has the sequel's page at code, or could be given it there.
+// mapPageLocked reports whether the process has the continuation's page at code, or could be given it there.
 func (t *midCall) mapPageLocked(code uint64) (bool, error) {
-	return t.readOrMap(make([]byte, len(sequelCode)), code, page.Size, unix.PROT_EXEC, sequelCode)
+	return t.readOrMap(make([]byte, len(continuationCode)), code, page.Size, unix.PROT_EXEC, continuationCode)
 }
 
 func (t *midCall) newRecordLocked(code uint64, r *unix.PtraceRegs) (uint64, error) {
@@ -319,5 +319,7 @@ func (t *midCall) readOrMap(head []byte, addr, size uint64, protection int, mark
 	return mapped && err == nil, err
 }
 
-// waitsInSequel reports whether the thread tid, which has those registers, is in the sequel's poll.
-func waitsInSequel(tid pidns.HostPID, regs *unix.PtraceRegs) bool { return placeOf(tid, regs).waiting }
+// waitsInContinuation reports whether the thread tid, which has those registers, is in the continuation's poll.
+func waitsInContinuation(tid pidns.HostPID, regs *unix.PtraceRegs) bool {
+	return placeOf(tid, regs).waiting
+}
