@@ -12,6 +12,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
@@ -59,7 +60,7 @@ func (t *Tree) watchProcessorLimits(s *state, procs map[pidns.ActorPID]*tracee.P
 		if old := earlier[p.Pid]; old.Start == p.Start && old.stands(l.Soft, l.Hard, l.Past) {
 			l.Past += old.Past
 		}
-		if stat, err := tracee.ReadStat(pid); err == nil {
+		if stat, err := hostproc.ReadStat(pid); err == nil {
 			watches = append(watches, processorWatch{processorLimit: l, HostPid: pid, HostStart: stat.Start})
 		}
 	}
@@ -112,7 +113,7 @@ func (w *processorWatch) enforce() (left time.Duration, watched bool) {
 		return 0, false
 	}
 	own := time.Duration(clock.Nano())
-	if stat, err := tracee.ReadStat(w.HostPid); err != nil || stat.Start != w.HostStart || !w.stands(soft, hard, own) {
+	if stat, err := hostproc.ReadStat(w.HostPid); err != nil || stat.Start != w.HostStart || !w.stands(soft, hard, own) {
 		return 0, false
 	}
 	if soft > w.Soft { // The kernel gives the warnings now.
@@ -132,7 +133,7 @@ func (w *processorWatch) enforce() (left time.Duration, watched bool) {
 
 // readProcessorLimit reads /proc, because prlimit needs a capability that a worker may lack.
 func readProcessorLimit(pid pidns.HostPID) (soft, hard time.Duration) {
-	text, _ := tracee.ReadFile(fmt.Sprintf("/proc/%d/limits", pid)) // One that has ended has no limits.
+	text, _ := hostproc.ReadFile(fmt.Sprintf("/proc/%d/limits", pid)) // One that has ended has no limits.
 	_, line, _ := bytes.Cut(text, []byte("Max cpu time"))
 	var words [2]string
 	_, _ = fmt.Fscan(bytes.NewReader(line), &words[0], &words[1])

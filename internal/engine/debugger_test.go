@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/memory"
-	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 func needProgram(t *testing.T, name string) {
@@ -75,10 +75,10 @@ func TestATracedActorOutlivesItsWorkerOrDiesWhole(t *testing.T) {
 		a.Detach()
 		killCapturer(t, a, memory.Auto, random)
 		// The tracing process lets go of init only once it has killed it, if it is going to.
-		for status := (tracee.Status{TracerPid: 1}); status.TracerPid != 0; time.Sleep(time.Millisecond) {
-			status, _ = tracee.ReadStatus(a.Sandbox.Pid())
+		for status := (hostproc.Status{TracerPid: 1}); status.TracerPid != 0; time.Sleep(time.Millisecond) {
+			status, _ = hostproc.ReadStatus(a.Sandbox.Pid())
 		}
-		if status, _ := tracee.ReadStatus(a.Sandbox.Pid()); status.State == 0 || status.State == 'Z' || status.SharedPending>>(unix.SIGKILL-1)&1 != 0 {
+		if status, _ := hostproc.ReadStatus(a.Sandbox.Pid()); status.State == 0 || status.State == 'Z' || status.SharedPending>>(unix.SIGKILL-1)&1 != 0 {
 			a.Failover()
 		} else {
 			a.Attach()

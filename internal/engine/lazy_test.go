@@ -21,6 +21,7 @@ import (
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
 	"github.com/stet-run/stet/internal/host/stage"
@@ -141,8 +142,8 @@ func TestAnIgnoredSignalFailsNoWaitAtTheEndOfALoad(t *testing.T) {
 			var storm sync.WaitGroup
 			storm.Go(func() {
 				a.Source.Stuck.Store(false)
-				for status := (tracee.Status{}); ctx.Err() == nil && status.State != 't'; {
-					status, _ = tracee.ReadStatus(tids[2])
+				for status := (hostproc.Status{}); ctx.Err() == nil && status.State != 't'; {
+					status, _ = hostproc.ReadStatus(tids[2])
 				}
 				for ctx.Err() == nil && unix.Kill(int(pids[1]), unix.SIGWINCH) == nil {
 				}

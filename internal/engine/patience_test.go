@@ -18,6 +18,7 @@ import (
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/helper"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -80,7 +81,7 @@ func TestACommandRunsWhileACutWaitsForALateThread(t *testing.T) {
 	})
 	tracer := awaitLongHold(ctx, pids[1], 12*time.Second) // Only the second long wait lasts that long.
 	a.Start("/bin/echo", "meanwhile").Expect("meanwhile\n")
-	if status, _ := tracee.ReadStatus(pids[1]); tracer == 0 || status.TracerPid != tracer {
+	if status, _ := hostproc.ReadStatus(pids[1]); tracer == 0 || status.TracerPid != tracer {
 		t.Error("the command has waited for the cut")
 	}
 }
@@ -88,7 +89,7 @@ func TestACommandRunsWhileACutWaitsForALateThread(t *testing.T) {
 // awaitLongHold returns the thread's tracer once one has had it for so long, or 0 if ctx ends.
 func awaitLongHold(ctx context.Context, tid pidns.HostPID, delay time.Duration) pidns.HostPID {
 	for since, tracer := time.Now(), pidns.HostPID(0); ctx.Err() == nil; time.Sleep(time.Millisecond) {
-		if status, _ := tracee.ReadStatus(tid); status.TracerPid == 0 || status.TracerPid != tracer {
+		if status, _ := hostproc.ReadStatus(tid); status.TracerPid == 0 || status.TracerPid != tracer {
 			since, tracer = time.Now(), status.TracerPid
 		} else if time.Since(since) > delay {
 			return tracer

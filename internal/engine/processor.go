@@ -15,6 +15,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/task"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/restart"
 	"github.com/stet-run/stet/internal/engine/trampoline"
 )
 
@@ -92,7 +93,7 @@ func (t *Tree) beginVisit(s *state) *visit {
 	v := &visit{seen: s.CPU, calls: map[pidns.ActorPID]unix.PtraceRegs{}, moved: t.moved.Load()}
 	for _, p := range s.Tasks.Processes {
 		for _, thread := range p.Threads {
-			if len(p.Pending)+len(thread.Pending) > 0 || !tracee.MarkCall(&thread.Regs) {
+			if len(p.Pending)+len(thread.Pending) > 0 || !restart.MarkCall(&thread.Regs) {
 				return nil
 			}
 			v.calls[thread.Tid] = thread.Regs
@@ -111,7 +112,7 @@ func (t *Tree) keepProcessor(s *state) {
 	waits := v.moved == t.moved.Load()
 	for _, p := range s.Tasks.Processes {
 		for _, thread := range p.Threads {
-			waits, threads = waits && tracee.InMarkedCall(v.calls[thread.Tid], thread.Regs), threads+1
+			waits, threads = waits && restart.InMarkedCall(v.calls[thread.Tid], thread.Regs), threads+1
 		}
 	}
 	if waits && threads == len(v.calls) {

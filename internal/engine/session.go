@@ -15,8 +15,10 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/base/retry"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/stub"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 // errForgotten ends the waits on a session.
@@ -143,10 +145,10 @@ func (s *Session) watch() (code int, err error) {
 func (s *Session) find() *os.File {
 	init := s.tree.config.Sandbox.Pid()
 	matches := func(pid pidns.HostPID) bool {
-		status, err := tracee.ReadStatus(pid)
+		status, err := hostproc.ReadStatus(pid)
 		return err == nil && status.PPid == init && status.NSTgid == s.pid
 	}
-	children, _ := tracee.Children(init) // The caller tries again.
+	children, _ := hostproc.Children(init) // The caller tries again.
 	for _, pid := range slices.Backward(children) {
 		if !matches(pid) {
 			continue
@@ -280,10 +282,10 @@ func (s *Session) dropStreams(init *tracee.Process, record slot, fds ...int32) e
 
 // endStreams puts init's /dev/null in the place of each descriptor.
 func endStreams(init *tracee.Process, fds ...int32) error {
-	var calls []tracee.Call
+	var calls []inject.Call
 	for _, fd := range fds {
 		if fd != noFD {
-			calls = append(calls, tracee.NewCall(unix.SYS_DUP2, 0, fd))
+			calls = append(calls, inject.NewCall(unix.SYS_DUP2, 0, fd))
 		}
 	}
 	return init.Run(calls...)
@@ -302,10 +304,10 @@ func (s *Session) edit(change func(init *tracee.Process, record slot) error) err
 }
 
 func closeIn(p *tracee.Process, fds []int32) error {
-	var calls []tracee.Call
+	var calls []inject.Call
 	for _, fd := range fds {
 		if fd != noFD {
-			calls = append(calls, tracee.NewCall(unix.SYS_CLOSE, fd))
+			calls = append(calls, inject.NewCall(unix.SYS_CLOSE, fd))
 		}
 	}
 	return p.Run(calls...)

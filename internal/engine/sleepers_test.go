@@ -12,6 +12,7 @@ import (
 
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -82,7 +83,7 @@ func TestATreeThatSleepsIsNotStoppedAtAll(t *testing.T) {
 	switches := func() (sum int) {
 		_, tids := tracee.Walk(a.Sandbox.Pid())
 		for _, tid := range tids {
-			status, err := tracee.ReadStatus(tid)
+			status, err := hostproc.ReadStatus(tid)
 			must(t, err)
 			sum += status.VoluntarySwitches
 		}
@@ -145,10 +146,10 @@ func TestASleeperThatMustBeStoppedAfterAllKeepsItsDeadline(t *testing.T) {
 	pids, _ := tracee.Walk(a.Sandbox.Pid())
 	ctx, cancel := context.WithTimeout(t.Context(), enginetest.Timeout)
 	defer cancel()
-	for ; !tracee.AsleepOutside(pids[1], unix.SYS_WRITE); time.Sleep(time.Millisecond) {
+	for ; !hostproc.AsleepOutside(pids[1], unix.SYS_WRITE); time.Sleep(time.Millisecond) {
 		must(t, ctx.Err())
 	}
-	init, err := tracee.ReadStatus(pids[0])
+	init, err := hostproc.ReadStatus(pids[0])
 	must(t, err)
 	options := tracee.Options{Limit: enginetest.Timeout, Filters: init.SeccompFilters, Roster: new(tracee.Roster), Daring: tracee.LeaveAll, Expected: time.Millisecond}
 	stop := func() *tracee.Thread {

@@ -16,6 +16,8 @@ import (
 	"github.com/stet-run/stet/internal/engine/stub"
 	"github.com/stet-run/stet/internal/engine/task"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 // ErrSessions refuses a command for which the actor has no place.
@@ -118,30 +120,30 @@ func launch(init *tracee.Process, record *slot, c Command) (err error) {
 			return err
 		}
 	}
-	calls := []tracee.Call{tracee.NewCall(unix.SYS_SETSID)}
+	calls := []inject.Call{inject.NewCall(unix.SYS_SETSID)}
 	for target, fd := range near {
 		if c.TTY {
 			fd = near[0]
 		}
 		if fd != noFD {
-			calls = append(calls, tracee.NewCall(unix.SYS_DUP2, fd, target))
+			calls = append(calls, inject.NewCall(unix.SYS_DUP2, fd, target))
 		}
 	}
 	for target, fd := range near { // It may open them again, as /dev/stdout.
 		if fd != noFD && c.User.UID != 0 {
-			calls = append(calls, tracee.NewCall(unix.SYS_FCHOWN, target, c.User.UID, -1))
+			calls = append(calls, inject.NewCall(unix.SYS_FCHOWN, target, c.User.UID, -1))
 		}
 	}
 	if c.TTY {
-		calls = append(calls, tracee.NewCall(unix.SYS_IOCTL, 0, unix.TIOCSCTTY, 0))
+		calls = append(calls, inject.NewCall(unix.SYS_IOCTL, 0, unix.TIOCSCTTY, 0))
 	}
 	// A signal that whoever started the worker ignored would stay ignored across exec.
 	for sig := 1; sig <= 64; sig++ {
 		if sig != int(unix.SIGKILL) && sig != int(unix.SIGSTOP) {
-			calls = append(calls, tracee.NewCall(unix.SYS_RT_SIGACTION, sig, tracee.Words(0, 0, 0, 0), nil, 8))
+			calls = append(calls, inject.NewCall(unix.SYS_RT_SIGACTION, sig, amd64.Words(0, 0, 0, 0), nil, 8))
 		}
 	}
-	calls = append(calls, tracee.NewCall(unix.SYS_CLOSE_RANGE, 3, ^uint32(0), 0), task.LimitSignals())
+	calls = append(calls, inject.NewCall(unix.SYS_CLOSE_RANGE, 3, ^uint32(0), 0), task.LimitSignals())
 	if err := errors.Join(child.Run(calls...), task.DropPrivilege(child, init, c.User)); err != nil {
 		return err
 	}
@@ -170,11 +172,11 @@ func executeLent(child *tracee.Process, c Command) error {
 	if err != nil {
 		return err
 	}
-	var calls []tracee.Call
+	var calls []inject.Call
 	for i, fd := range given { // They are in rising order, above the pair that has brought them.
-		calls = append(calls, tracee.NewCall(unix.SYS_DUP2, fd, 3+i))
+		calls = append(calls, inject.NewCall(unix.SYS_DUP2, fd, 3+i))
 	}
-	if err := child.Run(append(calls, tracee.NewCall(unix.SYS_CLOSE_RANGE, 3+len(given), ^uint32(0), 0))...); err != nil {
+	if err := child.Run(append(calls, inject.NewCall(unix.SYS_CLOSE_RANGE, 3+len(given), ^uint32(0), 0))...); err != nil {
 		return err
 	}
 	return child.Exec("/proc/self/fd/3", c.Args, c.Env)
@@ -203,9 +205,9 @@ func openTerminal(init *tracee.Process, record *slot, near []int32, c Command) e
 		return err
 	}
 	record.Stdout = int32(master)
-	size := tracee.Words(uint64(c.Rows) | uint64(c.Cols)<<16)
-	if err := init.Run(tracee.NewCall(unix.SYS_IOCTL, master, unix.TIOCSPTLCK, make([]byte, 4)),
-		tracee.NewCall(unix.SYS_IOCTL, master, unix.TIOCSWINSZ, size)); err != nil {
+	size := amd64.Words(uint64(c.Rows) | uint64(c.Cols)<<16)
+	if err := init.Run(inject.NewCall(unix.SYS_IOCTL, master, unix.TIOCSPTLCK, make([]byte, 4)),
+		inject.NewCall(unix.SYS_IOCTL, master, unix.TIOCSWINSZ, size)); err != nil {
 		return err
 	}
 	slave, err := init.Call(unix.SYS_IOCTL, master, unix.TIOCGPTPEER, unix.O_RDWR|unix.O_NOCTTY)

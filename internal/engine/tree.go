@@ -22,6 +22,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/policy"
@@ -109,7 +110,7 @@ func Attach(c Config) (*Tree, error) {
 	}
 	task.Warm()
 	memory.Warm()
-	init, err := tracee.ReadStatus(c.Sandbox.Pid())
+	init, err := hostproc.ReadStatus(c.Sandbox.Pid())
 	if err != nil {
 		return nil, sandbox.ErrGone
 	}
@@ -258,7 +259,7 @@ func (t *Tree) stop(ctx context.Context, tid pidns.HostPID, options tracee.Optio
 // describe adds what every stop of this tree must know.
 func (t *Tree) describe(options tracee.Options) tracee.Options {
 	monotonic, _ := t.config.Sandbox.Clocks()
-	options.ClockOffset, options.Filters = monotonic-tracee.Monotonic(), t.filters
+	options.ClockOffset, options.Filters = monotonic-hostproc.Monotonic(), t.filters
 	return options
 }
 

@@ -11,9 +11,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 // A thread has only one tracer, so a program's own ptrace attach would fail if a pause held its
@@ -36,7 +39,7 @@ func attachFilter() (code []byte, err error) {
 		bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW},
 	})
 	for _, r := range raw {
-		code = append(code, tracee.Words(uint64(r.Op)|uint64(r.Jt)<<16|uint64(r.Jf)<<24|uint64(r.K)<<32)...)
+		code = append(code, amd64.Words(uint64(r.Op)|uint64(r.Jt)<<16|uint64(r.Jf)<<24|uint64(r.K)<<32)...)
 	}
 	return code, err
 }
@@ -46,7 +49,7 @@ func attachFilter() (code []byte, err error) {
 func (t *Tree) openTurnstile() error {
 	pid, number := t.config.Sandbox.Pid(), t.findInInit("anon_inode:seccomp notify")
 	if number == noFD {
-		if children, err := tracee.Children(pid); err != nil || len(children) > 0 {
+		if children, err := hostproc.Children(pid); err != nil || len(children) > 0 {
 			return err
 		}
 		if err := t.inInit(t.ctx, func(init *tracee.Process) error {
@@ -54,7 +57,7 @@ func (t *Tree) openTurnstile() error {
 			if err != nil {
 				return err
 			}
-			program := tracee.Struct{Data: tracee.Words(uint64(len(code)/8), 0), Pointers: map[int]any{8: code}}
+			program := inject.Struct{Data: amd64.Words(uint64(len(code)/8), 0), Pointers: map[int]any{8: code}}
 			fd, err := init.Call(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER, program)
 			number = int(fd)
 			return err
@@ -138,8 +141,8 @@ func (a attach) nests() bool {
 	}
 	task := r.Task(target, 0)
 	debugs := task.Number("ptraced.next") != task.At("ptraced")
-	status, _ := tracee.ReadStatus(debugger)         // One that has gone has no tracer.
-	tracer, _ := tracee.ReadStatus(status.TracerPid) // One on the host does not count.
+	status, _ := hostproc.ReadStatus(debugger)         // One that has gone has no tracer.
+	tracer, _ := hostproc.ReadStatus(status.TracerPid) // One on the host does not count.
 	return r.Err == nil && (debugs || status.TracerPid != 0 && hostID(a.caller, int32(tracer.NSTid)) == status.TracerPid)
 }
 
@@ -167,8 +170,8 @@ func awaitProgress(tid pidns.HostPID) {
 	}
 	for began, before := time.Now(), ran(); time.Since(began) < patience && ran()-before < enough; time.Sleep(50 * time.Microsecond) {
 		// On its way it may wait for a lock, in state D.
-		status, err := tracee.ReadStatus(tid)
-		if err != nil || status.State != 'R' && (status.State != 'D' || tracee.AsleepOutside(tid, unix.SYS_PTRACE)) {
+		status, err := hostproc.ReadStatus(tid)
+		if err != nil || status.State != 'R' && (status.State != 'D' || hostproc.AsleepOutside(tid, unix.SYS_PTRACE)) {
 			return
 		}
 	}

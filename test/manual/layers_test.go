@@ -59,6 +59,29 @@ func TestPackagesKeepToTheirLayers(t *testing.T) {
 			t.Errorf("the table names %s, which does not exist", name)
 		}
 	}
+	// The engine's lower packages may depend on no other part of it than these.
+	for name, allowed := range map[string][]string{
+		"obstacle":       nil,
+		"policy":         {"obstacle"},
+		"hostproc":       {"obstacle"},
+		"tracee/amd64":   nil,
+		"tracee/seccomp": {"kernel", "tracee/amd64"},
+		"tracee/inject":  {"obstacle", "tracee/amd64"},
+		"tracee/ptrace":  {"obstacle", "hostproc", "helper", "tracee/amd64"},
+		"tracee/restart": {"obstacle", "hostproc", "kernel", "elffile", "tracee/amd64", "tracee/seccomp", "tracee/inject"},
+	} {
+		for _, path := range goList(t, `{{join .Imports "\n"}}`, internal+"engine/"+name) {
+			if used, ok := strings.CutPrefix(path, internal+"engine/"); ok && !slices.Contains(allowed, used) {
+				t.Errorf("engine/%s may not import %s", name, path)
+			}
+		}
+	}
+	// The policy of a cut has no I/O.
+	for _, path := range goList(t, `{{join .Imports "\n"}}`, internal+"engine/policy") {
+		if !slices.Contains([]string{"cmp", "fmt", "slices", "time", internal + "base/pidns", internal + "engine/obstacle"}, path) {
+			t.Errorf("engine/policy may not import %s", path)
+		}
+	}
 	// Users' programs link all that the Go client imports.
 	for _, path := range goList(t, `{{join .Deps "\n"}}`, root+"client") {
 		if path == internal+"base/monitor" || layers[folder(path)] > layers["base"] {

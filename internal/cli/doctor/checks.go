@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/cgroup"
 	"github.com/stet-run/stet/internal/host/devnum"
@@ -123,7 +124,7 @@ func ptraceAllowed() error {
 
 // unfiltered fails under a seccomp filter, because only a tracer with none may suspend its tracees'.
 func unfiltered() error {
-	status, err := tracee.ReadStatus(pidns.Self())
+	status, err := hostproc.ReadStatus(pidns.Self())
 	if err == nil && status.SeccompFilters > 0 {
 		return errors.New("this process has a seccomp filter, so it cannot make calls in actors")
 	}

@@ -11,11 +11,13 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/detour"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
+	"github.com/stet-run/stet/internal/engine/tracee/restart"
 )
 
 // The page of code is followed by a header, and then by entries up to one whose key is 0. These are their addresses in the first of [Places].
 const (
-	codeAt   = tracee.Annex
+	codeAt   = restart.Annex
 	headerAt = codeAt + page.Size
 	// The words of the header. Restores counts them, so that a call which one has interrupted starts again.
 	restoresAt, vdsoAt, syscallAt, entriesAt = headerAt, headerAt + 8, headerAt + 16, headerAt + 32
@@ -31,7 +33,7 @@ const (
 	// childrenAt is the second entry, which is always that of the children which have been reaped.
 	childrenAt = entriesAt + entrySize //nolint:unused // Assembly uses it.
 	// selfAt has the process's id, in a page after the table that a fork does not get.
-	selfAt    = codeAt + tracee.AnnexSize
+	selfAt    = codeAt + restart.AnnexSize
 	placeSize = selfAt + page.Size - codeAt
 	mark      = "stetcpu1"
 )
@@ -109,18 +111,18 @@ func (a annex) complete(p *tracee.Process) error {
 }
 
 func (a annex) wipeOnFork(p *tracee.Process) error {
-	return foreignIfRefused(p.Run(tracee.NewCall(unix.SYS_MADVISE, a.at(selfAt), page.Size, unix.MADV_WIPEONFORK)))
+	return foreignIfRefused(p.Run(inject.NewCall(unix.SYS_MADVISE, a.at(selfAt), page.Size, unix.MADV_WIPEONFORK)))
 }
 
 // letWrite allows the process to change its table, and reports whether it may.
 func (a annex) letWrite(p *tracee.Process) bool {
-	return p.Run(tracee.NewCall(unix.SYS_MPROTECT, a.at(headerAt), selfAt-headerAt, unix.PROT_READ|unix.PROT_WRITE)) == nil
+	return p.Run(inject.NewCall(unix.SYS_MPROTECT, a.at(headerAt), selfAt-headerAt, unix.PROT_READ|unix.PROT_WRITE)) == nil
 }
 
 // readTable returns what earlier restores have left in it.
 func (a annex) readTable(p *tracee.Process) (restores uint64, entries []entry, err error) {
 	chunk := make([]entry, page.Size/entrySize) // The header has an entry's size.
-	for at := uint64(headerAt); at < codeAt+tracee.AnnexSize; at += page.Size {
+	for at := uint64(headerAt); at < codeAt+restart.AnnexSize; at += page.Size {
 		raw := make([]byte, page.Size)
 		if _, err := p.ReadAt(raw, int64(a.at(at))); err != nil {
 			return 0, nil, fmt.Errorf("read the table of clocks: %w", err)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 )
 
 // Usage is processor time. User and System are at least what getrusage has reported.
@@ -89,11 +90,11 @@ func carry(p *tracee.Process, saved Process) error {
 	if lib.errno == 0 {
 		plain = replacement(bareCallIndex)
 	}
-	header := tracee.Words(restores+1, vdso, cmp.Or(lib.syscall, plain), lib.errno)
+	header := amd64.Words(restores+1, vdso, cmp.Or(lib.syscall, plain), lib.errno)
 	entries = entries[:min(len(entries), (selfAt-entriesAt)/entrySize-1)]
 	// A thread may be in the middle of the old table, so nothing of that is left behind the end.
 	table, _ := binary.Append(header, binary.LittleEndian, append(entries, make([]entry, max(len(old)-len(entries), 1))...)) // Their size is fixed.
-	contents := map[uint64][]byte{codeAt: []byte(mark), headerAt: table, selfAt: tracee.Words(uint64(p.NSPid))}
+	contents := map[uint64][]byte{codeAt: []byte(mark), headerAt: table, selfAt: amd64.Words(uint64(p.NSPid))}
 	for at, code := range runs {
 		contents[at] = a.relocate(code)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/detour"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 )
 
 // A restore replaces one instruction of a function, as package detour says, by a short jump. That leads to a long one behind the
@@ -21,7 +22,7 @@ const jumpSize = 12
 const rax, rcx, rdx = 0, 1, 2
 
 func longJump(register byte, to uint64) []byte {
-	return slices.Concat([]byte{0x48, 0xb8 + register}, tracee.Words(to), []byte{0xff, 0xe0 + register})
+	return slices.Concat([]byte{0x48, 0xb8 + register}, amd64.Words(to), []byte{0xff, 0xe0 + register})
 }
 
 // leadsToAnnex reports whether code begins with a long jump that a restore has left.

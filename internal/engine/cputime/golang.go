@@ -10,6 +10,7 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/elffile"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 )
 
 // Go makes its calls without the C library. Since Go 1.19 those of its packages all go through one function,
@@ -71,7 +72,7 @@ func divertGo(p *tracee.Process, a annex, users Users, function, to uint64, repl
 	} else if blocked, err := users.mayReturnInto(function); err != nil || blocked {
 		return err
 	}
-	if _, err := p.WriteAt(tracee.Words(function+jumpSize, replacements[0], replacements[1], replacements[2]), int64(a.at(goSyscallAt))); err != nil {
+	if _, err := p.WriteAt(amd64.Words(function+jumpSize, replacements[0], replacements[1], replacements[2]), int64(a.at(goSyscallAt))); err != nil {
 		return err
 	}
 	for _, t := range users.Threads {

@@ -11,6 +11,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/detour"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 )
 
 // A parent's table has an entry for each restored child. The sum of the children takes it in once the child has gone, so that needs
@@ -130,7 +131,7 @@ func (f waitForm) divert(p *tracee.Process, a annex, lib Library, code []byte) (
 			if !bytes.Contains(code[:at], []byte{0x6a, unix.SYS_WAIT4}) { // PUSH
 				continue
 			}
-			if _, err := p.WriteAt(tracee.Words(detour.Target(replaced, site)), int64(a.at(cancellableAt))); err != nil {
+			if _, err := p.WriteAt(amd64.Words(detour.Target(replaced, site)), int64(a.at(cancellableAt))); err != nil {
 				return nil, err
 			}
 		}

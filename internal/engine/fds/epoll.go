@@ -12,7 +12,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/script"
-	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 // An Interest is one entry of an epoll instance.
@@ -93,13 +93,13 @@ func probeEntries(epoll *slot) (map[int]*description, error) {
 	}
 	inPlace, nothing := map[int]*description{}, epollEvent(0, 0)
 	for some := range slices.Chunk(suspects, mostAtOnce) {
-		var calls []tracee.Call
+		var calls []inject.Call
 		for _, s := range some {
 			// The second call undoes the first if that returned 0, and is otherwise invalid.
-			undo := tracee.ResultPlus{Of: tracee.ResultOf(len(calls)), Added: unix.EPOLL_CTL_DEL}
+			undo := inject.ResultPlus{Of: inject.ResultOf(len(calls)), Added: unix.EPOLL_CTL_DEL}
 			calls = append(calls,
-				tracee.NewCall(unix.SYS_EPOLL_CTL, epoll.fd, unix.EPOLL_CTL_ADD, s.fd, nothing),
-				tracee.NewCall(unix.SYS_EPOLL_CTL, epoll.fd, undo, s.fd, nil))
+				inject.NewCall(unix.SYS_EPOLL_CTL, epoll.fd, unix.EPOLL_CTL_ADD, s.fd, nothing),
+				inject.NewCall(unix.SYS_EPOLL_CTL, epoll.fd, undo, s.fd, nil))
 		}
 		results, err := epoll.table.proc.Batch(calls)
 		if err != nil {
@@ -206,7 +206,7 @@ func (r *Restorer) addGuests(l *layout) error {
 // nothing, the target takes that number for the length of the call.
 func (r *Restorer) control(s *script.Script, l *layout, epoll, op int, in Interest, event []byte) {
 	gone := r.gone(&r.state.Descs[in.Target])
-	judge := func(result tracee.Result) error {
+	judge := func(result inject.Result) error {
 		// A stand-in may be of a kind that cannot be polled, or be one description in place of several.
 		if gone && (errors.Is(result.Err, unix.EPERM) || errors.Is(result.Err, unix.EEXIST)) {
 			return nil

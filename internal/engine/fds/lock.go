@@ -12,6 +12,8 @@ import (
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 // A Lock is a file lock or a lease.
@@ -63,8 +65,8 @@ func parseLocks(info string, posix bool) (locks []Lock, err error) {
 }
 
 // take adds the calls that take l through fd, which has these flags.
-func (l Lock) take(add func(label string, nr uintptr, args ...any) tracee.ResultOf, fd, flags int) {
-	span := tracee.Words(uint64(l.Type), uint64(l.Start), uint64(l.Len), 0) // struct flock
+func (l Lock) take(add func(label string, nr uintptr, args ...any) inject.ResultOf, fd, flags int) {
+	span := amd64.Words(uint64(l.Type), uint64(l.Start), uint64(l.Len), 0) // struct flock
 	switch l.Class {
 	case classPOSIX:
 		add("F_SETLK", unix.SYS_FCNTL, fd, unix.F_SETLK, span)

@@ -15,6 +15,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/sockets"
 	"github.com/stet-run/stet/internal/engine/sysv"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
@@ -205,7 +206,7 @@ func (r *Restorer) createOthers() error {
 		case d.Kind == KindTimerfd:
 			s.Add("timerfd_create", unix.SYS_TIMERFD_CREATE, d.Timerfd.Clock, 0)
 		case d.Kind == KindSignalfd:
-			s.Add("signalfd", unix.SYS_SIGNALFD4, -1, tracee.Words(d.Signals), 8, 0)
+			s.Add("signalfd", unix.SYS_SIGNALFD4, -1, amd64.Words(d.Signals), 8, 0)
 		case d.Kind == KindPidfd && d.Pid != 0:
 			s.Add("pidfd_open", unix.SYS_PIDFD_OPEN, d.Pid, d.Flags&pidfdThread)
 		case d.Kind == KindInotify:

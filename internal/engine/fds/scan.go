@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -67,7 +68,7 @@ func (s *slot) take() (int, error) {
 
 // distinctTables returns each table of procs once, in the order of procs, and then those that only later threads have.
 func distinctTables(procs []*tracee.Process) (tables []*table, err error) {
-	shared := tracee.Sharing(tracee.Descriptors, procs)
+	shared := tracee.Sharing(hostproc.Descriptors, procs)
 	for _, p := range procs {
 		if shared[p] == nil {
 			tables = append(tables, &table{proc: p, tid: p.Pid, dir: -1})
@@ -79,7 +80,7 @@ func distinctTables(procs []*tracee.Process) (tables []*table, err error) {
 				return nil, fmt.Errorf("pid %d has a second descriptor table, and waits in a vfork: %w", p.NSPid, obstacle.Busy)
 			}
 			t := apart.Threads[0]
-			switch at := slices.IndexFunc(tables, func(other *table) bool { return t.Shares(tracee.Descriptors, other.proc.Threads[0]) }); {
+			switch at := slices.IndexFunc(tables, func(other *table) bool { return t.Shares(hostproc.Descriptors, other.proc.Threads[0]) }); {
 			case at < 0:
 				tables = append(tables, &table{proc: apart, tid: t.Tid, dir: -1, thread: t.NSTid})
 			case tables[at].comesFrom(p):
@@ -98,7 +99,7 @@ func (t *table) comesFrom(p *tracee.Process) bool {
 		return t.proc.Tgid == p.Tgid
 	}
 	return slices.ContainsFunc(p.Threads, func(parent *tracee.Thread) bool {
-		return slices.Contains(parent.Children, t.proc.Tgid) && parent.Shares(tracee.Descriptors, t.proc.Threads[0])
+		return slices.Contains(parent.Children, t.proc.Tgid) && parent.Shares(hostproc.Descriptors, t.proc.Threads[0])
 	})
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 	"github.com/stet-run/stet/internal/host/sandbox"
 	"github.com/stet-run/stet/internal/host/volume"
 )
@@ -162,13 +163,13 @@ func (o *Opener) withStandIn(f File, use func(dir, entry string) error) error {
 // Chdir makes a directory t's working directory, on the terms of [Opener.Open].
 func (o *Opener) Chdir(t *tracee.Thread, id ID) error {
 	if f := o.File(id); f.Dead {
-		return o.withStandIn(f, func(dir, entry string) error { return t.Run(tracee.NewCall(unix.SYS_CHDIR, dir+entry)) })
+		return o.withStandIn(f, func(dir, entry string) error { return t.Run(inject.NewCall(unix.SYS_CHDIR, dir+entry)) })
 	}
 	fd, err := o.Open(t.Table(), id, unix.O_PATH)
 	if err != nil {
 		return err
 	}
-	return t.Run(tracee.NewCall(unix.SYS_FCHDIR, fd), tracee.NewCall(unix.SYS_CLOSE, fd))
+	return t.Run(inject.NewCall(unix.SYS_FCHDIR, fd), inject.NewCall(unix.SYS_CLOSE, fd))
 }
 
 func takeAndClose(p *tracee.Process, fd int) (int, error) {

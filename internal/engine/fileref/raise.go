@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/script"
-	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 	"github.com/stet-run/stet/internal/host/volume"
 )
 
@@ -133,7 +133,7 @@ func (o *Opener) linkRevived(g Ghost, name string, sc *scaffold) (*os.File, erro
 		return nil, err
 	}
 	err = sc.keepTimes(path.Dir(other))
-	if sc.undo = append(sc.undo, tracee.NewCall(unix.SYS_UNLINK, other)); err != nil {
+	if sc.undo = append(sc.undo, inject.NewCall(unix.SYS_UNLINK, other)); err != nil {
 		return nil, err
 	}
 	return o.sb.Open(other, unix.O_PATH|unix.O_NOFOLLOW)

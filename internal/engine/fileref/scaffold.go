@@ -13,6 +13,7 @@ import (
 
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
@@ -21,11 +22,11 @@ import (
 type scaffold struct {
 	sb   *sandbox.Sandbox
 	init *tracee.Process
-	undo []tracee.Call
+	undo []inject.Call
 }
 
 // do makes a call now, and has dismantle make the opposite one.
-func (sc *scaffold) do(call, opposite tracee.Call) error {
+func (sc *scaffold) do(call, opposite inject.Call) error {
 	if err := sc.init.Run(call); err != nil {
 		return err
 	}
@@ -56,14 +57,14 @@ func (sc *scaffold) ensureDir(dir string) error {
 	if err := sc.vacate(dir); err != nil {
 		return err
 	}
-	return sc.do(tracee.NewCall(unix.SYS_MKDIR, dir, 0o755), tracee.NewCall(unix.SYS_RMDIR, dir))
+	return sc.do(inject.NewCall(unix.SYS_MKDIR, dir, 0o755), inject.NewCall(unix.SYS_RMDIR, dir))
 }
 
 // keepTimes has dismantle give dir the times that it has now.
 func (sc *scaffold) keepTimes(dir string) error {
 	st, err := lstat(sc.sb, dir)
 	if err == nil {
-		sc.undo = append(sc.undo, tracee.NewCall(unix.SYS_UTIMENSAT, unix.AT_FDCWD, dir, script.Struct([2]unix.Timespec{st.Atim, st.Mtim}), 0))
+		sc.undo = append(sc.undo, inject.NewCall(unix.SYS_UTIMENSAT, unix.AT_FDCWD, dir, script.Struct([2]unix.Timespec{st.Atim, st.Mtim}), 0))
 	}
 	return err
 }
@@ -79,7 +80,7 @@ func (sc *scaffold) vacate(name string) error {
 	}
 	aside := path.Join(dir, ".stet-"+rand.Text())
 	aside = aside[:min(len(aside), unix.PathMax-1)] // The cut read the name with deletedSuffix, which leaves room enough.
-	return sc.do(tracee.NewCall(unix.SYS_RENAME, name, aside), tracee.NewCall(unix.SYS_RENAME, aside, name))
+	return sc.do(inject.NewCall(unix.SYS_RENAME, name, aside), inject.NewCall(unix.SYS_RENAME, aside, name))
 }
 
 // plant puts g at name, in a directory that exists, and returns a handle on it. inode is a handle on g under an earlier name, or -1.
@@ -94,18 +95,18 @@ func (sc *scaffold) plant(g Ghost, name string, inode int) (handle int, err erro
 	if err := sc.vacate(name); err != nil {
 		return -1, err
 	}
-	unlink := tracee.NewCall(unix.SYS_UNLINK, name)
+	unlink := inject.NewCall(unix.SYS_UNLINK, name)
 	switch {
 	case kind == unix.S_IFDIR:
-		err = sc.do(tracee.NewCall(unix.SYS_MKDIR, name, 0o700), tracee.NewCall(unix.SYS_RMDIR, name))
+		err = sc.do(inject.NewCall(unix.SYS_MKDIR, name, 0o700), inject.NewCall(unix.SYS_RMDIR, name))
 	case g.Handle != nil:
 		err = sc.linkHandle(*g.Handle, name)
 	case inode >= 0:
 		err = sc.link(inode, name)
 	case kind == unix.S_IFLNK:
-		err = sc.do(tracee.NewCall(unix.SYS_SYMLINK, string(g.Target), name), unlink)
+		err = sc.do(inject.NewCall(unix.SYS_SYMLINK, string(g.Target), name), unlink)
 	default:
-		err = sc.do(tracee.NewCall(unix.SYS_MKNOD, name, kind|0o600, 0), unlink)
+		err = sc.do(inject.NewCall(unix.SYS_MKNOD, name, kind|0o600, 0), unlink)
 	}
 	if err != nil {
 		return -1, err
@@ -153,6 +154,6 @@ func (sc *scaffold) link(inode int, name string) error {
 	if err != nil {
 		return err
 	}
-	link := tracee.NewCall(unix.SYS_LINKAT, unix.AT_FDCWD, SelfLink(lent[0]), unix.AT_FDCWD, name, unix.AT_SYMLINK_FOLLOW)
-	return errors.Join(sc.do(link, tracee.NewCall(unix.SYS_UNLINK, name)), script.Close(sc.init, lent))
+	link := inject.NewCall(unix.SYS_LINKAT, unix.AT_FDCWD, SelfLink(lent[0]), unix.AT_FDCWD, name, unix.AT_SYMLINK_FOLLOW)
+	return errors.Join(sc.do(link, inject.NewCall(unix.SYS_UNLINK, name)), script.Close(sc.init, lent))
 }

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/script"
-	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 // ofTheMachine reports whether path is one of the kernel's files that come and go with
@@ -27,7 +27,7 @@ func (o *Opener) renameVanished() error {
 		case f.Ghost != 0: // as the release before saved one that had gone
 			f.Path = nowhere
 		default:
-			s.Try("look for a file", func(r tracee.Result) error {
+			s.Try("look for a file", func(r inject.Result) error {
 				if errors.Is(r.Err, unix.ENOENT) || errors.Is(r.Err, unix.ENOTDIR) {
 					*f = File{Path: nowhere, System: true}
 				}

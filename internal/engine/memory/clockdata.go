@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 )
 
 // The vDSO reads the clocks from pages of the kernel's. In a time namespace the first has the namespace's offsets, and a
@@ -90,11 +90,11 @@ func (d *ClockData) pages(size uint64) []byte {
 	offsets, host := make([]byte, page.Size), make([]byte, page.Size)
 	set := func(data []byte, at int, value time.Duration) {
 		if t := unix.NsecToTimespec(int64(value)); at >= 0 && at < len(data) {
-			copy(data[at:], tracee.Words(uint64(t.Sec), uint64(t.Nsec)))
+			copy(data[at:], amd64.Words(uint64(t.Sec), uint64(t.Nsec)))
 		}
 	}
 	at := func(clock int) int { return d.Layout.First + clock*clockSize }
-	copy(offsets[uint(d.Layout.First)%page.Size&^(tableAlignment-1):], tracee.Words(namespaceMode<<32|1))
+	copy(offsets[uint(d.Layout.First)%page.Size&^(tableAlignment-1):], amd64.Words(namespaceMode<<32|1))
 	for _, place := range []int{at(unix.CLOCK_MONOTONIC), at(unix.CLOCK_MONOTONIC_COARSE), at(unix.CLOCK_MONOTONIC_RAW), d.Layout.Raw} {
 		set(offsets, place, d.MonotonicOffset)
 	}

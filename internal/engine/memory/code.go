@@ -4,7 +4,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/fileref"
-	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 const (
@@ -24,13 +24,13 @@ func (r *restorer) readCodeAhead() error {
 			code[m.File] = f.Host == nil && f.Shared == 0
 		}
 	}
-	var calls []tracee.Call
+	var calls []inject.Call
 	for _, m := range r.Mappings {
 		if !code[m.File] || m.Prot == unix.PROT_NONE {
 			continue
 		}
 		for at := m.Start; at < m.End && len(calls) < mostCode/adviceStep; at += adviceStep {
-			calls = append(calls, tracee.NewCall(unix.SYS_MADVISE, at, min(adviceStep, m.End-at), unix.MADV_WILLNEED))
+			calls = append(calls, inject.NewCall(unix.SYS_MADVISE, at, min(adviceStep, m.End-at), unix.MADV_WILLNEED))
 		}
 	}
 	if len(calls) == 0 || r.Hollow {

@@ -13,6 +13,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 // Only a fork can share private pages, so pages that processes had in common are loaded while the tree is
@@ -93,7 +94,7 @@ func (t *Tracker) Rebuild(ctx context.Context, state *State, site Site, lineage 
 		return b, err
 	}
 	// Huge pages would fill the gaps between shared pages. Each process gets its own setting later.
-	return b, site.Init.Run(tracee.NewCall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 1))
+	return b, site.Init.Run(inject.NewCall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 1))
 }
 
 // planWithin plans a restore, with mappings in parts if its copies would otherwise pass limit. It keeps the addresses in used free.

@@ -12,8 +12,11 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 // describe saves what the kernel knows of an address space apart from its pages.
@@ -64,7 +67,7 @@ func learnSettings(p *tracee.Process, as *AddressSpace) error {
 
 // askKernel gets what only the process itself can find out.
 func askKernel(p *tracee.Process, as *AddressSpace) error {
-	filter, err := tracee.ReadFile(p.Path("coredump_filter"))
+	filter, err := hostproc.ReadFile(p.Path("coredump_filter"))
 	if err != nil {
 		return err
 	}
@@ -77,11 +80,11 @@ func askKernel(p *tracee.Process, as *AddressSpace) error {
 	// The scratch memory is new, so it is locked only under mlockall(MCL_FUTURE),
 	// and its unused end is resident only without MCL_ONFAULT.
 	probe, resident := p.Reserved()[0].End-page.Size, make([]byte, 1)
-	calls := []tracee.Call{
-		tracee.NewCall(unix.SYS_BRK, 0),
-		tracee.NewCall(unix.SYS_PRCTL, unix.PR_GET_THP_DISABLE),
-		tracee.NewCall(unix.SYS_MINCORE, probe, page.Size, resident),
-		tracee.NewCall(unix.SYS_MSYNC, probe, page.Size, unix.MS_INVALIDATE),
+	calls := []inject.Call{
+		inject.NewCall(unix.SYS_BRK, 0),
+		inject.NewCall(unix.SYS_PRCTL, unix.PR_GET_THP_DISABLE),
+		inject.NewCall(unix.SYS_MINCORE, probe, page.Size, resident),
+		inject.NewCall(unix.SYS_MSYNC, probe, page.Size, unix.MS_INVALIDATE),
 	}
 	results, err := p.Batch(calls)
 	if err != nil {
@@ -102,7 +105,7 @@ func askKernel(p *tracee.Process, as *AddressSpace) error {
 
 func readLayout(tid pidns.HostPID) (l Layout, err error) {
 	// A thread's own stat file does not add up the times of all threads.
-	text, err := tracee.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/stat", tid))
+	text, err := hostproc.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/stat", tid))
 	if err != nil {
 		return l, err
 	}
@@ -119,19 +122,19 @@ func readLayout(tid pidns.HostPID) (l Layout, err error) {
 			return l, fmt.Errorf("stat: %w", err)
 		}
 	}
-	l.Auxv, err = tracee.ReadFile(pidDir(tid) + "/auxv")
+	l.Auxv, err = hostproc.ReadFile(pidDir(tid) + "/auxv")
 	l.Auxv = bytes.Clone(l.Auxv)
 	return l, err
 }
 
 // call returns the call that gives a process this layout, and the executable
 // behind exe unless that is -1.
-func (l Layout) call(exe int) tracee.Call {
-	arg := tracee.Struct{Pointers: map[int]any{88: bytes.Clone(l.Auxv)}, Data: tracee.Words(
+func (l Layout) call(exe int) inject.Call {
+	arg := inject.Struct{Pointers: map[int]any{88: bytes.Clone(l.Auxv)}, Data: amd64.Words(
 		l.StartCode, l.EndCode, l.StartData, l.EndData, l.StartBrk, l.Brk, l.StartStack,
 		l.ArgStart, l.ArgEnd, l.EnvStart, l.EnvEnd, 0, uint64(len(l.Auxv))|uint64(uint32(exe))<<32,
 	)}
-	return tracee.NewCall(unix.SYS_PRCTL, unix.PR_SET_MM, unix.PR_SET_MM_MAP, arg, len(arg.Data))
+	return inject.NewCall(unix.SYS_PRCTL, unix.PR_SET_MM, unix.PR_SET_MM_MAP, arg, len(arg.Data))
 }
 
 // restoreEarly applies the settings that mappings depend on.
@@ -139,9 +142,9 @@ func (s Settings) restoreEarly(p *tracee.Process) error {
 	if err := os.WriteFile(p.Path("coredump_filter"), fmt.Appendf(nil, "%#x", s.CoredumpFilter), 0); err != nil {
 		return err
 	}
-	err := p.Run(tracee.NewCall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, s.THPDisable&1, s.THPDisable&^1))
+	err := p.Run(inject.NewCall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, s.THPDisable&1, s.THPDisable&^1))
 	if errors.Is(err, unix.EINVAL) { // An older kernel makes no exceptions.
-		return p.Run(tracee.NewCall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, s.THPDisable&1))
+		return p.Run(inject.NewCall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, s.THPDisable&1))
 	}
 	return err
 }

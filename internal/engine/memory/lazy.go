@@ -15,6 +15,8 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/cputime"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
+	"github.com/stet-run/stet/internal/engine/tracee/restart"
 )
 
 // A lazySpace is the part of one address space that a [Loader] fills. Those mappings have a
@@ -40,7 +42,7 @@ type lazySpace struct {
 // for a page: those of a stop, and those of anyone who reads the program's arguments.
 func (r *restorer) mayWait(m *Mapping) bool {
 	l := &r.Layout
-	direct := tracee.Continuations.Union(cputime.Places).Union(page.Ranges{{Start: l.ArgStart, End: l.ArgEnd}, {Start: l.EnvStart, End: l.EnvEnd}})
+	direct := restart.Continuations.Union(cputime.Places).Union(page.Ranges{{Start: l.ArgStart, End: l.ArgEnd}, {Start: l.EnvStart, End: l.EnvEnd}})
 	return m.Kind == Anonymous && m.Flags&(Droppable|WipeOnFork|GrowsDown|Locked) == 0 && !m.meets(r.inherited.mappings) && !m.meets(direct)
 }
 
@@ -107,7 +109,7 @@ func waitingUserfault(p *tracee.Process) (userfault, error) {
 	if err != nil {
 		return -1, err
 	}
-	if err := errors.Join(p.Run(tracee.NewCall(unix.SYS_CLOSE, remote), tracee.NewCall(unix.SYS_CLOSE, given[0])), userfault(fd).handshake(uffdFeatureEvents)); err != nil {
+	if err := errors.Join(p.Run(inject.NewCall(unix.SYS_CLOSE, remote), inject.NewCall(unix.SYS_CLOSE, given[0])), userfault(fd).handshake(uffdFeatureEvents)); err != nil {
 		unix.Close(fd)
 		return -1, err
 	}

@@ -12,8 +12,8 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/shmem"
-	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 // top is the end of the addresses that the kernel hands out unasked.
@@ -49,7 +49,7 @@ var obstacles = map[string]string{
 
 // readMaps parses a process's maps or smaps file.
 func readMaps(path string) ([]vma, error) {
-	text, err := tracee.ReadFile(path)
+	text, err := hostproc.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -139,7 +140,7 @@ func processes(a *enginetest.Actor) map[pidns.ActorPID]pidns.HostPID {
 	pids, _ := tracee.Walk(a.Sandbox.Pid())
 	found := map[pidns.ActorPID]pidns.HostPID{}
 	for _, pid := range pids[1:] {
-		if status, err := tracee.ReadStatus(pid); err == nil && status.State != 'Z' {
+		if status, err := hostproc.ReadStatus(pid); err == nil && status.State != 'Z' {
 			found[status.NSTgid] = pid
 		}
 	}

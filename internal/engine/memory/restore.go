@@ -15,6 +15,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 const (
@@ -157,7 +158,7 @@ func (r *restorer) clear(vdso []byte) error {
 type plan struct {
 	script.Script
 	// wishes follow the script, and may fail.
-	wishes []tracee.Call
+	wishes []inject.Call
 }
 
 func (p *plan) add(what string, addr uint64, nr uintptr, args ...any) {
@@ -175,7 +176,7 @@ func (p *plan) advise(what string, ranges page.Ranges, advice int) {
 }
 
 func (p *plan) wish(nr uintptr, args ...any) {
-	p.wishes = append(p.wishes, tracee.NewCall(nr, args...))
+	p.wishes = append(p.wishes, inject.NewCall(nr, args...))
 }
 
 // run makes the calls. A wish may fail only with the given error.
@@ -227,9 +228,9 @@ func (r *restorer) attachSegments() error {
 	}
 	const copyTo = unix.MREMAP_MAYMOVE | unix.MREMAP_FIXED // with an old size of zero
 	for a, ms := range pieces {
-		whole, first := tracee.ResultOf(0), r.spare.Start
-		err := r.proc.Run(tracee.NewCall(unix.SYS_SHMAT, a.id, 0, a.how),
-			tracee.NewCall(unix.SYS_MREMAP, whole, 0, page.Size, copyTo, first), tracee.NewCall(unix.SYS_SHMDT, whole))
+		whole, first := inject.ResultOf(0), r.spare.Start
+		err := r.proc.Run(inject.NewCall(unix.SYS_SHMAT, a.id, 0, a.how),
+			inject.NewCall(unix.SYS_MREMAP, whole, 0, page.Size, copyTo, first), inject.NewCall(unix.SYS_SHMDT, whole))
 		if err != nil {
 			return fmt.Errorf("attach segment %d: %w", a.id, err)
 		}

@@ -35,6 +35,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/cgroup"
 	"github.com/stet-run/stet/internal/host/stage"
@@ -340,7 +341,7 @@ func (s *space) register(r page.Range) error {
 
 // byAddressSpace groups the processes that share an address space, keeping their order.
 func byAddressSpace(procs []*tracee.Process) (groups [][]*tracee.Process) {
-	first, index := tracee.Sharing(tracee.AddressSpace, procs), map[*tracee.Process]int{}
+	first, index := tracee.Sharing(hostproc.AddressSpace, procs), map[*tracee.Process]int{}
 	for _, p := range procs {
 		if head := first[p]; head != nil {
 			groups[index[head]] = append(groups[index[head]], p)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 // A twin is a stopped fork of a process, which keeps its private pages as they
@@ -78,10 +79,10 @@ func (c *Pending) makeTwin(tw *twin, pt *part, p *tracee.Process) error {
 	// With no command line, searches for the program do not find its twin.
 	blank := pt.state.Layout
 	blank.ArgEnd, blank.EnvEnd, blank.Auxv = blank.ArgStart, blank.EnvStart, nil
-	calls := []tracee.Call{blank.call(-1), tracee.NewCall(unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)}
+	calls := []inject.Call{blank.call(-1), inject.NewCall(unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)}
 	// A mapping would keep its file's locks after the actor has let go of them.
 	for _, r := range spansOf(pt.vmas, func(v *vma) bool { return v.Kind == SharedFile || v.Kind == Segment || v.locks != 0 }) {
-		calls = append(calls, tracee.NewCall(unix.SYS_MUNMAP, r.Start, r.Len()))
+		calls = append(calls, inject.NewCall(unix.SYS_MUNMAP, r.Start, r.Len()))
 	}
 	if err := tw.proc.Run(calls...); err != nil {
 		return err
@@ -136,10 +137,10 @@ func (c *Pending) forkOrphan(p *tracee.Process) (*tracee.Process, error) {
 		return nil, err
 	}
 	defer between.Kill() //nolint:errcheck // it dies with its tracer at the latest
-	for _, call := range []tracee.Call{
-		tracee.NewCall(unix.SYS_CLOSE_RANGE, 0, ^uint32(0), unix.CLOSE_RANGE_UNSHARE),
-		tracee.NewCall(unix.SYS_SETSID),
-		tracee.NewCall(unix.SYS_PRCTL, unix.PR_SET_NAME, "stet-twin"),
+	for _, call := range []inject.Call{
+		inject.NewCall(unix.SYS_CLOSE_RANGE, 0, ^uint32(0), unix.CLOSE_RANGE_UNSHARE),
+		inject.NewCall(unix.SYS_SETSID),
+		inject.NewCall(unix.SYS_PRCTL, unix.PR_SET_NAME, "stet-twin"),
 	} {
 		if _, err := between.Call(call.Nr, call.Args...); err != nil {
 			return nil, err
@@ -216,9 +217,9 @@ func (tw *twin) check() error {
 }
 
 func (tw *twin) forget(pages page.Ranges) {
-	var calls []tracee.Call
+	var calls []inject.Call
 	for _, r := range pages {
-		calls = append(calls, tracee.NewCall(unix.SYS_MUNMAP, r.Start, r.Len()))
+		calls = append(calls, inject.NewCall(unix.SYS_MUNMAP, r.Start, r.Len()))
 	}
 	_, _ = tw.proc.Batch(calls) // only saves memory
 }

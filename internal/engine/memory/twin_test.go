@@ -14,14 +14,14 @@ import (
 	"github.com/stet-run/stet/internal/base/priority"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/memory"
-	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 // awaitTwin returns the pid of the twin that the pause in progress makes, once it is ready.
 func awaitTwin(a *enginetest.Actor) (pidns.HostPID, error) {
 	for began := time.Now(); time.Since(began) < enginetest.Timeout; time.Sleep(time.Millisecond) {
-		orphans, _ := tracee.Children(a.Sandbox.Pid())
+		orphans, _ := hostproc.Children(a.Sandbox.Pid())
 		for _, pid := range orphans {
 			read := func(name string) string {
 				text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, name))

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 // takeUserfault returns a userfaultfd, with those events, for the address space of a stopped process, or -1.
@@ -47,8 +48,8 @@ func askChildForUserfault(p *tracee.Process) (int, error) {
 		return -1, err
 	}
 	fd := -1
-	if err = child.Run(tracee.NewCall(unix.SYS_CLOSE_RANGE, 0, ^uint32(0), unix.CLOSE_RANGE_UNSHARE)); err == nil {
+	if err = child.Run(inject.NewCall(unix.SYS_CLOSE_RANGE, 0, ^uint32(0), unix.CLOSE_RANGE_UNSHARE)); err == nil {
 		fd, err = askForUserfault(child)
 	}
-	return fd, errors.Join(err, child.Kill(), p.Run(tracee.NewCall(unix.SYS_WAIT4, child.NSPid, nil, unix.WALL)))
+	return fd, errors.Join(err, child.Kill(), p.Run(inject.NewCall(unix.SYS_WAIT4, child.NSPid, nil, unix.WALL)))
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/elffile"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 )
 
 // libraryName matches OpenSSL's own library, also as Python's wheels rename it. It uses its id only for random numbers.
@@ -162,7 +163,7 @@ func (h *Hook) Salt(p *tracee.Process, mappings []memory.Mapping) error {
 			continue
 		}
 		own := cmp.Or(h.slot, h.operand)
-		where, value := at-h.spare+own, tracee.Words(at)
+		where, value := at-h.spare+own, amd64.Words(at)
 		if h.slot == 0 {
 			value = binary.LittleEndian.AppendUint32(nil, uint32(at-where-operandSize))
 		}

@@ -11,37 +11,38 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 // A Script is a list of calls, each with the words that name it in an error.
 // The zero value is empty.
 type Script struct {
-	calls []tracee.Call
+	calls []inject.Call
 	notes []note
 }
 
 type note struct {
 	label string
-	try   func(tracee.Result) error
+	try   func(inject.Result) error
 	get   func(uint64)
 }
 
 // A Target is a [tracee.Process] or a [tracee.Thread].
 type Target interface {
-	Batch([]tracee.Call) ([]tracee.Result, error)
+	Batch([]inject.Call) ([]inject.Result, error)
 }
 
-func (s *Script) add(n note, nr uintptr, args []any) tracee.ResultOf {
+func (s *Script) add(n note, nr uintptr, args []any) inject.ResultOf {
 	if s.calls == nil {
-		s.calls, s.notes = make([]tracee.Call, 0, 20), make([]note, 0, 20)
+		s.calls, s.notes = make([]inject.Call, 0, 20), make([]note, 0, 20)
 	}
-	s.calls, s.notes = append(s.calls, tracee.NewCall(nr, args...)), append(s.notes, n)
-	return tracee.ResultOf(len(s.calls) - 1)
+	s.calls, s.notes = append(s.calls, inject.NewCall(nr, args...)), append(s.notes, n)
+	return inject.ResultOf(len(s.calls) - 1)
 }
 
 // Add appends a call that must succeed, with arguments as for [tracee.NewCall], and
 // returns a stand-in for its result.
-func (s *Script) Add(label string, nr uintptr, args ...any) tracee.ResultOf {
+func (s *Script) Add(label string, nr uintptr, args ...any) inject.ResultOf {
 	return s.add(note{label: label}, nr, args)
 }
 
@@ -51,7 +52,7 @@ func (s *Script) Get(label string, use func(uint64), nr uintptr, args ...any) {
 }
 
 // Try appends a call whose result, good or bad, goes to judge. Only judge's error fails the run.
-func (s *Script) Try(label string, judge func(tracee.Result) error, nr uintptr, args ...any) {
+func (s *Script) Try(label string, judge func(inject.Result) error, nr uintptr, args ...any) {
 	s.add(note{label: label, try: judge}, nr, args)
 }
 
@@ -74,7 +75,7 @@ func (s *Script) Run(target Target) ([]int, error) {
 
 // Query returns the script as a query that calls then if it succeeds.
 func (s *Script) Query(then func() error) tracee.Query {
-	return tracee.Query{Calls: s.calls, Then: func(results []tracee.Result) error {
+	return tracee.Query{Calls: s.calls, Then: func(results []inject.Result) error {
 		if _, err := judge(s.notes, results); err != nil {
 			return err
 		}
@@ -82,7 +83,7 @@ func (s *Script) Query(then func() error) tracee.Query {
 	}}
 }
 
-func judge(notes []note, results []tracee.Result) ([]int, error) {
+func judge(notes []note, results []inject.Result) ([]int, error) {
 	values := make([]int, len(results))
 	for i, r := range results {
 		if notes[i].try != nil {

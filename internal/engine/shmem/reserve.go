@@ -8,6 +8,7 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 // reserved lists the pages that fallocate has set aside and nothing has touched, also beyond the end. A seek takes them for holes.
@@ -41,7 +42,7 @@ func reserved(fd int, data page.Ranges) (found page.Ranges) {
 func reserve(init *tracee.Process, fd int, pages page.Ranges) error {
 	var s script.Script
 	for _, r := range pages {
-		s.Try("reserve", func(tracee.Result) error { return nil }, unix.SYS_FALLOCATE, fd, unix.FALLOC_FL_KEEP_SIZE, r.Start, r.Len())
+		s.Try("reserve", func(inject.Result) error { return nil }, unix.SYS_FALLOCATE, fd, unix.FALLOC_FL_KEEP_SIZE, r.Start, r.Len())
 	}
 	_, err := s.Run(init)
 	return err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 // Objects are the restored objects of a State, kept alive until the actor's processes hold them.
@@ -92,7 +93,7 @@ func (o *Objects) createMemfd(init *tracee.Process, object *Object) (int, error)
 	if err == nil {
 		o.created[ID(len(o.handles)+1)] = own
 	}
-	return own, errors.Join(err, init.Run(tracee.NewCall(unix.SYS_CLOSE, fd)))
+	return own, errors.Join(err, init.Run(inject.NewCall(unix.SYS_CLOSE, fd)))
 }
 
 // createMapped makes an object that only a mapping leads to, and returns a descriptor that the caller must close, or -1.
@@ -111,7 +112,7 @@ func (o *Objects) createMapped(init *tracee.Process, object *Object) (_ int, err
 	if err != nil {
 		return -1, fmt.Errorf("open its mapping: %w", err)
 	}
-	return own, init.Run(tracee.NewCall(unix.SYS_MUNMAP, addr, size))
+	return own, init.Run(inject.NewCall(unix.SYS_MUNMAP, addr, size))
 }
 
 const (
@@ -141,7 +142,7 @@ func fill(ctx context.Context, init *tracee.Process, fd int, object *Object, m *
 			}
 			return err
 		})
-		if err := errors.Join(err, init.Run(tracee.NewCall(unix.SYS_MUNMAP, addr, window.Len()))); err != nil {
+		if err := errors.Join(err, init.Run(inject.NewCall(unix.SYS_MUNMAP, addr, window.Len()))); err != nil {
 			return err
 		}
 		left = left.Subtract(page.Ranges{window})
@@ -151,7 +152,7 @@ func fill(ctx context.Context, init *tracee.Process, fd int, object *Object, m *
 			return err
 		}
 	}
-	return init.Run(tracee.NewCall(unix.SYS_CLOSE, fd))
+	return init.Run(inject.NewCall(unix.SYS_CLOSE, fd))
 }
 
 // PathFD returns an O_PATH descriptor for an object. It stays open until Close.

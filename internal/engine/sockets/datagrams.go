@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/nscall"
-	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 )
 
 // A peek at an offset skips an empty datagram that has been peeked at before. A
@@ -37,7 +37,7 @@ const (
 )
 
 func (e *socketOperation) markBlind(inode uint64) *nscall.Call {
-	return e.Add(unix.SYS_UTIMENSAT, e.fd, 0, tracee.Words(inode, uint64(blindMark.Nsec), uint64(blindMark.Sec), uint64(blindMark.Nsec)), 0)
+	return e.Add(unix.SYS_UTIMENSAT, e.fd, 0, amd64.Words(inode, uint64(blindMark.Nsec), uint64(blindMark.Sec), uint64(blindMark.Nsec)), 0)
 }
 
 // forgetIfDrained takes the mark from a socket whose queue is empty.

@@ -12,6 +12,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/nscall"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
@@ -110,13 +111,13 @@ func (r *Restored) init() *tracee.Process { return r.procs[1] }
 
 // take moves descriptors from a process to the worker. It returns the ones that it got also with an error.
 func take(p *tracee.Process, inner ...int) (fds []int, err error) {
-	var closes []tracee.Call
+	var closes []inject.Call
 	for _, number := range inner {
 		fd, err := p.TakeFD(number)
 		if err != nil {
 			return fds, err
 		}
-		fds, closes = append(fds, fd), append(closes, tracee.NewCall(unix.SYS_CLOSE, number))
+		fds, closes = append(fds, fd), append(closes, inject.NewCall(unix.SYS_CLOSE, number))
 	}
 	return fds, p.Run(closes...)
 }
@@ -138,13 +139,13 @@ func (r *Restored) actorSocket(k kind) (int, error) {
 func (r *Restored) makeSpares(k kind) (err error) {
 	many := min(max(8, r.made[k]), atOnce)
 	r.made[k] += many
-	r.spares[k], err = collect(r.init(), slices.Repeat([]tracee.Call{tracee.NewCall(unix.SYS_SOCKET, k.family, k.typ, k.protocol)}, many))
+	r.spares[k], err = collect(r.init(), slices.Repeat([]inject.Call{inject.NewCall(unix.SYS_SOCKET, k.family, k.typ, k.protocol)}, many))
 	return err
 }
 
 // collect has a process make calls that each return a descriptor, and moves those to the worker.
 // It returns the ones that it got also with an error.
-func collect(p *tracee.Process, calls []tracee.Call) ([]int, error) {
+func collect(p *tracee.Process, calls []inject.Call) ([]int, error) {
 	results, err := p.Batch(calls)
 	var inner []int
 	for _, result := range results {
@@ -170,7 +171,7 @@ func (r *Restored) create(c *Common) (int, error) {
 // It returns the ones that it got also with an error.
 func (r *Restored) accept(listener, n int) (fds []int, err error) {
 	err = lend(r.init(), []int{listener}, func(given []int) (err error) {
-		fds, err = collect(r.init(), slices.Repeat([]tracee.Call{tracee.NewCall(unix.SYS_ACCEPT, given[0], nil, nil)}, n))
+		fds, err = collect(r.init(), slices.Repeat([]inject.Call{inject.NewCall(unix.SYS_ACCEPT, given[0], nil, nil)}, n))
 		return err
 	})
 	if err != nil {
@@ -186,9 +187,9 @@ func lend(p *tracee.Process, fds []int, f func(given []int) error) error {
 		return err
 	}
 	err = f(given)
-	var closes []tracee.Call
+	var closes []inject.Call
 	for _, fd := range given {
-		closes = append(closes, tracee.NewCall(unix.SYS_CLOSE, fd))
+		closes = append(closes, inject.NewCall(unix.SYS_CLOSE, fd))
 	}
 	return errors.Join(err, p.Run(closes...))
 }

@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 	"github.com/stet-run/stet/internal/host/volume"
 )
 
@@ -103,19 +105,19 @@ func (r *Restored) lstat(name string) (st unix.Stat_t, err error) {
 
 // A script is a batch of calls, some of which may fail.
 type script struct {
-	calls    []tracee.Call
+	calls    []inject.Call
 	optional []bool
 }
 
-func (s *script) do(nr uintptr, args ...any) tracee.ResultOf {
-	s.calls, s.optional = append(s.calls, tracee.NewCall(nr, args...)), append(s.optional, false)
-	return tracee.ResultOf(len(s.calls) - 1)
+func (s *script) do(nr uintptr, args ...any) inject.ResultOf {
+	s.calls, s.optional = append(s.calls, inject.NewCall(nr, args...)), append(s.optional, false)
+	return inject.ResultOf(len(s.calls) - 1)
 }
 
 func (s *script) try(nr uintptr, args ...any) { s.optional[s.do(nr, args...)] = true }
 
 // run returns the results of all calls.
-func (s *script) run(p *tracee.Process) ([]tracee.Result, error) {
+func (s *script) run(p *tracee.Process) ([]inject.Result, error) {
 	results, err := p.Batch(s.calls)
 	if err != nil {
 		return nil, err
@@ -181,7 +183,7 @@ func (r *Restored) bindAside(fd int, name, dir string, f *File) (int, error) {
 		s.do(unix.SYS_CHOWN, name, f.UID, f.GID)
 		s.do(unix.SYS_CHMOD, name, f.Mode)
 		if t := f.Times; len(t) == 2 {
-			s.do(unix.SYS_UTIMENSAT, unix.AT_FDCWD, name, tracee.Words(uint64(t[0].Sec), uint64(t[0].Nsec), uint64(t[1].Sec), uint64(t[1].Nsec)), 0)
+			s.do(unix.SYS_UTIMENSAT, unix.AT_FDCWD, name, amd64.Words(uint64(t[0].Sec), uint64(t[0].Nsec), uint64(t[1].Sec), uint64(t[1].Nsec)), 0)
 		}
 		s.do(unix.SYS_RENAMEAT, unix.AT_FDCWD, name, home, path.Base(string(f.Path)))
 	} else {
@@ -207,13 +209,13 @@ func (r *Restored) bindAside(fd int, name, dir string, f *File) (int, error) {
 // keepTimes returns a function that gives directories their present times again.
 func (r *Restored) keepTimes(dirs []string) (func() error, error) {
 	const statSize, timesAt = 144, 72 // in struct stat, the access time and then the modification time
-	var calls []tracee.Call
+	var calls []inject.Call
 	for _, dir := range dirs {
 		st := make([]byte, statSize)
 		if _, err := r.init().Call(unix.SYS_STAT, dir, st); err != nil {
 			return nil, fmt.Errorf("stat directory: %w", err)
 		}
-		calls = append(calls, tracee.NewCall(unix.SYS_UTIMENSAT, unix.AT_FDCWD, dir, st[timesAt:], 0))
+		calls = append(calls, inject.NewCall(unix.SYS_UTIMENSAT, unix.AT_FDCWD, dir, st[timesAt:], 0))
 	}
 	return func() error { return r.init().Run(calls...) }, nil
 }

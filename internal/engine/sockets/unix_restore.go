@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 // restoreUnix makes, names and connects the Unix sockets.
@@ -138,31 +139,31 @@ func (r *Restored) process(creds Creds) *tracee.Process {
 }
 
 // as makes calls that record their caller for SO_PEERCRED and SO_PEERGROUPS.
-func (r *Restored) as(creds Creds, calls ...tracee.Call) error {
+func (r *Restored) as(creds Creds, calls ...inject.Call) error {
 	const keep = -1
 	if creds.UID != 0 || creds.GID != 0 {
-		calls = slices.Concat([]tracee.Call{
-			tracee.NewCall(unix.SYS_SETRESGID, keep, creds.GID, keep),
-			tracee.NewCall(unix.SYS_SETRESUID, keep, creds.UID, keep),
-			tracee.NewCall(unix.SYS_SETFSUID, 0), // brings back the right to any file
-		}, calls, []tracee.Call{
-			tracee.NewCall(unix.SYS_SETRESUID, keep, 0, keep),
-			tracee.NewCall(unix.SYS_SETRESGID, keep, 0, keep),
+		calls = slices.Concat([]inject.Call{
+			inject.NewCall(unix.SYS_SETRESGID, keep, creds.GID, keep),
+			inject.NewCall(unix.SYS_SETRESUID, keep, creds.UID, keep),
+			inject.NewCall(unix.SYS_SETFSUID, 0), // brings back the right to any file
+		}, calls, []inject.Call{
+			inject.NewCall(unix.SYS_SETRESUID, keep, 0, keep),
+			inject.NewCall(unix.SYS_SETRESGID, keep, 0, keep),
 		})
 	}
 	if creds.Groups != "" {
 		calls = slices.Concat(
-			[]tracee.Call{tracee.NewCall(unix.SYS_SETGROUPS, len(creds.Groups)/gidSize, []byte(creds.Groups))},
-			calls, []tracee.Call{tracee.NewCall(unix.SYS_SETGROUPS, 0, nil)})
+			[]inject.Call{inject.NewCall(unix.SYS_SETGROUPS, len(creds.Groups)/gidSize, []byte(creds.Groups))},
+			calls, []inject.Call{inject.NewCall(unix.SYS_SETGROUPS, 0, nil)})
 	}
 	return r.process(creds).Run(calls...)
 }
 
 func (r *Restored) socketPairs(links []unixLink) error {
 	creds, numbers := links[0].server.Creds, make([]byte, 8*len(links))
-	var calls []tracee.Call
+	var calls []inject.Call
 	for i, l := range links {
-		calls = append(calls, tracee.NewCall(unix.SYS_SOCKETPAIR, unix.AF_UNIX, l.client.Type, 0, numbers[8*i:][:8]))
+		calls = append(calls, inject.NewCall(unix.SYS_SOCKETPAIR, unix.AF_UNIX, l.client.Type, 0, numbers[8*i:][:8]))
 	}
 	if err := r.as(creds, calls...); err != nil {
 		return err
@@ -226,7 +227,7 @@ func (r *Restored) acceptPairs(links []unixLink) error {
 
 func (r *Restored) listen(fd int, creds Creds, backlog int) error {
 	return lend(r.process(creds), []int{fd}, func(given []int) error {
-		return r.as(creds, tracee.NewCall(unix.SYS_LISTEN, given[0], backlog))
+		return r.as(creds, inject.NewCall(unix.SYS_LISTEN, given[0], backlog))
 	})
 }
 
@@ -243,10 +244,10 @@ func (r *Restored) connectUnix(clients []*Unix, name []byte, file int) error {
 			fds = append(fds, file)
 		}
 		err := lend(r.process(creds), fds, func(given []int) error {
-			var calls []tracee.Call
+			var calls []inject.Call
 			for _, fd := range given[:n] {
 				address := reach(name, given[len(given)-1])
-				calls = append(calls, tracee.NewCall(unix.SYS_CONNECT, fd, address, len(address)))
+				calls = append(calls, inject.NewCall(unix.SYS_CONNECT, fd, address, len(address)))
 			}
 			return r.as(creds, calls...)
 		})

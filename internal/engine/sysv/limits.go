@@ -6,7 +6,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/hostproc"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 const (
@@ -32,7 +33,7 @@ var defaults = map[string]string{
 func (st *State) saveSettings() error {
 	st.Limits, st.Settings = map[string]string{}, map[string]string{}
 	for name, usual := range defaults {
-		value, err := tracee.ReadFile("/proc/sys/" + name)
+		value, err := hostproc.ReadFile("/proc/sys/" + name)
 		if err != nil {
 			return err
 		}
@@ -57,9 +58,9 @@ func (ns *namespace) setLimits(values map[string]string) error {
 // setLimit writes a file under /proc/sys, as only the namespace's own root may.
 func (ns *namespace) setLimit(name, value string) error {
 	err := ns.procs[1].Run(
-		tracee.NewCall(unix.SYS_OPEN, "/proc/sys/"+name, unix.O_WRONLY),
-		tracee.NewCall(unix.SYS_WRITE, tracee.ResultOf(0), value, len(value)),
-		tracee.NewCall(unix.SYS_CLOSE, tracee.ResultOf(0)))
+		inject.NewCall(unix.SYS_OPEN, "/proc/sys/"+name, unix.O_WRONLY),
+		inject.NewCall(unix.SYS_WRITE, inject.ResultOf(0), value, len(value)),
+		inject.NewCall(unix.SYS_CLOSE, inject.ResultOf(0)))
 	if err != nil {
 		return fmt.Errorf("set %s: %w", name, err)
 	}
@@ -68,9 +69,9 @@ func (ns *namespace) setLimit(name, value string) error {
 
 // limit reads a file under /proc/sys that holds one number.
 func (ns *namespace) limit(name string) (value int64, err error) {
-	text, fd := make([]byte, 32), tracee.ResultOf(0)
-	if err := ns.procs[1].Run(tracee.NewCall(unix.SYS_OPEN, "/proc/sys/"+name, unix.O_RDONLY),
-		tracee.NewCall(unix.SYS_READ, fd, text, len(text)), tracee.NewCall(unix.SYS_CLOSE, fd)); err != nil {
+	text, fd := make([]byte, 32), inject.ResultOf(0)
+	if err := ns.procs[1].Run(inject.NewCall(unix.SYS_OPEN, "/proc/sys/"+name, unix.O_RDONLY),
+		inject.NewCall(unix.SYS_READ, fd, text, len(text)), inject.NewCall(unix.SYS_CLOSE, fd)); err != nil {
 		return 0, fmt.Errorf("read %s: %w", name, err)
 	}
 	_, err = fmt.Sscan(string(text), &value)

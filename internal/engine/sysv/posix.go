@@ -12,6 +12,8 @@ import (
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/nscall"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
@@ -65,7 +67,7 @@ func WithUnlinked(sb *sandbox.Sandbox, init *tracee.Process, queues []*POSIXQueu
 }
 
 func (ns *namespace) withUnlinked(queues []*POSIXQueue, open func() error) error {
-	var unlinks []tracee.Call
+	var unlinks []inject.Call
 	for _, q := range queues {
 		// The limits may have been higher when it was made.
 		if err := errors.Join(ns.raiseLimit(countLimit, q.MaxCount), ns.raiseLimit(posixSizeLimit, q.MaxSize)); err != nil {
@@ -74,7 +76,7 @@ func (ns *namespace) withUnlinked(queues []*POSIXQueue, open func() error) error
 		if err := ns.restorePOSIXQueue(q); err != nil {
 			return err
 		}
-		unlinks = append(unlinks, tracee.NewCall(unix.SYS_MQ_UNLINK, string(q.Name)))
+		unlinks = append(unlinks, inject.NewCall(unix.SYS_MQ_UNLINK, string(q.Name)))
 	}
 	if err := open(); err != nil {
 		return err
@@ -176,12 +178,12 @@ func (q *POSIXQueue) saveMessages(fd, n int, shield nscall.Shield) error {
 }
 
 func (ns *namespace) restorePOSIXQueue(q *POSIXQueue) error {
-	attrs := tracee.Words(0, uint64(q.MaxCount), uint64(q.MaxSize), 0, 0, 0, 0, 0)
+	attrs := amd64.Words(0, uint64(q.MaxCount), uint64(q.MaxSize), 0, 0, 0, 0, 0)
 	err := ns.procs[1].Run(
-		tracee.NewCall(unix.SYS_MQ_OPEN, string(q.Name), unix.O_CREAT|unix.O_EXCL, 0o600, attrs),
-		tracee.NewCall(unix.SYS_FCHOWN, tracee.ResultOf(0), q.UID, q.GID),
-		tracee.NewCall(unix.SYS_FCHMOD, tracee.ResultOf(0), q.Mode),
-		tracee.NewCall(unix.SYS_CLOSE, tracee.ResultOf(0)))
+		inject.NewCall(unix.SYS_MQ_OPEN, string(q.Name), unix.O_CREAT|unix.O_EXCL, 0o600, attrs),
+		inject.NewCall(unix.SYS_FCHOWN, inject.ResultOf(0), q.UID, q.GID),
+		inject.NewCall(unix.SYS_FCHMOD, inject.ResultOf(0), q.Mode),
+		inject.NewCall(unix.SYS_CLOSE, inject.ResultOf(0)))
 	if err != nil {
 		return fmt.Errorf("message queue %q: %w", q.Name, err)
 	}

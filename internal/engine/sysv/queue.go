@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 // A Queue is a System V message queue.
@@ -53,7 +53,7 @@ func (q *Queue) saveMessages(status *queueStatus) error {
 }
 
 func (ns *namespace) restoreQueue(q *Queue) error {
-	err := ns.create("msg", q.Object, tracee.NewCall(unix.SYS_MSGGET, q.Key, createFlags))
+	err := ns.create("msg", q.Object, inject.NewCall(unix.SYS_MSGGET, q.Key, createFlags))
 	if err == nil {
 		for _, m := range q.Messages {
 			err = errors.Join(err, msgsnd(q.ID, append(binary.NativeEndian.AppendUint64(nil, uint64(m.Type)), m.Data...)))

@@ -9,8 +9,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 // A SemaphoreSet is a set of System V semaphores.
@@ -31,7 +33,7 @@ type Undo struct {
 }
 
 // undoLists is KCMP_SYSVSEM.
-const undoLists tracee.Resource = 6
+const undoLists hostproc.Resource = 6
 
 const maxValue = math.MaxInt16
 
@@ -130,9 +132,9 @@ func (o *ops) add(amount, flags int) {
 	}
 }
 
-func (o *ops) call(id int) tracee.Call {
+func (o *ops) call(id int) inject.Call {
 	const opSize = 6
-	return tracee.NewCall(unix.SYS_SEMOP, id, o.array, len(o.array)/opSize)
+	return inject.NewCall(unix.SYS_SEMOP, id, o.array, len(o.array)/opSize)
 }
 
 // shift returns operations that add amount to the caller's undo value, and leave
@@ -158,7 +160,7 @@ func (s *SemaphoreSet) shift(index, amount int) *ops {
 // than limit, and with EAGAIN if not. Nothing shows an undo value, but the kernel
 // refuses to take one below the range of a short, and the last operation makes
 // sure that it rolls all of them back.
-func (s *SemaphoreSet) below(index, limit int) tracee.Call {
+func (s *SemaphoreSet) below(index, limit int) inject.Call {
 	o := s.shift(index, math.MinInt16-limit)
 	o.add(-1, 0)
 	return o.call(s.ID)
@@ -179,7 +181,7 @@ func (s *SemaphoreSet) saveUndos(p *tracee.Process) error {
 		return (q.low + q.high + 1) >> 1
 	}
 	for len(open) > 0 {
-		calls := make([]tracee.Call, len(open))
+		calls := make([]inject.Call, len(open))
 		for i, q := range open {
 			calls[i] = s.below(q.index, limit(q))
 		}
@@ -218,7 +220,7 @@ func (ns *namespace) restoreSemaphores(s *SemaphoreSet) error {
 }
 
 func (ns *namespace) fillSemaphores(s *SemaphoreSet) error {
-	if err := ns.create("sem", s.Object, tracee.NewCall(unix.SYS_SEMGET, s.Key, len(s.Values), createFlags)); err != nil {
+	if err := ns.create("sem", s.Object, inject.NewCall(unix.SYS_SEMGET, s.Key, len(s.Values), createFlags)); err != nil {
 		return err
 	}
 	if _, err := semctl(s.ID, 0, semSetAll, &s.Values[0]); err != nil {

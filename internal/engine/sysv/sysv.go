@@ -16,6 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/nscall"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
@@ -136,17 +137,17 @@ func (ns *namespace) permissions(o Object) unix.SysvIpcPerm {
 const createFlags = unix.IPC_CREAT | unix.IPC_EXCL | 0o600
 
 // create makes an object with its old id and creator. Its kind is "msg" or "sem".
-func (ns *namespace) create(kind string, o Object, get tracee.Call) error {
+func (ns *namespace) create(kind string, o Object, get inject.Call) error {
 	const keep = -1
 	if err := os.WriteFile("/proc/sys/kernel/"+kind+"_next_id", fmt.Append(nil, o.ID), 0); err != nil {
 		return err
 	}
-	results, err := ns.procs[1].Batch([]tracee.Call{
-		tracee.NewCall(unix.SYS_SETRESGID, keep, o.CreatorGID, keep),
-		tracee.NewCall(unix.SYS_SETRESUID, keep, o.CreatorUID, keep),
+	results, err := ns.procs[1].Batch([]inject.Call{
+		inject.NewCall(unix.SYS_SETRESGID, keep, o.CreatorGID, keep),
+		inject.NewCall(unix.SYS_SETRESUID, keep, o.CreatorUID, keep),
 		get,
-		tracee.NewCall(unix.SYS_SETRESUID, keep, 0, keep),
-		tracee.NewCall(unix.SYS_SETRESGID, keep, 0, keep),
+		inject.NewCall(unix.SYS_SETRESUID, keep, 0, keep),
+		inject.NewCall(unix.SYS_SETRESGID, keep, 0, keep),
 	})
 	for _, r := range results {
 		err = errors.Join(err, r.Err)

@@ -11,6 +11,8 @@ import (
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 const lastSignal = 64
@@ -86,9 +88,9 @@ func (tree *Tree) logIn(saved *Process, p *tracee.Process) error {
 	}
 	text := strconv.Itoa(*saved.LoginUID)
 	for _, t := range p.Threads {
-		fd := tracee.ResultOf(0)
-		err := t.Run(tracee.NewCall(unix.SYS_OPEN, "/proc/thread-self/loginuid", unix.O_WRONLY),
-			tracee.NewCall(unix.SYS_WRITE, fd, text, len(text)), tracee.NewCall(unix.SYS_CLOSE, fd))
+		fd := inject.ResultOf(0)
+		err := t.Run(inject.NewCall(unix.SYS_OPEN, "/proc/thread-self/loginuid", unix.O_WRONLY),
+			inject.NewCall(unix.SYS_WRITE, fd, text, len(text)), inject.NewCall(unix.SYS_CLOSE, fd))
 		if errors.Is(err, unix.EPERM) || errors.Is(err, unix.ENOENT) {
 			slog.Warn("a restored thread has lost its login uid, because this host has its own or none", "tid", t.NSTid, "was", text)
 		} else if err != nil {
@@ -158,7 +160,7 @@ func (tree *Tree) fork(from *tracee.Process, saved *Process, inherits bool) erro
 	var s script.Script
 	for resource, l := range tree.ceilings {
 		if resource != unix.RLIMIT_STACK {
-			s.Add("limits", unix.SYS_PRLIMIT64, 0, resource, tracee.Words(l.Max, l.Max), nil)
+			s.Add("limits", unix.SYS_PRLIMIT64, 0, resource, amd64.Words(l.Max, l.Max), nil)
 		}
 	}
 	if err := errors.Join(first.Process.MoveScratch(saved.Scratch), run(&s, first)); err != nil {

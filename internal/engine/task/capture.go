@@ -12,11 +12,14 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/procstat"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
+	"github.com/stet-run/stet/internal/engine/tracee/ptrace"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
@@ -87,7 +90,7 @@ func Capture(g *tracee.Group, files *fileref.Table, sb *sandbox.Sandbox, memo *M
 	if err := script.Steps(
 		func() error { return c.checkSharing(g.Procs) },
 		func() error {
-			return parallel.Each(g.Zombies, recallShare, func(z tracee.Status) error {
+			return parallel.Each(g.Zombies, recallShare, func(z hostproc.Status) error {
 				return cmp.Or(c.readStat(c.procs[z.Tgid], z.Tgid, true), c.procs[z.Tgid].noteZombie(z.Tgid))
 			})
 		},
@@ -132,19 +135,19 @@ func (s *State) Check() error {
 
 // sharable lists what a process may share with its parent.
 var sharable = []struct {
-	resource tracee.Resource
+	resource hostproc.Resource
 	flag     uint64
 	name     string
 }{
-	{tracee.AddressSpace, unix.CLONE_VM, "memory"},
-	{tracee.Descriptors, unix.CLONE_FILES, "descriptors"},
-	{tracee.Directories, unix.CLONE_FS, "working directory"},
-	{tracee.Handlers, unix.CLONE_SIGHAND, "signal actions"},
+	{hostproc.AddressSpace, unix.CLONE_VM, "memory"},
+	{hostproc.Descriptors, unix.CLONE_FILES, "descriptors"},
+	{hostproc.Directories, unix.CLONE_FS, "working directory"},
+	{hostproc.Handlers, unix.CLONE_SIGHAND, "signal actions"},
 }
 
 // family lists the processes with their relations.
 func (c *capturer) family(g *tracee.Group) {
-	add := func(s tracee.Status) *Process {
+	add := func(s hostproc.Status) *Process {
 		parent := c.parents[s.Tgid]
 		p := &Process{Pid: s.NSTgid, Session: max(s.NSSid, initPid), Group: max(s.NSPgid, initPid), Parent: parent.Process.NSPid, ParentThread: parent.NSTid}
 		c.procs[s.Tgid] = p
@@ -192,7 +195,7 @@ func (c *capturer) checkSharing(procs []*tracee.Process) error {
 
 // readStat reads what only the stat file tells.
 func (c *capturer) readStat(p *Process, tgid pidns.HostPID, exited bool) error {
-	stat, err := tracee.ReadStat(tgid)
+	stat, err := hostproc.ReadStat(tgid)
 	p.Start, p.Executed = procstat.Start(c.sb, p.Pid, uint64(stat.Start)), stat.Flags&forkedOnly == 0
 	if p.ExitSignal = stat.ExitSignal; exited && err == nil {
 		p.Exited = &Exited{Status: unix.WaitStatus(stat.ExitCode), Name: stat.Name}
@@ -202,7 +205,7 @@ func (c *capturer) readStat(p *Process, tgid pidns.HostPID, exited bool) error {
 }
 
 func readNumber(path string) (int, error) {
-	b, err := tracee.ReadFile(path)
+	b, err := hostproc.ReadFile(path)
 	if err != nil {
 		return 0, err
 	}
@@ -255,7 +258,7 @@ func (c *capturer) process(s *script.Script, p *tracee.Process, recalled bool) (
 }
 
 // query adds the calls that read what only a thread itself can. Those that do not fit go to more.
-func (t *Thread) query(s, more *script.Script, status tracee.Status) {
+func (t *Thread) query(s, more *script.Script, status hostproc.Status) {
 	name, word, death := make([]byte, 16), make([]byte, 8), make([]byte, 4)
 	s.Get("name", func(uint64) { t.Name, _, _ = bytes.Cut(name, []byte{0}) }, unix.SYS_PRCTL, unix.PR_GET_NAME, name)
 	s.Get("thread id address", func(uint64) { t.ClearTid = le.Uint64(word) }, unix.SYS_PRCTL, unix.PR_GET_TID_ADDRESS, word)
@@ -318,7 +321,7 @@ func (c *capturer) queryProcess(s *script.Script, p *tracee.Process) error {
 	subreaper, components := make([]byte, 4), make([]byte, 8)
 	s.Get("subreaper", func(uint64) { saved.Subreaper = !isZero(subreaper) }, unix.SYS_PRCTL, unix.PR_GET_CHILD_SUBREAPER, subreaper)
 	s.Get("dumpable", func(v uint64) { saved.Dumpable = v == 1 }, unix.SYS_PRCTL, unix.PR_GET_DUMPABLE)
-	s.Try("memory merging", func(r tracee.Result) error { // A kernel may lack it.
+	s.Try("memory merging", func(r inject.Result) error { // A kernel may lack it.
 		saved.Merges = r.Err == nil && r.Value != 0
 		return nil
 	}, unix.SYS_PRCTL, unix.PR_GET_MEMORY_MERGE, 0, 0, 0, 0)
@@ -341,7 +344,7 @@ func (c *capturer) queryReports(s *script.Script, parent *tracee.Process) {
 	for _, t := range parent.Threads {
 		for _, pid := range t.Children {
 			if child := c.procs[pid]; len(child.Threads) > 0 {
-				var info tracee.Siginfo
+				var info ptrace.Siginfo
 				s.Get("children", func(uint64) { child.Unreported = info.Signal() != 0 },
 					unix.SYS_WAITID, unix.P_PID, child.Pid, info[:], unix.WSTOPPED|unix.WCONTINUED|unix.WNOHANG|unix.WNOWAIT|unix.WALL, nil)
 			}
@@ -359,7 +362,7 @@ func LastPid(init *tracee.Process) (pid pidns.ActorPID, err error) {
 	var s script.Script
 	text := make([]byte, 16)
 	fd := s.Add("last pid", unix.SYS_OPEN, lastPidFile, unix.O_RDONLY)
-	s.Try("last pid", func(r tracee.Result) (err error) {
+	s.Try("last pid", func(r inject.Result) (err error) {
 		if r.Err == nil {
 			pid, err = pidns.Parse[pidns.ActorPID](string(bytes.TrimSpace(text[:r.Value])))
 		}
@@ -379,7 +382,7 @@ func (c *capturer) directories(t *tracee.Thread, saved *Thread) error {
 		if earlier == t {
 			break
 		}
-		if t.Shares(tracee.Directories, earlier) {
+		if t.Shares(hostproc.Directories, earlier) {
 			saved.DirectoriesOf = earlier.NSTid
 			return nil
 		}

@@ -7,8 +7,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 // Credentials are a thread's ids and capabilities in the actor's user namespace.
@@ -23,7 +26,7 @@ type Credentials struct {
 }
 
 // query adds the calls that fill c. Those that do not fit go to more.
-func (c *Credentials) query(s, more *script.Script, status tracee.Status) {
+func (c *Credentials) query(s, more *script.Script, status hostproc.Status) {
 	c.Inheritable, c.Permitted, c.Effective = status.CapInheritable, status.CapPermitted, status.CapEffective
 	c.Bounding, c.Ambient = status.CapBounding, status.CapAmbient
 	ids := func(into *[4]uint32, getAll, setFS uintptr) {
@@ -40,7 +43,7 @@ func (c *Credentials) query(s, more *script.Script, status tracee.Status) {
 
 	const usual, most = 16, 65536
 	few := make([]byte, 4*usual)
-	s.Try("groups", func(r tracee.Result) error {
+	s.Try("groups", func(r inject.Result) error {
 		if errors.Is(r.Err, unix.EINVAL) {
 			all := make([]byte, 4*most)
 			more.Get("groups", func(n uint64) { c.Groups = bytes.Clone(all[:4*n]) }, unix.SYS_GETGROUPS, most, all)
@@ -55,11 +58,11 @@ func (c *Credentials) query(s, more *script.Script, status tracee.Status) {
 
 // readIDs returns the ids of a thread that cannot be asked. Root is the host's id for the actor's 0.
 func readIDs(tid pidns.HostPID, root uint32) (*Credentials, error) {
-	user, group, err := tracee.ReadIDs(tid)
+	user, group, err := hostproc.ReadIDs(tid)
 	if err != nil {
 		return nil, err
 	}
-	inside := func(i tracee.IDs) [4]uint32 {
+	inside := func(i hostproc.IDs) [4]uint32 {
 		return [4]uint32{i.Real - root, i.Effective - root, i.Saved - root, i.Files - root}
 	}
 	return &Credentials{UIDs: inside(user), GIDs: inside(group)}, nil
@@ -149,7 +152,7 @@ func commonFilters(threads []*Thread) (n int) {
 
 func addFilters(s *script.Script, filters []Filter, flags uint64) {
 	for _, f := range filters {
-		program := tracee.Struct{Data: tracee.Words(uint64(len(f.Program)/8), 0), Pointers: map[int]any{8: f.Program}}
+		program := inject.Struct{Data: amd64.Words(uint64(len(f.Program)/8), 0), Pointers: map[int]any{8: f.Program}}
 		s.Add("seccomp filter", unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, f.Flags|flags, program)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/restart"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
@@ -23,7 +24,7 @@ func (s *State) CrossCheck(g *tracee.Group, files *fileref.Table, sb *sandbox.Sa
 		got, want := *p, *full.Processes[i]
 		for j, t := range got.Threads {
 			thread, asked := *t, *want.Threads[j]
-			if tracee.SameCall(thread.Regs, asked.Regs) {
+			if restart.SameCall(thread.Regs, asked.Regs) {
 				asked.Regs = thread.Regs
 			}
 			asked.Pending = thread.Pending // Timers run on.

@@ -4,6 +4,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 // A parent can move its child to another group only until that executes a program. Nothing
@@ -26,5 +27,5 @@ func execInit(p *tracee.Process) error {
 	if first.Mask = mask; err != nil {
 		return err
 	}
-	return p.Run(tracee.NewCall(unix.SYS_PRCTL, unix.PR_SET_NAME, "init")) // A call with a buffer maps the scratch memory.
+	return p.Run(inject.NewCall(unix.SYS_PRCTL, unix.PR_SET_NAME, "init")) // A call with a buffer maps the scratch memory.
 }

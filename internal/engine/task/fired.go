@@ -9,6 +9,8 @@ import (
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/ptrace"
 )
 
 // A POSIX timer's pending signal belongs to the timer: further expiries only count as overruns, and since Linux 6.13
@@ -17,7 +19,7 @@ import (
 // timerOf returns the id of the timer that a saved siginfo names.
 func timerOf(saved []byte) (id int32, ok bool) {
 	const codeAt, idAt, fromTimer = 8, 16, -2
-	var info tracee.Siginfo
+	var info ptrace.Siginfo
 	copy(info[:], saved)
 	return int32(le.Uint32(info[idAt:])), int32(le.Uint32(info[codeAt:])) == fromTimer
 }
@@ -94,5 +96,5 @@ func (t *Timer) fire(s *script.Script, cut, now Clocks) {
 	}
 	s.Add("timers", unix.SYS_TIMER_SETTIME, t.ID, unix.TIMER_ABSTIME, withValue(t.Setting, last, 1), nil)
 	// An interrupt sends it, and the next signal of the queue must not come first.
-	s.Add("timers", unix.SYS_CLOCK_NANOSLEEP, unix.CLOCK_MONOTONIC, 0, tracee.Words(0, uint64(50*time.Microsecond)), nil)
+	s.Add("timers", unix.SYS_CLOCK_NANOSLEEP, unix.CLOCK_MONOTONIC, 0, amd64.Words(0, uint64(50*time.Microsecond)), nil)
 }

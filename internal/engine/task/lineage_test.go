@@ -113,7 +113,7 @@ func TestPlanRebuildsAnyFamily(t *testing.T) {
 			case action == 'g':
 				k.setpgid(pid, pid)
 			case action == 'j':
-				k.setpgid(pid, k.procs[pidns.ActorPID(rapid.SampledFrom(pids).Draw(t, "peer"))].Group)
+				k.setpgid(pid, k.procs[rapid.SampledFrom(pids).Draw(t, "peer")].Group)
 			default:
 				k.subreapers[pid] = subreapers && !k.subreapers[pid]
 			}
@@ -126,7 +126,7 @@ func TestPlanRebuildsAnyFamily(t *testing.T) {
 			t.Fatalf("one order gives %v, and the usual one %v", err, usual)
 		}
 		// A foster may be of no use, but must never build another family.
-		order.Foster = pidns.ActorPID(rapid.SampledFrom(pids).Draw(t, "foster"))
+		order.Foster = rapid.SampledFrom(pids).Draw(t, "foster")
 		order.Fosters = rapid.MapOf(rapid.SampledFrom(pids), rapid.SampledFrom(pids)).Draw(t, "fosters")
 		if fostered, failure := plan(want, order); failure == nil && rapid.Bool().Draw(t, "fostered") {
 			steps, err = fostered, nil

@@ -16,6 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 // run runs a script in t and empties it.
@@ -57,7 +58,7 @@ func (tree *Tree) EnterDirectories(files *fileref.Opener) error {
 				continue
 			}
 			thread := tree.threads[t.Tid]
-			if err := errors.Join(files.Chdir(thread, t.Directories.Work), thread.Run(tracee.NewCall(unix.SYS_UMASK, t.Directories.Umask))); err != nil {
+			if err := errors.Join(files.Chdir(thread, t.Directories.Work), thread.Run(inject.NewCall(unix.SYS_UMASK, t.Directories.Umask))); err != nil {
 				return fmt.Errorf("working directory of pid %d: %w", t.Tid, err)
 			}
 		}
@@ -169,7 +170,7 @@ func (tree *Tree) stopJob(saved *Process, p *tracee.Process) (err error) {
 	case saved.Unreported:
 		if err = p.StopJob(unix.SIGSTOP); err == nil {
 			// The parent is told once the thread has run again.
-			err = p.Run(tracee.NewCall(unix.SYS_KILL, saved.Pid, unix.SIGCONT))
+			err = p.Run(inject.NewCall(unix.SYS_KILL, saved.Pid, unix.SIGCONT))
 		}
 	}
 	if err != nil {
@@ -196,7 +197,7 @@ func (tree *Tree) finishProcess(saved *Process, p *tracee.Process, endingClock i
 	saved.queue(&s, 0, saved.Pending, cut, now)
 	s.Add("subreaper", unix.SYS_PRCTL, unix.PR_SET_CHILD_SUBREAPER, flag(saved.Subreaper))
 	if saved.Merges { // It is only advice, which this host may not take.
-		s.Try("memory merging", func(tracee.Result) error { return nil }, unix.SYS_PRCTL, unix.PR_SET_MEMORY_MERGE, 1, 0, 0, 0)
+		s.Try("memory merging", func(inject.Result) error { return nil }, unix.SYS_PRCTL, unix.PR_SET_MEMORY_MERGE, 1, 0, 0, 0)
 	}
 	for command := uint64(1); command != 0; command <<= 1 {
 		if saved.Membarrier&command != 0 {
@@ -277,7 +278,7 @@ func (tree *Tree) setLastPid() error {
 	}
 	var s script.Script
 	text := strconv.Itoa(int(tree.state.LastPid))
-	s.Try("last pid", func(r tracee.Result) error {
+	s.Try("last pid", func(r inject.Result) error {
 		if errors.Is(r.Err, unix.EINVAL) {
 			return nil // This host's pids end sooner, so they start over.
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 )
 
 // Scheduling is how a thread competes for processors and disks.
@@ -101,6 +102,6 @@ func applyLimits(s *script.Script, pid pidns.ActorPID, limits, ceilings []unix.R
 		if l.Cur > ceiling {
 			slog.Warn("a restored process has a lower limit, because this host allows no more", "pid", pid, "resource", resource, "was", l.Cur, "now", ceiling)
 		}
-		s.Add("limits", unix.SYS_PRLIMIT64, 0, resource, tracee.Words(min(l.Cur, ceiling), min(l.Max, ceiling)), nil)
+		s.Add("limits", unix.SYS_PRLIMIT64, 0, resource, amd64.Words(min(l.Cur, ceiling), min(l.Max, ceiling)), nil)
 	}
 }

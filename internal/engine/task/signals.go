@@ -9,6 +9,9 @@ import (
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
+	"github.com/stet-run/stet/internal/engine/tracee/ptrace"
 )
 
 const (
@@ -21,11 +24,11 @@ const (
 const mostPending = 8192
 
 // LimitSignals returns the call by which a new command takes that limit, unless the host's is lower.
-func LimitSignals() tracee.Call {
+func LimitSignals() inject.Call {
 	limit := unix.Rlimit{Max: mostPending}
 	_ = unix.Getrlimit(unix.RLIMIT_SIGPENDING, &limit) // It cannot fail.
 	most := min(limit.Max, mostPending)
-	return tracee.NewCall(unix.SYS_PRLIMIT64, 0, unix.RLIMIT_SIGPENDING, tracee.Words(most, most), nil)
+	return inject.NewCall(unix.SYS_PRLIMIT64, 0, unix.RLIMIT_SIGPENDING, amd64.Words(most, most), nil)
 }
 
 // catchable yields the signals that can have an action.
@@ -59,7 +62,7 @@ func (p *Process) applyActions(s *script.Script) {
 	for sig := range catchable() {
 		action := make([]byte, actionSize)
 		copy(action, p.Actions[sig])
-		s.Add("signal actions", unix.SYS_RT_SIGACTION, sig, tracee.Words(ignore, 0, 0, 0), nil, sigsetSize)
+		s.Add("signal actions", unix.SYS_RT_SIGACTION, sig, amd64.Words(ignore, 0, 0, 0), nil, sigsetSize)
 		s.Add("signal actions", unix.SYS_RT_SIGACTION, sig, action, nil, sigsetSize)
 	}
 }
@@ -75,7 +78,7 @@ func capturePending(t *tracee.Thread, shared bool) (pending [][]byte, err error)
 }
 
 // listPending returns the siginfo of each signal in a queue and in its set.
-func listPending(infos []tracee.Siginfo, bare uint64) (pending [][]byte) {
+func listPending(infos []ptrace.Siginfo, bare uint64) (pending [][]byte) {
 	for _, info := range infos {
 		pending = append(pending, bytes.TrimRight(info[:], "\x00"))
 		bare &^= 1 << (info.Signal() - 1)
@@ -101,7 +104,7 @@ func (p *Process) queue(s *script.Script, tid pidns.ActorPID, pending [][]byte, 
 				continue
 			}
 		}
-		var info tracee.Siginfo
+		var info ptrace.Siginfo
 		copy(info[:], saved)
 		if tid == 0 {
 			s.Add("pending signals", unix.SYS_RT_SIGQUEUEINFO, p.Pid, info.Signal(), info[:])

@@ -10,9 +10,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 // A Timer is a POSIX timer.
@@ -42,7 +45,7 @@ var separators = strings.NewReplacer("/", " ", ".", " ")
 
 // listTimers reads all of a process's timers but their settings, in order of id.
 func listTimers(p *tracee.Process) (timers []Timer, err error) {
-	text, err := tracee.ReadFile(p.Path("timers"))
+	text, err := hostproc.ReadFile(p.Path("timers"))
 	owners := sync.OnceValue(func() map[int32]pidns.HostPID { return clockOwners(p) })
 	for r := strings.NewReader(separators.Replace(string(text))); err == nil && r.Len() > 0; {
 		var t Timer
@@ -95,7 +98,7 @@ func (p *Process) createTimers(t *tracee.Thread, ended int32) error {
 	var next int32
 	create := func(clock int32, event []byte) {
 		id, want := le.AppendUint32(nil, uint32(next)), next
-		s.Try("timers", func(r tracee.Result) error {
+		s.Try("timers", func(r inject.Result) error {
 			if got := int32(le.Uint32(id)); r.Err == nil && got != want {
 				return fmt.Errorf("got id %d for %d", got, want)
 			}
@@ -169,7 +172,7 @@ func (p *Process) noteWallTimers(tid pidns.HostPID) {
 // noteDistantAlarm saves the one timer for which a process need not be asked.
 func (p *Process) noteDistantAlarm(live *tracee.Process) {
 	if left, every, ok := live.DistantAlarm(); ok {
-		interval := tracee.Words(uint64(every/time.Second), uint64(every%time.Second/time.Microsecond))
+		interval := amd64.Words(uint64(every/time.Second), uint64(every%time.Second/time.Microsecond))
 		p.Intervals = map[int][]byte{unix.ITIMER_REAL: withValue(interval, left, time.Microsecond)}
 	}
 }
@@ -183,7 +186,7 @@ func span(b []byte, unit time.Duration) time.Duration {
 // withValue returns an itimerspec or an itimerval with another first expiry, which is not zero.
 func withValue(setting []byte, value, unit time.Duration) []byte {
 	value = max(value, unit)
-	return slices.Concat(setting[:16], tracee.Words(uint64(value/time.Second), uint64(value%time.Second/unit)))
+	return slices.Concat(setting[:16], amd64.Words(uint64(value/time.Second), uint64(value%time.Second/unit)))
 }
 
 // Clocks are readings of the clocks that run while an actor is away.

@@ -11,6 +11,8 @@ import (
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/ptrace"
 )
 
 // vforking saves a thread that waits in a vfork and so answers nothing, once its child has been
@@ -34,7 +36,7 @@ func (c *capturer) vforking(t *tracee.Thread) error {
 	saved.ClearTid, saved.ParentDeath = task.Number("clear_child_tid"), int(task.Number("pdeath_signal"))
 	saved.Personality, saved.Scheduling.TimerSlack, saved.AltStack = task.Number("personality"), task.Number("timer_slack_ns"), nil
 	if size := task.Number("sas_ss_size"); size != 0 {
-		saved.AltStack = tracee.Words(task.Number("sas_ss_sp"), task.Number("sas_ss_flags"), size)
+		saved.AltStack = amd64.Words(task.Number("sas_ss_sp"), task.Number("sas_ss_flags"), size)
 	}
 	saved.Rseq, saved.RseqSize, saved.RseqSignature = t.Rseq.Addr, t.Rseq.Size, t.Rseq.Signature
 	saved.Pending = queued(task, "pending.list", t.Status.Pending)
@@ -76,9 +78,9 @@ func (c *capturer) vforkingProcess(t *tracee.Thread, signal, handlers kernel.Str
 
 // queued is like capturePending, for a queue in the kernel's memory.
 func queued(owner kernel.Struct, head string, set uint64) [][]byte {
-	var infos []tracee.Siginfo
+	var infos []ptrace.Siginfo
 	for _, entry := range owner.List(head, "sigqueue", "list") {
-		var info tracee.Siginfo
+		var info ptrace.Siginfo
 		copy(info[:], entry.Bytes("info"))
 		infos = append(infos, info)
 	}

@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/tracee/restart"
 )
 
 // An Alarm is the deadline of a restarted call whose own timeout ends later. Stopping the
@@ -14,7 +16,7 @@ type Alarm struct {
 	At  time.Time
 
 	// These tell whether the thread is still in that call: its tag, or on a host that does not show that, the others.
-	mark     AlarmTag
+	mark     restart.AlarmTag
 	nsTid    pidns.ActorPID
 	switches int
 	restored bool
@@ -26,7 +28,7 @@ func (a Alarm) Due() (due, early bool) {
 		mark, asleep := alarmTag(a.Tid)
 		return mark == a.mark && asleep, mark == a.mark && !asleep
 	}
-	s, err := ReadStatus(a.Tid)
+	s, err := hostproc.ReadStatus(a.Tid)
 	if err != nil || s.NSTid != a.nsTid {
 		return false, false
 	}
@@ -37,7 +39,7 @@ func (a Alarm) Due() (due, early bool) {
 
 // noteAlarm records the alarm, if any, that the thread needs once it is detached.
 func (t *Thread) noteAlarm() {
-	mark := AlarmOfStopped(&t.Regs)
+	mark := restart.AlarmOfStopped(&t.Regs)
 	if mark == 0 {
 		return
 	}
@@ -59,19 +61,19 @@ func (t *Thread) noteAlarm() {
 func FindAlarms(tids []pidns.HostPID, offset time.Duration) (alarms []Alarm) {
 	for _, tid := range tids {
 		if mark, _ := alarmTag(tid); mark != 0 {
-			alarms = append(alarms, Alarm{Tid: tid, At: time.Now().Add(mark.Left(Monotonic() + offset)), mark: mark})
+			alarms = append(alarms, Alarm{Tid: tid, At: time.Now().Add(mark.Left(hostproc.Monotonic() + offset)), mark: mark})
 		}
 	}
 	return alarms
 }
 
 // alarmTag returns that of the call that the thread is in or on its way back to, or 0 if that needs no alarm.
-func alarmTag(tid pidns.HostPID) (_ AlarmTag, asleep bool) {
+func alarmTag(tid pidns.HostPID) (_ restart.AlarmTag, asleep bool) {
 	var r kernel.Reader
 	thread := r.Task(tid, 0)
 	regs := r.Registers(thread)
 	for _, field := range []string{"orig_ax", "ax"} { // An interrupt may come just before it makes the call again.
-		if mark := AlarmIn(regs.Number(field)); r.Err == nil && mark != 0 {
+		if mark := restart.AlarmIn(regs.Number(field)); r.Err == nil && mark != 0 {
 			return mark, field == "orig_ax" && thread.Number("__state")&stateBits == interruptible
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 )
 
 // A thread that does little but read the clock is outside the vDSO for a few nanoseconds at a time, which few
@@ -63,7 +64,7 @@ func (b *brakes) release() {
 func (t *Thread) returnFromVDSO() uint64 {
 	const deepest = 4
 	var frame [16]byte
-	for n, at := 0, t.Regs.Rbp; n < deepest && readMemory(t.Tid, frame[:], at); n, at = n+1, le.Uint64(frame[:]) {
+	for n, at := 0, t.Regs.Rbp; n < deepest && hostproc.ReadMemory(t.Tid, frame[:], at); n, at = n+1, le.Uint64(frame[:]) {
 		if caller := le.Uint64(frame[8:]); !t.inVDSO(caller) {
 			return caller
 		}

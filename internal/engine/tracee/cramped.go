@@ -7,7 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 // A process at its limit of address space or of data can map nothing, and a hard limit cannot be raised
@@ -15,8 +17,8 @@ import (
 // Moving those new pages away takes no more room, and leaves the stack as it was.
 
 // scratchFromStackLocked is the mapping of the scratch memory for such a process. It runs on t's tracer.
-func (t *Thread) scratchFromStackLocked() (Result, error) {
-	p, refused := t.Process, Result{Err: unix.ENOMEM}
+func (t *Thread) scratchFromStackLocked() (inject.Result, error) {
+	p, refused := t.Process, inject.Result{Err: unix.ENOMEM}
 	// The first thread must not run meanwhile, as the stack is its own.
 	if first := p.Threads[0]; first != t && first.Sleep != nil {
 		return refused, obstacle.Exposed
@@ -28,7 +30,7 @@ func (t *Thread) scratchFromStackLocked() (Result, error) {
 	if err != nil || stack < 0 {
 		return refused, err
 	}
-	from, to := uint64(maps[stack].StartAddr)-scratchSize, uint64(scratchHint)
+	from, to := uint64(maps[stack].StartAddr)-scratchSize, uint64(inject.ScratchHint)
 	for _, m := range maps { // They are in order.
 		if uint64(m.StartAddr) < to+scratchSize && uint64(m.EndAddr) > to {
 			to = uint64(m.EndAddr)
@@ -40,18 +42,18 @@ func (t *Thread) scratchFromStackLocked() (Result, error) {
 	if _, err := p.ReadAt(make([]byte, 1), int64(from)); err != nil {
 		return refused, nil //nolint:nilerr // The stack cannot grow.
 	}
-	r, err := t.stepLocked(NewCall(unix.SYS_MREMAP, from, scratchSize, scratchSize, unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, to))
+	r, err := t.stepLocked(inject.NewCall(unix.SYS_MREMAP, from, scratchSize, scratchSize, unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, to))
 	if err == nil && r.Err == nil {
 		from = to
-		r, err = t.stepLocked(NewCall(unix.SYS_MPROTECT, to, scratchSize, unix.PROT_READ|unix.PROT_WRITE|unix.PROT_EXEC))
+		r, err = t.stepLocked(inject.NewCall(unix.SYS_MPROTECT, to, scratchSize, unix.PROT_READ|unix.PROT_WRITE|unix.PROT_EXEC))
 	}
 	if err == nil && r.Err != nil {
-		_, err = t.stepLocked(NewCall(unix.SYS_MUNMAP, from, scratchSize))
+		_, err = t.stepLocked(inject.NewCall(unix.SYS_MUNMAP, from, scratchSize))
 	}
-	return Result{Value: to, Err: r.Err}, err
+	return inject.Result{Value: to, Err: r.Err}, err
 }
 
 func hasExited(tid pidns.HostPID) bool {
-	status, _ := ReadStatus(tid)
+	status, _ := hostproc.ReadStatus(tid)
 	return status.State == 'Z'
 }

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 )
 
 // CrossCheck returns an error if /proc or kcmp contradicts what was read from the kernel's
@@ -17,7 +19,7 @@ func (g *Group) CrossCheck() error {
 				continue
 			}
 			got := t.Status
-			want, err := ReadStatus(t.Tid)
+			want, err := hostproc.ReadStatus(t.Tid)
 			if err != nil {
 				return err
 			}
@@ -27,12 +29,12 @@ func (g *Group) CrossCheck() error {
 			if t.state != asleep {
 				want.Blocked = got.Blocked
 			}
-			children, _ := Children(t.Tid)
+			children, _ := hostproc.Children(t.Tid)
 			if got != want || t.Tid != g.root && len(children) != len(t.Children) {
 				return fmt.Errorf("cross-check: a status is %+v with children %v, and by /proc %+v with %v", got, t.Children, want, children)
 			}
-			for r := AddressSpace; r <= Handlers; r++ {
-				if first := t.Process.Threads[0]; t.Shares(r, first) != (Compare(r, t.Tid, first.Tid) == 0) {
+			for r := hostproc.AddressSpace; r <= hostproc.Handlers; r++ {
+				if first := t.Process.Threads[0]; t.Shares(r, first) != (hostproc.Compare(r, t.Tid, first.Tid) == 0) {
 					return fmt.Errorf("cross-check: pid %d shares otherwise by kcmp", t.NSTid)
 				}
 			}
@@ -54,5 +56,5 @@ func (g *Group) CrossCheck() error {
 
 // returnedByItself reports whether a sleeper's call had ended when it was stopped, with a timeout or a packet to explain that.
 func (t *Thread) returnedByItself() bool {
-	return !t.Waiting() && t.Regs.Rax != interrupted && (t.Sleep.exposed || t.Sleep.endsBefore(Monotonic()))
+	return !t.Waiting() && t.Regs.Rax != amd64.Interrupted && (t.Sleep.exposed || t.Sleep.endsBefore(hostproc.Monotonic()))
 }

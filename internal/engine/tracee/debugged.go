@@ -7,8 +7,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
+	"github.com/stet-run/stet/internal/engine/tracee/ptrace"
+	"github.com/stet-run/stet/internal/engine/tracee/restart"
+	"github.com/stet-run/stet/internal/engine/tracee/seccomp"
 )
 
 // A thread has one tracer, so a stop borrows the threads that a program of the tree is tracing.
@@ -56,7 +62,7 @@ var ErrDebugged = fmt.Errorf("a debugger is tracing it: %w", obstacle.Busy)
 func (s *stopper) borrowDebugged() error {
 	for tid := range s.debugged {
 		delete(s.debugged, tid)
-		status, err := ReadStatus(tid)
+		status, err := hostproc.ReadStatus(tid)
 		if err != nil || status.TracerPid == 0 {
 			continue
 		}
@@ -80,7 +86,7 @@ func (s *stopper) borrowDebugged() error {
 func (s *stopper) borrow(tid pidns.HostPID, debugger *Thread) (err error) {
 	l := &loan{Thread: &Thread{Tid: tid, tracer: debugger.tracer, state: ended, Debug: &Debugging{Debugger: debugger.NSTid}}, debugger: debugger}
 	t := l.Thread
-	if t.Status, err = ReadStatus(tid); err != nil {
+	if t.Status, err = hostproc.ReadStatus(tid); err != nil {
 		return err
 	}
 	t.NSTid = t.Status.NSTid
@@ -125,8 +131,8 @@ func (l *loan) checkReturnable() (err error) {
 		return err
 	}
 	var r kernel.Reader
-	if l.filters = filtersOf(&r, r.Task(l.Tid, 0), l.tracer.group.options.Filters); r.Err != nil {
-		return errGone
+	if l.filters = seccomp.Of(&r, r.Task(l.Tid, 0), l.tracer.group.options.Filters); r.Err != nil {
+		return hostproc.ErrGone
 	}
 	_, err = l.findDisguise()
 	return err
@@ -139,23 +145,23 @@ const syscallTrace, emulates, steps = 1 << 2, 1 << 3, 1 << 6
 func (l *loan) halt() (sent unix.Signal, err error) {
 	const seized, optionShift, trapPending = 0x10000, 3, 3 << 19
 	d := l.Debug
-	for b := newBackoff(); ; b.wait() {
+	for b := ptrace.NewBackoff(); ; b.Wait() {
 		var r kernel.Reader
 		task := r.Task(l.Tid, 0)
 		flags, work, trapping := task.Number("ptrace"), task.Number("thread_info.syscall_work"), task.Number("jobctl")&trapPending != 0
-		status, err := ReadStatus(l.Tid)
+		status, err := hostproc.ReadStatus(l.Tid)
 		if err != nil || r.Err != nil || status.State == 'Z' {
-			return sent, errGone
+			return sent, hostproc.ErrGone
 		}
 		d.Seized, d.Options = flags&seized != 0, flags>>optionShift&unix.PTRACE_O_MASK
 		// It cannot be interrupted now, or is on its way to a stop that the debugger must see.
 		leave := trapping || work&(emulates|steps) != 0 || status.State == 'D' || status.Pending&^status.Blocked != 0
 		// One that runs with its signals blocked is likely to be starting a thread, and so about to stop for that event.
-		risky := !d.Seized && status.State == 'R' && harmlessSignal(status) == unix.SIGSTOP && b.elapsed() < vforkPatience
+		risky := !d.Seized && status.State == 'R' && harmlessSignal(status) == unix.SIGSTOP && b.Elapsed() < vforkPatience
 		switch {
 		case status.State == 't':
 			return sent, nil
-		case d.Resume == 0 && leave && b.elapsed() > vforkPatience, b.elapsed() > stragglerPatience:
+		case d.Resume == 0 && leave && b.Elapsed() > vforkPatience, b.Elapsed() > stragglerPatience:
 			return sent, fmt.Errorf("it does not stop: %w", obstacle.Busy)
 		case d.Resume != 0 || leave || risky:
 			continue
@@ -177,7 +183,7 @@ func (l *loan) halt() (sent unix.Signal, err error) {
 
 // harmlessSignal returns a signal that stops a traced thread. Should the stop be given up
 // with the signal on its way, the debugger sees it, so one that does nothing is best.
-func harmlessSignal(s Status) unix.Signal {
+func harmlessSignal(s hostproc.Status) unix.Signal {
 	for _, sig := range []unix.Signal{unix.SIGURG, unix.SIGWINCH} {
 		if (s.Blocked|s.Caught)&(1<<(sig-1)) == 0 {
 			return sig
@@ -192,9 +198,9 @@ const debugRegisters = 848
 // inspect reads the stopped thread through its debugger. It returns sent unless that has made the stop.
 func (l *loan) inspect(sent unix.Signal) (stray unix.Signal, err error) {
 	const byTkill = -6
-	var info Siginfo
+	var info ptrace.Siginfo
 	d, mask, rseq := l.Debug, make([]byte, 8), make([]byte, 24)
-	err = l.debugger.Run(l.request(unix.PTRACE_GETSIGINFO, 0, info[:]), l.request(unix.PTRACE_GETREGS, 0, regsBytes(&l.Regs)),
+	err = l.debugger.Run(l.request(unix.PTRACE_GETSIGINFO, 0, info[:]), l.request(unix.PTRACE_GETREGS, 0, amd64.RegsBytes(&l.Regs)),
 		l.request(unix.PTRACE_GETSIGMASK, 8, mask), l.request(unix.PTRACE_GET_RSEQ_CONFIGURATION, len(rseq), rseq))
 	if errors.Is(err, unix.EINVAL) || errors.Is(err, unix.ESRCH) {
 		return 0, fmt.Errorf("job control has stopped it: %w", obstacle.Busy)
@@ -203,14 +209,14 @@ func (l *loan) inspect(sent unix.Signal) (stray unix.Signal, err error) {
 	task := r.Task(l.Tid, 0)
 	message, control, work := task.Number("ptrace_message"), task.Number("thread.ptrace_dr7"), task.Number("thread_info.syscall_work")
 	l.Mask, l.Rseq.Addr, d.Reported = le.Uint64(mask), le.Uint64(rseq), task.Number("exit_code") == 0
-	l.filters = filtersOf(&r, task, l.tracer.group.options.Filters)
+	l.filters = seccomp.Of(&r, task, l.tracer.group.options.Filters)
 	if err = errors.Join(err, r.Err); err != nil {
 		return 0, err
 	}
 	switch code := int32(le.Uint32(info[8:])); {
 	case code == unix.PTRACE_EVENT_STOP<<8|int32(unix.SIGTRAP):
 		d.Stop = AtTrap
-	case code == unix.PTRACE_EVENT_SECCOMP<<8|int32(unix.SIGTRAP) && l.interrupted().hasSyscallAt(l.Regs.Rip-2):
+	case code == unix.PTRACE_EVENT_SECCOMP<<8|int32(unix.SIGTRAP) && l.interrupted().HasSyscallAt(l.Regs.Rip-2):
 		d.Stop, d.Resume = AtFilter, 0
 	case code > 0xff || info.Signal() == unix.SIGCONT:
 		return 0, fmt.Errorf("the debugger holds it at event %d: %w", code>>8, obstacle.Busy)
@@ -226,7 +232,7 @@ func (l *loan) inspect(sent unix.Signal) (stray unix.Signal, err error) {
 		d.Stop, d.Info, d.Resume = AtSignal, info[:], 0
 	}
 	if d.Resume != 0 {
-		undoInterruption(&l.Regs)
+		restart.UndoInterruption(&l.Regs)
 	}
 	if control&0xff != 0 {
 		d.Watchpoints = map[int]uint64{}
@@ -247,8 +253,8 @@ func (l *loan) wayToLoop() (unix.PtraceRegs, error) {
 		return regs, nil
 	}
 	const noFile = ^uint64(0)
-	for _, nr := range []uint64{noSyscall, unix.SYS_GETPID, unix.SYS_READ, unix.SYS_WRITE, unix.SYS_CLOSE} {
-		if regs.Orig_rax, regs.Rdi = nr, noFile; l.filters.judge(regs) > trapped {
+	for _, nr := range []uint64{amd64.NoSyscall, unix.SYS_GETPID, unix.SYS_READ, unix.SYS_WRITE, unix.SYS_CLOSE} {
+		if regs.Orig_rax, regs.Rdi = nr, noFile; l.filters.Judge(regs) > seccomp.Trapped {
 			return regs, nil
 		}
 	}
@@ -257,12 +263,12 @@ func (l *loan) wayToLoop() (unix.PtraceRegs, error) {
 
 // detachParked has the debugger let the thread go into its loop, after it has taken the stray signal.
 func (l *loan) detachParked(parked unix.PtraceRegs, stray unix.Signal) error {
-	calls := []Call{l.request(unix.PTRACE_SETREGS, 0, regsBytes(&parked))}
+	calls := []inject.Call{l.request(unix.PTRACE_SETREGS, 0, amd64.RegsBytes(&parked))}
 	if stray != 0 {
 		calls = append(calls, l.request(unix.PTRACE_SETOPTIONS, 0, 0)) // No filter stops it on the way.
-		calls = append(calls, l.request(unix.PTRACE_SETSIGMASK, 8, Words(allSignals&^(1<<(stray-1)))), l.request(unix.PTRACE_CONT, 0, 0), l.await(unix.WNOWAIT))
+		calls = append(calls, l.request(unix.PTRACE_SETSIGMASK, 8, amd64.Words(amd64.AllSignals&^(1<<(stray-1)))), l.request(unix.PTRACE_CONT, 0, 0), l.await(unix.WNOWAIT))
 	}
-	return l.debugger.Run(append(calls, l.request(unix.PTRACE_SETSIGMASK, 8, Words(allSignals)), l.request(unix.PTRACE_DETACH, 0, 0))...)
+	return l.debugger.Run(append(calls, l.request(unix.PTRACE_SETSIGMASK, 8, amd64.Words(amd64.AllSignals)), l.request(unix.PTRACE_DETACH, 0, 0))...)
 }
 
 // seizeParked stops a thread in its loop, and gives it its own registers back. It runs on t's tracer.

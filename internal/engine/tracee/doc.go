@@ -7,7 +7,11 @@
 // and none of it is written to the program's own memory. That code lies in the unused
 // tail of the vDSO, or in a scratch mapping that lasts until the release.
 //
-// A stop does not show in the results of system calls: see restart.go, transfer.go and order.go.
+// A stop does not show in the results of system calls: see package restart, and order.go.
+//
+// This package has what needs a thread's state as a tracee: stopping (stop.go, seize.go, sleepers.go, settle.go), driving
+// it through calls (inject.go, flight.go) and releasing it (group.go). The packages below it know nothing of that state:
+// ptrace is the transport, inject lays out calls, restart mends interrupted ones, and amd64 and seccomp serve those two.
 //
 // The kernel takes ptrace requests only from the thread that attached. A [Group]
 // therefore spreads its threads over a few tracer threads, which end with it.
@@ -18,13 +22,11 @@
 package tracee
 
 import (
+	"encoding/binary"
 	"fmt"
-
-	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
-// errGone is the error for a thread that was killed while it was held.
-var errGone = fmt.Errorf("thread was killed: %w", obstacle.Busy)
+var le = binary.LittleEndian
 
 // An UnsupportedError names state that cannot be saved.
 type UnsupportedError struct{ What string }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -28,7 +29,7 @@ func secondThread(pid pidns.HostPID) pidns.HostPID {
 func beginExec(pid, second pidns.HostPID) {
 	_ = unix.Kill(int(pid), unix.SIGUSR1) // The test fails later.
 	for began := time.Now(); time.Since(began) < enginetest.Timeout; time.Sleep(time.Millisecond) {
-		if status, _ := tracee.ReadStatus(second); status.State == 'Z' {
+		if status, _ := hostproc.ReadStatus(second); status.State == 'Z' {
 			return
 		}
 	}

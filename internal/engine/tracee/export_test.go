@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/tracee/ptrace"
 )
 
 // StopListed is Stop with a listing of threads that the caller has made.
@@ -15,7 +16,7 @@ func StopListed(ctx context.Context, root pidns.HostPID, tids []pidns.HostPID, o
 }
 
 // SetAfterRequest has f called after each ptrace request. Nothing may be traced yet.
-func SetAfterRequest(f func()) { afterRequest = f }
+func SetAfterRequest(f func()) { ptrace.AfterRequest = f }
 
 // Server returns the id of a thread of the process that holds the group.
 func (g *Group) Server() pidns.HostPID { return g.tracers[0].holder }
@@ -25,9 +26,9 @@ func SetShieldTime(d time.Duration) { shieldTime = d }
 
 // SetServerPatience sets how long the ptrace server may be silent, until undo.
 func SetServerPatience(d time.Duration) (undo func()) {
-	old := serverPatience
-	serverPatience = d
-	return func() { serverPatience = old }
+	old := ptrace.ServerPatience
+	ptrace.ServerPatience = d
+	return func() { ptrace.ServerPatience = old }
 }
 
 // HideMarks makes the kernel seem not to show which threads it has woken for a signal, until undo.
@@ -52,13 +53,13 @@ func (t *Thread) Brake() (hits func() uint64, undo func()) {
 
 // SeizeAndLeave has the ptrace server seize first, calls between, and asks it to seize second without waiting for the reply.
 func SeizeAndLeave(first, second pidns.HostPID, between func()) error {
-	relays, err := dial(ptraceServer, 1, time.Minute, Tree{})
+	relays, err := ptrace.Dial(ptraceServer, 1, time.Minute, ptrace.Tree{})
 	if err != nil {
 		return err
 	}
-	if _, err := askOne(relays[0], request{op: unix.PTRACE_SEIZE, tid: first}, nil); err != nil {
+	if _, err := ptrace.AskOne(relays[0], ptrace.Request{Op: unix.PTRACE_SEIZE, Tid: first}, nil); err != nil {
 		return err
 	}
 	between()
-	return relays[0].Send([]operation{{request: request{op: unix.PTRACE_SEIZE, tid: second}}})
+	return relays[0].Send([]ptrace.Operation{{Request: ptrace.Request{Op: unix.PTRACE_SEIZE, Tid: second}}})
 }

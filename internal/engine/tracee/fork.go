@@ -8,6 +8,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
+	"github.com/stet-run/stet/internal/engine/tracee/ptrace"
 )
 
 const (
@@ -20,7 +24,7 @@ const (
 // child is stopped, never runs the program, and dies if the tracer does. It outlives
 // the group's release: the caller must end it with [Process.Kill].
 func (p *Process) Fork(flags uint64) (*Process, error) {
-	child, err := p.Caller().clone(flags, NewCall(unix.SYS_CLONE, flags), true)
+	child, err := p.Caller().clone(flags, inject.NewCall(unix.SYS_CLONE, flags), true)
 	if err != nil {
 		return nil, err
 	}
@@ -31,17 +35,17 @@ func (p *Process) Fork(flags uint64) (*Process, error) {
 // id if that is 0. It has all signals blocked and dies if the tracer does. If the caller
 // sets its Regs and Mask, it starts with them at the group's release.
 func (t *Thread) Clone(flags uint64, nsid pidns.ActorPID) (*Thread, error) {
-	args := Struct{Data: make([]byte, 88)}
+	args := inject.Struct{Data: make([]byte, 88)}
 	le.PutUint64(args.Data, flags&^unix.CSIGNAL)
 	le.PutUint64(args.Data[32:], flags&unix.CSIGNAL)
 	if nsid != 0 {
-		args.Pointers = map[int]any{64: Words(uint64(nsid))}
+		args.Pointers = map[int]any{64: amd64.Words(uint64(nsid))}
 		le.PutUint64(args.Data[72:], 1)
 	}
-	return t.clone(flags, NewCall(unix.SYS_CLONE3, args, len(args.Data)), false)
+	return t.clone(flags, inject.NewCall(unix.SYS_CLONE3, args, len(args.Data)), false)
 }
 
-func (t *Thread) clone(flags uint64, call Call, keep bool) (child *Thread, err error) {
+func (t *Thread) clone(flags uint64, call inject.Call, keep bool) (child *Thread, err error) {
 	parent := t.Process
 	err = t.do(func() error {
 		if !parent.made {
@@ -67,9 +71,9 @@ func (t *Thread) clone(flags uint64, call Call, keep bool) (child *Thread, err e
 
 // receive takes intercepted of the thread that t has just cloned, and returns it even after an
 // error. It runs on t's tracer.
-func (t *Thread) receive(cloned Result, flags uint64, keep bool) (*Thread, error) {
+func (t *Thread) receive(cloned inject.Result, flags uint64, keep bool) (*Thread, error) {
 	parent := t.Process
-	child := &Thread{Tid: t.cloned, NSTid: pidns.ActorPID(cloned.Value), Process: parent, Mask: allSignals, tracer: t.tracer, state: stopped, keep: keep}
+	child := &Thread{Tid: t.cloned, NSTid: pidns.ActorPID(cloned.Value), Process: parent, Mask: amd64.AllSignals, tracer: t.tracer, state: stopped, keep: keep}
 	child.Regs = unix.PtraceRegs{Cs: t.Regs.Cs, Ss: t.Regs.Ss, Rsp: t.Regs.Rsp, Eflags: 0x202}
 	t.tracer.threads = append(t.tracer.threads, child)
 	if flags&unix.CLONE_THREAD != 0 {
@@ -108,9 +112,9 @@ func (p *Process) Kill() error {
 	t := p.Threads[0]
 	err := t.do(func() error {
 		if err := unix.Kill(int(p.Tgid), unix.SIGKILL); err != nil {
-			return gone(err)
+			return hostproc.Gone(err)
 		}
-		for b := newBackoff(); t.state != ended; b.wait() {
+		for b := ptrace.NewBackoff(); t.state != ended; b.Wait() {
 			if _, err := t.poll(); err != nil {
 				return err
 			}
@@ -131,13 +135,13 @@ func (p *Process) Exit(status unix.WaitStatus) error {
 	}
 	defer p.close()
 	if !status.Signaled() {
-		if _, err := p.Syscall(unix.SYS_EXIT_GROUP, uint64(status.ExitStatus())); !errors.Is(err, errGone) {
+		if _, err := p.Syscall(unix.SYS_EXIT_GROUP, uint64(status.ExitStatus())); !errors.Is(err, hostproc.ErrGone) {
 			return fmt.Errorf("exit: %w", err)
 		}
 		return nil
 	}
 	sig := status.Signal()
-	if err := p.Run(NewCall(unix.SYS_RT_SIGACTION, sig, make([]byte, 32), nil, 8), NewCall(unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)); err != nil {
+	if err := p.Run(inject.NewCall(unix.SYS_RT_SIGACTION, sig, make([]byte, 32), nil, 8), inject.NewCall(unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)); err != nil {
 		return err
 	}
 	return unlessGone(t.do(func() error { return t.take(sig) }))
@@ -145,17 +149,17 @@ func (p *Process) Exit(status unix.WaitStatus) error {
 
 // take makes the thread take sig, and waits until that has stopped or ended it.
 func (t *Thread) take(sig unix.Signal) error {
-	if err := errors.Join(t.setMask(allSignals&^(1<<(sig-1))), unix.Tgkill(int(t.Process.Tgid), int(t.Tid), sig)); err != nil {
+	if err := errors.Join(t.setMask(amd64.AllSignals&^(1<<(sig-1))), unix.Tgkill(int(t.Process.Tgid), int(t.Tid), sig)); err != nil {
 		return err
 	}
-	if _, err := t.advance(unix.PTRACE_CONT, 0, func(e event) bool { return e.signal() == sig }); err != nil {
+	if _, err := t.advance(unix.PTRACE_CONT, 0, func(e ptrace.Event) bool { return e.Signal() == sig }); err != nil {
 		return err
 	}
 	// The interrupt holds a thread that turns out to ignore the signal.
 	if err := t.ptrace(unix.PTRACE_INTERRUPT, 0); err != nil {
 		return err
 	}
-	_, err := t.advance(unix.PTRACE_CONT, sig, event.isTrap)
+	_, err := t.advance(unix.PTRACE_CONT, sig, ptrace.Event.IsTrap)
 	return err
 }
 
@@ -187,18 +191,18 @@ func (p *Process) ExitLeader(code int) error {
 	}
 	err := t.do(func() error {
 		code, regs := uint64(code), t.Regs
-		exit := program{base: p.Scratch()}
-		exit.syscall(unix.SYS_EXIT, code)
-		regs.Rip, regs.Orig_rax = exit.base, noSyscall
-		if _, err := p.WriteAt(exit.text, int64(exit.base)); err != nil {
+		exit := amd64.Program{Base: p.Scratch()}
+		exit.Syscall(unix.SYS_EXIT, code)
+		regs.Rip, regs.Orig_rax = exit.Base, amd64.NoSyscall
+		if _, err := p.WriteAt(exit.Text, int64(exit.Base)); err != nil {
 			return err
 		}
-		if err := errors.Join(t.setRegs(&regs), t.setMask(allSignals), t.ptrace(unix.PTRACE_DETACH, 0)); err != nil {
+		if err := errors.Join(t.setRegs(&regs), t.setMask(amd64.AllSignals), t.ptrace(unix.PTRACE_DETACH, 0)); err != nil {
 			return err
 		}
 		t.state = ended
-		for b := newBackoff(); p.group.ctx.Err() == nil; b.wait() {
-			if s, err := ReadStatus(t.Tid); err != nil || s.State == 'Z' {
+		for b := ptrace.NewBackoff(); p.group.ctx.Err() == nil; b.Wait() {
+			if s, err := hostproc.ReadStatus(t.Tid); err != nil || s.State == 'Z' {
 				return err
 			}
 		}
@@ -212,8 +216,8 @@ func (p *Process) ExitLeader(code int) error {
 // Exec executes a program in a process from [Thread.Clone], which then starts with no
 // signal blocked at the group's release. After an error from execve it can be used again.
 func (p *Process) Exec(path string, args, env []string) error {
-	vector := func(list []string) Struct {
-		v := Struct{Data: make([]byte, 8*len(list)+8), Pointers: map[int]any{}}
+	vector := func(list []string) inject.Struct {
+		v := inject.Struct{Data: make([]byte, 8*len(list)+8), Pointers: map[int]any{}}
 		for i, s := range list {
 			v.Pointers[8*i] = s
 		}
@@ -221,7 +225,7 @@ func (p *Process) Exec(path string, args, env []string) error {
 	}
 	t := p.Threads[0]
 	return t.do(func() error {
-		r, err := t.step(NewCall(unix.SYS_EXECVE, path, vector(args), vector(env)))
+		r, err := t.step(inject.NewCall(unix.SYS_EXECVE, path, vector(args), vector(env)))
 		if err != nil {
 			return err
 		}

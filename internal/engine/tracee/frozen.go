@@ -10,13 +10,17 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/helper"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/ptrace"
+	"github.com/stet-run/stet/internal/engine/tracee/restart"
 )
 
 // A Preview is what the threads of a running tree were waiting for, shortly before its freeze. The freezer
 // wakes them, after which nothing tells when their waits began. The zero value has seen nothing.
 type Preview struct {
-	naps     map[pidns.HostPID]nap
+	naps     map[pidns.HostPID]restart.Nap
 	switches map[pidns.HostPID]int // Those of the threads that slept.
 }
 
@@ -24,12 +28,12 @@ type Preview struct {
 func TakePreview(tids []pidns.HostPID) Preview {
 	p := Preview{switches: make(map[pidns.HostPID]int, len(tids))}
 	for _, tid := range tids {
-		if status, _ := ReadStatus(tid); status.State == 'S' { // One that has gone has no state.
+		if status, _ := hostproc.ReadStatus(tid); status.State == 'S' { // One that has gone has no state.
 			p.switches[tid] = status.VoluntarySwitches
 		}
 	}
 	_ = helper.OnOwnThread(func() error {
-		p.naps, _ = observeNaps(tids)
+		p.naps, _ = restart.ObserveNaps(tids)
 		return nil
 	})
 	return p
@@ -37,13 +41,13 @@ func TakePreview(tids []pidns.HostPID) Preview {
 
 // nap returns the sleep that a freeze has ended, of a thread that has so many switches as it is held. The freeze and the hold
 // are one each. A sleep that began after the preview is taken to have begun at the freeze, so that it never ends early.
-func (p Preview) nap(tid pidns.HostPID, switches int, froze time.Duration) (_ nap, known bool) {
+func (p Preview) nap(tid pidns.HostPID, switches int, froze time.Duration) (_ restart.Nap, known bool) {
 	n := p.naps[tid]
-	if n.switches++; n.began != 0 && n.began < froze && n.lasted(switches) {
+	if n.Switches++; n.Began != 0 && n.Began < froze && n.Lasted(switches) {
 		return n, true
 	}
 	before, slept := p.switches[tid]
-	return nap{began: froze, switches: switches - 1}, p.switches != nil && (!slept || switches > before+2)
+	return restart.Nap{Began: froze, Switches: switches - 1}, p.switches != nil && (!slept || switches > before+2)
 }
 
 // MendFrozen hides a cgroup's freeze, at that time on the clock of [Monotonic], from the waits of its threads. They start again, and
@@ -59,7 +63,7 @@ func MendFrozen(ctx context.Context, tids []pidns.HostPID, filters int, preview 
 			}
 			switch {
 			case t.awaitHeld() != nil || t.jobStop != 0:
-			case t.interrupted().leavingTransfer():
+			case t.interrupted().LeavingTransfer():
 				transferring = append(transferring, tid)
 			default:
 				tr.group.options.ClockOffset = clockOffset(tid)
@@ -73,18 +77,18 @@ func MendFrozen(ctx context.Context, tids []pidns.HostPID, filters int, preview 
 
 // mendWait is MendFrozen for a thread that is held.
 func (t *Thread) mendWait(preview Preview, froze time.Duration) {
-	t.Status, _ = ReadStatus(t.Tid) // The change of its registers fails if it is gone.
+	t.Status, _ = hostproc.ReadStatus(t.Tid) // The change of its registers fails if it is gone.
 	t.switches = t.Status.VoluntarySwitches
 	defer newProcess(t.tracer.group, t.Status.Tgid, []*Thread{t}, newSpace(t.Tid)).close()
 	before := t.Regs
 	n, known := preview.nap(t.Tid, t.switches, froze)
-	if !hasTag(&before) && before.Rax == restartBlock && t.interrupted().mayRestart() { // The kernel has kept its deadline.
+	if !restart.HasTag(&before) && before.Rax == amd64.RestartBlock && t.interrupted().MayRestart() { // The kernel has kept its deadline.
 		return
 	}
-	failed := undoInterruption(&t.Regs)
-	t.interrupted().keepDeadline(n)
-	alarmCountdown(&t.Regs)
-	if guessed := !hasDeadline(&before) && hasDeadline(&t.Regs) && !known; t.Regs != before && (!failed || !guessed) {
+	failed := restart.UndoInterruption(&t.Regs)
+	t.interrupted().KeepDeadline(n)
+	restart.AlarmCountdown(&t.Regs)
+	if guessed := !restart.HasDeadline(&before) && restart.HasDeadline(&t.Regs) && !known; t.Regs != before && (!failed || !guessed) {
 		_ = t.setRegs(&t.Regs) // Likewise.
 	}
 }
@@ -98,13 +102,13 @@ func FinishFrozen(ctx context.Context, tids []pidns.HostPID, filters int, held f
 		whole := map[pidns.HostPID]bool{}
 		var threads []*Thread
 		for _, tid := range tids {
-			status, err := ReadStatus(tid)
+			status, err := hostproc.ReadStatus(tid)
 			if err != nil || status.SeccompFilters > filters {
 				continue
 			}
 			if _, tried := whole[status.Tgid]; !tried {
-				whole[status.Tgid] = !slices.ContainsFunc(listThreads(status.Tgid), func(tid pidns.HostPID) bool {
-					sibling, _ := ReadStatus(tid) // The seize tells of one that is gone.
+				whole[status.Tgid] = !slices.ContainsFunc(hostproc.ListThreads(status.Tgid), func(tid pidns.HostPID) bool {
+					sibling, _ := hostproc.ReadStatus(tid) // The seize tells of one that is gone.
 					return sibling.State != 'Z' && (isClosed(thawed) || (&Thread{Tid: tid, tracer: tr}).hold() != nil)
 				})
 			}
@@ -114,7 +118,7 @@ func FinishFrozen(ctx context.Context, tids []pidns.HostPID, filters int, held f
 		}
 		held()
 		for _, t := range threads {
-			if t.awaitHeld() == nil && t.interrupted().leavingTransfer() {
+			if t.awaitHeld() == nil && t.interrupted().LeavingTransfer() {
 				tr.group.options.ClockOffset = clockOffset(t.Tid)
 				tr.group.rescue(t)
 			}
@@ -125,7 +129,7 @@ func FinishFrozen(ctx context.Context, tids []pidns.HostPID, filters int, held f
 // clockOffset returns the thread's monotonic clock less the host's.
 func clockOffset(tid pidns.HostPID) time.Duration {
 	var seconds, rest time.Duration
-	text, _ := ReadFile(procPath(tid, "timens_offsets")) // A kernel without it has no offsets.
+	text, _ := hostproc.ReadFile(hostproc.Path(tid, "timens_offsets")) // A kernel without it has no offsets.
 	_, _ = fmt.Sscanf(string(text), "monotonic %d %d", &seconds, &rest)
 	return seconds*time.Second + rest
 }
@@ -133,7 +137,7 @@ func clockOffset(tid pidns.HostPID) time.Duration {
 // traceFrozen runs f as the only job of a tracer, whose end frees all that it still holds.
 func traceFrozen(ctx context.Context, filters int, f func(*tracer)) {
 	_ = helper.OnOwnThread(func() error {
-		tr := &tracer{group: &Group{ctx: ctx, options: Options{Filters: filters}}, port: direct{}, holder: pidns.HostPID(unix.Gettid())}
+		tr := &tracer{group: &Group{ctx: ctx, options: Options{Filters: filters}}, port: ptrace.Direct{}, holder: pidns.HostPID(unix.Gettid())}
 		tr.runner.Store(int64(tr.holder))
 		f(tr)
 		return nil
@@ -146,14 +150,14 @@ func (t *Thread) hold() error {
 
 // awaitHeld takes the registers of such a thread once it has stopped, and changes nothing.
 func (t *Thread) awaitHeld() error {
-	for b := newBackoff(); ; b.wait() {
+	for b := ptrace.NewBackoff(); ; b.Wait() {
 		switch e, err := t.poll(); {
 		case err != nil:
 			return err
-		case e.isTrap():
+		case e.IsTrap():
 			t.state = stopped
 			return t.getRegs(&t.Regs)
-		case e != event{} || t.tracer.group.ctx.Err() != nil:
+		case e != ptrace.Event{} || t.tracer.group.ctx.Err() != nil:
 			return obstacle.Busy
 		}
 	}
@@ -162,15 +166,15 @@ func (t *Thread) awaitHeld() error {
 // disturbed waits for the thread to come to rest. It reports whether that is in, or just behind, a call that the freeze may have failed,
 // shortened, delayed, or parted from its tag.
 func disturbed(ctx context.Context, tid pidns.HostPID) bool {
-	for b := newBackoff(); ctx.Err() == nil; b.wait() {
-		if status, _ := ReadStatus(tid); status.State == 'R' { // One that has gone has no state.
+	for b := ptrace.NewBackoff(); ctx.Err() == nil; b.Wait() {
+		if status, _ := hostproc.ReadStatus(tid); status.State == 'R' { // One that has gone has no state.
 			continue
 		}
-		nr, arg, ok := sleepingCall(tid)
+		nr, arg, ok := hostproc.SleepingCall(tid)
 		if nr == unix.SYS_FUTEX { // Most threads are in one without a timeout, which starts again by itself.
 			return arg[3] != 0
 		}
-		return ok && (isTransfer(nr) || isWait(nr) || countsDown(nr) || nr == unix.SYS_RESTART_SYSCALL)
+		return ok && (restart.IsTransfer(nr) || restart.IsWait(nr) || restart.CountsDown(nr) || nr == unix.SYS_RESTART_SYSCALL)
 	}
 	return false
 }

@@ -13,7 +13,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/engine/tracee/ptrace"
+	"github.com/stet-run/stet/internal/engine/tracee/restart"
 )
 
 // A Group is a set of stopped processes.
@@ -21,7 +24,7 @@ type Group struct {
 	// Procs are the live processes: the root first, and each parent before its children.
 	Procs []*Process
 	// Zombies are the statuses of the processes that wait to be reaped.
-	Zombies []Status
+	Zombies []hostproc.Status
 	// Began is when the first thread was told to stop.
 	Began time.Time
 
@@ -41,7 +44,7 @@ type Group struct {
 	shield shield
 	brakes brakes
 	loans  []*loan // Belongs to whoever stops or releases the group.
-	naps   map[pidns.HostPID]nap
+	naps   map[pidns.HostPID]restart.Nap
 	lonely sync.Mutex // Held to rescue a thread that has no Process.
 
 	mu      sync.Mutex
@@ -139,18 +142,18 @@ func (g *Group) Check() error {
 			if t.jobMoved {
 				return fmt.Errorf("pid %d was being stopped or continued: %w", t.NSTid, obstacle.Busy)
 			} else if t.state != stopped {
-				return errGone
+				return hostproc.ErrGone
 			}
 		}
 		for _, t := range tr.threads {
 			if t.state == vforking {
-				if status, _ := ReadStatus(t.Tid); status.State != 'D' {
-					return errGone
+				if status, _ := hostproc.ReadStatus(t.Tid); status.State != 'D' {
+					return hostproc.ErrGone
 				}
 			}
 		}
 		var mask [8]byte
-		_, err := tr.askEach(threads, func(list []operation, t *Thread) []operation {
+		_, err := tr.askEach(threads, func(list []ptrace.Operation, t *Thread) []ptrace.Operation {
 			return append(list, t.operation(unix.PTRACE_GETSIGMASK, 8, mask[:]))
 		})
 		return err
@@ -246,7 +249,7 @@ func (g *Group) Discard() ([]Alarm, error) {
 }
 
 func unlessGone(err error) error {
-	if errors.Is(err, errGone) {
+	if errors.Is(err, hostproc.ErrGone) {
 		return nil
 	}
 	return err
@@ -258,7 +261,7 @@ func (tr *tracer) detach(threads ...*Thread) (err error) {
 		p := t.Process
 		return p != nil && p.made && (t.Regs.Rip == 0 || p.group.discard) // It has no program, so it ends with the tracer.
 	})
-	answers, _ := tr.askEach(threads, func(list []operation, t *Thread) []operation {
+	answers, _ := tr.askEach(threads, func(list []ptrace.Operation, t *Thread) []ptrace.Operation {
 		if t.Process != nil {
 			if t.noteAlarm(); t.Process.made {
 				list = t.puttingBack(list)
@@ -267,7 +270,7 @@ func (tr *tracer) detach(threads ...*Thread) (err error) {
 		return append(list, t.order(unix.PTRACE_DETACH, 0))
 	})
 	for i, t := range threads {
-		failure := outcome(answers[i])
+		failure := ptrace.Outcome(answers[i])
 		if err = errors.Join(err, unlessGone(failure)); failure == nil {
 			t.state = ended
 		}

@@ -4,7 +4,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/restart"
 )
 
 // A call that waits keeps the file that it began with, even if another thread closes its descriptor. A restart,
@@ -24,12 +27,12 @@ type heldFile struct {
 func heldFileOf(tid pidns.HostPID, p pulse, nr uint32, regs *unix.PtraceRegs, stack kernel.Stack) *heldFile {
 	g := &heldFile{pulse: p, site: siteOf(regs), fds: []uint32{uint32(regs.Rdi)}, stack: stack}
 	switch {
-	case filesOf(nr) == 2:
+	case restart.FilesOf(nr) == 2:
 		g.fds = append(g.fds, uint32(regs.Rdx))
-	case filesOf(nr) == 1:
-	case nr == unix.SYS_PPOLL && waitsInContinuation(tid, regs):
+	case restart.FilesOf(nr) == 1:
+	case nr == unix.SYS_PPOLL && restart.WaitsInContinuation(tid, regs):
 		var fd [4]byte
-		if !readMemory(tid, fd[:], regs.Rdi) {
+		if !hostproc.ReadMemory(tid, fd[:], regs.Rdi) {
 			return nil
 		}
 		g.fds[0] = le.Uint32(fd[:])
@@ -99,7 +102,7 @@ func (t *Thread) mayHaveLostItsFile() bool {
 	g := roster.threads[t.Tid].heldFile
 	if g == nil || g.site != siteOf(&t.Regs) {
 		return false
-	} else if !hasTag(&t.Regs) {
+	} else if !restart.HasTag(&t.Regs) {
 		return g.lost
 	}
 	closed, replaced := g.check()
@@ -108,7 +111,7 @@ func (t *Thread) mayHaveLostItsFile() bool {
 
 // endIfFileIsLost ends the call that the stop has interrupted if that is so, and reports whether it is.
 func (t *Thread) endIfFileIsLost() bool {
-	if !t.mayHaveLostItsFile() || !(nap{switches: t.tracer.group.options.Roster.threads[t.Tid].status.VoluntarySwitches}).lasted(t.switches) {
+	if !t.mayHaveLostItsFile() || !(restart.Nap{Switches: t.tracer.group.options.Roster.threads[t.Tid].status.VoluntarySwitches}).Lasted(t.switches) {
 		return false
 	}
 	t.endCall()
@@ -117,8 +120,8 @@ func (t *Thread) endIfFileIsLost() bool {
 
 // endCall ends a call whose file is lost.
 func (t *Thread) endCall() {
-	if t.Waiting() || waitsInContinuation(t.Tid, &t.Regs) { // A poll has already looked at the new file.
+	if t.Waiting() || restart.WaitsInContinuation(t.Tid, &t.Regs) { // A poll has already looked at the new file.
 		t.Regs.Rax = ^uint64(unix.EBADF) + 1
 	}
-	t.Regs.Orig_rax = noSyscall
+	t.Regs.Orig_rax = amd64.NoSyscall
 }

@@ -10,6 +10,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/ptrace"
+	"github.com/stet-run/stet/internal/engine/tracee/restart"
 )
 
 // haltPatience is how long the threads wait at the end for one that no signal concerns.
@@ -135,10 +139,10 @@ func (c *intercepted) proceed(to whereabouts, sig unix.Signal) error {
 
 // follow handles events until done.
 func (e *interceptor) follow(ctx context.Context, done func() bool) error {
-	for b := newBackoff(); ctx.Err() == nil && !done(); {
-		tid, event := waitAny()
+	for b := ptrace.NewBackoff(); ctx.Err() == nil && !done(); {
+		tid, event := ptrace.WaitAny()
 		if tid == 0 {
-			b.wait()
+			b.Wait()
 			continue
 		}
 		if e.byTid[tid] == nil {
@@ -147,7 +151,7 @@ func (e *interceptor) follow(ctx context.Context, done func() bool) error {
 		if err := unlessGone(e.handle(e.byTid[tid], event)); err != nil {
 			return err
 		}
-		b = newBackoff()
+		b = ptrace.NewBackoff()
 	}
 	return context.Cause(ctx)
 }
@@ -189,12 +193,12 @@ func (e *interceptor) handOver(depths map[pidns.HostPID]int) {
 	for tid, c := range e.byTid {
 		t := &Thread{Tid: tid, tracer: e.tracer, state: stopped, jobStop: c.jobStop, depth: depths[tid]}
 		var err error
-		if t.Status, err = ReadStatus(tid); err != nil || c.where != atRest || c.state == stopped || t.getRegs(&t.Regs) != nil {
+		if t.Status, err = hostproc.ReadStatus(tid); err != nil || c.where != atRest || c.state == stopped || t.getRegs(&t.Regs) != nil {
 			continue
 		}
 		t.NSTid, t.switches = t.Status.NSTid, t.Status.VoluntarySwitches
-		t.Children, _ = Children(tid) // One that has gone has none.
-		if nr := callNumber(&t.Regs); nr == c.call && !e.keepsItsFile(c) {
+		t.Children, _ = hostproc.Children(tid) // One that has gone has none.
+		if nr := restart.CallNumber(&t.Regs); nr == c.call && !e.keepsItsFile(c) {
 			t.endCall()
 			_ = t.setRegs(&t.Regs) // It may have been killed.
 		}
@@ -215,46 +219,46 @@ func (e *interceptor) handOver(depths map[pidns.HostPID]int) {
 }
 
 // handle lets a thread go on from an event, or leaves it at rest.
-func (e *interceptor) handle(c *intercepted, event event) error {
-	from, sig := c.where, event.signal()
+func (e *interceptor) handle(c *intercepted, event ptrace.Event) error {
+	from, sig := c.where, event.Signal()
 	switch c.where = atRest; {
-	case event.isExit():
+	case event.IsExit():
 		delete(e.byTid, c.Tid)
 		return nil
 	case from == atRest: // The stop from before the interception.
 		return nil
 	case c.undone != nil:
 		regs := *c.undone
-		regs.Rax, c.undone = restartAlways, nil
-		regs = rewound(regs)
+		regs.Rax, c.undone = amd64.RestartAlways, nil
+		regs = amd64.Rewound(regs)
 		return c.setRegs(&regs)
-	case event.isSyscall() && from == inProgram:
+	case event.IsSyscall() && from == inProgram:
 		return e.admit(c)
-	case event.isSyscall() && e.gate == nil:
+	case event.IsSyscall() && e.gate == nil:
 		_, err := c.undoFailure()
 		return err
-	case event.isSyscall() && e.wokenInVain(c):
+	case event.IsSyscall() && e.wokenInVain(c):
 		return nil
-	case event.isSyscall() && failsOnStop(c.call): // A sibling may have taken the signal that has woken it.
+	case event.IsSyscall() && restart.FailsOnStop(c.call): // A sibling may have taken the signal that has woken it.
 		if undone, err := c.undoFailure(); err != nil {
 			return err
 		} else if undone { // The interrupt takes it through the kernel's code for signals, which restarts its call.
 			return errors.Join(c.ptrace(unix.PTRACE_INTERRUPT, 0), c.proceed(inProgram, 0))
 		}
-	case event.isSyscall() && usesRestartBlock(c.call):
+	case event.IsSyscall() && restart.UsesRestartBlock(c.call):
 		if err := c.avoidRestartCall(); err != nil {
 			return err
 		}
-	case event.isClone() && e.gate != nil:
+	case event.IsClone() && e.gate != nil:
 		return c.proceed(inCall, 0)
-	case event.isTrap() && unix.Signal(event.status&0xff) != unix.SIGTRAP: // A job control stop.
-		c.jobStop = unix.Signal(event.status & 0xff)
+	case event.IsTrap() && unix.Signal(event.Status&0xff) != unix.SIGTRAP: // A job control stop.
+		c.jobStop = unix.Signal(event.Status & 0xff)
 		return nil
 	case sig != 0 && e.gate == nil:
 		c.signal = sig
 		return c.takeSignal()
 	case sig != 0:
-		status, err := ReadStatus(c.Tid)
+		status, err := hostproc.ReadStatus(c.Tid)
 		if c.signal = sig; err != nil {
 			return err
 		}
@@ -273,7 +277,7 @@ func (e *interceptor) handle(c *intercepted, event event) error {
 
 // undoFailure has a call that has just failed with EINTR restart unless a handler runs, and reports whether it had.
 func (c *intercepted) undoFailure() (bool, error) {
-	if err := c.getRegs(&c.Regs); err != nil || !undoInterruption(&c.Regs) {
+	if err := c.getRegs(&c.Regs); err != nil || !restart.UndoInterruption(&c.Regs) {
 		return false, err
 	}
 	return true, c.setRegs(&c.Regs)
@@ -281,19 +285,19 @@ func (c *intercepted) undoFailure() (bool, error) {
 
 // inFilteredSleep reports whether the thread has filters of its own, and its last call may go on through restart_syscall.
 func (c *intercepted) inFilteredSleep() bool {
-	if !usesRestartBlock(c.call) {
+	if !restart.UsesRestartBlock(c.call) {
 		return false
 	}
-	c.Status, _ = ReadStatus(c.Tid) // One that has gone has no filters.
+	c.Status, _ = hostproc.ReadStatus(c.Tid) // One that has gone has no filters.
 	return c.filtered()
 }
 
 // avoidRestartCall has such a call start again if it was interrupted, and the filters object to that.
 func (c *intercepted) avoidRestartCall() error {
-	if err := c.getRegs(&c.Regs); err != nil || c.Regs.Rax != restartBlock || !c.inFilteredSleep() || c.interrupted().mayRestart() {
+	if err := c.getRegs(&c.Regs); err != nil || c.Regs.Rax != amd64.RestartBlock || !c.inFilteredSleep() || c.interrupted().MayRestart() {
 		return err
 	}
-	c.Regs.Rax = restartNoHand
+	c.Regs.Rax = amd64.RestartNoHand
 	return c.setRegs(&c.Regs)
 }
 
@@ -304,7 +308,7 @@ func (e *interceptor) admit(c *intercepted) error {
 		return err
 	}
 	if c.pid == 0 {
-		status, err := ReadStatus(c.Tid)
+		status, err := hostproc.ReadStatus(c.Tid)
 		if c.pid = status.Tgid; err != nil {
 			return err
 		}
@@ -322,7 +326,7 @@ func (e *interceptor) admit(c *intercepted) error {
 	if err := c.getRegs(&regs); err != nil {
 		return err
 	}
-	c.undone, regs.Orig_rax = new(regs), noSyscall
+	c.undone, regs.Orig_rax = new(regs), amd64.NoSyscall
 	// No filter may judge the call that stands for none.
 	return errors.Join(c.ptrace(unix.PTRACE_SETOPTIONS, baseOptions), c.setRegs(&regs), c.proceed(inCall, 0))
 }

@@ -8,6 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
+	"github.com/stet-run/stet/internal/engine/tracee/ptrace"
 )
 
 // A debugger at its prompt hears only at its next command that its program has been killed. Until then
@@ -16,18 +18,18 @@ import (
 // The remaining ends come while the debugger waits for one, and so pass.
 
 // endedUnderParent reports whether a traced zombie is a whole process, which a plain one can stand for.
-func endedUnderParent(status Status) bool {
-	debugger, err := ReadStatus(status.TracerPid)
-	stat, _ := ReadStat(status.Tgid) // One that has gone has no signal.
+func endedUnderParent(status hostproc.Status) bool {
+	debugger, err := hostproc.ReadStatus(status.TracerPid)
+	stat, _ := hostproc.ReadStat(status.Tgid) // One that has gone has no signal.
 	return err == nil && status.Threads == 1 && debugger.Tgid == status.PPid && stat.ExitSignal == int(unix.SIGCHLD)
 }
 
 // killedUnderDebugger reports whether SIGKILL has left a process so.
 func (s *stopper) killedUnderDebugger(pid pidns.HostPID) bool {
-	tids := listThreads(pid)
+	tids := hostproc.ListThreads(pid)
 	return len(tids) > 0 && !slices.ContainsFunc(tids, func(tid pidns.HostPID) bool {
-		status, _ := ReadStatus(tid) // One that has gone has no state.
-		stat, _ := ReadStat(tid)
+		status, _ := hostproc.ReadStatus(tid) // One that has gone has no state.
+		stat, _ := hostproc.ReadStat(tid)
 		return status.State != 'Z' || stat.ExitCode != int(unix.SIGKILL) || pidNamespace(status.TracerPid) != s.namespace
 	})
 }
@@ -47,8 +49,8 @@ func (p *Process) KillUnder(debugger *Thread) error {
 	if err := errors.Join(err, unix.Kill(int(p.Tgid), unix.SIGKILL)); err != nil {
 		return fmt.Errorf("kill pid %d under its debugger: %w", p.NSPid, err)
 	}
-	for b := newBackoff(); p.group.ctx.Err() == nil; b.wait() {
-		if s, err := ReadStatus(t.Tid); err != nil || s.State == 'Z' {
+	for b := ptrace.NewBackoff(); p.group.ctx.Err() == nil; b.Wait() {
+		if s, err := hostproc.ReadStatus(t.Tid); err != nil || s.State == 'Z' {
 			return nil //nolint:nilerr // A parent that ignores its children has reaped it.
 		}
 	}

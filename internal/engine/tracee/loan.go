@@ -6,6 +6,12 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/hostproc"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
+	"github.com/stet-run/stet/internal/engine/tracee/ptrace"
+	"github.com/stet-run/stet/internal/engine/tracee/seccomp"
 )
 
 // A loan is a thread that is owed to a debugger in the tree. See debugged.go.
@@ -13,7 +19,7 @@ type loan struct {
 	*Thread
 	debugger *Thread
 	parking  uint64 // The address of its loop.
-	filters  filters
+	filters  seccomp.Filters
 	returned bool // The debugger traces it again, and it is stopped.
 }
 
@@ -34,13 +40,13 @@ func (t *Thread) Owe(debugger *Thread, d *Debugging, programs [][]byte) {
 }
 
 // request returns a ptrace request of the debugger's for the thread.
-func (l *loan) request(op int, addr, data any) Call {
-	return NewCall(unix.SYS_PTRACE, op, l.NSTid, addr, data)
+func (l *loan) request(op int, addr, data any) inject.Call {
+	return inject.NewCall(unix.SYS_PTRACE, op, l.NSTid, addr, data)
 }
 
 // await returns the debugger's wait for the thread's next stop.
-func (l *loan) await(flags int) Call {
-	return NewCall(unix.SYS_WAITID, unix.P_PID, l.NSTid, nil, unix.WSTOPPED|unix.WALL|flags, nil)
+func (l *loan) await(flags int) inject.Call {
+	return inject.NewCall(unix.SYS_WAITID, unix.P_PID, l.NSTid, nil, unix.WSTOPPED|unix.WALL|flags, nil)
 }
 
 func (l *loan) writeParking() error {
@@ -58,14 +64,14 @@ func (l *loan) writeParking() error {
 // parked returns registers for an offset in the parking code.
 func (l *loan) parked(offset, rax uint64) unix.PtraceRegs {
 	regs := l.Regs
-	regs.Rip, regs.Rax, regs.Orig_rax = l.parking+offset, rax, noSyscall
+	regs.Rip, regs.Rax, regs.Orig_rax = l.parking+offset, rax, amd64.NoSyscall
 	return regs
 }
 
 // looping returns registers for the loop that the thread's filters allow.
 func (l *loan) looping() unix.PtraceRegs {
 	pausing := l.parked(parkingCall+2, 0)
-	if pausing.Orig_rax = unix.SYS_PAUSE; l.filters.judge(pausing) != allowed {
+	if pausing.Orig_rax = unix.SYS_PAUSE; l.filters.Judge(pausing) != seccomp.Allowed {
 		return l.parked(parkingSpin, 0)
 	}
 	return l.parked(0, 0)
@@ -95,9 +101,9 @@ func (l *loan) giveBack() (err error) {
 	if err != nil {
 		return err
 	}
-	calls := []Call{l.request(unix.PTRACE_ATTACH, 0, 0)}
+	calls := []inject.Call{l.request(unix.PTRACE_ATTACH, 0, 0)}
 	if d.Seized {
-		calls = []Call{l.request(unix.PTRACE_SEIZE, 0, 0), l.request(unix.PTRACE_INTERRUPT, 0, 0)}
+		calls = []inject.Call{l.request(unix.PTRACE_SEIZE, 0, 0), l.request(unix.PTRACE_INTERRUPT, 0, 0)}
 	}
 	if calls = append(calls, l.await(unix.WNOWAIT)); guise.hidden {
 		calls = append(calls, l.hideAgain(guise)...)
@@ -109,7 +115,7 @@ func (l *loan) giveBack() (err error) {
 			calls = append(calls, l.request(unix.PTRACE_POKEUSR, debugRegisters+8*n, value))
 		}
 	}
-	if calls = append(calls, l.request(unix.PTRACE_SETSIGMASK, 8, Words(l.Mask))); d.Reported {
+	if calls = append(calls, l.request(unix.PTRACE_SETSIGMASK, 8, amd64.Words(l.Mask))); d.Reported {
 		calls = append(calls, l.await(0))
 	}
 	l.returned = true
@@ -122,37 +128,39 @@ func (l *loan) giveBack() (err error) {
 // leaveParked lets the thread go into its loop. It runs on its tracer.
 func (l *loan) leaveParked() error {
 	if l.Process != nil { // Yama lets a program attach only to its descendants, and to those who ask for it.
-		if _, err := l.step(NewCall(unix.SYS_PRCTL, unix.PR_SET_PTRACER, l.debugger.Process.NSPid)); err != nil {
+		if _, err := l.step(inject.NewCall(unix.SYS_PRCTL, unix.PR_SET_PTRACER, l.debugger.Process.NSPid)); err != nil {
 			return err
 		}
 	}
 	l.state = ended
-	return l.tracer.ask(l.masking(allSignals), l.operation(unix.PTRACE_SETREGS, 0, regsBytes(new(l.looping()))), l.order(unix.PTRACE_DETACH, 0))
+	return l.tracer.ask(l.masking(amd64.AllSignals), l.operation(unix.PTRACE_SETREGS, 0, amd64.RegsBytes(new(l.looping()))), l.order(unix.PTRACE_DETACH, 0))
 }
 
 // leadToStop returns the debugger's calls that take the newly attached thread to its stop, with its registers.
-func (l *loan) leadToStop() (calls []Call) {
+func (l *loan) leadToStop() (calls []inject.Call) {
 	d, regs, stop := l.Debug, l.Regs, l.Debug.Stop
 	entry := l.Regs
 	if l.Waiting() {
 		const entering = ^uint64(unix.ENOSYS) + 1
-		entry.Orig_rax, entry.Rax = rewound(regs).Rax, entering
+		entry.Orig_rax, entry.Rax = amd64.Rewound(regs).Rax, entering
 	}
-	asks := d.Options&unix.PTRACE_O_TRACESECCOMP != 0 && l.filters.judge(entry) == traced
+	asks := d.Options&unix.PTRACE_O_TRACESECCOMP != 0 && l.filters.Judge(entry) == seccomp.Traced
 	// The stop has interrupted a call whose start the debugger has seen. It starts again unseen.
 	if l.Waiting() && d.Resume != 0 && asks {
 		stop, regs = AtFilter, entry
 	} else if l.Waiting() && stop == AtExit {
 		stop, regs = AtEntry, entry
 	}
-	from := func(regs unix.PtraceRegs) Call { return l.request(unix.PTRACE_SETREGS, 0, regsBytes(&regs)) }
-	next := func(op int) []Call { return []Call{l.request(op, 0, 0), l.await(unix.WNOWAIT)} }
-	calls = []Call{from(l.parked(parkingCall, unix.SYS_GETPID))}
+	from := func(regs unix.PtraceRegs) inject.Call {
+		return l.request(unix.PTRACE_SETREGS, 0, amd64.RegsBytes(&regs))
+	}
+	next := func(op int) []inject.Call { return []inject.Call{l.request(op, 0, 0), l.await(unix.WNOWAIT)} }
+	calls = []inject.Call{from(l.parked(parkingCall, unix.SYS_GETPID))}
 	switch {
 	case stop == AtFilter && asks:
 		again := regs
-		again.Rip, again.Rax, again.Orig_rax = regs.Rip-2, regs.Orig_rax, noSyscall
-		calls = append([]Call{from(again)}, next(unix.PTRACE_CONT)...)
+		again.Rip, again.Rax, again.Orig_rax = regs.Rip-2, regs.Orig_rax, amd64.NoSyscall
+		calls = append([]inject.Call{from(again)}, next(unix.PTRACE_CONT)...)
 	case stop == AtFilter && int32(regs.Orig_rax) < 0, d.Emulated: // The call is not made, and meets no filter.
 		calls = append(calls, next(unix.PTRACE_SYSEMU)...)
 	case stop == AtFilter, stop == AtEntry: // The filters judge a call again that the debugger has changed.
@@ -163,8 +171,8 @@ func (l *loan) leadToStop() (calls []Call) {
 		calls = nil
 	case stop == AtSignal:
 		sig := le.Uint32(d.Info)
-		calls = []Call{
-			l.request(unix.PTRACE_SETSIGMASK, 8, Words(allSignals&^(1<<(sig-1)))), NewCall(unix.SYS_TKILL, l.NSTid, sig),
+		calls = []inject.Call{
+			l.request(unix.PTRACE_SETSIGMASK, 8, amd64.Words(amd64.AllSignals&^(1<<(sig-1)))), inject.NewCall(unix.SYS_TKILL, l.NSTid, sig),
 			l.request(unix.PTRACE_CONT, 0, 0), l.await(unix.WNOWAIT), l.request(unix.PTRACE_SETSIGINFO, 0, d.Info),
 		}
 	}
@@ -194,7 +202,7 @@ func (l *loan) resume() error {
 func (g *Group) eachLoan(f func(*loan) error) (err error) {
 	for _, l := range g.loans {
 		failure := g.alone(l.debugger, func() error { return f(l) })
-		if status, _ := ReadStatus(l.Tid); failure != nil && status.State != 0 && status.State != 'Z' {
+		if status, _ := hostproc.ReadStatus(l.Tid); failure != nil && status.State != 0 && status.State != 'Z' {
 			err = errors.Join(err, fmt.Errorf("give pid %d back to its debugger: %w", l.NSTid, failure))
 		}
 	}
@@ -236,9 +244,9 @@ func (g *Group) stakeRoot(staked bool) error {
 	if g.options.Direct {
 		return nil
 	}
-	stake := operation{request: request{op: opStake}}
+	stake := ptrace.Operation{Request: ptrace.Request{Op: ptrace.OpStake}}
 	if staked {
-		stake.tid = g.root
+		stake.Tid = g.root
 	}
 	return g.tracers[0].do(func() error { return g.tracers[0].ask(stake) })
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 )
 
 // nudgeTime is how long a thread runs on to leave the vDSO, on a host with a processor to spare.
@@ -74,7 +75,7 @@ func (t *Thread) inVDSO(addr uint64) bool {
 	var code [32]byte
 	at := addr &^ uint64(len(code)-1)
 	image, err := VDSO()
-	if err != nil || !readMemory(t.Tid, code[:], at) {
+	if err != nil || !hostproc.ReadMemory(t.Tid, code[:], at) {
 		return false
 	}
 	for off := int(at % page.Size); off < len(image); off += page.Size {

@@ -10,7 +10,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/restart"
 )
 
 // A thread has only one tracer, so a program's own attach fails if its target is held while
@@ -101,12 +104,12 @@ func (g *Group) checkOrder(threads ...*Thread) error {
 
 // fragile is [Roster.fragile] for a stopped thread.
 func (t *Thread) fragile() bool {
-	nr := callNumber(&t.Regs)
+	nr := restart.CallNumber(&t.Regs)
 	switch {
 	case len(t.Process.Threads) == 1:
 		return false
 	case t.Waiting():
-		return failsOnStop(nr) && t.Regs.Rax == restartNoHand
+		return restart.FailsOnStop(nr) && t.Regs.Rax == amd64.RestartNoHand
 	}
 	return len(t.Children) == 0 && t.Tid != t.Process.Tgid
 }
@@ -162,7 +165,7 @@ func (o *releaseOrder) holds(t *Thread, overdue bool) bool {
 
 // wantsProcessor reports whether an interrupted thread, or its tracer, has only to be scheduled.
 func wantsProcessor(tid pidns.HostPID) bool {
-	status, _ := ReadStatus(tid) // One that has gone has no state.
+	status, _ := hostproc.ReadStatus(tid) // One that has gone has no state.
 	return status.State == 'R' || status.State == 't'
 }
 
@@ -179,7 +182,7 @@ func (o *releaseOrder) left(threads ...*Thread) {
 
 // attaching reports whether regs are those of a call that makes a thread a tracee.
 func attaching(regs *unix.PtraceRegs) bool {
-	nr := callNumber(regs)
+	nr := restart.CallNumber(regs)
 	return nr == unix.SYS_PTRACE && (regs.Rdi == unix.PTRACE_TRACEME || regs.Rdi == unix.PTRACE_ATTACH || regs.Rdi == unix.PTRACE_SEIZE)
 }
 
@@ -189,7 +192,7 @@ func undoRefusal(regs *unix.PtraceRegs) bool {
 	if !attaching(regs) || int64(regs.Rax) != -int64(unix.EPERM) {
 		return false
 	}
-	regs.Rax = restartAlways
+	regs.Rax = amd64.RestartAlways
 	return true
 }
 

@@ -5,6 +5,9 @@ import (
 	"fmt"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 // ForkOrphan is like Fork with CLONE_VM and CLONE_FILES, but the new process is the child
@@ -23,11 +26,11 @@ func (p *Process) ForkOrphan() (*Process, error) {
 		if err != nil {
 			return err
 		}
-		code := program{base: niche}
-		code.syscall(unix.SYS_CLONE, orphanFlags, 0, 0, 0, 0)
-		code.exitIfChild()
+		code := amd64.Program{Base: niche}
+		code.Syscall(unix.SYS_CLONE, orphanFlags, 0, 0, 0, 0)
+		code.ExitIfChild()
 		emitReapResult(&code)
-		code.epilogue(t.Regs, t.Mask)
+		code.Epilogue(t.Regs, t.Mask)
 		var failure error
 		err = t.divert(&code, niche, func() error {
 			r, err := t.finishCall()
@@ -52,10 +55,10 @@ func (p *Process) ForkOrphan() (*Process, error) {
 const orphanFlags = unix.CLONE_VM | unix.CLONE_FILES
 
 // begetLocked has the child that t has just cloned make one of its own, and ends the first.
-func (t *Thread) begetLocked(cloned Result) (grandchild *Thread, err error) {
+func (t *Thread) begetLocked(cloned inject.Result) (grandchild *Thread, err error) {
 	child, err := t.receive(cloned, orphanFlags, true)
 	if err == nil {
-		cloned, err = child.stepLocked(NewCall(unix.SYS_CLONE, orphanFlags))
+		cloned, err = child.stepLocked(inject.NewCall(unix.SYS_CLONE, orphanFlags))
 	}
 	if err = errors.Join(err, cloned.Err); err == nil {
 		grandchild, err = child.receive(cloned, orphanFlags, true)
@@ -65,11 +68,11 @@ func (t *Thread) begetLocked(cloned Result) (grandchild *Thread, err error) {
 
 // emitReapResult emits a wait for the child whose id the last call returned. It fails
 // at once if that call did.
-func emitReapResult(p *program) {
-	p.emit(0x48, 0x89, 0xc6) // MOV RSI, RAX
-	p.set(rdi, unix.P_PID)
-	p.set(rdx, 0)
-	p.set(r10, unix.WEXITED|unix.WALL)
-	p.set(r8, 0)
-	p.syscall(unix.SYS_WAITID)
+func emitReapResult(p *amd64.Program) {
+	p.Emit(0x48, 0x89, 0xc6) // MOV RSI, RAX
+	p.Set(amd64.RDI, unix.P_PID)
+	p.Set(amd64.RDX, 0)
+	p.Set(amd64.R10, unix.WEXITED|unix.WALL)
+	p.Set(amd64.R8, 0)
+	p.Syscall(unix.SYS_WAITID)
 }

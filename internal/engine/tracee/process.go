@@ -9,6 +9,8 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 // A Process is a stopped process. Goroutines may share it.
@@ -55,11 +57,11 @@ func newProcess(g *Group, tgid pidns.HostPID, threads []*Thread, s *space) *Proc
 }
 
 // Path returns the path of an entry in the process's directory under /proc.
-func (p *Process) Path(name string) string { return procPath(p.Pid, name) }
+func (p *Process) Path(name string) string { return hostproc.Path(p.Pid, name) }
 
 // Syscall runs one system call. Its error wraps a [unix.Errno] if the call itself failed.
 func (p *Process) Syscall(nr uintptr, args ...uint64) (uint64, error) {
-	call := Call{Nr: nr}
+	call := inject.Call{Nr: nr}
 	for _, a := range args {
 		call.Args = append(call.Args, a)
 	}
@@ -72,10 +74,10 @@ func (p *Process) Call(nr uintptr, args ...any) (uint64, error) {
 }
 
 // Batch runs calls on its Caller. See [Thread.Batch].
-func (p *Process) Batch(calls []Call) ([]Result, error) { return p.Caller().Batch(calls) }
+func (p *Process) Batch(calls []inject.Call) ([]inject.Result, error) { return p.Caller().Batch(calls) }
 
 // Run runs calls on its Caller. See [Thread.Run].
-func (p *Process) Run(calls ...Call) error { return p.Caller().Run(calls...) }
+func (p *Process) Run(calls ...inject.Call) error { return p.Caller().Run(calls...) }
 
 // ReadAt reads the process's memory, whatever its protection.
 func (p *Process) ReadAt(b []byte, addr int64) (int, error) {
@@ -104,7 +106,7 @@ func (p *Process) TakeFD(fd int) (int, error) {
 	if err == nil {
 		return leaveSpare(own)
 	}
-	return -1, fmt.Errorf("take descriptor %d of pid %d: %w", fd, p.NSPid, gone(err))
+	return -1, fmt.Errorf("take descriptor %d of pid %d: %w", fd, p.NSPid, hostproc.Gone(err))
 }
 
 var ownLimit = sync.OnceValue(func() uint64 {
@@ -134,7 +136,7 @@ func (p *Process) GiveFDs(fds []int) (given []int, err error) {
 	}
 	near, far := int(le.Uint32(pair)), int(le.Uint32(pair[4:]))
 	defer func() {
-		err = errors.Join(err, p.Run(NewCall(unix.SYS_CLOSE, near), NewCall(unix.SYS_CLOSE, far)))
+		err = errors.Join(err, p.Run(inject.NewCall(unix.SYS_CLOSE, near), inject.NewCall(unix.SYS_CLOSE, far)))
 	}()
 	sender, err := p.TakeFD(near)
 	if err != nil {
@@ -149,7 +151,7 @@ func (p *Process) GiveFDs(fds []int) (given []int, err error) {
 		}
 		header := make([]byte, unix.SizeofMsghdr)
 		le.PutUint64(header[40:], uint64(len(control)))
-		if _, err := p.Call(unix.SYS_RECVMSG, far, Struct{header, map[int]any{32: control}}, 0); err != nil {
+		if _, err := p.Call(unix.SYS_RECVMSG, far, inject.Struct{Data: header, Pointers: map[int]any{32: control}}, 0); err != nil {
 			return nil, fmt.Errorf("receive descriptors: %w", err)
 		}
 		if le.Uint32(header[48:])&unix.MSG_CTRUNC != 0 {

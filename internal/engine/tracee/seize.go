@@ -13,7 +13,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/ptrace"
+	"github.com/stet-run/stet/internal/engine/tracee/restart"
 )
 
 // seize interrupts those of tids that are alive and not yet held, and then chases the
@@ -60,13 +64,13 @@ func (s *stopper) spread(list []pidns.HostPID, f func(*tracer, []pidns.HostPID) 
 			seen = now
 			return
 		}
-		var spare port = direct{}
+		var spare ptrace.Port = ptrace.Direct{}
 		if !s.options.Direct {
-			relays, err := dial(ptraceServer, 1, 0, Tree{})
+			relays, err := ptrace.Dial(ptraceServer, 1, 0, ptrace.Tree{})
 			if err != nil {
 				return
 			}
-			defer relays[0].retire(true)
+			defer relays[0].Retire(true)
 			spare = relays[0]
 		}
 		// Seizing waits for an exec, which waits for its killed siblings to be reaped.
@@ -74,7 +78,7 @@ func (s *stopper) spread(list []pidns.HostPID, f func(*tracer, []pidns.HostPID) 
 		tids := ids(slices.Concat(s.inState(running), s.inState(stopped), s.inState(vforking)))
 		s.threadsMu.Unlock()
 		for _, tid := range tids {
-			_, _ = peek(spare, tid) // The thread's next poll finds it gone.
+			_, _ = ptrace.Peek(spare, tid) // The thread's next poll finds it gone.
 		}
 	})
 }
@@ -89,7 +93,7 @@ func (s *stopper) seizeSome(tr *tracer, tids []pidns.HostPID, descend bool) (boo
 	// Seizing pins it, and does not disturb the thread.
 	threads = slices.DeleteFunc(threads, func(t *Thread) bool { return !s.stillSeen(t.Tid) && pidNamespace(t.Tid) != s.namespace })
 	for i := 0; descend && i < len(threads); i++ {
-		children, _ := Children(threads[i].Tid) // A thread that has gone has none.
+		children, _ := hostproc.Children(threads[i].Tid) // A thread that has gone has none.
 		children = slices.DeleteFunc(children, func(child pidns.HostPID) bool { _, listed := s.depths[child]; return listed })
 		if _, err := s.seizeSome(tr, children, true); err != nil {
 			return true, err
@@ -97,11 +101,13 @@ func (s *stopper) seizeSome(tr *tracer, tids []pidns.HostPID, descend bool) (boo
 	}
 	// They count as running already, because one seize may wait until an earlier thread is reaped: see spread.
 	s.setState(running, threads...)
-	answers, _ := tr.askEach(threads, func(list []operation, t *Thread) []operation { return append(list, t.order(unix.PTRACE_SEIZE, 0)) })
-	var interrupts []operation
+	answers, _ := tr.askEach(threads, func(list []ptrace.Operation, t *Thread) []ptrace.Operation {
+		return append(list, t.order(unix.PTRACE_SEIZE, 0))
+	})
+	var interrupts []ptrace.Operation
 	var err error
 	for i, t := range threads {
-		if refusal := outcome(answers[i]); refusal != nil {
+		if refusal := ptrace.Outcome(answers[i]); refusal != nil {
 			s.setState(ended, t)
 			err = cmp.Or(err, s.explainRefusal(t.Tid, refusal))
 		} else if s.isStranger(t.Tid) {
@@ -140,9 +146,9 @@ func (s *stopper) setState(state threadState, threads ...*Thread) {
 // chase seizes a process's threads, the newest first, for a moment or until no more appear.
 // A thread that starts another and exits lives for less time than a survey takes.
 func (s *stopper) chase(tr *tracer, pid pidns.HostPID) error {
-	for b, again := newBackoff(), true; again && b.elapsed() < roundTime; {
+	for b, again := ptrace.NewBackoff(), true; again && b.Elapsed() < roundTime; {
 		again = false
-		for _, tid := range slices.Backward(listThreads(pid)) {
+		for _, tid := range slices.Backward(hostproc.ListThreads(pid)) {
 			fresh, err := s.seizeSome(tr, []pidns.HostPID{tid}, false)
 			if err != nil {
 				return err
@@ -165,7 +171,7 @@ func (s *stopper) hunt(given []pidns.HostPID) error {
 		var tids []pidns.HostPID
 		for _, pid := range slices.Concat(given, pids) {
 			if t := s.threads[pid]; t == nil || t.state != stopped && t.state != asleep || slices.Contains(given, pid) {
-				tids = append(tids, listThreads(pid)...)
+				tids = append(tids, hostproc.ListThreads(pid)...)
 			}
 		}
 		known := len(s.threads)
@@ -199,17 +205,17 @@ func (s *stopper) isStranger(tid pidns.HostPID) bool {
 
 // pidNamespace names the thread's pid namespace, or nothing if the thread is gone.
 func pidNamespace(tid pidns.HostPID) string {
-	name, _ := os.Readlink(procPath(tid, "ns/pid"))
+	name, _ := os.Readlink(hostproc.Path(tid, "ns/pid"))
 	return name
 }
 
 // explainRefusal says why a thread could not be seized, or nothing if it has exited.
 func (s *stopper) explainRefusal(tid pidns.HostPID, refusal error) error {
-	status, err := ReadStatus(tid)
+	status, err := hostproc.ReadStatus(tid)
 	switch {
 	case status.State == 'Z' && status.TracerPid != 0 && (status.Threads == 1 || status.Tgid != tid) && pidNamespace(status.TracerPid) == s.namespace && !s.killedUnderDebugger(status.Tgid) && !endedUnderParent(status):
 		return fmt.Errorf("the debugger of pid %d has yet to hear of its end: %w", status.NSTid, obstacle.Busy)
-	case err != nil || errors.Is(refusal, errGone) || status.State == 'Z' || status.State == 'X' || pidNamespace(tid) != s.namespace:
+	case err != nil || errors.Is(refusal, hostproc.ErrGone) || status.State == 'Z' || status.State == 'X' || pidNamespace(tid) != s.namespace:
 		return nil
 	case status.TracerPid == 0:
 		// An exec by another thread may just have taken over the id.
@@ -237,8 +243,8 @@ func (tr *tracer) gather() error {
 			late = append(late, t)
 		}
 	}
-	for b := newBackoff(); len(late) > 0; b.wait() {
-		last := b.elapsed() > roundTime
+	for b := ptrace.NewBackoff(); len(late) > 0; b.Wait() {
+		last := b.Elapsed() > roundTime
 		if err := tr.catch(late); err != nil {
 			return err
 		}
@@ -251,21 +257,21 @@ func (tr *tracer) gather() error {
 
 // catch looks once at interrupted threads, and takes those that have stopped.
 func (tr *tracer) catch(threads []*Thread) error {
-	answers, _ := tr.askEach(threads, func(list []operation, t *Thread) []operation { // One that runs refuses the second.
-		return append(list, waiting(t.Tid, unix.WNOWAIT), t.operation(unix.PTRACE_GETREGS, 0, make([]byte, regsSize)))
+	answers, _ := tr.askEach(threads, func(list []ptrace.Operation, t *Thread) []ptrace.Operation { // One that runs refuses the second.
+		return append(list, ptrace.Waiting(t.Tid, unix.WNOWAIT), t.operation(unix.PTRACE_GETREGS, 0, make([]byte, amd64.RegsSize)))
 	})
 	var taken []*Thread
-	var events []event
-	var restarts []operation
+	var events []ptrace.Event
+	var restarts []ptrace.Operation
 	var failure error
 	for i, t := range threads {
 		e, err := t.sighted(answers[i][0], answers[i][1])
-		if failure = cmp.Or(failure, err); !e.isStop() {
+		if failure = cmp.Or(failure, err); !e.IsStop() {
 			continue
 		}
 		taken, events = append(taken, t), append(events, e)
-		if t.jobStop == 0 && undoInterruption(&t.Regs) || undoRefusal(&t.Regs) {
-			restarts = append(restarts, t.operation(unix.PTRACE_SETREGS, 0, regsBytes(&t.Regs)))
+		if t.jobStop == 0 && restart.UndoInterruption(&t.Regs) || undoRefusal(&t.Regs) {
+			restarts = append(restarts, t.operation(unix.PTRACE_SETREGS, 0, amd64.RegsBytes(&t.Regs)))
 		}
 	}
 	_ = tr.ask(restarts...) // It fails for one that was killed just now, as every later request will.
@@ -278,24 +284,24 @@ func (tr *tracer) catch(threads []*Thread) error {
 func (t *Thread) catch() error { return t.tracer.catch([]*Thread{t}) }
 
 // sighted returns the stop that the answers show the thread to be in, if any, and takes its registers.
-func (t *Thread) sighted(wait, regs operation) (event, error) {
+func (t *Thread) sighted(wait, regs ptrace.Operation) (ptrace.Event, error) {
 	e, err := t.polled(wait)
-	if err != nil || !e.isStop() {
+	if err != nil || !e.IsStop() {
 		if err == nil {
 			err = t.endNudge()
 		}
-		return event{}, unlessGone(err)
+		return ptrace.Event{}, unlessGone(err)
 	}
-	if regs.err != nil || e != eventIn(wait.buf) {
-		return event{}, nil // It was killed just now, and the next poll reaps it.
+	if regs.Err != nil || e != ptrace.EventIn(wait.Buf) {
+		return ptrace.Event{}, nil // It was killed just now, and the next poll reaps it.
 	}
-	copy(regsBytes(&t.Regs), regs.buf)
+	copy(amd64.RegsBytes(&t.Regs), regs.Buf)
 	return e, nil
 }
 
 // caught counts the thread as stopped, unless it must run on for a moment.
-func (t *Thread) caught(e event) error {
-	if sig := e.signal(); sig != 0 {
+func (t *Thread) caught(e ptrace.Event) error {
+	if sig := e.Signal(); sig != 0 {
 		// Let it take the signal. It stops again before the handler's first instruction.
 		return unlessGone(errors.Join(t.ptrace(unix.PTRACE_INTERRUPT, 0), t.ptrace(unix.PTRACE_CONT, uintptr(sig))))
 	}
@@ -312,7 +318,7 @@ func (s *stopper) unblock(late []*Thread) error {
 	var overdue []pidns.HostPID
 	patient := time.Since(s.Began) < vforkPatience
 	for _, t := range late {
-		status, err := ReadStatus(t.Tid)
+		status, err := hostproc.ReadStatus(t.Tid)
 		switch {
 		case err != nil:
 		case status.State == 't' && status.TracerPid != t.tracer.holder:
@@ -322,13 +328,13 @@ func (s *stopper) unblock(late []*Thread) error {
 		case status.State == 'D':
 			// The parent of a vfork waits until its child executes or exits. The
 			// child is found again once the parent has stopped, unless it waits too.
-			children, _ := Children(t.Tid)
+			children, _ := hostproc.Children(t.Tid)
 			for _, pid := range children {
-				if nr, _, _ := sleepingCall(pid); nr == unix.SYS_PTRACE { // That waits for the end of the pause.
+				if nr, _, _ := hostproc.SleepingCall(pid); nr == unix.SYS_PTRACE { // That waits for the end of the pause.
 					return fmt.Errorf("pid %d is starting a child to trace: %w", status.NSTid, obstacle.Busy)
 				}
 				switch child := s.threads[pid]; {
-				case Compare(AddressSpace, t.Tid, pid) != 0 || s.depths == nil || t.state != running:
+				case hostproc.Compare(hostproc.AddressSpace, t.Tid, pid) != 0 || s.depths == nil || t.state != running:
 				case child == nil || child.state == ended:
 					if !patient && !t.unheld {
 						overdue = append(overdue, pid)

@@ -13,6 +13,10 @@ import (
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/base/priority"
 	"github.com/stet-run/stet/internal/engine/helper"
+	"github.com/stet-run/stet/internal/engine/hostproc"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
+	"github.com/stet-run/stet/internal/engine/tracee/ptrace"
 )
 
 // The kernel lets go of a thread the moment that its tracer dies. A call that the stop has just
@@ -27,7 +31,7 @@ var ptraceServer *helper.Process
 func init() { ptraceServer = helper.New(serverName, serveServer) }
 
 func serveServer(conn *os.File) {
-	muteStops()
+	ptrace.MuteStops()
 	priority.Preempt() // Every request is part of some actor's pause.
 	// While some are idle, Go leaves a thread its processor through a short wait.
 	runtime.GOMAXPROCS(runtime.NumCPU() + 4*maxTracers)
@@ -56,7 +60,7 @@ func serveServer(conn *os.File) {
 type servedGroup struct {
 	stopper
 	described sync.Once
-	staked    atomic.Int64 // See opStake.
+	staked    atomic.Int64 // See [ptrace.OpStake].
 	// These count the tracers that have yet to finish each step after the worker's death.
 	parked, mended sync.WaitGroup
 }
@@ -89,42 +93,42 @@ func (g *serverTracer) enforcePledges() {
 // serve is one tracer. Its thread ends with it, which frees all that it holds.
 func (e *servedGroup) serve(conn int) {
 	runtime.LockOSThread()
-	client := Accept(conn)
+	client := ptrace.Accept(conn)
 	defer client.Close()
 	g := &serverTracer{served: map[pidns.HostPID]*servedThread{}, clones: map[pidns.HostPID]bool{}}
-	g.tracer = tracer{group: e.Group, port: direct{}, holder: pidns.HostPID(unix.Gettid())}
+	g.tracer = tracer{group: e.Group, port: ptrace.Direct{}, holder: pidns.HostPID(unix.Gettid())}
 	g.runner.Store(int64(g.holder)) // All that it does is one job.
 	serverTracers.Store(g, nil)
 	defer serverTracers.Delete(g)
 	hurry(g.holder)
 	for list := client.Next(); list != nil; list = client.Next() {
-		if list[0].op == opPledge {
-			g.pledges += int(list[0].data)
+		if list[0].Op == ptrace.OpPledge {
+			g.pledges += int(list[0].Data)
 			continue
 		}
 		g.enforcePledges()
-		switch list[0].op {
-		case opEnd:
+		switch list[0].Op {
+		case ptrace.OpEnd:
 			e.parked.Done()
 			e.mended.Done()
 			return
-		case opBegin:
+		case ptrace.OpBegin:
 			r := &list[0]
-			e.described.Do(func() { e.options = Options{ClockOffset: time.Duration(r.addr), Filters: int(r.data)} })
-			r.result, g.root = int(g.holder), r.tid
-		case opRest:
-			if !holdsAny() {
-				list[0].result, e.described = 1, sync.Once{}
+			e.described.Do(func() { e.options = Options{ClockOffset: time.Duration(r.Addr), Filters: int(r.Data)} })
+			r.Result, g.root = int(g.holder), r.Tid
+		case ptrace.OpRest:
+			if !ptrace.HoldsAny() {
+				list[0].Result, e.described = 1, sync.Once{}
 				e.staked.Store(0)
 				g.servedMu.Lock()
 				clear(g.served)
 				g.servedMu.Unlock()
 				clear(g.clones)
 			}
-		case opStake:
-			e.staked.Store(int64(list[0].tid))
+		case ptrace.OpStake:
+			e.staked.Store(int64(list[0].Tid))
 		default:
-			runOperations(list, g.make)
+			ptrace.RunOperations(list, g.make)
 		}
 		client.Reply()
 	}
@@ -147,23 +151,23 @@ func (e *servedGroup) serve(conn int) {
 }
 
 // make makes a request, and notes what it changes.
-func (g *serverTracer) make(r request, buf []byte) (int, error) {
-	op, w := r.op, g.served[r.tid]
-	result, err := makeRequest(r, buf)
+func (g *serverTracer) make(r ptrace.Request, buf []byte) (int, error) {
+	op, w := r.Op, g.served[r.Tid]
+	result, err := ptrace.MakeRequest(r, buf)
 	g.servedMu.Lock()
 	defer g.servedMu.Unlock()
 	switch {
 	case err != nil:
 	case op == unix.PTRACE_SEIZE:
-		g.served[r.tid] = &servedThread{Thread: &Thread{Tid: r.tid, tracer: &g.tracer}}
+		g.served[r.Tid] = &servedThread{Thread: &Thread{Tid: r.Tid, tracer: &g.tracer}}
 	case op == unix.PTRACE_GETEVENTMSG:
 		g.clones[pidns.HostPID(le.Uint64(buf))] = true
 	case op == unix.PTRACE_DETACH:
-		delete(g.served, r.tid)
-		delete(g.clones, r.tid)
-	case op == opDivert && w != nil:
-		copy(regsBytes(&w.Regs), buf[regsSize:])
-		w.Mask, w.end = le.Uint64(buf[2*regsSize:]), uint64(r.addr)
+		delete(g.served, r.Tid)
+		delete(g.clones, r.Tid)
+	case op == ptrace.OpDivert && w != nil:
+		copy(amd64.RegsBytes(&w.Regs), buf[amd64.RegsSize:])
+		w.Mask, w.end = le.Uint64(buf[2*amd64.RegsSize:]), uint64(r.Addr)
 	case op == unix.PTRACE_SETREGS && w != nil:
 		w.end = 0
 	}
@@ -180,16 +184,16 @@ func (g *serverTracer) park() {
 			continue
 		}
 		// It has stopped. Nothing reports that again if the worker has collected the stop.
-		if e, _ := w.poll(); e == (event{}) && w.end != 0 {
+		if e, _ := w.poll(); e == (ptrace.Event{}) && w.end != 0 {
 			g.lead(w, e)
-		} else if e == (event{}) {
+		} else if e == (ptrace.Event{}) {
 			w.Regs, w.state = regs, stopped
 		}
 	}
-	for b, busy := newBackoff(), true; busy && b.elapsed() < callLimit; b.wait() {
+	for b, busy := ptrace.NewBackoff(), true; busy && b.Elapsed() < callLimit; b.Wait() {
 		busy = false
 		for tid := range g.clones { // Injected code may wait for their end.
-			if e, err := peek(g.port, tid); err != nil || e.isExit() {
+			if e, err := ptrace.Peek(g.port, tid); err != nil || e.IsExit() {
 				delete(g.clones, tid)
 			} else {
 				_ = unix.Kill(int(tid), unix.SIGKILL)
@@ -199,12 +203,12 @@ func (g *serverTracer) park() {
 			switch {
 			case w.state != running:
 			case w.end != 0:
-				if e, _ := w.poll(); e.isStop() {
+				if e, _ := w.poll(); e.IsStop() {
 					g.lead(w, e)
 				}
 				busy = true
-			case w.catch() == nil && w.state == running && b.elapsed() < stragglerLimit:
-				status, _ := ReadStatus(w.Tid)
+			case w.catch() == nil && w.state == running && b.Elapsed() < stragglerLimit:
+				status, _ := hostproc.ReadStatus(w.Tid)
 				busy = busy || status.State == 'R' || status.State == 't'
 			}
 		}
@@ -212,34 +216,34 @@ func (g *serverTracer) park() {
 }
 
 // lead takes a thread that has stopped in injected code one step further. An error means that it was killed.
-func (g *serverTracer) lead(w *servedThread, e event) {
+func (g *serverTracer) lead(w *servedThread, e ptrace.Event) {
 	var regs unix.PtraceRegs
-	var info Siginfo
+	var info ptrace.Siginfo
 	if w.getRegs(&regs) != nil {
 		return
 	}
 	const entering = -int64(unix.ENOSYS)
-	sig := e.signal()
+	sig := e.Signal()
 	switch {
-	case e.isSyscall() && regs.Rip == w.end && int64(regs.Rax) != entering, sig != 0 && sig != doorbell && sig != unix.SIGSTOP:
+	case e.IsSyscall() && regs.Rip == w.end && int64(regs.Rax) != entering, sig != 0 && sig != inject.Doorbell && sig != unix.SIGSTOP:
 		if w.putBack() == nil {
-			_, _ = waitEvent(g.port, w.Tid, 0) // This drops a fault, which is ours.
+			_, _ = ptrace.WaitEvent(g.port, w.Tid, 0) // This drops a fault, which is ours.
 			w.state = stopped
 		}
 		return
-	case e.isSyscall() && regs.Orig_rax == unix.SYS_EXIT_GROUP: // A shield's fuse. The pledges have been kept.
+	case e.IsSyscall() && regs.Orig_rax == unix.SYS_EXIT_GROUP: // A shield's fuse. The pledges have been kept.
 		regs.Orig_rax = unix.SYS_GETPID
 		_ = w.setRegs(&regs)
-	case e.isClone():
+	case e.IsClone():
 		if child, err := w.eventMessage(); err == nil {
 			g.clones[child] = true
 		}
-	case sig == doorbell && w.ptraceBuffer(unix.PTRACE_GETSIGINFO, 0, info[:]) == nil && isDoorbell(info[:]):
+	case sig == inject.Doorbell && w.ptraceBuffer(unix.PTRACE_GETSIGINFO, 0, info[:]) == nil && inject.IsDoorbell(info[:]):
 		sig = 0
 	}
 	// The doorbell must be let in, so that it does not reach the program. Any other signal stays queued.
-	if !e.isSyscall() && (e.signal() != 0 || !w.awaitsDoorbell()) {
-		_ = w.setMask(allSignals)
+	if !e.IsSyscall() && (e.Signal() != 0 || !w.awaitsDoorbell()) {
+		_ = w.setMask(amd64.AllSignals)
 	}
 	_ = w.ptrace(unix.PTRACE_SYSCALL, uintptr(sig))
 }
@@ -247,7 +251,7 @@ func (g *serverTracer) lead(w *servedThread, e event) {
 // awaitsDoorbell reports whether the thread's batch has let the doorbell in.
 func (t *Thread) awaitsDoorbell() bool {
 	var mask [8]byte
-	return t.ptraceBuffer(unix.PTRACE_GETSIGMASK, 8, mask[:]) == nil && le.Uint64(mask[:])|unblockable == onlyDoorbell
+	return t.ptraceBuffer(unix.PTRACE_GETSIGMASK, 8, mask[:]) == nil && le.Uint64(mask[:])|inject.Unblockable == inject.OnlyDoorbell
 }
 
 // Prepare starts what a stop needs, so that the first one need not wait for it.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -23,7 +24,7 @@ func awaitCall(t *testing.T, tid pidns.HostPID, nr int) {
 	t.Helper()
 	for began := time.Now(); ; time.Sleep(time.Millisecond) {
 		call, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", tid))
-		if status, _ := tracee.ReadStatus(tid); status.State == 'S' && strings.HasPrefix(string(call), fmt.Sprint(nr, " ")) {
+		if status, _ := hostproc.ReadStatus(tid); status.State == 'S' && strings.HasPrefix(string(call), fmt.Sprint(nr, " ")) {
 			return
 		} else if time.Since(began) > enginetest.Timeout {
 			t.Fatalf("the thread is in %s", call)

@@ -11,6 +11,8 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/ptrace"
 )
 
 // shieldTime is how long shielded threads stay still after their tracer's death.
@@ -66,13 +68,13 @@ func (p *Process) Shield(f func(latch int) error) (err error) {
 // Pledge is for the process that has a shield's latch. If that dies before it has called redeem, the tree is killed and
 // so restored: what it had taken out of a queue is gone.
 func Pledge(latch int) (redeem func()) {
-	tellPledge(latch, 1)
-	return func() { tellPledge(latch, -1) }
+	ptrace.TellPledge(latch, 1)
+	return func() { ptrace.TellPledge(latch, -1) }
 }
 
 // latch returns the connection to one of the ptrace server's tracers. They learn of the worker's death from its end, and wait for each other.
 func (g *Group) latch() int {
-	if r, ok := g.tracers[0].port.(*relay); ok && !r.empty() {
+	if r, ok := g.tracers[0].port.(*ptrace.Relay); ok && !r.Empty() {
 		return r.FD()
 	}
 	return -1
@@ -146,7 +148,7 @@ func (g *Group) raiseShield() (lower func(whole bool) error, err error) {
 	}
 	return func(whole bool) error {
 		if whole && fuse != 0 {
-			_, _ = root.Process.WriteAt(Words(0), int64(fuse)) // It fails for a root that has ended.
+			_, _ = root.Process.WriteAt(amd64.Words(0), int64(fuse)) // It fails for a root that has ended.
 		}
 		close(done)
 		return gather(lowered)
@@ -157,21 +159,21 @@ func (g *Group) raiseShield() (lower func(whole bool) error, err error) {
 // nanosleep, ppoll leaves alone what the kernel keeps to restart an interrupted call.
 // With a fuse it exits half way, unless the word at addr has been cleared or the ptrace server leads it past that.
 func (t *Thread) pointAtSleep(addr uint64, fused bool) error {
-	span := func(d time.Duration) []byte { return Words(uint64(d/time.Second), uint64(d%time.Second)) }
-	p := program{base: addr, text: slices.Concat(Words(1), span(shieldTime))}
+	span := func(d time.Duration) []byte { return amd64.Words(uint64(d/time.Second), uint64(d%time.Second)) }
+	p := amd64.Program{Base: addr, Text: slices.Concat(amd64.Words(1), span(shieldTime))}
 	if fused {
-		p.text = slices.Concat(Words(1), span(shieldTime/2), span(shieldTime/2))
+		p.Text = slices.Concat(amd64.Words(1), span(shieldTime/2), span(shieldTime/2))
 	}
-	entry := p.here()
-	p.syscall(unix.SYS_PPOLL, 0, 0, addr+8, 0, 8)
+	entry := p.Here()
+	p.Syscall(unix.SYS_PPOLL, 0, 0, addr+8, 0, 8)
 	if fused {
-		var exit program
-		exit.syscall(unix.SYS_EXIT_GROUP, 1)
-		p.load(rcx, addr)
-		p.emit(0xe3, byte(len(exit.text))) // JRCXZ past the exit
-		p.emit(exit.text...)
-		p.syscall(unix.SYS_PPOLL, 0, 0, addr+24, 0, 8)
+		var exit amd64.Program
+		exit.Syscall(unix.SYS_EXIT_GROUP, 1)
+		p.Load(amd64.RCX, addr)
+		p.Emit(0xe3, byte(len(exit.Text))) // JRCXZ past the exit
+		p.Emit(exit.Text...)
+		p.Syscall(unix.SYS_PPOLL, 0, 0, addr+24, 0, 8)
 	}
-	p.epilogue(t.Regs, t.Mask)
+	p.Epilogue(t.Regs, t.Mask)
 	return t.pointAt(&p, entry)
 }

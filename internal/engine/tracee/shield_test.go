@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -112,7 +113,7 @@ func TestShieldLastsAsLongAsASlowErrand(t *testing.T) {
 	time.Sleep(300 * time.Millisecond)
 	_, tids := tracee.Walk(v.pid)
 	for _, tid := range tids {
-		if status, _ := tracee.ReadStatus(tid); status.TracerPid == 0 {
+		if status, _ := hostproc.ReadStatus(tid); status.TracerPid == 0 {
 			t.Errorf("thread %d runs beside the errand", tid)
 		}
 	}

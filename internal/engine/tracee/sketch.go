@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/kernel"
 )
 
@@ -14,9 +15,9 @@ import (
 // call, where /proc takes a dozen. Without one, a stop asks /proc.
 type sketch struct {
 	pulse
-	status    Status // It lacks Caught and Ignored, and has a State only for a zombie, or a thread that a tracer holds.
+	status    hostproc.Status // It lacks Caught and Ignored, and has a State only for a zombie, or a thread that a tracer holds.
 	namespace uint64
-	shares    [Handlers + 1]uint64 // The address of each resource.
+	shares    [hostproc.Handlers + 1]uint64 // The address of each resource.
 	childless bool
 	reaper    bool // Its process has waited for a child before.
 	// quirky says that it is under job control, dispatches its own calls or is the child of a vfork.
@@ -141,8 +142,8 @@ func sketchOf(tid pidns.HostPID, address uint64) *sketch {
 	} else if p.state == zombie {
 		k.status.State = 'Z'
 	}
-	for r := AddressSpace; r <= Handlers; r++ {
-		k.shares[r] = row.Word(v.shares, int(r-AddressSpace))
+	for r := hostproc.AddressSpace; r <= hostproc.Handlers; r++ {
+		k.shares[r] = row.Word(v.shares, int(r-hostproc.AddressSpace))
 	}
 	k.reaper = row.Word(v.children, 1) != 0
 	set := func(b byte) bool { return b != 0 }
@@ -158,7 +159,7 @@ func sketchOf(tid pidns.HostPID, address uint64) *sketch {
 	return k
 }
 
-func (v *taskView) status(row kernel.Row) Status {
+func (v *taskView) status(row kernel.Row) hostproc.Status {
 	number := func(c kernel.Column, n int) int { return int(row.Word(c, n)) }
 	inner := func(n int) pidns.ActorPID { // A group or session that began outside has no number inside.
 		if row.Word(v.levels, n) == 0 {
@@ -166,7 +167,7 @@ func (v *taskView) status(row kernel.Row) Status {
 		}
 		return pidns.ActorPID(number(v.inner, n))
 	}
-	s := Status{
+	s := hostproc.Status{
 		Tgid: pidns.HostPID(number(v.ids, 0)), PPid: pidns.HostPID(number(v.ids, 1)), NSTid: inner(0), NSTgid: inner(1), NSPgid: inner(2), NSSid: inner(3),
 		Threads: number(v.counts, 0), Umask: uint32(number(v.counts, 1)), SeccompFilters: number(v.counts, 2), NoNewPrivs: number(v.counts, 3)&1 != 0,
 		Pending: row.Word(v.signals, 0), SharedPending: row.Word(v.signals, 1), Blocked: row.Word(v.signals, 2),
@@ -203,7 +204,7 @@ func (k *sketch) children(tid pidns.HostPID) ([]pidns.HostPID, error) {
 	if k != nil && k.childless {
 		return nil, nil
 	}
-	return Children(tid)
+	return hostproc.Children(tid)
 }
 
 // Address returns that of the thread's task_struct, or 0 if the stop has not read it.
@@ -228,21 +229,21 @@ func (p *Process) DistantAlarm() (left, every time.Duration, ok bool) {
 	if p.HasTimers() || k.alarm == 0 {
 		return 0, 0, false
 	}
-	return max(k.alarm-Monotonic(), 0), k.alarmEvery, true
+	return max(k.alarm-hostproc.Monotonic(), 0), k.alarmEvery, true
 }
 
 // Shares reports whether two threads of a stopped group share a resource.
-func (t *Thread) Shares(r Resource, other *Thread) bool {
+func (t *Thread) Shares(r hostproc.Resource, other *Thread) bool {
 	if t.sketch == nil || other.sketch == nil {
-		return Compare(r, t.Tid, other.Tid) == 0
+		return hostproc.Compare(r, t.Tid, other.Tid) == 0
 	}
 	return t.sketch.shares[r] == other.sketch.shares[r]
 }
 
 // Sharing maps each process that shares r with an earlier one in procs to the first such one.
-func Sharing(r Resource, procs []*Process) map[*Process]*Process {
+func Sharing(r hostproc.Resource, procs []*Process) map[*Process]*Process {
 	first := map[*Process]*Process{}
-	if r <= Handlers && !slices.ContainsFunc(procs, func(p *Process) bool { return p.Threads[0].sketch == nil }) {
+	if r <= hostproc.Handlers && !slices.ContainsFunc(procs, func(p *Process) bool { return p.Threads[0].sketch == nil }) {
 		owners := make(map[uint64]*Process, len(procs))
 		for _, p := range procs {
 			if address := p.Threads[0].sketch.shares[r]; owners[address] == nil {
@@ -254,9 +255,9 @@ func Sharing(r Resource, procs []*Process) map[*Process]*Process {
 		return first
 	}
 	sorted := slices.Clone(procs)
-	slices.SortStableFunc(sorted, func(a, b *Process) int { return Compare(r, a.Pid, b.Pid) })
+	slices.SortStableFunc(sorted, func(a, b *Process) int { return hostproc.Compare(r, a.Pid, b.Pid) })
 	for i, head := 1, 0; i < len(sorted); i++ {
-		if Compare(r, sorted[head].Pid, sorted[i].Pid) == 0 {
+		if hostproc.Compare(r, sorted[head].Pid, sorted[i].Pid) == 0 {
 			first[sorted[i]] = sorted[head]
 		} else {
 			head = i

@@ -10,9 +10,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/parallel"
+	"github.com/stet-run/stet/internal/engine/tracee/ptrace"
+	"github.com/stet-run/stet/internal/engine/tracee/restart"
 )
 
 // Stopping a thread wakes it twice, and most threads are asleep. So a stop may leave those alone. They
@@ -98,7 +101,7 @@ func (r *Roster) walk(root pidns.HostPID) (pids, tids []pidns.HostPID, depths ma
 			continue
 		}
 		if leader == nil || leader.status.Threads > 1 {
-			threads = listThreads(pid)
+			threads = hostproc.ListThreads(pid)
 		}
 		for _, tid := range threads {
 			k := leader
@@ -161,12 +164,12 @@ func (s *Sleep) endsBefore(t time.Duration) bool { return s.deadline != 0 && s.d
 
 // leaveSleepers makes members of the threads that can be left alone, and returns the others.
 func (s *stopper) leaveSleepers(tids []pidns.HostPID) (others []pidns.HostPID) {
-	s.calmUntil = Monotonic() + s.options.Leading + leastSleep
+	s.calmUntil = hostproc.Monotonic() + s.options.Leading + leastSleep
 	if s.options.Daring == StopAll || slices.ContainsFunc(tids, s.roster.traced) { // A debugger must be stopped with its threads.
 		s.calmUntil = math.MaxInt64
 		return tids
 	}
-	home, over := s.roster.namespace(s.root), Monotonic()+min(s.options.Expected, leastSleep)
+	home, over := s.roster.namespace(s.root), hostproc.Monotonic()+min(s.options.Expected, leastSleep)
 	needed := func(tid pidns.HostPID) bool {
 		seen := s.roster.threads[tid]
 		return seen == nil || seen.restless > 0 || seen.namespace != home || !s.mayLeave(tid, seen.sketch, seen.sleep) || seen.sleep.endsBefore(over) ||
@@ -264,8 +267,8 @@ func (s *stopper) surveySleepers() (woken []pidns.HostPID) {
 }
 
 // nap returns that of a thread which was left alone. Its call may have no tag, however long it has lasted.
-func (t *Thread) nap() nap {
-	return nap{ends: t.Sleep.deadline, switches: t.sketch.status.VoluntarySwitches, remainder: t.Sleep.remainder}
+func (t *Thread) nap() restart.Nap {
+	return restart.Nap{Ends: t.Sleep.deadline, Switches: t.sketch.status.VoluntarySwitches, Remainder: t.Sleep.remainder}
 }
 
 // settledZombie reports whether the whole process has ended, and only waits to be reaped.
@@ -274,7 +277,7 @@ func (k *sketch) settledZombie() bool {
 }
 
 // surveyZombies returns the statuses of the processes that were zombies before the stop, and still are.
-func (s *stopper) surveyZombies() map[pidns.HostPID]Status {
+func (s *stopper) surveyZombies() map[pidns.HostPID]hostproc.Status {
 	var pids []pidns.HostPID
 	for pid, seen := range s.roster.threads {
 		if seen.settledZombie() {
@@ -290,7 +293,7 @@ func (s *stopper) surveyZombies() map[pidns.HostPID]Status {
 		}
 		return nil
 	})
-	statuses := make(map[pidns.HostPID]Status, len(pids))
+	statuses := make(map[pidns.HostPID]hostproc.Status, len(pids))
 	for _, pid := range pids {
 		if seen := s.roster.threads[pid]; seen.settledZombie() {
 			statuses[pid] = seen.status
@@ -343,7 +346,7 @@ func (tr *tracer) rouse(threads ...*Thread) error {
 // rouseAny is rouse for those of threads that are asleep, whatever their siblings do.
 func (tr *tracer) rouseAny(threads []*Thread) error {
 	threads = slices.DeleteFunc(slices.Clone(threads), func(t *Thread) bool { return t.state != asleep })
-	g, soon := tr.group, Monotonic()+leastSleep/4
+	g, soon := tr.group, hostproc.Monotonic()+leastSleep/4
 	slices.SortStableFunc(threads, func(a, b *Thread) int { return g.options.Roster.rank(b.Tid) - g.options.Roster.rank(a.Tid) }) // See order.go.
 	if len(threads) > 0 && g.untouched && !g.allSheltered() {
 		return obstacle.Exposed // Another could run beside its call.
@@ -357,25 +360,25 @@ func (tr *tracer) rouseAny(threads []*Thread) error {
 			g.woken.Store(true)
 		}
 	}
-	answers, failure := tr.askEach(threads, func(list []operation, t *Thread) []operation {
+	answers, failure := tr.askEach(threads, func(list []ptrace.Operation, t *Thread) []ptrace.Operation {
 		return append(list, t.order(unix.PTRACE_SEIZE, 0), t.order(unix.PTRACE_INTERRUPT, 0))
 	})
 	for i, t := range threads {
-		if answers[i][0].err == nil {
+		if answers[i][0].Err == nil {
 			t.state = running
 		}
 	}
 	late := func(t *Thread) bool { return t.state == running }
-	for b := newBackoff(); slices.ContainsFunc(threads, late) && b.elapsed() < callLimit && (b.elapsed() < stragglerPatience || g.ctx.Err() == nil); {
+	for b := ptrace.NewBackoff(); slices.ContainsFunc(threads, late) && b.Elapsed() < callLimit && (b.Elapsed() < stragglerPatience || g.ctx.Err() == nil); {
 		if err := tr.gather(); err != nil {
 			return err
 		}
 	}
-	naps := map[pidns.HostPID]nap{}
+	naps := map[pidns.HostPID]restart.Nap{}
 	for _, t := range threads {
 		k := sketchOf(t.Tid, t.sketch.address)
 		naps[t.Tid] = t.nap()
-		if t.state != stopped || k == nil || k.address != t.sketch.address || !naps[t.Tid].lasted(k.status.VoluntarySwitches) || t.Regs.Rip != t.Sleep.stopped.Rip {
+		if t.state != stopped || k == nil || k.address != t.sketch.address || !naps[t.Tid].Lasted(k.status.VoluntarySwitches) || t.Regs.Rip != t.Sleep.stopped.Rip {
 			delete(naps, t.Tid)
 			failure = obstacle.Woken
 		} else {
@@ -407,3 +410,10 @@ func (t *Thread) Stirred() func() bool {
 
 // CanLeaveSleepers reports whether this host shows enough of its tasks for [Options.Daring] to have an effect.
 func CanLeaveSleepers() bool { return tasks() != nil }
+
+// Walk lists the processes and threads of a running tree, root first. It may miss some
+// and name some that have gone.
+func Walk(root pidns.HostPID) (pids, tids []pidns.HostPID) {
+	pids, tids, _ = new(Roster).walk(root)
+	return pids, tids
+}

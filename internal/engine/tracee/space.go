@@ -15,7 +15,10 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
+	"github.com/stet-run/stet/internal/engine/tracee/restart"
 )
 
 const (
@@ -27,7 +30,7 @@ const (
 )
 
 // ScratchRange is where the scratch memory goes unless a program has something there.
-var ScratchRange = page.Range{Start: scratchHint, End: scratchHint + scratchSize}
+var ScratchRange = page.Range{Start: inject.ScratchHint, End: inject.ScratchHint + scratchSize}
 
 // A space is an address space, which processes may share.
 type space struct {
@@ -35,7 +38,7 @@ type space struct {
 	mem   func() (int, error)
 	fd    int
 
-	gates GateCache
+	gates restart.GateCache
 
 	mu      sync.RWMutex // Held for reading to use one lane, for writing to use the niche or all lanes.
 	scratch uint64       // 0 until it is mapped.
@@ -45,8 +48,8 @@ type space struct {
 func newSpace(tid pidns.HostPID) *space {
 	s := &space{fd: -1}
 	s.mem = sync.OnceValues(func() (_ int, err error) {
-		s.fd, err = unix.Open(procPath(tid, "mem"), unix.O_RDWR|unix.O_CLOEXEC, 0)
-		return s.fd, gone(err)
+		s.fd, err = unix.Open(hostproc.Path(tid, "mem"), unix.O_RDWR|unix.O_CLOEXEC, 0)
+		return s.fd, hostproc.Gone(err)
 	})
 	return s
 }
@@ -65,7 +68,7 @@ func (s *space) transfer(op func(int, []byte, int64) (int, error), b []byte, add
 	for err == nil && done < len(b) {
 		var n int
 		if n, err = op(fd, b[done:], addr+int64(done)); n == 0 {
-			err = errGone
+			err = hostproc.ErrGone
 		}
 		done += max(n, 0)
 	}
@@ -90,7 +93,7 @@ func (p *Process) MoveScratch(addr uint64) error {
 		return nil
 	}
 	if max(old, addr)-min(old, addr) < scratchSize { // mremap refuses ranges that overlap.
-		aside, err := p.Syscall(unix.SYS_MMAP, scratchHint+1<<30, scratchSize, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS, ^uint64(0), 0)
+		aside, err := p.Syscall(unix.SYS_MMAP, inject.ScratchHint+1<<30, scratchSize, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS, ^uint64(0), 0)
 		if err == nil {
 			err = p.remapScratch(aside)
 		}
@@ -127,12 +130,12 @@ func (t *Thread) mapScratch() error {
 	return t.mapped(r, err)
 }
 
-func (*Thread) mapping() Call {
-	return NewCall(unix.SYS_MMAP, scratchHint, scratchSize, unix.PROT_READ|unix.PROT_WRITE|unix.PROT_EXEC,
+func (*Thread) mapping() inject.Call {
+	return inject.NewCall(unix.SYS_MMAP, inject.ScratchHint, scratchSize, unix.PROT_READ|unix.PROT_WRITE|unix.PROT_EXEC,
 		unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE, -1, 0)
 }
 
-func (t *Thread) mapped(r Result, err error) error {
+func (t *Thread) mapped(r inject.Result, err error) error {
 	if err != nil {
 		return err
 	}
@@ -156,11 +159,11 @@ func (t *Thread) unmapScratch() error {
 	return t.unmapped(t.stepLocked(t.unmapping()))
 }
 
-func (t *Thread) unmapping() Call {
-	return NewCall(unix.SYS_MUNMAP, t.Process.space.scratch, scratchSize)
+func (t *Thread) unmapping() inject.Call {
+	return inject.NewCall(unix.SYS_MUNMAP, t.Process.space.scratch, scratchSize)
 }
 
-func (t *Thread) unmapped(r Result, err error) error {
+func (t *Thread) unmapped(r inject.Result, err error) error {
 	t.Process.space.scratch = 0
 	return errors.Join(err, r.Err)
 }
@@ -182,7 +185,7 @@ func (tr *tracer) setScratches(wanted bool, which func(*Thread) bool) (err error
 			}
 		}
 	}
-	stepEachLocked(leaders, call, func(t *Thread, r Result, failure error) {
+	stepEachLocked(leaders, call, func(t *Thread, r inject.Result, failure error) {
 		if !wanted || !errors.Is(r.Err, unix.ENOMEM) { // Its first call then tries another way.
 			err = cmp.Or(err, unlessGone(done(t, r, failure)))
 		}
@@ -232,11 +235,11 @@ func (p *Process) VDSOStart() (uint64, error) {
 func readMaps(pid pidns.HostPID) ([]*procfs.ProcMap, error) {
 	proc, err := procfs.NewProc(int(pid))
 	if err != nil {
-		return nil, gone(err)
+		return nil, hostproc.Gone(err)
 	}
 	maps, err := proc.ProcMaps()
 	if err != nil {
-		return nil, gone(err)
+		return nil, hostproc.Gone(err)
 	}
 	return maps, nil
 }
@@ -252,7 +255,7 @@ func mappedVDSO(pid pidns.HostPID) (page.Range, error) {
 		}
 	}
 	if len(maps) == 0 {
-		return page.Range{}, errGone
+		return page.Range{}, hostproc.ErrGone
 	}
 	return page.Range{}, ErrNoVDSO
 }
@@ -268,7 +271,7 @@ func (p *Process) nicheLocked() (uint64, error) {
 	}
 	used := image[:len(image)-nicheSize]
 	// The auxiliary vector is much quicker to read than the mappings, but may be stale.
-	auxv, err := ReadFile(p.Path("auxv"))
+	auxv, err := hostproc.ReadFile(p.Path("auxv"))
 	if err != nil {
 		return 0, err
 	}

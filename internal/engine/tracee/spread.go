@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 )
 
 // A clone belongs to its parent's tracer, so one tracer would take every process of a restore
@@ -45,10 +47,10 @@ func (p *Process) Spread() error {
 // park lets go of a thread from [Thread.Clone], which pauses in a loop with every signal blocked. It runs on t's tracer.
 func (t *Thread) park() error {
 	regs, tr := t.Regs, t.tracer
-	regs.Rip, regs.Orig_rax = t.Process.Scratch(), noSyscall
+	regs.Rip, regs.Orig_rax = t.Process.Scratch(), amd64.NoSyscall
 	if _, err := t.Process.WriteAt(parkingCode, int64(regs.Rip)); err != nil {
 		return err
 	}
 	tr.threads = slices.DeleteFunc(tr.threads, func(other *Thread) bool { return other == t })
-	return tr.ask(t.masking(allSignals), t.operation(unix.PTRACE_SETREGS, 0, regsBytes(&regs)), t.order(unix.PTRACE_DETACH, 0))
+	return tr.ask(t.masking(amd64.AllSignals), t.operation(unix.PTRACE_SETREGS, 0, amd64.RegsBytes(&regs)), t.order(unix.PTRACE_DETACH, 0))
 }

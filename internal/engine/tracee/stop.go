@@ -14,7 +14,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/engine/tracee/ptrace"
+	"github.com/stet-run/stet/internal/engine/tracee/restart"
 )
 
 // Options tune a stop.
@@ -104,17 +107,17 @@ type stopper struct {
 	round     int                   // Counts the calls of seize.
 	wakings   int                   // Counts those of them that were for sleepers, or for a lead.
 	roster    *Roster
-	next      int                         // The tracer for the next thread.
-	debugged  map[pidns.HostPID]bool      // The threads that a program was found to trace. threadsMu guards it.
-	surveyed  map[pidns.HostPID][]*Thread // The members that the last survey found.
-	dead      map[pidns.HostPID]Status    // The exited leaders that the last survey found.
+	next      int                               // The tracer for the next thread.
+	debugged  map[pidns.HostPID]bool            // The threads that a program was found to trace. threadsMu guards it.
+	surveyed  map[pidns.HostPID][]*Thread       // The members that the last survey found.
+	dead      map[pidns.HostPID]hostproc.Status // The exited leaders that the last survey found.
 }
 
 func stop(ctx context.Context, root pidns.HostPID, tids []pidns.HostPID, depths map[pidns.HostPID]int, o Options) (*Group, error) {
 	o.root = root
 	s := &stopper{Group: &Group{ctx: ctx, root: root, options: o}, namespace: pidNamespace(root), threads: map[pidns.HostPID]*Thread{}, roster: cmp.Or(o.Roster, new(Roster)), depths: depths, debugged: map[pidns.HostPID]bool{}}
 	if s.namespace == "" {
-		return nil, fmt.Errorf("stop pid %d: %w", root, errGone)
+		return nil, fmt.Errorf("stop pid %d: %w", root, hostproc.ErrGone)
 	}
 	defer s.brakes.release()
 	if len(o.Tardy) == 0 {
@@ -123,7 +126,7 @@ func stop(ctx context.Context, root pidns.HostPID, tids []pidns.HostPID, depths 
 		s.calmUntil = math.MaxInt64
 	}
 	if s.untouched {
-		s.addTracer(new(relay))
+		s.addTracer(new(ptrace.Relay))
 	} else if err := s.startTracers(min(1+len(tids)/threadsPerTracer, usualTracers, runtime.GOMAXPROCS(0))); err != nil {
 		return nil, err
 	}
@@ -157,36 +160,36 @@ func stop(ctx context.Context, root pidns.HostPID, tids []pidns.HostPID, depths 
 
 // observe looks at the threads while they run. It waits for those that sleep in an exec,
 // because seizing one would wait too, without a limit and with others stopped.
-func (s *stopper) observe(tids []pidns.HostPID) (map[pidns.HostPID]nap, error) {
+func (s *stopper) observe(tids []pidns.HostPID) (map[pidns.HostPID]restart.Nap, error) {
 	if s.depths == nil { // One thread is stopped for its alarm, and so has a tag, or is init.
-		return map[pidns.HostPID]nap{tids[0]: observeRemainder(tids[0])}, nil
+		return map[pidns.HostPID]restart.Nap{tids[0]: restart.ObserveRemainder(tids[0])}, nil
 	}
-	naps := map[pidns.HostPID]nap{}
+	naps := map[pidns.HostPID]restart.Nap{}
 	tids = slices.DeleteFunc(slices.Clone(tids), func(tid pidns.HostPID) bool {
 		seen := s.roster.threads[tid]
 		if seen != nil && seen.sleep != nil {
-			naps[tid] = nap{ends: seen.sleep.deadline, switches: seen.status.VoluntarySwitches, remainder: seen.sleep.remainder}
+			naps[tid] = restart.Nap{Ends: seen.sleep.deadline, Switches: seen.status.VoluntarySwitches, Remainder: seen.sleep.remainder}
 		}
 		return seen != nil && (seen.sleep != nil || seen.state == 0)
 	})
 	if len(tids) == 0 {
 		return naps, nil
 	}
-	found := make([]map[pidns.HostPID]nap, len(s.tracers))
-	b := newBackoff()
+	found := make([]map[pidns.HostPID]restart.Nap, len(s.tracers))
+	b := ptrace.NewBackoff()
 	err := s.onTracers(func(tr *tracer) error {
 		share := tids[tr.index*len(tids)/len(s.tracers) : (tr.index+1)*len(tids)/len(s.tracers)]
 		var executing []pidns.HostPID
-		found[tr.index], executing = observeNaps(share)
-		for ; len(executing) > 0; b.wait() {
-			if err := s.checkLimit(b.start, executing[0]); err != nil {
+		found[tr.index], executing = restart.ObserveNaps(share)
+		for ; len(executing) > 0; b.Wait() {
+			if err := s.checkLimit(b.Start, executing[0]); err != nil {
 				return err
 			}
 			executing = slices.DeleteFunc(executing, func(tid pidns.HostPID) bool {
 				// One that a signal has stopped on its way out still shows the call.
-				nr, _, _ := sleepingCall(tid)
-				status, _ := ReadStatus(tid)
-				return !isExec(nr) || status.State != 'D' && status.State != 'S'
+				nr, _, _ := hostproc.SleepingCall(tid)
+				status, _ := hostproc.ReadStatus(tid)
+				return !restart.IsExec(nr) || status.State != 'D' && status.State != 'S'
 			})
 		}
 		return nil
@@ -204,7 +207,7 @@ func (s *stopper) stopEarly(tids []pidns.HostPID) error {
 	}
 	early := slices.Clone(tids)
 	for _, pid := range s.options.Late {
-		late := listThreads(pid)
+		late := hostproc.ListThreads(pid)
 		early = slices.DeleteFunc(early, func(tid pidns.HostPID) bool { return tid != s.root && slices.Contains(late, tid) })
 	}
 	if err := s.converge(early, false); err != nil {
@@ -252,7 +255,7 @@ func (s *stopper) converge(tids []pidns.HostPID, whole bool) error {
 			}
 		}
 		if t := s.threads[s.root]; t == nil || t.state != stopped && t.state != asleep {
-			return fmt.Errorf("stop pid %d: %w", s.root, errGone)
+			return fmt.Errorf("stop pid %d: %w", s.root, hostproc.ErrGone)
 		}
 		if err := s.onTracers(s.survey, nil); err != nil || !whole {
 			return err
@@ -274,8 +277,8 @@ func (s *stopper) checkLimit(since time.Time, tids ...pidns.HostPID) error {
 	if err := s.ctx.Err(); err != nil || waited < s.options.Limit {
 		return err
 	}
-	status, _ := ReadStatus(tids[0])
-	where, _ := ReadFile(procPath(tids[0], "wchan"))
+	status, _ := hostproc.ReadStatus(tids[0])
+	where, _ := hostproc.ReadFile(hostproc.Path(tids[0], "wchan"))
 	return fmt.Errorf("pid %d (state %c, in %s) did not stop in %v: %w",
 		status.NSTid, cmp.Or(status.State, 'X'), where, waited.Round(time.Millisecond), obstacle.SlowStop.By(tids...))
 }
@@ -297,7 +300,7 @@ func (s *stopper) inState(state threadState) (found []*Thread) {
 }
 
 // replaced is the error for a leader whose id an exec has given to another tracer's thread.
-func replaced(s Status) error {
+func replaced(s hostproc.Status) error {
 	return fmt.Errorf("an exec replaced pid %d: %w", s.NSTid, obstacle.Busy)
 }
 
@@ -306,7 +309,7 @@ func replaced(s Status) error {
 func (s *stopper) survey(tr *tracer) (err error) {
 	for _, t := range tr.threads {
 		if t.state == undead {
-			if e, _ := t.poll(); e.isStop() {
+			if e, _ := t.poll(); e.IsStop() {
 				t.state = running // Another thread has executed a program, and so taken its id.
 			}
 		}
@@ -337,14 +340,14 @@ func (s *stopper) survey(tr *tracer) (err error) {
 }
 
 // readStatus is like [ReadStatus], and also returns the sketch that it came from, if any.
-func (t *Thread) readStatus() (Status, *sketch, error) {
+func (t *Thread) readStatus() (hostproc.Status, *sketch, error) {
 	if t.state == asleep {
 		return t.Status, t.sketch, nil
 	}
 	if k := sketchOf(t.Tid, t.Address()); k != nil && k.status.State == 't' {
 		return k.status, k, nil
 	}
-	s, err := ReadStatus(t.Tid)
+	s, err := hostproc.ReadStatus(t.Tid)
 	if t.state == vforking {
 		return s, sketchOf(t.Tid, t.Address()), err
 	}
@@ -357,7 +360,7 @@ func (s *stopper) missing() (tids, pids []pidns.HostPID, err error) {
 	tids = ids(s.inState(running))
 	members := s.members()
 	s.surveyed = members
-	dead, old := map[pidns.HostPID]Status{}, s.surveyZombies()
+	dead, old := map[pidns.HostPID]hostproc.Status{}, s.surveyZombies()
 	reached := 0
 	for queue := []pidns.HostPID{s.root}; len(queue) > 0; queue = queue[1:] {
 		pid := queue[0]
@@ -370,7 +373,7 @@ func (s *stopper) missing() (tids, pids []pidns.HostPID, err error) {
 		if len(threads) > 0 && threads[0].Tid == pid {
 			alive = threads[0].Status.Threads
 		} else {
-			status, err := ReadStatus(pid)
+			status, err := hostproc.ReadStatus(pid)
 			_, known := s.dead[pid]
 			if err == nil && status.State == 'Z' {
 				dead[pid] = status
@@ -459,7 +462,7 @@ func (s *stopper) assemble() {
 		}
 		s.Procs = append(s.Procs, newProcess(s.Group, pid, threads, newSpace(threads[0].Tid)))
 	}
-	for p, first := range Sharing(AddressSpace, s.Procs) {
+	for p, first := range Sharing(hostproc.AddressSpace, s.Procs) {
 		p.space = first.space
 		p.space.users.Add(1)
 	}
@@ -479,14 +482,14 @@ func (s *stopper) giveUp() {
 	order := s.orderRelease()
 	_ = s.onTracers(func(tr *tracer) error {
 		defer order.left(tr.threads...)
-		for b := newBackoff(); ; b.wait() {
+		for b := ptrace.NewBackoff(); ; b.Wait() {
 			held := false
 			for _, t := range tr.threads {
 				if t.state == running {
 					_ = t.ptrace(unix.PTRACE_INTERRUPT, 0)
 					_ = t.catch()
 				}
-				if t.state == stopped && t.Process == nil && order.holds(t, b.elapsed() > min(s.options.Limit, stragglerPatience)) {
+				if t.state == stopped && t.Process == nil && order.holds(t, b.Elapsed() > min(s.options.Limit, stragglerPatience)) {
 					held = true
 					continue
 				}
@@ -501,7 +504,7 @@ func (s *stopper) giveUp() {
 				}
 			}
 			expected := held || slices.ContainsFunc(tr.threads, func(t *Thread) bool { return t.state == running && worthWaiting(t.Tid) })
-			if !expected || b.elapsed() > stragglerLimit || b.elapsed() > stragglerPatience && s.ctx.Err() != nil {
+			if !expected || b.Elapsed() > stragglerLimit || b.Elapsed() > stragglerPatience && s.ctx.Err() != nil {
 				return nil
 			}
 		}

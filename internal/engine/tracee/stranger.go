@@ -6,7 +6,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
+	"github.com/stet-run/stet/internal/engine/tracee/seccomp"
 )
 
 // A program goes on being traced when it changes its user or stops being dumpable, but the kernel would not
@@ -16,30 +20,30 @@ import (
 
 // A disguise is what a debugger needs to attach to a thread. The zero value is none.
 type disguise struct {
-	on, off []Call
+	on, off []inject.Call
 	hidden  bool // The thread is not dumpable, or will not be once it has levelled its ids.
 	mixed   *mixture
 }
 
 // A mixture is a thread's ids, as the actor numbers them, if the real, effective and saved ones differ.
 type mixture struct {
-	uids, gids IDs
+	uids, gids hostproc.IDs
 	root       uint32 // The host's id for its 0.
-	status     Status
+	status     hostproc.Status
 	// A change of ids resets these.
 	dumpable, parentDeath uint64
 }
 
 // commonID returns the id that all three can become. Root's keeps the capabilities.
-func commonID(i IDs, root uint32) uint32 {
+func commonID(i hostproc.IDs, root uint32) uint32 {
 	if i.Effective == root || i.Saved == root {
 		return root
 	}
 	return i.Real
 }
 
-func insideIDs(i IDs, root uint32) IDs {
-	return IDs{i.Real - root, i.Effective - root, i.Saved - root, i.Files - root}
+func insideIDs(i hostproc.IDs, root uint32) hostproc.IDs {
+	return hostproc.IDs{Real: i.Real - root, Effective: i.Effective - root, Saved: i.Saved - root, Files: i.Files - root}
 }
 
 // An ownCall is one that the thread makes itself: its number and arguments.
@@ -87,8 +91,8 @@ func (l *loan) revealing(d disguise) (revealing, hiding []ownCall) {
 }
 
 // access returns a call of the debugger's that meets the kernel's check for an attach.
-func (l *loan) access() Call {
-	return NewCall(unix.SYS_KCMP, l.NSTid, l.NSTid, int(AddressSpace), 0, 0)
+func (l *loan) access() inject.Call {
+	return inject.NewCall(unix.SYS_KCMP, l.NSTid, l.NSTid, int(hostproc.AddressSpace), 0, 0)
 }
 
 // isStranger reports whether the debugger needs a disguise.
@@ -106,7 +110,7 @@ func (l *loan) findDisguise() (d disguise, err error) {
 	if d, err = l.swapIDs(); err != nil {
 		return d, err
 	}
-	results, err := l.debugger.Batch(slices.Concat(d.on, []Call{l.access(), NewCall(unix.SYS_TKILL, l.NSTid, 0)}, d.off))
+	results, err := l.debugger.Batch(slices.Concat(d.on, []inject.Call{l.access(), inject.NewCall(unix.SYS_TKILL, l.NSTid, 0)}, d.off))
 	for i, r := range results {
 		if i == len(d.on) && errors.Is(r.Err, unix.EPERM) {
 			d.hidden = true
@@ -132,20 +136,20 @@ func (l *loan) findDisguise() (d disguise, err error) {
 // swapIDs returns a disguise with the calls that give the debugger the thread's ids as its real ones, and those that undo them.
 func (l *loan) swapIDs() (d disguise, err error) {
 	const keep, setUID, setGID = -1, 1 << unix.CAP_SETUID, 1 << unix.CAP_SETGID
-	uids, gids, errIDs := ReadIDs(l.Tid)
-	ownUIDs, ownGIDs, errOwnIDs := ReadIDs(l.debugger.Tid)
-	status, errStatus := ReadStatus(l.Tid)
-	own, errOwn := ReadStatus(l.debugger.Tid)
+	uids, gids, errIDs := hostproc.ReadIDs(l.Tid)
+	ownUIDs, ownGIDs, errOwnIDs := hostproc.ReadIDs(l.debugger.Tid)
+	status, errStatus := hostproc.ReadStatus(l.Tid)
+	own, errOwn := hostproc.ReadStatus(l.debugger.Tid)
 	euid, err := l.debugger.Call(unix.SYS_GETEUID)
 	if err = errors.Join(errIDs, errOwnIDs, errStatus, errOwn, err); err != nil {
 		return d, err
 	}
 	root := ownUIDs.Effective - uint32(euid)
-	if !uids.uniform() || !gids.uniform() {
+	if !uids.Uniform() || !gids.Uniform() {
 		var r kernel.Reader
 		d.mixed = &mixture{uids: insideIDs(uids, root), gids: insideIDs(gids, root), root: root, status: status, parentDeath: r.Task(l.Tid, 0).Number("pdeath_signal")}
 		if r.Err != nil {
-			return d, errGone
+			return d, hostproc.ErrGone
 		}
 	}
 	uid, gid := commonID(uids, root), commonID(gids, root)
@@ -160,8 +164,8 @@ func (l *loan) swapIDs() (d disguise, err error) {
 	case euid != 0 || own.CapEffective&(setUID|setGID) != setUID|setGID || ownUIDs.Files != ownUIDs.Effective || ownGIDs.Files != ownGIDs.Effective:
 		return d, Unsupported("it under ids that the debugger cannot take on")
 	}
-	become := func(uid, gid uint32) []Call {
-		return []Call{NewCall(unix.SYS_SETRESUID, uid-root, keep, keep), NewCall(unix.SYS_SETRESGID, gid-root, keep, keep)}
+	become := func(uid, gid uint32) []inject.Call {
+		return []inject.Call{inject.NewCall(unix.SYS_SETRESUID, uid-root, keep, keep), inject.NewCall(unix.SYS_SETRESGID, gid-root, keep, keep)}
 	}
 	d.on, d.off = become(uid, gid), become(ownUIDs.Real, ownGIDs.Real)
 	return d, nil
@@ -185,8 +189,8 @@ func (l *loan) reveal(d disguise) error {
 
 // checkHidden returns an error unless the thread has its credentials again. The debugger does not see the results of its calls.
 func (l *loan) checkHidden(m *mixture) error {
-	user, group, errIDs := ReadIDs(l.Tid)
-	status, err := ReadStatus(l.Tid)
+	user, group, errIDs := hostproc.ReadIDs(l.Tid)
+	status, err := hostproc.ReadStatus(l.Tid)
 	if err = errors.Join(err, errIDs); err == nil && (insideIDs(user, m.root) != m.uids || insideIDs(group, m.root) != m.gids || status.CapEffective != m.status.CapEffective) {
 		return errors.New("it has not got its credentials back")
 	}
@@ -204,10 +208,10 @@ func (l *loan) making(c ownCall) unix.PtraceRegs {
 func (l *loan) stopsOf(c ownCall) int {
 	regs := l.making(c)
 	regs.Rip, regs.Orig_rax = regs.Rip+2, regs.Rax
-	switch l.filters.judge(regs) {
-	case allowed, logged:
+	switch l.filters.Judge(regs) {
+	case seccomp.Allowed, seccomp.Logged:
 		return 2
-	case traced:
+	case seccomp.Traced:
 		return 3
 	default:
 		return 0
@@ -215,16 +219,16 @@ func (l *loan) stopsOf(c ownCall) int {
 }
 
 // hideAgain returns the debugger's calls that lead the newly attached thread through those that undo reveal, and to the stop of an attach again.
-func (l *loan) hideAgain(d disguise) []Call {
-	calls := []Call{l.request(unix.PTRACE_SETOPTIONS, 0, unix.PTRACE_O_TRACESECCOMP)}
+func (l *loan) hideAgain(d disguise) []inject.Call {
+	calls := []inject.Call{l.request(unix.PTRACE_SETOPTIONS, 0, unix.PTRACE_O_TRACESECCOMP)}
 	_, hiding := l.revealing(d)
 	for _, c := range hiding {
-		calls = append(calls, l.request(unix.PTRACE_SETREGS, 0, regsBytes(new(l.making(c)))))
+		calls = append(calls, l.request(unix.PTRACE_SETREGS, 0, amd64.RegsBytes(new(l.making(c)))))
 		for range l.stopsOf(c) {
 			calls = append(calls, l.request(unix.PTRACE_SYSCALL, 0, 0), l.await(unix.WNOWAIT))
 		}
 	}
-	stop := NewCall(unix.SYS_TKILL, l.NSTid, unix.SIGSTOP)
+	stop := inject.NewCall(unix.SYS_TKILL, l.NSTid, unix.SIGSTOP)
 	if l.Debug.Seized {
 		stop = l.request(unix.PTRACE_INTERRUPT, 0, 0)
 	}

@@ -1,6 +1,10 @@
 package tracee
 
-import "golang.org/x/sys/unix"
+import (
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/hostproc"
+)
 
 // A thread that has called unshare has other descriptors than its process. It
 // then stands in as a process, for the calls on those and for /proc.
@@ -13,7 +17,7 @@ func (t *Thread) Apart() *Process {
 
 // Table returns the process or stand-in that has the thread's descriptors.
 func (t *Thread) Table() *Process {
-	if first := t.Process.Threads[0]; t == first || t.Shares(Descriptors, first) {
+	if first := t.Process.Threads[0]; t == first || t.Shares(hostproc.Descriptors, first) {
 		return t.Process
 	}
 	return t.Apart()
@@ -22,7 +26,7 @@ func (t *Thread) Table() *Process {
 // OwnTables returns a stand-in for each thread whose descriptors are not those of the first.
 func (p *Process) OwnTables() (apart []*Process) {
 	for _, t := range p.Threads[1:] {
-		if !t.Shares(Descriptors, p.Threads[0]) {
+		if !t.Shares(hostproc.Descriptors, p.Threads[0]) {
 			apart = append(apart, t.Apart())
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/elffile"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/kernel"
 )
 
@@ -29,11 +30,11 @@ func (p *Process) mayNotRun(addr uint64) bool {
 func (p *Process) tailOfCode() (uint64, error) {
 	proc, err := procfs.NewProc(int(p.Pid))
 	if err != nil {
-		return 0, gone(err)
+		return 0, hostproc.Gone(err)
 	}
 	maps, err := proc.ProcMaps()
 	if err != nil {
-		return 0, gone(err)
+		return 0, hostproc.Gone(err)
 	}
 	for _, m := range maps {
 		if m.Perms.Execute && m.Perms.Private && !m.Perms.Write && m.Inode != 0 &&

@@ -9,6 +9,10 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/ptrace"
+	"github.com/stet-run/stet/internal/engine/tracee/restart"
 )
 
 // A Thread is a stopped thread.
@@ -21,7 +25,7 @@ type Thread struct {
 	Regs unix.PtraceRegs
 	Mask uint64
 	// Status is the thread's status when the whole tree had stopped.
-	Status Status
+	Status hostproc.Status
 	// JobStop is the signal by which job control had stopped the thread then, or 0.
 	JobStop unix.Signal
 	// Children are the host's ids of the thread's children then.
@@ -48,12 +52,12 @@ type Thread struct {
 	round      int         // Tells the round of the stop in which it was seized.
 	depth      int         // How many ancestors its process has in the tree.
 	caughtAt   uint64      // Its instruction pointer when it stopped.
-	jobStop    unix.Signal // The signal of the job control stop that it last reported.
+	jobStop    unix.Signal // The Signal of the job control stop that it last reported.
 	waited     bool        // The stop has waited a round for it.
 	unheld     bool        // It waits in a vfork, and could not be counted as stopped.
 	nudged     *nudge      // Nil unless it was caught inside the vDSO.
 	jobMoved   bool        // That has changed since the tree stopped.
-	notes      Notes
+	notes      restart.Notes
 	cloned     pidns.HostPID // The host's id of its latest clone.
 	settled    bool          // The stop is hidden from its call.
 	lost       bool          // It runs injected code, and nobody waits for it.
@@ -72,71 +76,32 @@ const (
 	ended    // Reaped or detached.
 )
 
-const siginfoSize = 128
-
-// A Siginfo is the kernel's record of one signal.
-type Siginfo [siginfoSize]byte
-
-// Signal returns the signal's number.
-func (s *Siginfo) Signal() unix.Signal { return unix.Signal(le.Uint32(s[:])) }
-
-// isDoorbell reports whether a siginfo is that of a batch, and not of a signal of the program's.
-func isDoorbell(siginfo []byte) bool { return le.Uint32(siginfo[4:]) == doorbellMark }
-
-// An event is what waitid reports. The zero value is no event.
-type event struct{ code, status int32 }
-
-const (
-	cldExited  = 1
-	cldDumped  = 3
-	cldTrapped = 4
-)
-
-func (e event) isExit() bool    { return e.code >= cldExited && e.code <= cldDumped }
-func (e event) isStop() bool    { return e.code == cldTrapped }
-func (e event) isSyscall() bool { return e.isStop() && e.status == int32(unix.SIGTRAP)|0x80 }
-
-// isTrap reports a stop by PTRACE_INTERRUPT or job control.
-func (e event) isTrap() bool { return e.isStop() && e.status>>8 == unix.PTRACE_EVENT_STOP }
-
-func (e event) isClone() bool {
-	return e.isStop() && (e.status>>8 == unix.PTRACE_EVENT_FORK || e.status>>8 == unix.PTRACE_EVENT_CLONE)
-}
-
-// signal returns the signal that the thread stopped to take, or 0.
-func (e event) signal() unix.Signal {
-	if !e.isStop() || e.status > 64 {
-		return 0
-	}
-	return unix.Signal(e.status)
-}
-
 // poll returns the thread's current stop, or reaps it. It leaves a stop uncollected,
 // so that a signal which the thread is about to take survives the tracer's death.
-func (t *Thread) poll() (event, error) {
-	return t.note(peek(t.tracer.port, t.Tid))
+func (t *Thread) poll() (ptrace.Event, error) {
+	return t.note(ptrace.Peek(t.tracer.port, t.Tid))
 }
 
-// polled is like poll, but starts from the answer to a request by [waiting] with WNOWAIT.
-func (t *Thread) polled(answer operation) (event, error) {
-	if e := eventIn(answer.buf); answer.err == nil && !e.isExit() {
+// polled is like poll, but starts from the answer to a request by [ptrace.Waiting] with WNOWAIT.
+func (t *Thread) polled(answer ptrace.Operation) (ptrace.Event, error) {
+	if e := ptrace.EventIn(answer.Buf); answer.Err == nil && !e.IsExit() {
 		return t.note(e, nil)
 	}
 	return t.poll()
 }
 
-func (t *Thread) note(e event, err error) (event, error) {
+func (t *Thread) note(e ptrace.Event, err error) (ptrace.Event, error) {
 	switch {
-	case errors.Is(err, errNoServer):
+	case errors.Is(err, ptrace.ErrNoServer):
 		t.state = ended
 		t.tracer.group.astray.Store(true)
 	case errors.Is(err, unix.ECHILD):
 		t.state = ended
-		return e, errGone
-	case e.isExit():
+		return e, hostproc.ErrGone
+	case e.IsExit():
 		t.state = ended
-	case e.isTrap():
-		if t.jobStop = unix.Signal(e.status & 0xff); t.jobStop == unix.SIGTRAP {
+	case e.IsTrap():
+		if t.jobStop = unix.Signal(e.Status & 0xff); t.jobStop == unix.SIGTRAP {
 			t.jobStop = 0
 		}
 		t.jobMoved = t.jobMoved || t.state == stopped && t.jobStop != t.JobStop
@@ -158,16 +123,16 @@ func (t *Thread) do(f func() error) error {
 		case vforking:
 			return fmt.Errorf("pid %d: %w", t.NSTid, errVforking)
 		}
-		return errGone
+		return hostproc.ErrGone
 	})
 }
 
 func (t *Thread) getRegs(regs *unix.PtraceRegs) error {
-	return t.ptraceBuffer(unix.PTRACE_GETREGS, 0, regsBytes(regs))
+	return t.ptraceBuffer(unix.PTRACE_GETREGS, 0, amd64.RegsBytes(regs))
 }
 
 func (t *Thread) setRegs(regs *unix.PtraceRegs) error {
-	return t.ptraceBuffer(unix.PTRACE_SETREGS, 0, regsBytes(regs))
+	return t.ptraceBuffer(unix.PTRACE_SETREGS, 0, amd64.RegsBytes(regs))
 }
 
 // eventMessage returns the host's id of the clone that the thread has stopped to report.
@@ -187,8 +152,8 @@ func (t *Thread) setMask(mask uint64) error {
 	return t.tracer.ask(t.masking(mask))
 }
 
-func (t *Thread) masking(mask uint64) operation {
-	return t.operation(unix.PTRACE_SETSIGMASK, 8, Words(mask))
+func (t *Thread) masking(mask uint64) ptrace.Operation {
+	return t.operation(unix.PTRACE_SETSIGMASK, 8, amd64.Words(mask))
 }
 
 // Path returns the path of an entry in the thread's directory under /proc.
@@ -199,7 +164,7 @@ func (t *Thread) Path(name string) string {
 // XState calls use with the extended registers in XSAVE's standard form. It may change
 // them and pass them to SetXState, but must not keep them.
 func (t *Thread) XState(use func(area []byte) error) error {
-	const room = largestBuffer // Three times the largest so far.
+	const room = ptrace.LargestBuffer // Three times the largest so far.
 	return t.do(func() error {
 		if t.ahead.xstate != nil {
 			return use(t.ahead.xstate)
@@ -220,7 +185,7 @@ func (t *Thread) SetXState(buf []byte) error {
 }
 
 // Pending returns the signals that wait for the thread itself or, if shared, for its process.
-func (t *Thread) Pending(shared bool) (infos []Siginfo, err error) {
+func (t *Thread) Pending(shared bool) (infos []ptrace.Siginfo, err error) {
 	err = t.do(func() error {
 		if t.ahead.noSignals && !shared {
 			return nil
@@ -230,8 +195,8 @@ func (t *Thread) Pending(shared bool) (infos []Siginfo, err error) {
 			if n, err = t.ask(unix.PTRACE_PEEKSIGINFO, 0, buf); err != nil {
 				return err
 			}
-			for info := range slices.Chunk(buf[:n*siginfoSize], siginfoSize) {
-				infos = append(infos, Siginfo(info))
+			for info := range slices.Chunk(buf[:n*ptrace.SiginfoSize], ptrace.SiginfoSize) {
+				infos = append(infos, ptrace.Siginfo(info))
 			}
 		}
 		return nil
@@ -241,7 +206,7 @@ func (t *Thread) Pending(shared bool) (infos []Siginfo, err error) {
 
 // peekArguments returns the buffer for reading n pending signals, after skipping some.
 func peekArguments(skip, n int, shared bool) []byte {
-	buf := make([]byte, n*siginfoSize) // It starts with struct ptrace_peeksiginfo_args.
+	buf := make([]byte, n*ptrace.SiginfoSize) // It starts with struct ptrace_peeksiginfo_args.
 	le.PutUint64(buf, uint64(skip))
 	le.PutUint32(buf[12:], uint32(n))
 	if shared {
@@ -251,7 +216,7 @@ func peekArguments(skip, n int, shared bool) []byte {
 }
 
 // RobustList returns the head of the thread's list of robust futexes, or 0.
-func (t *Thread) RobustList() (uint64, error) { return robustList(t.Tid) }
+func (t *Thread) RobustList() (uint64, error) { return ptrace.RobustList(t.Tid) }
 
 // Rseq is a thread's registration for restartable sequences. Its Addr is 0 if it has none.
 type Rseq struct {
@@ -288,7 +253,7 @@ func (t *Thread) SeccompFilter(n int) (program []byte, flags uint64, err error) 
 			return err
 		}
 		program = program[:8*length]
-		meta := Words(uint64(n), 0)
+		meta := amd64.Words(uint64(n), 0)
 		err = t.ptraceBuffer(unix.PTRACE_SECCOMP_GET_METADATA, uintptr(len(meta)), meta)
 		flags = le.Uint64(meta[8:])
 		return err

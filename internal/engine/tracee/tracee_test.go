@@ -23,8 +23,10 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 var patient = tracee.Options{Limit: enginetest.Timeout}
@@ -95,10 +97,10 @@ func exercise(pid pidns.HostPID) error {
 	}
 	p := g.Procs[0]
 	err = g.Each(func(t *tracee.Thread) error {
-		return t.Run(tracee.NewCall(unix.SYS_SIGALTSTACK, nil, make([]byte, 24)), tracee.NewCall(unix.SYS_GETTID))
+		return t.Run(inject.NewCall(unix.SYS_SIGALTSTACK, nil, make([]byte, 24)), inject.NewCall(unix.SYS_GETTID))
 	})
 	err = errors.Join(err, g.QueryEach(func(t *tracee.Thread) (tracee.Query, error) {
-		return tracee.Query{Calls: []tracee.Call{tracee.NewCall(unix.SYS_GETTID)}, Then: func(r []tracee.Result) error {
+		return tracee.Query{Calls: []inject.Call{inject.NewCall(unix.SYS_GETTID)}, Then: func(r []inject.Result) error {
 			if pidns.ActorPID(r[0].Value) != t.NSTid {
 				return fmt.Errorf("thread %d says that it is %d", t.NSTid, r[0].Value)
 			}
@@ -143,7 +145,7 @@ func (v *victim) awaitUntraced() {
 	for began := time.Now(); time.Since(began) < enginetest.Timeout; time.Sleep(time.Millisecond) {
 		_, tids := tracee.Walk(v.pid)
 		if !slices.ContainsFunc(tids, func(tid pidns.HostPID) bool {
-			status, _ := tracee.ReadStatus(tid)
+			status, _ := hostproc.ReadStatus(tid)
 			return status.TracerPid != 0
 		}) {
 			return
@@ -210,7 +212,7 @@ func TestSilentServerKeepsNoProgramStopped(t *testing.T) {
 	for _, last := range []int64{0, 2, 6, 12, 40, 60} {
 		g, err := tracee.Stop(t.Context(), v.pid, patient)
 		must(t, err)
-		status, err := tracee.ReadStatus(g.Server())
+		status, err := hostproc.ReadStatus(g.Server())
 		must(t, err)
 		_, err = g.Release()
 		must(t, err)
@@ -221,8 +223,8 @@ func TestSilentServerKeepsNoProgramStopped(t *testing.T) {
 				return
 			}
 			_ = unix.Kill(int(status.Tgid), unix.SIGSTOP) // The stop would otherwise succeed.
-			for s, err := tracee.ReadStatus(status.Tgid); err == nil && s.State != 'T' && s.State != 'Z'; {
-				s, err = tracee.ReadStatus(status.Tgid)
+			for s, err := hostproc.ReadStatus(status.Tgid); err == nil && s.State != 'T' && s.State != 'Z'; {
+				s, err = hostproc.ReadStatus(status.Tgid)
 			}
 		}
 		silence()
@@ -263,13 +265,13 @@ func TestBatchLargerThanTheScratch(t *testing.T) {
 	g, err := tracee.Stop(t.Context(), v.pid, patient)
 	must(t, err)
 	p := g.Procs[0]
-	calls := []tracee.Call{tracee.NewCall(unix.SYS_OPEN, "/proc/self/comm", unix.O_RDONLY)}
+	calls := []inject.Call{inject.NewCall(unix.SYS_OPEN, "/proc/self/comm", unix.O_RDONLY)}
 	var buffers [][]byte
 	for i := range 20000 {
 		buffers = append(buffers, make([]byte, 100))
-		calls = append(calls, tracee.NewCall(unix.SYS_PREAD64, tracee.ResultOf(0), buffers[i], 100, i%6))
+		calls = append(calls, inject.NewCall(unix.SYS_PREAD64, inject.ResultOf(0), buffers[i], 100, i%6))
 	}
-	results, err := p.Batch(append(calls, tracee.NewCall(unix.SYS_CLOSE, tracee.ResultOf(0)), tracee.NewCall(unix.SYS_CLOSE, -1)))
+	results, err := p.Batch(append(calls, inject.NewCall(unix.SYS_CLOSE, inject.ResultOf(0)), inject.NewCall(unix.SYS_CLOSE, -1)))
 	must(t, err)
 	for i, b := range buffers {
 		if got := string(b[:results[i+1].Value]); got != "victim\n"[i%6:] {

@@ -12,6 +12,8 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/helper"
+	"github.com/stet-run/stet/internal/engine/hostproc"
+	"github.com/stet-run/stet/internal/engine/tracee/ptrace"
 )
 
 const (
@@ -31,7 +33,7 @@ var errReleased = errors.New("the process is no longer held")
 type tracer struct {
 	group  *Group
 	index  int
-	port   port
+	port   ptrace.Port
 	holder pidns.HostPID // The id of the thread behind the port.
 	direct chan func()   // Takes the jobs to that thread, if it is this process's.
 	done   chan struct{} // Closed once it takes no more jobs.
@@ -42,14 +44,14 @@ type tracer struct {
 	threads    []*Thread
 	released   bool
 	reaper     *time.Timer
-	buffer     []byte      // For laying out batches.
-	operations []operation // For askEach.
+	buffer     []byte             // For laying out batches.
+	operations []ptrace.Operation // For askEach.
 }
 
 func (g *Group) startTracers(n int) (err error) {
-	relays := make([]*relay, n)
+	relays := make([]*ptrace.Relay, n)
 	if g.options.Direct {
-		muteStops()
+		ptrace.MuteStops()
 	} else if relays, err = g.dial(n); err != nil {
 		return err
 	}
@@ -59,30 +61,30 @@ func (g *Group) startTracers(n int) (err error) {
 	return nil
 }
 
-func (g *Group) dial(n int) ([]*relay, error) {
+func (g *Group) dial(n int) ([]*ptrace.Relay, error) {
 	o := g.options
-	return dial(ptraceServer, n, o.Limit, Tree{Root: o.root, ClockOffset: o.ClockOffset, Filters: o.Filters})
+	return ptrace.Dial(ptraceServer, n, o.Limit, ptrace.Tree{Root: o.root, ClockOffset: o.ClockOffset, Filters: o.Filters})
 }
 
 // connect gives a tracer that was started with an empty relay a real one.
 func (tr *tracer) connect() error {
-	if r, ok := tr.port.(*relay); !ok || !r.empty() {
+	if r, ok := tr.port.(*ptrace.Relay); !ok || !r.Empty() {
 		return nil
 	}
 	relays, err := tr.group.dial(1)
 	if err == nil {
-		tr.port, tr.holder = relays[0], relays[0].tid
+		tr.port, tr.holder = relays[0], relays[0].Tid
 	}
 	return err
 }
 
 // addTracer starts a tracer, which is direct if r is nil. With an empty one, it does without the ptrace server until its first request.
-func (g *Group) addTracer(r *relay) {
+func (g *Group) addTracer(r *ptrace.Relay) {
 	tr := &tracer{group: g, index: len(g.tracers), done: make(chan struct{})}
 	if r != nil {
-		tr.port, tr.holder = r, r.tid
+		tr.port, tr.holder = r, r.Tid
 	} else {
-		tr.port, tr.direct = direct{}, make(chan func())
+		tr.port, tr.direct = ptrace.Direct{}, make(chan func())
 		ready := make(chan struct{})
 		go helper.OnOwnThread(func() error { return tr.serve(ready) }) //nolint:errcheck // It has none.
 		<-ready
@@ -115,10 +117,10 @@ func (tr *tracer) do(f func() error) (err error) {
 	if isClosed(tr.done) {
 		return errReleased
 	}
-	if r, ok := tr.port.(*relay); ok {
+	if r, ok := tr.port.(*ptrace.Relay); ok {
 		runtime.LockOSThread()
 		tr.runner.Store(int64(unix.Gettid()))
-		leave := r.join()
+		leave := r.Join()
 		err = f()
 		leave()
 		tr.runner.Store(0)
@@ -138,8 +140,8 @@ func (tr *tracer) do(f func() error) (err error) {
 
 func (tr *tracer) endLocked() {
 	tr.reaper.Stop()
-	if r, ok := tr.port.(*relay); ok {
-		r.retire(len(tr.group.tracers) == 1 && !slices.ContainsFunc(tr.threads, func(t *Thread) bool { return t.state != ended && t.state != asleep }))
+	if r, ok := tr.port.(*ptrace.Relay); ok {
+		r.Retire(len(tr.group.tracers) == 1 && !slices.ContainsFunc(tr.threads, func(t *Thread) bool { return t.state != ended && t.state != asleep }))
 	} else {
 		close(tr.direct)
 	}
@@ -180,13 +182,15 @@ func hurryCaller() (relax func()) {
 // reap collects the threads that have died.
 func (tr *tracer) reap() {
 	held := slices.DeleteFunc(slices.Clone(tr.threads), func(t *Thread) bool { return t.state != stopped && t.state != undead })
-	answers, _ := tr.askEach(held, func(list []operation, t *Thread) []operation { return append(list, waiting(t.Tid, unix.WNOWAIT)) })
+	answers, _ := tr.askEach(held, func(list []ptrace.Operation, t *Thread) []ptrace.Operation {
+		return append(list, ptrace.Waiting(t.Tid, unix.WNOWAIT))
+	})
 	for i, t := range held {
 		_, _ = t.polled(answers[i][0]) // The thread's state has the outcome.
 	}
 }
 
-// start has the tracer run f and send its error to result, which must have room.
+// Start has the tracer run f and send its error to result, which must have room.
 func (tr *tracer) start(f func() error, result chan<- error) {
 	go func() { result <- tr.do(f) }()
 }
@@ -195,30 +199,15 @@ func (tr *tracer) start(f func() error, result chan<- error) {
 // It kills a ptrace server whose thread takes too long.
 func (tr *tracer) awaitEnd() {
 	<-tr.done
-	for b, left := newBackoff(), stragglerLimit; left > 0; {
-		if status, err := ReadStatus(tr.holder); err != nil || status.State == 'Z' || status.State == 'X' {
+	for b, left := ptrace.NewBackoff(), stragglerLimit; left > 0; {
+		if status, err := hostproc.ReadStatus(tr.holder); err != nil || status.State == 'Z' || status.State == 'X' {
 			return
 		}
 		began := time.Now()
-		b.wait()
-		left -= min(time.Since(began), longestRead)
+		b.Wait()
+		left -= min(time.Since(began), ptrace.LongestRead)
 	}
-	if r, ok := tr.port.(*relay); ok {
-		r.killServer(stragglerLimit)
-	}
-}
-
-// A backoff paces a poll. The kernel has no wait for a tracee that takes a deadline.
-type backoff struct{ start time.Time }
-
-func newBackoff() backoff { return backoff{time.Now()} }
-
-func (b backoff) elapsed() time.Duration { return time.Since(b.start) }
-
-func (b backoff) wait() {
-	const spin = 30 * time.Microsecond
-	if elapsed := b.elapsed(); elapsed > spin {
-		pause := unix.NsecToTimespec(int64(min(elapsed/4, 2*time.Millisecond)))
-		_ = unix.Nanosleep(&pause, nil) // Waking early is harmless.
+	if r, ok := tr.port.(*ptrace.Relay); ok {
+		r.KillServer(stragglerLimit)
 	}
 }

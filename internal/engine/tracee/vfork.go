@@ -8,8 +8,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 )
 
 // The parent of a vfork cannot stop until its child executes or exits, which usually takes a
@@ -30,15 +32,15 @@ func (t *Thread) holdVforking(child *Thread) bool {
 		return false
 	}
 	frame := r.Registers(task)
-	copy(regsBytes(&t.Regs), r.Bytes(frame.Address, 21*8))
+	copy(amd64.RegsBytes(&t.Regs), r.Bytes(frame.Address, 21*8))
 	t.Regs.Cs, t.Regs.Ss = t.Regs.Cs&0xffff, t.Regs.Ss&0xffff
 	t.Regs.Fs_base, t.Regs.Gs_base = task.Number("thread.fsbase"), task.Number("thread.gsbase")
 	t.Rseq = Rseq{task.Number("rseq.usrptr|rseq"), uint32(task.Number("rseq.len|rseq_len")), uint32(task.Number("rseq.sig|rseq_sig"))}
-	status, err := ReadStatus(child.Tid)
+	status, err := hostproc.ReadStatus(child.Tid)
 	if r.Err != nil || err != nil {
 		return false
 	}
-	t.Regs.Rax, t.Regs.Orig_rax = uint64(status.NSTid), noSyscall
+	t.Regs.Rax, t.Regs.Orig_rax = uint64(status.NSTid), amd64.NoSyscall
 	t.state, t.Vforked = vforking, child
 	return true
 }
@@ -71,15 +73,15 @@ func (t *Thread) AwaitVfork(child *Thread) error {
 		return err
 	}
 	const futexWait = 0
-	p := program{base: word, text: Words(1)}
-	entry := p.here()
-	p.syscall(unix.SYS_FUTEX, word, futexWait, 1, 0)
-	p.load(rcx, word)
-	p.emit(0xe3, 2)                      // JRCXZ past the jump
-	p.emit(0xeb, byte(entry-p.here()-2)) // JMP back
-	p.epilogue(t.Regs, t.Mask)
-	_, written := t.Process.WriteAt(p.text, int64(word))
+	p := amd64.Program{Base: word, Text: amd64.Words(1)}
+	entry := p.Here()
+	p.Syscall(unix.SYS_FUTEX, word, futexWait, 1, 0)
+	p.Load(amd64.RCX, word)
+	p.Emit(0xe3, 2)                      // JRCXZ past the jump
+	p.Emit(0xeb, byte(entry-p.Here()-2)) // JMP back
+	p.Epilogue(t.Regs, t.Mask)
+	_, written := t.Process.WriteAt(p.Text, int64(word))
 	_, err = child.Call(unix.SYS_SET_TID_ADDRESS, word)
-	t.Regs.Rip, t.Mask = entry, allSignals
+	t.Regs.Rip, t.Mask = entry, amd64.AllSignals
 	return errors.Join(written, err)
 }

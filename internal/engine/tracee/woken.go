@@ -4,7 +4,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/tracee/restart"
 )
 
 // An ignored signal wakes one thread of an intercepted process, and another may take it. The first then leaves its
@@ -32,7 +34,7 @@ func (e *interceptor) noteCall(c *intercepted, args [6]uint64) {
 		e.closes[descriptor{c.pid, int32(args[1])}]++
 	}
 	c.errand.on = [2]descriptor{first, first}
-	if filesOf(c.call) == 2 {
+	if restart.FilesOf(c.call) == 2 {
 		c.errand.on[1].number = int32(args[2])
 	}
 	c.errand.closes = e.closesOf(c.errand)
@@ -42,24 +44,24 @@ func (e *interceptor) closesOf(r errand) int { return e.closes[r.on[0]] + e.clos
 
 // keepsItsFile reports whether the number by which a restart or a rest would go still names the transfer's file. It is true of other calls.
 func (e *interceptor) keepsItsFile(c *intercepted) bool {
-	return filesOf(c.call) == 0 || e.closesOf(c.errand) == c.errand.closes
+	return restart.FilesOf(c.call) == 0 || e.closesOf(c.errand) == c.errand.closes
 }
 
 // wokenInVain reports whether a thread at the end of a call was woken from a transfer, and has no handler to run.
 // After any error the short count stands.
 func (e *interceptor) wokenInVain(c *intercepted) bool {
-	if !isTransfer(c.call) || !c.toldOfSignal() {
+	if !restart.IsTransfer(c.call) || !c.toldOfSignal() {
 		return false
 	}
 	t := &Thread{Tid: c.Tid, tracer: e.tracer, state: stopped}
-	if t.getRegs(&t.Regs) != nil || !t.interrupted().leavingTransfer() {
+	if t.getRegs(&t.Regs) != nil || !t.interrupted().LeavingTransfer() {
 		return false
 	}
-	if s, err := ReadStatus(c.Tid); err != nil || (s.Pending|s.SharedPending)&^s.Blocked&s.Caught != 0 {
+	if s, err := hostproc.ReadStatus(c.Tid); err != nil || (s.Pending|s.SharedPending)&^s.Blocked&s.Caught != 0 {
 		return false
 	}
 	defer newProcess(e.group, c.pid, []*Thread{t}, newSpace(t.Tid)).close()
-	return !e.keepsItsFile(c) || t.interrupted().transferWasCutShort()
+	return !e.keepsItsFile(c) || t.interrupted().TransferWasCutShort()
 }
 
 // TIF_SIGPENDING is one of these, by the kernel's release.

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
-	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 )
 
 func init() {
@@ -60,11 +60,11 @@ func TestAThawStopsNoThreadOutsideTheActor(t *testing.T) {
 	e, frozen := r.ownActor(0), mendings{}
 	setFrozen(&e, "1")
 	eventually(t, "the actor is frozen", r.frozen)
-	before, err := tracee.ReadStatus(tid)
+	before, err := hostproc.ReadStatus(tid)
 	must(t, err)
 	frozen.begin(&e, preview{})
 	eventually(t, "the mending has stopped the thread and let it go", func() bool {
-		now, _ := tracee.ReadStatus(tid)
+		now, _ := hostproc.ReadStatus(tid)
 		return now.VoluntarySwitches >= before.VoluntarySwitches+2 && now.TracerPid == 0
 	})
 	must(t, os.WriteFile(filepath.Join(r.cgroup, "../cgroup.procs"), []byte(strconv.Itoa(actor.Process.Pid)), 0))
@@ -73,7 +73,7 @@ func TestAThawStopsNoThreadOutsideTheActor(t *testing.T) {
 		return string(where) == "ep_poll" || string(where) == "do_epoll_wait"
 	})
 	frozen.end([]digest{e.Actor}, Now()+time.Hour)
-	if status, err := tracee.ReadStatus(tid); err != nil || status.State != 'S' || status.TracerPid != 0 {
+	if status, err := hostproc.ReadStatus(tid); err != nil || status.State != 'S' || status.TracerPid != 0 {
 		t.Errorf("the thread is in state %c and traced by %d: %v", status.State, status.TracerPid, err)
 	}
 	must(t, errors.Join(input.Close(), actor.Wait()))

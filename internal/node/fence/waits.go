@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -74,7 +75,7 @@ func (all mendings) begin(e *entry, seen preview) {
 	} else {
 		go slog.Warn("froze an actor whose lease has ended", "actor", name)
 	}
-	froze := tracee.Monotonic()
+	froze := hostproc.Monotonic()
 	go func() {
 		ready := sync.OnceFunc(func() { close(m.ready) })
 		defer ready()
@@ -102,7 +103,7 @@ func (all mendings) begin(e *entry, seen preview) {
 func fewestFilters(tids []pidns.HostPID) int {
 	fewest := math.MaxInt
 	for _, tid := range tids {
-		if status, err := tracee.ReadStatus(tid); err == nil {
+		if status, err := hostproc.ReadStatus(tid); err == nil {
 			if fewest = min(fewest, status.SeccompFilters); status.NSTid == 1 {
 				break
 			}

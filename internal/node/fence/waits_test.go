@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
-	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 )
 
 const longWrite = 4 << 20
@@ -68,11 +68,11 @@ func TestAFenceFailsNoWaitWithoutATimeout(t *testing.T) {
 			where, _ := os.ReadFile(fmt.Sprintf("/proc/%d/wchan", tid))
 			return string(where) == "ep_poll" || string(where) == "do_epoll_wait"
 		})
-		before, err := tracee.ReadStatus(tid)
+		before, err := hostproc.ReadStatus(tid)
 		must(t, err)
 		r.admit(fmt.Sprint("over", i), -time.Second)
 		eventually(t, "the watchdog has stopped the thread and let it go", func() bool {
-			now, _ := tracee.ReadStatus(tid)
+			now, _ := hostproc.ReadStatus(tid)
 			return now.VoluntarySwitches >= before.VoluntarySwitches+2 && now.TracerPid == 0 && r.frozen()
 		})
 		r.admit("live", time.Hour)
@@ -104,7 +104,7 @@ func TestAFenceShortensNoWrite(t *testing.T) {
 		must(t, err)
 		eventually(t, "the last mending has let go", func() bool {
 			return !slices.ContainsFunc(threadsOf(r.cgroup), func(tid pidns.HostPID) bool {
-				status, _ := tracee.ReadStatus(tid)
+				status, _ := hostproc.ReadStatus(tid)
 				return status.TracerPid != 0
 			})
 		})

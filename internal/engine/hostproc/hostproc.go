@@ -1,4 +1,6 @@
-package tracee
+// Package hostproc reads what the host shows of a thread, mostly under /proc, without stopping it.
+// If the thread is gone, an error wraps [ErrGone].
+package hostproc
 
 import (
 	"bytes"
@@ -13,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
 // Status is part of a thread's status file under /proc. Ids named NS are as the actor sees them.
@@ -37,7 +40,7 @@ type Status struct {
 func ReadFile(path string) ([]byte, error) {
 	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return nil, fmt.Errorf("open %s: %w", path, gone(err))
+		return nil, fmt.Errorf("open %s: %w", path, Gone(err))
 	}
 	defer unix.Close(fd)
 	buf := readBuffers.Get().(*[]byte)
@@ -47,7 +50,7 @@ func ReadFile(path string) ([]byte, error) {
 		*buf = b
 		n, err := unix.Read(fd, b[len(b):cap(b)])
 		if err != nil {
-			return nil, fmt.Errorf("read %s: %w", path, gone(err))
+			return nil, fmt.Errorf("read %s: %w", path, Gone(err))
 		}
 		if n == 0 {
 			return bytes.Clone(b), nil
@@ -61,7 +64,7 @@ var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // ReadStatus returns the status of the thread with the host's id tid.
 func ReadStatus(tid pidns.HostPID) (s Status, err error) {
-	b, err := ReadFile(procPath(tid, "status"))
+	b, err := ReadFile(Path(tid, "status"))
 	if err != nil {
 		return s, err
 	}
@@ -127,12 +130,12 @@ func ReadStatus(tid pidns.HostPID) (s Status, err error) {
 // IDs are a thread's user or group ids, as the host sees them.
 type IDs struct{ Real, Effective, Saved, Files uint32 }
 
-// uniform reports whether the real, effective and saved ids are the same.
-func (i IDs) uniform() bool { return i.Real == i.Effective && i.Real == i.Saved }
+// Uniform reports whether the real, effective and saved ids are the same.
+func (i IDs) Uniform() bool { return i.Real == i.Effective && i.Real == i.Saved }
 
 // ReadIDs returns those of the thread with the host's id tid.
 func ReadIDs(tid pidns.HostPID) (user, group IDs, err error) {
-	text, err := ReadFile(procPath(tid, "status"))
+	text, err := ReadFile(Path(tid, "status"))
 	if err != nil {
 		return user, group, err
 	}
@@ -179,9 +182,9 @@ func Children(tid pidns.HostPID) ([]pidns.HostPID, error) {
 	return pids, err
 }
 
-// listThreads returns the ids of a process's threads, or none if it is gone.
-func listThreads(pid pidns.HostPID) []pidns.HostPID {
-	dir, err := os.Open(procPath(pid, "task"))
+// ListThreads returns the ids of a process's threads, or none if it is gone.
+func ListThreads(pid pidns.HostPID) []pidns.HostPID {
+	dir, err := os.Open(Path(pid, "task"))
 	if err != nil {
 		return nil
 	}
@@ -192,13 +195,6 @@ func listThreads(pid pidns.HostPID) []pidns.HostPID {
 		tids[i], _ = pidns.Parse[pidns.HostPID](name)
 	}
 	return tids
-}
-
-// Walk lists the processes and threads of a running tree, root first. It may miss some
-// and name some that have gone.
-func Walk(root pidns.HostPID) (pids, tids []pidns.HostPID) {
-	pids, tids, _ = new(Roster).walk(root)
-	return pids, tids
 }
 
 // A Resource is something that threads may share.
@@ -232,33 +228,37 @@ func Monotonic() time.Duration {
 	return time.Duration(ts.Nano())
 }
 
-// sleepingCall returns the call that the thread sleeps in, and its first arguments.
-func sleepingCall(tid pidns.HostPID) (nr uint32, arg [4]uint64, ok bool) {
-	b, _ := ReadFile(procPath(tid, "syscall"))
+// SleepingCall returns the call that the thread sleeps in, and its first arguments.
+func SleepingCall(tid pidns.HostPID) (nr uint32, arg [4]uint64, ok bool) {
+	b, _ := ReadFile(Path(tid, "syscall"))
 	_, err := fmt.Sscan(string(b), &nr, &arg[0], &arg[1], &arg[2], &arg[3])
 	return nr, arg, err == nil
 }
 
 // AsleepOutside reports whether the thread sleeps in a system call other than nr.
 func AsleepOutside(tid pidns.HostPID, nr uint32) bool {
-	call, _, ok := sleepingCall(tid)
+	call, _, ok := SleepingCall(tid)
 	return ok && call != nr
 }
 
-func procPath(tid pidns.HostPID, name string) string {
+// Path returns that of an entry in a thread's directory under /proc.
+func Path(tid pidns.HostPID, name string) string {
 	return "/proc/" + strconv.Itoa(int(tid)) + "/" + name
 }
 
-// gone turns the errors that /proc and ptrace give for a dead thread into errGone.
-func gone(err error) error {
+// Gone turns the errors that /proc and ptrace give for a dead thread into [ErrGone].
+func Gone(err error) error {
 	if errors.Is(err, unix.ESRCH) || errors.Is(err, unix.ENOENT) {
-		return errGone
+		return ErrGone
 	}
 	return err
 }
 
-// readMemory fills b from a thread's memory, if that allows reading, and reports whether it could.
-func readMemory(tid pidns.HostPID, b []byte, addr uint64) bool {
+// ReadMemory fills b from a thread's memory, if that allows reading, and reports whether it could.
+func ReadMemory(tid pidns.HostPID, b []byte, addr uint64) bool {
 	n, err := unix.ProcessVMReadv(int(tid), []unix.Iovec{{Base: &b[0], Len: uint64(len(b))}}, []unix.RemoteIovec{{Base: uintptr(addr), Len: len(b)}}, 0)
 	return err == nil && n == len(b)
 }
+
+// ErrGone is the error for a thread that was killed while it was held.
+var ErrGone = fmt.Errorf("thread was killed: %w", obstacle.Busy)

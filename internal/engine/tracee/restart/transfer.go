@@ -1,4 +1,4 @@
-package tracee
+package restart
 
 import (
 	"math"
@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 )
 
 // A stop cuts short a transfer that has moved some of its bytes: a blocking write to a
@@ -75,8 +76,8 @@ type rest struct {
 	moved         uint64 // By the call before.
 }
 
-// leavingTransfer reports whether the thread is on its way out of a transfer of some bytes.
-func (t *midCall) leavingTransfer() bool {
+// LeavingTransfer reports whether the thread is on its way out of a transfer of some bytes.
+func (t *Thread) LeavingTransfer() bool {
 	nr, _ := splitCall(t.Regs)
 	_, ok := transfers[nr]
 	return ok && !t.JobStopped && int64(t.Regs.Rax) > 0
@@ -85,7 +86,7 @@ func (t *midCall) leavingTransfer() bool {
 // finishTransfer sends a thread whose transfer the stop has cut short on to the rest of
 // it. Where a filter of the program's own would object to that, the short count stands,
 // as it does after SIGSTOP.
-func (t *midCall) finishTransfer() error {
+func (t *Thread) finishTransfer() error {
 	r := t.restOfTransfer()
 	if r == nil {
 		return nil
@@ -105,12 +106,12 @@ func (t *midCall) finishTransfer() error {
 }
 
 // restOfTransfer returns what is left of a transfer that would not have ended by itself, or nil.
-func (t *midCall) restOfTransfer() *rest {
-	if !t.leavingTransfer() {
+func (t *Thread) restOfTransfer() *rest {
+	if !t.LeavingTransfer() {
 		return nil
 	}
 	nr, _ := splitCall(t.Regs)
-	r := &rest{transfer: transfers[nr], nr: nr, args: arguments(t.Regs), last: [2]uint64{t.Regs.R8, t.Regs.R9}, moved: t.Regs.Rax}
+	r := &rest{transfer: transfers[nr], nr: nr, args: amd64.Arguments(t.Regs), last: [2]uint64{t.Regs.R8, t.Regs.R9}, moved: t.Regs.Rax}
 	if !r.skip(t.Process, t.Regs.Rax) || !r.wouldHaveFinished(t.Process) || t.mayEndShort(nr) {
 		return nil
 	}
@@ -128,13 +129,13 @@ func (r *rest) asSendmsg() *rest {
 		direct.args[2] |= r.args[r.flags]
 	}
 	if r.form == plain {
-		direct.vectors = Words(r.args[1], r.args[2])
+		direct.vectors = amd64.Words(r.args[1], r.args[2])
 	}
 	return direct
 }
 
 // mayEndShort reports whether the last two arguments of a call, which its rest would inherit, let it return early.
-func (t *midCall) mayEndShort(nr uint32) bool {
+func (t *Thread) mayEndShort(nr uint32) bool {
 	switch nr {
 	case unix.SYS_PREADV2, unix.SYS_PWRITEV2:
 		return t.Regs.R9&unix.RWF_NOWAIT != 0
@@ -146,7 +147,7 @@ func (t *midCall) mayEndShort(nr uint32) bool {
 }
 
 // skip takes the bytes that have moved off the call, and reports whether any are left.
-func (r *rest) skip(p midProcess, moved uint64) bool {
+func (r *rest) skip(p Process, moved uint64) bool {
 	shorten := func(length *uint64) bool {
 		whole := *length
 		*length -= moved
@@ -184,7 +185,7 @@ func (r *rest) skip(p midProcess, moved uint64) bool {
 }
 
 // skipMessages takes whole messages off the call. One that a stream has taken a part of ends it, as it always does.
-func (r *rest) skipMessages(p midProcess, moved uint64) bool {
+func (r *rest) skipMessages(p Process, moved uint64) bool {
 	const size, lengthAt = 64, unix.SizeofMsghdr
 	var last [size]byte
 	count := uint64(uint32(r.args[2]))
@@ -198,7 +199,7 @@ func (r *rest) skipMessages(p midProcess, moved uint64) bool {
 	return !r.sends || !new(rest).skipVectors(p, le.Uint64(last[16:]), le.Uint64(last[24:]), uint64(le.Uint32(last[lengthAt:])))
 }
 
-func (r *rest) skipVectors(p midProcess, addr, count, moved uint64) bool {
+func (r *rest) skipVectors(p Process, addr, count, moved uint64) bool {
 	vectors := make([]byte, min(count, mostVectors)*vectorSize)
 	if _, err := p.ReadAt(vectors, int64(addr)); err != nil {
 		return false
@@ -212,7 +213,7 @@ func vectorsAfter(vectors []byte, moved uint64) (after []byte) {
 	for at := uint64(0); len(vectors) > 0; vectors = vectors[vectorSize:] {
 		base, length := le.Uint64(vectors), min(le.Uint64(vectors[8:]), largestTransfer-at)
 		if done := max(moved, at) - at; done < length {
-			after = append(after, Words(base+done, length-done)...)
+			after = append(after, amd64.Words(base+done, length-done)...)
 		}
 		at += length
 	}
@@ -221,7 +222,7 @@ func vectorsAfter(vectors []byte, moved uint64) (after []byte) {
 
 // wouldHaveFinished reports whether only a signal, a timeout or an error ends the
 // transfer early, and notes what it waits for.
-func (r *rest) wouldHaveFinished(p midProcess) bool {
+func (r *rest) wouldHaveFinished(p Process) bool {
 	if r.form == bare {
 		return true
 	}
@@ -256,7 +257,7 @@ func (r *rest) wouldHaveFinished(p midProcess) bool {
 
 // drainsPipe reports whether a splice from source has left bytes in a pipe that it would have waited to pass on.
 // Any other ends with what there is, or what fits. The rest waits in the call, and for its target alone.
-func (r *rest) drainsPipe(p midProcess, source int) bool {
+func (r *rest) drainsPipe(p Process, source int) bool {
 	target, err := p.CopyFD(int(int32(r.args[2])))
 	if err != nil {
 		return false
@@ -270,7 +271,7 @@ func (r *rest) drainsPipe(p midProcess, source int) bool {
 }
 
 // fileHasMore reports whether sendfile has stopped before the end of its file.
-func (r *rest) fileHasMore(p midProcess) bool {
+func (r *rest) fileHasMore(p Process) bool {
 	fd, err := p.CopyFD(int(int32(r.args[1])))
 	if err != nil {
 		return false
@@ -361,19 +362,19 @@ func (r *rest) waitsOnSocket(fd int) bool {
 func forgetInterruption(fd int) {
 	var r kernel.Reader // Asking the socket would take any other error away too.
 	failure := r.Field("sock", r.Field("socket", r.Field("file", r.File(fd), "private_data"), "sk"), "sk_err")
-	if -failure == restartSys || -failure == interrupted {
+	if -failure == amd64.RestartSys || -failure == amd64.Interrupted {
 		_, _ = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR)
 	}
 }
 
-// isTransfer reports whether the call nr moves bytes or messages, and so may end short.
-func isTransfer(nr uint32) bool {
+// IsTransfer reports whether the call nr moves bytes or messages, and so may end short.
+func IsTransfer(nr uint32) bool {
 	_, ok := transfers[nr]
 	return ok
 }
 
-// filesOf returns how many descriptors the transfer nr may wait on: its first argument, and then its third. It is 0 for other calls.
-func filesOf(nr uint32) int {
+// FilesOf returns how many descriptors the transfer nr may wait on: its first argument, and then its third. It is 0 for other calls.
+func FilesOf(nr uint32) int {
 	switch transfer, ok := transfers[nr]; {
 	case !ok || transfer.form == bare:
 		return 0
@@ -383,5 +384,5 @@ func filesOf(nr uint32) int {
 	return 1
 }
 
-// transferWasCutShort reports whether the thread is leaving a transfer that would not have ended by itself.
-func (t *midCall) transferWasCutShort() bool { return t.restOfTransfer() != nil }
+// TransferWasCutShort reports whether the thread is leaving a transfer that would not have ended by itself.
+func (t *Thread) TransferWasCutShort() bool { return t.restOfTransfer() != nil }

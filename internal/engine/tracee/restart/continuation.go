@@ -1,4 +1,4 @@
-package tracee
+package restart
 
 import (
 	"bytes"
@@ -10,6 +10,9 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
+	"github.com/stet-run/stet/internal/engine/tracee/seccomp"
 )
 
 // The continuation is a few instructions that make the rest of a transfer, add up the result and
@@ -27,7 +30,7 @@ const (
 	// of a handler, stays in use.
 	recordSize, mostRecords = 5 * page.Size, 4096
 	recordMark              = "stetrest"
-	usualContinuation       = scratchHint - 16*page.Size
+	usualContinuation       = inject.ScratchHint - 16*page.Size
 )
 
 // continuationPages are the places for the code. A process uses the first that its program has left free.
@@ -65,8 +68,8 @@ const (
 // In the continuation R15 points at the record, and RBX counts the bytes that have moved.
 // A system call loses RCX and R11 anyway, so they serve for the way back.
 var (
-	savedRegisters = [...]register{rcx, rdi, rsi, rdx, r10, rbx, r15}
-	callRegisters  = [...]register{rax, rdi, rsi, rdx, r10}
+	savedRegisters = [...]amd64.Register{amd64.RCX, amd64.RDI, amd64.RSI, amd64.RDX, amd64.R10, amd64.RBX, amd64.R15}
+	callRegisters  = [...]amd64.Register{amd64.RAX, amd64.RDI, amd64.RSI, amd64.RDX, amd64.R10}
 )
 
 // A variant is a copy of the continuation, by the offsets in its page that follow its two system calls.
@@ -74,59 +77,51 @@ type variant struct{ afterWait, afterRest uint64 }
 
 // The continuation's code runs anywhere. Earlier releases know only this plain variant: see gate.go for the other.
 var continuationCode, plainly = func() ([]byte, variant) {
-	var p program
-	v := emitContinuation(&p, func() { p.emit(0x0f, 0x05) }, func() {}) // SYSCALL
-	return p.text, v
+	var p amd64.Program
+	v := emitContinuation(&p, func() { p.Emit(0x0f, 0x05) }, func() {}) // SYSCALL
+	return p.Text, v
 }()
 
 // emitContinuation emits a variant, whose system calls are what syscall emits, and which runs leave on its way out.
-func emitContinuation(p *program, syscall, leave func()) (v variant) {
+func emitContinuation(p *amd64.Program, syscall, leave func()) (v variant) {
 	var exits []int
 	exitIf := func(condition byte) {
-		p.emit(condition, 0)
-		exits = append(exits, len(p.text))
+		p.Emit(condition, 0)
+		exits = append(exits, len(p.Text))
 	}
 	call := func() (after uint64) {
 		syscall()
-		after = p.here()
-		p.emit(0x48, 0x85, 0xc0) // TEST RAX, RAX
+		after = p.Here()
+		p.Emit(0x48, 0x85, 0xc0) // TEST RAX, RAX
 		exitIf(0x7e)             // JLE: an error counts as no more bytes.
 		return after
 	}
 	v.afterWait = call()
-	p.field(loadField, rcx, r15, recordPoll)
-	p.field(testField, rcx, r15, recordEnds)
+	p.Field(amd64.LoadField, amd64.RCX, amd64.R15, recordPoll)
+	p.Field(amd64.TestField, amd64.RCX, amd64.R15, recordEnds)
 	exitIf(0x75) // JNZ
 	for i, r := range callRegisters {
-		p.field(loadField, r, r15, recordCall+8*i)
+		p.Field(amd64.LoadField, r, amd64.R15, recordCall+8*i)
 	}
 	v.afterRest = call()
-	p.emit(0x48, 0x01, 0xc3) // ADD RBX, RAX
+	p.Emit(0x48, 0x01, 0xc3) // ADD RBX, RAX
 	for _, from := range exits {
-		p.text[from-1] = byte(len(p.text) - from)
+		p.Text[from-1] = byte(len(p.Text) - from)
 	}
 	leave()
-	p.emit(0x48, 0x89, 0xd8) // MOV RAX, RBX
-	p.emit(0x4d, 0x89, 0xfb) // MOV R11, R15
+	p.Emit(0x48, 0x89, 0xd8) // MOV RAX, RBX
+	p.Emit(0x4d, 0x89, 0xfb) // MOV R11, R15
 	emitLeaveRecord(p)
 	return v
 }
 
 // emitLeaveRecord emits the way back to the registers in the record that R11 points at, which it frees.
-func emitLeaveRecord(p *program) {
+func emitLeaveRecord(p *amd64.Program) {
 	for i, r := range savedRegisters {
-		p.field(loadField, r, r11, recordSaved+8*i)
+		p.Field(amd64.LoadField, r, amd64.R11, recordSaved+8*i)
 	}
-	p.emit(0x41, 0xc6, 0x43, recordInUse, 0) // MOV BYTE [R11+recordInUse], 0
-	p.emit(0xff, 0xe1)                       // JMP RCX
-}
-
-// The opcodes for field.
-const loadField, testField = 0x8b, 0x85
-
-// field emits an instruction on r and the memory at a small offset from base.
-func (p *program) field(opcode byte, r, base register, offset int) {
-	p.emit(0x48|byte(r>>3)<<2|byte(base>>3), opcode, 0x40|byte(r&7)<<3|byte(base&7), byte(offset))
+	p.Emit(0x41, 0xc6, 0x43, recordInUse, 0) // MOV BYTE [R11+recordInUse], 0
+	p.Emit(0xff, 0xe1)                       // JMP RCX
 }
 
 // A place is where a thread is in the continuation, at the end of one of its system calls.
@@ -158,7 +153,7 @@ func (p place) returnsTo(waiting bool) uint64 {
 
 // enterContinuation sets the thread's registers to make the first of ways that its filters allow. If there is none, or the
 // process has no room, it leaves them alone. Until they are set, nothing that it writes changes the result.
-func (t *midCall) enterContinuation(ways []rest) error {
+func (t *Thread) enterContinuation(ways []rest) error {
 	filters, err := t.Process.Filters()
 	if err != nil {
 		return err
@@ -171,7 +166,7 @@ func (t *midCall) enterContinuation(ways []rest) error {
 		if taken = append(taken, record); record != 0 && err == nil && ways[0].form == between {
 			// The continuation saves too few registers for that, so it returns through code that has a record of its own.
 			regs.Rip, regs.R15 = code+afterWideCall, record
-			if _, err = t.Process.WriteAt(Words(regs.R8, regs.R9), int64(record)+int64(recordCall)); err == nil {
+			if _, err = t.Process.WriteAt(amd64.Words(regs.R8, regs.R9), int64(record)+int64(recordCall)); err == nil {
 				err = t.completePage(code)
 			}
 			if err == nil {
@@ -210,21 +205,21 @@ func (t *midCall) enterContinuation(ways []rest) error {
 const afterWideCall = page.Size * 15 / 16
 
 var afterWideCallCode = func() []byte {
-	var p program
-	p.emit(0x4d, 0x89, 0xfb) // MOV R11, R15
-	p.field(loadField, r8, r11, recordCall)
-	p.field(loadField, r9, r11, recordCall+8)
+	var p amd64.Program
+	p.Emit(0x4d, 0x89, 0xfb) // MOV R11, R15
+	p.Field(amd64.LoadField, amd64.R8, amd64.R11, recordCall)
+	p.Field(amd64.LoadField, amd64.R9, amd64.R11, recordCall+8)
 	emitLeaveRecord(&p)
-	return p.text
+	return p.Text
 }()
 
 // completePage writes the code that a continuation's page lacks if it is new, or an earlier release has made it.
 // Other threads may be running in the page, so what is jumped to comes first.
-func (t *midCall) completePage(code uint64) error {
-	for _, part := range []program{
-		{base: checksAt, text: checksCode}, {base: afterSleep, text: afterSleepCode}, {base: afterWideCall, text: afterWideCallCode}, {base: gatedAt, text: gatedCode},
+func (t *Thread) completePage(code uint64) error {
+	for _, part := range []amd64.Program{
+		{Base: checksAt, Text: checksCode}, {Base: afterSleep, Text: afterSleepCode}, {Base: afterWideCall, Text: afterWideCallCode}, {Base: gatedAt, Text: gatedCode},
 	} {
-		if _, err := t.Process.WriteAt(part.text, int64(code+part.base)); err != nil {
+		if _, err := t.Process.WriteAt(part.Text, int64(code+part.Base)); err != nil {
 			return err
 		}
 	}
@@ -232,7 +227,7 @@ func (t *midCall) completePage(code uint64) error {
 }
 
 // tryRest sets the thread's registers to make r, and reports whether it may. regs are those for that place, with a record.
-func (t *midCall) tryRest(r rest, at place, regs unix.PtraceRegs, filters filters) (bool, error) {
+func (t *Thread) tryRest(r rest, at place, regs unix.PtraceRegs, filters seccomp.Filters) (bool, error) {
 	record, args := regs.R15, r.args
 	regs.R8, regs.R9 = r.last[0], r.last[1]
 	count := uint64(len(r.vectors) / vectorSize)
@@ -253,14 +248,14 @@ func (t *midCall) tryRest(r rest, at place, regs unix.PtraceRegs, filters filter
 		return false, nil
 	}
 	content := slices.Concat(
-		Words(uint64(r.nr)), Words(args[:]...),
-		Words(uint64(uint32(args[0]))|uint64(r.ready)<<32, uint64(r.ends)<<48, uint64(r.timeout.Sec), uint64(r.timeout.Nsec)),
-		Words(0, 0, record+uint64(recordVectors), count, 0, 0, 0), r.vectors)
+		amd64.Words(uint64(r.nr)), amd64.Words(args[:]...),
+		amd64.Words(uint64(uint32(args[0]))|uint64(r.ready)<<32, uint64(r.ends)<<48, uint64(r.timeout.Sec), uint64(r.timeout.Nsec)),
+		amd64.Words(0, 0, record+uint64(recordVectors), count, 0, 0, 0), r.vectors)
 	if _, err := t.Process.WriteAt(content, int64(record)+int64(recordCall)); err != nil {
 		return false, err
 	}
 	// It looks like an interrupted call. So if a handler runs, the transfer ends short after all.
-	regs.Rbx, regs.Rax = regs.Rbx+regs.Rax, restartNoHand
+	regs.Rbx, regs.Rax = regs.Rbx+regs.Rax, amd64.RestartNoHand
 	regs.Rip, regs.Orig_rax = at.returnsTo(polls), uint64(r.nr)
 	if polls { // Otherwise it waits in the transfer itself.
 		if regs.Orig_rax, args = unix.SYS_PPOLL, wait; at.gate != 0 {
@@ -274,7 +269,7 @@ func (t *midCall) tryRest(r rest, at place, regs unix.PtraceRegs, filters filter
 
 // newRecord returns the addresses of the code and of a record that holds regs.
 // The second is 0 if the process has no room for them.
-func (t *midCall) newRecord(regs *unix.PtraceRegs) (code, record uint64, err error) {
+func (t *Thread) newRecord(regs *unix.PtraceRegs) (code, record uint64, err error) {
 	defer t.Process.LockMappings()()
 	for _, code = range continuationPages {
 		if record, err = t.newRecordLocked(code, regs); record != 0 || err != nil {
@@ -285,11 +280,11 @@ func (t *midCall) newRecord(regs *unix.PtraceRegs) (code, record uint64, err err
 }
 
 // mapPageLocked reports whether the process has the continuation's page at code, or could be given it there.
-func (t *midCall) mapPageLocked(code uint64) (bool, error) {
+func (t *Thread) mapPageLocked(code uint64) (bool, error) {
 	return t.readOrMap(make([]byte, len(continuationCode)), code, page.Size, unix.PROT_EXEC, continuationCode)
 }
 
-func (t *midCall) newRecordLocked(code uint64, r *unix.PtraceRegs) (uint64, error) {
+func (t *Thread) newRecordLocked(code uint64, r *unix.PtraceRegs) (uint64, error) {
 	if ok, err := t.mapPageLocked(code); !ok {
 		return 0, err
 	}
@@ -299,7 +294,7 @@ func (t *midCall) newRecordLocked(code uint64, r *unix.PtraceRegs) (uint64, erro
 			return 0, err
 		}
 		if head[recordInUse] == 0 {
-			_, err := t.Process.WriteAt(Words(1, r.Rip, r.Rdi, r.Rsi, r.Rdx, r.R10, r.Rbx, r.R15), int64(addr)+recordInUse)
+			_, err := t.Process.WriteAt(amd64.Words(1, r.Rip, r.Rdi, r.Rsi, r.Rdx, r.R10, r.Rbx, r.R15), int64(addr)+recordInUse)
 			return addr, err
 		}
 	}
@@ -308,7 +303,7 @@ func (t *midCall) newRecordLocked(code uint64, r *unix.PtraceRegs) (uint64, erro
 
 // readOrMap fills head from addr, and reports whether the memory there is ours, which begins with mark.
 // If there is none, it maps it. What a worker has mapped and died before it marked counts as the program's.
-func (t *midCall) readOrMap(head []byte, addr, size uint64, protection int, mark []byte) (bool, error) {
+func (t *Thread) readOrMap(head []byte, addr, size uint64, protection int, mark []byte) (bool, error) {
 	if _, err := t.Process.ReadAt(head, int64(addr)); err == nil {
 		return bytes.HasPrefix(head, mark), nil
 	}
@@ -319,7 +314,7 @@ func (t *midCall) readOrMap(head []byte, addr, size uint64, protection int, mark
 	return mapped && err == nil, err
 }
 
-// waitsInContinuation reports whether the thread tid, which has those registers, is in the continuation's poll.
-func waitsInContinuation(tid pidns.HostPID, regs *unix.PtraceRegs) bool {
+// WaitsInContinuation reports whether the thread tid, which has those registers, is in the continuation's poll.
+func WaitsInContinuation(tid pidns.HostPID, regs *unix.PtraceRegs) bool {
 	return placeOf(tid, regs).waiting
 }

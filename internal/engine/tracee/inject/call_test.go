@@ -1,4 +1,4 @@
-package tracee
+package inject
 
 import (
 	"errors"
@@ -7,11 +7,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 )
 
 // The freezer makes a fork return so. It is no verdict on the call.
 func TestACallThatTheKernelWouldRestartIsWorthAnotherTry(t *testing.T) {
-	err := resultOf(restartAlways).Err
+	err := ResultIn(amd64.RestartAlways).Err
 	if _, verdict := errors.AsType[unix.Errno](err); verdict || !obstacle.In(err) {
 		t.Errorf("got %v", err)
 	}

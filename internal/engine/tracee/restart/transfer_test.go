@@ -1,10 +1,12 @@
-package tracee
+package restart
 
 import (
 	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 )
 
 func TestVectorsAfterNameTheBytesThatAreLeft(t *testing.T) {
@@ -19,7 +21,7 @@ func TestVectorsAfterNameTheBytesThatAreLeft(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var vectors []byte
 		for i, length := range rapid.SliceOf(rapid.Uint64Max(9)).Draw(t, "lengths") {
-			vectors = append(vectors, Words(uint64(100*i), length)...)
+			vectors = append(vectors, amd64.Words(uint64(100*i), length)...)
 		}
 		all := addresses(vectors)
 		moved := rapid.IntRange(0, len(all)).Draw(t, "moved")

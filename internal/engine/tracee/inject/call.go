@@ -1,16 +1,14 @@
-package tracee
+package inject
 
 import (
-	"encoding/binary"
 	"fmt"
 	"reflect"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 )
-
-var le = binary.LittleEndian
 
 // A Call is a system call to run in a tracee. Each of its up to six arguments is one of:
 //
@@ -55,9 +53,10 @@ type Result struct {
 // errCutShort is for a call that the kernel would have started again, as after the freezer has interrupted it.
 var errCutShort = fmt.Errorf("the call was interrupted: %w", obstacle.Busy)
 
-func resultOf(rax uint64) Result {
+// ResultIn returns the result that a thread has in RAX after a call.
+func ResultIn(rax uint64) Result {
 	switch rax {
-	case restartSys, restartAlways, restartNoHand, restartBlock:
+	case amd64.RestartSys, amd64.RestartAlways, amd64.RestartNoHand, amd64.RestartBlock:
 		return Result{Value: rax, Err: errCutShort}
 	}
 	if rax > ^uint64(4095) {
@@ -66,19 +65,10 @@ func resultOf(rax uint64) Result {
 	return Result{Value: rax}
 }
 
-// Words lays out 64-bit values as a buffer.
-func Words(values ...uint64) []byte {
-	b := make([]byte, 0, 8*len(values))
-	for _, v := range values {
-		b = le.AppendUint64(b, v)
-	}
-	return b
-}
-
 // An arena lays out the buffers of calls at an address in a tracee.
 type arena struct {
-	base    uint64
-	data    []byte
+	Base    uint64
+	Data    []byte
 	outputs []output
 }
 
@@ -89,14 +79,14 @@ type output struct {
 }
 
 func (a *arena) put(b []byte) int {
-	at := len(a.data)
-	a.data = append(a.data, b...)
-	a.data = append(a.data, make([]byte, padded(len(b))-len(b))...)
+	at := len(a.Data)
+	a.Data = append(a.Data, b...)
+	a.Data = append(a.Data, make([]byte, Padded(len(b))-len(b))...)
 	return at
 }
 
-// padded leaves room for a NUL after n bytes, and keeps the next buffer aligned.
-func padded(n int) int { return n&^7 + 8 }
+// Padded leaves room for a NUL after n bytes, and keeps the next buffer aligned.
+func Padded(n int) int { return n&^7 + 8 }
 
 // value returns what to pass for arg, after making room for any buffer.
 func (a *arena) value(arg any) uint64 {
@@ -104,19 +94,19 @@ func (a *arena) value(arg any) uint64 {
 	case nil, ResultPlus:
 		return 0
 	case string:
-		return a.base + uint64(a.put([]byte(v)))
+		return a.Base + uint64(a.put([]byte(v)))
 	case []byte:
 		if v == nil {
 			return 0
 		}
 		at := a.put(v)
 		a.outputs = append(a.outputs, output{v, at})
-		return a.base + uint64(at)
+		return a.Base + uint64(at)
 	case Struct:
 		addr := a.value(v.Data)
 		for off, target := range v.Pointers {
 			pointer := a.value(target)
-			le.PutUint64(a.data[int(addr-a.base)+off:], pointer)
+			le.PutUint64(a.Data[int(addr-a.Base)+off:], pointer)
 		}
 		return addr
 	}
@@ -129,31 +119,48 @@ func (a *arena) value(arg any) uint64 {
 	panic(fmt.Sprintf("tracee: system call argument of type %T", arg))
 }
 
-// copyBack fills the callers' buffers from data.
-func (a *arena) copyBack() {
+// CopyBack fills the callers' buffers from data.
+func (a *arena) CopyBack() {
 	for _, o := range a.outputs {
-		copy(o.buf, a.data[o.at:])
+		copy(o.buf, a.Data[o.at:])
 	}
 }
 
-// bufferSize returns the room that args take in an arena.
-func bufferSize(args ...any) (n int) {
+// BufferSize returns the room that args take in an arena.
+func BufferSize(args ...any) (n int) {
 	for _, arg := range args {
 		switch v := arg.(type) {
 		case string:
-			n += padded(len(v))
+			n += Padded(len(v))
 		case []byte:
-			n += padded(len(v))
+			n += Padded(len(v))
 		case Struct:
-			n += padded(len(v.Data))
+			n += Padded(len(v.Data))
 			for _, target := range v.Pointers {
-				n += bufferSize(target)
+				n += BufferSize(target)
 			}
 		}
 	}
 	return n
 }
 
-// scratchHint is where the memory for calls goes. It is far from where kernels and runtimes put things, so that
+// ScratchHint is where the memory for calls goes. It is far from where kernels and runtimes put things, so that
 // memory neither merges with a mapping of the program nor shifts a later one.
-const scratchHint = 0x4e57_e700_0000
+const ScratchHint = 0x4e57_e700_0000
+
+// Fitting returns how many of the calls fit in room bytes.
+func Fitting(calls []Call, room int) int {
+	room -= FrameSize
+	for i, c := range calls {
+		if room -= CallSize(c); room < 0 {
+			return i
+		}
+	}
+	return len(calls)
+}
+
+// CallSize bounds the room that c takes in a batch.
+func CallSize(c Call) int { return amd64.CallCodeSize + 8 + BufferSize(c.Args...) }
+
+// HasOutputs reports whether any buffer is to be copied back.
+func (a *arena) HasOutputs() bool { return len(a.outputs) > 0 }

@@ -1,4 +1,4 @@
-package tracee
+package restart
 
 import (
 	"bytes"
@@ -9,62 +9,63 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 )
 
 // Unless a [Sleep] is known, the kernel does not tell how much of a timeout is left. It does tell when a thread last
 // ran, on its processor's task clock, which is when its sleep began. That clock leaves
 // out interrupts and time that a hypervisor stole, so a sleep seems no longer than it was.
 
-// A nap is a sleep that a thread was seen in shortly before a stop.
-type nap struct {
-	began     time.Duration // On the caller's monotonic clock.
-	ends      time.Duration // The same for its timeout, if the kernel has shown that.
-	switches  int           // The thread's voluntary context switches then.
+// A Nap is a sleep that a thread was seen in shortly before a stop.
+type Nap struct {
+	Began     time.Duration // On the caller's monotonic clock.
+	Ends      time.Duration // The same for its timeout, if the kernel has shown that.
+	Switches  int           // The thread's voluntary context switches then.
 	call      uint32        // The call that restart_syscall was continuing, if it was in that.
-	remainder remainder
+	Remainder Remainder
 }
 
-// lasted reports whether the now stopped thread was still in that sleep. The stop is one more switch.
-func (n nap) lasted(switches int) bool { return switches == n.switches+1 }
+// Lasted reports whether the now stopped thread was still in that sleep. The stop is one more switch.
+func (n Nap) Lasted(switches int) bool { return switches == n.Switches+1 }
 
 // left returns how much of its timeout the now stopped thread has left, or more if that is unknown.
-func (n nap) left(timeout time.Duration, switches int) time.Duration {
-	switch length := max(Monotonic()-n.began, 0); {
-	case !n.lasted(switches):
-	case n.ends != 0:
-		timeout = n.ends - Monotonic()
-	case n.began != 0:
+func (n Nap) left(timeout time.Duration, switches int) time.Duration {
+	switch length := max(hostproc.Monotonic()-n.Began, 0); {
+	case !n.Lasted(switches):
+	case n.Ends != 0:
+		timeout = n.Ends - hostproc.Monotonic()
+	case n.Began != 0:
 		timeout -= length - length/1000 // The two clocks may be tuned differently.
 	}
 	return max(timeout, 0)
 }
 
-// observeNaps finds those of the running threads that sleep with a timeout, or in an
+// ObserveNaps finds those of the running threads that sleep with a timeout, or in an
 // exec. It moves the calling thread, which must be locked, over their processors.
-func observeNaps(tids []pidns.HostPID) (naps map[pidns.HostPID]nap, executing []pidns.HostPID) {
+func ObserveNaps(tids []pidns.HostPID) (naps map[pidns.HostPID]Nap, executing []pidns.HostPID) {
 	type sighting struct {
 		tid      pidns.HostPID
-		switches int
+		Switches int
 		lastRan  time.Duration
 	}
 	byCPU := map[int][]sighting{}
-	naps = map[pidns.HostPID]nap{}
+	naps = map[pidns.HostPID]Nap{}
 	for _, tid := range tids {
-		nr, args, ok := sleepingCall(tid)
-		if isExec(nr) {
+		nr, args, ok := hostproc.SleepingCall(tid)
+		if IsExec(nr) {
 			executing = append(executing, tid)
 		}
 		if ok && nr == unix.SYS_RESTART_SYSCALL {
 			naps[tid] = identifyRestart(tid, args[0])
 		}
 		if ok && remainderAddress(nr, args) != 0 {
-			naps[tid] = observeRemainder(tid)
+			naps[tid] = ObserveRemainder(tid)
 		}
 		if !ok || !mayHaveTimeout(nr, args) {
 			continue
 		}
 		lastRan, switches := readSched(tid)
-		if stat, err := ReadStat(tid); err == nil && stat.State == 'S' && lastRan != 0 {
+		if stat, err := hostproc.ReadStat(tid); err == nil && stat.State == 'S' && lastRan != 0 {
 			byCPU[stat.Processor] = append(byCPU[stat.Processor], sighting{tid, switches, lastRan})
 		}
 	}
@@ -79,23 +80,24 @@ func observeNaps(tids []pidns.HostPID) (naps map[pidns.HostPID]nap, executing []
 			continue
 		}
 		clock, _ := readSched(pidns.HostPID(unix.Gettid()))
-		now := Monotonic()
+		now := hostproc.Monotonic()
 		for _, s := range sightings {
-			naps[s.tid] = nap{began: now - max(clock-s.lastRan, 0), switches: s.switches}
+			naps[s.tid] = Nap{Began: now - max(clock-s.lastRan, 0), Switches: s.Switches}
 		}
 	}
 	return naps, executing
 }
 
-func isExec(nr uint32) bool { return nr == unix.SYS_EXECVE || nr == unix.SYS_EXECVEAT }
+// IsExec reports whether the call nr replaces the program.
+func IsExec(nr uint32) bool { return nr == unix.SYS_EXECVE || nr == unix.SYS_EXECVEAT }
 
 // identifyRestart finds out which call a thread in restart_syscall began with. Any wakeup
 // without a handler, such as a signal that another thread takes, drops the call's number
 // and its tag. The kernel function that the thread sleeps in still tells.
-func identifyRestart(tid pidns.HostPID, firstArgument uint64) nap {
-	status, err := ReadStatus(tid)
-	where, _ := ReadFile(procPath(tid, "wchan"))
-	n := nap{switches: status.VoluntarySwitches}
+func identifyRestart(tid pidns.HostPID, firstArgument uint64) Nap {
+	status, err := hostproc.ReadStatus(tid)
+	where, _ := hostproc.ReadFile(hostproc.Path(tid, "wchan"))
+	n := Nap{Switches: status.VoluntarySwitches}
 	switch {
 	case err != nil || status.State != 'S' || len(where) <= len("0") || bytes.Contains(where, []byte("signal")) || bytes.Contains(where, []byte("freez")):
 	case bytes.Contains(where, []byte("poll")):
@@ -134,7 +136,7 @@ func mayHaveTimeout(nr uint32, arg [4]uint64) bool {
 // readSched returns when the thread last ran, or 0 if the kernel does not say, and its
 // voluntary context switches.
 func readSched(tid pidns.HostPID) (lastRan time.Duration, switches int) {
-	b, _ := ReadFile(procPath(tid, "sched"))
+	b, _ := hostproc.ReadFile(hostproc.Path(tid, "sched"))
 	for line := range bytes.Lines(b) {
 		key, value, _ := bytes.Cut(line, []byte(":"))
 		switch text := string(bytes.TrimSpace(value)); string(bytes.TrimSpace(key)) {

@@ -1,4 +1,4 @@
-package tracee
+package restart
 
 import (
 	"bytes"
@@ -11,7 +11,9 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/elffile"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 )
 
 // A handler may unwind the stack of the thread that it interrupts, as pthread_cancel does to run destructors. Nothing tells an
@@ -38,35 +40,35 @@ const (
 
 // The variant's code, and the offsets in the page of the frame's second and third words.
 var gatedCode, gated, gateReturn, handlerEnd = func() (_ []byte, v variant, back, end uint64) {
-	p := program{base: gatedAt}
+	p := amd64.Program{Base: gatedAt}
 	v = emitContinuation(&p, func() {
-		p.moveStack(-16)
-		p.emit(0xff, 0x64, 0x24, gateAddress) // JMP [RSP+gateAddress]
-	}, func() { p.moveStack(gateFrame - 16) })
-	back = p.here()
-	p.emit(0x48, 0x0f, 0xba, 0xf3, 63) // BTR RBX, 63
-	p.branch(checksAt, 0x0f, 0x82)     // JC
-	p.branch(v.afterRest, 0xe9)        // JMP
-	end = p.here()
-	p.emit(0x48, 0xc7, 0xc0, unix.SYS_RT_SIGRETURN, 0, 0, 0, 0x0f, 0x05) // It is never run.
-	return p.text, v, back, end
+		p.MoveStack(-16)
+		p.Emit(0xff, 0x64, 0x24, gateAddress) // JMP [RSP+gateAddress]
+	}, func() { p.MoveStack(gateFrame - 16) })
+	back = p.Here()
+	p.Emit(0x48, 0x0f, 0xba, 0xf3, 63) // BTR RBX, 63
+	p.Branch(checksAt, 0x0f, 0x82)     // JC
+	p.Branch(v.afterRest, 0xe9)        // JMP
+	end = p.Here()
+	p.Emit(0x48, 0xc7, 0xc0, unix.SYS_RT_SIGRETURN, 0, 0, 0, 0x0f, 0x05) // It is never run.
+	return p.Text, v, back, end
 }()
 
 // atGate reports whether the thread tid, which has those registers, is just behind the gate's SYSCALL, and goes on from there at back.
 func atGate(tid pidns.HostPID, regs *unix.PtraceRegs, back uint64) bool {
 	var frame [gateAddress + 8]byte
-	return readMemory(tid, frame[:], regs.Rsp) && le.Uint64(frame[8:]) == back && le.Uint64(frame[gateAddress:])+2 == regs.Rip
+	return hostproc.ReadMemory(tid, frame[:], regs.Rsp) && le.Uint64(frame[8:]) == back && le.Uint64(frame[gateAddress:])+2 == regs.Rip
 }
 
 // openGate writes a frame that leads to the offset back in the continuation's page at code, and has room for three words of a note.
 // It returns the address behind the gate's SYSCALL, or 0 if the thread must do without.
-func (t *midCall) openGate(code, back uint64, note [3]uint64) uint64 {
+func (t *Thread) openGate(code, back uint64, note [3]uint64) uint64 {
 	r := t.Regs
 	g := t.findGate()
 	if g.syscall == 0 {
 		return 0
 	}
-	frame := Words(g.skip, code+back, code+handlerEnd, g.syscall, note[0], note[1], note[2], 0,
+	frame := amd64.Words(g.skip, code+back, code+handlerEnd, g.syscall, note[0], note[1], note[2], 0,
 		r.R8, r.R9, r.R10, r.R11, r.R12, r.R13, r.R14, r.R15, r.Rdi, r.Rsi, r.Rbp, r.Rbx, r.Rdx, r.Rax, r.Rcx, r.Rsp, r.Rip)
 	// Unlike WriteAt, this stops at a guard page.
 	n, err := unix.ProcessVMWritev(int(t.Tid), []unix.Iovec{{Base: &frame[0], Len: uint64(len(frame))}}, []unix.RemoteIovec{{Base: uintptr(r.Rsp - gateFrame), Len: len(frame)}}, 0)
@@ -87,12 +89,12 @@ type gate struct {
 type GateCache struct{ last atomic.Pointer[gate] }
 
 // findGate looks around the thread's call, if that is in the C library. Other code, such as Go's, may have no room on its stack.
-func (t *midCall) findGate() *gate {
+func (t *Thread) findGate() *gate {
 	at := t.Regs.Rip
 	if g := t.Process.Gates().last.Load(); g != nil && g.within.Start <= at && at < g.within.End {
 		return g
 	}
-	maps, err := unix.Open(procPath(t.Tid, "maps"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	maps, err := unix.Open(hostproc.Path(t.Tid, "maps"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return &gate{}
 	}
@@ -107,14 +109,14 @@ func (t *midCall) findGate() *gate {
 }
 
 // search reads the code nearest to the thread's call first. That is the library's own, which its tables describe.
-func (g *gate) search(t *midCall) {
+func (g *gate) search(t *Thread) {
 	const chunk, overlap, farthest = 4 * page.Size, 8, 1 << 20
 	var syscall, skip uint64
 	room, at := make([]byte, chunk+overlap), t.Regs.Rip
 	for away := uint64(0); away < farthest; away += chunk {
 		for _, start := range []uint64{at - away - chunk, at + away} {
 			start, end := max(start, g.within.Start), min(start+chunk+overlap, g.within.End)
-			if start >= end || !readMemory(t.Tid, room[:end-start], start) {
+			if start >= end || !hostproc.ReadMemory(t.Tid, room[:end-start], start) {
 				continue
 			}
 			text := room[:end-start]
@@ -136,15 +138,15 @@ func (g *gate) search(t *midCall) {
 }
 
 // isCLibrary reports whether the mapping is of the shared GNU C library, or of a static program that has that and no Go.
-func (t *midCall) isCLibrary(m kernel.Mapping) bool {
+func (t *Thread) isCLibrary(m kernel.Mapping) bool {
 	if name := path.Base(m.Name); strings.HasPrefix(name, "libc.so") || strings.HasPrefix(name, "libc-2.") {
 		return true
 	}
 	var st unix.Stat_t
-	if unix.Stat(procPath(t.Tid, "exe"), &st) != nil || st.Ino != m.Inode {
+	if unix.Stat(hostproc.Path(t.Tid, "exe"), &st) != nil || st.Ino != m.Inode {
 		return false
 	}
-	f, err := elffile.Open(procPath(t.Tid, "exe"))
+	f, err := elffile.Open(hostproc.Path(t.Tid, "exe"))
 	if err != nil {
 		return false
 	}

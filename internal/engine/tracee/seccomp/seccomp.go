@@ -1,4 +1,5 @@
-package tracee
+// Package seccomp tells what a thread's own filters would do about a system call, so that the engine has it make none that they forbid.
+package seccomp
 
 import (
 	"encoding/binary"
@@ -8,13 +9,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 )
 
-// filters are the programs of a thread's own seccomp filters.
-type filters [][]byte
+// Filters are the programs of a thread's own seccomp filters.
+type Filters [][]byte
 
-// filtersOf is like ownFilters for a task that another traces. The oldest so many are not its own.
-func filtersOf(r *kernel.Reader, task kernel.Struct, inherited int) (all filters) {
+// Of is like ownFilters for a task that another traces. The oldest so many are not its own.
+func Of(r *kernel.Reader, task kernel.Struct, inherited int) (all Filters) {
 	at := task.Number("seccomp.filter")
 	for n := int(task.Number("seccomp.filter_count")); n > inherited && r.Err == nil; n-- {
 		program := r.Field("bpf_prog", r.Field("seccomp_filter", at, "prog"), "orig_prog")
@@ -29,20 +31,20 @@ type action int32
 
 const (
 	killed  action = -unix.SECCOMP_RET_KILL_PROCESS
-	trapped action = unix.SECCOMP_RET_TRAP
-	traced  action = unix.SECCOMP_RET_TRACE
-	logged  action = unix.SECCOMP_RET_LOG
-	allowed action = unix.SECCOMP_RET_ALLOW
+	Trapped action = unix.SECCOMP_RET_TRAP
+	Traced  action = unix.SECCOMP_RET_TRACE
+	Logged  action = unix.SECCOMP_RET_LOG
+	Allowed action = unix.SECCOMP_RET_ALLOW
 )
 
-// judge returns the action for the call that a thread with these registers has just made. It assumes the worst of a program that it cannot run.
-func (f filters) judge(regs unix.PtraceRegs) action {
+// Judge returns the action for the call that a thread with these registers has just made. It assumes the worst of a program that it cannot run.
+func (f Filters) Judge(regs unix.PtraceRegs) action {
 	// It is a struct seccomp_data, but the machine loads words as a packet filter does.
-	data := Words(uint64(uint32(regs.Orig_rax))|unix.AUDIT_ARCH_X86_64<<32, regs.Rip, regs.Rdi, regs.Rsi, regs.Rdx, regs.R10, regs.R8, regs.R9)
+	data := amd64.Words(uint64(uint32(regs.Orig_rax))|unix.AUDIT_ARCH_X86_64<<32, regs.Rip, regs.Rdi, regs.Rsi, regs.Rdx, regs.R10, regs.R8, regs.R9)
 	for word := range slices.Chunk(data, 4) {
 		binary.BigEndian.PutUint32(word, le.Uint32(word))
 	}
-	least := allowed
+	least := Allowed
 	for _, code := range f {
 		var program []bpf.Instruction // The machine refuses what is left raw.
 		for b := range slices.Chunk(code, 8) {
@@ -61,5 +63,4 @@ func (f filters) judge(regs unix.PtraceRegs) action {
 	return least
 }
 
-// arguments returns the first four of a thread's system call.
-func arguments(r *unix.PtraceRegs) [4]uint64 { return [4]uint64{r.Rdi, r.Rsi, r.Rdx, r.R10} }
+var le = binary.LittleEndian
