@@ -5,6 +5,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/engine/memory/cow"
 	"github.com/stet-run/stet/internal/engine/task"
 )
 
@@ -30,14 +31,14 @@ func (t *Tree) planMemory(ctx context.Context, s *state, site memory.Site) (*mem
 	return b, t.config.Sandbox.ExtendMemory(b.Extra())
 }
 
-// A lineage is a [memory.Lineage].
+// A lineage is a [cow.Lineage].
 type lineage struct{ *task.State }
 
-func (l lineage) Arrange(order memory.Order) ([]memory.Fork, error) {
+func (l lineage) Arrange(order cow.Order) ([]cow.Fork, error) {
 	steps, err := l.State.Arrange(task.Order(order))
-	forks := make([]memory.Fork, len(steps))
+	forks := make([]cow.Fork, len(steps))
 	for i, f := range steps {
-		forks[i] = memory.Fork(f)
+		forks[i] = cow.Fork(f)
 	}
 	return forks, err
 }

@@ -63,6 +63,7 @@ func TestPackagesKeepToTheirLayers(t *testing.T) {
 	for name, allowed := range map[string][]string{
 		"obstacle":       nil,
 		"policy":         {"obstacle"},
+		"memory/cow":     {"parallel"},
 		"hostproc":       {"obstacle"},
 		"tracee/amd64":   nil,
 		"tracee/seccomp": {"kernel", "tracee/amd64"},

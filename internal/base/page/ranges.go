@@ -2,6 +2,7 @@ package page
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 	"sort"
@@ -98,4 +99,28 @@ func (s Ranges) Subtract(t Ranges) (out Ranges) {
 
 func (s Ranges) firstEndingAfter(off uint64) int {
 	return sort.Search(len(s), func(i int) bool { return s[i].End > off })
+}
+
+// Batches splits the pages into sets of at most size bytes.
+func (s Ranges) Batches(size uint64) iter.Seq[Ranges] {
+	return func(yield func(Ranges) bool) {
+		var batch Ranges
+		room := size
+		for _, run := range s {
+			for run.Len() > 0 {
+				n := min(run.Len(), room)
+				batch = append(batch, Range{Start: run.Start, End: run.Start + n})
+				run.Start += n
+				if room -= n; room == 0 {
+					if !yield(batch) {
+						return
+					}
+					batch, room = nil, size
+				}
+			}
+		}
+		if len(batch) > 0 {
+			yield(batch)
+		}
+	}
 }

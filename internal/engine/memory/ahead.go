@@ -5,15 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/parallel"
 )
 
 // Protecting in slices, each just before it is copied, wastes fewer faults and copies. Each costs a stop.
@@ -91,7 +90,7 @@ func (t *Tracker) beginRound() *round {
 		}
 	}
 	began := time.Now()
-	_ = each(len(r.sweeps), func(i int) error {
+	_ = parallel.All(len(r.sweeps), func(i int) error {
 		w := &r.sweeps[i]
 		if w.pending = w.owed; time.Since(began) > longestLook {
 			return nil
@@ -117,7 +116,7 @@ func (r *round) leaveShared() {
 		claims[i] = claim{w.pagemap, w.saved.Union(w.pending), w.pending}
 	}
 	found := findLoans(claims)
-	_ = each(len(found), func(i int) error {
+	_ = parallel.All(len(found), func(i int) error {
 		w := &r.sweeps[i]
 		if w.shared = found[i].pages(); len(w.shared) == 0 {
 			return nil
@@ -164,7 +163,7 @@ func (r *round) run(ctx context.Context, throttle Throttle) error {
 			return err
 		}
 		var more atomic.Bool
-		err := each(len(r.sweeps), func(i int) error {
+		err := parallel.All(len(r.sweeps), func(i int) error {
 			w := &r.sweeps[i]
 			due := less(w.owed, w.shared)
 			w.saved = w.saved.Union(due)
@@ -267,20 +266,4 @@ func withGaps(vmas []vma, keep func(*vma) bool) page.Ranges {
 		out = out.Append(r)
 	}
 	return out
-}
-
-// each calls f for 0 to n-1 in parallel, waits for all, and returns the first error. The caller's goroutine takes part.
-func each(n int, f func(i int) error) error {
-	var next atomic.Int64
-	work := func() (first error) {
-		for i := next.Add(1); i <= int64(n); i = next.Add(1) {
-			first = cmp.Or(first, f(int(i-1)))
-		}
-		return first
-	}
-	var others errgroup.Group
-	for range min(n, 2*runtime.GOMAXPROCS(0)) - 1 {
-		others.Go(work)
-	}
-	return cmp.Or(work(), others.Wait())
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -78,7 +79,7 @@ func (t *Tracker) Capture(procs []*tracee.Process, table *fileref.Table, shared 
 	t.reclaim()
 	eachPart := func(f func(i int) error) func() error {
 		return func() error {
-			return each(len(groups), func(i int) error {
+			return parallel.All(len(groups), func(i int) error {
 				if err := f(i); err != nil {
 					return fmt.Errorf("memory of pid %d: %w", groups[i][0].NSPid, err)
 				}
@@ -229,7 +230,7 @@ func (pt *part) list(p *tracee.Process) error {
 }
 
 func together(steps ...func() error) error {
-	return each(len(steps), func(i int) error { return steps[i]() })
+	return parallel.All(len(steps), func(i int) error { return steps[i]() })
 }
 
 // nameFiles gives each mapping of a file its id, and refuses what cannot be mapped again.
@@ -367,7 +368,7 @@ func (c *Pending) Stats() (s Stats) {
 func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 	vdso, err := tracee.VDSO()
 	if err == nil {
-		err = each(len(c.parts), func(i int) error {
+		err = parallel.All(len(c.parts), func(i int) error {
 			pt := c.parts[i]
 			if err := c.drain(ctx, pt); err != nil {
 				return fmt.Errorf("memory of pid %d: %w", pt.state.Pids[0], err)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"iter"
 	"runtime"
 	"slices"
 	"sync"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/host/stage"
 )
 
@@ -36,10 +36,10 @@ func copiers() int { return min(runtime.GOMAXPROCS(0), 8) }
 func copyPages(ctx context.Context, st *stage.Stage, name string, mem int, pages page.Ranges, turn func()) (page.Ranges, error) {
 	var mu sync.Mutex
 	var unread []page.Range
-	all := slices.Collect(batches(pages, batchSize))
+	all := slices.Collect(pages.Batches(batchSize))
 	var next atomic.Int64
 	// Waking a thread costs as much as copying a hundred pages.
-	err := each(min(copiers(), (len(all)+1)/2), func(int) error {
+	err := parallel.All(min(copiers(), (len(all)+1)/2), func(int) error {
 		buf := buffers.Get().(*[]byte)
 		defer buffers.Put(buf)
 		for n := next.Add(1); n <= int64(len(all)) && ctx.Err() == nil; n = next.Add(1) {
@@ -62,30 +62,6 @@ func copyPages(ctx context.Context, st *stage.Stage, name string, mem int, pages
 		return nil
 	})
 	return page.Normalize(unread), cmp.Or(err, ctx.Err())
-}
-
-// batches splits pages into sets of at most size bytes.
-func batches(pages page.Ranges, size uint64) iter.Seq[page.Ranges] {
-	return func(yield func(page.Ranges) bool) {
-		var batch page.Ranges
-		room := size
-		for _, r := range pages {
-			for r.Len() > 0 {
-				n := min(r.Len(), room)
-				batch = append(batch, page.Range{Start: r.Start, End: r.Start + n})
-				r.Start += n
-				if room -= n; room == 0 {
-					if !yield(batch) {
-						return
-					}
-					batch, room = nil, size
-				}
-			}
-		}
-		if len(batch) > 0 {
-			yield(batch)
-		}
-	}
 }
 
 // readBatch packs the readable pages of batch into buf, and returns them.

@@ -11,6 +11,7 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/memory/cow"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/engine/tracee/inject"
@@ -18,13 +19,6 @@ import (
 
 // Only a fork can share private pages, so pages that processes had in common are loaded while the tree is
 // being built: each just before the fork that passes it to all who need it. See journal/shared-after-forks.md.
-
-// A Fork is one step in building a tree, with its processes as the actor numbers them.
-// Unless they share an address space, the child begins with a copy of the parent's.
-type Fork struct {
-	Parent, Child pidns.ActorPID
-	SameSpace     bool
-}
 
 // A Site is what a restore works with.
 type Site struct {
@@ -62,10 +56,10 @@ type Rebuild struct {
 
 // A bequest is what a process does before one fork.
 type bequest struct {
-	carriers       []Mapping   // to map
-	pass, withhold page.Ranges // the carriers that this child needs, and that it does not
-	pages          map[*view]page.Ranges
-	inherits       bool // the child begins with some carrier
+	carriers       []Mapping           // to map
+	pass, withhold page.Ranges         // the carriers that this child needs, and that it does not
+	pages          map[int]page.Ranges // by view
+	inherits       bool                // the child begins with some carrier
 }
 
 // A share is what an address space keeps of what it has when the tree is built.
@@ -76,7 +70,7 @@ type share struct {
 }
 
 // Rebuild plans a restore whose tree is built from init, and chooses the order of its forks. The addresses in taken are kept free.
-func (t *Tracker) Rebuild(ctx context.Context, state *State, site Site, lineage Lineage, taken page.Ranges) (*Rebuild, error) {
+func (t *Tracker) Rebuild(ctx context.Context, state *State, site Site, lineage cow.Lineage, taken page.Ranges) (*Rebuild, error) {
 	vmas, err := readMaps(site.Init.Path("maps"))
 	if err != nil {
 		return nil, err
@@ -98,7 +92,7 @@ func (t *Tracker) Rebuild(ctx context.Context, state *State, site Site, lineage 
 }
 
 // planWithin plans a restore, with mappings in parts if its copies would otherwise pass limit. It keeps the addresses in used free.
-func (t *Tracker) planWithin(ctx context.Context, limit int64, state *State, site Site, lineage Lineage, used []page.Range) (*Rebuild, error) {
+func (t *Tracker) planWithin(ctx context.Context, limit int64, state *State, site Site, lineage cow.Lineage, used []page.Range) (*Rebuild, error) {
 	for i := range state.Spaces {
 		used = append(used, spans(state.Spaces[i].Mappings, nil)...)
 	}
@@ -116,7 +110,7 @@ func (t *Tracker) planWithin(ctx context.Context, limit int64, state *State, sit
 }
 
 // planRebuild plans with the mappings as they are, and also returns the seams at which to part them to share more.
-func (t *Tracker) planRebuild(ctx context.Context, state *State, site Site, lineage Lineage, free page.Range) (*Rebuild, [][]seam, error) {
+func (t *Tracker) planRebuild(ctx context.Context, state *State, site Site, lineage cow.Lineage, free page.Range) (*Rebuild, [][]seam, error) {
 	b := &Rebuild{Site: site, tracker: t, state: state, shares: make([]share, len(state.Spaces))}
 	layers, apart, seams, err := findLayers(ctx, state, site)
 	if err != nil {
@@ -126,58 +120,53 @@ func (t *Tracker) planRebuild(ctx context.Context, state *State, site Site, line
 	if b.waste += apart; b.estate == nil {
 		return b, seams, nil
 	}
-	patterns, err := compare(ctx, b.views)
-	if err != nil {
-		return nil, nil, fmt.Errorf("compare the memory of forks: %w", err)
+	spaces := make([]cow.Space, len(b.views))
+	for i, v := range b.views {
+		spaces[i] = cow.Space{Pid: state.Spaces[i].Pids[0], Pages: v.pages, Load: v.load}
 	}
-	tree, err := arrange(state, lineage, patterns)
+	tree, err := cow.NewPlan(ctx, spaces, lineage)
 	if err != nil {
 		return nil, nil, err
 	}
-	tree.assign(b.views, patterns)
 	b.planBequests(tree)
-	for _, p := range patterns {
-		r := tree.route(p.holdings)
-		b.waste += tree.waste(p)
-		b.spared += uint64(len(r.heirs)-len(r.loads)) * p.size
-	}
+	b.waste, b.spared = b.waste+tree.Waste, tree.Spared
 	return b, seams, nil
 }
 
 // planBequests works out where each carrier is mapped, and who inherits it.
-func (b *Rebuild) planBequests(tree *pedigree) {
+func (b *Rebuild) planBequests(tree *cow.Plan) {
 	b.bequests = map[pidns.ActorPID][]*bequest{}
 	// All sets here are of whole carriers.
-	needs := make([]page.Ranges, tree.nodes) // of a node and all that it forks, from the fork at hand on
+	needs := make([]page.Ranges, tree.Nodes) // of a node and all that it forks, from the fork at hand on
 	for i, v := range b.views {
-		s, need := &b.shares[i], &needs[tree.leaves[i]]
+		s, need := &b.shares[i], &needs[tree.Leaves[i]]
 		for _, p := range v.parcels {
-			if len(tree.inherits[i].Intersect(p.pages)) > 0 {
+			if len(tree.Inherits[i].Intersect(p.pages)) > 0 {
 				s.parcels, *need = append(s.parcels, p), append(*need, p.carrier)
 				s.places, s.mappings = append(s.places, p.place), append(s.mappings, p.span())
 			}
 		}
 		*need, s.places, s.mappings = page.Normalize(*need), page.Normalize(s.places), page.Normalize(s.mappings)
-		s.pages = v.own(tree.inherits[i])
+		s.pages = v.own(tree.Inherits[i])
 	}
-	wanted := make([]page.Ranges, len(tree.forks))
-	for i, f := range slices.Backward(tree.forks) {
-		wanted[i], needs[f.parent] = needs[f.child], needs[f.parent].Union(needs[f.child])
+	wanted := make([]page.Ranges, len(tree.Forks))
+	for i, f := range slices.Backward(tree.Forks) {
+		wanted[i], needs[f.Parent] = needs[f.Child], needs[f.Parent].Union(needs[f.Child])
 	}
-	has, passing := make([]page.Ranges, tree.nodes), make([]page.Ranges, tree.nodes)
-	for i, f := range tree.forks {
-		q := &bequest{pages: f.pages}
-		inherited := has[f.parent].Intersect(wanted[i])
-		q.pass, q.withhold = inherited.Subtract(passing[f.parent]), passing[f.parent].Subtract(inherited)
-		fresh := page.Normalize(slices.Concat(slices.Collect(maps.Values(f.pages))...)).Subtract(has[f.parent])
+	has, passing := make([]page.Ranges, tree.Nodes), make([]page.Ranges, tree.Nodes)
+	for i, f := range tree.Forks {
+		q := &bequest{pages: f.Pages}
+		inherited := has[f.Parent].Intersect(wanted[i])
+		q.pass, q.withhold = inherited.Subtract(passing[f.Parent]), passing[f.Parent].Subtract(inherited)
+		fresh := page.Normalize(slices.Concat(slices.Collect(maps.Values(f.Pages))...)).Subtract(has[f.Parent])
 		for n := 0; n < len(b.carriers) && len(fresh) > 0; n++ {
 			if b.carriers[n].meets(fresh) {
 				q.carriers = append(q.carriers, b.carriers[n])
 			}
 		}
-		has[f.parent], has[f.child] = has[f.parent].Union(spans(q.carriers, nil)), inherited.Union(spans(q.carriers, nil))
-		passing[f.parent], passing[f.child], q.inherits = has[f.child], has[f.child], len(has[f.child]) > 0
-		b.bequests[f.pid] = append(b.bequests[f.pid], q)
+		has[f.Parent], has[f.Child] = has[f.Parent].Union(spans(q.carriers, nil)), inherited.Union(spans(q.carriers, nil))
+		passing[f.Parent], passing[f.Child], q.inherits = has[f.Child], has[f.Child], len(has[f.Child]) > 0
+		b.bequests[f.Pid] = append(b.bequests[f.Pid], q)
 	}
 }
 
@@ -195,8 +184,8 @@ func (b *Rebuild) BeforeFork(ctx context.Context, parent *tracee.Process) (bool,
 	if err := script.Steps(func() error { return p.run(parent, nil) }, func() error { return b.mapAll(parent, q.carriers, nil) }); err != nil {
 		return false, fmt.Errorf("memory that pid %d passes on: %w", parent.NSPid, err)
 	}
-	for v, pages := range q.pages {
-		err := v.load(ctx, pages, func(p []byte, addr uint64) error {
+	for i, pages := range q.pages {
+		err := b.views[i].load(ctx, pages, func(p []byte, addr uint64) error {
 			_, err := parent.WriteAt(p, int64(addr))
 			return err
 		})

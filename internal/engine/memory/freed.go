@@ -12,6 +12,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/host/cgroup"
 )
 
@@ -115,8 +116,8 @@ func dropFreedIn(pid pidns.HostPID, flags *os.File, stay func(frames []uint64)) 
 	if err != nil {
 		return err
 	}
-	all := slices.Collect(batches(present, 4<<20))
-	return each(len(all), func(i int) error {
+	all := slices.Collect(present.Batches(4 << 20))
+	return parallel.All(len(all), func(i int) error {
 		for _, r := range all[i] {
 			own, shared, err := findFreed(r, pagemap, flags)
 			if err != nil {

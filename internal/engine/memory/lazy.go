@@ -14,6 +14,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/cputime"
+	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/engine/tracee/inject"
 	"github.com/stet-run/stet/internal/engine/tracee/restart"
@@ -163,20 +164,20 @@ func (s *lazySpace) forked(uffd int) {
 // nothing else may hold its descriptors. After an error or without Adopt, that cut stages them all.
 func (t *Tracker) Adopt(l *Loader) error {
 	registered, clean := make([]page.Ranges, len(l.all)), make([]page.Ranges, len(l.all))
-	err := each(len(l.all), func(i int) (err error) {
+	err := parallel.All(len(l.all), func(i int) (err error) {
 		registered[i], clean[i], err = l.all[i].unwritten()
 		return err
 	})
 	if l.Close(); err != nil {
 		return err
 	}
-	return each(len(l.all), func(i int) error {
+	return parallel.All(len(l.all), func(i int) error {
 		s := l.all[i]
 		if err := s.space.registerWhole(registered[i]); err != nil {
 			return err
 		}
 		clean, pieces := clean[i].Subtract(s.moved), s.pieces()
-		return each(len(pieces), func(n int) error {
+		return parallel.All(len(pieces), func(n int) error {
 			for _, run := range clean.Intersect(pieces[n : n+1]) {
 				if err := s.space.uffd.protect(run); err != nil {
 					return fmt.Errorf("protect %#x: %w", run.Start, err)
@@ -225,7 +226,7 @@ func (s *lazySpace) pieces() (pieces []page.Range) {
 func (s *lazySpace) unwritten() (registered, clean page.Ranges, _ error) {
 	pieces := s.pieces()
 	found := make([][]region, len(pieces))
-	err := each(len(pieces), func(i int) error {
+	err := parallel.All(len(pieces), func(i int) error {
 		return scan(s.space.pagemap, pieces[i], query{all: isTracked, report: isWritten | isPresent}, func(r region) { found[i] = append(found[i], r) })
 	})
 	for _, r := range slices.Concat(found...) {

@@ -12,6 +12,7 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/base/retry"
+	"github.com/stet-run/stet/internal/engine/parallel"
 )
 
 // A Loader brings in anonymous memory while its processes run: each page when it is first
@@ -59,7 +60,7 @@ func (l *Loader) Userfaults() (fds []int) {
 func (l *Loader) Start(turn func(context.Context) (done func()), width int) {
 	l.work.Go(func() {
 		defer close(l.done)
-		_ = each(len(l.all), func(i int) error {
+		_ = parallel.All(len(l.all), func(i int) error {
 			l.all[i].need(l.ctx, l.all[i].space.recent.ranges()...)
 			return nil
 		})

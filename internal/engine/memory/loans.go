@@ -9,6 +9,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/engine/parallel"
 )
 
 // A new fork has all its pages to save, but shares nearly all of them. A page that lies in the same frame as a relative's
@@ -65,7 +66,7 @@ func findLoans(claims []claim) []loans {
 	}
 	windows = slices.Compact(windows)
 	runs := make([][]lentRun, len(windows))
-	_ = each(len(windows), func(i int) error {
+	_ = parallel.All(len(windows), func(i int) error {
 		runs[i] = lendIn(claims, windows[i])
 		return nil
 	})

@@ -64,7 +64,7 @@ func TestBatchesCoverEachPageOnce(t *testing.T) {
 		size := rapid.Uint64Range(1, 64).Draw(t, "size") * page.Size
 		var all page.Ranges
 		var sum uint64
-		for batch := range batches(pages, size) {
+		for batch := range pages.Batches(size) {
 			if batch.Len() == 0 || batch.Len() > size {
 				t.Fatalf("a batch of %d bytes", batch.Len())
 			}

@@ -13,6 +13,7 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/engine/tracee/inject"
@@ -55,7 +56,7 @@ func (b *Rebuild) Finish(ctx context.Context, procs map[pidns.ActorPID]*tracee.P
 	}
 	t, state := b.tracker, b.state
 	spaces := make([]*space, len(state.Spaces))
-	err = each(len(spaces), func(i int) (err error) {
+	err = parallel.All(len(spaces), func(i int) (err error) {
 		as := &state.Spaces[i]
 		if len(as.Pids) == 0 || procs[as.Pids[0]] == nil {
 			return fmt.Errorf("address space %s has no process", as.Space)

@@ -1,6 +1,9 @@
 package memory
 
-import "github.com/stet-run/stet/internal/host/cgroup"
+import (
+	"github.com/stet-run/stet/internal/engine/memory/cow"
+	"github.com/stet-run/stet/internal/host/cgroup"
+)
 
 // A restore can need more memory than the actor had: for pages that it cannot share again, and for freed ones that come back as
 // ordinary ones. The actor's limit is raised by that much, so that it keeps the room that it had. See journal/bugs/inventory-F2-more-memory-after-a-restore.md.
@@ -15,7 +18,7 @@ func (b *Rebuild) Extra() int64 {
 func (b *Rebuild) need() int64 {
 	// Pages that are equal by chance, or since an earlier restore, count as waste and yet were apart before.
 	need := b.state.Excess + min(int64(b.waste), b.growth())
-	if need < worthArranging {
+	if need < cow.WorthArranging {
 		return 0
 	}
 	return need

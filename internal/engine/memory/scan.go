@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/parallel"
 )
 
 // A category is a set of the facts that PAGEMAP_SCAN knows about a page.
@@ -151,7 +152,7 @@ func (s *survey) takeFiles(pagemap int, files page.Ranges, fresh bool) error {
 // takeAll surveys consecutive pieces at once. It counts a file's pages as private.
 func (s *survey) takeAll(pagemap int, pieces []page.Range, fresh bool) error {
 	found := make([]survey, len(pieces))
-	err := each(len(pieces), func(i int) error { return found[i].take(pagemap, pieces[i], false, fresh) })
+	err := parallel.All(len(pieces), func(i int) error { return found[i].take(pagemap, pieces[i], false, fresh) })
 	join := func(to *page.Ranges, more page.Ranges) {
 		if len(more) > 0 {
 			*to = append(to.Append(more[0]), more[1:]...)

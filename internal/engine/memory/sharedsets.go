@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/memory/cow"
 )
 
 // A sharedSet is the pages that the same parcels have in common, each at one origin.
@@ -38,7 +39,7 @@ func findSharedSets(ctx context.Context, parcels []parcel) (sharedSets []*shared
 	seed, known := rand.Uint64(), map[string]*sharedSet{}
 	shared, last := make([]page.Ranges, len(parcels)), make([]*sharedSet, len(parcels))
 	var key []byte
-	for window := range batches(page.Normalize(all), uint64(max(hashesAtOnce/max(len(spaces), 1), 1))*page.Size) {
+	for window := range page.Normalize(all).Batches(uint64(max(cow.HashesAtOnce/max(len(spaces), 1), 1)) * page.Size) {
 		rest, err := sample(ctx, parcels, window, seed)
 		if err != nil {
 			return nil, err

@@ -36,6 +36,7 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/hostproc"
+	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/cgroup"
 	"github.com/stet-run/stet/internal/host/stage"
@@ -281,7 +282,7 @@ func (t *Tracker) reclaim() {
 func (t *Tracker) Arm(procs []*tracee.Process) error {
 	groups := byAddressSpace(procs)
 	armed := make([]*space, len(groups))
-	err := each(len(groups), func(i int) error {
+	err := parallel.All(len(groups), func(i int) error {
 		p := groups[i][0]
 		if already, err := tracked(pidDir(p.Pid)); already || err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/memory/cow"
 	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -18,7 +19,7 @@ import (
 // beyond that must not be acknowledged. Its cut plans the restore on trial. See journal/bugs/restore-over-twice-the-limit.md.
 
 // TryRebuild refuses the cut that has just been finished if its restore would not fit. It may change the order of lineage.
-func (t *Tracker) TryRebuild(ctx context.Context, state *State, lineage Lineage) error {
+func (t *Tracker) TryRebuild(ctx context.Context, state *State, lineage cow.Lineage) error {
 	frames := &frameSource{spaces: map[string]*space{}}
 	for _, s := range t.spaces {
 		frames.spaces[s.name] = s
@@ -28,7 +29,7 @@ func (t *Tracker) TryRebuild(ctx context.Context, state *State, lineage Lineage)
 	if limit <= 0 || len(state.Spaces) < 2 || unshared <= most {
 		return nil
 	}
-	forks, err := lineage.Arrange(Order{})
+	forks, err := lineage.Arrange(cow.Order{})
 	shape := shapeOf(state, forks)
 	if err != nil || shape == t.fits {
 		return err
@@ -40,7 +41,7 @@ func (t *Tracker) TryRebuild(ctx context.Context, state *State, lineage Lineage)
 		return err
 	}
 	switch {
-	case b.waste < worthArranging || unshared-b.spared <= most:
+	case b.waste < cow.WorthArranging || unshared-b.spared <= most:
 		t.fits = shape
 		return nil
 	case frames.changed.Load():
@@ -72,7 +73,7 @@ var shapeSeed = maphash.MakeSeed()
 
 // shapeOf hashes what can spoil a plan: the forks, the mappings that have been moved, and the room for parts.
 // A write takes only a page that the limit has already allowed.
-func shapeOf(state *State, forks []Fork) uint64 {
+func shapeOf(state *State, forks []cow.Fork) uint64 {
 	var h maphash.Hash
 	h.SetSeed(shapeSeed)
 	for _, f := range forks {

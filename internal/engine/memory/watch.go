@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -56,7 +57,7 @@ func (t *Tracker) Watch(procs []*tracee.Process) error {
 	for _, group := range byAddressSpace(procs) {
 		w.watchers = append(w.watchers, &watcher{proc: group[0], pagemap: -1})
 	}
-	err := each(len(w.watchers), func(i int) error {
+	err := parallel.All(len(w.watchers), func(i int) error {
 		vmas, err := listMappings(w.watchers[i].proc.Pid, true)
 		w.watchers[i].mappings = slices.DeleteFunc(vmas, func(v vma) bool { return !v.onlyMapped() })
 		return err
@@ -74,7 +75,7 @@ func (t *Tracker) Watch(procs []*tracee.Process) error {
 		return errors.New("no shared memory is worth watching")
 	}
 	t.watch = w
-	return each(len(w.watchers), func(i int) error { return w.begin(w.watchers[i]) })
+	return parallel.All(len(w.watchers), func(i int) error { return w.begin(w.watchers[i]) })
 }
 
 // keepLarge leaves out the small objects, and returns the size of the mappings that remain.
@@ -140,7 +141,7 @@ func (w *watch) serve(file *os.File) {
 
 // Protect protects the watched mappings, while the actor runs.
 func (t *Tracker) Protect() error {
-	return each(len(t.watch.watchers), func(i int) (err error) {
+	return parallel.All(len(t.watch.watchers), func(i int) (err error) {
 		one := t.watch.watchers[i]
 		for _, r := range one.spans() {
 			err = errors.Join(err, one.uffd.protect(r))
@@ -157,7 +158,7 @@ func (t *Tracker) SharedWrites() *shmem.Writes {
 	}
 	var mu sync.Mutex
 	writes := shmem.NewWrites(w.since)
-	err := each(len(w.watchers), func(i int) error {
+	err := parallel.All(len(w.watchers), func(i int) error {
 		one := w.watchers[i]
 		if err := one.checkMappings(); err != nil {
 			return err

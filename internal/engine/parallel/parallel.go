@@ -2,9 +2,12 @@
 package parallel
 
 import (
+	"cmp"
 	"runtime"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // Each calls f for each item, on more goroutines only where each gets a share
@@ -41,4 +44,20 @@ func Each[T any](items []T, share int, f func(T) error) error {
 		return *err
 	}
 	return nil
+}
+
+// All calls f for 0 to n-1 in parallel, waits for all, and returns the first error. The caller's goroutine takes part.
+func All(n int, f func(i int) error) error {
+	var next atomic.Int64
+	work := func() (first error) {
+		for i := next.Add(1); i <= int64(n); i = next.Add(1) {
+			first = cmp.Or(first, f(int(i-1)))
+		}
+		return first
+	}
+	var others errgroup.Group
+	for range min(n, 2*runtime.GOMAXPROCS(0)) - 1 {
+		others.Go(work)
+	}
+	return cmp.Or(work(), others.Wait())
 }

@@ -1,4 +1,4 @@
-package memory
+package cow
 
 import (
 	"cmp"
@@ -31,8 +31,8 @@ type Lineage interface {
 }
 
 const (
-	// worthArranging is the least waste for which siblings change places, which changes the order in which wait finds them.
-	worthArranging = 256 << 10
+	// WorthArranging is the least waste for which siblings change places, which changes the order in which wait finds them.
+	WorthArranging = 256 << 10
 	// The search tries at most mostOrders for each of mostFosters, and judges them by the mostPatterns with the most pages.
 	mostOrders, mostFosters, mostPatterns = 256, 4, 128
 )
@@ -40,27 +40,27 @@ const (
 // An arrangement is one way to build the tree.
 type arrangement struct {
 	order Order
-	tree  *pedigree
+	tree  *Plan
 	waste uint64 // the bytes that it loads more than once
 }
 
 // An arranger searches for the arrangement that wastes least.
 type arranger struct {
-	state    *State
+	spaces   []Space
 	lineage  Lineage
 	patterns []*pattern
 	tries    int
 	best     arrangement
 }
 
-// arrange chooses the order of forks, and returns their pedigree.
-func arrange(state *State, lineage Lineage, patterns []*pattern) (*pedigree, error) {
-	a := &arranger{state: state, lineage: lineage}
+// arrange chooses the order of forks, and returns their tree.
+func arrange(spaces []Space, lineage Lineage, patterns []*pattern) (*Plan, error) {
+	a := &arranger{spaces: spaces, lineage: lineage}
 	a.patterns = slices.DeleteFunc(slices.Clone(patterns), func(p *pattern) bool { return p.versions() < 2 })
 	slices.SortStableFunc(a.patterns, func(p, q *pattern) int { return cmp.Compare(q.size, p.size) })
 	a.patterns = a.patterns[:min(len(a.patterns), mostPatterns)]
 	var err error
-	if a.best, err = a.judge(Order{}); err != nil || a.best.waste < worthArranging {
+	if a.best, err = a.judge(Order{}); err != nil || a.best.waste < WorthArranging {
 		return a.best.tree, err
 	}
 	best := a.best
@@ -74,11 +74,11 @@ func arrange(state *State, lineage Lineage, patterns []*pattern) (*pedigree, err
 		if a.best.waste < best.waste {
 			best = a.best
 		}
-		if best.waste < worthArranging {
+		if best.waste < WorthArranging {
 			break
 		}
 	}
-	for a.best, a.tries = best, 0; a.best.waste >= worthArranging && (a.refoster() || a.improve()); {
+	for a.best, a.tries = best, 0; a.best.waste >= WorthArranging && (a.refoster() || a.improve()); {
 	}
 	_, err = lineage.Arrange(a.best.order)
 	return a.best.tree, err
@@ -92,7 +92,7 @@ func (a *arranger) refoster() bool {
 		}
 		holders := make([][]pidns.ActorPID, p.versions())
 		for _, h := range p.holdings {
-			holders[h.version] = append(holders[h.version], a.state.Spaces[h.space].Pids[0])
+			holders[h.version] = append(holders[h.version], a.spaces[h.space].Pid)
 		}
 		for _, pids := range holders {
 			// The deepest are last, and the least likely to be orphans.
@@ -121,11 +121,11 @@ func (a *arranger) fosters() []pidns.ActorPID {
 	shares := map[pidns.ActorPID]bool{}
 	for _, p := range a.patterns {
 		for _, h := range p.holdings {
-			shares[a.state.Spaces[h.space].Pids[0]] = true
+			shares[a.spaces[h.space].Pid] = true
 		}
 	}
-	for _, f := range a.best.tree.forks { // A parent may have rewritten all that it passed on.
-		shares[f.pid] = shares[f.pid] || shares[f.childPid] && f.parent != 0
+	for _, f := range a.best.tree.Forks { // A parent may have rewritten all that it passed on.
+		shares[f.Pid] = shares[f.Pid] || shares[f.childPid] && f.Parent != 0
 	}
 	pids := append([]pidns.ActorPID{0}, slices.DeleteFunc(a.lineage.Births(), func(pid pidns.ActorPID) bool { return !shares[pid] })...)
 	return pids[:min(len(pids), mostFosters)]
@@ -136,7 +136,7 @@ func (a *arranger) judge(order Order) (arrangement, error) {
 	if err != nil {
 		return arrangement{}, err
 	}
-	it := arrangement{order: order, tree: newPedigree(a.state, forks)}
+	it := arrangement{order: order, tree: newTree(a.spaces, forks)}
 	for _, p := range a.patterns {
 		it.waste += it.tree.waste(p)
 	}
@@ -171,8 +171,8 @@ func (a *arranger) improve() bool {
 		for version := range p.versions() {
 			var together, others []pidns.ActorPID
 			var first, last int
-			for _, f := range tree.forks {
-				if w := wants[f.child]; !w.has(version) || w.size() > 1 {
+			for _, f := range tree.Forks {
+				if w := wants[f.Child]; !w.has(version) || w.size() > 1 {
 					others = append(others, f.childPid)
 					continue
 				}
@@ -208,7 +208,7 @@ func (p *pattern) versions() int {
 }
 
 // waste returns the bytes that a pattern's pages take beyond one copy of each version.
-func (tree *pedigree) waste(p *pattern) uint64 {
+func (tree *Plan) waste(p *pattern) uint64 {
 	r := tree.route(p.holdings)
 	return uint64(len(r.loads)+len(p.holdings)-len(r.heirs)-p.versions()) * p.size
 }

@@ -1,4 +1,4 @@
-package memory
+package cow
 
 import (
 	"context"
@@ -12,37 +12,22 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/parallel"
 )
 
-// A pedigree is the forks that build a tree. Its nodes are address spaces: init's, and one for each fork.
-type pedigree struct {
-	nodes  int
-	forks  []branch
-	leaves []int // the node that each saved address space ends up in
-
-	// inherits holds, for each saved address space, the pages that it has from these forks.
-	inherits []page.Ranges
-}
-
-type branch struct {
-	pid, childPid pidns.ActorPID // of the process that forks, and of the one that it makes
-	parent, child int
-	// pages are those that the parent loads first, by where they are saved.
-	pages map[*view]page.Ranges
-}
-
-func newPedigree(state *State, forks []Fork) *pedigree {
-	tree := &pedigree{nodes: 1, inherits: make([]page.Ranges, len(state.Spaces))}
+// newTree returns a plan that has the forks, and no pages yet.
+func newTree(spaces []Space, forks []Fork) *Plan {
+	tree := &Plan{Nodes: 1, Inherits: make([]page.Ranges, len(spaces))}
 	nodeOf := map[pidns.ActorPID]int{} // Init has node 0.
 	for _, f := range forks {
 		if nodeOf[f.Child] = nodeOf[f.Parent]; !f.SameSpace {
-			tree.forks = append(tree.forks, branch{f.Parent, f.Child, nodeOf[f.Parent], tree.nodes, map[*view]page.Ranges{}})
-			nodeOf[f.Child] = tree.nodes
-			tree.nodes++
+			tree.Forks = append(tree.Forks, Branch{f.Parent, f.Child, nodeOf[f.Parent], tree.Nodes, map[int]page.Ranges{}})
+			nodeOf[f.Child] = tree.Nodes
+			tree.Nodes++
 		}
 	}
-	for _, as := range state.Spaces {
-		tree.leaves = append(tree.leaves, nodeOf[as.Pids[0]])
+	for _, as := range spaces {
+		tree.Leaves = append(tree.Leaves, nodeOf[as.Pid])
 	}
 	return tree
 }
@@ -94,19 +79,19 @@ func highest(holdings []holding) (version int) {
 }
 
 // wants returns the versions that each node is best made with, and those that both sides of each fork want.
-func (tree *pedigree) wants(holdings []holding) (wants, both []versionSet) {
-	sets := versionSets(tree.nodes+len(tree.forks), highest(holdings))
-	wants, both = sets[:tree.nodes], sets[tree.nodes:]
+func (tree *Plan) wants(holdings []holding) (wants, both []versionSet) {
+	sets := versionSets(tree.Nodes+len(tree.Forks), highest(holdings))
+	wants, both = sets[:tree.Nodes], sets[tree.Nodes:]
 	for _, h := range holdings {
-		wants[tree.leaves[h.space]][h.version/64] = 1 << (h.version % 64)
+		wants[tree.Leaves[h.space]][h.version/64] = 1 << (h.version % 64)
 	}
-	for i, f := range slices.Backward(tree.forks) {
-		for n, word := range wants[f.child] {
-			both[i][n] = wants[f.parent][n] & word
-			wants[f.parent][n] |= word
+	for i, f := range slices.Backward(tree.Forks) {
+		for n, word := range wants[f.Child] {
+			both[i][n] = wants[f.Parent][n] & word
+			wants[f.Parent][n] |= word
 		}
 		if both[i].first() >= 0 {
-			copy(wants[f.parent], both[i])
+			copy(wants[f.Parent], both[i])
 		}
 	}
 	return wants, both
@@ -114,52 +99,52 @@ func (tree *pedigree) wants(holdings []holding) (wants, both []versionSet) {
 
 // route returns the fewest loads that give each holder its version. That is Fitch's rule for
 // the fewest mutations in a tree: a fork takes a version that both of its sides want.
-func (tree *pedigree) route(holdings []holding) (r route) {
+func (tree *Plan) route(holdings []holding) (r route) {
 	source := make([]int, highest(holdings)+1)
 	for _, h := range holdings {
 		source[h.version] = h.space
 	}
 	_, both := tree.wants(holdings)
-	has := slices.Repeat([]int{-1}, tree.nodes)
-	for i, f := range tree.forks {
-		if version := both[i].first(); version >= 0 && (has[f.parent] < 0 || !both[i].has(has[f.parent])) {
-			has[f.parent], r.loads = version, append(r.loads, load{i, source[version]})
+	has := slices.Repeat([]int{-1}, tree.Nodes)
+	for i, f := range tree.Forks {
+		if version := both[i].first(); version >= 0 && (has[f.Parent] < 0 || !both[i].has(has[f.Parent])) {
+			has[f.Parent], r.loads = version, append(r.loads, load{i, source[version]})
 		}
-		has[f.child] = has[f.parent]
+		has[f.Child] = has[f.Parent]
 	}
 	for _, h := range holdings {
-		if has[tree.leaves[h.space]] == h.version {
+		if has[tree.Leaves[h.space]] == h.version {
 			r.heirs = append(r.heirs, h.space)
 		}
 	}
 	return r
 }
 
-// hashesAtOnce bounds the memory that a comparison takes.
-const hashesAtOnce = 1 << 20
+// HashesAtOnce bounds the memory that a comparison takes.
+const HashesAtOnce = 1 << 20
 
-// compare reads the pages of each view, and finds those that are equal. Going by
+// compare reads the pages of each space, and finds those that are equal. Going by
 // content needs nothing of a cut, and also serves generations that earlier releases saved.
-func compare(ctx context.Context, views []*view) (patterns []*pattern, _ error) {
+func compare(ctx context.Context, spaces []Space) (patterns []*pattern, _ error) {
 	var all []page.Range
-	for _, v := range views {
-		all = append(all, v.pages...)
+	for _, v := range spaces {
+		all = append(all, v.Pages...)
 	}
 	seed, known := rand.Uint64(), map[string]*pattern{}
-	for window := range batches(page.Normalize(all), uint64(max(hashesAtOnce/len(views), 1))*page.Size) {
+	for window := range page.Normalize(all).Batches(uint64(max(HashesAtOnce/len(spaces), 1)) * page.Size) {
 		// The pages of a window are numbered in order.
 		first := make([]uint64, len(window))
 		for i := 1; i < len(window); i++ {
 			first[i] = first[i-1] + window[i-1].Len()/page.Size
 		}
-		hashes := make([][]xxh3.Uint128, len(views))
-		err := each(len(views), func(i int) error {
-			want := views[i].pages.Intersect(window)
+		hashes := make([][]xxh3.Uint128, len(spaces))
+		err := parallel.All(len(spaces), func(i int) error {
+			want := spaces[i].Pages.Intersect(window)
 			if len(want) == 0 {
 				return nil
 			}
 			hashes[i] = make([]xxh3.Uint128, window.Len()/page.Size)
-			return views[i].load(ctx, want, func(p []byte, addr uint64) error {
+			return spaces[i].Load(ctx, want, func(p []byte, addr uint64) error {
 				run := sort.Search(len(window), func(i int) bool { return window[i].End > addr })
 				n := first[run] + (addr-window[run].Start)/page.Size
 				for one := range slices.Chunk(p, page.Size) {
@@ -219,24 +204,26 @@ func versions(hashes [][]xxh3.Uint128, n uint64) (holdings []holding) {
 	return holdings
 }
 
-// assign routes the pages of each pattern.
-func (tree *pedigree) assign(views []*view, patterns []*pattern) {
+// assign routes the pages of each pattern, and counts what that wastes and spares.
+func (tree *Plan) assign(patterns []*pattern) {
 	for _, p := range patterns {
 		r := tree.route(p.holdings)
+		tree.Waste += tree.waste(p)
+		tree.Spared += uint64(len(r.heirs)-len(r.loads)) * p.size
 		for _, l := range r.loads {
-			pages, v := tree.forks[l.fork].pages, views[l.space]
-			pages[v] = append(pages[v], p.pages...)
+			pages := tree.Forks[l.fork].Pages
+			pages[l.space] = append(pages[l.space], p.pages...)
 		}
 		for _, space := range r.heirs {
-			tree.inherits[space] = append(tree.inherits[space], p.pages...)
+			tree.Inherits[space] = append(tree.Inherits[space], p.pages...)
 		}
 	}
-	for _, f := range tree.forks {
-		for v, pages := range f.pages {
-			f.pages[v] = page.Normalize(pages)
+	for _, f := range tree.Forks {
+		for space, pages := range f.Pages {
+			f.Pages[space] = page.Normalize(pages)
 		}
 	}
-	for i, pages := range tree.inherits {
-		tree.inherits[i] = page.Normalize(pages)
+	for i, pages := range tree.Inherits {
+		tree.Inherits[i] = page.Normalize(pages)
 	}
 }

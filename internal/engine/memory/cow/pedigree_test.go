@@ -1,4 +1,4 @@
-package memory
+package cow
 
 import (
 	"testing"
@@ -22,28 +22,28 @@ func TestARouteNeedsNoMorePagesThanTheFamilyHad(t *testing.T) {
 				forks = append(forks, Fork{Parent: p + 1, Child: pidns.ActorPID(len(version))})
 			}
 		}
-		state, had := &State{}, map[int]bool{}
+		spaces, had := []Space(nil), map[int]bool{}
 		var holdings []holding
 		for p := pidns.ActorPID(1); p < pidns.ActorPID(len(version)); p++ {
 			if rapid.IntRange(0, 4).Draw(t, "alive") > 0 {
-				holdings, had[version[p]] = append(holdings, holding{len(state.Spaces), version[p]}), true
-				state.Spaces = append(state.Spaces, AddressSpace{Pids: []pidns.ActorPID{p + 1}})
+				holdings, had[version[p]] = append(holdings, holding{len(spaces), version[p]}), true
+				spaces = append(spaces, Space{Pid: p + 1})
 			}
 		}
-		tree := newPedigree(state, forks)
+		tree := newTree(spaces, forks)
 		r := tree.route(holdings)
 		if pages := len(r.loads) + len(holdings) - len(r.heirs); pages != len(had) {
 			t.Fatalf("%d pages for %d versions", pages, len(had))
 		}
-		has := make([]int, tree.nodes)
-		for i, f := range tree.forks {
+		has := make([]int, tree.Nodes)
+		for i, f := range tree.Forks {
 			if len(r.loads) > 0 && r.loads[0].fork == i {
-				has[f.parent], r.loads = 1+holdings[r.loads[0].space].version, r.loads[1:]
+				has[f.Parent], r.loads = 1+holdings[r.loads[0].space].version, r.loads[1:]
 			}
-			has[f.child] = has[f.parent]
+			has[f.Child] = has[f.Parent]
 		}
 		for _, space := range r.heirs {
-			if got := has[tree.leaves[space]] - 1; got != holdings[space].version {
+			if got := has[tree.Leaves[space]] - 1; got != holdings[space].version {
 				t.Fatalf("space %d inherits version %d for %d", space, got, holdings[space].version)
 			}
 		}
