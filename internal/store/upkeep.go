@@ -20,7 +20,7 @@ func (n *node) upkeep() {
 			}
 		})
 	}
-	wg.Go(n.disk.KeepCompany)
+	wg.Go(n.disk.KeepContacts)
 	wg.Go(n.disk.KeepWitness)
 	wg.Go(n.disk.OutgrowDoubt)
 	every(100*time.Millisecond, n.view.Bench)

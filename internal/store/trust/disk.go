@@ -34,10 +34,10 @@ type Disk struct {
 	local *member.Local
 	view  *member.View
 
-	witness *peer.Witness
-	company *companyBook
-	anchor  *Anchor
-	doubt   atomic.Pointer[Doubt]
+	witness  *peer.Witness
+	contacts *contactBook
+	anchor   *Anchor
+	doubt    atomic.Pointer[Doubt]
 }
 
 // Open reads what the disk and its machine remember. From then on the anchor follows the stamp.
@@ -46,11 +46,11 @@ func Open(local *member.Local, view *member.View, cfg Config) (*Disk, error) {
 	if _, err := record.Load(local.DB, WitnessKey, &seen); err != nil {
 		return nil, err
 	}
-	company, err := loadCompany(local.DB, cfg.Stamp)
+	contacts, err := loadContacts(local.DB, cfg.Stamp)
 	if err != nil {
 		return nil, err
 	}
-	disk := &Disk{cfg: cfg, local: local, view: view, witness: peer.NewWitness(seen), company: company, anchor: NewAnchor(cfg.Machine, local.Self.ID, local.Log)}
+	disk := &Disk{cfg: cfg, local: local, view: view, witness: peer.NewWitness(seen), contacts: contacts, anchor: NewAnchor(cfg.Machine, local.Self.ID, local.Log)}
 	disk.doubt.Store(new(disk.findDoubt()))
 	cfg.Stamp.Synced = func(stamp uint64) { cfg.Timed(func() { disk.anchor.note(stamp) }) }
 	return disk, nil

@@ -4,5 +4,5 @@
 // and the peers that last saw that stamp. A disk that its machine vouches for waits for one of those peers.
 // Any other waits for all the members of its groups, and then helps elect only a log as long as theirs.
 //
-// Lock order: companyBook.mu, the stamp's, Anchor.mu.
+// Lock order: contactBook.mu, the stamp's, Anchor.mu.
 package trust

@@ -34,8 +34,8 @@ func (d Doubt) waitsFor(members []string) error {
 
 // findDoubt must be called before the run changes the disk's mark or anchor.
 func (disk *Disk) findDoubt() Doubt {
-	last := disk.company.saved
-	d := disk.anchor.Doubt(disk.company.stamp.Load(), last.Anchored)
+	last := disk.contacts.saved
+	d := disk.anchor.Doubt(disk.contacts.stamp.Load(), last.Anchored)
 	switch {
 	case last.Mark != "" && last.Mark != describeMark(disk.cfg.FS, disk.cfg.Dir):
 		return Doubt{Why: "its files were copied", Copy: true}
@@ -80,7 +80,7 @@ func (disk *Disk) OutgrowDoubt() {
 			if timers.Sleep(disk.local.Ctx, 200*time.Millisecond) != nil {
 				return
 			}
-		} else if err := disk.company.forgetDoubt(disk.local.DB); err != nil {
+		} else if err := disk.contacts.forgetDoubt(disk.local.DB); err != nil {
 			disk.local.Fail(err)
 			return
 		} else {

@@ -26,14 +26,14 @@ const (
 	FarewellPath = "/peer/farewell"
 	// lastAnswer is how long after a farewell an answer may still be of the run that has ended.
 	lastAnswer = 500 * time.Millisecond
-	// absentAfter is how long a peer may be silent and still count as company.
+	// absentAfter is how long a peer may be silent and still count as a contact.
 	absentAfter = 2 * time.Second
 )
 
-var companyKey = []byte("n/company")
+var contactsKey = []byte("n/company")
 
-// A company is the peers that were last in touch with a disk.
-type company struct {
+// contacts are the peers that were last in touch with a disk.
+type contacts struct {
 	Nodes []roster.NodeID
 	// Mark describes the file that the disk's last run made, unless it could make none.
 	Mark string `cbor:",omitempty"`
@@ -45,19 +45,19 @@ type company struct {
 	Doubt Doubt `cbor:",omitzero"`
 }
 
-// companyBook keeps a node's company up to date.
-type companyBook struct {
+// contactBook keeps a node's contacts up to date.
+type contactBook struct {
 	stamp *groups.Stamp
 
-	mu    sync.Mutex // held while the company is saved
-	saved company
+	mu    sync.Mutex // held while the contacts are saved
+	saved contacts
 	// farewells has when each peer last said that it stops.
 	farewells map[roster.NodeID]time.Time
 }
 
-func loadCompany(db *pebble.DB, stamp *groups.Stamp) (*companyBook, error) {
-	b := &companyBook{stamp: stamp, farewells: map[roster.NodeID]time.Time{}}
-	_, err := record.Load(db, companyKey, &b.saved)
+func loadContacts(db *pebble.DB, stamp *groups.Stamp) (*contactBook, error) {
+	b := &contactBook{stamp: stamp, farewells: map[roster.NodeID]time.Time{}}
+	_, err := record.Load(db, contactsKey, &b.saved)
 	return b, err
 }
 
@@ -67,7 +67,7 @@ func (disk *Disk) AwaitWitness() {
 		disk.awaitMembers()
 		return
 	}
-	last, began := disk.company.saved, time.Now()
+	last, began := disk.contacts.saved, time.Now()
 	_ = retry.Do(disk.local.Ctx, 100*time.Millisecond, 100*time.Millisecond, func() error { // It fails only if the node stops.
 		disk.view.FollowMoves()
 		var absent []string
@@ -99,7 +99,7 @@ func (disk *Disk) AwaitWitness() {
 }
 
 // Begin notes that the disk is in use, and gives it a new mark and anchor. A crash in between leaves it without a mark.
-// A peer that has seen nothing of this run is no company, unless the node is alone.
+// A peer that has seen nothing of this run is no contact, unless the node is alone.
 func (disk *Disk) Begin() error {
 	var nodes []roster.NodeID
 	for _, m := range disk.view.Roster().Members {
@@ -108,18 +108,18 @@ func (disk *Disk) Begin() error {
 		}
 	}
 	if len(nodes) == 0 {
-		nodes = disk.company.saved.Nodes
+		nodes = disk.contacts.saved.Nodes
 	}
-	c := company{Nodes: nodes, Anchored: disk.company.saved.Anchored, Doubt: *disk.doubt.Load()}
-	if err := disk.company.save(disk.local.DB, c); err != nil {
+	c := contacts{Nodes: nodes, Anchored: disk.contacts.saved.Anchored, Doubt: *disk.doubt.Load()}
+	if err := disk.contacts.save(disk.local.DB, c); err != nil {
 		return err
 	}
 	disk.anchor.keep()
 	c.Anchored, c.Mark = true, makeMark(disk.cfg.FS, disk.cfg.Dir)
-	return disk.company.save(disk.local.DB, c)
+	return disk.contacts.save(disk.local.DB, c)
 }
 
-func (b *companyBook) forgetDoubt(db *pebble.DB) error {
+func (b *contactBook) forgetDoubt(db *pebble.DB) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	c := b.saved
@@ -127,17 +127,17 @@ func (b *companyBook) forgetDoubt(db *pebble.DB) error {
 	return b.save(db, c)
 }
 
-func (b *companyBook) save(db *pebble.DB, c company) error {
+func (b *contactBook) save(db *pebble.DB, c contacts) error {
 	b.saved = c
 	batch := db.NewBatch()
 	defer batch.Close()
-	return errors.Join(batch.Set(companyKey, record.Encode(c), nil), b.stamp.Commit(batch))
+	return errors.Join(batch.Set(contactsKey, record.Encode(c), nil), b.stamp.Commit(batch))
 }
 
-// KeepCompany notes who comes and goes, until the node stops.
-func (disk *Disk) KeepCompany() {
+// KeepContacts notes who comes and goes, until the node stops.
+func (disk *Disk) KeepContacts() {
 	for disk.local.Ctx.Err() == nil {
-		if err := disk.noteCompany(0); err != nil {
+		if err := disk.noteContacts(0); err != nil {
 			disk.local.Fail(err)
 		}
 		select {
@@ -148,9 +148,9 @@ func (disk *Disk) KeepCompany() {
 	}
 }
 
-// noteCompany saves the company if it has changed or a peer is leaving. A node that is left alone keeps its last.
-func (disk *Disk) noteCompany(leaving roster.NodeID) error {
-	b := disk.company
+// noteContacts saves the contacts if they have changed or a peer is leaving. A node that is left alone keeps its last.
+func (disk *Disk) noteContacts(leaving roster.NodeID) error {
+	b := disk.contacts
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if leaving != 0 {
@@ -174,10 +174,10 @@ func (disk *Disk) noteCompany(leaving roster.NodeID) error {
 	return b.save(disk.local.DB, c)
 }
 
-// ServeFarewell shows a peer that stops a stamp which no copy from the time of its company has.
+// ServeFarewell shows a peer that stops a stamp which no copy from the time that they were in touch has.
 func (disk *Disk) ServeFarewell(_ context.Context, leaving roster.NodeID) (peer.Sighting, error) {
-	err := disk.noteCompany(leaving)
-	return peer.Sighting{Run: disk.local.Self.Run, Stamp: disk.company.stamp.Load()}, err
+	err := disk.noteContacts(leaving)
+	return peer.Sighting{Run: disk.local.Self.Run, Stamp: disk.contacts.stamp.Load()}, err
 }
 
 // takeLeave tells the peers and the disk that this node stops. Whatever fails here leaves things as after a crash.
@@ -185,7 +185,7 @@ func (disk *Disk) takeLeave() {
 	ctx, cancel := context.WithTimeout(context.Background(), disk.cfg.FarewellTime)
 	defer cancel()
 	var wg sync.WaitGroup
-	for _, id := range disk.company.saved.Nodes {
+	for _, id := range disk.contacts.saved.Nodes {
 		wg.Go(func() {
 			var s peer.Sighting
 			if disk.local.Mesh.Call(ctx, id, FarewellPath, disk.local.Self.ID, nil, &s) == nil {
@@ -194,6 +194,6 @@ func (disk *Disk) takeLeave() {
 		})
 	}
 	wg.Wait()
-	disk.company.saved.Stopped = true
-	_ = disk.local.DB.Set(companyKey, record.Encode(disk.company.saved), pebble.Sync)
+	disk.contacts.saved.Stopped = true
+	_ = disk.local.DB.Set(contactsKey, record.Encode(disk.contacts.saved), pebble.Sync)
 }
