@@ -53,7 +53,9 @@ func TestADownloadOverHTTP10FailsWhenItsControllerIsStopped(t *testing.T) {
 	}
 	// The readers stand still, and the controller has soon sent all that there is.
 	commands, err := u.tenant.Client().Commands(t.Context(), "a")
-	check(t, err)
+	if err != nil || len(commands) < len(downloads) {
+		t.Fatalf("the downloads have %d commands: %v", len(commands), err)
+	}
 	for _, c := range commands {
 		check(t, u.tenant.Client().SignalCommand(t.Context(), "a", c.Id, int(syscall.SIGSTOP)))
 	}
