@@ -25,3 +25,6 @@ A directory on the way to it would move to the front of its parent's list. So a 
 **Left,** by reading: a directory that the actor has renamed is not found under its new name on the host, so it has the old behaviour. Two readers whose lists had different orders cannot both be suited. Neither skips a name.
 
 **Test.** `TestAHalfReadSystemDirectoryGivesExactlyTheRestInAnotherOrder` shuffles the rests of four readers, restores twice, and compares names, types and inode numbers. It replaces the known test, and fails without the layer. No second host was used.
+
+**A fault of this fix,** which `TestKinds/system_directory` found. Names that the mask hides looked like given ones, so `/etc` got the layer on its own host. And ext4 lists `..` anywhere, while the layer lists it first, so a rest that had it began at the start.
+Hidden names no longer count. Where the layer is used, a `.` or `..` that was still to come is left out.

@@ -132,6 +132,11 @@ func (c *Cursor) seek(fd int) error {
 	for _, name := range c.Rest {
 		rest[name] = true
 	}
+	// A list that has been put in order begins with the two dots, which ext4 may have had last. They are not worth a repetition of all.
+	if len(entries) > 2 && entries[0].name == "." && entries[1].name == ".." && !rest[fileref.Path(entries[2].name)] {
+		delete(rest, ".")
+		delete(rest, "..")
+	}
 	switch i := slices.IndexFunc(entries, func(e entry) bool { return rest[fileref.Path(e.name)] }); {
 	case i == 0:
 		_, err = unix.Seek(fd, 0, unix.SEEK_SET)

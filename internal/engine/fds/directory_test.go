@@ -48,7 +48,7 @@ for fd in fds:
 			for _, name := range slices.Sorted(slices.Values(d.Cursor.Rest)) {
 				line += " " + string(name)
 			}
-			want = append(want, line+"\n")
+			want, d.Cursor.Rest = append(want, line+"\n"), append(d.Cursor.Rest, "..") // ext4 may have that anywhere.
 		}
 	})
 	if len(want) != 4 {

@@ -40,7 +40,10 @@ func (a *assembly) orderLayers(dir string) ([]string, error) {
 	host, layer := benchPath("host", dir), benchPath("order", dir)
 	orders, needed := map[string][]string{}, map[string]bool{}
 	for rel, count := range readers {
-		names := namesIn(host, rel)
+		names := slices.DeleteFunc(namesIn(host, rel), func(name string) bool { // No list has the names that the mask hides.
+			info, err := os.Lstat(filepath.Join(benchPath("mask", dir), rel, name))
+			return err == nil && info.Mode()&os.ModeCharDevice != 0
+		})
 		orders[rel] = slices.SortedStableFunc(slices.Values(names), func(x, y string) int { return cmp.Compare(count[x], count[y]) })
 		for differs := !slices.Equal(names, orders[rel]); differs && !needed[rel]; rel = filepath.Dir(rel) {
 			needed[rel] = true
