@@ -25,6 +25,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Injected calls that survive their tracer](injecting-system-calls.md)
 - [Keep the actor asleep when its worker dies during an errand](shielding-errands.md)
 - [Trace through a process that outlives the worker](tracing-by-deputy.md)
+- [One policy for a cut, typed pids, and the split of tracee](cut-policy-and-tracee.md)
 - [Hiding a cut from system calls](interrupted-calls.md)
 - [Writes that take no page fault](writes-without-a-fault.md)
 - [Knowing that an actor has not changed](resting-actors.md)
