@@ -70,3 +70,11 @@ Whole Raft snapshots, `TakesPieces`, `Upgraded`, two checks in a recovery and th
 `Damage.Guarded` and the header `Stet-Pieces` looked dead too. Reading 235eed42 showed that its `stet node recover` refuses an answer without the first,
 and that its nodes send whole snapshots until they see the second. So both are still sent, and nothing here reads them.
 A whole snapshot that such a node sends before its first answer is dropped, and Raft asks again; that was read, not run.
+
+## What was run
+
+- `test/check/earlier.sh` from ddd961b, 5cecbc3, 3e6ac60 and 235eed42: all opened whole, after `down` and after a kill. The upgrade and mixed-release tests pass against 235eed42.
+- By hand, in a mixed store: a wiped new node was rebuilt from old leaders, and a wiped old one from new leaders. After the last upgrade 235eed42 refused a disk
+  (`it has format 5, and this version reads 2`), and the new build started on it again.
+- 235eed42's `stet node recover --accept-loss` on a cluster at version 5 stopped at a fork's manifest with `upgrade stet`, and left the groups closed. The new one finished it, and `fsck` found all whole.
+  Stamping a manifest 5 only once it holds a key would spare that, but the stamp would then no longer follow the cluster's version alone.
