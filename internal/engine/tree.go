@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/hostproc"
@@ -47,6 +48,8 @@ type Config struct {
 	Sandbox   *sandbox.Sandbox
 	Stage     *stage.Stage
 	HostFiles *fileref.Cache
+	// Version returns the cluster's, which limits what a cut may hold. Nil stands for this build's.
+	Version func() version.Version
 }
 
 // A Tree is the processes of one actor. Goroutines may share it.
@@ -123,7 +126,7 @@ func Attach(c Config) (*Tree, error) {
 	}
 	t := &Tree{
 		config: c, initMem: mem, filters: init.SeccompFilters, tracing: make(chan struct{}, 1),
-		memory: memory.NewTracker(c.Stage, c.Sandbox.Cgroup()), shared: shmem.NewTracker(c.Stage, c.Sandbox), files: fds.NewTracker(c.Sandbox),
+		memory: memory.NewTracker(c.Stage, c.Sandbox.Cgroup()), shared: shmem.NewTracker(c.Stage, c.Sandbox), files: fds.NewTracker(c.Sandbox, c.Version),
 		sessions: map[string]*Session{}, alarms: map[pidns.HostPID]*time.Timer{},
 	}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/parallel"
@@ -28,6 +29,7 @@ type Tracker struct {
 	LeaveOut []int
 
 	sb         *sandbox.Sandbox
+	version    func() version.Version
 	patience   patience
 	watchLists watchLists
 	shapes     map[watchKey]fileref.Watched
@@ -49,10 +51,10 @@ func Warm() {
 // Network returns the tracker of the sockets.
 func (t *Tracker) Network() *sockets.Tracker { return &t.network }
 
-// NewTracker returns a tracker for the actor in sb.
-func NewTracker(sb *sandbox.Sandbox) *Tracker {
+// NewTracker returns a tracker for the actor in sb. A nil cluster has this build's version.
+func NewTracker(sb *sandbox.Sandbox, cluster func() version.Version) *Tracker {
 	Warm()
-	return &Tracker{sb: sb}
+	return &Tracker{sb: sb, version: cluster}
 }
 
 // HoldForks keeps this process from forking until release is called, which may be done
@@ -140,6 +142,7 @@ func (t *Tracker) Capture(procs []*tracee.Process, files *fileref.Table) (*State
 	if err := script.Steps(c.captureInotifies, c.capturePipes, c.captureTerminals); err != nil {
 		return nil, err
 	}
+	c.tieHandles()
 	for _, t := range tables {
 		saved := Table{Pid: t.proc.NSPid, Thread: t.thread, Others: t.others, Slots: make([]Slot, 0, len(t.slots))}
 		for _, s := range t.slots {
@@ -254,9 +257,7 @@ func (c *capture) describe(d *description) (err error) {
 	d.inode = inode{st.Dev, st.Ino}
 	d.Flags, d.Pos = d.slot.info.flags&^unix.O_CLOEXEC, d.slot.info.pos
 	if d.Flags&unix.O_PATH != 0 {
-		d.Kind = KindFile
-		d.File, err = c.files.AddFD(fd)
-		return err
+		return c.describePath(d, fd, &st)
 	}
 	if d.Owner, err = c.ownerOf(fd); err != nil {
 		return err

@@ -29,7 +29,7 @@ func TestMain(m *testing.M) {
 
 var scenarios = map[string]string{
 	"files": "offsets shared_table names directory system_directory numbers attributes full_disk special executable_memfd dead_process deleted deleted_shm deleted_system " +
-		"other_link tmpfiles removed_directory system_files locks leases owners pipes fifos in_flight",
+		"other_link tmpfiles removed_directory system_files locks leases owners pipes handles fifos in_flight",
 	"events":    "epolls epoll_numbers counters timers pidfds watches system_watches unread_events many many_alike many_watches",
 	"terminals": "queues full_input closed_ends job_control columns signalled unread_status",
 }

@@ -378,7 +378,7 @@ func deletedFile(Watch) (int, error) {
 		return -1, err
 	}
 	defer unix.Close(fd)
-	return unix.Open(fileref.SelfLink(fd), unix.O_PATH|unix.O_CLOEXEC, 0)
+	return handleOn(fd)
 }
 
 // watch adds the watches that have a handle, or the others, on the files that open gives.

@@ -78,7 +78,7 @@ type Kind int
 
 // The kinds of description.
 const (
-	KindFile     Kind = 1 // also a directory, a plain device, or anything opened with O_PATH
+	KindFile     Kind = 1 // also a directory, a plain device, or anything with a name that was opened with O_PATH
 	KindPipe     Kind = 2
 	KindSocket   Kind = 3
 	KindTerminal Kind = 4
@@ -89,6 +89,7 @@ const (
 	KindPidfd    Kind = 9
 	KindInotify  Kind = 10
 	KindQueue    Kind = 11 // a POSIX message queue
+	KindHandle   Kind = 12
 )
 
 // A Desc is an open file description. Its Kind says which of the last fields apply.
@@ -120,5 +121,6 @@ type Desc struct {
 	Pid      pidns.ActorPID `cbor:",omitempty"` // a pidfd's process; zero if it has been reaped
 	Reaped   uint64         `cbor:",omitempty"` // and then, a number for that process
 	Inotify  *Inotify       `cbor:",omitempty"`
+	Handle   *Handle        `cbor:",omitempty"`
 	Queue    fileref.Path   `cbor:",omitempty"`
 }

@@ -381,6 +381,28 @@ static void pipes(void) {
 	FAILS(write(broken[1], "x", 1), EPIPE);
 }
 
+static int handle_on(int fd) { return OK(open(self(fd), O_PATH)); }
+
+// A descriptor from O_PATH names a pipe or socket, and keeps neither open.
+static void handles(void) {
+	int live[2], ended[2], gone[2], pair[2], closed = OK(socket(AF_INET, SOCK_STREAM, 0));
+	CHECK(!pipe(live) && !pipe(ended) && !pipe(gone) && !socketpair(AF_UNIX, SOCK_STREAM, 0, pair));
+	CHECK(!fchown(gone[0], 5, 6) && !fchmod(gone[0], 0640));
+	int on_live = handle_on(live[0]), on_ended = handle_on(ended[1]), on_gone[] = {handle_on(gone[0]), handle_on(gone[1])};
+	int on_socket = handle_on(pair[0]), on_closed = handle_on(closed);
+	put(live[1], "x"), close(ended[1]), close(gone[0]), close(gone[1]), close(closed);
+	await_cuts();
+	CHECK(fcntl(on_live, F_GETFL) == O_PATH && status(on_live).st_ino == status(live[0]).st_ino && gives(OK(open(self(on_live), O_RDONLY)), "x"));
+	CHECK(status(on_ended).st_ino == status(ended[0]).st_ino && gives(ended[0], ""));
+	struct stat st = status(on_gone[0]);
+	CHECK(st.st_ino == status(on_gone[1]).st_ino && st.st_mode == (S_IFIFO | 0640) && st.st_uid == 5 && st.st_gid == 6);
+	int again = OK(open(self(on_gone[0]), O_RDWR));
+	put(again, "y");
+	CHECK(gives(OK(open(self(on_gone[1]), O_RDONLY)), "y"));
+	CHECK(status(on_socket).st_ino == status(pair[0]).st_ino && S_ISSOCK(status(on_closed).st_mode));
+	CHECK(!close(pair[0]) && gives(pair[1], ""));
+}
+
 static void fifos(void) {
 	for (char *n = "a\0b\0c\0d\0"; *n; n += 2) OK(mkfifo(n, 0600));
 	int fresh = OK(open("a", O_RDONLY | O_NONBLOCK)), ended = OK(open("b", O_RDONLY | O_NONBLOCK)), w = OK(open("b", O_WRONLY));
@@ -461,4 +483,4 @@ static void busy_descriptors(void) {
 
 SCENARIOS(S(busy_descriptors), S(refusals), S(offsets), S(shared_table), S(names), S(directory), S(special), S(busy_pinned_writes), S(system_directory), S(attributes), S(full_disk), S(numbers), S(executable_memfd), S(dead_process), S(deleted), S(deleted_shm),
 	S(deleted_system), S(other_link), S(tmpfiles), S(removed_directory), S(system_files), S(locks), S(leases), S(owners),
-	S(pipes), S(fifos), S(in_flight))
+	S(pipes), S(handles), S(fifos), S(in_flight))
