@@ -13,6 +13,19 @@ func TestKnownSomeOrdinaryStatesAreNotSaved(t *testing.T) {
 	enginetest.RunC(t, "testdata/known.c", "stranger")
 }
 
+func TestKnownACutEndsAHalfSentSendmmsg(t *testing.T) {
+	enginetest.RunC(t, "testdata/known.c", "half_sent")
+}
+
+func TestKnownACutWritesTheRemainderOfARawSleep(t *testing.T) {
+	enginetest.RunC(t, "testdata/known.c", "raw_sleep")
+}
+
+// The signal must arrive in a gap of microseconds, so they come without rest.
+func TestKnownAnIgnoredSignalFromTheHostFailsAWaitBesideAParent(t *testing.T) {
+	pester(t, 3000, 0, "forking")
+}
+
 // The shortest of three pauses counts, so that a busy host alone does not show it.
 func TestKnownACrowdIsPausedForLong(t *testing.T) {
 	for name, command := range map[string][]string{
