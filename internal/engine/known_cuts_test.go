@@ -21,6 +21,10 @@ func TestKnownACutWritesTheRemainderOfARawSleep(t *testing.T) {
 	enginetest.RunC(t, "testdata/known.c", "raw_sleep")
 }
 
+func TestKnownAChildThatSharesPagesForgetsItsExec(t *testing.T) {
+	enginetest.RunC(t, "testdata/known.c", "move_executed")
+}
+
 // The signal must arrive in a gap of microseconds, so they come without rest.
 func TestKnownAnIgnoredSignalFromTheHostFailsAWaitBesideAParent(t *testing.T) {
 	pester(t, 3000, 0, "forking")

@@ -54,3 +54,5 @@ A program with six long writes, readers that keep them moving, and a leader in `
 **What stays.** The last row. A fragile leader must be stopped before a sibling that is a parent, for `SIGCHLD`, and after it, for any other signal. The first is the common one. The worker sends no signal and resizes no terminal in a pause, so the second takes a sender outside Stet, in the moment between a seize and its interrupt.
 
 **This does not explain the third case.** The `holding` actor gets no such signal. Without one, about 3,000 cuts on a machine at a load of 30 to 70 shortened nothing, so the watchdog's old reading remains the only cause that fits. It is likely, and still not proved.
+
+The last row is a known issue: `TestKnownAnIgnoredSignalFromTheHostFailsAWaitBesideAParent`. A second tester, a model, reproduced it, and found no order of stops that serves both kinds of signal.

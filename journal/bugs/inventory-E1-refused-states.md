@@ -6,6 +6,25 @@
 
 - A traced thread whose real, effective and saved ids differ, and that lacks the capabilities to set them. The kernel lets no debugger without `CAP_SYS_PTRACE` attach to it, and once it had made them the same it could never have the others again.
 
+A second tester, a model, read that case again and built nothing. `PTRACE_TRACEME` makes no check of ids, so it could give such a thread back where the debugger is its parent and has not seized it. That leaves out `strace`, and every further thread and child.
+
+## Unread status in packet mode
+
+**Cause.** A cut reads a terminal's queues and refills them. The first read would take the status, and a refill's changes of modes add to it. So a master that was not reading kept its actor unsaved.
+
+**Fix.** Such a terminal is copied from the kernel's memory, with `ctrl.pktstatus`. That copy now also tells the two kinds of suspended output apart, by `flow.tco_stopped`. A restore fills the queues, starts packet mode, and causes each bit: a flush, a change of flow control, a stop.
+A flush would lose what was queued after it, so then it comes first, and the refill adds `TIOCPKT_DOSTOP`. A stop that had been read is also told again beside other bits. Both are true, and no call clears one bit alone.
+The last release passes over the field, and loses the status; it would have lost all since the status appeared.
+
+**Tests.** `TestKinds/unread_status` compares twelve terminals with twins whose status was read at once. `TestUnreadStatusIsSeenAndLeft` replaces the test of the refusal, which it keeps for a kernel without BTF.
+
+## `O_PATH` descriptors of pipes and sockets
+
+**Fix.** One is saved as a reference to a description of the same inode, and opened through `/proc/self/fd`. If nothing has the inode open, the restore makes one with its mode and owner, and closes it.
+A stand-in that the last release could open would have been another file there, without a word. So it is a new kind, which a cut writes once the cluster has version 5.
+
+**Test.** `TestKinds/handles`.
+
 ## A debugger that is itself traced
 
 **Options.** Saving it means borrowing the inner debugger first, and giving it back only after its own threads have been resumed, also in a restore. The last release could not restore such a generation, so it would need a gate. That was only reasoned about.

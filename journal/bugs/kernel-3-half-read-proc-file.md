@@ -39,3 +39,5 @@ If either the part that was read or the rest is unchanged, the reader gets exact
 The one exact way is to serve the description through FUSE, as `/proc/PID/stat` is. That was designed and not built. A description cannot be handed back to the kernel, so a monitor that once stopped halfway through a file would for ever lose its `poll`, its ioctls and its own view of ids, and would wait at each restart of the worker. That harms a common program for the sake of a rare one.
 
 **Tests.** `TestAFileIsItsInode/half_read_texts` and `lines_by_seeks`.
+
+`TestKnownTheRestOfStatusShowsAStop` shows the second open case. No further fix was tried.

@@ -40,7 +40,7 @@ Another tester moved 432 pairs of sockets, over both options, three kinds of add
 
 The last had been taken for impossible, as only an exec clears `PF_FORKNOEXEC`. But a restore can exec: a new process is a copy of init until its memory is replaced, so right after its fork it executes init's few hundred bytes again. That is done only where a parent in the same session could tell.
 
-An exec drops the pages that the process was to inherit, so one that inherits any stays a fork. The planner gives a process that has executed an inheritance only if it shares pages with something outside its own subtree, such as an orphaned fork of its own. There `setpgid` still succeeds after a restore; the alternative is a second copy of those pages, which can break the memory limit.
+An exec drops the pages that the process was to inherit, so one that inherits any stays a fork. The planner gives a process that has executed an inheritance only if it shares pages with something outside its own subtree, such as an orphaned fork of its own. There `setpgid` still succeeds after a restore; the alternative is a second copy of those pages, which can break the memory limit (`TestKnownAChildThatSharesPagesForgetsItsExec`).
 
 `Process.Exec` had kept its descriptor on the old address space, and the old vDSO's address. Nothing had made a call after an exec before.
 
@@ -50,7 +50,7 @@ An exec drops the pages that the process was to inherit, so one that inherits an
 |---|---|---|
 | `IN_CLOSE_WRITE` at the first fork's unmap | A closed description that several address spaces map is saved, as one with a lock already was, and all are mapped from it. The previous release restores that too | `TestAFileIsItsInode/mapping_of_forks` |
 | A terminal's column | Read from the line discipline. A restore passes blanks through, and one echoed key for the column at which the line began | `TestKinds/columns` |
-| `SIGIO` at a checkpoint, for bytes that were waiting | The refill sent it. A terminal with `O_ASYNC` is now copied from the kernel's memory. Suspended output or an unusual end of a line still takes the refill | `TestKinds/signalled` |
+| `SIGIO` at a checkpoint, for bytes that were waiting | The refill sent it. A terminal with `O_ASYNC` is now copied from the kernel's memory. Full input with suspended output, or an unusual end of a line, still takes the refill | `TestKinds/signalled` |
 | A terminal's unread status in packet mode; an `O_PATH` descriptor of a pipe | Still refused by name, and now in the manual. The first passes with the master's next read. The second needs a new stored form, which the previous release would restore as a reader | |
 
 To save every mapped description would cost a descriptor for each library of each process. So read-only and private ones are saved only while the actor watches for closes.

@@ -25,3 +25,6 @@ It is also lost where something else wakes the thread (a fence, an ignored signa
 `SIGSTOP` does the same to any sleep.
 
 **Tests.** `TestOnlyASignalGivesASleepItsRemainder`, whose first story was the known test, and the cancelled `sleep` of `TestAThreadThatIsCancelledInTheRestOfATransferRunsItsCleanups`.
+
+**Attempt to break it, by a model that had not written the fix.** Forty threads slept, and others were cancelled, signalled or left by `siglongjmp` in `sleep`, through the runs of [the transfers](inventory-A6-short-transfers.md) with and without a worker of 235eed42. No sleep ended early or failed, and every destructor ran. On this release alone 3 of 1,371 remainders were overwritten; the defined race and the restores both fit.
+A sleep without glibc could be mended by a sequel without a gate, so that is a known issue (`TestKnownACutWritesTheRemainderOfARawSleep`).

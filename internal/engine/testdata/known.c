@@ -1,4 +1,4 @@
-// Each story is a known issue: an ordinary state that is refused, or a call that a cut changes.
+// Each story is a known issue: an ordinary state that is refused, or a call that a cut or restore changes.
 #include <sys/ptrace.h>
 
 static void sockets(void) {
@@ -45,6 +45,26 @@ static void raw_sleep(void) {
 	CHECK(!pthread_join(thread, 0) && result == 0 && left.tv_sec == 7 && left.tv_nsec == 7);
 }
 
+// It has executed this program, and shares pages with a fork that is no longer its descendant.
+static void leave_orphan(void) {
+	memset(bytes, 1, sizeof bytes);
+	if (!fork()) {
+		if (fork()) _exit(0);
+	} else {
+		CHECK(wait(0) > 0 && write(1, "", 1) == 1);
+	}
+	for (;;) pause();
+}
+
+static void move_executed(void) {
+	CHECK(!pipe(ends));
+	pid_t child = fork();
+	if (!child) dup2(ends[1], 1), execl("/proc/self/exe", "known", "leave_orphan", NULL);
+	CHECK(read(ends[0], bytes, 1) == 1 && setpgid(child, child) == -1);
+	checkpoint();
+	CHECK(setpgid(child, child) == -1);
+}
+
 int main(int argc, char **argv) {
 	if (!strcmp(argv[1], "stranger")) { // It has no right to set its ids again.
 		if (!fork()) _exit(ptrace(PTRACE_TRACEME, 0, 0, 0) || setresuid(1, 2, 2) || raise(SIGUSR1));
@@ -53,5 +73,7 @@ int main(int argc, char **argv) {
 	if (!strcmp(argv[1], "sockets")) sockets();
 	if (!strcmp(argv[1], "half_sent")) half_sent();
 	if (!strcmp(argv[1], "raw_sleep")) raw_sleep();
+	if (!strcmp(argv[1], "leave_orphan")) leave_orphan();
+	if (!strcmp(argv[1], "move_executed")) move_executed();
 	cut();
 }
