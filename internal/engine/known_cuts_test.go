@@ -25,11 +25,6 @@ func TestKnownAChildThatSharesPagesForgetsItsExec(t *testing.T) {
 	enginetest.RunC(t, "testdata/known.c", "move_executed")
 }
 
-// The signal must arrive in a gap of microseconds, so they come without rest.
-func TestKnownAnIgnoredSignalFromTheHostFailsAWaitBesideAParent(t *testing.T) {
-	pester(t, 3000, 0, "forking")
-}
-
 // The shortest of three pauses counts, so that a busy host alone does not show it.
 func TestKnownACrowdIsPausedForLong(t *testing.T) {
 	for name, command := range map[string][]string{

@@ -77,13 +77,8 @@ func TestAUnixConnectTimesOutAsItWouldHave(t *testing.T) {
 
 func TestAnIgnoredSignalBesideACutShortensNoWrite(t *testing.T) {
 	t.Parallel()
-	pester(t, 150, 100*time.Microsecond)
-}
-
-// pester cuts that many times a program that gets a stream of ignored signals from the host.
-func pester(t *testing.T, cuts int, gap time.Duration, args ...string) {
 	a := enginetest.New(t)
-	out := a.StartC("testdata/pestered.c", args...)
+	out := a.StartC("testdata/pestered.c")
 	out.Expect("running\n")
 	pids, _ := tracee.Walk(a.Sandbox.Pid())
 	ctx, cancel := context.WithCancel(t.Context())
@@ -92,10 +87,10 @@ func pester(t *testing.T, cuts int, gap time.Duration, args ...string) {
 	defer cancel()
 	signalling.Go(func() {
 		for ctx.Err() == nil && unix.Kill(int(pids[1]), unix.SIGWINCH) == nil {
-			time.Sleep(gap)
+			time.Sleep(100 * time.Microsecond)
 		}
 	})
-	for i := 0; i < cuts && !out.Exited(); i++ {
+	for i := 0; i < 150 && !out.Exited(); i++ {
 		a.Cut()
 	}
 	out.Send("\n")

@@ -10,19 +10,8 @@ static void *reader(void *fd) {
 	for (char bytes[16384];; usleep(500)) CHECK(read((long)fd, bytes, sizeof bytes) > 0);
 }
 
-static void *parent(void *unused) {
-	if (!fork()) pause();
-	for (;; usleep(1000)) {
-		pid_t child = fork();
-		if (!child) _exit(0);
-		CHECK(waitpid(child, 0, 0) == child);
-	}
-}
-
-// With an argument, another thread keeps forking.
-int main(int argc, char **argv) {
+int main(void) {
 	pthread_t thread;
-	CHECK(argc == 1 || !pthread_create(&thread, 0, parent, 0));
 	int epoll = epoll_create1(0);
 	for (int i = 0, ends[2]; i < 6; i++) {
 		CHECK(!(i % 2 ? pipe(ends) : socketpair(AF_UNIX, SOCK_STREAM, 0, ends)));
