@@ -48,8 +48,8 @@ type Config struct {
 	Sandbox   *sandbox.Sandbox
 	Stage     *stage.Stage
 	HostFiles *fileref.Cache
-	// Version returns the cluster's, which limits what a cut may hold. Nil stands for this build's.
-	Version func() version.Version
+	// Version is the cluster's, which limits what a cut may hold. Nil stays at the oldest.
+	Version *version.Cluster
 }
 
 // A Tree is the processes of one actor. Goroutines may share it.

@@ -23,7 +23,7 @@ The last release passes over the field, and loses the status; it would have lost
 **Fix.** One is saved as a reference to a description of the same inode, and opened through `/proc/self/fd`. If nothing has the inode open, the restore makes one with its mode and owner, and closes it.
 A stand-in that the last release could open would have been another file there, without a word. So it is a new kind, which a cut writes once the cluster has version 5.
 
-**Test.** `TestKinds/handles`.
+**Tests.** `TestKinds/handles` and `TestNoHandleIsSavedWhileANodeCouldNotRestoreIt`.
 
 ## A debugger that is itself traced
 

@@ -21,6 +21,7 @@ import (
 	"github.com/moby/sys/reexec"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
@@ -61,6 +62,8 @@ func Main(m *testing.M) {
 // An Actor is a sandbox with its volume, engine and last committed cut. Its methods fail
 // the test on any error. The exported parts are new after each restore.
 type Actor struct {
+	// Version is the cluster's from the next sandbox on, or 0 for this build's.
+	Version version.Version
 	Tree    *engine.Tree
 	Sandbox *sandbox.Sandbox
 	Volume  *volume.Volume
@@ -167,7 +170,9 @@ func (a *Actor) Attach() {
 	var err error
 	a.Stage, err = stage.Open(a.hostPath(""), stage.NewBudget(1<<30))
 	a.must(err)
-	a.Tree, err = engine.Attach(engine.Config{Sandbox: a.Sandbox, Stage: a.Stage, HostFiles: a.HostFiles})
+	cluster := new(version.Cluster)
+	cluster.Raise(cmp.Or(a.Version, version.Current))
+	a.Tree, err = engine.Attach(engine.Config{Sandbox: a.Sandbox, Stage: a.Stage, HostFiles: a.HostFiles, Version: cluster})
 	a.must(err)
 	a.pumpAll()
 }

@@ -29,7 +29,7 @@ type Tracker struct {
 	LeaveOut []int
 
 	sb         *sandbox.Sandbox
-	version    func() version.Version
+	version    *version.Cluster
 	patience   patience
 	watchLists watchLists
 	shapes     map[watchKey]fileref.Watched
@@ -51,8 +51,8 @@ func Warm() {
 // Network returns the tracker of the sockets.
 func (t *Tracker) Network() *sockets.Tracker { return &t.network }
 
-// NewTracker returns a tracker for the actor in sb. A nil cluster has this build's version.
-func NewTracker(sb *sandbox.Sandbox, cluster func() version.Version) *Tracker {
+// NewTracker returns a tracker for the actor in sb. A nil cluster stays at the oldest version.
+func NewTracker(sb *sandbox.Sandbox, cluster *version.Cluster) *Tracker {
 	Warm()
 	return &Tracker{sb: sb, version: cluster}
 }

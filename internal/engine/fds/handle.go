@@ -29,7 +29,7 @@ func (c *capture) describePath(d *description, fd int, st *unix.Stat_t) error {
 	if err != nil {
 		return err
 	}
-	if (strings.HasPrefix(link, "pipe:") || strings.HasPrefix(link, "socket:")) && (c.version == nil || c.version() >= handlesSince) {
+	if (strings.HasPrefix(link, "pipe:") || strings.HasPrefix(link, "socket:")) && c.version != nil && c.version.Load() >= handlesSince {
 		d.Kind, d.Node = KindHandle, timesOf(st)
 		d.Handle = &Handle{Mode: st.Mode, UID: c.innerID(st.Uid), GID: c.innerID(st.Gid)}
 		return nil

@@ -101,7 +101,7 @@ func (in builder) join() error {
 	if in.stage, err = stage.Open(in.dir, in.host.budget); err != nil {
 		return err
 	}
-	if in.tree, err = engine.Attach(engine.Config{Sandbox: in.sandbox, Stage: in.stage, HostFiles: in.host.hostFiles, Version: in.host.config.Version.Load}); err != nil {
+	if in.tree, err = engine.Attach(engine.Config{Sandbox: in.sandbox, Stage: in.stage, HostFiles: in.host.hostFiles, Version: in.host.config.Version}); err != nil {
 		return err
 	}
 	in.host.config.Fence.OnThaw(in.ID(), in.tree.FindAlarms)
