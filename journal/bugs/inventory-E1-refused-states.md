@@ -14,9 +14,10 @@ A second tester, a model, read that case again and built nothing. `PTRACE_TRACEM
 
 **Fix.** Such a terminal is copied from the kernel's memory, with `ctrl.pktstatus`. That copy now also tells the two kinds of suspended output apart, by `flow.tco_stopped`. A restore fills the queues, starts packet mode, and causes each bit: a flush, a change of flow control, a stop.
 A flush would lose what was queued after it, so then it comes first, and the refill adds `TIOCPKT_DOSTOP`. A stop that had been read is also told again beside other bits. Both are true, and no call clears one bit alone.
+A first version lost the status beside over 4,095 bytes of output, whose refill reads from the master. Python on a local cluster showed that, in three of four restores, and the first test did not. That reading now comes before packet mode.
 The last release passes over the field, and loses the status; it would have lost all since the status appeared.
 
-**Tests.** `TestKinds/unread_status` compares twelve terminals with twins whose status was read at once. `TestUnreadStatusIsSeenAndLeft` replaces the test of the refusal, which it keeps for a kernel without BTF.
+**Tests.** `TestKinds/unread_status` compares thirteen terminals with twins whose status was read at once. `TestUnreadStatusIsSeenAndLeft` replaces the test of the refusal, which it keeps for a kernel without BTF.
 
 ## `O_PATH` descriptors of pipes and sockets
 

@@ -142,7 +142,8 @@ static void busy_terminal(void) {
 
 // Each terminal of a pair does the same. One's status is read at once, and the other's after the cuts.
 static void unread_status(void) {
-	enum { ways = 12 };
+	enum { ways = 13, much = 6000 };
+	static char more[much];
 	int m[ways][2], s[ways][2];
 	char want[ways][8], got[8];
 	for (int way = 0; way < ways; way++) {
@@ -153,10 +154,11 @@ static void unread_status(void) {
 			if (way == 4) t.c_iflag &= ~IXON;
 			if (way == 8) t.c_lflag |= EXTPROC;
 			CHECK(!tcsetattr(slave, TCSANOW, &t) && !ioctl(master, TIOCPKT, &(int){1}));
-			if (way == 0 || way == 9) OK(tcflush(slave, TCIOFLUSH));
+			if (way == 0 || way == 9 || way == 12) OK(tcflush(slave, TCIOFLUSH));
 			put(slave, "out"), put(master, "in\n");
 			CHECK(poll(&(struct pollfd){slave, POLLIN}, 1, -1) == 1);
 			for (int n = 0; n < 3;) OK(ioctl(master, FIONREAD, &n));
+			if (way == 12) CHECK(write(slave, more, much) == much);
 			if (way == 0) CHECK(gives(slave, "in\n"));
 			if (way == 1 || way == 2 || way == 10) OK(tcflow(slave, TCOOFF));
 			if (way == 2) OK(tcflow(slave, TCOON));
@@ -173,9 +175,11 @@ static void unread_status(void) {
 	}
 	await_cuts();
 	for (int way = 0; way < ways; way++) {
-		int notice = way == 9 ? TIOCPKT_DOSTOP : way == 10 ? TIOCPKT_STOP : 0; // These are true, and may be added.
+		int notice = way == 9 || way == 12 ? TIOCPKT_DOSTOP : way == 10 ? TIOCPKT_STOP : 0; // These are true, and may be added.
 		CHECK(read(m[way][1], got, sizeof got) == 1 && (*got | notice) == (*want[way] | notice));
-		CHECK(read(m[way][1], got, sizeof got) == 4 && !memcmp(got, "\0out", 4));
+		CHECK(read(m[way][1], got, 4) == 4 && !memcmp(got, "\0out", 4));
+		for (int left = much; way == 12 && left > 0;) left -= OK(read(m[way][1], more, much)) - 1;
+		CHECK(!(events(m[way][1]) & POLLIN));
 		if (way == 11) continue;
 		CHECK(events(s[way][0]) == events(s[way][1]) && (way == 0 || gives(s[way][1], "in\n")));
 	}

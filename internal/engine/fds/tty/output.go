@@ -35,12 +35,12 @@ func (p Pair) canRefill() bool {
 	return err == nil && flags&unix.O_NONBLOCK != 0
 }
 
-// fillOutput makes data readable from the master. The queue must be empty, and output unprocessed.
+// fillOutput makes data readable from the master. The queue must be empty and prepared, and output unprocessed.
 func (p Pair) fillOutput(data []byte) error {
 	if len(data) <= disciplineRoom {
 		return inject(p.Master, data...)
 	}
-	return errors.Join(p.prepareBuffers(), inject(p.Master, data[:disciplineRoom]...), p.pack(data[disciplineRoom:]))
+	return errors.Join(inject(p.Master, data[:disciplineRoom]...), p.pack(data[disciplineRoom:]))
 }
 
 // pack writes what a full line discipline has no room for, after prepareBuffers.

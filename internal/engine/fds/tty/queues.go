@@ -217,13 +217,26 @@ func (p Pair) Fill(q Queues) error {
 	return p.withSlave(func(p Pair) error { return p.fill(q) })
 }
 
-func (p Pair) fill(q Queues) error {
+func (p Pair) fill(q Queues) error { return errors.Join(p.prepare(q), p.fillPrepared(q)) }
+
+// prepare makes room for q's output. It reads from the master.
+func (p Pair) prepare(q Queues) error {
+	if len(q.Output) <= disciplineRoom {
+		return nil
+	}
 	modes, err := p.modes()
 	if err != nil {
 		return err
 	}
-	filling := plain(modes)
-	if err := p.setModes(&filling); err != nil {
+	return errors.Join(p.setModes(new(plain(modes))), p.prepareBuffers(), p.setModes(modes))
+}
+
+func (p Pair) fillPrepared(q Queues) error {
+	modes, err := p.modes()
+	if err != nil {
+		return err
+	}
+	if err := p.setModes(new(plain(modes))); err != nil {
 		return err
 	}
 	return errors.Join(p.fillInput(q, canonical(modes)), p.fillOutput(q.Output), p.setModes(modes), p.suspend(q.Stop, modes))

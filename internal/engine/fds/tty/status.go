@@ -23,13 +23,13 @@ func (p Pair) FillPackets(q Queues) error {
 		unstopped.Stop = Flowing
 		losesInput := has(unix.TIOCPKT_FLUSHREAD) || has(unix.TIOCPKT_IOCTL) && modes.Lflag&unix.EXTPROC == 0
 		steps := []func() error{
-			func() error { return p.fill(unstopped) },
+			func() error { return p.fillPrepared(unstopped) },
 			func() error { return p.notify(q.Status, modes) },
 		}
 		if losesInput && len(q.Lines)+len(q.Input) > 0 || has(unix.TIOCPKT_FLUSHWRITE) && len(q.Output) > disciplineRoom {
 			steps[0], steps[1] = steps[1], steps[0]
 		}
-		if err := errors.Join(steps[0](), steps[1](), p.suspend(q.Stop, modes)); err != nil || q.Status != 0 {
+		if err := errors.Join(p.prepare(q), steps[0](), steps[1](), p.suspend(q.Stop, modes)); err != nil || q.Status != 0 {
 			return err
 		}
 		return errors.Join(p.setPacket(0), p.setPacket(1)) // which clears the notice of the stop
