@@ -11,6 +11,7 @@ import (
 	"github.com/stet-run/stet/internal/cli/local"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
 // storeAs reaches the store with a node's key.
@@ -58,5 +59,31 @@ func TestAWorkerIsHeldToItsActorsAndStillCollectsThoseThatLeave(t *testing.T) {
 	c.Run("resume", "a")
 	c.Run("fault", "kill", c.Inspect("a").Node)
 	c.Await("a", func(a localtest.Actor) bool { return a.State == "running" && a.Epoch > 2 })
+	c.Checkpoint("a")
+}
+
+// Such a cluster's workers have the store's own key. Once that is exposed, their certificates hold them to their actors.
+func TestActorsFailOverInAClusterWithAnEarlyKeyAfterAStoreNodeIsRevoked(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "2")
+	c.Run("down")
+	founded, err := config.OpenCluster(c.Dir)
+	must(t, err)
+	founded.Shared.S3AccessKey, founded.Shared.S3SecretKey = "OFANEARLYRELEASE", "a secret without a prefix"
+	must(t, founded.Save(c.Dir))
+	c.Up()
+	c.Run("run", "--name", "a", "--node", "worker-1", "--", "sleep", "infinity")
+	c.Checkpoint("a")
+	bundle, err := config.Load(config.BundlePath(c.Dir, "store-1"))
+	must(t, err)
+	c.Eventually(func() error {
+		_, _, err := storeAs(t, c, "store-1").Get(t.Context(), heads.ConfinedKey)
+		return err
+	})
+	c.Run("revoke", "store", "store-4")
+	refusedEverywhere(t, c, bundle, "a store node that was removed knows this key")
+
+	c.Run("fault", "kill", "worker-1")
+	c.Await("a", func(a localtest.Actor) bool { return a.State == "running" && a.Node == "worker-2" })
 	c.Checkpoint("a")
 }

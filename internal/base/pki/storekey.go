@@ -111,9 +111,9 @@ func (w WorkerKeys) Worker(access string, state *tls.ConnectionState) (string, e
 	return node, nil
 }
 
-// Grant signs a text, for [WorkerKeys.Granted]. It returns nothing if k's store knows no workers' keys.
+// Grant signs a text, for [WorkerKeys.Granted]. Any key must be able to: a store also knows workers by their certificates.
 func (k StoreKey) Grant(text string) string {
-	if !strings.HasPrefix(k.Access, derivable) {
+	if k.Secret == "" {
 		return ""
 	}
 	return k.Access + " " + digest(k.Secret, "grant "+text)
