@@ -41,7 +41,7 @@ func TestTheEndOfTheInputNeverOvertakesTheSignalThatCausedIt(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, "--workers=1")
 	c.Run("run", "--name", "a", "--interval", "0", "--", "sleep", "infinity")
-	for try := range 60 {
+	for try := range 200 {
 		r, w, err := os.Pipe()
 		must(t, err)
 		var out screen

@@ -1,6 +1,7 @@
 package manual
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -81,5 +82,12 @@ func TestTheIndexesListEveryPage(t *testing.T) {
 				t.Errorf("%s lacks %s", index, name)
 			}
 		}
+	}
+}
+
+func TestTheReadmeCountsTheKnownIssues(t *testing.T) {
+	issues := regexp.MustCompile(`(?m)^- |`+"` \\|$").FindAllString(Page(t, root+"docs/known-issues.md"), -1)
+	if want := fmt.Sprintf("[%d known issues]", len(issues)); !strings.Contains(Page(t, root+"README.md"), want) {
+		t.Errorf("the README lacks %q", want)
 	}
 }
