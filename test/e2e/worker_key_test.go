@@ -28,6 +28,11 @@ func storeAs(t *testing.T, c *localtest.Cluster, node string) blob.Store {
 	return store
 }
 
+func awaitConfinement(t *testing.T, c *localtest.Cluster) {
+	store := storeAs(t, c, "store-1")
+	c.Eventually(func() error { _, _, err := store.Get(t.Context(), heads.ConfinedKey); return err })
+}
+
 func TestAWorkerIsHeldToItsActorsAndStillCollectsThoseThatLeave(t *testing.T) {
 	t.Parallel()
 	c, ctx := localtest.Start(t, "--workers", "2"), t.Context()
@@ -76,14 +81,31 @@ func TestActorsFailOverInAClusterWithAnEarlyKeyAfterAStoreNodeIsRevoked(t *testi
 	c.Checkpoint("a")
 	bundle, err := config.Load(config.BundlePath(c.Dir, "store-1"))
 	must(t, err)
-	c.Eventually(func() error {
-		_, _, err := storeAs(t, c, "store-1").Get(t.Context(), heads.ConfinedKey)
-		return err
-	})
+	awaitConfinement(t, c)
 	c.Run("revoke", "store", "store-4")
 	refusedEverywhere(t, c, bundle, "a store node that was removed knows this key")
 
 	c.Run("fault", "kill", "worker-1")
 	c.Await("a", func(a localtest.Actor) bool { return a.State == "running" && a.Node == "worker-2" })
 	c.Checkpoint("a")
+}
+
+func TestAnUpgradeThatIsUndoneOnTwoControllersStopsNoFailover(t *testing.T) {
+	t.Parallel()
+	if *oldBinary == "" {
+		t.Skip("it needs -old")
+	}
+	c := localtest.Start(t, "--workers", "2")
+	c.Run("run", "--name", "a", "--node", "worker-1", "--", "sleep", "infinity")
+	c.Checkpoint("a")
+	awaitConfinement(t, c)
+	c.Run("fault", "kill", "controller-3")
+	for _, name := range []string{"controller-1", "controller-2"} {
+		c.Run("fault", "kill", name)
+		c.With(*oldBinary).Run("fault", "start", name)
+	}
+	c.Eventually(func() error { _, err := c.Try("checkpoint", "a"); return err }) // One of the two leads.
+	c.Run("fault", "start", "controller-3")
+	c.Run("fault", "kill", "worker-1")
+	c.Await("a", func(a localtest.Actor) bool { return a.State == "running" && a.Node == "worker-2" })
 }

@@ -1725,7 +1725,9 @@ type AnnounceResponse struct {
 	// The workers that some gateway cannot reach, which this one should try too.
 	Suspects []string `protobuf:"bytes,1,rep,name=suspects,proto3" json:"suspects,omitempty"`
 	// The count of writes to the index, or 0 while that may be from a backup.
-	IndexSerial   uint64 `protobuf:"varint,50,opt,name=index_serial,json=indexSerial,proto3" json:"index_serial,omitempty"`
+	IndexSerial uint64 `protobuf:"varint,50,opt,name=index_serial,json=indexSerial,proto3" json:"index_serial,omitempty"`
+	// The version of the leader's own release.
+	LeaderVersion uint32 `protobuf:"varint,2,opt,name=leader_version,json=leaderVersion,proto3" json:"leader_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1770,6 +1772,13 @@ func (x *AnnounceResponse) GetSuspects() []string {
 func (x *AnnounceResponse) GetIndexSerial() uint64 {
 	if x != nil {
 		return x.IndexSerial
+	}
+	return 0
+}
+
+func (x *AnnounceResponse) GetLeaderVersion() uint32 {
+	if x != nil {
+		return x.LeaderVersion
 	}
 	return 0
 }
@@ -2830,10 +2839,11 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\bclock_ms\x18G \x01(\x03R\aclockMs\x12 \n" +
 	"\vunreachable\x18\x04 \x03(\tR\vunreachable\x12!\n" +
 	"\findex_serial\x182 \x01(\x04R\vindexSerial\x12\x18\n" +
-	"\aversion\x18  \x01(\rR\aversion\"Q\n" +
+	"\aversion\x18  \x01(\rR\aversion\"x\n" +
 	"\x10AnnounceResponse\x12\x1a\n" +
 	"\bsuspects\x18\x01 \x03(\tR\bsuspects\x12!\n" +
-	"\findex_serial\x182 \x01(\x04R\vindexSerial\"*\n" +
+	"\findex_serial\x182 \x01(\x04R\vindexSerial\x12%\n" +
+	"\x0eleader_version\x18\x02 \x01(\rR\rleaderVersion\"*\n" +
 	"\rRejoinRequest\x12\x19\n" +
 	"\bpeer_url\x18\x01 \x01(\tR\apeerUrl\"*\n" +
 	"\x0eRejoinResponse\x12\x18\n" +

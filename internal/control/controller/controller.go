@@ -154,7 +154,8 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 	}
 	defer stopEtcd()
 	group.Go(func() error { db.Campaign(running, self); return nil })
-	group.Go(func() error { link.Announce(running, config.Advertise); return nil })
+	succession := leader.Succession{Store: store, Depose: db.Depose}
+	group.Go(func() error { link.Announce(running, config.Advertise, succession.Heard); return nil })
 	return unlessDone(ctx, group.Wait())
 }
 

@@ -89,7 +89,8 @@ func (s *Link) IsLocal() bool { return s.leader.Load().local != nil }
 func (s *Link) Vouched() uint64 { return s.vouched.Load() }
 
 // Announce keeps telling the leader that this controller is ready at an address, until ctx ends.
-func (s *Link) Announce(ctx context.Context, address string) {
+// Heard gets the address and the version of each leader that answers.
+func (s *Link) Announce(ctx context.Context, address string, heard func(context.Context, string, version.Version)) {
 	for ctx.Err() == nil {
 		l := s.leader.Load()
 		call, cancel := context.WithTimeout(ctx, time.Second)
@@ -99,6 +100,9 @@ func (s *Link) Announce(ctx context.Context, address string) {
 			}))
 			if err == nil && res.Msg.IndexSerial != 0 { // Otherwise silence is the report.
 				s.vouched.Store(res.Msg.IndexSerial)
+			}
+			if err == nil {
+				heard(call, l.address, version.Of(res.Msg.LeaderVersion))
 			}
 		}
 		select {

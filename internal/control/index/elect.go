@@ -84,6 +84,19 @@ func (db *DB) oneTerm(ctx context.Context, c Candidate) error {
 	return db.awaitChange(ctx, res.Header.Revision)
 }
 
+// Depose ends the term of the controller at an address. With the embedded etcd this one leads next; with the user's own, all may stand.
+func (db *DB) Depose(ctx context.Context, address string) error {
+	res, err := db.etcd.Get(ctx, leaderKey)
+	if err != nil || len(res.Kvs) == 0 || string(res.Kvs[0].Value) != address {
+		return err
+	}
+	if db.raft != nil {
+		return db.raft.MoveLeader(ctx, uint64(db.raft.Leader()), uint64(db.raft.MemberID()))
+	}
+	_, err = db.etcd.Revoke(ctx, clientv3.LeaseID(res.Kvs[0].Lease))
+	return err
+}
+
 // awaitHeadless returns once the embedded etcd has had no leader for as long as a dead one keeps its place.
 // It tells only of a new leader, and its watches go on without any.
 func (db *DB) awaitHeadless(ctx context.Context) error {

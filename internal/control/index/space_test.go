@@ -14,30 +14,36 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 )
 
-func TestTheEmbeddedEtcdClearsAnEarlierReleasesAlarm(t *testing.T) {
-	must := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
 	}
+}
+
+// openAlone opens an embedded etcd of one member, which lasts as long as the context.
+func openAlone(t *testing.T) (context.Context, *DB) {
 	free, err := net.Listen("tcp", "127.0.0.1:0")
-	must(err)
+	must(t, err)
 	address := free.Addr().String()
-	must(free.Close())
+	must(t, free.Close())
 	db := New(Config{Name: "c", Dir: t.TempDir(), Advertise: address, Peers: map[string]string{"c": address}, Identity: pkitest.Issuer(t)(pki.Controller, "c")})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	t.Cleanup(cancel)
 	var group errgroup.Group
 	stop, err := db.Open(ctx, &group)
-	defer cancel()
-	must(err)
-	defer func() { cancel(); _ = group.Wait(); stop() }()
+	must(t, err)
+	t.Cleanup(func() { _ = group.Wait(); stop() })
+	return ctx, db
+}
 
+func TestTheEmbeddedEtcdClearsAnEarlierReleasesAlarm(t *testing.T) {
+	ctx, db := openAlone(t)
 	raised, err := db.raft.Alarm(ctx, &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_ACTIVATE, MemberID: 1, Alarm: etcdserverpb.AlarmType_NOSPACE})
-	if must(err); len(raised.Alarms) != 1 {
+	if must(t, err); len(raised.Alarms) != 1 {
 		t.Fatalf("raised %v", raised)
 	}
 	for _, err = db.etcd.Grant(ctx, leaderTTL); err != nil; _, err = db.etcd.Grant(ctx, leaderTTL) {
-		must(timers.Sleep(ctx, 50*time.Millisecond))
+		must(t, timers.Sleep(ctx, 50*time.Millisecond))
 	}
 }

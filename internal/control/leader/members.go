@@ -48,7 +48,7 @@ func (ms *Members) Announce(ctx context.Context, req *connect.Request[v1.Announc
 	if m.Role == pki.Controller && req.Msg.IndexSerial != 0 {
 		ms.t.serial.Witness(req.Msg.IndexSerial)
 	}
-	res, taken := &v1.AnnounceResponse{}, false
+	res, taken := &v1.AnnounceResponse{LeaderVersion: uint32(version.Current)}, false
 	if m.Name != ms.t.config.Name {
 		ms.t.Clocks.Hear(m.Name, req.Msg.ClockMs)
 	}

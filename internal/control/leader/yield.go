@@ -8,6 +8,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/index"
 	"github.com/stet-run/stet/internal/control/peer"
 )
@@ -54,7 +55,8 @@ func (w reachWatch) betterPlaced(target string) (index.Member, bool) {
 	var others []index.Member
 	w.t.look(func(time.Duration) {
 		for _, m := range w.t.Members.known {
-			if m.Role == pki.Controller && m.Name != w.t.config.Name && time.Since(m.heard) < Present {
+			tooOld := version.Of(m.Version) < w.t.sched.Version() // It would be deposed again.
+			if m.Role == pki.Controller && m.Name != w.t.config.Name && time.Since(m.heard) < Present && !tooOld {
 				others = append(others, m.Member)
 			}
 		}
