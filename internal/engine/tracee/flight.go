@@ -114,7 +114,7 @@ func (tr *tracer) readingAhead(threads []*Thread, use func(int) error) error {
 		size = ptrace.LargestBuffer
 	}
 	done := 0
-	for some := range slices.Chunk(threads, max(ptrace.LargestMessage/(size+ptrace.SiginfoSize+2*ptrace.HeaderSize), 1)) {
+	for some := range slices.Chunk(threads, max(ptrace.LargestMessage/(size+amd64.SiginfoSize+2*ptrace.HeaderSize), 1)) {
 		var list []ptrace.Operation
 		for i, t := range some {
 			list = append(list, t.operation(unix.PTRACE_GETREGSET, unix.NT_X86_XSTATE, room[i*size:][:size]),
@@ -185,7 +185,7 @@ func (tr *tracer) fly(threads []*Thread, batches []inject.Batch) error {
 	var odd []*Thread
 	for b := ptrace.NewBackoff(); len(flying) > 0; {
 		answers, _ := tr.askEach(flying, func(list []ptrace.Operation, t *Thread) []ptrace.Operation { // One that runs refuses the second.
-			return append(list, ptrace.Waiting(t.Tid, unix.WNOWAIT), t.operation(unix.PTRACE_GETSIGINFO, 0, make([]byte, ptrace.SiginfoSize)))
+			return append(list, ptrace.Waiting(t.Tid, unix.WNOWAIT), t.operation(unix.PTRACE_GETSIGINFO, 0, make([]byte, amd64.SiginfoSize)))
 		})
 		var landed, rest []*Thread
 		for i, t := range flying {

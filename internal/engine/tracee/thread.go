@@ -195,7 +195,7 @@ func (t *Thread) Pending(shared bool) (infos []ptrace.Siginfo, err error) {
 			if n, err = t.ask(unix.PTRACE_PEEKSIGINFO, 0, buf); err != nil {
 				return err
 			}
-			for info := range slices.Chunk(buf[:n*ptrace.SiginfoSize], ptrace.SiginfoSize) {
+			for info := range slices.Chunk(buf[:n*amd64.SiginfoSize], amd64.SiginfoSize) {
 				infos = append(infos, ptrace.Siginfo(info))
 			}
 		}
@@ -206,7 +206,7 @@ func (t *Thread) Pending(shared bool) (infos []ptrace.Siginfo, err error) {
 
 // peekArguments returns the buffer for reading n pending signals, after skipping some.
 func peekArguments(skip, n int, shared bool) []byte {
-	buf := make([]byte, n*ptrace.SiginfoSize) // It starts with struct ptrace_peeksiginfo_args.
+	buf := make([]byte, n*amd64.SiginfoSize) // It starts with struct ptrace_peeksiginfo_args.
 	le.PutUint64(buf, uint64(skip))
 	le.PutUint32(buf[12:], uint32(n))
 	if shared {

@@ -40,3 +40,6 @@ func Rewound(regs unix.PtraceRegs) unix.PtraceRegs {
 	regs.Orig_rax = NoSyscall
 	return regs
 }
+
+// SiginfoSize is the size of the kernel's siginfo_t.
+const SiginfoSize = 128

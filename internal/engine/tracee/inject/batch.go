@@ -5,7 +5,6 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/tracee/amd64"
-	"github.com/stet-run/stet/internal/engine/tracee/ptrace"
 )
 
 const (
@@ -18,7 +17,7 @@ const (
 	Unblockable  = 1<<(unix.SIGKILL-1) | 1<<(unix.SIGSTOP-1)
 
 	// FrameSize bounds the code and data that a batch adds to its calls.
-	FrameSize = 4*amd64.CallCodeSize + amd64.EpilogueCodeSize + 2*ptrace.SiginfoSize
+	FrameSize = 4*amd64.CallCodeSize + amd64.EpilogueCodeSize + 2*amd64.SiginfoSize
 )
 
 // A Caller is the thread that makes calls, with the registers and the signal mask that it goes back to if its tracer dies.
@@ -57,7 +56,7 @@ func LayOut(t Caller, base uint64, buf []byte, calls []Call, done []Result) Batc
 			values[i][j] = a.value(arg)
 		}
 	}
-	bell := make([]byte, ptrace.SiginfoSize)
+	bell := make([]byte, amd64.SiginfoSize)
 	le.PutUint32(bell, uint32(Doorbell))
 	le.PutUint32(bell[4:], doorbellMark)
 	bellAddr := base + uint64(a.put(bell))

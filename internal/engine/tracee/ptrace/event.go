@@ -2,13 +2,12 @@ package ptrace
 
 import (
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 )
 
-// SiginfoSize is the size of the kernel's siginfo_t.
-const SiginfoSize = 128
-
 // A Siginfo is the kernel's record of one signal.
-type Siginfo [SiginfoSize]byte
+type Siginfo [amd64.SiginfoSize]byte
 
 // Signal returns the signal's number.
 func (s *Siginfo) Signal() unix.Signal { return unix.Signal(le.Uint32(s[:])) }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/hostproc"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 )
 
 // A Port takes requests to the thread that the kernel knows as the tracer.
@@ -84,7 +85,7 @@ func AskOne(p Port, r Request, buf []byte) (int, error) {
 
 // Waiting returns a request for the thread's latest stop or its end, if any, which does not block.
 func Waiting(tid pidns.HostPID, flags int) Operation {
-	return Operation{Request: Request{Op: OpWait, Tid: tid, Data: uintptr(flags | unix.WEXITED | unix.WNOHANG | unix.WALL)}, Buf: make([]byte, SiginfoSize)}
+	return Operation{Request: Request{Op: OpWait, Tid: tid, Data: uintptr(flags | unix.WEXITED | unix.WNOHANG | unix.WALL)}, Buf: make([]byte, amd64.SiginfoSize)}
 }
 
 // EventIn returns the event in the buffer of an [OpWait].
