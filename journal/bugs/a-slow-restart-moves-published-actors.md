@@ -19,3 +19,12 @@ So those renewals say `restarting`, which excuses the worker in the same way. A 
 **Cost.** If gateways cannot reach a worker that has come back, its actors leave up to 33 s after it stopped, not 8 s. The same holds for a worker that hangs as it ends, until it gives up its lease.
 
 **Test.** `TestARequestThatWaitsOutASlowRestartMovesNoActor` fails without the first part. With streams, `TestAWorkerHoldsItsLeaseForAsLongAsItsStopTakes` and `TestARestartThatIsSlowToFindItsActorsLosesNothing` fail without the second. The options above were only reasoned about.
+
+**Attempt to break it, by a model that had not written the fix.** A real worker was kept away after SIGTERM, under five requests a second to a counter. No request failed.
+
+| Leader | Away | Result |
+|---|---|---|
+| This release | 10 s, 25 s | The actor stayed, in its epoch. One request waited for 12 s and for 26 s. |
+| | 35 s | It failed over; one request waited 33 s. |
+| | 12 s, and then cut off from the gateway | It moved 36 s after the signal, and lost nothing. |
+| 235eed42 | 12 s, 22 s | It failed over after about 6 s, and once repeated a number. That release allows a restart only 5 s. |

@@ -80,4 +80,39 @@ With the refusal, the check of a head's ID or the sweeper taken out, those in `o
 
 **Under faults.** The checker broke no promise in 40 random faults, `two-disks-lost` and an upgrade from 235eed42, nor did three rounds of `recoveries.sh`. In the first, four compactions that a handover had overtaken were refused; those now end without a warning.
 `upgrade-reversed`, at a load average of up to 235, timed out three requests to a sleeper and broke four connections, and was stopped after five minutes. No log of it has a refusal by the store.
-Sandboxes took 7 to 11 s to build at those three requests and at the first two connections; the other two were not traced. It was not run again. Nobody else has tried to break this fix.
+Sandboxes took 7 to 11 s to build at those three requests and at the first two connections; the other two were not traced. It was not run again.
+
+## Attempt to break it, by a model that had not written the fix
+
+It read every write that a worker makes beside the store's rules, and then ran faults on local clusters. Twice no actor could start or fail over at all. Both times the store demanded a grant that the leader could not give, and `ls` said "the object is not this worker's to change".
+
+**An early key, and a store node removed.** `Grant` signed only with a key from which workers' keys are derived, as no other worker seemed to be confined. But once a store node is removed, the store knows workers by their certificates, whatever their key.
+So `node rm` of a store stopped every cluster that ddd961b or 5cecbc3 had founded, or whose operator had chosen the key. This was found by reading, and shown on a local cluster that was given such a key. Now any key signs.
+The cost is that on another maker's service a claimed head holds the access key's ID and an HMAC by its secret, until the next write. Signing only if `store-peers` is set would avoid that, but a mistake in that setting would stop all starts.
+Test: `TestActorsFailOverInAClusterWithAnEarlyKeyAfterAStoreNodeIsRevoked`, seen to fail.
+
+**One controller of 235eed42,** downgraded or installed from an old image after the version has risen. It was listed as `ready`, and did no harm until an election chose it. The manual only warned of that.
+Now each controller hears the leader's version in the answer to its announcement. If that is too old and `access/confined` exists, it takes the lead: Raft passes on a follower's request for a transfer, so the old one need not agree. In the user's own etcd it ends the leader's lease, until a newer one wins.
+A leader also no longer yields to such a controller, or the two would take turns; that has no test.
+
+| Not chosen (reasoned only) | Why |
+|---|---|
+| Keep the mark in `control/serial`, which an old leader overwrites | It would also serve a downgrade of all controllers. But confinement would end silently, and the store would read that object at each refusal. |
+| Refuse the old controller's announcements | It would still vote, and be elected. |
+| A follower gives the grant | Only the leader knows that a lease has ended. |
+
+Tests: `TestAnUpgradeThatIsUndoneOnTwoControllersStopsNoFailover` (with `-old`; seen to fail), `TestALeaderIsDeposedOnlyIfItGivesNoGrantsAndTheStoreWantsThem`, `TestOnlyTheNamedLeaderIsDeposedInTheUsersEtcd`.
+With no newer controller up, still nothing starts: a version never falls.
+
+**What held,** once each, with a checkpoint of every running actor after each fault:
+
+- A worker's death together with the leader's, and with a wipe of all controllers; a paused owner; a restart; a move's source or target killed 0.1 and 0.5 s in; the leader's death in a drain, a `run` and an `update`.
+- A self-drain with no controller, which lost nothing.
+- Seventy forks of one actor on three workers. After the removal of all, no pack was left. A stray pack of a suspended actor waited while the controllers were down, and was gone 20 s after their start.
+- Four imports of one image at once, which left one build.
+- A change of the store's key, with failovers between the steps, and one worker changed before the controllers.
+- A recovery that took back two moves, a fork and a suspension, and a failover after it.
+- The rise of the version in an upgrade from 235eed42, during a failover and a loop of `resume` and `suspend`.
+
+Only read: grants hold no time, so no clock matters; a refused claim is a failed start, which the leader repeats with a new grant. No other maker's service was run.
+A leader writes `access/confined` once in its term. So after a store is put back from a backup that lacks it, workers are not confined until the next election.
