@@ -31,7 +31,7 @@ func newChecker(ctx context.Context, store blob.Store, observe func(lease.Owner,
 	return &checker{ctx: ctx, store: store, observe: observe, reads: semaphore.NewWeighted(checkWidth)}
 }
 
-// add makes a check in the background, unless it is a read and the last has yet to begin. The scheduler asks again.
+// add runs a check in the background. It drops a read if another of that lease is still queued: the scheduler asks again.
 func (k *checker) add(c lease.Check) {
 	if c.Seal {
 		go func() { _ = k.run(c) }()

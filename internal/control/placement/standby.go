@@ -2,8 +2,9 @@ package placement
 
 import "time"
 
-// Copies are made for as many silent workers at once as may fail over: a twentieth of the fleet, or three. One that proves
-// dead frees its place at once. False alarms come of overload, which copies add to, so as many take falseAlarmPeriod to be forgiven.
+// Standbys are made for as many silent workers at once as may fail over: a twentieth of the fleet, or three. A worker that
+// proves dead frees its place at once. One that comes back does not, since overload causes false alarms and standbys add
+// to it. Those places come free at a steady rate: all of them in falseAlarmPeriod.
 const falseAlarmPeriod = time.Minute
 
 // A standby is a frozen copy of an actor whose worker has fallen silent. Nothing depends on it: it

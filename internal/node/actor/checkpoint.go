@@ -62,7 +62,7 @@ func (in *saver) saveBegun(ctx context.Context, req request) (result saved) {
 	return result
 }
 
-// commitCut uploads, commits and closes a cut, which the checkpoint began to take at that time.
+// commitCut uploads, commits and closes a cut. began is when the checkpoint set out to take it.
 func (in *saver) commitCut(ctx context.Context, c *cut, req request, began time.Time) (result saved) {
 	writer, hold := in.writer.Load(), req.handover != nil
 	captured := time.Now()

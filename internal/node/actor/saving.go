@@ -25,7 +25,7 @@ type saver struct {
 	// client joins the scheduler when it is first called.
 	client func() *sched.Client
 	work   chan func()
-	// limit is that of the last cut that was granted.
+	// limit is the [sched.Job.Limit] of the last cut that the scheduler granted.
 	limit atomic.Uint64
 	// charged is the memory, page cache included, that the actor had before its last granted cut.
 	charged atomic.Int64
@@ -146,7 +146,7 @@ func (in *saver) report(result saved) {
 	}
 }
 
-// exceeds guesses whether a checkpoint would upload so many bytes. It stops nothing.
+// exceeds estimates whether a checkpoint would upload at least limit bytes, without stopping the actor.
 func (in *saver) exceeds(limit uint64) bool {
 	memory := in.tree.Dirty()
 	if memory/sched.Shrink >= limit {

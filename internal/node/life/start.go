@@ -8,12 +8,14 @@ import (
 )
 
 const (
-	// A frozen copy waits so long for its head: from a lease's end, which a limit on failovers can put off, or from one swap.
+	// standbyLife and moveLife are how long a frozen copy waits for its head. A standby waits for a lease to end,
+	// and the limit on failovers can delay it further. The target of a move waits only for one swap.
 	standbyLife, moveLife = time.Minute, 10 * time.Second
 	// secondChance is what is left of that after a Start that failed. The leader comes again at once, or not at all.
 	secondChance = 2 * time.Second
 )
 
+// start carries out a Start: it claims the head, unless a move has handed that over, and then runs the actor.
 func (l *life) start(o *Order) {
 	self := l.node.self
 	switch {
@@ -113,6 +115,7 @@ func (l *life) rebuild(plan Plan, then func()) {
 	})
 }
 
+// prepare carries out a Prepare: it rebuilds a frozen copy, as a standby or for a move, and leaves the head alone.
 func (l *life) prepare(o *Order) {
 	if l.state.thawed() || !l.node.grants(o.Lease) {
 		l.finish(ErrStale)

@@ -2,7 +2,7 @@
 //
 // A [Plan] admits jobs, and a [Window] admits the transfers that jobs make. Neither does I/O
 // or reads a clock, so a simulator drives them as they ship. [Scheduler] and [Link] put them
-// behind a lock and the real clock. docs/architecture.md has the rules on one screen.
+// behind a lock and the real clock. docs/thresholds.md has the rules on one screen.
 package sched
 
 import "time"

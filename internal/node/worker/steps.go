@@ -47,7 +47,7 @@ func stepTimeout(s *life.Step, r *running) time.Duration {
 	return 0
 }
 
-// step carries out s. R is the actor's instance, if it has one.
+// step carries out s on r, the actor's instance, which is nil if it has none.
 func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Result) {
 	if s.Delay > 0 {
 		_ = timers.Sleep(ctx, s.Delay) // The step then finds that it has been canceled.

@@ -38,7 +38,7 @@ func (t *Table) Takeover(ctx context.Context, id string, from, to Owner) (Head, 
 
 // Claim is like [Table.Takeover], but only from a head that stands as the caller has seen it.
 // With unrun, its owner is known never to have run the actor in that epoch, and no loss is recorded.
-// If none is, the new owner must [Table.Accept] it before it runs.
+// Whenever no loss is recorded, the new owner must [Table.Accept] the actor before it runs it.
 // A worker that the head does not name must have put its grant in seen.
 func (t *Table) Claim(ctx context.Context, seen Head, to Owner, unrun bool) (Head, error) {
 	return t.takeover(ctx, seen.ID, to, unrun, true, func(h *Head) bool {
