@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -69,6 +70,26 @@ func TestADrainWaitsForAMoveWhoseLastCommitIsHeldUp(t *testing.T) {
 		checkSettled(t, s, seed)
 		if target.Up() || s.Failovers > 0 {
 			t.Fatalf("seed %d: the target is up: %v; %d failovers", seed, target.Up(), s.Failovers)
+		}
+	}
+}
+
+// The user named no worker, so the drain of the one that was chosen is no reason to fail.
+func TestAMoveGoesElsewhereIfItsTargetIsDrainedMeanwhile(t *testing.T) {
+	for seed := range *seeds / 5 {
+		s := cluster(seed, 3, 0)
+		s.Create("a", "w1")
+		s.Create("b", "w3") // So w2 is chosen.
+		s.Run(time.Second)
+		s.WarmTime = 4 * time.Second
+		var move *placement.Request
+		s.Do(func(sc *placement.Scheduler) { move = sc.Move("a", "") })
+		s.Run(10 * time.Millisecond)
+		s.Cordon(s.Workers[1], true)
+		s.Run(time.Minute)
+		checkSettled(t, s, seed)
+		if done, err := move.Result(); !done || err != nil || !slices.Equal(s.Running("a"), []string{"w3"}) {
+			t.Fatalf("seed %d: the move gave %t and %v, and the actor runs on %v", seed, done, err, s.Running("a"))
 		}
 	}
 }

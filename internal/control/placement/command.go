@@ -332,7 +332,7 @@ func (s *Scheduler) fail(a *actor, c *Command, r Result) {
 		if c.IfIdle {
 			a.reason, a.lastError = "", ""
 		}
-	case c.Kind == Stop && r.TargetAway && s.awaitsRestart(a.request):
+	case c.Kind == Stop && (r.TargetAway || r.TargetFailed && c.target.node.draining()) && s.awaitsRestart(a.request):
 		a.avoid(c.target.node)
 		limit = time.Second
 	case c.Kind == Stop:

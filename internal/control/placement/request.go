@@ -33,7 +33,7 @@ type Request struct {
 // targetPoll is how often a move or a new actor looks at a target that does not answer.
 const targetPoll = 50 * time.Millisecond
 
-// awaitsRestart reports whether r is a move that should try again, although its target was away. R may be nil.
+// awaitsRestart reports whether r is a move that should try again, although its target was away or has begun to drain. R may be nil.
 func (s *Scheduler) awaitsRestart(r *Request) bool {
 	if !r.is(move) {
 		return false
