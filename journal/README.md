@@ -138,6 +138,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [The reproductions of the bugs of 3e6ac60](shared-cases.md)
 - [Restarts in turn, and the race detector](whole-cluster-checks.md)
 - [Leads that were followed](leads-that-were-followed.md)
+- [The manual, as a newcomer meets it](manual.md)
 - [The reference worker](reference-worker.md)
 - [Figures of the second release](second-release-figures.md)
 - [What the fixes cost](cost-of-the-fixes.md)

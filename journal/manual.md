@@ -1,0 +1,43 @@
+# The manual, as a newcomer meets it
+
+A model that had not seen the project ran `make demo`, the README's "Use it" and the tutorial, on 8 cores of a machine with a load of about 300.
+It then followed a checkpoint and a failover from the architecture's diagrams into the code. Every command worked, and every file and function that the page names exists.
+
+## What stopped or puzzled it
+
+| Where | What | Change |
+|---|---|---|
+| README, then the tutorial | `stet down` keeps actors, so the README's `web` turned up in the tutorial's `stet ls`. | The README removes it. The tutorial says how to start again. |
+| README | Nothing said where `stet up` writes. `curl` mixed its progress meter with the answer. | `STET_DIR` and its default are named; `curl -s`. |
+| Tutorial | It needs Go and `python3`, and did not say where the actor's Python comes from. | Said. |
+| Tutorial | `stet events` has dates and `commit` lines that the sample lacks. There is a log of an egress node that `node ls` does not list. | Said. |
+| `stet inspect` | It says "to be at most 5s old" of an actor that the manual says is saved every 0.7 s. Both are true: 5 s is the limit, and 0.7 s the aim. | The row of `--interval` says so. |
+| Layers | The architecture let a layer use those "above" it, and the contributors' page those "below". | Both name the order of the table. |
+| A failover's trace | One row stood for steps 2, 4 and 5, and did not say that they are two orders, `Prepare` and `Start`. `steps.go` does not call `Restore` itself. | Two rows, with the functions. `start` and `prepare` have comments. |
+| A checkpoint's trace | The diagram has an upload and then a commit, but a small pack travels with its commit. `commitCut` is reached through a callback. | Said. |
+| Words | "Voter", "grant" and "host file" were used and not defined. "Twin" linked to a page without the word. `node/sched` pointed to the wrong page. | Glossary and links. |
+| Security | What a worker's bundle cannot do holds only on Stet's own store, which the table did not say. | Said. |
+| Troubleshooting | "Running actors are not affected" is false if the controllers and the store are both away. | It links to promise 8. |
+
+**Not explained:** one `stet rm` of a small fork took 34 s. The leader logged `kill ... took=34.05s`, and the worker nothing until `instance ended`. In a second run of the tutorial the same step took 0.37 s.
+
+## Runs that the manual no longer names
+
+The manual names versions. This is how its commits were mapped, by the headings of the changelog at each.
+
+| Figures | Commit | Version |
+|---|---|---|
+| Performance, unless named | 3e6ac60 | 3 |
+| A hot actor at full size | 235eed42 | 4 |
+| Images and copies | 5cecbc3 | 2 |
+| The store's plain S3 requests | Entered at 0b0125ce, before 5cecbc3 | 2 |
+| CRIU's suite; 101 programs of random calls, from seed 1081000 | 0ece30b | 4, before its release |
+| Real programs; the family of forks, from seed 1063000 | 602a0be | The same |
+| Changes to host files | 17353d8 | The same |
+
+At 602a0be, 150 programs of random calls (100 from seed 1061000, and 50 from 1062000) had 12,067 cuts and 2,980 restores. 149 showed no difference from the model, and one stopped at a restore that took 287 KiB too much memory.
+
+Three sentences were about nodes older than version 4, which cannot join any more, and are gone: on images, on the store's commits in one request, and on slow readers.
+Where "this release" was written before version 5, as for a change of the store's key, the manual now says 5. That is what it literally said; 4 may be enough.
+
+The long cells of the promises, fidelity and thresholds pages were reworded from their own text. Few of their numbers were checked against the code.
