@@ -76,16 +76,25 @@ func TestAClockReadingThatAHandlerHoldsOnAnotherStackIsOfOneHost(t *testing.T) {
 	enginetest.RunC(t, "testdata/interrupted_vdso.c")
 }
 
+// Each traced process adds milliseconds to every stop of its actor, so the instructions are dealt to several actors.
 func TestAClockReadingOfATracedThreadIsOfOneHost(t *testing.T) {
 	t.Parallel()
 	needKernel(t)
-	a := enginetest.New(t)
-	out := a.StartC("testdata/traced_vdso.c")
-	out.Expect("<<stopped>>")
-	a.Cut()
-	a.Failover()
-	out.Send("\n")
-	out.Succeed()
+	const batch, most = 40, 400
+	program := enginetest.CompileC(t, "testdata/traced_vdso.c")
+	for first, returned := 0, false; first < most && !returned; first += batch {
+		t.Run(strconv.Itoa(first), func(t *testing.T) {
+			a := enginetest.New(t)
+			a.Install("/app/program", program)
+			out := a.Start("/app/program", strconv.Itoa(first), strconv.Itoa(batch))
+			out.Expect("<<stopped>>")
+			returned = strings.Contains(out.String(), "the last has returned")
+			a.Cut()
+			a.Failover()
+			out.Send("\n")
+			out.Succeed()
+		})
+	}
 }
 
 func savedRip(t *testing.T, state []byte) uint64 {

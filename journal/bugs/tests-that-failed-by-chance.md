@@ -78,3 +78,10 @@ and no wait undoes that. A drain must now end in something other than `unavailab
 
 None has failed. An independent tester held the worker for 9 s before its restart, in the four tests of `internal/cli` that do so around a recovery and in `TestWorkStaysAtRiskThroughARestartWithoutTheStore`. Each passed twice:
 with one worker nobody takes its actors over, so the lease's end changes nothing.
+
+## A cut of two hundred traced processes
+
+`TestAClockReadingOfATracedThreadIsOfOneHost` ran into its cut's 60 s at a load of about 150, and took 27 to 47 s on other busy runs. Stack samples showed why: it had one traced child for each instruction of a clock reading.
+Every stop borrows each traced thread from its debugger in turn, which took 1.3 to 1.9 s for all, and a first cut meets new processes in several brief stops, with as long a rest after each.
+That cost is a long pause of the kind that the known issues list, and not what the test is about. It now deals the same instructions to actors of 40 children each.
+With the fix taken out, the new form still fails.

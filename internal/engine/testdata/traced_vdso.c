@@ -1,4 +1,5 @@
 // A traced thread stays at its instruction of a clock reading through a restore, and the reading is right. Each child is at another.
+// The arguments are the first child's number of steps, and how many children there are at most.
 #include <sys/ptrace.h>
 #include <sys/user.h>
 
@@ -23,17 +24,19 @@ static void child(void) {
 
 static long place(pid_t child) { return ptrace(PTRACE_PEEKUSER, child, __builtin_offsetof(struct user_regs_struct, rip), 0); }
 
-int main(void) {
+int main(int argc, char **argv) {
+	int first = atoi(argv[1]), most = atoi(argv[2]);
 	pid_t children[MOST];
 	long places[MOST];
 	int count = 0, status;
 	returned = mmap(0, sizeof *returned, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-	for (; !*returned && count < MOST; count++) {
+	for (; !*returned && count < most && count < MOST; count++) {
 		if ((children[count] = fork()) == 0) child();
 		CHECK(waitpid(children[count], &status, 0) > 0 && WIFSTOPPED(status));
-		for (int i = 0; i < count && !*returned; i++) CHECK(ptrace(PTRACE_SINGLESTEP, children[count], 0, 0) == 0 && waitpid(children[count], &status, 0) > 0);
+		for (int i = 0; i < first + count && !*returned; i++) CHECK(ptrace(PTRACE_SINGLESTEP, children[count], 0, 0) == 0 && waitpid(children[count], &status, 0) > 0);
 		places[count] = place(children[count]);
 	}
+	if (*returned) dprintf(1, "the last has returned\n");
 	ask("stopped");
 	for (int i = 0; i < count; i++) {
 		CHECK(place(children[i]) == places[i]);
