@@ -190,6 +190,18 @@ func TestALoadThatCannotEndFailsEveryCutAndShowsNoZeros(t *testing.T) {
 	}
 }
 
+// The engine lets go just as it skips the call, which has waited for the pages that it discards.
+func TestALoadThatIsGivenUpFailsNoCall(t *testing.T) {
+	a, out := startLazy(t, "discard_all", stuck)
+	out.Expect("discarding\n")
+	time.Sleep(settleTime)
+	a.Detach()
+	time.Sleep(settleTime)
+	if unread(t, a.Sandbox.Pid()) != 0 || !strings.HasSuffix(out.String(), "discarding\n") {
+		t.Errorf("the program has seen its call fail: %s", out)
+	}
+}
+
 // A restoral is what the process that serves pages is told.
 type restoral struct {
 	Sandbox, Dir string
@@ -293,6 +305,7 @@ func TestInterceptionShowsInNoCall(t *testing.T) {
 			a := enginetest.New(t)
 			a.Source = &enginetest.Slow{Store: a.Store, Delay: 30 * time.Millisecond}
 			a.StartC("testdata/state/" + name + ".c").Serve()
+			must(t, a.Tree.Loaded(t.Context())) // A load that fails lets the program go too.
 		})
 	}
 }

@@ -80,3 +80,5 @@ A fork answered sooner when it was loaded first, which is worth a look of its ow
 **Defined.** A write whose number another thread has closed or replaced returns its true count if an ignored signal wakes it during a load. The stop at the load's end, or the first checkpoint, [does the same](core-4-descriptor-used-again.md) a moment later, so loading first would not change what such a program can see.
 
 **Tests.** `TestAnIgnoredSignalFailsNoWaitAtTheEndOfALoad`, which failed as above. `TestAWriteToAReplacedNumberReturnsItsTrueCountDuringALoad` replaces the known test, which demanded the whole write.
+
+The stop at the end of a load brought [a bug of its own](load-fails-beside-a-stopped-exec.md).

@@ -53,6 +53,13 @@ static void discard(void) {
 	}
 }
 
+// It says no more unless the call fails.
+static void discard_all(void) {
+	puts("discarding");
+	if (syscall(SYS_madvise, address(0), (long)SIZE, MADV_DONTNEED)) puts("failed");
+	pause();
+}
+
 static void forks(void) {
 	puts("forking");
 	for (long first = 0; first < PAGES; first += 4 * PART) {
@@ -296,6 +303,7 @@ int main(int argc, char **argv) {
 	if (!strcmp(argv[1], "filtered")) forbid_restarts();
 	ask("ready");
 	if (!strcmp(argv[1], "discard")) discard();
+	if (!strcmp(argv[1], "discard_all")) discard_all();
 	if (!strcmp(argv[1], "forks")) forks();
 	if (!strcmp(argv[1], "remap")) remap();
 	if (!strcmp(argv[1], "grow")) grow();

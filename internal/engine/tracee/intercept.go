@@ -1,6 +1,7 @@
 package tracee
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,8 +41,9 @@ type Load interface {
 // The gate must refuse whatever makes a process or executes a program.
 //
 // In the end it stops them as [Stop] would, and the group's release must follow.
-// After an error that may interrupt calls. Precondition: the group is [Options.Direct].
+// After an error that may interrupt calls. ctx replaces the group's context. Precondition: the group is [Options.Direct].
 func (g *Group) Intercept(ctx context.Context, gate Gate, load Load) error {
+	g.ctx = ctx // That of the stop has ended with the restore.
 	if err := g.Tidy(); err != nil {
 		return err
 	}
@@ -65,7 +67,7 @@ func (g *Group) Intercept(ctx context.Context, gate Gate, load Load) error {
 	var tids []pidns.HostPID
 	_, tids, s.depths = s.roster.walk(g.root)
 	s.roster.describeSleeps(g.options.ClockOffset)
-	if g.naps, err = s.observe(tids); err != nil {
+	if _, err := s.observe(tids); err != nil { // Nothing is to be seized, so no exec is waited for.
 		return err
 	}
 	return g.onTracers(func(tr *tracer) error {
@@ -137,9 +139,29 @@ func (c *intercepted) proceed(to whereabouts, sig unix.Signal) error {
 	return c.ptrace(unix.PTRACE_SYSCALL, uintptr(sig))
 }
 
-// follow handles events until done.
+// follow handles events until done, or ctx ends. Either way it completes the skips that it has begun:
+// a thread that was let go in the middle of one would see its call fail with ENOSYS.
 func (e *interceptor) follow(ctx context.Context, done func() bool) error {
-	for b := ptrace.NewBackoff(); ctx.Err() == nil && !done(); {
+	if err := e.handleUntil(func() bool { return ctx.Err() != nil || done() }); err != nil {
+		return err
+	}
+	began := time.Now()
+	err := e.handleUntil(func() bool { return !e.skipping() || time.Since(began) > stragglerLimit })
+	return cmp.Or(err, context.Cause(ctx))
+}
+
+// skipping reports whether some thread has yet to be set back to before a call that was refused.
+func (e *interceptor) skipping() bool {
+	for _, c := range e.byTid {
+		if c.undone != nil {
+			return true
+		}
+	}
+	return false
+}
+
+func (e *interceptor) handleUntil(done func() bool) error {
+	for b := ptrace.NewBackoff(); !done(); {
 		tid, event := ptrace.WaitAny()
 		if tid == 0 {
 			b.Wait()
@@ -153,7 +175,7 @@ func (e *interceptor) follow(ctx context.Context, done func() bool) error {
 		}
 		b = ptrace.NewBackoff()
 	}
-	return context.Cause(ctx)
+	return nil
 }
 
 // halt brings the threads to rest. One that was still asleep and traced as its tracer ended could be woken by

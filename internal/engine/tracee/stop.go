@@ -131,8 +131,12 @@ func stop(ctx context.Context, root pidns.HostPID, tids []pidns.HostPID, depths 
 		return nil, err
 	}
 	tids, err := s.awaitTardy(tids)
+	var executing []pidns.HostPID
 	if err == nil {
-		s.naps, err = s.observe(tids)
+		executing, err = s.observe(tids)
+	}
+	if err == nil {
+		err = s.awaitExecs(executing)
 	}
 	if err == nil {
 		err = s.leadOut(tids)
@@ -158,46 +162,49 @@ func stop(ctx context.Context, root pidns.HostPID, tids []pidns.HostPID, depths 
 	return s.Group, nil
 }
 
-// observe looks at the threads while they run. It waits for those that sleep in an exec,
-// because seizing one would wait too, without a limit and with others stopped.
-func (s *stopper) observe(tids []pidns.HostPID) (map[pidns.HostPID]restart.Nap, error) {
+// observe notes the naps of the threads while they run, and returns those that seem to be in an exec.
+func (s *stopper) observe(tids []pidns.HostPID) (executing []pidns.HostPID, err error) {
 	if s.depths == nil { // One thread is stopped for its alarm, and so has a tag, or is init.
-		return map[pidns.HostPID]restart.Nap{tids[0]: restart.ObserveRemainder(tids[0])}, nil
+		s.naps = map[pidns.HostPID]restart.Nap{tids[0]: restart.ObserveRemainder(tids[0])}
+		return nil, nil
 	}
-	naps := map[pidns.HostPID]restart.Nap{}
+	s.naps = map[pidns.HostPID]restart.Nap{}
 	tids = slices.DeleteFunc(slices.Clone(tids), func(tid pidns.HostPID) bool {
 		seen := s.roster.threads[tid]
 		if seen != nil && seen.sleep != nil {
-			naps[tid] = restart.Nap{Ends: seen.sleep.deadline, Switches: seen.status.VoluntarySwitches, Remainder: seen.sleep.remainder}
+			s.naps[tid] = restart.Nap{Ends: seen.sleep.deadline, Switches: seen.status.VoluntarySwitches, Remainder: seen.sleep.remainder}
 		}
 		return seen != nil && (seen.sleep != nil || seen.state == 0)
 	})
 	if len(tids) == 0 {
-		return naps, nil
+		return nil, nil
 	}
-	found := make([]map[pidns.HostPID]restart.Nap, len(s.tracers))
-	b := ptrace.NewBackoff()
-	err := s.onTracers(func(tr *tracer) error {
+	found, execs := make([]map[pidns.HostPID]restart.Nap, len(s.tracers)), make([][]pidns.HostPID, len(s.tracers))
+	err = s.onTracers(func(tr *tracer) error {
 		share := tids[tr.index*len(tids)/len(s.tracers) : (tr.index+1)*len(tids)/len(s.tracers)]
-		var executing []pidns.HostPID
-		found[tr.index], executing = restart.ObserveNaps(share)
-		for ; len(executing) > 0; b.Wait() {
-			if err := s.checkLimit(b.Start, executing[0]); err != nil {
-				return err
-			}
-			executing = slices.DeleteFunc(executing, func(tid pidns.HostPID) bool {
-				// One that a signal has stopped on its way out still shows the call.
-				nr, _, _ := hostproc.SleepingCall(tid)
-				status, _ := hostproc.ReadStatus(tid)
-				return !restart.IsExec(nr) || status.State != 'D' && status.State != 'S'
-			})
-		}
+		found[tr.index], execs[tr.index] = restart.ObserveNaps(share)
 		return nil
 	}, nil)
 	for _, more := range found {
-		maps.Copy(naps, more)
+		maps.Copy(s.naps, more)
 	}
-	return naps, err
+	return slices.Concat(execs...), err
+}
+
+// awaitExecs waits for the threads that sleep in an exec, because seizing one would wait too, without a limit and with others stopped.
+func (s *stopper) awaitExecs(executing []pidns.HostPID) error {
+	for b := ptrace.NewBackoff(); len(executing) > 0; b.Wait() {
+		if err := s.checkLimit(b.Start, executing[0]); err != nil {
+			return err
+		}
+		executing = slices.DeleteFunc(executing, func(tid pidns.HostPID) bool {
+			// One that a signal has stopped on its way out still shows the call.
+			nr, _, _ := hostproc.SleepingCall(tid)
+			status, _ := hostproc.ReadStatus(tid)
+			return !restart.IsExec(nr) || status.State != 'D' && status.State != 'S'
+		})
+	}
+	return nil
 }
 
 // stopEarly stops all but the late processes, and gives those their grace.
