@@ -88,7 +88,7 @@ func TestAClockReadingOfATracedThreadIsOfOneHost(t *testing.T) {
 			a.Install("/app/program", program)
 			out := a.Start("/app/program", strconv.Itoa(first), strconv.Itoa(batch))
 			out.Expect("<<stopped>>")
-			returned = strings.Contains(out.String(), "the last has returned")
+			returned = strings.Contains(out.String(), "most have returned")
 			a.Cut()
 			a.Failover()
 			out.Send("\n")

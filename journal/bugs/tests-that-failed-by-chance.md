@@ -84,4 +84,5 @@ with one worker nobody takes its actors over, so the lease's end changes nothing
 `TestAClockReadingOfATracedThreadIsOfOneHost` ran into its cut's 60 s at a load of about 150, and took 27 to 47 s on other busy runs. Stack samples showed why: it had one traced child for each instruction of a clock reading.
 Every stop borrows each traced thread from its debugger in turn, which took 1.3 to 1.9 s for all, and a first cut meets new processes in several brief stops, with as long a rest after each.
 That cost is a long pause of the kind that the known issues list, and not what the test is about. It now deals the same instructions to actors of 40 children each.
-With the fix taken out, the new form still fails.
+The first such form passed with the fix taken out. It ended at the first child that had returned, but a reading begins again at each tick, so a lucky child can return before the others have reached the last instructions.
+It now goes on until most of a batch have returned, and failed 3 runs of 3 without the fix.

@@ -28,15 +28,17 @@ int main(int argc, char **argv) {
 	int first = atoi(argv[1]), most = atoi(argv[2]);
 	pid_t children[MOST];
 	long places[MOST];
-	int count = 0, status;
+	int count = 0, inside = 0, status;
 	returned = mmap(0, sizeof *returned, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-	for (; !*returned && count < most && count < MOST; count++) {
+	for (; count < most && count < MOST; count++, inside += !*returned) {
+		*returned = 0;
 		if ((children[count] = fork()) == 0) child();
 		CHECK(waitpid(children[count], &status, 0) > 0 && WIFSTOPPED(status));
 		for (int i = 0; i < first + count && !*returned; i++) CHECK(ptrace(PTRACE_SINGLESTEP, children[count], 0, 0) == 0 && waitpid(children[count], &status, 0) > 0);
 		places[count] = place(children[count]);
 	}
-	if (*returned) dprintf(1, "the last has returned\n");
+	// A reading begins again at each tick, so a child that has returned does not show that the earlier ones were at every instruction.
+	if (inside < count / 2) dprintf(1, "most have returned\n");
 	ask("stopped");
 	for (int i = 0; i < count; i++) {
 		CHECK(place(children[i]) == places[i]);
