@@ -1,7 +1,45 @@
 # The reproductions of the bugs of 3e6ac60
 
-There are 178 cases, written against 3e6ac60 or against earlier releases. Each run had six or seven at a time, on 32 cores.
+There are 178 cases, written against 3e6ac60 or against earlier releases, and 12 more of 235eed42's wrong behaviour. Each run had six to ten at a time, on 32 cores or 16 of them.
 A case that passes does not close its bug's whole kind: each bug's file says what is left, and the README lists what is open.
+
+## At ea6b6063 and 2106aa8a
+
+A model that had written none of the fixes looked for regressions, after about 80 fixes and the splits of `controller`, `snapshot`, `store` and `tracee`.
+It ran all 190 on ea6b6063, beside other test suites, at a load of 100 to over 1,000. **186 passed, none failed, and four could not run.**
+The ten that should run alone ran one at a time, but beside the rest.
+
+| Case | What it said | Cause |
+|---|---|---|
+| `amx-is-never-saved` | This processor has no AMX | The machine. So this run does not show that fix |
+| `update-on-old-worker`, `limits-dropped-by-old-leader` | `upgrade store-1` | They are retired: they put today's nodes beside those of 5cecbc3, which is no longer supported. The new store node stays `catching-up`. With `STET_OLD` set to 235eed42's binary, the first passed on ea6b6063 and the second on 2106aa8a |
+| `restart-with-one-store-down` | Only 2 restarts were quick | The load: see below |
+
+The 177 that neither run alone nor are in that table were run again on 2106aa8a, nine commits later. **All 177 passed.**
+
+`restart-with-one-store-down` needs 8 restarts of under 500 ms, so slower restarts would hide as "could not run". To rule that out, a copy that prints each time ran on both binaries at once, at a load of about 200:
+
+| Binary | Median of 20 restarts | Range | Under 500 ms | Failovers |
+|---|---|---|---|---|
+| 235eed42 | 632 ms | 370 to 986 ms | 3 | 0 |
+| 2106aa8a | 608 ms | 446 to 1,181 ms | 4 | 0 |
+
+Neither has a verdict by the case's own rule, but none of the 40 restarts caused a failover.
+The case itself was then run once on 2106aa8a, after the other cases had ended, and passed: no failover in 8 restarts.
+
+Eight of the 20 Go cases no longer compiled, and ran as copies outside the repository. Only names and imports changed in them, and no limit or assertion.
+The repository has a test on the subject of each. They were matched by name, and not compared line by line.
+
+| Case | In the repository |
+|---|---|
+| `tracer-on-main-thread` | `TestNoOtherGoroutineGetsTheMainThread` |
+| `warm-waits-for-each-piece` | `TestThePiecesOfALoadGiveWayOnlyOnce` |
+| `fenced-collector-after-rollback` | `TestAFencedWriterCollectsNothingThatARollbackKeeps` |
+| `fenced-writer-sweeps-after-recover` | `TestAWriterThatARecoveryHasFencedDeletesNothing` |
+| `host-file-parts-overwritten` | `TestAFailedUploadWritesNoWrongPartOfAHostFile` |
+| `recover-loses-pin` | `TestARecoveryPutsLostPinsBack` |
+| `skip-reuses-first-generations` | `TestSkipMovesPastTheNumbersOfAHeadThatHadNoGeneration` |
+| `snapshot-never-catches-up` | `TestOneSnapshotIsEnoughHoweverSlow` |
 
 ## At b960b87
 
