@@ -26,3 +26,25 @@ The store was timed in the same way, with `go test ./internal/store -run '^$' -b
 | 128 clients | 10,839, 16,255, 16,764 | 14,303, 15,758, 14,595 |
 
 With many clients the median is 10% lower, which is within 3e6ac60's own range. Earlier comparisons gave 7% (c8f4c89) and 30% (6c0d462). Each bug's own file has the costs that this load does not meet.
+
+## The fixes of format 5, against 235eed42
+
+The question was whether some eighty fixes and the split of four packages had slowed the main job. The two builds ran in turn, three times each, on 32 cores of an AMD EPYC with nothing else in the machine. Every agent found its state right.
+The agents are small, so these are not the figures of the fleet's actors:
+
+    stet bench --actors 12 --memory 256MiB --files 128MiB --workloads c,java,node,python --workers 2 --windows 0 --drains 0 --rest 5s --settle 10s --deaths 2
+
+| Each run, in order | 235eed42 | 969c08c8 |
+|---|---|---|
+| Seconds lost, idle: median | 2.00, 1.97, 1.75 | 1.96, 2.11, 1.89 |
+| Worst | 2.13, 2.25, 2.26 | 3.78, 2.41, 2.30 |
+| Typical: median | 1.89, 2.11, 1.91 | 1.73, 2.25, 2.05 |
+| Worst | 2.15, 3.26, 2.21 | 1.95, 2.51, 2.28 |
+| Hot: the worse of two | 5.2, 15.2, 6.8 | 7.5, 9.9, 11.9 |
+| Death to a typical agent's first answer, median (s) | 1.51, 1.61, 1.54 | 1.44, 1.63, 1.64 |
+| A typical agent's pause, median of four (ms) | 4.7, 8.9, 9.1 | 8.4, 6.0, 10.5 |
+| Processors used by all but the agents | 2.34, 1.60, 1.42 | 1.46, 1.52, 1.58 |
+| Seconds that the machine's processors waited for their host | 2, 232, 46 | 12, 180, 62 |
+
+The ranges overlap in every row but one: the worst idle agent lost more in all three runs, by 0.04 to 1.65 s. The 3.78 s was not traced. The last row shows that the host was busy, so a change of a tenth would not show.
+An earlier set with `--drains 1 --settle 15s`, on 1c4f17b1, drained the worker in 4.8, 5.0 and 4.8 s, against 9.2, 4.6 and 4.6.
