@@ -6,7 +6,7 @@ Fixes landed all through the first round, so each of its runs has its own commit
 
 No run of either lost an acknowledged generation, or had a torn cut, a second committer, wrong bytes, a false success or a stuck actor.
 Four new, smaller faults were found: check-1, check-4, check-5 and check-7 below. Fixes of the first two have landed since.
-The sections up to "Verdicts" are of the first round. [The last check](#the-last-check) has the newest verdicts, and the faults found since are in their rounds.
+The sections up to "Verdicts" are of the first round. [The check of the fixes to 235eed42](#the-check-of-the-fixes-to-235eed42) has the newest verdicts, and the faults found since are in their rounds.
 
 ## Runs
 
@@ -676,3 +676,94 @@ All eight ran to their ends, with the checks of logs, labels and `fsck`. These a
 | Nine clusters at once, which saturated the machine | 6c0d462 | 195 | Pauses of **310 to 594 ms** at p99. Moves stalled 211 connections, and wakings 35 requests, for over 10 s. Three [transfers ended short](bugs/check-14-short-transfer.md) |
 | A worker with 80 actors cut off, on 8 cores: `only-outside`, `hung-partition` and `partition` | 5e6e0fa | 3 runs | Pauses of 83, **109** and **108** ms at p99; silences of up to 13 s |
 
+
+## The check of the fixes to 235eed42
+
+A model that had written none of the product ran these on one machine of 32 cores, with 21 actors in each local cluster. Other work, the test suites among it, ran beside them throughout.
+The promises and their ids are now in [the checker's list](../test/check/promises.md).
+
+No run lost an acknowledged checkpoint, or had a torn cut, a second committer, wrong bytes, a false success or a stuck actor. **Six of the eighteen runs failed.** All six passed a limit of time, and one also found a fault that has been fixed.
+On the last commit, 969c08c8, two of the three random runs failed, so the bound of 60 s is not shown there.
+
+### Runs
+
+Each ran to its end, with the checks of logs, labels and `fsck`. None was repeated. The load is the range of the machine's one-minute average.
+
+| Commit | Seed | Run | Faults | Load | Pause, p99 | Longest silence around a failover | Result |
+|---|---|---|---|---|---|---|---|
+| 969c08c8 | 16015 | At random | 161 | 105 to 258 | 90 ms | 46 s | Passed |
+| 969c08c8 | 16016 | At random, `--direct` | 150 | 101 to 248 | 83 ms | **104 s** | **Failed:** two actors were silent for over 60 s, and two wakings took over 10 s |
+| 969c08c8 | 16017 | At random | 96 | 94 to 253 | 85 ms | 28 s | **Failed:** a sleeper was silent for 79 s, and two connections stalled for 10 s |
+| 969c08c8 | 16013 | `upgrade` from 235eed42 | 13 | 119 to 194 | 59 ms | | Passed |
+| 969c08c8 | 16014 | `upgrade-reversed` | 13 | 125 to 223 | 69 ms | 2 s | Passed |
+| 2106aa8a | 16010 | At random | 151 | 70 to 251 | 81 ms | 14 s | Passed |
+| 2106aa8a | 16011 | At random, `--direct` | 150 | 70 to 251 | 84 ms | 12 s | Passed |
+| 2106aa8a | 16012 | At random | 152 | 70 to 251 | 85 ms | 18 s | Passed |
+| beb5813e | 16009 | `upgrade` | 13 | 153 to 171 | 45 ms | 2 s | Passed |
+| e65c94ab | 16008 | `upgrade,death,slow-restart`, with errands | 15 | 158 to 1,040 | 60 ms | 4 s | **Failed:** a move stalled two connections for 10 s |
+| e65c94ab | 16007 | `two-disks-lost` twice, `store-disks-return`, `death`, `store-disk-hangs` | 21 | 138 to 976 | 79 ms | 21 s | Passed |
+| 77975b23 | 16006 | At random | 121 | 98 to 301 | 55 ms | 20 s | Passed |
+| 77975b23 | 16005 | The four new stories in turn, `--direct` | 36 | 96 to 303 | 74 ms | 37 s | **Failed:** [a drain failed a move](bugs/check-22-a-drain-fails-a-move.md), since fixed; a move stalled one connection for 10 s |
+| 5d86e1bf | 16004 | `every-neighbour` | 38 | 137 to 198 | 84 ms | | Passed |
+| 5d86e1bf | 16003 | `upgrade-reversed` | 13 | 184 to 234 | 44 ms | 2 s | Passed |
+| 5d86e1bf | 16002 | At random, `--direct` | 133 | 135 to 239 | 62 ms | 10 s | Passed |
+| 4de77a92 | 16001 | The four new stories, before they were committed | 12 | 84 to 195 | 43 ms | 37 s | **Failed:** one waking took over 10 s |
+| 682baddf | 16000 | At random | 100 | 71 to 198 | 41 ms | 29 s | **Failed:** one waking took over 10 s, and a move stalled two connections as long |
+
+The one change of the product between 2106aa8a and 969c08c8 is 949bb39e, in the tracer. The random runs on those two have 860 faults, 37,231 acknowledged checkpoints and 1,108 failovers.
+In seed 16010 a repeated suspension took effect again just after all three controllers were wiped, which the manual allows.
+
+### Why the limits of time were passed
+
+In each case the restores of all running clusters stood still together, and went on in the same second. They took up to 12 s at 682baddf, 19 s at 77975b23, 36 s at e65c94ab and 41 s at 969c08c8.
+My first guess was the frozen disk of the new story, but no disk was frozen in the first two stalls.
+
+In seed 16008, kernel stacks showed workers, sandboxes and block servers waiting in `flock`. So in the last runs I read `/proc/locks` each second for the machine's lock on device numbers, which all clusters and tests on a host share.
+Through the failures of seeds 16016 and 16017 the test suite of `internal/engine/fds` had it exclusively in every sample of 36 s, and then of 23 s and 12 s. That may be many short holds in a row, each of which starts a waiter's patience anew.
+A minute earlier that process had held it while it waited in the kernel for RCU, to unmount an overlay and remove a loop device. In the long spans none of its threads was in such a wait.
+A rebuild takes that lock more than once. For the three earlier stalls the holder was not looked for.
+
+**This is not fixed,** and was found too late to try. No run was made on a quiet machine, so it is not shown that these seeds pass there.
+Since 000346e5 a waiter stays behind a slow holder for up to 19 s in place of 2, [so that no actor loses its numbers](bugs/inventory-A3-lost-device-numbers.md). The stalls grew after that commit, but the other work changed too, and I did not compare the two.
+Nor did I try whether the actors of one saturated worker can hold each other up as long. To bound a waiter's whole wait, not each holder's, would keep the 60 s and risk the numbers again.
+
+### Added to the checker
+
+| Addition | What it requires |
+|---|---|
+| `worker-disk-hangs` | A freeze of 2 to 8 s replaces no instance. One that lasts has every actor answer elsewhere within 60 s, and the worker ready again after the thaw |
+| `slow-restart` | A worker that is away for 7 to 20 s after SIGTERM costs no instance, connection or command, and a call made meanwhile loses nothing |
+| `death-in-restart` | The host dies after the announcement, and the leader during the wait. The actors are back within 60 s; it took 37 |
+| `namesake` | A second machine with a busy worker's name is refused twice. The record has no fault on the first, so nothing excuses harm |
+| A line of forks | Through the whole run an actor writes, is forked and is removed. Each heir passes `fsck` and compares all its ancestors' files. Lines had up to 98 steps, over 14 minutes |
+
+The stories have weights, so an earlier seed now draws other episodes. The last eight runs drew `slow-restart` six times and `namesake` three. The other two ran only in seeds 16001 and 16005.
+No planted bug was written for any of the five.
+
+### Others' changes to the judge
+
+I read every change to `test/check` since 235eed42, but for the planted bugs' paths.
+
+| Change | Finding |
+|---|---|
+| Five excuses for a slow machine, and one for a lone upgraded worker, are gone | Stricter |
+| A short transfer near a lost lease needs a stop of 100 ms | Stricter |
+| A recovery's commit is at least a million higher, not exactly | Wider in that number, as the manual now promises. It must still have the newest earlier commit's manifest and epoch, and appear during a recovery |
+| `huge-listings` and `heap-of-a-call` list real files | The same counts. Both ran in seed 16004, where the first met its bound |
+| `throwaway-volumes` runs a command on saved files | As heavy. It drops its errors, so I had a throwaway build print them: all six callers wrote their 24 MiB |
+| The kind `locking` | Added |
+
+### Verdicts
+
+These are for 2106aa8a and 969c08c8 together.
+
+| Promises | Verdict |
+|---|---|
+| B8 | **Broken** in two runs of six, behind the machine's lock. At most 46 s in the others |
+| R3, G4, C6 | **Broken** in time, in the same minute: wakings and connections waited for over 10 s. No work or byte was lost |
+| B6 | Held, at 59 to 90 ms. The longest single pause was 202 ms |
+| D17, S14 | Held on earlier commits only: seeds 16001, 16005 and 16007 |
+| Every other for which the list names a rule, step or story | Held, for as much as that covers |
+| Those for which it names only tests, `directed.sh` or `earlier.sh` | Not checked here |
+
+Not run: 1,000 faults on one commit, the planted bugs, `directed.sh`, `earlier.sh`, `recoveries.sh`, `store-stays-full`, the hasty stops, the Python checkers, separate machines, a real loss of power.
