@@ -86,3 +86,9 @@ Every stop borrows each traced thread from its debugger in turn, which took 1.3 
 That cost is a long pause of the kind that the known issues list, and not what the test is about. It now deals the same instructions to actors of 40 children each.
 The first such form passed with the fix taken out. It ended at the first child that had returned, but a reading begins again at each tick, so a lucky child can return before the others have reached the last instructions.
 It now goes on until most of a batch have returned, and failed 3 runs of 3 without the fix.
+
+## One read of a pipe that was still empty
+
+`TestATerminalsOutputOutlivesACopierThatIsKilledBeforeItReads` passed two full runs on a saturated machine, and failed 286 of 300 on a quiet one, with "l" for "last".
+Since a terminal's read is [sized by what waits](inventory-a8-trailing-0xff.md), one that begins on an empty pipe takes one byte and leaves the rest. Under load the test's writer came first.
+The test now reads to the pipe's end, which also shows that nothing comes twice.

@@ -240,10 +240,16 @@ func TestATerminalsOutputOutlivesACopierThatIsKilledBeforeItReads(t *testing.T) 
 		lateReceipt(receipt)
 		_, _ = w.WriteString("last")
 	}()
-	p := make([]byte, maxCopy)
-	n, err := c.conduit().Read(int(r.Fd()), false, p)
-	if <-killed; string(p[:n]) != "last" {
-		t.Errorf("read %q, %v", p[:n], err)
+	// A read takes only what was waiting as it began, or else one byte. Nothing may be lost or doubled up to the pipe's end.
+	var got []byte
+	for p, n := make([]byte, maxCopy), 1; n > 0 && err == nil; {
+		n, err = c.conduit().Read(int(r.Fd()), false, p)
+		got = append(got, p[:max(n, 0)]...)
+		<-killed
+		w.Close()
+	}
+	if string(got) != "last" {
+		t.Errorf("read %q, %v", got, err)
 	}
 }
 
