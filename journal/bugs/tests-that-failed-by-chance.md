@@ -92,3 +92,11 @@ It now goes on until most of a batch have returned, and failed 3 runs of 3 witho
 `TestATerminalsOutputOutlivesACopierThatIsKilledBeforeItReads` passed two full runs on a saturated machine, and failed 286 of 300 on a quiet one, with "l" for "last".
 Since a terminal's read is [sized by what waits](inventory-a8-trailing-0xff.md), one that begins on an empty pipe takes one byte and leaves the rest. Under load the test's writer came first.
 The test now reads to the pipe's end, which also shows that nothing comes twice.
+
+## A first cut that copied all that had been loaded (cause not found)
+
+`TestWhatIsDiscardedDuringALoadStaysZeros` failed once in four runs of `make test`: its first cut wrote 17 MB, where 2 MiB are allowed. That is the safe way out when tracking cannot be taken up at the end of a load, whose error `adopt` drops.
+Some 300 runs of the test alone, 48 beside a storm of forks, and four of the whole package with that error printed did not show it again.
+
+Two causes fit, and neither is shown. The five stops of 50 ms may all have been late; one such stop was seen. Or a child that the worker had just started still held the loader's userfaultfd, which gives `EBUSY`; the storm of forks was to provoke that, and did not.
+Nothing was changed. To log the error is the next step.
