@@ -47,6 +47,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} workers take no actors; 'stet node ls' says why."
+      - alert: StetZoneNotCovered
+        expr: stet_zone_memory_missing_bytes > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The other zones lack {{ $value | humanize1024 }}B of memory for the actors of {{ $labels.zone }}; add workers, and raise 'reserve'."
       - alert: StetStoreNotReady
         expr: stet_store_ready == 0
         for: 10m

@@ -83,6 +83,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Warming the target of a move](warm-moves.md)
 - [Draining a fleet, and storms on a slow store](fleet-drain.md)
 - [How a call knows that work was lost](telling-of-losses.md)
+- [A lost zone](lost-zone.md)
 
 ## The store
 

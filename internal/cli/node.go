@@ -74,6 +74,7 @@ func (a *app) listNodes(ctx context.Context, c *client.Client, _ []string) error
 		Memory     int64  `json:"memory_bytes"`
 		MemoryFree int64  `json:"memory_free_bytes"`
 		Processor  string `json:"processor"`
+		Zone       string `json:"zone"`
 	}
 	known, err := c.Nodes(ctx)
 	if err != nil {
@@ -81,7 +82,7 @@ func (a *app) listNodes(ctx context.Context, c *client.Client, _ []string) error
 	}
 	nodes := []node{}
 	for _, n := range known {
-		nodes = append(nodes, node{n.Name, n.Role, n.State, n.Address, n.Detail, n.Actors, n.MemoryBytes, n.MemoryFreeBytes, n.Processor})
+		nodes = append(nodes, node{n.Name, n.Role, n.State, n.Address, n.Detail, n.Actors, n.MemoryBytes, n.MemoryFreeBytes, n.Processor, n.Zone})
 	}
 	return a.report(nodes, func(w io.Writer) {
 		row(w, "NAME", "ROLE", "STATE", "ADDRESS", "ACTORS", "PROCESSOR", "DETAIL")

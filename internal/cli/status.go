@@ -73,6 +73,9 @@ func writeOverview(w io.Writer, o *v1.OverviewResponse) {
 	}
 	row(w, "Longest last pause:", status.Span(o.Risk.GetPause()))
 	row(w, "Cannot be saved:", o.Risk.GetBlocked())
+	for _, shortage := range status.Shortages(o) {
+		row(w, "Memory missing:", shortage)
+	}
 	for _, n := range o.Nodes {
 		if n.Node.State != "ready" {
 			row(w, n.Node.Name+":", n.Node.State+" "+n.Node.Detail)

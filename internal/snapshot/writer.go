@@ -148,6 +148,7 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (hea
 		case landed:
 			return heads.ErrDone
 		}
+		h.AddChurn(u.ChangedBytes)
 		h.Push(mine)
 		h.Retire(opts.Hold)
 		if short {

@@ -58,6 +58,8 @@ func (in *instance) commit(manifest format.Ref) func(*head) bool {
 			in.worker.sim.violate("%s commits before it is open", in.id)
 		}
 		h.generation, h.manifest, h.Memory = h.generation+1, manifest, ActorMemory
+		s := in.worker.sim
+		h.Idle, h.Hot = s.Idle != nil && s.Idle(in.id), s.Hot != nil && s.Hot(in.id)
 		return h.Epoch == in.epoch && h.Owner.Node == in.worker.Name
 	}
 }

@@ -107,7 +107,7 @@ func (s *Sim) Do(f func(*placement.Scheduler)) {
 // Create makes an actor whose ID is its name, on node if that is not empty.
 func (s *Sim) Create(name, node string) {
 	s.Do(func(sc *placement.Scheduler) {
-		actor, l := spec.Actor{Name: name}, s.leader
+		actor, l := spec.Actor{Name: name, Sooner: s.Zones > 0}, s.leader
 		sc.Create(placement.Record{ID: name, Spec: actor, FirstNode: node})
 		l.pending = append(l.pending, func() {
 			s.put(name, head{Head: placement.Head{Phase: placement.Running, Spec: actor}})

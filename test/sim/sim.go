@@ -43,6 +43,10 @@ type Sim struct {
 	Busy func(id string) bool
 	// Hot, if not nil, says which actors are hot.
 	Hot func(id string) bool
+	// Idle, if not nil, says which actors change little.
+	Idle func(id string) bool
+	// Zones, if not 0, is to how many zones new workers are dealt. New actors then have followers.
+	Zones int
 	// StoreDownUntil is the end of an outage of the store.
 	StoreDownUntil time.Duration
 	// HeadDownUntil has, by actor, the end of an outage of the part of the store that its head is in.

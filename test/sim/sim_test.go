@@ -22,8 +22,9 @@ var (
 )
 
 // cluster returns workers that run their actors, at a random point between renewals.
-func cluster(seed uint64, workers, actors int) *Sim {
-	s := New(seed)
+func cluster(seed uint64, workers, actors int) *Sim { return populate(New(seed), workers, actors) }
+
+func populate(s *Sim, workers, actors int) *Sim {
 	s.Jitter = 2 * time.Millisecond
 	for range workers {
 		s.AddWorker()

@@ -16,7 +16,7 @@ const ActorMemory = 1 << 30
 
 // A Worker is one machine. Its exported fields may be changed at any time.
 type Worker struct {
-	Name string
+	Name, Zone string
 	// Features are words, and Memory is its size.
 	Features string
 	Memory   int64
@@ -75,6 +75,9 @@ func (s *Sim) AddWorker() *Worker {
 		Name: fmt.Sprint("w", len(s.Workers)+1), Memory: 128 * ActorMemory, sim: s, home: lease.Home{ID: "first boot"},
 		offset: time.Duration(s.rand.Int64N(int64(time.Hour))), rate: 0.992 + 0.016*s.rand.Float64(),
 		fence: map[string]time.Duration{}, instances: map[string]*instance{},
+	}
+	if s.Zones > 0 {
+		w.Zone = fmt.Sprint("z", len(s.Workers)%s.Zones+1)
 	}
 	s.Workers, s.byName[w.Name] = append(s.Workers, w), w
 	w.Restart()
@@ -338,7 +341,7 @@ func (r *run) renew(a lease.Attempt) {
 		return
 	}
 	req := placement.Renewal{
-		Owner: r.owner(), Seq: a.Seq, Address: r.Name, Features: r.Features,
+		Owner: r.owner(), Seq: a.Seq, Address: r.Name, Zone: r.Zone, Features: r.Features,
 		Capacity: r.capacity(),
 	}
 	if r.known != r.version || r.life.Keeps() {

@@ -224,7 +224,9 @@ type RenewRequest struct {
 	// If the fault is that its disk finishes no write, for how many milliseconds.
 	StalledMs int64 `protobuf:"varint,111,opt,name=stalled_ms,json=stalledMs,proto3" json:"stalled_ms,omitempty"`
 	// It takes no calls, as its process is ending or has yet to find the actors of the last.
-	Restarting    bool `protobuf:"varint,120,opt,name=restarting,proto3" json:"restarting,omitempty"`
+	Restarting bool `protobuf:"varint,120,opt,name=restarting,proto3" json:"restarting,omitempty"`
+	// The zone that it is in, if it has been given one.
+	Zone          string `protobuf:"bytes,130,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,6 +399,13 @@ func (x *RenewRequest) GetRestarting() bool {
 		return x.Restarting
 	}
 	return false
+}
+
+func (x *RenewRequest) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type RenewResponse struct {
@@ -2683,7 +2692,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x15stet/v1/cluster.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x12stet/v1/stet.proto\"1\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05lease\x18\x02 \x01(\tR\x05lease\"\xfb\x04\n" +
+	"\x05lease\x18\x02 \x01(\tR\x05lease\"\x90\x05\n" +
 	"\fRenewRequest\x12$\n" +
 	"\x05owner\x18\x01 \x01(\v2\x0e.stet.v1.OwnerR\x05owner\x12\x1b\n" +
 	"\tstore_seq\x18\x02 \x01(\x04R\bstoreSeq\x12\x18\n" +
@@ -2710,7 +2719,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"stalled_ms\x18o \x01(\x03R\tstalledMs\x12\x1e\n" +
 	"\n" +
 	"restarting\x18x \x01(\bR\n" +
-	"restartingJ\x04\b\x1f\x10 \"\xf4\x01\n" +
+	"restarting\x12\x13\n" +
+	"\x04zone\x18\x82\x01 \x01(\tR\x04zoneJ\x04\b\x1f\x10 \"\xf4\x01\n" +
 	"\rRenewResponse\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12%\n" +
 	"\x0ereport_version\x18\x02 \x01(\x04R\rreportVersion\x12\x18\n" +

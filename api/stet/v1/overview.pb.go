@@ -194,9 +194,13 @@ type OverviewResponse struct {
 	Actors []*Actor        `protobuf:"bytes,3,rep,name=actors,proto3" json:"actors,omitempty"`
 	Nodes  []*NodeOverview `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// The unreachable actors that risk leaves out: those whose heads cannot be read, and any beyond 1,000.
-	Uncounted     uint32 `protobuf:"varint,5,opt,name=uncounted,proto3" json:"uncounted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Uncounted uint32 `protobuf:"varint,5,opt,name=uncounted,proto3" json:"uncounted,omitempty"`
+	// The memory of the actors for which no worker has been found.
+	MemoryMissingBytes int64 `protobuf:"varint,6,opt,name=memory_missing_bytes,json=memoryMissingBytes,proto3" json:"memory_missing_bytes,omitempty"`
+	// For each zone of several, the memory that the other zones lack to take its actors.
+	ZoneMemoryMissingBytes map[string]int64 `protobuf:"bytes,7,rep,name=zone_memory_missing_bytes,json=zoneMemoryMissingBytes,proto3" json:"zone_memory_missing_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *OverviewResponse) Reset() {
@@ -264,6 +268,20 @@ func (x *OverviewResponse) GetUncounted() uint32 {
 	return 0
 }
 
+func (x *OverviewResponse) GetMemoryMissingBytes() int64 {
+	if x != nil {
+		return x.MemoryMissingBytes
+	}
+	return 0
+}
+
+func (x *OverviewResponse) GetZoneMemoryMissingBytes() map[string]int64 {
+	if x != nil {
+		return x.ZoneMemoryMissingBytes
+	}
+	return nil
+}
+
 var File_stet_v1_overview_proto protoreflect.FileDescriptor
 
 const file_stet_v1_overview_proto_rawDesc = "" +
@@ -277,16 +295,21 @@ const file_stet_v1_overview_proto_rawDesc = "" +
 	"\ablocked\x18\x04 \x01(\rR\ablocked\"T\n" +
 	"\fNodeOverview\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.stet.v1.NodeR\x04node\x12!\n" +
-	"\x04risk\x18\x02 \x01(\v2\r.stet.v1.RiskR\x04risk\"\xa2\x02\n" +
+	"\x04risk\x18\x02 \x01(\v2\r.stet.v1.RiskR\x04risk\"\x91\x04\n" +
 	"\x10OverviewResponse\x12=\n" +
 	"\x06states\x18\x01 \x03(\v2%.stet.v1.OverviewResponse.StatesEntryR\x06states\x12!\n" +
 	"\x04risk\x18\x02 \x01(\v2\r.stet.v1.RiskR\x04risk\x12&\n" +
 	"\x06actors\x18\x03 \x03(\v2\x0e.stet.v1.ActorR\x06actors\x12+\n" +
 	"\x05nodes\x18\x04 \x03(\v2\x15.stet.v1.NodeOverviewR\x05nodes\x12\x1c\n" +
-	"\tuncounted\x18\x05 \x01(\rR\tuncounted\x1a9\n" +
+	"\tuncounted\x18\x05 \x01(\rR\tuncounted\x120\n" +
+	"\x14memory_missing_bytes\x18\x06 \x01(\x03R\x12memoryMissingBytes\x12p\n" +
+	"\x19zone_memory_missing_bytes\x18\a \x03(\v25.stet.v1.OverviewResponse.ZoneMemoryMissingBytesEntryR\x16zoneMemoryMissingBytes\x1a9\n" +
 	"\vStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x012R\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aI\n" +
+	"\x1bZoneMemoryMissingBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x012R\n" +
 	"\x0fOverviewService\x12?\n" +
 	"\bOverview\x12\x18.stet.v1.OverviewRequest\x1a\x19.stet.v1.OverviewResponseB-Z+github.com/stet-run/stet/api/stet/v1;stetv1b\x06proto3"
 
@@ -302,34 +325,36 @@ func file_stet_v1_overview_proto_rawDescGZIP() []byte {
 	return file_stet_v1_overview_proto_rawDescData
 }
 
-var file_stet_v1_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_stet_v1_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_stet_v1_overview_proto_goTypes = []any{
 	(*OverviewRequest)(nil),     // 0: stet.v1.OverviewRequest
 	(*Risk)(nil),                // 1: stet.v1.Risk
 	(*NodeOverview)(nil),        // 2: stet.v1.NodeOverview
 	(*OverviewResponse)(nil),    // 3: stet.v1.OverviewResponse
 	nil,                         // 4: stet.v1.OverviewResponse.StatesEntry
-	(*durationpb.Duration)(nil), // 5: google.protobuf.Duration
-	(*Node)(nil),                // 6: stet.v1.Node
-	(*Actor)(nil),               // 7: stet.v1.Actor
+	nil,                         // 5: stet.v1.OverviewResponse.ZoneMemoryMissingBytesEntry
+	(*durationpb.Duration)(nil), // 6: google.protobuf.Duration
+	(*Node)(nil),                // 7: stet.v1.Node
+	(*Actor)(nil),               // 8: stet.v1.Actor
 }
 var file_stet_v1_overview_proto_depIdxs = []int32{
-	5,  // 0: stet.v1.Risk.unsaved:type_name -> google.protobuf.Duration
-	5,  // 1: stet.v1.Risk.oldest:type_name -> google.protobuf.Duration
-	5,  // 2: stet.v1.Risk.pause:type_name -> google.protobuf.Duration
-	6,  // 3: stet.v1.NodeOverview.node:type_name -> stet.v1.Node
+	6,  // 0: stet.v1.Risk.unsaved:type_name -> google.protobuf.Duration
+	6,  // 1: stet.v1.Risk.oldest:type_name -> google.protobuf.Duration
+	6,  // 2: stet.v1.Risk.pause:type_name -> google.protobuf.Duration
+	7,  // 3: stet.v1.NodeOverview.node:type_name -> stet.v1.Node
 	1,  // 4: stet.v1.NodeOverview.risk:type_name -> stet.v1.Risk
 	4,  // 5: stet.v1.OverviewResponse.states:type_name -> stet.v1.OverviewResponse.StatesEntry
 	1,  // 6: stet.v1.OverviewResponse.risk:type_name -> stet.v1.Risk
-	7,  // 7: stet.v1.OverviewResponse.actors:type_name -> stet.v1.Actor
+	8,  // 7: stet.v1.OverviewResponse.actors:type_name -> stet.v1.Actor
 	2,  // 8: stet.v1.OverviewResponse.nodes:type_name -> stet.v1.NodeOverview
-	0,  // 9: stet.v1.OverviewService.Overview:input_type -> stet.v1.OverviewRequest
-	3,  // 10: stet.v1.OverviewService.Overview:output_type -> stet.v1.OverviewResponse
-	10, // [10:11] is the sub-list for method output_type
-	9,  // [9:10] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	5,  // 9: stet.v1.OverviewResponse.zone_memory_missing_bytes:type_name -> stet.v1.OverviewResponse.ZoneMemoryMissingBytesEntry
+	0,  // 10: stet.v1.OverviewService.Overview:input_type -> stet.v1.OverviewRequest
+	3,  // 11: stet.v1.OverviewService.Overview:output_type -> stet.v1.OverviewResponse
+	11, // [11:12] is the sub-list for method output_type
+	10, // [10:11] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_overview_proto_init() }
@@ -344,7 +369,7 @@ func file_stet_v1_overview_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_overview_proto_rawDesc), len(file_stet_v1_overview_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -3048,6 +3048,8 @@ type Node struct {
 	Address string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	// More about the state, in words.
 	Detail string `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
+	// Of a worker or a store node that has been given one.
+	Zone string `protobuf:"bytes,21,opt,name=zone,proto3" json:"zone,omitempty"`
 	// The rest is for workers.
 	Actors          uint32 `protobuf:"varint,6,opt,name=actors,proto3" json:"actors,omitempty"`
 	MemoryBytes     int64  `protobuf:"varint,7,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
@@ -3119,6 +3121,13 @@ func (x *Node) GetAddress() string {
 func (x *Node) GetDetail() string {
 	if x != nil {
 		return x.Detail
+	}
+	return ""
+}
+
+func (x *Node) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -4559,13 +4568,14 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\rCheckResponse\x12 \n" +
 	"\vgenerations\x18\x01 \x01(\x04R\vgenerations\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1a\n" +
-	"\bproblems\x18\x03 \x03(\tR\bproblems\"\xfb\x01\n" +
+	"\bproblems\x18\x03 \x03(\tR\bproblems\"\x8f\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x16\n" +
-	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x16\n" +
+	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x12\n" +
+	"\x04zone\x18\x15 \x01(\tR\x04zone\x12\x16\n" +
 	"\x06actors\x18\x06 \x01(\rR\x06actors\x12!\n" +
 	"\fmemory_bytes\x18\a \x01(\x03R\vmemoryBytes\x12*\n" +
 	"\x11memory_free_bytes\x18\b \x01(\x03R\x0fmemoryFreeBytes\x12\x1c\n" +

@@ -45,7 +45,8 @@ type File struct {
 	ControllerPeers map[string]string `yaml:"controller-peers,omitempty" for:"controller" help:"NAME=host:port of each controller's embedded etcd"`
 	StorePeers      map[string]string `yaml:"store-peers,omitempty" for:"controller store" help:"NAME=host:port on which each founding store meets the others"`
 
-	Zone string `yaml:"zone,omitempty" for:"store" help:"name of the zone or rack whose nodes may fail together"`
+	Zone    string  `yaml:"zone,omitempty" for:"store worker" help:"name of the zone or rack whose nodes may fail together"`
+	Reserve Percent `yaml:"reserve,omitempty" for:"controller" help:"share of each worker's memory that new actors leave for failovers and drains (default 5%)"`
 
 	EtcdEndpoints []string `yaml:"etcd-endpoints,omitempty" for:"controller" help:"URLs of your own etcd, in place of the embedded one"`
 	EtcdCert      string   `yaml:"etcd-cert,omitempty" for:"controller" help:"file with the client certificate for that etcd"`

@@ -43,7 +43,7 @@ func (f File) Controller() (controller.Config, error) {
 		Listen: cmp.Or(f.Listen, hostPort("", ControllerPort)), Advertise: f.Advertise,
 		Peers: f.ControllerPeers, PeerListen: cmp.Or(f.PeerListen, hostPort("0.0.0.0", ControllerPeerPort)),
 		Etcd:      index.Etcd{Endpoints: f.EtcdEndpoints, Cert: f.EtcdCert, Key: f.EtcdKey, CA: f.EtcdCA},
-		HostFiles: engine.HostFilesOf, StoreSize: int64(f.S3Size),
+		HostFiles: engine.HostFilesOf, StoreSize: int64(f.S3Size), Reserve: int(f.Reserve),
 	}
 	if f.S3Size != 0 && len(f.StorePeers) > 0 {
 		return c, errors.New("s3-size is for another maker's service: leave it out, as Stet's own store knows its room")
@@ -61,7 +61,7 @@ func (f File) Worker() (worker.Config, error) {
 		return worker.Config{}, err
 	}
 	c := worker.Config{
-		Name: id.Node, Dir: f.dir(id), Identity: id, Store: f.nodeS3(id), Controllers: f.Controllers,
+		Name: id.Node, Zone: f.Zone, Dir: f.dir(id), Identity: id, Store: f.nodeS3(id), Controllers: f.Controllers,
 		Listen: cmp.Or(f.Listen, hostPort("", WorkerPort)), Advertise: f.Advertise, ShuttingDown: worker.SystemStopping,
 		Hide: f.Hide, Memory: int64(f.Memory), Bandwidth: int64(f.Bandwidth), StageMemory: int64(f.StageMemory), Lease: f.Lease,
 	}

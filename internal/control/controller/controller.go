@@ -50,6 +50,8 @@ type Config struct {
 	Store blob.Config
 	// StoreSize, if not 0, is the bytes that another maker's service has for the bucket.
 	StoreSize int64
+	// Reserve is the percentage of each worker's memory that new actors leave free. 0 means the default.
+	Reserve int
 	// StorePeers gives, by name, the peer address of each node of Stet's own store, for listing nodes.
 	StorePeers map[string]string
 	Identity   *pki.Identity
@@ -122,7 +124,7 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 		link: link,
 		leader: leader.Config{
 			Name: config.Name, Advertise: config.Advertise, Store: store, Repo: repo, Clients: clients, Voter: voter, Revocations: revocations,
-			StoreKey: pki.StoreKey{Access: config.Store.AccessKey, Secret: config.Store.SecretKey},
+			StoreKey: pki.StoreKey{Access: config.Store.AccessKey, Secret: config.Store.SecretKey}, Reserve: config.Reserve,
 		},
 		service: service.Config{
 			Name: config.Name, Identity: config.Identity, Clients: clients, Store: store, Repo: repo, AccessKey: config.Store.AccessKey,

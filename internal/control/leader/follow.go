@@ -23,7 +23,7 @@ func (d dispatcher) tellFollowers() {
 	}
 	for d.t.ctx.Err() == nil {
 		var followers placement.Followers
-		d.t.look(func(time.Duration) { followers = d.t.sched.Followers() })
+		d.t.do(func(time.Duration) { followers = d.t.sched.Followers() })
 		lists := followers.Lists()
 		round := min(time.Duration(len(lists))*followEach, followLatest)
 		var calls errgroup.Group

@@ -12,6 +12,8 @@ var (
 	actorsMetric  = monitor.New("stet_actors", "Actors in each state. Only the leader reports it.", "state")
 	versionMetric = monitor.New("stet_cluster_version", "The highest version that all nodes have had at once. Only the leader reports it.")
 	workersMetric = monitor.New("stet_workers", "Workers in each state. Only the leader reports it.", "state")
+	missingMetric = monitor.New("stet_memory_missing_bytes", "Memory of the actors for which no worker has been found. Only the leader reports it.")
+	zoneMetric    = monitor.New("stet_zone_memory_missing_bytes", "Memory that would be missing if the zone were lost. Only the leader reports it.", "zone")
 )
 
 // ReadMetrics counts the actors and workers, once those have reported.
@@ -21,8 +23,9 @@ func (t *Term) ReadMetrics(report monitor.Report) {
 	}
 	actors, workers := map[placement.State]float64{placement.StateRunning: 0, placement.StatePending: 0}, map[string]float64{"ready": 0, "down": 0}
 	var version float64
+	var short placement.Shortage
 	t.look(func(now time.Duration) {
-		version = float64(t.sched.Version())
+		version, short = float64(t.sched.Version()), t.sched.Shortage(now)
 		for state, count := range t.sched.Census(now) {
 			actors[state] = float64(count)
 		}
@@ -32,6 +35,10 @@ func (t *Term) ReadMetrics(report monitor.Report) {
 		}
 	})
 	report(versionMetric, version)
+	report(missingMetric, float64(short.Pending))
+	for zone, missing := range short.Zones {
+		report(zoneMetric, float64(missing), zone)
+	}
 	for state, count := range actors {
 		report(actorsMetric, count, string(state))
 	}

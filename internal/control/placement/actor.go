@@ -56,6 +56,8 @@ type Record struct {
 	Updating int `json:"level,omitempty"`
 	// Extra is the bytes that restores have added to its limit on memory. They count against its tenant's quota.
 	Extra int64 `json:"extra,omitempty"`
+	// Follower names the one that it was given when it was last hot.
+	Follower string `json:"follower,omitempty"`
 	// Reached is what its head is known to have had. It is stored when the actor comes to rest, and with any other change.
 	Reached Numbers `json:"reached,omitzero"`
 }
@@ -75,6 +77,8 @@ type Head struct {
 	Needs string
 	// Memory and Disk are the bytes that its newest generation takes of a worker, or 0 if that is not recorded.
 	Memory, Disk int64
+	// Idle says that it had changed little of late, and Hot that it had changed very much.
+	Idle, Hot bool
 	// Spec makes a lost record again.
 	Spec spec.Actor
 }
@@ -129,6 +133,12 @@ type actor struct {
 	damaged     bool // The last read of its head has found damage.
 
 	counted tally
+	claim   claim
+	// pace is from its head, while it does not run.
+	pace pace
+	// homeless says that it has looked for a worker in vain, and offeredAt, unless it is 0, since when it has left room to others.
+	homeless  bool
+	offeredAt time.Duration
 
 	command *Command
 	request *Request
@@ -248,6 +258,7 @@ func (s *Scheduler) locate(a *actor, t *tenure) {
 		delete(s.bound, a)
 		a.stopNotes, a.noteAgainAt, a.deposedFrom = 0, 0, nil
 		a.failures, a.failedOn, a.badCommand, a.startedAt = 0, nil, false, s.now
+		a.pace, a.homeless, a.offeredAt = working, false, 0
 		s.hold(a, nil)
 		s.leave(a, nil)
 		if !a.Started && a.Phase == Running {

@@ -132,6 +132,7 @@ func (s *Scheduler) post(a *actor, c Command) Command {
 	if c.target != nil {
 		c.To, c.ToAddress, c.memory, c.hot = c.target.owner, c.target.node.Address, a.need().memory, a.hot
 		c.disk, c.slots, c.Tenant = a.disk, a.slots(), spec.Tenant(a.Spec.Name)
+		s.fleet.room -= c.memory
 	}
 	if a.head != nil {
 		c.HeadToken = a.head.Token
@@ -247,6 +248,11 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 		}
 		if a.at == nil && r.Head.Memory > 0 {
 			a.memory, a.disk = r.Head.Memory, r.Head.Disk
+		}
+		if a.at == nil {
+			if a.hot, a.pace = a.hot || r.Head.Hot, working; r.Head.Idle && r.Head.Phase == Running {
+				a.pace = idle
+			}
 		}
 	case Depose:
 		s.deposed(a, c, r.Head)

@@ -1,10 +1,17 @@
 package placement
 
-import "github.com/cespare/xxhash/v2"
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
 
 // An actor's follower is the worker that keeps a copy of its packs, and is the first choice if its own worker dies.
-// It is found by rendezvous hashing, so a new leader finds the same one, and a worker that joins or leaves
-// changes only its own share. Nothing depends on it but speed. See journal/followers.md.
+// It is found by rendezvous hashing, so a new leader finds the same one, and a worker that joins or leaves changes only
+// its own share. A hot actor sends its follower too much to leave that to chance, so its record names one.
+// Nothing depends on it but speed. See journal/followers.md and journal/lost-zone.md.
 
 // Followers is what decides each actor's follower, at one moment. It shares nothing with the scheduler.
 type Followers struct {
@@ -12,54 +19,90 @@ type Followers struct {
 	actors  []followed
 }
 
+// A candidate has copies of what it needs of node, which only the scheduler may read.
 type candidate struct {
-	hash    uint64
-	node    *node
-	address string
-	// processor is that of node, which only the scheduler may read.
-	processor string
+	hash                     uint64
+	node                     *node
+	address, processor, zone string
 }
 
 type followed struct {
-	id        string
-	on        *node
-	processor string
+	id string
+	on candidate
+	// named is the worker that its record names, if any.
+	named *node
 }
 
-func followedOn(id string, on *node) followed {
-	if on == nil {
-		return followed{id: id}
+func (n *node) candidate() candidate {
+	if n == nil {
+		return candidate{}
 	}
-	return followed{id, on, on.processor}
+	return candidate{xxhash.Sum64String(n.Name), n, n.Address, n.Processor, n.Zone}
 }
 
 // wantsFollower leaves out an actor whose cadence says that requests cost money, or that seconds do not count.
 func (a *actor) wantsFollower() bool { return a.Spec.Sooner }
 
-// candidates includes workers that are silent, next in line or of an older release. To leave those out would move many copies for a short while.
+// mayFollow includes workers that are silent, next in line or of an older release. To leave those out would move many copies for a short while.
+func (n *node) mayFollow() bool {
+	return len(n.tenures) > 0 && n.Address != "" && !n.draining() && !n.sick
+}
+
 func (s *Scheduler) candidates() (all []candidate) {
 	for _, n := range s.nodeList {
-		if len(n.tenures) > 0 && n.Address != "" && !n.Cordoned && !n.Leaving {
-			all = append(all, candidate{xxhash.Sum64String(n.Name), n, n.Address, n.processor})
+		if n.mayFollow() {
+			all = append(all, n.candidate())
 		}
 	}
 	return all
 }
 
-// choose returns the follower among workers, or the zero value if there is none. Those with the same processor go first.
-func (f followed) choose(workers []candidate) (best candidate) {
+// The ranks of a follower add up. One that may be unable to run the actor is worth less than one that may fail with it.
+const otherWorker, otherZone, sameProcessor = 1, 2, 4
+
+// rank is 0 for the actor's own worker.
+func (f *followed) rank(w *candidate) int {
+	if w.node == f.on.node {
+		return 0
+	}
+	rank := otherWorker
+	if w.zone == "" || w.zone != f.on.zone {
+		rank += otherZone
+	}
+	if w.processor == f.on.processor {
+		rank += sameProcessor
+	}
+	return rank
+}
+
+// choose returns the follower among workers, or the zero value if there is none. Of those with the highest rank it takes
+// the ones with the least excess, if that is not nil, and of them the named one, or else the one with the highest hash.
+func (f *followed) choose(workers []candidate, excess func(*node) int) (best candidate) {
+	const ideal = (otherWorker + otherZone + sameProcessor) << 32
 	var highest uint64
-	hash := xxhash.Sum64String(f.id)
-	for _, w := range workers {
+	hash, most := xxhash.Sum64String(f.id), 1
+	for i := range workers {
+		w := &workers[i]
 		score := (hash ^ w.hash) * 0x9e3779b97f4a7c15
-		if score = (score ^ score>>32) * 0xd6e8feb86659fd93 >> 1; w.processor == f.processor {
-			score |= 1 << 63
+		if score = (score ^ score>>32) * 0xd6e8feb86659fd93 >> 1; w.node == f.named {
+			score = math.MaxUint64
 		}
-		if score >= highest && w.node != f.on {
-			best, highest = w, score
+		if most == ideal && score < highest {
+			continue
+		}
+		worth := f.rank(w) << 32
+		if excess != nil {
+			worth -= excess(w.node)
+		}
+		if worth > most || worth == most && score >= highest {
+			best, most, highest = *w, worth, score
 		}
 	}
 	return best
+}
+
+func (s *Scheduler) followed(a *actor, on *node) followed {
+	return followed{a.ID, on.candidate(), s.nodes[a.Follower]}
 }
 
 // follower returns that of an actor which runs, or last ran, on a worker. It may be nil.
@@ -67,16 +110,57 @@ func (s *Scheduler) follower(a *actor, on *node) *node {
 	if !a.wantsFollower() {
 		return nil
 	}
-	return followedOn(a.ID, on).choose(s.candidates()).node
+	f, fleet := s.followed(a, on), s.survey()
+	if n := f.choose(fleet.followers, nil).node; n != nil && n.mayFollow() {
+		return n
+	}
+	fleet.followers = s.candidates()
+	return f.choose(fleet.followers, nil).node
 }
 
-// Followers visits every actor, and leaves the rest of the work to [Followers.Lists].
+// prefer has an actor that has lost the worker from go to its follower. That of a hot one has what would take longest to fetch.
+func (s *Scheduler) prefer(need *need, a *actor, from *node) {
+	if need.warm, need.warmth = s.follower(a, from), failoverWarmth; a.hot {
+		need.warmth = hotWarmth
+	}
+}
+
+// nameFollowers gives each worker about as many hot actors to follow. One that has an actor already keeps one more than its share.
+func (s *Scheduler) nameFollowers(hot []*actor, workers []candidate) {
+	slices.SortFunc(hot, func(a, b *actor) int { return cmp.Or(cmp.Compare(b.Follower, a.Follower), cmp.Compare(a.ID, b.ID)) })
+	share, load := (len(hot)-1)/max(len(workers), 1)+1, map[*node]int{}
+	for _, a := range hot {
+		f, slots := s.followed(a, a.at.node), a.slots()
+		n := f.choose(workers, func(n *node) int {
+			switch {
+			case n.clashes(slots) > 0: // A failover would pass it over.
+				return len(hot)
+			case n == f.named:
+				return max(0, load[n]-share)
+			}
+			return max(0, load[n]+1-share)
+		}).node
+		if load[n]++; n != nil && n != f.named {
+			a.Follower = n.Name
+			s.save(a)
+		}
+	}
+}
+
+// Followers visits every actor and names the followers of the hot ones. It leaves the rest of the work to [Followers.Lists].
 func (s *Scheduler) Followers() Followers {
-	f := Followers{workers: s.candidates()}
+	var all, hot []*actor
 	for _, a := range s.actors {
 		if a.at != nil && a.wantsFollower() {
-			f.actors = append(f.actors, followedOn(a.ID, a.at.node))
+			if all = append(all, a); a.hot {
+				hot = append(hot, a)
+			}
 		}
+	}
+	f := Followers{s.candidates(), make([]followed, len(all))}
+	s.nameFollowers(hot, f.workers)
+	for i, a := range all {
+		f.actors[i] = s.followed(a, a.at.node)
 	}
 	return f
 }
@@ -88,7 +172,7 @@ func (f Followers) Lists() map[string][]string {
 		lists[w.address] = nil
 	}
 	for _, a := range f.actors {
-		if w := a.choose(f.workers); w.node != nil {
+		if w := a.choose(f.workers, nil); w.node != nil {
 			lists[w.address] = append(lists[w.address], a.id)
 		}
 	}

@@ -24,13 +24,18 @@ type NodeRecord struct {
 	Cordon uint64 `json:"cordon,omitempty"`
 	// Next says that it is next in line for a drain.
 	Next bool `json:"next,omitempty"`
+	// Zone names the workers that may fail with it. Without one it is taken to fail alone.
+	Zone string `json:"zone,omitempty"`
+	// Processor names the kind that its features describe.
+	Processor string `json:"processor,omitempty"`
 }
 
 type node struct {
 	NodeRecord
 	Capacity
-	// processor names the kind that features describe.
-	features, processor string
+	features string
+	// silentAt, unless it is 0, is since when it has missed its renewals.
+	silentAt time.Duration
 	// current is the lease that it last renewed, and tenures all that have not ended.
 	current *tenure
 	tenures []*tenure
@@ -122,6 +127,7 @@ type Renewal struct {
 	Owner    lease.Owner
 	Seq      uint64
 	Address  string
+	Zone     string
 	Capacity Capacity
 	// Report, and Features with it, is left out if the leader has the newest.
 	Report   *Report
@@ -258,12 +264,17 @@ func (s *Scheduler) Renew(now time.Duration, r Renewal) (state lease.State, vers
 	if r.Restarting {
 		n.graceEnds = max(n.graceEnds, now)
 	}
-	if n.Address != r.Address {
-		n.Address = r.Address
+	was := n.NodeRecord
+	if n.Address, n.Zone = r.Address, r.Zone; r.Report != nil {
+		n.features, n.Processor = r.Features, s.processorOf(r.Features)
+	}
+	if n.NodeRecord != was {
 		s.write(Write{Node: new(n.NodeRecord)})
 	}
+	if !t.silent {
+		n.silentAt = 0
+	}
 	if r.Report != nil {
-		n.features, n.processor = r.Features, s.processorOf(r.Features)
 		s.report(t, r.Report)
 		t.watch(now - r.Calm)
 	}

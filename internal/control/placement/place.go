@@ -15,13 +15,13 @@ const (
 	// restore side by side. A move is in no hurry, and must find the few empty workers of an upgrade.
 	candidates, moveCandidates = 16, 256
 	// warmth is how much more load is worth it for a worker that has the actor's data.
-	// A failover is in more of a hurry than a resume, and puts up with one more hot neighbour.
-	warmth, failoverWarmth = 0.5, 1.5
+	// A failover is in more of a hurry than a resume, and puts up with one more hot neighbour. A hot actor's puts up with any load.
+	warmth, failoverWarmth, hotWarmth = 0.5, 1.5, 100
 	// leastMemory is what an actor is taken to need until it reports more.
 	leastMemory = 64 << 20
-	// A new actor is refused unless some worker has one part in reserve of its memory left. So
+	// A new actor is refused unless some worker has the reserve, a percentage of its memory, left. So
 	// a full fleet still has room for the actors of that share of its workers, drained or dead.
-	reserve = 20
+	defaultReserve = 5
 	// doubt is how long after a failed start a worker is the last choice for a move.
 	doubt = 5 * time.Minute
 )
@@ -116,7 +116,7 @@ func (s *Scheduler) misfit(n *node, need need) string {
 	case !need.resident && !need.outsize && n.room() < need.memory,
 		need.proven && !need.outsize && n.room()-n.promisedMemory() < need.memory:
 		return "has too little free memory"
-	case need.fresh && n.room()-n.Memory/reserve < need.memory:
+	case need.fresh && n.room()-n.Memory*s.reserve/100 < need.memory:
 		return "has too little free memory, beyond what it keeps for failovers"
 	}
 	if need.features != "" && need.features != n.features {
@@ -141,6 +141,9 @@ func (s *Scheduler) cost(n *node, need need) float64 {
 	}
 	if need.not != nil && n.busy() {
 		cost += 0.2 // A drain would wait for it.
+	}
+	if need.not != nil && n.Zone != need.not.Zone {
+		cost += 0.1 // Within its zone it keeps its follower.
 	}
 	if n.lacksDisk(need.disk) {
 		cost += 1000

@@ -11,6 +11,7 @@
 package placement
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -33,7 +34,9 @@ type Config struct {
 	Missing func(needs, have string) []string
 	// Processor names the kind of CPU that has those features. If it is nil, there is one kind.
 	Processor func(features string) string
-	Seed      uint64
+	// Reserve is the percentage of each worker's memory that new actors leave for those that fail over or move. 0 means 5.
+	Reserve int
+	Seed    uint64
 }
 
 // An Index is what outlasts a term.
@@ -79,6 +82,7 @@ type Scheduler struct {
 	grantor   *lease.Grantor
 	now       time.Duration
 	halted    bool
+	reserve   int64
 
 	actors map[string]*actor // By ID.
 	byName map[string]*actor
@@ -107,6 +111,9 @@ type Scheduler struct {
 	// version is the cluster's, and othersVersion the lowest among the nodes that are not workers.
 	version, othersVersion version.Version
 	noRoom                 map[kind]noRoom
+	fleet                  survey
+	// claims adds up the actors' by pace and stage.
+	claims [idle + 1][unplaced + 1]int64
 	// hidden is what Hide was last given.
 	hidden []string
 	// sick has the workers that may count against the limit on those.
@@ -130,6 +137,7 @@ func New(now time.Duration, config Config) *Scheduler {
 		grantor:   lease.NewGrantor(now, config.Index.Leases),
 		now:       now,
 		halted:    config.Index.Halted,
+		reserve:   int64(cmp.Or(config.Reserve, defaultReserve)),
 		actors:    map[string]*actor{},
 		byName:    map[string]*actor{},
 		names:     btree.NewOrderedG[string](32),
@@ -145,7 +153,7 @@ func New(now time.Duration, config Config) *Scheduler {
 		unwanted:  map[uint64]Command{},
 		bound:     map[*actor]lease.Owner{},
 	}
-	s.grantor.Spare = s.drained
+	s.grantor.Spare = s.spare
 	for _, r := range config.Index.Nodes {
 		s.node(r.Name).NodeRecord = r
 	}
@@ -198,6 +206,7 @@ func (s *Scheduler) Ready(now time.Duration) Ready {
 			s.reconcile(a)
 			a.dirty = false
 			s.recount(a)
+			s.reclaim(a)
 			s.ready.Changed = append(s.ready.Changed, a.ID)
 		}
 		s.dirty = nil

@@ -17,8 +17,8 @@ func (s *Scheduler) place(need need) (*node, error) {
 	if err != nil || need.features == "" {
 		return best, err
 	}
-	if own := s.processorOf(need.features); own != best.processor {
-		if n := s.cheapest(need, func(n *node) bool { return n.processor == own && !n.crowdedBy(need) }); n != nil && s.cost(n, need) < lastChoice {
+	if own := s.processorOf(need.features); own != best.Processor {
+		if n := s.cheapest(need, func(n *node) bool { return n.Processor == own && !n.crowdedBy(need) }); n != nil && s.cost(n, need) < lastChoice {
 			return n, nil
 		}
 	}

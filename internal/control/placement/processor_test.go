@@ -50,7 +50,7 @@ func TestAnActorLeavesItsKindOfProcessorOnlyForWantOfRoom(t *testing.T) {
 		a := s.actors["a"]
 		s.locate(a, s.nodes["w0"].current)
 		c.change(s.nodes["w1"])
-		if n, err := s.place(a.need()); err != nil || n.processor != c.want {
+		if n, err := s.place(a.need()); err != nil || n.Processor != c.want {
 			t.Errorf("%s: placed on %+v, error %v; want %q", name, n, err, c.want)
 		}
 	}

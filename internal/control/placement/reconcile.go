@@ -209,15 +209,7 @@ func (s *Scheduler) follow(a *actor, h *Head) {
 	case s.now < a.startedAt+leastLife && a.Started && h.Phase == Running && a.leaving == nil && (t == nil || t.state != lease.Ended):
 		s.timers.Set(a, a.startedAt+leastLife)
 	default:
-		var err error
-		to := s.successor(a)
-		if to == nil {
-			need := a.need()
-			if a.Started && h.Phase == Running {
-				need.warm, need.warmth = s.follower(a, s.nodes[h.Owner.Node]), failoverWarmth
-			}
-			to, err = s.placeOn(a.firstNode(), need)
-		}
+		to, err := s.home(a, h)
 		if s.dismiss(a, to); err != nil && s.awaitsFirstNode(a) {
 			a.reason = err.Error()
 			s.timers.Set(a, s.now+targetPoll)

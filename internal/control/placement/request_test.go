@@ -25,3 +25,19 @@ func TestAMoveWaitsOutABlipOfItsOnlyTarget(t *testing.T) {
 		}
 	}
 }
+
+func TestNewActorsLeaveTheReserveToFailovers(t *testing.T) {
+	f := newSlotFleet(t, 1)
+	n := f.nodeList[0]
+	n.MemoryFree = n.Memory * 3 / 10
+	if _, err := f.Room(f.now, ""); err != nil {
+		t.Errorf("by default: %v", err)
+	}
+	f.reserve = 35
+	if _, err := f.Room(f.now, ""); err == nil {
+		t.Error("a new actor is given the reserve")
+	}
+	if _, err := f.place(need{memory: n.Memory / 4}); err != nil {
+		t.Errorf("a failover: %v", err)
+	}
+}

@@ -24,7 +24,13 @@ func (s *Scheduler) hearSilences() {
 		t := s.tenure(silence.Owner)
 		t.silent, t.covered = silence.Silent, false
 		s.touchAll(t.running, t.held, t.standbys)
-		if !t.silent {
+		for a := range t.running { // All must count before the first is given a standby.
+			s.reclaim(a)
+		}
+		if t.silent {
+			t.node.silentAt = s.now
+		} else {
+			t.node.silentAt = 0
 			s.ready.Commands, t.drops = append(s.ready.Commands, t.drops...), nil
 		}
 	}
@@ -43,11 +49,12 @@ func (s *Scheduler) tend(a *actor) {
 	case s.wantsRest(a) || (a.at != nil || s.answers(t)) && !t.silent: // A new leader has yet to miss a holder.
 		s.dismiss(a, nil)
 	case t == nil || !t.silent || a.standby != nil:
-	case !s.cover(t):
+	case !a.hot && s.scarce(), !s.cover(t): // Only its head tells whether it should have that room.
 		s.timers.Set(a, s.now+time.Second)
 	default:
 		need := a.need()
-		need.not, need.warm, need.warmth = nil, s.follower(a, t.node), failoverWarmth
+		need.not = nil
+		s.prefer(&need, a, t.node)
 		if to, err := s.place(need); err == nil && to != t.node {
 			a.standBy(s.post(a, Command{Kind: Prepare, Epoch: a.epoch, worker: to.current, target: to.current}))
 		}

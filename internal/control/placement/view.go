@@ -179,8 +179,6 @@ type NodeView struct {
 	// State is ready, unhealthy, unreachable, down, draining or drained.
 	State  string
 	Actors int
-	// Processor names its kind of processor.
-	Processor string
 	// Remaining counts the actors that a drain waits for, and Reason says what holds it up.
 	Remaining int
 	Reason    string
@@ -209,7 +207,7 @@ func (s *Scheduler) Node(now time.Duration, name string) (NodeView, bool) {
 	if n == nil {
 		return NodeView{}, false
 	}
-	v := NodeView{NodeRecord: n.NodeRecord, Capacity: n.Capacity, Processor: n.processor}
+	v := NodeView{NodeRecord: n.NodeRecord, Capacity: n.Capacity}
 	sets, open, known := []actorSet{n.left}, false, true
 	for _, t := range n.tenures {
 		sets = append(sets, t.running, t.held, t.involved, s.arriving(t))

@@ -55,6 +55,11 @@ func (svc nodeService) nodes(ctx context.Context) ([]node, error) {
 		return nil, err
 	}
 	nodes = append(nodes, svc.storeNodes(ctx)...)
+	for _, n := range nodes {
+		if n.Detail == "" && n.Zone != "" {
+			n.Detail = "zone " + n.Zone
+		}
+	}
 	slices.SortFunc(nodes, func(a, b node) int {
 		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
 	})
@@ -100,7 +105,7 @@ func (svc nodeService) indexedNodes(ctx context.Context) (nodes []node, _ error)
 		for name, v := range s.Workers {
 			nodes = append(nodes, node{Node: &v1.Node{
 				Name: name, Role: string(pki.Worker), State: v.State, Address: v.Address, Detail: v.Reason,
-				Actors: uint32(v.Actors), MemoryBytes: v.Memory, MemoryFreeBytes: v.MemoryFree, Processor: v.Processor,
+				Actors: uint32(v.Actors), MemoryBytes: v.Memory, MemoryFreeBytes: v.MemoryFree, Processor: v.Processor, Zone: v.Zone,
 			}, private: v.Address})
 		}
 	})
@@ -161,10 +166,7 @@ func (svc nodeService) storeNodes(ctx context.Context) (nodes []node) {
 				ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 				defer cancel()
 				if status, err := admin.Status(ctx, address); err == nil && status.Name == name {
-					n.State, n.Detail = string(status.State), status.Reason
-					if n.Detail == "" && status.Zone != "" {
-						n.Detail = "zone " + status.Zone
-					}
+					n.State, n.Detail, n.Zone = string(status.State), status.Reason, status.Zone
 					ask(status.Members)
 					mu.Lock()
 					defer mu.Unlock()

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
@@ -22,8 +21,7 @@ const maxNodes = 100
 var pageText string
 
 var page = template.Must(template.New("").Funcs(template.FuncMap{
-	"problem": Problem, "span": Span,
-	"bytes": func(n int64) string { return humanize.IBytes(uint64(max(n, 0))) },
+	"problem": Problem, "span": Span, "bytes": size, "shortages": Shortages,
 }).Parse(pageText))
 
 // Span writes a duration to two or three digits, or as "-" if it is unset.

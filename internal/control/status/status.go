@@ -3,8 +3,10 @@ package status
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
+	"github.com/dustin/go-humanize"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
@@ -25,6 +27,22 @@ func Add(a, b *v1.Risk) *v1.Risk {
 
 // Problem says what is wrong with an actor, or returns "".
 func Problem(a *v1.Actor) string { return cmp.Or(a.LastError, a.Reason) }
+
+// Shortages says what memory the workers lack, now or after the loss of a zone.
+func Shortages(o *v1.OverviewResponse) (all []string) {
+	if missing := o.GetMemoryMissingBytes(); missing > 0 {
+		all = append(all, size(missing)+" for the actors that are pending")
+	}
+	zones := o.GetZoneMemoryMissingBytes()
+	for _, zone := range slices.Sorted(maps.Keys(zones)) {
+		if zones[zone] > 0 {
+			all = append(all, size(zones[zone])+" to outlive the loss of "+zone)
+		}
+	}
+	return all
+}
+
+func size(bytes int64) string { return humanize.IBytes(uint64(max(bytes, 0))) }
 
 // Worst sorts actors, those most in need of attention first, and returns up to MaxActors.
 func Worst(actors []*v1.Actor) []*v1.Actor {

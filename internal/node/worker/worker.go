@@ -42,6 +42,8 @@ import (
 type Config struct {
 	// Name is the node's name, as in its Identity.
 	Name string
+	// Zone names the workers that may fail together with this one, or is empty.
+	Zone string
 	// Dir holds its private state and that of its actors.
 	Dir string
 	// Listen is the host:port to bind, and Advertise the one that controllers and gateways use.
@@ -143,6 +145,9 @@ func Run(ctx context.Context, config Config) error {
 func (c Config) validate() error {
 	if id := c.Identity; id == nil || id.Role != pki.Worker || id.Node != c.Name {
 		return fmt.Errorf("worker %q needs a certificate of role worker in that name", c.Name)
+	}
+	if c.Zone != text(c.Zone) {
+		return fmt.Errorf("zone: invalid name %.80q: write it in UTF-8", c.Zone)
 	}
 	if c.Advertise == "" {
 		return errors.New("no advertised address: give the host:port at which controllers and gateways reach this worker")

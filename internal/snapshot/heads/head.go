@@ -80,6 +80,8 @@ type Head struct {
 	Needs json.RawMessage `json:"needs,omitempty"`
 	// Footprint is that of the newest generation.
 	Footprint format.Footprint `json:"footprint,omitzero"`
+	// Churn is a moving average of the bytes that its generations have changed, or 0 if that is not recorded.
+	Churn uint64 `json:"churn,omitempty"`
 	// Kept lists the generations that can be restored, oldest first. The last is Generation.
 	Kept []Kept `json:"kept,omitempty"`
 	// Parent is the actor whose objects this fork still shares.

@@ -1,0 +1,113 @@
+package placement
+
+import (
+	"time"
+
+	"github.com/stet-run/stet/internal/control/lease"
+)
+
+// The limit on failovers guards against a leader that hears badly, or a blip that silences many workers. A zone that
+// stays silent while the others are heard is neither, and would take 40 s to pass that limit. See journal/lost-zone.md.
+
+const (
+	// zoneDoubt is for how long three quarters of a zone's workers must have been silent for it to count as lost.
+	zoneDoubt = 4 * time.Second
+	// zoneMemory is for how long a dead worker is still counted among those of its zone.
+	zoneMemory = time.Minute
+	// surveyLife is for how long a survey is used, so that no event costs a visit to every worker.
+	surveyLife = 100 * time.Millisecond
+)
+
+// A survey is what holds of the fleet as a whole.
+type survey struct {
+	until time.Duration
+	// room is the memory that workers have for further actors, less what has been sent to them since.
+	room int64
+	// offers counts the workers that have any.
+	offers int64
+	// lost names the zone that counts as lost, or is empty.
+	lost string
+	// followers is filled when it is first needed.
+	followers []candidate
+}
+
+type attendance struct{ all, heard, gone int }
+
+func (s *Scheduler) survey() *survey {
+	if s.now < s.fleet.until {
+		return &s.fleet
+	}
+	s.fleet = survey{until: s.now + surveyLife}
+	var total attendance
+	zones := map[string]*attendance{}
+	for _, n := range s.nodeList {
+		if offer := s.offer(n); offer > 0 {
+			s.fleet.room, s.fleet.offers = s.fleet.room+offer, s.fleet.offers+1
+		}
+		heard, silent := s.answers(n.current) && !n.current.silent, s.now-n.silentAt
+		if n.draining() && !heard || len(n.tenures) == 0 && (n.silentAt == 0 || silent > zoneMemory) {
+			continue
+		}
+		if zones[n.Zone] == nil {
+			zones[n.Zone] = &attendance{}
+		}
+		for _, count := range [...]*attendance{&total, zones[n.Zone]} {
+			if count.all++; heard {
+				count.heard++
+			} else if n.silentAt != 0 && silent >= zoneDoubt {
+				count.gone++
+			}
+		}
+	}
+	for name, z := range zones {
+		others, heard := total.all-z.all, total.heard-z.heard
+		if name > s.fleet.lost && 4*z.gone >= 3*z.all && 10*heard >= 9*others && 2*others >= z.all {
+			s.fleet.lost = name
+		}
+	}
+	return &s.fleet
+}
+
+// offer returns the memory that a worker has for actors that fail over.
+func (s *Scheduler) offer(n *node) int64 {
+	if s.misfit(n, need{memory: leastMemory}) != "" {
+		return 0
+	}
+	return n.room()
+}
+
+// spare reports whether a lease may be sealed beyond the limit on failovers.
+func (s *Scheduler) spare(o lease.Owner) bool {
+	n := s.nodes[o.Node]
+	return s.drained(o) || n != nil && n.Zone != "" && n.Zone == s.survey().lost
+}
+
+// A Shortage is the memory that the fleet lacks. Room that is left in pieces too small for an actor makes it more.
+type Shortage struct {
+	// Pending is that of the actors for which no worker has been found.
+	Pending int64
+	// Zones has what would be missing if a zone were lost, for each. It is empty if all workers are in one.
+	Zones map[string]int64
+}
+
+// Shortage visits every worker.
+func (s *Scheduler) Shortage(now time.Duration) Shortage {
+	s.now = now
+	var room int64
+	zones := map[string]int64{}
+	for _, n := range s.nodeList {
+		if s.answers(n.current) {
+			offer := s.offer(n)
+			room += offer
+			zones[n.Zone] += n.memory + offer
+		}
+	}
+	if len(zones) == 1 {
+		clear(zones)
+	}
+	delete(zones, "")
+	for name, lost := range zones {
+		zones[name] = max(0, lost-room)
+	}
+	return Shortage{s.claims[working][unplaced] + s.claims[idle][unplaced], zones}
+}

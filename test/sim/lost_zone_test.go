@@ -1,0 +1,177 @@
+package sim
+
+import (
+	"hash/crc32"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/placement"
+)
+
+// zoned returns saved actors on workers in three zones. Of the actors 60% are idle and 4% hot.
+func zoned(seed uint64, workers, each int) *Sim {
+	s := New(seed)
+	s.Zones = 3
+	s.Hot = func(id string) bool { return crc32.ChecksumIEEE([]byte(id))%25 == 0 }
+	s.Idle = func(id string) bool { return crc32.ChecksumIEEE([]byte(id))%25 >= 10 }
+	return save(populate(s, workers, workers*each))
+}
+
+func (s *Sim) zone(name string) (workers []*Worker, actors []string) {
+	for _, w := range s.Workers {
+		if w.Zone == name && w.Up() {
+			workers, actors = append(workers, w), append(actors, w.Actors()...)
+		}
+	}
+	return workers, actors
+}
+
+// followers returns each actor's, as the leader would tell them now.
+func followers(s *Sim) map[string]string {
+	of := map[string]string{}
+	s.Do(func(sc *placement.Scheduler) {
+		for name, ids := range sc.Followers().Lists() {
+			for _, id := range ids {
+				of[id] = name
+			}
+		}
+	})
+	s.Run(100 * time.Millisecond)
+	return of
+}
+
+// leaveRoom gives each worker room for so many more actors.
+func leaveRoom(s *Sim, actors int) {
+	for _, w := range s.Workers {
+		w.Memory = (int64(len(w.instances)+actors)*ActorMemory + ActorMemory/2) * 50 / 49
+	}
+	s.Run(2 * time.Second)
+}
+
+func TestFollowersAreInOtherZonesAndShareTheHot(t *testing.T) {
+	s := zoned(1, 60, 75)
+	before, hot := followers(s), map[string]int{}
+	for id, name := range before {
+		if s.byName[name].Zone == s.byName[s.Running(id)[0]].Zone {
+			t.Fatalf("%s is followed in its own zone", id)
+		}
+		if s.Hot(id) {
+			hot[name]++
+		}
+	}
+	if most := slices.Max(slices.Collect(maps.Values(hot))); most > 4 || len(before) != len(s.heads) {
+		t.Errorf("%d actors have a follower, and one worker follows %d hot ones", len(before), most)
+	}
+	changeLeader(s)
+	s.Run(5 * time.Second)
+	if writes := s.Writes; !maps.Equal(followers(s), before) || s.Writes != writes {
+		t.Error("a new leader has chosen other followers")
+	}
+}
+
+// The leader is in that zone for every other seed.
+func TestALostZoneFailsOverToItsFollowersAtOnce(t *testing.T) {
+	for seed := range uint64(4) {
+		s := zoned(seed, 90, 25)
+		s.FetchTime = 2 * time.Second
+		leaveRoom(s, 25)
+		of := followers(s)
+		dead, ids := s.zone("z1")
+		for _, w := range dead {
+			w.Kill()
+		}
+		end := s.now + 13*time.Second
+		if seed%2 == 1 {
+			changeLeader(s)
+		}
+		s.Run(end - s.now)
+		checkSettled(t, s, seed)
+		for _, id := range ids { // Only another actor with its device numbers keeps one from its follower.
+			if !slices.ContainsFunc(s.byName[of[id]].Actors(), func(there string) bool { return spec.Slot(there) == spec.Slot(id) }) {
+				t.Errorf("seed %d: %s runs on %v, and %s has followed it", seed, id, s.Running(id), of[id])
+			}
+		}
+	}
+}
+
+func TestOnlyALostZonePassesTheLimitOnFailovers(t *testing.T) {
+	for name, c := range map[string]struct {
+		cut    func(i int) bool
+		length time.Duration
+	}{
+		"a zone's blip":             {func(i int) bool { return i%3 == 0 }, 4500 * time.Millisecond},
+		"half of a zone":            {func(i int) bool { return i%6 == 0 }, 9 * time.Second},
+		"a zone and some of others": {func(i int) bool { return i%3 == 0 || i%5 == 0 }, 9 * time.Second},
+		"two zones":                 {func(i int) bool { return i%3 != 0 }, 9 * time.Second},
+	} {
+		s := zoned(1, 120, 4)
+		for i, w := range s.Workers {
+			if c.cut(i) {
+				w.ControllersCutUntil, w.StoreCutUntil = s.now+c.length, s.now+c.length
+			}
+		}
+		s.Run(40 * time.Second)
+		if checkSettled(t, s, 1); s.Failovers > 60 {
+			t.Errorf("%s: %d actors failed over", name, s.Failovers)
+		}
+	}
+}
+
+// There is room for half of the lost actors, and two fifths were working. Without zones their leases end over half a minute.
+func TestWorkingActorsGetTheLastRoom(t *testing.T) {
+	for seed := range uint64(4) {
+		s := zoned(seed, 30, 40)
+		dead, ids := s.zone("z1")
+		leaveRoom(s, 10)
+		if missing := s.leader.sched.Shortage(s.now).Zones["z1"] >> 30; missing < int64(len(ids))-215 || missing > int64(len(ids))-200 {
+			t.Errorf("seed %d: %d GiB are said to be missing for %d actors", seed, missing, len(ids))
+		}
+		if seed >= 2 {
+			for _, w := range s.Workers {
+				w.Zone = ""
+			}
+			s.Run(2 * time.Second)
+		}
+		for _, w := range dead {
+			w.Kill()
+		}
+		if seed%2 == 1 {
+			changeLeader(s)
+		}
+		s.Run(time.Minute)
+		pending := slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return len(s.Running(id)) > 0 })
+		if len(pending) != len(ids)-200 || s.leader.sched.Shortage(s.now).Pending != int64(len(pending))*ActorMemory {
+			t.Errorf("seed %d: %d of %d are pending, and the shortage is %+v", seed, len(pending), len(ids), s.leader.sched.Shortage(s.now))
+		}
+		if working := slices.DeleteFunc(pending, s.Idle); len(working) > 0 {
+			t.Errorf("seed %d: %d working actors are pending", seed, len(working))
+		}
+		for range 3 {
+			s.AddWorker()
+		}
+		s.Run(15 * time.Second)
+		if checkSettled(t, s, seed); s.leader.sched.Shortage(s.now).Pending != 0 {
+			t.Errorf("seed %d: memory is still said to be missing", seed)
+		}
+	}
+}
+
+func TestAWorkingActorThatFitsNowhereHoldsUpNoIdleOne(t *testing.T) {
+	s := New(1)
+	s.Idle = func(id string) bool { return id == "idle" }
+	rich, poor, left := s.AddWorker(), s.AddWorker(), s.AddWorker()
+	rich.Features, left.Memory = "avx512", ActorMemory*3/2
+	s.Run(time.Second)
+	s.Create("working", rich.Name)
+	s.Create("idle", poor.Name)
+	s.Run(3 * time.Second)
+	save(s)
+	rich.Kill()
+	poor.Kill()
+	if s.Run(15 * time.Second); !slices.Equal(left.Actors(), []string{"idle"}) {
+		t.Errorf("the last worker has %v", left.Actors())
+	}
+}
