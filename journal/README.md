@@ -84,6 +84,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Draining a fleet, and storms on a slow store](fleet-drain.md)
 - [How a call knows that work was lost](telling-of-losses.md)
 - [A lost zone](lost-zone.md)
+- [A drain with a deadline](spot-notice.md)
 
 ## The store
 

@@ -5,14 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/monitor"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/priority"
+	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/cli/doctor"
 	"github.com/stet-run/stet/internal/control/controller"
@@ -34,6 +39,9 @@ func (a *app) roles() []*cobra.Command {
 
 // runWorker refuses a kernel on which a checkpoint could be wrong.
 func runWorker(ctx context.Context, c worker.Config) error {
+	notice := make(chan os.Signal, 1)
+	signal.Notify(notice, unix.SIGUSR1)
+	c.Notice = notice
 	if err := doctor.CheckSaving(); err != nil {
 		return fmt.Errorf("this host cannot save actors: %w; see 'stet doctor'", err)
 	}
@@ -79,6 +87,15 @@ func role[C any](a *app, r pki.Role, short string, settings func(config.File) (C
 				slog.Warn("busy programs on this machine can delay the node", "error", err)
 			}
 			ctx := cmd.Context()
+			if f.HealthListen != "" {
+				l, err := net.Listen("tcp", f.HealthListen)
+				if err != nil {
+					return fmt.Errorf("health-listen: %w", err)
+				}
+				serving, stop := context.WithCancel(context.WithoutCancel(ctx))
+				defer stop()
+				go func() { _ = rpc.Serve(serving, l, nil, monitor.Probes(ctx)) }() // Whoever probes it sees a failure.
+			}
 			if err := run(ctx, c); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
 				return err
 			}

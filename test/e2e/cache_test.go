@@ -2,21 +2,15 @@ package e2e
 
 import (
 	"fmt"
-	"os"
 	"testing"
 
-	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 )
 
 // startWithMemory starts a cluster of one worker with that setting.
 func startWithMemory(t *testing.T, size string) *localtest.Cluster {
 	c := localtest.Start(t, "--workers", "1")
-	path := config.BundlePath(c.Dir, "worker-1")
-	bundle, err := os.ReadFile(path)
-	must(t, err)
-	must(t, os.WriteFile(path, append([]byte("memory: "+size+"\n"), bundle...), 0o600))
-	c.Run("fault", "restart", "worker-1")
+	configure(t, c, "worker-1", "memory: "+size)
 	return c
 }
 

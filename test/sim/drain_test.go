@@ -93,3 +93,24 @@ func TestAMoveGoesElsewhereIfItsTargetIsDrainedMeanwhile(t *testing.T) {
 		}
 	}
 }
+
+// The moves take from no time to longer than the notice, and every fourth seed has no leader.
+func TestANoticeOfThirtySecondsLosesNoWork(t *testing.T) {
+	for seed := range *seeds / 5 {
+		s := saved(seed, 4, 120)
+		s.WarmTime = time.Duration(s.rand.ExpFloat64() * float64(10*time.Second))
+		if seed%4 == 1 {
+			s.KillLeader()
+		}
+		w := s.Workers[0]
+		w.Notice(30 * time.Second)
+		if s.Run(29 * time.Second); len(w.Actors()) > 0 {
+			t.Fatalf("seed %d: with moves of %v, %v are left", seed, s.WarmTime, w.Actors())
+		}
+		s.Elect(0)
+		s.Run(time.Minute)
+		if checkSettled(t, s, seed); s.Failovers > 0 {
+			t.Fatalf("seed %d: %d failovers", seed, s.Failovers)
+		}
+	}
+}

@@ -67,6 +67,7 @@ type run struct {
 	callers        map[*life.Order]func(life.Reply)
 	// starved counts the instances that were last reported so.
 	starved int
+	leaving bool
 }
 
 // AddWorker starts a new worker.
@@ -91,7 +92,7 @@ func (w *Worker) storeAway() bool { return w.sim.now < max(w.StoreCutUntil, w.si
 
 // capacity is what the worker says of itself.
 func (w *Worker) capacity() placement.Capacity {
-	c := placement.Capacity{Memory: w.Memory, MemoryFree: w.room(), CPUs: 64, StoreAway: w.storeAway(), Fault: w.Fault}
+	c := placement.Capacity{Memory: w.Memory, MemoryFree: w.room(), CPUs: 64, StoreAway: w.storeAway(), Fault: w.Fault, Leaving: w.run.leaving}
 	if now := w.sim.now; now >= w.DiskHungUntil {
 		w.diskSeen = now
 	} else if stalled := now - w.diskSeen; stalled > 5*time.Second && !w.Mute {
@@ -144,6 +145,23 @@ func (w *Worker) Stop() {
 		r.tick()
 		w.sim.after(&r.process, 100*time.Millisecond, func() { r.dead = true })
 	})
+}
+
+// Notice is the machine's death after a time, of which the worker is told. It has two thirds of that for moves.
+func (w *Worker) Notice(within time.Duration) {
+	r := w.run
+	r.leaving = true
+	r.changed()
+	w.sim.after(&r.process, within, w.Kill)
+	for at := within * 2 / 3; at < within; at += time.Second {
+		w.sim.after(&r.process, at, func() {
+			for _, e := range r.life.Report().Running {
+				r.submit(&life.Order{Kind: life.Stop, ID: e.ID, Epoch: e.Epoch}, func(life.Reply) {})
+			}
+			r.life.CallOffMoves()
+			r.carryOut()
+		})
+	}
 }
 
 // AddNamesake starts a worker on another machine under w's name. It is not one of the Sim's Workers.

@@ -40,6 +40,7 @@ type File struct {
 	Advertise     string `yaml:"advertise,omitempty" for:"controller worker" help:"host:port by which other nodes reach this one"`
 	PeerListen    string `yaml:"peer-listen,omitempty" for:"controller gateway store" help:"host:port to bind for other nodes"`
 	PeerAdvertise string `yaml:"peer-advertise,omitempty" for:"gateway store" help:"host:port by which other nodes reach peer-listen"`
+	HealthListen  string `yaml:"health-listen,omitempty" for:"controller egress gateway store worker" help:"host:port on which to answer /healthz and /livez in plain HTTP (default: none)"`
 
 	Controllers     []string          `yaml:"controllers,omitempty" for:"controller egress gateway worker" help:"host:port of each controller"`
 	ControllerPeers map[string]string `yaml:"controller-peers,omitempty" for:"controller" help:"NAME=host:port of each controller's embedded etcd"`
@@ -63,7 +64,10 @@ type File struct {
 	// listed after this release, or if the tenants trust each other. See journal/origins.md.
 	DomainUnlisted bool `yaml:"domain-unlisted,omitempty" for:"gateway" help:"serve a domain that is not on this release's Public Suffix List"`
 
-	StopTimeout time.Duration `yaml:"stop-timeout,omitempty" for:"egress gateway" help:"how long open connections get to finish when it is asked to stop (default 5m)"`
+	StopTimeout time.Duration `yaml:"stop-timeout,omitempty" for:"egress gateway worker" help:"how long open connections get to finish when it is asked to stop (default 5m), or a worker has to drain itself (default 30s)"`
+	// With OnStop set to drain, a worker loses no work when its container is stopped. It is off because the
+	// actors then move at every restart, which they would otherwise outlive. Set it wherever they end with the worker. See journal/spot-notice.md.
+	OnStop string `yaml:"on-stop,omitempty" for:"worker" help:"what SIGTERM means: restart, which leaves the actors to the next process, or drain (default restart)"`
 
 	Allow []string `yaml:"allow,omitempty" for:"worker" help:"private ranges that actors may reach"`
 	Deny  []string `yaml:"deny,omitempty" for:"worker" help:"further ranges that actors may not reach"`

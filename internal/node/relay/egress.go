@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/fair"
+	"github.com/stet-run/stet/internal/base/monitor"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
@@ -95,6 +96,7 @@ func RunEgress(ctx context.Context, config EgressConfig) (err error) {
 	mux.HandleFunc(tunnel.ForwardPattern, e.serveResume)
 	mux.HandleFunc(tunnel.DismissPattern, e.serveDismiss)
 	mux.HandleFunc(tunnel.ReadyPattern, e.serveReady)
+	monitor.RegisterHealth(mux, ctx.Err)
 	go func() {
 		for timers.Sleep(ctx, rememberFor) == nil {
 			e.count()

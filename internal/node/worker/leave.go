@@ -10,12 +10,18 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/node/relay"
 )
 
+// DefaultStopTimeout is the shortest notice that clouds give, and Kubernetes' default.
+const DefaultStopTimeout = 30 * time.Second
+
 const (
+	// A worker that is leaving waits at most firstSave for its actors to be saved before any moves. It keeps at most lastSave for those that are left.
+	firstSave, lastSave = 5 * time.Second, 2 * time.Minute
 	// leavePatience is how long a worker that is leaving waits, with no handover under way, for its next actor to move.
 	leavePatience = 10 * time.Second
 	// forwardPatience is how long it then forwards their connections. Its unit gives it 15 minutes in all.
@@ -87,14 +93,37 @@ func (w *worker) putAway(ctx context.Context, r *running) {
 	}
 }
 
-// leave has the leader drain this worker. The actors that do not get moved, for want of
-// a leader or of room, are saved and given to nobody, so that they too lose nothing.
-func (w *worker) leave() {
-	fewest, began := len(w.all()), time.Now()
-	slog.Info("the host is shutting down: draining", "actors", fewest)
+// leave empties the worker within a time. It saves every actor, and then has the leader drain it. The actors that do not
+// get moved, for want of time, a leader or room, are saved and given to nobody, so that they too lose nothing.
+func (w *worker) leave(within time.Duration) {
+	began := time.Now()
+	slog.Info("the host is going away: draining", "actors", len(w.all()), "within", within)
+	w.saveAll(min(within/6, firstSave))
 	w.leaving.Store(true)
 	w.hurry()
-	for idle := time.Duration(0); idle < leavePatience && !w.drained.Load() && timers.Sleep(w.ctx, leaveStep) == nil; {
+	w.awaitMoves(began.Add(within - min(within/3, lastSave)))
+	w.putAllAway(began.Add(max(within, stopPatience))) // To give up at the deadline would gain nothing.
+	forwarding := func(f relay.Forwarded) bool { return f.Lost == "" }
+	for time.Since(began) < min(within-time.Second, forwardPatience) && slices.ContainsFunc(w.relay.Forwarded(), forwarding) && timers.Sleep(w.ctx, leaveStep) == nil {
+	}
+	w.relay.ResetForwarded()
+	slog.Info("drained", "took", time.Since(began), "unsaved", len(w.all()))
+}
+
+// saveAll has every actor saved, and waits for that for a time. So little is lost if the host goes before its deadline.
+func (w *worker) saveAll(patience time.Duration) {
+	ctx, saved := context.WithTimeout(w.ctx, patience)
+	go func() {
+		defer saved()
+		w.forAll(func(r *running) { _, _ = r.Checkpoint(r.ctx, "") }) // Its handover tries again, and tells of a failure.
+	}()
+	<-ctx.Done()
+}
+
+// awaitMoves returns once the worker is drained, its drain stands still, or the time has come.
+func (w *worker) awaitMoves(until time.Time) {
+	fewest := len(w.all())
+	for idle := time.Duration(0); idle < leavePatience && time.Now().Before(until) && !w.drained.Load() && timers.Sleep(w.ctx, leaveStep) == nil; {
 		w.mu.Lock()
 		census := w.lives.node.Census()
 		if len(w.running) < fewest {
@@ -104,14 +133,41 @@ func (w *worker) leave() {
 		}
 		w.mu.Unlock()
 	}
-	ctx, cancel := context.WithDeadline(w.ctx, began.Add(stopPatience))
+}
+
+// putAllAway returns once no instance is left, or the time has come. It waits for no move, as that needs the whole actor at its target.
+func (w *worker) putAllAway(until time.Time) {
+	ctx, cancel := context.WithDeadline(w.ctx, until)
 	defer cancel()
+	go func() {
+		for timers.Sleep(ctx, leaveStep) == nil {
+			w.lives.tell(func(time.Duration) { w.lives.node.CallOffMoves() })
+		}
+	}()
 	for len(w.all()) > 0 && ctx.Err() == nil {
 		w.forAll(func(r *running) { w.putAway(ctx, r) })
 		_ = timers.Sleep(ctx, leaveStep)
 	}
-	forwarding := func(f relay.Forwarded) bool { return f.Lost == "" }
-	for time.Since(began) < forwardPatience && slices.ContainsFunc(w.relay.Forwarded(), forwarding) && timers.Sleep(w.ctx, leaveStep) == nil {
+}
+
+// awaitStop returns once asked has ended and the actors are ready for the worker's end, or once the worker has failed.
+func (w *worker) awaitStop(asked context.Context) {
+	select {
+	case <-w.Notice:
+		w.leave(cmp.Or(w.StopTimeout, DefaultStopTimeout))
+		_ = chans.Await(asked, w.ctx.Done()) // Either ends the wait.
+	case <-asked.Done():
+		switch {
+		case w.DrainOnStop:
+			w.leave(cmp.Or(w.StopTimeout, DefaultStopTimeout))
+		case w.ShuttingDown != nil && w.ShuttingDown():
+			w.leave(cmp.Or(w.StopTimeout, stopPatience))
+		default:
+			w.settle()
+		}
+	case <-w.ctx.Done():
 	}
-	w.relay.ResetForwarded()
+	if asked.Err() != nil { // Gateways hold new requests for the next worker, which carries on with those under way.
+		w.forAll(func(r *running) { r.quiet(true) })
+	}
 }

@@ -93,6 +93,8 @@ func (w statusService) monitor(mux *http.ServeMux) {
 		switch {
 		case !w.currentTenure().live():
 			return errors.New("it holds no lease")
+		case w.leaving.Load():
+			return errors.New("its host is going away")
 		case w.storeAway.Load():
 			return errors.New("it cannot reach the store")
 		}

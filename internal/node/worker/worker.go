@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,6 +67,12 @@ type Config struct {
 	Lease time.Duration
 	// ShuttingDown, if not nil, tells a worker that is asked to stop whether its whole host is going down.
 	ShuttingDown func() bool
+	// DrainOnStop has a worker that is asked to stop drain itself in any case.
+	DrainOnStop bool
+	// Notice tells that the host is about to go. The worker drains itself, and then stays empty until it is asked to stop.
+	Notice <-chan os.Signal
+	// StopTimeout is the time that it has for such a drain. 0 means the default.
+	StopTimeout time.Duration
 
 	images *importer    // nil on a host that is not this machine
 	relay  relay.Config // the same
@@ -115,7 +122,7 @@ type worker struct {
 }
 
 // Run serves until ctx ends. The actors outlive it, for the next worker in Dir to find,
-// unless the host is shutting down: then it first hands them all over.
+// unless it is to drain itself: then it first hands them all over.
 func Run(ctx context.Context, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
@@ -207,16 +214,10 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 		stop()
 		leaseOver <- err
 	}()
-	// Gateways hold new requests for the next worker, which carries on with those under way.
-	defer context.AfterFunc(parent, func() {
-		if w.ShuttingDown != nil && w.ShuttingDown() {
-			w.leave()
-		} else {
-			w.settle()
-		}
-		w.forAll(func(r *running) { r.quiet(true) })
+	go func() {
+		w.awaitStop(parent)
 		stop()
-	})()
+	}()
 	group.Go(func() error {
 		if err := w.recoverActors(); err != nil {
 			return err

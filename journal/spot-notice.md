@@ -1,0 +1,26 @@
+# A drain with a deadline
+
+## Problem
+
+A worker drained itself only if `systemctl` said that the host was stopping. In a container SIGTERM meant a restart: the worker ended at once, the runtime killed the actors, and they were rolled back.
+The drain also had no deadline. It moves eight actors at a time and fetches each whole, about 110 GB for a reference worker, so a notice of 30 s would have ended in failovers.
+
+## Design
+
+| Step | Why |
+|---|---|
+| Save every actor, for a sixth of the time and at most 5 s | The deadline may be wrong. Docker's is 10 s unless it is told otherwise |
+| Moves, until two thirds of the time | Only a move keeps connections |
+| Call off the moves under way, and save the rest for nobody | That costs one small cut for each, whatever its size, and needs no leader |
+| Past the deadline, keep trying | To exit would only make the loss certain |
+
+Calling off matters because an actor's orders are carried out in turn. Without it, the eight that were moving waited for their targets until the host died.
+
+The worker needs no further right: it says `leaving` in its renewals, as at a shutdown.
+
+## Choices
+
+- **A signal, not a poll.** Each cloud has its own way to give notice, and handlers for all of them exist. SIGUSR1 leaves the process up and empty, since systemd would restart one that ended, and that one would take actors again.
+- **`on-stop` stays `restart`** outside the image: an upgrade in place should move nothing.
+- **Not built: a reserve from the measured first save.** One actor that cannot be saved would then take the time for moves from all its neighbours.
+- **Two paths on the health port.** A liveness probe on `/healthz` would restart every worker when the store is away.
