@@ -27,9 +27,14 @@ var errRecovered = errors.New("the store has been recovered")
 type LostError struct {
 	// Spaces must be written again in full. It is empty if only the generation's own upload was lost.
 	Spaces []string
+	// Spooled says that it is the spool which has lost them.
+	Spooled bool
 }
 
 func (e *LostError) Error() string {
+	if e.Spooled {
+		return "pages that waited for the store on the worker's disk cannot be read"
+	}
 	if len(e.Spaces) == 0 {
 		return "a recovery of the store has lost part of this upload"
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"sync"
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/heads"
@@ -16,6 +17,10 @@ type Cache struct {
 	repo  *Repo
 	id    string
 	packs *packstore.Cache
+
+	mu sync.Mutex
+	// offer is the newest provisional cut of which it has every pack, or nil.
+	offer *Offer
 }
 
 // NewCache returns an empty cache for an actor, in a directory that exists.
@@ -73,9 +78,13 @@ func (s *Cache) TopUp(ctx context.Context, g *packstore.Generation, space string
 // and far less processor time, since it reads no index. It also returns how many bytes it has fetched.
 // Nothing is verified until it is read. Limit is told how much the last few generations have stored.
 func (s *Cache) Follow(ctx context.Context, limit func(recent uint64) uint64) (size, fetched uint64, _ error) {
+	cut := s.Provisional() // First, so that the head is no older.
 	h, err := s.repo.Heads.Get(ctx, s.id)
 	if err != nil || h.Latest().Generation == 0 {
 		return 0, 0, err
+	}
+	if !cut.Follows(h) && ctx.Err() == nil {
+		s.forget(cut)
 	}
 	return s.packs.Follow(ctx, h.Latest().Manifest, limit)
 }

@@ -46,9 +46,9 @@ type compaction struct {
 // Wasteful reports whether Compact has anything to do.
 func (w *Writer) Wasteful() bool {
 	w.mu.Lock()
-	base, pending := w.base, w.compaction
+	base, free := w.base, w.compaction == nil && w.tip == nil
 	w.mu.Unlock()
-	return pending == nil && len(base.victims(w.short.Load())) > 0
+	return free && len(base.victims(w.short.Load())) > 0
 }
 
 // Compacted reports whether a compaction waits for the next generation.
@@ -119,6 +119,9 @@ type pack struct {
 // gain weighs what emptying it frees against what that copies. The live pages of a young pack may yet die by themselves.
 func (p pack) gain() float64 { return float64(p.age) * float64(p.size-p.live) / float64(p.live) }
 
+// byGain sorts first the packs that gain most.
+func byGain(a, b pack) int { return cmp.Or(cmp.Compare(b.gain(), a.gain()), cmp.Compare(a.key, b.key)) }
+
 // victims chooses the packs whose live bytes should move: those that gain most, and enough of
 // them that the next compaction is some way off. It tolerates less waste if the store is short of room.
 func (g *baseline) victims(short bool) map[string]bool {
@@ -151,7 +154,7 @@ func (g *baseline) victims(short bool) map[string]bool {
 		allowed /= 4
 	}
 	if waste > max(allowed, leastWaste) {
-		slices.SortFunc(settled, func(a, b pack) int { return cmp.Or(cmp.Compare(b.gain(), a.gain()), cmp.Compare(a.key, b.key)) })
+		slices.SortFunc(settled, byGain)
 		for _, p := range settled {
 			if waste > allowed*7/8 && 2*p.live < p.size {
 				take(p)

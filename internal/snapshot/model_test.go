@@ -143,7 +143,7 @@ func (a *instance) discard(name string, first, n uint64) {
 	}
 }
 
-func (a *instance) upload(ctx context.Context) (*Upload, error) {
+func (a *instance) cut() Cut {
 	a.clock = a.clock.Add(5 * time.Second)
 	cut := Cut{State: []byte("state"), At: a.clock, Defer: true}
 	if !a.whole {
@@ -154,7 +154,11 @@ func (a *instance) upload(ctx context.Context) (*Upload, error) {
 		c.Data = a.now[name]
 		cut.Changes = append(cut.Changes, c)
 	}
-	u, err := a.Upload(ctx, cut)
+	return cut
+}
+
+func (a *instance) upload(ctx context.Context) (*Upload, error) {
+	u, err := a.Upload(ctx, a.cut())
 	if err == nil && !reflect.DeepEqual(u.next.weight, format.WeightOf(u.next.index)) {
 		panic("a generation's weight is not that of its index")
 	}

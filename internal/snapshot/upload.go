@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -61,6 +60,9 @@ type Upload struct {
 	deferred blob.Commit
 	// compaction is the one that it takes up, or nil.
 	compaction *compaction
+	// promoted is the provisional cut that it holds, if it was made of one, and moved says where that one's pages now are.
+	promoted *tip
+	moved    relocation
 }
 
 // A baseline is a generation as its writer knows it: what the next cut's changes are against.
@@ -81,25 +83,48 @@ type baseline struct {
 // Upload stores cut as the successor of the last committed generation.
 // After an error nothing has changed, and the next cut must include this one's changes,
 // and after a [*LostError] also the pages that it names. [heads.ErrFenced] means that the actor has another owner.
-func (w *Writer) Upload(ctx context.Context, cut Cut) (u *Upload, err error) {
+func (w *Writer) Upload(ctx context.Context, cut Cut) (_ *Upload, err error) {
 	w.mu.Lock()
-	base, number, lost := w.base, w.head.NextGeneration(), w.lost
+	base, from, number, lost := w.base, w.newestLocked(), w.head.NextGeneration(), w.lost
 	cut.Defer = cut.Defer && !w.troubled && w.repo.store.Group(format.HeadPrefix+w.id) != blob.NoGroup
 	w.mu.Unlock()
+	spooled := from.beyond(base)
 	if len(lost) > 0 {
-		if base, err = base.without(lost, cut.Changes); err != nil {
+		ahead := from != base
+		if from, err = from.without(lost, cut.Changes); err != nil {
 			return nil, fmt.Errorf("upload generation %d: %w", number, err)
 		}
+		if !ahead {
+			base = from
+		}
 	}
+	return w.store(ctx, base, number, from.since(base, spooled, cut), func(p *packer) (*draft, error) {
+		change, err := w.addChanges(p, from.index, cut)
+		if err != nil {
+			return nil, err
+		}
+		d := from.draft(change)
+		d.takeUp(w.readyCompaction())
+		_, err = d.empty(p, spooled)
+		return d, err
+	})
+}
+
+// store uploads the successor of base, whose pages fill packs. The changes of cut only say how much room that may take.
+func (w *Writer) store(ctx context.Context, base *baseline, number uint64, cut Cut, fill func(*packer) (*draft, error)) (u *Upload, _ error) {
 	allowed, err := w.allowance(ctx, base, cut)
 	if err != nil {
 		return nil, err
 	}
 	ctx, refuse := context.WithCancelCause(ctx)
 	defer refuse(nil)
-	_, err = w.withPacker(ctx, true, func(p *packer) (err error) {
+	_, err = w.withPacker(ctx, true, func(p *packer) error {
 		p.beside, p.allowed, p.overrun = cut.Beside, &allowed, func() { refuse(ErrMargin) }
-		if u, err = w.pack(p, base, number, cut); err == nil {
+		d, err := fill(p)
+		if err != nil {
+			return err
+		}
+		if u, err = w.addRecords(p, d, number, cut); err == nil {
 			err = allowed.admit(u)
 		}
 		if err == nil && cut.Defer {
@@ -114,32 +139,38 @@ func (w *Writer) Upload(ctx context.Context, cut Cut) (u *Upload, err error) {
 		w.refused.Store(true)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("upload generation %d: %w", number, err)
+		return nil, fmt.Errorf("upload generation %d: %w", number, w.noteDamage(err))
 	}
 	return u, nil
 }
 
 // withPacker returns once all that fill has added to a packer is durable. After an error no upload is under way.
 func (w *Writer) withPacker(ctx context.Context, forCut bool, fill func(*packer) error) (*packer, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	first := forCut // The packs of a large cut spread over the store.
-	p := newPacker(ctx, w.repo, w.codec(), func() string {
+	p, err := runPacker(ctx, w.repo, w.codec(), func() string {
 		defer func() { first = false }()
 		return w.newKey(forCut, first)
-	})
-	err := fill(p)
+	}, fill)
 	if err != nil {
-		err = firstCause(p.ctx, err)
-		cancel()
-	}
-	if err = cmp.Or(err, p.finish()); err != nil {
 		w.abandon(p)
 	}
 	if errors.Is(err, blob.ErrNotOwner) {
 		err = fmt.Errorf("%w: %w", heads.ErrFenced, err)
 	}
 	return p, err
+}
+
+// runPacker returns once repo has all that fill has added to a new packer, or has failed and is given no more.
+func runPacker(ctx context.Context, repo *Repo, codec format.Codec, newKey func() string, fill func(*packer) error) (*packer, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	p := newPacker(ctx, repo, codec, newKey)
+	err := fill(p)
+	if err != nil {
+		err = firstCause(p.ctx, err)
+		cancel()
+	}
+	return p, cmp.Or(err, p.finish())
 }
 
 // firstCause prefers the failure that ended ctx to the errors that followed from it.
@@ -172,24 +203,10 @@ func (w *Writer) addChanges(p *packer, old format.Index, cut Cut) (format.Index,
 	return withLoans(old, gone.Under(p.takeIndex(), false), cut.Changes), nil
 }
 
-// pack adds the pages, then the records, of the generation that follows base.
-func (w *Writer) pack(p *packer, base *baseline, number uint64, cut Cut) (*Upload, error) {
-	change, err := w.addChanges(p, base.index, cut)
-	if err != nil {
-		return nil, err
-	}
+// addRecords makes a generation of a draft, whose pages p has.
+func (w *Writer) addRecords(p *packer, d *draft, number uint64, cut Cut) (_ *Upload, err error) {
 	p.allowed = nil // Records are not held against an actor.
-	next := &baseline{index: base.index.Under(change, true)}
-	dirty, c := len(base.layers), w.readyCompaction()
-	if c != nil {
-		moved := c.layer(next.index)
-		change, next.index = change.Under(moved, false), next.index.Under(moved, true)
-		if i := slices.IndexFunc(base.layers, func(l format.Layer) bool { return c.victims[l.Ref.Key] }); i >= 0 {
-			dirty = i
-		}
-	}
-	next.weight = base.weightUnder(change)
-	next.layers = format.Stack(base.layers, change, dirty)
+	base, next, c := d.from, d.stacked(), d.compaction
 
 	// A worker may have yet to hear what its base's stamp shows, and the layers that it keeps need that stamp.
 	v := max(w.repo.cluster.Load(), version.Version(base.manifest.Version))

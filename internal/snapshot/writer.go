@@ -16,7 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
 
-// A Writer commits the generations of one instance of an actor. Upload, Commit and Audit
+// A Writer commits the generations of one instance of an actor. Upload, Spool, Commit and Audit
 // take turns on one goroutine; its other methods may run beside them.
 type Writer struct {
 	// Stalled, if set before the first call, hears why a swap has not resolved yet.
@@ -25,7 +25,10 @@ type Writer struct {
 	repo   *Repo
 	id     string
 	epoch  uint64
-	prefix string // of this writer's keys
+	name   string // is in all of its keys
+	prefix string // of those that it stores
+	// spool is nil unless it may run ahead of the store.
+	spool *packstore.Spool
 	// zero is when the head's Ran would have been 0, had this writer run all along.
 	zero   time.Time
 	serial atomic.Uint64
@@ -42,6 +45,8 @@ type Writer struct {
 	head   heads.Tagged
 	base   *baseline
 	ledger packLedger
+	// tip is nil unless a provisional cut is newer than base. Promoting is the one that is being stored, or nil.
+	tip, promoting *tip
 	// troubled says that the last commit failed. The next upload is then not deferred, so that it fails rather than waits.
 	troubled bool
 	// audited is the last recovery after which the base was looked for, and lost the packs of it that were gone.
@@ -82,9 +87,10 @@ func (r *Repo) newWriter(ctx context.Context, h heads.Head, from func(heads.Head
 		return nil, nil, err
 	}
 	base := baseline{manifest: g.Manifest, layers: g.Layers, index: g.Index}
-	prefix := fmt.Sprintf("%s%d-%s-", format.DataPrefix(h.ID), h.Epoch, format.NewID()[:12])
+	name := format.NewID()[:12]
+	prefix := fmt.Sprintf("%s%d-%s-", format.DataPrefix(h.ID), h.Epoch, name)
 	ledger := packLedger{issued: map[string]bool{}, untidy: cur.Generation > 0 || cur.Epoch > 1 || cur.Spec.Seeded}
-	return &Writer{repo: r, id: h.ID, epoch: h.Epoch, prefix: prefix, collectNow: make(chan struct{}, 1), zero: time.Now().Add(-cur.Ran), head: cur, base: &base, ledger: ledger}, g, nil
+	return &Writer{repo: r, id: h.ID, epoch: h.Epoch, name: name, prefix: prefix, collectNow: make(chan struct{}, 1), zero: time.Now().Add(-cur.Ran), head: cur, base: &base, ledger: ledger}, g, nil
 }
 
 // newKey names a pack of a cut, or else of a compaction. A key that is to be beside the head
@@ -187,6 +193,11 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (hea
 		w.supersedeLocked(u)
 		w.adoptLocked(cur)
 		w.base, w.lost = u.next, lost
+		if w.tip != nil {
+			if w.tip = w.tip.rebased(u); w.tip == nil {
+				w.spool.Clear()
+			}
+		}
 		if err == nil {
 			w.audited = audited
 		}

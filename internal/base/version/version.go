@@ -26,6 +26,9 @@ const (
 // Named is the first version in which a frame names its codec and key, and an extent its layout.
 const Named Version = 5
 
+// Provisional is the first version in which an owner sends its follower cuts that the store does not have.
+const Provisional Version = 5
+
 // Of returns the version of a node that has reported n. Those of [Oldest] report none, or a lower number.
 func Of(n uint32) Version { return max(Version(n), Oldest) }
 

@@ -23,10 +23,11 @@ func cachePath(dir, key string) string {
 }
 
 func (ps *Store) readCache(key string, p []byte, off uint64) bool {
-	if ps.cache == "" {
-		return false
-	}
-	f, err := os.Open(cachePath(ps.cache, key))
+	return ps.cache != "" && readPack(ps.cache, key, p, off)
+}
+
+func readPack(dir, key string, p []byte, off uint64) bool {
+	f, err := os.Open(cachePath(dir, key))
 	if err != nil {
 		return false
 	}
@@ -36,10 +37,14 @@ func (ps *Store) readCache(key string, p []byte, off uint64) bool {
 }
 
 func (ps *Store) writeCache(key string, p []byte, off uint64) error {
-	if err := room.Of(ps.cache).CheckCache(int64(len(p))); err != nil {
+	return writePack(ps.cache, key, p, off)
+}
+
+func writePack(dir, key string, p []byte, off uint64) error {
+	if err := room.Of(dir).CheckCache(int64(len(p))); err != nil {
 		return err
 	}
-	f, err := os.OpenFile(cachePath(ps.cache, key), os.O_WRONLY|os.O_CREATE, 0o600)
+	f, err := os.OpenFile(cachePath(dir, key), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
@@ -53,6 +58,8 @@ type Cache struct {
 	stocked map[format.Ref]bool
 	// whole has the keys of the packs that Follow has copied.
 	whole map[string]bool
+	// received is what the actor's owner has sent.
+	received received
 }
 
 // NewCache returns an empty cache in the directory that was given to [Store.WithCache].
@@ -88,6 +95,9 @@ func (s *Cache) prune(ref format.Ref, m format.Manifest, limit uint64) (size uin
 	})
 	maps.DeleteFunc(s.whole, func(key string, _ bool) bool { return !live[cachePath(s.packs.cache, key)] })
 	entries, err := os.ReadDir(s.packs.cache)
+	for _, key := range s.received.prune(func(key string) bool { return live[cachePath(s.packs.cache, key)] }) {
+		live[cachePath(s.packs.cache, key)] = true
+	}
 	for _, entry := range entries {
 		if path := filepath.Join(s.packs.cache, entry.Name()); !live[path] {
 			err = errors.Join(err, os.Remove(path))
@@ -95,9 +105,6 @@ func (s *Cache) prune(ref format.Ref, m format.Manifest, limit uint64) (size uin
 	}
 	return size, err
 }
-
-// Add puts a whole pack in the cache, which need not be in the store yet. Any goroutine may call it.
-func (s *Cache) Add(key string, pack []byte) error { return s.packs.writeCache(key, pack, 0) }
 
 // TopUp fetches what the cache lacks of one space of g.
 func (s *Cache) TopUp(ctx context.Context, g *Generation, space string) error {
@@ -108,7 +115,7 @@ func (s *Cache) stock(ctx context.Context, spaces ...format.Extents) error {
 	var lacking format.Extents
 	for _, space := range spaces {
 		for _, e := range space {
-			if e.Frame.Stored() && !s.stocked[e.Frame.Ref] && !s.whole[e.Frame.Key] {
+			if e.Frame.Stored() && !s.stocked[e.Frame.Ref] && !s.whole[e.Frame.Key] && !s.received.has(e.Frame.Key) {
 				lacking = append(lacking, e)
 			}
 		}
@@ -148,7 +155,7 @@ func (s *Cache) Follow(ctx context.Context, ref format.Ref, limit func(recent ui
 		return 0, 0, err
 	}
 	for key, pack := range m.Packs {
-		if s.whole[key] {
+		if s.whole[key] || s.received.has(key) {
 			continue
 		}
 		if err := s.copyPack(ctx, key, pack.Size); err != nil {

@@ -22,6 +22,9 @@ type Store struct {
 	// Heads and leases use neither link, so that they never wait behind data.
 	uploads, downloads blob.Link
 	cache              string // a directory, or empty
+	// spool may be nil. Spooled, if not nil, hears of each pack that goes there in place of the bucket.
+	spool   *Spool
+	spooled func(key string)
 }
 
 // New returns the pack store in s.
@@ -79,13 +82,18 @@ func Lost(err error) bool {
 	return errors.Is(err, format.ErrCorrupt) || errors.Is(err, blob.ErrNotFound)
 }
 
+// Read fills stored, which has its length, with what ref names.
+func (ps *Store) Read(ctx context.Context, ref format.Ref, stored []byte) error {
+	return ps.fetch(ctx, ref.Key, stored, ref.Offset, func() error { return ref.Verify(stored) })
+}
+
 // Record reads and decodes what ref names.
 func (ps *Store) Record(ctx context.Context, ref format.Ref, v any) error {
 	if ref.Length > format.MaxRecord {
 		return fmt.Errorf("%w: a record of %d bytes", format.ErrCorrupt, ref.Length)
 	}
 	stored := make([]byte, ref.Length)
-	if err := ps.fetch(ctx, ref.Key, stored, ref.Offset, func() error { return ref.Verify(stored) }); err != nil {
+	if err := ps.Read(ctx, ref, stored); err != nil {
 		return err
 	}
 	if ps.cache != "" {
@@ -135,6 +143,14 @@ func (ps *Store) put(ctx context.Context, key string, data []byte) error {
 
 // PutPack is put, and calls sending at each attempt that has its turn on the link.
 func (ps *Store) PutPack(ctx context.Context, key string, data []byte, cond blob.Condition, sending func()) error {
+	if ps.spooled != nil {
+		sending()
+		if err := ps.spool.put(key, data); err != nil {
+			return err
+		}
+		ps.spooled(key)
+		return nil
+	}
 	return blob.RetryOn(ctx, ps.uploads, len(data), func(ctx context.Context) error {
 		sending()
 		_, err := ps.store.Put(ctx, key, data, cond)
@@ -145,7 +161,7 @@ func (ps *Store) PutPack(ctx context.Context, key string, data []byte, cond blob
 // fetch fills p from an object and hands it to check. Bytes that check refuses are
 // asked for again, which gives the store's other servers and replicas their turn.
 func (ps *Store) fetch(ctx context.Context, key string, p []byte, off uint64, check func() error) error {
-	if ps.readCache(key, p, off) && check() == nil {
+	if ps.spool != nil && readPack(ps.spool.dir, key, p, off) && check() == nil || ps.readCache(key, p, off) && check() == nil {
 		return nil
 	}
 	return blob.RetryOn(ctx, ps.downloads, len(p), func(ctx context.Context) error {

@@ -1,0 +1,109 @@
+package packstore
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
+)
+
+// receivedFor is how long a pack that an owner has sent waits for a generation or a provisional cut that reads it.
+const receivedFor = time.Minute
+
+// received is the packs that a [Cache] has been sent. The zero value has none. Goroutines may share it.
+type received struct {
+	mu    sync.Mutex
+	packs map[string]receipt
+	// pinned has the keys that the provisional cut reads.
+	pinned map[string]bool
+}
+
+type receipt struct {
+	at    time.Time
+	whole bool
+}
+
+func (r *received) note(key string, whole bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.packs == nil {
+		r.packs = map[string]receipt{}
+	}
+	r.packs[key] = receipt{time.Now(), whole || r.packs[key].whole}
+}
+
+func (r *received) has(key string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.packs[key].whole
+}
+
+// prune forgets the packs that are neither read, pinned nor new, and returns the others.
+func (r *received) prune(read func(key string) bool) (spared []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for key, pack := range r.packs {
+		if read(key) || r.pinned[key] || time.Since(pack.at) < receivedFor {
+			spared = append(spared, key)
+		} else {
+			delete(r.packs, key)
+		}
+	}
+	return spared
+}
+
+// Add puts a whole pack in the cache, which need not be in the store yet. Any goroutine may call it, as it may the methods below.
+func (s *Cache) Add(key string, pack []byte) error {
+	s.received.note(key, false)
+	err := s.packs.writeCache(key, pack, 0)
+	s.received.note(key, err == nil)
+	return err
+}
+
+// Lacking returns the keys of those packs that have not been added whole, or have gone since.
+func (s *Cache) Lacking(packs []format.Ref) (keys []string) {
+	for _, whole := range packs {
+		if info, err := os.Stat(cachePath(s.packs.cache, whole.Key)); err != nil || uint64(info.Size()) != whole.Length || !s.received.has(whole.Key) {
+			keys = append(keys, whole.Key)
+		}
+	}
+	return keys
+}
+
+// Pin keeps some added packs, in place of those that it was last given. It removes the others whose keys have the prefix.
+func (s *Cache) Pin(prefix string, packs []format.Ref) {
+	r, pinned := &s.received, make(map[string]bool, len(packs))
+	for _, whole := range packs {
+		pinned[whole.Key] = true
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.pinned = pinned
+	for key := range r.packs {
+		if !pinned[key] && strings.HasPrefix(key, prefix) {
+			delete(r.packs, key)
+			_ = os.Remove(cachePath(s.packs.cache, key)) // Otherwise the next pruning does.
+		}
+	}
+}
+
+// Unpin undoes Pin.
+func (s *Cache) Unpin() {
+	s.received.mu.Lock()
+	defer s.received.mu.Unlock()
+	s.received.pinned = nil
+}
+
+// Pack reads and verifies a pack that has been added, in buffer if that has the capacity.
+func (s *Cache) Pack(whole format.Ref, buffer []byte) ([]byte, error) {
+	pack := slices.Grow(buffer[:0], int(whole.Length))[:whole.Length]
+	if !s.packs.readCache(whole.Key, pack, 0) {
+		return nil, fmt.Errorf("%s: %w", whole.Key, blob.ErrNotFound)
+	}
+	return pack, whole.Verify(pack)
+}

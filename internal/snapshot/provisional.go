@@ -1,0 +1,295 @@
+package snapshot
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
+)
+
+// This file lets a writer run ahead of the store. Its provisional cuts go to a spool, from which a follower is sent them.
+// The next generation copies what is still live of the spool to the store, so a page that is rewritten many times goes there once.
+// See journal/hot-actors.md.
+
+// Dead bytes in the spool may come to spoolWastePercent of the live ones, and always to leastSpoolWaste. A follower that takes over
+// uploads them too. One cut copies about maxSpoolMove bytes at most to be rid of them.
+const spoolWastePercent, leastSpoolWaste, maxSpoolMove = 40, 1 << 20, 128 << 20
+
+// A tip is a writer's newest provisional cut, which the next cut's changes are against.
+type tip struct {
+	*baseline
+	// cut has no changes, and is zero for a tip that an earlier worker has left.
+	cut Cut
+	// changed adds up the [Stats.ChangedBytes] of the cuts since the last committed one.
+	changed uint64
+	// ages counts, for each pack of the spool, the cuts since its own.
+	ages map[string]int64
+}
+
+// An Offer is a provisional cut as a follower is told of it.
+type Offer struct {
+	heads.Provisional
+	// Packs has a ref to the whole of each pack that it reads and its base does not.
+	Packs []format.Ref `json:"packs"`
+}
+
+// ErrSpoolLost means that an earlier worker had taken provisional cuts, whose changes are now in no generation and cannot be read.
+var ErrSpoolLost = errors.New("the cuts that an earlier worker had spooled cannot be used")
+
+// UseSpool gives a new writer a spool. If an earlier worker has left a cut there, the first cut's changes must be against that.
+// After [ErrSpoolLost] they must hold all that can have changed since the last commit, and the caller clears the spool once it has seen to that.
+func (w *Writer) UseSpool(ctx context.Context, spool *packstore.Spool) error {
+	w.spool, w.repo = spool, w.repo.on(w.repo.Packs.WithSpool(spool))
+	manifest, err := spool.Noted()
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrSpoolLost, err)
+	} else if manifest == (format.Ref{}) {
+		return nil
+	}
+	switch g, err := w.repo.Packs.Open(ctx, manifest); {
+	case packstore.Lost(err):
+		return fmt.Errorf("%w: %w", ErrSpoolLost, err)
+	case err != nil:
+		return err
+	case g.Manifest.Generation != w.head.NextGeneration() || w.base.manifest.Generation == 0:
+		return ErrSpoolLost
+	default:
+		w.tip = &tip{baseline: &baseline{manifest: g.Manifest, layers: g.Layers, index: g.Index}}
+		return nil
+	}
+}
+
+// MayRunAhead reports whether [Writer.Spool] may be called. The writer must have committed all that an earlier
+// one had left, and lack nothing. A worker of an earlier release would not look in the spool after a restart.
+func (w *Writer) MayRunAhead() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.spool != nil && w.repo.cluster.Load() >= version.Provisional && w.wrote(w.head.Latest().Manifest.Key) && len(w.lost) == 0
+}
+
+// Backlog returns about what committing the newest provisional cut would upload, and whether there is one.
+func (w *Writer) Backlog() (backlog Stats, ahead bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.tip == nil {
+		return Stats{}, false
+	}
+	sizes := w.tip.sizes()
+	for key := range w.tip.beyond(w.base) {
+		backlog.StoredBytes += uint64(sizes[key])
+	}
+	backlog.GrownBytes = min(uint64(max(0, w.tip.weight.Stored-w.base.largest)), backlog.StoredBytes)
+	return backlog, true
+}
+
+// newestLocked returns what the next cut's changes are against.
+func (w *Writer) newestLocked() *baseline {
+	if w.tip != nil {
+		return w.tip.baseline
+	}
+	return w.base
+}
+
+// beyond returns the packs that g reads and base does not.
+func (g *baseline) beyond(base *baseline) map[string]bool {
+	packs := map[string]bool{}
+	if g == base {
+		return packs
+	}
+	for key := range g.manifest.Packs {
+		if _, shared := base.manifest.Packs[key]; !shared {
+			packs[key] = true
+		}
+	}
+	return packs
+}
+
+// Spool makes cut the newest provisional one, and calls written with each of its packs. It sends the store nothing.
+// The next cut's changes must be against it. After an error nothing has changed. It takes turns with Upload and Commit.
+func (w *Writer) Spool(ctx context.Context, cut Cut, written func(key string)) (*Offer, Stats, error) {
+	return w.spoolDraft(ctx, cut, written, func(p *packer, from *baseline, ages map[string]int64) (*draft, error) {
+		change, err := w.addChanges(p, from.index, cut)
+		if err != nil {
+			return nil, err
+		}
+		d := from.draft(change)
+		p.flushOver(ownPack) // What has lasted is kept apart from what is new.
+		_, err = d.empty(p, d.wasteful(ages))
+		return d, err
+	})
+}
+
+// Respool offers the newest provisional cut again, once the commit of an earlier one has become its base.
+// Precondition: [Writer.Backlog] says that there is one.
+func (w *Writer) Respool(ctx context.Context, written func(key string)) (*Offer, error) {
+	w.mu.Lock()
+	cut := w.tip.cut
+	w.mu.Unlock()
+	offer, _, err := w.spoolDraft(ctx, cut, written, func(_ *packer, from *baseline, _ map[string]int64) (*draft, error) {
+		return from.draft(format.Index{}), nil
+	})
+	return offer, err
+}
+
+func (w *Writer) spoolDraft(ctx context.Context, cut Cut, written func(string), fill func(*packer, *baseline, map[string]int64) (*draft, error)) (*Offer, Stats, error) {
+	w.mu.Lock()
+	from, head, audited, ages := w.newestLocked(), w.head.Head, w.audited, map[string]int64{}
+	var changed uint64
+	if w.tip != nil {
+		ages, changed = w.tip.ages, w.tip.changed
+	}
+	w.mu.Unlock()
+	var made []string
+	prefix := heads.ProvisionalPrefix(w.id, w.epoch) + w.name + "-"
+	var u *Upload
+	_, err := runPacker(ctx, w.repo.on(w.repo.Packs.Spooling(written)), w.codec(), func() string {
+		made = append(made, prefix+strconv.FormatUint(w.serial.Add(1), 10))
+		return made[len(made)-1]
+	}, func(p *packer) error {
+		d, err := fill(p, from, ages)
+		if err == nil {
+			u, err = w.addRecords(p, d, head.NextGeneration(), cut)
+		}
+		return err
+	})
+	if err == nil {
+		err = w.spool.Note(u.ref)
+	}
+	if err != nil {
+		w.spool.Retain(func(key string) bool { return !slices.Contains(made, key) })
+		return nil, Stats{}, fmt.Errorf("spool a cut: %w", w.noteDamage(err))
+	}
+	changed += u.ChangedBytes
+	offer := &Offer{Packs: w.spool.Among(slices.Compact(slices.Sorted(slices.Values(u.next.manifest.Reads(u.ref))))), Provisional: heads.Provisional{
+		Kept: u.Kept(), Node: head.Owner.Node, Epoch: w.epoch, Base: head.Latest().Manifest, Recovery: audited,
+		Needs: cut.Needs, Footprint: cut.Footprint, Ran: time.Since(w.zero), Changed: changed,
+	}}
+	cut.Changes, u.next.largest = nil, from.largest
+	next := &tip{baseline: u.next, cut: cut, changed: changed, ages: map[string]int64{}}
+	for _, whole := range offer.Packs {
+		next.ages[whole.Key] = ages[whole.Key] + 1
+	}
+	w.mu.Lock()
+	promoting := w.promoting
+	w.tip = next
+	w.mu.Unlock()
+	w.spool.Retain(func(key string) bool { return next.ages[key] > 0 || promoting != nil && promoting.ages[key] > 0 })
+	return offer, u.Stats, nil
+}
+
+// wasteful chooses the packs of the spool that a draft should empty, given their ages.
+func (d *draft) wasteful(ages map[string]int64) map[string]bool {
+	var spooled []pack
+	var waste, live int64
+	for key, bytes := range d.from.weightUnder(d.change).Packs {
+		info, old := d.from.manifest.Packs[key]
+		if p := (pack{key, min(bytes, int64(info.Size)), int64(info.Size), ages[key]}); p.age > 0 {
+			spooled, live, waste = append(spooled, p), live+p.live, waste+p.size-p.live
+		} else if !old {
+			live += bytes
+		}
+	}
+	slices.SortFunc(spooled, byGain)
+	victims, room := map[string]bool{}, int64(maxSpoolMove)
+	for _, p := range spooled {
+		// Most of what the last cut has left will die in the next.
+		if waste > max(live*spoolWastePercent/100, leastSpoolWaste) && room > 0 && p.age > 1 && 3*p.live < 2*p.size {
+			victims[p.key], room, waste = true, room-p.live, waste-p.size+p.live
+		}
+	}
+	return victims
+}
+
+// noteDamage has the next upload do without the spool, if err says that some of that cannot be read.
+func (w *Writer) noteDamage(err error) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.tip == nil || !packstore.Lost(err) {
+		return err
+	}
+	lost := w.tip.beyond(w.base)
+	maps.Copy(lost, w.lost)
+	w.noteLostLocked(lost)
+	return errors.Join(err, &LostError{Spaces: slices.Sorted(maps.Keys(w.tip.lacking(lost))), Spooled: true})
+}
+
+// Promote returns a function that stores the newest provisional cut as the successor of the last committed generation.
+// That must be called, and may run beside Spool, but not beside Upload, Commit or another like it.
+// Precondition: [Writer.MayRunAhead], and [Writer.Backlog] says that there is such a cut.
+func (w *Writer) Promote(beside func(ctx context.Context, key string, pack []byte)) func(context.Context) (*Upload, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	base, from, number := w.base, w.tip, w.head.NextGeneration()
+	w.promoting = from
+	return func(ctx context.Context) (*Upload, error) {
+		defer func() {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			w.promoting = nil
+		}()
+		cut, emptied := from.cut, from.beyond(base)
+		cut.Beside = beside
+		for name := range from.index {
+			if !format.IsPatches(name) {
+				cut.Changes = append(cut.Changes, page.Change{Space: name})
+			}
+		}
+		if !w.short.Load() { // It is the only compaction that such an actor gets.
+			maps.Copy(emptied, base.victims(false))
+		}
+		var moved relocation
+		u, err := w.store(ctx, base, number, from.since(base, emptied, cut), func(p *packer) (d *draft, err error) {
+			d = from.draft(format.Index{})
+			moved, err = d.empty(p, emptied)
+			return d, err
+		})
+		if err == nil {
+			u.promoted, u.moved, u.ChangedBytes = from, moved, from.changed
+		}
+		return u, err
+	}
+}
+
+// since returns a cut whose changes are against g as one against base that also writes what g reads of some packs. It serves only to weigh that.
+func (g *baseline) since(base *baseline, packs map[string]bool, cut Cut) Cut {
+	if len(packs) == 0 {
+		return cut
+	}
+	copied := g.index.In(packs)
+	cut.Changes = slices.Clone(cut.Changes)
+	for i, c := range cut.Changes {
+		if !c.Reset {
+			written := copied[c.Space].Ranges().Union(copied[format.PatchPrefix+c.Space].Ranges())
+			cut.Changes[i].Written = c.Written.Union(written.Subtract(c.Discarded))
+			cut.Changes[i].Discarded = c.Discarded.Union(base.index[c.Space].Ranges().Subtract(g.index[c.Space].Ranges()))
+		}
+	}
+	return cut
+}
+
+// rebased returns the tip that is left once u is committed, or nil if u holds all of t.
+func (t *tip) rebased(u *Upload) *tip {
+	if u.promoted == nil || u.promoted == t {
+		return nil
+	}
+	d := t.draft(format.Index{})
+	d.move(u.promoted.beyond(u.next), u.moved.layer(t.index))
+	g := d.stacked()
+	g.largest, g.manifest = u.next.largest, format.Manifest{Version: t.manifest.Version, Packs: map[string]format.PackInfo{}}
+	for key, bytes := range g.live() {
+		if bytes > 0 {
+			g.manifest.Packs[key] = cmp.Or(u.next.manifest.Packs[key], format.PackInfo{Size: t.manifest.Packs[key].Size, Generation: u.Generation + 1})
+		}
+	}
+	return &tip{baseline: g, cut: t.cut, changed: t.changed - u.promoted.changed, ages: t.ages}
+}

@@ -1,0 +1,341 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"reflect"
+	"testing"
+
+	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
+)
+
+// A pair is an instance with a spool, and its follower.
+type pair struct {
+	*instance
+	t                  *testing.T
+	store              *blobtest.Memory
+	all                *Repo // reads only the store
+	spoolDir, cacheDir string
+	follower           *Cache
+}
+
+var successor = heads.Owner{Node: "n2", Lease: "l2"}
+
+func newPair(t *testing.T) *pair {
+	p := &pair{t: t, spoolDir: filepath.Join(t.TempDir(), "spool"), cacheDir: t.TempDir()}
+	p.store, p.all, p.instance = newActor(t)
+	p.follower = p.all.NewCache("a", p.cacheDir)
+	must(t, p.UseSpool(bg, packstore.NewSpool(p.spoolDir)))
+	p.write("m", 0, 512, 2)
+	p.save(t)
+	return p
+}
+
+func (p *pair) spoolCut() *Offer {
+	p.t.Helper()
+	offer, _, err := p.Spool(bg, p.cut(), func(string) {})
+	must(p.t, err)
+	clear(p.pending)
+	return offer
+}
+
+func (p *pair) send(keys []string) {
+	for _, key := range keys {
+		f, err := p.spool.Open(key)
+		must(p.t, err)
+		pack, err := os.ReadFile(f.Name())
+		must(p.t, errors.Join(err, f.Close(), p.follower.Add(key, pack)))
+	}
+}
+
+func (p *pair) deliver(offer *Offer) {
+	p.t.Helper()
+	missing, err := p.follower.Take(offer)
+	must(p.t, err)
+	p.send(missing)
+	if missing, err = p.follower.Take(offer); err != nil || len(missing) > 0 {
+		p.t.Fatalf("the follower still lacks %q: %v", missing, err)
+	}
+}
+
+// claim has the follower take the head, and returns its cut.
+func (p *pair) claim() heads.Provisional {
+	p.t.Helper()
+	seen, err := p.all.Heads.Get(bg, "a")
+	must(p.t, err)
+	cut := p.follower.Provisional()
+	if !cut.Follows(seen) {
+		p.t.Fatalf("the follower's cut %+v does not follow %+v", cut, seen)
+	}
+	_, err = p.all.Heads.Claim(bg, seen, successor, false)
+	must(p.t, err)
+	return cut
+}
+
+func (p *pair) takeOver() heads.Head {
+	p.t.Helper()
+	cut := p.claim()
+	_, err := p.follower.Upload(bg, cut)
+	must(p.t, errors.Join(err, p.all.GC.Sweep(bg, "a"), p.Sweep(bg)))
+	h, err := p.all.Heads.Adopt(bg, "a", successor, cut)
+	must(p.t, errors.Join(err, p.all.GC.Sweep(bg, "a")))
+	return h
+}
+
+func sizeOfDir(t *testing.T, dir string) (size int64) {
+	files, err := filepath.Glob(dir + "/*")
+	must(t, err)
+	for _, file := range files {
+		info, err := os.Stat(file)
+		must(t, err)
+		size += info.Size()
+	}
+	return size
+}
+
+// Cuts go on while an earlier one is being stored, and borrow pages that this moves.
+func TestProvisionalCutsBesidePromotionsLoansAndPatches(t *testing.T) {
+	const size = 512
+	for seed := range uint64(4) {
+		p := newPair(t)
+		random, names := rand.New(rand.NewPCG(seed, 1)), []string{"m", "n"}
+		var promote func(context.Context) (*Upload, error)
+		var promoted model
+		finish := func() {
+			if promote == nil {
+				return
+			}
+			u, err := promote(bg)
+			must(t, err)
+			_, err = p.Commit(bg, u, CommitOptions{})
+			must(t, errors.Join(err, p.shed(bg, nil), p.Sweep(bg)))
+			headHolds(t, p.all, "a", promoted)
+			if _, ahead := p.Backlog(); ahead && random.IntN(2) == 0 {
+				offer, err := p.Respool(bg, func(string) {})
+				must(t, err)
+				p.deliver(offer)
+				must(t, differs(p.all.WithCache(p.cacheDir), offer.Manifest, p.now))
+			}
+			promote = nil
+		}
+		for cut := range uint64(80) {
+			for i, name := range names {
+				for range 8 {
+					p.write(name, random.Uint64N(size), 1+random.Uint64N(12), 4*cut+uint64(i)+3)
+				}
+				p.edit(name, random.Uint64N(size), 40, 1<<random.UintN(format.PageParts), 1)
+				p.discard(name, random.Uint64N(size), 2)
+			}
+			to := random.IntN(2)
+			p.borrow(names[to], names[1-to], random.Uint64N(size), 1+random.Uint64N(60))
+			if random.IntN(25) == 0 && promote == nil {
+				p.save(t)
+				headHolds(t, p.all, "a", p.now)
+				continue
+			}
+			offer := p.spoolCut()
+			if !reflect.DeepEqual(p.tip.weight, format.WeightOf(p.tip.index)) {
+				t.Fatal("a cut's weight is not that of its index")
+			}
+			p.deliver(offer)
+			must(t, differs(p.all.WithCache(p.cacheDir), offer.Manifest, p.now))
+			if random.IntN(3) == 0 {
+				finish()
+			}
+			if _, ahead := p.Backlog(); ahead && promote == nil && random.IntN(4) == 0 {
+				promote, promoted = p.Promote(nil), p.now.clone()
+			}
+		}
+		finish()
+		p.deliver(p.spoolCut())
+		h := p.takeOver()
+		headHolds(t, p.all, "a", p.now)
+		if loss := h.Losses[len(h.Losses)-1]; !h.Abandoned || loss.Generation != h.Generation || !loss.CutAt.Equal(p.clock) {
+			t.Errorf("generation %d was adopted, and the head tells of %+v", h.Generation, loss)
+		}
+	}
+}
+
+func TestTheSpoolAndItsCopyStayBoundedAndSpareTheStore(t *testing.T) {
+	const size = 4096
+	p, random := newPair(t), rand.New(rand.NewPCG(1, 2))
+	before := keys(t, p.store, "")
+	for cut := range uint64(60) {
+		for range 100 {
+			p.write("m", random.Uint64N(size), 4, 2*cut+5)
+		}
+		p.deliver(p.spoolCut())
+	}
+	backlog, _ := p.Backlog()
+	for _, dir := range []string{p.spoolDir, p.cacheDir} {
+		if held := sizeOfDir(t, dir); held > int64(backlog.StoredBytes)*7/4 {
+			t.Errorf("%s has %d bytes for %d that are live", dir, held, backlog.StoredBytes)
+		}
+	}
+	if after := keys(t, p.store, ""); !reflect.DeepEqual(before, after) {
+		t.Errorf("the store had %q, and has %q", before, after)
+	}
+}
+
+func TestAProvisionalCutReplacesTheLastOnlyOnceItIsWhole(t *testing.T) {
+	p := newPair(t)
+	p.write("m", 0, 3000, 3)
+	first := p.spoolCut()
+	p.deliver(first)
+	whole := p.now.clone()
+	p.write("m", 0, 3000, 5)
+	second := p.spoolCut()
+	missing, err := p.follower.Take(second)
+	must(t, err)
+	p.send(missing[1:])
+	if left, err := p.follower.Take(second); err != nil || len(left) != 1 || len(missing) < 2 {
+		t.Fatalf("of %q, the follower lacks %q: %v", missing, left, err)
+	}
+	_, _, err = p.follower.Follow(bg, func(uint64) uint64 { return Unlimited })
+	must(t, err)
+	p.takeOver()
+	headHolds(t, p.all, "a", whole)
+}
+
+func TestWhatVoidsAProvisionalCut(t *testing.T) {
+	for name, event := range map[string]func(p *pair) error{
+		"a commit": func(p *pair) error { p.save(p.t); return nil },
+		"a recovery": func(p *pair) error {
+			_, err := p.all.Heads.Mark(bg, "a", "r1")
+			return err
+		},
+		"an expulsion": func(p *pair) error { return p.all.Heads.Depose(bg, "a", 1, "n1") },
+		"a release": func(p *pair) error {
+			_, err := p.all.Heads.Claim(bg, p.Head(), heads.Owner{}, false)
+			return err
+		},
+		"another epoch on the same worker": func(p *pair) error {
+			_, err := p.all.Heads.Claim(bg, p.Head(), p.Head().Owner, false)
+			return err
+		},
+	} {
+		p := newPair(t)
+		p.deliver(p.spoolCut())
+		cut := p.follower.Provisional()
+		forged := cut
+		if forged.Node = "n3"; !cut.Follows(p.Head()) || forged.Follows(p.Head()) {
+			t.Fatal("it is not the owner's cut alone that follows its head")
+		}
+		must(t, event(p))
+		if h := headHolds(t, p.all, "a", p.now); cut.Follows(h) {
+			t.Errorf("it still follows the head after %s", name)
+		}
+	}
+}
+
+func TestAnAdoptionThatIsLateCannotLandAfterItIsForgone(t *testing.T) {
+	p := newPair(t)
+	committed := p.now.clone()
+	p.write("m", 0, 10, 3)
+	p.deliver(p.spoolCut())
+	cut := p.claim()
+	var late func() error
+	ctx, cancel := context.WithCancel(bg)
+	defer cancel()
+	p.store.SetFault(func(op blobtest.Op, apply func() error) error {
+		if op.Verb != "put" {
+			return apply()
+		}
+		late = apply
+		cancel()
+		return context.Canceled
+	})
+	if _, err := p.all.Heads.Adopt(ctx, "a", successor, cut); err == nil {
+		t.Fatal("a swap without an answer counts as made")
+	}
+	p.store.SetFault(nil)
+	_, err := p.all.Heads.Forgo(bg, "a", successor, cut)
+	if must(t, err); late() == nil {
+		t.Error("the late swap has landed")
+	}
+	if h, err := p.all.Heads.Adopt(bg, "a", successor, cut); err != nil || h.Has(cut.Kept) || h.NextGeneration() <= cut.Generation {
+		t.Errorf("another attempt leaves %+v: %v", h, err)
+	}
+	headHolds(t, p.all, "a", committed)
+}
+
+func TestADamagedProvisionalCutIsNotUploaded(t *testing.T) {
+	p := newPair(t)
+	p.write("m", 0, 10, 3)
+	p.deliver(p.spoolCut())
+	spoil(t, p.cacheDir)
+	if _, err := p.follower.Upload(bg, p.claim()); !errors.Is(err, format.ErrCorrupt) {
+		t.Errorf("its upload ends with %v", err)
+	}
+}
+
+// spoil alters the first byte of each pack in a directory.
+func spoil(t *testing.T, dir string) {
+	files, err := filepath.Glob(dir + "/[0-9a-f]*")
+	must(t, err)
+	for _, file := range files {
+		data, err := os.ReadFile(file)
+		must(t, err)
+		data[0]++
+		must(t, os.WriteFile(file, data, 0o600))
+	}
+}
+
+func TestADamagedSpoolHasItsSpacesSavedAgain(t *testing.T) {
+	p := newPair(t)
+	p.write("m", 0, 10, 3)
+	p.spoolCut()
+	spoil(t, p.spoolDir)
+	if _, err := p.Promote(nil)(bg); err == nil || p.MayRunAhead() {
+		t.Fatalf("the writer may go on after a promotion that ended with %v", err)
+	}
+	_, err := p.upload(bg)
+	if lost, ok := errors.AsType[*LostError](err); !ok || !reflect.DeepEqual(lost.Spaces, []string{"m"}) {
+		t.Fatalf("an upload ends with %v", err)
+	}
+	p.change("m").Written = span(0, 512)
+	p.save(t)
+	headHolds(t, p.all, "a", p.now)
+}
+
+func TestTheNextWorkerBuildsOnTheSpool(t *testing.T) {
+	p := newPair(t)
+	p.write("m", 0, 100, 3)
+	p.discard("m", 200, 10)
+	p.spoolCut()
+	next := resume(t, p.all, p.Head(), p.now)
+	if must(t, next.UseSpool(bg, packstore.NewSpool(p.spoolDir))); next.MayRunAhead() {
+		t.Error("it may run ahead before it has committed")
+	}
+	next.write("m", 50, 100, 5)
+	next.save(t)
+	headHolds(t, p.all, "a", next.now)
+
+	// This worker dies between a promotion's commit and the next note in the spool.
+	p.instance = next
+	p.spoolCut()
+	u, err := p.Promote(nil)(bg)
+	must(t, err)
+	p.spoolCut()
+	h, err := p.Commit(bg, u, CommitOptions{})
+	must(t, err)
+	if err := resume(t, p.all, h, p.now).UseSpool(bg, packstore.NewSpool(p.spoolDir)); !errors.Is(err, ErrSpoolLost) {
+		t.Errorf("a spool that builds on an older generation gives %v", err)
+	}
+}
+
+func TestNoWriterRunsAheadBesideAnEarlierRelease(t *testing.T) {
+	p := newPair(t)
+	old := resume(t, p.all.WithVersion(&version.Cluster{}), p.Head(), p.now)
+	must(t, old.UseSpool(bg, packstore.NewSpool(p.spoolDir)))
+	if old.save(t); old.MayRunAhead() || !p.MayRunAhead() {
+		t.Error("it is not the cluster's version that decides")
+	}
+}
