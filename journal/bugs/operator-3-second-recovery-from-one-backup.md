@@ -36,3 +36,11 @@ What someone has seen is passed for each number by itself, as a generation's dis
 
 **A check of what is left, by a model that had not written the fix.** If each recovery adds a margin that rests on no clock, k of them add k margins in no time. A later recovery sees only the backup and the time, so no rule passes them for every k.
 A finer clock would shorten the 12 days, and overflow 31 bits. `TestForgottenRecoveriesOnTopOfEachOtherArePassedAfterTwelveDaysEach` has the bound.
+
+## A test that depended on the second's end
+
+`TestAnActorRunsAfterASecondRecoveryFromOneBackup` failed once in CI, with "never: its numbers are new". It recovers, resumes, suspends and recovers again, all in a fraction of a second.
+The first recovery gives the epoch S, the clock's second, and the actor runs in S+1. Within that second the next recovery gives S again, and the leader skips the head. If the second has ended, it gives S+1.
+A resting head with the epoch S+1 uses no number again, since its next instance gets S+2, so the leader rightly leaves it. The test waited for a higher one.
+
+With a sleep to the second's end before each recovery, it failed in the same way in the one run. The test now skips twice at first, so the second recovery always falls short and the leader always has to act. With the same sleeps it passed three times of three.

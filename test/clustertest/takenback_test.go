@@ -108,6 +108,8 @@ func TestAnActorRunsAfterASecondRecoveryFromOneBackup(t *testing.T) {
 	c.run("a", "")
 	id := must(c.Suspend(c.ctx, "a"))(t).Id
 	takeBack := c.keep("heads/" + id)
+	// Skipped twice, the numbers are days ahead of the clock. So the next recovery falls short of them, whenever it comes.
+	c.recoverHead(id)
 	c.recoverHead(id)
 	must(c.Resume(c.ctx, "a"))(t)
 	before := must(c.Suspend(c.ctx, "a"))(t)
