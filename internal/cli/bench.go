@@ -39,10 +39,18 @@ func (a *app) bench() *cobra.Command {
 then kill and drain their worker. By default each workload runs alone at each pace.
 With --actors, that many share one worker: 60% idle, 36% typical and 4% hot.
 Below 1GiB of memory, rates and the worker's bandwidth shrink in proportion.
---reference runs the reference worker, or with --actors a part of it, at the full rates.`,
+--reference runs the reference worker, or with --actors a part of it and of its bandwidth.
+Its agents have 1GiB of memory, and exchange their paces now and then. Those that can be
+hot have 5GiB of files, and the others --files, which is then 200MiB by default.`,
 		Example: "  stet bench --workloads node --paces hot\n  stet bench --reference --workers 2 --windows 0 --settle 1m --deaths 10 --drains 0",
 		Args:    arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if b.reference && !cmd.Flags().Changed("files") {
+				b.files = 200 << 20
+			}
+			if b.reference && !cmd.Flags().Changed("paces") {
+				b.paces = append(b.paces, "idle")
+			}
 			groups, err := b.groups()
 			if err != nil {
 				return err
@@ -59,12 +67,12 @@ Below 1GiB of memory, rates and the worker's bandwidth shrink in proportion.
 	}
 	f := cmd.Flags()
 	f.StringSliceVar(&b.languages, "workloads", []string{"c", "go", "java", "node", "python", "shell"}, "which agents to run")
-	f.StringSliceVar(&b.paces, "paces", []string{"typical", "hot"}, "idle, typical or hot, for agents that run alone")
+	f.StringSliceVar(&b.paces, "paces", []string{"typical", "hot"}, "ticking, idle, typical or hot, for agents that run alone; or those that --reference keeps")
 	f.IntVar(&b.actors, "actors", 0, "run this many agents together on one worker")
 	// This measures the full worker for which the targets are set, and changes nothing in the product. It is off because
 	// 75 agents need a large machine. Turn it on to repeat the manual's figures for that worker. See
 	// journal/reference-worker.md.
-	f.BoolVar(&b.reference, "reference", false, "run 75 agents of 200MiB together, and give the hot ones 1GiB")
+	f.BoolVar(&b.reference, "reference", false, "run 75 agents together, with the hot ones at full size")
 	f.StringVar(&b.Stet, "stet", "/proc/self/exe", "`path` of the binary to measure, which may be of another release")
 	f.IntVar(&b.workers, "workers", local.DefaultWorkers, "number of workers")
 	f.Var(&b.memory, "memory", "each agent's memory")
@@ -77,7 +85,8 @@ Below 1GiB of memory, rates and the worker's bandwidth shrink in proportion.
 	f.BoolVar(&b.Together, "together", false, "kill a store node and the leading controller with the worker")
 	f.IntVar(&b.Drains, "drains", 1, "drains, each followed by a cold restore, a warm resume and a fork")
 	f.DurationVar(&b.Settle, "settle", 0, "watch ages, uploads, processor time and acknowledgments for this long before the first death")
-	f.DurationVar(&b.Rest, "rest", 30*time.Second, "leave the agents alone for this long before --settle, and between deaths")
+	f.DurationVar(&b.Rest, "rest", 30*time.Second, "leave the agents alone for one to two times this long before --settle, and before each death")
+	f.DurationVar(&b.Phase, "phase", 2*time.Minute, "mean time of rest after which two agents exchange their paces; 0 for never")
 	f.IntVar(&b.Generations, "generations", 0, "instead, compare storage and restores after 10 generations and after this many more")
 	f.DurationVar(&b.Interval, "interval", spec.DefaultInterval, "time between those generations")
 	f.Var(&b.bandwidth, "bandwidth", "the worker's bytes a second for routine checkpoints (default: 100 MB, shrunk with --memory)")
@@ -104,7 +113,10 @@ func (b *benchFlags) groups() ([]bench.Group, error) {
 	if b.reference {
 		b.actors = cmp.Or(b.actors, bench.ReferenceActors)
 		b.bandwidth = cmp.Or(b.bandwidth, config.Size(actor.DefaultBandwidth*b.actors/bench.ReferenceActors))
-		group, err := bench.Reference(languages, b.actors)
+		group, err := bench.Reference(languages, b.actors, b.size().FilesMiB)
+		if group = group.Only(b.paces); err == nil && len(group.Members) == 0 {
+			err = errors.New("no agent has those paces: use idle, typical or hot")
+		}
 		return []bench.Group{group}, err
 	}
 	if b.actors > 0 {

@@ -67,7 +67,7 @@ var (
 	actors    = pflag.Int("actors", 75, "fill, scale: actors on each worker")
 	memory    = pflag.Int("memory", 16, "fill: `MiB` of memory that each agent rewrites, besides 16 that it only reads")
 	restless  = pflag.Int("restless", 0, "fill: agents on each worker that use a whole core")
-	files     = pflag.Int("files", 4, "fill: `MiB` of files for each agent")
+	files     = pflag.Int("files", 4, "`MiB` of files for each agent, but for those of the reference worker that can be hot")
 	workers   = pflag.Int("workers", 100, "emulate, scale: how many")
 	cores     = pflag.Int("cores", 4, "scale: the processors that each controller may use")
 	port      = pflag.Int("port", 8000, "emulate: the first worker's port")

@@ -21,7 +21,7 @@ func moves(ctx context.Context, f bench.Fleet, times, worker, pace string, names
 	size, groups := bench.Size{MemoryMiB: *memory, FilesMiB: *files}, make([]bench.Group, 1)
 	switch pace {
 	case "reference":
-		groups[0], err = bench.Reference(languages, *actors)
+		groups[0], err = bench.Reference(languages, *actors, *files)
 	case "mixed":
 		groups[0] = bench.WithoutHot(*actors, size)
 	default:

@@ -16,7 +16,7 @@ func starts(ctx context.Context, f bench.Fleet, worker string, names []string) (
 			return nil, err
 		}
 	}
-	group, err := bench.Reference(languages, *actors)
+	group, err := bench.Reference(languages, *actors, *files)
 	for i, m := range group.Members {
 		if pflag.CommandLine.Changed("memory") && m.Pace != bench.Hot {
 			group.Members[i].Load.MemoryMiB, group.Members[i].Load.FilesMiB = *memory, *files

@@ -1,13 +1,15 @@
 // Package workloads holds the self-checking agent programs that tests and benchmarks run.
 //
 // Each keeps a context in memory and a workspace of files, both in chunks whose
-// content follows from a version number in memory. Turn after turn it thinks, rewrites
-// chunks at a set rate (checking each first), extends a transcript and feeds a tool
-// shell. Its data is random for each run and compresses just under 4 to 1, or under
-// 2 to 1 when dense. Once filled, it answers on port 8080 with a [Report]:
+// versions and checksums are in memory. Turn after turn it thinks, rewrites chunks at a
+// set rate (checking each first), extends a transcript and feeds a tool shell.
+// A scattered hundredth of the chunks gets a fifth of the writes, and an eighth gets half.
+// Every write has new random data, which compresses about 3 to 1, or under 2 to 1 when dense.
+// Once filled, an agent answers on port 8080 with a [Report]:
 //
-//	/status  at once
-//	/check   after comparing all its memory and files
+//	/status         at once
+//	/check          after comparing all its memory and files
+//	/pace/KIB/MS    after taking that rate, and that rest between turns
 //
 // The shell agent has a build loop with git and a compiler for its turns.
 package workloads
@@ -86,19 +88,22 @@ type Load struct {
 	// SleepMs is the rest between turns. With 0 the agent uses a whole core.
 	SleepMs int
 	Dense   bool
+	// Silent leaves out the transcript.
+	Silent bool
 }
 
 // Env returns the environment that gives an agent this load.
 func (l Load) Env() []string {
-	dense := 0
-	if l.Dense {
-		dense = 1
-	}
+	bit := map[bool]int{true: 1}
 	return []string{
 		fmt.Sprint("MEMORY_MIB=", l.MemoryMiB), fmt.Sprint("FILES_MIB=", l.FilesMiB),
-		fmt.Sprint("RATE_KIB=", int(l.RateMiB*1024)), fmt.Sprint("SLEEP_MS=", l.SleepMs), fmt.Sprint("DENSE=", dense),
+		fmt.Sprint("RATE_KIB=", int(l.RateMiB*1024)), fmt.Sprint("SLEEP_MS=", l.SleepMs),
+		fmt.Sprint("DENSE=", bit[l.Dense]), fmt.Sprint("SILENT=", bit[l.Silent]),
 	}
 }
+
+// PacePath returns the path that gives a running agent this load's rate and rest.
+func (l Load) PacePath() string { return fmt.Sprintf("/pace/%d/%d", int(l.RateMiB*1024), l.SleepMs) }
 
 // A Report is an agent's answer.
 type Report struct {

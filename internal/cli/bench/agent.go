@@ -65,8 +65,13 @@ func StartAgent(ctx context.Context, c *client.Client, name, node string, interv
 	}
 }
 
-// Status asks for the agent's report.
-func (a *Agent) Status(ctx context.Context) (workloads.Report, error) { return a.ask(ctx, "/status") }
+// Status asks for the agent's report. It also tells the agent its pace, as a failover can take a change of that back.
+func (a *Agent) Status(ctx context.Context) (workloads.Report, error) {
+	if a.Load == (workloads.Load{}) { // Another process has started it.
+		return a.ask(ctx, "/status")
+	}
+	return a.ask(ctx, a.Load.PacePath())
+}
 
 // Check has the agent compare all its memory and files.
 func (a *Agent) Check(ctx context.Context) error {

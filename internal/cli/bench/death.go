@@ -42,8 +42,8 @@ type victim struct {
 
 // death measures one of the subject, and readies the group for the next.
 func (t *trial) death(ctx context.Context) error {
-	if t.died {
-		t.rest(ctx)
+	if err := t.rest(ctx); err != nil {
+		return err
 	}
 	err := t.measureDeath(ctx, func(ctx context.Context) error { return t.Command(ctx, "fault", "kill", t.subject) })
 	if err != nil {
@@ -52,18 +52,18 @@ func (t *trial) death(ctx context.Context) error {
 	if err := t.renew(ctx); err != nil {
 		return err
 	}
-	t.died = true
 	return t.follow(ctx)
 }
-
-// rest lets the cluster get over a start or a death. If ctx ends, the next call fails.
-func (t *trial) rest(ctx context.Context) { _ = timers.Sleep(ctx, t.Rest) }
 
 // measureDeath kills the group's worker at a random moment, and measures what each agent loses.
 func (t *trial) measureDeath(ctx context.Context, kill func(context.Context) error) error {
 	victims := make([]victim, len(t.agents))
 	period := interval + rand.N(interval)
 	err := t.each(ctx, -1, func(ctx context.Context, i int, a *Agent) (err error) {
+		if a.Pace == Ticking { // A request would have it saved sooner.
+			victims[i].rate = 1000 / float64(a.Load.SleepMs)
+			return nil
+		}
 		victims[i].rate, _, err = a.rate(ctx, period)
 		return err
 	})
@@ -104,7 +104,7 @@ func (t *trial) measureDeath(ctx context.Context, kill func(context.Context) err
 		if v.answered < noticed-time.Second {
 			return fmt.Errorf("%s answered after %v, so the kill was too slow to measure", a.Name, v.answered)
 		}
-		t.add(a.Pace, "seconds lost", (v.age + v.back).Seconds())
+		t.add(a.Pace, secondsLost, (v.age + v.back).Seconds())
 		t.add(a.Pace, "  age of the cut (s)", v.age.Seconds())
 		t.add(a.Pace, "  death to first answer (s)", v.answered.Seconds())
 		t.add(a.Pace, "    death to thaw (s)", v.thawed.Seconds())
@@ -112,7 +112,7 @@ func (t *trial) measureDeath(ctx context.Context, kill func(context.Context) err
 		t.add(a.Pace, "  then to 90% of its rate (s)", (v.back - v.answered).Seconds())
 		slog.Debug("failed over", "agent", a.Name, "age", v.age, "rebuild", v.rebuild, "thawed", v.thawed, "answered", v.answered, "back", v.back, "rate", v.rate)
 		if t.Settle > 0 {
-			t.add(a.Pace, "seconds lost at its oldest checkpoint", (max(v.age, a.oldest) + v.back).Seconds())
+			t.add(a.Pace, secondsLost+" at its oldest checkpoint", (max(v.age, a.oldest) + v.back).Seconds())
 		}
 	}
 	return nil

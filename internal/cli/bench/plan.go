@@ -5,6 +5,7 @@ package bench
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/stet-run/stet/test/workloads"
 )
@@ -17,10 +18,12 @@ const (
 	Idle    Pace = "idle"
 	Typical Pace = "typical"
 	Hot     Pace = "hot"
+	// Ticking is idle, and writes no file.
+	Ticking Pace = "ticking"
 )
 
-// fullMemoryMiB is the size of agent for which the paces' rates and a node's bandwidth are stated.
-const fullMemoryMiB = 1024
+// The paces' rates and a node's bandwidth are stated for agents of the full size.
+const fullMemoryMiB, fullFilesMiB = 1024, 5120
 
 // typicalRestMs is the rest between the turns of a typical agent that shares its worker.
 const typicalRestMs = 2
@@ -47,14 +50,14 @@ func (s Size) Scale() float64 { return min(1, float64(s.MemoryMiB)/fullMemoryMiB
 func member(language workloads.Language, pace Pace, size Size) (Member, error) {
 	load := workloads.Load{MemoryMiB: size.MemoryMiB, FilesMiB: size.FilesMiB}
 	switch pace {
-	case Idle:
-		load.SleepMs = 100
+	case Idle, Ticking:
+		load.SleepMs, load.Silent = 100, pace == Ticking
 	case Typical:
 		load.RateMiB = 5 * size.Scale()
 	case Hot:
 		load.RateMiB, load.Dense = 300*size.Scale(), true
 	default:
-		return Member{}, fmt.Errorf("no pace %q: use idle, typical or hot", pace)
+		return Member{}, fmt.Errorf("no pace %q: use ticking, idle, typical or hot", pace)
 	}
 	return Member{language, pace, load}, nil
 }
@@ -111,14 +114,43 @@ func WithoutHot(count int, size Size) Group {
 // ReferenceActors is how many agents the reference worker has.
 const ReferenceActors = 75
 
-// Reference returns the group of Node at its full rates of change, with 200 MiB of memory and of files for
-// each agent, and the full size of memory for hot ones.
-func Reference(languages []workloads.Language, count int) (Group, error) {
-	g, err := Node(languages, count, Size{MemoryMiB: fullMemoryMiB, FilesMiB: 200})
-	for i, m := range g.Members {
-		if m.Pace != Hot {
-			g.Members[i].Load.MemoryMiB = 200
+// Reference returns the group of [Node] with the full size of memory. Its hot agents have the full size of files, and so have
+// as many typical ones, which take turns with them at being hot. The others have filesMiB. Every second idle agent only ticks.
+func Reference(languages []workloads.Language, count, filesMiB int) (Group, error) {
+	g, err := Node(languages, count, Size{fullMemoryMiB, filesMiB})
+	hot, idle := 0, 0
+	for i := range g.Members {
+		m := &g.Members[i]
+		if m.Pace == Hot {
+			hot++
+		}
+		switch {
+		case i < 2*hot:
+			m.Load.FilesMiB, m.Load.Dense = fullFilesMiB, true
+			if m.Language.Name == "shell" { // It cannot reach the hot rate.
+				m.Language = languages[0]
+			}
+		case m.Pace == Idle:
+			// The extra step gives each language both kinds.
+			if idle++; (idle+i/len(languages))%2 == 0 {
+				m.Pace, m.Load.Silent = Ticking, true
+			}
 		}
 	}
 	return g, err
+}
+
+// Only returns the group without the agents of other paces. One that only ticks is idle too.
+// An agent that is to take turns at being hot goes with the hot ones.
+func (g Group) Only(paces []string) Group {
+	g.Members = slices.DeleteFunc(slices.Clone(g.Members), func(m Member) bool {
+		pace := m.Pace
+		if m.Load.Dense {
+			pace = Hot
+		} else if pace == Ticking {
+			pace = Idle
+		}
+		return !slices.Contains(paces, string(pace))
+	})
+	return g
 }

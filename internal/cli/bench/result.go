@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -45,7 +46,7 @@ func (t *tally) add(pace Pace, name string, value float64) {
 func (t *tally) figures(group string) (figures []Figure) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, pace := range []Pace{Idle, Typical, busy, Hot, anyPace} {
+	for _, pace := range []Pace{Ticking, Idle, Typical, busy, Hot, anyPace} {
 		for _, key := range t.order {
 			if key.pace == pace {
 				v := slices.Sorted(slices.Values(t.samples[key]))
@@ -53,7 +54,36 @@ func (t *tally) figures(group string) (figures []Figure) {
 			}
 		}
 	}
+	if f := t.overMix(secondsLost); f.Samples > 0 {
+		f.Group = group
+		figures = append(figures, f)
+	}
 	return figures
+}
+
+const secondsLost = "seconds lost"
+
+// overMix weighs the paces' samples by their shares of a fleet, whatever their numbers here. It has none if a pace has none.
+func (t *tally) overMix(name string) Figure {
+	of := func(pace Pace) []float64 { return t.samples[series{pace, name}] }
+	type sample struct{ value, weight float64 }
+	var all []sample
+	for share, values := range map[float64][]float64{0.60: slices.Concat(of(Idle), of(Ticking)), 0.36: of(Typical), 0.04: of(Hot)} {
+		if len(values) == 0 {
+			return Figure{}
+		}
+		for _, v := range values {
+			all = append(all, sample{v, share / float64(len(values))})
+		}
+	}
+	slices.SortFunc(all, func(a, b sample) int { return cmp.Compare(a.value, b.value) })
+	at := func(p float64) (value float64) {
+		for i := 0; i < len(all) && p > 1e-9; i++ {
+			value, p = all[i].value, p-all[i].weight
+		}
+		return value
+	}
+	return Figure{Pace: anyPace, Name: name + ", weighted 60/36/4", Samples: len(all), P50: at(0.5), P99: at(0.99), Max: at(1)}
 }
 
 // anyPace marks a figure of the whole worker.

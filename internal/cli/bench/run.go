@@ -27,8 +27,10 @@ type Bench struct {
 	Together bool
 	// Settle is how long the group is watched before the first death.
 	Settle time.Duration
-	// Rest is how long it is left alone before that watch, and before each later death.
+	// Rest is the least time that it is left alone before that watch, and before each death. The most is twice that.
 	Rest time.Duration
+	// Phase, if not 0, is the mean time of rest after which two agents exchange their paces.
+	Phase time.Duration
 	// Generations, if not 0, replaces all the above with a history that long, saved at each Interval.
 	Generations int
 	Interval    time.Duration
@@ -44,7 +46,6 @@ type trial struct {
 	// subject is the worker that is measured, killed and drained.
 	subject string
 	agents  []*Agent
-	died    bool // a subject has
 	// started, if not nil, hears of each agent that has filled its state.
 	started func(*Agent)
 	// startsAtOnce, if not 0, is how many agents fill their state at a time.

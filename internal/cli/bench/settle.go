@@ -14,7 +14,9 @@ import (
 // settle lets the group run, as a start or a move leaves every checkpoint young.
 // Meanwhile it measures ages, uploads, processor time and the acknowledgments of typical agents.
 func (t *trial) settle(ctx context.Context) error {
-	t.rest(ctx)
+	if err := t.rest(ctx); err != nil {
+		return err
+	}
 	used, err := t.processorTimes(ctx)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@
 #include <err.h>
 #include <fcntl.h>
 #include <poll.h>
+#include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -11,16 +12,16 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { CHUNK = 16384, PER_MIB = 64, POOL = 16 << 20 };
+enum { CHUNK = 16384, WORDS = CHUNK / 8, PER_MIB = 64 };
 #define TOOL "while read -r n; do [ \"$(wc -c <transcript)\" -ge \"$n\" ] || touch torn; done"
 #define MUST(holds) ((holds) ? (void)0 : err(1, "%s", #holds))
 
-static unsigned char pool[POOL], scratch[CHUNK], **context;
+static uint64_t scratch[WORDS], **context, *sums, seed, mask;
 static long *versions, memory_chunks, file_chunks, turn, writes, written;
 static double chunks_per_ms, debt, gap, last, last_tool;
 static volatile unsigned thought;
 static const char *bad = "";
-static int sleep_ms, transcript;
+static int sleep_ms, silent, transcript;
 static FILE *tool;
 
 static int setting(const char *name, int otherwise) { return getenv(name) ? atoi(getenv(name)) : otherwise; }
@@ -35,7 +36,30 @@ static void require(int holds, const char *problem) {
   if (!holds && !*bad) bad = problem;
 }
 
-static const unsigned char *expected(long i) { return pool + (i * 1000003 + versions[i] * 7919) % (POOL - CHUNK); }
+static uint64_t next_random(void) {
+  seed += 0x9e3779b97f4a7c15;
+  __uint128_t product = (__uint128_t)seed * (seed ^ 0xd1342543de82ef95);
+  return product >> 64 ^ product;
+}
+
+// pick chooses one of n chunks, and a few far more often than the rest.
+static long pick(long n) {
+  double u = (next_random() >> 11) * 0x1p-53;
+  return (long)(n * u * u * u) * 1000003 % n;
+}
+
+static uint64_t sum_of(long i, const uint64_t *chunk) {
+  uint64_t sum = versions[i];
+  for (int w = 0; w < WORDS; w++) sum += chunk[w] * (2 * w + 1);
+  return sum;
+}
+
+// renew makes new content for chunk i.
+static uint64_t *renew(long i, uint64_t *restrict chunk) {
+  for (int w = 0; w < WORDS; w++) chunk[w] = w & 4 ? 0x4847464544434241 + (w & 3) * 0x0808080808080808ul : next_random() & mask;
+  sums[i] = sum_of(i, chunk);
+  return chunk;
+}
 
 static int open_file_of(long i, int flags) {
   char path[32];
@@ -49,33 +73,33 @@ static int open_file_of(long i, int flags) {
 static void visit(long i, int rewrite) {
   int fd = i < memory_chunks ? -1 : open_file_of(i, O_RDWR);
   if (fd >= 0) MUST(pread(fd, scratch, CHUNK, i % PER_MIB * CHUNK) == CHUNK);
-  require(!memcmp(fd < 0 ? context[i] : scratch, expected(i), CHUNK), fd < 0 ? "a memory chunk is wrong" : "a file chunk is wrong");
+  uint64_t *chunk = fd < 0 ? context[i] : scratch;
+  require(sum_of(i, chunk) == sums[i], fd < 0 ? "a memory chunk is wrong" : "a file chunk is wrong");
   if (rewrite) {
     versions[i]++;
     writes++;
-    if (fd < 0) memcpy(context[i], expected(i), CHUNK);
-    else MUST(pwrite(fd, expected(i), CHUNK, i % PER_MIB * CHUNK) == CHUNK);
+    renew(i, chunk);
+    if (fd >= 0) MUST(pwrite(fd, chunk, CHUNK, i % PER_MIB * CHUNK) == CHUNK);
   }
   if (fd >= 0) close(fd);
 }
 
 static void fill(void) {
-  for (long got = 0, n; got < POOL; got += n) MUST((n = getrandom(pool + got, POOL - got, 0)) > 0);
-  srandom(pool[0] << 16 | pool[1] << 8 | pool[2]);
-  int mask = setting("DENSE", 0) ? 255 : 15;
-  for (int i = 0; i < POOL; i++) pool[i] = i & 32 ? 65 + (i & 31) : pool[i] & mask;
+  MUST(getrandom(&seed, sizeof seed, 0) == sizeof seed);
+  mask = setting("DENSE", 0) ? UINT64_MAX : 0x0f0f0f0f0f0f0f0f;
   memory_chunks = setting("MEMORY_MIB", 64) * PER_MIB;
   file_chunks = setting("FILES_MIB", 64) * PER_MIB;
   MUST(versions = calloc(memory_chunks + file_chunks, sizeof *versions));
   MUST(context = calloc(memory_chunks, sizeof *context));
+  MUST(sums = calloc(memory_chunks + file_chunks, sizeof *sums));
   for (long i = 0; i < memory_chunks; i++) {
     MUST(context[i] = malloc(CHUNK));
-    memcpy(context[i], expected(i), CHUNK);
+    renew(i, context[i]);
   }
   MUST(mkdir("work", 0755) == 0);
   for (long first = memory_chunks; first < memory_chunks + file_chunks; first += PER_MIB) {
     int fd = open_file_of(first, O_WRONLY | O_CREAT);
-    for (long i = first; i < first + PER_MIB; i++) MUST(write(fd, expected(i), CHUNK) == CHUNK);
+    for (long i = first; i < first + PER_MIB; i++) MUST(write(fd, renew(i, scratch), CHUNK) == CHUNK);
     close(fd);
   }
   MUST((transcript = open("transcript", O_WRONLY | O_CREAT, 0644)) >= 0);
@@ -87,10 +111,11 @@ static void step(void) {
   if ((debt += (now - last) * chunks_per_ms) > PER_MIB) debt = PER_MIB;
   last = now;
   for (int i = 0; i < 50000; i++) thought = thought * 1103515245 + 12345;
-  for (; debt >= 1; debt--) visit(writes % 8 == 7 ? memory_chunks + random() % file_chunks : random() % memory_chunks, 1);
+  for (; debt >= 1; debt--) visit(writes % 8 == 7 ? memory_chunks + pick(file_chunks) : pick(memory_chunks), 1);
   struct stat st;
   require(stat("transcript", &st) == 0 && st.st_size == written, "the transcript disagrees with memory");
-  written += dprintf(transcript, "%ld\n", ++turn);
+  turn++;
+  if (!silent) written += dprintf(transcript, "%ld\n", turn);
   if (chunks_per_ms > 0 && now - last_tool > 1000) {
     last_tool = now;
     MUST(dprintf(fileno(tool), "%ld\n", written) > 0);
@@ -108,6 +133,11 @@ static void check(void) {
   last = now_ms();
 }
 
+static void set_pace(int rate_kib, int rest_ms) {
+  chunks_per_ms = rate_kib / 16.0 / 1000;
+  sleep_ms = rest_ms;
+}
+
 // answer returns whether the connection stays open, as one does that "GET /echo" has upgraded.
 static int answer(int client, int echoing) {
   static const char upgrade[] = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: echo\r\n\r\n";
@@ -119,6 +149,8 @@ static int answer(int client, int echoing) {
   }
   if (got > 0) {
     if (!strncmp(request, "GET /check ", 11)) check();
+    int rate_kib, rest_ms;
+    if (sscanf(request, "GET /pace/%d/%d", &rate_kib, &rest_ms) == 2) set_pace(rate_kib, rest_ms);
     int n = snprintf(reply, sizeof reply, "HTTP/1.0 200 OK\r\n\r\n{\"turn\":%ld,\"gap_ms\":%.3f,\"bad\":\"%s\"}", turn, gap, bad);
     send(client, reply, n, MSG_NOSIGNAL);
     gap = 0;
@@ -128,8 +160,8 @@ static int answer(int client, int echoing) {
 }
 
 int main(void) {
-  chunks_per_ms = setting("RATE_KIB", 5120) / 16.0 / 1000;
-  sleep_ms = setting("SLEEP_MS", 1);
+  set_pace(setting("RATE_KIB", 5120), setting("SLEEP_MS", 1));
+  silent = setting("SILENT", 0);
   MUST(tool = popen(TOOL, "w"));
   fill();
   struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(8080), .sin_addr = {htonl(INADDR_LOOPBACK)}};

@@ -2,13 +2,14 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"log"
-	"math/rand"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
@@ -18,17 +19,20 @@ import (
 )
 
 const (
-	chunk, perMiB, poolSize = 16384, 64, 16 << 20
-	toolLoop                = `while read -r n; do [ "$(wc -c <transcript)" -ge "$n" ] || touch torn; done`
+	chunk, perMiB = 16384, 64
+	toolLoop      = `while read -r n; do [ "$(wc -c <transcript)" -ge "$n" ] || touch torn; done`
 )
 
 type agent struct {
 	mu                    sync.Mutex
 	rate, debt            float64
 	sleep, gap            time.Duration
-	pool, scratch         []byte
+	mask                  uint64
+	silent                bool
+	scratch               []byte
 	context               [][]byte
 	versions              []int
+	sums                  []uint32
 	history               [1000]string
 	tool                  io.Writer
 	transcript            *os.File
@@ -50,25 +54,21 @@ func setting(name, otherwise string) int {
 }
 
 func newAgent() *agent {
-	a := &agent{pool: make([]byte, poolSize), scratch: make([]byte, chunk)}
-	a.rate, a.sleep = float64(setting("RATE_KIB", "5120"))/16, time.Duration(setting("SLEEP_MS", "1"))*time.Millisecond
+	a := &agent{scratch: make([]byte, chunk), silent: setting("SILENT", "0") == 1}
+	a.setPace(setting("RATE_KIB", "5120"), setting("SLEEP_MS", "1"))
 	tool := exec.Command("sh", "-c", toolLoop)
 	a.tool = must(tool.StdinPipe())
 	must(0, tool.Start())
-	mask := byte(15 + 240*setting("DENSE", "0"))
-	for i := range a.pool {
-		if a.pool[i] = byte(65 + i&31); i&32 == 0 {
-			a.pool[i] = byte(rand.Uint32()) & mask
-		}
-	}
+	a.mask = uint64(15+240*setting("DENSE", "0")) * 0x0101010101010101
 	a.context = make([][]byte, setting("MEMORY_MIB", "64")*perMiB)
 	a.versions = make([]int, len(a.context)+setting("FILES_MIB", "64")*perMiB)
+	a.sums = make([]uint32, len(a.versions))
 	must(0, os.Mkdir("work", 0o755))
 	var file []byte
 	for i := range a.versions {
 		if i < len(a.context) {
-			a.context[i] = bytes.Clone(a.expected(i))
-		} else if file = append(file, a.expected(i)...); len(file) == perMiB*chunk {
+			a.context[i] = a.renew(i, make([]byte, chunk))
+		} else if file = append(file, a.renew(i, a.scratch)...); len(file) == perMiB*chunk {
 			must(0, os.WriteFile(a.fileOf(i), file, 0o644))
 			file = file[:0]
 		}
@@ -79,8 +79,30 @@ func newAgent() *agent {
 
 func (a *agent) fileOf(i int) string { return fmt.Sprint("work/", (i-len(a.context))/perMiB) }
 
-func (a *agent) expected(i int) []byte {
-	return a.pool[(i*1000003+a.versions[i]*7919)%(poolSize-chunk):][:chunk]
+func (a *agent) setPace(rateKiB, restMs int) {
+	a.rate, a.sleep = float64(rateKiB)/16, time.Duration(restMs)*time.Millisecond
+}
+
+// pick chooses one of n chunks, and a few far more often than the rest.
+func pick(n int) int {
+	u := rand.Float64()
+	return int(float64(n)*u*u*u) * 1000003 % n
+}
+
+func (a *agent) sumOf(i int, content []byte) uint32 {
+	return crc32.ChecksumIEEE(content) + uint32(a.versions[i])
+}
+
+// renew makes new content for chunk i.
+func (a *agent) renew(i int, content []byte) []byte {
+	for line := content; len(line) > 0; line = line[64:] {
+		for at := 0; at < 32; at += 8 {
+			binary.LittleEndian.PutUint64(line[at:], rand.Uint64()&a.mask)
+		}
+		copy(line[32:], "ABCDEFGHIJKLMNOPQRSTUVWXYZ012345")
+	}
+	a.sums[i] = a.sumOf(i, content)
+	return content
 }
 
 func (a *agent) require(holds bool, problem string) {
@@ -100,17 +122,18 @@ func (a *agent) visit(i int, rewrite bool) {
 		defer file.Close()
 		must(file.ReadAt(found, at))
 	}
-	a.require(bytes.Equal(found, a.expected(i)), fmt.Sprint("chunk ", i, " is wrong"))
+	a.require(a.sumOf(i, found) == a.sums[i], fmt.Sprint("chunk ", i, " is wrong"))
 	if rewrite {
 		a.versions[i]++
 		a.writes++
-		if copy(found, a.expected(i)); file != nil {
+		if a.renew(i, found); file != nil {
 			must(file.WriteAt(found, at))
 		}
 	}
 }
 
-func (a *agent) step() {
+// step makes one turn, and returns the rest that follows it.
+func (a *agent) step() time.Duration {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now := time.Now()
@@ -121,24 +144,31 @@ func (a *agent) step() {
 	}
 	for ; a.debt >= 1; a.debt-- {
 		if a.writes%8 == 7 {
-			a.visit(len(a.context)+rand.Intn(len(a.versions)-len(a.context)), true)
+			a.visit(len(a.context)+pick(len(a.versions)-len(a.context)), true)
 		} else {
-			a.visit(rand.Intn(len(a.context)), true)
+			a.visit(pick(len(a.context)), true)
 		}
 	}
 	a.turn++
 	a.history[a.turn%len(a.history)] = fmt.Sprint("thought ", a.thought)
 	a.require(must(os.Stat("transcript")).Size() == int64(a.written), "the transcript disagrees with memory")
-	a.written += must(fmt.Fprintln(a.transcript, a.turn))
+	if !a.silent {
+		a.written += must(fmt.Fprintln(a.transcript, a.turn))
+	}
 	if a.rate > 0 && now.Sub(a.lastTool) > time.Second {
 		a.lastTool = now
 		must(fmt.Fprintln(a.tool, a.written))
 	}
+	return a.sleep
 }
 
 func (a *agent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	var rateKiB, restMs int
+	if _, err := fmt.Sscanf(r.URL.Path, "/pace/%d/%d", &rateKiB, &restMs); err == nil {
+		a.setPace(rateKiB, restMs)
+	}
 	if r.URL.Path == "/check" {
 		sum := 0
 		for i, version := range a.versions {
@@ -158,8 +188,7 @@ func main() {
 	a := newAgent()
 	go func() {
 		for {
-			a.step()
-			time.Sleep(a.sleep)
+			time.Sleep(a.step())
 		}
 	}()
 	log.Fatal(http.ListenAndServe("127.0.0.1:8080", a))

@@ -6,25 +6,30 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.zip.CRC32;
 
 /** A self-checking agent. workloads.go describes what it does. */
 public final class Agent {
-  static final int CHUNK = 16384, PER_MIB = 64, POOL = 16 << 20;
+  static final int CHUNK = 16384, PER_MIB = 64;
   static final String TOOL = "while read -r n; do [ \"$(wc -c <transcript)\" -ge \"$n\" ] || touch torn; done";
 
   final ReentrantLock lock = new ReentrantLock(true);
-  final Random random = new Random();
-  final double chunksPerMs = setting("RATE_KIB", 5120) / 16.0 / 1000;
-  final int sleepMs = setting("SLEEP_MS", 1);
+  final SplittableRandom random = new SplittableRandom();
+  final CRC32 crc = new CRC32();
+  final long mask = setting("DENSE", 0) == 1 ? -1 : 0x0f0f0f0f0f0f0f0fL;
+  final boolean silent = setting("SILENT", 0) == 1;
+  volatile int rateKiB = setting("RATE_KIB", 5120), sleepMs = setting("SLEEP_MS", 1);
   final Process tool = new ProcessBuilder("sh", "-c", TOOL).start();
-  final byte[] pool = new byte[POOL], scratch = new byte[CHUNK];
+  final byte[] scratch = new byte[CHUNK];
   final byte[][] context = new byte[setting("MEMORY_MIB", 64) * PER_MIB][];
   final int[] versions = new int[context.length + setting("FILES_MIB", 64) * PER_MIB];
+  final long[] sums = new long[versions.length];
   final String[] history = new String[1000];
   final OutputStream transcript = new FileOutputStream("transcript");
   long turn, writes, written;
@@ -41,14 +46,11 @@ public final class Agent {
   }
 
   Agent() throws IOException {
-    random.nextBytes(pool);
-    int mask = setting("DENSE", 0) == 1 ? 255 : 15;
-    for (int i = 0; i < POOL; i++) pool[i] = (byte) ((i & 32) != 0 ? 65 + (i & 31) : pool[i] & mask);
-    for (int i = 0; i < context.length; i++) context[i] = Arrays.copyOfRange(pool, expected(i), expected(i) + CHUNK);
+    for (int i = 0; i < context.length; i++) context[i] = renew(i, new byte[CHUNK]);
     Files.createDirectory(Path.of("work"));
     for (int first = context.length; first < versions.length; first += PER_MIB) {
       try (OutputStream file = new FileOutputStream(fileOf(first))) {
-        for (int i = first; i < first + PER_MIB; i++) file.write(pool, expected(i), CHUNK);
+        for (int i = first; i < first + PER_MIB; i++) file.write(renew(i, scratch));
       }
     }
     last = now();
@@ -58,9 +60,25 @@ public final class Agent {
     return "work/" + (i - context.length) / PER_MIB;
   }
 
-  /** Returns where in the pool a chunk's content is. */
-  int expected(int i) {
-    return (int) ((i * 1000003L + versions[i] * 7919L) % (POOL - CHUNK));
+  /** Chooses one of n chunks, and a few far more often than the rest. */
+  int pick(int n) {
+    return (int) ((long) (n * Math.pow(random.nextDouble(), 3)) * 1000003 % n);
+  }
+
+  long sumOf(int i, byte[] chunk) {
+    crc.reset();
+    crc.update(chunk);
+    return crc.getValue() + versions[i];
+  }
+
+  /** Makes new content for chunk i. */
+  byte[] renew(int i, byte[] chunk) {
+    ByteBuffer words = ByteBuffer.wrap(chunk);
+    for (int w = 0; w < CHUNK / 8; w++) {
+      words.putLong((w & 4) != 0 ? 0x4142434445464748L + (w & 3) * 0x0808080808080808L : random.nextLong() & mask);
+    }
+    sums[i] = sumOf(i, chunk);
+    return chunk;
   }
 
   void require(boolean holds, String problem) {
@@ -75,11 +93,11 @@ public final class Agent {
         file.seek(i % PER_MIB * CHUNK);
         file.readFully(found);
       }
-      require(Arrays.equals(found, 0, CHUNK, pool, expected(i), expected(i) + CHUNK), "chunk " + i + " is wrong");
+      require(sumOf(i, found) == sums[i], "chunk " + i + " is wrong");
       if (!rewrite) return;
       versions[i]++;
       writes++;
-      System.arraycopy(pool, expected(i), found, 0, CHUNK);
+      renew(i, found);
       if (file != null) {
         file.seek(i % PER_MIB * CHUNK);
         file.write(found);
@@ -90,18 +108,18 @@ public final class Agent {
   void step() throws IOException {
     double now = now();
     gap = Math.max(gap, now - last - sleepMs);
-    debt = Math.min(debt + (now - last) * chunksPerMs, PER_MIB);
+    debt = Math.min(debt + (now - last) * rateKiB / 16 / 1000, PER_MIB);
     last = now;
     for (int i = 0; i < 50000; i++) thought = thought * 1103515245 + 12345;
     for (; debt >= 1; debt--) {
-      visit(writes % 8 == 7 ? random.nextInt(context.length, versions.length) : random.nextInt(context.length), true);
+      visit(writes % 8 == 7 ? context.length + pick(versions.length - context.length) : pick(context.length), true);
     }
     history[(int) (++turn % history.length)] = "thought " + thought;
     require(Files.size(Path.of("transcript")) == written, "the transcript disagrees with memory");
-    byte[] line = (turn + "\n").getBytes();
+    byte[] line = (silent ? "" : turn + "\n").getBytes();
     transcript.write(line);
     written += line.length;
-    if (chunksPerMs > 0 && now - lastTool > 1000) {
+    if (rateKiB > 0 && now - lastTool > 1000) {
       lastTool = now;
       tool.getOutputStream().write((written + "\n").getBytes());
       tool.getOutputStream().flush();
@@ -111,7 +129,11 @@ public final class Agent {
   void answer(HttpExchange exchange) throws IOException {
     lock.lock();
     try (exchange) {
-      if (exchange.getRequestURI().getPath().equals("/check")) {
+      String path = exchange.getRequestURI().getPath();
+      if (path.startsWith("/pace/")) {
+        rateKiB = Integer.parseInt(path.split("/")[2]);
+        sleepMs = Integer.parseInt(path.split("/")[3]);
+      } else if (path.equals("/check")) {
         for (int i = 0; i < versions.length; i++) visit(i, false);
         require(Arrays.stream(versions).asLongStream().sum() == writes, "the versions disagree with their count");
         require(!new File("torn").exists() && tool.isAlive(), "the tool shell disagrees");

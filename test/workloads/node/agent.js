@@ -5,31 +5,45 @@ const crypto = require("node:crypto");
 const fs = require("node:fs");
 const http = require("node:http");
 
-const CHUNK = 16384, PER_MIB = 64, POOL = 16 << 20;
+const CHUNK = 16384, WORDS = CHUNK / 4, PER_MIB = 64;
 const TOOL = 'while read -r n; do [ "$(wc -c <transcript)" -ge "$n" ] || touch torn; done';
 /** @type {(name: string, otherwise: number) => number} */
 const setting = (name, otherwise) => Number(process.env[name] ?? otherwise);
-const chunksPerMs = setting("RATE_KIB", 5120) / 16 / 1000, sleepMs = setting("SLEEP_MS", 1);
+let rateKiB = setting("RATE_KIB", 5120), sleepMs = setting("SLEEP_MS", 1);
 
 const tool = spawn("sh", ["-c", TOOL], { stdio: ["pipe", "inherit", "inherit"] });
-const pool = crypto.randomBytes(POOL);
-const mask = setting("DENSE", 0) ? 255 : 15;
-for (let i = 0; i < POOL; i++) pool[i] = i & 32 ? 65 + (i & 31) : pool[i] & mask;
+const mask = setting("DENSE", 0) ? -1 : 0x0f0f0f0f, silent = setting("SILENT", 0);
 
 const memoryChunks = setting("MEMORY_MIB", 64) * PER_MIB, fileChunks = setting("FILES_MIB", 64) * PER_MIB;
 const versions = new Uint32Array(memoryChunks + fileChunks);
-/** @param {number} i */
-function expected(i) {
-  const at = (i * 1000003 + versions[i] * 7919) % (POOL - CHUNK);
-  return pool.subarray(at, at + CHUNK);
+const sums = new Int32Array(versions.length), scratch = new Int32Array(WORDS), fresh = new Int32Array(WORDS / 2);
+
+/** Chooses one of n chunks, and a few far more often than the rest. @param {number} n */
+const pick = (n) => Math.floor(n * Math.random() ** 3) * 1000003 % n;
+
+/** @param {number} i @param {Int32Array} chunk */
+function sumOf(i, chunk) {
+  let sum = versions[i];
+  for (let w = 0; w < WORDS; w++) sum = sum + Math.imul(chunk[w], 2 * w + 1) | 0;
+  return sum;
 }
-const context = Array.from({ length: memoryChunks }, (_, i) => Buffer.from(expected(i)));
+
+/** Makes new content for chunk i. @param {number} i @param {Int32Array} chunk */
+function renew(i, chunk) {
+  crypto.randomFillSync(fresh);
+  for (let w = 0, next = 0; w < WORDS; w++) chunk[w] = w & 8 ? 0x44434241 + (w & 7) * 0x04040404 : fresh[next++] & mask;
+  sums[i] = sumOf(i, chunk);
+  return chunk;
+}
+
+const context = Array.from({ length: memoryChunks }, (_, i) => renew(i, new Int32Array(WORDS)));
 fs.mkdirSync("work");
 for (let f = 0; f < fileChunks / PER_MIB; f++) {
-  fs.writeFileSync(`work/${f}`, Buffer.concat(Array.from({ length: PER_MIB }, (_, j) => expected(memoryChunks + f * PER_MIB + j))));
+  const file = new Int32Array(PER_MIB * WORDS);
+  for (let j = 0; j < PER_MIB; j++) file.set(renew(memoryChunks + f * PER_MIB + j, scratch), j * WORDS);
+  fs.writeFileSync(`work/${f}`, file);
 }
 const transcript = fs.openSync("transcript", "a");
-const scratch = Buffer.alloc(CHUNK);
 /** @type {{turn: number, text: string}[]} */
 const history = [];
 let turn = 0, writes = 0, written = 0, debt = 0, gap = 0, bad = "", thought = 1;
@@ -40,12 +54,13 @@ function visit(i, rewrite) {
   const inFile = i - memoryChunks, at = (inFile % PER_MIB) * CHUNK;
   const fd = inFile < 0 ? -1 : fs.openSync(`work/${Math.floor(inFile / PER_MIB)}`, "r+");
   const whole = fd < 0 || fs.readSync(fd, scratch, 0, CHUNK, at) === CHUNK;
-  if (!whole || !expected(i).equals(fd < 0 ? context[i] : scratch)) bad ||= `chunk ${i} is wrong`;
+  const chunk = fd < 0 ? context[i] : scratch;
+  if (!whole || sumOf(i, chunk) !== sums[i]) bad ||= `chunk ${i} is wrong`;
   if (rewrite) {
     versions[i]++;
     writes++;
-    if (fd < 0) expected(i).copy(context[i]);
-    else fs.writeSync(fd, expected(i), 0, CHUNK, at);
+    renew(i, chunk);
+    if (fd >= 0) fs.writeSync(fd, chunk, 0, CHUNK, at);
   }
   if (fd >= 0) fs.closeSync(fd);
 }
@@ -53,16 +68,16 @@ function visit(i, rewrite) {
 function step() {
   const now = performance.now();
   gap = Math.max(gap, now - last - sleepMs);
-  debt = Math.min(debt + (now - last) * chunksPerMs, PER_MIB);
+  debt = Math.min(debt + (now - last) * rateKiB / 16 / 1000, PER_MIB);
   last = now;
   for (let i = 0; i < 50000; i++) thought = Math.imul(thought, 1103515245) + 12345 | 0;
   for (; debt >= 1; debt--) {
-    visit(writes % 8 === 7 ? memoryChunks + crypto.randomInt(fileChunks) : crypto.randomInt(memoryChunks), true);
+    visit(writes % 8 === 7 ? memoryChunks + pick(fileChunks) : pick(memoryChunks), true);
   }
   history[turn++ % 1000] = { turn, text: `thought ${thought}` };
   if (fs.statSync("transcript").size !== written) bad ||= "the transcript disagrees with memory";
-  written += fs.writeSync(transcript, `${turn}\n`);
-  if (chunksPerMs > 0 && now - lastTool > 1000) {
+  if (!silent) written += fs.writeSync(transcript, `${turn}\n`);
+  if (rateKiB > 0 && now - lastTool > 1000) {
     lastTool = now;
     tool.stdin.write(`${written}\n`);
   }
@@ -79,6 +94,7 @@ function check() {
 
 http.createServer((request, response) => {
   if (request.url === "/check") check();
+  else if (request.url?.startsWith("/pace/")) [rateKiB, sleepMs] = request.url.split("/").slice(2).map(Number);
   response.end(JSON.stringify({ turn, gap_ms: gap, bad }));
   gap = 0;
 }).listen(8080, "127.0.0.1");

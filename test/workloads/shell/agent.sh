@@ -4,28 +4,45 @@
 set -u
 export LC_ALL=C
 : "${MEMORY_MIB:=64}" "${RATE_KIB:=5120}" "${SLEEP_MS:=1}"
-mkfifo requests replies checked
-exec 3<>requests 4<>replies 5<>checked
+mkfifo requests replies checked wanted noise rates
+exec 3<>requests 4<>replies 5<>checked 6<>wanted 7<>noise 8<>rates
+perl noise.pl <&6 >&7 &
 bash build.sh &
 builder=$!
 
-# A chunk is 64 KiB: its number and version, then one string of the pool.
-mapfile -t pool < <(perl noise.pl 256)
-chunks=$((MEMORY_MIB * 16))
+# A chunk is 64 KiB from noise.pl. Its checksum is kept with its version.
+renew() { # CHUNK
+  local sum
+  echo new >&6
+  read -r sum <&7
+  read -r -N 65536 "context[$1]" <&7
+  sums[$1]=${versions[$1]}:$sum
+}
+
+visit() { # CHUNK REWRITE
+  local sum
+  printf 'sum\n%s' "${context[$1]}" >&6
+  read -r sum <&7
+  [[ ${sums[$1]} == "${versions[$1]}:$sum" ]] || bad=${bad:-"chunk $1 is wrong"}
+  if (($2)); then
+    ((versions[$1]++, writes++))
+    renew "$1"
+  fi
+}
+
+set_pace() { # RATE_KIB/SLEEP_MS
+  RATE_KIB=${1%/*} SLEEP_MS=${1#*/}
+  printf -v rest '%d.%03d1' $((SLEEP_MS / 1000)) $((SLEEP_MS % 1000))
+  echo "$RATE_KIB" >&8
+}
+
+context=() chunks=$((MEMORY_MIB * 16))
 for ((i = 0; i < chunks; i++)); do
   versions[i]=0
-  context[i]="$i:0:${pool[i * 101 % 256]}"
+  renew "$i"
 done
 read -r bad <&5
 perl serve.pl <&4 >&3 &
-
-visit() { # CHUNK REWRITE
-  [[ ${context[$1]} == "$1:${versions[$1]}:${pool[($1 * 101 + versions[$1]) % 256]}" ]] || bad=${bad:-"chunk $1 is wrong"}
-  if (($2)); then
-    ((versions[$1]++, writes++))
-    context[$1]="$1:${versions[$1]}:${pool[($1 * 101 + versions[$1]) % 256]}"
-  fi
-}
 
 check() {
   local sum=0 problem
@@ -41,7 +58,7 @@ check() {
 }
 
 turn=0 writes=0 debt=0 gap=0 last=${EPOCHREALTIME/./}
-printf -v rest '%d.%03d1' $((SLEEP_MS / 1000)) $((SLEEP_MS % 1000))
+set_pace "$RATE_KIB/$SLEEP_MS"
 while :; do
   now=${EPOCHREALTIME/./}
   ((took = now - last, last = now, turn++, gap = took - SLEEP_MS * 1000 > gap ? took - SLEEP_MS * 1000 : gap))
@@ -53,6 +70,7 @@ while :; do
     read -r path <&3
     kill -0 "$builder" || bad=${bad:-"the build loop died"}
     [[ $path == /check && -z $bad ]] && check
+    [[ $path == /pace/* ]] && set_pace "${path#/pace/}"
     echo "{\"turn\":$turn,\"gap_ms\":${gap}e-3,\"bad\":\"$bad\"}" >&4
     gap=0
   fi

@@ -7,9 +7,8 @@ bad=""
 fail() { bad=${bad:-$1}; }
 
 mkdir work project
-perl noise.pl 256 >pool
 write_file() { # NUMBER
-  sums[$1]=$(dd if=pool iflag=skip_bytes skip=$((SRANDOM % (15 << 20))) bs=1M count=1 status=none | tee "work/$1" | cksum)
+  sums[$1]=$(perl noise.pl 16 | tee "work/$1" | cksum)
 }
 for ((f = 0; f < FILES_MIB; f++)); do write_file "$f"; done
 
@@ -42,6 +41,7 @@ check() {
 
 commits=0 debt=0 last=${EPOCHREALTIME/./}
 while :; do
+  while read -r -t 0 <&8; do read -r RATE_KIB <&8; done
   if ((commits == 0 || RATE_KIB > 0)); then
     edit $((commits % 4)) $((commits + 1))
     make -s -j2 -C project || fail "the build failed"

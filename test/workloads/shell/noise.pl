@@ -1,9 +1,25 @@
-# Prints so many lines of 64 KiB that compress as workloads.go says.
+# Makes new blocks of 64 KiB, which compress as workloads.go says. With a number, it prints that many.
+# Otherwise it answers the line "new" with a checksum and its block, and "sum" and a block with the checksum.
 use strict;
 use warnings;
 
-my $kinds = $ENV{DENSE} ? 224 : 16;
-for (1 .. $ARGV[0]) {
-    print pack('C*', map { 32 + rand $kinds } 1 .. 34), 'abcdefghijklmnopqrstuvwxyz0123' for 1 .. 1024;
-    print "\n";
+$| = 1;
+my $mask = ((($ENV{DENSE} ? "\xff" : "\x0f") x 34) . ("\0" x 30)) x 1024;
+my $text = ((' ' x 34) . 'abcdefghijklmnopqrstuvwxyz0123') x 1024;
+open my $random, '<:raw', '/dev/urandom' or die "open: $!";
+
+sub block_of {
+    read($_[0], my $block, 65536) == 65536 or die "read: $!";
+    return $block;
+}
+sub fresh { return block_of($random) & $mask | $text }
+sub sum { return unpack('%32N*', $_[0]) . "\n" }
+
+if (@ARGV) {
+    print fresh() for 1 .. $ARGV[0];
+    exit;
+}
+while (<STDIN>) {
+    my $block = $_ eq "new\n" ? fresh() : '';
+    print sum($block || block_of(\*STDIN)), $block;
 }
