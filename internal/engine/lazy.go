@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -127,7 +128,7 @@ func (t *Tree) intercept(p *pause) error {
 
 // adopt ends a load that is complete.
 func (t *Tree) adopt(l *load) error {
-	const tries, rest = 5, 20 * time.Millisecond
+	const patience, rest = 3 * time.Second, 20 * time.Millisecond
 	for {
 		err := t.inInit(t.ctx, func(init *tracee.Process) error { return closeIn(init, l.held) })
 		if err == nil {
@@ -139,18 +140,31 @@ func (t *Tree) adopt(l *load) error {
 	}
 	// No cut uses the tracker before the load is over. After any failure here the next one
 	// copies all of that memory, which only costs time.
-	for range tries {
-		p, allowForks, err := stopHoldingForks(func(beginning func()) (*pause, error) {
-			return t.stop(t.ctx, 0, tracee.Options{Limit: policy.FirstLimit, Beginning: beginning})
-		})
-		if err == nil {
-			_ = t.memory.Adopt(l.Loader)
-			_ = p.end(false)
-			allowForks()
+	for began, slow := time.Now(), 0; ; {
+		err := t.trackLoaded(l, policy.StopLimit(slow))
+		if obstacle.In(err, obstacle.SlowStop) {
+			slow++
 		}
 		if !obstacle.In(err) || timers.Sleep(t.ctx, rest) != nil {
-			break
+			return nil
+		} else if time.Since(began) > patience {
+			slog.Info(firstCutIsWhole, "error", err)
+			return nil
 		}
+	}
+}
+
+const firstCutIsWhole = "the first cut will copy all the memory that was loaded on demand"
+
+// trackLoaded stops the tree, and hands the loader's mappings to the tracker. It returns the error of the stop.
+func (t *Tree) trackLoaded(l *load, limit time.Duration) error {
+	p, err := t.stop(t.ctx, 0, tracee.Options{Limit: limit})
+	if err != nil {
+		return err
+	}
+	err = t.memory.Adopt(l.Loader)
+	if _ = p.end(false); err != nil {
+		slog.Info(firstCutIsWhole, "error", err)
 	}
 	return nil
 }

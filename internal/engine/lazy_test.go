@@ -9,6 +9,8 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -73,6 +75,38 @@ func TestWhatIsDiscardedDuringALoadStaysZeros(t *testing.T) {
 	}
 	out.Send("\n")
 	finishLazy(out)
+}
+
+// A child of the worker has copies of its descriptors until a moment after it has executed its program.
+func TestACopyOfTheLoadersDescriptorCostsNoFullCut(t *testing.T) {
+	a, out := startLazy(t, "discard", stuck)
+	out.Expect("<<early>>")
+	init, err := unix.PidfdOpen(int(a.Sandbox.Pid()), 0)
+	must(t, err)
+	defer unix.Close(init)
+	links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", a.Sandbox.Pid()))
+	link := links[slices.IndexFunc(links, func(link string) bool {
+		target, _ := os.Readlink(link)
+		return strings.HasSuffix(target, ":[userfaultfd]")
+	})]
+	number, _ := strconv.Atoi(filepath.Base(link))
+	copied, err := unix.PidfdGetfd(init, number, 0)
+	must(t, err)
+	a.Source.Stuck.Store(false)
+	must(t, errors.Join(a.Tree.Loaded(t.Context()), unix.Close(copied)))
+	if a.Cut(); a.Written > 2<<20 {
+		t.Errorf("the first cut wrote %d bytes", a.Written)
+	}
+}
+
+func TestStopsThatFailAtTheEndOfALoadCostNoFullCut(t *testing.T) {
+	a, out := startLazy(t, "unstoppable", stuck)
+	out.Expect("forking\n")
+	a.Source.Stuck.Store(false)
+	out.Expect("<<stoppable>>")
+	if a.Cut(); a.Written > 2<<20 {
+		t.Errorf("the first cut wrote %d bytes", a.Written)
+	}
 }
 
 func TestAForkWaitsForTheLoad(t *testing.T) {

@@ -93,10 +93,18 @@ It now goes on until most of a batch have returned, and failed 3 runs of 3 witho
 Since a terminal's read is [sized by what waits](inventory-a8-trailing-0xff.md), one that begins on an empty pipe takes one byte and leaves the rest. Under load the test's writer came first.
 The test now reads to the pipe's end, which also shows that nothing comes twice.
 
-## A first cut that copied all that had been loaded (cause not found)
+## A first cut that copied all that had been loaded
 
 `TestWhatIsDiscardedDuringALoadStaysZeros` failed once in four runs of `make test`: its first cut wrote 17 MB, where 2 MiB are allowed. That is the safe way out when tracking cannot be taken up at the end of a load, whose error `adopt` drops.
 Some 300 runs of the test alone, 48 beside a storm of forks, and four of the whole package with that error printed did not show it again.
 
 Two causes fit, and neither is shown. The five stops of 50 ms may all have been late; one such stop was seen. Or a child that the worker had just started still held the loader's userfaultfd, which gives `EBUSY`; the storm of forks was to provoke that, and did not.
-Nothing was changed. To log the error is the next step.
+
+Each was then made on purpose, and each gives that failure: a copy of the descriptor gives 16,961,536 bytes. Which of them the suite met is not known. With the errors printed, 230 ends of loads at 32 tests to four cores had six failed stops, and no `EBUSY`.
+Go lets go of its fork lock when the child begins its `exec`, before the descriptors are closed, so holding that lock did not close the gap.
+
+- The mappings are now unregistered from the loader's userfaultfd, whoever has a copy. That stop no longer keeps the worker from forking.
+- The stops go on for 3 s, and their limit grows as a cut's does. The first cut would have needed as long a stop. An error is logged.
+- A process that had ended failed the step for all the others, which reading showed. Each address space now stands alone.
+
+`TestACopyOfTheLoadersDescriptorCostsNoFullCut` and `TestStopsThatFailAtTheEndOfALoadCostNoFullCut` failed three runs of three without these.

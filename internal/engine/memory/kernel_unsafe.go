@@ -20,6 +20,7 @@ const (
 	pagemapScan      = 0xC0606610
 	uffdAPI          = 0xC018AA3F
 	uffdRegister     = 0xC020AA00
+	uffdUnregister   = 0x8010AA01
 	uffdWriteProtect = 0xC018AA06
 	uffdCopy         = 0xC028AA03
 
@@ -88,6 +89,12 @@ func (u userfault) handshake(events uint64) error {
 // register lets the mappings in r be write-protected.
 func (u userfault) register(r page.Range) error {
 	_, err := ioctl(int(u), uffdRegister, &[4]uint64{r.Start, r.Len(), uffdRegisterModeWP})
+	return err
+}
+
+// unregister lets another userfaultfd have the mappings in r.
+func (u userfault) unregister(r page.Range) error {
+	_, err := ioctl(int(u), uffdUnregister, &[2]uint64{r.Start, r.Len()})
 	return err
 }
 

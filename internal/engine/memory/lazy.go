@@ -160,50 +160,52 @@ func (s *lazySpace) forked(uffd int) {
 }
 
 // Adopt closes a loader that has loaded everything, and tracks its mappings from here on, so that
-// the next cut stages only the pages that have been written. The processes must be stopped, and
-// nothing else may hold its descriptors. After an error or without Adopt, that cut stages them all.
+// the next cut stages only the pages that have been written. The processes must be stopped.
+// After an error or without Adopt, that cut stages them all.
 func (t *Tracker) Adopt(l *Loader) error {
-	registered, clean := make([]page.Ranges, len(l.all)), make([]page.Ranges, len(l.all))
-	err := parallel.All(len(l.all), func(i int) (err error) {
-		registered[i], clean[i], err = l.all[i].unwritten()
-		return err
-	})
-	if l.Close(); err != nil {
-		return err
-	}
+	l.Stop()
+	defer l.Close()
 	return parallel.All(len(l.all), func(i int) error {
-		s := l.all[i]
-		if err := s.space.registerWhole(registered[i]); err != nil {
+		if err := l.all[i].handToTracker(); !errors.Is(err, errGone) {
 			return err
 		}
-		clean, pieces := clean[i].Subtract(s.moved), s.pieces()
-		return parallel.All(len(pieces), func(n int) error {
-			for _, run := range clean.Intersect(pieces[n : n+1]) {
-				if err := s.space.uffd.protect(run); err != nil {
-					return fmt.Errorf("protect %#x: %w", run.Start, err)
-				}
+		return nil
+	})
+}
+
+func (s *lazySpace) handToTracker() error {
+	registered, clean, err := s.unwritten()
+	if err != nil || len(registered) == 0 {
+		return err
+	}
+	if err := s.registerWhole(registered); err != nil {
+		return err
+	}
+	clean, pieces := clean.Subtract(s.moved), s.pieces()
+	return parallel.All(len(pieces), func(n int) error {
+		for _, run := range clean.Intersect(pieces[n : n+1]) {
+			if err := s.space.uffd.protect(run); err != nil {
+				return fmt.Errorf("protect %#x: %w", run.Start, err)
 			}
-			return nil
-		})
+		}
+		return nil
 	})
 }
 
 // registerWhole tracks the mappings that hold some addresses. One may have grown, and to register a part would split it.
-func (s *space) registerWhole(known page.Ranges) error {
-	if len(known) == 0 {
-		return nil
-	}
-	vmas, err := listMappings(s.tid, true)
+func (s *lazySpace) registerWhole(known page.Ranges) error {
+	vmas, err := listMappings(s.space.tid, true)
 	if err != nil {
 		return err
 	}
 	whole := spansOf(vmas, func(v *vma) bool { return v.meets(known) })
 	for _, run := range whole {
-		if err := s.uffd.register(run); err != nil {
+		// To close the loader's descriptor would not do: a child that this process has just started may have a copy.
+		if err := errors.Join(s.uffd.unregister(run), s.space.uffd.register(run)); err != nil {
 			return fmt.Errorf("track %#x: %w", run.Start, err)
 		}
 	}
-	s.doubted = s.doubted.Union(whole.Subtract(known))
+	s.space.doubted = s.space.doubted.Union(whole.Subtract(known))
 	return nil
 }
 

@@ -194,7 +194,7 @@ func (c *Checkpoint) afterAttempt(now time.Time, o Outcome) Plan {
 		}
 	} else if spent >= burstTime {
 		slowStops := c.policy.slowStops
-		if r.stopGrows = !c.request.Routine && !c.request.Hold && slowStops > r.slowStops && stopLimit(slowStops-1) < lastLimit; r.stopGrows {
+		if r.stopGrows = !c.request.Routine && !c.request.Hold && slowStops > r.slowStops && StopLimit(slowStops-1) < lastLimit; r.stopGrows {
 			return c.endBurst(fmt.Errorf("%w (the next stop gets longer)", r.err))
 		}
 		return c.endBurst(r.err)

@@ -47,7 +47,7 @@ type Stop struct {
 // PlanBriefStop is for a stop that prepares the current attempt.
 func (c *Checkpoint) PlanBriefStop() Stop {
 	p := c.policy
-	s := Stop{Limit: stopLimit(p.slowStops), Sleepers: p.sleepers.plan(), Servers: c.burst.servers, Grace: c.burst.grace}
+	s := Stop{Limit: StopLimit(p.slowStops), Sleepers: p.sleepers.plan(), Servers: c.burst.servers, Grace: c.burst.grace}
 	if c.request.Hold {
 		s.Limit = lastLimit
 	} else if c.attempt.probe {
@@ -103,8 +103,8 @@ type lateThreads struct {
 	limit   time.Duration // 0 until they have been late for firstLateLimit too.
 }
 
-// stopLimit returns the limit for a stop that follows so many slow ones.
-func stopLimit(slow int) time.Duration {
+// StopLimit returns the limit for a stop that follows so many slow ones.
+func StopLimit(slow int) time.Duration {
 	return min(FirstLimit<<min(max(slow+1-shortStops, 0), 16), lastLimit)
 }
 

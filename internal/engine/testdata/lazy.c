@@ -60,6 +60,18 @@ static void discard_all(void) {
 	pause();
 }
 
+// The call waits for the load, and then keeps the thread from stopping.
+static void unstoppable(void) {
+	puts("forking");
+	long child = syscall(SYS_clone, CLONE_VFORK | SIGCHLD, 0, 0, 0, 0);
+	if (child == 0) {
+		usleep(700000);
+		_exit(0);
+	}
+	CHECK(waitpid(child, NULL, 0) == child);
+	ask("stoppable");
+}
+
 static void forks(void) {
 	puts("forking");
 	for (long first = 0; first < PAGES; first += 4 * PART) {
@@ -305,6 +317,7 @@ int main(int argc, char **argv) {
 	if (!strcmp(argv[1], "discard")) discard();
 	if (!strcmp(argv[1], "discard_all")) discard_all();
 	if (!strcmp(argv[1], "forks")) forks();
+	if (!strcmp(argv[1], "unstoppable")) unstoppable();
 	if (!strcmp(argv[1], "remap")) remap();
 	if (!strcmp(argv[1], "grow")) grow();
 	if (!strcmp(argv[1], "peek")) peek();
