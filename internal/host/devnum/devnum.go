@@ -16,8 +16,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -151,7 +149,7 @@ func (s *Set) Mount(dev uint64, path string, mount func(release func()) error) e
 			return err
 		}
 		// An overlay takes more numbers for its layers, and so may hold dev itself. A stranger may soon give it up.
-		if err := errors.Join(unix.Unmount(path, 0), s.pool.reclaim([]uint64{dev})); err != nil {
+		if err := errors.Join(unix.Unmount(path, 0), reclaim([]uint64{dev}, s.pool.plug)); err != nil {
 			return err
 		}
 		if err := s.pool.inside(func() error { have = s.take([]uint64{dev}, []uint64{0}); return nil }); err != nil {
@@ -163,7 +161,7 @@ func (s *Set) Mount(dev uint64, path string, mount func(release func()) error) e
 // Close gives back the numbers that were not used.
 func (s *Set) Close() {
 	if len(s.plugs) > 0 {
-		_ = Return(slices.Collect(maps.Values(s.plugs))) // The next start reports a lasting failure.
+		_ = returnFiles(slices.Collect(maps.Values(s.plugs))) // The next start reports a lasting failure.
 	}
 	s.pool.close()
 }
@@ -176,24 +174,6 @@ func Guard(mount func() error) error {
 			return err
 		}
 		return mount()
-	})
-}
-
-// Return closes files, the last users of file systems with chosen numbers, and takes those back into the pool.
-func Return(files []*os.File) error {
-	return locked(unix.LOCK_EX, func() error {
-		syscall.ForkLock.RLock() // A child that is being forked would be the last user.
-		devs := make([]uint64, len(files))
-		var closing sync.WaitGroup // An overlay's end waits for every processor, and one wait can serve all.
-		for i, f := range files {
-			var st unix.Statx_t
-			_ = unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &st) // Then it is not waited for.
-			devs[i] = unix.Mkdev(st.Dev_major, st.Dev_minor)
-			closing.Go(func() { f.Close() })
-		}
-		closing.Wait()
-		syscall.ForkLock.RUnlock()
-		return withPool(func(p *pool) error { return p.reclaim(devs) })
 	})
 }
 

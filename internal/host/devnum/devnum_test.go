@@ -54,7 +54,7 @@ func mountBesideAStranger(t *testing.T, meanwhile func(stranger *os.File)) (kept
 		files, kept = append(files, own), st.Dev == devs[0]
 		return err
 	})
-	if err := errors.Join(err, Return(files)); err != nil {
+	if err := errors.Join(err, returnFiles(files)); err != nil {
 		t.Fatal(err)
 	}
 	return kept

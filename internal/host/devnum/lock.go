@@ -12,9 +12,9 @@ import (
 // dir is the machine's lock, and holds a link to the pool for each process that keeps it.
 const dir = "/run/stet-devices"
 
-// patience is how long a holder of the lock that is stopped delays the others, and slowest how long one that shows signs of life does.
-// To pass it only risks its own numbers.
-const patience, slowest = 2 * time.Second, 15 * time.Second
+// patience is how long a holder of the lock that is stopped delays the others, and slowest how long any number of
+// holders do that show signs of life. To pass a holder only risks its own numbers.
+const patience, slowest = 2 * time.Second, 2 * patience
 
 // Whoever has waited that out marks dir as sticky. Until someone has had the lock alone again, all then wait only for a glance.
 const stuckMode, glance = 0o700 | os.ModeSticky, 20 * time.Millisecond
@@ -184,12 +184,25 @@ func (g gate) beat(length time.Duration) (stop func()) {
 	return func() { close(done); beating.Wait() }
 }
 
-// await reports whether the gate was taken. It gives up only while the gate stays in the same hands, and those show no sign of life.
+// awaitIdle takes the gate and its queue if, within a moment, nobody holds or wants them. A request must follow.
+func (g gate) awaitIdle() {
+	try := func(f *os.File) bool { return unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil }
+	for began := time.Now(); time.Since(began) < patience/8 && !g.marked(); time.Sleep(time.Millisecond) {
+		if try(g.queue) {
+			if try(g.file) {
+				return
+			}
+			flock(g.queue, unix.LOCK_UN)
+		}
+	}
+}
+
+// await reports whether the gate was taken. It gives up early if the gate stays in the same hands, and those show no sign of life.
 // A process without privilege cannot mark it, and leaves that to the next.
 func (r request) await() bool {
 	var seen unix.Stat_t
 	_ = unix.Fstat(int(r.file.Fd()), &seen)
-	for {
+	for waited := patience; ; waited += patience {
 		wait := patience
 		if seen.Mode&unix.S_ISVTX != 0 {
 			wait = glance
@@ -200,7 +213,7 @@ func (r request) await() bool {
 		case <-time.After(wait):
 		}
 		before := seen
-		if unix.Fstat(int(r.file.Fd()), &seen) != nil || seen.Ctim == before.Ctim || seen.Mode&unix.S_ISVTX != 0 {
+		if unix.Fstat(int(r.file.Fd()), &seen) != nil || waited >= slowest || seen.Ctim == before.Ctim || seen.Mode&unix.S_ISVTX != 0 {
 			if seen.Mode&unix.S_ISVTX == 0 {
 				_ = r.file.Chmod(stuckMode)
 			}

@@ -120,3 +120,24 @@ func TestThoseWhoPassAStoppedHolderKeepApart(t *testing.T) {
 		goOn()
 	}
 }
+
+// Holders that follow one another look like one that never tires.
+func TestNoSignsOfLifeKeepAWaiterForLong(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join(t.TempDir(), "lock")
+	l, err := openLock(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	l.lively = time.Hour
+	_ = l.hold(unix.LOCK_EX, func() error {
+		passed := make(chan struct{})
+		go holdOn(t, dir, unix.LOCK_SH, func() { close(passed) })
+		select {
+		case <-passed:
+		case <-time.After(time.Minute):
+			t.Error("it waits for as long as the lock changes hands")
+		}
+		return nil
+	})
+}

@@ -105,20 +105,25 @@ func (p *pool) refill() error {
 	})
 }
 
-// reclaim refills until devs are plugged, or for a moment. A child that has just executed its program may still
-// be closing its copy of a descriptor, and a number that came free after the lock would go to the next mount.
-func (p *pool) reclaim(devs []uint64) error {
-	const moment = patience / 2
+// plug refills, and returns those of devs that belong in the pool and are still in use.
+func (p *pool) plug(devs []uint64) ([]uint64, error) {
 	settled := func(dev uint64) bool {
 		var st unix.Stat_t
 		return !InPool(dev) || unix.Stat(plugPath(dev), &st) == nil && st.Dev == dev
 	}
-	for began := time.Now(); ; time.Sleep(time.Millisecond) {
-		err := errors.Join(p.refill(), p.inside(func() error { devs = slices.DeleteFunc(devs, settled); return nil }))
-		if err != nil || len(devs) == 0 || time.Since(began) > moment {
-			return err
+	err := errors.Join(p.refill(), p.inside(func() error { devs = slices.DeleteFunc(devs, settled); return nil }))
+	return devs, err
+}
+
+// reclaim repeats plug until it leaves none of devs, or for a moment.
+func reclaim(devs []uint64, plug func([]uint64) ([]uint64, error)) (err error) {
+	const moment = patience / 2
+	for began := time.Now(); len(devs) > 0; time.Sleep(time.Millisecond) {
+		if devs, err = plug(devs); err != nil || len(devs) == 0 || time.Since(began) > moment {
+			break
 		}
 	}
+	return err
 }
 
 // newPlug returns a detached mount that holds the lowest free number.

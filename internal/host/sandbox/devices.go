@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/host/devnum"
 )
 
 // Devices are the device numbers of an actor's files. Programs compare them with those that they saw earlier.
@@ -45,20 +47,25 @@ func renumber(root string, numbering int, remembered map[string]uint32) int {
 // Devices returns the numbers that the sandbox has. The caller must not change them.
 func (s *Sandbox) Devices() Devices { return s.devices }
 
-// noteDevices fills in s.devices. It returns files that hold the overlays, so that their numbers come free at
-// a moment of the caller's choice, and before them one that holds the volume, which is slow to unmount.
-func (s *Sandbox) noteDevices() (held []*os.File, err error) {
+// fileSystems hold the overlays, so that their numbers come free at a moment of one's choice, and the volume, which is slow to unmount.
+type fileSystems struct {
+	volume   *os.File
+	overlays []devnum.Pin
+}
+
+// noteDevices fills in s.devices, and takes hold of their file systems.
+func (s *Sandbox) noteDevices() (held fileSystems, err error) {
 	// The volume's mount on the root would, up to Linux 6.18 at least, hold all the locked mounts below it.
 	volume, err := s.openInProc("root/dev/shm", unix.O_PATH)
 	if err != nil {
-		return nil, err
+		return held, err
 	}
 	var root unix.Stat_t
 	if err := unix.Fstat(int(volume.Fd()), &root); err != nil {
 		volume.Close()
-		return nil, os.NewSyscallError("stat the root", err)
+		return held, os.NewSyscallError("stat the root", err)
 	}
-	held = append(held, volume)
+	held.volume = volume
 	s.devices = Devices{Root: root.Dev, Overlays: map[string]uint64{}, Numbering: s.state.Numbering, HostLayers: s.state.HostLayers}
 	for _, m := range s.state.Mounts {
 		if m.Upper == "" || m.HostDevice != 0 {
@@ -66,7 +73,9 @@ func (s *Sandbox) noteDevices() (held []*os.File, err error) {
 		}
 		s.devices.Overlays[m.Path] = m.Device
 		if f, err := s.Open(m.Path, unix.O_PATH); err == nil { // It fails if init has ended.
-			held = append(held, f)
+			if pin, err := devnum.NewPin(f); err == nil { // Without it the number comes free when init ends.
+				held.overlays = append(held.overlays, pin)
+			}
 		}
 	}
 	return held, nil

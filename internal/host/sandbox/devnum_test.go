@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"maps"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 
@@ -97,4 +98,18 @@ func TestAKilledWorkersNumbersComeFreeOnlyUnderTheLock(t *testing.T) {
 	if now := startSandbox(t, c).Devices().Overlays; !maps.Equal(now, c.Devices.Overlays) {
 		t.Errorf("the successor has %v, not %v", now, c.Devices.Overlays)
 	}
+}
+
+// A fork waits for every cut that is under way, and every start on the machine would wait behind this Close.
+// The test is not parallel, as it keeps the process from forking.
+func TestCloseWaitsForNoFork(t *testing.T) {
+	s := startSandbox(t, newConfig(t))
+	syscall.ForkLock.Lock()
+	allow := time.AfterFunc(30*time.Second, syscall.ForkLock.Unlock)
+	err := s.Close()
+	if !allow.Stop() {
+		t.Fatal("Close has waited for the fork")
+	}
+	syscall.ForkLock.Unlock()
+	check(t, err)
 }

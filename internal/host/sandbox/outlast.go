@@ -16,7 +16,7 @@ type Remains struct{ all []remains }
 
 type remains struct {
 	group cgroup.Paths
-	held  []*os.File // as from noteDevices
+	held  fileSystems
 }
 
 // Outlast takes hold of the sandboxes that were started with dirs, as far as they run.
@@ -51,12 +51,13 @@ func (r *Remains) ReleaseEnded() bool {
 func (r *Remains) Release() { r.release(func(remains) bool { return true }) }
 
 func (r *Remains) release(chosen func(remains) bool) {
-	var volumes, overlays []*os.File
+	var volumes []*os.File
+	var overlays []devnum.Pin
 	r.all = slices.DeleteFunc(r.all, func(s remains) bool {
 		if !chosen(s) {
 			return false
 		}
-		volumes, overlays = append(volumes, s.held[0]), append(overlays, s.held[1:]...)
+		volumes, overlays = append(volumes, s.held.volume), append(overlays, s.held.overlays...)
 		return true
 	})
 	if len(overlays) > 0 {

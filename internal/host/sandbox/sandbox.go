@@ -88,10 +88,10 @@ func attach(dir string, st state) (_ *Sandbox, err error) {
 		pidfd.Close()
 		<-s.done
 		s.proc.Close()
-		if len(held) > 1 {
-			err = errors.Join(err, devnum.Return(held[1:]))
+		if len(held.overlays) > 0 {
+			err = errors.Join(err, devnum.Return(held.overlays))
 		}
-		held[0].Close()
+		held.volume.Close()
 		return errors.Join(err, volume.RemoveNumbered(st.Loops))
 	})
 	return s, nil
