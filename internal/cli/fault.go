@@ -7,7 +7,7 @@ import (
 )
 
 func (a *app) fault() *cobra.Command {
-	parent := group("fault ACTION NODE", "Fail a node of the cluster on this machine")
+	parent := group("fault ACTION NODE", "Fail a node or a zone of the cluster on this machine")
 	for _, kind := range []struct {
 		action     local.Action
 		done, help string

@@ -21,7 +21,7 @@ func (a *app) up() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "up",
 		Short: "Start a cluster on this machine, and bring back its actors",
-		Long: `Start three stores, three controllers, a gateway, an egress node and some workers in the
+		Long: `Start three controllers, a gateway, an egress node, and some stores and workers in the
 background, in the directory that STET_DIR names, and return when they are ready.
 The directory remembers the flags. On a running cluster, this ends every fault.`,
 		Args: arguments(0, 0),
@@ -48,6 +48,8 @@ The directory remembers the flags. On a running cluster, this ends every fault.`
 	}
 	f := cmd.Flags()
 	f.IntVar(&given.Workers, "workers", local.DefaultWorkers, "number of workers")
+	f.IntVar(&given.Stores, "stores", local.DefaultStores, "number of store nodes")
+	f.IntVar(&given.Zones, "zones", 0, "deal the nodes of each role in turn to so many zones, zone-1 and on")
 	f.IntVar(&given.FirstPort, "port", config.GatewayPort, "where to start looking for free ports on 127.0.0.1; 0 takes any")
 	f.StringSliceVar(&given.Allow, "allow", nil, "private `ranges` that actors may reach, such as 10.1.0.0/16")
 	f.StringSliceVar(&given.Deny, "deny", nil, "further `ranges` that actors may not reach")
@@ -69,6 +71,8 @@ func overrideSettings(flags *pflag.FlagSet, s *local.Settings, given local.Setti
 	list := func(l []string) []string { return slices.Concat(l) } // nil if empty, as it is remembered
 	for name, set := range map[string]func(){
 		"workers":      func() { s.Workers = given.Workers },
+		"stores":       func() { s.Stores = given.Stores },
+		"zones":        func() { s.Zones = given.Zones },
 		"port":         func() { s.FirstPort = given.FirstPort },
 		"allow":        func() { s.Allow = list(given.Allow) },
 		"deny":         func() { s.Deny = list(given.Deny) },

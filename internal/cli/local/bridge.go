@@ -110,7 +110,8 @@ func silence(hub *os.File, n node) error {
 	})
 }
 
-// A cut loses the packets from one range to another, until Node is healed.
+// A cut loses the packets from one range to another, until Node is healed. If that is a zone,
+// the zero range stands for its nodes, and the other range leaves them out.
 type cut struct {
 	Node string       `json:"node"`
 	From netip.Prefix `json:"from"`
@@ -122,6 +123,21 @@ func (c *cluster) applyCuts(hub *os.File) error {
 	conn := &nftables.Conn{NetNS: int(hub.Fd())}
 	table := conn.AddTable(&nftables.Table{Family: nftables.TableFamilyBridge, Name: "stet"})
 	conn.FlushTable(table)
+	zones := map[string]*nftables.Set{}
+	for _, cut := range c.Cuts {
+		if zones[cut.Node] != nil || cut.From.IsValid() && cut.To.IsValid() {
+			continue
+		}
+		nodes, err := c.named(cut.Node)
+		var members []nftables.SetElement
+		for _, n := range nodes {
+			members = append(members, nftables.SetElement{Key: n.addr.AsSlice()})
+		}
+		zones[cut.Node] = &nftables.Set{Table: table, Name: cut.Node, KeyType: nftables.TypeIPAddr}
+		if err := errors.Join(err, conn.AddSet(zones[cut.Node], members)); err != nil {
+			return err
+		}
+	}
 	// Every frame comes either from a port or from the hub's own stack.
 	for name, hook := range map[string]*nftables.ChainHook{"nodes": nftables.ChainHookPrerouting, "hub": nftables.ChainHookOutput} {
 		chain := conn.AddChain(&nftables.Chain{
@@ -130,7 +146,7 @@ func (c *cluster) applyCuts(hub *os.File) error {
 		for _, cut := range c.Cuts {
 			conn.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: slices.Concat(
 				[]expr.Any{&expr.Meta{Key: expr.MetaKeyPROTOCOL, Register: 1}, &expr.Cmp{Register: 1, Data: []byte{unix.ETH_P_IP >> 8, 0}}},
-				network.MatchAddr(network.Source, cut.From), network.MatchAddr(network.Destination, cut.To),
+				matchEnd(network.Source, cut.From, zones[cut.Node]), matchEnd(network.Destination, cut.To, zones[cut.Node]),
 				[]expr.Any{&expr.Verdict{Kind: expr.VerdictDrop}},
 			)})
 		}
@@ -139,4 +155,17 @@ func (c *cluster) applyCuts(hub *os.File) error {
 		return fmt.Errorf("set partitions: %w", err)
 	}
 	return nil
+}
+
+// matchEnd matches one range of a cut. Zone is nil unless the cut is a zone's.
+func matchEnd(offset uint32, end netip.Prefix, zone *nftables.Set) (match []expr.Any) {
+	if end.IsValid() {
+		match = network.MatchAddr(offset, end)
+	}
+	if zone != nil {
+		match = append(match,
+			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: offset, Len: net.IPv4len},
+			&expr.Lookup{SourceRegister: 1, SetName: zone.Name, SetID: zone.ID, Invert: end.IsValid()})
+	}
+	return match
 }

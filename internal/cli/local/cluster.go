@@ -36,7 +36,10 @@ import (
 const (
 	DefaultWorkers = 3
 	MaxWorkers     = 200
-	replicas       = 3 // controllers, and stores
+	DefaultStores  = replicas
+	MaxStores      = 250
+	MaxZones       = 16
+	replicas       = 3 // controllers, and the stores that the host reaches
 )
 
 const stateFile = "local.json"
@@ -82,6 +85,9 @@ func published() []node {
 // Settings are what a user chooses about a cluster. It remembers them.
 type Settings struct {
 	Workers int `json:"workers"`
+	Stores  int `json:"stores"`
+	// Zones is the number of zones to which each role's nodes are dealt in turn. With zero, nodes name none.
+	Zones int `json:"zones,omitempty"`
 	// Allow, Deny and Resolvers, and the workers' limits, are as in config.File.
 	Allow       []string      `json:"allow,omitempty"`
 	Deny        []string      `json:"deny,omitempty"`
@@ -117,7 +123,7 @@ type cluster struct {
 
 func load(dir string) (*cluster, error) {
 	c := &cluster{dir: dir}
-	c.Workers, c.FirstPort = DefaultWorkers, config.GatewayPort
+	c.Workers, c.Stores, c.FirstPort = DefaultWorkers, DefaultStores, config.GatewayPort
 	if real, err := filepath.EvalSymlinks(dir); err == nil {
 		c.dir = real
 	}
@@ -204,14 +210,39 @@ func (c *cluster) cgroupName() string {
 }
 
 func (c *cluster) nodes() []node {
-	return slices.Concat(published(), c.egressNodes(), nodesOf(pki.Worker, c.Workers))
+	return slices.Concat(c.servers(), c.egressNodes(), nodesOf(pki.Worker, c.Workers))
+}
+
+// servers lists the nodes that the API needs.
+func (c *cluster) servers() []node {
+	return slices.Concat(c.oneOrTwo(pki.Gateway), nodesOf(pki.Controller, replicas), nodesOf(pki.Store, c.Stores))
+}
+
+// oneOrTwo returns the fewest nodes of a role that outlive any one zone.
+func (c *cluster) oneOrTwo(role pki.Role) []node { return nodesOf(role, min(max(c.Zones, 1), 2)) }
+
+// zone returns the name of a node's zone, or "" if the cluster has none.
+func (c *cluster) zone(n node) string {
+	if c.Zones == 0 {
+		return ""
+	}
+	return fmt.Sprint("zone-", (int(n.addr.As4()[3])-1)%c.Zones+1)
+}
+
+// named returns the nodes of the zone with that name, or else the node.
+func (c *cluster) named(name string) ([]node, error) {
+	if zone := slices.DeleteFunc(c.nodes(), func(n node) bool { return c.zone(n) != name }); len(zone) > 0 && name != "" {
+		return zone, nil
+	}
+	n, err := c.node(name)
+	return []node{n}, err
 }
 
 func (c *cluster) egressNodes() []node {
 	if c.Direct {
 		return nil
 	}
-	return nodesOf(pki.Egress, 1)
+	return c.oneOrTwo(pki.Egress)
 }
 
 func (c *cluster) node(name string) (node, error) {

@@ -34,7 +34,7 @@ func Down(ctx context.Context, dir string, save bool, r Reporter) error {
 
 // halt saves and stops the actors, first mending whatever that depends on.
 func (c *cluster) halt(ctx context.Context, hub *os.File, r Reporter) error {
-	if err := c.launch(ctx, hub, published(), nil, r); errors.Is(err, errFromBackup) {
+	if err := c.launch(ctx, hub, c.servers(), nil, r); errors.Is(err, errFromBackup) {
 		return errors.New("the store waits for 'stet node recover'")
 	} else if err != nil {
 		return err

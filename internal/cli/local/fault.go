@@ -32,11 +32,11 @@ const (
 	Heal    Action = "heal"    // every Isolate of this node ends
 )
 
-// A Fault is an action on a node.
+// A Fault is an action on a node, or on all nodes of a zone at once.
 type Fault struct {
 	Action Action
 	Node   string
-	// Peers limits Isolate to some roles and nodes, and to "client" for the host.
+	// Peers limits Isolate to some roles, zones and nodes, and to "client" for the host.
 	Peers []string
 	// Direction limits Isolate to what the node receives, "in", or sends, "out".
 	Direction string
@@ -51,27 +51,30 @@ var everywhere = netip.MustParsePrefix("0.0.0.0/0")
 // Inject applies a fault to the cluster in dir, and returns once it holds. After
 // Start and Restart the node listens, but need not be ready.
 func Inject(ctx context.Context, dir string, f Fault) error {
-	var (
-		listening func() error
-		old       int
-	)
+	var listening func() error
 	err := exclusive(ctx, dir, func(c *cluster) error {
 		hub, err := c.hubNamespace()
 		if err != nil {
 			return err
 		}
 		defer hub.Close()
-		n, err := c.node(f.Node)
+		nodes, err := c.named(f.Node)
 		if err != nil {
 			return err
 		}
-		if f.Action == Restart {
-			old = c.process(n)
+		old := map[node]int{}
+		switch f.Action {
+		case Isolate, Heal:
+			return c.recut(hub, nodes, f)
+		case Restart:
+			for _, n := range nodes {
+				old[n] = c.process(n)
+			}
+			fallthrough
+		case Start:
+			listening = func() error { return each(nodes, func(n node) error { return c.awaitListening(ctx, n, old[n]) }) }
 		}
-		if f.Action == Restart || f.Action == Start {
-			listening = func() error { return c.awaitListening(ctx, n, old) }
-		}
-		return c.inject(ctx, hub, n, f)
+		return each(nodes, func(n node) error { return c.inject(ctx, hub, n, f) })
 	})
 	if err != nil || listening == nil {
 		return err
@@ -109,7 +112,19 @@ func (c *cluster) inject(ctx context.Context, hub *os.File, n node, f Fault) err
 		return errors.Join(c.forgetFailure(n), c.signal(n, unix.SIGKILL))
 	case Resume:
 		return c.resumeNode(n)
-	case Isolate:
+	}
+	return fmt.Errorf("unknown fault %.40q: see 'stet fault --help'", f.Action)
+}
+
+// recut isolates or heals nodes, all in one step. Those of a zone still reach each other.
+func (c *cluster) recut(hub *os.File, nodes []node, f Fault) error {
+	if f.Action == Heal {
+		c.Cuts = slices.DeleteFunc(c.Cuts, func(cut cut) bool {
+			return cut.Node == f.Node || slices.ContainsFunc(nodes, func(n node) bool { return cut.Node == n.name })
+		})
+		nodes = nil
+	}
+	for _, n := range nodes {
 		cuts, err := c.cutsFor(n, f)
 		if err != nil {
 			return err
@@ -119,10 +134,6 @@ func (c *cluster) inject(ctx context.Context, hub *os.File, n node, f Fault) err
 				c.Cuts = append(c.Cuts, cut)
 			}
 		}
-	case Heal:
-		c.Cuts = slices.DeleteFunc(c.Cuts, func(cut cut) bool { return cut.Node == n.name })
-	default:
-		return fmt.Errorf("unknown fault %.40q: see 'stet fault --help'", f.Action)
 	}
 	return errors.Join(c.applyCuts(hub), c.save())
 }
@@ -145,8 +156,10 @@ func (c *cluster) cutsFor(n node, f Fault) (cuts []cut, err error) {
 			peers = append(peers, netip.PrefixFrom(nodesOf(pki.Role(name), 1)[0].addr, 24))
 		} else if name == "client" {
 			peers = append(peers, netip.PrefixFrom(hubAddr, 32))
-		} else if peer, err := c.node(name); err == nil {
-			peers = append(peers, netip.PrefixFrom(peer.addr, 32))
+		} else if nodes, err := c.named(name); err == nil {
+			for _, peer := range nodes {
+				peers = append(peers, netip.PrefixFrom(peer.addr, 32))
+			}
 		} else {
 			return nil, fmt.Errorf("%w; or name a role, or client", err)
 		}
@@ -155,12 +168,15 @@ func (c *cluster) cutsFor(n node, f Fault) (cuts []cut, err error) {
 		peers = append(peers, everywhere)
 	}
 	self := netip.PrefixFrom(n.addr, 32)
+	if n.name != f.Node {
+		self = netip.Prefix{}
+	}
 	for _, peer := range peers {
 		if f.Direction != "in" {
-			cuts = append(cuts, cut{n.name, self, peer})
+			cuts = append(cuts, cut{f.Node, self, peer})
 		}
 		if f.Direction != "out" {
-			cuts = append(cuts, cut{n.name, peer, self})
+			cuts = append(cuts, cut{f.Node, peer, self})
 		}
 	}
 	return cuts, nil

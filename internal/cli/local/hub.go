@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/priority"
 	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/cli/config"
@@ -25,9 +27,10 @@ const (
 	// egress namespace, and a listener for each published node.
 	readyFD, egressFD, firstListenerFD = hubFD + 1, hubFD + 2, hubFD + 3
 
-	forwardTimeout = 3 * time.Second
-	streamBuffer   = 256 << 10
-	portSearch     = 200
+	firstDialTimeout = 200 * time.Millisecond
+	forwardTimeout   = 3 * time.Second
+	streamBuffer     = 256 << 10
+	portSearch       = 200
 )
 
 // listen binds a port on the host for each published node, the one it had if that is free.
@@ -136,7 +139,11 @@ func runHub(c *cluster) error {
 		if err := errors.Join(err, f.Close()); err != nil {
 			return err
 		}
-		go forward(l, ns, n.service())
+		targets := []node{n}
+		if n.role == pki.Gateway {
+			targets = c.oneOrTwo(pki.Gateway)
+		}
+		go forward(l, ns, targets)
 	}
 	if _, err := os.NewFile(readyFD, "ready").Write([]byte{0}); err != nil {
 		return err
@@ -144,8 +151,8 @@ func runHub(c *cluster) error {
 	select {}
 }
 
-// forward carries each connection that l accepts to addr in ns.
-func forward(l net.Listener, ns *os.File, addr netip.AddrPort) {
+// forward carries each connection that l accepts to one of the nodes in ns.
+func forward(l net.Listener, ns *os.File, targets []node) {
 	for {
 		client, err := l.Accept()
 		if err != nil {
@@ -156,7 +163,7 @@ func forward(l net.Listener, ns *os.File, addr netip.AddrPort) {
 		go func() {
 			ctx, cancel := context.WithTimeout(context.Background(), forwardTimeout)
 			defer cancel()
-			server, err := network.DialFrom(ctx, ns, "tcp", addr)
+			server, err := dialAny(ctx, ns, targets)
 			if err != nil {
 				tunnel.Abort(client)
 				return
@@ -164,6 +171,23 @@ func forward(l net.Listener, ns *os.File, addr netip.AddrPort) {
 			tunnel.Join(context.Background(), kernelStream(client), kernelStream(server))
 		}()
 	}
+}
+
+// dialAny prefers the earlier nodes, and tries each in turn for a short while, as a load balancer would.
+func dialAny(ctx context.Context, ns *os.File, targets []node) (conn net.Conn, err error) {
+	for patience, silent := firstDialTimeout, true; silent && ctx.Err() == nil; patience *= 2 {
+		silent = false
+		for _, n := range targets {
+			ctx, cancel := context.WithTimeout(ctx, patience)
+			conn, err = network.DialFrom(ctx, ns, "tcp", n.service())
+			cancel()
+			if err == nil {
+				return conn, nil
+			}
+			silent = silent || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded)
+		}
+	}
+	return nil, cmp.Or(err, ctx.Err())
 }
 
 func kernelStream(conn net.Conn) tunnel.Conn {

@@ -59,6 +59,14 @@ func (c *cluster) writeBundle(n node) error {
 		return err
 	}
 	f.Dir = c.diskPath(n)
+	if n.role == pki.Store || n.role == pki.Worker {
+		f.Zone = c.zone(n)
+	}
+	if len(f.S3Endpoints) > 0 && len(authority.Shared.StorePeers) > 0 {
+		for _, later := range nodesOf(pki.Store, c.Stores)[min(len(authority.Shared.StorePeers), c.Stores):] {
+			f.S3Endpoints = append(f.S3Endpoints, "https://"+later.service().String())
+		}
+	}
 	switch n.role {
 	case pki.Gateway:
 		f.URL = c.endpoints().Gateway

@@ -78,6 +78,15 @@ func (c *cluster) configure(change func(*Settings), running bool) error {
 	if c.Workers < 1 || c.Workers > MaxWorkers {
 		return fmt.Errorf("cannot run %d workers: use 1 to %d", c.Workers, MaxWorkers)
 	}
+	if c.Stores < replicas || c.Stores > MaxStores {
+		return fmt.Errorf("cannot run %d stores: use %d to %d", c.Stores, replicas, MaxStores)
+	}
+	if c.exists && c.Stores < old.Stores {
+		return fmt.Errorf("the cluster's data lies on %d stores, and it cannot run with fewer: take a node out with 'stet node rm'", old.Stores)
+	}
+	if c.Zones < 0 || c.Zones > MaxZones {
+		return fmt.Errorf("cannot make %d zones: use 1 to %d, or 0 for none", c.Zones, MaxZones)
+	}
 	if c.FirstPort < 0 || c.FirstPort > 1<<16-portSearch {
 		return fmt.Errorf("invalid port %d: use 1 to %d, or 0 for any", c.FirstPort, 1<<16-portSearch)
 	}
@@ -87,8 +96,8 @@ func (c *cluster) configure(change func(*Settings), running bool) error {
 	if old.FirstPort != c.FirstPort {
 		c.Ports = nil
 	}
-	if old.Workers = max(old.Workers, c.Workers); running && !reflect.DeepEqual(old, c.Settings) {
-		return errors.New("a running cluster can only gain workers: run 'stet down' before you change its other settings")
+	if old.Workers, old.Stores = max(old.Workers, c.Workers), c.Stores; running && !reflect.DeepEqual(old, c.Settings) {
+		return errors.New("a running cluster can only gain workers and stores: run 'stet down' before you change its other settings")
 	}
 	return nil
 }
@@ -106,7 +115,7 @@ func (c *cluster) found() (hub *os.File, err error) {
 	}
 	if !config.Exists(c.dir) {
 		hosts := map[pki.Role][]string{}
-		for _, n := range published() {
+		for _, n := range c.servers() {
 			hosts[n.role] = append(hosts[n.role], n.addr.String())
 		}
 		authority, err := config.NewCluster(hosts[pki.Controller], hosts[pki.Store])
