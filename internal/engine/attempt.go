@@ -22,6 +22,7 @@ type cutter struct {
 	CutOptions
 	checkpoint *policy.Checkpoint
 	longest    time.Duration // Of its pauses.
+	endTurn    func()        // At the stages' buffer.
 
 	// The rest is about the current attempt.
 	flushLimit time.Duration

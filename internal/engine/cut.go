@@ -75,7 +75,7 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 		switch last = (policy.Outcome{Err: plan.Err}); plan.Action {
 		case policy.BeginBurst:
 			if last.Err = t.Loaded(ctx); last.Err == nil {
-				c = t.beginBurst(checkpoint, o, plan)
+				c = t.beginBurst(bound, checkpoint, o, plan)
 			}
 		case policy.Attempt:
 			cut, last = c.attempt(bound, plan)
@@ -102,13 +102,14 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 }
 
 // beginBurst takes the cutting lock, until endBurst.
-func (t *Tree) beginBurst(checkpoint *policy.Checkpoint, o CutOptions, plan policy.Plan) *cutter {
+func (t *Tree) beginBurst(ctx context.Context, checkpoint *policy.Checkpoint, o CutOptions, plan policy.Plan) *cutter {
 	t.cutting.Lock()
 	t.memory.Method, t.memory.Leaving, t.memory.Insistent = o.Method, o.Hold, plan.MayBeLong
-	return &cutter{Tree: t, CutOptions: o, checkpoint: checkpoint}
+	return &cutter{Tree: t, CutOptions: o, checkpoint: checkpoint, endTurn: t.memory.AwaitTurn(ctx)}
 }
 
 func (c *cutter) endBurst() {
+	c.endTurn()
 	c.memory.Unwatch()
 	c.shared.Close()
 	c.cutting.Unlock()

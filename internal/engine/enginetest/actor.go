@@ -68,6 +68,8 @@ type Actor struct {
 	Sandbox *sandbox.Sandbox
 	Volume  *volume.Volume
 	Stage   *stage.Stage
+	// Budget, if not nil, is that of the next stage.
+	Budget *stage.Budget
 	// Store and Last are the last committed cut, and Written the bytes that it added.
 	Store   *Store
 	Last    *engine.Cut
@@ -168,7 +170,7 @@ func (a *Actor) boot(needs engine.Needs, base volume.Opener, unlinked []byte) {
 func (a *Actor) Attach() {
 	a.t.Helper()
 	var err error
-	a.Stage, err = stage.Open(a.hostPath(""), stage.NewBudget(1<<30))
+	a.Stage, err = stage.Open(a.hostPath(""), cmp.Or(a.Budget, stage.NewBudget(2<<30)))
 	a.must(err)
 	cluster := new(version.Cluster)
 	cluster.Raise(cmp.Or(a.Version, version.Current))

@@ -43,9 +43,6 @@ func (t *Tracker) Ahead(ctx context.Context, throttle Throttle, last bool) error
 			return nil
 		}
 		left := t.weigh(r.left(), r.unforkable())
-		if pace.stalled(left) && pace.level >= min(Slowed, pace.highest) && t.diskBound && t.overdraw() {
-			pace.last, left = 0, t.weigh(r.left(), r.unforkable())
-		}
 		if !pace.next(left) {
 			if left.slight {
 				t.calm = time.Now()
@@ -54,15 +51,13 @@ func (t *Tracker) Ahead(ctx context.Context, throttle Throttle, last bool) error
 				return nil
 			}
 			// Filling fresh memory is too slow for a pause.
-			t.stage.Reserve(min(int64(left.bytes+left.bytes/4), t.due/3))
+			t.stage.Reserve(min(int64(left.bytes+left.bytes/4), t.allowance/3))
 			return nil
 		}
 		throttle.Set(pace.level)
-		began := time.Now()
 		if err := r.run(ctx, throttle); err != nil {
 			return fmt.Errorf("copy memory ahead: %w", err)
 		}
-		t.diskBound = !left.cheap && time.Since(began) > perGiB(coldPerGiB, int64(left.bytes))
 	}
 }
 
@@ -166,8 +161,8 @@ func (r *round) run(ctx context.Context, throttle Throttle) error {
 		err := parallel.All(len(r.sweeps), func(i int) error {
 			w := &r.sweeps[i]
 			due := less(w.owed, w.shared)
-			w.saved = w.saved.Union(due)
-			unread, err := copyPages(ctx, r.stage, w.name, w.mem, due, throttle.AwaitTurn)
+			w.saved, w.heat.copied = w.saved.Union(due), w.heat.copied.Union(due)
+			unread, err := copyPages(ctx, r.stage, w.name, source{mem: w.mem, live: w.space}, due, throttle.AwaitTurn)
 			if errors.Is(err, errGone) {
 				w.doubted, w.owed, w.areas = w.doubted.Union(w.owed), nil, nil
 				return nil

@@ -1,58 +1,47 @@
 package memory
 
 import (
+	"context"
+	"time"
+
 	"github.com/stet-run/stet/internal/host/cgroup"
-	"github.com/stet-run/stet/internal/host/stage"
 )
 
-// A cut may take one allowance of extra memory, for its stage and its twin together: a fifth of
-// what the actor has. The last rounds get two thirds of that, and the pause gets the rest.
-// Rounds that have to spill anyway get only leastStage, and so do all but the very last while the disk keeps up.
-const allowanceShare, leastStage = 5, stage.DefaultAllowance / 3
+// A pause may count on one allowance of extra memory, for what it copies and its twin together:
+// a fifth of what the actor has. The rounds before it use the buffer that the node's stages share.
+const allowanceShare, leastAllowance = 5, 48 << 20
+
+// longestTurn is how long a cut waits for others to leave the shared buffer, before it spills.
+const longestTurn = 3 * time.Second
 
 // allow sizes the allowance for the cut that begins.
 func (t *Tracker) allow(has cgroup.Resident) {
-	t.due = max(stage.DefaultAllowance, (has.Private+has.Shared)/allowanceShare)
-	t.allowance = t.due
-	usual := int64(leastStage)
-	if t.overdrawn {
-		t.allowance *= 3 * allowanceShare
-		usual = t.allowance / 3
-	}
-	t.stage.SetLimits(usual, t.allowance)
+	t.allowance = max(leastAllowance, (has.Private+has.Shared)/allowanceShare)
 }
 
-// overdraw lets this cut keep all its pages in memory, as far as the node's budget goes, and reports whether that is news.
-// It is for a disk that even a slowed actor outruns: held to that disk's pace, it would lose most of its time.
-func (t *Tracker) overdraw() bool {
-	if t.overdrawn {
-		return false
+// AwaitTurn returns when the stage has memory for the hot pages, which it keeps until done, or when that has taken too long.
+// Waiting costs the actor nothing, and spilling slows it.
+func (t *Tracker) AwaitTurn(ctx context.Context) (done func()) {
+	if t.hotCut <= leastAllowance || t.Leaving {
+		return func() {}
 	}
-	t.overdrawn = true
-	t.allow(t.seen)
-	return true
+	ctx, cancel := context.WithTimeout(ctx, longestTurn-t.waited)
+	defer cancel()
+	began := time.Now()
+	defer func() { t.waited += time.Since(began) }()
+	return t.stage.AwaitRoom(ctx, t.hotCut)
 }
 
-// weigh judges what a round would have to copy, and gives the stage room for it.
+// weigh judges what a round would have to copy, and announces it to the stage.
 func (t *Tracker) weigh(bytes, unforkable uint64) backlog {
 	room, _ := t.stage.Room()
 	if !t.forkable(bytes) {
 		unforkable = bytes
 	}
-	room = min(room, t.due)
-	third := t.allowance / 3
-	inMemory := max(third/2, leastStage)
-	if t.diskBound || t.overdrawn {
-		inMemory = third
+	return backlog{
+		bytes: bytes, cheap: t.stage.Expect(int64(bytes)) && int64(bytes) <= t.allowance/3,
+		slight: bytes <= slight, long: copyTime(unforkable, min(room, t.allowance)) > shortPause,
 	}
-	b := backlog{
-		bytes: bytes, cheap: int64(bytes) <= inMemory,
-		slight: bytes <= slight, long: copyTime(unforkable, room) > shortPause,
-	}
-	if b.cheap {
-		t.stage.SetLimits(2*third, t.allowance)
-	}
-	return b
 }
 
 // forkable reports whether a twin may hold so many bytes. A fast writer duplicates them all before they are staged.

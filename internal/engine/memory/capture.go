@@ -75,7 +75,7 @@ func (t *Tracker) Capture(procs []*tracee.Process, table *fileref.Table, shared 
 	groups := byAddressSpace(procs)
 	c := &Pending{tracker: t, procs: procs, table: table, shared: shared, parts: make([]*part, len(groups))}
 	_, c.ready = t.stage.Room()
-	c.ready = min(c.ready, t.due) // A host on which it is overdrawn is slower than the estimates.
+	c.ready = min(c.ready, t.allowance)
 	t.reclaim()
 	eachPart := func(f func(i int) error) func() error {
 		return func() error {
@@ -196,7 +196,7 @@ func (c *Pending) hold(pt *part, p *tracee.Process) error {
 	if err := c.tracker.checkPause(c.estimate(bytes)); err != nil {
 		return fmt.Errorf("%d MiB could not be copied ahead: %w", bytes>>20, err)
 	}
-	if err := c.copy(context.Background(), pt, pt.mem, now); err != nil {
+	if err := c.copy(context.Background(), pt, source{mem: pt.mem, live: pt.space, alone: len(c.parts) == 1 && pt.twin == nil}, now); err != nil {
 		return err
 	}
 	if err := pt.checkCopied(pt.pagemap, now.Intersect(pt.lent)); err != nil {
@@ -317,9 +317,9 @@ func (pt *part) findDirty(all, inFiles *survey) {
 	pt.state.Guards = all.guards
 }
 
-// copy stages pages of a part from the mem file of its process or its twin.
-func (c *Pending) copy(ctx context.Context, pt *part, mem int, pages page.Ranges) error {
-	unread, err := copyPages(ctx, c.tracker.stage, pt.name, mem, pages, func() {})
+// copy stages pages of a part from its process or its twin.
+func (c *Pending) copy(ctx context.Context, pt *part, from source, pages page.Ranges) error {
+	unread, err := copyPages(ctx, c.tracker.stage, pt.name, from, pages, func() {})
 	if err != nil || len(unread) == 0 {
 		return err
 	}
@@ -381,7 +381,7 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 		return nil, nil, err
 	}
 	t, state, live := c.tracker, &State{VDSO: vdso}, map[*space]bool{}
-	t.attempts = attempts{}
+	t.attempts, t.hotCut = attempts{}, 0
 	state.noteRoom(c.has, t.freed.shared)
 	t.room = c.has
 	c.numberLineages()
@@ -398,6 +398,7 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 		}
 		pt.saved, pt.owed, pt.doubted = less(held, gone), pt.vanished, nil
 		t.recopied += int64(pt.unprotectedBytes)
+		t.leaveHotOpen(pt)
 		if pt.uffd < 0 {
 			pt.recopied += pt.data.Len()
 		}

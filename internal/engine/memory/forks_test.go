@@ -10,6 +10,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/host/stage"
 )
 
 // startForks runs forks.c, and returns a function that gives it a command and waits for the answer.
@@ -71,6 +72,9 @@ func TestPagesThatTheStageShedsAreStagedAgain(t *testing.T) {
 	t.Parallel()
 	a, out := start(t, memory.CopyAhead, enginetest.CompileC(t, "testdata/stories.c"), "spilled")
 	out.Expect("<<move>>")
+	a.Detach()
+	a.Budget = stage.NewBudget(16 << 20)
+	a.Attach()
 	answer(t, a, "fail")
 	if _, disk := a.Stage.Usage(); disk == 0 {
 		t.Fatal("nothing has spilled")

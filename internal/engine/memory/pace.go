@@ -47,7 +47,7 @@ type Throttle interface {
 // A backlog is what is left to copy before a round.
 type backlog struct {
 	bytes uint64
-	// A pause could copy a slight one unnoticed, and could not hold a long one. A cheap one needs no disk.
+	// A pause could copy a slight one unnoticed, and could not hold a long one. A cheap one is small, and needs no disk.
 	slight, long, cheap bool
 }
 

@@ -11,34 +11,28 @@ import (
 )
 
 // However fast a program writes, the rounds end with a short pause, and few of them spill. A program that copying outruns
-// is never slowed. The rounds are those of [Tracker.Ahead]. The slowest disks need a node that has memory for an overdraft.
+// is never slowed. The rounds are those of [Tracker.Ahead]. The slowest disks need a node that has memory for the whole cut.
 func TestRoundsConverge(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const mib, intoMemory = 1 << 20, 1000 << 20
 		size := float64(rapid.IntRange(1, 16<<10).Draw(t, "MiB")) * mib
 		writing := float64(rapid.IntRange(0, 4000).Draw(t, "MiB written a second")) * mib
-		overdraft, slowest := rapid.Bool().Draw(t, "memory for an overdraft"), 150
-		if overdraft {
+		fits, slowest := rapid.Bool().Draw(t, "memory for the whole cut"), 150
+		if fits {
 			slowest = 10
 		}
 		disk := float64(rapid.IntRange(slowest, 1000).Draw(t, "MiB spilled a second")) * mib
 		share := [...]float64{Free: 1, Slowed: 0.25, Crawling: 0.02}
 		pace, left, spilled := pacer{highest: Crawling}, size, 0.0
-		inMemory, diskBound := size/allowanceShare/3, false
-		weigh := func() backlog { return backlog{uint64(left), left < 8*mib, left > 16*mib, left <= inMemory} }
 		for {
-			if pace.stalled(weigh()) && pace.level >= Slowed && diskBound && inMemory < size {
-				pace.last, inMemory = 0, size
-			}
-			b := weigh()
+			b := backlog{uint64(left), left < 8*mib, left > 16*mib, left <= size/allowanceShare/3}
 			if !pace.next(b) {
 				break
 			}
 			seconds := left / intoMemory
-			if !b.cheap || !overdraft && left > size/allowanceShare/3 {
+			if !b.cheap && !fits {
 				seconds, spilled = left/disk, spilled+left
 			}
-			diskBound = !b.cheap && seconds > coldPerGiB.Seconds()*left/(1<<30)
 			left = size * (1 - math.Exp(-writing*share[pace.level]*seconds/size))
 		}
 		if left > 16*mib || spilled > 6*size || writing < disk/2 && pace.level != Free {

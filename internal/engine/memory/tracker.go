@@ -17,6 +17,8 @@
 // that, the pause forks a stopped twin instead, which is read afterwards. Where no
 // twin can help, the actor is slowed until copy-ahead has caught up.
 //
+// Regions that are rewritten between any two cuts are left unprotected, which spares the actor their faults.
+//
 // Pages that relatives share are staged for one of them, and borrowed by the others.
 //
 // Shared mappings are only listed here. Their content is the volume's, or
@@ -67,8 +69,10 @@ type Tracker struct {
 	spaces map[pidns.HostPID]*space // by the host pid of one of its processes
 	// ended names the spaces whose processes have exited since the last cut.
 	ended []string
-	// allowance is how much extra memory the present cut may take. It is what is due, unless overdrawn.
-	allowance, due int64
+	// allowance is how much extra memory the present pause may take.
+	allowance int64
+	// hotCut is about what the next cut will stage of the spaces that have open pages.
+	hotCut int64
 
 	// seen is from the last Ahead, and recopied is what pauses have copied since.
 	seen     cgroup.Resident
@@ -85,17 +89,16 @@ type Tracker struct {
 
 // attempts tell of the time since the last cut.
 type attempts struct {
-	calm      time.Time // when too little for a round was last found
-	stalledAt uint64    // what it left when its rounds gained no more, unless that was the last time
-	behind    bool      // Ready has been false.
-	diskBound bool      // The last round was slower than spilling should be.
-	overdrawn bool
-	givenUp   int // pauses
+	calm      time.Time     // when too little for a round was last found
+	stalledAt uint64        // what it left when its rounds gained no more, unless that was the last time
+	behind    bool          // Ready has been false.
+	waited    time.Duration // for room in the stage
+	givenUp   int           // pauses
 }
 
 // NewTracker returns a tracker that knows no address space yet.
 func NewTracker(st *stage.Stage, group *cgroup.Group) *Tracker {
-	return &Tracker{stage: st, cgroup: group, allowance: stage.DefaultAllowance, due: stage.DefaultAllowance, spaces: map[pidns.HostPID]*space{}}
+	return &Tracker{stage: st, cgroup: group, allowance: leastAllowance, spaces: map[pidns.HostPID]*space{}}
 }
 
 // Close ends the tracking. The actor runs on without it.
@@ -155,6 +158,7 @@ type space struct {
 	doubted page.Ranges
 
 	memo memo
+	heat heat
 
 	recent  WorkingSet
 	sampled time.Time

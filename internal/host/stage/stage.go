@@ -1,26 +1,28 @@
 // Package stage holds the pages that an actor has changed, from their capture
 // until their commit.
 //
-// Pages stay in memory up to a limit for each stage and a budget for the node.
-// The rest go to an unlinked file that bypasses the page cache. Nothing in a
+// Pages stay in a buffer that the node's stages share, and large cuts take turns at it.
+// Those that find no room go to an unlinked file that bypasses the page cache. Nothing in a
 // stage outlives its process.
 package stage
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/bits"
+	"slices"
 	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pool"
 	"github.com/stet-run/stet/internal/base/room"
 )
-
-// DefaultAllowance is the most memory that a stage uses, until SetLimits changes it.
-const DefaultAllowance = 48 << 20
 
 // ErrClosed is returned by a write to a closed stage.
 var ErrClosed = errors.New("stage is closed")
@@ -36,7 +38,6 @@ type Stage struct {
 	ram    ram
 	disk   *spill
 	limit  int64 // of ram's blocks, unless a write is urgent
-	most   int64 // of all of ram
 	urgent int
 	closed bool
 }
@@ -47,14 +48,46 @@ func Open(dir string, budget *Budget) (*Stage, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open stage: %w", err)
 	}
-	return &Stage{spaces: map[string]*space{}, ram: ram{budget: budget}, disk: disk, limit: DefaultAllowance / 3, most: DefaultAllowance}, nil
+	return &Stage{spaces: map[string]*space{}, ram: ram{budget: budget}, disk: disk, limit: math.MaxInt64}, nil
 }
 
-// SetLimits sets how many bytes the stage keeps in memory before it spills: usually, and under Hurry.
-func (s *Stage) SetLimits(usual, most int64) {
+// AwaitRoom returns once the stage has memory for so many bytes in all, or for as many as other stages' commits
+// could give it, or when ctx ends. That memory is set aside until done is called.
+func (s *Stage) AwaitRoom(ctx context.Context, bytes int64) (done func()) {
+	for again := s.promise(bytes); again != nil && ctx.Err() == nil; again = s.promise(bytes) {
+		select {
+		case <-again:
+		case <-ctx.Done():
+		}
+	}
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.ram.forgo()
+	}
+}
+
+func (s *Stage) promise(bytes int64) (again <-chan struct{}) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.limit, s.most = usual, most
+	s.ram.forgo()
+	if held := s.ram.size(); held < bytes && !s.closed {
+		s.ram.promised, again = s.ram.budget.promise(bytes-held, held)
+	}
+	return again
+}
+
+// Expect announces writes of so many bytes, and reports whether memory is likely to hold them.
+// If not, the larger they are the more of it they leave for the smaller writes that follow.
+func (s *Stage) Expect(bytes int64) (fit bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	free, _ := s.ram.budget.room(bytes)
+	room := s.ram.promised + share(free, s.ram.size()+s.ram.promised)
+	if s.limit = math.MaxInt64; bytes > room {
+		s.limit = s.ram.size() + int64(0.75*float64(room)*float64(room)/float64(bytes))
+	}
+	return bytes <= room
 }
 
 // ShareDisk tells the stage of the volumes beside it. The larger its spill is among them, the more room it leaves.
@@ -64,7 +97,7 @@ func (s *Stage) ShareDisk(volumes func() []room.Volume) {
 	s.disk.volumes = volumes
 }
 
-// Hurry raises the stage's limit until done is called, so that a pause seldom waits for the disk.
+// Hurry lets the stage go beyond its share of the budget until done is called, so that a pause seldom waits for the disk.
 func (s *Stage) Hurry() (done func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -77,12 +110,12 @@ func (s *Stage) Hurry() (done func()) {
 }
 
 // Reserve sets memory aside for writes under Hurry, until so many bytes are ready
-// or the limit is reached. Those writes then take no page faults.
+// or the budget is spent. Those writes then take no page faults.
 func (s *Stage) Reserve(bytes int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for !s.closed && int64(len(s.ram.reserve))*blockSize < bytes && s.ram.size()+blockSize <= s.most {
-		block := s.ram.budget.take()
+	for !s.closed && int64(len(s.ram.reserve))*blockSize < bytes {
+		block := s.ram.takeBlock(true)
 		if block == nil {
 			return
 		}
@@ -97,9 +130,8 @@ func (s *Stage) Room() (total, ready int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	reserved := int64(len(s.ram.reserve)) * blockSize
-	total, ready = s.ram.budget.room()
-	total = max(0, min(total, s.most-s.ram.size()))
-	return total + reserved, min(ready, total) + reserved
+	total, ready = s.ram.budget.room(0)
+	return total + s.ram.promised + reserved, ready + reserved
 }
 
 // Usage returns the bytes of memory and of disk that the stage occupies.
@@ -127,31 +159,59 @@ func (s *Stage) WritePages(name string, pages page.Ranges, p []byte) error {
 	if pages.Len() != uint64(len(p)) {
 		return fmt.Errorf("stage %s: %d bytes given for %d bytes of pages", name, len(p), pages.Len())
 	}
+	return s.Fill(name, pages, func(places []Place) {
+		for _, to := range places {
+			p = p[copy(to.Data, p):]
+		}
+	})
+}
+
+// A Place is the room of the pages that begin at an offset.
+type Place struct {
+	Offset uint64
+	Data   []byte
+}
+
+// Fill is WritePages without a copy: it gives the pages' places to read, in order and many at a time.
+// read must overwrite all of them, as they may hold another actor's pages.
+func (s *Stage) Fill(name string, pages page.Ranges, read func([]Place)) error {
 	for _, r := range pages {
 		if (r.Start|r.End)%page.Size != 0 {
 			return fmt.Errorf("stage %s: range %#x-%#x is not whole pages", name, r.Start, r.End)
 		}
 	}
-	places, err := s.place(name, pages, len(p)/page.Size)
+	runs, err := s.place(name, pages)
 	if err != nil {
 		return fmt.Errorf("stage %s: %w", name, err)
 	}
-	for i := 0; i < len(places); {
-		n := 1
-		if mem := places[i].mem; mem != nil {
-			copy(mem, p[i*page.Size:])
-		} else {
-			for i+n < len(places) && places[i+n].slot == places[i].slot+slot(n) {
-				n++
+	var buffer *[]byte
+	if slices.ContainsFunc(runs, func(r run) bool { return r.mem == nil }) {
+		buffer = spillBuffers.Get()
+		defer spillBuffers.Put(buffer)
+	}
+	for places := make([]Place, 0, len(runs)); len(runs) > 0; places = places[:0] {
+		first, spilled := noSlot, 0 // Each read ends before the pages that would need a second write to the disk.
+		for ; len(runs) > 0; runs = runs[1:] {
+			r := runs[0]
+			if r.mem == nil {
+				if first = cmp.Or(first, r.slot); r.slot != first+slot(spilled) || spilled+r.pages > blockPages {
+					break
+				}
+				r.mem, spilled = (*buffer)[spilled*page.Size:][:r.pages*page.Size], spilled+r.pages
 			}
-			if err := s.spill(places[i].slot.index(), p[i*page.Size:(i+n)*page.Size]); err != nil {
-				return fmt.Errorf("stage %s: spill: %w", name, err)
-			}
+			places = append(places, Place{r.off, r.mem})
 		}
-		i += n
+		if read(places); spilled == 0 {
+			continue
+		}
+		if err := s.spill(first.index(), (*buffer)[:spilled*page.Size]); err != nil {
+			return fmt.Errorf("stage %s: spill: %w", name, err)
+		}
 	}
 	return nil
 }
+
+var spillBuffers = pool.Pool[[]byte]{New: func() *[]byte { return new(Buffer(blockSize)) }}
 
 func (s *Stage) spill(slot int, p []byte) error {
 	s.mu.Lock()
@@ -164,16 +224,30 @@ func (s *Stage) spill(slot int, p []byte) error {
 	return s.disk.write(slot, p)
 }
 
-// A place is where one page is kept. mem is nil for a page on disk.
-type place struct {
-	slot slot
-	mem  []byte
+// A run is where consecutive pages are kept, one after another and within one block. mem is nil for pages on disk.
+type run struct {
+	off   uint64
+	slot  slot
+	pages int
+	mem   []byte
+}
+
+// appendLocked adds the page at off, which is kept in a slot, to runs.
+func (s *Stage) appendLocked(runs []run, off uint64, at slot) []run {
+	if n := len(runs) - 1; n < 0 || at.index()%blockPages == 0 || at != runs[n].slot+slot(runs[n].pages) || off != runs[n].off+uint64(runs[n].pages)*page.Size {
+		runs = append(runs, run{off: off, slot: at})
+	}
+	r := &runs[len(runs)-1]
+	if r.pages++; at.inMemory() {
+		r.mem = s.ram.pages(r.slot.index(), r.pages)
+	}
+	return runs
 }
 
 // place finds room for pages. A page in memory is overwritten where it is. A
 // page on disk moves, which keeps writes to the disk sequential.
-func (s *Stage) place(name string, pages page.Ranges, n int) ([]place, error) {
-	places := make([]place, 0, n)
+func (s *Stage) place(name string, pages page.Ranges) ([]run, error) {
+	runs := make([]run, 0, len(pages)+1)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed {
@@ -195,26 +269,15 @@ func (s *Stage) place(name string, pages page.Ranges, n int) ([]place, error) {
 					*at = diskSlot(s.disk.take())
 				}
 			}
-			places = append(places, s.locate(*at))
+			runs = s.appendLocked(runs, off, *at)
 		}
 	}
-	return places, s.disk.extend()
+	return runs, s.disk.extend()
 }
 
 // growLocked adds a block of memory, and reports whether the limits allowed it.
 func (s *Stage) growLocked() bool {
-	limit := s.limit
-	if s.urgent > 0 {
-		limit = s.most
-	}
-	return int64(len(s.ram.blocks)+1)*blockSize <= limit && s.ram.grow()
-}
-
-func (s *Stage) locate(at slot) place {
-	if at.inMemory() {
-		return place{at, s.ram.page(at.index())}
-	}
-	return place{slot: at}
+	return (s.urgent > 0 || int64(len(s.ram.blocks)+1)*blockSize <= s.limit) && s.ram.grow(s.urgent > 0)
 }
 
 func (s *Stage) free(at slot) {
@@ -346,7 +409,7 @@ type reader struct {
 func (r reader) ReadAt(p []byte, off int64) (n int, err error) {
 	for n < len(p) {
 		at := uint64(off) + uint64(n)
-		from, skip := r.find(page.Floor(at)), at%page.Size
+		from, skip := r.find(page.Floor(at), uint64(off)+uint64(len(p))), at%page.Size
 		if from.slot == noSlot {
 			return n, fmt.Errorf("read stage at %#x: %w", at, io.ErrUnexpectedEOF)
 		}
@@ -362,10 +425,15 @@ func (r reader) ReadAt(p []byte, off int64) (n int, err error) {
 	return n, nil
 }
 
-func (r reader) find(off uint64) place {
+// find returns the run that begins at off. In memory it goes on as far as end, if it can.
+func (r reader) find(off, end uint64) run {
 	r.stage.mu.Lock()
 	defer r.stage.mu.Unlock()
-	return r.stage.locate(r.space.lookup(off))
+	runs := r.stage.appendLocked(make([]run, 0, 2), off, r.space.lookup(off))
+	for off += page.Size; off < end && len(runs) == 1 && runs[0].mem != nil; off += page.Size {
+		runs = r.stage.appendLocked(runs, off, r.space.lookup(off))
+	}
+	return runs[0]
 }
 
 // Committed empties the stage, and gives back its memory and disk space.
@@ -376,6 +444,7 @@ func (s *Stage) Committed() {
 		clear(sp.tables) // so that a late reader gets an error
 	}
 	clear(s.spaces)
+	s.limit = math.MaxInt64
 	s.ram.empty()
 	s.disk.empty()
 }

@@ -2,6 +2,7 @@ package stage
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"maps"
@@ -86,7 +87,7 @@ func TestCommitsFollowTheModel(t *testing.T) {
 		}
 		defer s.Close()
 		actor, committed, stamp := model{}, model{}, uint64(1)
-		calm := func() {}
+		calm, forgo := func() {}, func() {}
 		name := rapid.SampledFrom(names)
 		pages := rapid.Custom(func(t *rapid.T) page.Ranges {
 			var rs []page.Range
@@ -127,7 +128,9 @@ func TestCommitsFollowTheModel(t *testing.T) {
 				s.Reset(n)
 				delete(actor, n)
 			},
-			"limit":   func(t *rapid.T) { s.SetLimits(rapid.Int64Range(0, 4*blockSize).Draw(t, "limit"), 5*blockSize) },
+			"expect":  func(t *rapid.T) { s.Expect(rapid.Int64Range(0, 1<<40).Draw(t, "expected")) },
+			"await":   func(t *rapid.T) { forgo = s.AwaitRoom(t.Context(), rapid.Int64Range(0, 4*blockSize).Draw(t, "room")) },
+			"forgo":   func(*rapid.T) { forgo() },
 			"reserve": func(t *rapid.T) { s.Reserve(rapid.Int64Range(0, 2*blockSize).Draw(t, "reserve")) },
 			"hurry": func(*rapid.T) {
 				calm()
@@ -138,12 +141,12 @@ func TestCommitsFollowTheModel(t *testing.T) {
 			"commit": func(t *rapid.T) {
 				committed = cut(t)
 				s.Committed()
-				if memory, disk := s.Usage(); memory+disk+budget.Used() != 0 {
+				if memory, disk := s.Usage(); memory+disk+budget.Used()+budget.promised != 0 {
 					t.Fatalf("an empty stage holds %d bytes of memory and %d of disk", memory, disk)
 				}
 			},
 			"": func(t *rapid.T) {
-				if memory, _ := s.Usage(); memory != budget.Used() || memory > budget.total {
+				if memory, _ := s.Usage(); memory != budget.Used() || memory+budget.promised > budget.total {
 					t.Fatalf("%d bytes in memory, %d of a budget of %d in use", memory, budget.Used(), budget.total)
 				}
 			},
@@ -210,28 +213,57 @@ func TestSpillIsBoundedAndBypassesThePageCache(t *testing.T) {
 	}
 }
 
-func TestHurryRaisesTheLimitWithinTheAllowanceAndTheBudget(t *testing.T) {
-	hurryToTwoBlocks(t, 2*blockSize, 9*blockSize)
-	hurryToTwoBlocks(t, 9*blockSize, 2*blockSize)
+// fill writes so many new blocks, and returns how many the stage then has in memory.
+func fill(t *testing.T, s *Stage, name string, blocks uint64) int64 {
+	t.Helper()
+	if err := s.Fill(name, page.Ranges{{End: blocks * blockSize}}, func([]Place) {}); err != nil {
+		t.Fatal(err)
+	}
+	memory, _ := s.Usage()
+	return memory / blockSize
 }
 
-func hurryToTwoBlocks(t *testing.T, budget, allowance int64) {
-	s := open(t, NewBudget(budget))
-	s.SetLimits(blockSize, allowance)
-	write := func(block uint64, wantMemory int64) {
-		t.Helper()
-		if err := s.Write("a", block*blockSize, content(0, blockPages)); err != nil {
-			t.Fatal(err)
-		}
-		if memory, _ := s.Usage(); memory != wantMemory {
-			t.Fatalf("%d bytes in memory, want %d", memory, wantMemory)
-		}
+func TestALargeStageLeavesRoomThatOnlyAPauseMayTake(t *testing.T) {
+	budget := NewBudget(16 * blockSize)
+	large, small := open(t, budget), open(t, budget)
+	got := []int64{fill(t, large, "a", 16), fill(t, small, "a", 1)}
+	defer large.Hurry()()
+	if got = append(got, fill(t, large, "b", 2)); !slices.Equal(got, []int64{14, 1, 15}) {
+		t.Errorf("the stages had %v blocks", got)
 	}
-	write(0, blockSize)
-	write(1, blockSize)
-	defer s.Hurry()()
-	write(2, 2*blockSize)
-	write(3, 2*blockSize)
+}
+
+func TestWritesThatCannotFitLeaveMemoryForLaterOnes(t *testing.T) {
+	s := open(t, NewBudget(16*blockSize))
+	if s.Expect(1<<30) || fill(t, s, "a", 8) > 1 || !s.Expect(8*blockSize) || fill(t, s, "a", 8) != 8 {
+		t.Error("the memory went to the wrong writes")
+	}
+}
+
+func TestStagesLeaveAHostHalfOfItsMemory(t *testing.T) {
+	budget := NewBudget(1 << 30)
+	budget.available = func() int { return 4*slightUse - int(budget.used) }
+	if s := open(t, budget); s.Expect(2*slightUse) || !s.Expect(slightUse*3/2) {
+		t.Error("the budget does not go by the host")
+	}
+}
+
+func TestLargeCutsTakeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget(16 * blockSize)
+		first, second, third := open(t, budget), open(t, budget), open(t, budget)
+		done := first.AwaitRoom(t.Context(), 100*blockSize) // No commit could give it more.
+		time.AfterFunc(time.Second, func() { fill(t, first, "a", 10); done() })
+		time.AfterFunc(2*time.Second, first.Committed)
+		began := time.Now()
+		second.AwaitRoom(t.Context(), 10*blockSize)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		third.AwaitRoom(ctx, 10*blockSize)
+		if waited := time.Since(began); waited != 62*time.Second || fill(t, third, "a", 10) > 6 || fill(t, second, "a", 10) != 10 {
+			t.Errorf("after %v, the stages hold %d and %d bytes", waited, second.ram.size(), third.ram.size())
+		}
+	})
 }
 
 func TestChangesForgetSpacesThatAreNotLive(t *testing.T) {
@@ -268,7 +300,6 @@ func BenchmarkWrite(b *testing.B) {
 	for name, budget := range map[string]int64{"memory": 1 << 30, "disk": 0} {
 		b.Run(name, func(b *testing.B) {
 			s, p := open(b, NewBudget(budget)), Buffer(512<<10)
-			s.SetLimits(budget, budget)
 			b.SetBytes(512 * int64(len(p)))
 			for b.Loop() {
 				for i := range uint64(512) {
@@ -290,8 +321,9 @@ func TestBudgetGivesBackMemoryThatStaysIdle(t *testing.T) {
 			defer b.mu.Unlock()
 			return len(b.idle)
 		}
-		b.give(b.take(), b.take(), b.take())
-		b.give(b.take())
+		take := func() []byte { return b.take(0, false) }
+		b.give(take(), take(), take())
+		b.give(take())
 		for _, want := range []int{3, 1, 0} {
 			if got := idle(); got != want {
 				t.Fatalf("%d blocks are idle, want %d", got, want)

@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/fileref"
@@ -35,11 +36,11 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
-// Defaults for a node.
-const (
-	DefaultBandwidth   = 100_000_000
-	DefaultStageMemory = 2 << 30
-)
+// DefaultBandwidth is that of a node.
+const DefaultBandwidth = 100_000_000
+
+// defaultStageMemory holds the cuts of the hot actors of a full worker at once.
+func defaultStageMemory() int64 { return max(2<<30, int64(fair.Memory())/32) }
 
 // gcPercent keeps the garbage of a worker small. Its heap is
 // mostly large buffers without pointers, so collecting often costs little.
@@ -111,7 +112,7 @@ func OpenHost(config Config) (*Host, error) {
 		config.Bandwidth = DefaultBandwidth
 	}
 	if config.StageMemory == 0 {
-		config.StageMemory = DefaultStageMemory
+		config.StageMemory = defaultStageMemory()
 	}
 	debug.SetGCPercent(gcPercent)
 	store, err := blob.NewS3(config.Store)

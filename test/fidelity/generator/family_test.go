@@ -10,6 +10,7 @@ import (
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/host/stage"
 )
 
 func TestARandomFamilyKeepsItsMemory(t *testing.T) {
@@ -26,8 +27,8 @@ func TestARandomFamilyKeepsItsMemory(t *testing.T) {
 			compare(programs)
 			random := rand.New(rand.NewPCG(seed, 0))
 			for range *restores {
-				if random.IntN(2) == 0 {
-					a.Stage.SetLimits(1<<20, 1<<20) // It spills.
+				if a.Budget = nil; random.IntN(2) == 0 {
+					a.Budget = stage.NewBudget(1 << 20) // The next stage spills.
 				}
 				for committed := false; !committed || random.IntN(3) > 0; {
 					time.Sleep(time.Duration(random.IntN(50_000)) * time.Microsecond)
