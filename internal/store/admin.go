@@ -37,6 +37,8 @@ type Status struct {
 	Issued int64 `json:"issued,omitempty"`
 	// Reason says what keeps the node from being ready.
 	Reason string `json:"reason,omitempty"`
+	// Warning says what needs attention, though the node may be ready.
+	Warning string `json:"warning,omitempty"`
 	// Members maps the name of each node of the store to its peer address.
 	Members map[string]string `json:"members,omitempty"`
 }

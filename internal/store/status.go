@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -32,12 +33,15 @@ func (n *node) status(ctx context.Context) Status {
 	if stall := n.view.Stall(n.local.Self.ID); stall >= member.StuckAfter {
 		err = fmt.Errorf("its disk has been full or stuck for %v", stall.Round(time.Second))
 	} else if err = cmp.Or(n.disk.CheckBars(), n.checkHistories()); err == nil {
-		_, _, err = n.registrar.Read(ctx)
+		err = n.registrar.Refresh(ctx)
 	}
 	r := n.view.Roster()
 	s.Members = map[string]string{}
 	for _, m := range r.Members {
 		s.Members[m.Name] = m.Addr
+	}
+	if count := len(slices.DeleteFunc(slices.Collect(maps.Values(r.Overflows)), func(o roster.Overflow) bool { return o.Arbiter != s.Name })); count > 0 {
+		s.Warning = fmt.Sprintf("its zone lacks room, so the data of %d groups lies in only two zones: add nodes to it, or bring them back", count)
 	}
 	me, member := r.ByID(n.local.Self.ID)
 	switch {
@@ -58,7 +62,7 @@ func (n *node) status(ctx context.Context) Status {
 }
 
 func (n *node) checkHistories() error {
-	for g := range n.view.Groups() {
+	for _, g := range n.local.Host.Groups() {
 		if n.local.Host.Diverged(g) {
 			return fmt.Errorf("group %d has two histories, since an old disk was trusted: "+
 				"start either this node or the group's others on empty directories, and run 'stet node recover'", g)
@@ -72,9 +76,9 @@ func (n *node) checkGroups(ctx context.Context, r *roster.Roster) error {
 	for g := range r.Placement {
 		if _, err := n.view.Candidates(g); err != nil {
 			checks.Go(func() error { return err })
-		} else if slices.Contains(r.Holders(g), n.local.Self.ID) {
+		} else if slices.Contains(append(r.Holders(g), r.BlobHolders(g)...), n.local.Self.ID) {
 			checks.Go(func() error {
-				if err := n.checkGroup(ctx, g); err != nil {
+				if err := n.checkGroup(ctx, r, g); err != nil {
 					return fmt.Errorf("group %d: %w", g, err)
 				}
 				return nil
@@ -87,8 +91,9 @@ func (n *node) checkGroups(ctx context.Context, r *roster.Roster) error {
 	return errors.New("its disk has yet to catch up")
 }
 
-func (n *node) checkGroup(ctx context.Context, group int) error {
-	if mine := n.local.Host.Report(group); !slices.Contains(mine.Seats.Voters, mine.Replica) {
+func (n *node) checkGroup(ctx context.Context, r *roster.Roster, group int) error {
+	arbiter, host := r.OverflowOf(group)
+	if mine := n.local.Host.Report(group); host != n.local.Self.ID && !slices.Contains(mine.Seats.Voters, mine.Replica) {
 		return errors.New("no vote yet")
 	}
 	if n.local.Host.Read(ctx, group, func(catalog.View) error { return nil }) != nil {
@@ -103,6 +108,7 @@ func (n *node) checkGroup(ctx context.Context, group int) error {
 		return errors.New("still taking over")
 	}
 	switch missing, audited := n.local.Ledger.Missing(group); {
+	case arbiter == n.local.Self.ID:
 	case !audited:
 		return errors.New("data not checked yet")
 	case missing > 0:

@@ -32,10 +32,11 @@ func (n *node) upkeep() {
 	every(time.Second, n.disk.KeepAnchor)
 	every(time.Second, n.dropAside)
 	// Gossip spreads a roster unless its writer dies before it has heard that it was committed.
-	every(5*time.Second, func() { _, _, _ = n.registrar.Read(n.local.Ctx) })
+	every(5*time.Second, func() { _ = n.registrar.Refresh(n.local.Ctx) })
 	every(2*time.Second, n.revocationReader(pki.RevokedWorkersKey))
 	every(2*time.Second, n.revocationReader(pki.RevokedOthersKey))
 	every(n.env.awayAfter/4, n.registrar.MarkAway)
+	every(n.env.pace.Audit, n.registrar.Rebalance)
 	every(n.env.pace.Audit, n.data.SettleBlobs)
 	every(time.Hour, n.data.ExpireUploads)
 	wg.Wait()

@@ -37,16 +37,8 @@ func (svc *Service) measureVacancy(mine member.Fill, blobs int64) *vacancy {
 		}
 	}
 	fills[svc.local.Self.ID] = mine
-	v.free, v.scale = leastFree(holdersOf(r), fills, svc.local.Self.ID, blobs-slices.Min(v.blobs))
+	v.free, v.scale = leastFree(svc.seatingOf(r).holders, fills, svc.local.Self.ID, blobs-slices.Min(v.blobs))
 	return v
-}
-
-func holdersOf(r *roster.Roster) [][]roster.NodeID {
-	groups := make([][]roster.NodeID, len(r.Placement))
-	for g := range groups {
-		groups[g] = r.Holders(g)
-	}
-	return groups
 }
 
 // scalesOf returns, for each node that has a seat, the bytes of objects for each byte there.
@@ -88,7 +80,7 @@ func (svc *Service) mustSpare(group int, leave int64) map[roster.NodeID]int64 {
 	if leave <= 0 {
 		return nil
 	}
-	groups, fills := holdersOf(svc.view.Roster()), map[roster.NodeID]member.Fill{}
+	groups, fills := svc.seatingOf(svc.view.Roster()).holders, map[roster.NodeID]member.Fill{}
 	for _, node := range groups[group] {
 		if svc.local.Mesh.Alive(node) {
 			fills[node] = svc.view.FillOf(node)

@@ -2,6 +2,7 @@ package data
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -55,7 +56,7 @@ func (svc *Service) groupOf(key string) (int, error) {
 	if err := svc.view.CheckServing(); err != nil {
 		return 0, err
 	}
-	return catalog.GroupOf(key, svc.view.Groups()), nil
+	return svc.view.GroupOf(key), nil
 }
 
 // Get returns a key's newest value.
@@ -66,6 +67,19 @@ func (svc *Service) Get(ctx context.Context, key string) (catalog.Object, error)
 	}
 	a, err := svc.ask(ctx, question{Group: group, Key: key})
 	return a.Object, err
+}
+
+// Tag implements member.Catalog.
+func (svc *Service) Tag(ctx context.Context, key string) (string, error) {
+	group, err := svc.groupOf(key)
+	if err != nil {
+		return "", err
+	}
+	a, err := svc.ask(ctx, question{Group: group, Key: key, TagOnly: true})
+	if errors.Is(err, catalog.ErrNotFound) {
+		err = nil
+	}
+	return a.Object.ETag, err
 }
 
 // Peek returns what this node's own replica has for a key, which may be out of date.

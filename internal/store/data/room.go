@@ -13,7 +13,7 @@ import (
 // The shares of a node's room in use from which the store is [blob.Short] and [blob.Scarce] of it.
 const shortFrom, scarceFrom = 0.75, 0.85
 
-// MeasureRoom notes how full this node is, and the fullest that answers. One whose disk is stuck or swamped counts only if most are.
+// MeasureRoom notes how full this node is, and the store.
 func (svc *Service) MeasureRoom() {
 	owed := svc.keeper.Owed() // First, so that a copy which arrives meanwhile is not missed.
 	blobs, free, err := svc.blobs.Room()
@@ -25,24 +25,42 @@ func (svc *Service) MeasureRoom() {
 	svc.vacancy.Store(svc.measureVacancy(mine, blobs+owed))
 	svc.view.SetFill(mine)
 
-	worst, room := 0.0, blob.Ample
-	members := slices.DeleteFunc(slices.Clone(svc.view.Roster().Members), func(m roster.Member) bool { return !svc.local.Mesh.Alive(m.ID) || m.Leaving })
-	faulty := func(m roster.Member) bool {
-		f := svc.view.FillOf(m.ID)
-		return svc.view.Stuck(m.ID) || blobdir.Swamped(f.Used, f.Free)
-	}
-	if sound := slices.DeleteFunc(slices.Clone(members), faulty); 2*len(sound) > len(members) {
-		members = sound
-	}
-	for _, m := range members {
-		worst = max(worst, svc.view.FillOf(m.ID).Share)
-	}
+	worst, room := svc.fullestGroup(), blob.Ample
 	if worst >= scarceFrom {
 		room = blob.Scarce
 	} else if worst >= shortFrom {
 		room = blob.Short
 	}
 	svc.room.Store(int32(room))
+}
+
+// fullestGroup returns the share in use of the fullest node that some group needs, to take data. So one full node does not speak
+// for the store while its groups' others answer. Those whose disks are stuck or swamped count only if most of the store's are.
+func (svc *Service) fullestGroup() (worst float64) {
+	r, shares, sound := svc.view.Roster(), map[roster.NodeID]float64{}, map[roster.NodeID]float64{}
+	for _, m := range r.Members {
+		if f := svc.view.FillOf(m.ID); svc.local.Mesh.Alive(m.ID) && !m.Leaving {
+			if shares[m.ID] = f.Share; !svc.view.Stuck(m.ID) && !blobdir.Swamped(f.Used, f.Free) {
+				sound[m.ID] = f.Share
+			}
+		}
+	}
+	if 2*len(sound) > len(shares) {
+		shares = sound
+	}
+	var known []float64
+	for _, holders := range svc.seatingOf(r).holders {
+		known = known[:0]
+		for _, node := range holders {
+			if share, ok := shares[node]; ok {
+				known = append(known, share)
+			}
+		}
+		if slices.Sort(known); len(known) >= catalog.MinCopies {
+			worst = max(worst, known[catalog.MinCopies-1])
+		}
+	}
+	return worst
 }
 
 // Compact frees the dead parts of segments, more eagerly on a disk that is short of room.
@@ -59,7 +77,7 @@ func (svc *Service) Compact() {
 // checkRoom refuses data that would lie in a group's metadata, and so in the reserve of its full disks.
 func (svc *Service) checkRoom(group int) error {
 	full := func(node roster.NodeID) bool { return svc.view.FillOf(node).Full }
-	if len(slices.DeleteFunc(slices.Clone(svc.view.Roster().Holders(group)), full)) < catalog.MinCopies {
+	if len(slices.DeleteFunc(svc.view.Roster().BlobHolders(group), full)) < catalog.MinCopies {
 		return catalog.ErrFull
 	}
 	return nil

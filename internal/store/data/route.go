@@ -29,6 +29,8 @@ type question struct {
 	Command *catalog.Command `cbor:",omitempty"`
 	Key     string           `cbor:",omitempty"`
 	Query   *catalog.Query   `cbor:",omitempty"`
+	// TagOnly leaves all else out of the object at Key.
+	TagOnly bool `cbor:",omitempty"`
 	// Privileged lets a read into a closed group.
 	Privileged bool `cbor:",omitempty"`
 }
@@ -48,8 +50,8 @@ func (svc *Service) ServeAsk(ctx context.Context, q question) (a answer, err err
 			return catalog.ErrClosed
 		} else if q.Query != nil {
 			a.Page, err = v.List(*q.Query)
-		} else {
-			a.Object, err = v.Get(q.Key)
+		} else if a.Object, err = v.Get(q.Key); q.TagOnly {
+			a.Object = catalog.Object{ETag: a.Object.ETag}
 		}
 		return err
 	})
@@ -76,7 +78,7 @@ func (svc *Service) ask(ctx context.Context, q question) (answer, error) {
 		} else if code == catalog.ErrClosed {
 			return answer{}, fmt.Errorf("%w: %s", catalog.ErrUnavailable, code.Error())
 		}
-		if pace.Wait(ctx) != nil {
+		if svc.view.Refresh(q.Group); pace.Wait(ctx) != nil {
 			return answer{}, fmt.Errorf("%w: group %d does not answer", catalog.ErrUnavailable, q.Group)
 		}
 	}
@@ -94,31 +96,38 @@ func (svc *Service) askNode(ctx context.Context, node roster.NodeID, q question,
 	return a, err
 }
 
-// A seating is the node's [blob.Seat] in each group of a roster.
+// A seating is the node's [blob.Seat] in each group of a roster, and the nodes that hold each one's blobs.
 type seating struct {
-	of    *roster.Roster
-	seats string
+	of      *roster.Roster
+	seats   string
+	holders [][]roster.NodeID
 }
 
 // Hints implements s3.Backend.
 func (svc *Service) Hints() (seats string, room blob.Room) {
-	s, r := svc.seating.Load(), svc.view.Roster()
+	r := svc.view.Roster()
 	if r == nil {
 		return "", blob.Ample
 	}
-	if s == nil || s.of != r {
-		seats := bytes.Repeat([]byte{blob.Forwards}, len(r.Placement))
-		for g := range seats {
-			if i := slices.Index(r.Holders(g), svc.local.Self.ID); i == 0 {
-				seats[g] = blob.Leads
-			} else if i > 0 {
-				seats[g] = blob.Follows
-			}
-		}
-		s = &seating{r, string(seats)}
-		svc.seating.Store(s)
+	return svc.seatingOf(r).seats, blob.Room(svc.room.Load())
+}
+
+func (svc *Service) seatingOf(r *roster.Roster) *seating {
+	if s := svc.seating.Load(); s != nil && s.of == r {
+		return s
 	}
-	return s.seats, blob.Room(svc.room.Load())
+	s, seats := &seating{of: r}, bytes.Repeat([]byte{blob.Forwards}, len(r.Placement))
+	for g := range seats {
+		s.holders = append(s.holders, r.BlobHolders(g))
+		if i := slices.Index(s.holders[g], svc.local.Self.ID); i == 0 {
+			seats[g] = blob.Leads
+		} else if i > 0 {
+			seats[g] = blob.Follows
+		}
+	}
+	s.seats = string(seats)
+	svc.seating.Store(s)
+	return s
 }
 
 // WithHints tells S3 clients which groups this node holds, so that they can spare it the forwarding of others,

@@ -80,7 +80,9 @@ type Host struct {
 	tables   atomic.Uint64 // numbers the files in Config.Incoming
 
 	replicas []atomic.Pointer[replica]
-	benched  []atomic.Bool
+	// own lists the groups that have one, in order.
+	own     atomic.Pointer[[]int]
+	benched []atomic.Bool
 	// slowdowns has by how many times each group's clock is slowed while it has no leader.
 	slowdowns []atomic.Int64
 
@@ -103,6 +105,7 @@ func Open(ctx context.Context, cfg Config) (*Host, error) {
 		return nil, err
 	}
 	h.ctx, h.stop = context.WithCancel(ctx)
+	h.own.Store(new([]int))
 	for g := range cfg.Groups {
 		if err := h.load(g); err != nil {
 			h.Close()
@@ -140,7 +143,7 @@ func (h *Host) Start() {
 			case <-t.C:
 			}
 			runtime.Gosched() // On a node that lags, time passes no faster than heartbeats get through its run queue.
-			for g := range h.replicas {
+			for _, g := range h.Groups() {
 				if r := h.replicas[g].Load(); r != nil && !h.Benched(g) {
 					r.do(func() {
 						if r.leader != 0 || ticks%max(h.slowdowns[g].Load(), 1) == 0 {
@@ -247,10 +250,29 @@ func (h *Host) destroyLocked(r *replica) {
 	r.mu.Lock()
 	r.stop()
 	r.mu.Unlock()
-	h.replicas[r.group].Store(nil)
+	h.set(r.group, nil)
 	h.floors[r.group] = roster.SerialOf(r.id) + 1
 	h.writes.push(write{replica: r, destroy: true})
 }
+
+// set makes r, which may be nil, the local replica of a group.
+func (h *Host) set(group int, r *replica) {
+	own := slices.DeleteFunc(slices.Clone(h.Groups()), func(g int) bool { return g == group })
+	if r != nil {
+		own = append(own, group)
+	} else {
+		h.Bench(group, false)
+	}
+	slices.Sort(own)
+	h.replicas[group].Store(r)
+	h.own.Store(&own)
+}
+
+// Groups returns, in order, those of which the node has a replica. Nobody may modify the result.
+func (h *Host) Groups() []int { return *h.own.Load() }
+
+// Leads reports whether the replica takes itself for its group's leader.
+func (r Report) Leads() bool { return r.Replica != 0 && r.Leader == r.Replica }
 
 // A Report describes a local replica.
 type Report struct {

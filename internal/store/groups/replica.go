@@ -95,7 +95,7 @@ func (h *Host) add(group int, saved savedReplica) (*replica, error) {
 		return nil, fmt.Errorf("start raft: %w", err)
 	}
 	r.ctx, r.stop = context.WithCancel(h.ctx)
-	h.replicas[group].Store(r)
+	h.set(group, r)
 	h.wg.Go(r.applyEntries)
 	return r, nil
 }

@@ -93,6 +93,8 @@ func (h *Host) Steer(group int, to *roster.Roster, peers Peers) {
 			change(raftpb.ConfChangeAddLearnerNode, roster.ReplicaID(step.Node, r.position.Seats.Serial+1))
 		case roster.Promote:
 			change(raftpb.ConfChangeAddNode, step.Replica)
+		case roster.Demote:
+			change(raftpb.ConfChangeAddLearnerNode, step.Replica)
 		case roster.Remove:
 			change(raftpb.ConfChangeRemoveNode, step.Replica)
 		case roster.Lead:

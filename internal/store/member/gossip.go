@@ -4,9 +4,11 @@ import (
 	"context"
 	"maps"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/store/groups"
 	"github.com/stet-run/stet/internal/store/roster"
 )
@@ -26,21 +28,40 @@ type holding struct {
 
 // An exchange is a ping or its answer. Whichever side has the newer roster sends it.
 type exchange struct {
-	Version  uint64
-	Roster   *roster.Roster
-	Holdings []holding     // by group; only in the answer
-	Fill     Fill          `cbor:",omitzero"`  // only in the answer
-	Stall    time.Duration `cbor:",omitempty"` // of the disk; only in the answer
+	Version uint64
+	Roster  *roster.Roster
+	// Brief asks for Replicas, by group, in place of Holdings, which has a place for every group. A node of version 4 knows only those.
+	Brief    bool `cbor:",omitempty"`
+	Holdings []holding
+	Replicas map[int]holding `cbor:",omitempty"`
+	// Unsplit lists the node's groups that have yet to finish the split of its roster.
+	Unsplit []int `cbor:",omitempty"`
+	// News says which nodes the one that answers has lately found to have become sound, or to have ceased to be.
+	News  map[roster.NodeID]bool `cbor:",omitempty"`
+	Fill  Fill                   `cbor:",omitzero"`  // only in the answer
+	Stall time.Duration          `cbor:",omitempty"` // of the disk; only in the answer
 	// From is the caller, if its roster lists it otherwise.
 	From *roster.Member `cbor:",omitempty"`
 }
 
+// A hearing is an answer, and when it was asked for.
+type hearing struct {
+	exchange
+	asked time.Time
+}
+
+// newsLife is for how long a node passes on that another has failed or recovered.
+const newsLife = 5 * time.Second
+
 // gossip is the last that each other node has said. It guides, but safety never rests on its being fresh.
 type gossip struct {
-	mu     sync.RWMutex
-	heard  map[roster.NodeID][]holding
-	fills  map[roster.NodeID]Fill
-	stalls map[roster.NodeID]time.Duration
+	mu    sync.RWMutex
+	heard map[roster.NodeID]hearing
+	// byGroup has the nodes that have told of a replica of each group.
+	byGroup map[int][]roster.NodeID
+	// unsound has the nodes that were silent or stuck at their last ping, and changed when that has lately changed.
+	unsound map[roster.NodeID]bool
+	changed map[roster.NodeID]time.Time
 	// adopting is held while a roster that was heard waits for the disk.
 	adopting sync.Mutex
 }
@@ -68,8 +89,15 @@ func (v *View) ServePing(_ context.Context, ping exchange) (exchange, error) {
 	if r.Version > ping.Version {
 		p.Roster = r
 	}
-	for g := range v.Groups() {
-		p.Holdings = append(p.Holdings, v.holding(g))
+	if !ping.Brief {
+		for g := range r.Placement {
+			p.Holdings = append(p.Holdings, v.holding(g))
+		}
+		return p, nil
+	}
+	p.Replicas, p.Unsplit, p.News = map[int]holding{}, v.unsplit(r), v.gossip.news()
+	for _, g := range v.local.Host.Groups() {
+		p.Replicas[g] = v.holding(g)
 	}
 	return p, nil
 }
@@ -78,30 +106,92 @@ func (v *View) ServePing(_ context.Context, ping exchange) (exchange, error) {
 func (v *View) Ping(ctx context.Context, to roster.NodeID) {
 	var p exchange
 	r := v.roster.Load()
-	ping := exchange{Version: r.Version}
+	ping, asked := exchange{Version: r.Version, Brief: true}, time.Now()
+	defer func() { v.gossip.judge(to, v.sound(to)) }()
 	if listed, _ := r.ByID(v.local.Self.ID); listed.Addr != v.cfg.Addr {
 		ping.From = new(v.Member())
 	}
-	if v.local.Mesh.Call(ctx, to, PingPath, ping, nil, &p) != nil || len(p.Holdings) != v.Groups() {
+	if v.local.Mesh.Call(ctx, to, PingPath, ping, nil, &p) != nil {
 		v.claimAddress(ctx, r, to)
 		return // the mesh keeps track of who answers
 	}
-	v.gossip.mu.Lock()
-	if v.gossip.heard == nil {
-		v.gossip.heard, v.gossip.fills = map[roster.NodeID][]holding{}, map[roster.NodeID]Fill{}
-		v.gossip.stalls = map[roster.NodeID]time.Duration{}
+	if p.Holdings != nil {
+		p.Replicas = maps.Collect(slices.All(p.Holdings))
+		maps.DeleteFunc(p.Replicas, func(_ int, h holding) bool { return h.Replica == 0 })
 	}
-	v.gossip.heard[to], v.gossip.fills[to], v.gossip.stalls[to] = p.Holdings, p.Fill, p.Stall
-	v.gossip.mu.Unlock()
-	select {
-	case v.heard <- struct{}{}:
-	default:
+	v.gossip.note(to, hearing{exchange{Version: p.Version, Replicas: p.Replicas, Unsplit: p.Unsplit, Fill: p.Fill, Stall: p.Stall}, asked})
+	chans.Signal(v.heard)
+	for node, sound := range p.News {
+		if sound != v.sound(node) {
+			v.local.Mesh.Hasten(node)
+		}
 	}
 	if p.Roster != nil {
 		v.hear(p.Roster)
 	} else if p.Version < r.Version {
 		_ = v.local.Mesh.Call(ctx, to, PingPath, exchange{Version: r.Version, Roster: r}, nil, nil) // or at the next ping
 	}
+}
+
+func (v *View) sound(node roster.NodeID) bool { return v.local.Mesh.Alive(node) && !v.Stuck(node) }
+
+// survey pings nodes, and reports whether each has answered a ping that was sent after the call.
+func (v *View) survey(nodes []roster.NodeID) bool {
+	began := time.Now()
+	var pings sync.WaitGroup
+	for _, node := range nodes {
+		if node != v.local.Self.ID {
+			pings.Go(func() { v.local.Mesh.Ping(v.local.Ctx, node) })
+		}
+	}
+	pings.Wait()
+	return !slices.ContainsFunc(nodes, func(node roster.NodeID) bool { return node != v.local.Self.ID && v.gossip.of(node).asked.Before(began) })
+}
+
+func (g *gossip) of(node roster.NodeID) hearing {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return g.heard[node]
+}
+
+// note keeps what a node has said, unless it has answered a later ping.
+func (g *gossip) note(node roster.NodeID, h hearing) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	old := g.heard[node]
+	if h.asked.Before(old.asked) {
+		return
+	}
+	for group := range old.Replicas {
+		if _, stays := h.Replicas[group]; !stays {
+			g.byGroup[group] = slices.DeleteFunc(g.byGroup[group], func(other roster.NodeID) bool { return other == node })
+		}
+	}
+	for group := range h.Replicas {
+		if _, known := old.Replicas[group]; !known {
+			g.byGroup[group] = append(g.byGroup[group], node)
+		}
+	}
+	g.heard[node] = h
+}
+
+func (g *gossip) judge(node roster.NodeID, sound bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.unsound[node] == sound {
+		g.unsound[node], g.changed[node] = !sound, time.Now()
+	}
+	maps.DeleteFunc(g.changed, func(_ roster.NodeID, at time.Time) bool { return time.Since(at) > newsLife })
+}
+
+func (g *gossip) news() map[roster.NodeID]bool {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	news := map[roster.NodeID]bool{}
+	for node := range g.changed {
+		news[node] = !g.unsound[node]
+	}
+	return news
 }
 
 // hear adopts a roster from the gossip, which will bring it again if need be. Once the node serves, no ping waits for its disk.
@@ -120,7 +210,8 @@ func (v *View) hear(r *roster.Roster) {
 func (v *View) adopt(r *roster.Roster) {
 	v.rosterMu.Lock()
 	defer v.rosterMu.Unlock()
-	if r.Version <= v.roster.Load().Version {
+	old := v.roster.Load()
+	if r.Version <= old.Version {
 		return
 	}
 	batch := v.local.DB.NewBatch()
@@ -130,11 +221,18 @@ func (v *View) adopt(r *roster.Roster) {
 		return
 	}
 	v.roster.Store(r)
-	v.local.Mesh.Connect(r.Members)
+	v.connect(r.Members)
 	// A lost disk may have known seats that its group, rebuilt without it, never had.
-	v.gossip.mu.Lock()
-	maps.DeleteFunc(v.gossip.heard, func(id roster.NodeID, _ []holding) bool { return r.Former[id] == roster.Replaced })
-	v.gossip.mu.Unlock()
+	for _, m := range old.Members {
+		if r.Former[m.ID] == roster.Replaced {
+			v.gossip.note(m.ID, hearing{asked: time.Now()})
+		}
+	}
+	for _, g := range v.local.Host.Groups() {
+		if (old.Overflows[g].Arbiter == v.local.Self.Name) != (r.Overflows[g].Arbiter == v.local.Self.Name) {
+			v.local.Ledger.Reset(g)
+		}
+	}
 	v.local.Log.Info("the store's members have changed", "version", r.Version, "members", len(r.Members))
 }
 
@@ -156,6 +254,8 @@ type Fill struct {
 	Used, Free int64
 	// Owed is the part of Free that will go to copies which the node lacks.
 	Owed int64 `cbor:",omitempty"`
+	// Apart is the part of Used that does not move with the groups.
+	Apart int64 `cbor:",omitempty"`
 }
 
 // FillOf returns how full a node has last said it is, or the zero Fill.
@@ -163,7 +263,5 @@ func (v *View) FillOf(node roster.NodeID) Fill {
 	if mine := v.fill.Load(); mine != nil && node == v.local.Self.ID {
 		return *mine
 	}
-	v.gossip.mu.RLock()
-	defer v.gossip.mu.RUnlock()
-	return v.gossip.fills[node]
+	return v.gossip.of(node).Fill
 }

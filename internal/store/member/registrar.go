@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"time"
 
@@ -17,6 +19,8 @@ import (
 // A Catalog reads and writes the store's keys, wherever their groups are.
 type Catalog interface {
 	Get(ctx context.Context, key string) (catalog.Object, error)
+	// Tag returns the ETag of an object without its bytes, or "" if there is none.
+	Tag(ctx context.Context, key string) (string, error)
 	Do(ctx context.Context, c catalog.Command) error
 	Commit(ctx context.Context, group int, c catalog.Command) error
 }
@@ -64,6 +68,20 @@ func (reg *Registrar) Read(ctx context.Context) (*roster.Roster, catalog.Conditi
 	return r, catalog.Condition{ETag: o.ETag}, nil
 }
 
+// Refresh adopts the committed roster. It costs little if the node has that already.
+func (reg *Registrar) Refresh(ctx context.Context) error {
+	tag, err := reg.catalog.Tag(ctx, catalog.RosterKey)
+	if err != nil {
+		return fmt.Errorf("read the roster: %w", err)
+	}
+	if tag != "" && tag != tagOf(reg.view.Roster()) {
+		_, _, err = reg.Read(ctx)
+	}
+	return err
+}
+
+func tagOf(r *roster.Roster) string { return strconv.FormatUint(r.Version, 10) }
+
 // Amend replaces the roster with what change makes of it, unless that is nil.
 func (reg *Registrar) Amend(ctx context.Context, change func(*roster.Roster) (*roster.Roster, error)) error {
 	for {
@@ -71,10 +89,10 @@ func (reg *Registrar) Amend(ctx context.Context, change func(*roster.Roster) (*r
 		if err != nil {
 			return err
 		}
-		if r, err = change(r); r == nil {
+		if r, err = change(r.Measured(reg.view.room(r))); r == nil {
 			return err
 		}
-		o := catalog.Object{ETag: strconv.FormatUint(r.Version, 10), Inline: record.Encode(r)}
+		o := catalog.Object{ETag: tagOf(r), Inline: record.Encode(r)}
 		err = reg.catalog.Do(ctx, catalog.Command{Op: catalog.Put, Key: catalog.RosterKey, Condition: cond, Object: o})
 		if err == nil {
 			reg.view.adopt(r)
@@ -94,6 +112,10 @@ func (reg *Registrar) Keep() {
 	if next != nil {
 		err = reg.Amend(reg.local.Ctx, func(r *roster.Roster) (*roster.Roster, error) {
 			next, err := reg.nextRoster(r)
+			if next != nil && len(next.Former) > len(r.Former) { // No member is given up on old news.
+				reg.view.survey(idsOf(r.Members, reg.local.Mesh.Alive))
+				next, err = reg.nextRoster(r)
+			}
 			if old, ok := r.ByName(reg.local.Self.Name); next != nil && ok && next.Former[old.ID] == roster.Replaced {
 				if err := reg.checkSpare(old.ID); err != nil {
 					return nil, err
@@ -147,22 +169,78 @@ func (reg *Registrar) checkSpare(disk roster.NodeID) error {
 	return checks.Wait()
 }
 
-// MarkAway has a long silent or stuck member's replicas rebuilt elsewhere, if there are nodes to spare.
-func (reg *Registrar) MarkAway() {
-	for _, m := range reg.view.Roster().Members {
-		if m.Away || max(reg.local.Mesh.Silent(m.ID), reg.view.Stall(m.ID)) < reg.awayAfter {
-			continue
+func idsOf(members []roster.Member, keep func(roster.NodeID) bool) (ids []roster.NodeID) {
+	for _, m := range members {
+		if !m.Away && keep(m.ID) {
+			ids = append(ids, m.ID)
 		}
-		err := reg.Amend(reg.local.Ctx, func(r *roster.Roster) (*roster.Roster, error) {
-			now, ok := r.ByID(m.ID)
-			if !ok || now.Away || reg.local.Mesh.Alive(m.ID) && !reg.view.Stuck(m.ID) {
-				return nil, nil
-			}
-			now.Away = true
-			return r.With(now)
-		})
-		if err != nil && reg.local.Ctx.Err() == nil {
+	}
+	return ids
+}
+
+// MarkAway has long silent or stuck members' replicas rebuilt elsewhere, if there are nodes to spare.
+// Those that failed at about the same time go together, so that none is given another's groups.
+func (reg *Registrar) MarkAway() {
+	failedFor := func(r *roster.Roster, d time.Duration) []roster.NodeID {
+		return idsOf(r.Members, func(id roster.NodeID) bool { return max(reg.local.Mesh.Silent(id), reg.view.Stall(id)) >= d })
+	}
+	if len(failedFor(reg.view.Roster(), reg.awayAfter)) == 0 {
+		return
+	}
+	err := reg.Amend(reg.local.Ctx, func(r *roster.Roster) (*roster.Roster, error) {
+		if len(failedFor(r, reg.awayAfter)) == 0 {
+			return nil, nil
+		}
+		return r.WithAway(failedFor(r, reg.awayAfter*9/10))
+	})
+	if err != nil && reg.local.Ctx.Err() == nil {
+		for _, id := range failedFor(reg.view.Roster(), reg.awayAfter) {
+			m, _ := reg.view.Roster().ByID(id)
 			reg.local.Log.Warn("a member is long silent or stuck, and its replicas cannot move", "member", m.Name, "err", err)
 		}
 	}
+}
+
+// steward reports whether this node leads the roster's group, and so makes the changes that any one node can.
+func (reg *Registrar) steward() bool {
+	return reg.local.Host.Report(reg.view.GroupOf(catalog.RosterKey)).Leads()
+}
+
+// Rebalance moves groups if the nodes' room has come to call for that.
+func (reg *Registrar) Rebalance() {
+	if r := reg.view.Roster(); !reg.steward() || r.Measured(reg.view.room(r)).Rebalanced() == nil {
+		return
+	}
+	reg.amendOrWarn((*roster.Roster).Rebalanced)
+}
+
+func (reg *Registrar) amendOrWarn(change func(*roster.Roster) *roster.Roster) {
+	err := reg.Amend(reg.local.Ctx, func(r *roster.Roster) (*roster.Roster, error) { return change(r), nil })
+	if err != nil && reg.local.Ctx.Err() == nil {
+		reg.local.Log.Warn("cannot change the placement", "err", err)
+	}
+}
+
+// room returns the members' room as they have told it, or else as the roster has it.
+func (v *View) room(r *roster.Roster) roster.Room {
+	room := roster.Room{Sizes: map[roster.NodeID]int64{}, Group: r.Room.Group}
+	var sizes []int64
+	for _, m := range r.Members {
+		f, own := v.FillOf(m.ID), slices.Collect(maps.Keys(v.gossip.of(m.ID).Replicas))
+		if m.ID == v.local.Self.ID {
+			own = slices.Clone(v.local.Host.Groups())
+		}
+		if room.Sizes[m.ID] = r.Room.Sizes[m.ID]; f.Used == 0 {
+			continue
+		}
+		room.Sizes[m.ID] = f.Used + max(f.Free, 0)
+		own = slices.DeleteFunc(own, func(g int) bool { return r.Overflows[g].Arbiter == m.Name })
+		if len(own) > 0 && v.local.Mesh.Alive(m.ID) {
+			sizes = append(sizes, (f.Used+f.Owed-f.Apart)/int64(len(own)))
+		}
+	}
+	if slices.Sort(sizes); len(sizes) > 0 && !r.Splitting {
+		room.Group = sizes[len(sizes)/2]
+	}
+	return room
 }

@@ -15,8 +15,8 @@ import (
 func (v *View) holdings(group int) []holding {
 	all := []holding{v.holding(group)}
 	v.gossip.mu.RLock()
-	for _, heard := range v.gossip.heard {
-		all = append(all, heard[group])
+	for _, node := range v.gossip.byGroup[group] {
+		all = append(all, v.gossip.heard[node].Replicas[group])
 	}
 	v.gossip.mu.RUnlock()
 	all = slices.DeleteFunc(all, func(h holding) bool { return h.Seats.Since == 0 })
@@ -35,30 +35,47 @@ func (v *View) SeatsKnownTo(replicas, group int) groups.Seats {
 	return groups.Seats{}
 }
 
+// Arbiter implements replicator.Store.
+func (v *View) Arbiter(group int) roster.NodeID {
+	arbiter, _ := v.roster.Load().OverflowOf(group)
+	return arbiter
+}
+
 // Excused implements replicator.Store.
-func (v *View) Excused(group int) bool {
+func (v *View) Excused(group int, index uint64) bool {
 	r := v.roster.Load()
 	_, member := r.ByID(v.local.Self.ID)
-	if r.Former[v.local.Self.ID] != roster.Removed && (!member || slices.Contains(r.Holders(group), v.local.Self.ID)) {
+	holders := r.BlobHolders(group)
+	if r.Former[v.local.Self.ID] != roster.Removed && (!member || slices.Contains(holders, v.local.Self.ID)) {
 		return false
 	}
+	return v.survey(holders) && v.whole(r, group, index)
+}
+
+// whole reports whether all that should hold a group's blobs have their seats, and have said that they had every blob as of an index.
+func (v *View) whole(r *roster.Roster, group int, index uint64) bool {
 	all := v.holdings(group)
-	return !slices.ContainsFunc(r.Holders(group), func(node roster.NodeID) bool {
-		return !v.local.Mesh.Alive(node) || !slices.ContainsFunc(all, func(h holding) bool {
-			return roster.NodeOf(h.Replica) == node && slices.Contains(all[0].Seats.Voters, h.Replica) && h.WholeAt >= all[0].Seats.Since
+	_, host := r.OverflowOf(group)
+	return !slices.ContainsFunc(r.BlobHolders(group), func(node roster.NodeID) bool {
+		return !slices.ContainsFunc(all, func(h holding) bool {
+			seats := all[0].Seats
+			seated := slices.Contains(seats.Voters, h.Replica) || node == host && slices.Contains(seats.Learners, h.Replica)
+			return roster.NodeOf(h.Replica) == node && seated && h.WholeAt >= max(seats.Since, index)
 		})
 	})
 }
 
-// A survey is a node's knowledge of one group's replicas, as groups.Peers.
-type survey struct {
+// A knowledge is what a node knows of one group's replicas, as groups.Peers.
+type knowledge struct {
 	*View
 	all []holding
 }
 
-func (s survey) Steady(node roster.NodeID) bool { return s.local.Mesh.Steady(node) && !s.Stuck(node) }
+func (s knowledge) Steady(node roster.NodeID) bool {
+	return s.local.Mesh.Steady(node) && !s.Stuck(node)
+}
 
-func (s survey) WholeAt(replica uint64) uint64 {
+func (s knowledge) WholeAt(replica uint64) uint64 {
 	if i := slices.IndexFunc(s.all, func(h holding) bool { return h.Replica == replica }); i >= 0 {
 		return s.all[i].WholeAt
 	}
@@ -85,12 +102,16 @@ func (v *View) Candidates(group int) ([]roster.NodeID, error) {
 	if len(all) > 0 {
 		voters = all[0].Seats.Voters
 	}
+	if holders := v.roster.Load().Holders(group); slices.ContainsFunc(voters, func(id uint64) bool { return !slices.Contains(holders, roster.NodeOf(id)) }) {
+		v.Refresh(group) // It is moving, or has moved.
+	}
 	for _, replica := range voters {
 		if node := roster.NodeOf(replica); v.local.Mesh.Silent(node) < cutOffAfter {
 			nodes = append(nodes, node)
 		}
 	}
 	if 2*len(nodes) <= len(voters) {
+		v.Refresh(group)
 		return nil, fmt.Errorf("%w: most nodes of group %d are silent", catalog.ErrUnavailable, group)
 	}
 	if alive := slices.DeleteFunc(slices.Clone(nodes), func(node roster.NodeID) bool { return !v.local.Mesh.Alive(node) }); len(alive) > 0 {
@@ -109,16 +130,34 @@ const AskTimeout = 10 * time.Second
 // cutOffAfter is how long most of a group may be silent before questions are refused at once.
 const cutOffAfter = 2 * time.Second
 
+// concerned returns the nodes that have these seats in a group, and those that its placement names.
+func (v *View) concerned(r *roster.Roster, group int, seats groups.Seats) []roster.NodeID {
+	nodes := slices.Concat(r.Holders(group), r.BlobHolders(group))
+	for _, replica := range seats.All() {
+		nodes = append(nodes, roster.NodeOf(replica))
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+// Refresh has the nodes of a group pinged soon. What a node knows of others' groups can be a minute old.
+func (v *View) Refresh(group int) {
+	for _, node := range v.concerned(v.roster.Load(), group, v.Seats(group)) {
+		v.local.Mesh.Hasten(node)
+	}
+}
+
 // Steer brings each group that this node leads one step closer to its placement.
 func (v *View) Steer() {
 	r := v.roster.Load()
-	for g := range r.Placement {
+	v.chooseNear()
+	for _, g := range v.ownGroups(r) {
 		all := v.holdings(g)
 		// Until a second replica knows that this one was removed, an election may still need it.
 		if len(all) > 1 {
 			v.local.Host.Learn(g, all[1].Seats)
 		}
-		v.local.Host.Steer(g, r, survey{v, all})
+		v.local.Host.Steer(g, r, knowledge{v, all})
 	}
 }
 

@@ -22,9 +22,7 @@ func (v *View) Stall(node roster.NodeID) time.Duration {
 	if node == v.local.Self.ID {
 		return v.cfg.Stall()
 	}
-	v.gossip.mu.RLock()
-	defer v.gossip.mu.RUnlock()
-	return v.gossip.stalls[node]
+	return v.gossip.of(node).Stall
 }
 
 // Stuck implements replicator.Store.
@@ -34,7 +32,7 @@ func (v *View) Stuck(node roster.NodeID) bool { return v.Stall(node) >= StuckAft
 // Where most disks are slow or full nothing is gained by an election, and reads still work.
 func (v *View) Bench() {
 	mine := v.Stall(v.local.Self.ID)
-	for g := range v.Groups() {
+	for _, g := range v.local.Host.Groups() {
 		quorum, alive := v.quorumStall(g)
 		v.local.Host.Bench(g, mine >= StuckAfter && alive && quorum < mine/2)
 		v.local.Host.PaceElections(g, syncsPerVote*quorum)

@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -49,7 +50,9 @@ type View struct {
 
 // NewView returns the view of a node that knows no store yet.
 func NewView(local *Local, cfg Config) *View {
-	return &View{cfg: cfg, local: local, heard: make(chan struct{}, 1)}
+	return &View{cfg: cfg, local: local, heard: make(chan struct{}, 1), gossip: gossip{
+		heard: map[roster.NodeID]hearing{}, byGroup: map[int][]roster.NodeID{}, unsound: map[roster.NodeID]bool{}, changed: map[roster.NodeID]time.Time{},
+	}}
 }
 
 // Roster returns the newest roster that the node has adopted, or nil before the first.
@@ -59,7 +62,42 @@ func (v *View) Roster() *roster.Roster { return v.roster.Load() }
 func (v *View) Connect() {
 	v.rosterMu.Lock()
 	defer v.rosterMu.Unlock()
-	v.local.Mesh.Connect(v.roster.Load().Members)
+	v.connect(v.roster.Load().Members)
+}
+
+func (v *View) connect(members []roster.Member) {
+	v.local.Mesh.Connect(members)
+	v.chooseNear()
+}
+
+// leastNear is how many members a node keeps in close touch with, though it shares groups with fewer. They witness its disk.
+const leastNear = 5
+
+// chooseNear has the mesh keep in close touch with the nodes that share a group with this one, or are to.
+func (v *View) chooseNear() {
+	r, near := v.roster.Load(), map[roster.NodeID]bool{v.local.Self.ID: true}
+	for _, g := range v.ownGroups(r) {
+		for _, node := range v.concerned(r, g, v.local.Host.Report(g).Seats) {
+			near[node] = true
+		}
+	}
+	at := slices.IndexFunc(r.Members, func(m roster.Member) bool { return m.Name >= v.local.Self.Name })
+	for i := 0; i < len(r.Members) && len(near) <= leastNear; i++ {
+		if m := r.Members[(at+1+i)%len(r.Members)]; !m.Away {
+			near[m.ID] = true
+		}
+	}
+	delete(near, v.local.Self.ID)
+	if nodes := slices.Sorted(maps.Keys(near)); !slices.Equal(nodes, v.local.Mesh.Near()) {
+		v.local.Mesh.SetNear(nodes)
+	}
+}
+
+// ownGroups returns those groups of a roster of which the node has a replica.
+func (v *View) ownGroups(r *roster.Roster) []int {
+	own := v.local.Host.Groups()
+	n, _ := slices.BinarySearch(own, len(r.Placement))
+	return own[:n]
 }
 
 // Serve notes that the node has started all its parts.
@@ -103,7 +141,7 @@ func (v *View) FollowMoves() {
 			members[i].Addr = said.Addr
 		}
 	}
-	v.local.Mesh.Connect(members)
+	v.connect(members)
 }
 
 // Succeeded reports whether another disk answers under a member's name.

@@ -50,7 +50,7 @@ type Config struct {
 	Witness *Witness
 	// Version returns the store's, which every caller must have.
 	Version func() version.Version
-	// Ping makes some call to a node. It is run for each node several times a second.
+	// Ping makes some call to a node.
 	Ping func(context.Context, roster.NodeID)
 	// Lag returns how long goroutines have had to wait for a processor of late.
 	Lag func() time.Duration
@@ -68,12 +68,14 @@ type Mesh struct {
 
 	mu    sync.RWMutex
 	links map[roster.NodeID]*link
+	near  []roster.NodeID
 }
 
 // NewMesh returns a mesh without links, which works until ctx ends. The node must not have advanced its stamp in this run.
 func NewMesh(ctx context.Context, cfg Config) *Mesh {
 	m := &Mesh{cfg: cfg, began: cfg.Stamp(), links: map[roster.NodeID]*link{}}
 	m.ctx, m.stop = context.WithCancel(ctx)
+	m.wg.Go(m.pingInTurn)
 	return m
 }
 
@@ -123,7 +125,7 @@ func (m *Mesh) link(node roster.NodeID) *link {
 	return m.links[node]
 }
 
-// Silent returns how long ago a node last answered, or else became known, less what this node's lag excuses. It is zero for this node.
+// Silent returns for how long a node has owed an answer, less what this node's lag excuses. It is zero for this node.
 func (m *Mesh) Silent(node roster.NodeID) time.Duration {
 	if node == m.cfg.Node {
 		return 0
@@ -145,7 +147,12 @@ func (m *Mesh) Heard(node roster.NodeID) time.Time {
 
 func (m *Mesh) excused() time.Duration { return min(lagsPerCall*m.cfg.Lag(), mostExcused) }
 
-func (m *Mesh) silent(s liveness) time.Duration { return max(time.Since(s.heard)-m.excused(), 0) }
+func (m *Mesh) silent(s liveness) time.Duration {
+	if s.due.IsZero() {
+		return 0
+	}
+	return max(time.Since(s.due)-m.excused(), 0)
+}
 
 func (m *Mesh) alive(s liveness) bool { return s.vouched() && m.silent(s) < silence }
 
@@ -174,6 +181,9 @@ func (m *Mesh) Watch(ctx context.Context, node roster.NodeID) (context.Context, 
 	}
 	go func() {
 		for wait > 0 && timers.Sleep(ctx, wait) == nil {
+			if l := m.link(node); l != nil {
+				l.expect()
+			}
 			wait = silence - m.Silent(node)
 		}
 		cancel()
@@ -200,6 +210,7 @@ func (m *Mesh) Open(ctx context.Context, node roster.NodeID, path string, args a
 func (m *Mesh) send(l *link, req *http.Request) (io.ReadCloser, error) {
 	req.Header.Set(fromHeader, fmt.Sprintf(fromFormat, m.cfg.Store, l.to.ID, m.cfg.Node, m.cfg.Run, m.began, m.cfg.Stamp()))
 	req.Header.Set(levelHeader, strconv.Itoa(int(version.Current)))
+	l.expect()
 	resp, err := m.cfg.Client.transport.RoundTrip(req)
 	if err != nil {
 		return nil, fmt.Errorf("call %s: %w", l.to.Name, err)
@@ -259,6 +270,9 @@ func (m *Mesh) Guard(next http.Handler) http.Handler {
 		case !m.cfg.Witness.Vouch(from.node, from.began, from.Sighting):
 			Refuse(w, "the caller's disk has gone back in time", http.StatusGone)
 		default:
+			if !m.Alive(from.node) {
+				m.Hasten(from.node)
+			}
 			w.Header().Set(piecesHeader, "1")
 			next.ServeHTTP(w, r)
 		}

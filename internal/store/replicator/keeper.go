@@ -24,8 +24,11 @@ import (
 type Store interface {
 	// Seats returns the newest seats of a group that this node has heard of.
 	Seats(group int) groups.Seats
-	// Excused reports whether the placement, knowing this node, puts a group on others that all answer, vote and have its data.
-	Excused(group int) bool
+	// Arbiter returns the node that votes in a group without being meant to keep its blobs, or zero.
+	Arbiter(group int) roster.NodeID
+	// Excused reports whether the placement, knowing this node, puts a group's blobs on others, which it
+	// asks: all must answer, have their seats, and have had every blob as of an index or later.
+	Excused(group int, index uint64) bool
 	// Stuck reports whether a node has said that its disk is full or hangs.
 	Stuck(node roster.NodeID) bool
 }

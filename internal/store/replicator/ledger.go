@@ -25,6 +25,7 @@ type account struct {
 	lacking int64 // the bytes of those that have no file
 	epoch   int   // counts resets
 	audited bool  // wanted is complete for this epoch
+	arbiter bool  // nothing is wanted in this epoch
 	wake    chan struct{}
 }
 
@@ -63,6 +64,9 @@ func (l *Ledger) with(group int, f func(*account)) {
 }
 
 func (a *account) add(w want) {
+	if a.arbiter {
+		return
+	}
 	w.damaged = w.damaged || a.wanted[w.Blob].damaged
 	a.strike(w.Blob)
 	a.wanted[w.Blob] = w
@@ -99,7 +103,7 @@ func (l *Ledger) Applied(group int, effects catalog.Effects) {
 func (l *Ledger) Reset(group int) {
 	l.with(group, func(a *account) {
 		a.epoch++
-		a.audited = false
+		a.audited, a.arbiter = false, false
 		a.alert()
 	})
 }

@@ -74,7 +74,7 @@ func (k *Keeper) gather(ctx context.Context, group int, span blobdir.Span, emit 
 	}
 }
 
-// sources returns a group's nodes: this one, then those that answer, then any whose disk is stuck, then the rest.
+// sources returns a group's nodes: this one, then those that answer, then an arbiter or any whose disk is stuck, then the rest.
 func (k *Keeper) sources(group int) []roster.NodeID {
 	replicas := k.Store.Seats(group).All()
 	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
@@ -83,7 +83,7 @@ func (k *Keeper) sources(group int) []roster.NodeID {
 		switch node := roster.NodeOf(replica); {
 		case k.silent(replica):
 			silent = append(silent, node)
-		case k.stuck(replica):
+		case k.stuck(replica) || node == k.Store.Arbiter(group):
 			stuck = append(stuck, node)
 		case node == k.Node:
 			local = append(local, node)

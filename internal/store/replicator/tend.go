@@ -15,6 +15,8 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/store/blobdir"
 	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/groups"
+	"github.com/stet-run/stet/internal/store/record"
 	"github.com/stet-run/stet/internal/store/roster"
 )
 
@@ -30,7 +32,7 @@ const (
 func (k *Keeper) tend(ctx context.Context, group int) {
 	orphans := map[catalog.Ticket]time.Time{}
 	var nextAudit time.Time
-	retry := time.Second
+	retry, absent := time.Second, k.Pace.Audit
 	// The pause lets copies arrive that were still on their way.
 	for timers.Sleep(ctx, 50*time.Millisecond) == nil {
 		if _, audited := k.Ledger.Missing(group); !audited || time.Now().After(nextAudit) {
@@ -39,7 +41,13 @@ func (k *Keeper) tend(ctx context.Context, group int) {
 				k.Log.Warn("audit failed", "group", group, "err", err)
 			}
 			nextAudit = time.Now().Add(max(k.Pace.Audit, min(time.Duration(files)*restPerFile, time.Hour)))
-			if !audited && len(orphans) > 0 { // A start brings back the deleted blobs of segments, which hold on to room.
+			if k.Host.Replica(group) == 0 { // Most groups of a large store are others'.
+				if absent *= 2; files > 0 || err != nil {
+					absent = k.Pace.Audit
+				}
+				absent = min(absent, time.Hour)
+				nextAudit = time.Now().Add(absent)
+			} else if absent = k.Pace.Audit; !audited && len(orphans) > 0 { // A start brings back the deleted blobs of segments, which hold on to room.
 				nextAudit = time.Now().Add(min(k.Pace.Audit, 2*linger))
 			}
 		}
@@ -62,7 +70,13 @@ func (k *Keeper) tend(ctx context.Context, group int) {
 // Orphans holds when each doubtful file was first seen.
 func (k *Keeper) audit(ctx context.Context, group int, orphans map[catalog.Ticket]time.Time) (int, error) {
 	var epoch int
-	k.Ledger.with(group, func(a *account) { epoch = a.epoch })
+	var arbiter bool
+	k.Ledger.with(group, func(a *account) {
+		if epoch, arbiter = a.epoch, k.Store.Arbiter(group) == k.Node; arbiter {
+			clear(a.wanted)
+			a.arbiter, a.lacking = true, 0
+		}
+	})
 	// Listing comes first: no file in the list can belong to a replica that is created later.
 	files, err := k.BlobDir.List(group)
 	if err != nil {
@@ -70,17 +84,21 @@ func (k *Keeper) audit(ctx context.Context, group int, orphans map[catalog.Ticke
 	}
 	if k.Host.Report(group).Replica == 0 {
 		k.Ledger.with(group, func(a *account) { clear(a.wanted); a.lacking = 0 })
-		if k.Store.Excused(group) {
+		if len(files) > 0 && k.Store.Excused(group, 0) {
 			for blob := range files {
 				k.remove(group, blob)
 			}
 		}
-		return 0, nil
+		return len(files), nil
 	}
-	var void []catalog.Ticket
+	var at groups.Position
+	var void, spare []catalog.Ticket
 	doubtful := map[catalog.Ticket]time.Time{}
 	err = k.Host.View(group, func(v catalog.View) error {
 		extents, err := v.Extents()
+		if err == nil {
+			_, err = record.Load(v.Reader, v.Space.Position(), &at)
+		}
 		if err != nil {
 			return err
 		}
@@ -88,7 +106,11 @@ func (k *Keeper) audit(ctx context.Context, group int, orphans map[catalog.Ticke
 			doubtful[blob] = cmp.Or(orphans[blob], time.Now())
 		}
 		for _, e := range extents {
-			if files[e.Blob] != blobdir.Framed(e.Size) && !k.BlobDir.Has(group, e) {
+			if arbiter {
+				if files[e.Blob] > 0 {
+					spare = append(spare, e.Blob)
+				}
+			} else if files[e.Blob] != blobdir.Framed(e.Size) && !k.BlobDir.Has(group, e) {
 				k.Ledger.report(group, want{Extent: e})
 			}
 			delete(doubtful, e.Blob)
@@ -108,7 +130,10 @@ func (k *Keeper) audit(ctx context.Context, group int, orphans map[catalog.Ticke
 	} else if err != nil {
 		return 0, err
 	}
-	k.Ledger.with(group, func(a *account) { a.audited = a.epoch == epoch })
+	k.Ledger.with(group, func(a *account) { a.audited = a.epoch == epoch && !arbiter })
+	if len(spare) > 0 && k.Store.Excused(group, at.Index) {
+		void = append(void, spare...)
+	}
 	for _, blob := range void {
 		k.remove(group, blob)
 	}

@@ -159,12 +159,17 @@ func (k *Keeper) Write(ctx context.Context, group int, e catalog.Extent, body io
 }
 
 // targets returns the replicas that answer and whose disks work, unless those are too few.
+// An arbiter stands in for one that does not, so that the copies lie in two zones.
 func (k *Keeper) targets(group int) []uint64 {
 	targets := k.Store.Seats(group).All()
 	for _, unfit := range []func(uint64) bool{k.silent, k.stuck} {
 		if fit := slices.DeleteFunc(slices.Clone(targets), unfit); len(fit) >= catalog.MinCopies {
 			targets = fit
 		}
+	}
+	arbiter := k.Store.Arbiter(group)
+	if others := slices.DeleteFunc(slices.Clone(targets), func(id uint64) bool { return roster.NodeOf(id) == arbiter }); len(others) >= roster.Copies {
+		return others
 	}
 	return targets
 }

@@ -63,18 +63,32 @@ type Roster struct {
 	Founders []Member
 	Members  []Member // sorted by name
 	Former   map[NodeID]Fate
-	// Placement names the holders of each group, its preferred leader first.
+	// Placement names the voters of each group, its preferred leader first.
 	Placement [][]string
+	// Overflows has the groups of which one voter's zone lacks the room for the blobs.
+	Overflows map[int]Overflow `cbor:",omitempty"`
+	// Room is what the placement went by.
+	Room Room `cbor:",omitzero"`
+	// Splits counts how often the groups have doubled. Splitting says that some may have yet to do so the last time.
+	Splits    int  `cbor:",omitempty"`
+	Splitting bool `cbor:",omitempty"`
 	// Level is the highest that all members have had at once. See [Roster.Format].
 	Level uint32 `cbor:",omitempty"`
 	// Founded is in Unix milliseconds, or zero for a store that is older than this field.
 	Founded int64 `cbor:",omitempty"`
 }
 
+// An Overflow keeps a group's votes in three zones while its blobs lie in two.
+type Overflow struct {
+	// Arbiter votes, and keeps only the metadata. Host keeps the blobs in its place, and has a replica without a vote.
+	Arbiter, Host string
+}
+
 // Found returns the first roster of a store. Equal arguments give equal rosters.
 func Found(store uint64, founders []Member, groups int) *Roster {
-	r := &Roster{Store: store, Founders: founders, Members: founders, Placement: make([][]string, groups)}
-	return r.next(func(*Roster) {})
+	r := (&Roster{Store: store, Founders: founders, Members: founders}).changed(func(*Roster) {})
+	r.Placement = placeFirst(groups, r.Members)
+	return r
 }
 
 // Format returns the store's version. Nodes write nothing newer, and shun any node that is older.
@@ -82,7 +96,7 @@ func (r *Roster) Format() version.Version { return version.Of(r.Level) }
 
 // First returns the roster that r's store began with.
 func (r *Roster) First() *Roster {
-	first := Found(r.Store, r.Founders, len(r.Placement))
+	first := Found(r.Store, r.Founders, len(r.Placement)>>r.Splits)
 	first.Founded = r.Founded
 	return first
 }
@@ -94,22 +108,21 @@ func (r *Roster) Precedes(other *Roster) bool {
 
 // ByName returns the member with that name.
 func (r *Roster) ByName(name string) (Member, bool) {
-	return r.find(func(m Member) bool { return m.Name == name })
-}
-
-// ByID returns the member with that ID.
-func (r *Roster) ByID(id NodeID) (Member, bool) {
-	return r.find(func(m Member) bool { return m.ID == id })
-}
-
-func (r *Roster) find(match func(Member) bool) (Member, bool) {
-	if i := slices.IndexFunc(r.Members, match); i >= 0 {
+	if i, found := slices.BinarySearchFunc(r.Members, name, func(m Member, name string) int { return cmp.Compare(m.Name, name) }); found {
 		return r.Members[i], true
 	}
 	return Member{}, false
 }
 
-// Holders returns the nodes that should hold a group, its preferred leader first.
+// ByID returns the member with that ID.
+func (r *Roster) ByID(id NodeID) (Member, bool) {
+	if i := slices.IndexFunc(r.Members, func(m Member) bool { return m.ID == id }); i >= 0 {
+		return r.Members[i], true
+	}
+	return Member{}, false
+}
+
+// Holders returns the nodes that should vote in a group, its preferred leader first.
 func (r *Roster) Holders(group int) []NodeID {
 	ids := make([]NodeID, 0, Copies)
 	for _, name := range r.Placement[group] {
@@ -117,6 +130,26 @@ func (r *Roster) Holders(group int) []NodeID {
 		ids = append(ids, m.ID)
 	}
 	return ids
+}
+
+// BlobHolders returns the nodes that should hold a group's blobs.
+func (r *Roster) BlobHolders(group int) []NodeID {
+	ids := r.Holders(group)
+	if arbiter, host := r.OverflowOf(group); host != 0 {
+		ids[slices.Index(ids, arbiter)] = host
+	}
+	return ids
+}
+
+// OverflowOf returns the nodes of a group's [Overflow], or zeros.
+func (r *Roster) OverflowOf(group int) (arbiter, host NodeID) {
+	o, ok := r.Overflows[group]
+	if !ok {
+		return 0, 0
+	}
+	a, _ := r.ByName(o.Arbiter)
+	h, _ := r.ByName(o.Host)
+	return a.ID, h.ID
 }
 
 // ErrTooFew refuses a change that would leave fewer nodes than copies.
@@ -148,7 +181,42 @@ func (r *Roster) Without(id NodeID) *Roster {
 	})
 }
 
+// WithAway returns a roster in which so many of the nodes are away as leave enough others, or [ErrTooFew] for none.
+func (r *Roster) WithAway(nodes []NodeID) (*Roster, error) {
+	spare := len(active(r.Members)) - Copies
+	if spare <= 0 {
+		return nil, ErrTooFew
+	}
+	return r.next(func(n *Roster) {
+		for i, m := range n.Members {
+			n.Members[i].Away = m.Away || slices.Contains(nodes[:min(spare, len(nodes))], m.ID)
+		}
+	}), nil
+}
+
+// Measured returns the same version of the roster, whose next placement goes by that room.
+func (r *Roster) Measured(room Room) *Roster {
+	n := *r
+	n.Room = room
+	return &n
+}
+
+// Rebalanced returns the next roster if its room calls for another placement, or else nil.
+func (r *Roster) Rebalanced() *Roster {
+	n := r.next(func(*Roster) {})
+	if slices.EqualFunc(n.Placement, r.Placement, slices.Equal) && maps.Equal(n.Overflows, r.Overflows) {
+		return nil
+	}
+	return n
+}
+
 func (r *Roster) next(change func(*Roster)) *Roster {
+	n := r.changed(change)
+	n.Placement, n.Overflows = place(n)
+	return n
+}
+
+func (r *Roster) changed(change func(*Roster)) *Roster {
 	n := *r
 	n.Version++
 	n.Members = slices.Clone(r.Members)
@@ -156,7 +224,6 @@ func (r *Roster) next(change func(*Roster)) *Roster {
 	maps.Copy(n.Former, r.Former)
 	change(&n)
 	slices.SortFunc(n.Members, func(a, b Member) int { return cmp.Compare(a.Name, b.Name) })
-	n.Placement = place(r.Placement, active(n.Members))
 	n.Level = max(n.Level, slices.MinFunc(n.Members, func(a, b Member) int { return cmp.Compare(a.Level, b.Level) }).Level)
 	return &n
 }

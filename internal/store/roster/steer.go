@@ -21,6 +21,7 @@ const (
 	Add            // give Step.Node a replica without a vote
 	Promote        // let Step.Replica vote
 	Remove         // take Step.Replica out
+	Demote         // take the vote from Step.Replica
 	Lead           // hand the leadership to Step.Replica
 )
 
@@ -45,7 +46,11 @@ func (r *Roster) Steer(group int, leader uint64, seats []Seat, alive func(NodeID
 			return Step{Action: Remove, Replica: s.Replica}
 		}
 	}
+	arbiter, host := r.OverflowOf(group)
 	wanted := r.Holders(group)
+	if host != 0 {
+		wanted = append(wanted, host)
+	}
 	var kept, surplus []Seat
 	for _, node := range wanted {
 		if i := slices.IndexFunc(seats, func(s Seat) bool { return NodeOf(s.Replica) == node }); i >= 0 {
@@ -54,21 +59,24 @@ func (r *Roster) Steer(group int, leader uint64, seats []Seat, alive func(NodeID
 			return Step{Action: Add, Node: node}
 		}
 	}
+	unfit := func(s Seat) bool { return !s.Whole && NodeOf(s.Replica) != arbiter || !s.Current }
+	whole := len(kept) == len(wanted) && !slices.ContainsFunc(kept, unfit)
+	awaitsVote := func(s Seat) bool { return !s.Voter && NodeOf(s.Replica) != host }
 	for _, s := range seats {
 		switch {
+		case s.Voter && NodeOf(s.Replica) == host:
+			surplus = append(surplus, s)
 		case slices.Contains(kept, s):
-			if !s.Voter && s.Current && len(voters) < Copies {
+			if awaitsVote(s) && s.Current && len(voters) < Copies {
 				return Step{Action: Promote, Replica: s.Replica}
 			}
-		case !s.Voter:
-			return Step{Action: Remove, Replica: s.Replica}
-		default:
+		case s.Voter:
 			surplus = append(surplus, s)
+		case whole || !s.Current: // It may have hosted the blobs.
+			return Step{Action: Remove, Replica: s.Replica}
 		}
 	}
-	unfit := func(s Seat) bool { return !s.Whole || !s.Current }
-	whole := len(kept) == Copies && !slices.ContainsFunc(kept, unfit)
-	if i := slices.IndexFunc(kept, func(s Seat) bool { return !s.Voter && !unfit(s) }); i >= 0 {
+	if i := slices.IndexFunc(kept, func(s Seat) bool { return awaitsVote(s) && !unfit(s) }); i >= 0 {
 		for _, s := range surplus {
 			othersFit := !slices.ContainsFunc(voters, func(v Seat) bool { return v != s && unfit(v) })
 			if !alive(NodeOf(s.Replica)) && s.Replica != leader && othersFit {
@@ -79,11 +87,15 @@ func (r *Roster) Steer(group int, leader uint64, seats []Seat, alive func(NodeID
 			return Step{Action: Promote, Replica: kept[i].Replica}
 		}
 	}
-	if len(kept) < Copies || slices.ContainsFunc(kept, func(s Seat) bool { return !s.Voter }) {
+	if len(kept) < len(wanted) || slices.ContainsFunc(kept, awaitsVote) {
 		return Step{}
 	}
 	for _, s := range surplus {
-		if s.Replica != leader && whole {
+		switch {
+		case s.Replica == leader || !whole:
+		case NodeOf(s.Replica) == host:
+			return Step{Action: Demote, Replica: s.Replica}
+		default:
 			return Step{Action: Remove, Replica: s.Replica}
 		}
 	}

@@ -157,10 +157,10 @@ func (disk *Disk) noteContacts(leaving roster.NodeID) error {
 		b.farewells[leaving] = time.Now()
 	}
 	var now []roster.NodeID
-	for _, m := range disk.view.Roster().Members {
-		near := disk.local.Mesh.Alive(m.ID) || slices.Contains(b.saved.Nodes, m.ID) && disk.local.Mesh.Silent(m.ID) < absentAfter
-		if m.ID != disk.local.Self.ID && near && !b.farewells[m.ID].Add(lastAnswer).After(disk.local.Mesh.Heard(m.ID)) {
-			now = append(now, m.ID)
+	for _, id := range disk.local.Mesh.Near() { // The others see too little of the disk to be its witnesses.
+		present := disk.local.Mesh.Alive(id) || slices.Contains(b.saved.Nodes, id) && disk.local.Mesh.Silent(id) < absentAfter
+		if present && !b.farewells[id].Add(lastAnswer).After(disk.local.Mesh.Heard(id)) {
+			now = append(now, id)
 		}
 	}
 	if len(now) == 0 {
