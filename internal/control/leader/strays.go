@@ -18,34 +18,32 @@ import (
 
 // This file looks in the store for what no record of the index answers for.
 
-const (
-	// straysAnyway is for an upload whose worker has had no lease since it was given up.
-	straysAnyway = 6 * time.Hour
-	// straysRest is how many times as long as a search has taken the next is put off.
-	straysRest = 20
-)
+// straysAnyway is the rest between searches of all objects, which find an upload however late it has landed.
+const straysAnyway = 6 * time.Hour
 
 // collectStrays deletes the uploads that have landed after their actor's removal. Their worker does that too, if it lives
-// long enough. So there is a search whenever a lease has begun or ended, which may also have been before this term.
+// long enough. So the actors that were lately removed are swept again whenever a lease has begun or ended.
 func (r reconciler) collectStrays() {
 	if chans.Await(r.t.ctx, r.t.usable) != nil {
 		return
 	}
-	for timers.Sleep(r.t.ctx, gc.StrayTime) == nil {
-		began := time.Now()
-		err := r.search(r.t.config.Repo.GC.Holders(r.t.ctx), nil)
-		if timers.Sleep(r.t.ctx, min(straysRest*time.Since(began), time.Hour)) != nil {
-			return
+	go r.searchAll()
+	collector := r.t.config.Repo.GC
+	for chans.Await(r.t.ctx, r.t.leasesChanged) == nil && timers.Sleep(r.t.ctx, gc.StrayTime) == nil {
+		if err := r.search(collector.LatelyRemoved, nil); err != nil {
+			slog.Warn("cannot look for what removed actors have left", "error", err)
+			chans.Signal(r.t.leasesChanged)
 		}
-		wait := straysAnyway
-		if err != nil {
+	}
+}
+
+// searchAll begins at once, as nothing is known of the removals before this term.
+func (r reconciler) searchAll() {
+	for wait := gc.StrayTime; timers.Sleep(r.t.ctx, wait) == nil; {
+		wait = straysAnyway
+		if err := r.search(r.t.config.Repo.GC.Holders(r.t.ctx), nil); err != nil {
 			slog.Warn("cannot look for what removed actors have left", "error", err)
 			wait = time.Minute
-		}
-		select {
-		case <-r.t.leasesChanged:
-		case <-time.After(wait):
-		case <-r.t.ctx.Done():
 		}
 	}
 }

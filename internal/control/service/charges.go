@@ -45,12 +45,13 @@ func (svc roomKeeper) measureCharges(ctx context.Context) error {
 	if len(tenants) == 1 { // It has nobody to leave room for.
 		clear(tenants)
 	}
-	charges := map[string]int64{}
+	charges, listed := map[string]int64{}, 4*mostListed
 	for tenant := range tenants {
-		held, err := svc.usage.holdings(ctx, tenant)
+		held, err := svc.usage.holdings(ctx, tenant, min(listed, mostListed))
 		if err != nil {
 			return err
 		}
+		listed -= len(held)
 		maps.Copy(charges, chargesOf(held, images.Holder(tenant)))
 	}
 	holders := slices.SortedFunc(maps.Keys(charges), func(a, b string) int { return cmp.Compare(charges[b], charges[a]) })

@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -12,11 +13,16 @@ import (
 	"github.com/stet-run/stet/internal/control/leader"
 	"github.com/stet-run/stet/internal/control/quota"
 	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/images"
 )
 
-// measureEvery is for how long a tenant's stored bytes are taken as known.
-const measureEvery = 5 * time.Second
+const (
+	// A tenant's stored bytes are taken as known for measureEvery, or for restPerActor for each of its actors.
+	measureEvery, restPerActor = 5 * time.Second, 5 * time.Millisecond
+	// mostListed is the most actors that are measured by listing their objects. More are measured by their heads.
+	mostListed = 16
+)
 
 // A usageMeter measures what tenants have in the store.
 type usageMeter struct {
@@ -30,6 +36,13 @@ type usageMeter struct {
 type measure struct {
 	held map[string]int64
 	at   time.Time
+	// kept has a sized for the ID of each actor that was measured by its head.
+	kept *sync.Map
+}
+
+type sized struct {
+	etag  string
+	bytes int64
 }
 
 // countActors counts a tenant's actors and their limits on memory, and returns their IDs.
@@ -41,7 +54,7 @@ func countActors(s leader.State, tenant string) (use quota.Amounts, ids []string
 }
 
 func (svc *usageMeter) stored(ctx context.Context, tenant string) (total int64, _ error) {
-	held, err := svc.holdings(ctx, tenant)
+	held, err := svc.holdings(ctx, tenant, mostListed)
 	for _, bytes := range held {
 		total += bytes
 	}
@@ -49,15 +62,18 @@ func (svc *usageMeter) stored(ctx context.Context, tenant string) (total int64, 
 }
 
 // holdings returns the stored bytes of a tenant's actors by their IDs, and those of its images. Nobody may modify the result.
-func (svc *usageMeter) holdings(ctx context.Context, tenant string) (map[string]int64, error) {
+// It lists their objects only if they are so few.
+func (svc *usageMeter) holdings(ctx context.Context, tenant string, listed int) (map[string]int64, error) {
 	t := svc.term
 	end, err := svc.turns.Lock(ctx, tenant)
 	if err != nil {
 		return nil, err
 	}
 	defer end()
-	if last, ok := svc.measures.Load(tenant); ok && time.Since(last.(measure).at) < measureEvery {
-		return last.(measure).held, nil
+	known, _ := svc.measures.LoadOrStore(tenant, measure{kept: new(sync.Map)})
+	last, kept := known.(measure), new(sync.Map)
+	if time.Since(last.at) < max(measureEvery, time.Duration(len(last.held))*restPerActor) {
+		return last.held, nil
 	}
 	if err := t.Informed(ctx); err != nil {
 		return nil, err
@@ -77,7 +93,11 @@ func (svc *usageMeter) holdings(ctx context.Context, tenant string) (map[string]
 			for _, owner := range append(owners, id) {
 				if _, done := counted.LoadOrStore(owner, true); !done && err == nil {
 					var bytes int64
-					bytes, err = svc.repo.GC.Stored(ctx, owner)
+					if len(ids) <= listed {
+						bytes, err = svc.repo.GC.Stored(ctx, owner)
+					} else {
+						bytes, err = svc.byHead(ctx, owner, last.kept, kept)
+					}
 					sizes[i] += bytes
 				}
 			}
@@ -95,6 +115,24 @@ func (svc *usageMeter) holdings(ctx context.Context, tenant string) (map[string]
 	for _, e := range entries {
 		held[images.Holder(tenant)] += e.Stored
 	}
-	svc.measures.Store(tenant, measure{held, time.Now()})
+	svc.measures.Store(tenant, measure{held, time.Now(), kept})
 	return held, nil
+}
+
+// byHead returns what an actor keeps, and notes that in now. It reads only the head if that is as before.
+func (svc *usageMeter) byHead(ctx context.Context, id string, before, now *sync.Map) (int64, error) {
+	h, err := svc.repo.Heads.Read(ctx, id)
+	if errors.Is(err, format.ErrCorrupt) {
+		return svc.repo.GC.Stored(ctx, id)
+	} else if err != nil {
+		return 0, err
+	}
+	known, _ := before.Load(id)
+	size, _ := known.(sized)
+	if size.etag != h.ETag {
+		size.etag = h.ETag
+		size.bytes, err = svc.repo.GC.Kept(ctx, h.Head)
+	}
+	now.Store(id, size)
+	return size.bytes, err
 }

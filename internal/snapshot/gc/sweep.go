@@ -25,6 +25,7 @@ type Collector struct {
 	heads    *heads.Table
 	recovery *recovery.Service
 	sweeper  Sweeper
+	removals removals
 }
 
 // A Sweeper does each [Collector.Sweep] that needs more than a worker's rights:
@@ -46,6 +47,9 @@ func (c *Collector) Sweep(ctx context.Context, id string) error {
 	h, err := c.heads.Get(ctx, id)
 	if err != nil {
 		return err
+	}
+	if h.State == heads.Removed {
+		c.removals.note(id)
 	}
 	return c.OrSweeper(ctx, id, c.SweepKeys(ctx, c.Warrant(h, func(heads.Head) bool { return true }), keys, h, h.Manifests(), nil, h.InFlight))
 }

@@ -1,12 +1,16 @@
 package gc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
 	"slices"
 	"strings"
 
+	"golang.org/x/time/rate"
+
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
@@ -22,13 +26,50 @@ func (c *Collector) Stored(ctx context.Context, id string) (bytes int64, _ error
 	return bytes, nil
 }
 
-// Holders yields the ID of every actor that has objects, removed or not, and stops after an error. It lists all of those objects.
+// mostManifests bounds those that one [Collector.Kept] reads.
+const mostManifests = 2 * heads.MaxNamed
+
+// Kept is like [Collector.Stored] without a listing, which asks every group of the store. It adds up the packs of an actor's newest,
+// oldest, named and pinned generations, and so leaves out garbage, and what only the recent ones in between read.
+func (c *Collector) Kept(ctx context.Context, h heads.Head) (bytes int64, _ error) {
+	h.Kept = slices.DeleteFunc(slices.Clone(h.Kept), func(k heads.Kept) bool {
+		return k.Name == "" && k.Generation != h.Generation && k.Generation != h.Kept[0].Generation
+	})
+	sizes, read := map[string]uint64{}, map[format.Ref]bool{}
+	for _, ref := range h.Manifests() {
+		if read[ref] || len(read) == mostManifests {
+			continue
+		}
+		m, err := c.packs.Manifest(ctx, ref)
+		if read[ref] = true; errors.Is(err, blob.ErrNotFound) || errors.Is(err, format.ErrCorrupt) {
+			continue // It was collected just now, or is for fsck.
+		} else if err != nil {
+			return 0, err
+		}
+		sizes[ref.Key] = max(sizes[ref.Key], ref.Offset+ref.Length)
+		for key, pack := range m.Packs {
+			sizes[key] = max(sizes[key], pack.Size)
+		}
+	}
+	for key, size := range sizes {
+		if strings.HasPrefix(key, format.DataPrefix(h.ID)) {
+			bytes += int64(size)
+		}
+	}
+	return bytes, nil
+}
+
+// searchRate is how many objects a second [Collector.Holders] lists. That is one page, and so one read of each group.
+const searchRate = 1000
+
+// Holders yields the ID of every actor that has objects, removed or not, and stops after an error. It lists all of those objects, slowly.
 func (c *Collector) Holders(ctx context.Context) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		last := ""
+		last, pace := "", rate.NewLimiter(searchRate, 10*searchRate)
 		for o, err := range c.store.List(ctx, format.DataRoot) {
+			err = cmp.Or(err, pace.Wait(ctx))
 			id, _, _ := strings.Cut(strings.TrimPrefix(o.Key, format.DataRoot), "/")
-			if (id != last || err != nil) && !yield(id, err) {
+			if (id != last || err != nil) && !yield(id, err) || err != nil {
 				return
 			}
 			last = id
