@@ -101,11 +101,14 @@ func (c *compaction) layer(x format.Index) format.Index {
 	return still
 }
 
-// live returns the bytes that g's pages and layers take of each pack.
+// live returns the bytes that g's pages, layers and state's base take of each pack.
 func (g *baseline) live() map[string]int64 {
 	live := maps.Clone(g.weight.Packs)
 	for i := 0; live != nil && i < len(g.layers); i++ {
 		live[g.layers[i].Ref.Key] += int64(g.layers[i].Ref.Length)
+	}
+	if ref := g.state.ref; live != nil && ref != (format.Ref{}) {
+		live[ref.Key] += int64(ref.Length)
 	}
 	return live
 }

@@ -13,17 +13,22 @@ type draft struct {
 	change, index format.Index
 	// dirty is the position of the first layer of from that must be written again.
 	dirty int
+	// state is that of from, unless the draft must do without its pack.
+	state stateBase
 	// compaction is the one that it takes up, or nil.
 	compaction *compaction
 }
 
 func (g *baseline) draft(change format.Index) *draft {
-	return &draft{from: g, change: change, index: g.index.Under(change, true), dirty: len(g.layers)}
+	return &draft{from: g, change: change, index: g.index.Under(change, true), dirty: len(g.layers), state: g.state}
 }
 
 // move has the draft do without some packs, given a layer with copies of the pages that it reads of them.
 func (d *draft) move(emptied map[string]bool, copies format.Index) {
 	d.change, d.index = d.change.Under(copies, false), d.index.Under(copies, true)
+	if emptied[d.state.ref.Key] {
+		d.state = stateBase{}
+	}
 	if i := slices.IndexFunc(d.from.layers, func(l format.Layer) bool { return emptied[l.Ref.Key] }); i >= 0 {
 		d.dirty = min(d.dirty, i)
 	}

@@ -73,6 +73,8 @@ type instance struct {
 	clock   time.Time
 	// whole keeps it to the first format.
 	whole bool
+	// largeState gives it one that is worth deltas.
+	largeState bool
 }
 
 func plenty(string) uint64 { return 1 << 30 }
@@ -146,6 +148,9 @@ func (a *instance) discard(name string, first, n uint64) {
 func (a *instance) cut() Cut {
 	a.clock = a.clock.Add(5 * time.Second)
 	cut := Cut{State: []byte("state"), At: a.clock, Defer: true}
+	if a.largeState {
+		cut.State = stateAt(a.clock)
+	}
 	if !a.whole {
 		cut.Patchable = plenty
 	}
@@ -155,6 +160,11 @@ func (a *instance) cut() Cut {
 		cut.Changes = append(cut.Changes, c)
 	}
 	return cut
+}
+
+// stateAt returns a state that changes a little with each cut, and wholly now and then.
+func stateAt(at time.Time) []byte {
+	return append(fmt.Append(nil, at.Unix()), content(uint64(at.Unix()/100*2+1))...)
 }
 
 func (a *instance) upload(ctx context.Context) (*Upload, error) {
@@ -190,6 +200,9 @@ func differs(repo *Repo, ref format.Ref, want model) error {
 	g, err := repo.Packs.Open(bg, ref)
 	if err != nil {
 		return err
+	}
+	if m := g.Manifest; m.StateBase != (format.Ref{}) && m.Packs[m.StateBase.Key].Size == 0 {
+		return fmt.Errorf("the manifest lacks %s", m.StateBase.Key)
 	}
 	for name := range g.Index {
 		if len(want[strings.TrimPrefix(name, format.PatchPrefix)]) == 0 {

@@ -22,6 +22,7 @@ import (
 
 // A Cut is the content of a new generation.
 type Cut struct {
+	// State must not be changed afterwards.
 	State     []byte
 	Needs     json.RawMessage
 	Footprint format.Footprint
@@ -70,6 +71,7 @@ type baseline struct {
 	manifest format.Manifest
 	layers   []format.Layer
 	index    format.Index
+	state    stateBase
 	// weight and largest are zero in the one that the writer began with.
 	// Largest is the most stored bytes that its pages or an earlier one's have taken.
 	weight  format.Weight
@@ -220,7 +222,7 @@ func (w *Writer) addRecords(p *packer, d *draft, number uint64, cut Cut) (_ *Upl
 		}
 		m.Layers = append(m.Layers, l.Ref)
 	}
-	if m.State, err = p.addRecord(cut.State); err != nil {
+	if next.state, err = p.addState(&m, cut.State, d.state); err != nil {
 		return nil, err
 	}
 	for key := range next.live() {

@@ -48,7 +48,7 @@ func (c *Checker) Check(ctx context.Context, ref format.Ref) (g *Generation, siz
 	if len(missing) > 0 {
 		return nil, 0, fmt.Errorf("%s: %w", slices.Min(slices.Collect(maps.Keys(missing))), blob.ErrNotFound)
 	}
-	return g, 0, c.packs.Record(ctx, g.Manifest.State, &g.State)
+	return g, 0, c.packs.readState(ctx, g)
 }
 
 // readPages reads the frames of a generation that are not yet verified, and returns its size.

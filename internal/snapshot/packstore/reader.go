@@ -50,7 +50,7 @@ func (ps *Store) Open(ctx context.Context, ref format.Ref) (*Generation, error) 
 		return nil, err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return ps.Record(ctx, g.Manifest.State, &g.State) })
+	group.Go(func() error { return ps.readState(ctx, g) })
 	g.Layers = make([]format.Layer, len(g.Manifest.Layers))
 	for i, ref := range g.Manifest.Layers {
 		group.Go(func() error {
