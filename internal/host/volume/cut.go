@@ -63,11 +63,7 @@ func (v *Volume) CutContext(ctx context.Context) (*Cut, error) {
 		return nil, err
 	}
 	defer func() { <-v.holding }()
-	// The flush comes first, so that a write which was under way counts as a change.
-	if err := v.flush(ctx); err != nil {
-		return nil, err
-	}
-	if err := v.awaitAllRedirtying(ctx); err != nil {
+	if err := v.flushStopped(ctx); err != nil {
 		return nil, err
 	}
 	// A flush takes blocks that belong together at different moments. They are of one instant if the next finds nothing.
@@ -89,6 +85,24 @@ func (v *Volume) CutContext(ctx context.Context) (*Cut, error) {
 		v.cutOpen.Store(true)
 		return c, nil
 	}
+}
+
+// flushStopped flushes, and waits for pages that the kernel has yet to dirty. If the volume has changed, another flush must follow.
+func (v *Volume) flushStopped(ctx context.Context) error {
+	if v.unchanged() { // The flush comes first, so that a write which was under way counts as a change.
+		if err := v.flush(ctx); err != nil {
+			return err
+		}
+		return v.awaitAllRedirtying(ctx)
+	}
+	flushed := make(chan error, 1)
+	go func() { flushed <- v.flush(ctx) }()
+	return cmp.Or(v.awaitAllRedirtying(ctx), <-flushed)
+}
+
+// Unchanged flushes, and reports whether the last committed cut still holds all of the volume.
+func (v *Volume) Unchanged(ctx context.Context) bool {
+	return v.unchanged() && v.flush(ctx) == nil && v.unchanged()
 }
 
 // mark opens a cut of what the device has, in place of any that is open.

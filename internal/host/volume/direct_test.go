@@ -166,7 +166,12 @@ func cutBehindTheWorkItem(t *testing.T, foreign bool) {
 	}
 	_, ours := mapFile(t, v)
 	im.commit(t, v)
+	_ = countQueuings() // The cut must be right either way.
+	check(t, outlastWorkItem(t.Context()))
 	resume := r.holdWorkItem(t)
+	if workItemRests() {
+		t.Error("the work item is taken to rest while it waits for a page")
+	}
 	r.readIntoClean(t, ours, 1<<20, func() {})
 
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
@@ -199,4 +204,14 @@ func TestOnlyAThreadThatSleepsInAnotherItemIsPassed(t *testing.T) {
 			t.Errorf("%s: %v", name, got)
 		}
 	}
+}
+
+// It is not parallel, as other tests queue the work item.
+func TestAWorkItemThatWasNotQueuedNeedsNoSearch(t *testing.T) {
+	symbols, _ := os.ReadFile("/proc/kallsyms")
+	if _, err := functionAddress(symbols, "__bpf_trace_workqueue_queue_work"); err != nil {
+		t.Skip(err)
+	}
+	check(t, countQueuings())
+	eventually(t, "the work item is known to rest", func() bool { return outlastWorkItem(t.Context()) == nil && workItemRests() })
 }

@@ -75,14 +75,27 @@ func (v *Volume) awaitKernel(ctx context.Context, anyway bool) error {
 	if err != nil || stat.reads == v.reads.device.Load() && !anyway {
 		return cmp.Or(v.Err(), err)
 	}
+	// The device counts a read after that has queued the item. Another disk's read may be about to, in an interrupt.
+	if anyway || !workItemRests() {
+		if err := outlastWorkItem(ctx); err != nil {
+			return err
+		}
+	}
+	v.reads.device.Store(stat.reads)
+	return nil
+}
+
+// outlastWorkItem returns once the work item has dealt with all reads that have returned.
+func outlastWorkItem(ctx context.Context) error {
+	stamp := queuingStamp()
 	// After this the work item has begun, if it had anything to do.
-	if err := passQueues(ctx); err != nil {
+	if err := passQueues(ctx); err != nil || workItemRests() {
 		return err
 	}
 	if err := awaitWorkItem(ctx); err != nil {
 		return fmt.Errorf("wait for the kernel to finish the host's direct reads: %w", err)
 	}
-	v.reads.device.Store(stat.reads)
+	queuings.settled.Store(stamp)
 	return nil
 }
 
