@@ -237,9 +237,9 @@ func TestRolesAreChecked(t *testing.T) {
 	in := tunnel.Instance{Address: c.address(11, 7200), ID: c.inspect("a").Id, Epoch: 1}
 	for _, role := range []pki.Role{pki.Worker, pki.Controller} {
 		config := c.issue(role, "x").ClientTLS(pki.Worker)
-		_, err := in.Open(c.ctx, config, "80", "stream")
+		_, _, err := in.Open(c.ctx, config, "80", "stream")
 		contains(t, fmt.Sprint(err), "403")
-		contains(t, fmt.Sprint(errOf(in.Resume(c.ctx, config, "stream"))), "403")
+		contains(t, fmt.Sprint(errOf(in.Resume(c.ctx, config, "stream", tunnel.Resumption{}))), "403")
 	}
 	contains(t, fmt.Sprint(errOf(in.ResumeForwarded(c.ctx, c.issue(pki.Gateway, "x").ClientTLS(pki.Worker), "stream", time.Minute))), "403")
 

@@ -350,9 +350,9 @@ func TestBothEndsAreToldOfAConnectionThatHasToEnd(t *testing.T) {
 	c := localtest.Start(t, "--direct")
 	remote := netip.AddrPortFrom(networktest.Public, 8000).String()
 	const seen = "outbound ConnectionResetError"
-	scene := func(name string, play func(t *testing.T, far net.Conn)) {
+	scene := func(name string, play func(t *testing.T, far net.Conn), flags ...string) {
 		t.Run(name, func(t *testing.T) {
-			far := runEchoer(t, c, 1)[0]
+			far := runEchoer(t, c, 1, flags...)[0]
 			awaitEcho(t, far)
 			play(t, far)
 			c.Run("rm", "a")
@@ -409,14 +409,14 @@ func TestBothEndsAreToldOfAConnectionThatHasToEnd(t *testing.T) {
 		expectReset(t, "the client that left HTTP", upgraded)
 		awaitOutput(c, seen)
 		awaitOutput(c, "inbound ConnectionResetError")
-	})
+	}, "--interval=0") // No checkpoint holds the last echoes.
 }
 
 // Through an egress node a connection is refused, reset and fenced as any other.
 func TestEgressTellsTheTruth(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, "--workers=2")
-	far := runEchoer(t, c, 2)
+	far := runEchoer(t, c, 2, "--interval=0")
 	const probe = `
 import errno, socket
 print(*(errno.errorcode[socket.socket().connect_ex(to)] for to in [("far.example", 1), ("10.1.2.3", 8000)]))`
@@ -427,6 +427,7 @@ print(*(errno.errorcode[socket.socket().connect_ex(to)] for to in [("far.example
 	awaitOutput(c, "outbound ConnectionResetError")
 	awaitEcho(t, far[1])
 	c.Checkpoint("a")
+	awaitEcho(t, far[1])
 	c.Run("fault", "kill", "worker-1")
 	awaitGone(c, "worker-1")
 	// The old instance's connection is over before the outside hears of the new one.

@@ -110,7 +110,7 @@ func TestAnEgressNodeFails(t *testing.T) {
 	})
 }
 
-// However a program waits on an outside connection, it wakes after a failover.
+// However a program waits on an outside connection, it wakes after a failover that this has not outlived.
 func TestNoWaitOutlastsAHostsDeath(t *testing.T) {
 	t.Parallel()
 	const waiter = `
@@ -140,11 +140,14 @@ threading.Event().wait()`
 	for _, flag := range []string{"--direct", "--direct=false"} {
 		t.Run(flag, func(t *testing.T) {
 			c := localtest.Start(t, "--workers=2", flag)
-			networktest.Listen(t, c.World.Outside, ":8000") // It never accepts, and so never reads.
+			far := networktest.Listen(t, c.World.Outside, ":8000") // It never accepts, and so never reads.
 			c.Run("run", "--name=a", "--node=worker-1", "--", "python3", "-uc", waiter)
 			awaitOutput(c, "connected")
 			c.Checkpoint("a")
 			c.Run("fault", "kill", "worker-1")
+			if flag != "--direct" { // They would carry on.
+				must(t, far.Close())
+			}
 			for _, how := range []string{"read", "read_after_shutdown", "write", "edge"} {
 				awaitOutput(c, how+" woke")
 			}

@@ -50,6 +50,8 @@ type Actor struct {
 	IdleAfter time.Duration `json:"idle_after,omitempty"`
 	// DurableReplies holds what it sends through the gateway until the state behind that is committed.
 	DurableReplies bool `json:"durable_replies,omitempty"`
+	// DurableConnections does so for all that it sends, and has every connection outlive a failover.
+	DurableConnections bool `json:"durable_connections,omitempty"`
 	// CPUs, if not 0, bounds its processor time.
 	CPUs float64 `json:"cpus,omitempty"`
 	// Lifetime, if not 0, is how long it and each fork may live. Expires is when it is removed.

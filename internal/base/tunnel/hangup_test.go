@@ -38,7 +38,7 @@ func TestACallerKeepsNoPortOnceItsStreamHasEnded(t *testing.T) {
 		"reset by the other":  func(_, far *tunnel.Pipe) { far.Reset() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			transport, err := tunnel.Instance{Address: worker.Listener.Addr().String(), ID: "a", Epoch: 1}.Open(t.Context(), config, "80", "stream")
+			transport, _, err := tunnel.Instance{Address: worker.Listener.Addr().String(), ID: "a", Epoch: 1}.Open(t.Context(), config, "80", "stream")
 			if err != nil {
 				t.Fatal(err)
 			}

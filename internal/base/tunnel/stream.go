@@ -67,6 +67,7 @@ const (
 	kindReset
 	kindPause
 	kindRewind // asks for the bytes from its offset again
+	kindCover  // to an anchor, says that a commit holds the input before its offset; from one, asks for a commit
 )
 
 const (
@@ -74,6 +75,10 @@ const (
 	flagFinished = 1 << iota
 	// flagRewinds says that it knows kindRewind.
 	flagRewinds
+	// flagRetain and flagDurable are a worker's Mode, and flagAnchors marks an Anchor. Each says that it knows kindCover.
+	flagRetain
+	flagDurable
+	flagAnchors
 )
 
 var frames = sync.Pool{New: func() any { return new([headerSize + maxPayload]byte) }}
@@ -107,6 +112,7 @@ func (s *session) run(ctx context.Context) error {
 	s.acks, s.arrivals, s.caughtUp = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	s.ctx, s.stop = context.WithCancelCause(ctx)
 	s.acked, s.received = end.Offsets()
+	s.covering, _ = end.(covering)
 	s.backlog, _ = ctx.Value(backlogKey{}).(backlog)
 	s.mu.Lock()
 	s.ackTimer = time.AfterFunc(ackDelay, s.acknowledge)
@@ -169,6 +175,9 @@ type session struct {
 	// deaf, unless nil, is closed when receive has returned. That sets peerReset.
 	deaf      chan struct{}
 	peerReset bool
+	// covering is the End, if it is one. Only receive uses covers, which says that the peer is one too.
+	covering covering
+	covers   bool
 
 	parts   sync.WaitGroup
 	writing sync.Mutex // Taken before mu.
@@ -198,7 +207,11 @@ func (s *session) undelivered() int {
 // shed resets the stream. A pipe gives up its bytes too, which would otherwise take the room of streams that go on.
 func (s *session) shed() {
 	s.stop(errNoRoom)
-	if p, ok := s.end.(*Pipe); ok {
+	end := s.end
+	if a, ok := end.(*Anchor); ok {
+		end = a.far
+	}
+	if p, ok := end.(*Pipe); ok {
 		p.drop()
 	}
 }
@@ -230,6 +243,9 @@ func (s *session) write(kind byte, offset uint64, buffer []byte) error {
 	}
 	s.mu.Unlock()
 	buffer[0], buffer[1] = kind, flagRewinds
+	if s.covering != nil {
+		buffer[1] |= s.covering.flags()
+	}
 	if finished {
 		buffer[1] |= flagFinished
 	}
@@ -394,8 +410,13 @@ func (s *session) heed(header, data []byte) error {
 	if s.peerReset = kind == kindReset; s.peerReset {
 		return ErrReset
 	}
+	s.heedFlags(header[1])
 	if err := s.end.Discard(acked); err != nil {
 		return fmt.Errorf("%w: %w", ErrReset, err)
+	}
+	if kind == kindCover && s.covers {
+		s.covering.cover(offset)
+		kind, offset = kindData, 0
 	}
 	finished := header[1]&flagFinished != 0
 	if finished {

@@ -5,18 +5,24 @@
 // connected to the port, so a tunnel that fails to open has delivered nothing. The bytes then form
 // a stream with offsets, which carries on over a new tunnel, also to another worker: see [Run].
 // An orderly end passes through as one, and any other as a reset.
+//
+// After a failover the actor is as it was at a cut. [Judge] says whether a stream can carry on from there.
 package tunnel
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/netip"
+	"strings"
 	"syscall"
 	"time"
 
@@ -40,6 +46,12 @@ const (
 	ReadyPattern = "GET /ready"
 	// DismissPattern is answered by an egress node with 200, once it has reset the connections of all earlier instances.
 	DismissPattern = "POST /dismiss/{id}/{epoch}"
+	// AdoptPattern is like DismissPattern, but its body has, as JSON, a Claim for each stream that the node is to judge.
+	AdoptPattern = "POST /adopt/{id}/{epoch}"
+	// ForgetPattern is answered by an egress node with 200. Its body lists, as JSON, streams that no failover will ask for.
+	ForgetPattern = "POST /forget/{id}/{epoch}"
+	// HeldPattern is answered by a worker with 205 after a failover, with 200 otherwise, or with 503 for now. Its body is a gateway's Held, as JSON.
+	HeldPattern = "POST /held/{id}/{epoch}"
 	// OwnerPattern is answered by any worker, with a MovedHeader for the instance that the actor's head names.
 	OwnerPattern = "GET /owners/{id}"
 )
@@ -49,6 +61,26 @@ const Heirless = "heirless"
 
 // StreamHeader names the stream that a gateway opens. The reply has the same header, without which a gateway of version 4 takes the bytes for no stream.
 const StreamHeader = "Stet-Stream"
+
+// ResumeHeader has a gateway's Resumption, as JSON.
+const ResumeHeader = "Stet-Resume"
+
+// OpenedHeader has, as JSON in the reply that opens a stream, the Instant before which the actor has had none of its bytes.
+const OpenedHeader = "Stet-Opened"
+
+// A Resumption is what a worker needs to judge a gateway's stream.
+type Resumption struct {
+	Standing
+	// Port and Opened let a worker open the stream again, if the generation that it has restored is older.
+	Port   string
+	Opened Instant
+}
+
+// Held lists all the streams that one gateway has to an actor. The name of each that it has ever had begins with Prefix.
+type Held struct {
+	Prefix  string
+	Streams []string
+}
 
 // MovedHeader has, in the refusal of a probe, the epoch and the address to which the instance was handed.
 const MovedHeader = "Stet-Moved"
@@ -99,9 +131,31 @@ func (in Instance) ProbeURL() string {
 	return fmt.Sprintf("https://%s/actors/%s/%d", in.Address, in.ID, in.Epoch)
 }
 
-// DismissURL returns the URL that matches DismissPattern, at the egress node at Address.
-func (in Instance) DismissURL() string {
-	return fmt.Sprintf("https://%s/dismiss/%s/%d", in.Address, in.ID, in.Epoch)
+// Post sends the node at Address the request of a pattern that names only the instance, with a body as JSON. It returns the reply's status.
+func (in Instance) Post(ctx context.Context, transport http.RoundTripper, pattern string, body any) (int, error) {
+	data, err := json.Marshal(body)
+	if err != nil {
+		return 0, err
+	}
+	url := fmt.Sprintf("https://%s/%s/%s/%d", in.Address, strings.Split(pattern, "/")[1], in.ID, in.Epoch)
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(data))
+	if err != nil {
+		return 0, err
+	}
+	req.Header["Idempotency-Key"] = nil // So it is repeated if an idle connection turns out to be closed.
+	res, err := transport.RoundTrip(req)
+	if err != nil {
+		return 0, err
+	}
+	return res.StatusCode, res.Body.Close()
+}
+
+// ReadPost decodes the body of such a request, or else refuses that.
+func ReadPost(w http.ResponseWriter, req *http.Request, body any) (ok bool) {
+	if ok = json.NewDecoder(http.MaxBytesReader(w, req.Body, 8<<20)).Decode(body) == nil; !ok {
+		w.WriteHeader(http.StatusBadRequest)
+	}
+	return ok
 }
 
 // OwnerURL returns the URL that matches OwnerPattern.
@@ -125,20 +179,24 @@ func EgressReady(ctx context.Context, config *tls.Config, address string) bool {
 
 // Open begins a stream to a port of the instance, and returns the connection to [Run] it on.
 // Ctx bounds only the opening.
-func (in Instance) Open(ctx context.Context, config *tls.Config, port, stream string) (Conn, error) {
-	return in.upgrade(ctx, config, "actors", port, stream, dialTimeout)
+func (in Instance) Open(ctx context.Context, config *tls.Config, port, stream string) (_ Conn, opened Instant, _ error) {
+	header := http.Header{StreamHeader: {stream}}
+	conn, err := in.upgrade(ctx, config, "actors", port, header, dialTimeout)
+	_ = json.Unmarshal([]byte(header.Get(OpenedHeader)), &opened) // Without one it is never opened again.
+	return conn, opened, err
 }
 
 // Resume returns a connection on which to Run a stream that was opened at this instance or an earlier one.
 // The error is ErrReset if the stream is gone.
-func (in Instance) Resume(ctx context.Context, config *tls.Config, stream string) (Conn, error) {
-	return in.upgrade(ctx, config, "streams", stream, stream, dialTimeout)
+func (in Instance) Resume(ctx context.Context, config *tls.Config, stream string, r Resumption) (Conn, error) {
+	resumption, _ := json.Marshal(r) // It has only plain fields.
+	return in.upgrade(ctx, config, "streams", stream, http.Header{StreamHeader: {stream}, ResumeHeader: {string(resumption)}}, dialTimeout)
 }
 
 // ResumeForwarded is like Resume, for the instance itself to call the worker at Address.
 // The error is ErrNoHost if that host is not reached in time.
 func (in Instance) ResumeForwarded(ctx context.Context, config *tls.Config, stream string, reach time.Duration) (Conn, error) {
-	return in.upgrade(ctx, config, "forwarded", stream, stream, reach)
+	return in.upgrade(ctx, config, "forwarded", stream, http.Header{StreamHeader: {stream}}, reach)
 }
 
 // Connect has the egress node at Address connect the instance to a far end, and returns the connection to Run the stream on.
@@ -147,7 +205,7 @@ func (in Instance) Connect(ctx context.Context, config *tls.Config, stream strin
 	if heirless {
 		name += "?" + Heirless
 	}
-	return in.upgrade(ctx, config, "connect", name, stream, egressReach)
+	return in.upgrade(ctx, config, "connect", name, http.Header{StreamHeader: {stream}}, egressReach)
 }
 
 // dialTimeout bounds the wait for a node itself, as against its answer.
@@ -175,12 +233,14 @@ func dial(ctx context.Context, config *tls.Config, address string, reach time.Du
 	return conn, nil
 }
 
-func (in Instance) upgrade(ctx context.Context, config *tls.Config, kind, name, stream string, reach time.Duration) (_ Conn, err error) {
+// upgrade sends a header, and adds that of the reply to it.
+func (in Instance) upgrade(ctx context.Context, config *tls.Config, kind, name string, header http.Header, reach time.Duration) (_ Conn, err error) {
 	req, err := http.NewRequest(http.MethodGet, fmt.Sprintf("https://%s/%s/%s/%d/%s", in.Address, kind, in.ID, in.Epoch, name), nil)
 	if err != nil {
 		return nil, err
 	}
-	req.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {Protocol}, StreamHeader: {stream}}
+	req.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {Protocol}}
+	maps.Copy(req.Header, header)
 	if in.Tenant != "" {
 		req.Header.Set(TenantHeader, in.Tenant)
 	}
@@ -214,6 +274,7 @@ func (in Instance) upgrade(ctx context.Context, config *tls.Config, kind, name, 
 	case res.StatusCode != http.StatusSwitchingProtocols:
 		return nil, fmt.Errorf("the worker answers %s", res.Status)
 	}
+	maps.Copy(header, res.Header)
 	return outgoing{WithBuffered(conn, r)}, nil
 }
 
@@ -233,12 +294,14 @@ func Accept(w http.ResponseWriter, reply string) (Conn, error) {
 // An Accepter agrees to a peer's request, and returns its connection.
 type Accepter func() (Conn, error)
 
-// Serve lets join take over a request's connection with reply. If it does not, its error is the answer.
+// Serve lets join take over a request's connection with reply, and with the headers that w has by then. If it does not, its error is the answer.
 func Serve(w http.ResponseWriter, reply string, join func(Accepter) error) {
 	taken := false
 	err := join(func() (Conn, error) {
 		taken = true
-		return Accept(w, reply)
+		var more strings.Builder
+		_ = w.Header().Write(&more) // A builder takes all.
+		return Accept(w, strings.TrimSuffix(reply, "\r\n")+more.String()+"\r\n")
 	})
 	switch {
 	case taken:

@@ -8,6 +8,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"fmt"
 	"log"
@@ -73,6 +74,10 @@ type gateway struct {
 	// backlogs are for the tunnels whose client is behind, and uploads for those whose actor has been.
 	backlogs, uploads *fair.Places
 	tunnels           sync.Map // From a worker's address to its *fair.Places.
+	// retained has the input that a failover may need again.
+	retained tunnel.RetentionPool
+	// prefix begins the name of each of its streams.
+	prefix string
 	// busy counts the requests and connections that are being served.
 	busy atomic.Int64
 	// asking counts the calls of askLeader under way.
@@ -115,6 +120,7 @@ func Run(ctx context.Context, config Config) error {
 	lasting, stop := context.WithCancelCause(tunnel.WithRoom(context.WithoutCancel(ctx), tunnel.FreeRoom))
 	defer stop(tunnel.ErrReset)
 	g := &gateway{
+		retained: tunnel.RetentionPool{Size: fair.Memory() / 8}, prefix: rand.Text()[:10],
 		ctx: lasting, reset: stop, held: fair.Places{Total: maxHeld},
 		backlogs: tunnel.Backlogs(fair.Memory() / 4), uploads: tunnel.Backlogs(fair.Memory() / 8),
 		controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),

@@ -24,6 +24,8 @@ type place struct {
 	ctx  context.Context
 	end  context.CancelFunc
 	idle idleLines
+	// roster passes from each place of an actor to the next.
+	roster *roster
 
 	probing   singleflight.Group
 	searching atomic.Bool
@@ -31,7 +33,7 @@ type place struct {
 }
 
 func (g *gateway) newPlace(ctx context.Context, at tunnel.Instance) *place {
-	p := &place{Instance: at, gateway: g}
+	p := &place{Instance: at, gateway: g, roster: &roster{retention: g.retained.Share()}}
 	p.ctx, p.end = context.WithCancel(ctx)
 	return p
 }

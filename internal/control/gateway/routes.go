@@ -154,6 +154,7 @@ func (g *gateway) applyLocked(ctx context.Context, r *v1.Route) {
 		next.wake = g.waker(ctx, r.Id)
 	}
 	at := tunnel.Instance{Address: r.Address, ID: r.Id, Epoch: r.Epoch}
+	var retired *place
 	if old := g.routes[r.Id]; old != nil {
 		close(old.replaced)
 		// With no address the last one is still the best guess: the leader may only be cut off from that worker.
@@ -161,6 +162,7 @@ func (g *gateway) applyLocked(ctx context.Context, r *v1.Route) {
 		if p := old.place; p != nil && len(r.Tokens) > 0 && r.Rest == "" && (r.Address == "" || p.Instance == at || r.Epoch < p.Epoch) {
 			next.place = p
 		} else if p != nil {
+			retired = p
 			p.retire()
 		}
 	}
@@ -170,6 +172,10 @@ func (g *gateway) applyLocked(ctx context.Context, r *v1.Route) {
 	}
 	if next.place == nil && r.Address != "" {
 		next.place, g.workers[at.Address] = g.newPlace(ctx, at), true
+		if retired != nil {
+			next.place.roster = retired.roster
+			go next.place.succeed(retired)
+		}
 	}
 	g.routes[r.Id] = next
 }

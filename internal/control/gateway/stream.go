@@ -12,19 +12,21 @@ import (
 // repeatedResets is how often a stream is taken up again only to tell its worker of a reset.
 const repeatedResets = 3
 
-// open returns a new connection to a port of the instance. It follows the actor through moves.
+// open returns a new connection to a port of the instance. It follows the actor through moves, and if it may through failovers.
 func (p *place) open(ctx context.Context, port string) (*tunnel.Pipe, error) {
 	ctx, cancel := context.WithTimeout(ctx, workerTimeout)
 	defer cancel()
 	defer context.AfterFunc(p.ctx, cancel)()
-	g, stream := p.gateway, rand.Text()
+	g, stream := p.gateway, p.gateway.prefix+rand.Text()
 	owner := g.owner(p.ID)
 	free := g.tunnelsTo(p.Address).TryFor(owner)
 	if free == nil {
 		return nil, tunnel.ErrCrowded
 	}
-	transport, err := p.Open(ctx, g.tunnelTLS, port, stream)
+	unlist := p.roster.add(stream)
+	transport, opened, err := p.Open(ctx, g.tunnelTLS, port, stream)
 	if err != nil {
+		unlist()
 		free()
 		return nil, err
 	}
@@ -32,8 +34,11 @@ func (p *place) open(ctx context.Context, port string) (*tunnel.Pipe, error) {
 	pipe.Share(g.uploads, owner)
 	go func() {
 		defer pipe.Reset()
+		defer unlist()
+		anchor := tunnel.NewAnchor(pipe, p.roster.retention)
+		defer anchor.Close()
 		for at, unheard := p, 0; ; free = g.tunnelsTo(at.Address).Take(owner) {
-			err := at.carry(pipe, transport)
+			err := at.carry(pipe.Context(), anchor, transport)
 			free()
 			if errors.Is(err, tunnel.ErrUnheard) && unheard < repeatedResets {
 				unheard++
@@ -42,24 +47,25 @@ func (p *place) open(ctx context.Context, port string) (*tunnel.Pipe, error) {
 				return
 			}
 			// Also for a pipe that is reset: a worker that has missed that would wait for this gateway.
-			if at, transport = g.resume(g.ctx, p.ID, stream); at == nil {
+			if at, transport = g.resume(g.ctx, p.ID, stream, tunnel.Resumption{Standing: anchor.Standing(), Port: port, Opened: opened}); at == nil {
 				return
 			}
+			anchor.Rewind()
 		}
 	}()
 	return pipe, nil
 }
 
 // carry runs a stream for as long as the place and the transport last.
-func (p *place) carry(pipe *tunnel.Pipe, transport tunnel.Conn) error {
-	ctx, cancel := context.WithCancel(pipe.Context())
+func (p *place) carry(ctx context.Context, end tunnel.End, transport tunnel.Conn) error {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(p.ctx, cancel)()
-	return tunnel.RunHeard(ctx, pipe, transport)
+	return tunnel.RunHeard(ctx, end, transport)
 }
 
-// resume finds the instance that has a stream now. It returns nil if none has, as after a failover.
-func (g *gateway) resume(ctx context.Context, actor, stream string) (*place, tunnel.Conn) {
+// resume finds the instance that has a stream now. It returns nil if none has.
+func (g *gateway) resume(ctx context.Context, actor, stream string, from tunnel.Resumption) (*place, tunnel.Conn) {
 	ctx, cancel := context.WithTimeout(ctx, maxHold)
 	defer cancel()
 	for began := time.Now(); ctx.Err() == nil; {
@@ -69,7 +75,7 @@ func (g *gateway) resume(ctx context.Context, actor, stream string) (*place, tun
 		}
 		if r.takesRequests(ctx) {
 			attempt, cancel := context.WithTimeout(ctx, workerTimeout)
-			transport, err := r.place.Resume(attempt, g.tunnelTLS, stream)
+			transport, err := r.place.Resume(attempt, g.tunnelTLS, stream, from)
 			cancel()
 			if err == nil {
 				return r.place, transport

@@ -22,7 +22,7 @@ import (
 // A Restorer brings a State back in a new sandbox.
 type Restorer struct {
 	// Arrive is passed to [sockets.Restore].
-	Arrive func([]sockets.End)
+	Arrive *sockets.Arrival
 
 	state  *State
 	sb     *sandbox.Sandbox

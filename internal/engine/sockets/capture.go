@@ -20,8 +20,10 @@ import (
 type Tracker struct {
 	// Carry, if not nil, applies to the cuts that follow.
 	Carry *Carry
+	// Relay, if not nil, applies to all cuts.
+	Relay Relay
 	// Arrive, if not nil, is for a restore: see [Restore].
-	Arrive func([]End)
+	Arrive *Arrival
 	// Arrivals is where its caller keeps what has arrived.
 	Arrivals chan []End
 
@@ -130,6 +132,9 @@ func (c *capture) run() (err error) {
 	}
 	c.linkUnix()
 	if err := c.linkTCP(); err != nil {
+		return err
+	}
+	if err := c.saveStreams(); err != nil {
 		return err
 	}
 	return c.takeDirect()

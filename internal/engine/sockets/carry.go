@@ -18,6 +18,15 @@ type End struct {
 	Note []byte
 	// Local and Remote are set for a socket outside the actor's namespace: its addresses as the actor sees them.
 	Local, Remote netip.AddrPort
+	// Unread is set by a restore, to how many bytes it has queued for the actor.
+	Unread uint64
+}
+
+// An Arrival has a restore keep the connections to the outside: those of the cut's [Carry], or after a failover those of its [Relay].
+type Arrival struct {
+	Failover bool
+	// Take takes over the worker's ends.
+	Take func([]End)
 }
 
 // A Carry has a cut keep the actor's connections to the outside, for a move.
@@ -100,14 +109,18 @@ func (r *Restored) carried(saved []*TCP) []*TCP {
 		}
 		own, relay := *t, r.peerOf(t)
 		own.Phase, own.Peer, own.Note, own.Marked, own.Failed = Paired, relay.ID, nil, true, false
-		// Its packets no longer leave by the device that it may have chosen.
-		own.Options = slices.DeleteFunc(slices.Clone(t.Options), func(o Option) bool {
-			return optionName{o.Level, o.Name} == optionName{unix.SOL_SOCKET, unix.SO_BINDTODEVICE}
-		})
+		own.Options = withoutDevice(t.Options)
 		relay.Phase, relay.Peer, relay.Note, relay.Marked, relay.ShutWrite = Paired, t.ID, t.Note, true, t.Exhausted
 		all = append(all, &own, relay)
 	}
 	return all
+}
+
+// withoutDevice returns the options of a socket whose packets no longer leave by the device that it may have chosen.
+func withoutDevice(options []Option) []Option {
+	return slices.DeleteFunc(slices.Clone(options), func(o Option) bool {
+		return optionName{o.Level, o.Name} == optionName{unix.SOL_SOCKET, unix.SO_BINDTODEVICE}
+	})
 }
 
 // dropped returns the sockets as a cut without a Carry would have saved them.
@@ -137,11 +150,23 @@ func dropped(saved []*TCP) (all []*TCP) {
 
 // takeRelayed gives up the worker's ends of the connections that were carried.
 func (r *Restored) takeRelayed() (ends []End) {
+	byID := map[uint64]*TCP{}
 	for _, t := range r.tcp {
-		if t.relayed() {
-			ends = append(ends, End{FD: r.fds[t.ID], Note: t.Note})
-			delete(r.fds, t.ID)
+		byID[t.ID] = t
+	}
+	for _, t := range r.tcp {
+		if !t.relayed() {
+			continue
 		}
+		unread := len(t.Outbound)
+		if t.Phase == Paired {
+			unread = len(byID[t.Peer].Inbound)
+		}
+		ends = append(ends, End{FD: r.fds[t.ID], Note: t.Note, Unread: uint64(unread)})
+		delete(r.fds, t.ID)
+	}
+	if note := r.state.RelayNote; note != nil {
+		ends = append(ends, End{FD: -1, Note: note})
 	}
 	return ends
 }

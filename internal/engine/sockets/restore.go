@@ -40,8 +40,8 @@ type Restored struct {
 // init's credentials and root. They are left with no new descriptor.
 //
 // The sockets block, and are complete only after Fill. Connections to the outside are reset,
-// unless the cut had a [Carry] and arrive is not nil. That takes over the worker's ends of them.
-func Restore(sb *sandbox.Sandbox, st *State, procs map[pidns.ActorPID]*tracee.Process, arrive func([]End)) (*Restored, error) {
+// unless arrive keeps them. That may be nil.
+func Restore(sb *sandbox.Sandbox, st *State, procs map[pidns.ActorPID]*tracee.Process, arrive *Arrival) (*Restored, error) {
 	r := &Restored{
 		sb: sb, procs: procs, state: st, spares: map[kind][]int{}, made: map[kind]int{}, lastID: firstRestoredID,
 		fds: map[uint64]int{}, unix: map[uint64]*Unix{}, files: map[uint64]int{}, peers: map[uint64]uint64{},
@@ -49,7 +49,9 @@ func Restore(sb *sandbox.Sandbox, st *State, procs map[pidns.ActorPID]*tracee.Pr
 	if st == nil {
 		r.state = &State{}
 	}
-	if r.tcp = dropped(r.state.TCP); arrive != nil {
+	if r.tcp = dropped(r.state.TCP); arrive != nil && arrive.Failover {
+		r.tcp = replaced(r.tcp, r.state.Relayed)
+	} else if arrive != nil {
 		r.tcp = r.carried(r.state.TCP)
 	}
 	err := nscall.InNamespace(sb, "net", func() error {
@@ -74,7 +76,7 @@ func Restore(sb *sandbox.Sandbox, st *State, procs map[pidns.ActorPID]*tracee.Pr
 		return nil, fmt.Errorf("restore sockets: %w", err)
 	}
 	if arrive != nil {
-		arrive(r.takeRelayed())
+		arrive.Take(r.takeRelayed())
 	}
 	return r, nil
 }

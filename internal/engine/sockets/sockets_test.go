@@ -215,7 +215,7 @@ func TestOnlyOneRestoreGetsACarriedConnection(t *testing.T) {
 	a.Hold()
 
 	a.Reboot()
-	a.Tree.Receive(t.Context())
+	a.Tree.Receive(t.Context(), false)
 	if err := a.Tree.Restore(t.Context(), a.Last.State, a.Store); err != nil {
 		t.Fatal(err)
 	}

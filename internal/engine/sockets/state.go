@@ -1,7 +1,7 @@
 // Package sockets saves and restores an actor's Unix, TCP, UDP and netlink sockets.
 //
 // A connection with both ends in the actor comes back with its unread bytes. A
-// connection to anything else comes back reset, unless it is carried: see [Carry]. A restore replays ordinary
+// connection to anything else comes back reset, but see [Carry] and [Relay]. A restore replays ordinary
 // calls (bind, connect, write, shutdown), so sequence numbers are not kept.
 //
 // A cut leaves every queue as it was and clears no error. The few reads that
@@ -43,6 +43,10 @@ type State struct {
 	TCP     []*TCP     `cbor:",omitempty"`
 	UDP     []*UDP     `cbor:",omitempty"`
 	Netlink []*Netlink `cbor:",omitempty"`
+	// Relayed has both ends of each [Stream], and the sockets that were connecting to another host.
+	// In a restore that keeps connections, they replace those in TCP that have their IDs.
+	Relayed   []*TCP `cbor:",omitempty"`
+	RelayNote []byte `cbor:",omitempty"`
 }
 
 // Common is what sockets of all families have.

@@ -20,6 +20,8 @@ type tcpSocket struct {
 	*TCP
 	fd   int
 	info *timedInfo
+	// outside says that it leads to another host, or to the worker.
+	outside bool
 	// Of a waiting client: its connection is in the accept queue, and it has written bytes.
 	queued, wrote bool
 	shield        nscall.Shield // set if it has an urgent byte
@@ -231,6 +233,7 @@ func (c *capture) saveSingle(t *tcpSocket) error {
 		return err
 	}
 	outside = outside || t.Note == nil && peer.foreign()
+	t.outside = outside
 	unaccepted := !wroteFIN(peer.state) && (peer.state != 0 || t.info.Bytes_received == 0)
 	switch state := t.info.State; {
 	case state == closed:

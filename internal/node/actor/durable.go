@@ -61,6 +61,20 @@ func (in *saver) Now() Moment {
 	return in.watermark.now
 }
 
+// AwaitSaved returns, once that lies past m, the moment before which all are saved. It asks for no checkpoint.
+func (in *saver) AwaitSaved(ctx context.Context, m Moment) (Moment, error) {
+	for advanced := in.watermark.pending(m); advanced != nil; advanced = in.watermark.pending(m) {
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+			return m, context.Cause(ctx)
+		}
+	}
+	in.watermark.mu.Lock()
+	defer in.watermark.mu.Unlock()
+	return in.watermark.saved, nil
+}
+
 // Save returns nil once a committed generation holds the moment m, taking a checkpoint unless
 // one under way does. It repeats a checkpoint that fails, until ctx or the instance ends.
 func (in *saver) Save(ctx context.Context, m Moment) error {

@@ -116,9 +116,6 @@ func availableMemory() uint64 {
 // restoreProcesses rebuilds the tree of a generation, with what has been preloaded of it.
 func (in builder) restoreProcesses(ctx context.Context, saved *packstore.Generation, why life.Occasion) error {
 	memory, limit := &in.warmCopy.memory, in.record.Spec.Memory
-	if why == life.Move {
-		in.tree.Receive(in.ctx)
-	}
 	// A rehearsal need not fill memory that has just been read whole, and would fit even if no page were
 	// shared. That is most of what it, and its end, would add to the blackout.
 	if why == life.Move && in.Rehearsal() && memory.update(ctx, saved, limit-limit/8, func() {}) {

@@ -32,6 +32,11 @@ func (s *Set) callForwarder(ctx context.Context, c *conn, last error) (net.Conn,
 		config = s.node.config.EgressTLS
 	}
 	return s.pursue(ctx, c.Egress, last, func(reach time.Duration) (net.Conn, error) {
+		if s.awaitsVerdict(c) {
+			if err := s.adoptAt(ctx, c.Forwarder); err != nil {
+				return nil, err
+			}
+		}
 		return forwarder.ResumeForwarded(ctx, config, c.Stream, reach)
 	})
 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"errors"
 	"net"
 	"os"
@@ -15,6 +16,8 @@ type heardActor struct{ Actor }
 
 func (heardActor) Heard() bool    { return true }
 func (heardActor) Tenant() string { return "" }
+
+func (heardActor) AwaitSaved(context.Context, *uint64) error { return errors.ErrUnsupported }
 
 // throughGap returns how the calls end that follow a session's silence, and when, if the host answers nothing for so long.
 func throughGap(t *testing.T, gap time.Duration) (took time.Duration, err error) {

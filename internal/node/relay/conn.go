@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -20,7 +21,7 @@ const (
 	// silence is how long a worker that carries a forwarded connection may go unheard.
 	silence = 1500 * time.Millisecond
 	// patience is how long a connection waits for a peer that has vanished. That is enough for
-	// a worker to restart. One that has said that it will be back gets longPatience.
+	// a worker to restart. One that has said that it will be back, or may fail over, gets longPatience.
 	patience, longPatience = 4 * time.Second, 2 * time.Minute
 )
 
@@ -33,7 +34,7 @@ const (
 	forwarded role = "forwarded" // the actor's present worker, which calls this one
 )
 
-// A record is all that is known of a connection, apart from its socket. It is the note of a move's
+// A record is all that is known of a connection, apart from its socket. It is the note of a
 // cut, and what a holder keeps for the next worker, so later releases must be able to read it.
 type record struct {
 	Role   role
@@ -50,9 +51,27 @@ type record struct {
 	// Kept and Delivered were the stream's offsets when the socket's counters were At.
 	Kept, Delivered uint64
 	At              counters
+	// Base is where the actor's socket began in the stream. It is nil if an earlier release has made that.
+	Base *offsets `cbor:",omitzero"`
+	// Vouched is set until the verdict after a failover. It is how far the instance that was last heard had written at its cut.
+	Vouched *uint64 `cbor:",omitzero"`
+}
+
+type offsets struct{ Input, Output uint64 }
+
+// unjudgedMark comes before the Actor of an encoded record that awaits a verdict. So a release that knows of none resets it.
+const unjudgedMark = "?"
+
+func decode(data []byte) (r record, _ error) {
+	err := cbor.Unmarshal(data, &r)
+	r.Actor = strings.TrimPrefix(r.Actor, unjudgedMark)
+	return r, err
 }
 
 func (r record) encode() []byte {
+	if r.Vouched != nil {
+		r.Actor = unjudgedMark + r.Actor
+	}
 	data, _ := cbor.Marshal(r) // It has only plain fields.
 	return data
 }
@@ -65,6 +84,13 @@ type conn struct {
 	socket *socket
 	// end is the socket, behind whatever must be asked before its bytes may pass.
 	end tunnel.End
+	// held and covered are among those, unless they are nil. Only a connection that is covered can outlive a failover.
+	held    *durable
+	covered *tunnel.Covered
+	// atActor has the local and remote address of the actor's socket.
+	atActor [2]netip.AddrPort
+	// noted has the cuts that are not known to be committed. Set.mu guards it.
+	noted []noting
 	// calls takes the connections on which the peer wants to carry on.
 	calls chan net.Conn
 	// first, if not nil, is the connection for its first session.
@@ -106,8 +132,7 @@ func (n *Node) newConn(r record, fd int) (*conn, error) {
 
 // recoverConn takes over a socket that the last worker has left.
 func (n *Node) recoverConn(h held) (*conn, error) {
-	var r record
-	errRecord := cbor.Unmarshal(h.message[keySize:], &r)
+	r, errRecord := decode(h.message[keySize:])
 	taken, written, errCount := since(h.fd, r.At)
 	c, err := n.wrap(r, h.key(), h.fd, taken, written)
 	if err != nil {
@@ -179,11 +204,26 @@ func (c *conn) serve(ctx context.Context, wait time.Duration, dial dialer) (err 
 				return err
 			}
 			return context.Cause(ctx)
-		case errors.Is(err, tunnel.ErrPaused):
+		case errors.Is(err, tunnel.ErrPaused), c.awaitsHeirs():
 			wait = longPatience
 		default:
 			wait = patience
 		}
+	}
+}
+
+// awaitsHeirs reports whether the connection may outlive a peer that has died.
+func (c *conn) awaitsHeirs() bool {
+	a, ok := c.end.(*tunnel.Anchor)
+	return ok && a.Mode() != tunnel.Plain
+}
+
+func (c *conn) isStopped() bool {
+	select {
+	case <-c.stopped:
+		return true
+	default:
+		return false
 	}
 }
 

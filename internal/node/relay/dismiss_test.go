@@ -66,7 +66,7 @@ func TestAReplacementEndsTheWaitOfAnEgressNode(t *testing.T) {
 			next, err := Open(worker)
 			check(t, err)
 			defer next.Close()
-			next.NewSet("a", 2, heardActor{}, false, nil).Start()
+			next.NewSet("a", 2, heardActor{}, HoldNone, nil).Start()
 			expectReset(t, far, longPatience/4)
 		})
 	}
@@ -78,9 +78,9 @@ func TestTheEndOfAnInstanceEndsTheWaitOfAnEgressNode(t *testing.T) {
 	node, err := Open(worker)
 	check(t, err)
 	defer node.Close()
-	set := node.NewSet("a", 1, heardActor{}, false, nil)
+	set := node.NewSet("a", 1, heardActor{}, HoldNone, nil)
 	set.Start()
-	set.End()
+	set.End(false)
 	expectReset(t, far, longPatience/8)
 }
 
@@ -100,8 +100,8 @@ func TestTheEndOfAnInstanceEndsTheWaitOfAForwarder(t *testing.T) {
 	fd, err := release(toActor)
 	check(t, err)
 	note := record{Role: outbound, Stream: "stream", Actor: "a", Epoch: 2, Forwarder: worker.Egress[0]}.encode()
-	set := node.NewSet("a", 2, silentActor{}, false, []sockets.End{{FD: fd, Note: note}})
+	set := node.NewSet("a", 2, silentActor{}, HoldNone, []sockets.End{{FD: fd, Note: note}})
 	set.Start()
-	set.End()
+	set.End(false)
 	expectReset(t, far, longPatience/8)
 }

@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/fair"
@@ -56,6 +57,7 @@ type egress struct {
 	// ctx ends once it has stopped waiting for its connections, and stopping when it begins to.
 	ctx, stopping context.Context
 	node          *Node // has no holder
+	retained      tunnel.RetentionPool
 
 	mu     sync.Mutex
 	actors map[string]*egressActor
@@ -64,9 +66,12 @@ type egress struct {
 // An egressActor is what an egress node knows of an actor.
 type egressActor struct {
 	// floor is an epoch before which all instances are dead, with their connections.
-	floor uint64
-	conns map[string]*forwardedConn
-	bulk  int
+	floor     uint64
+	conns     map[string]*anchored
+	bulk      atomic.Int32
+	retention *tunnel.Retention
+	// settling is taken before egress.mu.
+	settling sync.Mutex
 	// idle is when its last connection ended.
 	idle time.Time
 }
@@ -88,6 +93,7 @@ func RunEgress(ctx context.Context, config EgressConfig) (err error) {
 	e := &egress{EgressConfig: config, ctx: lasting, stopping: ctx, node: &Node{}, actors: map[string]*egressActor{}}
 	e.node.places.Total = fair.OpenFiles() * 3 / 8 // Each takes two.
 	e.node.backlogs = tunnel.Backlogs(fair.Memory() / 4)
+	e.retained.Size = fair.Memory() / 4
 	config.Identity.RememberRevocations(config.Dir)
 	go rpc.WatchRevocations(lasting, config.Identity, config.Controllers)
 	go e.watchOrphans()
@@ -95,6 +101,8 @@ func RunEgress(ctx context.Context, config EgressConfig) (err error) {
 	mux.HandleFunc(tunnel.ConnectPattern, e.serveConnect)
 	mux.HandleFunc(tunnel.ForwardPattern, e.serveResume)
 	mux.HandleFunc(tunnel.DismissPattern, e.serveDismiss)
+	mux.HandleFunc(tunnel.AdoptPattern, e.serveAdopt)
+	mux.HandleFunc(tunnel.ForgetPattern, e.serveForget)
 	mux.HandleFunc(tunnel.ReadyPattern, e.serveReady)
 	monitor.RegisterHealth(mux, ctx.Err)
 	go func() {
@@ -125,56 +133,28 @@ func dialFromHost(ctx context.Context, to netip.AddrPort) (net.Conn, error) {
 }
 
 // count returns the number of connections, and forgets the actors that have long had none.
-func (e *egress) count() (n int) {
+func (e *egress) count() int {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for id, a := range e.actors {
-		if n += len(a.conns); len(a.conns) == 0 && time.Since(a.idle) > rememberFor {
+		if len(a.conns) == 0 && time.Since(a.idle) > rememberFor {
 			delete(e.actors, id)
 		}
 	}
-	return n
+	return e.node.places.Used()
 }
 
 func (e *egress) actorLocked(id string) *egressActor {
 	if e.actors[id] == nil {
-		e.actors[id] = &egressActor{conns: map[string]*forwardedConn{}, idle: time.Now()}
+		e.actors[id] = &egressActor{conns: map[string]*anchored{}, retention: e.retained.Share(), idle: time.Now()}
 	}
 	return e.actors[id]
-}
-
-// admit reports whether an instance may connect. If it has inherited
-// no connection, those of all earlier ones are reset before it is heard.
-func (e *egress) admit(id string, epoch uint64, heirless bool) bool {
-	e.mu.Lock()
-	a := e.actorLocked(id)
-	var stopping []chan struct{}
-	if a.idle = time.Now(); heirless {
-		a.floor = max(a.floor, epoch)
-	}
-	for _, c := range a.conns {
-		if c.caller < a.floor {
-			c.stop(tunnel.ErrReset)
-			stopping = append(stopping, c.stopped)
-		}
-	}
-	admitted := epoch >= a.floor
-	e.mu.Unlock()
-	for _, stopped := range stopping {
-		<-stopped
-	}
-	return admitted
 }
 
 func (e *egress) serveReady(rw http.ResponseWriter, _ *http.Request) {
 	if e.stopping.Err() != nil {
 		rw.WriteHeader(http.StatusServiceUnavailable)
 	}
-}
-
-func (e *egress) serveDismiss(_ http.ResponseWriter, req *http.Request) {
-	id, epoch := caller(req)
-	e.admit(id, epoch, true)
 }
 
 func (e *egress) serveConnect(rw http.ResponseWriter, req *http.Request) {
@@ -186,7 +166,7 @@ func (e *egress) serveConnect(rw http.ResponseWriter, req *http.Request) {
 			return tunnel.ErrRefused
 		case e.stopping.Err() != nil:
 			return ErrLater
-		case !e.admit(id, epoch, req.URL.Query().Has(tunnel.Heirless)):
+		case !e.admit(id, epoch, req.URL.Query().Has(tunnel.Heirless), nil):
 			return tunnel.ErrReset
 		}
 		c, err := e.connect(req.Context(), req.Header.Get(tunnel.TenantHeader), record{Role: forwarded, Stream: req.Header.Get(tunnel.StreamHeader), Actor: id, Epoch: epoch, Remote: to})
@@ -234,54 +214,9 @@ func (e *egress) connect(ctx context.Context, tenant string, r record) (_ *conn,
 		c.close(false)
 		return nil, cmp.Or(err, tunnel.ErrReset)
 	}
-	end := &farSocket{socket: c.socket, egress: e, actor: a}
-	a.conns[r.Stream], c.end, c.free = &forwardedConn{c, r.Epoch}, end, free
-	c.start(tunnel.WithBacklogs(e.ctx, e.node.backlogs, owner), patience, nil, func(err error) {
-		if _, named := errors.AsType[reason](err); named || errors.Is(err, errAbandoned) {
-			slog.Warn("reset a connection", "actor", r.Actor, "remote", r.Remote, "cause", err)
-		}
-		c.close(err == nil)
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		delete(a.conns, r.Stream)
-		if a.idle = time.Now(); end.bulk {
-			a.bulk--
-		}
-	})
-	return c, nil
-}
-
-func (e *egress) serveResume(rw http.ResponseWriter, req *http.Request) {
-	id, epoch := caller(req)
-	tunnel.Serve(rw, tunnel.Streaming, func(accept tunnel.Accepter) error {
-		e.mu.Lock()
-		c := e.actorLocked(id).conns[req.PathValue("stream")]
-		if c == nil || epoch < c.caller {
-			e.mu.Unlock()
-			return tunnel.ErrReset
-		}
-		c.caller = epoch
-		e.mu.Unlock()
-		return c.answer(c.stopped, accept)
-	})
-}
-
-// A farSocket gets a bulkWindow once it has shown that it needs one, if its actor may have another.
-type farSocket struct {
-	*socket
-	egress *egress
-	actor  *egressActor
-	bulk   bool
-}
-
-func (f *farSocket) Discard(offset uint64) error {
-	if offset > usualWindow && !f.bulk {
-		f.egress.mu.Lock()
-		if f.actor.bulk < maxBulk && f.boundFar(bulkWindow) == nil {
-			f.bulk = true
-			f.actor.bulk++
-		}
-		f.egress.mu.Unlock()
-	}
-	return f.socket.Discard(offset)
+	c.free = free
+	made := &anchored{conn: c, caller: r.Epoch, owner: owner, far: &farSocket{socket: c.socket, actor: a}}
+	made.anchor, a.conns[r.Stream] = tunnel.NewAnchor(made.far, a.retention), made
+	e.serveLocked(a, made, patience)
+	return made.conn, nil
 }

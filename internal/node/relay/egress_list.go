@@ -43,7 +43,7 @@ type egressList struct {
 func newEgressList(ctx context.Context, names []string, config *tls.Config) *egressList {
 	return &egressList{
 		ctx: ctx, names: names, tls: config, lookupHost: net.DefaultResolver.LookupHost,
-		transport: &http.Transport{TLSClientConfig: config, TLSHandshakeTimeout: patience, IdleConnTimeout: time.Minute},
+		transport: &http.Transport{TLSClientConfig: config, TLSHandshakeTimeout: patience, IdleConnTimeout: time.Minute, MaxIdleConnsPerHost: 4},
 		nodes:     map[string][]string{}, failed: map[string]bool{},
 	}
 }
@@ -85,22 +85,27 @@ func (l *egressList) resolve() (all []string) {
 	return all
 }
 
-// dismiss tells every node, also one that is stopping, that an instance has inherited no connection. Those of an earlier one
-// may be waiting for longPatience, if its worker has died in a move or a restart.
-func (l *egressList) dismiss(id string, epoch uint64) {
+// dismiss tells every node, also one that is stopping, that an instance has inherited no connection through it.
+// It leaves out those that are asked to judge some.
+func (l *egressList) dismiss(id string, epoch uint64, judges map[string]map[string]tunnel.Claim) {
 	for _, address := range l.resolve() {
-		go func() {
-			ctx, cancel := context.WithTimeout(l.ctx, patience)
-			defer cancel()
-			req, err := http.NewRequestWithContext(ctx, http.MethodPost, tunnel.Instance{Address: address, ID: id, Epoch: epoch}.DismissURL(), nil)
-			for ; err == nil; err = timers.Sleep(ctx, askEvery) {
-				if res, err := l.transport.RoundTrip(req); err == nil { // One of an earlier release says 404.
-					res.Body.Close()
-					return
-				}
-			}
-		}()
+		if judges[address] == nil {
+			l.tell(tunnel.Instance{Address: address, ID: id, Epoch: epoch}, tunnel.DismissPattern, nil, patience)
+		}
 	}
+}
+
+// tell posts to a node in the background, until that gives any answer or the time is up.
+func (l *egressList) tell(to tunnel.Instance, pattern string, body any, limit time.Duration) {
+	go func() {
+		ctx, cancel := context.WithTimeout(l.ctx, limit)
+		defer cancel()
+		for {
+			if _, err := to.Post(ctx, l.transport, pattern, body); err == nil || timers.Sleep(ctx, askEvery) != nil {
+				return
+			}
+		}
+	}()
 }
 
 // shun leaves a node out until it is ready again. No actor waits for the questions.

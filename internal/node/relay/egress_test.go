@@ -29,8 +29,8 @@ func TestAnActorHasOnlyItsShareOfAnEgressNode(t *testing.T) {
 		t.Errorf("past its share: %v, want the refusal after which it connects directly", err)
 	}
 	check(t, connect("other"))
-	e.admit("greedy", 2, true)
-	e.admit("other", 2, true)
+	e.admit("greedy", 2, true, nil)
+	e.admit("other", 2, true, nil)
 	if used := e.node.places.Used(); used != 0 {
 		t.Errorf("%d places are still taken", used)
 	}

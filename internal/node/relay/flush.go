@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/node/network"
 )
@@ -34,7 +32,7 @@ func (s *Set) Flush(ctx context.Context, netns *os.File) error {
 	b := &Backlog{conns: s.list(), direct: true}
 	err := b.Flush(ctx, netns)
 	for _, c := range b.conns {
-		if d, ok := c.end.(*durable); ok && err != nil {
+		if d := c.held; d != nil && err != nil {
 			d.overdue.Store(d.held.Load())
 		}
 	}
@@ -43,10 +41,7 @@ func (s *Set) Flush(ctx context.Context, netns *os.File) error {
 
 // Overdue returns the connections whose durable replies were waiting for a commit when Flush gave up, or nil.
 func (s *Set) Overdue() *Backlog {
-	conns := slices.DeleteFunc(s.list(), func(c *conn) bool {
-		d, ok := c.end.(*durable)
-		return !ok || !d.overdue.Load()
-	})
+	conns := slices.DeleteFunc(s.list(), func(c *conn) bool { return c.held == nil || !c.held.overdue.Load() })
 	if len(conns) == 0 {
 		return nil
 	}
@@ -121,13 +116,4 @@ func (b *Backlog) look(netns *os.File) (p progress, _ error) {
 		}
 	}
 	return p, nil
-}
-
-// received returns how far the stream has come into the socket.
-func (s *socket) received() uint64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	var n int
-	_ = s.control(func(fd int) (err error) { n, err = unix.IoctlGetInt(fd, unix.SIOCINQ); return err }) // One that is closed has no more.
-	return s.kept + uint64(n)
 }

@@ -54,11 +54,15 @@ const (
 type durable struct {
 	gated
 	actor Actor
+	// retained says that a gateway keeps the input for a failover, until the stream has ended.
+	retained bool
 	// widen gives the socket a wideBuffer, if it can have one.
 	widen func()
 	// saved is the latest sighting that a checkpoint holds, and unsaved has the later ones.
 	saved   sighting
 	unsaved []sighting
+	// earliest is the least moment that a sighting counts for.
+	earliest atomic.Uint64
 	// held says that it is waiting for a checkpoint, and overdue that it was when a flush gave up.
 	held, overdue atomic.Bool
 }
@@ -87,13 +91,54 @@ func (d *durable) Await(ctx context.Context, offset uint64) (uint64, error) {
 	return d.saved.available, d.saved.end
 }
 
+// Deliver fails only once a checkpoint holds that the actor has closed its socket.
+func (d *durable) Deliver(ctx context.Context, p []byte) error {
+	return d.afterSaving(ctx, d.gated.Deliver(ctx, p))
+}
+
+// Finish returns, if the anchor retains the input, only once a checkpoint holds all of that. The anchor may then forget the stream.
+func (d *durable) Finish(ctx context.Context) error {
+	err := d.gated.Finish(ctx)
+	if err == nil && d.retained && d.ending() != nil {
+		return d.saveNow(ctx)
+	}
+	return d.afterSaving(ctx, err)
+}
+
+// afterSaving returns a reset only when a checkpoint holds its cause.
+func (d *durable) afterSaving(ctx context.Context, err error) error {
+	if errors.Is(err, tunnel.ErrReset) {
+		return cmp.Or(d.saveNow(ctx), err)
+	}
+	return err
+}
+
+func (d *durable) saveNow(ctx context.Context) error {
+	waiting, cancel := context.WithTimeout(ctx, maxHold)
+	defer cancel()
+	return d.unsavable(ctx, d.actor.SaveMoment(waiting, d.actor.Moment()))
+}
+
+// unsavable returns what becomes of the stream after a checkpoint's error. If the instance has ended, that is for its set to say.
+func (d *durable) unsavable(ctx context.Context, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	case !d.live():
+		return errHalted
+	}
+	return tunnel.ErrReset
+}
+
 // look waits for the actor to get past offset, and notes that.
 func (d *durable) look(ctx context.Context, offset uint64) error {
 	available, err := d.gated.Await(ctx, offset)
 	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, tunnel.ErrReset) || ctx.Err() != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
-	s := sighting{available, err, d.actor.Moment()}
+	s := sighting{available, err, max(d.actor.Moment(), d.earliest.Load())}
 	if last := len(d.unsaved) - 1; last >= 0 && d.unsaved[last].moment == s.moment {
 		d.unsaved = d.unsaved[:last]
 	}
@@ -118,7 +163,7 @@ func (d *durable) saveOldest(ctx context.Context) error {
 		last = d.unsaved[len(d.unsaved)-1]
 	}
 	if err := <-result; err != nil {
-		return cmp.Or(context.Cause(ctx), tunnel.ErrReset)
+		return d.unsavable(ctx, err)
 	}
 	d.saved, d.unsaved = d.unsaved[0], d.unsaved[1:]
 	return nil

@@ -204,6 +204,19 @@ func (h *holder) hold(key string, record []byte, fd int) {
 	}
 }
 
+// update replaces the record of a socket, unless that has been dropped.
+func (h *holder) update(key string, record []byte) {
+	if h == nil {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if old, ok := h.all[key]; ok {
+		h.all[key] = held{append([]byte(key), record...), old.fd}
+		_ = h.sendLocked(h.all[key]) // The next hold starts another.
+	}
+}
+
 func (h *holder) drop(key string) {
 	if h == nil {
 		return

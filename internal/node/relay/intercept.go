@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"net"
+	"net/netip"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/timers"
@@ -38,7 +39,11 @@ func (n *Node) intercepted(a *network.Attempt) {
 		}
 		ctx, cancel := context.WithTimeout(s.ctx, connectTime+patience)
 		stream, egress := rand.Text(), tunnel.Instance{Address: address, ID: s.id, Epoch: s.epoch, Tenant: s.owner.Tenant}
-		transport, err := egress.Connect(ctx, n.config.EgressTLS, stream, a.To, s.heirless)
+		var transport net.Conn
+		err := s.adoptAt(ctx, address) // The call would reset what has yet to be claimed.
+		if err == nil || errors.Is(err, tunnel.ErrReset) {
+			transport, err = egress.Connect(ctx, n.config.EgressTLS, stream, a.To, s.heirless)
+		}
 		cancel()
 		switch {
 		case err == nil:
@@ -98,9 +103,13 @@ func (s *Set) join(a *network.Attempt, stream string, transport net.Conn) {
 	// No cut for a move may find the actor connected to a socket that the set lacks.
 	s.joining.RLock()
 	defer s.joining.RUnlock()
+	ends, joined := [2]netip.AddrPort{netip.AddrPortFrom(network.Address, a.From), a.To}, make(chan struct{})
+	s.handshakes.Store(ends, joined)
+	defer close(joined)
+	defer s.handshakes.Delete(ends)
 	c, err := s.accept(a, record{
 		Role: outbound, Stream: stream, Actor: s.id, Epoch: s.epoch, Remote: a.To, Port: a.From,
-		Forwarder: transport.RemoteAddr().String(), Egress: true,
+		Forwarder: transport.RemoteAddr().String(), Egress: true, Base: &offsets{},
 	})
 	if err != nil {
 		tunnel.Refuse(transport)

@@ -30,6 +30,6 @@ func TestKnownAnActorWaitsTwoMinutesForAGatewayThatHasEnded(t *testing.T) {
 	fd, err := release(toActor)
 	check(t, err)
 	note := record{Role: inbound, Stream: "stream", Actor: "a", Epoch: 2}.encode()
-	node.NewSet("a", 2, heardActor{}, false, []sockets.End{{FD: fd, Note: note}}).Start()
+	node.NewSet("a", 2, heardActor{}, HoldNone, []sockets.End{{FD: fd, Note: note}}).Start()
 	expectReset(t, actor, 6*time.Second)
 }

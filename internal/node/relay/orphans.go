@@ -1,14 +1,16 @@
 package relay
 
 import (
+	"math"
+
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
 )
 
-// An origin is the instance that has last called for a connection.
-type origin struct {
+// An instance is the one that has last called for a connection.
+type instance struct {
 	actor string
 	epoch uint64
 }
@@ -21,9 +23,9 @@ func (e *egress) watchOrphans() {
 		return
 	}
 	defer controllers.Drop()
-	var before map[*conn]origin
+	var before map[*conn]instance
 	for timers.Sleep(e.ctx, patience) == nil {
-		now, overdue := e.waiting(), map[origin][]*conn{}
+		now, overdue := e.waiting(), map[instance][]*conn{}
 		for c, o := range now {
 			if before[c] == o {
 				overdue[o] = append(overdue[o], c)
@@ -45,14 +47,16 @@ func (e *egress) watchOrphans() {
 	}
 }
 
-func (e *egress) waiting() map[*conn]origin {
+func (e *egress) waiting() map[*conn]instance {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	all := map[*conn]origin{}
+	all := map[*conn]instance{}
 	for id, a := range e.actors {
 		for _, c := range a.conns {
-			if c.waiting.Load() {
-				all[c.conn] = origin{id, c.caller}
+			if c.waiting.Load() && c.awaitsHeirs() { // No loss of an instance is its end.
+				all[c.conn] = instance{id, math.MaxUint64}
+			} else if c.waiting.Load() {
+				all[c.conn] = instance{id, c.caller}
 			}
 		}
 	}

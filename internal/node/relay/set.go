@@ -1,19 +1,23 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/netip"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/fair"
@@ -34,22 +38,31 @@ type Actor interface {
 	AwaitPause(ctx context.Context)
 	Moment() uint64
 	SaveMoment(ctx context.Context, moment uint64) error
+	// AwaitSaved raises saved, before which every moment is committed, as soon as it can.
+	AwaitSaved(ctx context.Context, saved *uint64) error
 }
 
 // A Set is the relayed connections of one instance. Goroutines may share it.
 type Set struct {
-	node    *Node
-	id      string
-	epoch   uint64
-	actor   Actor
-	owner   fair.Owner
-	durable bool
+	node  *Node
+	id    string
+	epoch uint64
+	actor Actor
+	owner fair.Owner
+	hold  Hold
 	// ctx ends, with tunnel.ErrReset as its cause, when the connections must.
 	ctx   context.Context
 	reset context.CancelCauseFunc
 
-	// heirless says that it began with no connection.
-	heirless bool
+	// heirless says that it began with no connection but those that await a verdict, and inherits that it had such.
+	heirless, inherits bool
+	origin             origin
+	adopting           singleflight.Group
+	following          sync.Once
+	// asking says that a commit is being taken for an anchor.
+	asking atomic.Bool
+	// handshakes has a channel that is closed once a connection is completed, by the addresses of the actor's socket.
+	handshakes sync.Map
 	// joining is held for reading while a connection of the actor's is completed.
 	joining sync.RWMutex
 
@@ -61,44 +74,88 @@ type Set struct {
 	mu      sync.Mutex
 	conns   map[string]*conn
 	widened map[*conn]bool
+	// ended has the streams that egress nodes keep until the next commit.
+	ended   []ending
 	running bool
 	carry   *sockets.Carry
 }
 
+// A Hold says which of an actor's bytes wait until no failover can take them back.
+type Hold int
+
+const (
+	// HoldNone lets all pass at once.
+	HoldNone Hold = iota
+	// HoldReplies holds those for gateways.
+	HoldReplies
+	// HoldAll holds those for egress nodes too. Cuts save them, and anchors retain all input, so that every connection outlives a failover.
+	HoldAll
+)
+
 // NewSet returns the set of an instance, with the sockets that its restore has brought and those
-// that the last worker has left. They stand still until Start. With durable set, nothing passes
-// to a gateway that a failover could take back.
-func (n *Node) NewSet(id string, epoch uint64, actor Actor, durable bool, arrived []sockets.End) *Set {
+// that the last worker has left. They stand still until Start.
+func (n *Node) NewSet(id string, epoch uint64, actor Actor, hold Hold, arrived []sockets.End) *Set {
 	s := &Set{
-		node: n, id: id, epoch: epoch, actor: actor, durable: durable, owner: fair.Owner{Tenant: actor.Tenant(), Name: id},
-		conns: map[string]*conn{}, widened: map[*conn]bool{},
+		node: n, id: id, epoch: epoch, actor: actor, hold: hold, owner: fair.Owner{Tenant: actor.Tenant(), Name: id},
+		conns: map[string]*conn{}, widened: map[*conn]bool{}, heirless: true,
 	}
 	s.ctx, s.reset = context.WithCancelCause(tunnel.WithBacklogs(n.ctx, n.backlogs, s.owner))
 	for _, c := range n.claim(s) {
 		s.addLocked(c)
 	}
 	for _, e := range arrived {
-		var r record
-		err := cbor.Unmarshal(e.Note, &r)
-		if err != nil || r.Actor != id || r.Epoch != epoch { // The cut was for another instance.
-			_ = sockets.Reset(e.FD) // One that has ended needs no reset.
-			unix.Close(e.FD)
-		} else if c, err := n.newConn(r, e.FD); err == nil {
-			s.addLocked(c)
-		} else {
-			slog.Error("a connection is lost in a move", "actor", id, "error", err)
-		}
+		s.arrive(e)
 	}
-	s.heirless = len(s.conns) == 0
+	for _, c := range s.conns {
+		s.heirless, s.inherits = s.heirless && c.Vouched != nil, s.inherits || c.Vouched != nil
+	}
 	return s
+}
+
+func (s *Set) arrive(e sockets.End) {
+	if e.FD < 0 {
+		_ = cbor.Unmarshal(e.Note, &s.origin) // Without one nothing is opened again.
+		return
+	}
+	r, err := decode(e.Note)
+	if err != nil || r.Actor != s.id || r.Epoch != s.epoch && r.Vouched == nil { // The cut was for another instance.
+		_ = sockets.Reset(e.FD) // One that has ended needs no reset.
+		unix.Close(e.FD)
+		return
+	}
+	r.Epoch, r.Base = s.epoch, &offsets{Input: r.Delivered - e.Unread, Output: r.Kept}
+	c, err := s.node.newConn(r, e.FD)
+	if err != nil {
+		slog.Error("a connection is lost in a restore", "actor", s.id, "error", err)
+		return
+	}
+	if s.addLocked(c); c.held != nil { // The generation that has brought those is committed before any can pass.
+		c.held.saved.available = min(c.socket.received(), *cmp.Or(r.Vouched, new(uint64(math.MaxUint64))))
+	}
 }
 
 func (s *Set) addLocked(c *conn) {
 	s.conns[c.Stream], c.free = c, s.node.places.Take(s.owner)
 	g := gated{c.socket, s.actor.Heard, s.actor.AwaitPause}
-	if c.end = g; s.durable && c.Role == inbound {
-		c.end = &durable{gated: g, actor: s.actor, widen: func() { s.widen(c) }}
+	if c.end = g; s.hold == HoldAll || s.hold == HoldReplies && c.Role == inbound {
+		c.held = &durable{gated: g, actor: s.actor, retained: c.Role == inbound && !s.once(c), widen: func() { s.widen(c) }}
+		c.end = c.held
 	}
+	mode := tunnel.Plain
+	switch {
+	case c.Base == nil || c.Role == outbound && !c.Egress:
+		return
+	case c.Egress:
+		mode, c.atActor = tunnel.Retained, [2]netip.AddrPort{netip.AddrPortFrom(network.Address, c.Port), c.Remote}
+	default:
+		c.atActor = [2]netip.AddrPort{c.socket.address(unix.Getpeername), c.socket.local()}
+	}
+	if s.hold == HoldAll {
+		mode = tunnel.Durable
+	}
+	c.covered = tunnel.NewCovered(c.end, mode, s.askForCommit)
+	c.end = c.covered
+	s.following.Do(func() { go s.followCommits() })
 }
 
 func (s *Set) widen(c *conn) {
@@ -126,6 +183,7 @@ func (s *Set) Inbound() (all int) {
 
 // Start lets the connections run: for the first time, or after a handover that was called off.
 func (s *Set) Start() {
+	judges := s.unjudged()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.carry != nil {
@@ -137,13 +195,16 @@ func (s *Set) Start() {
 	}
 	s.running = true
 	if s.heirless && s.epoch > 1 {
-		go s.node.egress.dismiss(s.id, s.epoch)
+		go s.node.egress.dismiss(s.id, s.epoch, judges)
 	}
 	for _, c := range s.conns {
-		if c.Role == inbound {
-			s.startLocked(c, longPatience) // Its gateway may have yet to hear of the move.
-		} else {
+		switch {
+		case c.Role != inbound:
 			s.startLocked(c, patience)
+		case c.Vouched != nil: // Its gateway may have died with the last worker.
+			s.startLocked(c, hostSilence)
+		default:
+			s.startLocked(c, longPatience) // Its gateway may have yet to hear of the move.
 		}
 	}
 }
@@ -160,7 +221,9 @@ func (s *Set) startLocked(c *conn, wait time.Duration) {
 		if errors.Is(err, errAbandoned) && c.Role == outbound {
 			slog.Warn("reset a connection whose forwarder is gone", "actor", s.id, "remote", c.Remote, "forwarder", c.Forwarder)
 		}
-		s.remove(c, err == nil)
+		if s.remove(c, err == nil); errors.Is(err, errAbandoned) && c.Egress { // If the node wakes, it must not wait for a failover.
+			s.forget(c.Forwarder, c.Stream)
+		}
 		if errors.Is(err, errAbandoned) && c.Egress && s.actor.Heard() {
 			go s.node.loseEgress(c)
 		}
@@ -173,6 +236,9 @@ func (s *Set) remove(c *conn, orderly bool) {
 		delete(s.conns, c.Stream)
 	}
 	delete(s.widened, c)
+	if c.Egress && c.covered != nil && len(s.ended) < 2*maxOutbound {
+		s.ended = append(s.ended, ending{c.Forwarder, c.Stream, s.actor.Moment() + 1}) // A cut under way may still have it.
+	}
 	s.mu.Unlock()
 	c.close(orderly)
 }
@@ -182,12 +248,13 @@ func (s *Set) remove(c *conn, orderly bool) {
 func (s *Set) Reserve() (free func()) { return s.node.places.TryFor(s.owner) }
 
 // Open takes over a new connection to the actor, and joins it to the gateway that has asked for it.
-func (s *Set) Open(stream string, toActor net.Conn, accept tunnel.Accepter) error {
+// It first calls opened with an instant at which none of its bytes had passed.
+func (s *Set) Open(stream string, toActor net.Conn, opened func(tunnel.Instant), accept tunnel.Accepter) error {
 	fd, err := release(toActor)
 	if err != nil {
 		return err
 	}
-	c, err := s.node.newConn(record{Role: inbound, Stream: stream, Actor: s.id, Epoch: s.epoch}, fd)
+	c, err := s.node.newConn(record{Role: inbound, Stream: stream, Actor: s.id, Epoch: s.epoch, Base: &offsets{}}, fd)
 	if err != nil {
 		return err
 	}
@@ -198,6 +265,7 @@ func (s *Set) Open(stream string, toActor net.Conn, accept tunnel.Accepter) erro
 		return ErrLater
 	}
 	s.addLocked(c)
+	opened(s.now())
 	s.startLocked(c, patience)
 	stopped := c.stopped
 	s.mu.Unlock()
@@ -213,22 +281,6 @@ func release(conn net.Conn) (fd int, err error) {
 	}
 	closed := raw.Control(func(own uintptr) { fd, err = unix.FcntlInt(own, unix.F_DUPFD_CLOEXEC, 0) })
 	return fd, errors.Join(closed, err)
-}
-
-// Resume carries an inbound stream on. The error is tunnel.ErrReset if that is gone, or ErrLater.
-func (s *Set) Resume(stream string, accept tunnel.Accepter) error {
-	s.mu.Lock()
-	c, running := s.conns[stream], s.running
-	if !running || c == nil || c.Role != inbound {
-		s.mu.Unlock()
-		if !running {
-			return ErrLater
-		}
-		return tunnel.ErrReset
-	}
-	stopped := c.stopped
-	s.mu.Unlock()
-	return c.answer(stopped, accept)
 }
 
 // pause stops every connection, and tells its peer to wait.
@@ -302,26 +354,36 @@ func (s *Set) Leave(netns *os.File, moved bool) error {
 	return nil
 }
 
-// End resets the connections of an instance that is gone. Those that were packed for
-// a move live on elsewhere, and their peers are not told. Durable replies get a moment to leave.
-func (s *Set) End() {
+// End lets go of the connections of an instance that is gone. With heirs, a failover may follow, for which their anchors wait.
+// Otherwise they are reset, except that those which were packed for a move live on elsewhere. Durable bytes get a moment to leave.
+func (s *Set) End(heirs bool) {
 	s.node.forget(s)
+	s.mu.Lock()
+	if s.running && s.node.ctx.Err() == nil {
+		s.resetForwardersLocked()
+	}
+	s.mu.Unlock()
+	if heirs {
+		s.pause()
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.carry != nil {
 		s.carry.Close()
 		s.carry = nil
 	}
-	if s.running && s.node.ctx.Err() == nil { // A session that found the instance silent has told its peer to wait.
-		go s.node.egress.dismiss(s.id, s.epoch+1)
-		s.resetForwardersLocked()
+	running := s.running
+	end := func() {
+		if s.reset(tunnel.ErrReset); running && s.node.ctx.Err() == nil { // A session that found the instance silent has told its peer to wait.
+			go s.node.egress.dismiss(s.id, s.epoch+1, nil)
+		}
 	}
-	if s.running && s.durable {
-		time.AfterFunc(tunnel.LastReplies, func() { s.reset(tunnel.ErrReset) })
+	if running && s.hold != HoldNone {
+		time.AfterFunc(tunnel.LastReplies, end)
 	} else {
-		s.reset(tunnel.ErrReset)
+		end()
 	}
-	if !s.running && s.node.ctx.Err() == nil {
+	if !running && s.node.ctx.Err() == nil {
 		for _, c := range s.conns {
 			c.close(false)
 		}

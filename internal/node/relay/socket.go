@@ -16,6 +16,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/engine/sockets"
+	"github.com/stet-run/stet/internal/node/fence"
 )
 
 // The buffers of a socket that faces an actor, as the kernel counts them. They are fixed,
@@ -28,6 +29,8 @@ type socket struct {
 	raw       syscall.RawConn
 	delivered atomic.Uint64
 	flushed   atomic.Bool
+	// active is when bytes last passed, by fence.Now.
+	active atomic.Int64
 	// origin is what the kernel had counted as received at the stream's offset 0. It is nil if the connection was over before that was read.
 	origin *uint64
 	// facesActor says that its peer is an actor's socket.
@@ -48,6 +51,7 @@ func newSocket(fd int, kept, delivered uint64) (*socket, error) {
 		unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_NODELAY, 1))
 	s := &socket{file: os.NewFile(uintptr(fd), "socket"), kept: kept}
 	s.delivered.Store(delivered)
+	s.active.Store(int64(fence.Now()))
 	if err == nil {
 		s.raw, err = s.file.SyscallConn()
 	}
@@ -133,28 +137,40 @@ func (s *socket) Offsets() (kept, delivered uint64) {
 
 func (s *socket) Await(ctx context.Context, offset uint64) (available uint64, err error) {
 	failure := s.wait(ctx, false, func(fd int) bool {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		// The count is read last: no byte can follow an end that was seen before it.
-		events, errPoll := pending(fd)
-		n, errCount := unix.IoctlGetInt(fd, unix.SIOCINQ)
-		switch available = s.kept + uint64(n); {
-		case errPoll != nil || errCount != nil:
-			err = tunnel.ErrReset
-		case available > offset:
-		case events&unix.POLLERR != 0 || s.broken:
-			// A peer that has closed is forgotten after a minute, and then answers with a reset. That must wait until its last byte is safe.
-			if err = tunnel.ErrReset; !s.flushed.Load() && s.endedAt(fd, available) {
-				err = io.EOF
-			}
-		case events&unix.POLLRDHUP != 0:
-			err = io.EOF
-		default:
-			return false
-		}
-		return true
+		available, err = s.look(fd)
+		return available > offset || err != nil
 	})
+	if available > offset {
+		err = nil
+	}
 	return available, cmp.Or(failure, err)
+}
+
+// look returns how far the stream has come into the socket, and io.EOF or tunnel.ErrReset if it ends there.
+func (s *socket) look(fd int) (available uint64, end error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// The count is read last: no byte can follow an end that was seen before it.
+	events, errPoll := pending(fd)
+	n, errCount := unix.IoctlGetInt(fd, unix.SIOCINQ)
+	switch available = s.kept + uint64(n); {
+	case errPoll != nil || errCount != nil:
+		return 0, tunnel.ErrReset
+	case events&unix.POLLERR != 0 || s.broken:
+		// A peer that has closed is forgotten after a minute, and then answers with a reset. That must wait until its last byte is safe.
+		if end = tunnel.ErrReset; !s.flushed.Load() && s.endedAt(fd, available) {
+			end = io.EOF
+		}
+	case events&unix.POLLRDHUP != 0:
+		end = io.EOF
+	}
+	return available, end
+}
+
+// ending returns the end that look finds, or nil.
+func (s *socket) ending() (end error) {
+	_ = s.control(func(fd int) error { _, end = s.look(fd); return nil }) // One that is closed is not saved.
+	return end
 }
 
 // endedAt reports whether the peer's orderly end has arrived, after so many bytes. The kernel counts it as one more.
@@ -176,9 +192,13 @@ func pending(fd int) (int16, error) {
 // skipped takes the bytes that lie before those that a peek is for. Nobody reads it.
 var skipped [64 << 10]byte
 
-func (s *socket) Peek(p []byte, offset uint64) (n int) {
+func (s *socket) Peek(p []byte, offset uint64) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return s.peekLocked(p, offset)
+}
+
+func (s *socket) peekLocked(p []byte, offset uint64) (n int) {
 	if offset < s.kept {
 		return 0
 	}
@@ -198,6 +218,7 @@ func (s *socket) Discard(offset uint64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for s.kept < offset {
+		s.active.Store(int64(fence.Now()))
 		err := s.control(func(fd int) error {
 			n, _, err := unix.Recvfrom(fd, skipped[:min(offset-s.kept, uint64(len(skipped)))], unix.MSG_TRUNC)
 			if errors.Is(err, unix.EAGAIN) {
@@ -233,6 +254,7 @@ func (s *socket) Deliver(ctx context.Context, p []byte) (err error) {
 			}
 			p = p[n:]
 			s.delivered.Add(uint64(n))
+			s.active.Store(int64(fence.Now()))
 		}
 		return true
 	})
@@ -254,9 +276,11 @@ func (s *socket) Finish(ctx context.Context) (err error) {
 }
 
 // local returns its address, or the zero value once it is closed.
-func (s *socket) local() (at netip.AddrPort) {
+func (s *socket) local() netip.AddrPort { return s.address(unix.Getsockname) }
+
+func (s *socket) address(get func(fd int) (unix.Sockaddr, error)) (at netip.AddrPort) {
 	_ = s.control(func(fd int) error {
-		switch addr, _ := unix.Getsockname(fd); addr := addr.(type) {
+		switch addr, _ := get(fd); addr := addr.(type) {
 		case *unix.SockaddrInet4:
 			at = netip.AddrPortFrom(netip.AddrFrom4(addr.Addr), uint16(addr.Port))
 		case *unix.SockaddrInet6:
@@ -290,4 +314,17 @@ func (s *socket) isBroken() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.broken
+}
+
+// received returns how far the stream has come into the socket.
+func (s *socket) received() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.receivedLocked()
+}
+
+func (s *socket) receivedLocked() uint64 {
+	var n int
+	_ = s.control(func(fd int) (err error) { n, err = unix.IoctlGetInt(fd, unix.SIOCINQ); return err }) // One that is closed has no more.
+	return s.kept + uint64(n)
 }

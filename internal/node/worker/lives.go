@@ -162,7 +162,7 @@ func (l *lives) add(in Instance, memory int64) *running {
 	w := l.worker
 	r := newRunning(w.ctx, in)
 	r.usage.expect(memory)
-	r.connections = w.relay.NewSet(in.ID(), r.epoch, r, in.Spec().DurableReplies, in.Arrived())
+	w.connect(r)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	l.built[in.ID()] = r
@@ -197,7 +197,7 @@ func (l *lives) end(r *running, cause error) {
 		return
 	}
 	r.End(cause)
-	r.connections.End()
+	r.connections.End(mayFailOver(cause))
 	r.end()
 	slog.Info("instance ended", "actor", r.ID(), "epoch", r.epoch, "cause", cause)
 	w := l.worker

@@ -138,6 +138,7 @@ func (l *lives) thaw(ctx context.Context, r *running, head heads.Head) error {
 	t := w.currentTenure()
 	r.Carry(nil)
 	r.losses.Store(&head.Losses)
+	r.connections.Adopt(ctx)
 	if err := r.Thaw(ctx, head); err != nil {
 		return err
 	}

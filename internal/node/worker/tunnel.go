@@ -2,8 +2,11 @@ package worker
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -14,6 +17,7 @@ import (
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/node/actor"
 	"github.com/stet-run/stet/internal/node/relay"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
 // maxQuiet bounds how long a move waits for the tunnels that it would end.
@@ -152,29 +156,68 @@ func (w tunnels) serveTunnel(rw http.ResponseWriter, req *http.Request) {
 	if w.admit(rw, req) == nil {
 		return
 	}
-	port, err := strconv.ParseUint(req.PathValue("port"), 10, 16) // The gateway has checked that it is published.
-	stream := req.Header.Get(tunnel.StreamHeader)
-	if err != nil || port == 0 || stream == "" {
+	port, stream := portNumber(req.PathValue("port")), req.Header.Get(tunnel.StreamHeader)
+	if port == 0 || stream == "" {
 		rw.WriteHeader(http.StatusForbidden)
 		return
 	}
-	tunnel.Serve(rw, tunnel.Streaming, func(accept tunnel.Accepter) error {
-		free := r.connections.Reserve()
-		if free == nil {
-			return tunnel.ErrCrowded
-		}
-		defer free()
-		toActor, err := r.Dial(req.Context(), int(port))
-		if err != nil {
-			return err
-		}
-		return r.connections.Open(stream, toActor, accept)
-	})
+	tunnel.Serve(rw, tunnel.Streaming, func(accept tunnel.Accepter) error { return r.openStream(req.Context(), rw, port, stream, accept) })
+}
+
+// portNumber returns 0 for what is none. The gateway has checked that it is published.
+func portNumber(text string) int {
+	port, err := strconv.ParseUint(text, 10, 16)
+	if err != nil {
+		return 0
+	}
+	return int(port)
+}
+
+func (r *running) openStream(ctx context.Context, rw http.ResponseWriter, port int, stream string, accept tunnel.Accepter) error {
+	free := r.connections.Reserve()
+	if free == nil {
+		return tunnel.ErrCrowded
+	}
+	defer free()
+	toActor, err := r.Dial(ctx, port)
+	if err != nil {
+		return err
+	}
+	return r.connections.Open(stream, toActor, func(at tunnel.Instant) {
+		text, _ := json.Marshal(at) // It has only plain fields.
+		rw.Header().Set(tunnel.OpenedHeader, string(text))
+	}, accept)
 }
 
 func (w tunnels) serveResume(rw http.ResponseWriter, req *http.Request) {
-	if r := w.admit(rw, req); r != nil {
-		tunnel.Serve(rw, tunnel.Streaming, func(accept tunnel.Accepter) error { return r.connections.Resume(req.PathValue("stream"), accept) })
+	r, stream := w.admit(rw, req), req.PathValue("stream")
+	if r == nil {
+		return
+	}
+	from := new(tunnel.Resumption)
+	if json.Unmarshal([]byte(req.Header.Get(tunnel.ResumeHeader)), from) != nil {
+		from = nil
+	}
+	tunnel.Serve(rw, tunnel.Streaming, func(accept tunnel.Accepter) error {
+		err := r.connections.Resume(stream, from, accept)
+		if errors.Is(err, relay.ErrReopen) {
+			return r.openStream(req.Context(), rw, portNumber(from.Port), stream, accept)
+		}
+		return err
+	})
+}
+
+func (w tunnels) serveHeld(rw http.ResponseWriter, req *http.Request) {
+	var held tunnel.Held
+	r := w.admit(rw, req)
+	if r == nil || !tunnel.ReadPost(rw, req, &held) {
+		return
+	}
+	lost := func(l heads.Loss) bool { return l.Epoch == r.epoch-1 }
+	if r.connections.Held(held) != nil {
+		rw.WriteHeader(http.StatusServiceUnavailable)
+	} else if losses := r.losses.Load(); losses != nil && slices.ContainsFunc(*losses, lost) {
+		rw.WriteHeader(http.StatusResetContent)
 	}
 }
 

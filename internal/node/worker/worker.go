@@ -317,6 +317,7 @@ func (w *worker) handler() http.Handler {
 	mux.Handle(tunnel.OwnerPattern, rpc.Only(http.HandlerFunc(tunnels{w}.serveOwner), pki.Gateway))
 	mux.Handle(tunnel.OpenPattern, rpc.Only(http.HandlerFunc(tunnels{w}.serveTunnel), pki.Gateway))
 	mux.Handle(tunnel.ResumePattern, rpc.Only(http.HandlerFunc(tunnels{w}.serveResume), pki.Gateway))
+	mux.Handle(tunnel.HeldPattern, rpc.Only(http.HandlerFunc(tunnels{w}.serveHeld), pki.Gateway))
 	mux.Handle(tunnel.ForwardPattern, rpc.Only(http.HandlerFunc(tunnels{w}.serveForwarded), pki.Worker))
 	statusService{w}.monitor(mux)
 	return mux

@@ -169,6 +169,8 @@ type Beat struct {
 	After time.Duration
 	// Carried says that it was a line on a connection, which a later instance may deliver.
 	Carried bool `json:",omitempty"`
+	// Stream is when that connection began.
+	Stream time.Duration `json:",omitempty"`
 }
 
 // A Handover is a call that may replace instances but must lose nothing: a move,

@@ -99,7 +99,7 @@ func (s *subject) oneInstance() {
 	}
 }
 
-// oldOnesAreSilent requires that nothing is heard from an instance once a later one has been.
+// oldOnesAreSilent requires that once a later instance has been heard, nothing is of an earlier one that the later does not hold.
 func (s *subject) oldOnesAreSilent() {
 	var newest uint64
 	blamed := map[uint64]bool{}
@@ -130,10 +130,14 @@ func (s *subject) oldOnesAreSilent() {
 }
 
 // mayCarry reports whether a line that an old instance had written to a connection may arrive after the first word of the next:
-// a handover passed the connection on, or a node that relays it was held up.
+// a handover passed the connection on, a later instance went on from that very line, or a node that relays it was held up.
 func (s *subject) mayCarry(line, next history.Beat) bool {
 	old := slices.IndexFunc(s.lives, func(l life) bool { return l.Epoch == line.Epoch })
 	if old < 0 || old+1 == len(s.lives) || !s.forgets(s.lives[old+1], s.lives[old]) {
+		return true
+	}
+	// Lines are numbered, so one that the restored generation lacks would have come twice.
+	if line.Stream != 0 && slices.ContainsFunc(s.Beats, func(b history.Beat) bool { return b.Stream == line.Stream && b.At >= line.At && b.Epoch > line.Epoch }) {
 		return true
 	}
 	return slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {

@@ -78,7 +78,7 @@ func (r *Recorder) answerCall(ctx context.Context, conn net.Conn) {
 			s.Bad = fmt.Sprintf("line %d is %q", s.Blocks, bytes.Join(bytes.Fields(bytes.Trim(line, "\x00")), []byte(" ")))
 		}
 		r.note(0, func(now history.Span) {
-			if beat.At, beat.Carried = now.End, true; r.h.Actors[name] != nil && s.Bad == "" {
+			if beat.At, beat.Carried, beat.Stream = now.End, true, s.Start; r.h.Actors[name] != nil && s.Bad == "" {
 				r.h.Actors[name].Beats = append(r.h.Actors[name].Beats, beat)
 			}
 		})

@@ -1,0 +1,166 @@
+package sockets
+
+import (
+	"net/netip"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Relay has routine cuts note where the worker's relayed connections stand, so that those can outlive a failover.
+// Unlike for a [Carry], they go on meanwhile. It is called while the actor is stopped.
+type Relay interface {
+	// Streams returns the connections to save. Has tells whether the actor has a descriptor for the connected socket at those addresses.
+	Streams(has func(local, remote netip.AddrPort) bool) []Stream
+	// Note is saved with every cut, and comes back from a restore as an End without a descriptor.
+	Note() []byte
+}
+
+// A Stream is a connection that the worker relays.
+type Stream struct {
+	// Local and Remote are the addresses of the actor's socket, and Client says that this has called connect.
+	Local, Remote netip.AddrPort
+	Client        bool
+	// Save describes the worker's end. If it returns nil, a restore resets the connection.
+	Save func(Position) *Relayed
+}
+
+// A Position is where the actor's socket stands, counted from when that was made or restored.
+type Position struct {
+	// Read counts the bytes that the program has read, and Unread those after them that the cut saves.
+	Read, Unread uint64
+	// Written counts those that it has written, and Ended says that their end has followed.
+	Written uint64
+	Ended   bool
+	// Unsent returns the last n bytes that were written, or as many as the socket still has.
+	Unsent func(n int) ([]byte, error)
+	// Closed says that the program has let go of the socket, of which nothing else is known then.
+	Closed bool
+}
+
+// Relayed is what a cut saves of the worker's end of a [Stream].
+type Relayed struct {
+	// Note is as in End.
+	Note []byte
+	// Output is the last of what the actor has written, and Reset says that a reset has followed it.
+	Output []byte
+	Reset  bool
+}
+
+// maxUnread bounds the unread bytes that are saved of a Stream. A program may have peeked at those. The rest can come again.
+const maxUnread = 16 << 10
+
+// saveStreams fills in State.Relayed.
+func (c *capture) saveStreams() error {
+	if c.Relay == nil {
+		return nil
+	}
+	c.state.RelayNote = c.Relay.Note()
+	held, taken := map[tuple]*tcpSocket{}, map[tuple]bool{}
+	for _, t := range c.tcp {
+		switch {
+		case t.info.State == closed:
+		case t.outside && t.Phase == Ended, t.Phase == Paired && c.relayed[t.Peer].Note != nil:
+			held[t.tuple()] = t
+		case t.outside && t.Phase == Refused, t.Phase == Connecting:
+			again := t.copyAs(Connecting)
+			if again.Client = true; c.saveOptions(t.fd, &again.Common) == nil {
+				c.state.Relayed = append(c.state.Relayed, again.TCP)
+			}
+		}
+	}
+	for _, s := range c.Relay.Streams(func(local, remote netip.AddrPort) bool { return held[tuple{local, remote}] != nil }) {
+		at, before := tuple{s.Local, s.Remote}, len(c.state.Relayed)
+		if taken[at] { // A restore could not make both.
+			continue
+		} else if t := held[at]; t != nil {
+			c.saveStream(s, t.copyAs(Paired))
+		} else if err := c.saveUnheld(s); err != nil {
+			return err
+		}
+		taken[at] = len(c.state.Relayed) > before
+	}
+	return nil
+}
+
+func (t *tcpSocket) copyAs(phase Phase) *tcpSocket {
+	com := t.Common
+	com.Options = nil
+	return &tcpSocket{TCP: &TCP{Common: com, Phase: phase, Local: t.Local, Remote: t.Remote}, fd: t.fd, info: t.info}
+}
+
+// saveStream leaves out a connection that it cannot read, as when that has just been reset. No cut fails for one.
+func (c *capture) saveStream(s Stream, t *tcpSocket) {
+	err := c.saveInside(t)
+	n, errTally := t.tally()
+	if err != nil || errTally != nil || n.state == closed {
+		return
+	}
+	unread := min(n.in, maxUnread)
+	if gotFIN(n.state) && t.ShutWrite { // Its stream is about to be forgotten.
+		unread = n.in
+	}
+	if c.saveInbound(t, unread, nil) != nil {
+		return
+	}
+	saved := s.Save(Position{
+		Read: n.received - uint64(n.in+count(gotFIN(n.state))), Unread: uint64(unread),
+		Written: n.acked + uint64(n.out) - uint64(count(s.Client)+count(wroteFIN(n.state))),
+		Ended:   t.ShutWrite,
+		Unsent:  func(last int) ([]byte, error) { return c.peekUnsent(t, last, n.out) },
+	})
+	if saved == nil {
+		return
+	}
+	relay := c.addRelayed(s, saved, Paired)
+	relay.Peer, relay.ShutWrite = t.ID, gotFIN(n.state) && unread == n.in
+	t.Peer, t.Client, t.Marked = relay.ID, s.Client, true
+	t.Options = withoutDevice(t.Options)
+	c.state.Relayed = append(c.state.Relayed, t.TCP)
+}
+
+// saveUnheld saves a connection that the actor has closed, or has yet to accept.
+func (c *capture) saveUnheld(s Stream) error {
+	var own inetEntry
+	if !s.Client && c.listenerFor(s.Local) != nil {
+		var err error
+		if own, err = c.findTCP(tuple{s.Local, s.Remote}); err != nil {
+			return err
+		}
+	}
+	waiting := own.state != 0 && !wroteFIN(own.state)
+	if waiting && own.inode != 0 {
+		return nil
+	}
+	switch saved := s.Save(Position{Closed: !waiting}); {
+	case saved == nil:
+	case waiting:
+		c.addRelayed(s, saved, Waiting)
+	case saved.Reset:
+		c.addRelayed(s, saved, Ended).Failed = true
+	default:
+		c.addRelayed(s, saved, Widowed)
+	}
+	return nil
+}
+
+// addRelayed adds the worker's end of a stream.
+func (c *capture) addRelayed(s Stream, saved *Relayed, phase Phase) *TCP {
+	const buffer = 1 << 20 // The worker sets its own. This fixes the scale of the window.
+	t := &TCP{
+		Common: Common{ID: c.newID(), Family: familyOf(s.Remote.Addr()), Type: unix.SOCK_STREAM, Protocol: unix.IPPROTO_TCP, SendBuffer: buffer, ReceiveBuffer: 16 * buffer},
+		Phase:  phase, Local: s.Remote, Remote: s.Local, Client: !s.Client, Marked: true,
+		Note: saved.Note, Inbound: saved.Output, Delivered: len(saved.Output),
+	}
+	c.state.Relayed = append(c.state.Relayed, t)
+	return t
+}
+
+// replaced adds sockets to a list, in place of any with their IDs.
+func replaced(all, by []*TCP) []*TCP {
+	ids := map[uint64]bool{}
+	for _, t := range by {
+		ids[t.ID] = true
+	}
+	return append(slices.DeleteFunc(all, func(t *TCP) bool { return ids[t.ID] }), by...)
+}

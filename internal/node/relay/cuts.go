@@ -1,0 +1,224 @@
+package relay
+
+import (
+	"cmp"
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/tunnel"
+	"github.com/stet-run/stet/internal/engine/sockets"
+	"github.com/stet-run/stet/internal/node/fence"
+)
+
+// This file tells cuts where the connections stand, and their anchors what has been committed.
+
+const (
+	// maxNoted bounds the connections in one cut, and so its pause, unless they are durable.
+	maxNoted = 128
+	// maxOutput bounds the bytes that one cut saves of durable connections. Further ones outlive a failover only if theirs have left.
+	maxOutput = 128 << 20
+	// joinPatience and drawPatience bound a cut's wait for a handshake to be noticed, and for a closed socket's last bytes.
+	joinPatience, drawPatience = 20 * time.Millisecond, 20 * time.Millisecond
+)
+
+// An origin says when the cut was taken from which an instance has been restored.
+type origin struct {
+	Actor string
+	At    tunnel.Instant
+}
+
+func (s *Set) now() tunnel.Instant { return tunnel.Instant{Epoch: s.epoch, Time: uint64(fence.Now())} }
+
+// Note implements sockets.Relay.
+func (s *Set) Note() []byte {
+	if s.hold != HoldAll { // Nothing else is ever opened again.
+		return nil
+	}
+	note, _ := cbor.Marshal(origin{s.id, s.now()}) // It has only plain fields.
+	return note
+}
+
+// Streams implements sockets.Relay.
+func (s *Set) Streams(has func(local, remote netip.AddrPort) bool) (streams []sockets.Stream) {
+	s.awaitJoins(has)
+	type candidate struct {
+		*conn
+		active int64
+	}
+	var all []candidate
+	for _, c := range s.list() {
+		if c.covered != nil && (has(c.atActor[0], c.atActor[1]) || s.hold == HoldAll && !c.socket.flushed.Load()) {
+			all = append(all, candidate{c, c.socket.active.Load()})
+		}
+	}
+	slices.SortFunc(all, func(a, b candidate) int { return cmp.Compare(b.active, a.active) })
+	k := &cut{set: s, moment: s.actor.Moment(), room: maxOutput, deadline: time.Now().Add(drawPatience)}
+	if s.hold != HoldAll {
+		all, k.room = all[:min(len(all), maxNoted)], 0
+	}
+	slices.SortFunc(all, func(a, b candidate) int { return cmp.Compare(a.Stream, b.Stream) }) // So that one cut's state is like the last.
+	for _, c := range all {
+		streams = append(streams, sockets.Stream{
+			Local: c.atActor[0], Remote: c.atActor[1], Client: c.Role == outbound,
+			Save: func(p sockets.Position) *sockets.Relayed { return k.save(c.conn, p) },
+		})
+	}
+	return streams
+}
+
+// awaitJoins returns once the set has each connection whose handshake the actor has completed.
+func (s *Set) awaitJoins(has func(local, remote netip.AddrPort) bool) {
+	deadline := time.Now().Add(joinPatience)
+	for ends, joined := range s.handshakes.Range {
+		if ends := ends.([2]netip.AddrPort); has(ends[0], ends[1]) {
+			select {
+			case <-joined.(chan struct{}):
+			case <-time.After(time.Until(deadline)):
+			}
+		}
+	}
+}
+
+// A cut is the set's part in one of the actor's.
+type cut struct {
+	set    *Set
+	moment uint64
+	// room is how much more output it may save, and deadline until when it may wait for any.
+	room     uint64
+	deadline time.Time
+}
+
+// A noting says how much input the first cut after a moment holds.
+type noting struct{ moment, read uint64 }
+
+func (k *cut) save(c *conn, p sockets.Position) *sockets.Relayed {
+	k.set.mu.Lock()
+	r := c.record
+	if r.Vouched != nil && c.held != nil { // This cut vouches for no more, even if the verdict comes before its moment has ended.
+		c.held.earliest.Store(k.moment + 1)
+	}
+	k.set.mu.Unlock()
+	saved, written, read := &sockets.Relayed{}, r.Base.Output+p.Written, r.Base.Input+p.Read+p.Unread
+	_, delivered := c.socket.Offsets()
+	end := c.socket.ending()
+	if p.Closed {
+		if end == nil {
+			c.socket.drawIn(k.deadline)
+			end = c.socket.ending()
+		}
+		saved.Reset = errors.Is(end, tunnel.ErrReset)
+		written, read, p.Ended = c.socket.received(), delivered, !saved.Reset
+	}
+	switch {
+	case p.Closed && end == nil:
+		return nil
+	case !p.Closed && (end != nil && !p.Ended || read > delivered || written < c.socket.received()): // Another socket has taken its addresses.
+		return nil
+	case p.Unread > 0 && k.set.once(c): // Even after a reset the program could read those.
+		return nil
+	}
+	saved.Output = c.socket.output(written, k.room, p.Unsent)
+	k.room -= uint64(len(saved.Output))
+	r.Kept, r.Delivered, r.At = written-uint64(len(saved.Output)), read, counters{}
+	if r.Vouched == nil { // Otherwise the anchor may have other bytes than those that have been written since.
+		if r.Vouched = &written; p.Ended {
+			written++
+		}
+	}
+	saved.Note = r.encode()
+	k.set.mu.Lock()
+	defer k.set.mu.Unlock()
+	if n := len(c.noted); n == 0 || c.noted[n-1].read < read {
+		const most = 16 // Of a long run of cuts without a commit, the first and the last will do.
+		c.noted = append(c.noted[:min(n, most)], noting{k.moment, read})
+	}
+	return saved
+}
+
+// An ending is a stream through an egress node that was over at some moment.
+type ending struct {
+	egress, stream string
+	moment         uint64
+}
+
+// followCommits lets anchors forget what each commit holds, until the set ends.
+func (s *Set) followCommits() {
+	for saved := uint64(0); ; {
+		if s.actor.AwaitSaved(s.ctx, &saved) != nil {
+			return
+		}
+		over := map[string][]string{}
+		s.mu.Lock()
+		for _, c := range s.conns {
+			for ; len(c.noted) > 0 && c.noted[0].moment < saved; c.noted = c.noted[1:] {
+				c.covered.Committed(c.noted[0].read)
+			}
+		}
+		for ; len(s.ended) > 0 && s.ended[0].moment < saved; s.ended = s.ended[1:] {
+			over[s.ended[0].egress] = append(over[s.ended[0].egress], s.ended[0].stream)
+		}
+		s.mu.Unlock()
+		for address, streams := range over {
+			s.forget(address, streams...)
+		}
+	}
+}
+
+func (s *Set) forget(address string, streams ...string) {
+	s.node.egress.tell(tunnel.Instance{Address: address, ID: s.id, Epoch: s.epoch}, tunnel.ForgetPattern, streams, longPatience)
+}
+
+// askForCommit has one taken in the background, unless it has asked already.
+func (s *Set) askForCommit() {
+	if !s.asking.Swap(true) {
+		go func() {
+			defer s.asking.Store(false)
+			_ = s.actor.SaveMoment(s.ctx, s.actor.Moment()) // It fails only as the instance ends.
+		}()
+	}
+}
+
+// drawIn has the socket receive what its closed peer still holds. No more can follow, so the larger buffer changes nothing else.
+func (s *socket) drawIn(deadline time.Time) {
+	if s.fixBuffers(4*wideBuffer) != nil {
+		return
+	}
+	kept, _ := s.Offsets()
+	s.Peek(make([]byte, 1), kept) // Any read announces the new window.
+	_ = s.control(func(fd int) error {
+		for wait := time.Until(deadline); wait > 0; wait = time.Until(deadline) {
+			if n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, int(wait.Milliseconds())+1); n > 0 {
+				break
+			}
+		}
+		return nil
+	})
+}
+
+// output returns the bytes before written that the peer has yet to acknowledge, or none if they are more than room.
+// Unsent gives the last of those that the stopped actor's own socket has.
+func (s *socket) output(written, room uint64, unsent func(int) ([]byte, error)) []byte {
+	if room == 0 {
+		return nil
+	}
+	s.mu.Lock() // So no packet is caused, which would disturb a send queue that is being read.
+	defer s.mu.Unlock()
+	if written-s.kept > room {
+		return nil
+	}
+	// Bytes only move from the tail to the head, so a tail that is read first meets the head.
+	var tail []byte
+	if arrived := s.receivedLocked(); arrived < written && unsent != nil {
+		tail, _ = unsent(int(written - arrived)) // The lengths tell.
+	}
+	all := make([]byte, written-s.kept)
+	if copy(all[len(all)-len(tail):], tail); len(all) > 0 && s.peekLocked(all, s.kept)+len(tail) < len(all) {
+		return nil
+	}
+	return all
+}

@@ -1,0 +1,58 @@
+package worker
+
+import (
+	"context"
+	"errors"
+
+	"github.com/stet-run/stet/internal/engine/sockets"
+	"github.com/stet-run/stet/internal/node/actor"
+	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/node/relay"
+)
+
+// A cutter is an [Instance] whose cuts stop real processes.
+type cutter interface {
+	AwaitPause(context.Context)
+	AwaitSaved(context.Context, actor.Moment) (actor.Moment, error)
+	Relay(sockets.Relay)
+}
+
+var _ cutter = (*actor.Instance)(nil)
+
+// AwaitPause implements relay.Actor.
+func (r *running) AwaitPause(ctx context.Context) {
+	if in, ok := r.Instance.(cutter); ok {
+		in.AwaitPause(ctx)
+	}
+}
+
+// AwaitSaved implements relay.Actor.
+func (r *running) AwaitSaved(ctx context.Context, saved *uint64) error {
+	in, ok := r.Instance.(cutter)
+	if !ok {
+		return errors.ErrUnsupported
+	}
+	m, err := in.AwaitSaved(ctx, actor.Moment(*saved))
+	*saved = uint64(m)
+	return err
+}
+
+// connect gives an instance its set of connections.
+func (w *worker) connect(r *running) {
+	hold := relay.HoldNone
+	if s := r.Spec(); s.DurableConnections {
+		hold = relay.HoldAll
+	} else if s.DurableReplies {
+		hold = relay.HoldReplies
+	}
+	r.connections = w.relay.NewSet(r.ID(), r.epoch, r, hold, r.Arrived())
+	if in, ok := r.Instance.(cutter); ok {
+		in.Relay(r.connections)
+	}
+}
+
+// mayFailOver reports whether an actor may go on from its last generation, once its instance has ended for that cause.
+func mayFailOver(cause error) bool {
+	_, exited := errors.AsType[*life.ExitError](cause)
+	return !exited && !errors.Is(cause, life.ErrHandedOver) && !errors.Is(cause, life.ErrKilled)
+}
