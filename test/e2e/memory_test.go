@@ -76,3 +76,16 @@ time.sleep(1e6)`)
 	}
 	acme.Run("resume", "a")
 }
+
+func TestAnActorThatOutgrowsItsWorkerIsMoved(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "2")
+	configure(t, c, "worker-1", "memory: 128MiB")
+	configure(t, c, "worker-2", "memory: 1GiB")
+	runUnsaved(c, "worker-1", "a", "small")
+	c.Run("exec", "a", "--", "sh", "-c", "(dd if=/dev/zero count=1 bs=200M | sleep infinity) >/dev/null 2>&1 &")
+	expectNoLoss(t, c, "worker-1", "a")
+	if a := c.Inspect("small"); a.Node != "worker-1" {
+		t.Errorf("its neighbour has gone to %s", a.Node)
+	}
+}

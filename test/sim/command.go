@@ -16,13 +16,13 @@ var orderKinds = map[placement.Kind]life.OrderKind{
 
 // command turns one of the leader's into an order, as the controller and the worker do between them.
 func (r *run) command(c placement.Command, reply func(placement.Result)) {
-	if in := r.instances[c.ID]; c.Kind == placement.Evict && !c.Saved && (!r.storeAway() || in != nil && in.thawed && !in.starved() && !r.life.IsStuck(c.ID)) {
+	if in := r.instances[c.ID]; c.Kind == placement.Evict && !c.Saved && !c.Lags && (!r.storeAway() || in != nil && in.thawed && !in.starved() && !r.life.IsStuck(c.ID)) {
 		reply(placement.Result{Outcome: placement.Stale})
 		return
 	}
 	o := &life.Order{
 		Kind: orderKinds[c.Kind], ID: c.ID, Tenant: c.Tenant, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken, Handed: c.From == c.To, Unrun: c.Unrun,
-		To: heads.Owner(c.To), ToAddress: c.ToAddress, IfIdle: c.IfIdle,
+		To: heads.Owner(c.To), ToAddress: c.ToAddress, IfIdle: c.IfIdle, IfUnrun: c.Lags && !r.Crawls,
 	}
 	r.submit(o, func(res life.Reply) {
 		result := placement.Result{Report: r.report()}
@@ -39,12 +39,14 @@ func (r *run) command(c placement.Command, reply func(placement.Result)) {
 }
 
 // callTimeout is how long the leader or a worker waits for a worker.
-func (s *Sim) callTimeout() time.Duration { return 6*time.Second + s.WarmTime + s.FetchTime }
+func (w *Worker) callTimeout() time.Duration {
+	return 6*time.Second + w.sim.WarmTime + w.sim.FetchTime + w.Slow
+}
 
 func (r *run) submit(o *life.Order, reply func(life.Reply)) {
 	r.callers[o] = reply
 	r.life.Submit(r.clock(), o)
-	r.sim.after(&r.process, r.sim.callTimeout(), func() { // Its caller has left by then.
+	r.sim.after(&r.process, r.callTimeout(), func() { // Its caller has left by then.
 		if r.callers[o] != nil {
 			delete(r.callers, o)
 			r.life.Withdraw(o)

@@ -54,11 +54,11 @@ func (in *instance) starved() bool {
 // commit returns the change of a head that commits a generation.
 func (in *instance) commit(manifest format.Ref) func(*head) bool {
 	return func(h *head) bool {
-		if !in.open {
-			in.worker.sim.violate("%s commits before it is open", in.id)
-		}
-		h.generation, h.manifest, h.Memory = h.generation+1, manifest, ActorMemory
 		s := in.worker.sim
+		if !in.open {
+			s.violate("%s commits before it is open", in.id)
+		}
+		h.generation, h.manifest, h.Memory = h.generation+1, manifest, s.size(in.id)
 		h.Idle, h.Hot = s.Idle != nil && s.Idle(in.id), s.Hot != nil && s.Hot(in.id)
 		return h.Epoch == in.epoch && h.Owner.Node == in.worker.Name
 	}

@@ -87,7 +87,7 @@ func (s *Sim) Elect(pause time.Duration) {
 			return slices.DeleteFunc(strings.Fields(needs), func(f string) bool { return slices.Contains(strings.Fields(have), f) })
 		},
 	})}
-	s.leader, l.store = l, storeClient{s, &l.process, new(time.Duration), nil}
+	s.leader, l.store = l, storeClient{s, &l.process, func() time.Duration { return 0 }, nil}
 	if !x.complete {
 		for _, id := range slices.Sorted(maps.Keys(s.heads)) {
 			l.sched.Discover(id)
@@ -200,16 +200,16 @@ func (l *leader) check(c lease.Check, then func()) {
 }
 
 type renewed struct {
-	closed, keeps bool
-	version       uint64
-	cordon        uint64
+	closed, keeps, detour bool
+	version               uint64
+	cordon                uint64
 }
 
 func (l *leader) renew(r placement.Renewal, reply func(renewed)) {
 	if state, version := l.sched.Renew(l.sim.now, r); state == lease.Unlisted {
 		l.check(lease.Check{Owner: r.Owner}, func() { l.renew(r, reply) })
 	} else {
-		res := renewed{state != lease.Listed, l.sched.Keeps(r.Owner.Node), version, l.sched.CordonOf(r.Owner.Node)}
+		res := renewed{state != lease.Listed, l.sched.Keeps(r.Owner.Node), l.sim.Detours && len(l.sched.Detours(r.Owner.Node)) > 0, version, l.sched.CordonOf(r.Owner.Node)}
 		l.pending = append(l.pending, func() { reply(res) })
 	}
 	l.step()
@@ -319,7 +319,7 @@ func (l *leader) command(c placement.Command) {
 	default:
 		w := s.byName[c.Address]
 		run := w.run
-		call(s, &l.process, &run.process, func() time.Duration { return max(w.ControllersCutUntil, w.DeafUntil) }, s.callTimeout(),
+		call(s, &l.process, &run.process, func() time.Duration { return max(w.ControllersCutUntil, w.DeafUntil) }, w.callTimeout(),
 			func(reply func(placement.Result)) { run.command(c, reply) },
 			func(r placement.Result, ok bool) {
 				if !ok {

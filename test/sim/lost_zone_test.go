@@ -153,9 +153,12 @@ func TestWorkingActorsGetTheLastRoom(t *testing.T) {
 			s.AddWorker()
 		}
 		s.Run(15 * time.Second)
-		if checkSettled(t, s, seed); s.leader.sched.Shortage(s.now).Pending != 0 {
-			t.Errorf("seed %d: memory is still said to be missing", seed)
+		census := s.leader.sched.Census(s.now)
+		if census[placement.StateRunning]+census[placement.StateMoving] != len(s.heads) || s.leader.sched.Shortage(s.now).Pending != 0 {
+			t.Errorf("seed %d: memory is still missing, and the actors are %v", seed, census)
 		}
+		s.Run(2 * time.Minute) // The full workers are relieved.
+		checkSettled(t, s, seed)
 	}
 }
 

@@ -43,6 +43,10 @@ type Sim struct {
 	Busy func(id string) bool
 	// Hot, if not nil, says which actors are hot.
 	Hot func(id string) bool
+	// Detours lets a worker that is cut off from the store reach it through the others.
+	Detours bool
+	// Size, if not nil, gives each actor's memory in place of ActorMemory.
+	Size func(id string) int64
 	// Idle, if not nil, says which actors change little.
 	Idle func(id string) bool
 	// Zones, if not 0, is to how many zones new workers are dealt. New actors then have followers.
@@ -112,6 +116,13 @@ func New(seed uint64) *Sim {
 	s.LoseIndex()
 	s.Elect(0)
 	return s
+}
+
+func (s *Sim) size(id string) int64 {
+	if s.Size == nil {
+		return ActorMemory
+	}
+	return s.Size(id)
 }
 
 // Run lets time pass.

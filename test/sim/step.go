@@ -112,7 +112,7 @@ func (t *task) begin() {
 }
 
 func (t *task) rebuild() {
-	s, took := t.sim, restoreTime
+	s, took := t.sim, restoreTime+t.Slow
 	if t.Plan.Why != life.Move {
 		took += s.FetchTime
 	}

@@ -16,16 +16,17 @@ var errTimeout = errors.New("timeout")
 
 // A storeClient is one process's way to the store.
 type storeClient struct {
-	sim  *Sim
-	from *process
+	sim      *Sim
+	from     *process
+	cutUntil func() time.Duration
 	// headsCutUntil, if not nil, counts for heads only.
-	cutUntil, headsCutUntil *time.Duration
+	headsCutUntil *time.Duration
 }
 
 // storeCall is about the head of id, or else about a lease.
 func storeCall[T any](c storeClient, id string, serve func() T, done func(T, bool)) {
 	cut := func() time.Duration {
-		until := max(c.sim.StoreDownUntil, c.sim.HeadDownUntil[id], *c.cutUntil)
+		until := max(c.sim.StoreDownUntil, c.sim.HeadDownUntil[id], c.cutUntil())
 		if id != "" && c.headsCutUntil != nil {
 			return max(until, *c.headsCutUntil)
 		}

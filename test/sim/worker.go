@@ -31,6 +31,9 @@ type Worker struct {
 	Vague bool
 	// Fault is any other reason that it gives for having no actors.
 	Fault string
+	// Slow is what its link adds to each rebuild. If it Crawls, or goes Unsaved, it says so of all its instances.
+	Slow            time.Duration
+	Crawls, Unsaved bool
 	// Ahead is how far its wall clock is ahead of the controllers'.
 	Ahead time.Duration
 
@@ -67,7 +70,8 @@ type run struct {
 	callers        map[*life.Order]func(life.Reply)
 	// starved counts the instances that were last reported so.
 	starved int
-	leaving bool
+	// detoured says that it reaches the store through other workers.
+	leaving, detoured bool
 }
 
 // AddWorker starts a new worker.
@@ -88,11 +92,22 @@ func (s *Sim) AddWorker() *Worker {
 func (w *Worker) clock() time.Duration { return w.offset + time.Duration(float64(w.sim.now)*w.rate) }
 
 // storeAway is what the worker says of the store.
-func (w *Worker) storeAway() bool { return w.sim.now < max(w.StoreCutUntil, w.sim.StoreDownUntil) }
+func (w *Worker) storeAway() bool { return w.sim.now < max(w.cutUntil(), w.sim.StoreDownUntil) }
+
+// cutUntil is the end of a partition from the store that no detour gets around.
+func (w *Worker) cutUntil() time.Duration {
+	if w.run.detoured = w.run.detoured && w.sim.now < w.StoreCutUntil && w.sim.now >= w.isolatedUntil(); w.run.detoured {
+		return 0
+	}
+	return w.StoreCutUntil
+}
 
 // capacity is what the worker says of itself.
 func (w *Worker) capacity() placement.Capacity {
 	c := placement.Capacity{Memory: w.Memory, MemoryFree: w.room(), CPUs: 64, StoreAway: w.storeAway(), Fault: w.Fault, Leaving: w.run.leaving}
+	if w.run.detoured {
+		c.Fault = "cannot reach the store but through other workers"
+	}
 	if now := w.sim.now; now >= w.DiskHungUntil {
 		w.diskSeen = now
 	} else if stalled := now - w.diskSeen; stalled > 5*time.Second && !w.Mute {
@@ -101,7 +116,16 @@ func (w *Worker) capacity() placement.Capacity {
 	return c
 }
 
-func (w *Worker) room() int64 { return w.Memory - int64(len(w.instances))*ActorMemory }
+func (w *Worker) room() int64 {
+	if w.sim.Size == nil {
+		return w.Memory - int64(len(w.instances))*ActorMemory
+	}
+	room := w.Memory
+	for id := range w.instances {
+		room -= w.sim.size(id)
+	}
+	return room
+}
 
 // isolatedUntil is the end of a partition from all other nodes.
 func (w *Worker) isolatedUntil() time.Duration { return min(w.ControllersCutUntil, w.StoreCutUntil) }
@@ -189,7 +213,7 @@ func (w *Worker) Restart() {
 	}
 	r.life.Room = w.room
 	r.holder.Inherit(w.clock(), w.bequest)
-	w.run, r.store = r, storeClient{w.sim, &r.process, &w.StoreCutUntil, &w.HeadsCutUntil}
+	w.run, r.store = r, storeClient{w.sim, &r.process, w.cutUntil, &w.HeadsCutUntil}
 	for _, id := range w.Actors() {
 		if in := w.instances[id]; in.thawed {
 			in.open = false
@@ -273,7 +297,8 @@ func (r *run) report() *placement.Report {
 	}
 	for _, e := range state.Running {
 		report.Instances = append(report.Instances, placement.Instance{
-			ID: e.ID, Epoch: e.Epoch, Memory: ActorMemory, Hot: new(r.sim.Hot != nil && r.sim.Hot(e.ID)), Starved: r.instances[e.ID].starved(),
+			ID: e.ID, Epoch: e.Epoch, Memory: r.sim.size(e.ID), Hot: new(r.sim.Hot != nil && r.sim.Hot(e.ID)), Starved: r.instances[e.ID].starved(),
+			Crawls: r.Crawls, Unsaved: r.Unsaved,
 		})
 	}
 	for _, e := range state.Standbys {
@@ -375,6 +400,7 @@ func (r *run) renew(a lease.Attempt) {
 			case ok && res.closed:
 				r.done(a, lease.Closed)
 			case ok && a.Lease == r.lease:
+				r.detoured = r.detoured || res.detour
 				r.life.SetCordon(cordon, res.cordon)
 				if req.Report != nil && res.keeps {
 					r.life.Vouched(r.clock(), a.Sent, a.Lease, req.Report.Kept)

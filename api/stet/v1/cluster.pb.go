@@ -425,7 +425,9 @@ type RenewResponse struct {
 	// The leader heeds the report's `kept`. It does not while it takes the worker's actors away.
 	Keeps bool `protobuf:"varint,61,opt,name=keeps,proto3" json:"keeps,omitempty"`
 	// The present by most nodes' wall clocks, in milliseconds since 1970. The worker dates its cuts by it, and times a restored actor's absence.
-	PresentMs     int64 `protobuf:"varint,80,opt,name=present_ms,json=presentMs,proto3" json:"present_ms,omitempty"`
+	PresentMs int64 `protobuf:"varint,80,opt,name=present_ms,json=presentMs,proto3" json:"present_ms,omitempty"`
+	// For a worker that alone cannot reach the store: the addresses of others through which it may.
+	Detours       []string `protobuf:"bytes,130,rep,name=detours,proto3" json:"detours,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -514,6 +516,13 @@ func (x *RenewResponse) GetPresentMs() int64 {
 		return x.PresentMs
 	}
 	return 0
+}
+
+func (x *RenewResponse) GetDetours() []string {
+	if x != nil {
+		return x.Detours
+	}
+	return nil
 }
 
 type ContestRequest struct {
@@ -1039,7 +1048,9 @@ type StopRequest struct {
 	// Where the next owner listens.
 	ToAddress string `protobuf:"bytes,5,opt,name=to_address,json=toAddress,proto3" json:"to_address,omitempty"`
 	// With MODE_EVICT: the leader has made that epoch's last commit, so the handover is over.
-	Committed     bool `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"`
+	Committed bool `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"`
+	// With MODE_EVICT: another worker has a copy ready. End the instance only if it has yet to run, or crawls.
+	Lags          bool `protobuf:"varint,130,opt,name=lags,proto3" json:"lags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1112,6 +1123,13 @@ func (x *StopRequest) GetToAddress() string {
 func (x *StopRequest) GetCommitted() bool {
 	if x != nil {
 		return x.Committed
+	}
+	return false
+}
+
+func (x *StopRequest) GetLags() bool {
+	if x != nil {
+		return x.Lags
 	}
 	return false
 }
@@ -2436,6 +2454,10 @@ type Report_Instance struct {
 	Hot *bool `protobuf:"varint,5,opt,name=hot,proto3,oneof" json:"hot,omitempty"`
 	// It has long been waiting for pages that its worker cannot fetch.
 	Starved bool `protobuf:"varint,6,opt,name=starved,proto3" json:"starved,omitempty"`
+	// Its memory is being loaded very slowly.
+	Crawls bool `protobuf:"varint,130,opt,name=crawls,proto3" json:"crawls,omitempty"`
+	// Its checkpoints are long overdue, through no fault of its own.
+	Unsaved bool `protobuf:"varint,131,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
 	// Of a spent epoch: it never ran, so nothing is lost with it.
 	Unrun bool `protobuf:"varint,50,opt,name=unrun,proto3" json:"unrun,omitempty"`
 	// Which of the report's `needs` its last generation has, from 1. Unset means all of the worker's features.
@@ -2526,6 +2548,20 @@ func (x *Report_Instance) GetHot() bool {
 func (x *Report_Instance) GetStarved() bool {
 	if x != nil {
 		return x.Starved
+	}
+	return false
+}
+
+func (x *Report_Instance) GetCrawls() bool {
+	if x != nil {
+		return x.Crawls
+	}
+	return false
+}
+
+func (x *Report_Instance) GetUnsaved() bool {
+	if x != nil {
+		return x.Unsaved
 	}
 	return false
 }
@@ -2720,7 +2756,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"restarting\x18x \x01(\bR\n" +
 	"restarting\x12\x13\n" +
-	"\x04zone\x18\x82\x01 \x01(\tR\x04zoneJ\x04\b\x1f\x10 \"\xf4\x01\n" +
+	"\x04zone\x18\x82\x01 \x01(\tR\x04zoneJ\x04\b\x1f\x10 \"\x8f\x02\n" +
 	"\rRenewResponse\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12%\n" +
 	"\x0ereport_version\x18\x02 \x01(\x04R\rreportVersion\x12\x18\n" +
@@ -2730,14 +2766,15 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x06cordon\x18< \x01(\x04R\x06cordon\x12\x14\n" +
 	"\x05keeps\x18= \x01(\bR\x05keeps\x12\x1d\n" +
 	"\n" +
-	"present_ms\x18P \x01(\x03R\tpresentMs\"&\n" +
+	"present_ms\x18P \x01(\x03R\tpresentMs\x12\x19\n" +
+	"\adetours\x18\x82\x01 \x03(\tR\adetours\"&\n" +
 	"\x0eContestRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\"`\n" +
 	"\x0fContestResponse\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x18\n" +
 	"\arenewed\x18\x02 \x01(\bR\arenewed\x12\x1d\n" +
 	"\n" +
-	"silence_ms\x18\x03 \x01(\x03R\tsilenceMs\"\xbc\a\n" +
+	"silence_ms\x18\x03 \x01(\x03R\tsilenceMs\"\xf0\a\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05needs\x18Z \x03(\tR\x05needs\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x18\n" +
@@ -2749,7 +2786,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x06cordon\x18< \x01(\x04H\x00R\x06cordon\x88\x01\x01\x124\n" +
 	"\barriving\x18= \x03(\v2\x18.stet.v1.Report.InstanceR\barriving\x12+\n" +
 	"\x05stuck\x18> \x03(\v2\x15.stet.v1.Report.StuckR\x05stuck\x12\x12\n" +
-	"\x04kept\x18? \x03(\tR\x04kept\x1a\xb3\x02\n" +
+	"\x04kept\x18? \x03(\tR\x04kept\x1a\xe7\x02\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
@@ -2759,7 +2796,9 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"disk_bytes\x18( \x01(\x03R\tdiskBytes\x12\x10\n" +
 	"\x03cpu\x18\x04 \x01(\x02R\x03cpu\x12\x15\n" +
 	"\x03hot\x18\x05 \x01(\bH\x01R\x03hot\x88\x01\x01\x12\x18\n" +
-	"\astarved\x18\x06 \x01(\bR\astarved\x12\x14\n" +
+	"\astarved\x18\x06 \x01(\bR\astarved\x12\x17\n" +
+	"\x06crawls\x18\x82\x01 \x01(\bR\x06crawls\x12\x19\n" +
+	"\aunsaved\x18\x83\x01 \x01(\bR\aunsaved\x12\x14\n" +
 	"\x05unrun\x182 \x01(\bR\x05unrun\x12\x14\n" +
 	"\x05needs\x18Z \x01(\rR\x05needsB\x15\n" +
 	"\x13_extra_memory_bytesB\x06\n" +
@@ -2794,7 +2833,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03cut\x18\x04 \x01(\fR\x03cut\x12\x12\n" +
 	"\x04drop\x18\x05 \x01(\bR\x04drop\x12\x16\n" +
-	"\x06tenant\x18\x06 \x01(\tR\x06tenant\"\x94\x02\n" +
+	"\x06tenant\x18\x06 \x01(\tR\x06tenant\"\xa9\x02\n" +
 	"\vStopRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
@@ -2802,7 +2841,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x04mode\x18\x04 \x01(\x0e2\x19.stet.v1.StopRequest.ModeR\x04mode\x12\x1d\n" +
 	"\n" +
 	"to_address\x18\x05 \x01(\tR\ttoAddress\x12\x1c\n" +
-	"\tcommitted\x18\x06 \x01(\bR\tcommitted\"S\n" +
+	"\tcommitted\x18\x06 \x01(\bR\tcommitted\x12\x13\n" +
+	"\x04lags\x18\x82\x01 \x01(\bR\x04lags\"S\n" +
 	"\x04Mode\x12\r\n" +
 	"\tMODE_SAVE\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -76,7 +76,7 @@ func (d dispatcher) commandWorker(ctx context.Context, c placement.Command) plac
 		if c.IfIdle {
 			mode = v1.StopRequest_MODE_IDLE
 		}
-		res, err = d.t.config.Clients.Worker(c.Address).Stop(ctx, connect.NewRequest(&v1.StopRequest{Id: c.ID, Epoch: c.Epoch, To: to, ToAddress: c.ToAddress, Mode: mode, Committed: c.Saved}))
+		res, err = d.t.config.Clients.Worker(c.Address).Stop(ctx, connect.NewRequest(&v1.StopRequest{Id: c.ID, Epoch: c.Epoch, To: to, ToAddress: c.ToAddress, Mode: mode, Committed: c.Saved, Lags: c.Lags}))
 	}
 	if err != nil {
 		return placement.Result{Outcome: placement.Unanswered, Error: rpc.Message(err)}
@@ -100,7 +100,7 @@ func reportOf(r *v1.Report) *placement.Report {
 	for _, in := range r.Instances {
 		report.Instances = append(report.Instances, placement.Instance{
 			ID: in.Id, Epoch: in.Epoch, Memory: in.MemoryBytes, Extra: in.ExtraMemoryBytes, Disk: in.DiskBytes, CPU: float64(in.Cpu), Hot: in.Hot,
-			Starved: in.Starved, Needs: reportedNeeds(r, in),
+			Starved: in.Starved, Crawls: in.Crawls, Unsaved: in.Unsaved, Needs: reportedNeeds(r, in),
 		})
 	}
 	for _, in := range r.Standbys {

@@ -101,6 +101,15 @@ type actor struct {
 	needs string
 	// starved says that its instance waits for pages which its worker cannot fetch.
 	starved bool
+	// crawls and unsaved are as in its last [Instance].
+	crawls, unsaved bool
+	// failedOver says that its last Start replaced an instance whose lease had ended.
+	failedOver bool
+	// raceAt is when it may next get a rival. Guessed says that the last was for the head as its Start had found it.
+	raceAt  time.Duration
+	guessed bool
+	// settlesUntil is when it may next be moved for its worker's sake.
+	settlesUntil time.Duration
 	// stuck is set while its worker says so, and finished once that commit has been made for it.
 	stuck    *Stuck
 	finished bool

@@ -76,6 +76,8 @@ type Command struct {
 	// Cut is that of a Finish. Saved says of an Evict that it loses nothing, and Force of a NoteStop that it is for a ForceStop.
 	Cut          string
 	Saved, Force bool
+	// Lags says that an Evict is for a rival's sake. It then ends only an instance that crawls or has yet to run.
+	Lags bool
 	// Life is how long a StopNote stands.
 	Life time.Duration
 
@@ -83,6 +85,7 @@ type Command struct {
 	worker, target *tenure
 	memory, disk   int64
 	hot            bool
+	needs          string
 	slots          []int
 	sent           time.Duration
 }
@@ -120,6 +123,9 @@ func (s *Scheduler) send(a *actor, c Command) {
 	a.command = new(s.post(a, c))
 	a.head = nil
 	s.count(a, 1)
+	if t, from := a.laggard(); t != nil && c.Kind == Start {
+		s.timers.Set(a, from)
+	}
 }
 
 // post completes a command, and has it carried out.
@@ -135,7 +141,7 @@ func (s *Scheduler) post(a *actor, c Command) Command {
 		s.fleet.room -= c.memory
 	}
 	if a.head != nil {
-		c.HeadToken = a.head.Token
+		c.HeadToken, c.needs = a.head.Token, a.head.Needs
 	}
 	s.ready.Commands = append(s.ready.Commands, c)
 	return c
@@ -257,7 +263,8 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 	case Depose:
 		s.deposed(a, c, r.Head)
 	case Start:
-		a.lastError = ""
+		from := s.terms[c.From]
+		a.lastError, a.failedOver = "", from != nil && from.state == lease.Ended
 		c.target.node.doubtUntil = 0
 		c.target.node.DiskFree -= c.disk
 		c.target.node.MemoryFree -= c.memory // Until its next renewal says more.
@@ -265,7 +272,7 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 			s.backOff(a, time.Second)
 		}
 	case Stop, ForceStop, Kill:
-		a.lastError = r.Error
+		a.lastError, a.failedOver = r.Error, false
 		s.hold(a, nil)
 		if c.Kind == Kill && c.worker.owner == a.lastOwner {
 			a.lastOwner = lease.Owner{}
@@ -281,7 +288,9 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 		a.StopNoted, a.stopNotes, a.noteAgainAt = 0, 0, 0
 		s.save(a)
 	case Evict:
-		if !c.Saved {
+		if c.Lags {
+			c.worker.node.slowUntil = s.now + doubt
+		} else if !c.Saved {
 			a.lastError = "it was rolled back: " + c.worker.node.Name + " could not reach the store"
 		}
 		a.avoid(c.worker.node)

@@ -22,6 +22,24 @@ const (
 // share returns how many workers may be taken for lost at once: a twentieth of the fleet, or three.
 func (s *Scheduler) share() int { return max(3, len(s.nodeList)/20) }
 
+// A ration has the workers that count against such a limit, each with the end of its turn.
+type ration []turn
+
+type turn struct {
+	node *node
+	ends time.Duration
+}
+
+// admit reports whether a worker has a place in r, or gets one. Over, if not nil, names those that need theirs no more.
+func (s *Scheduler) admit(r *ration, n *node, over func(*node) bool) bool {
+	*r = slices.DeleteFunc(*r, func(t turn) bool { return s.now >= t.ends || over != nil && over(t.node) })
+	has := slices.ContainsFunc(*r, func(t turn) bool { return t.node == n })
+	if !has && len(*r) < s.share() {
+		*r, has = append(*r, turn{n, s.now + sickTurn}), true
+	}
+	return has
+}
+
 // diagnose follows a renewal. Only a share of the fleet is judged sick at once, as a fault that many have may soon pass.
 func (s *Scheduler) diagnose(n *node) {
 	if n.Fault != "" {
@@ -29,11 +47,8 @@ func (s *Scheduler) diagnose(n *node) {
 	}
 	if n.Fault == "" || n.Stalled > 0 && n.Stalled < sickAfter {
 		n.sick = false
-	} else if !n.sick {
-		s.sick = slices.DeleteFunc(s.sick, func(o *node) bool { return !o.sick || o.vacant() || s.now >= o.sickAt+sickTurn })
-		if len(s.sick) < s.share() {
-			n.sick, n.sickAt, s.sick = true, s.now, append(s.sick, n)
-		}
+	} else if !n.sick && s.admit(&s.sick, n, func(o *node) bool { return !o.sick || o.vacant() }) {
+		n.sick, n.sickAt = true, s.now
 	}
 	if n.sick {
 		s.touchNode(n)

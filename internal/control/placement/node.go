@@ -68,6 +68,15 @@ type node struct {
 	shunUntil time.Duration
 	// doubtUntil is set when a start fails there. A worker that can restore nothing stays empty, and would draw every move.
 	doubtUntil time.Duration
+	// slowUntil is set when it loses a race, and while its actors go unsaved. It is the last choice until then.
+	slowUntil time.Duration
+	// reachedAt is when it last reached the store, or most others did not either.
+	reachedAt time.Duration
+	// unsaved counts the instances that it reports so.
+	unsaved int
+	// reliefAt is when an actor may next be moved for its strain.
+	strain   strain
+	reliefAt time.Duration
 	// restUntil is when its drain may look for a target again.
 	restUntil time.Duration
 	// evict is how a forced drain ends its instances, since evictAt.
@@ -173,6 +182,8 @@ type Instance struct {
 	Hot *bool
 	// Starved says that it has long been waiting for pages which its worker cannot fetch.
 	Starved bool
+	// Crawls says that its memory is being loaded very slowly, and Unsaved that its checkpoints are long overdue through no fault of its own.
+	Crawls, Unsaved bool
 	// Needs is what its last generation needs of a worker's features, or "" for all that its own worker has.
 	Needs string
 	// Unrun says of a spent epoch that it never ran.
@@ -289,6 +300,7 @@ func (s *Scheduler) Renew(now time.Duration, r Renewal) (state lease.State, vers
 		s.touchAll(t.running)
 	}
 	s.diagnose(n)
+	s.relieve(n)
 	if n.StoreAway {
 		s.touchAll(t.involved)
 		for _, a := range t.running.sorted() {
@@ -317,7 +329,7 @@ func (s *Scheduler) report(t *tenure, r *Report) {
 	if t.state != lease.Listed || r.Version < t.version {
 		return
 	}
-	t.version, t.node.memory, t.node.cpu, t.node.hot = r.Version, 0, 0, 0
+	t.version, t.node.memory, t.node.cpu, t.node.hot, t.node.unsaved = r.Version, 0, 0, 0, 0
 	if t == t.node.current {
 		t.node.noteForwarded(s.now, r.Forwarded)
 	}
@@ -343,17 +355,20 @@ func (s *Scheduler) report(t *tenure, r *Report) {
 		if a.hot {
 			t.node.hot++
 		}
+		if in.Unsaved {
+			t.node.unsaved++
+		}
 		if in.Epoch < a.epoch && !a.buried {
 			continue
 		}
-		if in.Epoch != a.epoch || in.Starved != a.starved {
+		if in.Epoch != a.epoch || in.Starved != a.starved || in.Crawls != a.crawls {
 			a.head = nil
 			s.touch(a)
 		}
 		delete(gone, a)
 		a.epoch, a.memory, a.disk = in.Epoch, in.Memory, in.Disk
 		s.locate(a, t)
-		a.starved, a.needs = in.Starved, in.Needs
+		a.starved, a.crawls, a.unsaved, a.needs = in.Starved, in.Crawls, in.Unsaved, in.Needs
 		if in.Extra != nil && *in.Extra != a.Extra && a.Phase != "" {
 			a.Extra = *in.Extra
 			s.save(a)

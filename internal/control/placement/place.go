@@ -136,7 +136,7 @@ func (n *node) capacity() int64 { return n.Memory - n.Memory/50 }
 func (s *Scheduler) cost(n *node, need need) float64 {
 	cost := float64(n.memory+n.incomingMemory)/float64(max(n.Memory, 1)) + n.cpu/float64(max(n.CPUs, 1)) +
 		0.01*float64(len(n.current.running)+3*n.incoming)
-	if s.now < n.shunUntil || n.StoreAway || need.published && n.hidden || need.not != nil && s.now < n.doubtUntil {
+	if s.now < max(n.shunUntil, n.slowUntil) || n.StoreAway || need.published && n.hidden || need.not != nil && s.now < n.doubtUntil {
 		cost += 1000
 	}
 	if need.not != nil && n.busy() {

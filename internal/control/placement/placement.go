@@ -116,8 +116,8 @@ type Scheduler struct {
 	claims [idle + 1][unplaced + 1]int64
 	// hidden is what Hide was last given.
 	hidden []string
-	// sick has the workers that may count against the limit on those.
-	sick []*node
+	// Only a share of the workers may be judged sick, have rivals for their starts, or be relieved of actors at once.
+	sick, lagging, relieved ration
 	// coverDebt is when all the silences that got standbys will have been forgiven.
 	coverDebt time.Duration
 	// unwanted has, by token, each Prepare under way whose standby has been dismissed.

@@ -16,6 +16,8 @@ type standby struct {
 	failed bool
 	// answered says that the Prepare is over.
 	answered bool
+	// rival says that it races a start on a worker that is not silent, and won that this has been told to give up.
+	rival, won bool
 }
 
 // hearSilences has the actors of workers that fall silent, or come back, looked at.
@@ -38,6 +40,9 @@ func (s *Scheduler) hearSilences() {
 
 // tend keeps a standby for an actor for just as long as it looks about to fail over.
 func (s *Scheduler) tend(a *actor) {
+	if s.race(a) {
+		return
+	}
 	t := a.at
 	if t == nil {
 		t = a.holder
@@ -99,7 +104,9 @@ func (s *Scheduler) coverCost() time.Duration {
 
 // prepared takes the result of a standby's Prepare.
 func (s *Scheduler) prepared(a *actor, r Result) {
-	a.standby.answered = true
+	if a.standby.answered = true; a.standby.rival {
+		s.touch(a)
+	}
 	if c := &a.standby.command; r.Outcome != Done {
 		a.standby.failed = true
 		c.target.node.expect(c, -1)

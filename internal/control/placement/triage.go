@@ -57,6 +57,9 @@ func (s *Scheduler) reclaim(a *actor) {
 	s.claims[c.pace][c.stage] += c.memory
 }
 
+// pending returns the memory of the actors that have looked for a worker in vain.
+func (s *Scheduler) pending() int64 { return s.claims[working][unplaced] + s.claims[idle][unplaced] }
+
 // scarce reports whether the fleet has too little room for all the claims.
 func (s *Scheduler) scarce() bool {
 	left := s.survey().room - s.claims[working][unplaced]

@@ -238,6 +238,11 @@ func (s *Scheduler) Node(now time.Duration, name string) (NodeView, bool) {
 	if n.Next {
 		v.Reason = cmp.Or(v.Reason, "next in line")
 	}
+	if s.answers(n.current) {
+		if v.Reason = cmp.Or(v.Reason, strains[n.strain].text); s.now < n.slowUntil {
+			v.Reason = cmp.Or(v.Reason, "it has been slow, and is the last choice")
+		}
+	}
 	if s.answers(n.current) && s.tooOld(n) {
 		v.Reason = cmp.Or(v.Reason, "its release is too old for the cluster: upgrade it")
 	}

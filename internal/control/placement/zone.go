@@ -25,6 +25,8 @@ type survey struct {
 	room int64
 	// offers counts the workers that have any.
 	offers int64
+	// heard counts the workers that answer, and saving those of them that are well and have their actors saved.
+	heard, saving int
 	// lost names the zone that counts as lost, or is empty.
 	lost string
 	// followers is filled when it is first needed.
@@ -48,6 +50,9 @@ func (s *Scheduler) survey() *survey {
 		if n.draining() && !heard || len(n.tenures) == 0 && (n.silentAt == 0 || silent > zoneMemory) {
 			continue
 		}
+		if heard && n.saves() {
+			s.fleet.saving++
+		}
 		if zones[n.Zone] == nil {
 			zones[n.Zone] = &attendance{}
 		}
@@ -59,6 +64,7 @@ func (s *Scheduler) survey() *survey {
 			}
 		}
 	}
+	s.fleet.heard = total.heard
 	for name, z := range zones {
 		others, heard := total.all-z.all, total.heard-z.heard
 		if name > s.fleet.lost && 4*z.gone >= 3*z.all && 10*heard >= 9*others && 2*others >= z.all {
@@ -109,5 +115,5 @@ func (s *Scheduler) Shortage(now time.Duration) Shortage {
 	for name, lost := range zones {
 		zones[name] = max(0, lost-room)
 	}
-	return Shortage{s.claims[working][unplaced] + s.claims[idle][unplaced], zones}
+	return Shortage{s.pending(), zones}
 }

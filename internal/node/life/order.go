@@ -52,6 +52,8 @@ type Order struct {
 	ToAddress string
 	// IfIdle makes a Stop fail if the actor is busy.
 	IfIdle bool
+	// IfUnrun makes an Evict stale if the instance has been thawed.
+	IfUnrun bool
 }
 
 // A Reply is the end of an order.
@@ -94,7 +96,8 @@ func (n *Node) Submit(now time.Duration, o *Order) {
 	case Kill:
 		l.kill(o)
 	case Evict:
-		if l.plan.Epoch == o.Epoch || !l.state.thawed() && l.plan.Epoch < o.Epoch {
+		ran := l.state.thawed() || l.step != nil && l.step.Kind == Thaw
+		if l.plan.Epoch == o.Epoch && (!o.IfUnrun || !ran) || !l.state.thawed() && l.plan.Epoch < o.Epoch {
 			l.kill(o)
 		} else {
 			n.reply(Reply{Order: o, Err: ErrStale})

@@ -149,6 +149,9 @@ func machineHealth(disk *diskWatch, checkLimits func() error) func() health {
 func (w *worker) watchHealth(ctx context.Context) {
 	for w.examine != nil && timers.Sleep(ctx, healthEvery) == nil {
 		h := w.examine()
+		if w.detour.taken() {
+			h = cmp.Or(h, health{fault: "cannot reach the store but through other workers"})
+		}
 		if was := w.health.Swap(&h); was.fault != h.fault {
 			w.hurry()
 			w.lives.tell(func(time.Duration) { w.lives.node.SetFault(h.err()) })

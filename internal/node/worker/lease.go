@@ -276,6 +276,7 @@ func (w *worker) renew(ctx context.Context, a lease.Attempt) (lease.Verdict, err
 		w.lives.vouched(a, kept)
 	}
 	w.drained.Store(res.Msg.Drained)
+	w.detour.offer(res.Msg.Detours)
 	wallclock.Agree(res.Msg.PresentMs, sent)
 	w.cluster.Raise(version.Of(res.Msg.ClusterVersion))
 	w.mu.Lock()

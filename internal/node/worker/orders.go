@@ -35,14 +35,15 @@ func (s orders) Stop(ctx context.Context, req *connect.Request[v1.StopRequest]) 
 	if !known {
 		return nil, rpc.Errorf(connect.CodeUnimplemented, "this worker does not know the mode %d: upgrade it", m.Mode)
 	}
+	ifUnrun := m.Lags && !s.worker.crawls(m.Id)
 	if kind == life.Evict && m.Committed {
 		if r := s.worker.find(m.Id); r != nil && r.epoch == m.Epoch {
 			r.noteCommitted()
 		}
-	} else if kind == life.Evict && !s.worker.starved(ctx, m.Id) {
+	} else if kind == life.Evict && !m.Lags && !s.worker.starved(ctx, m.Id) {
 		return connect.NewResponse(&v1.Outcome{Result: v1.Outcome_RESULT_STALE}), nil
 	}
-	return s.obey(ctx, &life.Order{Kind: kind, ID: m.Id, Epoch: m.Epoch, To: ownerOf(m.To), ToAddress: m.ToAddress, IfIdle: m.Mode == v1.StopRequest_MODE_IDLE})
+	return s.obey(ctx, &life.Order{Kind: kind, ID: m.Id, Epoch: m.Epoch, To: ownerOf(m.To), ToAddress: m.ToAddress, IfIdle: m.Mode == v1.StopRequest_MODE_IDLE, IfUnrun: ifUnrun})
 }
 
 // Prepare implements the API.

@@ -17,6 +17,7 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/node/actor"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 // A memory is in bytes. Available is what the machine has left, and free what the worker's setting leaves of that.
@@ -36,6 +37,10 @@ type usage struct {
 	// fed is when it last needed nothing that the worker could not fetch.
 	fed     time.Time
 	starved bool
+	// crawls and unsaved are as in a report.
+	crawls, unsaved bool
+	// overdue counts the samples in a row at which its checkpoint was.
+	overdue int64
 	sampled time.Time
 	counted time.Time // when checkpoints last rose
 }
@@ -88,7 +93,7 @@ func (w *worker) reportLocked() *v1.Report {
 		r := w.lives.built[e.ID]
 		report.Instances = append(report.Instances, &v1.Report_Instance{
 			Id: e.ID, Epoch: e.Epoch, MemoryBytes: r.usage.memory, DiskBytes: r.usage.disk, Cpu: float32(r.usage.cpu), Hot: r.usage.hot, Starved: r.usage.starved,
-			Needs: listNeeds(report, r.usage.needs), ExtraMemoryBytes: new(r.usage.extra),
+			Crawls: r.usage.crawls, Unsaved: r.usage.unsaved, Needs: listNeeds(report, r.usage.needs), ExtraMemoryBytes: new(r.usage.extra),
 		})
 	}
 	for _, e := range state.Standbys {
@@ -115,13 +120,20 @@ func (w *worker) starved(ctx context.Context, id string) bool {
 	stuck := w.lives.node.IsStuck(id)
 	starved := r == nil || r.usage.starved || stuck
 	w.mu.Unlock()
-	return starved && w.checkStore(ctx) != nil && ctx.Err() == nil && w.find(id) == r && (r == nil || stuck || r.Status().Waiting)
+	return starved && w.checkStore(ctx, w.store) != nil && ctx.Err() == nil && w.find(id) == r && (r == nil || stuck || r.Status().Waiting)
 }
 
-func (w *worker) checkStore(ctx context.Context) error {
+func (w *worker) crawls(id string) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	r := w.running[id]
+	return r != nil && r.usage.crawls
+}
+
+func (w *worker) checkStore(ctx context.Context, store blob.Store) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	_, _, err := lease.Update(ctx, w.store, w.Name, lease.Check{}.Apply)
+	_, _, err := lease.Update(ctx, store, w.Name, lease.Check{}.Apply)
 	return err
 }
 
@@ -133,7 +145,9 @@ func (w *worker) all() []*running {
 
 // watchUsage samples the load, and makes a new report only when it has changed much.
 func (w *worker) watchUsage() error {
-	for timers.Sleep(w.ctx, time.Second) == nil {
+	var loads loadWatch
+	for crawling := false; timers.Sleep(w.ctx, time.Second) == nil; {
+		var loaded, left int64
 		for _, r := range w.all() {
 			s, now := r.Status(), time.Now()
 			w.mu.Lock()
@@ -160,6 +174,7 @@ func (w *worker) watchUsage() error {
 				w.version++
 			}
 			u.cpuTime, u.checkpoints, u.changed, u.sampled = s.CPUTime, s.Checkpoints, s.ChangedBytes, now
+			unloaded := u.unloaded
 			if needed := u.weigh(s); math.Abs(float64(needed-u.memory)) > float64(u.memory)/8+1<<20 || math.Abs(cpu-u.cpu) > 0.5 {
 				u.memory, u.cpu = needed, cpu
 				w.version++
@@ -168,7 +183,15 @@ func (w *worker) watchUsage() error {
 				u.disk = s.Disk
 				w.version++
 			}
+			loaded, left = loaded+unloaded-u.unloaded, left+u.unloaded
+			if crawls, unsaved := crawling && u.unloaded > 0, u.goesUnsaved(s, r.Spec().Interval, now); crawls != u.crawls || unsaved != u.unsaved {
+				u.crawls, u.unsaved = crawls, unsaved
+				w.version++
+			}
 			w.mu.Unlock()
+		}
+		if crawling = loads.sample(loaded, left); w.storeAway.Load() { // An outage of the store must cost no work.
+			crawling, loads = false, loadWatch{}
 		}
 		w.resampleMemory()
 	}
@@ -178,7 +201,7 @@ func (w *worker) watchUsage() error {
 // watchStore keeps the leader from sending actors to a worker that could not restore them.
 func (w *worker) watchStore() error {
 	for pause := lease.TTL; timers.Sleep(w.ctx, pause) == nil; {
-		err := w.checkStore(w.ctx)
+		err := w.detour.check(w.store, func(store blob.Store) error { return w.checkStore(w.ctx, store) })
 		if away := err != nil; w.storeAway.Swap(away) != away {
 			w.hurry()
 		}

@@ -81,6 +81,7 @@ type Config struct {
 	cluster *version.Cluster
 	home    string        // the same, and Listen then stands in
 	examine func() health // nil on such a host too
+	detour  *detour       // the same
 }
 
 type worker struct {
@@ -127,6 +128,11 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
+	detour, err := newDetour(config)
+	if err != nil {
+		return err
+	}
+	config.detour, config.Store.Detour = detour, detour.dial
 	store, err := blob.NewS3(config.Store)
 	if err != nil {
 		return err
@@ -313,6 +319,7 @@ func (w *worker) handler() http.Handler {
 	mux.Handle(stetv1connect.WorkerServicePrepareProcedure, rpc.Only(service, pki.Controller, pki.Worker))
 	mux.Handle(stetv1connect.WorkerServiceStartProcedure, rpc.Only(service, pki.Controller, pki.Worker))
 	mux.Handle(packPattern, rpc.Only(http.HandlerFunc(w.servePack), pki.Worker))
+	mux.Handle(tunnel.DetourPattern, rpc.Only(http.HandlerFunc(w.serveDetour), pki.Worker))
 	mux.Handle(tunnel.ProbePattern, rpc.Only(http.HandlerFunc(tunnels{w}.serveProbe), pki.Gateway))
 	mux.Handle(tunnel.OwnerPattern, rpc.Only(http.HandlerFunc(tunnels{w}.serveOwner), pki.Gateway))
 	mux.Handle(tunnel.OpenPattern, rpc.Only(http.HandlerFunc(tunnels{w}.serveTunnel), pki.Gateway))

@@ -9,6 +9,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"iter"
+	"net"
 	"time"
 )
 
@@ -85,4 +86,6 @@ type Config struct {
 	Verify func(tls.ConnectionState) error `json:"-"`
 	// Certificates are shown to a server that asks for one.
 	Certificates []tls.Certificate `json:"-"`
+	// Detour, if not nil, is asked for each new connection. Unless it is taken, that is made directly.
+	Detour func(ctx context.Context, address string) (conn net.Conn, taken bool, err error) `json:"-"`
 }

@@ -69,8 +69,8 @@ func NewS3(cfg Config) (Store, error) {
 	b.identity.load(cfg)
 	for _, url := range cfg.Endpoints {
 		transport := &http.Transport{
-			DialContext:         dial,
-			DialTLSContext:      cork.Dialer(dial, tlsConfig),
+			DialContext:         cfg.dial,
+			DialTLSContext:      cork.Dialer(cfg.dial, tlsConfig),
 			MaxIdleConnsPerHost: 64,
 			IdleConnTimeout:     time.Minute,
 			DisableCompression:  true,
@@ -107,7 +107,12 @@ func (cfg Config) credentials() (aws.CredentialsProvider, error) {
 
 // dial makes a connection that drops what it has not sent when it is closed. The kernel would otherwise
 // go on sending an upload that has timed out, beside its next attempt, on the link that was too slow for one.
-func dial(ctx context.Context, network, address string) (net.Conn, error) {
+func (cfg Config) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	if cfg.Detour != nil {
+		if conn, taken, err := cfg.Detour(ctx, address); taken {
+			return conn, err
+		}
+	}
 	conn, err := (&net.Dialer{Timeout: 2 * time.Second}).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err

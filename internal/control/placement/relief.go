@@ -1,0 +1,126 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+// A worker under strain has actors moved off it live, one at a time, to workers that will be under none with them.
+// See journal/rebalancing.md.
+
+type strain int
+
+const (
+	unstrained strain = iota
+	shortOfMemory
+	notSaving
+	tooHot
+)
+
+const (
+	// A worker is short of memory with less than scant percent free, until it has ample again.
+	scant, ample = 4, 7
+	// mostHot is how many hot actors a worker may keep, however few the others have.
+	mostHot = 4
+	// reliefGap lets a worker's figures show the last move, and reliefRest spaces the searches that find nothing.
+	reliefGap, reliefRest = 2 * time.Second, 10 * time.Second
+	// settleTime is for how long an actor is then left alone.
+	settleTime = 10 * time.Minute
+)
+
+var strains = [...]struct {
+	// after is for how long it must have lasted. A build makes an actor hot for a while, and workers find a slow store one after another.
+	after time.Duration
+	text  string
+}{
+	shortOfMemory: {reliefGap, "it is short of memory"},
+	notSaving:     {patience, "its actors go unsaved"},
+	tooHot:        {time.Minute, ""},
+}
+
+func (n *node) freeAfter(memory, percent int64) int64 {
+	return n.MemoryFree - memory - n.Memory*percent/100
+}
+
+// judgeStrain returns the gravest. A few actors that go unsaved may have themselves to blame.
+func (n *node) judgeStrain() strain {
+	switch {
+	case n.freeAfter(0, scant) < 0, n.strain == shortOfMemory && n.freeAfter(0, ample) < 0:
+		return shortOfMemory
+	case n.unsaved > 0 && (n.strain == notSaving || 4*n.unsaved >= len(n.current.running)):
+		return notSaving
+	case n.hot > mostHot:
+		return tooHot
+	}
+	return unstrained
+}
+
+// relieve follows a renewal.
+func (s *Scheduler) relieve(n *node) {
+	if now := n.judgeStrain(); now != n.strain {
+		n.strain, n.reliefAt = now, s.now+strains[now].after
+	}
+	if n.strain == notSaving {
+		if !s.storeWorks() {
+			n.reliefAt = s.now + strains[notSaving].after
+		} else if s.now >= n.reliefAt {
+			n.slowUntil = s.now + doubt
+		}
+	}
+	if n.outgoing > 0 {
+		n.reliefAt = max(n.reliefAt, s.now+reliefGap)
+	}
+	if n.strain == unstrained || s.now < n.reliefAt || n.sheds() || n.StoreAway || !s.Warm() || !s.answers(n.current) {
+		return
+	}
+	if s.survey().room < s.pending() { // Actors that run nowhere come first.
+		return
+	}
+	n.reliefAt = s.now + reliefGap
+	if a, to := s.findRelief(n); a == nil {
+		n.reliefAt = s.now + reliefRest
+	} else if s.admit(&s.relieved, n, func(o *node) bool { return o.outgoing == 0 }) {
+		a.settlesUntil = s.now + settleTime
+		s.handOver(a, to)
+		s.touch(a)
+	}
+}
+
+// findRelief returns an actor that should leave a worker and where it should go, or nil.
+func (s *Scheduler) findRelief(n *node) (*actor, *node) {
+	largest := int64(math.MaxInt64)
+	for _, a := range s.movable(n) {
+		need := a.need()
+		if need.memory > largest {
+			continue
+		}
+		to := s.cheapest(need, func(to *node) bool {
+			hot := to.hot + to.incomingHot + 1
+			// An actor cannot come back from a richer processor, so only its safety takes it to another kind.
+			return to.freeAfter(to.incomingMemory+need.memory, ample) >= 0 && to.unsaved == 0 && !to.busy() && !to.Next && s.now >= to.slowUntil &&
+				to.clashes(need.slots) == 0 && (n.strain != tooHot || hot < n.hot && to.Processor == n.Processor)
+		})
+		if to != nil {
+			return a, to
+		}
+		largest = need.memory / 2
+	}
+	return nil, nil
+}
+
+// movable returns the actors whose leaving would help a worker, best first: the smallest that suffices, or else the largest.
+func (s *Scheduler) movable(n *node) []*actor {
+	all := slices.DeleteFunc(n.current.running.sorted(), func(a *actor) bool {
+		return a.command != nil || a.request != nil || s.wantsRest(a) || s.now < a.settlesUntil || n.strain == tooHot && !a.hot || n.strain == notSaving && !a.unsaved
+	})
+	var lack int64
+	if n.strain == shortOfMemory {
+		lack = -n.freeAfter(0, ample)
+	}
+	slices.SortStableFunc(all, func(a, b *actor) int {
+		return cmp.Or(cmp.Compare(min(b.memory, lack), min(a.memory, lack)), cmp.Compare(a.memory, b.memory))
+	})
+	return all
+}

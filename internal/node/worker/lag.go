@@ -1,0 +1,39 @@
+package worker
+
+import (
+	"time"
+
+	"github.com/stet-run/stet/internal/node/actor"
+)
+
+const (
+	// Loads crawl once all together have brought under crawlBytes in each of crawlSamples seconds.
+	crawlBytes, crawlSamples = 4 << 20, 10
+	// An actor goes unsaved once its checkpoint is overdue for unsavedSamples seconds and the time that its memory takes at unsavedRate bytes a second.
+	unsavedSamples, unsavedRate = 15, 50 << 20
+	// unsavedSlack is the age beyond its interval from which that is overdue. A hot actor's grows old on a sound worker too.
+	unsavedSlack = 30 * time.Second
+)
+
+// A loadWatch tells when the memory of a worker's restored actors comes in so slowly that they are better off elsewhere.
+type loadWatch struct {
+	// slow counts the samples in a row that have brought too little.
+	slow int
+}
+
+// sample takes the bytes that have come since the last, and those that are left. It reports whether the loads crawl, and are far from over.
+func (l *loadWatch) sample(loaded, left int64) bool {
+	if l.slow++; left == 0 || loaded >= crawlBytes {
+		l.slow = 0
+	}
+	return l.slow >= crawlSamples && left > crawlSamples*max(loaded, crawlBytes/2)
+}
+
+// goesUnsaved takes a sample, and reports whether an actor's checkpoint has long been overdue although nothing about the actor prevents it.
+// It counts samples, so the time before a restore or a worker's restart is held against nobody.
+func (u *usage) goesUnsaved(s actor.Status, interval time.Duration, now time.Time) bool {
+	if u.overdue++; interval <= 0 || s.LastError != "" || now.Sub(s.CutAt) <= interval+unsavedSlack {
+		u.overdue = 0
+	}
+	return u.overdue > unsavedSamples+s.Memory/unsavedRate
+}

@@ -1,0 +1,39 @@
+# Workers that are slow, or cannot reach the store
+
+## Problem
+
+A worker whose link had dropped to 10 Mbit/s kept its lease and got its share of a failover. Two of four actors of 100 MiB were not working after 75 s, beside a sound worker.
+A worker that was cut off from the store alone ran its actors unsaved without bound, and no drain could move them.
+
+## A restore that lags
+
+| Option | Outcome |
+|---|---|
+| Give the start up after a time, and try elsewhere | Not built. If the store is what is slow, every try begins from nothing and none ends |
+| Measure each worker's link | Not built. A probe on a link that is full of restores looks like one on a slow link, and it says nothing of disks and processors |
+| **A frozen rival on a second worker** | Kept. It is a standby like any other, and its being ready first is the evidence |
+
+The leader cannot tell whether the first worker has taken the head: a Start may be queued behind its own standby. A Prepare for the wrong epoch costs one read, so it tries one epoch and then the other.
+The loser gets an Evict that is stale if the instance has been thawed meanwhile. A worker of the last release refuses it, and is then only raced to the head.
+
+The first version set its timer only when the actor was next looked at, which for a start that hangs is never. The second did not look at the actor when the rival was ready.
+
+**That was half of it.** An actor that was idle is thawed before its memory has come, so on a slow link it wins the race and then waits for minutes, unsaved.
+The worker already knew how much of each restore is left to load. If that falls by under 4 MiB/s for 10 s over all its actors, those get rivals too, and their end is a loss like any other.
+Here the rival proves less, as it is loaded on demand too. So this happens once for each failover, and never after a move or a resumption, or while the store is away.
+
+## No way to the store
+
+| Option | Outcome |
+|---|---|
+| Send the cuts to the move's target, which uploads and commits them | Not built. It needs a second path for packs, compaction, logs and the swap, and a right to write another worker's heads |
+| **Tunnel the store's connections through other workers** | Kept. One hook where the client dials, and saving, moves and leases work as they are. TLS and the key stay the worker's own |
+
+The leader names the peers, as only it knows that the others reach the store. Its 10 s count from when they do. Otherwise the last worker to notice the end of an outage would be drained.
+The worker reports its fault only once the store has answered through the detour and has then failed to directly.
+The detour is not rationed, since it costs no work and saves some. The drain that follows is, like that of any sick worker.
+
+## Actors that go unsaved
+
+Ages alone would let one tenant have a worker drained, by actors that cannot be saved. So an actor counts only without a `last_error`, only those actors are moved, and each at most once in 10 minutes.
+The worker counts samples and not the age itself: after its restart an idle actor's last cut may be hours old.

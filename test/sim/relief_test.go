@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+)
+
+// resize gives actors other sizes.
+func resize(s *Sim, sizes map[string]int64) {
+	s.Size = func(id string) int64 { return cmp.Or(sizes[id], ActorMemory) }
+	reportAll(s)
+}
+
+func reportAll(s *Sim) {
+	for _, w := range s.Workers {
+		w.run.changed()
+	}
+}
+
+func TestActorsThatGrowAreMovedIfThatHelps(t *testing.T) {
+	for name, c := range map[string]struct{ full, moves int }{"one worker is full": {1, 1}, "all are": {3, 0}} {
+		s := saved(1, 3, 30)
+		sizes, before := map[string]int64{}, epochs(s)
+		for _, w := range s.Workers[:c.full] {
+			for _, id := range w.Actors() {
+				sizes[id] = w.Memory * 99 / 100 / int64(len(w.instances))
+			}
+		}
+		resize(s, sizes)
+		s.Run(5 * time.Second)
+		soon := epochs(s) - before
+		s.Run(time.Hour)
+		if checkSettled(t, s, 1); soon != c.moves || epochs(s)-before != c.moves || s.Failovers > 0 {
+			t.Errorf("%s: %d moves in 5 s, and %d in an hour", name, soon, epochs(s)-before)
+		}
+	}
+}
+
+// The fleet stays 85% full, while actors take turns at being four times as large.
+func TestNoWorkerRunsOutOfMemoryWhileActorsGrowAndShrink(t *testing.T) {
+	s := saved(1, 20, 20*70)
+	s.WarmTime = 2 * time.Second
+	ids, sizes, before := s.leader.sched.Page("", len(s.heads)), map[string]int64{}, epochs(s)
+	var large []string
+	for range 900 {
+		id := ids[s.rand.IntN(len(ids))]
+		if large, sizes[id] = append(large, id), 4*ActorMemory; len(large) > 300 {
+			delete(sizes, large[0])
+			large = large[1:]
+		}
+		resize(s, sizes)
+		s.Run(2 * time.Second)
+		for _, w := range s.Workers {
+			if w.room() < -3*ActorMemory {
+				t.Fatalf("at %v, %s lacks %d GiB", s.now, w.Name, -w.room()>>30)
+			}
+		}
+	}
+	s.Run(time.Minute)
+	if checkSettled(t, s, 1); epochs(s)-before > 90 {
+		t.Errorf("%d moves", epochs(s)-before)
+	}
+	t.Logf("%d moves", epochs(s)-before)
+}
+
+func TestActorsThatStayHotAreSpreadOnce(t *testing.T) {
+	for name, c := range map[string]struct {
+		workers, hot, moves int
+		lasts               time.Duration
+	}{"a burst": {6, 10, 0, 50 * time.Second}, "room for all": {6, 10, 6, time.Hour}, "too many for all": {2, 13, 6, time.Hour}} {
+		s := saved(1, c.workers, c.workers*20)
+		w, before := s.Workers[0], epochs(s)
+		hot := w.Actors()[:c.hot]
+		s.Hot = func(id string) bool { return slices.Contains(hot, id) }
+		w.run.changed()
+		s.Run(c.lasts)
+		hot = nil
+		reportAll(s)
+		s.Run(time.Minute)
+		if checkSettled(t, s, 1); epochs(s)-before != c.moves || s.Failovers > 0 {
+			t.Errorf("%s: %d moves", name, epochs(s)-before)
+		}
+	}
+}
