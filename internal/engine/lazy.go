@@ -1,14 +1,12 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -35,8 +33,8 @@ type Demand struct {
 	// Turn, if not nil, holds back the load of the pages that nothing has touched until it returns.
 	// Its context ends when something waits for them.
 	Turn func(context.Context) (done func())
-	// Width, if not 0, is how many requests that load makes at once until then.
-	Width int
+	// Bulk, if not nil, adapts the context of what is loaded in the background until then.
+	Bulk func(context.Context) context.Context
 	// Ended is called once for each restore, when its memory is loaded or that is given up.
 	// After an error the tree waits for ever, and must be killed.
 	Ended func(error)
@@ -76,7 +74,12 @@ func beginLoad(loader *memory.Loader, d *Demand, p *pause) error {
 	for _, fd := range given {
 		p.load.held = append(p.load.held, int32(fd))
 	}
-	loader.Start(d.Turn, cmp.Or(d.Width, max(2, runtime.GOMAXPROCS(0)/2)))
+	loader.Start(d.Turn, func(ctx context.Context) context.Context {
+		if d.Bulk != nil {
+			ctx = d.Bulk(ctx)
+		}
+		return ctx
+	})
 	return nil
 }
 

@@ -70,6 +70,24 @@ func Width(ctx context.Context, most int) int {
 	return most
 }
 
+// A Turn waits until a bulk Load may fetch and decode its next few megabytes.
+type Turn = func(context.Context) (done func())
+
+type turnKey struct{}
+
+// WithTurns makes each bulk Load under the result wait for its turns, or with nil for none.
+func WithTurns(ctx context.Context, turn Turn) context.Context {
+	return context.WithValue(ctx, turnKey{}, turn)
+}
+
+// AwaitTurn is the [Turn] of ctx, if it has one.
+func AwaitTurn(ctx context.Context) (done func()) {
+	if turn, _ := ctx.Value(turnKey{}).(Turn); turn != nil {
+		return turn(ctx)
+	}
+	return func() {}
+}
+
 // Bundled is implemented by a Space that stores pages in bundles, which it can only fetch whole.
 type Bundled interface {
 	// Together returns want, and the other pages that fetching it brings at no further cost.

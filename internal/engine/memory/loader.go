@@ -55,23 +55,23 @@ func (l *Loader) Userfaults() (fds []int) {
 	return fds
 }
 
-// Start begins the load in the background: the working sets at once, and the rest once turn returns,
-// unless that is nil. Its context ends when someone waits for the load.
-func (l *Loader) Start(turn func(context.Context) (done func()), width int) {
+// Start begins the load in the background: the working sets at once, and the rest once turn returns, unless that
+// is nil. Until someone waits for the load, gently adapts its context. Then turn's context ends.
+func (l *Loader) Start(turn func(context.Context) (done func()), gently func(context.Context) context.Context) {
 	l.work.Go(func() {
 		defer close(l.done)
+		calm, cancel := context.WithCancel(gently(l.ctx))
+		defer cancel()
+		defer context.AfterFunc(l.hurried, cancel)()
 		_ = parallel.All(len(l.all), func(i int) error {
-			l.all[i].need(l.ctx, l.all[i].space.recent.ranges()...)
+			l.all[i].need(calm, l.all[i].space.recent.ranges()...)
 			return nil
 		})
 		if turn != nil {
-			ctx, cancel := context.WithCancel(l.ctx)
-			context.AfterFunc(l.hurried, cancel)
-			defer turn(ctx)()
-			cancel()
+			defer turn(calm)()
 		}
 		for _, s := range l.all {
-			s.loadAll(width)
+			_ = s.need(calm, everywhere) || s.need(l.ctx, everywhere)
 		}
 		l.err = context.Cause(l.ctx)
 	})
@@ -169,11 +169,4 @@ func (s *lazySpace) need(ctx context.Context, rs ...page.Range) bool {
 		return err
 	})
 	return err == nil
-}
-
-func (s *lazySpace) loadAll(width int) {
-	gently, stop := context.WithCancel(page.WithWidth(s.loader.ctx, width))
-	defer stop()
-	defer context.AfterFunc(s.loader.hurried, stop)()
-	_ = s.need(gently, everywhere) || s.need(s.loader.ctx, everywhere)
 }

@@ -19,7 +19,7 @@ const (
 	aheadUnits   = 16        // how far ahead of a sequential reader to fetch
 	maxAhead     = 64        // no fetch ahead starts while this many units are in flight
 	loadBatch    = 1 << 30   // the span of one background load
-	recentBatch  = 512 << 20 // how much of what was last used is one load
+	recentBatch  = 128 << 20 // how much of what was last used is one load
 	fetchTimeout = time.Minute
 	loadTimeout  = 10 * time.Minute
 	longestRest  = 100 * time.Millisecond
@@ -43,6 +43,8 @@ type fetcher struct {
 	stalls  stalls
 	// storing is shared by the small reads that have been served, until the rest of their bundles is stored.
 	storing sync.RWMutex
+	// urgent keeps a load at full speed from taking the disk again while others wait for it.
+	urgent sync.RWMutex
 
 	mu       sync.Mutex
 	inFlight map[uint64]chan struct{} // by the unit's offset; guarded by mu
@@ -53,11 +55,15 @@ func (f *fetcher) need(r page.Range, read func()) {
 	f.stalls.count(time.Now(), 1)
 	defer func() { f.stalls.count(time.Now(), -1) }()
 	// After many small writes, neighbouring blocks lie in as many bundles. A small read takes only its own.
-	if r.Len() < smallRead {
+	if r.Len() < smallRead && !f.loads(r) {
 		f.needFew(r, read)
 		return
 	}
 	defer read()
+	if r.Len() < smallRead { // The load will bring the rest of those.
+		f.get(order{}, func() page.Ranges { return f.disk.missing(r) }, f.put)
+		return
+	}
 	first := r.Start - r.Start%fetchUnit
 	sequential := first > 0 && len(f.disk.missing(page.Range{Start: first - page.Size, End: first})) == 0
 	var waits []chan struct{}
@@ -74,6 +80,9 @@ func (f *fetcher) need(r page.Range, read func()) {
 		<-done
 	}
 }
+
+// loads reports whether a load at full speed is on its way to r.
+func (f *fetcher) loads(r page.Range) bool { return f.hurried.Load() && len(f.eager(r)) > 0 }
 
 // needFew is need for a small read. It does not wait for the other blocks of its bundles, which take longer to store than its own to arrive.
 func (f *fetcher) needFew(r page.Range, read func()) {
@@ -167,16 +176,21 @@ func (f *fetcher) loadAll(first []uint32) {
 				}
 			}
 			return all
-		}, f.put)
+		}, f.putLast)
 	}
 	var units []page.Range
 	for _, unit := range first {
 		units = append(units, page.Range{Start: uint64(unit) * fetchUnit, End: uint64(unit+1) * fetchUnit})
 	}
 	for some := range slices.Chunk(units, recentBatch/fetchUnit) {
-		load(some)
+		if load(some); f.hurried.Load() {
+			break
+		}
 	}
 	for off := uint64(0); off < f.disk.size; off += loadBatch {
+		if f.hurried.Load() { // In one order each bundle is fetched once, and the base can begin with the newest.
+			f.get(order{Unasked: true}, func() page.Ranges { return f.eager(page.Range{Start: off, End: f.disk.size}) }, f.putLast)
+		}
 		for len(f.eager(page.Range{Start: off, End: off + loadBatch})) > 0 {
 			units = units[:0]
 			for unit := off; unit < off+loadBatch; unit += fetchUnit {
@@ -189,6 +203,19 @@ func (f *fetcher) loadAll(first []uint32) {
 }
 
 func (f *fetcher) put(p []byte, off uint64) {
+	f.urgent.RLock()
+	defer f.urgent.RUnlock()
+	f.fill(p, off)
+}
+
+// putLast lets every put that waits go first.
+func (f *fetcher) putLast(p []byte, off uint64) {
+	f.urgent.Lock()
+	defer f.urgent.Unlock()
+	f.fill(p, off)
+}
+
+func (f *fetcher) fill(p []byte, off uint64) {
 	if err := f.disk.fill(p, off); err != nil {
 		f.fail(err)
 	}

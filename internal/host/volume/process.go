@@ -77,7 +77,7 @@ func startServer(ctx context.Context, c Config, base page.Space, st *state) (err
 	if err := st.save(c.Dir); err != nil {
 		return err
 	}
-	told := serverConfig{Dir: c.Dir, Size: c.Size, History: c.History, LoadAfter: c.LoadAfter}
+	told := serverConfig{Dir: c.Dir, Size: c.Size, History: c.History, LoadAfter: c.LoadAfter, Hurried: c.Hurried}
 	if base != nil {
 		told.Present = base.Present()
 	}

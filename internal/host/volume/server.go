@@ -40,6 +40,7 @@ type serverConfig struct {
 	Present, Image, Shown page.Ranges
 	History               []byte
 	LoadAfter             time.Duration
+	Hurried               bool
 }
 
 // serve is the body of the block server process. It does not return.
@@ -68,6 +69,9 @@ func serve() {
 	f.done.Store(len(f.eager(page.Range{End: f.disk.size})) == 0)
 	go f.fetchAhead(early)
 	ctl.load = sync.OnceFunc(func() { go f.loadAll(recent) })
+	if f.hurried.Store(c.Hurried); c.Hurried {
+		ctl.load()
+	}
 	time.AfterFunc(c.LoadAfter, ctl.load)
 	go f.hurryWhenStarved(ctl.load)
 	go func() { die(cache.tend()) }()

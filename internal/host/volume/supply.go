@@ -1,21 +1,15 @@
 package volume
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"net"
-	"os"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
-	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
 )
@@ -36,6 +30,8 @@ type Source struct {
 	Lost func(error) bool
 	// Fetched, if not nil, is called whenever blocks have come. A repair can need many before Open returns.
 	Fetched func()
+	// Bulk, if not nil, adapts the context of each load at full speed.
+	Bulk func(context.Context) context.Context
 }
 
 // lostAfter is how long such errors must go on. A store that is being repaired can give them for a moment.
@@ -43,8 +39,7 @@ const lostAfter = 10 * time.Second
 
 var errBlocksLost = errors.New("fetch blocks")
 
-// An order asks for blocks. The answer is pieces, each an offset, a length and the bytes, and then
-// the offset endOfPieces with the length and text of any error.
+// An order asks for blocks. The answer is pieces.
 type order struct {
 	Want page.Ranges
 	// Together asks also for what comes at no further cost.
@@ -53,13 +48,15 @@ type order struct {
 	Unasked bool
 }
 
-const endOfPieces = ^uint64(0)
+// bulk reports whether the order is for a load at full speed.
+func (o order) bulk() bool { return o.Unasked && !o.Together }
 
 // A supplier is the worker's side.
 type supplier struct {
 	listener *net.UnixListener
 	lost     func(error) bool
 	fetched  func()
+	bulk     func(context.Context) context.Context
 	// losses has the errors that have lasted for lostAfter.
 	losses chan error
 
@@ -77,7 +74,7 @@ func supply(ctx context.Context, dir string, from Source) (*supplier, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &supplier{listener: l, lost: from.Lost, fetched: from.Fetched, losses: make(chan error), open: from.Base, image: from.Image}
+	s := &supplier{listener: l, lost: from.Lost, fetched: from.Fetched, bulk: from.Bulk, losses: make(chan error), open: from.Base, image: from.Image}
 	context.AfterFunc(ctx, func() { l.Close() })
 	go func() {
 		for ctx.Err() == nil {
@@ -166,39 +163,38 @@ func (s *supplier) noteFailure(err error) {
 func (s *supplier) serve(ctx context.Context, w *wire) {
 	defer w.Close()
 	defer context.AfterFunc(ctx, func() { w.Close() })()
-	var mu sync.Mutex
-	put := func(p []byte, off uint64) error {
-		if off != endOfPieces && s.fetched != nil {
-			s.fetched()
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		head := binary.NativeEndian.AppendUint64(binary.NativeEndian.AppendUint64(nil, off), uint64(len(p)))
-		_, err := (&net.Buffers{head, p}).WriteTo(w.Conn)
-		return err
-	}
 	for {
 		var o order
 		if w.dec.Decode(&o) != nil {
 			return
 		}
+		out := newSender(w.Conn.(*net.UnixConn), o.bulk())
+		err := s.load(ctx, o, func(p []byte, off uint64) error {
+			if s.fetched != nil {
+				s.fetched()
+			}
+			return out.send(p, off)
+		})
 		var problem []byte
-		if err := s.load(ctx, o, put); err != nil {
+		if err != nil {
 			if !o.Unasked {
 				s.noteFailure(err)
 			}
 			problem = []byte(err.Error())
 		}
-		if put(problem, endOfPieces) != nil {
+		if out.send(problem, endOfPieces) != nil {
 			return
 		}
 	}
 }
 
 func (s *supplier) load(ctx context.Context, o order, put func([]byte, uint64) error) error {
-	limit := loadTimeout
-	if o.Together {
-		limit = fetchTimeout
+	limit := fetchTimeout
+	if o.bulk() {
+		limit = loadTimeout
+		if s.bulk != nil {
+			ctx = s.bulk(ctx)
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
@@ -240,128 +236,4 @@ func loadFirst(ctx context.Context, base page.Space, first, all page.Ranges, put
 		}
 	}
 	return err
-}
-
-// A customer is the server's side. Goroutines may share it.
-type customer struct {
-	dir string
-	// stuck is called, again and again, while an order waits and its worker is killed but cannot end.
-	stuck func(since time.Duration)
-
-	mu     sync.Mutex
-	idle   []*wire
-	worker int // the last that answered
-}
-
-var pieceBuffers = sync.Pool{New: func() any { return new([256 << 10]byte) }}
-
-// order passes the blocks to put.
-func (c *customer) order(o order, put func([]byte, uint64) error) error {
-	w, err := c.connect()
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(w.enc.Encode(o), w.out.Flush()); err != nil {
-		w.Close()
-		return err
-	}
-	if err := receive(w.in, put); err != nil {
-		w.Close()
-		return err
-	}
-	const mostIdle = 4
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if len(c.idle) == mostIdle {
-		return w.Close()
-	}
-	c.idle = append(c.idle, w)
-	return nil
-}
-
-func receive(in io.Reader, put func([]byte, uint64) error) error {
-	for head := make([]byte, 16); ; {
-		if _, err := io.ReadFull(in, head); err != nil {
-			return err
-		}
-		off, left := binary.NativeEndian.Uint64(head), binary.NativeEndian.Uint64(head[8:])
-		if off == endOfPieces && left == 0 {
-			return nil
-		} else if off == endOfPieces {
-			problem, _ := io.ReadAll(io.LimitReader(in, int64(left)))
-			return errors.New(string(problem))
-		}
-		buffer := pieceBuffers.Get().(*[256 << 10]byte)
-		for n := uint64(0); left > 0; off, left = off+n, left-n {
-			n = min(left, uint64(len(buffer)))
-			if _, err := io.ReadFull(in, buffer[:n]); err != nil {
-				return err
-			}
-			if err := put(buffer[:n], off); err != nil {
-				return err
-			}
-		}
-		pieceBuffers.Put(buffer)
-	}
-}
-
-func (c *customer) connect() (*wire, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if n := len(c.idle) - 1; n >= 0 {
-		w := c.idle[n]
-		c.idle = c.idle[:n]
-		return w, nil
-	}
-	w, err := dial(c.dir, baseSocketFile)
-	if err != nil {
-		return nil, fmt.Errorf("reach the worker: %w", err)
-	}
-	if raw, err := w.Conn.(*net.UnixConn).SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) {
-			if peer, err := unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED); err == nil {
-				c.worker = int(peer.Pid)
-			}
-		})
-	}
-	return w, nil
-}
-
-// watch looks after the worker until stop is called. A worker's thread that waits for a block cannot be
-// killed, and its successor cannot start, so nobody would ever supply that block.
-func (c *customer) watch() (stop func()) {
-	const period = 100 * time.Millisecond
-	ctx, cancel := context.WithCancel(context.Background())
-	timer := time.AfterFunc(period, func() {
-		for since := time.Now(); ctx.Err() == nil; time.Sleep(period) {
-			c.mu.Lock()
-			worker := c.worker
-			if c.mu.Unlock(); cannotEnd(worker) {
-				c.stuck(time.Since(since))
-			} else {
-				since = time.Now()
-			}
-		}
-	})
-	return func() { timer.Stop(); cancel() }
-}
-
-// cannotEnd reports whether a process is ending, and has a thread in an uninterruptible wait.
-func cannotEnd(pid int) bool {
-	const exiting, killPending = 0x4, 1 << (unix.SIGKILL - 1) // PF_EXITING
-	read := func(thread string) (state byte, ending bool) {
-		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%s/stat", pid, thread))
-		fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
-		if len(fields) < 29 {
-			return 0, false
-		}
-		flags, _ := strconv.ParseUint(string(fields[6]), 10, 64)
-		pending, _ := strconv.ParseUint(string(fields[28]), 10, 64)
-		return fields[0][0], flags&exiting != 0 || pending&killPending != 0
-	}
-	if _, ending := read(strconv.Itoa(pid)); !ending {
-		return false
-	}
-	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
-	return slices.ContainsFunc(threads, func(t os.DirEntry) bool { state, _ := read(t.Name()); return state == 'D' })
 }

@@ -50,9 +50,10 @@ type Config struct {
 	Size int64
 	// Base opens the saved blocks. Nil makes a new file system.
 	Base Opener
-	// Lost and Fetched are as in a [Source].
+	// Lost, Fetched and Bulk are as in a [Source].
 	Lost    func(error) bool
 	Fetched func()
+	Bulk    func(context.Context) context.Context
 	// History is the content of [HistorySpace] beside them, if any.
 	History []byte
 	// Unlinked is the content of [UnlinkedSpace] beside them, if any.
@@ -66,6 +67,8 @@ type Config struct {
 	// LoadAfter delays the fetching of blocks that nothing has asked for yet, unless
 	// [Volume.Load] comes first.
 	LoadAfter time.Duration
+	// Hurried is like a [Volume.Hurry] before the mount.
+	Hurried bool
 	// Server, if not nil, has been launched for Dir.
 	Server *Server
 }
@@ -141,7 +144,7 @@ func open(ctx context.Context, c Config, giveUp func(error)) (_ *Volume, err err
 	if err := errors.Join(os.Mkdir(mount, 0o700), os.Mkdir(filepath.Join(c.Dir, fuseDir), 0o700)); err != nil {
 		return nil, err
 	}
-	v, err := newVolumeIn(c.Dir, Source{Base: c.Base, Lost: c.Lost, Fetched: c.Fetched})
+	v, err := newVolumeIn(c.Dir, Source{Base: c.Base, Lost: c.Lost, Fetched: c.Fetched, Bulk: c.Bulk})
 	if err != nil {
 		return nil, err
 	}

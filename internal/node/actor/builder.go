@@ -54,6 +54,8 @@ func (in builder) build(ctx context.Context, plan life.Plan, saved *packstore.Ge
 		}
 	}
 	disk.Base, disk.Lost, disk.Fetched = in.base(saved), packstore.Lost, func() { blob.Advanced(ctx) }
+	// In a failover the lease has yet to end. Any other start has a caller who waits.
+	disk.Hurried, disk.Bulk = plan.Why == life.Recovery && needsFiles(saved), in.host.wave.ranked(filesDelay)
 	if err := errors.Join(describeBase(ctx, &disk, plan, saved), in.writeRunDir()); err != nil {
 		return err
 	}

@@ -87,13 +87,6 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 		in.begin = func(ctx context.Context, head heads.Head) error { return in.launch(ctx, cmd, head) }
 		return err
 	}
-	if plan.Why == life.Recovery && isHot(saved) {
-		giveWay()
-		ctx = in.host.wave.last(ctx)
-	}
-	if plan.Why == life.Recovery { // The lease has yet to end. Any other start has a caller who waits.
-		b.fetchAhead(saved)
-	}
 	if plan.Why == life.Recovery || plan.Head.Abandoned || plan.Head.RollbackID != 0 {
 		in.tree.Repeat()
 	}
@@ -103,8 +96,8 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	if err := b.restore(ctx, saved, plan.Why); err != nil {
 		return fmt.Errorf("restore generation %d: %w", from.Generation, err)
 	}
-	if plan.Why != life.Recovery {
-		b.fetchAhead(saved)
+	if !in.Rehearsal() && needsFiles(saved) {
+		b.fetchFiles(began)
 	}
 	took := time.Since(began)
 	slog.Info("rebuilt", "actor", in.record.Spec.Name, "epoch", plan.Epoch, "early", !plan.Final, "rehearsal", in.Rehearsal(),

@@ -2,6 +2,7 @@ package actor
 
 import (
 	"context"
+	"log/slog"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -21,10 +22,13 @@ const (
 	longestYield = 3 * time.Second
 	// A backfill makes backfillWidth requests at once, and a worker has one for every so many processors.
 	backfillWidth, processorsPerBackfill = 2, 8
+	// fewestTurns is as many requests as one load makes at once.
+	fewestTurns = 16
 	// hotMemory is how much an actor has just rewritten if it is hot.
 	hotMemory = 256 << 20
-	// A volume of up to smallVolume bytes is loaded at once if over busyFiles of them have just been written.
-	smallVolume, busyFiles = 1 << 30, 1 << 20
+	// A volume of up to smallVolume bytes is loaded at once if over busyFiles of them have just been written,
+	// and a larger one if one part in hotShare has.
+	smallVolume, busyFiles, hotShare = 1 << 30, 1 << 20, 128
 )
 
 // A wave orders the loads of actors that arrive together. All are rebuilt at once, and what busy ones cannot work without is urgent.
@@ -32,10 +36,12 @@ const (
 type wave struct {
 	urgent    atomic.Int32
 	backfills *semaphore.Weighted
+	turns     turns
 }
 
 func newWave() *wave {
-	return &wave{backfills: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/processorsPerBackfill)))}
+	processors := runtime.GOMAXPROCS(0)
+	return &wave{backfills: semaphore.NewWeighted(int64(max(1, processors/processorsPerBackfill))), turns: turns{free: max(fewestTurns, processors)}}
 }
 
 // hurry counts an urgent load until done is first called.
@@ -77,29 +83,52 @@ func (w *wave) backfillTurn(ctx context.Context) (done func()) {
 	return func() { w.backfills.Release(1) }
 }
 
-// isHot reports whether the actor was rewriting much of its memory.
-func isHot(saved *packstore.Generation) bool { return saved.Recent("mem/") > hotMemory }
+// The loads of a wave get their turns in this order, each as if it had begun so much later.
+const (
+	hotMemoryDelay  = 0
+	busyMemoryDelay = 200 * time.Millisecond
+	filesDelay      = time.Second
+	idleMemoryDelay = longestYield
+)
 
-// last lets the others go first when a hot actor fails over, and returns the context for its load.
-// It is as large as several of them, and has lost far more already.
-func (w *wave) last(ctx context.Context) context.Context {
-	if w.yield(ctx) {
-		ctx = page.WithWidth(ctx, max(backfillWidth, runtime.GOMAXPROCS(0)/processorsPerBackfill))
+// ranked returns what gives a load's context its place in the wave. All but busy actors' memory comes last from the store too.
+func (w *wave) ranked(delay time.Duration) func(context.Context) context.Context {
+	turn := sync.OnceValue(func() page.Turn { return w.turns.after(delay) })
+	return func(ctx context.Context) context.Context {
+		if delay > busyMemoryDelay {
+			ctx = sched.InBackground(ctx)
+		}
+		return page.WithTurns(ctx, turn())
 	}
-	return sched.InBackground(ctx)
 }
 
-// fetchAhead begins the load of a small volume whose actor was at work on it. Each block that
-// such an actor has to ask for stops it for milliseconds.
-func (in builder) fetchAhead(saved *packstore.Generation) {
-	if in.Rehearsal() || saved.Recent(volume.Space) < busyFiles || saved.Space(volume.Space).Present().Len() > smallVolume {
-		return
+// backfill is the [engine.Demand.Bulk] of an idle actor.
+func (w *wave) backfill(ctx context.Context) context.Context {
+	return w.ranked(idleMemoryDelay)(page.WithWidth(ctx, backfillWidth))
+}
+
+// memoryDelay ranks the memory that is loaded before the actor runs.
+func memoryDelay(saved *packstore.Generation) time.Duration {
+	if saved.Recent("mem/") > hotMemory {
+		return hotMemoryDelay
 	}
-	done := in.host.wave.hurry()
+	return busyMemoryDelay
+}
+
+// needsFiles reports whether the actor was so busy with its files that it had better have them all.
+// Each block that it has to ask for stops it for milliseconds.
+func needsFiles(saved *packstore.Generation) bool {
+	recent, size := saved.Recent(volume.Space), saved.Space(volume.Space).Present().Len()
+	return recent >= busyFiles && (size <= smallVolume || recent >= size/hotShare)
+}
+
+// fetchFiles has the volume loaded at full speed, for a rebuild that began then.
+func (in builder) fetchFiles(began time.Time) {
+	done, name := in.host.wave.hurry(), in.record.Spec.Name
 	go func() {
 		defer done()
-		if in.volume.Hurry(in.ctx) == nil { // Both fail only as the instance ends.
-			_ = in.volume.Load(in.ctx)
+		if in.volume.Hurry(in.ctx) == nil && in.volume.Load(in.ctx) == nil { // Both fail only as the instance ends.
+			slog.Info("loaded files", "actor", name, "took", round(time.Since(began)))
 		}
 	}()
 }

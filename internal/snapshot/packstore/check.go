@@ -69,7 +69,7 @@ func (c *Checker) readPages(ctx context.Context, g *Generation) (size uint64, _ 
 				unseen = append(unseen, e)
 			}
 		}
-		load := space{c.packs, unseen}.Load
+		load := space{c.packs, unseen, nil}.Load
 		if patched, ok := strings.CutPrefix(name, format.PatchPrefix); ok {
 			load = g.Space(patched).Load // Each patch must also fit its page.
 		}

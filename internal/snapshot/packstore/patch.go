@@ -87,7 +87,8 @@ func (s patchedSpace) loadWindow(ctx context.Context, want page.Ranges, patches 
 func (s patchedSpace) fetchPatches(ctx context.Context, want page.Ranges) (map[uint64][]byte, error) {
 	var mu sync.Mutex
 	found := make(map[uint64][]byte, want.Len()/page.Size)
-	return found, s.patches.Load(ctx, want, func(stored []byte, off uint64) error {
+	// The bases wait for these, and keep their turns meanwhile.
+	return found, s.patches.Load(page.WithTurns(ctx, nil), want, func(stored []byte, off uint64) error {
 		for i := uint64(0); i < uint64(len(stored)); i += page.Size {
 			patch, err := format.TrimPatch(stored[i:])
 			if err != nil {

@@ -74,13 +74,15 @@ func (ps *Store) Open(ctx context.Context, ref format.Ref) (*Generation, error) 
 
 // Space implements [page.Source].
 func (g *Generation) Space(name string) page.Space {
-	return patchedSpace{newFramedSpace(space{g.packs, g.Index[name]}), space{g.packs, g.Index[format.PatchPrefix+name]}}
+	return patchedSpace{newFramedSpace(space{g.packs, g.Index[name], g.Manifest.Packs}), space{g.packs, g.Index[format.PatchPrefix+name], nil}}
 }
 
 // A space is pages as they are stored, with no patch applied.
 type space struct {
 	packs   *Store
 	extents format.Extents
+	// infos describes the packs, or is nil.
+	infos map[string]format.PackInfo
 }
 
 func (s space) Present() page.Ranges { return s.extents.Ranges() }
@@ -98,11 +100,28 @@ func (s space) Load(ctx context.Context, want page.Ranges, put func([]byte, uint
 			}
 		}
 	}
-	group, ctx := errgroup.WithContext(blob.Immutable(ctx))
+	batches, bulk := slices.Collect(spans(stored)), want.Len() > maxSpan
+	load := func(ctx context.Context, batch format.Extents) error {
+		if bulk {
+			defer page.AwaitTurn(ctx)()
+		}
+		return s.packs.fetchSpan(ctx, batch, func(stored []byte) error { return unpack(batch, stored, put) })
+	}
+	if len(batches) == 1 { // Someone is likely to wait for it, and a second goroutine would take two wakings.
+		return load(blob.Immutable(ctx), batches[0])
+	}
+	group, failed := errgroup.WithContext(blob.Immutable(ctx))
 	group.SetLimit(page.Width(ctx, parallelReads))
-	for batch := range spans(stored) {
+	// What was written last is the likeliest to be used next.
+	slices.SortStableFunc(batches, func(a, b format.Extents) int {
+		return cmp.Compare(s.infos[b[0].Frame.Key].Generation, s.infos[a[0].Frame.Key].Generation)
+	})
+	for _, batch := range batches {
 		group.Go(func() error {
-			return s.packs.fetchSpan(ctx, batch, func(stored []byte) error { return unpack(batch, stored, put) })
+			if failed.Err() != nil { // A cache would not notice.
+				return failed.Err()
+			}
+			return load(failed, batch)
 		})
 	}
 	return group.Wait()
@@ -110,7 +129,7 @@ func (s space) Load(ctx context.Context, want page.Ranges, put func([]byte, uint
 
 // LoadStored passes the pages of some extents to put as they are stored, with no patch applied.
 func (ps *Store) LoadStored(ctx context.Context, s format.Extents, put func([]byte, uint64) error) error {
-	return space{ps, s}.Load(ctx, page.All(), put)
+	return space{ps, s, nil}.Load(ctx, page.All(), put)
 }
 
 // spans sorts extents by where they are stored, and yields those that one request should read.
