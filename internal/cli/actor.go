@@ -28,6 +28,8 @@ type actorView struct {
 	URLs          map[uint32]string `json:"urls"`
 	Origins       map[uint32]string `json:"origins"`
 
+	// FollowerAge is that of a later cut, which only its follower has.
+	FollowerAge *int64 `json:"follower_age_ms,omitempty"`
 	// AgeEstimated says that CheckpointAge compares the wall clocks of two machines.
 	AgeEstimated bool `json:"checkpoint_age_estimated,omitempty"`
 
@@ -97,6 +99,9 @@ func newActor(m *v1.Actor) actorView {
 			a.RestoredFrom = new(m.GetRestoredFrom())
 		}
 	}
+	if age := m.GetFollowerAge(); age != nil {
+		a.FollowerAge = new(age.AsDuration().Milliseconds())
+	}
 	maps.Copy(a.Labels, spec.GetLabels())
 	if m.GetExpires() != nil {
 		a.Expires = m.Expires.AsTime()
@@ -136,6 +141,10 @@ func (a actorView) generation() string {
 	return fmt.Sprint(*a.Generation)
 }
 
+func ago(ms int64) string {
+	return (time.Duration(ms) * time.Millisecond).Round(100*time.Millisecond).String() + " ago"
+}
+
 func (a actorView) saved() string {
 	switch {
 	case a.Generation == nil:
@@ -143,7 +152,7 @@ func (a actorView) saved() string {
 	case *a.Generation == 0:
 		return "never"
 	}
-	age := (time.Duration(*a.CheckpointAge) * time.Millisecond).Round(100*time.Millisecond).String() + " ago"
+	age := ago(*a.CheckpointAge)
 	if a.AgeEstimated {
 		return "~" + age
 	}

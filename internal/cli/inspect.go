@@ -60,6 +60,9 @@ func (a actorView) writeDetails(w io.Writer) {
 	} else {
 		row(w, "Saved:", fmt.Sprintf("%s; to be at most %v old", a.saved(), time.Duration(a.Interval)*time.Millisecond))
 	}
+	if a.FollowerAge != nil {
+		row(w, "On its follower:", ago(*a.FollowerAge)+"; not saved, but used if only its worker dies")
+	}
 	if a.IdleAfter != 0 {
 		row(w, "Sleeps:", fmt.Sprintf("after %v idle", time.Duration(a.IdleAfter)*time.Millisecond))
 	}

@@ -50,6 +50,9 @@ func (s *Cache) Provisional() heads.Provisional {
 	return s.offer.Provisional
 }
 
+// Receiving reports whether the cache has packs that the store may lack. Any goroutine may call it.
+func (s *Cache) Receiving() bool { return s.packs.Receiving() }
+
 // forget lets go of a provisional cut, unless another has taken its place.
 func (s *Cache) forget(p heads.Provisional) {
 	s.mu.Lock()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strconv"
@@ -76,6 +77,9 @@ func (w *Writer) MayRunAhead() bool {
 	defer w.mu.Unlock()
 	return w.spool != nil && w.repo.cluster.Load() >= version.Provisional && w.wrote(w.head.Latest().Manifest.Key) && len(w.lost) == 0
 }
+
+// OpenSpooled opens a pack of the spool, and returns its size.
+func (w *Writer) OpenSpooled(key string) (io.ReadCloser, int64, error) { return w.spool.Open(key) }
 
 // Backlog returns about what committing the newest provisional cut would upload, and whether there is one.
 func (w *Writer) Backlog() (backlog Stats, ahead bool) {

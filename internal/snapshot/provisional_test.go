@@ -48,7 +48,7 @@ func (p *pair) spoolCut() *Offer {
 
 func (p *pair) send(keys []string) {
 	for _, key := range keys {
-		f, err := p.spool.Open(key)
+		f, _, err := p.spool.Open(key)
 		must(p.t, err)
 		pack, err := os.ReadFile(f.Name())
 		must(p.t, errors.Join(err, f.Close(), p.follower.Add(key, pack)))

@@ -33,8 +33,8 @@ func (s *Sim) zone(name string) (workers []*Worker, actors []string) {
 func followers(s *Sim) map[string]string {
 	of := map[string]string{}
 	s.Do(func(sc *placement.Scheduler) {
-		for name, ids := range sc.Followers().Lists() {
-			for _, id := range ids {
+		for name, list := range sc.Followers().Lists() {
+			for _, id := range list.IDs {
 				of[id] = name
 			}
 		}

@@ -1305,7 +1305,9 @@ func (x *AdvancingResponse) GetAdvancing() bool {
 type FollowRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// They replace those of the last request.
-	Ids           []string `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	Ids []string `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	// The address of the follower of each actor that runs on this worker, by its ID.
+	Followers     map[string]string `protobuf:"bytes,2,rep,name=followers,proto3" json:"followers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1343,6 +1345,13 @@ func (*FollowRequest) Descriptor() ([]byte, []int) {
 func (x *FollowRequest) GetIds() []string {
 	if x != nil {
 		return x.Ids
+	}
+	return nil
+}
+
+func (x *FollowRequest) GetFollowers() map[string]string {
+	if x != nil {
+		return x.Followers
 	}
 	return nil
 }
@@ -2857,9 +2866,13 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x10AdvancingRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"1\n" +
 	"\x11AdvancingResponse\x12\x1c\n" +
-	"\tadvancing\x18\x01 \x01(\bR\tadvancing\"!\n" +
+	"\tadvancing\x18\x01 \x01(\bR\tadvancing\"\xa4\x01\n" +
 	"\rFollowRequest\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\tR\x03ids\"\x10\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\x12C\n" +
+	"\tfollowers\x18\x02 \x03(\v2%.stet.v1.FollowRequest.FollowersEntryR\tfollowers\x1a<\n" +
+	"\x0eFollowersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x10\n" +
 	"\x0eFollowResponse\"\xb1\x02\n" +
 	"\aOutcome\x12/\n" +
 	"\x06result\x18\x01 \x01(\x0e2\x17.stet.v1.Outcome.ResultR\x06result\x12\x14\n" +
@@ -2974,7 +2987,7 @@ func file_stet_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_stet_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_stet_v1_cluster_proto_goTypes = []any{
 	(StopRequest_Mode)(0),          // 0: stet.v1.StopRequest.Mode
 	(Outcome_Result)(0),            // 1: stet.v1.Outcome.Result
@@ -3016,15 +3029,16 @@ var file_stet_v1_cluster_proto_goTypes = []any{
 	(*Report_Instance)(nil),        // 37: stet.v1.Report.Instance
 	(*Report_Forwarded)(nil),       // 38: stet.v1.Report.Forwarded
 	(*Report_Stuck)(nil),           // 39: stet.v1.Report.Stuck
-	nil,                            // 40: stet.v1.Route.TokensEntry
-	(*Actor)(nil),                  // 41: stet.v1.Actor
-	(*durationpb.Duration)(nil),    // 42: google.protobuf.Duration
-	(*CheckpointRequest)(nil),      // 43: stet.v1.CheckpointRequest
-	(*ExecRequest)(nil),            // 44: stet.v1.ExecRequest
-	(*LogsRequest)(nil),            // 45: stet.v1.LogsRequest
-	(*CheckpointResponse)(nil),     // 46: stet.v1.CheckpointResponse
-	(*ExecResponse)(nil),           // 47: stet.v1.ExecResponse
-	(*Record)(nil),                 // 48: stet.v1.Record
+	nil,                            // 40: stet.v1.FollowRequest.FollowersEntry
+	nil,                            // 41: stet.v1.Route.TokensEntry
+	(*Actor)(nil),                  // 42: stet.v1.Actor
+	(*durationpb.Duration)(nil),    // 43: google.protobuf.Duration
+	(*CheckpointRequest)(nil),      // 44: stet.v1.CheckpointRequest
+	(*ExecRequest)(nil),            // 45: stet.v1.ExecRequest
+	(*LogsRequest)(nil),            // 46: stet.v1.LogsRequest
+	(*CheckpointResponse)(nil),     // 47: stet.v1.CheckpointResponse
+	(*ExecResponse)(nil),           // 48: stet.v1.ExecResponse
+	(*Record)(nil),                 // 49: stet.v1.Record
 }
 var file_stet_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: stet.v1.RenewRequest.owner:type_name -> stet.v1.Owner
@@ -3037,61 +3051,62 @@ var file_stet_v1_cluster_proto_depIdxs = []int32{
 	39, // 7: stet.v1.Report.stuck:type_name -> stet.v1.Report.Stuck
 	2,  // 8: stet.v1.StopRequest.to:type_name -> stet.v1.Owner
 	0,  // 9: stet.v1.StopRequest.mode:type_name -> stet.v1.StopRequest.Mode
-	1,  // 10: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
-	7,  // 11: stet.v1.Outcome.report:type_name -> stet.v1.Report
-	41, // 12: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
-	40, // 13: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
-	29, // 14: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
-	29, // 15: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
-	42, // 16: stet.v1.LocateResponse.age:type_name -> google.protobuf.Duration
-	2,  // 17: stet.v1.Report.Stuck.to:type_name -> stet.v1.Owner
-	3,  // 18: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
-	5,  // 19: stet.v1.ControlService.Contest:input_type -> stet.v1.ContestRequest
-	28, // 20: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
-	31, // 21: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
-	32, // 22: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
-	34, // 23: stet.v1.ControlService.AdmitLabel:input_type -> stet.v1.AdmitLabelRequest
-	22, // 24: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
-	24, // 25: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
-	26, // 26: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
-	10, // 27: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
-	11, // 28: stet.v1.WorkerService.Prepare:input_type -> stet.v1.PrepareRequest
-	12, // 29: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
-	13, // 30: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
-	15, // 31: stet.v1.WorkerService.Advancing:input_type -> stet.v1.AdvancingRequest
-	17, // 32: stet.v1.WorkerService.Follow:input_type -> stet.v1.FollowRequest
-	20, // 33: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
-	8,  // 34: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
-	43, // 35: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	44, // 36: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
-	45, // 37: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
-	45, // 38: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
-	4,  // 39: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
-	6,  // 40: stet.v1.ControlService.Contest:output_type -> stet.v1.ContestResponse
-	30, // 41: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
-	36, // 42: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
-	33, // 43: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
-	35, // 44: stet.v1.ControlService.AdmitLabel:output_type -> stet.v1.AdmitLabelResponse
-	23, // 45: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
-	25, // 46: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
-	27, // 47: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
-	19, // 48: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
-	19, // 49: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
-	19, // 50: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
-	14, // 51: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
-	16, // 52: stet.v1.WorkerService.Advancing:output_type -> stet.v1.AdvancingResponse
-	18, // 53: stet.v1.WorkerService.Follow:output_type -> stet.v1.FollowResponse
-	21, // 54: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
-	9,  // 55: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
-	46, // 56: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	47, // 57: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
-	48, // 58: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
-	48, // 59: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
-	39, // [39:60] is the sub-list for method output_type
-	18, // [18:39] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	40, // 10: stet.v1.FollowRequest.followers:type_name -> stet.v1.FollowRequest.FollowersEntry
+	1,  // 11: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
+	7,  // 12: stet.v1.Outcome.report:type_name -> stet.v1.Report
+	42, // 13: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
+	41, // 14: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
+	29, // 15: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
+	29, // 16: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
+	43, // 17: stet.v1.LocateResponse.age:type_name -> google.protobuf.Duration
+	2,  // 18: stet.v1.Report.Stuck.to:type_name -> stet.v1.Owner
+	3,  // 19: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
+	5,  // 20: stet.v1.ControlService.Contest:input_type -> stet.v1.ContestRequest
+	28, // 21: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
+	31, // 22: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
+	32, // 23: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
+	34, // 24: stet.v1.ControlService.AdmitLabel:input_type -> stet.v1.AdmitLabelRequest
+	22, // 25: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
+	24, // 26: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
+	26, // 27: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
+	10, // 28: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
+	11, // 29: stet.v1.WorkerService.Prepare:input_type -> stet.v1.PrepareRequest
+	12, // 30: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
+	13, // 31: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
+	15, // 32: stet.v1.WorkerService.Advancing:input_type -> stet.v1.AdvancingRequest
+	17, // 33: stet.v1.WorkerService.Follow:input_type -> stet.v1.FollowRequest
+	20, // 34: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
+	8,  // 35: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
+	44, // 36: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	45, // 37: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
+	46, // 38: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
+	46, // 39: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
+	4,  // 40: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
+	6,  // 41: stet.v1.ControlService.Contest:output_type -> stet.v1.ContestResponse
+	30, // 42: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
+	36, // 43: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
+	33, // 44: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
+	35, // 45: stet.v1.ControlService.AdmitLabel:output_type -> stet.v1.AdmitLabelResponse
+	23, // 46: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
+	25, // 47: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
+	27, // 48: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
+	19, // 49: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
+	19, // 50: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
+	19, // 51: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
+	14, // 52: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
+	16, // 53: stet.v1.WorkerService.Advancing:output_type -> stet.v1.AdvancingResponse
+	18, // 54: stet.v1.WorkerService.Follow:output_type -> stet.v1.FollowResponse
+	21, // 55: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
+	9,  // 56: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
+	47, // 57: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	48, // 58: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
+	49, // 59: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
+	49, // 60: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
+	40, // [40:61] is the sub-list for method output_type
+	19, // [19:40] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_cluster_proto_init() }
@@ -3108,7 +3123,7 @@ func file_stet_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_cluster_proto_rawDesc), len(file_stet_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -261,6 +261,8 @@ type Actor struct {
 	CheckpointAge *durationpb.Duration `protobuf:"bytes,9,opt,name=checkpoint_age,json=checkpointAge,proto3" json:"checkpoint_age,omitempty"`
 	// The clock that dated the cut cannot be read, so checkpoint_age is off by as much as that differed from the leader's.
 	CheckpointAgeEstimated bool `protobuf:"varint,71,opt,name=checkpoint_age_estimated,json=checkpointAgeEstimated,proto3" json:"checkpoint_age_estimated,omitempty"`
+	// The time since a later cut that is not saved, and that its follower would commit if its worker died. Unset if there is none.
+	FollowerAge *durationpb.Duration `protobuf:"bytes,85,opt,name=follower_age,json=followerAge,proto3" json:"follower_age,omitempty"`
 	// Why the last checkpoint or start failed. Empty after a success.
 	LastError string `protobuf:"bytes,10,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
 	// The lasting URL of each published port.
@@ -383,6 +385,13 @@ func (x *Actor) GetCheckpointAgeEstimated() bool {
 		return x.CheckpointAgeEstimated
 	}
 	return false
+}
+
+func (x *Actor) GetFollowerAge() *durationpb.Duration {
+	if x != nil {
+		return x.FollowerAge
+	}
+	return nil
 }
 
 func (x *Actor) GetLastError() string {
@@ -4332,7 +4341,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\r\n" +
 	"\v_entrypoint\" \n" +
 	"\bOutbound\x12\x14\n" +
-	"\x05allow\x18\x01 \x03(\tR\x05allow\"\x95\a\n" +
+	"\x05allow\x18\x01 \x03(\tR\x05allow\"\xd3\a\n" +
 	"\x05Actor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -4345,7 +4354,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"generation\x12#\n" +
 	"\rrestored_from\x18\b \x01(\x04R\frestoredFrom\x12@\n" +
 	"\x0echeckpoint_age\x18\t \x01(\v2\x19.google.protobuf.DurationR\rcheckpointAge\x128\n" +
-	"\x18checkpoint_age_estimated\x18G \x01(\bR\x16checkpointAgeEstimated\x12\x1d\n" +
+	"\x18checkpoint_age_estimated\x18G \x01(\bR\x16checkpointAgeEstimated\x12<\n" +
+	"\ffollower_age\x18U \x01(\v2\x19.google.protobuf.DurationR\vfollowerAge\x12\x1d\n" +
 	"\n" +
 	"last_error\x18\n" +
 	" \x01(\tR\tlastError\x12,\n" +
@@ -4791,114 +4801,115 @@ var file_stet_v1_stet_proto_depIdxs = []int32{
 	65, // 3: stet.v1.Spec.labels:type_name -> stet.v1.Spec.LabelsEntry
 	1,  // 4: stet.v1.Spec.outbound:type_name -> stet.v1.Outbound
 	74, // 5: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
-	66, // 6: stet.v1.Actor.urls:type_name -> stet.v1.Actor.UrlsEntry
-	67, // 7: stet.v1.Actor.origins:type_name -> stet.v1.Actor.OriginsEntry
-	0,  // 8: stet.v1.Actor.spec:type_name -> stet.v1.Spec
-	75, // 9: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
-	4,  // 10: stet.v1.Actor.usage:type_name -> stet.v1.Usage
-	3,  // 11: stet.v1.Actor.last_loss:type_name -> stet.v1.Loss
-	75, // 12: stet.v1.Actor.expires:type_name -> google.protobuf.Timestamp
-	75, // 13: stet.v1.Loss.time:type_name -> google.protobuf.Timestamp
-	75, // 14: stet.v1.Loss.cut_time:type_name -> google.protobuf.Timestamp
-	74, // 15: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
-	74, // 16: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
-	74, // 17: stet.v1.Usage.uptime:type_name -> google.protobuf.Duration
-	0,  // 18: stet.v1.RunRequest.spec:type_name -> stet.v1.Spec
-	5,  // 19: stet.v1.RunArchiveRequest.run:type_name -> stet.v1.RunRequest
-	2,  // 20: stet.v1.RunResponse.actor:type_name -> stet.v1.Actor
-	68, // 21: stet.v1.ListRequest.labels:type_name -> stet.v1.ListRequest.LabelsEntry
-	2,  // 22: stet.v1.ListResponse.actors:type_name -> stet.v1.Actor
-	2,  // 23: stet.v1.InspectResponse.actor:type_name -> stet.v1.Actor
-	14, // 24: stet.v1.ExecStart.terminal:type_name -> stet.v1.TerminalSize
-	75, // 25: stet.v1.ExecStart.started:type_name -> google.protobuf.Timestamp
-	15, // 26: stet.v1.ExecRequest.start:type_name -> stet.v1.ExecStart
-	14, // 27: stet.v1.ExecRequest.resize:type_name -> stet.v1.TerminalSize
-	75, // 28: stet.v1.ExecResponse.started:type_name -> google.protobuf.Timestamp
-	19, // 29: stet.v1.LogsRequest.after:type_name -> stet.v1.Cursor
-	20, // 30: stet.v1.Cursor.branches:type_name -> stet.v1.Branch
-	75, // 31: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
-	19, // 32: stet.v1.Record.cursor:type_name -> stet.v1.Cursor
-	2,  // 33: stet.v1.MoveResponse.actor:type_name -> stet.v1.Actor
-	2,  // 34: stet.v1.SuspendResponse.actor:type_name -> stet.v1.Actor
-	2,  // 35: stet.v1.ResumeResponse.actor:type_name -> stet.v1.Actor
-	69, // 36: stet.v1.ForkRequest.labels:type_name -> stet.v1.ForkRequest.LabelsEntry
-	74, // 37: stet.v1.ForkRequest.lifetime:type_name -> google.protobuf.Duration
-	74, // 38: stet.v1.UpdateRequest.lifetime:type_name -> google.protobuf.Duration
-	2,  // 39: stet.v1.UpdateResponse.actor:type_name -> stet.v1.Actor
-	2,  // 40: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
-	2,  // 41: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
-	75, // 42: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
-	37, // 43: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
-	41, // 44: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
-	74, // 45: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
-	70, // 46: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
-	71, // 47: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
-	72, // 48: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
-	73, // 49: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
-	75, // 50: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
-	58, // 51: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
-	58, // 52: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
-	5,  // 53: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
-	6,  // 54: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
-	8,  // 55: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
-	10, // 56: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
-	12, // 57: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	16, // 58: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
-	18, // 59: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
-	18, // 60: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
-	22, // 61: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
-	24, // 62: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
-	26, // 63: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
-	28, // 64: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
-	30, // 65: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
-	31, // 66: stet.v1.StetService.Update:input_type -> stet.v1.UpdateRequest
-	34, // 67: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
-	36, // 68: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
-	39, // 69: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
-	42, // 70: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
-	44, // 71: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
-	46, // 72: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
-	48, // 73: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
-	50, // 74: stet.v1.StetService.Revoke:input_type -> stet.v1.RevokeRequest
-	52, // 75: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
-	54, // 76: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
-	56, // 77: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
-	59, // 78: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
-	61, // 79: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
-	63, // 80: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
-	7,  // 81: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
-	7,  // 82: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
-	9,  // 83: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
-	11, // 84: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
-	13, // 85: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	17, // 86: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
-	21, // 87: stet.v1.StetService.Logs:output_type -> stet.v1.Record
-	21, // 88: stet.v1.StetService.Events:output_type -> stet.v1.Record
-	23, // 89: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
-	25, // 90: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
-	27, // 91: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
-	29, // 92: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
-	33, // 93: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
-	32, // 94: stet.v1.StetService.Update:output_type -> stet.v1.UpdateResponse
-	35, // 95: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
-	38, // 96: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
-	40, // 97: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
-	43, // 98: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
-	45, // 99: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
-	47, // 100: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
-	49, // 101: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
-	51, // 102: stet.v1.StetService.Revoke:output_type -> stet.v1.RevokeResponse
-	53, // 103: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
-	55, // 104: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
-	57, // 105: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
-	60, // 106: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
-	62, // 107: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
-	64, // 108: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
-	81, // [81:109] is the sub-list for method output_type
-	53, // [53:81] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	74, // 6: stet.v1.Actor.follower_age:type_name -> google.protobuf.Duration
+	66, // 7: stet.v1.Actor.urls:type_name -> stet.v1.Actor.UrlsEntry
+	67, // 8: stet.v1.Actor.origins:type_name -> stet.v1.Actor.OriginsEntry
+	0,  // 9: stet.v1.Actor.spec:type_name -> stet.v1.Spec
+	75, // 10: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
+	4,  // 11: stet.v1.Actor.usage:type_name -> stet.v1.Usage
+	3,  // 12: stet.v1.Actor.last_loss:type_name -> stet.v1.Loss
+	75, // 13: stet.v1.Actor.expires:type_name -> google.protobuf.Timestamp
+	75, // 14: stet.v1.Loss.time:type_name -> google.protobuf.Timestamp
+	75, // 15: stet.v1.Loss.cut_time:type_name -> google.protobuf.Timestamp
+	74, // 16: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
+	74, // 17: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
+	74, // 18: stet.v1.Usage.uptime:type_name -> google.protobuf.Duration
+	0,  // 19: stet.v1.RunRequest.spec:type_name -> stet.v1.Spec
+	5,  // 20: stet.v1.RunArchiveRequest.run:type_name -> stet.v1.RunRequest
+	2,  // 21: stet.v1.RunResponse.actor:type_name -> stet.v1.Actor
+	68, // 22: stet.v1.ListRequest.labels:type_name -> stet.v1.ListRequest.LabelsEntry
+	2,  // 23: stet.v1.ListResponse.actors:type_name -> stet.v1.Actor
+	2,  // 24: stet.v1.InspectResponse.actor:type_name -> stet.v1.Actor
+	14, // 25: stet.v1.ExecStart.terminal:type_name -> stet.v1.TerminalSize
+	75, // 26: stet.v1.ExecStart.started:type_name -> google.protobuf.Timestamp
+	15, // 27: stet.v1.ExecRequest.start:type_name -> stet.v1.ExecStart
+	14, // 28: stet.v1.ExecRequest.resize:type_name -> stet.v1.TerminalSize
+	75, // 29: stet.v1.ExecResponse.started:type_name -> google.protobuf.Timestamp
+	19, // 30: stet.v1.LogsRequest.after:type_name -> stet.v1.Cursor
+	20, // 31: stet.v1.Cursor.branches:type_name -> stet.v1.Branch
+	75, // 32: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
+	19, // 33: stet.v1.Record.cursor:type_name -> stet.v1.Cursor
+	2,  // 34: stet.v1.MoveResponse.actor:type_name -> stet.v1.Actor
+	2,  // 35: stet.v1.SuspendResponse.actor:type_name -> stet.v1.Actor
+	2,  // 36: stet.v1.ResumeResponse.actor:type_name -> stet.v1.Actor
+	69, // 37: stet.v1.ForkRequest.labels:type_name -> stet.v1.ForkRequest.LabelsEntry
+	74, // 38: stet.v1.ForkRequest.lifetime:type_name -> google.protobuf.Duration
+	74, // 39: stet.v1.UpdateRequest.lifetime:type_name -> google.protobuf.Duration
+	2,  // 40: stet.v1.UpdateResponse.actor:type_name -> stet.v1.Actor
+	2,  // 41: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
+	2,  // 42: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
+	75, // 43: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
+	37, // 44: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
+	41, // 45: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
+	74, // 46: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
+	70, // 47: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
+	71, // 48: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
+	72, // 49: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
+	73, // 50: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
+	75, // 51: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
+	58, // 52: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
+	58, // 53: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
+	5,  // 54: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
+	6,  // 55: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
+	8,  // 56: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
+	10, // 57: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
+	12, // 58: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	16, // 59: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
+	18, // 60: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
+	18, // 61: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
+	22, // 62: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
+	24, // 63: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
+	26, // 64: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
+	28, // 65: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
+	30, // 66: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
+	31, // 67: stet.v1.StetService.Update:input_type -> stet.v1.UpdateRequest
+	34, // 68: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
+	36, // 69: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
+	39, // 70: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
+	42, // 71: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
+	44, // 72: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
+	46, // 73: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
+	48, // 74: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
+	50, // 75: stet.v1.StetService.Revoke:input_type -> stet.v1.RevokeRequest
+	52, // 76: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
+	54, // 77: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
+	56, // 78: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
+	59, // 79: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
+	61, // 80: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
+	63, // 81: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
+	7,  // 82: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
+	7,  // 83: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
+	9,  // 84: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
+	11, // 85: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
+	13, // 86: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	17, // 87: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
+	21, // 88: stet.v1.StetService.Logs:output_type -> stet.v1.Record
+	21, // 89: stet.v1.StetService.Events:output_type -> stet.v1.Record
+	23, // 90: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
+	25, // 91: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
+	27, // 92: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
+	29, // 93: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
+	33, // 94: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
+	32, // 95: stet.v1.StetService.Update:output_type -> stet.v1.UpdateResponse
+	35, // 96: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
+	38, // 97: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
+	40, // 98: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
+	43, // 99: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
+	45, // 100: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
+	47, // 101: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
+	49, // 102: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
+	51, // 103: stet.v1.StetService.Revoke:output_type -> stet.v1.RevokeResponse
+	53, // 104: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
+	55, // 105: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
+	57, // 106: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
+	60, // 107: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
+	62, // 108: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
+	64, // 109: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
+	82, // [82:110] is the sub-list for method output_type
+	54, // [54:82] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_stet_proto_init() }

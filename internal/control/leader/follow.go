@@ -27,11 +27,11 @@ func (d dispatcher) tellFollowers() {
 		lists := followers.Lists()
 		round := min(time.Duration(len(lists))*followEach, followLatest)
 		var calls errgroup.Group
-		for address, ids := range lists {
+		for address, list := range lists {
 			calls.Go(func() error {
 				ctx, cancel := context.WithTimeout(d.t.ctx, followSoonest)
 				defer cancel()
-				_, err := d.t.config.Clients.Worker(address).Follow(ctx, connect.NewRequest(&v1.FollowRequest{Ids: ids}))
+				_, err := d.t.config.Clients.Worker(address).Follow(ctx, connect.NewRequest(&v1.FollowRequest{Ids: list.IDs, Followers: list.Followers}))
 				return err
 			})
 			_ = timers.Sleep(d.t.ctx, round/time.Duration(len(lists)))

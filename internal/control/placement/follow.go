@@ -165,15 +165,30 @@ func (s *Scheduler) Followers() Followers {
 	return f
 }
 
-// Lists returns the IDs of the actors that each worker follows, by its address.
-func (f Followers) Lists() map[string][]string {
-	lists := map[string][]string{}
+// A FollowList is what one worker is told.
+type FollowList struct {
+	// IDs are the actors that it follows.
+	IDs []string
+	// Followers has the address of the follower of each of its own actors.
+	Followers map[string]string
+}
+
+// Lists returns each worker's, by its address.
+func (f Followers) Lists() map[string]*FollowList {
+	lists := map[string]*FollowList{}
+	listOf := func(w candidate) *FollowList {
+		if lists[w.address] == nil {
+			lists[w.address] = &FollowList{Followers: map[string]string{}}
+		}
+		return lists[w.address]
+	}
 	for _, w := range f.workers {
-		lists[w.address] = nil
+		listOf(w)
 	}
 	for _, a := range f.actors {
+		owner := listOf(a.on)
 		if w := a.choose(f.workers, nil); w.node != nil {
-			lists[w.address] = append(lists[w.address], a.id)
+			listOf(w).IDs, owner.Followers[a.id] = append(listOf(w).IDs, a.id), w.address
 		}
 	}
 	return lists

@@ -18,13 +18,13 @@ func TestFollowersAreEvenStableAndChosenInAFailover(t *testing.T) {
 		followers[a] = f.follower(a, a.at.node)
 	}
 	lists := f.Followers().Lists()
-	for address, ids := range lists {
-		if len(ids) < actors/workers*2/3 || len(ids) > actors/workers*4/3 {
+	for address, list := range lists {
+		if ids := list.IDs; len(ids) < actors/workers*2/3 || len(ids) > actors/workers*4/3 {
 			t.Errorf("%s follows %d actors", address, len(ids))
 		}
 	}
 	for a, n := range followers {
-		if n == a.at.node || !slices.Contains(lists[n.Address], a.ID) {
+		if n == a.at.node || !slices.Contains(lists[n.Address].IDs, a.ID) {
 			t.Fatalf("%s on %s is not followed by %s", a.ID, a.at.node.Name, n.Name)
 		}
 	}

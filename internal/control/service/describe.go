@@ -147,6 +147,7 @@ func (svc describeService) addStatus(ctx context.Context, address string, actors
 		if a := actors[live.Id]; a != nil {
 			a.Epoch, a.Generation, a.RestoredFrom, a.CheckpointAge = live.Epoch, live.Generation, live.RestoredFrom, live.CheckpointAge
 			a.LastError, a.Usage, a.LastLoss, a.GenerationUnknown = live.LastError, live.Usage, live.LastLoss, live.GenerationUnknown
+			a.FollowerAge = live.FollowerAge
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
@@ -21,13 +22,17 @@ type request struct {
 	handover *lastCut
 	beside   Beside
 	routine  bool // Nobody waits for it.
+	// provisional says that it is for the follower, if it can be.
+	provisional bool
 }
 
 // A saved is the outcome of a checkpoint.
 type saved struct {
-	generation uint64
-	stats      snapshot.Stats
-	pause      time.Duration
+	// generation is 0 unless it has been committed.
+	generation  uint64
+	provisional bool
+	stats       snapshot.Stats
+	pause       time.Duration
 	// head may be newer than the commit, if the instance has been fenced since.
 	head heads.Head
 	err  error
@@ -37,6 +42,11 @@ type saved struct {
 // Precondition: it runs on the instance's goroutine.
 func (in *saver) saveBegun(ctx context.Context, req request) (result saved) {
 	defer func() { in.report(result) }()
+	if !req.provisional {
+		if err := in.finishPromotion(ctx); err != nil {
+			return saved{err: err}
+		}
+	}
 	result = in.cutAndCommit(ctx, req)
 	if in.ctx.Err() != nil && result.err != nil {
 		return saved{err: context.Cause(in.ctx)}
@@ -48,18 +58,22 @@ func (in *saver) saveBegun(ctx context.Context, req request) (result saved) {
 		return saved{err: context.Cause(ctx)} // Called off, which is no failure.
 	}
 	if result.err != nil {
-		var repeated bool
-		in.updateStatus(func(s *Status) {
-			repeated = s.LastError == result.err.Error()
-			s.LastError = result.err.Error()
-			s.Failed++
-		})
-		if !repeated {
-			in.event("refusal", "checkpoint failed: %v", result.err)
-			slog.Warn("checkpoint failed", "actor", in.record.Spec.Name, "error", result.err)
-		}
+		in.noteFailure(result.err)
 	}
 	return result
+}
+
+func (in *saver) noteFailure(err error) {
+	var repeated bool
+	in.updateStatus(func(s *Status) {
+		repeated = s.LastError == err.Error()
+		s.LastError = err.Error()
+		s.Failed++
+	})
+	if !repeated {
+		in.event("refusal", "checkpoint failed: %v", err)
+		slog.Warn("checkpoint failed", "actor", in.record.Spec.Name, "error", err)
+	}
 }
 
 // commitCut uploads, commits and closes a cut. began is when the checkpoint set out to take it.
@@ -77,11 +91,15 @@ func (in *saver) commitCut(ctx context.Context, c *cut, req request, began time.
 		return saved{err: err}
 	}
 	defer func() { in.resave(result.err, changes, c.Spaces) }()
+	if req.provisional && writer.MayRunAhead() {
+		return in.spoolCut(ctx, c, changes)
+	}
+	if err := in.finishPromotion(ctx); err != nil {
+		return saved{err: err}
+	}
 	upload, err := in.upload(ctx, writer, c, changes, req)
-	opts := snapshot.CommitOptions{Name: req.name, Again: func(ctx context.Context) error {
-		in.savedFiles.Clear()
-		return in.saveHostFiles(ctx, c.HostFiles)
-	}}
+	opts := in.commitOptions(c.receipt())
+	opts.Name = req.name
 	if err == nil && hold { // Once its commit has begun, the instance never runs again.
 		err = writer.Vet(ctx, upload, opts.Again)
 	}
@@ -94,36 +112,58 @@ func (in *saver) commitCut(ctx context.Context, c *cut, req request, began time.
 	if err != nil {
 		return saved{err: err}
 	}
-	if in.volume.Fetching() {
-		opts.Hold = []uint64{in.record.RestoredFrom}
+	if hold {
+		c.moment = last
 	}
-	head, err := req.handover.commit(in.ctx, writer, upload, opts)
+	if result = in.commit(req.handover, upload, c.receipt(), opts); result.err != nil {
+		return result
+	}
+	in.stage.Committed()
+	in.historyLost = false
+	in.updateStatus(func(s *Status) { s.noteCut(c, upload.ChangedBytes) })
+	in.committedCut.Store(upload.Generation)
+	in.event("commit", "generation %d: paused %v, cut in %v, stored %d of %d changed bytes in %v", upload.Generation,
+		round(c.Pause), round(captured.Sub(began)), upload.StoredBytes, upload.ChangedBytes, round(time.Since(captured)))
+	return result
+}
+
+// A receipt is what the commit of a cut needs to know of it.
+type receipt struct {
+	moment    Moment
+	at        time.Time
+	pause     time.Duration
+	hostFiles []fileref.HostFile
+}
+
+func (c *cut) receipt() receipt { return receipt{c.moment, c.At, c.Pause, c.HostFiles} }
+
+func (in *saver) commitOptions(r receipt) snapshot.CommitOptions {
+	return snapshot.CommitOptions{Again: func(ctx context.Context) error {
+		in.savedFiles.Clear()
+		return in.saveHostFiles(ctx, r.hostFiles)
+	}}
+}
+
+// commit makes a generation of an upload, and only then lets anyone count on its cut. Handover may be nil.
+func (in *saver) commit(handover *lastCut, upload *snapshot.Upload, r receipt, opts snapshot.CommitOptions) saved {
+	opts.Hold = in.held()
+	head, err := handover.commit(in.ctx, in.writer.Load(), upload, opts)
 	if err != nil {
 		if !errors.Is(err, heads.ErrNotCommitted) {
 			in.cancel(err)
 		}
 		return saved{err: err}
 	}
-	in.stage.Committed()
-	in.historyLost = false
-	if hold {
-		c.moment = last
-	}
-	in.watermark.commit(c.moment)
-
+	in.lead.delivery.stop() // Its cut builds on the generation before.
+	in.lead.failure = ""
+	in.watermark.commit(r.moment)
 	in.updateStatus(func(s *Status) {
-		s.Generation, s.CutAt, s.LastError = upload.Generation, c.At, ""
-		s.LastPause, s.MaxPause = c.Pause, max(s.MaxPause, c.Pause)
-		s.Needs = lastingNeeds(c.Needs)
+		s.Generation, s.CutAt, s.FollowerAt, s.LastError = upload.Generation, r.at, time.Time{}, ""
 		s.Checkpoints++
-		s.ChangedBytes += upload.ChangedBytes
 		s.StoredBytes += upload.StoredBytes
 	})
-	in.committedCut.Store(upload.Generation)
-	in.noteCommit(upload.Generation, c.At)
-	in.event("commit", "generation %d: paused %v, cut in %v, stored %d of %d changed bytes in %v", upload.Generation,
-		round(c.Pause), round(captured.Sub(began)), upload.StoredBytes, upload.ChangedBytes, round(time.Since(captured)))
-	return saved{generation: upload.Generation, head: head, stats: upload.Stats, pause: c.Pause}
+	in.noteCommit(upload.Generation, r.at)
+	return saved{generation: upload.Generation, head: head, stats: upload.Stats, pause: r.pause}
 }
 
 // lastingNeeds returns the part of a cut's needs that the cut of a move is likely to have too.
@@ -134,14 +174,19 @@ func lastingNeeds(f engine.Features) string {
 
 // upload makes everything durable that the cut refers to, except a pack that its commit can carry.
 func (in *saver) upload(ctx context.Context, writer *snapshot.Writer, c *cut, changes []page.Change, req request) (upload *snapshot.Upload, err error) {
-	group, ctx := errgroup.WithContext(in.client().Captured(ctx, sizeOf(changes)))
+	backlog, _ := writer.Backlog()
+	group, ctx := errgroup.WithContext(in.client().Captured(ctx, sizeOf(changes)+backlog.StoredBytes))
 	group.Go(func() error { return in.saveHostFiles(ctx, c.HostFiles) })
 	group.Go(func() (err error) {
-		upload, err = writer.Upload(ctx, snapshot.Cut{State: c.State, Needs: c.Needs.JSON(), Footprint: in.footprint(), At: c.At, Name: req.name, Changes: changes, Patchable: patchable, Defer: req.handover == nil && req.beside == nil, Beside: req.beside})
+		upload, err = writer.Upload(ctx, in.content(c, changes, req))
 		return err
 	})
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
 	return upload, errors.Join(in.volume.Err(), in.checkKills())
+}
+
+func (in *saver) content(c *cut, changes []page.Change, req request) snapshot.Cut {
+	return snapshot.Cut{State: c.State, Needs: c.Needs.JSON(), Footprint: in.footprint(), At: c.At, Name: req.name, Changes: changes, Patchable: patchable, Defer: req.handover == nil && req.beside == nil, Beside: req.beside}
 }

@@ -29,7 +29,7 @@ func (in *Instance) Exit(ctx context.Context, code int) error {
 		reason = ", after running out of memory"
 	}
 	in.event("exit", "exited with code %d%s", code, reason)
-	if err := in.awaitFrozen(ctx); err != nil {
+	if err := errors.Join(in.awaitFrozen(ctx), in.finishPromotion(ctx)); err != nil {
 		return err
 	}
 	err := in.commitExit(ctx, code)

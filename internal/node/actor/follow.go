@@ -90,7 +90,7 @@ func (h *Host) keepFollowing() {
 // follow brings one copy up to date, unless its actor is here.
 func (h *Host) follow(id string) (fetched uint64, _ error) {
 	h.mu.Lock()
-	if h.instances[id] != nil {
+	if w := h.warm[id]; h.instances[id] != nil || w != nil && time.Since(w.held) < claimHold {
 		h.mu.Unlock()
 		return 0, nil
 	}
@@ -112,7 +112,7 @@ func (h *Host) follow(id string) (fetched uint64, _ error) {
 		w.followed, w.busy, w.kept = size, busy, 0
 		h.mu.Unlock()
 	}
-	if errors.Is(err, packstore.ErrTooLarge) && ctx.Err() == nil {
+	if errors.Is(err, packstore.ErrTooLarge) && ctx.Err() == nil && !w.cache.Receiving() {
 		h.drop(w)
 	}
 	if err != nil && ctx.Err() == nil {

@@ -152,7 +152,7 @@ func (in *Instance) end(cause error) {
 	switch {
 	case errors.Is(cause, life.ErrSuspended):
 		in.host.keep(in.ID())
-	case errors.Is(cause, life.ErrUnused): // The next copy may want most of it. Otherwise it expires.
+	case errors.Is(cause, life.ErrUnused), errors.Is(cause, context.Canceled): // The next copy may want most of it. Otherwise it expires.
 	default:
 		in.dropWarm(false)
 	}

@@ -87,6 +87,10 @@ type Status struct {
 	// Generation is the last committed generation, and CutAt the last instant that it is known to hold, or before any the start.
 	Generation uint64
 	CutAt      time.Time
+	// FollowerAt is the instant of the provisional cut that its follower was last known to have, or zero if it has none that is newer than CutAt.
+	FollowerAt time.Time
+	// Cuts counts those that were committed at once and the provisional ones, and FollowerBytes what its followers have been sent.
+	Cuts, FollowerBytes uint64
 	// Started is when the instance first ran, or zero if that was under an earlier process of the worker.
 	Started time.Time
 	// RestoredFrom is the generation that the instance began from.
@@ -97,7 +101,7 @@ type Status struct {
 	LastError           string
 	Checkpoints, Failed uint64
 	LastPause, MaxPause time.Duration
-	// ChangedBytes and StoredBytes add up all commits, before and after compression. StoredBytes also counts compaction.
+	// ChangedBytes adds up the pages of all cuts, and StoredBytes what commits and compaction have sent the store.
 	ChangedBytes, StoredBytes uint64
 	// Memory is the bytes charged to the actor, and Staged those that its cut holds in the worker.
 	Memory, Staged int64
@@ -112,6 +116,14 @@ type Status struct {
 	Fetching bool
 	// Waiting says that it waits for blocks, or that its memory is still being loaded.
 	Waiting bool
+}
+
+// noteCut counts a cut that has been committed or spooled.
+func (s *Status) noteCut(c *cut, changed uint64) {
+	s.LastPause, s.MaxPause = c.Pause, max(s.MaxPause, c.Pause)
+	s.Needs = lastingNeeds(c.Needs)
+	s.Cuts++
+	s.ChangedBytes += changed
 }
 
 func (in *parts) path(name string) string { return filepath.Join(in.dir, name) }

@@ -38,6 +38,9 @@ func (in *saver) Open(ctx context.Context, head heads.Head) error {
 	if err := in.checkBase(ctx, writer.Head()); err != nil {
 		return err
 	}
+	if err := in.openSpool(ctx, writer); err != nil {
+		return err
+	}
 	writer.Stalled = func(err error) {
 		in.updateStatus(func(s *Status) { s.LastError = "waiting for the store: " + err.Error() })
 	}
@@ -63,6 +66,10 @@ func (in *saver) run() {
 			task()
 		case work := <-in.granted():
 			work()
+		case <-in.mayPromote:
+			in.promote()
+		case <-in.lead.uploaded():
+			in.commitPromotion()
 		}
 	}
 }

@@ -27,6 +27,11 @@ type saver struct {
 	work   chan func()
 	// limit is the [sched.Job.Limit] of the last cut that the scheduler granted.
 	limit atomic.Uint64
+	// provisional is its [sched.Job.Provisional], and joined says that client has been called.
+	provisional, joined atomic.Bool
+	// mayPromote delivers the scheduler's leave for that.
+	mayPromote chan struct{}
+	lead       lead
 	// charged is the memory, page cache included, that the actor had before its last granted cut.
 	charged atomic.Int64
 	// mayLoad is closed when it is the volume's turn to load.
@@ -42,10 +47,11 @@ type saver struct {
 
 // initSaving prepares a new instance. Precondition: its host and ctx are set.
 func (in *saver) initSaving() {
-	in.work, in.mayLoad = make(chan func(), 1), make(chan struct{})
+	in.work, in.mayLoad, in.mayPromote = make(chan func(), 1), make(chan struct{}), make(chan struct{}, 1)
 	in.client = sync.OnceValue(func() *sched.Client {
 		client := in.host.scheduler.Join(sched.Terms{Interval: max(in.record.Spec.Interval, 0), Sooner: in.record.Spec.Sooner, Phase: rand.Float64(), Unsaved: in.unsaved()}, in.grant)
 		context.AfterFunc(in.ctx, client.Leave)
+		in.joined.Store(true)
 		return client
 	})
 }
@@ -83,8 +89,11 @@ func (in *saver) grant(job sched.Job) {
 		close(in.mayLoad)
 	case sched.Compact:
 		go in.compact()
+	case sched.Promote:
+		in.mayPromote <- struct{}{} // No other is granted before this one has ended.
 	default:
 		in.limit.Store(job.Limit)
+		in.provisional.Store(job.Provisional)
 		select {
 		case in.work <- in.saveGranted:
 		default: // One that a move has overtaken is still there, and will do.
@@ -96,6 +105,11 @@ func (in *saver) grant(job sched.Job) {
 func (in *saver) saveGranted() {
 	client, charged := in.client(), in.memoryCharged()
 	if !client.Begin(uint64(max(0, charged-in.charged.Load())) / sched.Shrink) {
+		return
+	}
+	if in.provisional.Load() {
+		in.charged.Store(charged)
+		in.saveBegun(in.ctx, request{routine: true, provisional: true})
 		return
 	}
 	label, waiters, more := in.requests.take(in.writer.Load().Head().CheckName)
@@ -136,11 +150,8 @@ const faultTime = 1500 * time.Nanosecond
 // report tells the scheduler how a checkpoint ended.
 func (in *saver) report(result saved) {
 	client := in.client()
-	client.End(sched.Outcome{
-		Committed: result.err == nil, Failed: result.err != nil,
-		Stored: result.stats.StoredBytes, Grown: result.stats.GrownBytes, Pause: result.pause,
-		Faults: time.Duration(result.stats.ChangedBytes/page.Size) * faultTime,
-	})
+	client.Followed(in.mayRunAhead())
+	client.End(in.outcome(result))
 	if result.err == nil && in.writer.Load().Wasteful() {
 		client.Want(sched.Compact)
 	}

@@ -53,6 +53,8 @@ type warmCopy struct {
 	// followed is its size, if it is that of a followed actor, which may be busy.
 	followed uint64
 	busy     bool
+	// held is when a takeover last asked for its provisional cut.
+	held time.Time
 	// stopKeeping ends the fetch for a suspended or followed actor.
 	stopKeeping func()
 }
@@ -117,9 +119,9 @@ func (h *Host) expire(w *warmCopy) {
 		wanted = h.instances[w.id] != nil || time.Since(w.used) < warmFor
 		kept := w.kept > 0
 		h.mu.Unlock()
-		if !wanted && kept {
+		if cut := w.cache.Provisional(); !wanted && (kept || cut.Generation > 0) {
 			head, err := h.repo.Heads.Get(w.ctx, w.id)
-			wanted = err != nil || head.State == heads.Suspended
+			wanted = err != nil || kept && head.State == heads.Suspended || cut.Follows(head)
 		}
 	}
 	h.drop(w)

@@ -55,6 +55,8 @@ type life struct {
 	step  *Step
 	order *Order
 	queue []*Order
+	// aside, unless it is nil, is an Upload that runs beside step.
+	aside *Step
 	// place, unless it is nil, is where it holds a place for a cold restore, and tenant for whom it holds or awaits that.
 	place  *places
 	tenant string
@@ -116,6 +118,7 @@ func (l *life) interrupt(cause error) {
 	if l.cause != nil {
 		return
 	}
+	l.callOffBeside()
 	if l.cause = cause; l.step != nil {
 		l.node.ready.Canceled = append(l.node.ready.Canceled, l.step)
 	}

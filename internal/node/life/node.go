@@ -10,7 +10,7 @@
 // reported the epoch as spent. It runs an epoch at most once.
 //
 // The caller passes in events, then calls [Node.Ready] and carries out the result. Each actor
-// has one step under way at most, so steps need no locks between them.
+// has one step on its instance under way at most, so steps need no locks between them.
 package life
 
 import (
@@ -142,6 +142,9 @@ func (n *Node) Done(now time.Duration, s *Step, r Result) {
 		l.step = nil
 		s.then(r)
 		l.advance()
+	} else if l != nil && l.aside == s {
+		l.aside = nil
+		s.then(r)
 	}
 }
 

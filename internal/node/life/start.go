@@ -29,11 +29,12 @@ func (l *life) start(o *Order) {
 		l.become(Starting)
 	}
 	l.expiry = min(l.expiry, l.node.now+secondChance)
-	l.do(Step{Kind: Read}, func(r Result) {
+	l.do(Step{Kind: Read, TakesOver: true}, func(r Result) {
 		seen, why, epoch := r.Head, Recovery, r.Head.Epoch+1
 		handed := seen.Owner == self && seen.Epoch > l.spent
+		cut := r.Provisional
 		if handed {
-			why, epoch = Move, seen.Epoch
+			why, epoch, cut = Move, seen.Epoch, heads.Provisional{}
 		} else if seen.State == heads.Suspended {
 			why = Resume
 		}
@@ -57,7 +58,7 @@ func (l *life) start(o *Order) {
 		case !l.admits(epoch):
 			l.spent, l.node.ready.Changed = epoch, true // It never runs, so nothing is lost.
 			l.fail(ErrStale)
-		case l.state == Frozen && !l.plan.is(epoch, seen.Latest()):
+		case l.state == Frozen && !l.plan.is(epoch, successorOf(seen, cut)):
 			l.again(ErrUnused)
 		case handed && seen.Unrun && l.state == Frozen: // If that fails, the copy stays.
 			l.do(Step{Kind: Accept, Epoch: epoch, Owner: self}, swapped)
@@ -66,7 +67,12 @@ func (l *life) start(o *Order) {
 		default:
 			// It lands on exactly the head that was seen, so the copy is still the one that it names.
 			seen.Grant = o.Grant
-			l.do(Step{Kind: Claim, Head: seen, Owner: self, Unrun: o.Unrun || l.unrun(seen)}, swapped)
+			claim := Step{Kind: Claim, Head: seen, Owner: self, Unrun: o.Unrun || l.unrun(seen)}
+			if cut.Follows(seen) {
+				l.adopt(claim, cut)
+			} else {
+				l.do(claim, swapped)
+			}
 		}
 	})
 }
@@ -132,10 +138,10 @@ func (l *life) prepare(o *Order) {
 	if l.state == Gone {
 		l.become(Starting)
 	}
-	l.do(Step{Kind: Read}, func(r Result) {
+	l.do(Step{Kind: Read, TakesOver: o.Cut.Generation == 0}, func(r Result) {
 		plan, keep := Plan{Head: r.Head, Epoch: o.Epoch + 1, From: o.Cut, Why: Move}, moveLife
 		if o.Cut.Generation == 0 {
-			plan.From, plan.Why, keep = r.Head.Latest(), Recovery, standbyLife
+			plan.From, plan.Why, keep = successorOf(r.Head, r.Provisional), Recovery, standbyLife
 		}
 		ready := func() {
 			l.preparedBy, l.expiry = o, l.node.now+keep

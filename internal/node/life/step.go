@@ -13,7 +13,7 @@ type StepKind string
 
 // Steps on the store. Each gives up after some seconds, and may then still land.
 const (
-	// Read returns the head.
+	// Read returns the head and, if it TakesOver, the provisional cut that the worker has for it.
 	Read StepKind = "read"
 	// Claim swaps exactly Head for one that names Owner, which may be nobody, and returns that.
 	Claim StepKind = "claim"
@@ -21,6 +21,11 @@ const (
 	Accept StepKind = "accept"
 	// Reclaim swaps a head that names this worker in Epoch over to the lease of Owner, and returns it.
 	Reclaim StepKind = "reclaim"
+	// Upload stores the packs of Cut, for a head that has been claimed.
+	Upload StepKind = "upload"
+	// Adopt commits Cut for Owner, and Forgo rules that out. Each returns the head as whichever came first has left it.
+	Adopt StepKind = "adopt"
+	Forgo StepKind = "forgo"
 )
 
 // Steps on the instance.
@@ -61,6 +66,9 @@ type Step struct {
 	Head  heads.Head
 	Owner heads.Owner
 	Plan  Plan
+	Cut   heads.Provisional
+	// TakesOver says that a Read is for a Start or a standby.
+	TakesOver bool
 	// IfIdle makes a Cut fail if the actor is busy.
 	Slowed, IfIdle bool
 	// Flush makes a Fence first wait until the connections that the program has closed are sent to their ends.
@@ -85,6 +93,8 @@ type Step struct {
 type Result struct {
 	Head heads.Head
 	Cut  heads.Kept
+	// Provisional is zero unless a Read has found one.
+	Provisional heads.Provisional
 	// Rehearsal says that a Rebuild has worked, but that its copy must not run: an older one on the
 	// same kernel holds something that it needs. It is never so for a plan that is Final.
 	Rehearsal bool

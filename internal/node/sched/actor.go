@@ -23,6 +23,8 @@ const (
 	Load                // fetching the rest of a restored volume
 	Compact             // emptying packs that are mostly dead
 	kinds
+	// Promote is the storing of a provisional cut. An actor runs one at a time.
+	Promote = kinds
 )
 
 // A Job is work that has been admitted.
@@ -31,11 +33,18 @@ type Job struct {
 	Kind  Kind
 	// Limit, if not 0, admits a cut only if it would store fewer bytes than that.
 	Limit uint64
+	// Provisional says that a cut is for the follower.
+	Provisional bool
 }
 
 // An Outcome is how a cut ended. The zero value is one that was called off.
 type Outcome struct {
 	Committed, Failed bool
+	// Provisional says that it was taken for the follower.
+	Provisional bool
+	// Ahead says that a provisional cut is the actor's newest, and Backlog what it would cost to promote.
+	Ahead   bool
+	Backlog uint64
 	// Unchanged says that no cut was needed, as the last one still holds.
 	Unchanged bool
 	// Stored is what it uploaded, and Grown the part by which the actor is larger than ever before.
@@ -43,6 +52,9 @@ type Outcome struct {
 	// Pause is how long it stopped the actor, and Faults what the tracking of its pages had cost that.
 	Pause, Faults time.Duration
 }
+
+// cost returns the bytes that count against the budget.
+func (o Outcome) cost() float64 { return float64(o.Stored - min(o.Grown, o.Stored)) }
 
 // A phase is how far an actor's checkpoint has come.
 type phase int
@@ -58,6 +70,7 @@ const (
 type Actor struct {
 	Terms
 	account
+	lead
 	// Grant is for the plan's driver.
 	Grant func(Job)
 
@@ -128,7 +141,7 @@ func (a *Actor) funded() bool { return a.lack() < 1 || a.asked && (a.credit >= 0
 
 // backlog returns the bytes that a large cut has still to send, or a part of them while it is being taken.
 func (a *Actor) backlog(now time.Time) uint64 {
-	if a.phase == waiting || a.size <= small || a.phase != uploading && now.Sub(a.began) >= patience {
+	if a.phase == waiting || a.provisional || a.size <= small || a.phase != uploading && now.Sub(a.began) >= patience {
 		return 0
 	}
 	if a.phase != uploading {

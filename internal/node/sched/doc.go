@@ -20,6 +20,8 @@ const (
 	patience = 5 * time.Second
 	// Of the byte budget, as a time, a node saves up mostSaved and an actor owes mostOwed. One part in repayShare repays debts.
 	mostSaved, mostOwed, repayShare = 5 * time.Second, 15 * time.Second, 32
+	// followerAim is the time between an actor's provisional cuts. It stretches so that a node sends followerRate bytes a second of them at most.
+	followerAim, followerRate = 3 * time.Second, 400e6
 	// Shrink is by how much pages are expected to be smaller once stored.
 	Shrink = 2
 

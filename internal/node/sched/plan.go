@@ -70,6 +70,10 @@ func (p *Plan) Begin(a *Actor, grown uint64) bool {
 	if a.phase != admitted {
 		return false
 	}
+	if a.provisional {
+		a.phase = cutting
+		return true
+	}
 	mistaken := a.size <= small && grown > small && !a.asked
 	if a.size = max(a.size, grown); mistaken {
 		a.phase, a.credit, a.paid = waiting, a.credit+a.paid, 0
@@ -82,7 +86,7 @@ func (p *Plan) Begin(a *Actor, grown uint64) bool {
 // Hurry starts a cut for a move or a suspension, at once and outside the budget.
 // Precondition: no other cut of the actor has begun.
 func (p *Plan) Hurry(now time.Time, a *Actor) {
-	a.phase, a.began, a.sent, a.hurried = cutting, now, 0, true
+	a.phase, a.began, a.sent, a.hurried, a.provisional = cutting, now, 0, true, false
 }
 
 // Captured says that a cut is taken, and will store about so many bytes.
@@ -104,7 +108,7 @@ func (p *Plan) End(now time.Time, a *Actor, o Outcome) {
 	a.credit += a.paid
 	switch {
 	case o.Committed:
-		cost := float64(o.Stored - min(o.Grown, o.Stored))
+		cost := o.cost()
 		if a.first || a.hurried {
 			cost = 0
 		}
@@ -113,12 +117,17 @@ func (p *Plan) End(now time.Time, a *Actor, o Outcome) {
 		if o.Grown > small+o.Stored/16 { // It is still filling its state, which is not saved until one more cut.
 			a.need, o.Faults = 0, 0
 		}
+		a.ahead, a.slow = false, o.Stored > small && now.Sub(a.captured) > followerAim
 		a.faults = [2]time.Duration{a.faults[1], o.Faults}
 		a.pause, a.latency = smooth(a.pause, min(o.Pause, longCut)), smooth(a.latency, now.Sub(a.began))
 		if o.Stored <= small {
 			a.storing = smooth(a.storing, min(now.Sub(a.captured), a.Interval/storeShare))
 		}
 		a.saved, a.backoff, a.probe, a.quiet = a.began, 0, time.Time{}, false
+	case o.Provisional:
+		a.size, a.pause, a.resting, a.fresh = o.Stored, smooth(a.pause, min(o.Pause, longCut)), false, true
+		a.saved, a.backoff, a.probe, a.quiet = a.began, 0, time.Time{}, false
+		a.lag(o)
 	case o.Unchanged:
 		a.need, a.size, a.faults[1], a.resting = 0, 0, 0, true
 		a.saved, a.backoff, a.probe, a.quiet = a.began, 0, time.Time{}, false
@@ -126,7 +135,7 @@ func (p *Plan) End(now time.Time, a *Actor, o Outcome) {
 		a.backoff = min(max(2*a.backoff, aim), max(a.Interval, aim))
 		a.retry = now.Add(a.backoff)
 	}
-	a.phase, a.paid, a.hurried = waiting, 0, false
+	a.phase, a.paid, a.hurried, a.provisional = waiting, 0, false, false
 }
 
 // Want asks for a background job, unless the actor has one of that kind.
@@ -151,14 +160,20 @@ func (p *Plan) Step(now time.Time, link Uplink) (jobs []Job, again time.Time) {
 			again = at
 		}
 	}
-	affordable := p.affordable()
+	affordable, followerPeriod := p.affordable(), p.followerPeriod()
 	room := room{link: link, cutters: max(2, p.processors/2), restoring: p.restores > 0}
 	accounts := append(make([]*account, 0, len(p.actors)+1), &p.compaction)
 	var due []*Actor
 	for _, a := range p.actors {
 		accounts = append(accounts, &a.account)
 		room.count(now, a)
-		a.deadline = a.due(affordable)
+		if a.promote(now) {
+			jobs = append(jobs, Job{Actor: a, Kind: Promote})
+		}
+		a.deadline, a.streamAt = a.due(affordable), a.streamDue(followerPeriod)
+		if a.streams() && (a.ahead && !a.asked || a.streamAt.Before(a.deadline)) {
+			a.deadline = a.streamAt
+		}
 		switch {
 		case a.phase != waiting || a.deadline.IsZero():
 		case a.deadline.After(now):
@@ -256,10 +271,12 @@ func (r *room) admit(now time.Time, a *Actor) (Job, bool) {
 	job := Job{Actor: a}
 	fits := a.size <= small || r.clear(now, a.size) && !r.yields(now, a.ready)
 	switch {
+	case r.cutters > 0 && a.streams() && a.delivering == 0 && !now.Before(a.streamAt) && !r.yields(now, a.streamAt):
+		a.provisional, job.Provisional = true, true
 	case r.cutters <= 0 || r.link.Full && !a.asked:
 		return job, false
-	case a.funded() && (fits || a.asked):
-	case !now.Before(a.probe) && a.credit >= 0 && a.size > small:
+	case a.funded() && (fits || a.asked) && !a.streams():
+	case !now.Before(a.probe) && a.credit >= 0 && a.size > small && !a.ahead:
 		// Its last cut may have been a burst. Had it to wait now, it would gather enough to wait again.
 		a.probe, job.Limit = now.Add(now.Sub(a.saved)), small
 		if fits {
@@ -269,8 +286,10 @@ func (r *room) admit(now time.Time, a *Actor) (Job, bool) {
 		return job, false
 	}
 	a.phase, a.began, a.sent, a.ready = admitted, now, 0, time.Time{}
-	a.paid = max(a.credit, 0)
-	a.credit -= a.paid
+	if !a.provisional {
+		a.paid = max(a.credit, 0)
+		a.credit -= a.paid
+	}
 	r.count(now, a)
 	return job, true
 }

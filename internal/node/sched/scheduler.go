@@ -106,3 +106,19 @@ func (c *Client) Want(kind Kind) { c.s.update(func(now time.Time) { c.s.plan.Wan
 func (c *Client) Finish(kind Kind, stored uint64) {
 	c.s.update(func(time.Time) { c.s.plan.Finish(c.a, kind, stored) })
 }
+
+// Followed is [Plan.Followed].
+func (c *Client) Followed(followed bool) {
+	c.s.update(func(time.Time) { c.s.plan.Followed(c.a, followed) })
+}
+
+// Delivering counts one for [Plan.Delivering], until done is called.
+func (c *Client) Delivering() (done func()) {
+	c.s.update(func(time.Time) { c.s.plan.Delivering(c.a, 1) })
+	return func() { c.s.update(func(time.Time) { c.s.plan.Delivering(c.a, -1) }) }
+}
+
+// Promoted is [Plan.Promoted].
+func (c *Client) Promoted(o Outcome) {
+	c.s.update(func(now time.Time) { c.s.plan.Promoted(now, c.a, o) })
+}

@@ -100,7 +100,7 @@ func TestAMovesSourceIsNotHeldByADiskThatHangsUnderIt(t *testing.T) {
 		},
 		"pack": func(w *worker) string {
 			answer := httptest.NewRecorder()
-			w.servePack(answer, httptest.NewRequestWithContext(context.Background(), http.MethodPut, "/", nil))
+			w.packHandler(w.host.AddPack).ServeHTTP(answer, httptest.NewRequestWithContext(context.Background(), http.MethodPut, "/", nil))
 			return answer.Body.String()
 		},
 	} {

@@ -21,6 +21,8 @@ func actorMetric(name, help string) monitor.Metric {
 
 var (
 	ageMetric        = actorMetric("checkpoint_age_seconds", "Age of the last committed cut or, before the first, of the instance.")
+	followerMetric   = actorMetric("follower_age_seconds", "Age of the provisional cut that its follower has, if that is newer than the last committed one.")
+	sentMetric       = actorMetric("follower_bytes_total", "Bytes sent to its followers.")
 	intervalMetric   = actorMetric("checkpoint_interval_seconds", "Time wanted between checkpoints; 0 if only on request.")
 	blockedMetric    = actorMetric("checkpoint_blocked", "1 if the last checkpoint failed, the present one is stalled, or the actor cannot get its pages.")
 	lossMetric       = actorMetric("last_loss_timestamp_seconds", "When it was last rolled back unasked, if ever.")
@@ -30,7 +32,7 @@ var (
 	failuresMetric   = actorMetric("checkpoint_failures_total", "Failed checkpoints.")
 	lastPauseMetric  = actorMetric("last_pause_seconds", "Pause of the last committed checkpoint.")
 	maxPauseMetric   = actorMetric("max_pause_seconds", "Longest pause of a committed checkpoint.")
-	changedMetric    = actorMetric("changed_bytes_total", "Bytes committed, before compression.")
+	changedMetric    = actorMetric("changed_bytes_total", "Bytes of its cuts, before compression.")
 	uploadedMetric   = actorMetric("uploaded_bytes_total", "Bytes committed, as stored.")
 	memoryMetric     = actorMetric("memory_bytes", "Memory charged to the actor.")
 	stagedMetric     = actorMetric("staged_bytes", "Memory of the worker that holds the actor's changed pages.")
@@ -70,6 +72,9 @@ func (w statusService) readMetrics(report monitor.Report) {
 		if w.shows(r) {
 			report(ageMetric, max(0, time.Since(cmp.Or(s.CutAt, time.Now())).Seconds()), spec.Name, r.ID())
 		}
+		if !s.FollowerAt.IsZero() {
+			report(followerMetric, max(0, time.Since(s.FollowerAt).Seconds()), spec.Name, r.ID())
+		}
 		if r.described.Load() { // Otherwise it has outlived the last worker, and its head is yet to be read.
 			report(generationMetric, float64(s.Generation), spec.Name, r.ID())
 		}
@@ -78,7 +83,7 @@ func (w statusService) readMetrics(report monitor.Report) {
 			blockedMetric:  monitor.Bool(s.LastError != ""), epochMetric: float64(s.Epoch),
 			commitsMetric: float64(s.Checkpoints), failuresMetric: float64(s.Failed),
 			lastPauseMetric: s.LastPause.Seconds(), maxPauseMetric: s.MaxPause.Seconds(),
-			changedMetric: float64(s.ChangedBytes), uploadedMetric: float64(s.StoredBytes),
+			changedMetric: float64(s.ChangedBytes), uploadedMetric: float64(s.StoredBytes), sentMetric: float64(s.FollowerBytes),
 			memoryMetric: float64(s.Memory), stagedMetric: float64(s.Staged), cpuMetric: s.CPUTime.Seconds(),
 		} {
 			report(metric, value, spec.Name, r.ID())

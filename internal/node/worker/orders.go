@@ -76,6 +76,7 @@ func (s orders) Advancing(_ context.Context, req *connect.Request[v1.AdvancingRe
 // Follow implements the API.
 func (s orders) Follow(_ context.Context, req *connect.Request[v1.FollowRequest]) (*connect.Response[v1.FollowResponse], error) {
 	s.worker.host.Follow(req.Msg.Ids)
+	s.setFollowers(req.Msg.Followers)
 	return connect.NewResponse(&v1.FollowResponse{}), nil
 }
 

@@ -69,6 +69,9 @@ func (w statusService) describe(r *running) *v1.Actor {
 	if !s.Started.IsZero() {
 		a.Usage.Uptime = durationpb.New(time.Since(s.Started))
 	}
+	if !s.FollowerAt.IsZero() {
+		a.FollowerAge = durationpb.New(max(time.Since(s.FollowerAt), 0))
+	}
 	if !s.CutAt.IsZero() {
 		a.CheckpointAge = durationpb.New(max(time.Since(s.CutAt), 0))
 	}

@@ -3,19 +3,26 @@ package worker
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net/http"
 	"net/url"
+	"slices"
 
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/pool"
+	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/node/actor"
 )
 
 // packPattern brings the target of a move a pack while that is being stored.
 const packPattern = "PUT /packs/{id}/{key}"
 
-// maxPack is the largest that is taken so. The store has any other.
-const maxPack = 16 << 20
+// maxPack is the largest that a worker takes from another.
+const maxPack = 64 << 20
+
+var packBuffers pool.Pool[[]byte]
 
 // beside returns nil if there is no target.
 func (p peers) beside(address, id string) actor.Beside {
@@ -23,27 +30,54 @@ func (p peers) beside(address, id string) actor.Beside {
 		return nil
 	}
 	return func(ctx context.Context, key string, pack []byte) {
-		req, err := http.NewRequestWithContext(ctx, http.MethodPut, "https://"+address+"/packs/"+id+"/"+url.PathEscape(key), bytes.NewReader(pack))
-		if err != nil {
-			return
-		}
-		res, err := p.client.Do(req)
-		if err != nil {
+		if _, err := p.put(ctx, "https://"+address+"/packs/"+id+"/"+url.PathEscape(key), bytes.NewReader(pack), int64(len(pack))); err != nil {
 			slog.Debug("send a pack to a move's target", "actor", id, "error", err)
-			return
 		}
-		res.Body.Close()
 	}
 }
 
-func (w *worker) servePack(rw http.ResponseWriter, req *http.Request) {
-	pack := make([]byte, min(max(req.ContentLength, 0), maxPack))
-	_, err := io.ReadFull(req.Body, pack)
-	if err == nil {
-		id, key := req.PathValue("id"), req.PathValue("key")
-		err = w.whileHealthy(func() error { return w.host.AddPack(id, key, pack) })
-	}
+// put sends a worker so many bytes, and returns its answer.
+func (p peers) put(ctx context.Context, url string, body io.Reader, size int64) ([]byte, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPut, url, body)
 	if err != nil {
-		http.Error(rw, err.Error(), http.StatusInternalServerError)
+		return nil, err
 	}
+	req.ContentLength = size
+	res, err := p.client.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	defer res.Body.Close()
+	answer, err := io.ReadAll(io.LimitReader(res.Body, maxPack))
+	if err == nil && res.StatusCode != http.StatusOK {
+		err = errors.New(string(bytes.TrimSpace(answer)))
+	}
+	return answer, err
+}
+
+// servePacks adds to mux all that takes packs from other workers.
+func (w *worker) servePacks(mux *http.ServeMux) {
+	mux.Handle(packPattern, rpc.Only(w.packHandler(w.host.AddPack), pki.Worker))
+	w.serveProvisional(mux)
+}
+
+// packHandler lends each pack to add.
+func (w *worker) packHandler(add func(id, key string, pack []byte) error) http.Handler {
+	return http.HandlerFunc(func(rw http.ResponseWriter, req *http.Request) {
+		buffer, size := packBuffers.Get(), int(min(max(req.ContentLength, 0), maxPack))
+		*buffer = slices.Grow((*buffer)[:0], size)[:size]
+		_, err := io.ReadFull(req.Body, *buffer)
+		if err == nil && int64(size) != req.ContentLength {
+			err = errors.New("the pack is too large")
+		}
+		if id, key := req.PathValue("id"), req.PathValue("key"); err == nil {
+			err = w.whileHealthy(func() error {
+				defer packBuffers.Put(buffer)
+				return add(id, key, *buffer)
+			})
+		}
+		if err != nil {
+			http.Error(rw, err.Error(), http.StatusInternalServerError)
+		}
+	})
 }

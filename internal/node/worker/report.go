@@ -68,11 +68,12 @@ const starvation = 10 * time.Second
 
 // heat judges an instance by the checkpoints since the last sample, of which the first of all may be a full one.
 // It takes each for one interval's work, as an actor that is saved less often for want of bandwidth is hot too.
+// So is one whose follower is ahead of the store, since it must fail over to that.
 func (u *usage) heat(s actor.Status, interval time.Duration) (hot, known bool) {
-	if u.checkpoints == 0 || s.Checkpoints == u.checkpoints {
+	if u.checkpoints == 0 || s.Cuts == u.checkpoints {
 		return false, false
 	}
-	return interval > 0 && float64(s.ChangedBytes-u.changed) > hotRate*interval.Seconds()*float64(s.Checkpoints-u.checkpoints), true
+	return !s.FollowerAt.IsZero() || interval > 0 && float64(s.ChangedBytes-u.changed) > hotRate*interval.Seconds()*float64(s.Cuts-u.checkpoints), true
 }
 
 func (w *worker) reportLocked() *v1.Report {
@@ -154,7 +155,7 @@ func (w *worker) watchUsage() error {
 			u := &r.usage
 			cpu := max(0, float64(s.CPUTime-u.cpuTime)/float64(now.Sub(u.sampled)))
 			interval := r.Spec().Interval
-			if count := s.Checkpoints - u.checkpoints; count > 0 {
+			if count := s.Cuts - u.checkpoints; count > 0 {
 				interval, u.counted = min(interval, now.Sub(u.counted)/time.Duration(count)), now
 				w.pauses.Observe(s.LastPause.Seconds())
 			}
@@ -173,7 +174,7 @@ func (w *worker) watchUsage() error {
 				u.starved = starved
 				w.version++
 			}
-			u.cpuTime, u.checkpoints, u.changed, u.sampled = s.CPUTime, s.Checkpoints, s.ChangedBytes, now
+			u.cpuTime, u.checkpoints, u.changed, u.sampled = s.CPUTime, s.Cuts, s.ChangedBytes, now
 			unloaded := u.unloaded
 			if needed := u.weigh(s); math.Abs(float64(needed-u.memory)) > float64(u.memory)/8+1<<20 || math.Abs(cpu-u.cpu) > 0.5 {
 				u.memory, u.cpu = needed, cpu

@@ -25,12 +25,12 @@ func transferTimeout(bytes int64) time.Duration {
 }
 
 // blackoutSteps are logged even if they work, as an actor stands still through them.
-var blackoutSteps = []life.StepKind{life.Cut, life.Send, life.Commit, life.Thaw}
+var blackoutSteps = []life.StepKind{life.Upload, life.Adopt, life.Cut, life.Send, life.Commit, life.Thaw}
 
 // stepTimeout returns how long a step may take, or a transfer may stand still. It is 0 if there is no limit.
 func stepTimeout(s *life.Step, r *running) time.Duration {
 	switch s.Kind {
-	case life.Read, life.Claim, life.Accept, life.Reclaim:
+	case life.Read, life.Claim, life.Accept, life.Reclaim, life.Adopt, life.Forgo:
 		return storeTimeout
 	case life.Rebuild:
 		return transferTimeout(s.Plan.Head.Spec.Memory)
@@ -72,6 +72,15 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 	switch s.Kind {
 	case life.Read:
 		res.Head, res.Err = repo.Heads.Get(ctx, s.ID)
+		if host := l.worker.provisional(); s.TakesOver && host != nil {
+			res.Provisional = host.Provisional(res.Head)
+		}
+	case life.Upload:
+		res.Err = l.worker.provisional().UploadProvisional(ctx, s.ID, s.Cut)
+	case life.Adopt:
+		res.Head, res.Err = repo.Heads.Adopt(ctx, s.ID, s.Owner, s.Cut)
+	case life.Forgo:
+		res.Head, res.Err = repo.Heads.Forgo(ctx, s.ID, s.Owner, s.Cut)
 	case life.Claim:
 		res.Head, res.Err = repo.Heads.Claim(ctx, s.Head, s.Owner, s.Unrun)
 	case life.Accept:

@@ -37,10 +37,11 @@ func ProvisionalPrefix(id string, epoch uint64) string {
 
 // Follows reports whether a worker that claims exactly h may adopt p: h names the instance that made p, and p is its next generation.
 func (p Provisional) Follows(h Head) bool {
-	return h.HeldBy(Owner{Node: p.Node, Lease: h.Owner.Lease}, p.Epoch) && h.Owned() && !h.Unrun && p.buildsOn(h)
+	return h.HeldBy(Owner{Node: p.Node, Lease: h.Owner.Lease}, p.Epoch) && h.Owned() && !h.Unrun && p.Awaited(h)
 }
 
-func (p Provisional) buildsOn(h Head) bool {
+// Awaited reports whether p would be the next generation of h.
+func (p Provisional) Awaited(h Head) bool {
 	return p.Generation == h.NextGeneration() && p.Base == h.Latest().Manifest && p.Recovery == h.Recovery
 }
 
@@ -70,7 +71,7 @@ func (t *Table) settle(ctx context.Context, id string, owner Owner, p Provisiona
 		switch {
 		case !h.HeldBy(owner, p.Epoch+1):
 			return ErrFenced
-		case !p.buildsOn(*h):
+		case !p.Awaited(*h):
 			return ErrDone
 		}
 		decide(h)

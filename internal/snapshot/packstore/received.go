@@ -2,6 +2,7 @@ package packstore
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -43,12 +44,16 @@ func (r *received) has(key string) bool {
 	return r.packs[key].whole
 }
 
+func (r *received) awaitedLocked(key string) bool {
+	return r.pinned[key] || time.Since(r.packs[key].at) < receivedFor
+}
+
 // prune forgets the packs that are neither read, pinned nor new, and returns the others.
 func (r *received) prune(read func(key string) bool) (spared []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for key, pack := range r.packs {
-		if read(key) || r.pinned[key] || time.Since(pack.at) < receivedFor {
+	for key := range r.packs {
+		if read(key) || r.awaitedLocked(key) {
 			spared = append(spared, key)
 		} else {
 			delete(r.packs, key)
@@ -63,6 +68,13 @@ func (s *Cache) Add(key string, pack []byte) error {
 	err := s.packs.writeCache(key, pack, 0)
 	s.received.note(key, err == nil)
 	return err
+}
+
+// Receiving reports whether any added pack is pinned or new.
+func (s *Cache) Receiving() bool {
+	s.received.mu.Lock()
+	defer s.received.mu.Unlock()
+	return slices.ContainsFunc(slices.Collect(maps.Keys(s.received.packs)), s.received.awaitedLocked)
 }
 
 // Lacking returns the keys of those packs that have not been added whole, or have gone since.

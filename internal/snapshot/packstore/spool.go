@@ -63,8 +63,14 @@ func (s *Spool) put(key string, pack []byte) error {
 	return nil
 }
 
-// Open opens a pack for reading.
-func (s *Spool) Open(key string) (*os.File, error) { return os.Open(cachePath(s.dir, key)) }
+// Open opens a pack for reading, and returns its size.
+func (s *Spool) Open(key string) (*os.File, int64, error) {
+	s.mu.Lock()
+	size := s.packs[key].Length
+	s.mu.Unlock()
+	f, err := os.Open(cachePath(s.dir, key))
+	return f, int64(size), err
+}
 
 // Among returns a ref to the whole of each of those packs that is in the spool.
 func (s *Spool) Among(keys []string) (packs []format.Ref) {

@@ -1,0 +1,77 @@
+package actor
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+)
+
+// This file is the follower's side of provisional cuts. It keeps them in the actor's warm copy.
+
+// For cutHold after a takeover has asked for a provisional cut, no other replaces it. A rebuild has begun by then.
+// For claimHold it is not compared with the head, which that takeover may have claimed.
+const cutHold, claimHold = time.Second, time.Minute
+
+var errTakingOver = errors.New("it is preparing to take the actor over")
+
+// openCopy returns the cache of an actor's warm copy, unless a takeover relies on that as it is.
+func (h *Host) openCopy(id string) (*snapshot.Cache, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	w := h.warm[id]
+	if h.instances[id] != nil || w != nil && time.Since(w.held) < cutHold {
+		return nil, errTakingOver
+	}
+	if w == nil {
+		w = h.warmCopyOfLocked(id)
+	}
+	w.used, w.followed, w.busy, w.kept = time.Now(), max(w.followed, 1), true, 0
+	return w.cache, nil
+}
+
+// TakePack keeps a pack that the owner of a followed actor has sent.
+func (h *Host) TakePack(id, key string, pack []byte) error {
+	cache, err := h.openCopy(id)
+	if err != nil {
+		return err
+	}
+	return cache.Add(key, pack)
+}
+
+// TakeOffer is [snapshot.Cache.Take] for a followed actor.
+func (h *Host) TakeOffer(id string, o *snapshot.Offer) (missing []string, _ error) {
+	cache, err := h.openCopy(id)
+	if err != nil {
+		return nil, err
+	}
+	return cache.Take(o)
+}
+
+// Provisional returns the cut that this worker would adopt if it claimed head, or the zero value.
+func (h *Host) Provisional(head heads.Head) heads.Provisional {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if w := h.warm[head.ID]; w != nil {
+		if cut := w.cache.Provisional(); cut.Follows(head) {
+			w.held = time.Now()
+			w.stopKeeping()
+			return cut
+		}
+	}
+	return heads.Provisional{}
+}
+
+// UploadProvisional is [snapshot.Cache.Upload].
+func (h *Host) UploadProvisional(ctx context.Context, id string, cut heads.Provisional) error {
+	defer h.scheduler.Restoring()()
+	began := time.Now()
+	stored, err := h.warmCopyOf(id).cache.Upload(ctx, cut)
+	if err == nil {
+		slog.Info("uploaded a provisional cut", "id", id, "generation", cut.Generation, "bytes", stored, "took", round(time.Since(began)))
+	}
+	return err
+}

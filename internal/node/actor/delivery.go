@@ -1,0 +1,138 @@
+package actor
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+const (
+	// A follower is sent deliveryWidth packs at once, and has followerPatience to answer each call.
+	deliveryWidth, followerPatience = 8, 10 * time.Second
+	// It has only copyPatience for a pack that is on its way to the store, which waits for that.
+	copyPatience = time.Second
+)
+
+// A Follower is the worker that would take an actor over, as its owner calls it.
+type Follower interface {
+	// Put gives it a pack.
+	Put(ctx context.Context, key string, pack io.Reader, size int64) error
+	// Offer is its [Host.TakeOffer].
+	Offer(ctx context.Context, o *snapshot.Offer) (missing []string, _ error)
+}
+
+// A delivery sends one provisional cut from the spool to the follower. Nothing waits for it but the next such cut.
+type delivery struct {
+	in     *saver
+	to     *Follower
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	turns  *semaphore.Weighted
+	packs  sync.WaitGroup
+}
+
+// newDelivery returns one that takes the place of the last.
+func (in *saver) newDelivery() *delivery {
+	in.lead.delivery.stop()
+	d := &delivery{in: in, to: in.lead.follower.Load(), turns: semaphore.NewWeighted(deliveryWidth)}
+	if d.ctx, d.cancel = context.WithCancelCause(in.ctx); d.to == nil {
+		d.stop()
+	}
+	in.lead.delivery = d
+	return d
+}
+
+// stop gives up a delivery, which may be nil.
+func (d *delivery) stop() {
+	if d != nil {
+		d.cancel(nil)
+	}
+}
+
+// add sends a pack of the spool. It does not wait.
+func (d *delivery) add(key string) {
+	d.packs.Go(func() {
+		if d.turns.Acquire(d.ctx, 1) != nil {
+			return
+		}
+		defer d.turns.Release(1)
+		if err := d.send(key); err != nil {
+			d.cancel(err)
+		}
+	})
+}
+
+func (d *delivery) send(key string) error {
+	pack, size, err := d.in.writer.Load().OpenSpooled(key)
+	if err != nil {
+		return err
+	}
+	defer pack.Close()
+	return d.in.put(d.ctx, followerPatience, *d.to, key, pack, size)
+}
+
+func (in *saver) put(ctx context.Context, patience time.Duration, to Follower, key string, pack io.Reader, size int64) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	err := to.Put(ctx, key, pack, size)
+	if err == nil {
+		in.updateStatus(func(s *Status) { s.FollowerBytes += uint64(size) })
+	}
+	return err
+}
+
+// offer ends the delivery of the cut of that instant, once all its new packs have been added. It does not wait.
+func (d *delivery) offer(o *snapshot.Offer, at time.Time) {
+	done := d.in.client().Delivering()
+	go func() {
+		defer done()
+		err := d.complete(o)
+		if err == nil {
+			d.in.updateStatus(func(s *Status) {
+				if s.Generation < o.Generation && at.After(s.FollowerAt) {
+					s.FollowerAt = at
+				}
+			})
+		} else if !errors.Is(err, context.Canceled) {
+			slog.Info("a follower stays behind", "actor", d.in.record.Spec.Name, "reason", err)
+		}
+		d.stop()
+	}()
+}
+
+// complete also sends what the follower lacks of earlier cuts, as one that is new does.
+func (d *delivery) complete(o *snapshot.Offer) error {
+	for range 3 {
+		if d.packs.Wait(); d.ctx.Err() != nil {
+			return context.Cause(d.ctx)
+		}
+		ctx, cancel := context.WithTimeout(d.ctx, followerPatience)
+		missing, err := (*d.to).Offer(ctx, o)
+		if cancel(); err != nil || len(missing) == 0 {
+			return err
+		}
+		for _, key := range missing {
+			d.add(key)
+		}
+	}
+	return errors.New("it keeps losing packs")
+}
+
+// copyToFollower returns a [Beside] that spares the follower fetching a promotion's packs, until it first fails to take one.
+func (in *saver) copyToFollower() Beside {
+	var failed atomic.Bool
+	return func(ctx context.Context, key string, pack []byte) {
+		if to := in.lead.follower.Load(); to != nil && !failed.Load() && in.put(ctx, copyPatience, *to, key, bytes.NewReader(pack), int64(len(pack))) != nil {
+			failed.Store(true)
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package sched
+
+import "time"
+
+// This file decides when an actor runs ahead of the store. If the budget or the link keeps its large cuts waiting, they go to its
+// follower, as provisional ones. Whenever its account covers all that the store then lacks, the newest of them is promoted to a generation.
+
+// A lead is an actor's part in that.
+type lead struct {
+	// followed says that provisional cuts can be taken, and ahead that the last good cut was one and is not committed.
+	followed, ahead bool
+	// provisional says that the present cut is one, and fresh that one has just ended. The next is due at streamAt.
+	provisional, fresh bool
+	streamAt           time.Time
+	// delivering counts those that the follower is being sent, and promoting says that the store is being sent one.
+	delivering int
+	promoting  bool
+	// slow says that the store took longer than followerAim over its last large generation.
+	slow bool
+	// unstored is what a promotion would cost, and promised what the one under way has paid, at promoted.
+	unstored, promised float64
+	promoted           time.Time
+}
+
+// Followed says whether an actor can take provisional cuts.
+func (p *Plan) Followed(a *Actor, followed bool) { a.followed = followed }
+
+// Delivering counts the sendings of an actor's provisional cuts that begin or, with a negative number, end. No further one is taken meanwhile.
+func (p *Plan) Delivering(a *Actor, change int) { a.delivering += change }
+
+// Promoted says how a [Promote] job has ended. What a failed one has paid is spent, so that it is not repeated at the link's speed.
+func (p *Plan) Promoted(now time.Time, a *Actor, o Outcome) {
+	if !o.Failed {
+		a.credit += a.promised
+		p.budget.charge(&a.account, o.cost())
+	}
+	if o.Committed {
+		a.slow = now.Sub(a.promoted) > followerAim
+	}
+	a.promoting, a.promised = false, 0
+	a.lag(o)
+}
+
+// lag notes how far the store is behind.
+func (a *Actor) lag(o Outcome) {
+	a.ahead, a.unstored = o.Ahead, float64(o.Backlog)
+	a.need = a.unstored + float64(a.size)
+}
+
+// streams reports whether the actor's next cut is for its follower.
+func (a *Actor) streams() bool {
+	return a.followed && a.Sooner && (!a.asked || !a.funded()) && (a.ahead || a.size > small && (a.slow || !a.funded()))
+}
+
+// followerPeriod returns the time between the provisional cuts of each actor.
+func (p *Plan) followerPeriod() time.Duration {
+	var round float64
+	for _, a := range p.actors {
+		if a.ahead && a.followed {
+			round += float64(a.size)
+		}
+	}
+	return max(followerAim, time.Duration(round/followerRate*float64(time.Second)))
+}
+
+// streamDue returns when the actor's next provisional cut should begin.
+func (a *Actor) streamDue(period time.Duration) time.Time {
+	if a.backoff > 0 {
+		return a.retry
+	}
+	return a.saved.Add(max(period, min(pauseShare*a.pause, a.Interval)))
+}
+
+// promote reports whether a promotion begins now. One does only while its cut is fresh, or waits for a follower that is slow.
+func (a *Actor) promote(now time.Time) bool {
+	timely := a.fresh || a.delivering > 0
+	if a.fresh = false; !a.ahead || !a.followed || !timely || a.promoting || a.phase != waiting || a.credit < a.unstored {
+		return false
+	}
+	a.promoting, a.promoted, a.promised, a.credit = true, now, a.unstored, a.credit-a.unstored
+	return true
+}
