@@ -10,7 +10,7 @@ import (
 func TestPlantedBugsAreCaught(t *testing.T) {
 	const dir = "internal/node/life/"
 	for _, bug := range []struct{ name, file, old, new, caught string }{
-		{"thaw of an outdated copy", "start.go", "l.state == Frozen && !l.plan.is(epoch, seen.Latest())", "l.state == Frozen && l.plan.Epoch != epoch", "and its head names"},
+		{"thaw of an outdated copy", "start.go", "l.state == Frozen && !l.plan.is(epoch, successorOf(seen, cut))", "l.state == Frozen && l.plan.Epoch != epoch", "and its head names"},
 		{"thaw of a rehearsal", "start.go", "r.Rehearsal && l.order == nil", "false", "a rehearsal of"},
 		{"an epoch runs twice", "start.go", "seen.Owner == self && seen.Epoch > l.spent", "seen.Owner == self", "a second time"},
 		{"a loss is not recorded", "life.go", "l.ran = l.plan.Epoch", "l.ran = 0", "ends without a loss"},
@@ -21,6 +21,14 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"copies never expire", "life.go", "l.state == Frozen && n.now >= l.expiry", "l.state == Frozen && n.now >= l.expiry && func() bool { l.expiry += 1e12; return false }()", "2 instances"},
 	} {
 		plant.Expect(t, bug.name, plant.Edit{File: dir + bug.file, Old: bug.old, New: bug.new}, "NeverTwo|AMove|ACopy", bug.caught)
+	}
+	for name, edit := range map[string]plant.Edit{
+		"a fallback while the adoption may land": {File: dir + "adopt.go", Old: "a.settle(Step{Kind: Adopt, Delay: retryAfter})", New: "a.runFrom(a.head)"},
+		"an adoption without its upload":         {File: dir + "adopt.go", Old: "if r.Err == nil {\n\t\t\t\ta.settle", New: "if true {\n\t\t\t\ta.settle"},
+		"an adoption over a later commit":        {File: "internal/snapshot/heads/provisional.go", Old: "p.Generation == h.NextGeneration() && p.Base == h.Latest().Manifest &&", New: ""},
+		"an adoption after a release":            {File: "internal/snapshot/heads/provisional.go", Old: "h.HeldBy(Owner{Node: p.Node, Lease: h.Owner.Lease}, p.Epoch) && h.Owned()", New: "h.Epoch == p.Epoch"},
+	} {
+		plant.Expect(t, name, edit, "Adoption", "a provisional cut of|and its head names")
 	}
 	for name, edit := range map[string]plant.Edit{
 		"a kept actor is given away":   {File: "internal/control/placement/keep.go", Old: "slices.Contains(t.kept, a.ID)", New: "t == nil"},

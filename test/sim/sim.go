@@ -64,7 +64,9 @@ type Sim struct {
 	Failovers, Writes int
 	// Deposals counts the instances that were fenced while their leases lived.
 	Deposals int
-	// LastFailover is the time of the last such swap.
+	// Adoptions counts the provisional cuts that followers have committed.
+	Adoptions int
+	// LastFailover is the time of the last failover.
 	LastFailover time.Duration
 	// Rebuilds counts the instances that were made, and LastThaw is when one last ran for the first time.
 	Rebuilds int
@@ -82,12 +84,13 @@ type Sim struct {
 	leader *leader
 	index  index
 
-	heads     map[string]*head
-	records   map[string]lease.Record
-	instances map[string][]*instance
-	manifests int
-	lastCuts  map[format.Ref]*lastCut
-	ran       map[life.Epoch]bool
+	heads       map[string]*head
+	records     map[string]lease.Record
+	instances   map[string][]*instance
+	manifests   int
+	lastCuts    map[format.Ref]*lastCut
+	provisional map[format.Ref]*provisionalCut
+	ran         map[life.Epoch]bool
 	// removed has the leader that last buried each actor.
 	removed map[string]*leader
 }
@@ -99,6 +102,9 @@ type head struct {
 	generation uint64
 	manifest   format.Ref
 	unrun      bool
+	// used is a number that has been forgone, and replaced the worker from which its epoch has taken it, if any.
+	used     uint64
+	replaced string
 	// deposed says that its epoch is a Depose's, so that an earlier one may still run on its owner.
 	deposed      bool
 	stopNote     *heads.StopNote
@@ -111,7 +117,7 @@ func New(seed uint64) *Sim {
 		HeadDownUntil: map[string]time.Duration{},
 		rand:          rand.New(rand.NewPCG(seed, 1)), byName: map[string]*Worker{},
 		heads: map[string]*head{}, records: map[string]lease.Record{}, instances: map[string][]*instance{},
-		lastCuts: map[format.Ref]*lastCut{}, ran: map[life.Epoch]bool{}, removed: map[string]*leader{},
+		provisional: map[format.Ref]*provisionalCut{}, lastCuts: map[format.Ref]*lastCut{}, ran: map[life.Epoch]bool{}, removed: map[string]*leader{},
 	}
 	s.LoseIndex()
 	s.Elect(0)

@@ -75,7 +75,11 @@ func (t *task) swapped(h head, o placement.Outcome) {
 func (t *task) begin() {
 	switch t.Kind {
 	case life.Read:
-		t.store.read(t.ID, func(h head, ok bool) { t.swapped(h, map[bool]placement.Outcome{false: placement.Failed}[ok]) })
+		t.read()
+	case life.Upload:
+		t.upload()
+	case life.Adopt, life.Forgo:
+		t.settle()
 	case life.Claim:
 		t.store.swap(t.ID, func(h *head) bool {
 			if h.Token == t.Head.Token && t.Unrun && t.sim.ran[life.Epoch{ID: t.ID, Epoch: h.Epoch}] {
@@ -130,6 +134,9 @@ func (t *task) rebuild() {
 		s.Rebuilds++
 		if source := s.lastCuts[in.from]; source != nil {
 			source.rebuiltOn = t.Name
+		}
+		if cut := s.provisional[in.from]; cut != nil {
+			cut.rebuilt = true
 		}
 		t.finish(life.Result{Rehearsal: in.rehearsal})
 	})

@@ -126,6 +126,7 @@ func (s *Sim) put(id string, h head) bool {
 			s.violate("%s is handed over, and has run since its last cut", id)
 		}
 	}
+	s.checkAdoption(id, old, &h)
 	s.heads[id] = new(h.next())
 	return true
 }
@@ -144,7 +145,7 @@ var states = map[placement.Phase]heads.State{
 // stored returns the head as a worker reads it.
 func (h head) stored(id string) heads.Head {
 	stored := heads.Head{ID: id, Token: h.Token, Epoch: h.Epoch, Generation: h.generation, Owner: heads.Owner(h.Owner), State: states[h.Phase], Unrun: h.unrun, StopNote: h.stopNote}
-	stored.Footprint.Memory = h.Memory
+	stored.Footprint.Memory, stored.Used = h.Memory, h.used
 	if h.generation > 0 {
 		stored.Kept = []heads.Kept{{Generation: h.generation, Manifest: h.manifest}}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
 // ActorMemory is what each actor uses.
@@ -68,6 +69,8 @@ type run struct {
 	life           *life.Node
 	tasks          map[*life.Step]*task
 	callers        map[*life.Order]func(life.Reply)
+	// cuts has the provisional cut that it was last sent of each actor.
+	cuts map[string]heads.Provisional
 	// starved counts the instances that were last reported so.
 	starved int
 	// detoured says that it reaches the store through other workers.
@@ -209,7 +212,7 @@ func (w *Worker) Restart() {
 	w.starts++
 	r := &run{
 		Worker: w, holder: lease.NewHolder(fmt.Sprint(w.Name, "/", w.starts), w.home), version: 1 + uint64(w.clock()),
-		life: life.New(w.Name, 32), tasks: map[*life.Step]*task{}, callers: map[*life.Order]func(life.Reply){},
+		life: life.New(w.Name, 32), tasks: map[*life.Step]*task{}, callers: map[*life.Order]func(life.Reply){}, cuts: map[string]heads.Provisional{},
 	}
 	r.life.Room = w.room
 	r.holder.Inherit(w.clock(), w.bequest)

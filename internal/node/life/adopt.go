@@ -19,9 +19,8 @@ const leastAdoption, mostAdoption = 10 * time.Second, 30 * time.Second
 type adoption struct {
 	*life
 	cut heads.Provisional
-	// claimed is the head that the claim has left.
-	claimed heads.Head
-	until   time.Duration
+	// until is when it stops trying.
+	until time.Duration
 }
 
 // successorOf returns the generation that a worker which claims head would run, given its provisional cut.
@@ -68,7 +67,6 @@ func (a *adoption) resolveClaim(s Step, failure error) {
 }
 
 func (a *adoption) upload(claimed heads.Head) {
-	a.claimed = claimed
 	a.own(claimed)
 	await := a.beside(Step{Kind: Upload, Cut: a.cut, Limit: max(a.until-a.node.now, leastAdoption)})
 	commit := func() {

@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/node/life"
+)
+
+// streaming returns a cluster in which the follower of a hot actor has a provisional cut of it.
+func streaming(seed uint64) (s *Sim, owner, follower *Worker) {
+	s = New(seed)
+	s.Zones, s.Hot = 3, func(string) bool { return true }
+	populate(s, 3, 1)
+	owner = s.byName[s.Running("a0")[0]]
+	owner.Checkpoint("a0")
+	follower = streamAll(s)["a0"]
+	return s, owner, follower
+}
+
+// streamAll has each actor send its follower a cut, and returns the followers.
+func streamAll(s *Sim) map[string]*Worker {
+	followers := map[string]*Worker{}
+	s.Run(50 * time.Millisecond)
+	s.Do(func(sc *placement.Scheduler) {
+		for _, list := range sc.Followers().Lists() {
+			for id, name := range list.Followers {
+				followers[id] = s.byName[name]
+			}
+		}
+	})
+	s.Run(10 * time.Millisecond)
+	for _, w := range s.Workers {
+		for _, id := range w.Actors() {
+			if to := followers[id]; to != nil {
+				w.Stream(id, to)
+			}
+		}
+	}
+	s.Run(50 * time.Millisecond)
+	return followers
+}
+
+// runUntilStep returns whether a worker has begun a step of that kind within a time.
+func runUntilStep(s *Sim, w *Worker, kind life.StepKind, within time.Duration) bool {
+	for end := s.now + within; s.now < end; s.Run(time.Millisecond) {
+		for step := range w.run.tasks {
+			if step.Kind == kind {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func TestAFollowerAdoptsItsCutBesideTheRebuild(t *testing.T) {
+	for seed := range *seeds / 5 {
+		s, owner, follower := streaming(seed)
+		s.OneKernel = seed%2 == 1 // The standby is then of no use.
+		cut, died := follower.run.cuts["a0"], s.now
+		owner.ControllersCutUntil, owner.StoreCutUntil = s.now+20*time.Second, s.now+20*time.Second
+		s.Run(time.Minute)
+		checkSettled(t, s, seed)
+		if took := s.LastThaw - died; s.heads["a0"].manifest != cut.Manifest || took > lease.TTL+uploadTime+restoreTime/2 {
+			t.Fatalf("seed %d: after %v it runs from %q, and the follower had %q", seed, took, s.heads["a0"].manifest.Key, cut.Manifest.Key)
+		}
+	}
+}
+
+func TestAFaultAtEachStepOfAnAdoption(t *testing.T) {
+	const brief, long = 6 * time.Second, 40 * time.Second
+	for name, fault := range map[string]func(s *Sim, follower *Worker){
+		"the follower dies":     func(_ *Sim, f *Worker) { f.Kill() },
+		"the follower restarts": func(_ *Sim, f *Worker) { f.Restart() },
+		"the follower hangs":    func(_ *Sim, f *Worker) { f.Pause(long) },
+		"the follower is cut off": func(s *Sim, f *Worker) {
+			f.ControllersCutUntil, f.StoreCutUntil = s.now+long, s.now+long
+		},
+		"the follower loses the store": func(s *Sim, f *Worker) { f.StoreCutUntil = s.now + long },
+		"its copy breaks":              func(_ *Sim, f *Worker) { f.Break("a0") },
+		"the store blinks":             func(s *Sim, _ *Worker) { s.StoreDownUntil = s.now + brief },
+		"the store is down":            func(s *Sim, _ *Worker) { s.StoreDownUntil = s.now + long },
+		"messages are late":            func(s *Sim, _ *Worker) { s.Late = 0.5; s.Run(long); s.Late = 0 },
+		"the leader changes":           func(s *Sim, _ *Worker) { s.Elect(0) },
+		"the upload fails": func(s *Sim, _ *Worker) {
+			s.Fails = func(_ *Worker, step *life.Step) bool { return step.Kind == life.Upload }
+		},
+		"the actor is removed":     func(s *Sim, _ *Worker) { s.Do(func(sc *placement.Scheduler) { sc.Remove("a0") }) },
+		"the actor is rolled back": func(s *Sim, _ *Worker) { s.Do(func(sc *placement.Scheduler) { sc.Rollback("a0", 1) }) },
+	} {
+		for _, kind := range []life.StepKind{life.Rebuild, life.Claim, life.Upload, life.Adopt, life.Thaw} {
+			t.Run(name+" in "+string(kind), func(t *testing.T) {
+				for seed := range *seeds / 5 {
+					s, owner, follower := streaming(seed)
+					[]func(){owner.Kill, func() { owner.Pause(long) }, func() { owner.ControllersCutUntil, owner.StoreCutUntil = s.now+long, s.now+long }}[seed%3]()
+					s.OneKernel = seed%2 == 1
+					if !runUntilStep(s, follower, kind, 20*time.Second) {
+						t.Fatalf("seed %d: it never came to that", seed)
+					}
+					s.Run(time.Duration(seed) * 400 * time.Microsecond)
+					fault(s, follower)
+					s.Run(long + time.Minute)
+					checkSettled(t, s, seed)
+				}
+			})
+		}
+	}
+}
+
+func TestALostAnswerDoesNotCostAnAdoption(t *testing.T) {
+	for _, kind := range []life.StepKind{life.Claim, life.Adopt} {
+		for seed := range *seeds / 5 {
+			s, owner, follower := streaming(seed)
+			owner.Kill()
+			runUntilStep(s, follower, kind, 20*time.Second)
+			s.Run(time.Duration(seed) * 300 * time.Microsecond)
+			follower.HeadsCutUntil = s.now + 100*time.Millisecond
+			s.Run(time.Minute)
+			if checkSettled(t, s, seed); s.Adoptions != 1 {
+				t.Fatalf("seed %d: a blip in its %s has cost the follower its cut", seed, kind)
+			}
+		}
+	}
+}
+
+func TestAdoptionsAmongRandomFaults(t *testing.T) {
+	adoptions := 0
+	for seed := *firstSeed; seed < *firstSeed+max(*seeds/2, 1); seed++ {
+		s := New(seed)
+		s.Zones, s.Hot = 3, func(id string) bool { return len(id) == 2 }
+		populate(s, 5, 20)
+		if *seeds == 1 {
+			s.Trace = t.Output()
+		}
+		chaosWith(t, seed, s, func(s *Sim, r *rand.Rand, actors *int) {
+			if disturb(s, r, actors); r.IntN(4) == 0 {
+				streamAll(s)
+			}
+		})
+		checkSettled(t, s, seed)
+		adoptions += s.Adoptions
+	}
+	if t.Log(adoptions, "adoptions"); adoptions == 0 {
+		t.Fatal("no follower has adopted a cut")
+	}
+}
