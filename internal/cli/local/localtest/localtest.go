@@ -154,6 +154,7 @@ type Actor struct {
 	Epoch, Generation         uint64
 	RestoredFrom              uint64 `json:"restored_from"`
 	CheckpointAgeMS           int64  `json:"checkpoint_age_ms"`
+	FollowerAgeMS             *int64 `json:"follower_age_ms"`
 	LastError                 string `json:"last_error"`
 	URLs                      map[int]string
 	ExitCode                  *int `json:"exit_code"`

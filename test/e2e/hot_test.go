@@ -1,0 +1,206 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stet-run/stet/internal/cli/bench"
+	"github.com/stet-run/stet/internal/cli/local/localtest"
+	"github.com/stet-run/stet/test/workloads"
+)
+
+// A hotAgent changes far more than its worker may send the store.
+type hotAgent struct {
+	*bench.Agent
+	t *testing.T
+	c *localtest.Cluster
+}
+
+// starved is a bandwidth at which no routine commit of a hotAgent comes within a test.
+const starved = "20000"
+
+func startHot(t *testing.T, workers, bandwidth string) hotAgent {
+	t.Helper()
+	c := localtest.Start(t, "--workers", workers, "--bandwidth", bandwidth)
+	l, err := workloads.Find("c")
+	must(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*localtest.Patience)
+	defer cancel()
+	a, err := bench.StartAgent(ctx, c.Client(), "hot", "worker-1", 0, bench.Member{Language: l, Load: workloads.Load{MemoryMiB: 32, FilesMiB: 32, RateMiB: 48, SleepMs: 5}})
+	must(t, err)
+	return hotAgent{a, t, c}
+}
+
+// ahead returns a turn that the follower has and the store has not, and the actor as it then was.
+func (a hotAgent) ahead() (uint64, localtest.Actor) {
+	a.t.Helper()
+	a.c.Await(a.Name, func(now localtest.Actor) bool { return now.FollowerAgeMS != nil })
+	turn, since := turnOf(a.t, a.Agent), time.Now()
+	asked := since
+	return turn, a.c.Await(a.Name, func(now localtest.Actor) bool {
+		defer func() { asked = time.Now() }()
+		return now.FollowerAgeMS != nil && *now.FollowerAgeMS < asked.Sub(since).Milliseconds()
+	})
+}
+
+// awaitFailover returns the actor once it runs in a later epoch, and has checked itself.
+func (a hotAgent) awaitFailover(before localtest.Actor) localtest.Actor {
+	a.t.Helper()
+	now := a.c.Await(a.Name, func(now localtest.Actor) bool { return now.State == "running" && now.Epoch > before.Epoch })
+	turnOf(a.t, a.Agent)
+	must(a.t, a.Check(a.t.Context()))
+	actor, err := a.c.Client().Inspect(a.t.Context(), a.Name)
+	if must(a.t, err); actor.GetLastLoss().GetGeneration() != now.RestoredFrom || now.RestoredFrom < before.Generation {
+		a.t.Errorf("generation %d was saved, it runs from %d, and its loss is %v", before.Generation, now.RestoredFrom, actor.GetLastLoss())
+	}
+	return now
+}
+
+// expectAdoption fails its owner, and expects the agent to go on from its follower's cut.
+func (a hotAgent) expectAdoption(fault func(owner string)) (owner string) {
+	a.t.Helper()
+	turn, before := a.ahead()
+	fault(before.Node)
+	if now := a.awaitFailover(before); now.RestoredFrom <= before.Generation || turnOf(a.t, a.Agent) < turn {
+		a.t.Errorf("its follower had turn %d, beyond generation %d, and now: %+v", turn, before.Generation, now)
+	}
+	return before.Node
+}
+
+func (a hotAgent) wipe(node string) { a.c.Run("fault", "wipe", node) }
+
+func other(worker string) string {
+	return map[string]string{"worker-1": "worker-2", "worker-2": "worker-1"}[worker]
+}
+
+func TestAHotActorGoesOnFromItsFollowersCut(t *testing.T) {
+	t.Parallel()
+	a := startHot(t, "2", starved)
+	_, before := a.ahead()
+	if shown := a.c.Run("inspect", a.Name); before.CheckpointAgeMS <= *before.FollowerAgeMS || !strings.Contains(shown, "On its follower:") {
+		t.Errorf("a provisional cut is shown as saved, or not at all:\n%s", shown)
+	}
+	for _, fault := range [][2]string{{"wipe", "start"}, {"pause", "resume"}, {"isolate", "heal"}} {
+		owner := a.expectAdoption(func(owner string) { a.c.Run("fault", fault[0], owner) })
+		a.c.Run("fault", fault[1], owner)
+	}
+	a.c.Run("fsck", a.Name)
+}
+
+func TestAFollowersFailureCostsAHotActorOnlyTime(t *testing.T) {
+	t.Parallel()
+	a := startHot(t, "2", starved)
+	for _, fault := range [][2]string{{"pause", "resume"}, {"isolate", "heal"}} {
+		a.ahead()
+		a.c.Run("fault", fault[0], "worker-2")
+		a.c.Checkpoint(a.Name)
+		a.c.Run("fault", fault[1], "worker-2")
+	}
+	a.ahead()
+	a.wipe("worker-2") // It must be sent all the earlier cuts again.
+	a.c.Run("fault", "start", "worker-2")
+	if owner := a.expectAdoption(a.wipe); owner != "worker-1" {
+		t.Errorf("it had gone to %s", owner)
+	}
+}
+
+func TestAHotActorFallsBackToItsGeneration(t *testing.T) {
+	t.Parallel()
+	a := startHot(t, "2", starved)
+	for name, spoil := range map[string]func(follower string){
+		"its follower dies too": func(follower string) { a.wipe(follower); a.c.Run("fault", "start", follower) },
+		"its follower's copy is damaged": func(follower string) {
+			packs, err := filepath.Glob(a.c.Node(follower).Disk + "/warm/*/*")
+			must(t, err)
+			for _, pack := range packs {
+				if f, err := os.OpenFile(pack, os.O_WRONLY, 0); err == nil { // It may have been dropped.
+					_, err = f.WriteAt(bytes.Repeat([]byte("damage"), 10), 100)
+					must(t, errors.Join(err, f.Close()))
+				}
+			}
+			a.c.Run("fault", "resume", follower)
+		},
+	} {
+		_, before := a.ahead()
+		a.c.Run("fault", "pause", other(before.Node))
+		a.wipe(before.Node)
+		spoil(other(before.Node))
+		if now := a.awaitFailover(before); now.RestoredFrom != before.Generation {
+			t.Errorf("%s: generation %d was saved, and now: %+v", name, before.Generation, now)
+		}
+		a.c.Run("fault", "start", before.Node)
+	}
+	a.c.Run("fsck", a.Name)
+}
+
+func TestAFollowersCutOutlastsAnOutageOfTheStore(t *testing.T) {
+	t.Parallel()
+	a := startHot(t, "2", starved)
+	a.ahead()
+	a.c.Run("fault", "pause", "store-1")
+	a.c.Run("fault", "kill", "store-2")
+	a.expectAdoption(func(owner string) {
+		a.wipe(owner)
+		a.c.Run("fault", "resume", "store-1")
+	})
+}
+
+func TestProvisionalCutsReachTheStoreByEveryWay(t *testing.T) {
+	t.Parallel()
+	a := startHot(t, "2", starved)
+	restart := func(before localtest.Actor) {
+		a.c.Run("fault", "restart", before.Node)
+		a.c.Await(a.Name, func(now localtest.Actor) bool { return now.Generation > before.Generation })
+	}
+	for _, way := range []func(before localtest.Actor){
+		restart,
+		func(before localtest.Actor) { // The volume has forgotten what these held.
+			a.c.Run("fault", "hang", before.Node)
+			packs, err := filepath.Glob(a.c.Node(before.Node).Disk + "/actors/*/spool/[0-9a-f]*")
+			for _, pack := range packs {
+				err = errors.Join(err, os.Remove(pack))
+			}
+			if must(t, err); len(packs) == 0 {
+				t.Error("it has no spool")
+			}
+			restart(before)
+		},
+		func(localtest.Actor) { a.c.Run("move", a.Name) },
+		func(localtest.Actor) {},
+	} {
+		turn, before := a.ahead()
+		way(before)
+		a.c.Run("suspend", a.Name)
+		a.c.Run("resume", a.Name)
+		if after := turnOf(t, a.Agent); after < turn {
+			t.Errorf("it went back from turn %d to %d", turn, after)
+		}
+		must(t, a.Check(t.Context()))
+	}
+	a.c.Run("fsck", a.Name)
+}
+
+func TestAHotActorIsCommittedWithinItsBudgetAndCoolsDown(t *testing.T) {
+	t.Parallel()
+	a := startHot(t, "2", "3000000")
+	_, before := a.ahead()
+	a.c.Await(a.Name, func(now localtest.Actor) bool { return now.Generation > before.Generation })
+	_, err := localtest.Fetch(t.Context(), before.URLs[workloads.Port]+workloads.Load{RateMiB: 0.1, SleepMs: 50}.PacePath())
+	must(t, err)
+	young := 0
+	a.c.Await(a.Name, func(now localtest.Actor) bool {
+		if now.Generation > before.Generation && now.FollowerAgeMS == nil {
+			before, young = now, young+1
+		}
+		return young > 5
+	})
+	a.wipe(before.Node)
+	a.awaitFailover(before)
+	a.c.Run("fsck", a.Name)
+}
