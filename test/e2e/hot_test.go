@@ -96,12 +96,14 @@ func TestAHotActorGoesOnFromItsFollowersCut(t *testing.T) {
 func TestAFollowersFailureCostsAHotActorOnlyTime(t *testing.T) {
 	t.Parallel()
 	a := startHot(t, "2", starved)
-	for _, fault := range [][2]string{{"pause", "resume"}, {"isolate", "heal"}} {
-		a.ahead()
-		a.c.Run("fault", fault[0], "worker-2")
-		a.c.Checkpoint(a.Name)
-		a.c.Run("fault", fault[1], "worker-2")
-	}
+	a.ahead()
+	a.c.Run("fault", "pause", "worker-2")
+	a.c.Checkpoint(a.Name) // A second would wait until the budget had paid for this one.
+	a.c.Run("fault", "resume", "worker-2")
+	a.ahead()
+	a.c.Run("fault", "isolate", "worker-2")
+	a.c.Await(a.Name, func(now localtest.Actor) bool { return now.FollowerAgeMS == nil })
+	a.c.Run("fault", "heal", "worker-2")
 	a.ahead()
 	a.wipe("worker-2") // It must be sent all the earlier cuts again.
 	a.c.Run("fault", "start", "worker-2")

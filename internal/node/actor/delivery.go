@@ -22,7 +22,7 @@ const (
 	copyPatience = time.Second
 )
 
-// A Follower is the worker that would take an actor over, as its owner calls it.
+// A Follower is the worker that would take an actor over, as its owner calls it. Those of one worker are equal.
 type Follower interface {
 	// Put gives it a pack.
 	Put(ctx context.Context, key string, pack io.Reader, size int64) error
@@ -98,7 +98,7 @@ func (d *delivery) offer(o *snapshot.Offer, at time.Time) {
 		err := d.complete(o)
 		if err == nil {
 			d.in.updateStatus(func(s *Status) {
-				if s.Generation < o.Generation && at.After(s.FollowerAt) {
+				if d.to == d.in.lead.follower.Load() && s.Generation < o.Generation && at.After(s.FollowerAt) {
 					s.FollowerAt = at
 				}
 			})

@@ -59,7 +59,11 @@ func (h *Host) SetFollowers(followers map[string]Follower) {
 		if f := followers[id]; f != nil {
 			follower = &f
 		}
-		if in.lead.follower.Store(follower); in.joined.Load() {
+		if old := in.lead.follower.Load(); old == nil || follower == nil || *old != *follower {
+			in.lead.follower.Store(follower)
+			in.updateStatus(func(s *Status) { s.FollowerAt = time.Time{} })
+		}
+		if in.joined.Load() {
 			in.client().Followed(in.mayRunAhead())
 		}
 	}
