@@ -55,9 +55,13 @@ func (t *Tree) mayRest(r *rest, at time.Time, tasks *task.State) {
 	if next, armed := tasks.NextTimer(); armed {
 		r.until = at.Add(next)
 	}
-	if !r.awake {
-		t.rest.Store(r)
-	}
+	t.rest.Store(r)
+}
+
+// Silent reports whether the last call of Cut succeeded, and no packet and no byte of a stream has passed in or out since.
+func (t *Tree) Silent() bool {
+	r := t.rest.Load()
+	return r != nil && t.inputs() == r.inputs
 }
 
 // Unchanged reports whether the last call of Cut succeeded and still describes the tree: no
@@ -66,7 +70,7 @@ func (t *Tree) mayRest(r *rest, at time.Time, tasks *task.State) {
 // clocks of [Needs.Later].
 func (t *Tree) Unchanged() bool {
 	r := t.rest.Load()
-	if r == nil || !r.until.IsZero() && time.Until(r.until) <= 0 {
+	if r == nil || r.awake || !r.until.IsZero() && time.Until(r.until) <= 0 {
 		return false
 	}
 	r.mu.Lock()

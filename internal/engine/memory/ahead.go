@@ -131,10 +131,10 @@ func (r *round) left() (n uint64) {
 	return n
 }
 
-// unforkable returns how much of what is left no twin would hold.
+// unforkable returns how much of what is left no twin would hold. A fork would protect all open pages again.
 func (r *round) unforkable() (n uint64) {
 	for i := range r.sweeps {
-		if w := &r.sweeps[i]; w.twinless || forkTime(w.saved.Len()) > longPause {
+		if w := &r.sweeps[i]; w.twinless || w.heat.open.Len() >= busySpace && !r.Leaving || forkTime(w.saved.Len()) > longPause {
 			n += w.pending.Len()
 		} else {
 			n += w.pending.Intersect(beyondTwins(w.vmas)).Len()

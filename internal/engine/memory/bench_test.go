@@ -26,6 +26,7 @@ func BenchmarkCut(b *testing.B) {
 	}{
 		{"typical", []string{"/app/program", "private", "5", gib}},
 		{"hot", []string{"/app/program", "private", "300", gib}},
+		{"fast", []string{"/app/program", "private", "1000", gib}},
 		{"flat", []string{"/app/program", "private", "0", gib}},
 		{"unforked", []string{"/app/program", "unforked", "0", gib}},
 		{"adopter", []string{"/app/program", "adopter", "0", gib}},

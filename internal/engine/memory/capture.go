@@ -51,6 +51,7 @@ type part struct {
 	borrowed []page.Loan
 	own      page.Ranges
 	twin     *twin
+	alone    bool        // No other part can share its pages.
 	lent     page.Ranges // the pages that others borrow
 	vanished page.Ranges // own pages that the kernel has taken from the twin, and perhaps not from the process
 	// unprotectedBytes is how much the next pause will copy too, unless Ahead comes between.
@@ -100,6 +101,7 @@ func (t *Tracker) Capture(procs []*tracee.Process, table *fileref.Table, shared 
 			return c.survey(c.parts[i], groups[i])
 		}),
 		c.lend,
+		c.findLoners,
 		eachPart(func(i int) error { return c.hold(c.parts[i], groups[i][0]) }),
 	)
 	c.long = t.isLong(c.estimate(c.inPause.Load()))
@@ -196,7 +198,7 @@ func (c *Pending) hold(pt *part, p *tracee.Process) error {
 	if err := c.tracker.checkPause(c.estimate(bytes)); err != nil {
 		return fmt.Errorf("%d MiB could not be copied ahead: %w", bytes>>20, err)
 	}
-	if err := c.copy(context.Background(), pt, source{mem: pt.mem, live: pt.space, alone: len(c.parts) == 1 && pt.twin == nil}, now); err != nil {
+	if err := c.copy(context.Background(), pt, source{mem: pt.mem, live: pt.space, alone: pt.alone && pt.twin == nil}, now); err != nil {
 		return err
 	}
 	if err := pt.checkCopied(pt.pagemap, now.Intersect(pt.lent)); err != nil {

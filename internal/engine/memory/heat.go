@@ -9,13 +9,18 @@ import (
 // unchanged. A few sentinel pages stay protected, and show when a region has cooled. None of this can lose a write.
 // See journal/hot-cuts.md.
 const (
-	regionSize, sentinelEvery = 4 << 20, 512 << 10
-	// A region is hot if so many eighths of it are rewritten. Few do in a space that has rewritten busySpace bytes,
-	// where faults would take a share of the actor's time that is worth the worker's.
-	hotEighths, busyEighths, busySpace = 7, 2, 96 << 20
+	// In a space that has rewritten busySpace bytes, faults would take a share of the actor's time that is worth more of the worker's.
+	busySpace = 96 << 20
 	// leastHot is the least that a region must have had rewritten.
 	leastHot = 1 << 20
+	// Each sentinel takes one more call, which interrupts the actor to flush its TLB.
+	sentinelsInRegion = 8
 )
+
+// A heatRule calls a region of its size hot if so many eighths of it are rewritten.
+type heatRule struct{ size, eighths uint64 }
+
+var calmRule, busyRule = heatRule{4 << 20, 7}, heatRule{32 << 20, 2}
 
 // heat tells how one space is being rewritten.
 type heat struct {
@@ -36,18 +41,18 @@ func (h *heat) estimate(written page.Ranges) uint64 {
 // next takes a cut's pages that may be opened and those that its pause found dirty, and chooses the open ones.
 func (h *heat) next(data, dirty page.Ranges) {
 	rewritten := h.copied.Union(dirty).Intersect(h.had) // Filling new memory is no sign of more to come.
-	total, eighths := h.estimate(rewritten), uint64(hotEighths)
+	total, rule := h.estimate(rewritten), calmRule
 	if total >= busySpace {
-		eighths = busyEighths
+		rule = busyRule
 	}
 	var hot, sentinels page.Ranges
 	if h.cuts++; total >= leastHot {
 		watched, seen := less(h.had, h.open), less(rewritten, h.open)
-		for _, r := range regionsOf(seen) {
+		for _, r := range regionsOf(seen, rule.size) {
 			region := page.Ranges{r}
 			pages, all, written := data.Intersect(region), watched.Intersect(region).Len(), seen.Intersect(region).Len()
-			if 8*written >= eighths*all && pages.Len()*written >= leastHot*all {
-				hot, sentinels = append(hot, pages...), append(sentinels, h.sample(pages)...)
+			if 8*written >= rule.eighths*all && pages.Len()*written >= leastHot*all {
+				hot, sentinels = append(hot, pages...), append(sentinels, h.sample(pages, rule.size/sentinelsInRegion)...)
 			}
 		}
 	}
@@ -55,7 +60,7 @@ func (h *heat) next(data, dirty page.Ranges) {
 }
 
 // regionsOf returns each region that has any of the pages.
-func regionsOf(pages page.Ranges) (regions []page.Range) {
+func regionsOf(pages page.Ranges, regionSize uint64) (regions []page.Range) {
 	var done uint64
 	for _, r := range pages {
 		for at := max(done, r.Start/regionSize*regionSize); at < r.End; at += regionSize {
@@ -66,8 +71,8 @@ func regionsOf(pages page.Ranges) (regions []page.Range) {
 }
 
 // sample picks the sentinels of some pages: others at each cut, so that no pattern of writes can hide from them for long.
-func (h *heat) sample(pages page.Ranges) (picked page.Ranges) {
-	for batch := range pages.Batches(sentinelEvery) {
+func (h *heat) sample(pages page.Ranges, every uint64) (picked page.Ranges) {
+	for batch := range pages.Batches(every) {
 		skip := (batch[0].Start/page.Size + h.cuts) * 0x9e3779b97f4a7c15 >> 32 % (batch.Len() / page.Size) * page.Size
 		for ; skip >= batch[0].Len(); batch = batch[1:] {
 			skip -= batch[0].Len()

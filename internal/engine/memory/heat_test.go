@@ -10,7 +10,7 @@ import (
 func TestRegionsAreOpenOnlyWhileTheyAreHot(t *testing.T) {
 	const mib = 1 << 20
 	data, random := page.Ranges{{Start: page.Size, End: 512 * mib}}, rand.New(rand.NewPCG(1, 2))
-	var h heat
+	var spaces [16]heat // Sentinels are a sample, so the bounds are for the average.
 	for _, step := range []struct {
 		name        string
 		span        uint64 // the MiB in which it writes
@@ -26,18 +26,23 @@ func TestRegionsAreOpenOnlyWhileTheyAreHot(t *testing.T) {
 		{"hot in a half", 256, 0.7, 240, 256},
 		{"cool", 512, 0.005, 0, 4},
 	} {
-		var written page.Ranges
-		for at := data[0].Start; at < step.span*mib; at += page.Size {
-			if random.Float64() < step.share {
-				written = written.Append(page.Range{Start: at, End: at + page.Size})
+		var got, want, open uint64
+		for i := range spaces {
+			var written page.Ranges
+			for at := data[0].Start; at < step.span*mib; at += page.Size {
+				if random.Float64() < step.share {
+					written = written.Append(page.Range{Start: at, End: at + page.Size})
+				}
 			}
+			h := &spaces[i]
+			h.copied = written.Union(h.open)
+			got, want = got+h.estimate(h.copied), want+written.Len()
+			h.next(data, nil)
+			open += h.open.Len()
 		}
-		h.copied = written.Union(h.open)
-		if got, want := h.estimate(h.copied), written.Len(); got > want+want/8+4*mib || want > got+got/8+4*mib {
-			t.Errorf("%s: %d MiB were written, and %d estimated", step.name, want/mib, got/mib)
-		}
-		if h.next(data, nil); h.open.Len() < step.least*mib || h.open.Len() > step.most*mib {
-			t.Errorf("%s: %d MiB are open", step.name, h.open.Len()/mib)
+		const unit = mib * uint64(len(spaces))
+		if got, want, open = got/unit, want/unit, open/unit; got > want+want/8+4 || want > got+got/8+4 || open < step.least || open > step.most {
+			t.Errorf("%s: %d MiB were written, %d estimated, and %d are open", step.name, want, got, open)
 		}
 	}
 }

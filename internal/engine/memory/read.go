@@ -100,3 +100,20 @@ func (r *reader) readFile(to []byte, off uint64) {
 	}
 	clear(to)
 }
+
+// findLoners notes the parts that have no lineage in common with another.
+func (c *Pending) findLoners() error {
+	first := map[uint64]*part{}
+	for _, pt := range c.parts {
+		pt.alone = true
+		for i := 0; i < len(pt.vmas) && len(c.parts) > 1; i++ {
+			v := &pt.vmas[i]
+			if other := first[v.root]; v.hasPrivate && other == nil {
+				first[v.root] = pt
+			} else if v.hasPrivate && other != pt { // On a host that shows no lineages, all have the same.
+				pt.alone, other.alone = false, false
+			}
+		}
+	}
+	return nil
+}
