@@ -7,12 +7,14 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
@@ -33,7 +35,7 @@ type Demand struct {
 	// Turn, if not nil, holds back the load of the pages that nothing has touched until it returns.
 	// Its context ends when something waits for them.
 	Turn func(context.Context) (done func())
-	// Bulk, if not nil, adapts the context of what is loaded in the background until then.
+	// Bulk adapts the context of what is loaded in the background until then. Nil gives that half the processors.
 	Bulk func(context.Context) context.Context
 	// Ended is called once for each restore, when its memory is loaded or that is given up.
 	// After an error the tree waits for ever, and must be killed.
@@ -76,9 +78,9 @@ func beginLoad(loader *memory.Loader, d *Demand, p *pause) error {
 	}
 	loader.Start(d.Turn, func(ctx context.Context) context.Context {
 		if d.Bulk != nil {
-			ctx = d.Bulk(ctx)
+			return d.Bulk(ctx)
 		}
-		return ctx
+		return page.WithWidth(ctx, max(2, runtime.GOMAXPROCS(0)/2))
 	})
 	return nil
 }
