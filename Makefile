@@ -14,8 +14,9 @@ build:
 install: build
 	$(ROOT) install -D bin/stet $(PREFIX)/bin/stet
 
-dist: setup build
-	scripts/package.sh bin/stet dist
+dist: build
+	$(ROOT) scripts/setup.sh dist
+	$(ROOT) scripts/image.sh "$$(scripts/package.sh bin/stet dist | grep 'deb$$')"
 
 setup:
 	$(ROOT) scripts/setup.sh

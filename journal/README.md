@@ -85,6 +85,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [How a call knows that work was lost](telling-of-losses.md)
 - [A lost zone](lost-zone.md)
 - [A drain with a deadline](spot-notice.md)
+- [A worker in a container](worker-in-a-container.md)
 - [Workers that are slow, or cannot reach the store](slow-workers.md)
 - [Moving actors that grow or turn hot](rebalancing.md)
 

@@ -8,7 +8,7 @@ go vet -tags known ./...
 for program in internal/**/testdata/**/*.go; do go vet "$program"; done
 go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0 run --allow-parallel-runners ./...
 
-shellcheck --external-sources --source-path test/fidelity/programs/testdata:test/known .ci/run deploy/debian/postinst {scripts,test,examples,sdk/testdata}/**/*.sh
+shellcheck --external-sources --source-path test/fidelity/programs/testdata:test/known .ci/run deploy/debian/postinst deploy/image/entrypoint {scripts,test,examples,sdk/testdata}/**/*.sh
 for script in test/workloads/**/*.pl; do perl -c "$script"; done
 
 gcc -Wall -Wextra -Werror -fsyntax-only test/workloads/**/*.c

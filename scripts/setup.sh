@@ -1,6 +1,6 @@
 #!/bin/bash
 # Installs the Debian or Ubuntu packages that the demo and the tests need and this machine lacks.
-# With the argument "lint" it adds the linters.
+# With the argument "lint" it adds the linters, and with "dist" what builds the image.
 set -euo pipefail
 
 # Actors see the host's system directories, so a program in a home directory does not count.
@@ -12,6 +12,8 @@ declare -A package_of=(
 )
 if [[ ${1:-} == lint ]]; then
   package_of+=([shellcheck]=shellcheck [pyflakes3]=pyflakes3 [mypy]=mypy)
+elif [[ ${1:-} == dist ]]; then
+  package_of+=([mmdebstrap]=mmdebstrap)
 fi
 missing=()
 for program in "${!package_of[@]}"; do

@@ -20,7 +20,8 @@ func (a *app) fault() *cobra.Command {
 		{local.Resume, "runs", "End a pause or a hang"},
 		{local.Restart, "has restarted", "Kill only the node's own process, and start it again"},
 		{local.Isolate, "is cut off", "Cut the node's network until heal"},
-		{local.Heal, "is healed", "End the node's isolation"},
+		{local.Slow, "is slow", "Let the node receive only 10 Mbit/s until heal"},
+		{local.Heal, "is healed", "End the node's isolation and slowness"},
 	} {
 		f := local.Fault{Action: kind.action}
 		cmd := &cobra.Command{

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -45,8 +46,17 @@ func expectNoLoss(t *testing.T, c *localtest.Cluster, from string, names ...stri
 	}
 }
 
-// stopContainer ends a node as a container runtime does: SIGTERM, and once its process has ended, all else.
-func stopContainer(t *testing.T, c *localtest.Cluster, node string) {
+// keeperOf returns the process that starts a node's role.
+func keeperOf(t *testing.T, c *localtest.Cluster, node string) int {
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", c.Node(node).Pid))
+	must(t, err)
+	parent, err := strconv.Atoi(strings.Fields(string(stat))[3])
+	must(t, err)
+	return parent
+}
+
+// stopForGood sends a node's process SIGTERM, and waits for its end. No other is started.
+func stopForGood(t *testing.T, c *localtest.Cluster, node string) {
 	pid := c.Node(node).Pid
 	must(t, unix.Kill(keeperOf(t, c, node), unix.SIGSTOP)) // It would start the node again.
 	must(t, unix.Kill(pid, unix.SIGTERM))
@@ -56,7 +66,6 @@ func stopContainer(t *testing.T, c *localtest.Cluster, node string) {
 		}
 		return nil
 	})
-	c.Run("fault", "kill", node)
 }
 
 func TestAContainersStopLosesNoWork(t *testing.T) {
@@ -64,22 +73,23 @@ func TestAContainersStopLosesNoWork(t *testing.T) {
 	c := localtest.Start(t, "--workers", "2")
 	configure(t, c, "worker-1", "on-stop: drain")
 	runUnsaved(c, "worker-1", "a", "b")
-	stopContainer(t, c, "worker-1")
+	stopForGood(t, c, "worker-1")
+	c.Run("fault", "kill", "worker-1")
 	expectNoLoss(t, c, "worker-1", "a", "b")
 }
 
-// The only other worker would take many minutes to fetch the actor.
+// The only other worker would take four minutes to fetch the actor.
 func TestANoticeCallsOffAMoveThatWouldOutlastIt(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, "--workers", "2", "--lease", "5s")
 	configure(t, c, "worker-1", "stop-timeout: 6s")
-	c.Run("run", "--name", "a", "--node", "worker-1", "--interval", "0", "--", "python3", "-c", "import os, time; held = os.urandom(100 << 20); open('ready', 'w'); time.sleep(1e6)")
+	c.Run("run", "--name", "a", "--node", "worker-1", "--interval", "0", "--", "python3", "-c", "import os, time; held = os.urandom(300 << 20); open('ready', 'w'); time.sleep(1e6)")
 	c.Run("exec", "a", "--", "sh", "-c", "until [ -e ready ]; do sleep 0.1; done; echo work >note")
-	mend := slowLink(t, c, "worker-2", 1<<20)
+	c.Run("fault", "slow", "worker-2")
 	must(t, unix.Kill(c.Node("worker-1").Pid, unix.SIGUSR1))
 	c.Await("a", func(a localtest.Actor) bool { return a.Node != "worker-1" })
 	c.Run("fault", "kill", "worker-1")
-	mend()
+	c.Run("fault", "heal", "worker-2")
 	expectNoLoss(t, c, "worker-1", "a")
 }
 

@@ -29,7 +29,8 @@ const (
 	Resume  Action = "resume"  // either kind of stop ends
 	Restart Action = "restart" // only the role's process is killed, and started again
 	Isolate Action = "isolate" // its packets are lost
-	Heal    Action = "heal"    // every Isolate of this node ends
+	Slow    Action = "slow"    // it receives only 10 Mbit/s
+	Heal    Action = "heal"    // every Isolate and Slow of this node ends
 )
 
 // A Fault is an action on a node, or on all nodes of a zone at once.
@@ -84,7 +85,7 @@ func Inject(ctx context.Context, dir string, f Fault) error {
 
 func (c *cluster) inject(ctx context.Context, hub *os.File, n node, f Fault) error {
 	g := c.group(n.name)
-	if slices.Contains([]Action{Pause, Hang, Restart}, f.Action) && !g.Populated() {
+	if slices.Contains([]Action{Pause, Hang, Restart, Slow}, f.Action) && !g.Populated() {
 		return fmt.Errorf("%s is down: start it with 'stet fault start %[1]s'", n.name)
 	}
 	switch f.Action {
@@ -110,6 +111,8 @@ func (c *cluster) inject(ctx context.Context, hub *os.File, n node, f Fault) err
 			return fmt.Errorf("%s is paused: run 'stet fault resume %[1]s' first", n.name)
 		}
 		return errors.Join(c.forgetFailure(n), c.signal(n, unix.SIGKILL))
+	case Slow:
+		return setSlow(hub, n, true)
 	case Resume:
 		return c.resumeNode(n)
 	}
@@ -122,6 +125,9 @@ func (c *cluster) recut(hub *os.File, nodes []node, f Fault) error {
 		c.Cuts = slices.DeleteFunc(c.Cuts, func(cut cut) bool {
 			return cut.Node == f.Node || slices.ContainsFunc(nodes, func(n node) bool { return cut.Node == n.name })
 		})
+		if err := each(nodes, func(n node) error { return setSlow(hub, n, false) }); err != nil {
+			return err
+		}
 		nodes = nil
 	}
 	for _, n := range nodes {

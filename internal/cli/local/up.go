@@ -142,7 +142,7 @@ func (c *cluster) mend(hub *os.File, nodes []node, r Reporter) error {
 	}
 	gateway := nodesOf(pki.Gateway, 1)[0]
 	before := c.Ports[gateway.name]
-	if err := errors.Join(c.save(), c.startHub(hub), each(c.nodes(), c.resumeNode)); err != nil {
+	if err := errors.Join(c.save(), c.startHub(hub), each(c.nodes(), func(n node) error { return errors.Join(c.resumeNode(n), setSlow(hub, n, false)) })); err != nil {
 		return err
 	}
 	if before != 0 && before != c.Ports[gateway.name] {
