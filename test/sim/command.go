@@ -21,7 +21,7 @@ func (r *run) command(c placement.Command, reply func(placement.Result)) {
 		return
 	}
 	o := &life.Order{
-		Kind: orderKinds[c.Kind], ID: c.ID, Tenant: c.Tenant, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken, Handed: c.From == c.To, Unrun: c.Unrun,
+		Kind: orderKinds[c.Kind], ID: c.ID, Tenant: c.Tenant, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken, Handed: c.From == c.To, Unrun: c.Unrun, Failover: c.From != c.To && c.From.Node != "",
 		To: heads.Owner(c.To), ToAddress: c.ToAddress, IfIdle: c.IfIdle, IfUnrun: c.Lags && !r.Crawls,
 	}
 	r.submit(o, func(res life.Reply) {

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -111,6 +112,13 @@ type tenure struct {
 	// cordon and arriving are from its last report.
 	cordon   *uint64
 	arriving []Instance
+	// listed has the actors of that report. Workers list them in order, so the next finds most of its own here.
+	listed []listing
+}
+
+type listing struct {
+	id    string
+	actor *actor
 }
 
 // Capacity is what a worker has to offer.
@@ -341,14 +349,19 @@ func (s *Scheduler) report(t *tenure, r *Report) {
 		delete(s.awaited, t.owner)
 		s.warmAt = min(max(s.warmAt, s.now+lull), s.began+lease.TTL)
 	}
-	gone := make(actorSet, len(t.running))
-	for a := range t.running {
-		gone[a] = struct{}{}
-	}
+	last, listed := t.listed, make([]listing, 0, len(r.Instances))
 	for _, in := range r.Instances {
 		t.node.memory += in.Memory
 		t.node.cpu += in.CPU
-		a := s.find(in.ID)
+		for len(last) > 0 && last[0].id < in.ID {
+			last = last[1:]
+		}
+		var a *actor
+		if len(last) > 0 && last[0].id == in.ID && last[0].actor.at == t {
+			a = last[0].actor
+		} else {
+			a = s.find(in.ID)
+		}
 		if in.Hot != nil {
 			a.hot = *in.Hot
 		}
@@ -365,7 +378,7 @@ func (s *Scheduler) report(t *tenure, r *Report) {
 			a.head = nil
 			s.touch(a)
 		}
-		delete(gone, a)
+		listed = append(listed, listing{in.ID, a})
 		a.epoch, a.memory, a.disk = in.Epoch, in.Memory, in.Disk
 		s.locate(a, t)
 		a.starved, a.crawls, a.unsaved, a.needs = in.Starved, in.Crawls, in.Unsaved, in.Needs
@@ -383,8 +396,14 @@ func (s *Scheduler) report(t *tenure, r *Report) {
 	for _, in := range r.Spent {
 		t.spent[in.ID] = in
 	}
-	for _, a := range gone.sorted() {
-		s.locate(a, nil)
+	if t.listed = listed; len(listed) != len(t.running) {
+		gone := maps.Clone(t.running)
+		for _, l := range listed {
+			delete(gone, l.actor)
+		}
+		for _, a := range gone.sorted() {
+			s.locate(a, nil)
+		}
 	}
 }
 
@@ -423,6 +442,7 @@ func (s *Scheduler) end(t *tenure) {
 	t.node.tenures = slices.DeleteFunc(t.node.tenures, func(o *tenure) bool { return o == t })
 	s.expiry.Set(t.node, s.now+Remembered)
 	s.setKept(t, nil)
+	t.listed = nil
 	for _, a := range t.involved.sorted() {
 		if a.command.worker == t {
 			s.abandon(a)

@@ -112,6 +112,8 @@ type Scheduler struct {
 	version, othersVersion version.Version
 	noRoom                 map[kind]noRoom
 	fleet                  survey
+	// alarmAt, unless it is 0, is when a zone's actors were last given standbys.
+	alarmAt time.Duration
 	// claims adds up the actors' by pace and stage.
 	claims [idle + 1][unplaced + 1]int64
 	// hidden is what Hide was last given.

@@ -54,7 +54,7 @@ func (s *Scheduler) tend(a *actor) {
 	case s.wantsRest(a) || (a.at != nil || s.answers(t)) && !t.silent: // A new leader has yet to miss a holder.
 		s.dismiss(a, nil)
 	case t == nil || !t.silent || a.standby != nil:
-	case !a.hot && s.scarce(), !s.cover(t): // Only its head tells whether it should have that room.
+	case !a.hot && s.scarce(), !s.alarmed(t.node) && !s.cover(t): // Only its head tells whether it should have that room.
 		s.timers.Set(a, s.now+time.Second)
 	default:
 		need := a.need()
@@ -113,6 +113,9 @@ func (s *Scheduler) prepared(a *actor, r Result) {
 		if r.Outcome == Failed {
 			a.avoid(c.target.node)
 		}
+	} else { // From now on the worker counts that memory itself.
+		n := c.target.node
+		n.incomingMemory, n.MemoryFree, c.memory = n.incomingMemory-c.memory, n.MemoryFree-c.memory, 0
 	}
 }
 

@@ -10,8 +10,10 @@ import (
 // stays silent while the others are heard is neither, and would take 40 s to pass that limit. See journal/lost-zone.md.
 
 const (
-	// zoneDoubt is for how long three quarters of a zone's workers must have been silent for it to count as lost.
-	zoneDoubt = 4 * time.Second
+	// zoneDoubt is for how long three quarters of a zone's workers must have been silent for it to count as lost. Its actors get standbys after zoneAlarm.
+	zoneAlarm, zoneDoubt = 500 * time.Millisecond, 4 * time.Second
+	// Those are made for zoneMemory, and then not for alarmRest, so that a zone which flaps does not keep the others rebuilding.
+	alarmRest = 10 * time.Minute
 	// zoneMemory is for how long a dead worker is still counted among those of its zone.
 	zoneMemory = time.Minute
 	// surveyLife is for how long a survey is used, so that no event costs a visit to every worker.
@@ -27,13 +29,13 @@ type survey struct {
 	offers int64
 	// heard counts the workers that answer, and saving those of them that are well and have their actors saved.
 	heard, saving int
-	// lost names the zone that counts as lost, or is empty.
-	lost string
+	// failing names the zone that has raised an alarm, and lost the one that counts as lost. Either may be empty.
+	failing, lost string
 	// followers is filled when it is first needed.
 	followers []candidate
 }
 
-type attendance struct{ all, heard, gone int }
+type attendance struct{ all, heard, missed, gone int }
 
 func (s *Scheduler) survey() *survey {
 	if s.now < s.fleet.until {
@@ -59,16 +61,24 @@ func (s *Scheduler) survey() *survey {
 		for _, count := range [...]*attendance{&total, zones[n.Zone]} {
 			if count.all++; heard {
 				count.heard++
-			} else if n.silentAt != 0 && silent >= zoneDoubt {
-				count.gone++
+			} else if n.silentAt != 0 && silent >= zoneAlarm {
+				if count.missed++; silent >= zoneDoubt {
+					count.gone++
+				}
 			}
 		}
 	}
 	s.fleet.heard = total.heard
 	for name, z := range zones {
 		others, heard := total.all-z.all, total.heard-z.heard
-		if name > s.fleet.lost && 4*z.gone >= 3*z.all && 10*heard >= 9*others && 2*others >= z.all {
-			s.fleet.lost = name
+		if 10*heard < 9*others || 2*others < z.all || z.all <= s.share() {
+			continue
+		}
+		if 4*z.missed >= 3*z.all {
+			s.fleet.failing = max(s.fleet.failing, name)
+		}
+		if 4*z.gone >= 3*z.all {
+			s.fleet.lost = max(s.fleet.lost, name)
 		}
 	}
 	return &s.fleet
@@ -86,6 +96,17 @@ func (s *Scheduler) offer(n *node) int64 {
 func (s *Scheduler) spare(o lease.Owner) bool {
 	n := s.nodes[o.Node]
 	return s.drained(o) || n != nil && n.Zone != "" && n.Zone == s.survey().lost
+}
+
+// alarmed reports whether a silent worker's actors may have standbys beyond the limit on those.
+func (s *Scheduler) alarmed(n *node) bool {
+	if n.Zone == "" || n.Zone != s.survey().failing {
+		return false
+	}
+	if s.alarmAt == 0 || s.now >= s.alarmAt+alarmRest {
+		s.alarmAt = s.now
+	}
+	return s.now < s.alarmAt+zoneMemory
 }
 
 // A Shortage is the memory that the fleet lacks. Room that is left in pieces too small for an actor makes it more.
