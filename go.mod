@@ -48,6 +48,7 @@ require (
 	al.essio.dev/pkg/shellescape v1.6.1
 	github.com/aws/aws-sdk-go-v2/config v1.34.3
 	github.com/google/go-containerregistry v0.22.1
+	github.com/klauspost/reedsolomon v1.15.0
 	github.com/moby/go-archive v0.3.3
 	github.com/moby/sys/user v0.5.1
 )

@@ -83,6 +83,8 @@ It needs STET_DIR, and is safe to repeat.
 				state := "are left with one copy, on " + printable(strings.Join(survivors, ", "))
 				if damage.Copies {
 					state = "have mostly copied or lost disks, as after a backup was put back"
+				} else if damage.Stripes > 0 {
+					state = "are left with one copy, or have objects of which too many shards are lost"
 				}
 				a.Done()
 				fmt.Fprintf(a.stderr, "%d of the store's %d groups %s.\n\n%s\n\n", len(damage.Survivors), damage.Groups, state, mayBeLost)

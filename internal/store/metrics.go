@@ -55,7 +55,7 @@ func (n *node) readMetrics(report monitor.Report) {
 	}
 	if n.view.Serving() {
 		report(fillMetric, n.view.FillOf(n.local.Self.ID).Share)
-		all := 0
+		all := n.shards.Missing()
 		for g := range n.view.Groups() {
 			missing, _ := n.local.Ledger.Missing(g)
 			all += missing

@@ -26,6 +26,7 @@ import (
 	"github.com/stet-run/stet/internal/store/rebuild"
 	"github.com/stet-run/stet/internal/store/replicator"
 	"github.com/stet-run/stet/internal/store/s3"
+	"github.com/stet-run/stet/internal/store/shards"
 	"github.com/stet-run/stet/internal/store/sigv4"
 	"github.com/stet-run/stet/internal/store/trust"
 )
@@ -44,6 +45,7 @@ type node struct {
 	disk   *trust.Disk
 	blobs  *blobdir.Dir
 	keeper *replicator.Keeper
+	shards *shards.Keeper
 
 	// handlers is read-locked by each request, and locked for good when the node stops.
 	handlers sync.RWMutex
@@ -85,7 +87,9 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 	calls.Handle(statusPath, operators(peer.Handle(n.serveStatus)))
 	others := pki.WorkerKeys{Key: pki.StoreKey{Access: cfg.AccessKey, Secret: cfg.SecretKey}, Previous: cfg.PreviousKey, Identity: cfg.Identity}
 	key := sigv4.Key{Access: cfg.AccessKey, Secret: cfg.SecretKey, Others: others}
-	objects := n.monitored(calls, s3.NewServer(n.data, key, others, cfg.Bucket, cfg.Log))
+	server := s3.NewServer(n.data, key, others, cfg.Bucket, cfg.Log)
+	server.ServeDirect(n.data, others.Countersign)
+	objects := n.monitored(calls, server)
 	if err := n.listen(cfg.PeerListen, cfg.Identity.ServerTLS(pki.Store, pki.Controller, pki.Admin, pki.Monitor), n.view.NotingPeers(calls)); err != nil {
 		return err
 	}
@@ -133,9 +137,10 @@ func (n *node) assemble(metaFS patientFS) error {
 			local.Fail(fmt.Errorf("%w: %s has seen it further on", member.ErrOutdated, witness))
 		},
 	})
+	n.shards = shards.New(shards.Config{Local: local, View: n.view, Registrar: n.registrar, Catalog: n.data, BlobDir: n.blobs, Pace: n.env.pace})
 	local.Host, err = groups.Open(local.Ctx, groups.Config{
 		DB: local.DB, FS: n.env.fs, PatientFS: metaFS, Incoming: path.Join(n.cfg.Dir, incomingDir), Node: local.Self.ID, Groups: count, Stamp: stamp,
-		Transport: local.Mesh, Observer: local.Ledger, Fail: local.Fail, Log: local.Log,
+		Transport: local.Mesh, Observer: n.shards.Observing(local.Ledger), Fail: local.Fail, Log: local.Log,
 	})
 	if err != nil {
 		return err
@@ -144,7 +149,7 @@ func (n *node) assemble(metaFS patientFS) error {
 		Node: local.Self.ID, BlobDir: n.blobs, Ledger: local.Ledger, Host: local.Host, Mesh: local.Mesh, Store: n.view, Commit: n.data.Commit,
 		Pace: n.env.pace, UploadMemory: n.env.uploadMemory, Log: local.Log,
 	})
-	n.data.Attach(n.blobs, n.keeper)
+	n.data.Attach(n.blobs, n.keeper, n.shards)
 	return nil
 }
 
@@ -169,6 +174,7 @@ func (n *node) start(calls *http.ServeMux) {
 	n.local.Host.Start()
 	n.keeper.Start()
 	n.keeper.Register(peers)
+	n.shards.Start(n.keeper, peers)
 	peers.Handle(peer.RaftPath, n.local.Mesh.Receive(n.local.Host.Step))
 	peers.Handle(peer.SnapshotPath, n.local.Mesh.ReceiveSnapshot(n.local.Host.Install))
 	peers.Handle(trust.FarewellPath, peer.Handle(n.disk.ServeFarewell))
@@ -177,6 +183,8 @@ func (n *node) start(calls *http.ServeMux) {
 	calls.Handle(scrubPath, operators(peer.Handle(n.serveScrub)))
 	calls.Handle(rebuild.ForcePath, storesOnly(peer.Handle(n.rebuild.ServeForce)))
 	calls.Handle(rebuild.LackingPath, storesOnly(peer.Handle(n.data.ServeLacking)))
+	calls.Handle(rebuild.LostPath, storesOnly(peer.Handle(n.shards.ServeLost)))
+	calls.Handle(shards.InventoryPath, storesOnly(peer.Handle(n.shards.ServeInventory)))
 	n.view.Serve()
 	n.local.Log.Info("store node started", "name", n.cfg.Name, "s3", n.cfg.Listen, "groups", n.view.Groups())
 }
@@ -185,6 +193,7 @@ func (n *node) shutDown() {
 	n.local.Fail(nil)
 	n.handlers.Lock()
 	if n.keeper != nil {
+		n.shards.Wait()
 		n.keeper.Wait()
 		n.local.Host.Close()
 	}

@@ -52,7 +52,7 @@ func (n *node) status(ctx context.Context) Status {
 		s.State, s.Reason = Leaving, ""
 	default:
 		if err == nil {
-			err = n.checkGroups(ctx, r)
+			err = cmp.Or(n.checkGroups(ctx, r), n.shards.Check())
 		}
 		if s.State, s.Reason = Ready, ""; err != nil {
 			s.State, s.Reason = CatchingUp, err.Error()
@@ -118,5 +118,11 @@ func (n *node) checkGroup(ctx context.Context, r *roster.Roster, group int) erro
 }
 
 func (n *node) serveScrub(ctx context.Context, _ struct{}) (int, error) {
-	return n.keeper.Scrub(ctx, rate.NewLimiter(rate.Inf, 0))
+	unlimited := rate.NewLimiter(rate.Inf, 0)
+	copies, err := n.keeper.Scrub(ctx, unlimited)
+	if err != nil {
+		return copies, err
+	}
+	coded, err := n.shards.Scrub(ctx, unlimited)
+	return copies + coded, err
 }

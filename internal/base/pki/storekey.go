@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -125,6 +126,13 @@ func (w WorkerKeys) Granted(grant, text string) bool {
 	secret, valid := w.Secret(access)
 	_, role, _ := w.find(access)
 	return valid && role != Worker && grant != "" && hmac.Equal([]byte(grant), []byte(StoreKey{access, secret}.Grant(text)))
+}
+
+// Countersign signs a text that store nodes pass to each other through the holder of a valid access key. It takes the store's key of
+// which that was made, since every node that serves the holder has it, also while the store's key is being changed.
+func (w WorkerKeys) Countersign(access string, text []byte) string {
+	k, _, _ := w.find(access)
+	return digest(cmp.Or(k.Secret, w.Key.Secret), "token "+string(text))
 }
 
 // storeKeyRole stands in a [RevocationList] before a key that a revoked store node has held.

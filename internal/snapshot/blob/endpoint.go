@@ -155,6 +155,12 @@ func (b *revocable) Read(p []byte) (int, error) {
 	return b.r.Read(p)
 }
 
+func (b *revocable) ReadAt(p []byte, off int64) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.r.ReadAt(p, off)
+}
+
 func (b *revocable) Seek(off int64, whence int) (int64, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()

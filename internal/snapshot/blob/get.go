@@ -1,10 +1,12 @@
 package blob
 
 import (
+	"bytes"
 	"context"
 	"encoding/xml"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"strings"
 	"time"
@@ -28,21 +30,30 @@ func Immutable(ctx context.Context) context.Context {
 	return context.WithValue(ctx, immutableKey{}, true)
 }
 
-// get asks the server for an object, or for the span of it that a Range header names. The caller closes the answer's body.
+// request asks the server about an object, and does not keep body. The caller closes the answer's.
 //
 // It passes by the SDK's client, whose middleware takes more processor time than the transfer of a frame. A restore makes thousands of these.
-func (e *endpoint) get(ctx context.Context, bucket, key, span string) (*http.Response, error) {
-	url := strings.TrimSuffix(e.url, "/") + httpbinding.EscapePath("/"+bucket+"/"+key, false)
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+func (e *endpoint) request(ctx context.Context, method, key, query string, header http.Header, body []byte) (*http.Response, error) {
+	url := strings.TrimSuffix(e.url, "/") + httpbinding.EscapePath("/"+*e.router.bucket.name+"/"+key, false)
+	req, err := http.NewRequestWithContext(ctx, method, url, nil)
 	if err != nil {
 		return nil, err
 	}
-	if span != "" {
-		req.Header.Set("Range", span)
+	req.URL.RawQuery = query
+	maps.Copy(req.Header, header)
+	if body != nil {
+		lent := &revocable{r: bytes.NewReader(body)}
+		defer lent.revoke()
+		req.ContentLength = int64(len(body))
+		req.GetBody = func() (io.ReadCloser, error) {
+			return io.NopCloser(io.NewSectionReader(lent, 0, req.ContentLength)), nil
+		}
+		req.Body, _ = req.GetBody()
 	}
 	if err := e.sign(req); err != nil {
 		return nil, err
 	}
+	req.Header["Idempotency-Key"] = nil // So net/http repeats it if an idle connection turns out to be dead.
 	if ctx.Value(immutableKey{}) != nil {
 		req.Header.Set("Cache-Control", AnyAge)
 	}
@@ -54,16 +65,20 @@ func (e *endpoint) get(ctx context.Context, bucket, key, span string) (*http.Res
 	return nil, e.refusal(resp)
 }
 
-// sign signs a request that has no body.
+// sign signs a request, but not its body.
 func (e *endpoint) sign(req *http.Request) error {
-	req.Header.Set("X-Amz-Content-Sha256", emptySHA256)
+	payload := emptySHA256
+	if req.ContentLength > 0 {
+		payload = "UNSIGNED-PAYLOAD"
+	}
+	req.Header.Set("X-Amz-Content-Sha256", payload)
 	options := e.client.Options()
 	keys, err := options.Credentials.Retrieve(req.Context())
 	if err != nil {
 		return err
 	}
 	now := time.Now().Add(time.Duration(e.clockAhead.Load()))
-	return options.HTTPSignerV4.SignHTTP(req.Context(), keys, req, emptySHA256, "s3", options.Region, now, func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
+	return options.HTTPSignerV4.SignHTTP(req.Context(), keys, req, payload, "s3", options.Region, now, func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
 }
 
 // refusal returns the error in an answer. If that blames this host's clock, later requests go by the server's.

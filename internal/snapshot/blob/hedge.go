@@ -28,12 +28,12 @@ func Patient(ctx context.Context) context.Context { return context.WithValue(ctx
 
 // read gets an object from the first of up to two servers that begins to answer.
 // Only that one's answer is passed to consume, which has returned when read does.
-func (b *bucket) read(ctx context.Context, verb, key, span string, consume func(*http.Response) error) error {
+func (b *bucket) read(ctx context.Context, verb, key string, header http.Header, consume func(*http.Response) error) error {
 	var answered atomic.Bool
 	try := func(ctx context.Context, e *endpoint, stopRival func()) (won bool, err error) {
 		start := time.Now()
 		err = e.call(ctx, verb, key, func(*s3.Client) error {
-			out, err := e.get(ctx, *b.name, key, span)
+			out, err := e.request(ctx, http.MethodGet, key, "", header, nil)
 			if err != nil {
 				return err
 			}

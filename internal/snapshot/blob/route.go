@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,7 @@ func GroupOf(name string, groups int) int { return int(xxhash.Sum64String(name) 
 type router struct {
 	client http.Client
 	seats  atomic.Pointer[string]
+	node   atomic.Uint64 // as in [NodeHeader]
 	bucket *bucket
 }
 
@@ -43,6 +45,7 @@ func (r *router) Do(req *http.Request) (*http.Response, error) {
 	resp, err := r.bucket.identity.exchange(req, do)
 	if err == nil {
 		r.hearSeats(resp.Header.Get(GroupsHeader))
+		r.hearNode(resp.Header.Get(NodeHeader))
 		if r.seats.Load() != nil && resp.Header.Get(StreamsHeader) != "" {
 			r.bucket.streams.Store(true)
 		}
@@ -57,6 +60,14 @@ func (r *router) Do(req *http.Request) (*http.Response, error) {
 func (r *router) hearSeats(seats string) {
 	if old := r.seats.Load(); seats != "" && (old == nil || *old != seats) {
 		r.seats.Store(&seats)
+	}
+}
+
+func (r *router) hearNode(header string) {
+	if node, err := strconv.ParseUint(header, 16, 64); err == nil && r.node.Swap(node) != node {
+		b := r.bucket
+		b.nodes.Store(node, b.endpoints[slices.IndexFunc(b.endpoints, func(e *endpoint) bool { return e.router == r })])
+		b.named.Store(true)
 	}
 }
 

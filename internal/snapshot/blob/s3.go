@@ -7,7 +7,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/base64"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -16,6 +15,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -43,6 +43,14 @@ type bucket struct {
 	room        roomNews
 	identity    identity
 	streams     atomic.Bool // the store has said that it takes commit streams
+
+	// These are for objects that are sent to their holders, and read from them.
+	named                  atomic.Bool // a node has said which it is
+	nodes                  sync.Map    // endpoints, by the IDs of their nodes
+	introductions          rate.Sometimes
+	layouts                layouts
+	usualPlan, usualFinish atomic.Int64
+	usualPart              [5]atomic.Int64 // by the logarithm of its size
 }
 
 // NewS3 returns the bucket that cfg names. It sends no request.
@@ -67,6 +75,7 @@ func NewS3(cfg Config) (Store, error) {
 	}
 	b := &bucket{name: &cfg.Bucket, hedges: rate.NewLimiter(hedgeRate, 4*hedgeRate)}
 	b.identity.load(cfg)
+	b.introductions.Interval = lastProbe
 	for _, url := range cfg.Endpoints {
 		transport := &http.Transport{
 			DialContext:         cfg.dial,
@@ -124,6 +133,14 @@ func (b *bucket) Put(ctx context.Context, key string, data []byte, cond Conditio
 	if cond.ETag != "" && len(data) < MaxCarried && len(b.endpoints) > 1 {
 		return b.swapHedged(ctx, key, data, cond)
 	}
+	if cond.ETag == "" && !cond.Absent && len(data) >= MinDirect && len(data) <= MaxDirect && b.direct() {
+		if etag, err = b.putDirect(ctx, key, data, cond.Leave); errors.Is(err, ErrFull) && cond.Leave <= 0 {
+			b.room.refused()
+		}
+		if !errors.Is(err, errScattered) {
+			return etag, err
+		}
+	}
 	return tagOf(b.put(ctx, b.pick(key, nil), key, data, cond))
 }
 
@@ -140,8 +157,7 @@ func (b *bucket) put(ctx context.Context, e *endpoint, key string, data []byte, 
 	in := &s3.PutObjectInput{Bucket: b.name, Key: &key, Body: body, ContentLength: aws.Int64(int64(len(data)))}
 	// MD5 is the one checksum that every S3 service verifies. Ours also takes one that costs a twentieth.
 	if b.groups() > 0 {
-		sum := binary.BigEndian.AppendUint32(nil, crc32.Checksum(data, castagnoli))
-		in.ChecksumCRC32C = new(base64.StdEncoding.EncodeToString(sum))
+		in.ChecksumCRC32C = new(crc32cOf(data))
 	} else {
 		sum := md5.Sum(data)
 		in.ContentMD5 = new(base64.StdEncoding.EncodeToString(sum[:]))
@@ -171,26 +187,12 @@ func (b *bucket) put(ctx context.Context, e *endpoint, key string, data []byte, 
 }
 
 func (b *bucket) Get(ctx context.Context, key string) (data []byte, etag string, err error) {
-	err = b.read(ctx, "get", key, "", func(out *http.Response) (err error) {
+	err = b.read(ctx, "get", key, nil, func(out *http.Response) (err error) {
 		etag = out.Header.Get("ETag")
 		data, err = io.ReadAll(out.Body)
 		return err
 	})
 	return data, etag, err
-}
-
-func (b *bucket) ReadAt(ctx context.Context, key string, p []byte, off int64) error {
-	if len(p) == 0 {
-		return nil
-	}
-	span := fmt.Sprintf("bytes=%d-%d", off, off+int64(len(p))-1)
-	return b.read(ctx, "read", key, span, func(out *http.Response) error {
-		if n := out.ContentLength; n != int64(len(p)) {
-			return fmt.Errorf("asked for %d bytes and got %d", len(p), n)
-		}
-		_, err := io.ReadFull(out.Body, p)
-		return err
-	})
 }
 
 func (b *bucket) List(ctx context.Context, prefix string) iter.Seq2[Object, error] {

@@ -1,5 +1,6 @@
 // Package blobdir keeps one node's blobs, checksummed by block. A large one is a file in its group's
-// directory; the small ones of all groups are appended to shared segments.
+// directory; the small ones of all groups are appended to shared segments. So are the large copies
+// and the shards that clients send, to segments of their own.
 //
 // A blob that the directory has is complete and synced: it gets its name, or its place in the index, only after that.
 package blobdir
@@ -17,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/roster"
 )
 
 // Small is the size below which a blob lies in a segment, unless an older release wrote it.
@@ -24,11 +26,12 @@ const Small = 1 << 20
 
 // A Dir is a node's blobs. Goroutines may share it.
 type Dir struct {
-	fs     vfs.FS
-	dir    string
-	log    *segmentLog
-	serial atomic.Uint64
-	sizes  []atomic.Int64 // of each group's files; [Dir.List] corrects any drift
+	fs  vfs.FS
+	dir string
+	// log has the small blobs, copies the large ones that came from clients, and shards those of stripes.
+	log, copies, shards *segmentLog
+	serial              atomic.Uint64
+	sizes               []atomic.Int64 // of each group's files; [Dir.List] corrects any drift
 
 	// promised counts the bytes of writes in progress that the disk does not have yet. It rises only while promising is held.
 	promised  atomic.Int64
@@ -38,13 +41,23 @@ type Dir struct {
 // Open prepares dir for so many groups, and removes what interrupted writes left there.
 func Open(disk vfs.FS, dir string, groups int) (*Dir, error) {
 	s := &Dir{fs: disk, dir: dir, sizes: make([]atomic.Int64, groups)}
-	segments := path.Join(dir, "segments")
-	err := errors.Join(disk.RemoveAll(s.tmp()), disk.MkdirAll(s.tmp(), 0o700), disk.MkdirAll(segments, 0o700))
+	logs := map[string]**segmentLog{"segments": &s.log, "copies": &s.copies, "shards": &s.shards}
+	err := errors.Join(disk.RemoveAll(s.tmp()), disk.MkdirAll(s.tmp(), 0o700))
+	for name := range logs {
+		err = errors.Join(err, disk.MkdirAll(path.Join(dir, name), 0o700))
+	}
 	for g := range groups {
 		err = errors.Join(err, disk.MkdirAll(s.group(g), 0o700))
 	}
-	if err = errors.Join(err, SyncDir(disk, dir), SyncDir(disk, path.Dir(dir))); err == nil {
-		s.log, err = openLog(disk, segments, groups)
+	err = errors.Join(err, SyncDir(disk, dir), SyncDir(disk, path.Dir(dir)))
+	for name, l := range logs {
+		bins := groups
+		if l == &s.shards {
+			bins = roster.MaxGroups
+		}
+		if err == nil {
+			*l, err = openLog(disk, path.Join(dir, name), bins, l != &s.log)
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open blobs: %w", err)
@@ -53,7 +66,13 @@ func Open(disk vfs.FS, dir string, groups int) (*Dir, error) {
 }
 
 // Close seals the open segments. No other call may be in progress.
-func (s *Dir) Close() { s.log.close() }
+func (s *Dir) Close() {
+	for _, l := range s.logs() {
+		l.close()
+	}
+}
+
+func (s *Dir) logs() []*segmentLog { return []*segmentLog{s.log, s.copies, s.shards} }
 
 func (s *Dir) tmp() string        { return path.Join(s.dir, "tmp") }
 func (s *Dir) group(g int) string { return path.Join(s.dir, strconv.Itoa(g)) }
@@ -73,11 +92,15 @@ func SyncDir(disk vfs.FS, dir string) error {
 // Write durably stores the frames that fill emits, in place of any earlier copy.
 // Like the disk, emit may modify its argument.
 // Without room for them it fails with [catalog.ErrFull].
-func (s *Dir) Write(group int, e catalog.Extent, why Purpose, fill func(emit func(frames []byte) error) error) error {
-	err := s.promise(e.Size, why)
-	if err != nil {
+func (s *Dir) Write(group int, e catalog.Extent, why Purpose, fill func(emit func(frames []byte) error) error) (err error) {
+	if err := s.promise(e.Size, why); err != nil {
 		return err
 	}
+	defer func() {
+		if err == nil {
+			s.copies.remove(group, e.Blob)
+		}
+	}()
 	unwritten := Framed(e.Size)
 	defer func() { s.promised.Add(-unwritten) }()
 	if e.Size < Small {
@@ -137,32 +160,27 @@ func (s *Dir) create(name string, fill func(func([]byte) error) error, wrote fun
 
 // Read emits a span's frames as [Span.Verify] does.
 func (s *Dir) Read(group int, span *Span, emit func(frames []byte) error) error {
-	f, start, err := s.open(group, span.Blob)
+	for _, l := range []*segmentLog{s.log, s.copies} {
+		if l.has(group, span.Blob) {
+			return l.read(group, span, emit)
+		}
+	}
+	f, err := s.fs.Open(s.file(group, span.Blob))
 	if err != nil {
 		return err
 	}
-	defer f.Close()
-	return span.Verify(io.NewSectionReader(f, start+span.First*Frame, span.Len()), emit)
+	return span.verifyFile(f, 0, emit)
 }
 
-// open returns the file with a blob's frames, and where they start.
-func (s *Dir) open(group int, blob catalog.Ticket) (f vfs.File, start int64, err error) {
-	for {
-		in, e := s.log.find(group, blob)
-		if in == nil {
-			f, err = s.fs.Open(s.file(group, blob))
-			return f, 0, err
-		}
-		if f, err = s.fs.Open(s.log.path(in)); !errors.Is(err, fs.ErrNotExist) {
-			return f, int64(e.offset) + HeaderSize, err
-		}
-		s.log.forget(in) // It was emptied just now, or is lost.
-	}
+// verifyFile is [Span.Verify] for a file in which the blob's frames begin at start. It closes the file.
+func (s *Span) verifyFile(f vfs.File, start int64, emit func(frames []byte) error) error {
+	defer f.Close()
+	return s.Verify(io.NewSectionReader(f, start+s.First*Frame, s.Len()), emit)
 }
 
 // Has reports whether the directory has a copy of e that is of the right length.
 func (s *Dir) Has(group int, e catalog.Extent) bool {
-	if in, _ := s.log.find(group, e.Blob); in != nil {
+	if s.log.has(group, e.Blob) || s.copies.has(group, e.Blob) {
 		return true
 	}
 	info, err := s.fs.Stat(s.file(group, e.Blob))
@@ -183,17 +201,16 @@ func (s *Dir) List(group int) (map[catalog.Ticket]int64, error) {
 		}
 	}
 	s.sizes[group].Store(total)
-	err = errors.Join(err, s.log.forgetLost())
-	s.log.mu.Lock()
-	defer s.log.mu.Unlock()
-	for blob, p := range s.log.index[group] {
-		blobs[blob] = Framed(p.segment.entries[p.entry].Size)
+	err = errors.Join(err, s.log.forgetLost(), s.copies.forgetLost())
+	for _, e := range append(s.log.list(group), s.copies.list(group)...) {
+		blobs[e.Blob] = Framed(e.Size)
 	}
 	return blobs, err
 }
 
 // Remove deletes a blob. A missing one is no error.
 func (s *Dir) Remove(group int, blob catalog.Ticket) error {
+	s.copies.remove(group, blob)
 	if s.log.remove(group, blob) {
 		return nil // If it replaced a damaged file, the audit finds that.
 	}
@@ -208,8 +225,7 @@ func (s *Dir) Remove(group int, blob catalog.Ticket) error {
 	return err
 }
 
-// InSegment reports whether the directory has a blob, and keeps it in a segment.
+// InSegment reports whether the directory has a blob, and keeps it in a segment of small ones.
 func (s *Dir) InSegment(group int, blob catalog.Ticket) bool {
-	segment, _ := s.log.find(group, blob)
-	return segment != nil
+	return s.log.has(group, blob)
 }

@@ -28,13 +28,20 @@ var (
 const copyBatch = 4 << 20
 
 func (p Policy) picks(s *segment) bool {
-	return time.Since(s.since) >= p.After && float64(s.live) < p.Live*float64(s.size)
+	return time.Since(s.since) >= p.After && float64(s.live) < p.Live*float64(s.size-s.punched)
 }
 
 // Compact deletes the segments that hold no blob any more, and those that the policy picks
 // once their blobs are copied out. Calls must not overlap.
-func (s *Dir) Compact(ctx context.Context, policy Policy) error {
-	l := s.log
+func (s *Dir) Compact(ctx context.Context, policy Policy) (err error) {
+	for _, l := range s.logs() {
+		err = errors.Join(err, l.compact(ctx, policy))
+	}
+	return err
+}
+
+func (l *segmentLog) compact(ctx context.Context, policy Policy) error {
+	l.punch()
 	for _, a := range []*appender{&l.young, &l.old} {
 		a.mu.Lock()
 		l.mu.Lock()
@@ -87,7 +94,7 @@ func (l *segmentLog) empty(s *segment) error {
 	var size int64
 	for i, e := range entries {
 		if at, indexed := l.find(int(e.group), e.Blob); at == s && indexed == e {
-			r := Record{Group: int(e.group), Extent: e.Extent, Bytes: make([]byte, e.length()), from: place{s, i}}
+			r := Record{Group: int(e.group), Extent: e.Extent, Bytes: make([]byte, s.room(e)), from: place{s, i}}
 			_, _ = f.ReadAt(r.Bytes, int64(e.offset)) // Blocks that cannot be read fail their checksums.
 			batch, size = append(batch, r), size+e.length()
 		}
@@ -119,7 +126,7 @@ func (l *segmentLog) forget(s *segment) {
 		return
 	}
 	delete(l.segments, s)
-	l.size -= s.size
+	l.size -= s.size - s.punched
 	for _, e := range s.entries {
 		if s.live > 0 && int(e.group) < len(l.index) && l.index[e.group][e.Blob].segment == s {
 			l.removeLocked(int(e.group), e.Blob)

@@ -8,12 +8,13 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/stet-run/stet/internal/snapshot/blob/erasure"
 	"github.com/stet-run/stet/internal/store/catalog"
 )
 
 // A blob travels and rests as frames: Block bytes (fewer in the last) and their checksum.
 const (
-	Block   = 16 << 10
+	Block   = erasure.Block
 	sumSize = 4
 	Frame   = Block + sumSize
 )
@@ -83,6 +84,21 @@ func Whole(e catalog.Extent) Span { return Span{Extent: e, End: Blocks(e.Size)} 
 
 // Len returns the length of the span's frames.
 func (s Span) Len() int64 { return min(s.End*Frame, Framed(s.Size)) - s.First*Frame }
+
+// Unframe returns the span that holds n bytes of e from off on, and a taker of its frames that writes those bytes to w.
+func Unframe(e catalog.Extent, off, n int64, w io.Writer) (_ Span, emit func(frames []byte) error) {
+	skip := off % Block
+	return Span{Extent: e, First: off / Block, End: Blocks(off + n)}, func(frames []byte) error {
+		joined := frames[:0] // One write costs much less than one for each frame.
+		for frame := range slices.Chunk(frames, Frame) {
+			data := Data(frame)[skip:]
+			data = data[:min(n, int64(len(data)))]
+			joined, skip, n = append(joined, data...), 0, n-int64(len(data))
+		}
+		_, err := w.Write(joined)
+		return err
+	}
+}
 
 const chunkFrames = 16
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path"
 	"slices"
 	"sync"
@@ -19,7 +20,7 @@ import (
 // segmentSize is the size at which a segment is sealed.
 const segmentSize = 32 << 20
 
-// A segmentLog holds the small blobs of all groups. Its index is in memory, and is read from the
+// A segmentLog holds one kind of blobs of all groups. Its index is in memory, and is read from the
 // segments at each start. A deletion only changes that index, so a restart brings back some
 // deleted blobs, as orphans for the audit.
 //
@@ -27,6 +28,8 @@ const segmentSize = 32 << 20
 type segmentLog struct {
 	fs  vfs.FS
 	dir string
+	// paged says that records are whole pages, which pass by the page cache and are freed one by one.
+	paged bool
 	// Uploads go to young segments, where nearly all die together. What outlasts them is copied to old ones.
 	young, old appender
 
@@ -59,7 +62,7 @@ type tail struct {
 	err     error // for good: what a failed sync has dropped, a later one does not write
 }
 
-// A Record is a small blob on its way to a segment.
+// A Record is a blob on its way to a segment.
 type Record struct {
 	Group int
 	catalog.Extent
@@ -69,8 +72,8 @@ type Record struct {
 	from place // of a record that is being copied out
 }
 
-func openLog(disk vfs.FS, dir string, groups int) (*segmentLog, error) {
-	l := &segmentLog{fs: disk, dir: dir, segments: map[*segment]bool{}}
+func openLog(disk vfs.FS, dir string, groups int, paged bool) (*segmentLog, error) {
+	l := &segmentLog{fs: disk, dir: dir, paged: paged, segments: map[*segment]bool{}}
 	for range groups {
 		l.index = append(l.index, map[catalog.Ticket]place{})
 	}
@@ -82,7 +85,7 @@ func openLog(disk vfs.FS, dir string, groups int) (*segmentLog, error) {
 	var loads errgroup.Group
 	loads.SetLimit(16)
 	for _, name := range names {
-		s := &segment{}
+		s := &segment{paged: paged}
 		if _, err := fmt.Sscanf(name, segmentName, &s.serial, &s.salt); err != nil || s.name() != name {
 			continue
 		}
@@ -92,7 +95,11 @@ func openLog(disk vfs.FS, dir string, groups int) (*segmentLog, error) {
 			if err != nil {
 				return err
 			}
-			return errors.Join(s.load(f), f.Close())
+			err = s.load(f)
+			if paged {
+				s.punched = holes(f)
+			}
+			return errors.Join(err, f.Close())
 		})
 	}
 	if err := cmp.Or(loads.Wait(), SyncDir(disk, dir)); err != nil {
@@ -101,10 +108,10 @@ func openLog(disk vfs.FS, dir string, groups int) (*segmentLog, error) {
 	// Of two copies the later wins, since it may be the repair of the other. If it is not, a read or a scrub finds out.
 	slices.SortFunc(found, func(a, b *segment) int { return cmp.Compare(a.serial, b.serial) })
 	for _, s := range found {
-		l.segments[s], l.serial, l.size = true, s.serial, l.size+s.size
+		l.segments[s], l.serial, l.size = true, s.serial, l.size+s.size-s.punched
 		for i, e := range s.entries {
 			if int(e.group) < groups {
-				s.live += e.length()
+				s.live += s.room(e)
 				l.indexLocked(place{s, i})
 			}
 		}
@@ -123,7 +130,10 @@ func (l *segmentLog) indexLocked(p place) {
 func (l *segmentLog) removeLocked(group int, blob catalog.Ticket) (found bool) {
 	p, found := l.index[group][blob]
 	if found {
-		p.segment.live -= p.segment.entries[p.entry].length()
+		s, e := p.segment, p.segment.entries[p.entry]
+		if s.live -= s.room(e); s.paged {
+			s.dead = append(s.dead, e)
+		}
 		delete(l.index[group], blob)
 	}
 	return found
@@ -143,6 +153,44 @@ func (l *segmentLog) find(group int, blob catalog.Ticket) (*segment, entry) {
 		return p.segment, p.segment.entries[p.entry]
 	}
 	return nil, entry{}
+}
+
+func (l *segmentLog) has(group int, blob catalog.Ticket) bool {
+	in, _ := l.find(group, blob)
+	return in != nil
+}
+
+// read is [Dir.Read] for this log alone.
+func (l *segmentLog) read(group int, span *Span, emit func(frames []byte) error) error {
+	for {
+		in, e := l.find(group, span.Blob)
+		if in == nil {
+			return fs.ErrNotExist
+		}
+		f, err := l.fs.Open(l.path(in))
+		if errors.Is(err, fs.ErrNotExist) {
+			l.forget(in) // It was emptied just now, or is lost.
+			continue
+		} else if err != nil {
+			return err
+		}
+		err = span.verifyFile(f, int64(e.offset)+HeaderSize, emit)
+		if !errors.Is(err, ErrCorrupt) {
+			return err
+		}
+		if now, at := l.find(group, span.Blob); now == in && at == e { // Otherwise its room was given back during the read.
+			return err
+		}
+	}
+}
+
+func (l *segmentLog) list(group int) (blobs []catalog.Extent) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, p := range l.index[group] {
+		blobs = append(blobs, p.segment.entries[p.entry].Extent)
+	}
+	return blobs
 }
 
 // append makes records durable, sharing a sync with other calls, and only then indexes them.
@@ -184,7 +232,7 @@ func (l *segmentLog) write(a *appender, records []Record) (t *tail, first int, e
 	for i, r := range records {
 		entries[i] = entry{r.Extent, int32(r.Group), uint32(end)}
 		t.appendHeader(r.Bytes[:0], entries[i])
-		if _, err := t.file.WriteAt(r.Bytes, end); err != nil {
+		if err := t.writeAt(r.Bytes, end); err != nil {
 			l.seal(a)
 			return nil, 0, 0, err
 		}
@@ -210,7 +258,7 @@ func (l *segmentLog) spent(t *tail) bool {
 func (l *segmentLog) begin() (*tail, error) {
 	l.mu.Lock()
 	l.serial++
-	s := newSegment(l.serial)
+	s := newSegment(l.serial, l.paged)
 	l.mu.Unlock()
 	f, err := l.fs.Create(l.path(s), vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -218,6 +266,9 @@ func (l *segmentLog) begin() (*tail, error) {
 	}
 	if err := SyncDir(l.fs, l.dir); err != nil {
 		return nil, errors.Join(err, f.Close(), l.fs.Remove(l.path(s)))
+	}
+	if l.paged {
+		setDirect(f, true)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -253,6 +304,7 @@ func (l *segmentLog) seal(a *appender) {
 	a.tail = nil
 	// The trailer vouches for every record, so it follows their sync. Without it the next start scans them.
 	if l.sync(t, t.size) == nil {
+		setDirect(t.file, false)
 		_, _ = t.file.WriteAt(t.trailer(t.entries), t.size)
 	}
 	// Few of its blobs will ever be read, and the kernel is quicker to reuse these pages than to find new ones.

@@ -76,6 +76,10 @@ func TestSegmentsKeepWhatTheyAcknowledge(t *testing.T) {
 					kept[r.Blob.N] = err == nil
 				}
 			},
+			"put a copy": func(t *rapid.T) {
+				r := record(uint64(len(all)), rapid.Int64Range(1, 3*Block).Draw(t, "size"))
+				all, kept[r.Blob.N] = append(all, r), s.PutCopy(paged(r), Upload) == nil
+			},
 			"remove": func(t *rapid.T) {
 				n := rapid.Uint64Max(uint64(len(all))).Draw(t, "blob")
 				_ = s.Remove(int(n%2), catalog.Ticket{Node: 1, Run: 2, N: n})

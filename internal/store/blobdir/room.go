@@ -18,6 +18,8 @@ type Purpose struct {
 	Leave int64
 	// eighths is how much of the reserve it may take.
 	eighths int64
+	// part says that it is a part of something large, however small it is.
+	part bool
 }
 
 // The purposes that may take all of their room. A swap is an upload that takes the place of a given object, as a large head does.
@@ -28,9 +30,16 @@ func (s *Dir) Used() (total int64) {
 	for g := range s.sizes {
 		total += max(s.sizes[g].Load(), 0)
 	}
-	s.log.mu.Lock()
-	defer s.log.mu.Unlock()
-	return total + s.log.size
+	for _, l := range s.logs() {
+		total += l.used()
+	}
+	return total
+}
+
+func (l *segmentLog) used() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.size
 }
 
 // Room returns the bytes that blobs take, and how many more large ones may, which is negative inside the reserve.
@@ -58,7 +67,7 @@ func (s *Dir) fits(size int64, why Purpose) error {
 		return catalog.ErrSpokenFor
 	case why.eighths > 0:
 		free += reserve(used) / 8 * why.eighths
-	case size < Small:
+	case size < Small && !why.part:
 		free += reserve(used) / 4
 	}
 	if free <= size {

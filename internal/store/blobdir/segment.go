@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -28,15 +29,20 @@ const (
 
 var le = binary.LittleEndian
 
-// A segment is a file of small blobs.
+// A segment is a file of blobs.
 type segment struct {
 	serial, salt uint64
+	// paged says that each record is padded to whole pages.
+	paged bool
 
 	// These are guarded by segmentLog.mu.
 	entries []entry
 	size    int64
 	// live counts the bytes of the records that are indexed, or soon will be.
 	live int64
+	// dead has the paged records whose room is yet to be given back, and punched counts the bytes of those whose room has been.
+	dead    []entry
+	punched int64
 	// since is when it was begun, or if it is sealed, when it was.
 	since  time.Time
 	sealed bool
@@ -51,8 +57,16 @@ type entry struct {
 
 func (e entry) length() int64 { return HeaderSize + Framed(e.Size) }
 
-func newSegment(serial uint64) *segment {
-	return &segment{serial: serial, salt: rand.Uint64(), since: time.Now()}
+// room returns how much of the segment a record takes.
+func (s *segment) room(e entry) int64 {
+	if s.paged {
+		return Paged(e.Size)
+	}
+	return e.length()
+}
+
+func newSegment(serial uint64, paged bool) *segment {
+	return &segment{serial: serial, paged: paged, salt: rand.Uint64(), since: time.Now()}
 }
 
 func (s *segment) name() string { return fmt.Sprintf(segmentName, s.serial, s.salt) }
@@ -88,6 +102,7 @@ func (s *segment) load(f vfs.File) error {
 	}
 	s.size, s.since, s.sealed = info.Size(), info.ModTime(), true
 	if s.entries = s.readTrailer(f); s.entries != nil {
+		s.entries = slices.DeleteFunc(s.entries, func(e entry) bool { return s.paged && s.wasPunched(f, e) })
 		return nil
 	}
 	// What cannot be read counts as damaged, and is repaired from other nodes.
@@ -118,7 +133,7 @@ func (s *segment) readTrailer(f io.ReaderAt) (entries []entry) {
 		if !ok {
 			return nil
 		}
-		entries, offset = append(entries, e), offset+e.length()
+		entries, offset = append(entries, e), offset+s.room(e)
 	}
 	return entries
 }

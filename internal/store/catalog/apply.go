@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/record"
 	"github.com/stet-run/stet/internal/store/roster"
 )
@@ -34,6 +35,9 @@ const (
 	Close                  // refuse all commands and reads but the privileged; see package groups
 	Reopen                 // undo Close
 	Commit                 // unless Guard fails: remove Drop; and if Swap's condition holds, set Key to Object, if there is one, and make Swap
+	Assemble               // Put of one extent that a client has sent to its holders. It takes effect once, through however many nodes it comes.
+	Discard                // see to it that Assemble of Object fails, unless it has taken effect
+	Move                   // make Transfer in the stripe of Key
 )
 
 // A Condition guards a change of a key. The zero value allows any.
@@ -73,6 +77,11 @@ type Command struct {
 	Drop []string `cbor:"14,keyasint,omitempty"`
 	// Guard, if set, fails the command once a recovery has changed its key.
 	Guard *Guard `cbor:"15,keyasint,omitempty"`
+
+	// Stripe goes with an extent that is [Coded]. Unstored has the indexes of the shards that their holders lack.
+	Stripe   *Stripe   `cbor:"20,keyasint,omitempty"`
+	Unstored []int     `cbor:"21,keyasint,omitempty"`
+	Transfer *Transfer `cbor:"22,keyasint,omitempty"`
 }
 
 // A Guard fails if Key exists and does not hold Value inline.
@@ -108,14 +117,19 @@ type session struct {
 	Run, Oldest uint64
 	Results     map[uint64]Code
 	Fence       Ticket
+	// Spent has the blobs beyond Fence that have been dropped.
+	Spent []Ticket `cbor:",omitempty"`
 }
 
 // void reports whether no later command can commit a blob of the session's node.
-func (s *session) void(blob Ticket) bool { return blob.Compare(s.Fence) <= 0 }
+func (s *session) void(blob Ticket) bool {
+	return blob.Compare(s.Fence) <= 0 || slices.Contains(s.Spent, blob)
+}
 
 func (s *session) fence(blob Ticket) {
-	if !s.void(blob) {
+	if blob.Compare(s.Fence) > 0 {
 		s.Fence = blob
+		s.Spent = slices.DeleteFunc(s.Spent, func(spent Ticket) bool { return spent.Compare(blob) <= 0 })
 	}
 }
 
@@ -123,6 +137,8 @@ func (s *session) fence(blob Ticket) {
 type Effects struct {
 	Wanted  []Extent // committed without this replica's copy
 	Dropped []Ticket // never to be needed again
+	// WantedShards and DroppedShards are the same for the holders of shards, who must be told.
+	WantedShards, DroppedShards []KeyedShard
 }
 
 // A Txn applies a run of commands to a batch.
@@ -154,7 +170,7 @@ func (t *Txn) Finish() error {
 func (t *Txn) Apply(c *Command, replicas []uint64) Code {
 	s := t.session(c.Ticket.Node)
 	if c.Ticket.Run > s.Run {
-		*s = session{Run: c.Ticket.Run, Results: map[uint64]Code{}, Fence: s.Fence}
+		*s = session{Run: c.Ticket.Run, Results: map[uint64]Code{}, Fence: s.Fence, Spent: s.Spent}
 	}
 	if c.Ticket.Run < s.Run || c.Ticket.N < s.Oldest {
 		return ErrUnavailable
@@ -180,6 +196,10 @@ func (t *Txn) run(c *Command, replicas []uint64) Code {
 			t.drop(c.Object.Extents)
 		}
 		return code
+	case Assemble, Discard:
+		return t.assemble(c, replicas)
+	case Move:
+		return t.move(c.Key, c.Transfer)
 	case Delete:
 		old, code := t.check(c)
 		if code == 0 {
@@ -219,12 +239,16 @@ func (t *Txn) put(c *Command, replicas []uint64) Code {
 				copies++
 			}
 		}
-		if copies < MinCopies || t.session(e.Blob.Node).void(e.Blob) {
+		if copies < MinCopies && e.Layout != Coded || t.session(e.Blob.Node).void(e.Blob) {
 			return ErrVoid
 		}
 	}
 	t.drop(old.Extents)
 	for i, e := range c.Object.Extents {
+		if e.Layout == Coded {
+			t.addStripe(c.Stripe, c.Unstored)
+			continue
+		}
 		t.set(t.space.blob(e.Blob), e)
 		if !slices.Contains(c.Holders[i], t.replica) {
 			t.Wanted = append(t.Wanted, e)
@@ -232,6 +256,24 @@ func (t *Txn) put(c *Command, replicas []uint64) Code {
 	}
 	t.set(t.space.object(c.Key), c.Object)
 	return 0
+}
+
+func (t *Txn) assemble(c *Command, replicas []uint64) Code {
+	if old, _ := t.get(c.Key); old.ETag == c.Object.ETag {
+		return 0
+	}
+	code := ErrVoid
+	if c.Op == Assemble {
+		code = t.put(c, replicas)
+	}
+	if code != 0 {
+		if t.drop(c.Object.Extents); c.Stripe != nil {
+			for _, shard := range c.Stripe.Shards {
+				t.dropShard(c.Key, shard)
+			}
+		}
+	}
+	return code
 }
 
 func (t *Txn) commit(c *Command, replicas []uint64) Code {
@@ -339,6 +381,15 @@ func (t *Txn) remove(key string, o Object) {
 
 func (t *Txn) drop(extents []Extent) {
 	for _, e := range extents {
+		if e.Layout != Unnamed && e.Size >= blob.MinDirect { // Another node may yet propose to assemble it.
+			if s := t.session(e.Blob.Node); !s.void(e.Blob) {
+				s.Spent = append(s.Spent, e.Blob)
+			}
+		}
+		if e.Layout == Coded {
+			t.dropStripe(e.Blob)
+			continue
+		}
 		t.note(t.batch.Delete(t.space.blob(e.Blob), nil))
 		t.Dropped = append(t.Dropped, e.Blob)
 	}

@@ -72,6 +72,13 @@ func (t Ticket) Compare(u Ticket) int {
 // String returns t in a form fit for a file name.
 func (t Ticket) String() string { return fmt.Sprintf("%x-%x-%x", t.Node, t.Run, t.N) }
 
+func (t Ticket) appendTo(key []byte) []byte {
+	for _, word := range [...]uint64{uint64(t.Node), t.Run, t.N} {
+		key = binary.BigEndian.AppendUint64(key, word)
+	}
+	return key
+}
+
 // ParseTicket is the inverse of [Ticket.String].
 func ParseTicket(s string) (Ticket, error) {
 	var t Ticket

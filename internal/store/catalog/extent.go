@@ -16,6 +16,8 @@ const (
 	Unnamed Layout = iota
 	// Copies is one whole blob on each of the group's nodes.
 	Copies
+	// Coded is shards on any nodes, which a [Stripe] names.
+	Coded
 	layouts
 )
 

@@ -38,6 +38,8 @@ func (svc *Service) measureVacancy(mine member.Fill, blobs int64) *vacancy {
 	}
 	fills[svc.local.Self.ID] = mine
 	v.free, v.scale = leastFree(svc.seatingOf(r).holders, fills, svc.local.Self.ID, blobs-slices.Min(v.blobs))
+	gain := roster.Copies / svc.shards.Overhead()
+	v.free, v.scale = v.free*gain, v.scale*gain
 	return v
 }
 
@@ -112,5 +114,5 @@ func (svc *Service) Free() (bytes int64, known bool) {
 	if v == nil || math.IsInf(v.free, 1) {
 		return 0, false
 	}
-	return int64(max(0, v.free-v.scale*float64(svc.blobs.Used()+svc.keeper.Owed()-v.blobs[0]))), true
+	return int64(max(0, v.free-v.scale*float64(svc.blobs.Used()+svc.owed()-v.blobs[0]))), true
 }

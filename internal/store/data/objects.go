@@ -14,6 +14,7 @@ import (
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/member"
 	"github.com/stet-run/stet/internal/store/replicator"
+	"github.com/stet-run/stet/internal/store/shards"
 
 	"github.com/stet-run/stet/internal/store/blobdir"
 )
@@ -28,6 +29,7 @@ type Service struct {
 	// Attach sets these.
 	blobs   *blobdir.Dir
 	keeper  *replicator.Keeper
+	shards  *shards.Keeper
 	tickets *tickets
 
 	seating atomic.Pointer[seating]
@@ -40,8 +42,9 @@ func New(local *member.Local, view *member.View, pace replicator.Pace) *Service 
 	return &Service{local: local, view: view, pace: pace}
 }
 
-// Attach gives the service the node's blobs and their keeper. It must come before [member.View.Serve].
-func (svc *Service) Attach(blobs *blobdir.Dir, keeper *replicator.Keeper) {
+// Attach gives the service the node's blobs and their keepers. It must come before [member.View.Serve].
+func (svc *Service) Attach(blobs *blobdir.Dir, keeper *replicator.Keeper, coded *shards.Keeper) {
+	svc.shards = coded
 	svc.blobs, svc.keeper, svc.tickets = blobs, keeper, newTickets(svc.local.Self, svc.view.Groups())
 }
 
@@ -158,7 +161,7 @@ func (svc *Service) stageBlobs(ctx context.Context, group int, put *catalog.Comm
 	// A full store takes a head that is beyond maxSwap too, or nothing could be done to make it smaller.
 	terms := replicator.Terms{Spare: svc.mustSpare(group, leave), Swap: put.Op == catalog.Put && put.Condition.ETag != "" && size <= replicator.MaxBlob}
 	for o.Size = size; size > 0; size -= replicator.MaxBlob {
-		e := catalog.Extent{Blob: svc.tickets.blob(group), Size: min(size, replicator.MaxBlob), Layout: catalog.CopiesIn(svc.view.Roster().Format())}
+		e := catalog.Extent{Blob: svc.tickets.reserve(group, 1), Size: min(size, replicator.MaxBlob), Layout: catalog.CopiesIn(svc.view.Roster().Format())}
 		holders, err := svc.keeper.Write(ctx, group, e, body, terms)
 		o.Extents, put.Holders = append(o.Extents, e), append(put.Holders, holders)
 		if err != nil {
@@ -188,7 +191,7 @@ func (svc *Service) Read(ctx context.Context, key string, o catalog.Object, off,
 	group := catalog.GroupOf(key, svc.view.Groups())
 	for _, e := range o.Extents {
 		if part := min(length, e.Size-off); part > 0 {
-			if err := svc.keeper.Read(ctx, group, e, off, part, w); err != nil {
+			if err := svc.readExtent(ctx, group, e, off, part, w); err != nil {
 				return err
 			}
 			length -= part
@@ -206,7 +209,7 @@ func (svc *Service) ServeLacking(ctx context.Context, group int) (map[string]str
 	return lacking, svc.local.Host.Read(ctx, group, func(v catalog.View) error {
 		return v.Objects(func(key string, o catalog.Object) {
 			for _, e := range o.Extents {
-				if svc.keeper.Lacks(group, e) {
+				if e.Layout != catalog.Coded && svc.keeper.Lacks(group, e) {
 					lacking[e.Blob.String()] = key
 				}
 			}

@@ -15,13 +15,13 @@ const shortFrom, scarceFrom = 0.75, 0.85
 
 // MeasureRoom notes how full this node is, and the store.
 func (svc *Service) MeasureRoom() {
-	owed := svc.keeper.Owed() // First, so that a copy which arrives meanwhile is not missed.
+	owed := svc.owed() // First, so that a copy which arrives meanwhile is not missed.
 	blobs, free, err := svc.blobs.Room()
 	if err != nil {
 		return // Writes report it.
 	}
 	used := blobs + int64(svc.local.DB.Metrics().DiskSpaceUsage())
-	mine := member.Fill{Share: float64(used) / float64(used+max(free, 0)), Full: !svc.blobs.Takes(0), Used: used, Free: free, Owed: owed}
+	mine := member.Fill{Share: float64(used) / float64(used+max(free, 0)), Full: !svc.blobs.Takes(0), Used: used, Free: free, Owed: owed, Apart: svc.blobs.Shards().Used() + svc.shards.Owed()}
 	svc.vacancy.Store(svc.measureVacancy(mine, blobs+owed))
 	svc.view.SetFill(mine)
 
@@ -33,6 +33,8 @@ func (svc *Service) MeasureRoom() {
 	}
 	svc.room.Store(int32(room))
 }
+
+func (svc *Service) owed() int64 { return svc.keeper.Owed() + svc.shards.Owed() }
 
 // fullestGroup returns the share in use of the fullest node that some group needs, to take data. So one full node does not speak
 // for the store while its groups' others answer. Those whose disks are stuck or swamped count only if most of the store's are.

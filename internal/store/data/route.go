@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/retry"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/member"
@@ -30,14 +31,16 @@ type question struct {
 	Key     string           `cbor:",omitempty"`
 	Query   *catalog.Query   `cbor:",omitempty"`
 	// TagOnly leaves all else out of the object at Key.
-	TagOnly bool `cbor:",omitempty"`
+	TagOnly bool                `cbor:",omitempty"`
+	Shards  *catalog.ShardQuery `cbor:",omitempty"`
 	// Privileged lets a read into a closed group.
 	Privileged bool `cbor:",omitempty"`
 }
 
 type answer struct {
-	Object catalog.Object `cbor:",omitzero"`
-	Page   catalog.Page   `cbor:",omitzero"`
+	Object catalog.Object      `cbor:",omitzero"`
+	Page   catalog.Page        `cbor:",omitzero"`
+	Shards catalog.ShardReport `cbor:",omitzero"`
 }
 
 // ServeAsk puts a question to the local replica.
@@ -48,6 +51,8 @@ func (svc *Service) ServeAsk(ctx context.Context, q question) (a answer, err err
 	err = svc.local.Host.Read(ctx, q.Group, func(v catalog.View) (err error) {
 		if !q.Privileged && svc.local.Host.Report(q.Group).Closed {
 			return catalog.ErrClosed
+		} else if q.Shards != nil {
+			a.Shards, err = v.Shards(*q.Shards)
 		} else if q.Query != nil {
 			a.Page, err = v.List(*q.Query)
 		} else if a.Object, err = v.Get(q.Key); q.TagOnly {
@@ -138,6 +143,9 @@ func (svc *Service) WithHints(s3 http.Handler) http.Handler {
 		if seats != "" {
 			w.Header().Set(blob.GroupsHeader, seats)
 			w.Header().Set(blob.StreamsHeader, "1")
+		}
+		if svc.view.Serving() && svc.view.Roster().Format() >= version.Named {
+			w.Header().Set(blob.NodeHeader, strconv.FormatUint(uint64(svc.local.Self.ID), 16))
 		}
 		w.Header().Set(blob.RoomHeader, strconv.Itoa(int(room)))
 		if free, known := svc.Free(); known {

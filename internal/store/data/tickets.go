@@ -28,13 +28,15 @@ func newTickets(me member.Self, groups int) *tickets {
 	}
 }
 
-// blob names a new blob. It stays in play until a command that holds it ends.
-func (t *tickets) blob(group int) catalog.Ticket {
+// reserve names n new blobs in a row, and returns the first. They stay in play until a command that holds that one ends.
+func (t *tickets) reserve(group, n int) catalog.Ticket {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.last.N++
-	t.blobs[group] = append(t.blobs[group], t.last.N)
-	return t.last
+	first := t.last
+	first.N++
+	t.last.N += uint64(n)
+	t.blobs[group] = append(t.blobs[group], first.N)
+	return first
 }
 
 // begin numbers a command, and reports whether it carries news.
@@ -64,8 +66,9 @@ func (t *tickets) end(group int, c *catalog.Command) {
 	defer t.mu.Unlock()
 	t.commands[group] = without(t.commands[group], c.Ticket.N)
 	for _, e := range c.Object.Extents {
-		t.blobs[group] = without(t.blobs[group], e.Blob.N)
-		t.untold[group] = true
+		if _, inPlay := slices.BinarySearch(t.blobs[group], e.Blob.N); inPlay && e.Blob.Node == t.last.Node && e.Blob.Run == t.last.Run {
+			t.blobs[group], t.untold[group] = without(t.blobs[group], e.Blob.N), true
+		}
 	}
 }
 

@@ -23,6 +23,8 @@ type Catalog interface {
 	Tag(ctx context.Context, key string) (string, error)
 	Do(ctx context.Context, c catalog.Command) error
 	Commit(ctx context.Context, group int, c catalog.Command) error
+	// HoldsShards reports whether any stripe may still count on the member with that name.
+	HoldsShards(ctx context.Context, name string) bool
 }
 
 // A Registrar changes the roster, which is an object in the store. Every node has one. Goroutines may share it.
@@ -143,7 +145,7 @@ func (reg *Registrar) nextRoster(r *roster.Roster) (*roster.Roster, error) {
 		return r.With(me)
 	}
 	for _, m := range r.Members {
-		if m.Leaving && !reg.view.seated(m.ID) {
+		if m.Leaving && !reg.view.seated(m.ID) && !reg.catalog.HoldsShards(reg.local.Ctx, m.Name) {
 			return r.Without(m.ID), nil
 		}
 	}

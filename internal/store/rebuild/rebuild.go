@@ -20,6 +20,7 @@ import (
 	"github.com/stet-run/stet/internal/store/member"
 	"github.com/stet-run/stet/internal/store/peer"
 	"github.com/stet-run/stet/internal/store/roster"
+	"github.com/stet-run/stet/internal/store/shards"
 	"github.com/stet-run/stet/internal/store/trust"
 )
 
@@ -50,6 +51,7 @@ const (
 
 	ForcePath   = "/recover/force"
 	LackingPath = "/recover/lacking"
+	LostPath    = "/recover/lost"
 
 	// rosterGap is more versions of the roster than can have been lost.
 	rosterGap = 1 << 20
@@ -65,6 +67,8 @@ type Damage struct {
 	Dropped []string
 	// Copies says that some are so because their disks are copies.
 	Copies bool `cbor:",omitempty"`
+	// Stripes counts those that have a quorum, and are so because too many shards of an object are lost.
+	Stripes int `cbor:",omitempty"`
 }
 
 // An assessment is a [Damage] as it is sent. A client of version 4 recovers nothing unless Guarded is set.
@@ -165,10 +169,32 @@ func (c census) damage() (Damage, error) {
 	return d, nil
 }
 
+// assess adds to a census's damage the groups that have lost a coded object. Disks outside a group can cause that.
+func (svc *Service) assess(ctx context.Context, c census) (Damage, error) {
+	d, err := c.damage()
+	for g := 0; g < d.Groups && err == nil; g++ {
+		var lost []string
+		if d.Survivors[g] != "" {
+			continue
+		} else if lost, err = svc.lostStripes(ctx, c, g); len(lost) > 0 {
+			d.Survivors[g], d.Stripes = c.longest(g).Member.Name, d.Stripes+1
+		}
+	}
+	return d, err
+}
+
+// lostStripes returns the keys of a group's objects that have too few shards left.
+func (svc *Service) lostStripes(ctx context.Context, c census, group int) (keys []string, err error) {
+	if shards.InUse(svc.view.Roster()) {
+		err = svc.local.Client.Call(ctx, c.newest(group).Member.Addr, LostPath, group, &keys)
+	}
+	return keys, err
+}
+
 func (svc *Service) serveAssess(ctx context.Context, _ struct{}) (a assessment, err error) {
 	c, err := svc.takeCensus(ctx)
 	if err == nil {
-		a.Damage, err = c.damage()
+		a.Damage, err = svc.assess(ctx, c)
 	}
 	a.Guarded = true
 	return a, err
@@ -179,7 +205,7 @@ func (svc *Service) serveRebuild(ctx context.Context, _ struct{}) (Damage, error
 	if err != nil {
 		return Damage{}, err
 	}
-	d, err := c.damage()
+	d, err := svc.assess(ctx, c)
 	if err != nil || len(d.Survivors) == 0 {
 		return d, err
 	}
@@ -187,6 +213,10 @@ func (svc *Service) serveRebuild(ctx context.Context, _ struct{}) (Damage, error
 		if c.stuck(g) {
 			if err := svc.local.Client.Call(ctx, c.longest(g).Member.Addr, ForcePath, forceArgs{g, c.survivors(g)}, nil); err != nil {
 				return d, fmt.Errorf("rebuild group %d: %w", g, err)
+			}
+		} else if !c.newest(g).Reports[g].Closed {
+			if err := svc.data.Commit(ctx, g, catalog.Command{Op: catalog.Close}); err != nil {
+				return d, fmt.Errorf("close group %d: %w", g, err)
 			}
 		}
 	}
@@ -244,7 +274,11 @@ func (svc *Service) dropLost(ctx context.Context, group int, d *Damage) error {
 			break
 		}
 	}
-	for _, key := range slices.Compact(slices.Sorted(maps.Values(lost))) {
+	coded, err := svc.lostStripes(ctx, c, group)
+	if err != nil {
+		return err
+	}
+	for _, key := range append(slices.Compact(slices.Sorted(maps.Values(lost))), coded...) {
 		svc.local.Log.Error("deleting an object whose bytes are lost", "key", key[1:])
 		if err := svc.data.Commit(ctx, group, catalog.Command{Op: catalog.Delete, Key: key}); err != nil {
 			return err

@@ -64,3 +64,14 @@ func Scan(r pebble.Reader, prefix []byte, visit func(key, value []byte) error) e
 	}
 	return errors.Join(err, it.Close())
 }
+
+// Each is [Scan] for the decoded values.
+func Each[T any](r pebble.Reader, prefix []byte, visit func(T) error) error {
+	return Scan(r, prefix, func(_, value []byte) error {
+		var v T
+		if err := Decode(value, &v); err != nil {
+			return err
+		}
+		return visit(v)
+	})
+}

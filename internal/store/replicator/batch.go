@@ -107,7 +107,7 @@ func (k *Keeper) deliver(node roster.NodeID, batch []smallCopy) (codes []catalog
 	if err != nil || len(codes) != len(batch) {
 		codes = make([]catalog.Code, len(batch))
 		for i := range codes {
-			codes[i] = codeOf(err)
+			codes[i] = CodeOf(err)
 		}
 	}
 	return codes
@@ -166,18 +166,18 @@ func (k *Keeper) keepBatch(args []writeArgs, bytes [][]byte) []catalog.Code {
 		}
 	}
 	if err := k.BlobDir.Append(records, blobdir.Upload); err != nil {
-		if codeOf(err) != catalog.ErrFull {
+		if CodeOf(err) != catalog.ErrFull {
 			k.Log.Warn("cannot write blobs", "err", err)
 		}
 		for i := range codes {
-			codes[i] = codeOf(err)
+			codes[i] = CodeOf(err)
 		}
 	}
 	return codes
 }
 
-// codeOf returns the code of a failure.
-func codeOf(err error) catalog.Code {
+// CodeOf returns the code of a failure.
+func CodeOf(err error) catalog.Code {
 	if code, ok := errors.AsType[catalog.Code](err); ok {
 		return code
 	}

@@ -117,7 +117,7 @@ func (k *Keeper) Start() {
 			}
 		}
 	})
-	k.wg.Go(func() { k.scrubForever(ctx) })
+	k.wg.Go(func() { ScrubForever(ctx, k.Pace, k.Log, k.Scrub) })
 }
 
 // Wait waits for all work to end, once its contexts have.

@@ -27,18 +27,8 @@ var errStalled = fmt.Errorf("%w: a node's read has stalled", catalog.ErrUnavaila
 
 // Read writes n bytes of a blob, from off on, to w. It never writes a byte that it has not verified.
 func (k *Keeper) Read(ctx context.Context, group int, e catalog.Extent, off, n int64, w io.Writer) error {
-	skip := off % blobdir.Block
-	span := blobdir.Span{Extent: e, First: off / blobdir.Block, End: blobdir.Blocks(off + n)}
-	return k.gather(ctx, group, span, func(frames []byte) error {
-		joined := frames[:0] // One write costs much less than one for each frame.
-		for frame := range slices.Chunk(frames, blobdir.Frame) {
-			data := blobdir.Data(frame)[skip:]
-			data = data[:min(n, int64(len(data)))]
-			joined, skip, n = append(joined, data...), 0, n-int64(len(data))
-		}
-		_, err := w.Write(joined)
-		return err
-	})
+	span, emit := blobdir.Unframe(e, off, n, w)
+	return k.gather(ctx, group, span, emit)
 }
 
 // A sinkError is a failure of whoever takes the frames, and says nothing about the copy.
@@ -142,7 +132,7 @@ func (k *Keeper) serveRead(_ *http.Request, args readArgs, w io.Writer) error {
 // readBlobDir reads the local copy, and books its repair if it is at fault.
 func (k *Keeper) readBlobDir(group int, span *blobdir.Span, emit func([]byte) error) error {
 	err := k.BlobDir.Read(group, span, emit)
-	if _, sink := errors.AsType[sinkError](err); err == nil || sink || exhausted(err) {
+	if _, sink := errors.AsType[sinkError](err); err == nil || sink || Exhausted(err) {
 		return err
 	}
 	damaged := !errors.Is(err, fs.ErrNotExist)
@@ -152,7 +142,7 @@ func (k *Keeper) readBlobDir(group int, span *blobdir.Span, emit func([]byte) er
 	return err
 }
 
-// exhausted reports whether a read failed for want of descriptors or memory, which says nothing about the copy.
-func exhausted(err error) bool {
+// Exhausted reports whether a read failed for want of descriptors or memory, which says nothing about the copy.
+func Exhausted(err error) bool {
 	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"maps"
 	"sync"
 	"sync/atomic"
@@ -139,12 +140,12 @@ func (k *Keeper) audit(ctx context.Context, group int, orphans map[catalog.Ticke
 	}
 	clear(orphans)
 	maps.Copy(orphans, doubtful)
-	return len(files), k.fence(ctx, group, orphans)
+	return len(files), k.Fence(ctx, group, orphans)
 }
 
-// fence makes old orphans void, so that the next audit may delete them. Age only picks
+// Fence makes old orphans void, so that the next audit may delete them. Age only picks
 // them: an upload that is merely slow is then refused, not committed without its data.
-func (k *Keeper) fence(ctx context.Context, group int, orphans map[catalog.Ticket]time.Time) error {
+func (k *Keeper) Fence(ctx context.Context, group int, orphans map[catalog.Ticket]time.Time) error {
 	newest := map[roster.NodeID]catalog.Ticket{}
 	for blob, since := range orphans {
 		if time.Since(since) > k.Pace.Orphan && blob.Compare(newest[blob.Node]) > 0 {
@@ -215,12 +216,13 @@ func (k *Keeper) restore(ctx context.Context, group int, w want) error {
 	})
 }
 
-func (k *Keeper) scrubForever(ctx context.Context) {
+// ScrubForever runs a scrub at the routine pace until ctx ends.
+func ScrubForever(ctx context.Context, pace Pace, log *slog.Logger, scrub func(context.Context, *rate.Limiter) (int, error)) {
 	limit := rate.NewLimiter(scrubRate, MaxBlob)
 	// A node that restarts often must still scrub, so the first pass comes early.
-	for wait := min(time.Minute, k.Pace.Scrub); timers.Sleep(ctx, wait) == nil; wait = k.Pace.Scrub {
-		if _, err := k.Scrub(ctx, limit); err != nil && ctx.Err() == nil {
-			k.Log.Warn("scrub failed", "err", err)
+	for wait := min(time.Minute, pace.Scrub); timers.Sleep(ctx, wait) == nil; wait = pace.Scrub {
+		if _, err := scrub(ctx, limit); err != nil && ctx.Err() == nil {
+			log.Warn("scrub failed", "err", err)
 		}
 	}
 }

@@ -31,8 +31,8 @@ const (
 	writeTimeout  = time.Minute
 )
 
-// borrow returns the memory for an upload.
-func (k *Keeper) borrow(ctx context.Context, size int64) (p []byte, release func(), err error) {
+// Borrow returns the memory for an upload.
+func (k *Keeper) Borrow(ctx context.Context, size int64) (p []byte, release func(), err error) {
 	room := buffer.Room(size)
 	if !k.memory.TryAcquire(room) {
 		ctx, cancel := context.WithTimeout(ctx, queueTime)
@@ -73,7 +73,7 @@ func (k *Keeper) Write(ctx context.Context, group int, e catalog.Extent, body io
 			err = catalog.ErrSpokenFor
 		}
 	}()
-	record, release, err := k.borrow(ctx, blobdir.HeaderSize+blobdir.Framed(e.Size))
+	record, release, err := k.Borrow(ctx, blobdir.HeaderSize+blobdir.Framed(e.Size))
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +91,7 @@ func (k *Keeper) Write(ctx context.Context, group int, e catalog.Extent, body io
 	var targets []uint64
 	var outcomes chan outcome
 	start := func(copyTo func(args writeArgs, done func(error))) {
-		targets = k.targets(group)
+		targets = k.Targets(group)
 		outcomes = make(chan outcome, len(targets))
 		for _, replica := range targets {
 			copyTo(writeArgs{group, replica, e, terms.Spare[roster.NodeOf(replica)], terms.Swap}, func(err error) { outcomes <- outcome{replica, err} })
@@ -158,9 +158,9 @@ func (k *Keeper) Write(ctx context.Context, group int, e catalog.Extent, body io
 	return holders, unavailable("too few copies were written", failures)
 }
 
-// targets returns the replicas that answer and whose disks work, unless those are too few.
+// Targets returns the replicas that answer and whose disks work, unless those are too few.
 // An arbiter stands in for one that does not, so that the copies lie in two zones.
-func (k *Keeper) targets(group int) []uint64 {
+func (k *Keeper) Targets(group int) []uint64 {
 	targets := k.Store.Seats(group).All()
 	for _, unfit := range []func(uint64) bool{k.silent, k.stuck} {
 		if fit := slices.DeleteFunc(slices.Clone(targets), unfit); len(fit) >= catalog.MinCopies {
@@ -178,7 +178,7 @@ func (k *Keeper) targets(group int) []uint64 {
 func (k *Keeper) betterElsewhere(group, copies int, pending []uint64) bool {
 	sound := func(replicas []uint64) int { return len(slices.DeleteFunc(slices.Clone(replicas), k.stuck)) }
 	return copies+sound(pending) < catalog.MinCopies && slices.ContainsFunc(pending, k.stuck) &&
-		sound(slices.DeleteFunc(k.targets(group), k.silent)) >= catalog.MinCopies
+		sound(slices.DeleteFunc(k.Targets(group), k.silent)) >= catalog.MinCopies
 }
 
 func unavailable(what string, failures []error) error {

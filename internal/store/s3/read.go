@@ -39,6 +39,9 @@ func (q *request) getObject() error {
 
 // sendObject returns an error only if it has sent nothing.
 func (q *request) sendObject(o catalog.Object) error {
+	if q.redirect(o) {
+		return nil
+	}
 	modified := time.UnixMilli(o.Modified).Truncate(time.Second)
 	out := &lazyWriter{q: q, status: http.StatusOK, header: http.Header{
 		"ETag":          {quote(o.ETag)},

@@ -65,6 +65,8 @@ type Server struct {
 	Committed func(status int, took time.Duration)
 
 	backend  Backend
+	direct   Direct
+	sign     Signer
 	key      sigv4.Key
 	keys     Keys
 	bucket   string
@@ -146,7 +148,7 @@ func (q *request) serve() (err error) {
 			return err
 		}
 	}
-	if op.level == object && q.action() != read && (op.method != http.MethodPut || op.selector != "") { // A put may be a swap.
+	if op.level == object && q.action() != read && !op.judgesItself() {
 		if err := q.permitChange(q.name, q.action()); err != nil {
 			return err
 		}
@@ -182,6 +184,11 @@ type operation struct {
 	serve    func(*request) error
 }
 
+// judgesItself reports whether a change is judged later than its request: a put may be a swap, and a direct upload changes nothing until its finish.
+func (op operation) judgesItself() bool {
+	return op.method == http.MethodPut && op.selector == "" || slices.Contains([]string{blob.PlanParam, blob.ShardParam, blob.FinishParam}, op.selector)
+}
+
 func (op operation) needsBucket() bool {
 	return op.level == object || op.level == bucket && op.method != http.MethodPut
 }
@@ -194,6 +201,10 @@ var (
 	listParams = []string{"prefix", "delimiter", "max-keys", "encoding-type", "marker", "start-after", "continuation-token", "fetch-owner"}
 
 	operations = []operation{
+		{object, http.MethodPut, blob.ShardParam, []string{blob.SlotParam}, (*request).putShard},
+		{object, http.MethodGet, blob.ShardParam, nil, (*request).getShard},
+		{object, http.MethodPost, blob.PlanParam, nil, (*request).planUpload},
+		{object, http.MethodPost, blob.FinishParam, nil, (*request).finishUpload},
 		{object, http.MethodGet, "", readParams, (*request).getObject},
 		{object, http.MethodHead, "", readParams, (*request).getObject},
 		{object, http.MethodPut, "uploadId", []string{"partNumber"}, (*request).putPart},

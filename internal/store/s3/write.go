@@ -41,7 +41,7 @@ func (q *request) putObject() error {
 	if c.Object.Header, err = q.objectHeader(); err != nil {
 		return err
 	}
-	spare, err := q.checkRoom()
+	spare, err := q.checkRoom(max(0, q.r.ContentLength))
 	if err != nil {
 		return err
 	}
@@ -49,7 +49,7 @@ func (q *request) putObject() error {
 }
 
 // checkRoom refuses a put that would not leave as much room as it asks to, and otherwise returns that.
-func (q *request) checkRoom() (int64, error) {
+func (q *request) checkRoom(size int64) (int64, error) {
 	asked := q.r.Header.Get(blob.LeaveHeader)
 	if asked == "" {
 		return 0, nil
@@ -58,7 +58,7 @@ func (q *request) checkRoom() (int64, error) {
 	if err != nil {
 		return 0, invalid(blob.LeaveHeader + " is not a number")
 	}
-	if free, known := q.backend.Free(); known && free-max(0, q.r.ContentLength) < leave {
+	if free, known := q.backend.Free(); known && free-size < leave {
 		return 0, catalog.ErrSpokenFor
 	}
 	return leave, nil

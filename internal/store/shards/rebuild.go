@@ -1,0 +1,130 @@
+package shards
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/stet-run/stet/internal/snapshot/blob/erasure"
+	"github.com/stet-run/stet/internal/store/blobdir"
+	"github.com/stet-run/stet/internal/store/buffer"
+	"github.com/stet-run/stet/internal/store/catalog"
+)
+
+const (
+	rebuildPath = "/peer/shard/rebuild"
+	// rebuildsAtOnce bounds the shards that one node rebuilds.
+	rebuildsAtOnce = 4
+	// busyFor is how long after an upload a node counts as busy with them.
+	busyFor = time.Second
+	// safeMargin is how many more shards a stripe must be able to lose for its repair to give way to uploads.
+	safeMargin = 2
+)
+
+// A job is one shard to be made from the rest of its stripe, or copied from its holder.
+type job struct {
+	Group  int
+	Stripe catalog.Stripe
+	Shard  int
+	// Blob is the ticket that it is stored under.
+	Blob catalog.Ticket
+}
+
+// margin returns how many more of a stripe's holders may fail.
+func (k *Keeper) margin(s *catalog.Stripe) int {
+	members, margin := k.look().byName, -s.Code.Data
+	for _, shard := range s.Shards {
+		if k.well(members[shard.Holder].ID) {
+			margin++
+		}
+	}
+	return margin
+}
+
+// endangeredFirst sorts jobs by the margins of their stripes.
+func (k *Keeper) endangeredFirst(jobs []job) {
+	margins := make(map[catalog.Ticket]int, len(jobs))
+	for _, j := range jobs {
+		margins[j.Stripe.ID] = k.margin(&j.Stripe)
+	}
+	slices.SortStableFunc(jobs, func(a, b job) int { return margins[a.Stripe.ID] - margins[b.Stripe.ID] })
+}
+
+// rebuild stores a shard on this node, and returns its sum.
+func (k *Keeper) rebuild(ctx context.Context, j job) (sum uint32, _ error) {
+	margin := k.margin(&j.Stripe)
+	if err := k.turns.take(ctx, margin); err != nil {
+		return 0, err
+	}
+	defer func(began time.Time) {
+		// Beside uploads a turn rests for as long as it has worked. So repair slows down with whatever is scarce: links, disks or processors.
+		if margin >= safeMargin && time.Since(time.Unix(0, k.received.Load())) < busyFor {
+			time.AfterFunc(min(time.Since(began), busyFor), k.turns.give)
+		} else {
+			k.turns.give()
+		}
+	}(time.Now())
+
+	e := catalog.Extent{Blob: j.Blob, Size: j.Stripe.Extent(j.Shard).Size}
+	shard, release := buffer.Get(e.Size)
+	defer release()
+	if err := k.reader(&j.Stripe, rebuildHedge).ReadShard(ctx, j.Shard, shard, 0); err != nil {
+		return 0, fmt.Errorf("%s: %q", j.Stripe.Key[1:], err.Error())
+	}
+	sum = erasure.Sum(shard)
+	if want := j.Stripe.Shards[j.Shard].Sum; want != 0 && sum != want {
+		return 0, fmt.Errorf("%s: shard %d comes out with another checksum than it was stored with", j.Stripe.Key[1:], j.Shard)
+	}
+	memory, release := buffer.Get(blobdir.Paged(e.Size))
+	defer release()
+	r := blobdir.Record{Group: k.Bin(j.Stripe.Key), Extent: e, Bytes: memory}
+	if err := blobdir.Fill(r.Frames(), e.Blob, 0, bytes.NewReader(shard)); err != nil {
+		return 0, err
+	}
+	return sum, k.disk.Put(r, blobdir.Repair)
+}
+
+// turns lets a few rebuilds run at once, those with the least margin first. The zero value is ready.
+type turns struct {
+	mu      sync.Mutex
+	running int
+	waiting []*waiter
+}
+
+type waiter struct {
+	margin int
+	turn   chan struct{}
+}
+
+func (t *turns) take(ctx context.Context, margin int) error {
+	w := &waiter{margin, make(chan struct{})}
+	t.update(func() { t.waiting = append(t.waiting, w) })
+	select {
+	case <-w.turn:
+		return nil
+	case <-ctx.Done():
+	}
+	t.update(func() {
+		if i := slices.Index(t.waiting, w); i >= 0 {
+			t.waiting = slices.Delete(t.waiting, i, i+1)
+		} else {
+			t.running--
+		}
+	})
+	return ctx.Err()
+}
+
+func (t *turns) give() { t.update(func() { t.running-- }) }
+
+func (t *turns) update(change func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	change()
+	slices.SortStableFunc(t.waiting, func(a, b *waiter) int { return a.margin - b.margin })
+	for ; t.running < rebuildsAtOnce && len(t.waiting) > 0; t.running, t.waiting = t.running+1, t.waiting[1:] {
+		close(t.waiting[0].turn)
+	}
+}
