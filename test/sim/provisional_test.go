@@ -60,6 +60,9 @@ func TestAFollowerAdoptsItsCutBesideTheRebuild(t *testing.T) {
 	for seed := range *seeds / 5 {
 		s, owner, follower := streaming(seed)
 		s.OneKernel = seed%2 == 1 // The standby is then of no use.
+		if seed%4 == 0 {
+			s.FetchTime = 1400 * time.Millisecond // Its rebuild then outlasts the lease.
+		}
 		cut, died := follower.run.cuts["a0"], s.now
 		owner.ControllersCutUntil, owner.StoreCutUntil = s.now+20*time.Second, s.now+20*time.Second
 		s.Run(time.Minute)
@@ -88,19 +91,24 @@ func TestAFaultAtEachStepOfAnAdoption(t *testing.T) {
 		"the upload fails": func(s *Sim, _ *Worker) {
 			s.Fails = func(_ *Worker, step *life.Step) bool { return step.Kind == life.Upload }
 		},
+		"the rebuild fails": func(s *Sim, _ *Worker) {
+			s.Fails = func(_ *Worker, step *life.Step) bool {
+				return s.provisional[step.Plan.From.Manifest] != nil && s.Adoptions == 0
+			}
+		},
 		"the actor is removed":     func(s *Sim, _ *Worker) { s.Do(func(sc *placement.Scheduler) { sc.Remove("a0") }) },
 		"the actor is rolled back": func(s *Sim, _ *Worker) { s.Do(func(sc *placement.Scheduler) { sc.Rollback("a0", 1) }) },
 	} {
 		for _, kind := range []life.StepKind{life.Rebuild, life.Claim, life.Upload, life.Adopt, life.Thaw} {
 			t.Run(name+" in "+string(kind), func(t *testing.T) {
-				for seed := range *seeds / 5 {
+				for seed := range *seeds / 10 {
 					s, owner, follower := streaming(seed)
 					[]func(){owner.Kill, func() { owner.Pause(long) }, func() { owner.ControllersCutUntil, owner.StoreCutUntil = s.now+long, s.now+long }}[seed%3]()
-					s.OneKernel = seed%2 == 1
+					s.OneKernel, s.FetchTime = seed%2 == 1, time.Duration(seed%5)*700*time.Millisecond
 					if !runUntilStep(s, follower, kind, 20*time.Second) {
 						t.Fatalf("seed %d: it never came to that", seed)
 					}
-					s.Run(time.Duration(seed) * 400 * time.Microsecond)
+					s.Run(time.Duration(seed) * 500 * time.Microsecond)
 					fault(s, follower)
 					s.Run(long + time.Minute)
 					checkSettled(t, s, seed)
@@ -132,6 +140,7 @@ func TestAdoptionsAmongRandomFaults(t *testing.T) {
 		s := New(seed)
 		s.Zones, s.Hot = 3, func(id string) bool { return len(id) == 2 }
 		populate(s, 5, 20)
+		s.FetchTime = time.Duration(seed%3) * time.Second
 		if *seeds == 1 {
 			s.Trace = t.Output()
 		}
@@ -140,6 +149,7 @@ func TestAdoptionsAmongRandomFaults(t *testing.T) {
 				streamAll(s)
 			}
 		})
+		s.Run(10 * time.Minute) // The leader spreads the hot actors out again.
 		checkSettled(t, s, seed)
 		adoptions += s.Adoptions
 	}

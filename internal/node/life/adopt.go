@@ -12,15 +12,18 @@ import (
 // The upper one leaves time to run it from that generation within a minute of its host's death.
 const leastAdoption, mostAdoption = 10 * time.Second, 30 * time.Second
 
-// An adoption is a failover in which the worker commits the provisional cut that it has as the actor's follower.
+// An adoption is a Start in which the worker commits the provisional cut that it has as the actor's follower.
 //
-// It claims the head, uploads the cut beside its rebuild, and commits it once both have worked. If it cannot,
+// Beside the rebuild of that cut, it claims the head and uploads the cut. Once all have worked, it commits. If it cannot,
 // the actor runs from the head's generation, but only when no swap for the cut can land any more.
 type adoption struct {
 	*life
 	cut heads.Provisional
 	// until is when it stops trying.
 	until time.Duration
+	// rebuilt is the result of the Rebuild. Next, unless it is nil, waits for that.
+	rebuilt Result
+	next    func()
 }
 
 // successorOf returns the generation that a worker which claims head would run, given its provisional cut.
@@ -31,16 +34,58 @@ func successorOf(head heads.Head, cut heads.Provisional) heads.Kept {
 	return head.Latest()
 }
 
-// adopt takes the step claim, whose head cut follows, and goes on until the Start is over.
-func (l *life) adopt(claim Step, cut heads.Provisional) {
-	gain := cut.CutAt.Sub(claim.Head.Latest().CutAt)
-	a := &adoption{life: l, cut: cut, until: l.node.now + min(max(gain, leastAdoption), mostAdoption)}
-	a.claim(claim)
+func (l *life) newAdoption(seen heads.Head, cut heads.Provisional) *adoption {
+	gain := cut.CutAt.Sub(seen.Latest().CutAt)
+	return &adoption{life: l, cut: cut, until: l.node.now + min(max(gain, leastAdoption), mostAdoption)}
+}
+
+// overtake begins the Start that waits for the rebuild of a provisional cut, so that the upload does not. It answers the Prepare, and keeps its Rebuild.
+func (l *life) overtake() {
+	if l.state != Restoring || l.cause != nil || l.order == nil || l.order.Kind != Prepare || len(l.queue) != 1 {
+		return
+	}
+	o, seen := l.queue[0], l.plan.Head
+	if o.Kind != Start || !l.provisional.Follows(seen) || !seen.StandsAs(o.HeadToken) || seen.Owner == l.node.self || !l.node.grants(o.Lease) || l.node.cordon != 0 {
+		return
+	}
+	l.node.reply(Reply{Order: l.order})
+	l.order, l.queue, l.expiry = o, nil, l.node.now+secondChance
+	a := l.newAdoption(seen, l.provisional)
+	l.step.then = a.joinRebuild
+	a.claim(l.claimOf(o, seen))
+}
+
+// take begins a step on the store, beside the Rebuild if that is under way.
+func (a *adoption) take(s Step, then func(Result)) {
+	rebuild := a.step
+	if a.do(s, then); rebuild != nil && a.step != rebuild {
+		a.aside, a.step = a.step, rebuild
+	}
+}
+
+// afterRebuild calls next once no Rebuild is under way.
+func (a *adoption) afterRebuild(next func()) {
+	if a.next = next; a.step == nil {
+		next()
+	}
+}
+
+// joinRebuild makes the step that has run beside the Rebuild the one under way.
+func (a *adoption) joinRebuild(r Result) {
+	if a.rebuilt = r; r.Err == nil {
+		a.become(Frozen)
+	}
+	switch a.step, a.aside = a.aside, nil; {
+	case a.step != nil && a.step.Kind == Upload && r.Err != nil:
+		a.node.ready.Canceled = append(a.node.ready.Canceled, a.step)
+	case a.step == nil && a.cause == nil:
+		a.next()
+	}
 }
 
 // claim does not leave a swap that is in doubt to the next Start, which could not know what that had replaced.
 func (a *adoption) claim(s Step) {
-	a.do(s, func(r Result) {
+	a.take(s, func(r Result) {
 		if r.Err == nil {
 			a.upload(r.Head)
 		} else {
@@ -50,48 +95,40 @@ func (a *adoption) claim(s Step) {
 }
 
 func (a *adoption) resolveClaim(s Step, failure error) {
-	a.do(Step{Kind: Read, Delay: retryAfter}, func(r Result) {
-		switch {
+	a.take(Step{Kind: Read, Delay: retryAfter}, func(r Result) {
+		switch patient := a.node.now < a.until && a.node.grants(s.Owner.Lease); {
 		case r.Err == nil && r.Head.HeldBy(s.Owner, a.cut.Epoch+1) && a.cut.Awaited(r.Head):
 			a.upload(r.Head)
-		case a.node.now >= a.until || !a.node.grants(s.Owner.Lease):
-			a.finish(failure)
-		case r.Err != nil:
+		case patient && r.Err != nil:
 			a.resolveClaim(s, failure)
-		case r.Head.StandsAs(s.Head.Token):
+		case patient && r.Head.StandsAs(s.Head.Token):
 			a.claim(s)
 		default:
-			a.finish(failure)
+			a.afterRebuild(func() {
+				a.discard(func() { a.finish(failure) })
+			})
 		}
 	})
 }
 
 func (a *adoption) upload(claimed heads.Head) {
-	a.own(claimed)
-	await := a.beside(Step{Kind: Upload, Cut: a.cut, Limit: max(a.until-a.node.now, leastAdoption)})
-	commit := func() {
-		await(func(r Result) {
-			if r.Err == nil {
+	if a.own(claimed); a.rebuilt.Err != nil {
+		a.runFrom(claimed)
+		return
+	}
+	if a.state == Starting {
+		a.plan = Plan{Head: claimed, Epoch: claimed.Epoch, From: a.cut.Kept, Why: Recovery, Final: true}
+		a.become(Restoring)
+		a.do(Step{Kind: Rebuild, Plan: a.plan}, a.joinRebuild)
+	}
+	a.take(Step{Kind: Upload, Cut: a.cut, Limit: max(a.until-a.node.now, leastAdoption)}, func(r Result) {
+		a.afterRebuild(func() {
+			if r.Err == nil && a.rebuilt.Err == nil {
 				a.settle(Step{Kind: Adopt})
 			} else {
 				a.runFrom(claimed)
 			}
 		})
-	}
-	if a.state == Frozen {
-		commit()
-		return
-	}
-	a.plan = Plan{Head: claimed, Epoch: claimed.Epoch, From: a.cut.Kept, Why: Recovery, Final: true}
-	a.become(Restoring)
-	a.do(Step{Kind: Rebuild, Plan: a.plan}, func(r Result) {
-		if r.Err != nil {
-			a.callOffBeside()
-			a.runFrom(claimed)
-			return
-		}
-		a.become(Frozen)
-		commit()
 	})
 }
 
@@ -114,42 +151,23 @@ func (a *adoption) settle(s Step) {
 
 // runFrom runs the newest generation of head. Precondition: no Adopt can still land.
 func (a *adoption) runFrom(head heads.Head) {
-	switch {
-	case a.cause != nil:
-	case a.state != Frozen || a.plan.is(head.Epoch, head.Latest()):
+	if a.state != Frozen || a.plan.is(head.Epoch, head.Latest()) && !a.rebuilt.Rehearsal {
 		a.launch(head, Recovery)
-	default:
-		a.ended = func() {
-			if slices.ContainsFunc(a.queue, func(o *Order) bool { return o.Kind == Kill || o.Kind == Evict }) {
-				a.finish(ErrKilled)
-			} else {
-				a.launch(head, Recovery)
-			}
+		return
+	}
+	a.discard(func() {
+		if slices.ContainsFunc(a.queue, func(o *Order) bool { return o.Kind == Kill || o.Kind == Evict }) {
+			a.finish(ErrKilled)
+		} else {
+			a.launch(head, Recovery)
 		}
+	})
+}
+
+// discard removes the copy, and goes on with then, unless the instance must end anyway.
+func (a *adoption) discard(then func()) {
+	if a.cause == nil {
+		a.ended = then
 		a.interrupt(ErrUnused)
-	}
-}
-
-// beside begins a step that the next ones do not wait for. Await makes it the step under way, unless it is over by then.
-func (l *life) beside(s Step) (await func(then func(Result))) {
-	var result Result
-	if l.cause == nil {
-		s.ID, s.then = l.id, func(r Result) { result = r }
-		l.aside, l.node.ready.Steps = &s, append(l.node.ready.Steps, &s)
-	}
-	return func(then func(Result)) {
-		switch {
-		case l.cause != nil:
-		case l.aside == &s:
-			l.aside, l.step, s.then = nil, &s, then
-		default:
-			then(result)
-		}
-	}
-}
-
-func (l *life) callOffBeside() {
-	if l.aside != nil {
-		l.aside, l.node.ready.Canceled = nil, append(l.node.ready.Canceled, l.aside)
 	}
 }

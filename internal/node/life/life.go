@@ -55,7 +55,7 @@ type life struct {
 	step  *Step
 	order *Order
 	queue []*Order
-	// aside, unless it is nil, is an Upload that runs beside step.
+	// aside, unless it is nil, is a step of an adoption that runs beside its Rebuild.
 	aside *Step
 	// place, unless it is nil, is where it holds a place for a cold restore, and tenant for whom it holds or awaits that.
 	place  *places
@@ -78,6 +78,8 @@ type instance struct {
 	custody
 	// open says that it can commit.
 	open bool
+	// provisional is the cut that the worker had when it set out to make a standby.
+	provisional heads.Provisional
 	// preparedBy is the order that has made a frozen copy, which is kept until expiry.
 	preparedBy *Order
 	expiry     time.Duration
@@ -118,7 +120,9 @@ func (l *life) interrupt(cause error) {
 	if l.cause != nil {
 		return
 	}
-	l.callOffBeside()
+	if l.aside != nil { // Nothing waits for it.
+		l.aside, l.node.ready.Canceled = nil, append(l.node.ready.Canceled, l.aside)
+	}
 	if l.cause = cause; l.step != nil {
 		l.node.ready.Canceled = append(l.node.ready.Canceled, l.step)
 	}
@@ -135,6 +139,7 @@ func (l *life) callOff() {
 func (l *life) advance() {
 	for l.step == nil && l.decide() {
 	}
+	l.overtake()
 	if l.step == nil && l.state == Gone && l.spent == 0 && len(l.queue) == 0 && l.node.actors[l.id] == l {
 		delete(l.node.actors, l.id)
 	}

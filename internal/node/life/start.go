@@ -64,17 +64,18 @@ func (l *life) start(o *Order) {
 			l.do(Step{Kind: Accept, Epoch: epoch, Owner: self}, swapped)
 		case handed:
 			l.launch(seen, why)
+		case cut.Follows(seen):
+			l.newAdoption(seen, cut).claim(l.claimOf(o, seen))
 		default:
-			// It lands on exactly the head that was seen, so the copy is still the one that it names.
-			seen.Grant = o.Grant
-			claim := Step{Kind: Claim, Head: seen, Owner: self, Unrun: o.Unrun || l.unrun(seen)}
-			if cut.Follows(seen) {
-				l.adopt(claim, cut)
-			} else {
-				l.do(claim, swapped)
-			}
+			l.do(l.claimOf(o, seen), swapped)
 		}
 	})
+}
+
+// claimOf returns the swap of a Start. It lands on exactly the head that was seen, so the copy is still the one to run.
+func (l *life) claimOf(o *Order, seen heads.Head) Step {
+	seen.Grant = o.Grant
+	return Step{Kind: Claim, Head: seen, Owner: l.node.self, Unrun: o.Unrun || l.unrun(seen)}
 }
 
 // launch runs the instance that head gives to this worker.
@@ -166,6 +167,9 @@ func (l *life) prepare(o *Order) {
 			if err := l.reserve(r.Head); err != nil {
 				l.finish(err)
 			} else {
+				if plan.Why == Recovery {
+					l.provisional = r.Provisional
+				}
 				l.rebuild(plan, ready)
 			}
 		case l.plan.is(plan.Epoch, plan.From):
