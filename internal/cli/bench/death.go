@@ -40,8 +40,11 @@ type victim struct {
 	rebuild, thawed time.Duration
 }
 
-// death measures one of the subject, and readies the group for the next.
+// death measures one of the worker that has the group.
 func (t *trial) death(ctx context.Context) error {
+	if err := t.follow(ctx); err != nil {
+		return err
+	}
 	if err := t.rest(ctx); err != nil {
 		return err
 	}
@@ -49,10 +52,10 @@ func (t *trial) death(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := t.renew(ctx); err != nil {
+	if err := t.renew(ctx, t.subject); err != nil {
 		return err
 	}
-	return t.follow(ctx)
+	return t.check(ctx)
 }
 
 // measureDeath kills the group's worker at a random moment, and measures what each agent loses.
@@ -201,15 +204,15 @@ func (t *trial) trace(ctx context.Context, v *victim, died time.Time) error {
 // restoreTook finds, in the event of a restore, how long the rebuild took.
 var restoreTook = regexp.MustCompile(`, in (\S+), from a cut`)
 
-// renew replaces the subject with a worker that has an empty disk, and waits until it is ready.
-func (t *trial) renew(ctx context.Context) error {
-	if err := t.Command(ctx, "fault", "wipe", t.subject); err != nil {
+// renew replaces a worker with one that has an empty disk, and waits until it is ready.
+func (t *trial) renew(ctx context.Context, worker string) error {
+	if err := t.Command(ctx, "fault", "wipe", worker); err != nil {
 		return err
 	}
 	return t.Command(ctx, "up")
 }
 
-// follow makes the worker with the most agents the subject, and gathers and checks them there.
+// follow makes the worker with the most agents the subject, and gathers them there.
 // In a cluster of two workers none has to move.
 func (t *trial) follow(ctx context.Context) error {
 	actors, err := t.actors(ctx)
@@ -221,6 +224,9 @@ func (t *trial) follow(ctx context.Context) error {
 		if counts[a.GetNode()]++; counts[a.GetNode()] > counts[t.subject] {
 			t.subject = a.GetNode()
 		}
+	}
+	if len(counts) == 1 {
+		return nil
 	}
 	return t.gather(ctx)
 }

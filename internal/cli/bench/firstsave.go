@@ -18,10 +18,16 @@ func (t *trial) begin(ctx context.Context, g Group) error {
 	if err != nil {
 		return err
 	}
-	if late { // A move takes a checkpoint past the limit on routine bandwidth.
-		t.subject = "worker-2"
+	if !late {
+		return t.gather(ctx)
 	}
-	return t.gather(ctx)
+	// A move takes a checkpoint past the limit on routine bandwidth. The first worker must not stay warm.
+	first := t.subject
+	t.subject = "worker-2"
+	if err := t.gather(ctx); err != nil {
+		return err
+	}
+	return t.renew(ctx, first)
 }
 
 // firstSaves starts the group, and watches each agent that has filled its state for a checkpoint of that, up to a limit.

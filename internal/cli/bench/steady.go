@@ -27,7 +27,7 @@ type steady struct {
 // control runs the group with no checkpoints.
 func (t *trial) control(ctx context.Context, g Group) (s steady, err error) {
 	// A new worker has given back whatever earlier groups made it hold.
-	if err := t.renew(ctx); err != nil {
+	if err := t.renew(ctx, t.subject); err != nil {
 		return s, err
 	}
 	if err := t.start(ctx, g, t.subject, spec.Never); err != nil {
