@@ -78,6 +78,15 @@ var errRemote = errors.New("block has not been fetched")
 // read fills p, or returns errRemote if any of it must be fetched first.
 // As on any disk, a read that overlaps a write in flight may see either content.
 func (d *disk) read(p []byte, off uint64) error {
+	missing, err := d.readLocal(p, off)
+	if err == nil && len(missing) > 0 {
+		return errRemote
+	}
+	return err
+}
+
+// readLocal is like read, but fills what it can, and returns the other blocks.
+func (d *disk) readLocal(p []byte, off uint64) (page.Ranges, error) {
 	type piece struct {
 		p  []byte
 		at uint64
@@ -95,15 +104,12 @@ func (d *disk) read(p []byte, off uint64) error {
 		}
 	}
 	d.mu.Unlock()
-	if len(missing) > 0 {
-		return errRemote
-	}
 	for _, piece := range pieces {
 		if err := d.store.read(piece.p, piece.at); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return missing, nil
 }
 
 func (d *disk) write(p []byte, off uint64) error {

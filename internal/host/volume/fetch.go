@@ -50,20 +50,36 @@ type fetcher struct {
 	inFlight map[uint64]chan struct{} // by the unit's offset; guarded by mu
 }
 
+// read fills p from the disk, and waits for any blocks that this lacks.
+func (f *fetcher) read(p []byte, off uint64) error {
+	missing, err := f.disk.readLocal(p, off)
+	switch {
+	case err != nil || len(missing) == 0:
+	case len(p) < smallRead && f.hurried.Load() && len(missing.Intersect(f.shown)) == 0:
+		f.readPast(p, off, missing)
+	default:
+		f.need(span(p, off), func() { err = f.disk.read(p, off) })
+	}
+	return err
+}
+
+// readPast fills the missing blocks of p straight from the base. A load at full speed will store them, and to do so now would wait for its writes.
+func (f *fetcher) readPast(p []byte, off uint64, missing page.Ranges) {
+	f.stalls.count(time.Now(), 1)
+	f.get(order{}, func() page.Ranges { return missing }, func(blocks []byte, at uint64) { copy(p[at-off:], blocks) })
+	f.stalls.count(time.Now(), -1)
+}
+
 // need calls read once no block of r is missing, and then returns.
 func (f *fetcher) need(r page.Range, read func()) {
 	f.stalls.count(time.Now(), 1)
 	defer func() { f.stalls.count(time.Now(), -1) }()
 	// After many small writes, neighbouring blocks lie in as many bundles. A small read takes only its own.
-	if r.Len() < smallRead && !f.loads(r) {
+	if r.Len() < smallRead {
 		f.needFew(r, read)
 		return
 	}
 	defer read()
-	if r.Len() < smallRead { // The load will bring the rest of those.
-		f.get(order{}, func() page.Ranges { return f.disk.missing(r) }, f.put)
-		return
-	}
 	first := r.Start - r.Start%fetchUnit
 	sequential := first > 0 && len(f.disk.missing(page.Range{Start: first - page.Size, End: first})) == 0
 	var waits []chan struct{}
@@ -80,9 +96,6 @@ func (f *fetcher) need(r page.Range, read func()) {
 		<-done
 	}
 }
-
-// loads reports whether a load at full speed is on its way to r.
-func (f *fetcher) loads(r page.Range) bool { return f.hurried.Load() && len(f.eager(r)) > 0 }
 
 // needFew is need for a small read. It does not wait for the other blocks of its bundles, which take longer to store than its own to arrive.
 func (f *fetcher) needFew(r page.Range, read func()) {

@@ -75,11 +75,7 @@ func (fs *diskFS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.Rea
 	fs.check(in.Offset, uint64(in.Size))
 	p := buf[:in.Size]
 	fs.history.note(span(p, in.Offset))
-	err := fs.disk.read(p, in.Offset)
-	if errors.Is(err, errRemote) {
-		fs.fetcher.need(span(p, in.Offset), func() { err = fs.disk.read(p, in.Offset) })
-	}
-	must(err)
+	must(fs.fetcher.read(p, in.Offset))
 	return fuse.ReadResultData(p), fuse.OK
 }
 

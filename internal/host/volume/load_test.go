@@ -129,7 +129,8 @@ func BenchmarkLoad(b *testing.B) {
 				ctx, cancel := context.WithCancel(b.Context())
 				var loaded atomic.Int64
 				var helpers sync.WaitGroup
-				helpers.Go(func() { _ = v.Load(ctx); loaded.Store(int64(time.Since(began))); _ = v.Rewarm(ctx, benchSize) })
+				helpers.Go(func() { _ = v.Load(ctx); loaded.Store(int64(time.Since(began))) })
+				helpers.Go(func() { _ = v.Rewarm(ctx, benchSize) })
 				for p, took := make([]byte, chunk), time.Hour; took > 10*time.Millisecond || loaded.Load() == 0; {
 					tick := time.Now()
 					for range readsPerTick {

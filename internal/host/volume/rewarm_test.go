@@ -54,6 +54,53 @@ func TestRewarmFetchesWholeFilesThatAreReadAndNoOthers(t *testing.T) {
 	}
 }
 
+func TestRewarmFetchesTheRestOfADirectoryBehindTheLoad(t *testing.T) {
+	t.Parallel()
+	const read, size = manyFiles + 8, 256 << 10
+	v, im := newVolume(t, smallSize)
+	shell(t, v.Path(), fmt.Sprintf("mkdir a b; for f in a/sibling b/stranger $(seq -f a/%%g %d); do head -c %d /dev/urandom > $f; done", read, size))
+	im.commit(t, v)
+	c := scattered{im, 64}.hurried(t)
+	held, load := context.WithCancel(t.Context())
+	c.Bulk = func(ctx context.Context) context.Context { <-held.Done(); return ctx }
+	v = openVolume(t, c)
+	ctx, stop := context.WithCancel(t.Context())
+	ended := make(chan error)
+	go func() { ended <- v.Rewarm(ctx, 1<<30) }()
+
+	withFile := func(name string, use func(fd int) error) {
+		f, err := os.Open(filepath.Join(v.Path(), name))
+		check(t, err)
+		check(t, use(int(f.Fd())), f.Close())
+	}
+	cached := func(name string) uint64 {
+		var stat unix.Cachestat_t
+		withFile(name, func(fd int) error { return unix.Cachestat(uint(fd), &unix.CachestatRange{}, &stat, 0) })
+		return stat.Cache << 12
+	}
+	miss := func() {
+		for i := range read {
+			withFile(fmt.Sprint("a/", i+1), func(fd int) error {
+				check(t, unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM), unix.Fadvise(fd, 0, 1<<12, unix.FADV_DONTNEED))
+				_, err := unix.Read(fd, make([]byte, 1))
+				return err
+			})
+		}
+	}
+	for began := time.Now(); time.Since(began) < 2*watchPeriod; {
+		miss()
+	}
+	if n := cached("a/sibling"); n != 0 {
+		t.Errorf("%d bytes were read ahead of the load", n)
+	}
+	load()
+	eventually(t, "the sibling is cached", func() bool { miss(); return cached("a/sibling") == size })
+	stop()
+	if check(t, <-ended); cached("b/stranger") != 0 {
+		t.Error("a file of another directory is cached")
+	}
+}
+
 // If the read-ahead is the last to close a deleted file, it frees that while the actor is stopped.
 func TestTheReadAheadOpensNoFileDuringACut(t *testing.T) {
 	t.Parallel()
@@ -68,8 +115,8 @@ func TestTheReadAheadOpensNoFileDuringACut(t *testing.T) {
 	fetches := func(ctx context.Context) bool {
 		const budget = 1 << 30
 		w := &rewarmer{volume: v, budget: budget}
-		w.fetch(ctx, handle)
-		return w.budget < budget
+		w.fetch(ctx, coldFile{handle: handle})
+		return w.left() < budget
 	}
 
 	writeRandom(t, v, "change", 1)

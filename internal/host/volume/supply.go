@@ -64,6 +64,8 @@ type supplier struct {
 	open, image Opener
 	base        page.Space
 	rested      bool
+	// sent is the blocks that the server has had. It is only a hint.
+	sent blockSet
 	// firstLoss and lastLoss span the latest run of lasting errors.
 	firstLoss, lastLoss time.Time
 }
@@ -114,6 +116,18 @@ func (s *supplier) opened(ctx context.Context) (_ page.Space, err error) {
 		s.base = base
 	}
 	return base, err
+}
+
+func (s *supplier) noteSent(r page.Range) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sent.add(r)
+}
+
+func (s *supplier) hasSent(r page.Range) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.sent.within(r).Len() == r.Len()
 }
 
 // insistOnBase opens the base, and tries until ctx ends.
@@ -173,6 +187,7 @@ func (s *supplier) serve(ctx context.Context, w *wire) {
 			if s.fetched != nil {
 				s.fetched()
 			}
+			defer s.noteSent(span(p, off))
 			return out.send(p, off)
 		})
 		var problem []byte

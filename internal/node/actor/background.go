@@ -13,9 +13,11 @@ import (
 // latestLoad is when a volume loads itself, if its turn has not come.
 const latestLoad = 10 * time.Minute
 
-// loadFiles fetches the blocks that the actor has not asked for, removes its warm copy,
-// and then helps it over its cold page cache. Any earlier, that would compete with the load.
+// loadFiles fetches the blocks that the actor has not asked for, and then removes its warm copy.
 func (in *saver) loadFiles() {
+	if in.record.RestoredFrom > 0 {
+		go in.rewarm()
+	}
 	if in.loading.Wait(); in.awaitLoading() {
 		_ = in.volume.Load(in.ctx) // It fails only as the instance ends.
 		in.client().Finish(sched.Load, 0)
@@ -24,9 +26,10 @@ func (in *saver) loadFiles() {
 		return
 	}
 	in.dropWarm(true)
-	if in.record.RestoredFrom == 0 {
-		return
-	}
+}
+
+// rewarm helps the actor over its cold page cache.
+func (in *saver) rewarm() {
 	if err := in.volume.Rewarm(in.ctx, 2*in.record.Spec.Memory); err != nil && in.ctx.Err() == nil {
 		slog.Warn("the page cache stays cold", "actor", in.record.Spec.Name, "error", err)
 	}
