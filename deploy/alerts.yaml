@@ -8,7 +8,7 @@ groups:
         annotations:
           summary: "{{ $labels.actor }} cannot be saved; 'stet inspect {{ $labels.actor }}' says why."
       - alert: StetActorUnsaved
-        expr: stet_actor_checkpoint_age_seconds > 120 + (stet_actor_checkpoint_interval_seconds > 0)
+        expr: stet_actor_checkpoint_age_seconds > 120 + (stet_actor_checkpoint_interval_seconds > 0) unless stet_actor_follower_age_seconds < 120
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.actor }} would lose {{ $value | humanizeDuration }} if {{ $labels.node }} died."

@@ -551,6 +551,8 @@ type Usage struct {
 	LastPause         *durationpb.Duration   `protobuf:"bytes,4,opt,name=last_pause,json=lastPause,proto3" json:"last_pause,omitempty"`
 	MaxPause          *durationpb.Duration   `protobuf:"bytes,5,opt,name=max_pause,json=maxPause,proto3" json:"max_pause,omitempty"`
 	UploadedBytes     int64                  `protobuf:"varint,6,opt,name=uploaded_bytes,json=uploadedBytes,proto3" json:"uploaded_bytes,omitempty"`
+	// What its followers have been sent.
+	FollowerBytes int64 `protobuf:"varint,35,opt,name=follower_bytes,json=followerBytes,proto3" json:"follower_bytes,omitempty"`
 	// For how long it has run. Unset after a restart of its worker.
 	Uptime *durationpb.Duration `protobuf:"bytes,20,opt,name=uptime,proto3" json:"uptime,omitempty"`
 	// What restores have added to its limit on memory. It counts against its tenant's quota.
@@ -627,6 +629,13 @@ func (x *Usage) GetMaxPause() *durationpb.Duration {
 func (x *Usage) GetUploadedBytes() int64 {
 	if x != nil {
 		return x.UploadedBytes
+	}
+	return 0
+}
+
+func (x *Usage) GetFollowerBytes() int64 {
+	if x != nil {
+		return x.FollowerBytes
 	}
 	return 0
 }
@@ -4383,7 +4392,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x125\n" +
-	"\bcut_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\acutTime\"\xf5\x02\n" +
+	"\bcut_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\acutTime\"\x9c\x03\n" +
 	"\x05Usage\x12!\n" +
 	"\fmemory_bytes\x18\x01 \x01(\x03R\vmemoryBytes\x12 \n" +
 	"\vcheckpoints\x18\x02 \x01(\x04R\vcheckpoints\x12-\n" +
@@ -4391,7 +4400,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\n" +
 	"last_pause\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\tlastPause\x126\n" +
 	"\tmax_pause\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bmaxPause\x12%\n" +
-	"\x0euploaded_bytes\x18\x06 \x01(\x03R\ruploadedBytes\x121\n" +
+	"\x0euploaded_bytes\x18\x06 \x01(\x03R\ruploadedBytes\x12%\n" +
+	"\x0efollower_bytes\x18# \x01(\x03R\rfollowerBytes\x121\n" +
 	"\x06uptime\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\x06uptime\x12,\n" +
 	"\x12extra_memory_bytes\x18\x15 \x01(\x03R\x10extraMemoryBytes\"b\n" +
 	"\n" +

@@ -50,15 +50,18 @@ func (t *trial) watchSaves(ctx context.Context) error {
 	}
 	after, err := t.actors(ctx)
 	var commits uint64
+	var streamed int64
 	rates := map[Pace]float64{}
 	for _, a := range t.agents {
 		rate := megabytesPerSecond(before[a.Name], after[a.Name], time.Since(began))
 		rates[a.Pace] += rate
 		rates[anyPace] += rate
+		streamed += after[a.Name].GetUsage().GetFollowerBytes() - before[a.Name].GetUsage().GetFollowerBytes()
 		commits += after[a.Name].GetGeneration() - before[a.Name].GetGeneration()
 		t.add(a.Pace, "last pause, by the worker (ms)", after[a.Name].GetUsage().GetLastPause().AsDuration().Seconds()*1000)
 	}
 	t.add(anyPace, "commits a second", float64(commits)/time.Since(began).Seconds())
+	t.add(anyPace, "sent to followers (MB/s)", float64(streamed)/1e6/time.Since(began).Seconds())
 	for pace, rate := range rates {
 		t.add(pace, "uploaded together (MB/s)", rate)
 	}
@@ -90,8 +93,12 @@ func (t *trial) sampleAges(ctx context.Context) error {
 	}
 	for _, a := range t.agents {
 		age := actors[a.Name].GetCheckpointAge().AsDuration()
-		a.oldest = max(a.oldest, age)
 		t.add(a.Pace, "checkpoint age (s)", age.Seconds())
+		if younger := actors[a.Name].GetFollowerAge(); younger != nil {
+			age = younger.AsDuration()
+			t.add(a.Pace, "age on its follower (s)", age.Seconds())
+		}
+		a.oldest = max(a.oldest, age)
 	}
 	return nil
 }

@@ -125,6 +125,15 @@ func (s *Scheduler) prefer(need *need, a *actor, from *node) {
 	}
 }
 
+// needToMove has a hot actor go to its follower, which need not fetch it first.
+func (s *Scheduler) needToMove(a *actor) need {
+	need := a.need()
+	if a.hot {
+		need.warm, need.warmth = s.follower(a, a.at.node), failoverWarmth
+	}
+	return need
+}
+
 // nameFollowers gives each worker about as many hot actors to follow. One that has an actor already keeps one more than its share.
 func (s *Scheduler) nameFollowers(hot []*actor, workers []candidate) {
 	slices.SortFunc(hot, func(a, b *actor) int { return cmp.Or(cmp.Compare(b.Follower, a.Follower), cmp.Compare(a.ID, b.ID)) })

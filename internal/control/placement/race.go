@@ -8,6 +8,8 @@ import "time"
 const (
 	// A start lags after lagAfter and the time that its memory takes at lagRate bytes a second.
 	lagAfter, lagRate = 10 * time.Second, 200 << 20
+	// A hot actor's follower has adoptionTime more. It may be storing a cut that is minutes younger than a rival's.
+	adoptionTime = 25 * time.Second
 	// rivalLife is for how long a rival is kept, if the actor neither runs nor is given up.
 	rivalLife = 5 * time.Minute
 )
@@ -16,7 +18,11 @@ const (
 func (a *actor) laggard() (*tenure, time.Duration) {
 	switch c := a.command; {
 	case a.at == nil && a.Started && c != nil && c.Kind == Start:
-		return c.worker, c.sent + lagAfter + time.Duration(c.memory/lagRate)*time.Second
+		from := c.sent + lagAfter + time.Duration(c.memory/lagRate)*time.Second
+		if c.hot && c.worker.node.Name == a.Follower {
+			from += adoptionTime
+		}
+		return c.worker, from
 	case a.at != nil && a.crawls && a.failedOver:
 		return a.at, 0
 	}

@@ -123,7 +123,7 @@ func (s *Scheduler) steer(a *actor) {
 	case s.wantsRest(a):
 		s.send(a, Command{Kind: Stop, Epoch: a.epoch, IfIdle: a.IfIdle, worker: t})
 	case moving:
-		to, err := s.placeOn(a.request.node, a.need())
+		to, err := s.placeOn(a.request.node, s.needToMove(a))
 		if err != nil && s.awaitsTarget(a.request) {
 			a.reason = err.Error()
 			s.timers.Set(a, s.now+targetPoll)
@@ -136,7 +136,7 @@ func (s *Scheduler) steer(a *actor) {
 		a.request.sent, a.request.epoch = true, a.epoch
 		s.handOver(a, to)
 	case n.outgoing < drainWidth && s.now >= n.restUntil:
-		switch to, err := s.place(a.need()); {
+		switch to, err := s.place(s.needToMove(a)); {
 		case err != nil:
 			s.stall(a, err.Error())
 		case to.busy():

@@ -74,7 +74,8 @@ func (h *Host) Warm(ctx context.Context, id string) error {
 	w.stocking.Lock()
 	defer w.stocking.Unlock()
 	head, saved, err := w.cache.StockAll(ctx)
-	if w.stocked = err == nil; w.stocked {
+	// The memory of an actor that is ahead of its generation is about to be stored anew.
+	if w.stocked = err == nil; w.stocked && !w.cache.Provisional().Follows(head) {
 		// Actors that are being rebuilt stand still, and this one does not.
 		w.memory.update(ctx, saved, head.Spec.Memory, h.wave.yielder(ctx))
 	}

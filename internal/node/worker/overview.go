@@ -63,7 +63,7 @@ func (w statusService) describe(r *running) *v1.Actor {
 		GenerationUnknown: !described,
 		Usage: &v1.Usage{
 			MemoryBytes: s.Memory, ExtraMemoryBytes: s.Extra, Checkpoints: s.Checkpoints, FailedCheckpoints: s.Failed,
-			LastPause: durationpb.New(s.LastPause), MaxPause: durationpb.New(s.MaxPause), UploadedBytes: int64(s.StoredBytes),
+			LastPause: durationpb.New(s.LastPause), MaxPause: durationpb.New(s.MaxPause), UploadedBytes: int64(s.StoredBytes), FollowerBytes: int64(s.FollowerBytes),
 		},
 	}
 	if !s.Started.IsZero() {
