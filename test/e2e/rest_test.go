@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -36,4 +37,37 @@ func TestAnUnchangedActorIsNotCutAndAChangedOneIs(t *testing.T) {
 	if got := c.Run("exec", "a", "--", "cat", "note"); !strings.Contains(got, "kept") {
 		t.Errorf("after its host's death the note reads %q", got)
 	}
+}
+
+func TestAnActorThatOnlyTicksIsCutSeldomAndOneThatDoesMoreOften(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "1")
+	turns := map[string]string{"ticks": "pass", "writes": "os.write(f, b'x')", "prints": "os.write(1, b'x')", "sends": "s.sendto(b'x', s.getsockname())"}
+	for name, turn := range turns {
+		c.Run("run", "--name", name, "--", "python3", "-c", `import os, socket, time
+f, s = os.open("log", os.O_CREAT | os.O_WRONLY), socket.socket(type=socket.SOCK_DGRAM)
+s.bind(("127.0.0.1", 0))
+while not time.sleep(0.1): `+turn)
+	}
+	// A busy host stretches every actor's cadence, so one clear sight of each is enough.
+	delete(turns, "ticks")
+	var ticks uint64
+	since := map[string]uint64{}
+	for deadline := time.Now().Add(5 * time.Minute); len(turns) > 0; time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("these were never cut twice between two cuts of the one that ticks: %q", turns)
+		}
+		now := map[string]uint64{}
+		for name := range turns {
+			now[name] = c.Inspect(name).Generation
+		}
+		if generation := c.Inspect("ticks").Generation; generation != ticks || generation < 2 {
+			ticks, since = generation, nil
+		} else if since == nil {
+			since = now
+		} else {
+			maps.DeleteFunc(turns, func(name, _ string) bool { return now[name] >= since[name]+2 })
+		}
+	}
+	c.Await("ticks", func(a localtest.Actor) bool { return a.Generation > ticks })
 }

@@ -26,7 +26,7 @@ func (s slot) index() int     { return int(s % maxSlots) }
 // A table holds the slots of tableSpan consecutive bytes of a space.
 type table [tableSpan / page.Size]slot
 
-const tableSpan = 2 << 20
+const tableSpan = 512 << 10
 
 // A space is the staged change of one page space.
 type space struct {

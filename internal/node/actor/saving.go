@@ -39,6 +39,8 @@ type saver struct {
 	requests requests
 	// committedCut is the generation of the last cut that was begun, or 0 if that is not committed.
 	committedCut atomic.Uint64
+	// Only the instance's goroutine uses the pulse.
+	pulse pulse
 	// historyLost says that the volume's saved history is to be dropped. Only the instance's goroutine uses it.
 	historyLost bool
 	// savedFiles has the hashes of the host files that the store was found to hold since its last recovery.
@@ -117,8 +119,13 @@ func (in *saver) saveGranted() {
 		client.Ask()
 	}
 	if len(waiters) == 0 && !in.writer.Load().Compacted() && in.resting() {
+		in.pulse.at = time.Now()
 		in.charged.Store(charged)
 		client.End(sched.Outcome{Unchanged: true})
+		return
+	}
+	if len(waiters) == 0 && in.onlyTicks() && client.MayWait() {
+		client.End(sched.Outcome{Ticking: true})
 		return
 	}
 	if limit := in.limit.Load(); len(waiters) == 0 && (in.record.Spec.Interval < 0 || limit > 0 && in.exceeds(limit)) {

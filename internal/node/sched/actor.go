@@ -47,6 +47,8 @@ type Outcome struct {
 	Backlog uint64
 	// Unchanged says that no cut was needed, as the last one still holds.
 	Unchanged bool
+	// Ticking says that the cut was put off, as [Plan.MayWait] allowed.
+	Ticking bool
 	// Stored is what it uploaded, and Grown the part by which the actor is larger than ever before.
 	Stored, Grown uint64
 	// Pause is how long it stopped the actor, and Faults what the tracking of its pages had cost that.
@@ -87,7 +89,9 @@ type Actor struct {
 	probe time.Time
 	// quiet says that the actor has stopped working since its last cut.
 	quiet bool
-	// resting says that it was unchanged when last due.
+	// ticked is when its cut was last put off.
+	ticked time.Time
+	// resting says that it was unchanged, or only ticking, when last due.
 	resting bool
 	// ready is since when nothing of its own has kept the cut back, or zero.
 	ready time.Time
@@ -131,6 +135,9 @@ func (a *Actor) due(affordable time.Duration) time.Time {
 		period -= time.Duration(0.8 * a.Phase * float64(period))
 	case a.quiet: // The pause is free now, and the state stays saved for as long as the actor waits.
 		period /= 2
+	}
+	if a.ticked.After(a.saved) {
+		period = min(period+a.ticked.Sub(a.saved), a.period(a.Interval))
 	}
 	return a.saved.Add(period)
 }

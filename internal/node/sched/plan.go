@@ -83,6 +83,11 @@ func (p *Plan) Begin(a *Actor, grown uint64) bool {
 	return true
 }
 
+// MayWait reports whether the routine cut that has begun may be put off, if the actor only ticks. It is then due again after its usual time.
+func (p *Plan) MayWait(a *Actor) bool {
+	return a.Sooner && a.began.Sub(a.saved)+aim/2 < a.period(a.Interval)
+}
+
 // Hurry starts a cut for a move or a suspension, at once and outside the budget.
 // Precondition: no other cut of the actor has begun.
 func (p *Plan) Hurry(now time.Time, a *Actor) {
@@ -131,6 +136,8 @@ func (p *Plan) End(now time.Time, a *Actor, o Outcome) {
 	case o.Unchanged:
 		a.need, a.size, a.faults[1], a.resting = 0, 0, 0, true
 		a.saved, a.backoff, a.probe, a.quiet = a.began, 0, time.Time{}, false
+	case o.Ticking:
+		a.ticked, a.resting = a.began, true
 	case o.Failed:
 		a.backoff = min(max(2*a.backoff, aim), max(a.Interval, aim))
 		a.retry = now.Add(a.backoff)

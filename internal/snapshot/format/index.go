@@ -69,13 +69,22 @@ func (s Extents) Append(e Extent) Extents {
 
 // From drops the extents that end at or before off.
 func (s Extents) From(off uint64) Extents {
-	return s[sort.Search(len(s), func(i int) bool { return s[i].End > off }):]
+	n := 1 // Most callers walk through s, so the answer is near its start.
+	for n < len(s) && s[n-1].End <= off {
+		s, n = s[n:], 4*n
+	}
+	return s[sort.Search(min(n, len(s)), func(i int) bool { return s[i].End > off }):]
 }
 
 // Within returns the part of s that maps wanted pages.
 func (s Extents) Within(want page.Ranges) (out Extents) {
-	for _, r := range want {
-		for _, e := range s.From(r.Start) {
+	var rest Extents
+	for i, r := range want {
+		if i == 0 || r.Start < want[i-1].Start {
+			rest = s
+		}
+		rest = rest.From(r.Start)
+		for _, e := range rest {
 			if e.Start >= r.End {
 				break
 			}
