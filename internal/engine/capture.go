@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,9 @@ type capture struct {
 // capture reads the stopped tree, every kind of state at once.
 func (c *cutter) capture(p *pause, k *capture) error {
 	defer c.config.Stage.Hurry()()
+	if err := c.surveyNested(p, k); err != nil {
+		return cmp.Or(p.Check(), err)
+	}
 	var beside, parts errgroup.Group
 	beside.Go(func() (err error) {
 		defer k.splits.note("ipc")
@@ -80,7 +84,7 @@ func (c *cutter) capture(p *pause, k *capture) error {
 	if err = errors.Join(err, parts.Wait()); err == nil {
 		k.Tasks.LastPid = lastPid
 		k.Descriptors.NameWatches(k.table)
-		err = errors.Join(k.Descriptors.TieMappings(k.pages.MappedFiles()), k.objects.Capture(writes))
+		err = errors.Join(k.Descriptors.TieMappings(k.pages.MappedFiles()), k.captureNested(), k.objects.Capture(writes))
 		k.splits.note("shared")
 	}
 	err = errors.Join(err, beside.Wait())
@@ -127,6 +131,9 @@ func (k *capture) finish(ctx context.Context) (_ *Cut, err error) {
 	}
 	var shared []string
 	k.Shared, shared = k.objects.Finish()
+	if err := k.checkSegments(); err != nil {
+		return nil, err
+	}
 	cut.Spaces = slices.Concat(cut.Spaces, shared)
 	k.CPU = k.neededFeatures()
 	cut.HostFiles, cut.Needs = k.Files.HostFiles(), k.CPU

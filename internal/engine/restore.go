@@ -93,6 +93,11 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 	if err := sysv.SkipUsedIDs(sb, s.IPC); err != nil {
 		return err
 	}
+	nested, err := t.beginNested(s, init)
+	defer func() { err = errors.Join(err, nested.close()) }()
+	if err != nil {
+		return fmt.Errorf("sandboxes: %w", err)
+	}
 	objects, err := t.shared.Restore(ctx, s.Shared, init, src)
 	if err != nil {
 		return fmt.Errorf("shared memory: %w", err)
@@ -103,6 +108,7 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		return fmt.Errorf("files: %w", err)
 	}
 	defer func() { err = errors.Join(err, opener.Close()) }()
+	opener.Namespaces, opener.Mounts = nested.namespaces, nested.mounts
 	descriptors, err := fds.Prepare(s.Descriptors, init, opener)
 	if err != nil {
 		return fmt.Errorf("descriptors: %w", err)
@@ -123,6 +129,7 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		name string
 		run  func() error
 	}{
+		{"sandboxes", func() error { return nested.fill(tree.Procs) }},
 		{"start times", func() error { return t.keepStarts(s) }},
 		{"message queues and semaphores", func() error { return sysv.Restore(sb, s.IPC, tree.Procs) }},
 		{"memory", func() error { return spaces.Finish(ctx, tree.Procs, loader) }},
@@ -137,6 +144,7 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		{"processor time", func() error { return carryUsage(ctx, s, tree.Procs, opener, src) }},
 		{"random numbers", func() error { return reseedAll(s, tree.Procs, opener) }},
 		{"room for registers", func() error { return widenTrampolines(s, tree.Procs) }},
+		{"sandboxes", nested.finish},
 		{"boot id", func() error { return t.announceFork(s) }},
 		{"sessions", func() error { return t.restoreSessions(s.Sessions) }},
 	} {

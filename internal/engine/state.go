@@ -14,6 +14,8 @@ import (
 	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/engine/mounts"
+	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/procstat"
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/sysv"
@@ -42,6 +44,8 @@ type state struct {
 	Files       *fileref.State
 	Descriptors *fds.State
 	IPC         *sysv.State
+	Mounts      *mounts.State           `cbor:",omitempty"`
+	NestedIPC   map[nest.ID]*sysv.State `cbor:",omitempty"`
 }
 
 // An actor's names may hold any bytes, and its lists may be long.
@@ -78,6 +82,9 @@ var localFeatures = sync.OnceValue(func() Features {
 	}
 	// Generations of formats 3 and 4 list these among their needs, so every host must have them.
 	f.Flags, f.VDSO = append(slices.Clip(f.Flags), "stet_format_3"), append(f.VDSO, "stet_format_4")
+	if CanNest() == nil {
+		f.VDSO = append(f.VDSO, nesting)
+	}
 	slices.Sort(f.Flags)
 	return f
 })
@@ -88,6 +95,9 @@ const guardRegions = "MADV_GUARD_INSTALL"
 // neededFeatures returns s.CPU with only those of the rarer features that the rest of s needs.
 func (s *state) neededFeatures() Features {
 	f := s.CPU
+	if !s.nests() {
+		f = WithoutNesting(f)
+	}
 	f.VDSO = slices.DeleteFunc(slices.Clone(f.VDSO), func(name string) bool {
 		return name == guardRegions && !s.Memory.NeedsGuards()
 	})

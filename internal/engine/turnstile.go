@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"time"
 
@@ -11,8 +12,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/broker"
 	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/engine/tracee/amd64"
@@ -24,12 +27,16 @@ import (
 // pauses. Init keeps the filter's descriptor, so that attaches wait while the worker restarts.
 //
 // It refuses an attach after which a debugger would itself be traced, because a pause could not borrow such threads.
+// A thread can have only one listener, so the calls for package broker come this way too.
 
 // attachFilter returns the filter, as the kernel takes it.
-func attachFilter() (code []byte, err error) {
+func attachFilter(nests bool) (code []byte, err error) {
 	const callNumber, firstArgument = 0, 16
-	raw, err := bpf.Assemble([]bpf.Instruction{
-		bpf.LoadAbsolute{Off: callNumber, Size: 4},
+	program := []bpf.Instruction{bpf.LoadAbsolute{Off: callNumber, Size: 4}}
+	if nests {
+		program = append(program, broker.Filter()...)
+	}
+	raw, err := bpf.Assemble(append(program,
 		bpf.JumpIf{Val: unix.SYS_PTRACE, SkipFalse: 5},
 		bpf.LoadAbsolute{Off: firstArgument, Size: 4},
 		bpf.JumpIf{Val: unix.PTRACE_TRACEME, SkipTrue: 2},
@@ -37,7 +44,7 @@ func attachFilter() (code []byte, err error) {
 		bpf.JumpIf{Val: unix.PTRACE_SEIZE, SkipFalse: 1},
 		bpf.RetConstant{Val: unix.SECCOMP_RET_USER_NOTIF},
 		bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW},
-	})
+	))
 	for _, r := range raw {
 		code = append(code, amd64.Words(uint64(r.Op)|uint64(r.Jt)<<16|uint64(r.Jf)<<24|uint64(r.K)<<32)...)
 	}
@@ -53,7 +60,7 @@ func (t *Tree) openTurnstile() error {
 			return err
 		}
 		if err := t.inInit(t.ctx, func(init *tracee.Process) error {
-			code, err := attachFilter()
+			code, err := attachFilter(t.config.Sandbox.Nests())
 			if err != nil {
 				return err
 			}
@@ -72,7 +79,7 @@ func (t *Tree) openTurnstile() error {
 	}
 	err = unix.SetNonblock(own, true)
 	t.turnstile, t.files.LeaveOut = os.NewFile(uintptr(own), "turnstile"), []int{number}
-	go t.admitAttaches()
+	go t.admitCalls()
 	return err
 }
 
@@ -89,44 +96,68 @@ func (t *Tree) returnTurnstile(init *tracee.Process) error {
 	})
 }
 
-// admitAttaches lets one attach through at a time, until Close or the sandbox's end.
-func (t *Tree) admitAttaches() {
+// admitCalls takes the calls that wait, until Close or the sandbox's end. Those that need the token get it one at a time.
+func (t *Tree) admitCalls() {
+	b, waiting := broker.New(t.config.Sandbox), make(chan broker.Call, 256)
+	defer close(waiting)
+	go func() {
+		defer b.Close()
+		for c := range waiting {
+			// A caller that a pause has interrupted meanwhile calls again. So does, after
+			// the next pause, one that a dying worker has taken and not answered.
+			for c.Waits() && t.ctx.Err() == nil && !t.admit(b, c) {
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
+	}()
 	for err := error(nil); err == nil || errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EINTR); {
 		awaitReadable(t.turnstile)
-		select {
-		case t.tracing <- struct{}{}:
-		case <-t.ctx.Done():
-			return
+		var c broker.Call
+		switch c, err = broker.Next(t.turnstile); {
+		case err != nil:
+		case c.Nr == unix.SYS_PTRACE || b.Wants(c):
+			waiting <- c
+		default:
+			err = c.Continue()
 		}
-		if t.awaitsLate.Load() { // That stop has its threads without the token.
-			<-t.tracing
-			time.Sleep(10 * time.Millisecond)
-			continue
-		}
-		// A caller that a pause has interrupted meanwhile is not found, and calls again. So
-		// does, after the next pause, one that a dying worker has taken and not answered.
-		err = control(t.turnstile, func(fd int) error {
-			a, err := nextAttach(fd)
-			if err != nil {
-				return err
-			} else if a.nests() {
-				return answer(fd, a.id, unix.EPERM)
-			}
-			if err = answer(fd, a.id, 0); err == nil {
-				awaitProgress(a.caller)
-			}
-			return err
-		})
-		<-t.tracing
 	}
+}
+
+// admit reports false if the call has to wait.
+func (t *Tree) admit(b *broker.Broker, c broker.Call) bool {
+	if c.Nr == unix.SYS_PTRACE {
+		return t.admitAttach(c)
+	}
+	err := t.inInit(t.ctx, func(init *tracee.Process) error { return b.Serve(c, init) })
+	if err != nil && !obstacle.In(err) && t.ctx.Err() == nil && c.Fail(unix.EPERM) == nil {
+		slog.Warn("a program's call for its sandbox has failed", "call", c.Nr, "error", err)
+	}
+	return err == nil
+}
+
+func (t *Tree) admitAttach(c broker.Call) bool {
+	select {
+	case t.tracing <- struct{}{}:
+		defer func() { <-t.tracing }()
+	case <-t.ctx.Done():
+		return false
+	}
+	switch {
+	case t.awaitsLate.Load(): // That stop has its threads without the token.
+		return false
+	case attach{c.Caller, c.Args[0], int32(c.Args[1])}.nests():
+		_ = c.Fail(unix.EPERM) // It may have been interrupted.
+	case c.Continue() == nil:
+		awaitProgress(c.Caller)
+	}
+	return true
 }
 
 // An attach is a call that waits at the turnstile.
 type attach struct {
-	id      uint64
 	caller  pidns.HostPID // The host's id of its thread.
 	request uint64
-	target  int32 // As the actor numbers it.
+	target  int32 // As the caller numbers it.
 }
 
 // nests reports whether the attach would give a traced thread one to trace, or a tracer to a debugger.
@@ -143,7 +174,8 @@ func (a attach) nests() bool {
 	debugs := task.Number("ptraced.next") != task.At("ptraced")
 	status, _ := hostproc.ReadStatus(debugger)         // One that has gone has no tracer.
 	tracer, _ := hostproc.ReadStatus(status.TracerPid) // One on the host does not count.
-	return r.Err == nil && (debugs || status.TracerPid != 0 && hostID(a.caller, int32(tracer.NSTid)) == status.TracerPid)
+	caller, _ := hostproc.ReadStatus(a.caller)
+	return r.Err == nil && (debugs || status.TracerPid != 0 && hostID(a.caller, tracer.TidAt(caller.Depth)) == status.TracerPid)
 }
 
 // hostID returns the host's id of the thread that the thread tid knows by id, or 0.

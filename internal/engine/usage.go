@@ -32,7 +32,8 @@ func carryUsage(ctx context.Context, s *state, procs map[pidns.ActorPID]*tracee.
 	for _, space := range s.Memory.Spaces {
 		p, past := procs[space.Pids[0]], saved[space.Pids[0]].Past
 		// A debugger may have breakpoints in those functions, and a filter may forbid the calls of their replacements.
-		if past == nil || slices.ContainsFunc(saved[p.NSPid].Threads, func(t *task.Thread) bool { return t.Debug != nil || len(t.Filters) > 0 }) {
+		// Those know tasks by their ids in the actor's pid namespace.
+		if past == nil || p.Threads[0].Status.Depth > 0 || slices.ContainsFunc(saved[p.NSPid].Threads, func(t *task.Thread) bool { return t.Debug != nil || len(t.Filters) > 0 }) {
 			continue
 		}
 		lib, ok := code.clockReader(p, &space)

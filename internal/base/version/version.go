@@ -66,7 +66,7 @@ var stamps = [Current + 1][kinds]int{
 	2: {Head: 2, Manifest: 2, State: 1, Disk: 1}, // patches
 	3: {Head: 3, Manifest: 3, State: 1, Disk: 2}, // MinLZ frames; limits, lifetimes and labels; segments
 	4: {Head: 3, Manifest: 3, State: 1, Disk: 2}, // more of the engine's state
-	5: {Head: 3, Manifest: 5, State: 1, Disk: 5}, // a frame names its codec and key, and an extent its layout
+	5: {Head: 3, Manifest: 5, State: 5, Disk: 5}, // a frame names its codec and key, and an extent its layout; nested sandboxes
 }
 
 // Stamp returns the stamp for data that is written while the cluster has version v.

@@ -86,6 +86,8 @@ type Actor struct {
 	Memory int64
 	// Tasks, if not zero, is the limit on the processes and threads of each later sandbox.
 	Tasks int
+	// Flat keeps the programs in each later sandbox from making their own.
+	Flat bool
 	// Timeout begins as [Timeout]. A test whose steps take seconds on an idle host raises it.
 	Timeout time.Duration
 	// HostFiles may be replaced before a restore.
@@ -160,6 +162,7 @@ func (a *Actor) boot(needs engine.Needs, base volume.Opener, unlinked []byte) {
 	a.Sandbox, err = sandbox.Start(ctx, sandbox.Config{
 		ID: a.id, Hostname: "test", Dir: a.SandboxDir(), Root: a.Volume.Path(), RunDir: a.hostPath("run"), Init: stub.ELF(),
 		Memory: cmp.Or(a.Memory, memoryLimit), Pids: cmp.Or(a.Tasks, 4096), Monotonic: needs.Monotonic, Boottime: needs.Boottime, Devices: needs.Devices, HostInodes: needs.HostInodes,
+		Nests: !a.Flat && engine.CanNest() == nil,
 	})
 	a.must(err)
 	a.Attach()

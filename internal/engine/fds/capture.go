@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/sockets"
@@ -96,7 +98,7 @@ type capture struct {
 	mu        sync.Mutex // guards the rest while descriptions are read in parallel
 	kept      []int      // copies of the actor's descriptors, to close at the end
 	pipes     map[inode]*livePipe
-	terminals map[int]*liveTerminal
+	terminals map[terminalName]*liveTerminal
 	sockets   []sockets.Socket
 	orphans   map[inode]uint64 // a socket that is bound to each deleted file
 	state     State
@@ -108,7 +110,7 @@ type capture struct {
 func (t *Tracker) Capture(procs []*tracee.Process, files *fileref.Table) (*State, error) {
 	c := &capture{
 		Tracker: t, procs: procs, files: files,
-		pipes: map[inode]*livePipe{}, terminals: map[int]*liveTerminal{}, orphans: map[inode]uint64{},
+		pipes: map[inode]*livePipe{}, terminals: map[terminalName]*liveTerminal{}, orphans: map[inode]uint64{},
 	}
 	defer func() { closeAll(c.kept) }()
 	c.cursors.beginCut()
@@ -295,11 +297,11 @@ func (c *capture) describeKind(d *description, fd int, st *unix.Stat_t) error {
 	if strings.HasPrefix(d.slot.info.rest, "eventfd-count:") {
 		return c.describeAnonymous(d, fd, "eventfd") // without the cost of its link
 	}
-	link, err := fileref.Readlink(fd)
+	link, err := c.files.Readlink(fd)
 	if err != nil {
 		return err
 	}
-	if kind, ok := strings.CutPrefix(link, "anon_inode:"); ok {
+	if kind, ok := strings.CutPrefix(link.Text, "anon_inode:"); ok {
 		return c.describeAnonymous(d, fd, strings.Trim(kind, "[]"))
 	}
 	return c.describeFile(d, fd, st, link)
@@ -308,7 +310,11 @@ func (c *capture) describeKind(d *description, fd int, st *unix.Stat_t) error {
 // memoryDevices is the major number of null, zero, random and their like, which keep no state.
 const memoryDevices = 1
 
-func (c *capture) describeFile(d *description, fd int, st *unix.Stat_t, link string) (err error) {
+func (c *capture) describeFile(d *description, fd int, st *unix.Stat_t, found fileref.Link) (err error) {
+	link := found.Text
+	if d.Flags&unix.O_ACCMODE != unix.O_RDONLY && c.files.Namespaces.LacksIDs() && idMapName.MatchString(cmp.Or(found.At.Entry, link)) {
+		return fmt.Errorf("the ids of a user namespace are being mapped: %w", obstacle.Busy)
+	}
 	if strings.HasPrefix(link, "/dev/mqueue/") || strings.Count(link, "/") == 1 {
 		var fs unix.Statfs_t
 		if err := unix.Fstatfs(fd, &fs); err != nil {
@@ -325,13 +331,19 @@ func (c *capture) describeFile(d *description, fd int, st *unix.Stat_t, link str
 		}
 	}
 	if st.Mode&unix.S_IFMT == unix.S_IFDIR {
+		if err := c.checkListing(d); err != nil {
+			return err
+		}
 		d.Cursor = c.cursorOf(d, fd, link)
 	}
 	d.Kind = KindFile
 	d.notePlace(fd, link)
-	d.File, err = c.files.AddKnown(fd, st, link)
+	d.File, err = c.files.AddKnown(fd, st, found)
 	return err
 }
+
+// idMapName matches the files whose writes the kernel judges by who opened them.
+var idMapName = regexp.MustCompile(`^(/proc)?/\d+/(task/\d+/)?([ug]id_map|setgroups)$`)
 
 const mqueueMagic = 0x19800202
 
@@ -389,7 +401,7 @@ func (c *capture) captureSocketsAndEpolls() (err error) {
 		return c.files.AddOrphan(fd)
 	}
 	captureSockets := func() (err error) {
-		c.state.Sockets, err = c.network.Capture(c.sb, c.procs, c.sockets, sockets.Files{Orphan: orphan, Names: c.files.Names, Passed: func(fd int) (int, error) {
+		c.state.Sockets, err = c.network.Capture(c.sb, c.procs, c.sockets, sockets.Files{Namespaces: c.files.Namespaces, Orphan: orphan, Names: c.files.Names, Passed: func(fd int) (int, error) {
 			one.Lock()
 			defer one.Unlock()
 			return c.inFlight(fd)

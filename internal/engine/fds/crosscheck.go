@@ -17,7 +17,7 @@ var CrossCheck bool
 func (c *capture) crossCheck(tables []*table, rest []*description) error {
 	full := &capture{
 		Tracker: &Tracker{LeaveOut: c.LeaveOut, sb: c.sb}, procs: c.procs, files: c.files,
-		pipes: map[inode]*livePipe{}, terminals: map[int]*liveTerminal{},
+		pipes: map[inode]*livePipe{}, terminals: map[terminalName]*liveTerminal{},
 	}
 	defer func() { closeAll(full.kept); full.long.update(nil) }()
 	others, err := distinctTables(c.procs)

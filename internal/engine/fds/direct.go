@@ -294,7 +294,7 @@ func (r *directReader) sight() {
 
 // describePlain names a regular file or directory on the volume after the first one of its directory. It may decline.
 func (r *directReader) describePlain(d *description, s *sighting, dirs map[[2]uint64]string) bool {
-	if s.name == "" || s.nameless || strings.HasSuffix(s.name, " (deleted)") {
+	if s.name == "" || s.nameless || strings.HasSuffix(s.name, " (deleted)") || r.files.Mounts.Has(s.mount) {
 		return false
 	}
 	if s.mode&unix.S_IFMT == unix.S_IFDIR && r.Field("vfsmount", s.mount, "mnt_root") == s.entry {

@@ -128,7 +128,7 @@ func userDevice(dev uint64) uint64 { return unix.Mkdev(uint32(dev>>20), uint32(d
 func innerPid(text, key string) pidns.ActorPID {
 	for line := range linesOf(text, key) {
 		if ids := strings.Fields(line); len(ids) > 1 {
-			pid, _ := pidns.Parse[pidns.ActorPID](ids[len(ids)-1])
+			pid, _ := pidns.Parse[pidns.ActorPID](ids[1])
 			return pid
 		}
 	}

@@ -168,7 +168,7 @@ func (r *Restorer) takeOwnLocks(l *layout) error {
 func (r *Restorer) finish(l *layout) error {
 	var s script.Script
 	for _, desc := range l.home {
-		r.state.Descs[desc].arm(&s, l.numbers[desc])
+		r.arm(&s, l.proc, &r.state.Descs[desc], l.numbers[desc])
 	}
 	for _, fd := range l.extra {
 		s.Add("close", unix.SYS_CLOSE, fd)

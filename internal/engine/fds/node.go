@@ -5,15 +5,15 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/shmem"
+	"github.com/stet-run/stet/internal/engine/xattr"
 )
 
 // A Node has the attributes of an inode that a restore makes anew or writes to: a pipe, FIFO, terminal or memfd.
 type Node struct {
 	_            struct{} `cbor:",toarray"`
 	Atime, Mtime [2]int64
-	Xattrs       fileref.Xattrs
+	Xattrs       xattr.List
 }
 
 // nodeOf returns nil for a description of any other inode.
@@ -24,7 +24,7 @@ func (c *capture) nodeOf(d *description, fd int, st *unix.Stat_t) (n *Node, err 
 	}
 	n = timesOf(st)
 	if memfd {
-		n.Xattrs, err = fileref.ReadXattrs(c.sb, fd)
+		n.Xattrs, err = xattr.Read(c.sb, fd)
 	}
 	return n, err
 }

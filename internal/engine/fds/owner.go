@@ -10,6 +10,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/script"
+	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 // An Owner is who gets SIGIO and SIGURG for a description.
@@ -74,7 +75,7 @@ func (c *capture) innerGroup(pgid int) pidns.ActorPID {
 
 // arm adds the calls that make the description at fd send its signals. They name the
 // descriptor that asked for them, so a process that holds it must make these calls.
-func (d *Desc) arm(s *script.Script, fd int) {
+func (r *Restorer) arm(s *script.Script, p *tracee.Process, d *Desc, fd int) {
 	if d.Flags&unix.O_ASYNC != 0 {
 		s.Add("F_SETFL", unix.SYS_FCNTL, fd, unix.F_SETFL, d.Flags)
 	}
@@ -86,11 +87,11 @@ func (d *Desc) arm(s *script.Script, fd int) {
 		return
 	}
 	s.Add("F_SETSIG", unix.SYS_FCNTL, fd, unix.F_SETSIG, o.Signal)
-	other := o.UID != 0 || o.EUID != 0
+	other := (o.UID != 0 || o.EUID != 0) && !p.Confined
 	if other {
 		s.Add("setresuid", unix.SYS_SETRESUID, int(o.UID), int(o.EUID), 0)
 	}
-	owner := binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint32(nil, uint32(o.Type)), uint32(o.Pid))
+	owner := binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint32(nil, uint32(o.Type)), uint32(r.idFor(p, o.Pid)))
 	s.Add("F_SETOWN_EX", unix.SYS_FCNTL, fd, unix.F_SETOWN_EX, owner)
 	if other {
 		s.Add("setresuid", unix.SYS_SETRESUID, 0, 0, 0)

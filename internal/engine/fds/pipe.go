@@ -48,8 +48,8 @@ type livePipe struct {
 func (c *capture) addPipeEnd(d *description, fd int, st *unix.Stat_t) (err error) {
 	d.Kind, d.Pipe = KindPipe, &PipeEnd{}
 	if d.Flags&fileref.LargeFile != 0 { // which open sets and pipe does not
-		link, err := fileref.Readlink(fd)
-		if err == nil && !strings.HasPrefix(link, "pipe:") {
+		link, err := c.files.Readlink(fd)
+		if err == nil && !strings.HasPrefix(link.Text, "pipe:") {
 			d.File, err = c.files.AddKnown(fd, st, link)
 			d.Pipe.Unwoken = d.Flags&unix.O_ACCMODE == unix.O_RDONLY && tty.Poll(fd, 0)&unix.POLLHUP == 0
 		}

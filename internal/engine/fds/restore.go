@@ -36,6 +36,8 @@ type Restorer struct {
 	masters, slaves []int
 	// rebound has the path of each socket's file, which is made anew, by the handle that it had.
 	rebound map[string]string
+	// bound has the sockets that had to be made before the tree, or is nil.
+	bound *sockets.Restored
 }
 
 // Prepare makes what must exist before the tree does: terminals, the pidfds of dead
@@ -46,11 +48,27 @@ func Prepare(s *State, init *tracee.Process, opener *fileref.Opener) (*Restorer,
 		state: s, sb: opener.Sandbox(), init: init, opener: opener, copies: none(len(s.Descs)),
 		masters: none(len(s.Terminals)), slaves: none(len(s.Terminals)),
 	}
-	if err := script.Steps(r.createTerminals, r.createDeadPidfds, r.offerMapped); err != nil {
+	if err := script.Steps(r.createTerminals, r.bindMounted, r.createDeadPidfds, r.offerMapped); err != nil {
 		r.Close()
 		return nil, err
 	}
 	return r, nil
+}
+
+// bindMounted must come before any file is opened in a sandbox.
+func (r *Restorer) bindMounted() (err error) {
+	if o := r.opener; o.Namespaces != nil && r.state.Sockets != nil {
+		r.bound, err = sockets.Prepare(r.sb, r.state.Sockets, r.init, o.Namespaces, func(path string) bool { return o.Mounts != nil && o.Mounts.Binds(path) })
+	}
+	return err
+}
+
+// idFor returns what a process knows a task or group by, or 0.
+func (r *Restorer) idFor(viewer *tracee.Process, id pidns.ActorPID) int32 {
+	if r.opener.Namespaces == nil {
+		return int32(id)
+	}
+	return r.opener.Namespaces.IDFor(viewer, id)
 }
 
 func none(n int) []int { return slices.Repeat([]int{-1}, n) }
@@ -99,6 +117,9 @@ func (r *Restorer) Restore(procs map[pidns.ActorPID]*tracee.Process) error {
 func (r *Restorer) Close() error {
 	for _, fds := range [][]int{r.copies, r.masters, r.slaves} {
 		closeAll(fds)
+	}
+	if r.bound != nil {
+		r.bound.Close()
 	}
 	r.copies, r.masters, r.slaves = nil, nil, nil
 	HoldForks()() // wait for any child that has inherited them to execute

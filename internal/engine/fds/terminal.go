@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -20,6 +19,8 @@ import (
 type Terminal struct {
 	// Index is its name in /dev/pts, or -1 if that can no longer be learned.
 	Index int
+	// Dir takes the place of /dev/pts for a devpts that a program has mounted. It is a source path.
+	Dir string `cbor:",omitempty"`
 	// HungUp says that its master is closed. Nothing below applies then.
 	HungUp bool `cbor:",omitempty"`
 	// Used says that its slave has been opened, so that the master sees a hang-up while none is open.
@@ -54,10 +55,8 @@ func isTerminal(dev uint64) bool {
 	return dev == ownDevice || dev == masterDevice || unix.Major(dev) == slaveMajor
 }
 
-func slavePath(index int) string { return "/dev/pts/" + strconv.Itoa(index) }
-
 type liveTerminal struct {
-	index         int
+	terminalName
 	ends          []*description
 	master, slave *description
 }
@@ -76,12 +75,19 @@ func (c *capture) addTerminalEnd(d *description, fd int, st *unix.Stat_t) error 
 			index = int(unix.Minor(uint64(dev)))
 		}
 	}
+	name := terminalName{index: index}
+	if index >= 0 {
+		var err error
+		if name.dir, err = c.locateTerminal(d, fd, st); err != nil {
+			return err
+		}
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	t := c.terminals[index]
+	t := c.terminals[name]
 	if t == nil {
-		t = &liveTerminal{index: index}
-		c.terminals[index] = t
+		t = &liveTerminal{terminalName: name}
+		c.terminals[name] = t
 	}
 	if t.ends = append(t.ends, d); d.Terminal.Master {
 		t.master = d
@@ -96,7 +102,7 @@ func (c *capture) captureTerminals() error {
 	for _, t := range c.terminals {
 		all = append(all, t)
 	}
-	slices.SortFunc(all, func(a, b *liveTerminal) int { return cmp.Compare(a.index, b.index) })
+	slices.SortFunc(all, func(a, b *liveTerminal) int { return cmp.Or(cmp.Compare(a.dir, b.dir), cmp.Compare(a.index, b.index)) })
 	for i, t := range all {
 		for _, d := range t.ends {
 			d.Terminal.Terminal = i
@@ -114,7 +120,7 @@ func (c *capture) captureTerminals() error {
 }
 
 func (c *capture) captureTerminal(live *liveTerminal) (t Terminal, err error) {
-	t.Index = live.index
+	t.Index, t.Dir = live.index, live.dir
 	fd, err := cmp.Or(live.master, live.slave).slot.take()
 	if err != nil {
 		return t, err
@@ -126,7 +132,7 @@ func (c *capture) captureTerminal(live *liveTerminal) (t Terminal, err error) {
 			// The worker lets go of a session's master a moment after init does.
 			return t, fmt.Errorf("its master is outside the actor: %w", obstacle.Busy)
 		}
-		return Terminal{Index: live.index, HungUp: true}, nil
+		return Terminal{Index: live.index, Dir: live.dir, HungUp: true}, nil
 	} else if err != nil {
 		return t, fmt.Errorf("TCGETS2: %w", err)
 	}
@@ -135,7 +141,7 @@ func (c *capture) captureTerminal(live *liveTerminal) (t Terminal, err error) {
 		return t, fmt.Errorf("TIOCGWINSZ: %w", err)
 	}
 	var node unix.Stat_t
-	if err := unix.Lstat(fmt.Sprintf("/proc/%d/root%s", c.sb.Pid(), slavePath(t.Index)), &node); err != nil {
+	if err := c.statSlave(&t, fd, &node); err != nil {
 		return t, fmt.Errorf("stat the slave: %w", err)
 	}
 	isSet := func(fd int, request uint) bool {

@@ -21,33 +21,47 @@ func (r *Restorer) index(i int) int {
 		return all[i].Index
 	}
 	free := 0
-	for free+1 < len(all) && all[free+1].Index == free {
+	for free+1 < len(all) && all[free+1].Index == free && all[free+1].Dir == "" {
 		free++
 	}
 	return free
 }
 
-// createTerminals relies on a new /dev/pts handing out its numbers in order.
 func (r *Restorer) createTerminals() error {
+	byDir := map[string][]int{}
+	for i, t := range r.state.Terminals {
+		byDir[t.dir()] = append(byDir[t.dir()], i)
+	}
+	for dir, terminals := range byDir {
+		if err := r.createTerminalsIn(dir, terminals); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// createTerminalsIn relies on a new devpts handing out its numbers in order.
+func (r *Restorer) createTerminalsIn(dir string, terminals []int) error {
 	var s script.Script
 	count := 0
-	for i := range r.state.Terminals {
+	for _, i := range terminals {
 		count = max(count, r.index(i)+1)
 	}
 	for range count {
-		s.Add("open /dev/ptmx", unix.SYS_OPEN, "/dev/ptmx", unix.O_RDWR|unix.O_NOCTTY|unix.O_NONBLOCK)
+		s.Add("open /dev/ptmx", unix.SYS_OPEN, dir+"/ptmx", unix.O_RDWR|unix.O_NOCTTY|unix.O_NONBLOCK)
 	}
 	numbers, err := s.Run(r.init)
 	if err != nil {
 		return err
 	}
-	for i, t := range r.state.Terminals {
+	for _, i := range terminals {
+		t := &r.state.Terminals[i]
 		if err := r.createTerminal(i, numbers[r.index(i)]); err != nil {
 			return fmt.Errorf("terminal %d: %w", t.Index, err)
 		}
 		if !t.HungUp {
-			s.Add("chown a terminal", unix.SYS_CHOWN, slavePath(t.Index), t.UID, t.GID)
-			s.Add("chmod a terminal", unix.SYS_CHMOD, slavePath(t.Index), t.Mode)
+			s.Add("chown a terminal", unix.SYS_CHOWN, t.slavePath(t.Index), t.UID, t.GID)
+			s.Add("chmod a terminal", unix.SYS_CHMOD, t.slavePath(t.Index), t.Mode)
 		}
 	}
 	if _, err := s.Run(r.init); err != nil {
@@ -94,16 +108,26 @@ func (r *Restorer) createTerminal(i, number int) error {
 func (r *Restorer) AdoptTerminal(p *tracee.Process, sid pidns.ActorPID) error {
 	for _, t := range r.state.Terminals {
 		if t.Session == sid {
-			return controlTerminal(p, t.Index, "take the controlling terminal", unix.TIOCSCTTY, 0)
+			return r.controlTerminal(p, &t, "take the controlling terminal", unix.TIOCSCTTY, 0)
 		}
 	}
 	return nil
 }
 
 // controlTerminal makes one ioctl call on a slave in p.
-func controlTerminal(p *tracee.Process, index int, label string, request uint, arg any) error {
+func (r *Restorer) controlTerminal(p *tracee.Process, t *Terminal, label string, request uint, arg any) error {
 	var s script.Script
-	fd := s.Add("open a terminal", unix.SYS_OPEN, slavePath(index), unix.O_RDWR|unix.O_NOCTTY|unix.O_NONBLOCK)
+	var fd any = s.Add("open a terminal", unix.SYS_OPEN, t.slavePath(t.Index), unix.O_RDWR|unix.O_NOCTTY|unix.O_NONBLOCK)
+	if p.Confined {
+		fds, err := s.Run(r.init)
+		if err == nil {
+			fds, err = script.Pass(r.init, p, fds)
+		}
+		if err != nil {
+			return err
+		}
+		fd = fds[0]
+	}
 	s.Add(label, unix.SYS_IOCTL, fd, request, arg)
 	s.Add("close", unix.SYS_CLOSE, fd)
 	if _, err := s.Run(p); err != nil {
@@ -123,7 +147,13 @@ func (r *Restorer) openTerminals() (err error) {
 			}
 			continue
 		}
-		opener, path := r.init, slavePath(r.index(n))
+		if d.File != 0 {
+			if err := r.openFiles([]int{i}, unix.O_NONBLOCK); err != nil {
+				return err
+			}
+			continue
+		}
+		opener, path := r.init, r.state.Terminals[n].slavePath(r.index(n))
 		if leader := r.procs[r.state.Terminals[n].Session]; d.Terminal.Own && leader != nil {
 			opener, path = leader, "/dev/tty"
 		}
@@ -144,13 +174,13 @@ func (r *Restorer) finishTerminals() error {
 		var err error
 		for _, pid := range t.Detached {
 			// One that was forked before its leader took the terminal never had it.
-			if e := controlTerminal(r.procs[pid], t.Index, "TIOCNOTTY", unix.TIOCNOTTY, 0); !errors.Is(e, unix.ENOTTY) {
+			if e := r.controlTerminal(r.procs[pid], &t, "TIOCNOTTY", unix.TIOCNOTTY, 0); !errors.Is(e, unix.ENOTTY) {
 				err = errors.Join(err, e)
 			}
 		}
 		if t.Foreground != 0 {
 			// A group that has emptied, and whose number now leads another session, counts as empty.
-			if e := controlTerminal(r.procs[t.Session], t.Index, "set the foreground group", unix.TIOCSPGRP, script.Struct(int32(t.Foreground))); !errors.Is(e, unix.EPERM) {
+			if e := r.controlTerminal(r.procs[t.Session], &t, "set the foreground group", unix.TIOCSPGRP, script.Struct(r.idFor(r.procs[t.Session], t.Foreground))); !errors.Is(e, unix.EPERM) {
 				err = errors.Join(err, e)
 			}
 		}

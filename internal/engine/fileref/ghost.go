@@ -12,6 +12,7 @@ import (
 
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/xattr"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
@@ -49,7 +50,7 @@ func (t *Table) addGhost(id ID, fd int, st *unix.Stat_t, name string, place sand
 	var err error
 	switch {
 	case kind == unix.S_IFDIR, g.Linkable:
-		g.Xattrs, err = ReadXattrs(t.sb, fd)
+		g.Xattrs, err = xattr.Read(t.sb, fd)
 		g.Xattrs = g.Xattrs.Exactly()
 	case place == sandbox.OnVolume:
 		g.Handle, err = handleOf(fd)
@@ -79,7 +80,11 @@ func (t *Table) addGhost(id ID, fd int, st *unix.Stat_t, name string, place sand
 
 // AddOrphan has a restore free the deleted inode behind fd, which something holds that is not saved as a file.
 func (t *Table) AddOrphan(fd int) error {
-	place, ino, err := t.sb.Locate(fd)
+	link, err := t.Readlink(fd)
+	if err != nil {
+		return err
+	}
+	place, ino, err := t.locate(fd, nil, link, false)
 	if err != nil || place != sandbox.OnVolume {
 		return err
 	}

@@ -16,7 +16,7 @@ import (
 // the copy, but mappings stay on the host's file, and /proc shows the copy for both.
 
 // locate is [sandbox.Sandbox.Locate], and also finds the copy of a deleted host file, if the host shows it.
-func (t *Table) locate(fd int, st *unix.Stat_t, deleted bool) (sandbox.Place, uint64, error) {
+func (t *Table) locate(fd int, st *unix.Stat_t, link Link, deleted bool) (sandbox.Place, uint64, error) {
 	if deleted && st.Mode&unix.S_IFMT != unix.S_IFDIR && t.sb.Devices().IsOverlay(st.Dev) {
 		var r kernel.Reader
 		node := r.Container("ovl_inode", "vfs_inode", r.Field("file", r.File(fd), "f_inode"))
@@ -27,6 +27,9 @@ func (t *Table) locate(fd int, st *unix.Stat_t, deleted bool) (sandbox.Place, ui
 		if ino := r.Field("inode", r.Field("dentry", upper, "d_inode"), "i_ino"); r.Err == nil {
 			return sandbox.OnOverlay, ino, nil
 		}
+	}
+	if link.At.Mount != 0 {
+		return t.sb.LocateAs(fd, link.At.Origin, link.Text)
 	}
 	return t.sb.Locate(fd)
 }
@@ -78,21 +81,21 @@ func (t *Table) AddMapped(magicLink string, openFile uint64) (ID, error) {
 	if unix.Mkdev(uint32(dev>>minorBits), uint32(dev&(1<<minorBits-1))) == t.sb.Devices().Root {
 		return t.AddFD(handle)
 	}
-	link, err := Readlink(handle)
+	link, err := t.Readlink(handle)
 	if err != nil {
 		return 0, err
 	}
-	path, deleted := t.pathOf(link, &st)
-	if place, _, err := t.locate(handle, &st, deleted); err != nil {
+	path, deleted := t.pathOf(link.Text, &st)
+	if place, _, err := t.locate(handle, &st, link, deleted); err != nil {
 		return 0, err
 	} else if place == sandbox.OnHost {
 		return t.AddKnown(handle, &st, link)
 	}
-	e := t.entry(name{inodeOf(&st), link, true})
+	e := t.entry(name{inode: inodeOf(&st), link: link.Text, original: true})
 	e.once.Do(func() {
 		e.file.Path = Path(path)
 		if err := t.holdOriginal(e, st.Dev, openFile); err != nil {
-			e.err = fmt.Errorf("file %q: %w", link, err)
+			e.err = fmt.Errorf("file %q: %w", link.Text, err)
 		}
 	})
 	return e.id, e.err

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/mounts"
 	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
@@ -25,12 +26,12 @@ var errNames = fmt.Errorf("the hard links to a Unix socket had to be found: %w",
 // Names returns every path of the inode behind fd, which has at least one. The actor must be stopped. If they
 // are neither known nor side by side, it returns some, and Finish searches and fails as for [Table.AddWatched].
 func (t *Table) Names(fd int, st *unix.Stat_t) ([]string, error) {
-	link, err := Readlink(fd)
+	link, err := t.Readlink(fd)
 	if err != nil {
 		return nil, err
 	}
-	name, deleted := t.pathOf(link, st)
-	if st.Nlink == 1 && !deleted {
+	name, deleted := t.pathOf(link.Text, st)
+	if st.Nlink == 1 && !deleted || mounts.Private(name) {
 		return []string{name}, nil
 	}
 	l := linked{inode: inodeOf(st), dir: path.Dir(name), count: int(st.Nlink)}

@@ -13,6 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/mounts"
+	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -23,6 +25,10 @@ import (
 
 // An Opener opens the files of a State in a new sandbox. Goroutines may share it.
 type Opener struct {
+	// Namespaces and Mounts are the restore's, if the actor has made any. Set them before any Open.
+	Namespaces *nest.Restorer
+	Mounts     *mounts.Restorer
+
 	state       *State
 	sb          *sandbox.Sandbox
 	init        *tracee.Process
@@ -33,6 +39,8 @@ type Opener struct {
 	alone atomic.Int64
 	// standIn is held while init has a child that stands in for a dead process.
 	standIn sync.Mutex
+	// unlocking is held while a directory has another mode.
+	unlocking sync.Mutex
 	// handles[i] leads to Files[i], or is -1 if its path does.
 	handles []int
 	// descriptions are the caller's descriptors from Offer, by their numbers.
@@ -162,14 +170,16 @@ func (o *Opener) withStandIn(f File, use func(dir, entry string) error) error {
 
 // Chdir makes a directory t's working directory, on the terms of [Opener.Open].
 func (o *Opener) Chdir(t *tracee.Thread, id ID) error {
-	if f := o.File(id); f.Dead {
+	if f := o.File(id); f.Dead && t.Process.Confined {
+		return enterDead(t, f, false)
+	} else if f.Dead {
 		return o.withStandIn(f, func(dir, entry string) error { return t.Run(inject.NewCall(unix.SYS_CHDIR, dir+entry)) })
 	}
 	fd, err := o.Open(t.Table(), id, unix.O_PATH)
 	if err != nil {
 		return err
 	}
-	return t.Run(inject.NewCall(unix.SYS_FCHDIR, fd), inject.NewCall(unix.SYS_CLOSE, fd))
+	return o.enter(t, id, inject.NewCall(unix.SYS_FCHDIR, fd), fd)
 }
 
 func takeAndClose(p *tracee.Process, fd int) (int, error) {
@@ -210,8 +220,8 @@ func (o *Opener) Handle(id ID) (int, error) {
 // Nothing else may use o meanwhile.
 func (o *Opener) Offer(description, fd int) { o.descriptions[description] = fd }
 
-// Open has p open a file, and returns the descriptor there. p must still have all
-// capabilities and the sandbox's root. Flags that create or truncate are ignored.
+// Open has p open a file, and returns the descriptor there. p must still have
+// the sandbox's root. Flags that create or truncate are ignored.
 func (o *Opener) Open(p *tracee.Process, id ID, flags int) (fd int, err error) {
 	fds, err := o.OpenAll(p, []Request{{ID: id, Flags: flags}})
 	if err != nil {
@@ -222,7 +232,11 @@ func (o *Opener) Open(p *tracee.Process, id ID, flags int) (fd int, err error) {
 
 // OpenAll is like Open for many files, in their order.
 func (o *Opener) OpenAll(p *tracee.Process, requests []Request) ([]int, error) {
+	if p.Confined {
+		return o.openFor(p, requests)
+	}
 	var handles, lent []int
+	byPath := make([]bool, len(requests))
 	asIs := make([]bool, len(requests)) // the handle is the description to give
 	for i, r := range requests {
 		if r.ID < 1 || int(r.ID) > len(o.handles) {
@@ -232,8 +246,15 @@ func (o *Opener) OpenAll(p *tracee.Process, requests []Request) ([]int, error) {
 			handles, asIs[i] = append(handles, h), true
 		} else if h := o.createdMemfd(r); h >= 0 {
 			handles, asIs[i] = append(handles, h), true
+		} else if h, err := o.mountedHandle(r.ID); err != nil {
+			return nil, err
+		} else if h >= 0 {
+			defer unix.Close(h)
+			handles = append(handles, h)
 		} else if h := o.handles[r.ID-1]; h >= 0 {
 			handles, asIs[i] = append(handles, h), o.File(r.ID).Dead
+		} else {
+			byPath[i] = true
 		}
 	}
 	if len(handles) > 0 {
@@ -257,7 +278,7 @@ func (o *Opener) OpenAll(p *tracee.Process, requests []Request) ([]int, error) {
 		switch {
 		case asIs[i]:
 			s.Add(label, unix.SYS_DUP, next[0])
-		case o.handles[r.ID-1] < 0:
+		case byPath[i]:
 			s.Add(label, unix.SYS_OPEN, string(f.Path), flags)
 			continue
 		default:

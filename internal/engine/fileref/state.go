@@ -19,7 +19,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/mounts"
 	"github.com/stet-run/stet/internal/engine/shmem"
+	"github.com/stet-run/stet/internal/engine/xattr"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
@@ -47,6 +49,8 @@ type State struct {
 // A File is found again by its path, unless another field is set.
 type File struct {
 	Path Path
+	// Mount, if not zero, is one that a program has made. Path is then the source path.
+	Mount mounts.ID `cbor:",omitempty"`
 	// Host is the content that the file had, if it came from the host.
 	Host *HostFile `cbor:",omitempty"`
 	// Inode is the number that such a file had on the host, or zero.
@@ -140,7 +144,7 @@ type Ghost struct {
 	// Linkable marks a file from O_TMPFILE, which may still be given a name, as far as the host shows.
 	Linkable bool `cbor:",omitempty"`
 	// Xattrs are those of a directory or a linkable file, which get a new inode.
-	Xattrs Xattrs `cbor:",omitempty"`
+	Xattrs xattr.List `cbor:",omitempty"`
 	// Target is the content of a symbolic link.
 	Target Path `cbor:",omitempty"`
 }

@@ -15,6 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/mounts"
+	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/procstat"
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -34,6 +36,10 @@ var (
 
 // A Table collects the files of one cut. Goroutines may share it.
 type Table struct {
+	// Namespaces and Mounts are the cut's, unless the actor can make none. Set them before any Add.
+	Namespaces *nest.Survey
+	Mounts     *mounts.Table
+
 	sb     *sandbox.Sandbox
 	cache  *Cache
 	finder *Finder
@@ -63,7 +69,8 @@ type removedDir struct {
 
 type name struct {
 	inode
-	link string
+	link  string
+	mount mounts.ID
 	// original marks the host's file that lies under the one with this name.
 	original bool
 }
@@ -108,7 +115,7 @@ func (t *Table) Add(magicLink string) (ID, error) {
 // AddFD is like Add for a descriptor of the caller's, which it does not keep.
 func (t *Table) AddFD(fd int) (ID, error) {
 	var st unix.Stat_t
-	link, err := Readlink(fd)
+	link, err := t.Readlink(fd)
 	if err != nil {
 		return 0, err
 	}
@@ -122,14 +129,15 @@ func (t *Table) AddFD(fd int) (ID, error) {
 	if err != nil {
 		return 0, err
 	}
-	return t.AddKnown(fd, &st, prefix+link)
+	link.Text = prefix + link.Text
+	return t.AddKnown(fd, &st, link)
 }
 
 // Stat is fstat, but gives only a type for an entry in /proc that refuses it because its process has gone.
 func Stat(fd int, st *unix.Stat_t) error {
 	err := unix.Fstat(fd, st)
 	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ESRCH) {
-		if link, _ := Readlink(fd); processEntry.MatchString(strings.TrimSuffix(link, deletedSuffix)) {
+		if fs := new(unix.Statfs_t); unix.Fstatfs(fd, fs) == nil && fs.Type == unix.PROC_SUPER_MAGIC || ofProcess(fd) {
 			*st, err = unix.Stat_t{Mode: unix.S_IFDIR}, nil
 		}
 	}
@@ -139,12 +147,17 @@ func Stat(fd int, st *unix.Stat_t) error {
 	return nil
 }
 
-// AddKnown is like AddFD for a caller that has the results of fstat and [Readlink].
-func (t *Table) AddKnown(fd int, st *unix.Stat_t, link string) (ID, error) {
-	e := t.entry(name{inode: inodeOf(st), link: link})
+func ofProcess(fd int) bool {
+	link, _ := Readlink(fd) // An empty one is no entry.
+	return processEntry.MatchString(strings.TrimSuffix(link, deletedSuffix))
+}
+
+// AddKnown is like AddFD for a caller that has the results of fstat and [Table.Readlink].
+func (t *Table) AddKnown(fd int, st *unix.Stat_t, link Link) (ID, error) {
+	e := t.entry(name{inode: inodeOf(st), link: link.Text, mount: link.At.Mount})
 	e.once.Do(func() {
 		if err := t.classify(e, fd, st, link); err != nil {
-			e.err = fmt.Errorf("file %q: %w", link, err)
+			e.err = fmt.Errorf("file %q: %w", link.Text, err)
 		}
 	})
 	return e.id, e.err
@@ -188,6 +201,9 @@ func (t *Table) Deleted(dev, ino uint64) ID {
 // searches for it and returns [obstacle.Searched], since only a later
 // cut can tell that the path is right.
 func (t *Table) AddWatched(dev, ino uint64, h Handle, shape Watched) ID {
+	if path, ok := t.Mounts.PathOf(dev, ino); ok {
+		return t.AddPlain(dev, ino, path)
+	}
 	id := fid{dev, h.Type, string(h.Bytes), shape}
 	name, ok := t.finder.lookUp(t.sb, id)
 	t.mu.Lock()
@@ -216,7 +232,13 @@ func Readlink(fd int) (string, error) {
 	return string(buf[:n]), nil
 }
 
-func (t *Table) classify(e *entry, fd int, st *unix.Stat_t, link string) (err error) {
+func (t *Table) classify(e *entry, fd int, st *unix.Stat_t, found Link) (err error) {
+	if found.At.Mount != 0 {
+		if done, err := e.classifyNested(st, found); done {
+			return err
+		}
+	}
+	link := found.Text
 	if st.Dev == 0 { // see Stat
 		e.file = File{Path: Path(strings.TrimSuffix(link, deletedSuffix)), Dead: true}
 		return nil
@@ -250,7 +272,7 @@ func (t *Table) classify(e *entry, fd int, st *unix.Stat_t, link string) (err er
 	e.file.Path = Path(path)
 	regular := st.Mode&unix.S_IFMT == unix.S_IFREG
 	inProc := strings.HasPrefix(path, "/proc/")
-	place, ino, err := t.locate(fd, st, deleted)
+	place, ino, err := t.locate(fd, st, found, deleted)
 	if place == sandbox.OnOverlay {
 		e.file.upper = ino
 	}
@@ -285,6 +307,7 @@ func (t *Table) classify(e *entry, fd int, st *unix.Stat_t, link string) (err er
 		err = e.holdHost(fd, st)
 	default:
 		e.file.Ghost, err = t.addGhost(e.id, fd, st, path, place, ino)
+		err = cmp.Or(err, e.checkNestedGhost(place))
 	}
 	return err
 }
@@ -348,6 +371,7 @@ func (t *Table) Finish() (*State, error) {
 
 // Close lets go of the actor's files. It may follow Finish.
 func (t *Table) Close() {
+	t.Mounts.Close()
 	for _, e := range t.entries {
 		if e.host >= 0 {
 			unix.Close(e.host)

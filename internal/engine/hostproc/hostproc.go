@@ -23,10 +23,13 @@ type Status struct {
 	State                        byte
 	Tgid, PPid, TracerPid        pidns.HostPID
 	NSTgid, NSTid, NSPgid, NSSid pidns.ActorPID
-	Threads                      int
-	Umask                        uint32
-	Caught, Ignored              uint64
-	Pending, SharedPending       uint64
+	// Depth counts the pid namespaces between the thread and the actor's.
+	Depth                  int
+	InnerTgid, InnerTid    Inner
+	Threads                int
+	Umask                  uint32
+	Caught, Ignored        uint64
+	Pending, SharedPending uint64
 	// Blocked is the mask in force, which inside a call like ppoll is that call's.
 	Blocked                                    uint64
 	CapInheritable, CapPermitted, CapEffective uint64
@@ -69,7 +72,7 @@ func ReadStatus(tid pidns.HostPID) (s Status, err error) {
 		return s, err
 	}
 	for line := range bytes.Lines(b) {
-		key, _, _ := bytes.Cut(line, []byte(":"))
+		key, values, _ := bytes.Cut(line, []byte(":"))
 		last := bytes.TrimSpace(line[bytes.LastIndexByte(line, '\t')+1:])
 		number := func(base int) uint64 {
 			n, _ := strconv.ParseUint(string(last), base, 64) // The kernel wrote it.
@@ -87,13 +90,13 @@ func ReadStatus(tid pidns.HostPID) (s Status, err error) {
 		case "TracerPid":
 			s.TracerPid = pidns.HostPID(number(10))
 		case "NStgid":
-			s.NSTgid = pidns.ActorPID(number(10))
+			s.NSTgid, s.InnerTgid, _ = parseIDs(values)
 		case "NSpid":
-			s.NSTid = pidns.ActorPID(number(10))
+			s.NSTid, s.InnerTid, s.Depth = parseIDs(values)
 		case "NSpgid":
-			s.NSPgid = pidns.ActorPID(number(10))
+			s.NSPgid, _, _ = parseIDs(values)
 		case "NSsid":
-			s.NSSid = pidns.ActorPID(number(10))
+			s.NSSid, _, _ = parseIDs(values)
 		case "Threads":
 			s.Threads = int(number(10))
 		case "SigPnd":

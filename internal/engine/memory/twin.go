@@ -116,6 +116,9 @@ func (c *Pending) parent(p *tracee.Process) *tracee.Process {
 
 // goBetween returns a child of init that shares p's memory, which makes it cheap.
 func (c *Pending) goBetween(p *tracee.Process) (*tracee.Process, error) {
+	if p.Threads[0].Status.Depth > 0 {
+		return nil, errors.New("the init of its pid namespace adopts orphans")
+	}
 	if c.parent(p) == nil {
 		return p.Fork(unix.CLONE_VM | unix.CLONE_FILES | unix.CLONE_PARENT)
 	}

@@ -51,5 +51,5 @@ func askChildForUserfault(p *tracee.Process) (int, error) {
 	if err = child.Run(inject.NewCall(unix.SYS_CLOSE_RANGE, 0, ^uint32(0), unix.CLOSE_RANGE_UNSHARE)); err == nil {
 		fd, err = askForUserfault(child)
 	}
-	return fd, errors.Join(err, child.Kill(), p.Run(inject.NewCall(unix.SYS_WAIT4, child.NSPid, nil, unix.WALL)))
+	return fd, errors.Join(err, child.Kill(), p.Run(inject.NewCall(unix.SYS_WAIT4, child.OwnPid(), nil, unix.WALL)))
 }

@@ -6,13 +6,17 @@ import (
 	"runtime"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
-// InNamespace runs f on a thread that has joined the sandbox's "net" or "ipc" namespace.
-func InNamespace(sb *sandbox.Sandbox, name string, f func() error) error {
-	inner, err := sb.Namespace(name)
+// A Holder is a sandbox, or processes in one.
+type Holder interface {
+	// Namespace opens theirs by its name in /proc/pid/ns.
+	Namespace(name string) (*os.File, error)
+}
+
+// InNamespace runs f on a thread that has joined the holder's "net" or "ipc" namespace.
+func InNamespace(holder Holder, name string, f func() error) error {
+	inner, err := holder.Namespace(name)
 	if err != nil {
 		return err
 	}

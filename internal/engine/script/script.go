@@ -140,3 +140,24 @@ func WithDoomed(parent *tracee.Process, pid pidns.ActorPID, f func(pid pidns.Act
 	_, reaped := parent.Call(unix.SYS_WAIT4, child.NSTid, nil, unix.WALL, nil)
 	return errors.Join(err, reaped)
 }
+
+// Pass moves descriptors from one process to another, and returns their numbers there.
+func Pass(from, to *tracee.Process, numbers []int) ([]int, error) {
+	var own []int
+	defer func() {
+		for _, fd := range own {
+			unix.Close(fd)
+		}
+	}()
+	for _, number := range numbers {
+		fd, err := from.TakeFD(number)
+		if err != nil {
+			return nil, err
+		}
+		own = append(own, fd)
+	}
+	if err := Close(from, numbers); err != nil {
+		return nil, err
+	}
+	return to.GiveFDs(own)
+}

@@ -32,6 +32,7 @@ type Set struct {
 	mu      sync.Mutex
 	members []*member
 	byKey   map[key]ID
+	nested  map[uint64]bool // The inodes of the segments in other namespaces than the actor's.
 	hashed  uint64
 }
 
@@ -105,7 +106,18 @@ func (s *Set) Add(fd int) (ID, error) {
 	if err != nil {
 		return 0, err
 	}
-	k := key{st.Ino, strings.HasPrefix(name, "/SYSV")}
+	k, object := key{inode: st.Ino, segment: strings.HasPrefix(name, "/SYSV")}, Object{}
+	if k.segment && s.nested != nil {
+		if address := inodeAddress(fd); s.nested[address] {
+			k.address = address
+		}
+	} else if name, ok := strings.CutPrefix(name, "/memfd:"); ok {
+		object.Memfd = &Memfd{Name: []byte(strings.TrimSuffix(name, " (deleted)"))}
+	}
+	return s.add(fd, &st, k, object)
+}
+
+func (s *Set) add(fd int, st *unix.Stat_t, k key, object Object) (_ ID, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if id := s.byKey[k]; id != 0 {
@@ -114,13 +126,13 @@ func (s *Set) Add(fd int) (ID, error) {
 	if len(s.members) == MaxObjects {
 		return 0, tracee.Unsupported("more than %d objects of shared memory", MaxObjects)
 	}
-	m := &member{key: k, Object: Object{Size: uint64(st.Size), Mode: st.Mode &^ unix.S_IFMT}}
+	m := &member{key: k, Object: object}
+	m.Size, m.Mode = uint64(st.Size), st.Mode&^unix.S_IFMT
 	m.UID, m.GID = s.tracker.inside(st.Uid), s.tracker.inside(st.Gid)
-	if m.fd, err = openToRead(fd); err != nil {
+	if m.fd, err = OpenToRead(fd); err != nil {
 		return 0, err
 	}
-	if name, ok := strings.CutPrefix(name, "/memfd:"); ok {
-		m.Memfd = &Memfd{Name: []byte(strings.TrimSuffix(name, " (deleted)"))}
+	if m.Memfd != nil {
 		if m.Memfd.Seals, err = unix.FcntlInt(uintptr(m.fd), unix.F_GET_SEALS, 0); err != nil {
 			unix.Close(m.fd)
 			return 0, fmt.Errorf("read seals: %w", err)
@@ -139,6 +151,9 @@ func (s *Set) Capture(writes *Writes) error {
 	defer s.tracker.stage.Hurry()()
 	if err := s.addSegments(); err != nil {
 		return fmt.Errorf("System V shared memory: %w", err) //nolint:staticcheck // a proper name
+	}
+	if s.nested != nil { // It knows segments only by their ids.
+		writes = nil
 	}
 	if err := s.update(writes, true); err != nil {
 		return fmt.Errorf("shared memory: %w", err)

@@ -40,8 +40,8 @@ func writeLeased(fd int) bool {
 	return first != locks+at.leases && r.Number(first-at.link+at.kind, 1) == unix.F_WRLCK
 }
 
-// openToRead opens the object behind fd. That would break a write lease, with a signal that ends its holder by default.
-func openToRead(fd int) (own int, err error) {
+// OpenToRead opens the object behind fd. That would break a write lease, with a signal that ends its holder by default.
+func OpenToRead(fd int) (own int, err error) {
 	if !writeLeased(fd) {
 		own, err = unix.Open(selfLink(fd), unix.O_RDONLY|unix.O_NOATIME|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 		if err == nil {

@@ -56,9 +56,13 @@ func (t *Tracker) Restore(ctx context.Context, state *State, init *tracee.Proces
 // create makes an empty object, and returns a descriptor in init through which to fill it.
 func (o *Objects) create(init *tracee.Process, object *Object) (fd int, m *mirror, err error) {
 	var own int
-	if object.Memfd != nil {
+	switch {
+	case object.Memfd != nil:
 		own, err = o.createMemfd(init, object)
-	} else {
+	case object.Path != "":
+		own, err = openFile(init, object)
+		defer unix.Close(own)
+	default:
 		own, err = o.createMapped(init, object)
 		defer unix.Close(own)
 	}
@@ -75,7 +79,13 @@ func (o *Objects) create(init *tracee.Process, object *Object) (fd int, m *mirro
 		return 0, nil, err
 	}
 	m = newMirror(object.Space)
-	o.tracker.mirrors[key{st.Ino, object.Segment != nil}] = m
+	k := key{inode: st.Ino, segment: object.Segment != nil}
+	if object.Path != "" {
+		k = key{address: inodeAddress(handle)}
+	} else if k.segment && object.Segment.Namespace != 0 {
+		k.address = inodeAddress(handle)
+	}
+	o.tracker.mirrors[k] = m
 	given, err := init.GiveFDs([]int{own})
 	if err != nil {
 		return 0, nil, err
@@ -100,7 +110,10 @@ func (o *Objects) createMemfd(init *tracee.Process, object *Object) (int, error)
 func (o *Objects) createMapped(init *tracee.Process, object *Object) (_ int, err error) {
 	addr, size := uint64(0), object.Size
 	if object.Segment != nil {
-		addr, err = o.tracker.createSegment(init, object)
+		err = o.tracker.Namespaces.Visit(object.Segment.Namespace, func() (err error) {
+			addr, err = o.tracker.createSegment(init, object)
+			return err
+		})
 	} else {
 		size = page.Size
 		addr, err = init.Call(unix.SYS_MMAP, 0, size, readWrite, unix.MAP_SHARED|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE, -1, 0)
@@ -180,8 +193,8 @@ func (o *Objects) Finish() error {
 		object := &o.state.Objects[i]
 		var err error
 		if object.Segment != nil {
-			err = o.tracker.finishSegment(object)
-		} else {
+			err = o.tracker.Namespaces.Visit(object.Segment.Namespace, func() error { return o.tracker.finishSegment(object) })
+		} else if object.Path == "" || object.Mode&(unix.S_ISUID|unix.S_ISGID) != 0 { // Writing has cleared those.
 			err = o.finishFile(object, ID(i+1))
 		}
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/nscall"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -26,7 +27,17 @@ const (
 
 // addSegments describes every segment of the namespace, attached or not.
 func (s *Set) addSegments() error {
-	err := nscall.InNamespace(s.tracker.sandbox, "ipc", func() error {
+	err := s.addSegmentsOf(s.tracker.sandbox, 0)
+	for _, m := range s.members {
+		if err == nil && m.key.segment && m.Segment == nil {
+			err = tracee.Unsupported("a segment of an IPC namespace without a process")
+		}
+	}
+	return err
+}
+
+func (s *Set) addSegmentsOf(holder nscall.Holder, in nest.ID) error {
+	return nscall.InNamespace(holder, "ipc", func() error {
 		var desc unix.SysvShmDesc // larger than the struct shm_info that is written first
 		last, err := unix.SysvShmCtl(0, shmInfo, &desc)
 		if err != nil {
@@ -38,7 +49,7 @@ func (s *Set) addSegments() error {
 				continue // an unused index
 			}
 			if err == nil {
-				err = s.addSegment(id, &desc)
+				err = s.addSegment(in, id, &desc)
 			}
 			if err != nil {
 				return fmt.Errorf("segment at index %d: %w", index, err)
@@ -46,34 +57,43 @@ func (s *Set) addSegments() error {
 		}
 		return nil
 	})
-	for _, m := range s.members {
-		if err == nil && m.key.segment && m.Segment == nil {
-			err = tracee.Unsupported("a segment of another IPC namespace")
-		}
-	}
-	return err
 }
 
-func (s *Set) addSegment(id int, desc *unix.SysvShmDesc) error {
-	k := key{uint64(id), true}
-	if s.byKey[k] == 0 {
+func (s *Set) addSegment(in nest.ID, id int, desc *unix.SysvShmDesc) error {
+	object := s.byKey[key{inode: uint64(id), segment: true}]
+	if object == 0 || in != 0 {
 		view, err := unix.SysvShmAttach(id, 0, unix.SHM_RDONLY)
 		if err != nil {
 			return fmt.Errorf("shmat: %w", err)
 		}
-		_, err = s.AddLink(mapLink(pidns.Self(), address(view), desc.Segsz))
+		object, err = s.addAttached(in, mapLink(pidns.Self(), address(view), desc.Segsz))
 		if err := errors.Join(err, unix.SysvShmDetach(view)); err != nil {
 			return err
 		}
 	}
-	m, perm, inside := s.members[s.byKey[k]-1], desc.Perm, s.tracker.inside
+	m, perm, inside := s.members[object-1], desc.Perm, s.tracker.inside
 	m.Size, m.Mode, m.UID, m.GID = desc.Segsz, perm.Mode&0o777, inside(perm.Uid), inside(perm.Gid)
 	m.attached = desc.Atime
 	m.Segment = &Segment{
 		ID: int32(id), Key: perm.Key, CreatorUID: inside(perm.Cuid), CreatorGID: inside(perm.Cgid),
-		Removed: perm.Mode&shmRemoved != 0, Locked: perm.Mode&shmLocked != 0,
+		Removed: perm.Mode&shmRemoved != 0, Locked: perm.Mode&shmLocked != 0, Namespace: in,
 	}
 	return nil
+}
+
+func (s *Set) addAttached(in nest.ID, link string) (ID, error) {
+	fd, err := unix.Open(link, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, fmt.Errorf("open %s: %w", link, err)
+	}
+	defer unix.Close(fd)
+	if in != 0 {
+		if s.nested == nil {
+			s.nested = map[uint64]bool{}
+		}
+		s.nested[inodeAddress(fd)] = true
+	}
+	return s.Add(fd)
 }
 
 func mapLink(pid pidns.HostPID, addr, size uint64) string {

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/host/sandbox"
 	"github.com/stet-run/stet/internal/host/stage"
 )
@@ -30,7 +31,7 @@ type State struct {
 	Objects []Object `cbor:",omitempty"`
 }
 
-// An Object is shared anonymous memory, unless Memfd or Segment is set.
+// An Object is shared anonymous memory, unless Memfd, Segment or Path is set.
 type Object struct {
 	// Space holds its content. Absent pages are holes.
 	Space    string
@@ -39,6 +40,8 @@ type Object struct {
 	UID, GID uint32   // as the actor sees them
 	Memfd    *Memfd   `cbor:",omitempty"`
 	Segment  *Segment `cbor:",omitempty"`
+	// Path is where a restore finds a file of a tmpfs.
+	Path string `cbor:",omitempty"`
 }
 
 // Memfd is what only a memfd has.
@@ -54,6 +57,7 @@ type Segment struct {
 	ID, Key                int32
 	CreatorUID, CreatorGID uint32
 	Removed, Locked        bool
+	Namespace              nest.ID `cbor:",omitempty"`
 }
 
 // A key tells an actor's objects apart. A segment's inode number is its id,
@@ -61,6 +65,7 @@ type Segment struct {
 type key struct {
 	inode   uint64
 	segment bool
+	address uint64 // See inodeAddress.
 }
 
 // A Tracker follows one actor's objects from cut to cut. It serves one cut at a time.
@@ -68,6 +73,9 @@ type Tracker struct {
 	stage   *stage.Stage
 	sandbox *sandbox.Sandbox
 	mirrors map[key]*mirror
+
+	// Namespaces has, during a restore, those that the actor has made.
+	Namespaces *nest.Restorer
 }
 
 // NewTracker returns a tracker that knows no object yet.

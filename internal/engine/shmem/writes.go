@@ -19,7 +19,7 @@ func NewWrites(since time.Time) *Writes { return &Writes{since, map[key]page.Ran
 // Add notes the pages that one mapping may have written. Every mapping that an object has had
 // since that instant must be added, or none. A memfd has other ways to be written.
 func (w *Writes) Add(inode uint64, segment bool, pages page.Ranges) {
-	k := key{inode, segment}
+	k := key{inode: inode, segment: segment}
 	w.pages[k] = w.pages[k].Union(pages)
 }
 

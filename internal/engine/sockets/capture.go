@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/nscall"
 	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/parallel"
@@ -27,6 +28,7 @@ type Tracker struct {
 	// Arrivals is where its caller keeps what has arrived.
 	Arrivals chan []End
 
+	holder       nscall.Holder     // of the namespace, unless that is the sandbox's
 	failingSince time.Time         // zero after a success
 	fresh        map[kind][][]byte // the options of new sockets
 	settled      map[uint64]uint32 // by listener, how many packets it had dropped when no client was left waiting
@@ -44,6 +46,7 @@ type capture struct {
 	carry   *Carry
 	relayed map[uint64]End // by inode
 
+	networks networks
 	state    State
 	todo     []Socket
 	holders  map[uint64]pidns.ActorPID // by inode
@@ -65,6 +68,8 @@ type capture struct {
 
 // Files takes the files that a capture comes upon.
 type Files struct {
+	// Namespaces is nil if the actor can make none.
+	Namespaces *nest.Survey
 	// Passed takes over a descriptor in flight that is not a socket, and returns a reference for Restored.Fill.
 	Passed func(fd int) (ref int, err error)
 	// Orphan is shown the deleted file that a socket is bound to, and that socket. A restore makes another.
@@ -104,7 +109,7 @@ func (t *Tracker) Capture(sb *sandbox.Sandbox, procs []*tracee.Process, socks []
 			unix.Close(fd)
 		}
 	}()
-	if err := nscall.InNamespace(sb, "net", c.run); err != nil {
+	if err := nscall.InNamespace(cmp.Or[nscall.Holder](t.holder, sb), "net", c.run); err != nil {
 		t.failingSince = cmp.Or(t.failingSince, time.Now())
 		return nil, fmt.Errorf("save sockets: %w", err)
 	}
@@ -113,8 +118,13 @@ func (t *Tracker) Capture(sb *sandbox.Sandbox, procs []*tracee.Process, socks []
 	return &state, nil
 }
 
-func (c *capture) run() (err error) {
-	if c.diag.fd, err = newSocket(kind{unix.AF_NETLINK, unix.SOCK_DGRAM, unix.NETLINK_SOCK_DIAG}); err != nil {
+func (c *capture) openDiag() (err error) {
+	c.diag.fd, err = newSocket(kind{unix.AF_NETLINK, unix.SOCK_DGRAM, unix.NETLINK_SOCK_DIAG})
+	return err
+}
+
+func (c *capture) run() error {
+	if err := c.openDiag(); err != nil {
 		return err
 	}
 	defer unix.Close(c.diag.fd)
@@ -131,6 +141,9 @@ func (c *capture) run() (err error) {
 		}
 	}
 	c.linkUnix()
+	if err := c.saveNested(); err != nil {
+		return err
+	}
 	if err := c.linkTCP(); err != nil {
 		return err
 	}
@@ -203,6 +216,8 @@ type sighting struct {
 func (c *capture) add(s *sighting) error {
 	com := s.com
 	switch {
+	case com.Net != 0:
+		return c.addNested(s)
 	case com.Family == unix.AF_UNIX:
 		return c.addUnix(s.Socket, com, s.names)
 	case com.Family == unix.AF_NETLINK:
@@ -233,6 +248,9 @@ func (c *capture) identify(s Socket) (Common, error) {
 		Protocol: r.int(unix.SOL_SOCKET, unix.SO_PROTOCOL),
 		UID:      c.innerID(st.Uid),
 		GID:      c.innerID(st.Gid),
+	}
+	if r.err == nil {
+		com.Net, r.err = c.networkOf(s.FD)
 	}
 	if com.blind = isBlind(&st); com.blind && r.err == nil {
 		r.err = com.forgetIfDrained(s.FD)

@@ -42,10 +42,7 @@ type Restored struct {
 // The sockets block, and are complete only after Fill. Connections to the outside are reset,
 // unless arrive keeps them. That may be nil.
 func Restore(sb *sandbox.Sandbox, st *State, procs map[pidns.ActorPID]*tracee.Process, arrive *Arrival) (*Restored, error) {
-	r := &Restored{
-		sb: sb, procs: procs, state: st, spares: map[kind][]int{}, made: map[kind]int{}, lastID: firstRestoredID,
-		fds: map[uint64]int{}, unix: map[uint64]*Unix{}, files: map[uint64]int{}, peers: map[uint64]uint64{},
-	}
+	r := newRestored(sb, st, procs)
 	if st == nil {
 		r.state = &State{}
 	}
@@ -68,8 +65,8 @@ func Restore(sb *sandbox.Sandbox, st *State, procs map[pidns.ActorPID]*tracee.Pr
 		}
 		return errors.Join(r.restoreUnix(), r.restoreTCP(), r.restoreUDP())
 	})
-	for _, fds := range r.spares {
-		closeAll(fds)
+	if r.closeSpares(); err == nil {
+		err = r.restoreNested()
 	}
 	if err != nil {
 		r.Close()
@@ -79,6 +76,25 @@ func Restore(sb *sandbox.Sandbox, st *State, procs map[pidns.ActorPID]*tracee.Pr
 		arrive.Take(r.takeRelayed())
 	}
 	return r, nil
+}
+
+// newRestored goes on from [Prepare], if that has been called.
+func newRestored(sb *sandbox.Sandbox, st *State, procs map[pidns.ActorPID]*tracee.Process) *Restored {
+	if st != nil && st.begun != nil {
+		st.begun.procs = procs
+		return st.begun
+	}
+	return &Restored{
+		sb: sb, procs: procs, state: st, spares: map[kind][]int{}, made: map[kind]int{}, lastID: firstRestoredID,
+		fds: map[uint64]int{}, unix: map[uint64]*Unix{}, files: map[uint64]int{}, peers: map[uint64]uint64{},
+	}
+}
+
+func (r *Restored) closeSpares() {
+	for _, fds := range r.spares {
+		closeAll(fds)
+	}
+	clear(r.spares)
 }
 
 // FD returns the worker's descriptor for the socket that had the inode, or -1.
@@ -161,7 +177,7 @@ func collect(p *tracee.Process, calls []inject.Call) ([]int, error) {
 
 // create makes c's socket, ready for bind.
 func (r *Restored) create(c *Common) (int, error) {
-	fd, err := r.actorSocket(c.kind())
+	fd, err := r.socketIn(c.Net, c.kind())
 	if err != nil {
 		return -1, err
 	}

@@ -20,7 +20,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
-	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/nest"
+	"github.com/stet-run/stet/internal/engine/xattr"
 )
 
 // OutsideMark is the SO_MARK of every socket that the worker opens in an
@@ -47,6 +48,12 @@ type State struct {
 	// In a restore that keeps connections, they replace those in TCP that have their IDs.
 	Relayed   []*TCP `cbor:",omitempty"`
 	RelayNote []byte `cbor:",omitempty"`
+	// Nested has all but the Unix sockets of each network namespace that a program has made.
+	Nested map[nest.ID]*State `cbor:",omitempty"`
+
+	// Prepare sets these.
+	namespaces *nest.Restorer
+	begun      *Restored
 }
 
 // Common is what sockets of all families have.
@@ -55,6 +62,8 @@ type Common struct {
 	ID                     uint64
 	Family, Type, Protocol int
 	UID, GID               int `cbor:",omitempty"`
+	// Net is the network namespace of a Unix socket.
+	Net nest.ID `cbor:",omitempty"`
 	// NonBlock is set only for a socket that is nowhere but in flight.
 	NonBlock bool `cbor:",omitempty"`
 	// Options lists those that differ from a new socket's.
@@ -117,7 +126,7 @@ type File struct {
 	Links [][]byte `cbor:",omitempty"`
 	// Times are those of its last access and modification.
 	Times  []unix.Timespec `cbor:",omitempty"`
-	Xattrs fileref.Xattrs  `cbor:",omitempty"`
+	Xattrs xattr.List      `cbor:",omitempty"`
 }
 
 // A Message is a datagram, or a run of stream bytes, queued at a Unix socket.

@@ -187,6 +187,7 @@ func (r *Restored) bindAside(fd int, name, dir string, f *File) (int, error) {
 		}
 		s.do(unix.SYS_RENAMEAT, unix.AT_FDCWD, name, home, path.Base(string(f.Path)))
 	} else {
+		s.do(unix.SYS_CHMOD, name, 0o777) // A confined process may have to connect to it.
 		s.do(unix.SYS_UNLINK, name)
 	}
 	for _, p := range slices.Backward(parents) {

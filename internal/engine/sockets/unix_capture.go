@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
-	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/xattr"
 )
 
 const gidSize = 4
@@ -144,7 +144,7 @@ func (c *capture) boundFile(fd int, id uint64, connected bool) (*File, error) {
 	for _, name := range names[1:] {
 		f.Links = append(f.Links, []byte(name))
 	}
-	f.Xattrs, err = fileref.ReadXattrs(c.sb, file)
+	f.Xattrs, err = xattr.Read(c.sb, file)
 	f.Xattrs = f.Xattrs.Exactly()
 	return f, err
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
@@ -39,7 +40,8 @@ func (r *Restored) restoreUnix() error {
 				return err
 			}
 		}
-		if name := nameOf(u); name != nil && !accepted[u.ID] {
+		_, bound := r.files[u.ID] // See Prepare.
+		if name := nameOf(u); name != nil && !accepted[u.ID] && !bound {
 			file, err := r.bindUnix(r.fds[u.ID], name, u.File)
 			if err != nil {
 				return err
@@ -85,6 +87,7 @@ func (r *Restored) connectUnixPairs(nameOf func(*Unix) []byte, names map[string]
 		typ            int
 		name           string
 		client, server Creds
+		net            nest.ID
 	}
 	var groups []group
 	links, seen := map[group][]unixLink{}, map[uint64]bool{}
@@ -98,10 +101,10 @@ func (r *Restored) connectUnixPairs(nameOf func(*Unix) []byte, names map[string]
 			return nil, errors.New("two Unix sockets are connected to one that has no name")
 		}
 		seen[u.ID], seen[peer.ID] = true, true
-		l, g := unixLink{u, peer}, group{typ: u.Type, server: peer.Creds}
+		l, g := unixLink{u, peer}, group{typ: u.Type, server: peer.Creds, net: u.Net}
 		if u.Type != unix.SOCK_DGRAM && (u.Name != nil || peer.Name != nil) {
 			l.client, l.server = roles(u, peer, names)
-			g, accepted[l.server.ID] = group{u.Type, string(l.server.Name), l.client.Creds, l.server.Creds}, true
+			g, accepted[l.server.ID] = group{u.Type, string(l.server.Name), l.client.Creds, l.server.Creds, l.client.Net}, true
 		}
 		if links[g] = append(links[g], l); len(links[g]) == 1 {
 			groups = append(groups, g)
@@ -110,7 +113,7 @@ func (r *Restored) connectUnixPairs(nameOf func(*Unix) []byte, names map[string]
 	for _, g := range groups {
 		connect := r.acceptPairs
 		if g.name == "" {
-			connect = r.socketPairs
+			connect = r.socketPairsIn
 		}
 		for batch := range slices.Chunk(links[g], atOnce) {
 			if err := connect(batch); err != nil {
@@ -141,6 +144,9 @@ func (r *Restored) process(creds Creds) *tracee.Process {
 // as makes calls that record their caller for SO_PEERCRED and SO_PEERGROUPS.
 func (r *Restored) as(creds Creds, calls ...inject.Call) error {
 	const keep = -1
+	if p := r.process(creds); p.Confined { // It has its ids already.
+		return p.Run(calls...)
+	}
 	if creds.UID != 0 || creds.GID != 0 {
 		calls = slices.Concat([]inject.Call{
 			inject.NewCall(unix.SYS_SETRESGID, keep, creds.GID, keep),
@@ -159,8 +165,8 @@ func (r *Restored) as(creds Creds, calls ...inject.Call) error {
 	return r.process(creds).Run(calls...)
 }
 
-func (r *Restored) socketPairs(links []unixLink) error {
-	creds, numbers := links[0].server.Creds, make([]byte, 8*len(links))
+func (r *Restored) socketPairs(creds Creds, links []unixLink) error {
+	numbers := make([]byte, 8*len(links))
 	var calls []inject.Call
 	for i, l := range links {
 		calls = append(calls, inject.NewCall(unix.SYS_SOCKETPAIR, unix.AF_UNIX, l.client.Type, 0, numbers[8*i:][:8]))
@@ -192,7 +198,7 @@ func (r *Restored) socketPairs(links []unixLink) error {
 // acceptPairs connects sockets through a listener that lasts for just that.
 func (r *Restored) acceptPairs(links []unixLink) error {
 	server := links[0].server
-	listener, err := newSocket(server.kind())
+	listener, err := r.socketIn(links[0].client.Net, server.kind())
 	if err != nil {
 		return err
 	}

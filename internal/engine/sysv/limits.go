@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/hostproc"
+	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
@@ -57,6 +58,9 @@ func (ns *namespace) setLimits(values map[string]string) error {
 
 // setLimit writes a file under /proc/sys, as only the namespace's own root may.
 func (ns *namespace) setLimit(name, value string) error {
+	if ns.nested {
+		return nil
+	}
 	err := ns.procs[1].Run(
 		inject.NewCall(unix.SYS_OPEN, "/proc/sys/"+name, unix.O_WRONLY),
 		inject.NewCall(unix.SYS_WRITE, inject.ResultOf(0), value, len(value)),
@@ -80,6 +84,9 @@ func (ns *namespace) limit(name string) (value int64, err error) {
 
 // lifting calls f while such a limit is at its highest.
 func (ns *namespace) lifting(name string, f func() error) error {
+	if ns.nested {
+		return tracee.Unsupported("an object over the limit %s of its IPC namespace", name)
+	}
 	was, err := ns.limit(name)
 	if err == nil {
 		err = ns.setLimit(name, highest[name])

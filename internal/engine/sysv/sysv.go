@@ -50,6 +50,7 @@ type Message struct {
 type namespace struct {
 	sb     *sandbox.Sandbox
 	procs  map[pidns.ActorPID]*tracee.Process // by the pid that the actor sees
+	nested bool                               // a program has made it, so its limits cannot be changed
 	queued int64                              // bytes set aside for messages so far
 }
 
@@ -85,11 +86,14 @@ func (st *State) empty() bool {
 // Restore fills a new sandbox's namespace. The processes, by the pids that the
 // actor sees, must be stopped and still have init's credentials.
 func Restore(sb *sandbox.Sandbox, st *State, procs map[pidns.ActorPID]*tracee.Process) error {
+	return (&namespace{sb: sb, procs: procs}).restore(st)
+}
+
+func (ns *namespace) restore(st *State) error {
 	if st.empty() {
 		return nil
 	}
-	ns := &namespace{sb: sb, procs: procs}
-	err := nscall.InNamespace(sb, "ipc", func() error {
+	err := nscall.InNamespace(ns.sb, "ipc", func() error {
 		err := ns.setLimits(highest)
 		if err != nil {
 			return err

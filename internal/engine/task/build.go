@@ -3,12 +3,15 @@ package task
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"strconv"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/engine/tracee/amd64"
@@ -28,6 +31,11 @@ type Tree struct {
 	tables   map[pidns.ActorPID]int
 	init     *tracee.Process
 	ceilings []unix.Rlimit
+	ending   sync.Mutex // Held while a helper lends its clock, as there may be room for only a few.
+
+	routes        map[pidns.ActorPID]*route // Nil unless the actor has made namespaces.
+	pidNamespaces map[*tracee.Process]nest.ID
+	birthGroup    pidns.ActorPID // For the next fork.
 }
 
 // Build makes the saved processes and threads under a new init, with their ids, sessions
@@ -37,13 +45,17 @@ type Tree struct {
 // copying before each [Fork] that copies an address space, which reports whether the child needs any of that.
 // It passes ending the pids of the zombies while they still live.
 func Build(state *State, tables map[pidns.ActorPID]int, init *tracee.Process, founded func(*tracee.Process) error, copying func(*tracee.Process) (bool, error), ending func(pids map[pidns.ActorPID]bool) error) (*Tree, error) {
-	steps, err := plan(state.Processes, state.order)
+	steps, err := plan(state.Processes, state.Nested, state.order)
+	if err != nil {
+		return nil, err
+	}
+	routes, err := state.findRoutes(steps)
 	if err != nil {
 		return nil, err
 	}
 	tree := &Tree{
 		Procs: map[pidns.ActorPID]*tracee.Process{initPid: init}, threads: map[pidns.ActorPID]*tracee.Thread{initPid: init.Threads[0]},
-		state: state, saved: map[pidns.ActorPID]*Process{}, tables: tables, init: init,
+		state: state, saved: map[pidns.ActorPID]*Process{}, tables: tables, init: init, routes: routes, pidNamespaces: map[*tracee.Process]nest.ID{},
 	}
 	for _, p := range state.Processes {
 		tree.saved[p.Pid] = p
@@ -64,6 +76,11 @@ func Build(state *State, tables map[pidns.ActorPID]int, init *tracee.Process, fo
 			return nil, fmt.Errorf("build the process tree: %w", err)
 		}
 	}
+	if err := tree.eachLive(func(saved *Process, p *tracee.Process) error {
+		return errors.Join(tree.logIn(saved, p), tree.follow(p, tree.routeOf(saved.Pid).late))
+	}); err != nil {
+		return nil, err
+	}
 	zombies := map[pidns.ActorPID]bool{}
 	for _, p := range state.Processes {
 		zombies[p.Pid] = len(p.Threads) == 0
@@ -78,7 +95,7 @@ func Build(state *State, tables map[pidns.ActorPID]int, init *tracee.Process, fo
 			}
 		}
 	}
-	return tree, tree.eachLive(tree.logIn)
+	return tree, nil
 }
 
 // logIn sets the login uid, which children inherit and nothing in a sandbox can unset.
@@ -91,7 +108,7 @@ func (tree *Tree) logIn(saved *Process, p *tracee.Process) error {
 		fd := inject.ResultOf(0)
 		err := t.Run(inject.NewCall(unix.SYS_OPEN, "/proc/thread-self/loginuid", unix.O_WRONLY),
 			inject.NewCall(unix.SYS_WRITE, fd, text, len(text)), inject.NewCall(unix.SYS_CLOSE, fd))
-		if errors.Is(err, unix.EPERM) || errors.Is(err, unix.ENOENT) {
+		if errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.ENOENT) {
 			slog.Warn("a restored thread has lost its login uid, because this host has its own or none", "tid", t.NSTid, "was", text)
 		} else if err != nil {
 			return err
@@ -106,22 +123,18 @@ func (tree *Tree) take(st step, founded func(*tracee.Process) error, inherits bo
 	case opFork:
 		return tree.fork(p, tree.saved[st.arg], inherits)
 	case opForkHelper:
-		helper, err := p.Threads[0].Clone(0, st.arg)
-		if err == nil {
-			tree.Procs[st.arg] = helper.Process
-		}
-		return err
+		return tree.forkHelper(p, st.arg)
+	case opBirthGroup:
+		tree.birthGroup = st.arg
 	case opRetire:
-		if err = tree.Procs[st.arg].Kill(); err == nil {
-			_, err = p.Call(unix.SYS_WAIT4, st.arg, nil, unix.WALL)
-		}
+		err = nest.Reap(p.Threads[0], tree.Procs[st.arg])
 		delete(tree.Procs, st.arg)
 	case opSetsid:
 		if _, err = p.Call(unix.SYS_SETSID); err == nil && tree.saved[st.pid] != nil {
 			err = founded(p)
 		}
 	case opSetpgid:
-		_, err = p.Call(unix.SYS_SETPGID, 0, st.arg)
+		_, err = p.Call(unix.SYS_SETPGID, 0, tree.innerID(p, st.arg))
 	case opSubreaper:
 		_, err = p.Call(unix.SYS_PRCTL, unix.PR_SET_CHILD_SUBREAPER, st.arg)
 	}
@@ -138,12 +151,12 @@ func (tree *Tree) fork(from *tracee.Process, saved *Process, inherits bool) erro
 	if saved.ExitSignal <= lastSignal { // Some kernels' clone takes one beyond, and never sends it.
 		flags |= uint64(saved.ExitSignal)
 	}
-	first, err := forker.Clone(flags, saved.Pid)
-	if err != nil {
+	first, err := tree.forkInto(forker, flags, saved.Pid, tree.birthGroup)
+	if tree.birthGroup = 0; err != nil {
 		return err
 	}
 	tree.Procs[saved.Pid], tree.threads[saved.Pid] = first.Process, first
-	if !inherits && tree.needsExec(saved) {
+	if !inherits && !first.Process.Confined && tree.needsExec(saved) { // An exec would take a confined one's capabilities.
 		if err := execInit(first.Process); err != nil {
 			return fmt.Errorf("mark pid %d as having executed a program: %w", saved.Pid, err)
 		}
@@ -172,10 +185,15 @@ func (tree *Tree) fork(from *tracee.Process, saved *Process, inherits bool) erro
 func (tree *Tree) bury(saved *Process) error {
 	p := tree.Procs[saved.Pid]
 	delete(tree.Procs, saved.Pid)
+	if to := tree.routeOf(saved.Pid); to.founds {
+		if err := tree.state.namespaces.Abandon(to.In[nest.Pid]); err != nil {
+			return err
+		}
+	}
 	var s script.Script
 	s.Add("name", unix.SYS_PRCTL, unix.PR_SET_NAME, string(saved.Exited.Name))
 	if c := saved.Exited.Credentials; c != nil {
-		c.apply(&s, tree.init.Threads[0].Status.CapPermitted)
+		tree.applyCredentials(&s, saved.Pid, c)
 	}
 	if err := run(&s, p.Threads[0]); err != nil {
 		return err

@@ -129,7 +129,7 @@ func Capture(g *tracee.Group, files *fileref.Table, sb *sandbox.Sandbox, memo *M
 
 // Check returns an error if no restore could rebuild the tree. Call it after the pause.
 func (s *State) Check() error {
-	_, err := plan(s.Processes, Order{})
+	_, err := new(*s).Arrange(Order{})
 	return err
 }
 
@@ -292,6 +292,9 @@ func (c *capturer) inspect(t *tracee.Thread, saved *Thread) error {
 
 // readSettings reads those of a thread that it need not be asked for.
 func (c *capturer) readSettings(t *tracee.Thread, saved *Thread) error {
+	if err := c.readOuterIDs(t, &saved.Credentials); err != nil {
+		return err
+	}
 	var errs [2]error
 	saved.RobustList, errs[0] = t.RobustList()
 	saved.Filters, errs[1] = captureFilters(t, c.init.Threads[0].Status.SeccompFilters)

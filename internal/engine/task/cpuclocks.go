@@ -8,6 +8,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -18,9 +19,9 @@ const (
 	schedulerTime             = 2 // The usual kind.
 )
 
-func cpuClock(id pidns.ActorPID, bits int32) int32 { return ^int32(id)<<3 | bits }
+func cpuClock(id, bits int32) int32 { return ^id<<3 | bits }
 
-func clockTask(clock int32) pidns.ActorPID { return pidns.ActorPID(^(clock >> 3)) }
+func clockTask(clock int32) int32 { return ^(clock >> 3) }
 
 // clockOwners maps the id of each of p's timers on processor time to the host's id
 // of its task, or to 0 if that is gone. It is nil if the kernel cannot be read.
@@ -52,24 +53,24 @@ func (t *Timer) nameClock(p *tracee.Process, owners func() map[int32]pidns.HostP
 		return nil
 	}
 	owner, known := owners()[t.ID]
-	name := func(tid pidns.ActorPID) { t.Clock = cpuClock(tid, clockOfThread|t.Clock&clockKinds) }
+	name := func(tid int32) { t.Clock = cpuClock(tid, clockOfThread|t.Clock&clockKinds) }
 	switch i := slices.IndexFunc(p.Threads, func(t *tracee.Thread) bool { return t.Tid == owner }); {
 	case known && owner == 0:
 		t.end()
 	case clockTask(t.Clock) != 0:
 	case i >= 0:
-		name(p.Threads[i].NSTid)
+		name(p.Threads[i].OwnTid())
 	case owner == p.Tgid: // The first thread has exited, and stays until the last does.
-		name(p.NSPid)
+		name(p.OwnPid())
 	case known: // It is on its way out.
 		t.end()
 	// Only the kernel's memory tells who made the timer. Without that, it must be beyond doubt.
 	case t.Thread != 0:
-		name(pidns.ActorPID(t.Thread))
+		name(t.Thread)
 	case aimed:
 		t.end()
 	case len(p.Threads) == 1:
-		name(p.Threads[0].NSTid)
+		name(p.Threads[0].OwnTid())
 	default:
 		return tracee.Unsupported("timer %d of pid %d, which counts the processor time of an unknown thread", t.ID, p.NSPid)
 	}
@@ -82,38 +83,34 @@ func (t *Timer) end() {
 
 // exists reports whether a clock names no task, or one that p can make a timer for.
 func (tree *Tree) exists(p *Process, clock int32) bool {
-	id := clockTask(clock)
+	names := func(id pidns.ActorPID) bool { return tree.innerID(tree.Procs[p.Pid], id) == clockTask(clock) }
 	switch {
-	case clock >= 0 || id == 0 || id == p.Pid:
+	case clock >= 0 || clockTask(clock) == 0 || names(p.Pid):
 		return true
 	case clock&clockOfThread != 0:
-		return slices.ContainsFunc(p.Threads, func(t *Thread) bool { return t.Tid == id })
+		return slices.ContainsFunc(p.Threads, func(t *Thread) bool { return names(t.Tid) })
 	}
-	return id == initPid || tree.saved[id] != nil
+	return names(initPid) || slices.ContainsFunc(tree.state.Processes, func(q *Process) bool { return sees(tree.state.Nested, p, q.Pid) && names(q.Pid) })
 }
 
-// withEndingClock gives f the clock of a process that ends when f returns, if any timer needs one.
-func (tree *Tree) withEndingClock(f func(clock int32) error) error {
+// withEndingClock gives f the clock of a child of p that ends when f returns, if any of its timers needs one.
+func (tree *Tree) withEndingClock(saved *Process, p *tracee.Process, f func(clock int32) error) error {
 	needed := false
-	for _, p := range tree.state.Processes {
-		for i := range p.Timers {
-			t := &p.Timers[i]
-			if !tree.exists(p, t.Clock) { // Not every cut could tell.
-				t.end()
-			}
-			needed = needed || t.Ended
+	for i := range saved.Timers {
+		t := &saved.Timers[i]
+		if !tree.exists(saved, t.Clock) { // Not every cut could tell.
+			t.end()
 		}
+		needed = needed || t.Ended
 	}
 	if !needed {
 		return f(0)
 	}
-	helper, err := tree.init.Threads[0].Clone(0, 0)
+	tree.ending.Lock()
+	defer tree.ending.Unlock()
+	helper, err := p.Threads[0].CloneNested(unix.CLONE_VM|unix.CLONE_FILES, nil)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(f(cpuClock(helper.NSTid, schedulerTime)), helper.Process.Kill()); err != nil {
-		return err
-	}
-	_, err = tree.init.Call(unix.SYS_WAIT4, helper.NSTid, nil, unix.WALL)
-	return err
+	return errors.Join(f(cpuClock(p.Threads[0].IDOf(helper), schedulerTime)), nest.Reap(p.Threads[0], helper.Process))
 }

@@ -3,11 +3,14 @@ package task
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/hostproc"
+	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/engine/tracee/amd64"
@@ -68,24 +71,57 @@ func readIDs(tid pidns.HostPID, root uint32) (*Credentials, error) {
 	return &Credentials{UIDs: inside(user), GIDs: inside(group)}, nil
 }
 
+// readOuterIDs replaces the ids that a thread has given, if they are those of a user namespace below the actor's.
+func (c *capturer) readOuterIDs(t *tracee.Thread, saved *Credentials) error {
+	if !readable() {
+		return nil
+	}
+	var r kernel.Reader
+	_, own := c.init.Threads[0].Namespaces(&r)
+	if _, user := t.Namespaces(&r); user == own && r.Err == nil {
+		return nil
+	}
+	cred, root := r.Struct("cred", r.Field("task_struct", r.FindTask(t.Tid), "real_cred")), uint32(c.sb.HostID())
+	for i, prefix := range []string{"", "e", "s", "fs"} {
+		saved.UIDs[i], saved.GIDs[i] = uint32(cred.Number(prefix+"uid"))-root, uint32(cred.Number(prefix+"gid"))-root
+	}
+	groups := cred.Follow("group_info", "group_info")
+	saved.Groups = nil
+	for group := range slices.Chunk(r.Block(groups.At("gid"), 4*int(groups.Number("ngroups"))), 4) {
+		saved.Groups = le.AppendUint32(saved.Groups, le.Uint32(group)-root)
+	}
+	if r.Err != nil {
+		return errors.Join(r.Err, hostproc.ErrGone)
+	}
+	return nil
+}
+
 // apply adds the calls that give c to a thread which has every capability in all.
 func (c *Credentials) apply(s *script.Script, all uint64) {
-	const noSetuidFixup = 1 << 2 // Keeps the capabilities while the ids change.
-	capset := func(effective, permitted uint64) {
-		header, data := make([]byte, 8), make([]byte, 24)
-		le.PutUint32(header, unix.LINUX_CAPABILITY_VERSION_3)
-		for i, set := range []uint64{effective & all, permitted & all, c.Inheritable & all} {
-			le.PutUint32(data[4*i:], uint32(set))
-			le.PutUint32(data[12+4*i:], uint32(set>>32))
-		}
-		s.Add("capabilities", unix.SYS_CAPSET, header, data)
+	c.setIDs(s, new(nest.State).Users(0), &Credentials{})
+	c.setCapabilities(s, all)
+}
+
+// setIDs adds the calls by which a thread among those users, with the ids in from, takes c's and keeps its capabilities.
+// Precondition: mayBecome.
+func (c *Credentials) setIDs(s *script.Script, users *nest.Users, from *Credentials) {
+	keep := nest.KeepCapabilities()
+	s.Add("secure bits", keep.Nr, keep.Args...)
+	if groups, _ := translateGroups(users.GIDs, c.Groups); !bytes.Equal(c.Groups, from.Groups) {
+		s.Add("groups", unix.SYS_SETGROUPS, len(groups)/4, groups)
 	}
-	s.Add("secure bits", unix.SYS_PRCTL, unix.PR_SET_SECUREBITS, noSetuidFixup)
-	s.Add("groups", unix.SYS_SETGROUPS, len(c.Groups)/4, c.Groups)
-	s.Add("group ids", unix.SYS_SETRESGID, c.GIDs[0], c.GIDs[1], c.GIDs[2])
-	s.Add("group ids", unix.SYS_SETFSGID, c.GIDs[3])
-	s.Add("user ids", unix.SYS_SETRESUID, c.UIDs[0], c.UIDs[1], c.UIDs[2])
-	s.Add("user ids", unix.SYS_SETFSUID, c.UIDs[3])
+	uids, _ := translate(users.UIDs, from.UIDs, c.UIDs)
+	gids, _ := translate(users.GIDs, from.GIDs, c.GIDs)
+	s.Add("group ids", unix.SYS_SETRESGID, gids[0], gids[1], gids[2])
+	s.Add("group ids", unix.SYS_SETFSGID, gids[3])
+	s.Add("user ids", unix.SYS_SETRESUID, uids[0], uids[1], uids[2])
+	s.Add("user ids", unix.SYS_SETFSUID, uids[3])
+}
+
+func (c *Credentials) setCapabilities(s *script.Script, all uint64) {
+	capset := func(effective, permitted uint64) {
+		nest.SetCapabilities(s, effective&all, permitted&all, c.Inheritable&all)
+	}
 	capset(all, all)
 	for n := range 64 {
 		if (c.Ambient&all)>>n&1 != 0 {

@@ -20,6 +20,7 @@ func (s *State) CrossCheck(g *tracee.Group, files *fileref.Table, sb *sandbox.Sa
 	if err != nil {
 		return err
 	}
+	full.Nest(files.Namespaces)
 	for i, p := range s.Processes {
 		got, want := *p, *full.Processes[i]
 		for j, t := range got.Threads {

@@ -30,7 +30,10 @@ type Order struct {
 // Arrange has Build keep to an order, and returns the forks that it will then make.
 func (s *State) Arrange(order Order) (forks []Fork, err error) {
 	s.order = order
-	steps, err := plan(s.Processes, order)
+	steps, err := plan(s.Processes, s.Nested, order)
+	if err == nil {
+		_, err = s.findRoutes(steps)
+	}
 	sameSpace := map[pidns.ActorPID]bool{}
 	for _, p := range s.Processes {
 		sameSpace[p.Pid] = p.Shares&unix.CLONE_VM != 0

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -26,8 +27,9 @@ const (
 	opForkHelper           // Fork a helper with the pid arg.
 	opRetire               // End and reap the helper arg.
 	opSetsid
-	opSetpgid   // Join the group arg.
-	opSubreaper // Start (arg 1) or stop (arg 0) adopting orphans.
+	opSetpgid    // Join the group arg.
+	opSubreaper  // Start (arg 1) or stop (arg 0) adopting orphans.
+	opBirthGroup // Put the next fork, which is into another pid namespace, in the group arg.
 )
 
 type planner struct {
@@ -44,16 +46,22 @@ type planner struct {
 
 	steps   []step
 	exists  map[pidns.ActorPID]bool
-	orphans []*Process // To be forked once their session exists.
+	orphans []*Process // To be forked once their session exists, and they are ready.
 	last    []step
+
+	nested          *nest.State
+	inherited       map[nest.ID]pidns.ActorPID
+	forked, founded map[pidns.ActorPID]bool // The saved processes, and the groups, that exist so far.
+	premature       *Process                // One that had to be forked before it was ready.
 }
 
 // plan returns the steps that build the processes under init.
-func plan(saved []*Process, order Order) ([]step, error) {
+func plan(saved []*Process, nested *nest.State, order Order) ([]step, error) {
 	init := &Process{Pid: initPid, Session: initPid, Group: initPid}
 	l := &planner{
 		procs: map[pidns.ActorPID]*Process{initPid: init}, order: saved, children: map[pidns.ActorPID][]*Process{}, taken: map[pidns.ActorPID]bool{initPid: true},
 		home: map[pidns.ActorPID]pidns.ActorPID{}, birth: map[pidns.ActorPID]pidns.ActorPID{}, adopted: map[pidns.ActorPID]bool{}, exists: map[pidns.ActorPID]bool{}, turns: map[pidns.ActorPID]int{},
+		nested: nested, forked: map[pidns.ActorPID]bool{initPid: true}, founded: map[pidns.ActorPID]bool{},
 	}
 	for i, pid := range order.Turns {
 		l.turns[pid] = i
@@ -68,19 +76,27 @@ func plan(saved []*Process, order Order) ([]step, error) {
 	}
 	l.findHomes()
 	l.findFosters(order)
-	if err := l.findBirths(); err != nil {
+	if err := cmp.Or(l.findBirths(), l.findInherited()); err != nil {
 		return nil, err
 	}
 	l.orphans = l.inTurn(slices.DeleteFunc(slices.Clone(saved), func(p *Process) bool { return !l.adopted[p.Pid] }))
 	l.grow(init)
 	for len(l.orphans) > 0 {
-		i := slices.IndexFunc(l.orphans, func(p *Process) bool { return l.exists[l.birth[p.Pid]] })
+		i := slices.IndexFunc(l.orphans, func(p *Process) bool { return (!l.adopted[p.Pid] || l.exists[l.birth[p.Pid]]) && l.ready(p) })
 		if i < 0 {
 			return nil, tangled(l.orphans[0])
 		}
 		p := l.orphans[i]
 		l.orphans = slices.Delete(l.orphans, i, i+1)
-		l.adopt(p, l.birth[p.Pid])
+		if l.adopted[p.Pid] {
+			l.adopt(p, l.birth[p.Pid])
+		} else {
+			l.fork(p.Parent, p)
+			l.grow(p)
+		}
+	}
+	if l.premature != nil {
+		return nil, tangled(l.premature)
 	}
 	l.joinGroups()
 	slices.Reverse(l.last)
@@ -138,6 +154,9 @@ func (l *planner) findFosters(order Order) {
 	highest := maps.Clone(l.home)
 	for _, p := range slices.Backward(l.order) {
 		f := l.procs[cmp.Or(order.Fosters[p.Pid], order.Foster)]
+		if f != nil && (f.namespaces() != p.namespaces() || l.crosses(p) || !sees(l.nested, f, p.Session)) {
+			continue
+		}
 		l.fosters[p.Pid] = f
 		if home, dead := highest[p.Session]; dead && f != nil && l.covers(home, f.Pid) && f.Session != p.Session {
 			l.home[p.Session] = f.Pid
@@ -178,7 +197,7 @@ func (l *planner) grow(p *Process) {
 		switch session := l.birth[child.Pid]; {
 		case l.adopted[child.Pid]:
 		case session != 0 && session != p.Session:
-			l.add(opFork, p.Pid, child.Pid)
+			l.fork(p.Pid, child)
 			l.grow(child)
 		default:
 			later = append(later, child)
@@ -206,10 +225,12 @@ func (l *planner) grow(p *Process) {
 		case l.procs[child.Pid] == nil:
 			l.standIn(p.Pid, child.Pid)
 			l.add(opSetsid, child.Pid, 0)
+		case !l.ready(child):
+			l.orphans = append(l.orphans, child)
 		case l.adopted[child.Pid]:
 			l.adopt(child, p.Pid)
 		default:
-			l.add(opFork, p.Pid, child.Pid)
+			l.fork(p.Pid, child)
 			l.grow(child)
 		}
 	}
@@ -240,9 +261,10 @@ func (l *planner) freePid() pidns.ActorPID {
 
 // adopt forks p from a member of its session and orphans it, so that it falls to its parent.
 func (l *planner) adopt(p *Process, member pidns.ActorPID) {
+	l.foundBirthGroup(member, p)
 	helper := l.freePid()
 	l.add(opForkHelper, member, helper)
-	l.add(opFork, helper, p.Pid)
+	l.fork(helper, p)
 	l.add(opSubreaper, p.Parent, 1)
 	l.add(opRetire, member, helper)
 	l.add(opSubreaper, p.Parent, 0)
@@ -251,24 +273,30 @@ func (l *planner) adopt(p *Process, member pidns.ActorPID) {
 
 // joinGroups founds each process group, and then has its members join it.
 func (l *planner) joinGroups() {
-	founded := map[pidns.ActorPID]bool{}
 	for _, p := range l.order {
-		if p.Group == p.Session || founded[p.Group] {
-			continue
-		}
-		founded[p.Group] = true
-		leader := l.procs[p.Group]
-		if leader == nil {
-			l.standIn(p.Pid, p.Group)
-		}
-		l.add(opSetpgid, p.Group, p.Group)
-		if leader != nil && leader.Group != p.Group {
-			l.standIn(leader.Pid, l.freePid()) // It keeps the group alive when the leader leaves.
+		if p.Group != p.Session {
+			l.found(p.Group, p.Pid)
 		}
 	}
 	for _, p := range l.order {
-		if p.Session != p.Pid {
+		if p.Session != p.Pid && sees(l.nested, p, p.Group) {
 			l.add(opSetpgid, p.Pid, p.Group)
 		}
+	}
+}
+
+// found makes a group exist. If its leader has gone, a member of its session forks a stand-in.
+func (l *planner) found(group, member pidns.ActorPID) {
+	if l.founded[group] {
+		return
+	}
+	l.founded[group] = true
+	leader := l.procs[group]
+	if leader == nil {
+		l.standIn(member, group)
+	}
+	l.add(opSetpgid, group, group)
+	if leader != nil && leader.Group != group {
+		l.standIn(leader.Pid, l.freePid()) // It keeps the group alive when the leader leaves.
 	}
 }

@@ -121,14 +121,14 @@ func TestPlanRebuildsAnyFamily(t *testing.T) {
 		want := k.saved()
 		pids := slices.Sorted(maps.Keys(k.procs))
 		order := Order{Turns: rapid.Permutation(pids).Draw(t, "turns")[:rapid.IntRange(0, len(pids)).Draw(t, "given")]}
-		steps, err := plan(want, order)
-		if _, usual := plan(want, Order{}); (err == nil) != (usual == nil) {
+		steps, err := plan(want, nil, order)
+		if _, usual := plan(want, nil, Order{}); (err == nil) != (usual == nil) {
 			t.Fatalf("one order gives %v, and the usual one %v", err, usual)
 		}
 		// A foster may be of no use, but must never build another family.
 		order.Foster = rapid.SampledFrom(pids).Draw(t, "foster")
 		order.Fosters = rapid.MapOf(rapid.SampledFrom(pids), rapid.SampledFrom(pids)).Draw(t, "fosters")
-		if fostered, failure := plan(want, order); failure == nil && rapid.Bool().Draw(t, "fostered") {
+		if fostered, failure := plan(want, nil, order); failure == nil && rapid.Bool().Draw(t, "fostered") {
 			steps, err = fostered, nil
 		}
 		if err != nil {

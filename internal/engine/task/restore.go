@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -69,33 +68,24 @@ func (tree *Tree) EnterDirectories(files *fileref.Opener) error {
 // EnterRoots confines the threads that had changed their root. No file can be opened by
 // its saved path in them afterwards.
 func (tree *Tree) EnterRoots(files *fileref.Opener) error {
-	scripts := map[pidns.ActorPID]*script.Script{}
+	var changes []func() error // None may be made while another thread has yet to find its own.
 	err := tree.eachLive(func(saved *Process, _ *tracee.Process) error {
 		for _, t := range saved.Threads {
 			if t.Directories == nil || t.Directories.Root == 0 {
 				continue
 			}
-			root, err := files.Open(tree.threads[t.Tid].Table(), t.Directories.Root, unix.O_PATH)
+			change, err := files.PrepareChroot(tree.threads[t.Tid], t.Directories.Root)
 			if err != nil {
 				return fmt.Errorf("root directory of pid %d: %w", t.Tid, err)
 			}
-			s := new(script.Script)
-			work := s.Add("root directory", unix.SYS_OPEN, ".", unix.O_PATH)
-			s.Add("root directory", unix.SYS_FCHDIR, root)
-			s.Add("root directory", unix.SYS_CHROOT, ".")
-			s.Add("root directory", unix.SYS_FCHDIR, work)
-			s.Add("root directory", unix.SYS_CLOSE, work)
-			s.Add("root directory", unix.SYS_CLOSE, root)
-			scripts[t.Tid] = s
+			changes = append(changes, change)
 		}
 		return nil
 	})
-	for tid, s := range scripts {
-		if err == nil {
-			err = run(s, tree.threads[tid])
-		}
+	if err != nil {
+		return err
 	}
-	return err
+	return script.Steps(changes...)
 }
 
 // Finish restores all that is left, once memory and descriptors are in place. The threads
@@ -105,9 +95,7 @@ func (tree *Tree) Finish(cut Clocks, now func() Clocks) error {
 	if err := tree.eachLive(tree.stopJob); err != nil {
 		return err
 	}
-	if err := tree.withEndingClock(func(clock int32) error {
-		return tree.allLive(func(saved *Process, p *tracee.Process) error { return tree.finishProcess(saved, p, clock, cut, now()) })
-	}); err != nil {
+	if err := tree.allLive(func(saved *Process, p *tracee.Process) error { return tree.finishProcess(saved, p, cut, now()) }); err != nil {
 		return err
 	}
 	// Whatever changes credentials in a shared address space undoes this for all.
@@ -165,12 +153,13 @@ func (tree *Tree) stopJob(saved *Process, p *tracee.Process) (err error) {
 	switch {
 	case saved.Stopped != 0:
 		if err = p.StopJob(unix.Signal(saved.Stopped)); err == nil && !saved.Unreported {
-			_, err = tree.Procs[saved.Parent].Call(unix.SYS_WAITID, unix.P_PID, saved.Pid, nil, unix.WSTOPPED|unix.WNOHANG|unix.WALL, nil)
+			parent := tree.Procs[saved.Parent]
+			_, err = parent.Call(unix.SYS_WAITID, unix.P_PID, tree.innerID(parent, saved.Pid), nil, unix.WSTOPPED|unix.WNOHANG|unix.WALL, nil)
 		}
 	case saved.Unreported:
 		if err = p.StopJob(unix.SIGSTOP); err == nil {
 			// The parent is told once the thread has run again.
-			err = p.Run(inject.NewCall(unix.SYS_KILL, saved.Pid, unix.SIGCONT))
+			err = p.Run(inject.NewCall(unix.SYS_KILL, p.OwnPid(), unix.SIGCONT))
 		}
 	}
 	if err != nil {
@@ -179,7 +168,7 @@ func (tree *Tree) stopJob(saved *Process, p *tracee.Process) (err error) {
 	return nil
 }
 
-func (tree *Tree) finishProcess(saved *Process, p *tracee.Process, endingClock int32, cut, now Clocks) error {
+func (tree *Tree) finishProcess(saved *Process, p *tracee.Process, cut, now Clocks) error {
 	first := p.Threads[0]
 	if saved.OOMScoreAdjust != nil {
 		err := os.WriteFile(p.Path("oom_score_adj"), []byte(strconv.Itoa(*saved.OOMScoreAdjust)), 0)
@@ -189,12 +178,12 @@ func (tree *Tree) finishProcess(saved *Process, p *tracee.Process, endingClock i
 			return err
 		}
 	}
-	if err := saved.createTimers(first, endingClock); err != nil {
+	if err := tree.withEndingClock(saved, p, func(clock int32) error { return saved.createTimers(first, clock) }); err != nil {
 		return err
 	}
 	var s script.Script
 	saved.applyActions(&s)
-	saved.queue(&s, 0, saved.Pending, cut, now)
+	saved.queue(&s, p.OwnPid(), 0, saved.Pending, cut, now)
 	s.Add("subreaper", unix.SYS_PRCTL, unix.PR_SET_CHILD_SUBREAPER, flag(saved.Subreaper))
 	if saved.Merges { // It is only advice, which this host may not take.
 		s.Try("memory merging", func(inject.Result) error { return nil }, unix.SYS_PRCTL, unix.PR_SET_MEMORY_MERGE, 1, 0, 0, 0)
@@ -211,7 +200,7 @@ func (tree *Tree) finishProcess(saved *Process, p *tracee.Process, endingClock i
 	addFilters(&s, saved.Threads[0].Filters[:common], unix.SECCOMP_FILTER_FLAG_TSYNC)
 	if saved.Exited != nil {
 		s.Add("name", unix.SYS_PRCTL, unix.PR_SET_NAME, string(saved.Exited.Name))
-		cmp.Or(saved.Exited.Credentials, &saved.Threads[0].Credentials).apply(&s, tree.init.Threads[0].Status.CapPermitted)
+		tree.applyCredentials(&s, saved.Pid, cmp.Or(saved.Exited.Credentials, &saved.Threads[0].Credentials))
 	}
 	if err := run(&s, first); err != nil {
 		return err
@@ -248,7 +237,7 @@ func (tree *Tree) finishThread(p *Process, saved *Thread, commonFilters int, cut
 	if saved.AltStack != nil {
 		s.Add("signal stack", unix.SYS_SIGALTSTACK, saved.AltStack, nil)
 	}
-	p.queue(&s, saved.Tid, saved.Pending, cut, now)
+	p.queue(&s, t.Process.OwnPid(), t.OwnTid(), saved.Pending, cut, now)
 	addFilters(&s, saved.Filters[commonFilters:], 0)
 	if saved.NoNewPrivs {
 		s.Add("no new privileges", unix.SYS_PRCTL, unix.PR_SET_NO_NEW_PRIVS, 1)
@@ -256,7 +245,7 @@ func (tree *Tree) finishThread(p *Process, saved *Thread, commonFilters int, cut
 	if err := saved.Scheduling.apply(&s, t); err != nil {
 		return err
 	}
-	saved.Credentials.apply(&s, tree.init.Threads[0].Status.CapPermitted)
+	tree.applyCredentials(&s, p.Pid, &saved.Credentials)
 	s.Add("parent death signal", unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, saved.ParentDeath)
 	if err := run(&s, t); err != nil {
 		return err

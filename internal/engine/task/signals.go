@@ -6,7 +6,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/engine/tracee/amd64"
@@ -93,12 +92,12 @@ func listPending(infos []ptrace.Siginfo, bare uint64) (pending [][]byte) {
 }
 
 // queue adds the calls by which a thread sends signals to itself or, if tid is 0, by
-// which the first thread sends them to its process. Nobody else may choose the siginfo.
-func (p *Process) queue(s *script.Script, tid pidns.ActorPID, pending [][]byte, cut, now Clocks) {
+// which the first thread sends them to its process. Nobody else may choose the siginfo. The ids are as it sees them.
+func (p *Process) queue(s *script.Script, pid, tid int32, pending [][]byte, cut, now Clocks) {
 	fired := map[int32]bool{}
 	for _, saved := range pending {
 		if id, ok := timerOf(saved); ok && !fired[id] {
-			if t := p.timer(id); t != nil && t.Fired && pidns.ActorPID(t.Thread) == tid {
+			if t := p.timer(id); t != nil && t.Fired && t.Thread == tid {
 				t.fire(s, cut, now)
 				fired[id] = true
 				continue
@@ -107,9 +106,9 @@ func (p *Process) queue(s *script.Script, tid pidns.ActorPID, pending [][]byte, 
 		var info ptrace.Siginfo
 		copy(info[:], saved)
 		if tid == 0 {
-			s.Add("pending signals", unix.SYS_RT_SIGQUEUEINFO, p.Pid, info.Signal(), info[:])
+			s.Add("pending signals", unix.SYS_RT_SIGQUEUEINFO, pid, info.Signal(), info[:])
 		} else {
-			s.Add("pending signals", unix.SYS_RT_TGSIGQUEUEINFO, p.Pid, tid, info.Signal(), info[:])
+			s.Add("pending signals", unix.SYS_RT_TGSIGQUEUEINFO, pid, tid, info.Signal(), info[:])
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/cputime"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -26,8 +27,13 @@ type State struct {
 	Processes []*Process
 	// LastPid is the last id that the namespace handed out.
 	LastPid pidns.ActorPID
+	// Nested is set if the actor has made namespaces.
+	Nested *nest.State `cbor:",omitempty"`
 
 	order Order // As given to Arrange.
+	// These are as given to Within.
+	namespaces *nest.Restorer
+	founded    func(nest.ID, *tracee.Process) error
 }
 
 // A Process is a live process, or a zombie if it has no threads.
@@ -38,6 +44,8 @@ type Process struct {
 	ExitSignal           int
 	// Shares holds clone's flags for what it shares with its parent.
 	Shares uint64 `cbor:",omitempty"`
+	// Namespaces is nil if they are all the actor's own. A zombie has only that of its pid.
+	Namespaces *nest.Set `cbor:",omitempty"`
 	// Executed says that it has executed a program since its fork.
 	Executed bool `cbor:",omitempty"`
 	// Start is the time of its start, in ticks since the boot.

@@ -48,7 +48,7 @@ func (tree *Tree) cloneThreads(first *tracee.Thread, saved *Process) error {
 			if holders[holding{either, h.table}] != nil {
 				wanted.table, flags = h.table, flags|unix.CLONE_FILES
 			}
-			made, err := cmp.Or(holders[wanted], first).Clone(flags, t.Tid)
+			made, err := tree.clone(cmp.Or(holders[wanted], first), flags, t.Tid, tree.pidNamespaces[first.Process])
 			if err != nil {
 				return err
 			}

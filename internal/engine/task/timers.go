@@ -55,7 +55,7 @@ func listTimers(p *tracee.Process) (timers []Timer, err error) {
 			return nil, fmt.Errorf("parse the timers of pid %d: %w", p.NSPid, err)
 		}
 		if i := slices.IndexFunc(p.Threads, func(t *tracee.Thread) bool { return t.Tid == target }); whom == "tid" && i >= 0 {
-			t.Notify, t.Thread = notifyThreadID, int32(p.Threads[i].NSTid)
+			t.Notify, t.Thread = notifyThreadID, p.Threads[i].OwnTid()
 		} else if how == "none" || whom == "tid" {
 			t.Notify = notifyNone // Nobody hears of a timer whose thread has exited.
 		}

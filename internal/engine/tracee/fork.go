@@ -3,12 +3,14 @@ package tracee
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/hostproc"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 	"github.com/stet-run/stet/internal/engine/tracee/inject"
 	"github.com/stet-run/stet/internal/engine/tracee/ptrace"
@@ -24,6 +26,9 @@ const (
 // child is stopped, never runs the program, and dies if the tracer does. It outlives
 // the group's release: the caller must end it with [Process.Kill].
 func (p *Process) Fork(flags uint64) (*Process, error) {
+	if err := p.checkForks(); err != nil {
+		return nil, err
+	}
 	child, err := p.Caller().clone(flags, inject.NewCall(unix.SYS_CLONE, flags), true)
 	if err != nil {
 		return nil, err
@@ -35,14 +40,44 @@ func (p *Process) Fork(flags uint64) (*Process, error) {
 // id if that is 0. It has all signals blocked and dies if the tracer does. If the caller
 // sets its Regs and Mask, it starts with them at the group's release.
 func (t *Thread) Clone(flags uint64, nsid pidns.ActorPID) (*Thread, error) {
+	var ids []int32
+	if nsid != 0 {
+		ids = []int32{int32(nsid)}
+	}
+	return t.clone(flags, cloneCall(flags, ids), false)
+}
+
+// CloneNested is like Clone, for a thread or process that may be in a pid namespace below the actor's.
+// It takes an id for each of them, the actor's first, or none.
+func (t *Thread) CloneNested(flags uint64, ids []int32) (*Thread, error) {
+	child, err := t.clone(flags, cloneCall(flags, ids), false)
+	if err == nil && t.Status.Depth == 0 {
+		err = child.learnIDs()
+	}
+	return child, err
+}
+
+// checkForks refuses to fork into another pid namespace, where the child might be init, and end it.
+func (p *Process) checkForks() error {
+	if next, _ := os.Readlink(p.Caller().Path("ns/pid_for_children")); next != pidNamespace(p.Caller().Tid) {
+		return fmt.Errorf("pid %d forks into another pid namespace: %w", p.NSPid, obstacle.Busy)
+	}
+	return nil
+}
+
+func cloneCall(flags uint64, ids []int32) inject.Call {
 	args := inject.Struct{Data: make([]byte, 88)}
 	le.PutUint64(args.Data, flags&^unix.CSIGNAL)
 	le.PutUint64(args.Data[32:], flags&unix.CSIGNAL)
-	if nsid != 0 {
-		args.Pointers = map[int]any{64: amd64.Words(uint64(nsid))}
-		le.PutUint64(args.Data[72:], 1)
+	if len(ids) > 0 {
+		var list []byte
+		for _, id := range slices.Backward(ids) {
+			list = le.AppendUint32(list, uint32(id))
+		}
+		args.Pointers = map[int]any{64: list}
+		le.PutUint64(args.Data[72:], uint64(len(ids)))
 	}
-	return t.clone(flags, inject.NewCall(unix.SYS_CLONE3, args, len(args.Data)), false)
+	return inject.NewCall(unix.SYS_CLONE3, args, len(args.Data))
 }
 
 func (t *Thread) clone(flags uint64, call inject.Call, keep bool) (child *Thread, err error) {
@@ -84,6 +119,11 @@ func (t *Thread) receive(cloned inject.Result, flags uint64, keep bool) (*Thread
 	if _, err := child.await(); err != nil {
 		return child, err
 	}
+	if t.Status.Depth > 0 {
+		if err := child.learnIDs(); err != nil {
+			return child, err
+		}
+	}
 	return child, child.setOptions(madeOptions)
 }
 
@@ -98,6 +138,7 @@ func (p *Process) adopt(child *Thread, flags uint64) {
 	}
 	child.Status.NSTgid = child.NSTid
 	newProcess(p.group, child.Tid, []*Thread{child}, s).made = true
+	child.Process.Confined = p.Confined
 	if !child.keep {
 		p.group.mu.Lock()
 		p.group.adopted = append(p.group.adopted, child.Process)

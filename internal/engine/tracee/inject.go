@@ -110,7 +110,7 @@ func (t *Thread) runBatch(base uint64, calls []inject.Call, done []inject.Result
 }
 
 func (t *Thread) caller() inject.Caller {
-	return inject.Caller{Pid: t.Process.NSPid, Tid: t.NSTid, Regs: &t.Regs, Mask: t.Mask}
+	return inject.Caller{Pid: t.PidOf(t.Process), Tid: t.OwnTid(), Regs: &t.Regs, Mask: t.Mask}
 }
 
 // land waits for the end of the batch that the thread is running, and puts it back.

@@ -30,7 +30,7 @@ func (s *stopper) killedUnderDebugger(pid pidns.HostPID) bool {
 	return len(tids) > 0 && !slices.ContainsFunc(tids, func(tid pidns.HostPID) bool {
 		status, _ := hostproc.ReadStatus(tid) // One that has gone has no state.
 		stat, _ := hostproc.ReadStat(tid)
-		return status.State != 'Z' || stat.ExitCode != int(unix.SIGKILL) || pidNamespace(status.TracerPid) != s.namespace
+		return status.State != 'Z' || stat.ExitCode != int(unix.SIGKILL) || s.homeOf(status.TracerPid) != s.namespace
 	})
 }
 
@@ -42,7 +42,7 @@ func (p *Process) KillUnder(debugger *Thread) error {
 		return err
 	}
 	t.state = ended
-	_, err := debugger.Call(unix.SYS_PTRACE, unix.PTRACE_SEIZE, p.NSPid, 0, 0)
+	_, err := debugger.Call(unix.SYS_PTRACE, unix.PTRACE_SEIZE, debugger.PidOf(p), 0, 0)
 	if errors.Is(err, unix.EPERM) {
 		err = nil // This host lets no program attach, so only its parent hears of it.
 	}

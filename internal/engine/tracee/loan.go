@@ -41,12 +41,12 @@ func (t *Thread) Owe(debugger *Thread, d *Debugging, programs [][]byte) {
 
 // request returns a ptrace request of the debugger's for the thread.
 func (l *loan) request(op int, addr, data any) inject.Call {
-	return inject.NewCall(unix.SYS_PTRACE, op, l.NSTid, addr, data)
+	return inject.NewCall(unix.SYS_PTRACE, op, l.id(), addr, data)
 }
 
 // await returns the debugger's wait for the thread's next stop.
 func (l *loan) await(flags int) inject.Call {
-	return inject.NewCall(unix.SYS_WAITID, unix.P_PID, l.NSTid, nil, unix.WSTOPPED|unix.WALL|flags, nil)
+	return inject.NewCall(unix.SYS_WAITID, unix.P_PID, l.id(), nil, unix.WSTOPPED|unix.WALL|flags, nil)
 }
 
 func (l *loan) writeParking() error {
@@ -128,7 +128,7 @@ func (l *loan) giveBack() (err error) {
 // leaveParked lets the thread go into its loop. It runs on its tracer.
 func (l *loan) leaveParked() error {
 	if l.Process != nil { // Yama lets a program attach only to its descendants, and to those who ask for it.
-		if _, err := l.step(inject.NewCall(unix.SYS_PRCTL, unix.PR_SET_PTRACER, l.debugger.Process.NSPid)); err != nil {
+		if _, err := l.step(inject.NewCall(unix.SYS_PRCTL, unix.PR_SET_PTRACER, l.PidOf(l.debugger.Process))); err != nil {
 			return err
 		}
 	}
@@ -172,7 +172,7 @@ func (l *loan) leadToStop() (calls []inject.Call) {
 	case stop == AtSignal:
 		sig := le.Uint32(d.Info)
 		calls = []inject.Call{
-			l.request(unix.PTRACE_SETSIGMASK, 8, amd64.Words(amd64.AllSignals&^(1<<(sig-1)))), inject.NewCall(unix.SYS_TKILL, l.NSTid, sig),
+			l.request(unix.PTRACE_SETSIGMASK, 8, amd64.Words(amd64.AllSignals&^(1<<(sig-1)))), inject.NewCall(unix.SYS_TKILL, l.id(), sig),
 			l.request(unix.PTRACE_CONT, 0, 0), l.await(unix.WNOWAIT), l.request(unix.PTRACE_SETSIGINFO, 0, d.Info),
 		}
 	}
@@ -183,7 +183,7 @@ func (l *loan) leadToStop() (calls []inject.Call) {
 func (l *loan) resume() error {
 	d := l.Debug
 	if l.Process != nil && l.Process.made {
-		if _, err := l.debugger.Call(unix.SYS_PTRACE, unix.PTRACE_SETOPTIONS, l.NSTid, 0, d.Options); err != nil {
+		if _, err := l.debugger.Call(unix.SYS_PTRACE, unix.PTRACE_SETOPTIONS, l.id(), 0, d.Options); err != nil {
 			return err
 		}
 	}
@@ -193,7 +193,7 @@ func (l *loan) resume() error {
 	if l.Process != nil {
 		l.noteAlarm()
 	}
-	_, err := l.debugger.Call(unix.SYS_PTRACE, d.Resume, l.NSTid, 0, 0)
+	_, err := l.debugger.Call(unix.SYS_PTRACE, d.Resume, l.id(), 0, 0)
 	return err
 }
 
@@ -250,3 +250,6 @@ func (g *Group) stakeRoot(staked bool) error {
 	}
 	return g.tracers[0].do(func() error { return g.tracers[0].ask(stake) })
 }
+
+// id returns what its debugger knows the thread by.
+func (l *loan) id() int32 { return l.debugger.IDOf(l.Thread) }

@@ -14,6 +14,9 @@ import (
 // of whoever adopts p's orphans. It is made by a child of p that sends no signal, and that
 // p reaps at once, even if the tracer dies.
 func (p *Process) ForkOrphan() (*Process, error) {
+	if err := p.checkForks(); err != nil {
+		return nil, err
+	}
 	t := p.Caller()
 	var orphan *Thread
 	err := t.do(func() error {

@@ -23,6 +23,9 @@ type Process struct {
 	NSPid pidns.ActorPID
 	// Threads are the live threads, the leader first.
 	Threads []*Thread
+	// Confined says that a restore has put it in a user namespace below the actor's. It has its
+	// saved ids from then on, and no capability outside that namespace.
+	Confined bool
 
 	group *Group
 	space *space

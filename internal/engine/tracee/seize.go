@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -199,30 +198,24 @@ func (s *stopper) isStranger(tid pidns.HostPID) bool {
 	if s.stillSeen(tid) {
 		return false
 	}
-	now := pidNamespace(tid)
+	now := s.homeOf(tid)
 	return now != s.namespace && now != ""
-}
-
-// pidNamespace names the thread's pid namespace, or nothing if the thread is gone.
-func pidNamespace(tid pidns.HostPID) string {
-	name, _ := os.Readlink(hostproc.Path(tid, "ns/pid"))
-	return name
 }
 
 // explainRefusal says why a thread could not be seized, or nothing if it has exited.
 func (s *stopper) explainRefusal(tid pidns.HostPID, refusal error) error {
 	status, err := hostproc.ReadStatus(tid)
 	switch {
-	case status.State == 'Z' && status.TracerPid != 0 && (status.Threads == 1 || status.Tgid != tid) && pidNamespace(status.TracerPid) == s.namespace && !s.killedUnderDebugger(status.Tgid) && !endedUnderParent(status):
+	case status.State == 'Z' && status.TracerPid != 0 && (status.Threads == 1 || status.Tgid != tid) && s.homeOf(status.TracerPid) == s.namespace && !s.killedUnderDebugger(status.Tgid) && !endedUnderParent(status):
 		return fmt.Errorf("the debugger of pid %d has yet to hear of its end: %w", status.NSTid, obstacle.Busy)
-	case err != nil || errors.Is(refusal, hostproc.ErrGone) || status.State == 'Z' || status.State == 'X' || pidNamespace(tid) != s.namespace:
+	case err != nil || errors.Is(refusal, hostproc.ErrGone) || status.State == 'Z' || status.State == 'X' || s.homeOf(tid) != s.namespace:
 		return nil
 	case status.TracerPid == 0:
 		// An exec by another thread may just have taken over the id.
 		return fmt.Errorf("trace pid %d: %w: %w", status.NSTid, refusal, obstacle.Busy)
 	}
 	// A tracer outside the tree is an earlier one of ours on its way out, or an operator's.
-	if pidNamespace(status.TracerPid) != s.namespace {
+	if s.homeOf(status.TracerPid) != s.namespace {
 		return fmt.Errorf("pid %d is traced from the host, by pid %d there: %w", status.NSTid, status.TracerPid, obstacle.Busy)
 	}
 	s.threadsMu.Lock()

@@ -15,11 +15,12 @@ import (
 // call, where /proc takes a dozen. Without one, a stop asks /proc.
 type sketch struct {
 	pulse
-	status    hostproc.Status // It lacks Caught and Ignored, and has a State only for a zombie, or a thread that a tracer holds.
-	namespace uint64
-	shares    [hostproc.Handlers + 1]uint64 // The address of each resource.
-	childless bool
-	reaper    bool // Its process has waited for a child before.
+	status      hostproc.Status // It lacks Caught and Ignored, and has a State only for a zombie, or a thread that a tracer holds.
+	namespace   uint64
+	proxy, user uint64                        // See [Thread.Namespaces].
+	shares      [hostproc.Handlers + 1]uint64 // The address of each resource.
+	childless   bool
+	reaper      bool // Its process has waited for a child before.
 	// quirky says that it is under job control, dispatches its own calls or is the child of a vfork.
 	quirky bool
 	// alarm is when its process's ITIMER_REAL fires, on the caller's monotonic clock, or 0. timers says that it may have another.
@@ -65,7 +66,8 @@ func (q *pulseQuery) read(tid pidns.HostPID, address uint64, room []byte) (kerne
 type taskView struct {
 	pulse, home, sketch, sleep pulseQuery
 
-	table *kernel.Query
+	table  *kernel.Query
+	nested innerQuery
 
 	homeNamespace, slots kernel.Column
 
@@ -77,7 +79,7 @@ type taskView struct {
 
 // tasks is nil on a host that does not show them.
 var tasks = sync.OnceValue(func() *taskView {
-	v := &taskView{pulse: newPulseQuery(), home: newPulseQuery(), sketch: newPulseQuery(), sleep: newPulseQuery()}
+	v := &taskView{pulse: newPulseQuery(), home: newPulseQuery(), sketch: newPulseQuery(), sleep: newPulseQuery(), nested: newInnerQuery()}
 	v.homeNamespace = v.home.Add("thread_pid.level", "thread_pid.numbers.1.ns")
 	v.table = kernel.NewQuery("task_struct")
 	v.slots = v.table.Add("files.fdt.fd", "files.fdt.max_fds")
@@ -85,7 +87,7 @@ var tasks = sync.OnceValue(func() *taskView {
 	v.ids, v.tracing = q.Add("tgid", "real_parent.tgid"), q.Add("ptrace", "parent.pid")
 	v.levels = q.Add("thread_pid.level", "signal.pids.1.level", "signal.pids.2.level", "signal.pids.3.level")
 	v.inner = q.Add("thread_pid.numbers.1.nr", "signal.pids.1.numbers.1.nr", "signal.pids.2.numbers.1.nr", "signal.pids.3.numbers.1.nr")
-	v.namespace = q.Add("thread_pid.numbers.1.ns")
+	v.namespace = q.Add("thread_pid.numbers.1.ns", "nsproxy", "real_cred.user_ns")
 	v.counts = q.Add("signal.nr_threads", "fs.umask", "seccomp.filter_count", "atomic_flags")
 	v.caps = q.Add("real_cred.cap_inheritable", "real_cred.cap_permitted", "real_cred.cap_effective", "real_cred.cap_bset", "real_cred.cap_ambient")
 	v.shares, v.children = q.Add("mm", "files", "fs", "sighand"), q.Add("children.next", "signal.cmin_flt")
@@ -99,7 +101,7 @@ var tasks = sync.OnceValue(func() *taskView {
 	v.segments = q.Add("thread.fsbase", "thread.gsbase", "thread.ds", "thread.es", "thread.fsindex", "thread.gsindex")
 	v.rseq = q.Add("rseq.usrptr|rseq", "rseq.len|rseq_len", "rseq.sig|rseq_sig")
 	for _, err := range []error{
-		v.pulse.Prepare(), v.home.Prepare(), v.sketch.Prepare(), v.sleep.Prepare(), v.table.Prepare(),
+		v.pulse.Prepare(), v.home.Prepare(), v.sketch.Prepare(), v.sleep.Prepare(), v.table.Prepare(), v.nested.Prepare(),
 		kernel.Offsets(map[string]*uint64{"task_struct.children": &v.childrenAt, "signal_struct.posix_timers": &v.timerListAt}),
 	} {
 		if err != nil {
@@ -113,7 +115,7 @@ var tasks = sync.OnceValue(func() *taskView {
 // rows keep garbage out of pauses.
 var rows = sync.Pool{New: func() any { return new([512]byte) }}
 
-// sketchOf returns nil unless the thread is one pid namespace below the host's, and can be read.
+// sketchOf returns nil unless the thread is in a pid namespace below the host's, and can be read.
 // The address that it had, or 0, saves the search.
 func sketchOf(tid pidns.HostPID, address uint64) *sketch {
 	v := tasks()
@@ -133,10 +135,14 @@ func sketchOf(tid pidns.HostPID, address uint64) *sketch {
 			row, p = v.sketch.read(tid, address, room[:])
 		}
 	}
-	if p.address == 0 || row.Number(v.levels) != 1 {
+	if p.address == 0 || row.Number(v.levels) == 0 {
 		return nil
 	}
 	k := &sketch{pulse: p, status: v.status(row), namespace: row.Number(v.namespace), childless: row.Number(v.children) == address+v.childrenAt}
+	k.proxy, k.user = row.Word(v.namespace, 1), row.Word(v.namespace, 2)
+	if k.status.Depth = int(row.Number(v.levels)) - 1; k.status.Depth > 0 && !v.nested.read(address, &k.status) {
+		return nil
+	}
 	if p.state&taskTraced != 0 {
 		k.status.State = 't'
 	} else if p.state == zombie {
@@ -193,7 +199,7 @@ func namespaceOf(tid pidns.HostPID, address uint64) uint64 {
 	room := rows.Get().(*[512]byte)
 	defer rows.Put(room)
 	v := tasks()
-	if row, p := v.home.read(tid, address, room[:]); p.address != 0 && p.state != zombie && row.Word(v.homeNamespace, 0) == 1 {
+	if row, p := v.home.read(tid, address, room[:]); p.address != 0 && p.state != zombie && row.Word(v.homeNamespace, 0) != 0 {
 		return row.Word(v.homeNamespace, 1)
 	}
 	return 1

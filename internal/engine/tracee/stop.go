@@ -416,7 +416,7 @@ func (s *stopper) missing() (tids, pids []pidns.HostPID, err error) {
 	pids, err = s.options.Census()
 	pids = slices.DeleteFunc(pids, func(pid pidns.HostPID) bool {
 		_, zombie := dead[pid]
-		return len(members[pid]) > 0 || zombie || pidNamespace(pid) != s.namespace
+		return len(members[pid]) > 0 || zombie || s.homeOf(pid) != s.namespace
 	})
 	return pids, pids, err
 }

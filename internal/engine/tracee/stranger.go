@@ -92,7 +92,7 @@ func (l *loan) revealing(d disguise) (revealing, hiding []ownCall) {
 
 // access returns a call of the debugger's that meets the kernel's check for an attach.
 func (l *loan) access() inject.Call {
-	return inject.NewCall(unix.SYS_KCMP, l.NSTid, l.NSTid, int(hostproc.AddressSpace), 0, 0)
+	return inject.NewCall(unix.SYS_KCMP, l.id(), l.id(), int(hostproc.AddressSpace), 0, 0)
 }
 
 // isStranger reports whether the debugger needs a disguise.
@@ -110,7 +110,7 @@ func (l *loan) findDisguise() (d disguise, err error) {
 	if d, err = l.swapIDs(); err != nil {
 		return d, err
 	}
-	results, err := l.debugger.Batch(slices.Concat(d.on, []inject.Call{l.access(), inject.NewCall(unix.SYS_TKILL, l.NSTid, 0)}, d.off))
+	results, err := l.debugger.Batch(slices.Concat(d.on, []inject.Call{l.access(), inject.NewCall(unix.SYS_TKILL, l.id(), 0)}, d.off))
 	for i, r := range results {
 		if i == len(d.on) && errors.Is(r.Err, unix.EPERM) {
 			d.hidden = true
@@ -228,7 +228,7 @@ func (l *loan) hideAgain(d disguise) []inject.Call {
 			calls = append(calls, l.request(unix.PTRACE_SYSCALL, 0, 0), l.await(unix.WNOWAIT))
 		}
 	}
-	stop := inject.NewCall(unix.SYS_TKILL, l.NSTid, unix.SIGSTOP)
+	stop := inject.NewCall(unix.SYS_TKILL, l.id(), unix.SIGSTOP)
 	if l.Debug.Seized {
 		stop = l.request(unix.PTRACE_INTERRUPT, 0, 0)
 	}

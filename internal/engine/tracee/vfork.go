@@ -37,10 +37,11 @@ func (t *Thread) holdVforking(child *Thread) bool {
 	t.Regs.Fs_base, t.Regs.Gs_base = task.Number("thread.fsbase"), task.Number("thread.gsbase")
 	t.Rseq = Rseq{task.Number("rseq.usrptr|rseq"), uint32(task.Number("rseq.len|rseq_len")), uint32(task.Number("rseq.sig|rseq_sig"))}
 	status, err := hostproc.ReadStatus(child.Tid)
-	if r.Err != nil || err != nil {
+	own, ownErr := hostproc.ReadStatus(t.Tid)
+	if errors.Join(r.Err, err, ownErr) != nil {
 		return false
 	}
-	t.Regs.Rax, t.Regs.Orig_rax = uint64(status.NSTid), amd64.NoSyscall
+	t.Regs.Rax, t.Regs.Orig_rax = uint64(status.TidAt(own.Depth)), amd64.NoSyscall
 	t.state, t.Vforked = vforking, child
 	return true
 }

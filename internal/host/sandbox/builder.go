@@ -140,7 +140,7 @@ func startChild(p plan) (c child, err error) {
 			Cloneflags:  unix.CLONE_NEWUSER | unix.CLONE_NEWPID | unix.CLONE_NEWNET | unix.CLONE_NEWUTS,
 			UidMappings: ids, GidMappings: ids, GidMappingsEnableSetgroups: true,
 			// The child is root for files until its exec, since this program may be private to root.
-			AmbientCaps: []uintptr{unix.CAP_SETUID, unix.CAP_SETGID, unix.CAP_SYS_ADMIN, unix.CAP_NET_ADMIN, unix.CAP_SYS_TIME, unix.CAP_DAC_OVERRIDE},
+			AmbientCaps: []uintptr{unix.CAP_SETUID, unix.CAP_SETGID, unix.CAP_SYS_ADMIN, unix.CAP_NET_ADMIN, unix.CAP_SYS_TIME, unix.CAP_SYS_RESOURCE, unix.CAP_DAC_OVERRIDE},
 			UseCgroupFD: true, CgroupFD: int(group.Fd()),
 			Setsid: true,
 		},

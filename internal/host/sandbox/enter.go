@@ -27,12 +27,18 @@ func enter(p plan) error {
 		{"become root", becomeRoot},
 		{"change root", func() error { return changeRoot(devices) }},
 		{"set host name", func() error { return unix.Sethostname([]byte(p.Hostname)) }},
-		{"bring up loopback", loopbackUp},
+		{"bring up loopback", func() error { return SetLoopback(true) }},
 		// A connection that the worker opens then keeps its mark on the accepting side,
 		// which tells a cut that it leads outside.
 		{"inherit socket marks", func() error { return os.WriteFile("/proc/sys/net/ipv4/tcp_fwmark_accept", []byte("1"), 0) }},
 		{"set clocks", func() error { return unshareClocks(p.Offsets) }},
-		{"install filter", installFilter},
+		{"allow namespaces", func() error {
+			if !p.Nests {
+				return nil
+			}
+			return allowNesting()
+		}},
+		{"install filter", func() error { return installFilter(p.Nests) }},
 		{"execute init", func() error { return execInit(p.Init) }},
 	}
 	for _, step := range steps {
@@ -112,20 +118,6 @@ func mountKernelDirs() error {
 func hasPoolDevice(path string) bool {
 	var st unix.Stat_t
 	return unix.Stat(path, &st) == nil && devnum.InPool(st.Dev)
-}
-
-func loopbackUp() error {
-	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return err
-	}
-	defer unix.Close(fd)
-	req, err := unix.NewIfreq("lo")
-	if err != nil {
-		return err
-	}
-	req.SetUint16(unix.IFF_UP)
-	return unix.IoctlIfreq(fd, unix.SIOCSIFFLAGS, req)
 }
 
 func execInit(program []byte) error {

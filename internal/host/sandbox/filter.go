@@ -65,7 +65,7 @@ func answer(errno unix.Errno) program {
 	return program{bpf.RetConstant{Val: unix.SECCOMP_RET_ERRNO | uint32(errno)}}
 }
 
-// when runs body, which must return, if the loaded word compares so with any of values.
+// when runs body if the loaded word compares so with any of values.
 func when(cond bpf.JumpTest, values []uint32, body ...program) (p program) {
 	then := slices.Concat(body...)
 	for i, v := range values {
@@ -80,7 +80,11 @@ func when(cond bpf.JumpTest, values []uint32, body ...program) (p program) {
 
 // filter returns the actor's seccomp program. The kernel caches its verdict on every
 // allowed call whose arguments it does not read.
-func filter() program {
+func filter(nests bool) program {
+	var nesting program
+	if nests {
+		nesting = nestingRules()
+	}
 	allow := program{bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW}}
 	protocols := func(allowed ...uint32) program {
 		return slices.Concat(load(dataArgs+2*8), when(bpf.JumpEqual, allowed, allow), answer(unix.EPROTONOSUPPORT))
@@ -103,6 +107,7 @@ func filter() program {
 			when(bpf.JumpEqual, []uint32{getpid32}, answer(unix.ENOSYS)),
 			program{bpf.RetConstant{Val: unix.SECCOMP_RET_KILL_PROCESS}}),
 		load(dataNr),
+		nesting,
 		// As on a host that has set no huge pages aside.
 		refuseFlag(unix.SYS_MMAP, 3, unix.MAP_HUGETLB, unix.ENOMEM),
 		refuseFlag(unix.SYS_SHMGET, 2, hugeSegment, unix.ENOMEM),

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -45,7 +46,10 @@ type mount struct {
 // Locate says where the file behind fd lives, deleted or not. O_PATH will do.
 // The inode is the file's number in Root's file system. It is 0 if there is none, and
 // in an overlay for a directory, or a host's file that the actor changed and then deleted, unless its directory has another name for it.
-func (s *Sandbox) Locate(fd int) (place Place, inode uint64, err error) {
+func (s *Sandbox) Locate(fd int) (place Place, inode uint64, err error) { return s.LocateAs(fd, 0, "") }
+
+// LocateAs is like Locate for a file on a copy of the sandbox's mount with that id, on which /proc would show link for it.
+func (s *Sandbox) LocateAs(fd int, mountID uint64, link string) (place Place, inode uint64, err error) {
 	var st unix.Statx_t
 	if err := unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS|unix.STATX_BTIME|unix.STATX_MNT_ID, &st); err != nil {
 		return Elsewhere, 0, fmt.Errorf("locate file: %w", err)
@@ -54,13 +58,13 @@ func (s *Sandbox) Locate(fd int) (place Place, inode uint64, err error) {
 		switch {
 		case m.isInner(&st):
 			return OnHost, 0, nil
-		case m.ID != st.Mnt_id:
+		case m.ID != cmp.Or(mountID, st.Mnt_id):
 		case m.Upper == "":
 			return OnVolume, st.Ino, nil
 		case st.Mode&unix.S_IFMT == unix.S_IFDIR:
 			return OnOverlay, 0, nil
 		case m.beganBelow(&st):
-			return m.findCopy(fd, &st)
+			return m.findCopy(fd, link, &st)
 		default:
 			return OnOverlay, st.Ino, nil
 		}
@@ -94,10 +98,11 @@ func (s *Sandbox) MissingPrefix(fd int) (string, error) {
 
 // findCopy looks for a copy of a file that began on the host. An overlay keeps
 // such a file's device and number for as long as it is cached, copied up or not.
-func (m mount) findCopy(fd int, file *unix.Statx_t) (Place, uint64, error) {
-	path, err := os.Readlink(fmt.Sprintf("/proc/self/fd/%d", fd))
-	if err != nil {
-		return Elsewhere, 0, fmt.Errorf("locate file: %w", err)
+func (m mount) findCopy(fd int, path string, file *unix.Statx_t) (_ Place, _ uint64, err error) {
+	if path == "" {
+		if path, err = os.Readlink(fmt.Sprintf("/proc/self/fd/%d", fd)); err != nil {
+			return Elsewhere, 0, fmt.Errorf("locate file: %w", err)
+		}
 	}
 	if strings.HasSuffix(path, " (deleted)") {
 		if file.Nlink > 0 && time.Unix(file.Btime.Sec, int64(file.Btime.Nsec)).Before(m.Since) {

@@ -63,6 +63,8 @@ type Config struct {
 	// Hide lists host paths that the actor must not see even if others may read them,
 	// such as Stet's own configuration. Dir and Root are always hidden.
 	Hide []string
+	// Nests lets programs make namespaces and mounts. The caller must then judge their mounts and netlink sockets, as the engine does.
+	Nests bool
 	// Builder, if not nil, has been launched and not used.
 	Builder *Builder `json:"-"`
 }
@@ -167,7 +169,7 @@ func start(ctx context.Context, c Config, mayRecopy bool, successors map[uint64]
 		return nil, fmt.Errorf("keep the numbers of changed host files: %w", err)
 	}
 	st := state{Root: c.Root, Numbering: p.Devices.Numbering, HostLayers: p.Devices.HostLayers, Loops: loops, Limits: cgroup.Limits{Memory: c.Memory, Pids: c.Pids}}
-	st.BootID, st.RunDir = bootID(c.ID), c.RunDir
+	st.BootID, st.RunDir, st.Nests = bootID(c.ID), c.RunDir, c.Nests
 	if err := st.writeBootID(); err != nil {
 		return nil, err
 	}

@@ -26,6 +26,7 @@ type state struct {
 	Offsets, OwnOffsets clocks
 	Mounts              []mount
 	BootID, RunDir      string         `json:",omitempty"`
+	Nests               bool           `json:",omitempty"`
 	Numbering           int            `json:",omitempty"`
 	Loops               []string       `json:",omitempty"` // under the layers of origins
 	HostLayers          map[string]int `json:",omitempty"`

@@ -3,7 +3,6 @@ package inject
 import (
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 )
 
@@ -22,7 +21,7 @@ const (
 
 // A Caller is the thread that makes calls, with the registers and the signal mask that it goes back to if its tracer dies.
 type Caller struct {
-	Pid, Tid pidns.ActorPID
+	Pid, Tid int32
 	Regs     *unix.PtraceRegs
 	Mask     uint64
 }

@@ -1,22 +1,24 @@
-package fileref
+package xattr
 
 import (
 	"encoding/binary"
 	"slices"
 	"strings"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 const aclPrefix, accessACL, defaultACL = "system.posix_acl_", aclPrefix + "access", aclPrefix + "default"
 
-func (x Xattr) isACL() bool { return strings.HasPrefix(string(x.Name), aclPrefix) }
+func (x Attribute) isACL() bool { return strings.HasPrefix(string(x.Name), aclPrefix) }
 
 // Exactly returns all with an empty ACL for each that it lacks, which takes away one that a new inode has from its directory.
-func (all Xattrs) Exactly() Xattrs {
-	for _, name := range []Path{accessACL, defaultACL} {
-		if !slices.ContainsFunc(all, func(x Xattr) bool { return x.Name == name }) {
-			all = slices.Insert(all, 0, Xattr{Name: name})
+func (all List) Exactly() List {
+	for _, name := range []cbor.ByteString{accessACL, defaultACL} {
+		if !slices.ContainsFunc(all, func(x Attribute) bool { return x.Name == name }) {
+			all = slices.Insert(all, 0, Attribute{Name: name})
 		}
 	}
 	return all

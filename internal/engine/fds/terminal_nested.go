@@ -1,0 +1,72 @@
+package fds
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/obstacle"
+)
+
+// A program may mount a devpts, whose terminals have numbers of their own.
+
+type terminalName struct {
+	dir   string // As in [Terminal].
+	index int
+}
+
+func (t *Terminal) dir() string { return cmp.Or(t.Dir, "/dev/pts") }
+
+func (t *Terminal) slavePath(index int) string { return t.dir() + "/" + strconv.Itoa(index) }
+
+// locateTerminal returns the Dir of the terminal behind fd. It names the file of a slave that was opened in a sandbox.
+func (c *capture) locateTerminal(d *description, fd int, st *unix.Stat_t) (dir string, err error) {
+	link, err := c.files.Readlink(fd)
+	if err != nil || c.files.Mounts == nil || link.At.Mount == 0 && !d.Terminal.Own {
+		return "", err
+	}
+	var r kernel.Reader
+	file := r.File(fd)
+	super := r.Field("inode", r.Field("file", file, "f_inode"), "i_sb")
+	if d.Terminal.Master || d.Terminal.Own {
+		master := r.Field("tty_file_private", r.Field("file", file, "private_data"), "tty")
+		if d.Terminal.Own {
+			master = r.Field("tty_struct", master, "link")
+		}
+		super = r.Field("pts_fs_info", r.Field("tty_struct", master, "driver_data"), "sb")
+	} else if !link.At.Deleted {
+		d.File, err = c.files.AddKnown(fd, st, link)
+	}
+	if err = errors.Join(err, r.Err); err != nil {
+		return "", err
+	}
+	return c.files.Mounts.RootOf(super)
+}
+
+// statSlave describes the node of the slave of a master.
+func (c *capture) statSlave(t *Terminal, master int, node *unix.Stat_t) error {
+	if t.Dir == "" {
+		return unix.Lstat(fmt.Sprintf("/proc/%d/root%s", c.sb.Pid(), t.slavePath(t.Index)), node)
+	}
+	fd, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(master), unix.TIOCGPTPEER, unix.O_PATH|unix.O_CLOEXEC)
+	if errno != 0 {
+		return errno
+	}
+	defer unix.Close(int(fd))
+	return unix.Fstat(int(fd), node)
+}
+
+// checkListing waits for the end of a directory of a tmpfs, whose positions a restore does not keep.
+func (c *capture) checkListing(d *description) error {
+	if d.Pos == 0 || d.Pos == math.MaxInt32 {
+		return nil
+	} else if _, inTmpfs := c.files.Mounts.PathOf(d.inode.dev, d.inode.ino); !inTmpfs {
+		return nil
+	}
+	return fmt.Errorf("a directory of a tmpfs is half read: %w", obstacle.Busy)
+}

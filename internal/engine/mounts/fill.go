@@ -1,0 +1,123 @@
+package mounts
+
+import (
+	"cmp"
+	"crypto/rand"
+	"fmt"
+	"path"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/script"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
+)
+
+// mostSkipped bounds the inode numbers that a restore uses up in one tmpfs, which takes about 3 µs each.
+const mostSkipped = 1 << 18
+
+// fill has init make the files of a new tmpfs, whose memory is then the actor's. A tmpfs numbers its
+// inodes and lists its names in the order in which they came, so the first are made in one order and renamed in another.
+func (r *Restorer) fill(fs *FileSystem, root string) error {
+	var s script.Script
+	prefix := root + "/" + rand.Text()
+	names := map[*Node]string{fs.Nodes[0]: root}
+	next, skipped := uint64(2), uint64(0)
+	for i, n := range slices.SortedStableFunc(slices.Values(fs.Nodes[1:]), func(a, b *Node) int { return cmp.Compare(a.Number, b.Number) }) {
+		for ; next < n.Number && skipped+n.Number-next <= mostSkipped; next, skipped = next+1, skipped+1 {
+			s.Add("use up a number", unix.SYS_MKNOD, prefix, unix.S_IFREG, 0)
+			s.Add("use up a number", unix.SYS_UNLINK, prefix)
+		}
+		names[n], next = prefix+strconv.Itoa(i), next+1
+		n.create(&s, names[n])
+	}
+	placed := map[*Node]bool{}
+	for _, e := range fs.Entries[1:] {
+		if n := fs.Nodes[e.Node]; placed[n] {
+			s.Add("link", unix.SYS_LINK, names[n], root+e.Path)
+		} else {
+			s.Add("rename", unix.SYS_RENAME, names[n], root+e.Path)
+			names[n], placed[n] = root+e.Path, true
+		}
+	}
+	for _, n := range fs.Nodes {
+		if s.Add("chown", unix.SYS_LCHOWN, names[n], n.UID, n.GID); !n.is(unix.S_IFLNK) {
+			s.Add("chmod", unix.SYS_CHMOD, names[n], n.Mode&^unix.S_IFMT)
+		}
+	}
+	if _, err := s.Run(r.init); err != nil {
+		return fmt.Errorf("fill a tmpfs: %w", err)
+	}
+	for _, n := range fs.Nodes {
+		if len(n.Xattrs) > 0 {
+			if err := r.withSource(names[n], func(fd int) error { return n.Xattrs.Write(r.sb, fd) }); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (n *Node) create(s *script.Script, name string) {
+	switch {
+	case n.is(unix.S_IFDIR):
+		s.Add("mkdir", unix.SYS_MKDIR, name, 0o700)
+	case n.is(unix.S_IFLNK):
+		s.Add("symlink", unix.SYS_SYMLINK, cmp.Or(string(n.Data), "."), name) // One that nothing can reach was not read.
+	case len(n.Data) > 0:
+		fd := s.Add("create", unix.SYS_OPEN, name, unix.O_CREAT|unix.O_WRONLY, 0o600)
+		s.Try("write", func(r inject.Result) error {
+			if r.Err == nil && int(r.Value) < len(n.Data) {
+				return unix.ENOSPC
+			}
+			return r.Err
+		}, unix.SYS_WRITE, fd, string(n.Data), len(n.Data))
+		s.Add("close", unix.SYS_CLOSE, fd)
+	default:
+		s.Add("mknod", unix.SYS_MKNOD, name, n.Mode, 0)
+	}
+}
+
+func (n *Node) setTimes(s *script.Script, name string) {
+	times := amd64.Words(uint64(n.Atime[0]), uint64(n.Atime[1]), uint64(n.Mtime[0]), uint64(n.Mtime[1]))
+	s.Add("set times", unix.SYS_UTIMENSAT, unix.AT_FDCWD, name, times, unix.AT_SYMLINK_NOFOLLOW)
+}
+
+// SetTimes gives the files in each tmpfs theirs. Call it once package shmem has filled the large ones.
+func (r *Restorer) SetTimes() error {
+	var s script.Script
+	for i, fs := range r.FileSystems {
+		for _, e := range fs.Entries {
+			fs.Nodes[e.Node].setTimes(&s, rootOf(i)+e.Path)
+		}
+	}
+	_, err := s.Run(r.init)
+	return err
+}
+
+// complete adds the calls that would have stood in the restore's way: they delete names, and set limits.
+func (fs *FileSystem) complete(s *script.Script, root string) {
+	changed := map[string]bool{}
+	for _, e := range slices.Backward(fs.Entries) {
+		switch n := fs.Nodes[e.Node]; {
+		case e.Deleted && n.is(unix.S_IFDIR):
+			s.Add("rmdir", unix.SYS_RMDIR, root+e.Path)
+		case e.Deleted:
+			s.Add("unlink", unix.SYS_UNLINK, root+e.Path)
+		case changed[root+e.Path]:
+			n.setTimes(s, root+e.Path)
+		}
+		if e.Deleted {
+			changed[path.Dir(root+e.Path)] = true
+		}
+	}
+	flags := unix.MS_REMOUNT
+	if fs.ReadOnly {
+		flags |= unix.MS_RDONLY
+	}
+	if fs.ReadOnly || fs.Type == "tmpfs" {
+		s.Add("set the options of a "+fs.Type, unix.SYS_MOUNT, nil, root, nil, flags, fs.Options)
+	}
+}

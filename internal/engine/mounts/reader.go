@@ -1,0 +1,142 @@
+package mounts
+
+import (
+	"errors"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/kernel"
+)
+
+// A view is the queries by which a cut reads mounts and directory entries.
+type view struct {
+	mount, entry, inode                    *kernel.Query
+	mountFields, entryFields, short, attrs kernel.Column
+	mountsAt, siblingAt, xattrsAt          uint64
+}
+
+var loadView = sync.OnceValues(func() (*view, error) {
+	v := &view{mount: kernel.NewQuery("mount"), entry: kernel.NewQuery("dentry"), inode: kernel.NewQuery("inode")}
+	v.mountFields = v.mount.Add("mnt_parent", "mnt_mountpoint", "mnt.mnt_root", "mnt.mnt_sb", "mnt_ns", "mnt_id", "mnt_mounts.next", "mnt_child.next", "mnt.mnt_flags")
+	v.entryFields = v.entry.Add("d_parent", "d_inode", "d_children.first", "d_sib.next", "d_hash.pprev", "d_name.len", "d_name.name")
+	v.short = v.entry.Add("d_shortname|d_iname")
+	v.attrs = v.inode.Add("i_ino", "i_mode", "i_uid", "i_gid", "i_atime_sec", "i_atime_nsec", "i_mtime_sec", "i_mtime_nsec", "i_size", "i_acl", "i_default_acl")
+	return v, errors.Join(kernel.Load(), v.mount.Prepare(), v.entry.Prepare(), v.inode.Prepare(),
+		kernel.Offsets(map[string]*uint64{"mount.mnt_mounts": &v.mountsAt, "mount.mnt_child": &v.siblingAt, "shmem_inode_info.xattrs": &v.xattrsAt}))
+})
+
+// Load does the work that is too slow for a pause. It returns why this host's mounts cannot be read, if so.
+func Load() error {
+	_, err := loadView()
+	return err
+}
+
+// A reader reads each of the kernel's structures once in a cut.
+type reader struct {
+	kernel.Reader
+	view    *view
+	mounts  map[uint64]mount
+	entries map[uint64]entry
+	magics  map[uint64]uint64
+}
+
+func newReader() reader {
+	v, _ := loadView() // The caller has checked.
+	return reader{view: v, mounts: map[uint64]mount{}, entries: map[uint64]entry{}, magics: map[uint64]uint64{}}
+}
+
+// A mount is the kernel's struct of that name. All but id and flags are addresses.
+type mount struct {
+	address, parent, point, root, super, namespace, id, firstChild, sibling uint64
+	flags                                                                   Flags
+}
+
+func (r *reader) mountAt(address uint64) mount {
+	m, ok := r.mounts[address]
+	if !ok {
+		row := r.Row(r.view.mount, address, nil)
+		word := func(n int) uint64 { return row.Word(r.view.mountFields, n) }
+		m = mount{address, word(0), word(1), word(2), word(3), word(4), word(5), word(6), word(7), Flags(word(8))}
+		r.mounts[address] = m
+	}
+	return m
+}
+
+func (r *reader) childrenOf(m mount) (children []mount) {
+	for link := m.firstChild; link != m.address+r.view.mountsAt && link != 0 && len(children) <= maxMounts; link = children[len(children)-1].sibling {
+		children = append(children, r.mountAt(link-r.view.siblingAt))
+	}
+	return children
+}
+
+// hasLostMounts reports whether the kernel keeps something of a detached mount covered, in place of the locked mounts that did.
+func (r *reader) hasLostMounts(m mount) bool {
+	return kernel.Has("mount", "mnt_covers") && r.Field("mount", m.address, "mnt_covers") != 0
+}
+
+// An entry is the kernel's struct dentry.
+type entry struct {
+	parent, inode, firstChild, sibling uint64
+	name                               string
+	deleted                            bool
+}
+
+func (r *reader) entry(address uint64) entry {
+	e, ok := r.entries[address]
+	if ok {
+		return e
+	}
+	row := r.Row(r.view.entry, address, nil)
+	word := func(n int) uint64 { return row.Word(r.view.entryFields, n) }
+	e = entry{parent: word(0), inode: word(1), firstChild: word(2), sibling: word(3), deleted: word(4) == 0 && word(0) != address}
+	const dentrySize = 192
+	if length, short := int(min(word(5), unix.NAME_MAX)), row.Bytes(r.view.short); word(6)-address < dentrySize && length <= len(short) {
+		e.name = string(short[:length])
+	} else {
+		e.name = string(r.Bytes(word(6), length))
+	}
+	r.entries[address] = e
+	return e
+}
+
+func (r *reader) isDir(dentry uint64) bool {
+	return r.Field("inode", r.entry(dentry).inode, "i_mode")&unix.S_IFMT == unix.S_IFDIR
+}
+
+// above yields the entries on the way up from dentry, until root or else that of the file system, which it leaves out.
+func (r *reader) above(root, dentry uint64) func(func(entry) bool) {
+	return func(yield func(entry) bool) {
+		for range unix.PathMax {
+			e := r.entry(dentry)
+			if dentry == root || e.parent == dentry || e.parent == 0 || !yield(e) {
+				return
+			}
+			dentry = e.parent
+		}
+	}
+}
+
+// path returns the one from root, or from that of the file system, to dentry.
+func (r *reader) path(root, dentry uint64) (path string) {
+	for e := range r.above(root, dentry) {
+		path = "/" + e.name + path
+	}
+	return path
+}
+
+// leadsTo reports whether dentry is root or lies below it.
+func (r *reader) leadsTo(root, dentry uint64) bool {
+	last := dentry
+	for e := range r.above(root, dentry) {
+		last = e.parent
+	}
+	return last == root
+}
+
+func (r *reader) magic(super uint64) uint64 {
+	if r.magics[super] == 0 {
+		r.magics[super] = r.Field("super_block", super, "s_magic")
+	}
+	return r.magics[super]
+}

@@ -1,0 +1,372 @@
+package mounts
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/helper"
+	"github.com/stet-run/stet/internal/engine/nest"
+	"github.com/stet-run/stet/internal/engine/parallel"
+	"github.com/stet-run/stet/internal/engine/shmem"
+	"github.com/stet-run/stet/internal/engine/xattr"
+	"github.com/stet-run/stet/internal/host/sandbox"
+)
+
+// A tmpfs has nothing but the kernel's directory entries, so those are its whole tree, whatever is mounted on it.
+// No time stamp shows a write through a mapping, so every cut reads every file.
+const (
+	maxEntries = 16384
+	// Up to largestInline bytes of a file, and mostInline in all, go into the state.
+	largestInline, mostInline = 16 << 10, 16 << 20
+)
+
+// standIns takes the place of a superblock's address for the tmpfs that gets a copy of each deleted file of the actor's that is a mount's root.
+const standIns = 0
+
+// A system is a [FileSystem] while it is being captured.
+type system struct {
+	*FileSystem
+	root   string
+	device uint64
+	mounts []*sighting
+	paths  map[uint64]string // By the address of a dentry, from the root.
+	taken  map[string]bool
+	walked map[uint64]bool
+	nodes  map[uint64]int // By the address of an inode.
+	unread []unread
+	held   map[uint64]int // Descriptors, by the address of a dentry.
+}
+
+// An unread node has more than the kernel's memory readily shows.
+type unread struct {
+	*Node
+	dentry, size uint64
+	xattrs       bool
+}
+
+func (t *Table) systemOf(super uint64) *system {
+	if s := t.systems[super]; s != nil {
+		return s
+	}
+	s := &system{
+		FileSystem: &FileSystem{Type: "tmpfs"}, root: rootOf(len(t.state.FileSystems)),
+		paths: map[uint64]string{}, taken: map[string]bool{}, walked: map[uint64]bool{}, nodes: map[uint64]int{}, held: map[uint64]int{},
+	}
+	t.systems[super], t.state.FileSystems = s, append(t.state.FileSystems, s.FileSystem)
+	if super == standIns {
+		s.Nodes, s.Entries = []*Node{{Mode: unix.S_IFDIR | 0o755}}, []Entry{{}}
+		return s
+	}
+	const minorBits = 20
+	info, dev := t.Field("super_block", super, "s_fs_info"), t.Field("super_block", super, "s_dev")
+	s.ReadOnly, s.device = t.Field("super_block", super, "s_flags")&unix.MS_RDONLY != 0, unix.Mkdev(uint32(dev>>minorBits), uint32(dev&(1<<minorBits-1)))
+	switch t.magic(super) {
+	case unix.TMPFS_MAGIC:
+		o := t.Struct("shmem_sb_info", info)
+		s.Options = fmt.Sprintf("size=%d,nr_inodes=%d", o.Number("max_blocks")*page.Size, o.Number("max_inodes"))
+		t.addEntry(s, t.Field("super_block", super, "s_root"), "")
+	case unix.DEVPTS_SUPER_MAGIC:
+		o := t.Struct("pts_fs_info", info)
+		s.Type, s.Options = "devpts", fmt.Sprintf("mode=%o,ptmxmode=%o,max=%d", o.Number("mount_opts.mode"), o.Number("mount_opts.ptmxmode"), o.Number("mount_opts.max"))
+		for _, id := range []string{"uid", "gid"} {
+			if o.Number("mount_opts.set"+id) != 0 {
+				s.Options += fmt.Sprintf(",%s=%d", id, t.inner(o.Number("mount_opts."+id)))
+			}
+		}
+	case unix.PROC_SUPER_MAGIC:
+		o := t.Struct("proc_fs_info", info)
+		s.Type, s.Options = "proc", fmt.Sprintf("hidepid=%d", o.Number("hide_pid"))
+		if gid := o.Number("pid_gid"); gid != 0 {
+			s.Options += fmt.Sprintf(",gid=%d", t.inner(gid))
+		}
+		if o.Number("pidonly") != 0 {
+			s.Options += ",subset=pid"
+		}
+		var err error
+		s.Pids, err = t.survey.Add(nest.Pid, o.Number("pid_ns"))
+		t.Err = errors.Join(t.Err, err)
+	default:
+		t.refuse("a file system of type %#x", t.magic(super))
+	}
+	return s
+}
+
+// inner returns the actor's id for one of the host's. One from outside becomes root.
+func (t *Table) inner(id uint64) uint32 {
+	if id -= uint64(t.sb.HostID()); id < sandbox.IDs {
+		return uint32(id)
+	}
+	return 0
+}
+
+// pathIn returns the source path of an entry of s. In a tmpfs it adds the entry, with all above and below it.
+func (t *Table) pathIn(s *system, dentry uint64) string {
+	if s.Type != "tmpfs" {
+		return s.root + t.path(0, dentry)
+	}
+	path := t.place(s, dentry)
+	t.walk(s, dentry)
+	return s.root + path
+}
+
+func (t *Table) place(s *system, dentry uint64) string {
+	path, known := s.paths[dentry]
+	if e := t.entry(dentry); !known && e.parent != 0 {
+		if s != t.systems[standIns] {
+			if path = t.place(s, e.parent); e.deleted {
+				t.list(s, e.parent) // Another file may have its name.
+			}
+		}
+		name := e.name
+		for n := 0; s.taken[path+"/"+name]; n++ {
+			name = ".stet-" + strconv.Itoa(n)
+		}
+		path += "/" + name
+		t.addEntry(s, dentry, path)
+	}
+	return path
+}
+
+// list adds and returns the entries of a directory, the oldest first.
+func (t *Table) list(s *system, dir uint64) (children []uint64) {
+	for link := t.entry(dir).firstChild; link != 0 && len(children) <= maxEntries; {
+		child := t.Container("dentry", "d_sib", link)
+		e := t.entry(child)
+		if link = e.sibling; e.inode != 0 && !e.deleted {
+			children = append(children, child)
+		}
+	}
+	slices.Reverse(children)
+	for _, child := range children {
+		if _, known := s.paths[child]; !known {
+			t.addEntry(s, child, s.paths[dir]+"/"+t.entry(child).name)
+		}
+	}
+	return children
+}
+
+func (t *Table) walk(s *system, dentry uint64) {
+	if s.walked[dentry] || t.entry(dentry).firstChild == 0 || t.refusal != nil {
+		return
+	}
+	s.walked[dentry] = true
+	for _, child := range t.list(s, dentry) {
+		t.walk(s, child)
+	}
+}
+
+func (t *Table) addEntry(s *system, dentry uint64, path string) {
+	if t.named++; t.named > maxEntries {
+		t.refuse("more than %d files in tmpfs mounts", maxEntries)
+	} else if len(s.root)+len(path) >= unix.PathMax {
+		t.refuse("a file in a tmpfs whose path is longer than %d bytes", unix.PathMax-len(s.root))
+	}
+	e := t.entry(dentry)
+	if _, known := s.nodes[e.inode]; !known {
+		s.nodes[e.inode], s.Nodes = len(s.Nodes), append(s.Nodes, t.readNode(s, dentry))
+	}
+	s.paths[dentry], s.taken[path] = path, true
+	s.Entries = append(s.Entries, Entry{Path: path, Node: s.nodes[e.inode], Deleted: e.deleted})
+}
+
+func (t *Table) readNode(s *system, dentry uint64) *Node {
+	inode := t.entry(dentry).inode
+	row := t.Row(t.view.inode, inode, nil)
+	word := func(n int) uint64 { return row.Word(t.view.attrs, n) }
+	u := unread{dentry: dentry, Node: &Node{
+		Number: word(0), Mode: uint32(word(1)), UID: t.inner(word(2)), GID: t.inner(word(3)),
+		Atime: [2]int64{int64(word(4)), int64(word(5))}, Mtime: [2]int64{int64(word(6)), int64(word(7))},
+	}}
+	if u.is(unix.S_IFREG) || u.is(unix.S_IFLNK) {
+		u.size = word(8)
+	}
+	if s != t.systems[standIns] {
+		const notCached = ^uint64(0)
+		at := t.Container("shmem_inode_info", "vfs_inode", inode) + t.view.xattrsAt
+		first := t.Pointer(at) // Of a tree, or of a list, which points at itself while it is empty.
+		u.xattrs = first != 0 && first != at || word(9) != 0 && word(9) != notCached || word(10) != 0 && word(10) != notCached
+	} else if u.Number = 0; u.is(unix.S_IFCHR) { // A terminal that has gone. Like it, a socket cannot be opened.
+		u.Mode ^= unix.S_IFCHR ^ unix.S_IFSOCK
+	}
+	if u.size > 0 || u.xattrs {
+		s.unread = append(s.unread, u)
+	}
+	return u.Node
+}
+
+// hold keeps a way to a file that no path may lead to.
+func (s *system) hold(dentry uint64, fd int) {
+	if _, held := s.held[dentry]; !held && s.Type == "tmpfs" {
+		if handle, err := unix.Open(selfLink(fd), unix.O_PATH|unix.O_CLOEXEC, 0); err == nil { // Otherwise a path is tried.
+			s.held[dentry] = handle
+		}
+	}
+}
+
+func selfLink(fd int) string { return "/proc/self/fd/" + strconv.Itoa(fd) }
+
+// PathOf returns the source path of an inode, if that is in a tmpfs that a program has made.
+func (t *Table) PathOf(dev, ino uint64) (string, bool) {
+	if t == nil {
+		return "", false
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, s := range t.systems {
+		if s.device != dev {
+			continue
+		}
+		if i := slices.IndexFunc(s.Entries, func(e Entry) bool { return s.Nodes[e.Node].Number == ino }); i >= 0 {
+			return s.root + s.Entries[i].Path, true
+		}
+	}
+	return "", false
+}
+
+// Capture reads the content of the small files in each tmpfs, and adds the others to large.
+// Call it last in the pause, before that set is captured.
+func (t *Table) Capture(large *shmem.Set) error {
+	if t == nil {
+		return nil
+	}
+	defer t.Close()
+	type job struct {
+		unread
+		dir          int
+		path, source string
+		inline       bool
+	}
+	var jobs []job
+	var inline uint64
+	for _, s := range t.systems {
+		for _, u := range s.unread {
+			j := job{unread: u, source: s.root + s.paths[u.dentry], inline: u.size <= largestInline && inline < mostInline}
+			if j.dir, j.path = t.wayTo(s, u.dentry); j.inline {
+				inline += u.size
+			}
+			if j.dir >= 0 {
+				jobs = append(jobs, j)
+			}
+		}
+	}
+	if err := t.errLocked(); err != nil {
+		return err
+	}
+	return parallel.Each(jobs, 64, func(j job) error {
+		handle, err := openBelow(j.dir, j.path)
+		if err == nil {
+			defer unix.Close(handle)
+			if err = j.read(t.sb, handle, j.inline); err == nil && j.is(unix.S_IFREG) && !j.inline {
+				err = large.AddFile(handle, j.source)
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("file %q in a tmpfs: %w", j.path, err)
+		}
+		return nil
+	})
+}
+
+// wayTo returns a descriptor, and the path from there to an entry of s. It returns -1 if no program can ever reach that.
+func (t *Table) wayTo(s *system, dentry uint64) (dir int, path string) {
+	if handle, held := s.held[dentry]; held {
+		return handle, ""
+	}
+	var covered *sighting
+	for _, m := range s.mounts {
+		path, ok := below(s.root+s.paths[dentry], m.Source)
+		if !ok || !m.reachable(path) || t.entry(dentry).deleted && m.root != dentry {
+			continue
+		}
+		if covered = m; m.Namespace != 0 && m.top.lookUp(m.fromTop+path, false) == m && m.top.lookUp("", false) == m.top {
+			return t.openRoot(m.Namespace), m.fromTop + path
+		}
+	}
+	for above, handle := range s.held {
+		if path, ok := below(s.paths[dentry], s.paths[above]); ok && t.holds(handle, path, dentry) {
+			return handle, path
+		}
+	}
+	if covered != nil {
+		t.refuse("the file %q in a tmpfs, which another mount covers or which has been detached", s.paths[dentry])
+	}
+	return -1, ""
+}
+
+// holds reports whether a path from dir leads to that entry.
+func (t *Table) holds(dir int, path string, dentry uint64) bool {
+	fd, err := openBelow(dir, path)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(fd)
+	return t.Field("file", t.File(fd), "f_path.dentry") == dentry
+}
+
+func (t *Table) openRoot(id nest.ID) int {
+	if fd, ok := t.roots[id]; ok {
+		return fd
+	}
+	members := t.survey.Occupied(nest.Mount)[id]
+	if members == nil {
+		t.refuse("a mount namespace without a process")
+		return -1
+	}
+	namespace, err := nest.Open(members[0], nest.Mount)
+	if err == nil {
+		defer unix.Close(namespace)
+		err = onMountThread(namespace, func() error {
+			fd, err := unix.Open("/", unix.O_PATH|unix.O_CLOEXEC, 0)
+			t.roots[id] = fd
+			return err
+		})
+	}
+	t.Err = errors.Join(t.Err, err)
+	return t.roots[id]
+}
+
+// onMountThread runs f on a thread of its own, which begins in the mount namespace behind a descriptor.
+func onMountThread(namespace int, f func() error) error {
+	return helper.OnOwnThread(func() error {
+		if err := errors.Join(unix.Unshare(unix.CLONE_FS), unix.Setns(namespace, unix.CLONE_NEWNS)); err != nil {
+			return fmt.Errorf("enter a mount namespace: %w", err)
+		}
+		return f()
+	})
+}
+
+// openBelow returns an O_PATH descriptor for a path from dir, which may be any file if the path is empty. It follows no link.
+func openBelow(dir int, path string) (int, error) {
+	if path == "" {
+		return unix.FcntlInt(uintptr(dir), unix.F_DUPFD_CLOEXEC, 0)
+	}
+	return unix.Openat2(dir, "."+path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS})
+}
+
+// read fills in the node from a handle on it. It leaves out a file's content unless that is to be inline.
+func (u unread) read(sb *sandbox.Sandbox, handle int, inline bool) (err error) {
+	if u.xattrs {
+		if u.Xattrs, err = xattr.Read(sb, handle); err != nil {
+			return err
+		}
+	}
+	if u.size == 0 || u.is(unix.S_IFREG) && !inline {
+		return nil
+	}
+	if u.Data = make([]byte, u.size); u.is(unix.S_IFLNK) {
+		_, err = unix.Readlinkat(handle, "", u.Data)
+		return err
+	}
+	fd, err := shmem.OpenToRead(handle)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	_, err = unix.Pread(fd, u.Data, 0)
+	return err
+}

@@ -1,0 +1,47 @@
+package nest_test
+
+import (
+	"testing"
+
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/enginetest"
+)
+
+func TestMain(m *testing.M) {
+	engine.CrossCheck = true
+	enginetest.Main(m)
+}
+
+func newActor(t testing.TB) *enginetest.Actor {
+	t.Helper()
+	if err := engine.CanNest(); err != nil {
+		t.Skip(err)
+	}
+	return enginetest.New(t)
+}
+
+// run runs the tests of a C file, as root and as another user.
+func run(t *testing.T, file string, names ...string) {
+	t.Parallel()
+	program := enginetest.CompileC(t, "testdata/"+file+".c")
+	for _, name := range names {
+		for _, user := range []string{"0", "1000"} {
+			t.Run(name+"/"+user, func(t *testing.T) {
+				t.Parallel()
+				a := newActor(t)
+				a.Install("/app/"+file, program)
+				a.Start("/app/"+file, name, user).Serve()
+			})
+		}
+	}
+}
+
+func TestProcesses(t *testing.T) {
+	run(t, "processes", "users", "unmapped", "pids", "job", "ended", "signals", "ipc", "zygote", "shut_out", "split")
+}
+
+func TestMounts(t *testing.T) {
+	run(t, "mounts", "binds", "locks", "tmpfs", "detached", "terminals", "unavailable")
+}
+
+func TestNetwork(t *testing.T) { run(t, "network", "sockets", "unavailable") }

@@ -1,0 +1,164 @@
+// Mount namespaces, and the file systems in them.
+#include "sandbox.h"
+#include <sys/file.h>
+#include <sys/inotify.h>
+#include <sys/statvfs.h>
+#include <sys/xattr.h>
+
+static int remount(const char *path, int flags) { return mount(NULL, path, NULL, MS_BIND | MS_REMOUNT | MS_NODEV | flags, NULL); }
+
+static int reopen(int fd, int flags) {
+	char path[32];
+	sprintf(path, "/proc/self/fd/%d", fd);
+	return open(path, flags);
+}
+
+static void binds(void) {
+	CHECK(!mkdir("/app/a", 0777) && !mkdir("/app/a/under", 0777) && !mkdir("/tmp/b", 0777));
+	put("/app/a/file", "text"), put("/app/a/gone", "gone"), put("/app/a/under/hidden", "hidden");
+	int outside = open("/app/a", O_PATH);
+	enter(0, CLONE_NEWNS);
+	bind_at("/app/a", "/tmp/b", MS_RDONLY | MS_NOEXEC);
+	int file = open("/tmp/b/file", O_RDONLY), gone = open("/tmp/b/gone", O_RDONLY), covered = open("/tmp/b/under", O_RDONLY);
+	CHECK(!flock(file, LOCK_SH) && mmap(NULL, 1, PROT_READ, MAP_SHARED, file, 0) != MAP_FAILED);
+	CHECK(!unlinkat(outside, "gone", 0) && !mount("none", "/tmp/b/under", "tmpfs", MS_RDONLY, NULL) && !chdir("/tmp/b"));
+	restore_twice();
+	FAILS(creat("new", 0600), EROFS);
+	FAILS(creat("under/new", 0600), EROFS);
+	FAILS(reopen(file, O_WRONLY), EROFS);
+	FAILS(reopen(gone, O_WRONLY), EROFS);
+	FAILS(openat(covered, "hidden", O_WRONLY), EROFS);
+	FAILS(access("under/hidden", F_OK), ENOENT);
+	CHECK(!access("../b/file", F_OK) && read(gone, (char[8]){0}, 8) == 4 && openat(outside, "file", O_WRONLY) >= 0);
+	CHECK(mmap(NULL, 1, PROT_EXEC, MAP_PRIVATE, file, 0) == MAP_FAILED);
+	// It may undo what it did itself, and no more.
+	CHECK(!umount("/tmp/b/under") && !remount("/tmp/b", 0) && creat("new", 0600) >= 0);
+	FAILS(umount2("/.stet", MNT_DETACH), EINVAL);
+	FAILS(umount2("/", MNT_DETACH), EINVAL);
+	FAILS(remount("/run/stet", MS_NOSUID), EPERM);
+	FAILS(access("/.stet/0", F_OK), ENOENT);
+}
+
+static void locks(void) {
+	CHECK(!mkdir("/app/secret", 0777) && !mkdir("/app/own", 0777));
+	put("/app/secret/key", "key");
+	enter(0, CLONE_NEWNS | CLONE_NEWPID);
+	descend();
+	bind_at("/app", "/app", MS_RDONLY);
+	CHECK(!remount("/var", MS_RDONLY) && !mount("none", "/app/secret", "tmpfs", 0, NULL) && !mount("proc", "/proc", "proc", 0, NULL));
+	enter(0, CLONE_NEWNS);
+	refused("which a locked mount covers");
+	CHECK(!chdir("/app") && !remount("/app", MS_RDONLY | MS_NOEXEC) && !mount("none", "/app/own", "tmpfs", 0, NULL));
+	int program = open("/app/mounts", O_RDONLY);
+	CHECK(!flock(program, LOCK_SH) && mmap(NULL, 1, PROT_READ, MAP_SHARED, program, 0) != MAP_FAILED);
+	restore_twice();
+	FAILS(futimens(program, NULL), EROFS);
+	FAILS(umount2("/app/secret", MNT_DETACH), EINVAL);
+	FAILS(umount2("/app", MNT_DETACH), EINVAL);
+	FAILS(umount2("/proc", MNT_DETACH), EINVAL);
+	FAILS(mount("/app", "/mnt", NULL, MS_BIND, NULL), EINVAL);
+	FAILS(remount("/app", 0), EPERM);
+	FAILS(remount("/var", 0), EPERM);
+	FAILS(access("/app/secret/key", F_OK), ENOENT);
+	FAILS(access("/app/mounts", X_OK), EACCES);
+	CHECK(!remount("/app", MS_RDONLY) && !access("/app/mounts", X_OK) && !umount("/app/own") && !remount("/var/lib", 0));
+}
+
+static char *describe(const char *dir) {
+	char *text = calloc(1, 4096), *end = text;
+	DIR *d = opendir(dir);
+	struct stat st;
+	for (struct dirent *e; (e = readdir(d));) {
+		CHECK(!fstatat(dirfd(d), e->d_name, &st, AT_SYMLINK_NOFOLLOW));
+		end += sprintf(end, "%s %lu %o %lu %d %ld %ld\n", e->d_name, st.st_ino, st.st_mode, st.st_nlink, st.st_uid, st.st_size, st.st_mtim.tv_nsec);
+	}
+	closedir(d);
+	return text;
+}
+
+static void tmpfs(void) {
+	enum { size = 3 << 20 };
+	enter(0, CLONE_NEWNS);
+	CHECK(!mount("none", "/mnt", "tmpfs", 0, "size=8m,mode=710") && !chdir("/mnt") && !mkdir("dir", 0750) && !mkdir("sockets", 0700));
+	put("skipped", ""), put("small", "small"), put("deleted", "old"), put("bound", "bound"), put("dir/point", "");
+	int deleted = open("deleted", O_RDONLY), large = open("large", O_RDWR | O_CREAT, 0600), watcher = inotify_init1(IN_NONBLOCK);
+	bind_at("bound", "dir/point", MS_RDONLY);
+	CHECK(!unlink("skipped") && !unlink("deleted") && !unlink("bound") && !link("small", "dir/link") && !symlink("small", "symlink") && !mkfifo("fifo", 0600));
+	put("deleted", "new!");
+	int fifo = open("fifo", O_RDWR), listener = socket(AF_UNIX, SOCK_STREAM, 0), marked = !setxattr("small", "user.a", "b", 1, 0);
+	struct sockaddr_un name = {AF_UNIX, "/mnt/sockets/a"};
+	CHECK(!ftruncate(large, size) && write(fifo, "x", 1) == 1 && !bind(listener, (void *)&name, sizeof name) && !listen(listener, 1));
+	char *mapped = mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_SHARED, large, 0);
+	mapped[size - 1] = 1;
+	CHECK(inotify_add_watch(watcher, "dir", IN_CREATE) == 1);
+	cut();
+	mapped[size - 1] = 2;
+	char *before = describe(".");
+	restore_twice();
+	if (strcmp(before, describe("."))) dprintf(2, "FAIL: it had\n%s\nand then\n%s", before, describe("."));
+	char buf[64];
+	struct statvfs fs;
+	CHECK(!strcmp(get("symlink"), "small") && !strcmp(get("dir/point"), "bound") && !strcmp(get("deleted"), "new!") && read(deleted, buf, 9) == 3);
+	CHECK(mapped[size - 1]++ == 2 && pread(large, buf, 1, size - 1) == 1 && *buf == 3 && read(fifo, buf, 9) == 1);
+	CHECK(!connect(socket(AF_UNIX, SOCK_STREAM, 0), (void *)&name, sizeof name) && (!marked || getxattr("small", "user.a", buf, 9) == 1));
+	CHECK(!statvfs(".", &fs) && fs.f_blocks * fs.f_bsize == 8 << 20 && !mkdir("dir/new", 0700) && read(watcher, buf, sizeof buf) > 0);
+}
+
+static void detached(void) {
+	enter(0, CLONE_NEWNS);
+	put("/tmp/replaced", "old"), put("/tmp/point", "");
+	bind_at("/tmp/replaced", "/tmp/point", MS_RDONLY);
+	CHECK(!unlink("/tmp/replaced") && !mount("none", "/mnt", "tmpfs", 0, NULL) && !chdir("/mnt") && !umount2("/mnt", MNT_DETACH));
+	put("file", "text");
+	restore_twice();
+	CHECK(!strcmp(get("../file"), "text") && access("/mnt/file", F_OK) && !strcmp(get("/tmp/point"), "old"));
+}
+
+static void terminals(void) {
+	int outer = posix_openpt(O_RDWR);
+	enter(0, CLONE_NEWNS | CLONE_NEWPID);
+	descend();
+	CHECK(!mount("devpts", "/dev/pts", "devpts", 0, "newinstance,ptmxmode=0666,mode=620") && !mount("proc", "/proc", "proc", 0, NULL));
+	int master = posix_openpt(O_RDWR), status = open("/proc/1/status", O_RDONLY), proc = open("/proc", O_PATH);
+	CHECK(!unlockpt(master) && setsid() == 1);
+	int slave = open(ptsname(master), O_RDWR), own = open("/dev/tty", O_RDWR);
+	CHECK(write(master, "one\ntwo\n", 8) == 8 && outer >= 0);
+	restore_twice();
+	char buf[16];
+	CHECK(read(slave, buf, 16) == 4 && read(own, buf, 16) == 4 && tcgetpgrp(slave) == 1 && !strcmp(ttyname(slave), "/dev/pts/0"));
+	CHECK(read(status, buf, 12) == 12 && !memcmp(buf, "Name:\tmounts", 12) && readlinkat(proc, "self", buf, 16) == 1);
+	CHECK(!strcmp(ptsname(posix_openpt(O_RDWR)), "/dev/pts/1"));
+}
+
+static void unavailable(void) {
+	FAILS(mount("none", "/mnt", "tmpfs", 0, NULL), EPERM);
+	enter(0, 0);
+	FAILS(mount("none", "/mnt", "tmpfs", 0, NULL), EPERM);
+	CHECK(!unshare(CLONE_NEWNS));
+	static const char *const others[] = {"overlay", "ramfs", "sysfs", "mqueue", "cgroup2", "fuse", "binfmt_misc"};
+	for (size_t i = 0; i < sizeof others / sizeof *others; i++) {
+		FAILS(mount("none", "/mnt", others[i], 0, NULL), ENODEV);
+		FAILS(mount("none", "/mnt", others[i], MS_MGC_VAL, NULL), ENODEV);
+	}
+	FAILS(mount("none", "/mnt", "tmpfs", 0, "huge=always"), EINVAL);
+	FAILS(mount("none", "/missing", "tmpfs", 0, NULL), ENOENT);
+	FAILS(mount("none", (char *)1, "tmpfs", 0, NULL), EFAULT);
+	FAILS(mount(NULL, "/", NULL, MS_SHARED, NULL), EPERM);
+	FAILS(syscall(SYS_fsopen, "tmpfs", 0), ENOSYS);
+	FAILS(unshare(CLONE_NEWTIME), EPERM);
+	FAILS(setns(0, 0), EPERM);
+	int made = 0;
+	while (!mount("devpts", "/mnt", "devpts", 0, "ptmxmode=0666")) made++;
+	CHECK(errno == ENOSPC && made == 32);
+	for (made = 0; open("/mnt/ptmx", O_RDWR) >= 0;) made++;
+	CHECK(made == 16);
+	drop_capabilities();
+	FAILS(mount("none", "/mnt", "tmpfs", 0, NULL), EPERM);
+	restore_twice();
+}
+
+int main(int argc, char **argv) {
+	return run_named((struct test[]){
+		{"binds", binds}, {"locks", locks}, {"tmpfs", tmpfs}, {"detached", detached}, {"terminals", terminals}, {"unavailable", unavailable},
+	}, argv);
+}

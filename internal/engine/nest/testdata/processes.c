@@ -1,0 +1,218 @@
+// Processes in user, pid, UTS and IPC namespaces.
+#include "sandbox.h"
+#include <sys/msg.h>
+#include <sys/ptrace.h>
+#include <sys/sem.h>
+#include <sys/shm.h>
+
+static int gate[2];
+
+static void wait_at_gate(void) { CHECK(read(gate[0], &(char){0}, 1) == 1); }
+
+static void *steady(void *unused) {
+	char *before = confinement();
+	pid_t tid = gettid();
+	wait_at_gate();
+	CHECK(tid == gettid() && !strcmp(before, confinement()));
+	return unused;
+}
+
+static pid_t fork_steady(void) {
+	pid_t child = fork();
+	if (!child) _exit(steady(NULL) != NULL);
+	return child;
+}
+
+static void *forking(void *unused) {
+	int status;
+	pid_t child = fork_steady();
+	CHECK(waitpid(child, &status, __WNOTHREAD) == child && !status);
+	return unused;
+}
+
+static void users(void) {
+	char name[16];
+	enter(7, CLONE_NEWUTS | CLONE_NEWCGROUP);
+	CHECK(!sethostname("inner", 5));
+	enter(9, 0);
+	CHECK(!prctl(PR_CAPBSET_DROP, CAP_KILL) && !prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
+	restore_twice();
+	CHECK(!gethostname(name, sizeof name) && !strcmp(name, "inner"));
+	FAILS(sethostname("other", 5), EPERM);
+	drop_capabilities();
+	restore_twice();
+}
+
+static void unmapped(void) {
+	char map[32];
+	sprintf(map, "5 %d 1", getuid());
+	CHECK(!prctl(PR_SET_DUMPABLE, 1) && !unshare(CLONE_NEWUSER));
+	restore_twice();
+	put("/proc/self/uid_map", map);
+	CHECK(getuid() == 5);
+}
+
+static void pids(void) {
+	pthread_t threads[2];
+	CHECK(!pipe(gate));
+	enter(0, CLONE_NEWPID);
+	restore_twice(); // The namespace has no init yet.
+	descend();
+	CHECK(getpid() == 1);
+	pid_t first = fork_steady(), zombie = fork();
+	if (!zombie) { // It leaves a daemon.
+		CHECK(setsid() > 0);
+		fork_steady();
+		_exit(0);
+	}
+	CHECK(!waitid(P_PID, zombie, &(siginfo_t){0}, WEXITED | WNOWAIT));
+	CHECK(!pthread_create(threads, NULL, steady, NULL) && !pthread_create(threads + 1, NULL, forking, NULL));
+	while (kill(7, 0)) usleep(1000);
+	restore_twice();
+	pid_t next = fork_steady();
+	CHECK(next == 8 && getsid(4) == zombie && write(gate[1], "12345", 5) == 5);
+	CHECK(!pthread_join(threads[0], NULL) && !pthread_join(threads[1], NULL));
+	await(first), await(zombie), await(4), await(next);
+}
+
+// A shell's job leads a group, which the processes in its sandbox cannot name. Its first process may have ended.
+static void job(void) {
+	CHECK(!pipe(gate));
+	descend();
+	pid_t leader = fork();
+	if (!leader) pause();
+	CHECK(!setpgid(leader, leader) && !setpgid(0, leader));
+	CHECK(signal(SIGCHLD, SIG_DFL) != SIG_ERR);
+	pid_t sandbox = fork();
+	if (!sandbox) {
+		enter(0, CLONE_NEWPID);
+		descend();
+		enter(0, CLONE_NEWPID);
+		descend();
+		descend();
+		restore_twice();
+		CHECK(write(gate[1], "", 1) == 1);
+		char path[32];
+		for (sprintf(path, "/proc/%d", leader); !access(path, F_OK);) usleep(1000);
+		restore_twice();
+		return;
+	}
+	wait_at_gate();
+	CHECK(!kill(leader, SIGKILL) && waitpid(leader, NULL, 0) == leader);
+	await(sandbox);
+}
+
+static void ended(void) {
+	CHECK(!pipe(gate));
+	enter(0, CLONE_NEWPID);
+	pid_t init = fork();
+	if (!init) pause();
+	pid_t second = fork_steady();
+	restore_twice();
+	CHECK(write(gate[1], "", 1) == 1);
+	await(second);
+	CHECK(!kill(init, SIGKILL) && !waitid(P_PID, init, &(siginfo_t){0}, WEXITED | WNOWAIT));
+	restore_twice();
+	CHECK(waitpid(init, NULL, 0) == init);
+	restore_twice();
+	FAILS(fork(), ENOMEM);
+}
+
+static void signals(void) {
+	enter(0, CLONE_NEWPID);
+	descend();
+	descend();
+	sigset_t set;
+	timer_t timer;
+	int status, ends[2];
+	struct sigevent event = {.sigev_notify = SIGEV_THREAD_ID, .sigev_signo = SIGUSR2, ._sigev_un._tid = gettid()};
+	CHECK(!sigemptyset(&set) && !sigaddset(&set, SIGUSR1) && !sigaddset(&set, SIGUSR2) && !sigprocmask(SIG_BLOCK, &set, NULL));
+	CHECK(!raise(SIGUSR1) && !timer_create(CLOCK_MONOTONIC, &event, &timer) && !pipe(ends) && !fcntl(ends[0], F_SETOWN, getpid()));
+	pid_t stopped = fork();
+	if (!stopped) _exit(raise(SIGSTOP));
+	pid_t traced = fork();
+	if (!traced) _exit(ptrace(PTRACE_TRACEME, 0, 0, 0) || raise(SIGSTOP));
+	CHECK(waitpid(stopped, &status, WUNTRACED) == stopped && waitpid(traced, &status, 0) == traced);
+	restore_twice();
+	CHECK(sigwaitinfo(&set, NULL) == SIGUSR1 && fcntl(ends[0], F_GETOWN) == getpid());
+	CHECK(!timer_settime(timer, 0, &(struct itimerspec){.it_value.tv_nsec = 1}, NULL) && sigwaitinfo(&set, NULL) == SIGUSR2);
+	CHECK(!kill(stopped, SIGCONT) && !ptrace(PTRACE_CONT, traced, 0, 0));
+	await(stopped), await(traced);
+}
+
+static void ipc(void) {
+	struct { long type; char text[4]; } message = {1, "abc"};
+	int outer = shmget(1, 4096, IPC_CREAT | 0600);
+	CHECK(!shmdt(strcpy(shmat(outer, NULL, 0), "outer")) && msgget(9, IPC_CREAT | 0600) >= 0);
+	pid_t child = fork();
+	if (child) {
+		await(child);
+		CHECK(!strcmp(shmat(outer, NULL, 0), "outer"));
+		return;
+	}
+	enter(3, CLONE_NEWIPC);
+	int inner = shmget(1, 4096, IPC_CREAT | 0600), queue = msgget(2, IPC_CREAT | 0600), set = semget(3, 1, IPC_CREAT | 0600);
+	char *text = strcpy(shmat(inner, NULL, 0), "inner");
+	CHECK(inner == outer && !msgsnd(queue, &message, 4, 0) && !semop(set, &(struct sembuf){0, 5, SEM_UNDO}, 1));
+	restore_twice();
+	CHECK(!strcmp(text, "inner") && msgrcv(queue, &message, 4, 0, IPC_NOWAIT) == 4 && semctl(set, 0, GETVAL) == 5);
+	FAILS(msgget(9, 0), ENOENT);
+}
+
+static int leave_root(void *unused) { return unused || chroot("/proc/self/fdinfo") || chdir("/"); }
+
+// Chromium's zygote has a dead process's directory as its root, and forks each renderer into a pid namespace.
+static void zygote(void) {
+	static char stack[1 << 16];
+	CHECK(!pipe(gate));
+	enter(getuid(), CLONE_NEWPID | CLONE_NEWNET);
+	descend();
+	enter(getuid(), 0);
+	await(clone(leave_root, stack + sizeof stack, CLONE_VM | CLONE_FS | CLONE_VFORK | SIGCHLD, NULL));
+	pid_t renderer = syscall(SYS_clone, CLONE_NEWPID | SIGCHLD, 0, 0, 0, 0);
+	if (renderer) {
+		checkpoint();
+		checkpoint();
+		CHECK(write(gate[1], "", 1) == 1);
+		await(renderer);
+	} else {
+		wait_at_gate();
+	}
+	CHECK(getpid() == 1 && access("/etc", F_OK) && access("../../../etc", F_OK));
+}
+
+// A confined process has no capability over the files of a user whom its namespace does not map.
+static void shut_out(void) {
+	CHECK(!pipe(gate) && !mkdir("/app/shut", 0755) && !chdir("/app/shut"));
+	pid_t child = fork();
+	if (!child) {
+		enter(0, 0);
+		CHECK(!chroot(".") && !raise(SIGSTOP));
+		_exit(!access("/app", F_OK));
+	}
+	CHECK(waitpid(child, NULL, WUNTRACED) == child);
+	CHECK(getuid() || !(chown(".", 9, 9) || chmod(".", 0700) || chown("/app/processes", 9, 9) || chmod("/app/processes", 0700)));
+	checkpoint();
+	CHECK(!kill(child, SIGCONT));
+	await(child);
+}
+
+static void *unshare_network(void *unused) {
+	CHECK(!unshare(CLONE_NEWNET));
+	refused("threads are in different namespaces");
+	return unused;
+}
+
+static void split(void) {
+	pthread_t thread;
+	enter(0, 0);
+	CHECK(!pthread_create(&thread, NULL, unshare_network, NULL) && !pthread_join(thread, NULL));
+	restore_twice();
+}
+
+int main(int argc, char **argv) {
+	return run_named((struct test[]){
+		{"users", users}, {"unmapped", unmapped}, {"pids", pids}, {"job", job}, {"ended", ended},
+		{"signals", signals}, {"ipc", ipc}, {"zygote", zygote}, {"shut_out", shut_out}, {"split", split},
+	}, argv);
+}

@@ -1,0 +1,181 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/engine/mounts"
+	"github.com/stet-run/stet/internal/engine/nest"
+	"github.com/stet-run/stet/internal/engine/shmem"
+	"github.com/stet-run/stet/internal/engine/sysv"
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+// An actor's programs may make sandboxes of their own. This file runs the packages that save
+// and restore those, and does nothing for an actor that has none. See journal/nested-sandboxes.md.
+
+// CanNest returns why this host could not save such sandboxes, if so. No actor may make any there.
+var CanNest = sync.OnceValue(func() error {
+	var r kernel.Reader
+	r.Task(pidns.Self(), 0) // It fails in a pid namespace.
+	return errors.Join(r.Err, mounts.Load())
+})
+
+// NestingSince is the first version that restores them.
+const NestingSince version.Version = 5
+
+// nesting is listed like guardRegions, so that no worker without it is given such an actor.
+const nesting = "nested_sandboxes"
+
+// WithoutNesting returns the features of a worker that lets no actor make sandboxes.
+func WithoutNesting(f Features) Features {
+	f.VDSO = slices.DeleteFunc(slices.Clone(f.VDSO), func(name string) bool { return name == nesting })
+	return f
+}
+
+// HasNesting reports whether a worker offers that, or an actor needs it.
+func HasNesting(f Features) bool { return slices.Contains(f.VDSO, nesting) }
+
+func (s *state) nests() bool { return s.Tasks.Nested != nil || s.Mounts != nil }
+
+// surveyNested comes first in a capture.
+func (c *cutter) surveyNested(p *pause, k *capture) (err error) {
+	sb := c.config.Sandbox
+	if !sb.Nests() {
+		return nil
+	}
+	survey, err := nest.NewSurvey(p.Group, sb.HostID())
+	if err != nil {
+		return err
+	}
+	k.table.Namespaces, k.table.Mounts = survey, mounts.NewTable(sb, survey)
+	k.NestedIPC = map[nest.ID]*sysv.State{}
+	for id, members := range survey.Occupied(nest.IPC) {
+		if k.NestedIPC[id], err = sysv.CaptureNested(sb, members); err != nil {
+			return err
+		}
+		if err := k.objects.AddNamespace(id, members); err != nil {
+			return err
+		}
+	}
+	return k.table.Mounts.AddNamespaces()
+}
+
+// captureNested comes when every file has been named.
+func (k *capture) captureNested() error {
+	err := k.table.Mounts.Capture(k.objects)
+	k.Mounts = k.table.Mounts.State()
+	if k.Tasks.Nest(k.table.Namespaces); k.nests() {
+		// A release that passed over the new fields would let the processes out of their sandboxes.
+		k.Version = version.State.Stamp(NestingSince)
+	}
+	return err
+}
+
+// checkSegments refuses an attachment that its process could not make again.
+func (s *state) checkSegments() error {
+	if len(s.NestedIPC) == 0 {
+		return nil
+	}
+	in := map[pidns.ActorPID]nest.ID{}
+	for _, p := range s.Tasks.Processes {
+		if p.Namespaces != nil {
+			in[p.Pid] = p.Namespaces.In[nest.IPC]
+		}
+	}
+	for _, space := range s.Memory.Spaces {
+		for _, m := range space.Mappings {
+			if m.Kind == memory.Segment && !slices.ContainsFunc(s.Shared.Objects, func(o shmem.Object) bool {
+				return o.Segment != nil && o.Segment.ID == m.Segment && o.Segment.Namespace == in[space.Pids[0]]
+			}) {
+				return tracee.Unsupported("a System V segment that pid %d attached in another IPC namespace", space.Pids[0])
+			}
+		}
+	}
+	return nil
+}
+
+// A nestedRestore is the part of a restore that has to do with those sandboxes. Its fields are nil where the actor has nothing.
+type nestedRestore struct {
+	*Tree
+	state      *state
+	namespaces *nest.Restorer
+	mounts     *mounts.Restorer
+}
+
+// beginNested makes the namespaces and file systems. It comes first in a restore. The caller closes the result, even after an error.
+func (t *Tree) beginNested(s *state, init *tracee.Process) (n *nestedRestore, err error) {
+	if n = (&nestedRestore{Tree: t, state: s}); !s.nests() {
+		return n, nil
+	} else if !t.config.Sandbox.Nests() {
+		return n, fmt.Errorf("this worker lacks %s", nesting)
+	}
+	if s.Tasks.Nested == nil {
+		s.Tasks.Nested = &nest.State{}
+	}
+	if n.namespaces, err = nest.Restore(s.Tasks.Nested, init, s.Tasks.UsedIDs()); err != nil {
+		return n, err
+	}
+	t.shared.Namespaces = n.namespaces
+	s.Tasks.Within(n.namespaces, func(id nest.ID, member *tracee.Process) error {
+		return n.ifMounts(func(m *mounts.Restorer) error { return m.ShowPids(id, member) })
+	})
+	if s.Mounts != nil {
+		if n.mounts, err = mounts.Restore(s.Mounts, t.config.Sandbox, init, n.namespaces); err != nil {
+			return n, err
+		}
+		for id := range n.mounts.Unshown() {
+			if s.Tasks.Nested.Get(id).Ended {
+				err = errors.Join(err, nest.InEndingPids(init, func(member *tracee.Process) error { return n.mounts.ShowPids(id, member) }))
+			}
+		}
+	}
+	return n, errors.Join(err, n.inEachIPC(func(st *sysv.State) error { return sysv.SkipUsedIDs(t.config.Sandbox, st) }))
+}
+
+func (n *nestedRestore) ifMounts(f func(*mounts.Restorer) error) error {
+	if n.mounts == nil {
+		return nil
+	}
+	return f(n.mounts)
+}
+
+func (n *nestedRestore) inEachIPC(f func(*sysv.State) error) error {
+	for id, st := range n.state.NestedIPC {
+		if err := n.namespaces.Visit(id, func() error { return f(st) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fill comes once the processes exist.
+func (n *nestedRestore) fill(procs map[pidns.ActorPID]*tracee.Process) error {
+	return errors.Join(
+		n.ifMounts((*mounts.Restorer).Complete), n.ifMounts((*mounts.Restorer).SetTimes),
+		n.inEachIPC(func(st *sysv.State) error { return sysv.RestoreNested(n.config.Sandbox, st, procs) }))
+}
+
+// finish comes once no more file is opened, and no more task made.
+func (n *nestedRestore) finish() error {
+	if n.namespaces == nil {
+		return nil
+	}
+	return errors.Join(n.ifMounts((*mounts.Restorer).Finish), n.namespaces.Finish())
+}
+
+func (n *nestedRestore) close() error {
+	if n.mounts != nil {
+		n.mounts.Close()
+	}
+	if n.shared.Namespaces = nil; n.namespaces == nil {
+		return nil
+	}
+	return n.namespaces.Close()
+}

@@ -1,0 +1,206 @@
+package sockets
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/nest"
+	"github.com/stet-run/stet/internal/engine/nscall"
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
+	"github.com/stet-run/stet/internal/host/sandbox"
+)
+
+// A network namespace that a program has made has only loopback, so its TCP, UDP and netlink sockets are a
+// state of their own. Unix sockets reach across namespaces, and so stay in the actor's state, each with its namespace.
+
+// networks are those other than the actor's, during a capture.
+type networks struct {
+	mu       sync.Mutex
+	own      uint64 // The actor's cookie.
+	byCookie map[uint64]nest.ID
+	byID     map[nest.ID]*network
+}
+
+type network struct {
+	member  int // A descriptor for one of its sockets.
+	dumped  bool
+	sockets []Socket
+}
+
+// Namespace makes n a [nscall.Holder].
+func (n *network) Namespace(string) (*os.File, error) { return OpenNamespace(n.member) }
+
+// OpenNamespace opens the network namespace of a socket.
+func OpenNamespace(socket int) (*os.File, error) {
+	fd, err := unix.IoctlRetInt(socket, unix.SIOCGSKNS)
+	if err != nil {
+		return nil, fmt.Errorf("open a socket's namespace: %w", err)
+	}
+	return os.NewFile(uintptr(fd), "net"), nil
+}
+
+// networkOf returns the namespace of a socket.
+func (c *capture) networkOf(fd int) (nest.ID, error) {
+	if c.files.Namespaces == nil {
+		return 0, nil
+	}
+	n := &c.networks
+	cookie, err := unix.GetsockoptUint64(fd, unix.SOL_SOCKET, unix.SO_NETNS_COOKIE)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.own == 0 && err == nil {
+		n.own, err = unix.GetsockoptUint64(c.diag.fd, unix.SOL_SOCKET, unix.SO_NETNS_COOKIE)
+		n.byCookie, n.byID = map[uint64]nest.ID{n.own: 0}, map[nest.ID]*network{}
+	}
+	if id, known := n.byCookie[cookie]; known || err != nil {
+		return id, err
+	}
+	var r kernel.Reader
+	address := r.Field("sock", r.Field("socket", r.Field("file", r.File(fd), "private_data"), "sk"), "__sk_common.skc_net")
+	id, err := c.files.Namespaces.Add(nest.Net, address)
+	n.byCookie[cookie], n.byID[id] = id, &network{member: fd}
+	return id, errors.Join(r.Err, err)
+}
+
+// addNested adds a socket of another namespace than the actor's, or leaves it for saveNested.
+func (c *capture) addNested(s *sighting) (err error) {
+	n := c.networks.byID[s.com.Net]
+	if s.com.Family != unix.AF_UNIX {
+		n.sockets = append(n.sockets, s.Socket)
+		return nil
+	}
+	if c.unixTable == nil {
+		c.unixTable, err = c.dumpUnix()
+	}
+	if !n.dumped && err == nil {
+		n.dumped, err = true, nscall.InNamespace(n, "net", func() error {
+			var there capture
+			if err := there.openDiag(); err != nil {
+				return err
+			}
+			defer unix.Close(there.diag.fd)
+			table, err := there.dumpUnix()
+			maps.Copy(c.unixTable, table)
+			return err
+		})
+	}
+	if err != nil {
+		return err
+	}
+	return c.addUnix(s.Socket, s.com, s.names)
+}
+
+// saveNested follows linkUnix.
+func (c *capture) saveNested() error {
+	if len(c.networks.byID) == 0 {
+		return nil
+	}
+	of := map[uint64]nest.ID{} // A socket that has gone must find the abstract name of the one that it is tied to.
+	for _, u := range c.unix {
+		for _, id := range append(u.Waiting, u.ID) { //nolint:gocritic // The result is not kept.
+			of[id] = u.Net
+		}
+	}
+	for _, u := range c.state.Unix {
+		if u.Closed {
+			u.Net = max(of[u.ID], of[u.Peer])
+		}
+	}
+	c.state.Nested = map[nest.ID]*State{}
+	for id, n := range c.networks.byID {
+		there := Tracker{failingSince: c.failingSince, fresh: c.fresh, holder: n}
+		st, err := there.Capture(c.sb, c.procs, n.sockets, Files{})
+		if c.state.Nested[id] = st; err != nil {
+			return err
+		}
+		for _, t := range st.TCP {
+			err = errors.Join(err, c.count(len(t.Inbound)+len(t.Outbound)))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Prepare must come before [Restore] if the actor has made namespaces. It binds the sockets whose files
+// are mounted, by their paths, since a mount stays with the inode that it was made of. The caller closes the result.
+func Prepare(sb *sandbox.Sandbox, st *State, init *tracee.Process, namespaces *nest.Restorer, mounted func(path string) bool) (*Restored, error) {
+	st.namespaces = namespaces
+	r := newRestored(sb, st, map[pidns.ActorPID]*tracee.Process{1: init})
+	defer r.closeSpares()
+	for _, u := range st.Unix {
+		if u.File == nil || !mounted(string(u.File.Path)) {
+			continue
+		}
+		fd, err := r.create(&u.Common)
+		if err == nil {
+			r.files[u.ID], err = r.bindUnix(fd, u.Name, u.File)
+		}
+		if err != nil {
+			r.Close()
+			return nil, err
+		}
+	}
+	st.begun = r
+	return r, nil
+}
+
+// socketIn is like actorSocket, in any namespace.
+func (r *Restored) socketIn(net nest.ID, k kind) (fd int, _ error) {
+	if net == 0 {
+		return r.actorSocket(k)
+	}
+	err := r.state.namespaces.Visit(net, func() error {
+		fds, err := collect(r.init(), []inject.Call{inject.NewCall(unix.SYS_SOCKET, k.family, k.typ, k.protocol)})
+		if err == nil {
+			fd = fds[0]
+		}
+		return err
+	})
+	return fd, err
+}
+
+// socketPairsIn is like socketPairs, in the namespace of the links. Init makes them if their maker has left that.
+func (r *Restored) socketPairsIn(links []unixLink) error {
+	creds := links[0].server.Creds
+	if r.state.namespaces == nil {
+		return r.socketPairs(creds, links)
+	}
+	return r.state.namespaces.Visit(links[0].client.Net, func() error {
+		wanted, err := os.Readlink(r.init().Path("ns/net"))
+		if its, _ := os.Readlink(r.process(creds).Path("ns/net")); its != wanted {
+			creds.Pid = 0
+		}
+		return errors.Join(err, r.socketPairs(creds, links))
+	})
+}
+
+func (r *Restored) restoreNested() error {
+	for id, st := range r.state.Nested {
+		if err := r.state.namespaces.Visit(id, func() error {
+			there, err := Restore(r.sb, st, r.procs, nil)
+			if err == nil {
+				for id, fd := range there.fds {
+					if id >= firstCapturedID { // Each state has its own of those.
+						r.lastID++
+						id = r.lastID
+					}
+					r.fds[id] = fd
+				}
+			}
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

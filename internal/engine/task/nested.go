@@ -1,0 +1,183 @@
+package task
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/nest"
+	"github.com/stet-run/stet/internal/engine/script"
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
+)
+
+// Nest records the namespaces that a survey has found, once nothing more is added to that. It may be nil.
+func (s *State) Nest(survey *nest.Survey) {
+	s.Nested = survey.State()
+	for _, p := range s.Processes {
+		p.Namespaces = survey.SetOf(p.Pid)
+	}
+}
+
+// UsedIDs returns those in the actor's pid namespace that Build will give to any task.
+func (s *State) UsedIDs() map[int32]bool {
+	used := map[int32]bool{}
+	for _, p := range s.Processes {
+		used[int32(p.Pid)], used[int32(p.Session)], used[int32(p.Group)] = true, true, true
+		for _, t := range p.Threads {
+			used[int32(t.Tid)] = true
+		}
+	}
+	for id, helpers := int32(initPid), len(s.Processes)+2; helpers > 0; id++ { // See freePid.
+		if !used[id] {
+			used[id], helpers = true, helpers-1
+		}
+	}
+	return used
+}
+
+// Within has Build put the processes in the namespaces of r. It calls founded for each pid namespace
+// as soon as that exists, with a helper in it that has init's capabilities.
+func (s *State) Within(r *nest.Restorer, founded func(nest.ID, *tracee.Process) error) {
+	s.namespaces, s.founded = r, founded
+}
+
+// innerID returns what a process knows a task, group or session by, or 0 if it cannot see that.
+func (tree *Tree) innerID(viewer *tracee.Process, id pidns.ActorPID) int32 {
+	return tree.state.Nested.IDFor(viewer, id)
+}
+
+// clone has forker make a thread or process with that id in the actor's pid namespace, and its saved ones in those down to in.
+func (tree *Tree) clone(forker *tracee.Thread, flags uint64, id pidns.ActorPID, in nest.ID) (*tracee.Thread, error) {
+	if in == 0 && !forker.Process.Confined {
+		return forker.Clone(flags, id)
+	}
+	namespaces := tree.state.namespaces
+	ids := append([]int32{int32(id)}, namespaces.Pids[id].IDs...)
+	if namespaces.Pids[id].In != in { // It is a helper.
+		ids = append(ids[:1], slices.Repeat([]int32{namespaces.Spare()}, len(namespaces.Chain(in)))...)
+	}
+	if !forker.Process.Confined {
+		return forker.CloneNested(flags, ids)
+	}
+	if err := namespaces.Reserve(in, ids); err != nil {
+		return nil, fmt.Errorf("choose the ids of pid %d: %w", id, err)
+	}
+	made, err := forker.CloneNested(flags, nil)
+	for depth := 0; err == nil && depth < len(ids); depth++ {
+		if got := made.Status.TidAt(depth); got != ids[depth] {
+			err = fmt.Errorf("pid %d got the id %d for %d", id, got, ids[depth])
+		}
+	}
+	return made, err
+}
+
+// routeOf returns that of a process or a helper. It is empty if the actor has made no namespace.
+func (tree *Tree) routeOf(pid pidns.ActorPID) *route {
+	if tree.routes == nil {
+		return &route{}
+	}
+	return tree.routes[pid]
+}
+
+// forkHelper has p make a process in its own pid namespace.
+func (tree *Tree) forkHelper(p *tracee.Process, pid pidns.ActorPID) error {
+	helper, err := tree.clone(p.Threads[0], 0, pid, tree.pidNamespaces[p])
+	if err == nil {
+		tree.Procs[pid], tree.pidNamespaces[helper.Process] = helper.Process, tree.pidNamespaces[p]
+	}
+	return err
+}
+
+// forkInto makes a child of forker in its saved pid namespace. One that is born into another than forker's inherits group.
+func (tree *Tree) forkInto(forker *tracee.Thread, flags uint64, pid, group pidns.ActorPID) (child *tracee.Thread, err error) {
+	to, namespaces := tree.routeOf(pid), tree.state.namespaces
+	in := to.In[nest.Pid]
+	defer func() {
+		if err == nil && in != 0 {
+			tree.pidNamespaces[child.Process] = in
+		}
+	}()
+	if !to.crosses {
+		return tree.clone(forker, flags, pid, in)
+	}
+	// The go-between shares the memory, so that the child gets what a fork would, and passes on its own exit signal.
+	between, err := tree.clone(forker, flags|unix.CLONE_VM, pidns.ActorPID(namespaces.Spare()), tree.pidNamespaces[forker.Process])
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, nest.Reap(forker, between.Process)) }()
+	if group != 0 {
+		err = between.Run(inject.NewCall(unix.SYS_SETPGID, 0, tree.innerID(between.Process, group)))
+	}
+	if err := errors.Join(err, tree.follow(between.Process, to.before)); err != nil {
+		return nil, err
+	}
+	if flags = flags&^unix.CSIGNAL | unix.CLONE_PARENT; to.founds {
+		flags |= unix.CLONE_NEWPID
+	}
+	if child, err = tree.clone(between, flags, pid, in); err != nil || !to.founds {
+		return child, err
+	}
+	helper, err := namespaces.Found(in, child.Process)
+	if err != nil {
+		return nil, err
+	}
+	return child, tree.state.founded(in, helper)
+}
+
+// follow has a process make moves. It keeps the actor's root until [Tree.EnterRoots].
+func (tree *Tree) follow(p *tracee.Process, moves []move) (err error) {
+	namespaces := tree.state.namespaces
+	for _, m := range moves {
+		switch {
+		case m.become != nil:
+			var s script.Script
+			m.become.setIDs(&s, namespaces.Users(m.from.In[nest.User]), m.from.ids)
+			err = run(&s, p.Threads[0])
+		case m.unshare != 0:
+			err = unsharePids(p.Threads[0], namespaces.Get(m.unshare).Ended)
+		case namespaces.Get(m.join).Kind == nest.Mount:
+			err = keepingRoot(p, func() error { return namespaces.Join(p, m.join) })
+		default:
+			err = namespaces.Join(p, m.join)
+		}
+		if err != nil {
+			return fmt.Errorf("namespaces of pid %d: %w", p.NSPid, err)
+		}
+	}
+	return nil
+}
+
+func unsharePids(t *tracee.Thread, ended bool) error {
+	if _, err := t.Call(unix.SYS_UNSHARE, unix.CLONE_NEWPID); err != nil || !ended {
+		return err
+	}
+	first, err := t.CloneNested(0, nil)
+	if err != nil {
+		return err
+	}
+	return nest.Reap(t, first.Process)
+}
+
+func keepingRoot(p *tracee.Process, f func() error) error {
+	root, err := p.Call(unix.SYS_OPEN, "/", unix.O_PATH)
+	if err := errors.Join(err, f()); err != nil {
+		return err
+	}
+	return p.Run(inject.NewCall(unix.SYS_FCHDIR, root), inject.NewCall(unix.SYS_CHROOT, "."), inject.NewCall(unix.SYS_CLOSE, root))
+}
+
+// applyCredentials adds the calls that give c to a thread of the process pid.
+func (tree *Tree) applyCredentials(s *script.Script, pid pidns.ActorPID, c *Credentials) {
+	all, at := tree.init.Threads[0].Status.CapPermitted, tree.routeOf(pid)
+	if at.In[nest.User] == 0 {
+		c.apply(s, all)
+	} else if users := tree.state.Nested.Users(at.In[nest.User]); mayBecome(users, at.ids, c) { // Only one that has exited may fail this.
+		c.setIDs(s, users, at.ids)
+		c.setCapabilities(s, all)
+	}
+}

@@ -1,0 +1,66 @@
+// Package xattr saves the extended attributes and ACLs of files that a restore makes anew.
+package xattr
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/host/sandbox"
+)
+
+// A List is a file's extended attributes, in the kernel's order.
+type List []Attribute
+
+// An Attribute is one extended attribute.
+type Attribute struct {
+	_     struct{} `cbor:",toarray"`
+	Name  cbor.ByteString
+	Value []byte
+}
+
+// Read returns the attributes that an actor's programs define themselves, and its ACLs. O_PATH will do.
+func Read(sb *sandbox.Sandbox, fd int) (all List, err error) {
+	const largest = 64 << 10 // of a value, and of the list
+	if n, err := unix.Listxattr(selfLink(fd), nil); n == 0 || errors.Is(err, unix.ENOTSUP) {
+		return nil, nil
+	}
+	buf := make([]byte, largest)
+	n, err := unix.Listxattr(selfLink(fd), buf)
+	if err != nil {
+		return nil, fmt.Errorf("list extended attributes: %w", err)
+	}
+	for name := range strings.SplitSeq(string(buf[:n]), "\x00") {
+		if !strings.HasPrefix(name, "user.") && !strings.HasPrefix(name, aclPrefix) {
+			continue
+		}
+		if n, err = unix.Getxattr(selfLink(fd), name, buf); err != nil {
+			return nil, fmt.Errorf("read attribute %q: %w", name, err)
+		}
+		x := Attribute{Name: cbor.ByteString(name), Value: append([]byte(nil), buf[:n]...)}
+		if x.isACL() {
+			x.Value = moveIDs(x.Value, sb.HostID(), 0)
+		}
+		all = append(all, x)
+	}
+	return all, nil
+}
+
+// Write gives the attributes to a file.
+func (all List) Write(sb *sandbox.Sandbox, fd int) error {
+	for _, x := range all {
+		if x.isACL() {
+			x.Value = moveIDs(x.Value, 0, sb.HostID())
+		}
+		if err := unix.Setxattr(selfLink(fd), string(x.Name), x.Value, 0); err != nil && (!x.isACL() || !errors.Is(err, unix.ENOTSUP)) {
+			return fmt.Errorf("set attribute %q: %w", x.Name, err)
+		}
+	}
+	return nil
+}
+
+func selfLink(fd int) string { return "/proc/thread-self/fd/" + strconv.Itoa(fd) }
