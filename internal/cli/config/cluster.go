@@ -151,7 +151,7 @@ func (c *Cluster) Issue(role pki.Role, name string, hosts ...string) (File, erro
 		f.PeerAdvertise, f.StorePeers = hostPort(hosts[0], StorePeerPort), s.StorePeers
 	case pki.Worker:
 		f.Advertise, f.Controllers = hostPort(hosts[0], WorkerPort), s.Controllers
-		f.Allow, f.Deny, f.Resolvers, f.Egress, f.Hide = s.Allow, s.Deny, s.Resolvers, s.Egress, s.Hide
+		f.Allow, f.Deny, f.Resolvers, f.Egress, f.Hide, f.Sandboxes = s.Allow, s.Deny, s.Resolvers, s.Egress, s.Hide, s.Sandboxes
 		f.Memory, f.Bandwidth, f.StageMemory, f.Lease = s.Memory, s.Bandwidth, s.StageMemory, s.Lease
 	case pki.Gateway:
 		f.Controllers, f.URL, f.TLSCert, f.TLSKey = s.Controllers, s.URL, s.TLSCert, s.TLSKey

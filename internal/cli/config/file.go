@@ -78,6 +78,7 @@ type File struct {
 	Egress      []string      `yaml:"egress,omitempty" for:"worker" help:"host:port of each egress node, through which actors connect to the outside (default: from the worker itself)"`
 	Resolvers   []string      `yaml:"resolvers,omitempty" for:"worker" help:"name servers for actors (default: the host's)"`
 	Hide        []string      `yaml:"hide,omitempty" for:"worker" help:"host paths that actors must not see, beyond the node's own"`
+	Sandboxes   string        `yaml:"sandboxes,omitempty" for:"worker" help:"whether actors may make namespaces and mounts, and use Landlock: allow or deny (default allow)"`
 	Memory      Size          `yaml:"memory,omitempty" for:"worker" help:"memory in use by actors up to which the node takes more"`
 	Bandwidth   Size          `yaml:"bandwidth,omitempty" for:"worker" help:"bytes a second for routine checkpoints"`
 	StageMemory Size          `yaml:"stage-memory,omitempty" for:"worker" help:"memory for changed pages before they spill to disk"`

@@ -64,10 +64,14 @@ func (f File) Worker() (worker.Config, error) {
 		Name: id.Node, Zone: f.Zone, Dir: f.dir(id), Identity: id, Store: f.nodeS3(id), Controllers: f.Controllers,
 		Listen: cmp.Or(f.Listen, hostPort("", WorkerPort)), Advertise: f.Advertise, ShuttingDown: worker.SystemStopping,
 		Hide: f.Hide, Memory: int64(f.Memory), Bandwidth: int64(f.Bandwidth), StageMemory: int64(f.StageMemory), Lease: f.Lease,
-		DrainOnStop: f.OnStop == "drain", StopTimeout: f.StopTimeout,
+		DenySandboxes: f.Sandboxes == "deny",
+		DrainOnStop:   f.OnStop == "drain", StopTimeout: f.StopTimeout,
 	}
 	if !slices.Contains([]string{"", "restart", "drain"}, f.OnStop) {
 		return c, fmt.Errorf("on-stop: invalid value %.40q: write restart or drain", f.OnStop)
+	}
+	if !slices.Contains([]string{"", "allow", "deny"}, f.Sandboxes) {
+		return c, fmt.Errorf("sandboxes: invalid value %.40q: write allow or deny", f.Sandboxes)
 	}
 	if f.StopTimeout < 0 {
 		return c, fmt.Errorf("stop-timeout: invalid time %v: write it like 30s", f.StopTimeout)

@@ -39,7 +39,7 @@ func (in builder) build(ctx context.Context, plan life.Plan, saved *packstore.Ge
 		if needs, err = engine.Describe(saved.State); err != nil {
 			return err
 		}
-		if missing := needs.CPU.Missing(engine.LocalCPU()); len(missing) > 0 {
+		if missing := needs.CPU.Missing(in.host.Features()); len(missing) > 0 {
 			return fmt.Errorf("generation %d needs a host with %s", from.Generation, strings.Join(missing, ", "))
 		}
 		in.updateStatus(func(s *Status) { s.Needs = lastingNeeds(needs.CPU) })
@@ -64,7 +64,7 @@ func (in builder) build(ctx context.Context, plan life.Plan, saved *packstore.Ge
 	}
 	in.sandbox, err = sandbox.Start(ctx, sandbox.Config{
 		ID: in.ID(), Hostname: spec.Bare(actor.Name), Dir: in.path(sandboxDir), Root: in.volume.Path(), RunDir: in.path(runDir),
-		Init: stub.ELF(), Memory: actor.Memory, Pids: spec.MaxTasks, Builder: with.builder, Image: actor.Image != "",
+		Init: stub.ELF(), Memory: actor.Memory, Pids: spec.MaxTasks, Builder: with.builder, Image: actor.Image != "", Nests: in.host.letsNest(needs),
 		Monotonic: needs.Monotonic, Boottime: needs.Boottime, Devices: needs.Devices, HostInodes: needs.HostInodes,
 		ResolvConf: config.Network.ResolvConf(), Hide: append([]string{config.Dir}, config.Hide...), Worker: config.Dir, FirstName: spec.Bare(plan.Head.FirstName),
 	})

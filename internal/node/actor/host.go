@@ -60,6 +60,8 @@ type Config struct {
 	Fence   *fence.Fence
 	// Hide lists host paths, besides Dir, that actors must not see.
 	Hide []string
+	// DenySandboxes keeps actors from making sandboxes of their own.
+	DenySandboxes bool
 	// Bandwidth is the bytes a second that routine checkpoints share, and StageMemory
 	// the bytes that hold changed pages before they spill to disk. 0 means the default.
 	Bandwidth, StageMemory int64

@@ -129,7 +129,7 @@ func openHost(c Config) (_ *realHost, err error) {
 		return nil, err
 	}
 	h.actors, err = actor.OpenHost(actor.Config{
-		Dir: c.Dir, Node: c.Name, Store: c.Store, Network: h.network, Fence: h.Fence, Hide: c.Hide,
+		Dir: c.Dir, Node: c.Name, Store: c.Store, Network: h.network, Fence: h.Fence, Hide: c.Hide, DenySandboxes: c.DenySandboxes,
 		Bandwidth: c.Bandwidth, StageMemory: c.StageMemory, AdmitLabel: c.leader.admitLabel, Sweep: c.leader.sweep, Version: c.cluster,
 	})
 	return h, err
@@ -160,7 +160,7 @@ func (h *realHost) Detach() (err error) {
 
 func (h *realHost) Disk() (size, spare int64) { return h.actors.Disk() }
 
-func (h *realHost) CPU() engine.Features { return engine.LocalCPU() }
+func (h *realHost) CPU() engine.Features { return h.actors.Features() }
 
 func (h *realHost) AddPack(id, key string, pack []byte) error { return h.actors.AddPack(id, key, pack) }
 

@@ -58,6 +58,8 @@ type Config struct {
 	Egress []string
 	// Hide lists host paths, besides Dir, that actors must not see, such as those of credentials.
 	Hide []string
+	// DenySandboxes keeps actors from making sandboxes of their own.
+	DenySandboxes bool
 	// Memory, if not 0, bounds the bytes in use by actors up to which the node takes more.
 	Memory int64
 	// Bandwidth is the bytes a second for routine checkpoints, and StageMemory
