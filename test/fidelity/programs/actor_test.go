@@ -108,6 +108,14 @@ func (p *program) checkpoint() error {
 	return err
 }
 
+func (p *program) move(node string) error {
+	if err := p.account(); err != nil {
+		return err
+	}
+	_, err := p.cluster.Try("move", p.name, "--to", node)
+	return err
+}
+
 var commitEvent = regexp.MustCompile(`^generation (\d+): paused ([^,]+),`)
 
 // account adds the present instance's checkpoints to the tally. It is called once for each.

@@ -20,6 +20,7 @@ var (
 	rounds   = flag.Int("rounds", 2, "host deaths")
 	interval = flag.Duration("interval", 500*time.Millisecond, "time between routine checkpoints")
 	pressure = flag.Int("pressure", 512, "MiB of memory, all of which is taken before every second death, as is the disk; 0 for no pressure")
+	moves    = flag.Bool("moves", false, "also move each program away and back in every round")
 	dwell    = flag.Duration("dwell", time.Second, "least time that the programs run in each round")
 )
 
@@ -54,6 +55,10 @@ func TestProgramsSurviveHostDeaths(t *testing.T) {
 	for round := 1; round <= *rounds; round++ {
 		step, began := fmt.Sprint("round ", round), time.Now()
 		each(step, (*program).advance)
+		if *moves {
+			each(step, func(p *program) error { return p.move(there) })
+			each(step, func(p *program) error { return p.move(here) })
+		}
 		time.Sleep(*dwell - time.Since(began))
 		pressed := *pressure > 0 && round%2 == 0
 		if pressed {
@@ -104,7 +109,7 @@ func names(t *testing.T) (names []string) {
 // so npm packages are installed here.
 func assemble(t *testing.T, name string) string {
 	dir := t.TempDir()
-	steps := []*exec.Cmd{exec.Command("cp", "-r", filepath.Join("testdata", name)+"/.", "testdata/laps.sh", "testdata/press.py", dir)}
+	steps := []*exec.Cmd{exec.Command("cp", "-rL", filepath.Join("testdata", name)+"/.", "testdata/laps.sh", "testdata/confined.sh", "testdata/press.py", dir)}
 	if _, err := os.Stat(filepath.Join("testdata", name, "package.json")); err == nil {
 		steps = append(steps, exec.Command("npm", "install", "--prefix", dir, "--ignore-scripts", "--no-audit", "--no-fund"))
 	}

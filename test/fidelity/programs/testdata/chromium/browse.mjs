@@ -13,10 +13,12 @@ const html = `<button onclick="count()">count</button><p id="shown">0</p><script
 http.createServer((req, res) => res.setHeader("content-type", "text/html").end(req.url.startsWith("/echo/") ? req.url.slice(6) : html))
   .listen(8000, "127.0.0.1");
 
+const sandboxed = process.getuid() !== 0;
 const browser = await chromium.launch({
   executablePath: execSync("command -v chromium").toString().trim(),
   args: ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update", "--disable-sync"],
   timeout: 0,
+  chromiumSandbox: sandboxed,
 });
 const context = await browser.newContext({ viewport: { width: 640, height: 480 } });
 context.setDefaultTimeout(0);
@@ -25,6 +27,12 @@ async function open() {
   page.on("crash", () => assert.fail("a tab crashed"));
   await page.goto("http://127.0.0.1:8000/");
   return page;
+}
+// The oldest renderer is in pid namespaces and a network of its own, and has no capability.
+function checkSandbox() {
+  const [status, devices] = ["status", "net/dev"].map((name) => execSync(`cat /proc/$(pgrep -of 'type=[r]enderer')/${name}`).toString());
+  assert.match(status, /NSpid:(\t\d+){3}\n[^]*CapPrm:\t0+\n[^]*NoNewPrivs:\t1/);
+  assert.deepEqual(devices.match(/\w+:/g), ["lo:"]);
 }
 const kept = await open();
 let first;
@@ -35,6 +43,7 @@ for (let lap = 1; !fs.existsSync("stop"); lap++) {
   const picture = await fresh.screenshot();
   assert(picture.equals((first ??= picture)), "the page looks different");
   await fresh.close();
+  if (sandboxed) checkSandbox();
   console.log(`lap ${lap}`);
   await sleep(1000);
 }
