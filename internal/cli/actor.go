@@ -45,9 +45,10 @@ type actorView struct {
 	LastLoss *loss     `json:"last_loss,omitempty"`
 
 	// Image is an image's ID, or empty.
-	Image          string `json:"image"`
-	IdleAfter      int64  `json:"idle_after_ms"`
-	DurableReplies bool   `json:"durable_replies"`
+	Image              string `json:"image"`
+	IdleAfter          int64  `json:"idle_after_ms"`
+	DurableReplies     bool   `json:"durable_replies"`
+	DurableConnections bool   `json:"durable_connections"`
 
 	CPUs    float64           `json:"cpus"`
 	Expires time.Time         `json:"expires,omitzero"`
@@ -89,7 +90,7 @@ func newActor(m *v1.Actor) actorView {
 		LastError: m.GetLastError(), URLs: map[uint32]string{}, Origins: map[uint32]string{},
 		ID: m.GetId(), Reason: m.GetReason(), Created: m.GetCreated().AsTime(), Command: append([]string{}, spec.GetArgs()...),
 		Interval: max(0, spec.GetInterval().AsDuration().Milliseconds()), Memory: spec.GetMemoryBytes(), Disk: spec.GetDiskBytes(),
-		Image: spec.GetImage(), IdleAfter: spec.GetIdleAfter().AsDuration().Milliseconds(), DurableReplies: spec.GetDurableReplies(),
+		Image: spec.GetImage(), IdleAfter: spec.GetIdleAfter().AsDuration().Milliseconds(), DurableReplies: spec.GetDurableReplies(), DurableConnections: spec.GetDurableConnections(),
 		CPUs: spec.GetCpus(), Labels: map[string]string{}, Shared: m.GetShared(),
 	}
 	if !m.GetGenerationUnknown() {

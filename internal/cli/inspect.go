@@ -66,7 +66,9 @@ func (a actorView) writeDetails(w io.Writer) {
 	if a.IdleAfter != 0 {
 		row(w, "Sleeps:", fmt.Sprintf("after %v idle", time.Duration(a.IdleAfter)*time.Millisecond))
 	}
-	if a.DurableReplies {
+	if a.DurableConnections {
+		row(w, "Connections:", "durable")
+	} else if a.DurableReplies {
 		row(w, "Replies:", "durable")
 	}
 	if u := a.Usage; u != nil {

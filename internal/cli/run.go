@@ -68,7 +68,7 @@ func (a *app) run() *cobra.Command {
 		RunE: calling(func(ctx context.Context, c *client.Client, _ []string) error {
 			m := &v1.Spec{
 				Name: s.Name, Args: s.Args, Env: s.Env, Interval: durationpb.New(s.Interval), MemoryBytes: s.Memory, DiskBytes: s.Disk, Image: s.Image,
-				IdleAfter: durationpb.New(s.IdleAfter), DurableReplies: s.DurableReplies,
+				IdleAfter: durationpb.New(s.IdleAfter), DurableReplies: s.DurableReplies, DurableConnections: s.DurableConnections,
 				Cpus: s.CPUs, Lifetime: durationpb.New(s.Lifetime), Labels: s.Labels,
 			}
 			if s.Outbound != nil {
@@ -113,6 +113,10 @@ func (a *app) run() *cobra.Command {
 	// checkpoint: 10 ms in place of 0.7 at the median for a small actor (docs/performance.md), and seconds for a hot one.
 	// Turn it on if callers must never see the actor forget. See journal/durable-replies.md.
 	f.BoolVar(&s.DurableReplies, "durable-replies", false, "hold each reply through the gateway until the state behind it is saved")
+	// With durable connections, no failover repeats an effect or ends a connection. It is off because each flight of bytes waits
+	// for a checkpoint, which for a hot actor takes seconds. Turn it on if the actor's requests must not be repeated.
+	// See journal/connections-through-failovers.md.
+	f.BoolVar(&s.DurableConnections, "durable-connections", false, "hold all that it sends until that is saved, so that no failover repeats an effect or ends a connection")
 	f.Var(&memory, "memory", "limit of memory")
 	f.Float64Var(&s.CPUs, "cpus", 0, "limit of processor time, in processors (default: a fair share of its worker's)")
 	f.DurationVar(&s.Lifetime, "lifetime", 0, "remove it this long after its start")

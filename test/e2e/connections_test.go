@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/stet-run/stet/internal/cli/config"
@@ -94,7 +95,7 @@ func upgradeTo(protocol, address string) (*net.TCPConn, error) {
 		return nil, err
 	}
 	fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", u.Path, u.Host, protocol)
-	res, err := http.ReadResponse(bufio.NewReader(conn), nil) //nolint:bodyclose // The connection is the caller's.
+	res, err := http.ReadResponse(bufio.NewReader(iotest.OneByteReader(conn)), nil) //nolint:bodyclose // The connection is the caller's, with all that follows.
 	if err == nil && res.StatusCode != http.StatusSwitchingProtocols {
 		err = errors.New(res.Status)
 	}

@@ -51,6 +51,10 @@ type Spec struct {
 	// 0.7 for a small actor (docs/performance.md). Set it if callers must never see the actor forget. See
 	// journal/durable-replies.md.
 	DurableReplies bool `protobuf:"varint,15,opt,name=durable_replies,json=durableReplies,proto3" json:"durable_replies,omitempty"`
+	// Nothing leaves the actor, on a connection or from a command, until a committed generation holds it. So no failover repeats an effect
+	// or ends a connection. It needs egress nodes to reach the outside, and sends no UDP but DNS. It is off because each flight
+	// of bytes waits for a checkpoint. Set it if the actor's requests must not be repeated. See journal/connections-through-failovers.md.
+	DurableConnections bool `protobuf:"varint,36,opt,name=durable_connections,json=durableConnections,proto3" json:"durable_connections,omitempty"`
 	// The processors' worth of time that it may use. Unset gives it a fair share of its worker's.
 	Cpus float64 `protobuf:"fixed64,21,opt,name=cpus,proto3" json:"cpus,omitempty"`
 	// If set, it is removed this long after its start.
@@ -165,6 +169,13 @@ func (x *Spec) GetIdleAfter() *durationpb.Duration {
 func (x *Spec) GetDurableReplies() bool {
 	if x != nil {
 		return x.DurableReplies
+	}
+	return false
+}
+
+func (x *Spec) GetDurableConnections() bool {
+	if x != nil {
+		return x.DurableConnections
 	}
 	return false
 }
@@ -4324,7 +4335,7 @@ var File_stet_v1_stet_proto protoreflect.FileDescriptor
 
 const file_stet_v1_stet_proto_rawDesc = "" +
 	"\n" +
-	"\x12stet/v1/stet.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe4\x04\n" +
+	"\x12stet/v1/stet.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x95\x05\n" +
 	"\x04Spec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04args\x18\x02 \x03(\tR\x04args\x12\x10\n" +
@@ -4340,7 +4351,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"entrypoint\x88\x01\x01\x128\n" +
 	"\n" +
 	"idle_after\x18\x0e \x01(\v2\x19.google.protobuf.DurationR\tidleAfter\x12'\n" +
-	"\x0fdurable_replies\x18\x0f \x01(\bR\x0edurableReplies\x12\x12\n" +
+	"\x0fdurable_replies\x18\x0f \x01(\bR\x0edurableReplies\x12/\n" +
+	"\x13durable_connections\x18$ \x01(\bR\x12durableConnections\x12\x12\n" +
 	"\x04cpus\x18\x15 \x01(\x01R\x04cpus\x125\n" +
 	"\blifetime\x18\x16 \x01(\v2\x19.google.protobuf.DurationR\blifetime\x121\n" +
 	"\x06labels\x18\x17 \x03(\v2\x19.stet.v1.Spec.LabelsEntryR\x06labels\x12-\n" +

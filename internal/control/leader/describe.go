@@ -23,7 +23,7 @@ func ActorOf(v placement.View, gateway index.Member) *v1.Actor {
 		Spec: &v1.Spec{
 			Name: v.Spec.Name, Args: v.Spec.Args, Interval: durationpb.New(v.Spec.Interval),
 			MemoryBytes: v.Spec.Memory, DiskBytes: v.Spec.Disk, Image: v.Spec.ImageID(),
-			IdleAfter: durationpb.New(v.Spec.IdleAfter), DurableReplies: v.Spec.DurableReplies,
+			IdleAfter: durationpb.New(v.Spec.IdleAfter), DurableReplies: v.Spec.DurableReplies, DurableConnections: v.Spec.DurableConnections,
 			Cpus: v.Spec.CPUs, Lifetime: durationpb.New(v.Spec.Lifetime), Labels: v.Spec.Labels,
 		},
 		Shared: v.Spec.Shared,

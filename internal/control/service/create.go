@@ -95,11 +95,16 @@ func (svc createService) runOnce(ctx context.Context, try *request.Attempt, req 
 	actor := spec.Actor{
 		Name: s.GetName(), Args: s.GetArgs(), Env: s.GetEnv(), Interval: max(s.GetInterval().AsDuration(), spec.Never),
 		Memory: s.GetMemoryBytes(), Disk: s.GetDiskBytes(), Image: s.GetImage(), Seeded: seed != nil,
-		IdleAfter: s.GetIdleAfter().AsDuration(), DurableReplies: s.GetDurableReplies(),
+		IdleAfter: s.GetIdleAfter().AsDuration(), DurableReplies: s.DurableReplies || s.DurableConnections, DurableConnections: s.DurableConnections,
 		CPUs: s.Cpus, Lifetime: s.Lifetime.AsDuration(), Labels: s.Labels,
 		// Another maker's store charges for each request.
 		Sooner: s.GetInterval().AsDuration() == 0 && svc.ownStore,
 	}.WithDefaults()
+	var outdated bool // An earlier worker would run it without.
+	svc.term.Read(func(state leader.State) { outdated = state.Version() < 5 })
+	if s.DurableConnections && outdated {
+		return nil, rpc.Errorf(connect.CodeFailedPrecondition, "durable connections need every node to be of this release: finish the upgrade")
+	}
 	actor.Ports = withPorts(nil, s.Ports)
 	if s.Outbound != nil {
 		var err error

@@ -1,6 +1,8 @@
 package actor
 
 import (
+	"cmp"
+	"net/netip"
 	"os"
 	"path/filepath"
 
@@ -21,8 +23,12 @@ func (in *parts) shareDir() string { return filepath.Join(in.path(runDir), sandb
 func (in *parts) confine() error {
 	s := in.record.Spec
 	in.link.SetTenant(spec.Tenant(s.Name))
-	if s.Outbound != nil {
-		if err := in.link.Restrict(s.Outbound.Allow); err != nil {
+	restrict, outbound := in.link.Restrict, s.Outbound
+	if s.DurableConnections {
+		restrict, outbound = in.link.RelayOnly, cmp.Or(outbound, &spec.Outbound{Allow: []netip.Prefix{netip.PrefixFrom(netip.IPv4Unspecified(), 0)}})
+	}
+	if outbound != nil {
+		if err := restrict(outbound.Allow); err != nil {
 			return err
 		}
 	}

@@ -59,6 +59,11 @@ type taking struct {
 // the command writes the same again, the reader notices nothing. Otherwise it gets
 // a gap, and then all that the command has written since it was restored.
 func (c *Command) Read(ctx context.Context, role Role, from Cursor, emit func(Event) error) (exit int, err error) {
+	return c.ReadSaved(ctx, role, from, func(context.Context) error { return nil }, emit)
+}
+
+// ReadSaved is Read, and shows nothing before a later call of save has returned. One call serves all that has gathered.
+func (c *Command) ReadSaved(ctx context.Context, role Role, from Cursor, save func(context.Context) error, emit func(Event) error) (exit int, err error) {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	c.countReader(role, 1)
@@ -70,11 +75,23 @@ func (c *Command) Read(ctx context.Context, role Role, from Cursor, emit func(Ev
 		}
 		return emit(e)
 	}
+	var savedEnd int64
+	var savedCode *int
+	saveAll := func() error {
+		savedEnd, savedCode = c.progress()
+		return save(ctx)
+	}
+	take := func(record outlog.Record) error {
+		if record.Stream != outlog.System && record.Offset >= savedEnd {
+			if err := errors.Join(r.flush(), saveAll()); err != nil {
+				return err
+			}
+		}
+		return r.take(record)
+	}
 	for {
-		c.mu.Lock()
-		end, code := c.journal.End(), c.now.Exit
-		c.mu.Unlock()
-		err := c.journal.Follow(ctx, r.next, false, r.take)
+		end, code := c.progress()
+		err := c.journal.Follow(ctx, r.next, false, take)
 		if err == nil {
 			err = r.flush()
 		}
@@ -85,6 +102,8 @@ func (c *Command) Read(ctx context.Context, role Role, from Cursor, emit func(Ev
 		case err != nil:
 		case r.ahead() && (code != nil || c.TTY): // A terminal's output follows input, which is undone too.
 			err = r.rewind()
+		case code != nil && savedCode == nil:
+			err = saveAll()
 		case code != nil:
 			c.deliver(r)
 			return *code, nil
@@ -97,6 +116,12 @@ func (c *Command) Read(ctx context.Context, role Role, from Cursor, emit func(Ev
 			return 0, err
 		}
 	}
+}
+
+func (c *Command) progress() (end int64, exit *int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.journal.End(), c.now.Exit
 }
 
 // Hold counts as an owner who takes nothing, until ctx ends or the command is gone.

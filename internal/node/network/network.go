@@ -96,9 +96,9 @@ type Link struct {
 	Name  string
 	Index int
 
-	node       *Node
-	slot       int
-	restricted atomic.Bool
+	node                *Node
+	slot                int
+	restricted, relayed atomic.Bool
 }
 
 // Open turns on forwarding, installs the rules, starts answering DNS and finds

@@ -27,7 +27,7 @@ func unchecked(slot int) netip.Addr {
 // Restrict refuses all that the actor sends outside the ranges, and with none its DNS queries too.
 // The worker's own rules still hold within them. Call it before Open.
 func (l *Link) Restrict(allow []netip.Prefix) error {
-	n, r := l.node, restriction{l.Index, allow}
+	n, r := l.node, restriction{l.Index, allow, l.relayed.Load(), l.node.interceptor != nil}
 	n.restricting.Lock()
 	defer n.restricting.Unlock()
 	n.restricted[l.slot] = r
@@ -38,10 +38,18 @@ func (l *Link) Restrict(allow []netip.Prefix) error {
 	return nil
 }
 
+// RelayOnly is Restrict, and also refuses all that the worker does not relay itself, except DNS queries. [Attempt.Pass] then refuses too.
+func (l *Link) RelayOnly(allow []netip.Prefix) error {
+	l.relayed.Store(true)
+	return l.Restrict(allow)
+}
+
 // A restriction is what the actor behind the link with that index may reach.
 type restriction struct {
 	link  int
 	allow []netip.Prefix
+	// relayed is as in RelayOnly, and intercepted says that the worker is asked about each connection.
+	relayed, intercepted bool
 }
 
 // install replaces a slot's table in the calling thread's namespace at once.
@@ -66,9 +74,26 @@ func (r restriction) install(slot int) error {
 			rule(outbound, MatchAddr(Destination, p), exprs{&expr.Verdict{Kind: expr.VerdictGoto, Chain: allowed.Name}})
 		}
 	}
-	rule(outbound, matchProto(unix.IPPROTO_TCP), checked, exprs{&expr.Reject{Type: unix.NFT_REJECT_TCP_RST}})
-	rule(outbound, checked, exprs{&expr.Reject{Type: unix.NFT_REJECT_ICMPX_UNREACH, Code: unix.NFT_REJECT_ICMPX_ADMIN_PROHIBITED}})
+	rule(outbound, matchProto(unix.IPPROTO_TCP), checked, rejectTCP)
+	rule(outbound, checked, rejectOther)
+	if r.relayed {
+		refuseForwarding(conn, t, fromLink, slotAddr(slot), r.intercepted)
+	}
 	return conn.Flush()
+}
+
+// refuseForwarding lets no packet of a link's leave the host. What the worker relays is addressed to the worker.
+func refuseForwarding(conn *nftables.Conn, t *nftables.Table, fromLink exprs, source netip.Addr, intercepted bool) {
+	rule := addChain(conn, t, "forward", nftables.ChainTypeFilter, nftables.ChainHookForward, *nftables.ChainPriorityFilter)
+	if intercepted {
+		rule(fromLink, matchProto(unix.IPPROTO_TCP), matchSYN(), exprs{&expr.Verdict{Kind: expr.VerdictAccept}})
+	}
+	rule(fromLink, matchProto(unix.IPPROTO_TCP), rejectTCP)
+	rule(fromLink, rejectOther)
+	// A first packet gets this far only if the next worker intercepts none.
+	addChain(conn, t, "leaving", nftables.ChainTypeFilter, nftables.ChainHookPostrouting, *nftables.ChainPriorityNATSource+1)(fromLink, exprs{&expr.Verdict{Kind: expr.VerdictDrop}})
+	addChain(conn, t, "passed", nftables.ChainTypeFilter, nftables.ChainHookOutput, *nftables.ChainPriorityFilter)(
+		matchMark(markPass), matchMeta(expr.MetaKeyNFPROTO, unix.NFPROTO_IPV4), MatchAddr(Source, netip.PrefixFrom(source, 32)), matchProto(unix.IPPROTO_TCP), rejectTCP)
 }
 
 // unrestrict removes the rules of a link that is gone.

@@ -32,14 +32,7 @@ func (n *Node) installRules(old *nftables.Table) error {
 	conn.DelTable(t)
 	conn.AddTable(t)
 	chain := func(name string, kind nftables.ChainType, hook *nftables.ChainHook, priority nftables.ChainPriority) func(...exprs) {
-		ch := &nftables.Chain{Table: t, Name: name}
-		if hook != nil {
-			ch.Type, ch.Hooknum, ch.Priority = kind, hook, &priority
-		}
-		conn.AddChain(ch)
-		return func(parts ...exprs) {
-			conn.AddRule(&nftables.Rule{Table: t, Chain: ch, Exprs: slices.Concat(parts...)})
-		}
+		return addChain(conn, t, name, kind, hook, priority)
 	}
 	var (
 		fromActor = matchMeta(expr.MetaKeyIIFNAME, []byte(linkPrefix)...)
@@ -54,8 +47,8 @@ func (n *Node) installRules(old *nftables.Table) error {
 
 	// A refusal is an answer, so that a program fails at once and does not wait.
 	rule := chain("refuse", "", nil, 0)
-	rule(matchProto(unix.IPPROTO_TCP), exprs{&expr.Reject{Type: unix.NFT_REJECT_TCP_RST}})
-	rule(exprs{&expr.Reject{Type: unix.NFT_REJECT_ICMPX_UNREACH, Code: unix.NFT_REJECT_ICMPX_ADMIN_PROHIBITED}})
+	rule(matchProto(unix.IPPROTO_TCP), rejectTCP)
+	rule(rejectOther)
 
 	// Before connection tracking, the link's address becomes the source.
 	rule = chain("from-actor", nftables.ChainTypeFilter, nftables.ChainHookPrerouting, *nftables.ChainPriorityRaw)
@@ -123,13 +116,10 @@ func (n *Node) installRules(old *nftables.Table) error {
 
 	rule = chain("outbound", nftables.ChainTypeNAT, nftables.ChainHookPostrouting, *nftables.ChainPriorityNATSource)
 	if intercept != nil {
-		marked := func(mark uint32) exprs {
-			return matchMeta(expr.MetaKeyMARK, binary.NativeEndian.AppendUint32(nil, mark)...)
-		}
 		rule(fromActor, ipv4, matchProto(unix.IPPROTO_TCP), matchSYN(),
 			exprs{&expr.Log{Key: 1<<unix.NFTA_LOG_GROUP | 1<<unix.NFTA_LOG_QTHRESHOLD, Group: logGroup, QThreshold: 1}}, drop)
-		rule(marked(markPass), ipv4, exprs{&expr.Masq{}})
-		chain("intercepted", nftables.ChainTypeNAT, nftables.ChainHookOutput, *nftables.ChainPriorityNATDest)(marked(markRelay), ipv4, exprs{
+		rule(matchMark(markPass), ipv4, exprs{&expr.Masq{}})
+		chain("intercepted", nftables.ChainTypeNAT, nftables.ChainHookOutput, *nftables.ChainPriorityNATDest)(matchMark(markRelay), ipv4, exprs{
 			&expr.Immediate{Register: 1, Data: gateway.AsSlice()},
 			&expr.Immediate{Register: 2, Data: binary.BigEndian.AppendUint16(nil, intercept.port)},
 			&expr.NAT{Type: expr.NATTypeDestNAT, Family: unix.NFPROTO_IPV4, RegAddrMin: 1, RegProtoMin: 2},
@@ -137,6 +127,27 @@ func (n *Node) installRules(old *nftables.Table) error {
 	}
 	rule(fromActor, ipv4, exprs{&expr.Masq{}})
 	return conn.Flush()
+}
+
+// addChain returns a function that adds a rule to a new chain. Hook is nil for one that other rules lead to.
+func addChain(conn *nftables.Conn, t *nftables.Table, name string, kind nftables.ChainType, hook *nftables.ChainHook, priority nftables.ChainPriority) func(...exprs) {
+	ch := &nftables.Chain{Table: t, Name: name}
+	if hook != nil {
+		ch.Type, ch.Hooknum, ch.Priority = kind, hook, &priority
+	}
+	conn.AddChain(ch)
+	return func(parts ...exprs) {
+		conn.AddRule(&nftables.Rule{Table: t, Chain: ch, Exprs: slices.Concat(parts...)})
+	}
+}
+
+var (
+	rejectTCP   = exprs{&expr.Reject{Type: unix.NFT_REJECT_TCP_RST}}
+	rejectOther = exprs{&expr.Reject{Type: unix.NFT_REJECT_ICMPX_UNREACH, Code: unix.NFT_REJECT_ICMPX_ADMIN_PROHIBITED}}
+)
+
+func matchMark(mark uint32) exprs {
+	return matchMeta(expr.MetaKeyMARK, binary.NativeEndian.AppendUint32(nil, mark)...)
 }
 
 const (

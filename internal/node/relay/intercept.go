@@ -27,9 +27,13 @@ func (n *Node) intercepted(a *network.Attempt) {
 	if s == nil {
 		return
 	}
+	unserved := a.Pass
+	if s.hold == HoldAll { // That would be refused. Its kernel asks again, when an egress node may be back.
+		unserved = func() {}
+	}
 	free := s.Reserve()
 	if free == nil {
-		a.Pass()
+		unserved()
 		return
 	}
 	defer free()
@@ -57,7 +61,7 @@ func (n *Node) intercepted(a *network.Attempt) {
 		}
 		n.egress.shun(address, err)
 	}
-	a.Pass()
+	unserved()
 }
 
 // runningSet returns the set of an actor, which may have been thawed only just now. It is nil if there is none.

@@ -105,7 +105,7 @@ func (r *running) read(ctx context.Context, c *command.Command, role command.Rol
 	if r.rolledBack(from.Epoch()) {
 		from = from.Branched()
 	}
-	return c.Read(ctx, role, from, emit)
+	return c.ReadSaved(ctx, role, from, r.release, emit)
 }
 
 // isMeant reports whether c is the command that began at that time, if the caller gives one. A restore can bring back an earlier one with the same ID.
@@ -156,12 +156,12 @@ func (r *running) commandError(err error) error {
 	return r.explain(connect.CodeInternal, err)
 }
 
-// secure returns, if durable is set, once a checkpoint holds all that the actor has done so far.
+// secure returns, if durable is set or the actor's connections are, once a checkpoint holds all that the actor has done so far.
 func (r *running) secure(ctx context.Context, durable bool) error {
-	if !durable {
-		return nil
-	}
 	defer r.use()()
+	if !durable {
+		return r.commandError(r.release(ctx))
+	}
 	brief, cancel := context.WithTimeout(ctx, saveFor)
 	defer cancel()
 	if r.Save(brief, r.Now()) == nil {
@@ -198,13 +198,17 @@ func (w commandService) StartCommand(ctx context.Context, req *connect.Request[v
 		return w.savedStart(ctx, req.Msg)
 	}
 	r, c, err := w.find(req.Msg.Name).startCommand(req.Msg, true, 0)
+	var started *v1.Command
+	if err == nil {
+		started = describeCommand(c.Snapshot())
+	}
 	if r != nil {
 		err = cmp.Or(r.secure(ctx, req.Msg.Durable), err)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(describeCommand(c.Snapshot())), nil
+	return connect.NewResponse(started), nil
 }
 
 // RunCommand implements the API.
@@ -257,7 +261,13 @@ func (w commandService) HoldCommand(ctx context.Context, req *connect.Request[v1
 func (r *running) streamCommand(ctx context.Context, c *command.Command, role command.Role, from command.Cursor, durable bool, stream *connect.ServerStream[v1.CommandEvent]) error {
 	// By its cursor a reader that comes back shows that it was attached, even if it has had no output.
 	from = c.Dated(from)
-	if err := stream.Send(&v1.CommandEvent{Kind: &v1.CommandEvent_Attached{Attached: describeCommand(c.Snapshot())}, Cursor: from.String()}); err != nil {
+	attached := describeCommand(c.Snapshot())
+	if attached.ExitCode != nil {
+		if err := r.secure(ctx, false); err != nil {
+			return err
+		}
+	}
+	if err := stream.Send(&v1.CommandEvent{Kind: &v1.CommandEvent_Attached{Attached: attached}, Cursor: from.String()}); err != nil {
 		return err
 	}
 	code, err := r.read(ctx, c, role, from, func(e command.Event) error {
@@ -273,8 +283,10 @@ func (r *running) streamCommand(ctx context.Context, c *command.Command, role co
 	if err != nil {
 		return r.commandError(err)
 	}
-	if err := r.secure(ctx, durable); err != nil {
-		return err
+	if durable && !r.held { // Otherwise the read has waited.
+		if err := r.secure(ctx, true); err != nil {
+			return err
+		}
 	}
 	return stream.Send(&v1.CommandEvent{Kind: &v1.CommandEvent_ExitCode{ExitCode: int32(code)}})
 }
@@ -287,7 +299,7 @@ func (w commandService) WaitCommand(ctx context.Context, req *connect.Request[v1
 	}
 	defer r.use()()
 	res := &v1.WaitCommandResponse{}
-	code, err := c.Read(ctx, command.Onlooker, command.Cursor{}, func(e command.Event) error {
+	code, err := c.ReadSaved(ctx, command.Onlooker, command.Cursor{}, r.release, func(e command.Event) error {
 		tail := &res.Stdout
 		if e.Stderr {
 			tail = &res.Stderr
@@ -302,7 +314,7 @@ func (w commandService) WaitCommand(ctx context.Context, req *connect.Request[v1
 }
 
 // ListCommands implements the API.
-func (w commandService) ListCommands(_ context.Context, req *connect.Request[v1.ListCommandsRequest]) (*connect.Response[v1.ListCommandsResponse], error) {
+func (w commandService) ListCommands(ctx context.Context, req *connect.Request[v1.ListCommandsRequest]) (*connect.Response[v1.ListCommandsResponse], error) {
 	r := w.find(req.Msg.Name)
 	if !r.live() {
 		return nil, errGone
@@ -311,7 +323,7 @@ func (w commandService) ListCommands(_ context.Context, req *connect.Request[v1.
 	for _, c := range r.Commands().List() {
 		res.Commands = append(res.Commands, describeCommand(c.Snapshot()))
 	}
-	return connect.NewResponse(res), nil
+	return connect.NewResponse(res), r.secure(ctx, false)
 }
 
 // WriteCommand implements the API.
@@ -382,13 +394,16 @@ func (w commandService) RemoveCommand(ctx context.Context, req *connect.Request[
 	if wantsSavedAnswer(req) {
 		return w.savedOnce(ctx, req.Msg.Name, req.Msg.Id, req.Msg.RequestId)
 	}
-	_, before, err := w.onCommand(req.Msg.Name, req.Msg.Id, req.Msg.RequestId, req.Msg.Started, func(r *running, c *command.Command) error {
+	r, before, err := w.onCommand(req.Msg.Name, req.Msg.Id, req.Msg.RequestId, req.Msg.Started, func(r *running, c *command.Command) error {
 		if req.Msg.HangUp {
 			return r.Commands().HangUp(c)
 		}
 		return r.Commands().Remove(c)
 	})
-	return connect.NewResponse(before), err
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(before), r.secure(ctx, false)
 }
 
 // onCommand acts on a command once for each request, and describes it as it was before. A repetition gives only its ID.

@@ -41,7 +41,7 @@ func (r *running) AwaitSaved(ctx context.Context, saved *uint64) error {
 func (w *worker) connect(r *running) {
 	hold := relay.HoldNone
 	if s := r.Spec(); s.DurableConnections {
-		hold = relay.HoldAll
+		hold, r.held = relay.HoldAll, true
 	} else if s.DurableReplies {
 		hold = relay.HoldReplies
 	}
@@ -49,6 +49,14 @@ func (w *worker) connect(r *running) {
 	if in, ok := r.Instance.(cutter); ok {
 		in.Relay(r.connections)
 	}
+}
+
+// release returns once what has been seen of the instance so far may be shown.
+func (r *running) release(ctx context.Context) error {
+	if !r.held {
+		return nil
+	}
+	return r.Save(ctx, r.Now())
 }
 
 // mayFailOver reports whether an actor may go on from its last generation, once its instance has ended for that cause.

@@ -38,6 +38,8 @@ type traffic struct {
 	// users counts the calls that are open, and writes all calls and requests.
 	users, writes atomic.Int64
 	connections   *relay.Set
+	// held says that nothing of it may be shown before it is saved.
+	held bool
 	// successor is the address of the worker that its last cut is for.
 	successor string
 }

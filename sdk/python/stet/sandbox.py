@@ -44,6 +44,7 @@ class Sandbox:
         timeout: float | None = None,
         metadata: Mapping[str, str] | None = None,
         allow_internet_access: bool = True,
+        durable_connections: bool = False,
         secure: bool = True,
         durable: bool = True,
         connection: Connection | None = None,
@@ -51,6 +52,7 @@ class Sandbox:
         """Starts a sandbox on an OCI image or, with no template, on the host's system directories.
 
         It lives until it is killed, `cmd` ends or `timeout` seconds have passed. After `idle_after` idle seconds it sleeps until its next use.
+        With `durable_connections`, all that it sends waits for a checkpoint, so no failover repeats an effect or ends a connection.
         """
         if not secure:
             raise failure("invalid_argument", "every call needs a key: leave secure out")
@@ -68,6 +70,7 @@ class Sandbox:
             "lifetime": duration(timeout or 0),
             "cpus": cpus,
             "labels": dict(metadata or {}),
+            "durableConnections": durable_connections or None,
             "outbound": None if allow_internet_access else {},
         }
         sandbox._call("Run", spec=spec)

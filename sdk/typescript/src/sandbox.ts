@@ -46,6 +46,8 @@ export interface SandboxOptions extends ConnectOptions {
   metadata?: Record<string, string>;
   /** With false it reaches nothing, not even DNS. */
   allowInternetAccess?: boolean;
+  /** All that it sends waits for a checkpoint, so no failover repeats an effect or ends a connection. */
+  durableConnections?: boolean;
 }
 
 const connectKinds = { durable: "boolean", connection: "object" } as const;
@@ -62,6 +64,7 @@ const createKinds = {
   cpus: "number",
   metadata: "plain object of strings",
   allowInternetAccess: "boolean",
+  durableConnections: "boolean",
 } as const;
 
 interface Actor {
@@ -126,6 +129,7 @@ export class Sandbox {
       lifetime: duration(options.timeoutMs),
       cpus: options.cpus,
       labels: options.metadata,
+      durableConnections: options.durableConnections,
       outbound: options.allowInternetAccess === false ? {} : undefined,
     };
     await sandbox.call("Run", { spec });

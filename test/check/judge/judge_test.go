@@ -426,6 +426,8 @@ func TestVerdicts(t *testing.T) {
 		}},
 		{"an old line is carried through a move", kept, func(s *script) { s.hand("move"); s.restore("w2"); s.carry() }},
 		{"through a failover", Fenced, func(s *script) { s.failover(); s.carry() }},
+		{"on a connection that the next goes on with", kept, func(s *script) { s.failover(); s.carryOn(1) }},
+		{"while the next goes on with another", Fenced, func(s *script) { s.failover(); s.carryOn(2) }},
 		{"one is sent after the new", Fenced, func(s *script) {
 			s.failover()
 			*last(s.a.Beats) = history.Beat{At: s.Ended, After: s.Ended, Epoch: 1, Carried: true}

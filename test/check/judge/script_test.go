@@ -238,6 +238,14 @@ func (s *script) drainAndDie(ended ...string) {
 
 func (s *script) carry() { last(s.a.Beats).Epoch, last(s.a.Beats).Carried = 1, true }
 
+// carryOn has an old line arrive on the first connection, and then a new one on the given connection.
+func (s *script) carryOn(stream time.Duration) {
+	next := *last(s.a.Beats)
+	s.carry()
+	last(s.a.Beats).Stream, next.Stream, next.Carried = 1, stream, true
+	s.a.Beats = append(s.a.Beats, next)
+}
+
 // abortLate has a move report a loss, long after the death of w1.
 func (s *script) abortLate(meanwhile func(), why string) {
 	s.fail("kill", "w1", ms)
