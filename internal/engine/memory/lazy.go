@@ -52,17 +52,11 @@ func (l *Loader) take(r *restorer, tracked *space, content page.Space) (page.Ran
 	if l == nil {
 		return nil, nil
 	}
-	s := &lazySpace{loader: l, space: tracked, content: content, mappings: spans(r.Mappings, r.mayWait), stripes: map[uint64]*stripe{}, heapEnd: r.Layout.Brk}
+	s := &lazySpace{loader: l, space: tracked, content: content, mappings: spans(r.Mappings, r.mayWait), heapEnd: r.Layout.Brk}
 	if s.saved = tracked.saved.Intersect(s.mappings); s.saved.Len() < max(l.least, 1) {
 		return nil, nil
 	}
-	for _, run := range s.saved {
-		for n := run.Start / stripeSize; n*stripeSize < run.End; n++ {
-			if s.stripes[n] == nil {
-				s.stripes[n] = &stripe{missing: s.saved.Intersect(page.Ranges{{Start: n * stripeSize, End: (n + 1) * stripeSize}})}
-			}
-		}
-	}
+	s.missAll()
 	var err error
 	if s.uffd, err = waitingUserfault(r.proc); err != nil {
 		return nil, fmt.Errorf("load on demand: %w", err)

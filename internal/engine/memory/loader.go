@@ -3,11 +3,8 @@ package memory
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pidns"
@@ -98,55 +95,6 @@ func (l *Loader) Close() {
 	for _, s := range l.all {
 		s.close()
 	}
-}
-
-// stripeSize is the span of addresses in which one goroutine at a time installs pages.
-const stripeSize = 2 << 20
-
-type stripe struct {
-	mu      sync.Mutex // Held while any of missing is being installed.
-	missing page.Ranges
-}
-
-// eachStripe calls f, with its lock held, for each stripe that meets rs, and gives it that part of them.
-func (s *lazySpace) eachStripe(rs page.Ranges, f func(*stripe, page.Ranges) error) error {
-	for _, run := range s.saved.Intersect(rs) {
-		for run.Start < run.End {
-			st, end := s.stripes[run.Start/stripeSize], min(run.End, (run.Start/stripeSize+1)*stripeSize)
-			st.mu.Lock()
-			err := f(st, page.Ranges{{Start: run.Start, End: end}})
-			if st.mu.Unlock(); err != nil {
-				return err
-			}
-			run.Start = end
-		}
-	}
-	return nil
-}
-
-// missing returns the saved pages in the sorted ranges that have yet to be installed.
-func (s *lazySpace) missing(rs ...page.Range) (missing page.Ranges) {
-	_ = s.eachStripe(rs, func(st *stripe, part page.Ranges) error {
-		for _, run := range st.missing.Intersect(part) {
-			missing = missing.Append(run)
-		}
-		return nil
-	})
-	return missing
-}
-
-// install puts those of the pages that are missing in place.
-func (s *lazySpace) install(p []byte, addr uint64) error {
-	return s.eachStripe(page.Ranges{{Start: addr, End: addr + uint64(len(p))}}, func(st *stripe, part page.Ranges) error {
-		for _, run := range st.missing.Intersect(part) {
-			if err := s.uffd.copy(s.loader.ctx, p[run.Start-addr:run.End-addr], run.Start); err != nil && !errors.Is(err, unix.ESRCH) {
-				s.loader.fail(fmt.Errorf("fill %#x: %w", run.Start, err))
-				return err
-			}
-		}
-		st.missing = st.missing.Subtract(part)
-		return nil
-	})
 }
 
 // need loads the saved pages in the sorted ranges, and reports whether it could before ctx ended.
