@@ -113,6 +113,10 @@ var stories = []story{
 	{"store-stays-full", onAll, 0, diskStaysFull}, // These take long.
 	{"store-disk-hangs", onAll, 0, diskHangs},
 	{"store-disks-return", onAll, 0, disksGoAndReturn},
+	{"spot-notice", onAll, 0, spotNotice},
+	{"without-store", onAll, 0, withoutStore},
+	{"slow-successor", onAll, 0, slowSuccessor},
+	{"zone-lost", onAll, 0, zoneLost},
 	{"every-neighbour", onAll, 0, everyNeighbour},
 	{"hungry-neighbour", onAll, 0, hungryNeighbour},
 	{"upgrade", onAll, 0, upgrade(false)},

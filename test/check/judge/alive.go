@@ -63,6 +63,9 @@ func (s *subject) endsHaveCauses() {
 			}
 			s.require(!lost, Lossless, between.End, "a %s from %s lost work: epoch %d answered write %d, and epoch %d began from write %d of epoch %d",
 				calls[0].Verb, old.Node, old.Epoch, old.last.Writes, next.Epoch, next.Writes, next.Parent)
+		case !excused && s.detoured(old.Node, between):
+			s.Handovers++
+			s.require(!lost, Unharmed, between.End, "epoch %d lost work on %s, which was only cut off from the store", old.Epoch, old.Node)
 		case s.Kind == history.Sleeper && (!excused || !lost):
 			s.require(!lost, Sleeps, between.End, "epoch %d answered write %d, and epoch %d woke with write %d of epoch %d", old.Epoch, old.last.Writes, next.Epoch, next.Writes, next.Parent)
 			s.require(excused || between.Length() >= history.IdleAfter, Sleeps, between.End, "epoch %d was suspended while in use", old.Epoch)
@@ -107,6 +110,13 @@ func (s *subject) fetching() time.Duration {
 
 func (t *trial) starves(f history.Fault) bool {
 	return f.Kind == history.Isolate && t.cuts(f, store) && f.Length() > starvation
+}
+
+// detoured reports whether a worker had been cut off from the store for long enough to be drained through the others.
+func (t *trial) detoured(node string, span history.Span) bool {
+	return slices.ContainsFunc(t.h.Faults, func(f history.Fault) bool {
+		return f.Node == node && t.starves(f) && span.Overlaps(history.Span{Start: f.Start + starvation, End: f.End + afterlife})
+	})
 }
 
 // drainsFinish requires that no instance outlives a drain of its node.
