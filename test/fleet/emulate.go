@@ -52,7 +52,7 @@ func emulate(ctx context.Context, dir, host string, port, count int) error {
 		if err != nil {
 			return err
 		}
-		bundle.Listen, bundle.Advertise, bundle.Lease = address, address, *leaseTerm
+		bundle.Listen, bundle.Advertise, bundle.Lease, bundle.Zone = address, address, *leaseTerm, *zoneName
 		settings, err := bundle.Worker()
 		if err != nil {
 			return err

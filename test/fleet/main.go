@@ -36,6 +36,10 @@
 //
 //	fleet --workers 2000 --actors 75 scale bin/stet DIR
 //
+// Zone has one fault in place of those: a third of the workers, a store node and the leader stop during a drain.
+//
+//	fleet --workers 2000 --actors 75 zone bin/stet DIR
+//
 // To load only the store, run this on several machines at once, and add up their rates.
 //
 //	fleet --clients 300 load DIR
@@ -71,6 +75,7 @@ var (
 	workers   = pflag.Int("workers", 100, "emulate, scale: how many")
 	cores     = pflag.Int("cores", 4, "scale: the processors that each controller may use")
 	port      = pflag.Int("port", 8000, "emulate: the first worker's port")
+	zoneName  = pflag.String("zone", "", "emulate: the workers' zone")
 	leaseTerm = pflag.Duration("lease", 0, "emulate, scale: the workers' lease, if not the default")
 	interval  = pflag.Duration("interval", 0, "crowd, scale: the actors' interval, if not the default")
 	clients   = pflag.Int("clients", 32, "load: how many commit at once")
@@ -97,7 +102,7 @@ func main() {
 	}
 }
 
-var errUsage = errors.New("usage: fleet --admin BUNDLE fill DIR WORKER... | calm WORKER... | storm FILE WORKER... | restore FILE | drain WORKER... | endure WORKER... | deaths COUNT WORKER COMMAND... | moves COUNT WORKER PACE [LANGUAGE...] | starts WORKER LANGUAGE... | crowd COUNT, or fleet emulate DIR HOST | scale STET DIR | load [STET] DIR")
+var errUsage = errors.New("usage: fleet --admin BUNDLE fill DIR WORKER... | calm WORKER... | storm FILE WORKER... | restore FILE | drain WORKER... | endure WORKER... | deaths COUNT WORKER COMMAND... | moves COUNT WORKER PACE [LANGUAGE...] | starts WORKER LANGUAGE... | crowd COUNT, or fleet emulate DIR HOST | scale STET DIR | zone STET DIR | load [STET] DIR")
 
 func connect(path string) (*client.Client, error) {
 	bundle, err := config.Load(path)
@@ -117,6 +122,9 @@ func run(ctx context.Context, args []string) ([]bench.Figure, error) {
 	}
 	if len(args) == 3 && args[0] == "scale" {
 		return nil, scale(ctx, args[1], args[2])
+	}
+	if len(args) == 3 && args[0] == "zone" {
+		return nil, zone(ctx, args[1], args[2])
 	}
 	if len(args) == 2 && args[0] == "load" {
 		return nil, load(ctx, args[1], *clients, *period, nil)

@@ -33,6 +33,8 @@ type rig struct {
 	// ended holds when each node's lease ended, and started when the last start of an actor was answered.
 	ended   map[string]time.Time
 	started time.Time
+	// starts has the time of each start that has worked.
+	starts []time.Time
 	// leastLeft is the least that was left of a lease at a late renewal.
 	leastLeft time.Duration
 	// checked counts the heads that emulators have read back, and wrong those that failed.
@@ -78,10 +80,10 @@ func (r *rig) startNode(role pki.Role, n int) error {
 }
 
 // startWorkers starts the nth process of emulated workers, which is known by the name of its first.
-func (r *rig) startWorkers(n, count int) (string, error) {
+func (r *rig) startWorkers(n, count int, zone string) (string, error) {
 	host := r.host(pki.Worker, n)
 	cmd := exec.Command("/proc/self/exe", fmt.Sprint("--workers=", count), fmt.Sprint("--port=", *port),
-		fmt.Sprint("--shrink=", *shrink), fmt.Sprint("--period=", *period), fmt.Sprint("--lease=", *leaseTerm), "emulate", r.dir, host)
+		fmt.Sprint("--shrink=", *shrink), fmt.Sprint("--period=", *period), fmt.Sprint("--lease=", *leaseTerm), "--zone="+zone, "emulate", r.dir, host)
 	// Each worker reports the processors of its process as its own.
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=4")
 	return hollowName(host, *port), r.start(hollowName(host, *port), cmd)
@@ -117,6 +119,7 @@ func (r *rig) note(line []byte) {
 		Msg, Node, Error string
 		State            lease.State
 		Left             time.Duration
+		Stale            bool
 		Heads, Wrong     int
 	}
 	if json.Unmarshal(line, &e) != nil {
@@ -124,6 +127,9 @@ func (r *rig) note(line []byte) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if e.Msg == "start" && e.Error == "" && !e.Stale {
+		r.starts = append(r.starts, e.Time)
+	}
 	switch {
 	case e.Msg == "lease" && e.State == lease.Ended:
 		r.ended[e.Node] = e.Time

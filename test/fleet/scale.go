@@ -34,6 +34,8 @@ type trial struct {
 	doomed []string
 	// twentieth is the process that has that share of the workers.
 	twentieth string
+	// lastZone has the processes of that zone, with their numbers of workers.
+	lastZone map[string]int
 	// alive counts the workers that should be ready.
 	alive int
 }
@@ -41,26 +43,34 @@ type trial struct {
 // scale prints a line for each step, with its time, the cores that each controller kept busy,
 // and the least that any worker had left of its lease. It fails if a living worker loses its actors.
 func scale(ctx context.Context, stet, dir string) error {
+	return play(ctx, stet, dir, func(t *trial) []step {
+		return []step{
+			{"gateway", time.Minute, t.addGateway}, {"deaths", 2 * time.Minute, t.kill}, {"twentieth", 2 * time.Minute, t.killTwentieth}, {"drain", 15 * time.Minute, t.drain},
+			{"new leader", time.Minute, t.depose}, {"stall", 2 * time.Minute, t.stall}, {"list", 5 * time.Minute, t.list},
+		}
+	})
+}
+
+type step struct {
+	name     string
+	patience time.Duration
+	do       func(context.Context) (string, error)
+}
+
+// play fills a new cluster, takes it through some steps, and checks every head.
+func play(ctx context.Context, stet, dir string, steps func(*trial) []step) error {
 	r, err := newRig(stet, dir)
 	defer r.close()
 	if err != nil {
 		return err
 	}
-	t := &trial{rig: r}
+	t := &trial{rig: r, lastZone: map[string]int{}}
 	if t.api, err = connect(filepath.Join(dir, config.AdminFile)); err != nil {
 		return err
 	}
 	defer t.api.Close()
-	for _, step := range []struct {
-		name     string
-		patience time.Duration
-		do       func(context.Context) (string, error)
-	}{
-		{"found", time.Minute, t.found}, {"join", time.Minute, t.join}, {"create", time.Hour, t.create}, {"calm", *calm + time.Minute, t.calm},
-		{"gateway", time.Minute, t.addGateway}, {"deaths", 2 * time.Minute, t.kill}, {"twentieth", 2 * time.Minute, t.killTwentieth}, {"drain", 15 * time.Minute, t.drain},
-		{"new leader", time.Minute, t.depose}, {"stall", 2 * time.Minute, t.stall}, {"list", 5 * time.Minute, t.list},
-		{"check", 10 * time.Minute, t.check},
-	} {
+	fill := []step{{"found", time.Minute, t.found}, {"join", time.Minute, t.join}, {"create", time.Hour, t.create}, {"calm", *calm + time.Minute, t.calm}}
+	for _, step := range slices.Concat(fill, steps(t), []step{{"check", 10 * time.Minute, t.check}}) {
 		if err := t.measure(ctx, step.name, step.patience, step.do); err != nil {
 			return fmt.Errorf("%s: %w", step.name, err)
 		}
@@ -143,15 +153,18 @@ func (t *trial) found(ctx context.Context) (string, error) {
 
 func (t *trial) join(ctx context.Context) (string, error) {
 	for n := 1; t.alive < *workers; n++ {
-		count := 1
+		count, zone := 1, t.alive*zones / *workers + 1
 		if n == victims+1 {
 			count = max(*workers/20, 1)
 		} else if n > victims {
-			count = min(perProcess, *workers-t.alive)
+			count = min(perProcess, (zone**workers+zones-1)/zones-t.alive)
 		}
-		name, err := t.startWorkers(n, count)
+		name, err := t.startWorkers(n, count, fmt.Sprint("zone-", zone))
 		if err != nil {
 			return "", err
+		}
+		if zone == zones {
+			t.lastZone[name] = count
 		}
 		if t.alive += count; n <= victims {
 			t.doomed = append(t.doomed, name)
