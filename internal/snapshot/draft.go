@@ -34,13 +34,13 @@ func (d *draft) move(emptied map[string]bool, copies format.Index) {
 	}
 }
 
-// empty copies what the draft reads of some packs to p.
-func (d *draft) empty(p *packer, packs map[string]bool) (relocation, error) {
+// empty copies what the draft reads of some packs to p, as [packer.repack] does.
+func (d *draft) empty(p *packer, packs map[string]bool, deadPercent int) (relocation, error) {
 	if len(packs) == 0 {
 		return nil, nil
 	}
 	live := d.index.In(packs)
-	moved, err := p.repack(live)
+	moved, err := p.repack(live, deadPercent)
 	if err == nil {
 		d.move(packs, moved.layer(live))
 	}

@@ -26,6 +26,9 @@ import (
 // uploads them too. One cut copies about maxSpoolMove bytes at most to be rid of them.
 const spoolWastePercent, leastSpoolWaste, maxSpoolMove = 40, 1 << 20, 128 << 20
 
+// Somebody waits for a cut that goes straight to the store. It takes a frame of the spool as it is, if at most hastyDeadPercent of that are dead.
+const hastyDeadPercent = 50
+
 // A tip is a writer's newest provisional cut, which the next cut's changes are against.
 type tip struct {
 	*baseline
@@ -128,7 +131,7 @@ func (w *Writer) Spool(ctx context.Context, cut Cut, written func(key string)) (
 		}
 		d := from.draft(change)
 		p.flushOver(ownPack) // What has lasted is kept apart from what is new.
-		_, err = d.empty(p, d.wasteful(ages))
+		_, err = d.empty(p, d.wasteful(ages), 0)
 		return d, err
 	})
 }
@@ -254,7 +257,7 @@ func (w *Writer) Promote(beside func(ctx context.Context, key string, pack []byt
 		var moved relocation
 		u, err := w.store(ctx, base, number, from.since(base, emptied, cut), func(p *packer) (d *draft, err error) {
 			d = from.draft(format.Index{})
-			moved, err = d.empty(p, emptied)
+			moved, err = d.empty(p, emptied, 0)
 			return d, err
 		})
 		if err == nil {

@@ -19,7 +19,7 @@ import (
 // A pair is an instance with a spool, and its follower.
 type pair struct {
 	*instance
-	t                  *testing.T
+	t                  testing.TB
 	store              *blobtest.Memory
 	all                *Repo // reads only the store
 	spoolDir, cacheDir string
@@ -28,7 +28,7 @@ type pair struct {
 
 var successor = heads.Owner{Node: "n2", Lease: "l2"}
 
-func newPair(t *testing.T) *pair {
+func newPair(t testing.TB) *pair {
 	p := &pair{t: t, spoolDir: filepath.Join(t.TempDir(), "spool"), cacheDir: t.TempDir()}
 	p.store, p.all, p.instance = newActor(t)
 	p.follower = p.all.NewCache("a", p.cacheDir)
@@ -337,5 +337,25 @@ func TestNoWriterRunsAheadBesideAnEarlierRelease(t *testing.T) {
 	must(t, old.UseSpool(bg, packstore.NewSpool(p.spoolDir)))
 	if old.save(t); old.MayRunAhead() || !p.MayRunAhead() {
 		t.Error("it is not the cluster's version that decides")
+	}
+}
+
+// BenchmarkCommitOfABacklog times a requested checkpoint after 40 provisional cuts, each of a fortieth of the actor's chunks.
+func BenchmarkCommitOfABacklog(b *testing.B) {
+	const chunks = 8192
+	random := rand.New(rand.NewPCG(1, 2))
+	for b.Loop() {
+		b.StopTimer()
+		p := newPair(b)
+		for cut := range uint64(40) {
+			for range chunks / 40 {
+				p.write("m", 4*random.Uint64N(chunks), 4, 2*cut+4)
+			}
+			p.spoolCut()
+		}
+		b.StartTimer()
+		u, err := p.Upload(bg, p.cut())
+		must(b, err)
+		b.ReportMetric(float64(u.StoredBytes)/1e6, "MB")
 	}
 }

@@ -3,7 +3,9 @@ package snapshot
 import (
 	"cmp"
 	"maps"
+	"math"
 	"math/bits"
+	"runtime"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -26,8 +28,6 @@ type relocated struct {
 
 func (r *relocated) pages() int { return bits.OnesCount64(r.live) }
 
-func (r *relocated) whole() bool { return r.pages() == int(r.from.Pages) }
-
 // layer returns the extents of x that have been copied, as they lie in the copies.
 // Precondition: x reads no page of those frames that was dead when they were copied.
 func (m relocation) layer(x format.Index) format.Index {
@@ -43,8 +43,8 @@ func (m relocation) layer(x format.Index) format.Index {
 	return moved
 }
 
-// repack copies the pages of x. A frame that is wholly live is copied as it is stored, and the others are merged.
-func (p *packer) repack(x format.Index) (relocation, error) {
+// repack copies the pages of x. A frame of which at most deadPercent are dead is copied as it is stored, and the others are merged.
+func (p *packer) repack(x format.Index, deadPercent int) (relocation, error) {
 	m, names, bySpace := relocation{}, slices.Sorted(maps.Keys(x)), map[string][]*relocated{}
 	for _, name := range names {
 		for _, e := range x[name] {
@@ -57,9 +57,9 @@ func (p *packer) repack(x format.Index) (relocation, error) {
 		}
 	}
 	var work errgroup.Group
-	work.SetLimit(parallelFrames)
+	work.SetLimit(max(parallelFrames, runtime.GOMAXPROCS(0)/2))
 	for _, name := range names {
-		p.repackSpace(&work, bySpace[name])
+		p.repackSpace(&work, bySpace[name], deadPercent)
 		if len(bySpace[name])*format.FrameBytes > ownPack && work.Wait() == nil {
 			p.flushOver(ownPack)
 		}
@@ -70,7 +70,7 @@ func (p *packer) repack(x format.Index) (relocation, error) {
 	return m, nil
 }
 
-func (p *packer) repackSpace(work *errgroup.Group, frames []*relocated) {
+func (p *packer) repackSpace(work *errgroup.Group, frames []*relocated, deadPercent int) {
 	var batch []*relocated
 	pages := 0
 	merge := func() {
@@ -83,7 +83,8 @@ func (p *packer) repackSpace(work *errgroup.Group, frames []*relocated) {
 		if p.ctx.Err() != nil {
 			return
 		}
-		if r.whole() {
+		if 100*r.pages() >= (100-deadPercent)*int(r.from.Pages) {
+			r.live = math.MaxUint64
 			work.Go(func() error { return p.copyFrame(r) })
 			continue
 		}
