@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/landlock"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/mounts"
 	"github.com/stet-run/stet/internal/engine/nest"
@@ -27,6 +29,9 @@ var CanNest = sync.OnceValue(func() error {
 	return errors.Join(r.Err, mounts.Load())
 })
 
+// CanLandlock is like CanNest, for the part of them that Landlock makes.
+func CanLandlock() error { return cmp.Or(CanNest(), landlock.Load()) }
+
 // NestingSince is the first version that restores them.
 const NestingSince version.Version = 5
 
@@ -42,7 +47,9 @@ func WithoutNesting(f Features) Features {
 // HasNesting reports whether a worker offers that, or an actor needs it.
 func HasNesting(f Features) bool { return slices.Contains(f.VDSO, nesting) }
 
-func (s *state) nests() bool { return s.Tasks.Nested != nil || s.Mounts != nil }
+func (s *state) nests() bool {
+	return s.Tasks.Nested != nil || s.Mounts != nil || s.Tasks.Landlock != nil
+}
 
 // surveyNested comes first in a capture.
 func (c *cutter) surveyNested(p *pause, k *capture) (err error) {
@@ -64,13 +71,17 @@ func (c *cutter) surveyNested(p *pause, k *capture) (err error) {
 			return err
 		}
 	}
-	return k.table.Mounts.AddNamespaces()
+	if err := k.table.Mounts.AddNamespaces(); err != nil {
+		return err
+	}
+	k.table.Landlock, err = landlock.NewSurvey(p.Group, survey, k.table.Mounts)
+	return err
 }
 
 // captureNested comes when every file has been named.
 func (k *capture) captureNested() error {
 	err := k.table.Mounts.Capture(k.objects)
-	k.Mounts = k.table.Mounts.State()
+	k.Mounts, k.Tasks.Landlock = k.table.Mounts.State(), k.table.Landlock.State()
 	if k.Tasks.Nest(k.table.Namespaces); k.nests() {
 		// A release that passed over the new fields would let the processes out of their sandboxes.
 		k.Version = version.State.Stamp(NestingSince)
@@ -123,7 +134,7 @@ func (t *Tree) beginNested(s *state, init *tracee.Process) (n *nestedRestore, er
 		return n, err
 	}
 	t.shared.Namespaces = n.namespaces
-	s.Tasks.Within(n.namespaces, func(id nest.ID, member *tracee.Process) error {
+	s.Tasks.Within(t.config.Sandbox, n.namespaces, func(id nest.ID, member *tracee.Process) error {
 		return n.ifMounts(func(m *mounts.Restorer) error { return m.ShowPids(id, member) })
 	})
 	if s.Mounts != nil {

@@ -100,7 +100,7 @@ type Tree struct {
 // Prepare does ahead what the first Attach in a process would otherwise wait for.
 func Prepare() {
 	_ = tracee.Prepare() // Attach reports a failure.
-	_ = CanNest()
+	_ = CanLandlock()
 	fds.Warm()
 	task.Warm()
 	memory.Warm()

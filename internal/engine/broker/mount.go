@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/stet-run/stet/internal/engine/hostproc"
+	"github.com/stet-run/stet/internal/engine/landlock"
 	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -36,7 +37,7 @@ var ownDescriptor = regexp.MustCompile(`^/proc/(?:self|thread-self)/fd/(\d{1,9})
 
 // mount makes a new file system, in a helper that has taken the caller's namespaces, directories and credentials.
 func (b *Broker) mount(c *caller, init *tracee.Process) error {
-	if b.shares(c.Caller, "user") {
+	if b.shares(c.Caller, "user") || landlock.ForbidsMounts(c.Caller) {
 		return unix.EPERM
 	}
 	m := mounting{Broker: b, caller: c, source: c.text(0), target: c.text(1), kind: c.text(2), data: c.text(4)}

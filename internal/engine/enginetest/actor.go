@@ -162,7 +162,7 @@ func (a *Actor) boot(needs engine.Needs, base volume.Opener, unlinked []byte) {
 	a.Sandbox, err = sandbox.Start(ctx, sandbox.Config{
 		ID: a.id, Hostname: "test", Dir: a.SandboxDir(), Root: a.Volume.Path(), RunDir: a.hostPath("run"), Init: stub.ELF(),
 		Memory: cmp.Or(a.Memory, memoryLimit), Pids: cmp.Or(a.Tasks, 4096), Monotonic: needs.Monotonic, Boottime: needs.Boottime, Devices: needs.Devices, HostInodes: needs.HostInodes,
-		Nests: !a.Flat && engine.CanNest() == nil,
+		Nests: !a.Flat && engine.CanNest() == nil, Landlock: engine.CanLandlock() == nil,
 	})
 	a.must(err)
 	a.Attach()

@@ -141,7 +141,7 @@ func (t *Tracker) Capture(procs []*tracee.Process, files *fileref.Table) (*State
 			return nil, err
 		}
 	}
-	if err := script.Steps(c.captureInotifies, c.capturePipes, c.captureTerminals); err != nil {
+	if err := script.Steps(c.captureInotifies, c.capturePipes, c.captureTerminals, c.captureLandlock); err != nil {
 		return nil, err
 	}
 	c.tieHandles()
@@ -363,6 +363,9 @@ func (c *capture) describeAnonymous(d *description, fd int, kind string) (err er
 		d.Timerfd, err = c.captureTimerfd(fd, info.text)
 	case "signalfd":
 		d.Kind, d.Signals = KindSignalfd, info.number("sigmask:", 16)
+	case "landlock-ruleset":
+		d.Kind = KindRuleset
+		d.Ruleset, err = c.files.Landlock.Ruleset(fd)
 	case "pidfd":
 		d.Kind, d.Pid = KindPidfd, innerPid(info.text, "NSpid:")
 		if d.Pid == 0 {

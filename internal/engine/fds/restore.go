@@ -105,7 +105,7 @@ func (r *Restorer) Restore(procs map[pidns.ActorPID]*tracee.Process) error {
 		r.createDescribing, func() error { return r.createFiles(func(*Desc) bool { return true }) },
 		r.createPipes, r.openTerminals,
 		func() error { return sysv.WithUnlinked(r.sb, r.init, r.state.Queues, r.createOthers) },
-		func() error { return r.copySockets(socks) }, r.createHandles,
+		func() error { return r.copySockets(socks) }, r.createHandles, r.createRulesets,
 		func() error { return socks.Fill(func(ref int) int { return r.copies[ref] }) },
 		r.configure, r.refillInotifies, r.finishTerminals,
 		each(r.install), each(r.addGuests), each(r.takeOwnLocks), r.breakLeases, each(r.finish),
@@ -205,10 +205,13 @@ func (r *Restorer) openFiles(descs []int, flags int) error {
 		}
 	}
 	numbers, err := r.opener.OpenAll(r.init, requests)
+	if err == nil {
+		err = r.collect(r.init, descs, numbers)
+	}
 	if err != nil {
 		return err
 	}
-	return r.collect(r.init, descs, numbers)
+	return r.denyRights(descs)
 }
 
 // pidfdThread is PIDFD_THREAD, which stays among a pidfd's flags.
@@ -234,7 +237,7 @@ func (r *Restorer) createOthers() error {
 			s.Add("inotify_init", unix.SYS_INOTIFY_INIT1, 0)
 		case d.Kind == KindQueue:
 			s.Add("mq_open", unix.SYS_MQ_OPEN, string(d.Queue), d.Flags&unix.O_ACCMODE, 0, nil)
-		case d.Kind < KindFile || d.Kind > KindHandle:
+		case d.Kind < KindFile || d.Kind > KindRuleset:
 			return fmt.Errorf("descriptor of unknown kind %d", d.Kind)
 		default:
 			continue

@@ -14,6 +14,7 @@ package fds
 import (
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/landlock"
 	"github.com/stet-run/stet/internal/engine/sockets"
 	"github.com/stet-run/stet/internal/engine/sysv"
 )
@@ -90,6 +91,7 @@ const (
 	KindInotify  Kind = 10
 	KindQueue    Kind = 11 // a POSIX message queue
 	KindHandle   Kind = 12
+	KindRuleset  Kind = 13 // Landlock's
 )
 
 // A Desc is an open file description. Its Kind says which of the last fields apply.
@@ -102,25 +104,28 @@ type Desc struct {
 	Owner *Owner `cbor:",omitempty"`
 	// Locks belong to the description: flock and OFD locks, and a lease.
 	Locks []Lock `cbor:",omitempty"`
+	// Denied has the rights that Landlock withheld when it was opened.
+	Denied uint64 `cbor:",omitempty"`
 	// Mapped says that mappings were made from it. They name it by its index plus one.
 	Mapped bool  `cbor:",omitempty"`
 	Node   *Node `cbor:",omitempty"`
 
-	Cursor   *Cursor        `cbor:",omitempty"`
-	MapsLine *MapsLine      `cbor:",omitempty"`
-	Text     *TextPlace     `cbor:",omitempty"`
-	File     fileref.ID     `cbor:",omitempty"`
-	Pipe     *PipeEnd       `cbor:",omitempty"`
-	Socket   uint64         `cbor:",omitempty"` // its inode in State.Sockets
-	Terminal *TerminalEnd   `cbor:",omitempty"`
-	Epoll    []Interest     `cbor:",omitempty"`
-	Adders   []Adder        `cbor:",omitempty"`
-	Eventfd  *Eventfd       `cbor:",omitempty"`
-	Timerfd  *Timerfd       `cbor:",omitempty"`
-	Signals  uint64         `cbor:",omitempty"` // a signalfd's mask
-	Pid      pidns.ActorPID `cbor:",omitempty"` // a pidfd's process; zero if it has been reaped
-	Reaped   uint64         `cbor:",omitempty"` // and then, a number for that process
-	Inotify  *Inotify       `cbor:",omitempty"`
-	Handle   *Handle        `cbor:",omitempty"`
-	Queue    fileref.Path   `cbor:",omitempty"`
+	Cursor   *Cursor           `cbor:",omitempty"`
+	MapsLine *MapsLine         `cbor:",omitempty"`
+	Text     *TextPlace        `cbor:",omitempty"`
+	File     fileref.ID        `cbor:",omitempty"`
+	Pipe     *PipeEnd          `cbor:",omitempty"`
+	Socket   uint64            `cbor:",omitempty"` // its inode in State.Sockets
+	Terminal *TerminalEnd      `cbor:",omitempty"`
+	Epoll    []Interest        `cbor:",omitempty"`
+	Adders   []Adder           `cbor:",omitempty"`
+	Eventfd  *Eventfd          `cbor:",omitempty"`
+	Timerfd  *Timerfd          `cbor:",omitempty"`
+	Signals  uint64            `cbor:",omitempty"` // a signalfd's mask
+	Pid      pidns.ActorPID    `cbor:",omitempty"` // a pidfd's process; zero if it has been reaped
+	Reaped   uint64            `cbor:",omitempty"` // and then, a number for that process
+	Inotify  *Inotify          `cbor:",omitempty"`
+	Handle   *Handle           `cbor:",omitempty"`
+	Ruleset  *landlock.Ruleset `cbor:",omitempty"`
+	Queue    fileref.Path      `cbor:",omitempty"`
 }

@@ -118,7 +118,7 @@ func (r *Restorer) AdoptTerminal(p *tracee.Process, sid pidns.ActorPID) error {
 func (r *Restorer) controlTerminal(p *tracee.Process, t *Terminal, label string, request uint, arg any) error {
 	var s script.Script
 	var fd any = s.Add("open a terminal", unix.SYS_OPEN, t.slavePath(t.Index), unix.O_RDWR|unix.O_NOCTTY|unix.O_NONBLOCK)
-	if p.Confined {
+	if p.Confined || p.Landlocked {
 		fds, err := s.Run(r.init)
 		if err == nil {
 			fds, err = script.Pass(r.init, p, fds)
@@ -162,6 +162,8 @@ func (r *Restorer) openTerminals() (err error) {
 			return fmt.Errorf("open %s: %w", path, err)
 		}
 		if err := r.collect(opener, []int{i}, []int{int(fd)}); err != nil {
+			return err
+		} else if err := r.denyRights([]int{i}); err != nil {
 			return err
 		}
 	}

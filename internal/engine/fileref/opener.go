@@ -232,7 +232,7 @@ func (o *Opener) Open(p *tracee.Process, id ID, flags int) (fd int, err error) {
 
 // OpenAll is like Open for many files, in their order.
 func (o *Opener) OpenAll(p *tracee.Process, requests []Request) ([]int, error) {
-	if p.Confined {
+	if p.Confined || p.Landlocked {
 		return o.openFor(p, requests)
 	}
 	var handles, lent []int

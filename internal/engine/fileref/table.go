@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/landlock"
 	"github.com/stet-run/stet/internal/engine/mounts"
 	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/procstat"
@@ -36,9 +37,10 @@ var (
 
 // A Table collects the files of one cut. Goroutines may share it.
 type Table struct {
-	// Namespaces and Mounts are the cut's, unless the actor can make none. Set them before any Add.
+	// These are the cut's, unless the actor can make none. Set them before any Add.
 	Namespaces *nest.Survey
 	Mounts     *mounts.Table
+	Landlock   *landlock.Survey
 
 	sb     *sandbox.Sandbox
 	cache  *Cache

@@ -31,3 +31,9 @@ func (r *Reader) Field(structure string, address uint64, name string) uint64 {
 	f := r.field(structure, name)
 	return r.Number(address+uint64(f.offset), min(f.size, 8))
 }
+
+// Bits is like Field for a bit field of up to 24 bits.
+func (r *Reader) Bits(structure string, address uint64, name string) uint64 {
+	f := r.field(structure, name)
+	return r.Number(address+uint64(f.offset), 4) >> f.shift & (1<<f.bits - 1)
+}

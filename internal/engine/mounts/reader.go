@@ -140,3 +140,10 @@ func (r *reader) magic(super uint64) uint64 {
 	}
 	return r.magics[super]
 }
+
+// device returns a superblock's number, as stat gives it.
+func (r *reader) device(super uint64) uint64 {
+	const minorBits = 20
+	dev := r.Field("super_block", super, "s_dev")
+	return unix.Mkdev(uint32(dev>>minorBits), uint32(dev&(1<<minorBits-1)))
+}

@@ -62,9 +62,8 @@ func (t *Table) systemOf(super uint64) *system {
 		s.Nodes, s.Entries = []*Node{{Mode: unix.S_IFDIR | 0o755}}, []Entry{{}}
 		return s
 	}
-	const minorBits = 20
-	info, dev := t.Field("super_block", super, "s_fs_info"), t.Field("super_block", super, "s_dev")
-	s.ReadOnly, s.device = t.Field("super_block", super, "s_flags")&unix.MS_RDONLY != 0, unix.Mkdev(uint32(dev>>minorBits), uint32(dev&(1<<minorBits-1)))
+	info := t.Field("super_block", super, "s_fs_info")
+	s.ReadOnly, s.device = t.Field("super_block", super, "s_flags")&unix.MS_RDONLY != 0, t.device(super)
 	switch t.magic(super) {
 	case unix.TMPFS_MAGIC:
 		o := t.Struct("shmem_sb_info", info)

@@ -45,3 +45,10 @@ func TestMounts(t *testing.T) {
 }
 
 func TestNetwork(t *testing.T) { run(t, "network", "sockets", "unavailable") }
+
+func TestLandlock(t *testing.T) {
+	if err := engine.CanLandlock(); err != nil {
+		t.Skip(err)
+	}
+	run(t, "landlock", "rules", "family", "nested")
+}

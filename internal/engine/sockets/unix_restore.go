@@ -245,6 +245,9 @@ func (r *Restored) connectUnix(clients []*Unix, name []byte, file int) error {
 		for ; len(clients) > 0 && clients[0].Creds == creds && len(fds) < atOnce; clients = clients[1:] {
 			fds = append(fds, r.fds[clients[0].ID])
 		}
+		if r.process(creds).Landlocked { // Its domain may not let it reach a listener that the restore has made.
+			creds.Pid = 0
+		}
 		n := len(fds)
 		if !abstract(name) {
 			fds = append(fds, file)

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/landlock"
 	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -35,6 +36,7 @@ type Tree struct {
 
 	routes        map[pidns.ActorPID]*route // Nil unless the actor has made namespaces.
 	pidNamespaces map[*tracee.Process]nest.ID
+	domains       domains
 	birthGroup    pidns.ActorPID // For the next fork.
 }
 
@@ -65,14 +67,15 @@ func Build(state *State, tables map[pidns.ActorPID]int, init *tracee.Process, fo
 	if err := run(&s, init.Threads[0]); err != nil {
 		return nil, err
 	}
-	for _, st := range steps {
+	tree.planDomains(steps)
+	for i, st := range steps {
 		inherits := false
 		if st.op == opForkHelper || st.op == opFork && tree.saved[st.arg].Shares&unix.CLONE_VM == 0 {
 			if inherits, err = copying(tree.Procs[st.pid]); err != nil {
 				return nil, err
 			}
 		}
-		if err := tree.take(st, founded, inherits); err != nil {
+		if err := tree.take(st, tree.domains.before[i], founded, inherits); err != nil {
 			return nil, fmt.Errorf("build the process tree: %w", err)
 		}
 	}
@@ -117,13 +120,13 @@ func (tree *Tree) logIn(saved *Process, p *tracee.Process) error {
 	return nil
 }
 
-func (tree *Tree) take(st step, founded func(*tracee.Process) error, inherits bool) (err error) {
+func (tree *Tree) take(st step, domain landlock.Domain, founded func(*tracee.Process) error, inherits bool) (err error) {
 	p := tree.Procs[st.pid]
 	switch st.op {
 	case opFork:
-		return tree.fork(p, tree.saved[st.arg], inherits)
+		return tree.fork(p, tree.saved[st.arg], domain, inherits)
 	case opForkHelper:
-		return tree.forkHelper(p, st.arg)
+		return tree.forkHelper(p, st.arg, domain)
 	case opBirthGroup:
 		tree.birthGroup = st.arg
 	case opRetire:
@@ -141,11 +144,14 @@ func (tree *Tree) take(st step, founded func(*tracee.Process) error, inherits bo
 	return err
 }
 
-// fork makes a saved process and its threads. inherits says that it needs its copy of the memory.
-func (tree *Tree) fork(from *tracee.Process, saved *Process, inherits bool) error {
+// fork makes a saved process and its threads, once its forker has domain. inherits says that it needs its copy of the memory.
+func (tree *Tree) fork(from *tracee.Process, saved *Process, domain landlock.Domain, inherits bool) error {
 	forker := from.Threads[0]
 	if from.NSPid == saved.Parent {
 		forker = tree.threads[saved.ParentThread]
+	}
+	if err := tree.restrict(forker, domain); err != nil {
+		return err
 	}
 	flags := saved.Shares
 	if saved.ExitSignal <= lastSignal { // Some kernels' clone takes one beyond, and never sends it.
@@ -156,7 +162,7 @@ func (tree *Tree) fork(from *tracee.Process, saved *Process, inherits bool) erro
 		return err
 	}
 	tree.Procs[saved.Pid], tree.threads[saved.Pid] = first.Process, first
-	if !inherits && !first.Process.Confined && tree.needsExec(saved) { // An exec would take a confined one's capabilities.
+	if !inherits && !first.Process.Confined && !first.Process.Landlocked && tree.needsExec(saved) { // An exec would take its capabilities, or be refused.
 		if err := execInit(first.Process); err != nil {
 			return fmt.Errorf("mark pid %d as having executed a program: %w", saved.Pid, err)
 		}
@@ -176,7 +182,7 @@ func (tree *Tree) fork(from *tracee.Process, saved *Process, inherits bool) erro
 			s.Add("limits", unix.SYS_PRLIMIT64, 0, resource, amd64.Words(l.Max, l.Max), nil)
 		}
 	}
-	if err := errors.Join(first.Process.MoveScratch(saved.Scratch), run(&s, first)); err != nil {
+	if err := errors.Join(first.Process.MoveScratch(saved.Scratch), run(&s, first), tree.restrict(first, tree.domains.atBirth[saved.Pid])); err != nil {
 		return err
 	}
 	return tree.cloneThreads(first, saved)

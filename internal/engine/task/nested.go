@@ -8,10 +8,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/landlock"
 	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/engine/tracee/inject"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // Nest records the namespaces that a survey has found, once nothing more is added to that. It may be nil.
@@ -41,8 +43,8 @@ func (s *State) UsedIDs() map[int32]bool {
 
 // Within has Build put the processes in the namespaces of r. It calls founded for each pid namespace
 // as soon as that exists, with a helper in it that has init's capabilities.
-func (s *State) Within(r *nest.Restorer, founded func(nest.ID, *tracee.Process) error) {
-	s.namespaces, s.founded = r, founded
+func (s *State) Within(sb *sandbox.Sandbox, r *nest.Restorer, founded func(nest.ID, *tracee.Process) error) {
+	s.sb, s.namespaces, s.founded = sb, r, founded
 }
 
 // innerID returns what a process knows a task, group or session by, or 0 if it cannot see that.
@@ -51,7 +53,10 @@ func (tree *Tree) innerID(viewer *tracee.Process, id pidns.ActorPID) int32 {
 }
 
 // clone has forker make a thread or process with that id in the actor's pid namespace, and its saved ones in those down to in.
-func (tree *Tree) clone(forker *tracee.Thread, flags uint64, id pidns.ActorPID, in nest.ID) (*tracee.Thread, error) {
+func (tree *Tree) clone(forker *tracee.Thread, flags uint64, id pidns.ActorPID, in nest.ID) (made *tracee.Thread, err error) {
+	if forker.Process.Landlocked {
+		defer func() { tree.domains.current.Store(made, tree.domains.of(forker)) }()
+	}
 	if in == 0 && !forker.Process.Confined {
 		return forker.Clone(flags, id)
 	}
@@ -66,7 +71,7 @@ func (tree *Tree) clone(forker *tracee.Thread, flags uint64, id pidns.ActorPID, 
 	if err := namespaces.Reserve(in, ids); err != nil {
 		return nil, fmt.Errorf("choose the ids of pid %d: %w", id, err)
 	}
-	made, err := forker.CloneNested(flags, nil)
+	made, err = forker.CloneNested(flags, nil)
 	for depth := 0; err == nil && depth < len(ids); depth++ {
 		if got := made.Status.TidAt(depth); got != ids[depth] {
 			err = fmt.Errorf("pid %d got the id %d for %d", id, got, ids[depth])
@@ -84,7 +89,10 @@ func (tree *Tree) routeOf(pid pidns.ActorPID) *route {
 }
 
 // forkHelper has p make a process in its own pid namespace.
-func (tree *Tree) forkHelper(p *tracee.Process, pid pidns.ActorPID) error {
+func (tree *Tree) forkHelper(p *tracee.Process, pid pidns.ActorPID, domain landlock.Domain) error {
+	if err := tree.restrict(p.Threads[0], domain); err != nil {
+		return err
+	}
 	helper, err := tree.clone(p.Threads[0], 0, pid, tree.pidNamespaces[p])
 	if err == nil {
 		tree.Procs[pid], tree.pidNamespaces[helper.Process] = helper.Process, tree.pidNamespaces[p]

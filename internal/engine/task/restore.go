@@ -221,6 +221,9 @@ func (tree *Tree) finishProcess(saved *Process, p *tracee.Process, cut, now Cloc
 func (tree *Tree) finishThread(p *Process, saved *Thread, commonFilters int, cut, now Clocks) error {
 	const robustListSize = 24
 	t := tree.threads[saved.Tid]
+	if err := tree.restrict(t, tree.state.Landlock.Of(saved.Tid)); err != nil {
+		return err
+	}
 	var s script.Script
 	s.Add("name", unix.SYS_PRCTL, unix.PR_SET_NAME, string(saved.Name))
 	s.Add("thread id address", unix.SYS_SET_TID_ADDRESS, saved.ClearTid)

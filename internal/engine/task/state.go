@@ -12,8 +12,10 @@ import (
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/cputime"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/landlock"
 	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 var le = binary.LittleEndian
@@ -29,9 +31,12 @@ type State struct {
 	LastPid pidns.ActorPID
 	// Nested is set if the actor has made namespaces.
 	Nested *nest.State `cbor:",omitempty"`
+	// Landlock is set if it has a domain or a ruleset.
+	Landlock *landlock.State `cbor:",omitempty"`
 
 	order Order // As given to Arrange.
 	// These are as given to Within.
+	sb         *sandbox.Sandbox
 	namespaces *nest.Restorer
 	founded    func(nest.ID, *tracee.Process) error
 }

@@ -138,7 +138,7 @@ func (p *Process) adopt(child *Thread, flags uint64) {
 	}
 	child.Status.NSTgid = child.NSTid
 	newProcess(p.group, child.Tid, []*Thread{child}, s).made = true
-	child.Process.Confined = p.Confined
+	child.Process.Confined, child.Process.Landlocked = p.Confined, p.Landlocked
 	if !child.keep {
 		p.group.mu.Lock()
 		p.group.adopted = append(p.group.adopted, child.Process)

@@ -26,6 +26,8 @@ type Process struct {
 	// Confined says that a restore has put it in a user namespace below the actor's. It has its
 	// saved ids from then on, and no capability outside that namespace.
 	Confined bool
+	// Landlocked says that a restore has put one of its threads in a Landlock domain.
+	Landlocked bool
 
 	group *Group
 	space *space

@@ -12,7 +12,7 @@ import (
 // Apart returns such a stand-in, which lasts as long as the thread's process.
 func (t *Thread) Apart() *Process {
 	p := t.Process
-	return &Process{Pid: t.Tid, Tgid: p.Tgid, NSPid: p.NSPid, Confined: p.Confined, Threads: []*Thread{t}, group: p.group, space: p.space, made: p.made}
+	return &Process{Pid: t.Tid, Tgid: p.Tgid, NSPid: p.NSPid, Confined: p.Confined, Landlocked: p.Landlocked, Threads: []*Thread{t}, group: p.group, space: p.space, made: p.made}
 }
 
 // Table returns the process or stand-in that has the thread's descriptors.

@@ -38,7 +38,7 @@ func enter(p plan) error {
 			}
 			return allowNesting()
 		}},
-		{"install filter", func() error { return installFilter(p.Nests) }},
+		{"install filter", func() error { return installFilter(p.Config) }},
 		{"execute init", func() error { return execInit(p.Init) }},
 	}
 	for _, step := range steps {

@@ -80,12 +80,16 @@ func when(cond bpf.JumpTest, values []uint32, body ...program) (p program) {
 
 // filter returns the actor's seccomp program. The kernel caches its verdict on every
 // allowed call whose arguments it does not read.
-func filter(nests bool) program {
+func filter(c Config) program {
+	allow := program{bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW}}
 	var nesting program
-	if nests {
+	if c.Nests {
 		nesting = nestingRules()
 	}
-	allow := program{bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW}}
+	if c.Nests && c.Landlock {
+		calls := []uint32{unix.SYS_LANDLOCK_CREATE_RULESET, unix.SYS_LANDLOCK_ADD_RULE, unix.SYS_LANDLOCK_RESTRICT_SELF}
+		nesting = append(nesting, when(bpf.JumpEqual, calls, allow)...)
+	}
 	protocols := func(allowed ...uint32) program {
 		return slices.Concat(load(dataArgs+2*8), when(bpf.JumpEqual, allowed, allow), answer(unix.EPROTONOSUPPORT))
 	}

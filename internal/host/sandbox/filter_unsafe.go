@@ -9,8 +9,8 @@ import (
 
 // installFilter puts the calling thread under the filter. It needs CAP_SYS_ADMIN, in
 // place of the no_new_privs flag that would break su and sudo inside.
-func installFilter(nests bool) error {
-	raw, err := bpf.Assemble(filter(nests))
+func installFilter(c Config) error {
+	raw, err := bpf.Assemble(filter(c))
 	if err != nil {
 		return err
 	}

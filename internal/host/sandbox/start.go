@@ -65,6 +65,8 @@ type Config struct {
 	Hide []string
 	// Nests lets programs make namespaces and mounts. The caller must then judge their mounts and netlink sockets, as the engine does.
 	Nests bool
+	// Landlock lets them use that too.
+	Landlock bool
 	// Builder, if not nil, has been launched and not used.
 	Builder *Builder `json:"-"`
 }

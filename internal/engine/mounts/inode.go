@@ -1,0 +1,87 @@
+package mounts
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/host/sandbox"
+)
+
+// An Inode names one that something holds without a mount or a directory entry, as a rule of Landlock does.
+type Inode struct {
+	// Path is a source path. Without one, the others are those on the volume.
+	Path               string `cbor:",omitempty"`
+	Number, Generation uint32 `cbor:",omitempty"`
+}
+
+// NameInode names the one at that address in the kernel. It returns nil if no path leads there.
+func (t *Table) NameInode(inode uint64) (*Inode, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	super := t.Field("inode", inode, "i_sb")
+	if t.Field("inode", inode, "i_nlink") == 0 {
+		return nil, t.errLocked()
+	} else if t.device(super) == t.sb.Devices().Root {
+		return &Inode{Number: uint32(t.Field("inode", inode, "i_ino")), Generation: uint32(t.Field("inode", inode, "i_generation"))}, t.errLocked()
+	}
+	path, found := t.sourceOf(inode, super)
+	if !found {
+		return nil, t.errLocked()
+	}
+	return &Inode{Path: path}, t.errLocked()
+}
+
+func (t *Table) sourceOf(inode, super uint64) (path string, found bool) {
+	for link := t.Field("inode", inode, "i_dentry"); link != 0; link = t.Pointer(link) {
+		dentry := t.Container("dentry", "d_alias|d_u.d_alias", link)
+		if t.entry(dentry).deleted {
+			continue
+		} else if origin := t.originOf(dentry); origin != nil {
+			return origin.path + t.path(origin.root, dentry), true
+		} else if t.madeWithin(super) {
+			return t.pathIn(t.systemOf(super), dentry), true
+		}
+	}
+	// The kernel has forgotten its entry. An overlay's inode still holds that of a layer.
+	root := t.Field("super_block", super, "s_root")
+	origin := t.originOf(root)
+	if origin == nil || t.magic(super) != unix.OVERLAYFS_SUPER_MAGIC {
+		return "", false
+	}
+	upperOf := func(inode uint64) uint64 {
+		return t.Field("ovl_inode", t.Container("ovl_inode", "vfs_inode", inode), "__upperdentry")
+	}
+	if upper := upperOf(inode); upper != 0 {
+		return origin.path + t.path(upperOf(t.entry(root).inode), upper), true
+	}
+	layers := t.Struct("ovl_entry", t.Field("ovl_inode", t.Container("ovl_inode", "vfs_inode", inode), "oe"))
+	return origin.path + t.path(0, t.Field("ovl_path", layers.At("__lowerstack"), "dentry")), true
+}
+
+// Open gives init an O_PATH descriptor for it, while source paths lead anywhere.
+func (i *Inode) Open(sb *sandbox.Sandbox, init *tracee.Process) (int, error) {
+	if i.Path != "" {
+		fd, err := init.Call(unix.SYS_OPEN, i.Path, unix.O_PATH|unix.O_NOFOLLOW)
+		return int(fd), err
+	}
+	root, err := sb.Open("/", unix.O_DIRECTORY)
+	if err != nil {
+		return -1, err
+	}
+	defer root.Close()
+	const numberAndGeneration = 1 // The form of ext4's handles.
+	handle := binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint32(nil, i.Number), i.Generation)
+	fd, err := unix.OpenByHandleAt(int(root.Fd()), unix.NewFileHandle(numberAndGeneration, handle), unix.O_PATH|unix.O_CLOEXEC)
+	if err != nil {
+		return -1, fmt.Errorf("open inode %d: %w", i.Number, err)
+	}
+	defer unix.Close(fd)
+	given, err := init.GiveFDs([]int{fd})
+	if err != nil {
+		return -1, err
+	}
+	return given[0], nil
+}
