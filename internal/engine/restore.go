@@ -133,6 +133,7 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		{"start times", func() error { return t.keepStarts(s) }},
 		{"message queues and semaphores", func() error { return sysv.Restore(sb, s.IPC, tree.Procs) }},
 		{"memory", func() error { return spaces.Finish(ctx, tree.Procs, loader) }},
+		{"lists of mounts", func() error { return descriptors.OpenMountLists(tree.WithRoots) }},
 		{"directories", func() error { return tree.EnterDirectories(opener) }},
 		{"descriptors", func() error { return descriptors.Restore(tree.Procs) }},
 		{"limits of queues and semaphores", func() error { return sysv.RestoreLimits(s.IPC, init) }},

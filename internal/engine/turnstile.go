@@ -20,6 +20,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 	"github.com/stet-run/stet/internal/engine/tracee/inject"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // A thread has only one tracer, so a program's own ptrace attach would fail if a pause held its
@@ -129,7 +130,7 @@ func (t *Tree) admit(b *broker.Broker, c broker.Call) bool {
 		return t.admitAttach(c)
 	}
 	err := t.inInit(t.ctx, func(init *tracee.Process) error { return b.Serve(c, init) })
-	if err != nil && !obstacle.In(err) && t.ctx.Err() == nil && c.Fail(unix.EPERM) == nil {
+	if err != nil && !obstacle.In(err) && !errors.Is(err, sandbox.ErrGone) && t.ctx.Err() == nil && c.Fail(unix.EPERM) == nil {
 		slog.Warn("a program's call for its sandbox has failed", "call", c.Nr, "error", err)
 	}
 	return err == nil

@@ -337,7 +337,13 @@ func (c *capture) describeFile(d *description, fd int, st *unix.Stat_t, found fi
 		d.Cursor = c.cursorOf(d, fd, link)
 	}
 	d.Kind = KindFile
+	if found.At.Entry != "" {
+		link = "/proc" + found.At.Entry
+	}
 	d.notePlace(fd, link)
+	if err := c.checkMountList(d, link); err != nil {
+		return err
+	}
 	d.File, err = c.files.AddKnown(fd, st, found)
 	return err
 }

@@ -181,7 +181,9 @@ func (t *Table) readNode(s *system, dentry uint64) *Node {
 		Number: word(0), Mode: uint32(word(1)), UID: t.inner(word(2)), GID: t.inner(word(3)),
 		Atime: [2]int64{int64(word(4)), int64(word(5))}, Mtime: [2]int64{int64(word(6)), int64(word(7))},
 	}}
-	if u.is(unix.S_IFREG) || u.is(unix.S_IFLNK) {
+	if u.is(unix.S_IFLNK) && word(11) != 0 { // A short target is beside the inode.
+		u.Data = t.Bytes(word(11), int(min(word(8), unix.PathMax)))
+	} else if u.is(unix.S_IFREG) || u.is(unix.S_IFLNK) {
 		u.size = word(8)
 	}
 	if s != t.systems[standIns] {

@@ -143,6 +143,12 @@ func (r *Restorer) As(user ID, f func(*tracee.Process) error) error {
 // File returns the caller's descriptor for a namespace. It stays open until Close.
 func (r *Restorer) File(id ID) int { return r.files[id] }
 
+// Has reports whether a thread is in a namespace.
+func (r *Restorer) Has(id ID, t *tracee.Thread) bool {
+	var want, got unix.Stat_t
+	return unix.Fstat(r.files[id], &want) == nil && unix.Stat(t.Path("ns/"+r.Get(id).Kind.String()), &got) == nil && got.Ino == want.Ino
+}
+
 // Join has p enter a namespace. It does nothing for the actor's own.
 func (r *Restorer) Join(p *tracee.Process, id ID) error {
 	if id == 0 {

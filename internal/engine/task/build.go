@@ -80,7 +80,7 @@ func Build(state *State, tables map[pidns.ActorPID]int, init *tracee.Process, fo
 		}
 	}
 	if err := tree.eachLive(func(saved *Process, p *tracee.Process) error {
-		return errors.Join(tree.logIn(saved, p), tree.follow(p, tree.routeOf(saved.Pid).late))
+		return errors.Join(tree.logIn(saved, p), tree.follow(p, tree.routeOf(saved.Pid).late), tree.checkNamespaces(saved, p))
 	}); err != nil {
 		return nil, err
 	}
@@ -183,6 +183,9 @@ func (tree *Tree) fork(from *tracee.Process, saved *Process, domain landlock.Dom
 		}
 	}
 	if err := errors.Join(first.Process.MoveScratch(saved.Scratch), run(&s, first), tree.restrict(first, tree.domains.atBirth[saved.Pid])); err != nil {
+		return err
+	}
+	if err := tree.follow(first.Process, tree.routeOf(saved.Pid).early); err != nil {
 		return err
 	}
 	return tree.cloneThreads(first, saved)

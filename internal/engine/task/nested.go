@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/landlock"
 	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/script"
@@ -158,6 +159,35 @@ func (tree *Tree) follow(p *tracee.Process, moves []move) (err error) {
 		}
 	}
 	return nil
+}
+
+// checkNamespaces keeps a flaw in a route from giving a process its capabilities in a wider namespace than its own.
+func (tree *Tree) checkNamespaces(saved *Process, p *tracee.Process) error {
+	for _, id := range saved.namespaces().In {
+		if id != 0 && !tree.state.namespaces.Has(id, p.Threads[len(p.Threads)-1]) {
+			return fmt.Errorf("pid %d is outside its %v namespace", saved.Pid, tree.state.Nested.Get(id).Kind)
+		}
+	}
+	return nil
+}
+
+// WithRoots calls f while each process has its saved root. It must come before [Tree.EnterDirectories].
+func (tree *Tree) WithRoots(files *fileref.Opener, f func() error) error {
+	for _, saved := range tree.state.Processes {
+		if len(saved.Threads) == 0 {
+			continue
+		}
+		if d, p, inner := saved.Threads[0].Directories, tree.Procs[saved.Pid], f; d != nil && d.Root != 0 && !files.File(d.Root).Dead {
+			f = func() error {
+				change, err := files.PrepareChroot(p.Threads[0], d.Root)
+				if err != nil {
+					return err
+				}
+				return keepingRoot(p, func() error { return script.Steps(change, inner) })
+			}
+		}
+	}
+	return f()
 }
 
 func unsharePids(t *tracee.Thread, ended bool) error {

@@ -29,7 +29,7 @@ func (l *planner) findInherited() error {
 			if slices.Contains(above, in) {
 				continue
 			} else if other := l.inherited[in]; other != 0 && other != p.Group {
-				return tracee.Unsupported("the pid namespace of pid %d, which has members of two process groups from outside", p.Pid)
+				return tracee.Unsupported("pid %d, to which no order of forks gives its process group", p.Pid)
 			}
 			l.inherited[in] = p.Group
 		}

@@ -22,7 +22,10 @@ static void binds(void) {
 	int file = open("/tmp/b/file", O_RDONLY), gone = open("/tmp/b/gone", O_RDONLY), covered = open("/tmp/b/under", O_RDONLY);
 	CHECK(!flock(file, LOCK_SH) && mmap(NULL, 1, PROT_READ, MAP_SHARED, file, 0) != MAP_FAILED);
 	CHECK(!unlinkat(outside, "gone", 0) && !mount("none", "/tmp/b/under", "tmpfs", MS_RDONLY, NULL) && !chdir("/tmp/b"));
+	static char mounts[1 << 16];
+	FILE *list = fopen("/proc/self/mountinfo", "r");
 	restore_twice();
+	CHECK(fread(mounts, 1, sizeof mounts, list) && strstr(mounts, " /tmp/b/under "));
 	FAILS(creat("new", 0600), EROFS);
 	FAILS(creat("under/new", 0600), EROFS);
 	FAILS(reopen(file, O_WRONLY), EROFS);

@@ -32,15 +32,18 @@ static void *forking(void *unused) {
 
 static void users(void) {
 	char name[16];
+	pthread_t thread;
 	enter(7, CLONE_NEWUTS | CLONE_NEWCGROUP);
 	CHECK(!sethostname("inner", 5));
 	enter(9, 0);
+	CHECK(!pipe(gate) && !pthread_create(&thread, NULL, steady, NULL));
 	CHECK(!prctl(PR_CAPBSET_DROP, CAP_KILL) && !prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
 	restore_twice();
 	CHECK(!gethostname(name, sizeof name) && !strcmp(name, "inner"));
 	FAILS(sethostname("other", 5), EPERM);
 	drop_capabilities();
 	restore_twice();
+	CHECK(write(gate[1], "", 1) == 1 && !pthread_join(thread, NULL));
 }
 
 static void unmapped(void) {

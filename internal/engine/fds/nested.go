@@ -5,15 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
+	"slices"
 	"strconv"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
-// A program may mount a devpts, whose terminals have numbers of their own.
+// This file has what is special about descriptors on the file systems that a program has mounted.
+// Each devpts numbers its terminals by itself.
 
 type terminalName struct {
 	dir   string // As in [Terminal].
@@ -69,4 +73,23 @@ func (c *capture) checkListing(d *description) error {
 		return nil
 	}
 	return fmt.Errorf("a directory of a tmpfs is half read: %w", obstacle.Busy)
+}
+
+var mountList = regexp.MustCompile(`^/(proc|\.stet/\d+)/\d+/(task/\d+/)?mount(s|info)$`)
+
+// checkMountList waits for the end of a sandbox's list of mounts, which has another order and other ids after a restore.
+func (c *capture) checkMountList(d *description, link string) error {
+	if d.Pos == 0 || d.Text != nil && len(d.Text.Line) == 0 || d.slot.table == nil || c.files.Namespaces.SetOf(d.slot.table.proc.NSPid) == nil || !mountList.MatchString(link) {
+		return nil
+	}
+	return fmt.Errorf("%s is half read in a sandbox: %w", link, obstacle.Busy)
+}
+
+// OpenMountLists opens those, if there are any, inside a call of withRoots. One lists what is below the root that its process has as it is opened.
+func (r *Restorer) OpenMountLists(withRoots func(*fileref.Opener, func() error) error) error {
+	wanted := func(d *Desc) bool { return mountList.MatchString(string(r.opener.File(d.File).Path)) }
+	if r.opener.Mounts == nil || !slices.ContainsFunc(r.ofKind(KindFile), func(i int) bool { return wanted(&r.state.Descs[i]) }) {
+		return nil
+	}
+	return withRoots(r.opener, func() error { return r.createFiles(wanted) })
 }
