@@ -89,8 +89,9 @@ type conn struct {
 	covered *tunnel.Covered
 	// atActor has the local and remote address of the actor's socket.
 	atActor [2]netip.AddrPort
-	// noted has the cuts that are not known to be committed. Set.mu guards it.
-	noted []noting
+	// noted has the cuts that are not known to be committed, and committed the output of the last that is. Set.mu guards them.
+	noted     []noting
+	committed uint64
 	// calls takes the connections on which the peer wants to carry on.
 	calls chan net.Conn
 	// first, if not nil, is the connection for its first session.

@@ -93,8 +93,8 @@ type cut struct {
 	deadline time.Time
 }
 
-// A noting says how much input the first cut after a moment holds.
-type noting struct{ moment, read uint64 }
+// A noting says how much input the first cut after a moment holds, and how much output it vouches for.
+type noting struct{ moment, read, written uint64 }
 
 func (k *cut) save(c *conn, p sockets.Position) *sockets.Relayed {
 	k.set.mu.Lock()
@@ -125,6 +125,7 @@ func (k *cut) save(c *conn, p sockets.Position) *sockets.Relayed {
 	saved.Output = c.socket.output(written, k.room, p.Unsent)
 	k.room -= uint64(len(saved.Output))
 	r.Kept, r.Delivered, r.At = written-uint64(len(saved.Output)), read, counters{}
+	note := noting{k.moment, read, min(written, *cmp.Or(r.Vouched, &written))}
 	if r.Vouched == nil { // Otherwise the anchor may have other bytes than those that have been written since.
 		if r.Vouched = &written; p.Ended {
 			written++
@@ -133,9 +134,9 @@ func (k *cut) save(c *conn, p sockets.Position) *sockets.Relayed {
 	saved.Note = r.encode()
 	k.set.mu.Lock()
 	defer k.set.mu.Unlock()
-	if n := len(c.noted); n == 0 || c.noted[n-1].read < read {
+	if n := len(c.noted); n == 0 || c.noted[n-1].read < note.read || c.noted[n-1].written < note.written {
 		const most = 16 // Of a long run of cuts without a commit, the first and the last will do.
-		c.noted = append(c.noted[:min(n, most)], noting{k.moment, read})
+		c.noted = append(c.noted[:min(n, most)], note)
 	}
 	return saved
 }
@@ -155,9 +156,7 @@ func (s *Set) followCommits() {
 		over := map[string][]string{}
 		s.mu.Lock()
 		for _, c := range s.conns {
-			for ; len(c.noted) > 0 && c.noted[0].moment < saved; c.noted = c.noted[1:] {
-				c.covered.Committed(c.noted[0].read)
-			}
+			c.committedLocked(saved)
 		}
 		for ; len(s.ended) > 0 && s.ended[0].moment < saved; s.ended = s.ended[1:] {
 			over[s.ended[0].egress] = append(over[s.ended[0].egress], s.ended[0].stream)
@@ -167,6 +166,22 @@ func (s *Set) followCommits() {
 			s.forget(address, streams...)
 		}
 	}
+}
+
+// committedLocked says that all moments before saved are.
+func (c *conn) committedLocked(saved uint64) {
+	for ; len(c.noted) > 0 && c.noted[0].moment < saved; c.noted = c.noted[1:] {
+		c.covered.Committed(c.noted[0].read)
+		c.committed = c.noted[0].written
+	}
+}
+
+// committedOutput returns how much of a connection's output the cuts before saved hold, or later ones that are committed.
+func (s *Set) committedOutput(c *conn, saved uint64) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c.committedLocked(saved)
+	return c.committed
 }
 
 func (s *Set) forget(address string, streams ...string) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -46,8 +47,8 @@ func (g gated) Finish(ctx context.Context) error {
 const (
 	// maxHold is how long a reply waits for its checkpoint before the connection is reset.
 	maxHold = 2 * time.Minute
-	// So that one checkpoint covers much, up to maxWide of an actor's connections get a wideBuffer.
-	maxWide, wideBuffer = 2, 16 << 20
+	// So that one checkpoint covers much, up to maxWide of an actor's connections get a wideBuffer, or a savedBuffer if each cut copies it.
+	maxWide, wideBuffer, savedBuffer = 2, 16 << 20, 6 << 20
 )
 
 // A durable socket yields nothing, not even its end, that a failover could take back.
@@ -58,9 +59,13 @@ type durable struct {
 	retained bool
 	// widen gives the socket a wideBuffer, if it can have one.
 	widen func()
+	// committed returns how far committed cuts have found the actor to have written, given that all moments before saved are.
+	committed func(saved uint64) uint64
 	// saved is the latest sighting that a checkpoint holds, and unsaved has the later ones.
 	saved   sighting
 	unsaved []sighting
+	// savedBefore is a moment before which all are.
+	savedBefore uint64
 	// earliest is the least moment that a sighting counts for.
 	earliest atomic.Uint64
 	// held says that it is waiting for a checkpoint, and overdue that it was when a flush gave up.
@@ -76,10 +81,14 @@ type sighting struct {
 
 func (d *durable) Await(ctx context.Context, offset uint64) (uint64, error) {
 	for d.saved.available <= offset && d.saved.end == nil {
+		d.unsaved = slices.DeleteFunc(d.unsaved, func(s sighting) bool { return s.available <= offset && s.end == nil })
 		if len(d.unsaved) == 0 {
 			if err := d.look(ctx, offset); err != nil {
 				return 0, err
 			}
+		}
+		if committed := d.committed(d.savedBefore); committed > offset && d.unsaved[0].available > offset { // A cut has seen those sooner.
+			return min(committed, d.unsaved[0].available), nil
 		}
 		if err := d.saveOldest(ctx); err != nil {
 			return 0, err
@@ -165,6 +174,6 @@ func (d *durable) saveOldest(ctx context.Context) error {
 	if err := <-result; err != nil {
 		return d.unsavable(ctx, err)
 	}
-	d.saved, d.unsaved = d.unsaved[0], d.unsaved[1:]
+	d.saved, d.savedBefore, d.unsaved = d.unsaved[0], moment+1, d.unsaved[1:]
 	return nil
 }

@@ -138,7 +138,10 @@ func (s *Set) addLocked(c *conn) {
 	s.conns[c.Stream], c.free = c, s.node.places.Take(s.owner)
 	g := gated{c.socket, s.actor.Heard, s.actor.AwaitPause}
 	if c.end = g; s.hold == HoldAll || s.hold == HoldReplies && c.Role == inbound {
-		c.held = &durable{gated: g, actor: s.actor, retained: c.Role == inbound && !s.once(c), widen: func() { s.widen(c) }}
+		c.held = &durable{
+			gated: g, actor: s.actor, retained: c.Role == inbound && !s.once(c),
+			widen: func() { s.widen(c) }, committed: func(saved uint64) uint64 { return s.committedOutput(c, saved) },
+		}
 		c.end = c.held
 	}
 	mode := tunnel.Plain
@@ -161,8 +164,12 @@ func (s *Set) addLocked(c *conn) {
 func (s *Set) widen(c *conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	size := wideBuffer
+	if s.hold == HoldAll {
+		size = savedBuffer
+	}
 	if !s.widened[c] && len(s.widened) < maxWide {
-		s.widened[c] = c.socket.fixBuffers(wideBuffer) == nil
+		s.widened[c] = c.socket.fixBuffers(size) == nil
 	}
 }
 

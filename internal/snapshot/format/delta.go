@@ -50,6 +50,7 @@ func (d *Differ) Diff(p []byte) Delta {
 		from := int(*d.slot(p[at:]))
 		n := commonPrefix(p[at:], d.base[from:])
 		if n < matchSize {
+			at += max(at-done, 0) >> 12 * matchSize // The longer nothing matches, the wider it steps. It still tries every alignment.
 			continue
 		}
 		start := max(at, done)
