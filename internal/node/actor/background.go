@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"time"
@@ -12,6 +13,19 @@ import (
 
 // latestLoad is when a volume loads itself, if its turn has not come.
 const latestLoad = 10 * time.Minute
+
+// longestClimb is how long the files of a hot actor put off its first routine cut. Its later ones are as far apart.
+const longestClimb = 3 * time.Second
+
+// awaitLoads returns when routine cuts may begin. One would hurry the load of the memory, and wait for it.
+// And a hot actor that waits for its files changes so little that it would be cut all the time, which slows their load.
+func (in *saver) awaitLoads() {
+	ctx, cancel := context.WithTimeout(in.ctx, longestClimb)
+	defer cancel()
+	if in.loading.Wait(); in.climbs && in.record.Spec.Sooner {
+		_ = in.volume.Load(ctx) // It goes on.
+	}
+}
 
 // loadFiles fetches the blocks that the actor has not asked for, and then removes its warm copy.
 func (in *saver) loadFiles() {

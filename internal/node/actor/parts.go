@@ -50,10 +50,12 @@ type parts struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
-	warmCopy     *warmCopy
-	volume       *volume.Volume
-	sandbox      *sandbox.Sandbox
-	renumbered   bool // Its files have other device numbers than they had.
+	warmCopy   *warmCopy
+	volume     *volume.Volume
+	sandbox    *sandbox.Sandbox
+	renumbered bool // Its files have other device numbers than they had.
+	// climbs says that it was hot, and cannot be so again before its files are loaded.
+	climbs       bool
 	link         *network.Link
 	stage        *stage.Stage
 	tree         *engine.Tree

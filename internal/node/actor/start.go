@@ -97,6 +97,7 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 		return fmt.Errorf("restore generation %d: %w", from.Generation, err)
 	}
 	if !in.Rehearsal() && needsFiles(saved) {
+		in.climbs = isHot(saved)
 		b.fetchFiles(began)
 	}
 	took := time.Since(began)

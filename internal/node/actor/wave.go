@@ -107,9 +107,12 @@ func (w *wave) backfill(ctx context.Context) context.Context {
 	return w.ranked(idleMemoryDelay)(page.WithWidth(ctx, backfillWidth))
 }
 
+// isHot reports whether the actor was rewriting much of its memory.
+func isHot(saved *packstore.Generation) bool { return saved.Recent("mem/") > hotMemory }
+
 // memoryDelay ranks the memory that is loaded before the actor runs.
 func memoryDelay(saved *packstore.Generation) time.Duration {
-	if saved.Recent("mem/") > hotMemory {
+	if isHot(saved) {
 		return hotMemoryDelay
 	}
 	return busyMemoryDelay
