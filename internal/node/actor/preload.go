@@ -38,8 +38,7 @@ func memorySpaces(g *packstore.Generation) (names []string, size uint64) {
 
 // update brings the pages up to a generation, and reports whether it holds all of its memory.
 // It holds none of an actor whose forks make that more than its limit, or that the host can hardly spare.
-// It calls yield between pages.
-func (p *preloaded) update(ctx context.Context, g *packstore.Generation, limit int64, yield func()) bool {
+func (p *preloaded) update(ctx context.Context, g *packstore.Generation, limit int64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	names, size := memorySpaces(g)
@@ -53,19 +52,7 @@ func (p *preloaded) update(ctx context.Context, g *packstore.Generation, limit i
 		p.pages.Retain(nil)
 		return false
 	}
-	return !slices.ContainsFunc(names, func(name string) bool { return p.pages.Fill(ctx, name, yielding{g.Space(name), yield}) != nil })
-}
-
-type yielding struct {
-	page.Space
-	yield func()
-}
-
-func (y yielding) Load(ctx context.Context, want page.Ranges, put func([]byte, uint64) error) error {
-	return y.Space.Load(ctx, want, func(p []byte, off uint64) error {
-		y.yield()
-		return put(p, off)
-	})
+	return !slices.ContainsFunc(names, func(name string) bool { return p.pages.Fill(ctx, name, g.Space(name)) != nil })
 }
 
 func (p *preloaded) forgetChangesLocked(g *packstore.Generation, names []string) {
@@ -118,7 +105,7 @@ func (in builder) restoreProcesses(ctx context.Context, saved *packstore.Generat
 	memory, limit := &in.warmCopy.memory, in.record.Spec.Memory
 	// A rehearsal need not fill memory that has just been read whole, and would fit even if no page were
 	// shared. That is most of what it, and its end, would add to the blackout.
-	if why == life.Move && in.Rehearsal() && memory.update(ctx, saved, limit-limit/8, func() {}) {
+	if why == life.Move && in.Rehearsal() && memory.update(ctx, saved, limit-limit/8) {
 		in.tree.LeaveHollow()
 		return in.tree.Restore(ctx, saved.State, saved)
 	}

@@ -73,11 +73,12 @@ func (h *Host) Warm(ctx context.Context, id string) error {
 	defer h.warmCopyOf(id) // The wait for the actor begins again.
 	w.stocking.Lock()
 	defer w.stocking.Unlock()
+	// Actors that are being rebuilt stand still, and this one does not.
+	ctx = page.WithTurns(ctx, h.wave.yielder())
 	head, saved, err := w.cache.StockAll(ctx)
 	// The memory of an actor that is ahead of its generation is about to be stored anew.
 	if w.stocked = err == nil; w.stocked && !w.cache.Provisional().Follows(head) {
-		// Actors that are being rebuilt stand still, and this one does not.
-		w.memory.update(ctx, saved, head.Spec.Memory, h.wave.yielder(ctx))
+		w.memory.update(ctx, saved, head.Spec.Memory)
 	}
 	return err
 }

@@ -64,13 +64,14 @@ func (w *wave) yieldUntil(ctx context.Context, end time.Time) (waited bool) {
 	return waited
 }
 
-// yielder is yield for the pieces of one load, which share one allowance from their first wait. Goroutines may share it.
-func (w *wave) yielder(ctx context.Context) func() {
+// yielder is yield for the turns of one load, which share one allowance from their first wait.
+func (w *wave) yielder() page.Turn {
 	end := sync.OnceValue(func() time.Time { return time.Now().Add(longestYield) })
-	return func() {
+	return func(ctx context.Context) func() {
 		if !w.calm() {
 			w.yieldUntil(ctx, end())
 		}
+		return func() {}
 	}
 }
 

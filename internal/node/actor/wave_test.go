@@ -9,7 +9,8 @@ import (
 func TestThePiecesOfALoadGiveWayOnlyOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWave()
-		yield := w.yielder(t.Context())
+		turn := w.yielder()
+		yield := func() { turn(t.Context())() }
 		yield()
 		time.Sleep(time.Minute)
 		defer w.hurry()()

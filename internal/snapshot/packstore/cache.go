@@ -124,6 +124,7 @@ func (s *Cache) stock(ctx context.Context, spaces ...format.Extents) error {
 	group.SetLimit(page.Width(ctx, parallelReads))
 	for batch := range spans(lacking) {
 		group.Go(func() error {
+			defer page.AwaitTurn(ctx)()
 			return s.packs.fetchSpan(ctx, batch, func(stored []byte) error {
 				return s.packs.writeCache(batch[0].Frame.Key, stored, batch[0].Frame.Offset)
 			})
