@@ -26,7 +26,8 @@ func (w *Worker) Stream(id string, follower *Worker) {
 		if !in.open || !in.live() || h.Generation == 0 {
 			return
 		}
-		cut := heads.Provisional{Kept: heads.Kept{Generation: h.NextGeneration(), Manifest: s.newManifest()}, Node: w.Name, Epoch: in.epoch, Base: h.Latest().Manifest}
+		kept := heads.Kept{Generation: h.NextGeneration(), Manifest: s.newManifest(), CutAt: time.Time{}.Add(time.Minute)}
+		cut := heads.Provisional{Kept: kept, Node: w.Name, Epoch: in.epoch, Base: h.Latest().Manifest}
 		s.provisional[cut.Manifest] = &provisionalCut{Provisional: cut}
 		s.send(&to.process, max(w.isolatedUntil(), follower.isolatedUntil()), func() { to.cuts[id] = cut })
 	})

@@ -157,3 +157,26 @@ func TestAdoptionsAmongRandomFaults(t *testing.T) {
 		t.Fatal("no follower has adopted a cut")
 	}
 }
+
+func TestAHotActorIsMovedToItsFollower(t *testing.T) {
+	for seed := range *seeds / 5 {
+		s, _, follower := streaming(seed)
+		s.Do(func(sc *placement.Scheduler) { sc.Move("a0", "") })
+		s.Run(10 * time.Second)
+		if checkSettled(t, s, seed); s.Running("a0")[0] != follower.Name {
+			t.Fatalf("seed %d: %s followed it, and it runs on %v", seed, follower.Name, s.Running("a0"))
+		}
+	}
+}
+
+func TestNoRivalOvertakesAnAdoptionThatIsInTime(t *testing.T) {
+	s, owner, follower := streaming(1)
+	s.WarmTime = time.Minute // The simulated leader then waits for a call, as the real one does.
+	owner.Kill()
+	runUntilStep(s, follower, life.Adopt, 20*time.Second)
+	follower.HeadsCutUntil = s.now + 20*time.Second
+	s.Run(time.Minute)
+	if checkSettled(t, s, 1); s.Adoptions != 1 {
+		t.Errorf("it runs on %v without the cut that %s had", s.Running("a0"), follower.Name)
+	}
+}

@@ -27,16 +27,24 @@ func (d dispatcher) tellFollowers() {
 		lists := followers.Lists()
 		round := min(time.Duration(len(lists))*followEach, followLatest)
 		var calls errgroup.Group
-		for address, list := range lists {
-			calls.Go(func() error {
-				ctx, cancel := context.WithTimeout(d.t.ctx, followSoonest)
-				defer cancel()
-				_, err := d.t.config.Clients.Worker(address).Follow(ctx, connect.NewRequest(&v1.FollowRequest{Ids: list.IDs, Followers: list.Followers}))
-				return err
-			})
-			_ = timers.Sleep(d.t.ctx, round/time.Duration(len(lists)))
+		for _, urgent := range []bool{true, false} {
+			for address, list := range lists {
+				if list.Urgent == urgent {
+					calls.Go(func() error { return d.tellFollower(address, list) })
+				}
+				if !urgent {
+					_ = timers.Sleep(d.t.ctx, round/time.Duration(len(lists)))
+				}
+			}
 		}
 		_ = calls.Wait() // The next round tells them again.
 		_ = timers.Sleep(d.t.ctx, followSoonest-round)
 	}
+}
+
+func (d dispatcher) tellFollower(address string, list *placement.FollowList) error {
+	ctx, cancel := context.WithTimeout(d.t.ctx, followSoonest)
+	defer cancel()
+	_, err := d.t.config.Clients.Worker(address).Follow(ctx, connect.NewRequest(&v1.FollowRequest{Ids: list.IDs, Followers: list.Followers}))
+	return err
 }

@@ -31,6 +31,8 @@ type followed struct {
 	on candidate
 	// named is the worker that its record names, if any.
 	named *node
+	// renamed says that it has only just been named.
+	renamed bool
 }
 
 func (n *node) candidate() candidate {
@@ -102,7 +104,7 @@ func (f *followed) choose(workers []candidate, excess func(*node) int) (best can
 }
 
 func (s *Scheduler) followed(a *actor, on *node) followed {
-	return followed{a.ID, on.candidate(), s.nodes[a.Follower]}
+	return followed{id: a.ID, on: on.candidate(), named: s.nodes[a.Follower]}
 }
 
 // follower returns that of an actor which runs, or last ran, on a worker. It may be nil.
@@ -135,7 +137,9 @@ func (s *Scheduler) needToMove(a *actor) need {
 }
 
 // nameFollowers gives each worker about as many hot actors to follow. One that has an actor already keeps one more than its share.
-func (s *Scheduler) nameFollowers(hot []*actor, workers []candidate) {
+// It returns the actors that have a new one.
+func (s *Scheduler) nameFollowers(hot []*actor, workers []candidate) map[*actor]bool {
+	renamed := map[*actor]bool{}
 	slices.SortFunc(hot, func(a, b *actor) int { return cmp.Or(cmp.Compare(b.Follower, a.Follower), cmp.Compare(a.ID, b.ID)) })
 	share, load := (len(hot)-1)/max(len(workers), 1)+1, map[*node]int{}
 	for _, a := range hot {
@@ -150,10 +154,11 @@ func (s *Scheduler) nameFollowers(hot []*actor, workers []candidate) {
 			return max(0, load[n]+1-share)
 		}).node
 		if load[n]++; n != nil && n != f.named {
-			a.Follower = n.Name
+			a.Follower, renamed[a] = n.Name, true
 			s.save(a)
 		}
 	}
+	return renamed
 }
 
 // Followers visits every actor and names the followers of the hot ones. It leaves the rest of the work to [Followers.Lists].
@@ -167,9 +172,10 @@ func (s *Scheduler) Followers() Followers {
 		}
 	}
 	f := Followers{s.candidates(), make([]followed, len(all))}
-	s.nameFollowers(hot, f.workers)
+	renamed := s.nameFollowers(hot, f.workers)
 	for i, a := range all {
 		f.actors[i] = s.followed(a, a.at.node)
+		f.actors[i].renamed = renamed[a]
 	}
 	return f
 }
@@ -180,6 +186,8 @@ type FollowList struct {
 	IDs []string
 	// Followers has the address of the follower of each of its own actors.
 	Followers map[string]string
+	// Urgent says that a hot one may be sending its cuts to a worker which would no longer take it over.
+	Urgent bool
 }
 
 // Lists returns each worker's, by its address.
@@ -196,6 +204,7 @@ func (f Followers) Lists() map[string]*FollowList {
 	}
 	for _, a := range f.actors {
 		owner := listOf(a.on)
+		owner.Urgent = owner.Urgent || a.renamed
 		if w := a.choose(f.workers, nil); w.node != nil {
 			listOf(w).IDs, owner.Followers[a.id] = append(listOf(w).IDs, a.id), w.address
 		}
