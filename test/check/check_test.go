@@ -48,3 +48,10 @@ func TestALockOnTheDiskHoldsUnderFaults(t *testing.T) {
 		t.Error("a promise was broken, or not tested")
 	}
 }
+
+func TestPromisesHoldForAHotActor(t *testing.T) {
+	load := record.Load{Special: []history.Kind{history.Hot}, Node: "worker-1"}
+	if _, v := play(t, load, "hot-owner-fails", "hot-both-fail", "hot-store-fails"); len(v.Violations) > 0 || v.Checked[judge.Durable] == 0 {
+		t.Error("a promise was broken, or not tested")
+	}
+}

@@ -41,6 +41,7 @@ type Cluster struct {
 
 	binary, dir string
 	direct      bool
+	bandwidth   int
 	world       networktest.World
 	names       net.PacketConn
 	janitor     *exec.Cmd
@@ -49,7 +50,7 @@ type Cluster struct {
 
 // Start brings up a cluster of the stet binary in a new directory, as the plan needs it. Close removes it, all but its logs.
 func Start(ctx context.Context, binary, dir string, p Plan) (_ *Cluster, err error) {
-	c := &Cluster{binary: cmp.Or(p.From, binary), dir: dir, direct: p.Direct}
+	c := &Cluster{binary: cmp.Or(p.From, binary), dir: dir, direct: p.Direct, bandwidth: p.bandwidth()}
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -102,7 +103,7 @@ func (c *Cluster) buildOutside(context.Context) (err error) {
 }
 
 func (c *Cluster) up(ctx context.Context) error {
-	return c.stet(ctx, "up", "--port=0", fmt.Sprint("--direct=", c.direct), fmt.Sprint("--workers=", workers), "--resolvers="+networktest.NameServer.String(),
+	return c.stet(ctx, "up", "--port=0", fmt.Sprint("--bandwidth=", c.bandwidth), fmt.Sprint("--direct=", c.direct), fmt.Sprint("--workers=", workers), "--resolvers="+networktest.NameServer.String(),
 		fmt.Sprintf("--egress-netns=/proc/%d/fd/%d", os.Getpid(), c.world.Host.Fd()))
 }
 

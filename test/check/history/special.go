@@ -18,6 +18,8 @@ const (
 	Large Kind = "large"
 	// Huge has so much memory and so many files that faults fall into its restores.
 	Huge Kind = "huge"
+	// Hot changes so much that its cuts go to its follower. It is only for the stories that begin with "hot-".
+	Hot Kind = "hot"
 	// Branching is moved, forked and rolled back by calls that are broken off and repeated.
 	Branching Kind = "branching"
 	// Tenant belongs to a tenant, who runs commands in it while others try to.

@@ -55,6 +55,7 @@ var (
 		history.Sleeper:        {64, 1, 200, 200, 0, never},
 		history.Large:          {20 << 10, 1, 10, 5, 0, time.Second},
 		history.Huge:           {96 << 10, 1, 25, 5, 0, 0},
+		history.Hot:            typical,
 		history.Branching:      typical,
 		history.Tenant:         typical,
 		history.Resting:        {64, 1, 0, 0, 0, 0},
@@ -125,6 +126,8 @@ func (a *actor) spec(outside net.PacketConn) *v1.Spec {
 	switch a.Kind {
 	case history.Cramped:
 		spec.Env, spec.MemoryBytes, spec.DiskBytes = []string{"CRAMPED=1"}, 96<<20, 64<<20
+	case history.Hot:
+		spec.Env = []string{"HOT=1"}
 	case history.Threaded:
 		spec.Env = []string{"THREADED=1"}
 	case history.Holding:
@@ -160,7 +163,7 @@ func (a *actor) clients(n int) []func(context.Context) {
 	write, read := every(100*time.Millisecond, a.write), every(time.Second, a.readHead)
 	save := every(time.Duration(1+n%3)*time.Second, a.save)
 	switch a.Kind {
-	case history.DurableReplies, history.SelfSaving:
+	case history.DurableReplies, history.SelfSaving, history.Hot:
 		return loops(write, read)
 	case history.Sleeper: // The gateway keeps its connection open for 1.5 s, so requests come before, while and after it falls asleep.
 		return loops(a.sometimes(history.IdleAfter+1400*time.Millisecond), read, every(8*time.Second, a.save))

@@ -1,0 +1,95 @@
+package chaos
+
+import (
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/stet-run/stet/test/check/history"
+)
+
+// These stories need an actor of the kind [history.Hot], whose follower has a cut that the store lacks.
+
+// hotBandwidth is what workers may send the store in a plan that has one of them. It keeps that actor waiting.
+const hotBandwidth = 4_000_000
+
+func (p Plan) bandwidth() int {
+	if slices.ContainsFunc(p.Stories, func(name string) bool { return strings.HasPrefix(name, "hot-") }) {
+		return hotBandwidth
+	}
+	return 0
+}
+
+// ahead waits for such a cut. The follower is the worker that has last been sent a full pack.
+func (s *scene) ahead() (actor int, owner, follower string) {
+	actor = s.r.Find(history.Hot)
+	s.do(func() (err error) { owner, err = s.r.Ahead(s.ctx, actor); return err })
+	var newest time.Time
+	for _, node := range s.nodes(onWorkers) {
+		_ = filepath.Walk(filepath.Join(s.c.disk(node), "warm"), func(_ string, info fs.FileInfo, err error) error { // Packs come and go.
+			if err == nil && node != owner && info.Size() > 2<<20 && info.ModTime().After(newest) {
+				follower, newest = node, info.ModTime()
+			}
+			return nil
+		})
+	}
+	return actor, owner, follower
+}
+
+func (s *scene) anyEnd() string { return s.pick("kill", "pause", "hang", "isolate") }
+
+// intoAdoption fails the owner, and returns at once, in its follower's rebuild, or in its upload.
+func intoAdoption(s *scene) (owner, follower string) {
+	actor, owner, follower := s.ahead()
+	s.wait(0, 3)
+	switch s.fail(s.anyEnd(), owner); s.IntN(4) {
+	case 0:
+	case 1:
+		s.wait(0.4, 1.6)
+	default:
+		s.heir(actor, owner)
+	}
+	return owner, follower
+}
+
+func hotOwnerFails(s *scene) {
+	owner, _ := intoAdoption(s)
+	s.replaced(owner)
+}
+
+func hotOwnerRestarts(s *scene) {
+	_, owner, _ := s.ahead()
+	s.wait(0, 3)
+	s.fail("restart", owner)
+	s.wait(0, 4)
+	s.fail("kill", owner)
+	s.replaced(owner)
+}
+
+func hotFollowerFails(s *scene) {
+	_, _, follower := s.ahead()
+	s.wait(0, 3)
+	s.fail(s.pick("kill", "wipe", "restart", "pause", "hang", "isolate"), follower)
+	s.wait(1, 8)
+	s.mend()
+	hotOwnerFails(s)
+}
+
+func hotBothFail(s *scene) {
+	owner, follower := intoAdoption(s)
+	s.fail(s.anyEnd(), follower)
+	s.replaced(owner, follower)
+}
+
+func hotStoreFails(s *scene) {
+	owner, follower := intoAdoption(s)
+	if s.IntN(3) == 0 { // Its swaps land, and it does not hear so.
+		s.cut(follower, "in", "store")
+		s.replaced(owner)
+		return
+	}
+	s.fail(s.pick("kill", "pause", "isolate"), s.nodes(onStores)[s.IntN(3):]...)
+	s.wait(3, 14)
+}
