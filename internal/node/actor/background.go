@@ -17,9 +17,9 @@ const latestLoad = 10 * time.Minute
 // longestClimb is how long the files of a hot actor put off its first routine cut. Its later ones are as far apart.
 const longestClimb = 3 * time.Second
 
-// awaitLoads returns when routine cuts may begin. One would hurry the load of the memory, and wait for it.
+// awaitFullSpeed returns when routine cuts may begin. One would hurry the load of the memory, and wait for it.
 // And a hot actor that waits for its files changes so little that it would be cut all the time, which slows their load.
-func (in *saver) awaitLoads() {
+func (in *saver) awaitFullSpeed() {
 	ctx, cancel := context.WithTimeout(in.ctx, longestClimb)
 	defer cancel()
 	if in.loading.Wait(); in.climbs && in.record.Spec.Sooner {
@@ -32,7 +32,7 @@ func (in *saver) loadFiles() {
 	if in.record.RestoredFrom > 0 {
 		go in.rewarm()
 	}
-	if in.loading.Wait(); in.awaitLoading() {
+	if in.awaitFullSpeed(); in.awaitLoading() {
 		_ = in.volume.Load(in.ctx) // It fails only as the instance ends.
 		in.client().Finish(sched.Load, 0)
 	}

@@ -42,7 +42,7 @@ func (l *loads) choose(id string, why life.Occasion, saved *packstore.Generation
 	if _, failed := l.failed.LoadAndDelete(id); failed {
 		return nil
 	}
-	d := &engine.Demand{Bulk: l.wave.ranked(memoryDelay(saved)), Ended: func(error) { l.busy.Release(1) }}
+	d := &engine.Demand{Bulk: l.wave.ranked(memoryDelay(saved.Recent("mem/"))), Ended: func(error) { l.busy.Release(1) }}
 	switch why {
 	case life.Resume: // Less is loaded as quickly as it would be asked for.
 		d.Least = 64 << 20
@@ -64,7 +64,7 @@ func (l *loads) choose(id string, why life.Occasion, saved *packstore.Generation
 // restoreTree rebuilds the processes of saved from src, and leaves their memory to be loaded on demand if it can.
 func (in builder) restoreTree(ctx context.Context, saved *packstore.Generation, src page.Source, why life.Occasion) error {
 	loads := in.host.loads
-	d, ctx := loads.choose(in.ID(), why, saved), loads.wave.ranked(memoryDelay(saved))(ctx)
+	d, ctx := loads.choose(in.ID(), why, saved), loads.wave.ranked(memoryDelay(saved.Recent("mem/")))(ctx)
 	if d == nil {
 		return in.tree.Restore(ctx, saved.State, src)
 	}

@@ -68,7 +68,7 @@ func (in *saver) unsaved() time.Duration {
 // beginSaving has a running instance saved, loaded and collected until it ends.
 func (in *saver) beginSaving() {
 	go func() {
-		in.awaitLoads()
+		in.awaitFullSpeed()
 		if in.record.RestoredFrom > 0 {
 			in.charged.Store(in.memoryCharged())
 		}

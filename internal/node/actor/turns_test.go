@@ -28,6 +28,7 @@ func timeLoad(turn page.Turn, count int) time.Duration {
 }
 
 func TestLoadsTakeTurnsByTheWorkAtStake(t *testing.T) {
+	hotMemoryDelay, busyMemoryDelay := memoryDelay(600<<20), memoryDelay(20<<20)
 	for name, c := range map[string]struct{ first, second, most time.Duration }{
 		"hot memory passes a typical actor's":  {busyMemoryDelay, hotMemoryDelay, 100 * time.Millisecond},
 		"memory passes files":                  {filesDelay, busyMemoryDelay, 100 * time.Millisecond},

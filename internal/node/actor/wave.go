@@ -3,6 +3,7 @@ package actor
 import (
 	"context"
 	"log/slog"
+	"math/bits"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -86,17 +87,17 @@ func (w *wave) backfillTurn(ctx context.Context) (done func()) {
 
 // The loads of a wave get their turns in this order, each as if it had begun so much later.
 const (
-	hotMemoryDelay  = 0
-	busyMemoryDelay = 200 * time.Millisecond
-	filesDelay      = time.Second
-	idleMemoryDelay = longestYield
+	// Memory comes halvingDelay later for each halving of what the actor has just rewritten, from hotMemory down.
+	halvingDelay, mostHalvings = 100 * time.Millisecond, 8
+	filesDelay                 = time.Second
+	idleMemoryDelay            = longestYield
 )
 
 // ranked returns what gives a load's context its place in the wave. All but busy actors' memory comes last from the store too.
 func (w *wave) ranked(delay time.Duration) func(context.Context) context.Context {
 	turn := sync.OnceValue(func() page.Turn { return w.turns.after(delay) })
 	return func(ctx context.Context) context.Context {
-		if delay > busyMemoryDelay {
+		if delay >= filesDelay {
 			ctx = sched.InBackground(ctx)
 		}
 		return page.WithTurns(ctx, turn())
@@ -111,12 +112,9 @@ func (w *wave) backfill(ctx context.Context) context.Context {
 // isHot reports whether the actor was rewriting much of its memory.
 func isHot(saved *packstore.Generation) bool { return saved.Recent("mem/") > hotMemory }
 
-// memoryDelay ranks the memory that is loaded before the actor runs.
-func memoryDelay(saved *packstore.Generation) time.Duration {
-	if isHot(saved) {
-		return hotMemoryDelay
-	}
-	return busyMemoryDelay
+// memoryDelay ranks the memory of an actor that has just rewritten so much of it.
+func memoryDelay(recent uint64) time.Duration {
+	return halvingDelay * time.Duration(min(bits.Len64(hotMemory/(recent+1)), mostHalvings))
 }
 
 // needsFiles reports whether the actor was so busy with its files that it had better have them all.
