@@ -171,3 +171,28 @@ func BenchmarkMappings(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkSharedPause cuts a program that has 2 GiB of shared memory, and writes little of it.
+func BenchmarkSharedPause(b *testing.B) {
+	for name, fd := range map[string]string{"anonymous": "-1", "memfd": "fd"} {
+		b.Run(name, func(b *testing.B) {
+			a := enginetest.New(b)
+			a.Start("python3", "-uc", `import mmap, os, random, time
+size, fd = 2 << 30, os.memfd_create("m")
+os.ftruncate(fd, size)
+m = mmap.mmap(`+fd+`, size)
+for at in range(0, size, 4096): m[at] = 1
+print("ready")
+while not time.sleep(0.001): m[random.randrange(size)] = 2`).Expect("ready\n")
+			var pauses []time.Duration
+			for b.Loop() {
+				c, err := a.TryCut(engine.CutOptions{MayBeLong: true}, false)
+				check(b, err)
+				a.Stage.Committed()
+				pauses = append(pauses, c.Pause)
+			}
+			slices.Sort(pauses)
+			b.ReportMetric(pauses[len(pauses)/2].Seconds()*1e3, "pause-ms")
+		})
+	}
+}

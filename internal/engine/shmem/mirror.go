@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/host/stage"
 )
 
@@ -78,7 +79,8 @@ func (m *mirror) unmap() {
 // If the object changes meanwhile, the mirror still describes what was staged.
 // Of the pages that it knows, it looks only at the suspects.
 func (m *mirror) update(st *stage.Stage, fd int, size uint64, mapped bool, suspects page.Ranges) error {
-	for _, r := range st.Reclaim(m.space) {
+	lost := st.Reclaim(m.space)
+	for _, r := range lost {
 		for off := r.Start; off < r.End; off += page.Size {
 			m.chunk(off / chunkSize)[off%chunkSize/page.Size] = unknown
 		}
@@ -97,6 +99,7 @@ func (m *mirror) update(st *stage.Stage, fd int, size uint64, mapped bool, suspe
 	if err != nil {
 		return err
 	}
+	suspects = suspects.Union(lost).Union(data.Subtract(m.data)).Union(m.data.Subtract(data))
 	m.data = data
 	for _, r := range data {
 		for n := r.Start / chunkSize; n*chunkSize < r.End; n++ {
@@ -106,13 +109,15 @@ func (m *mirror) update(st *stage.Stage, fd int, size uint64, mapped bool, suspe
 	var g errgroup.Group
 	g.SetLimit(runtime.GOMAXPROCS(0))
 	for n, known := range m.chunks {
-		here := data.Intersect(page.Ranges{{Start: n * chunkSize, End: (n + 1) * chunkSize}})
-		if len(here) == 0 {
-			st.Discard(m.space, page.Range{Start: n * chunkSize, End: (n + 1) * chunkSize})
+		chunk := page.Range{Start: n * chunkSize, End: (n + 1) * chunkSize}
+		if !data.Meets(chunk) {
+			st.Discard(m.space, chunk)
 			delete(m.chunks, n)
-			continue
+		} else if suspects.Meets(chunk) {
+			g.Go(func() error {
+				return m.updateChunk(st, fd, chunk.Start, known, data.Intersect(page.Ranges{chunk}), suspects)
+			})
 		}
-		g.Go(func() error { return m.updateChunk(st, fd, n*chunkSize, known, here, suspects) })
 	}
 	return g.Wait()
 }
@@ -199,30 +204,41 @@ func readTail(fd int, size uint64, buf []byte) error {
 }
 
 // allocated lists the pages that are not holes. Reading a hole through a mapping would fill it.
-func allocated(fd int, size uint64) (data page.Ranges, err error) {
-	for off := int64(0); uint64(off) < size; {
+func allocated(fd int, size uint64) (page.Ranges, error) {
+	const leastPiece = 32 * chunkSize
+	piece := max(leastPiece, size/uint64(2*runtime.GOMAXPROCS(0))/chunkSize*chunkSize)
+	found := make([]page.Ranges, (size+piece-1)/piece)
+	err := parallel.All(len(found), func(i int) (err error) {
+		found[i], err = allocatedIn(fd, uint64(i)*piece, min(size, uint64(i+1)*piece))
+		return err
+	})
+	return page.Normalize(slices.Concat(found...)), err
+}
+
+func allocatedIn(fd int, from, end uint64) (data page.Ranges, err error) {
+	for off := int64(from); uint64(off) < end; {
 		start, err := unix.Seek(fd, off, unix.SEEK_DATA)
-		if err == nil {
-			off, err = nextHole(fd, start, int64(size))
+		if err == nil && uint64(start) < end {
+			off, err = nextHole(fd, start, end)
 		}
-		if errors.Is(err, unix.ENXIO) {
+		if errors.Is(err, unix.ENXIO) || err == nil && uint64(start) >= end {
 			break
 		} else if err != nil {
 			return nil, fmt.Errorf("lseek: %w", err)
 		}
-		data = data.Append(page.Range{Start: page.Floor(uint64(start)), End: min(page.Ceil(uint64(off)), size)})
+		data = data.Append(page.Range{Start: page.Floor(uint64(start)), End: min(page.Ceil(uint64(off)), end)})
 	}
 	return data, nil
 }
 
 // nextHole is SEEK_HOLE, which locks every page on its way. Counting pages is much
-// quicker, so it first skips the chunks that are wholly in memory.
-func nextHole(fd int, off, size int64) (int64, error) {
-	for ; off+chunkSize < size; off += chunkSize {
+// quicker, so it first skips the chunks that are wholly in memory, until it is past the end.
+func nextHole(fd int, off int64, end uint64) (int64, error) {
+	for ; uint64(off) < end; off += chunkSize {
 		var count unix.Cachestat_t
 		if unix.Cachestat(uint(fd), &unix.CachestatRange{Off: uint64(off), Len: chunkSize}, &count, 0) != nil || count.Cache < chunkSize/page.Size {
-			break
+			return unix.Seek(fd, off, unix.SEEK_HOLE)
 		}
 	}
-	return unix.Seek(fd, off, unix.SEEK_HOLE)
+	return off, nil
 }
