@@ -50,7 +50,7 @@ type planner struct {
 	last    []step
 
 	nested          *nest.State
-	inherited       map[nest.ID]pidns.ActorPID
+	inherited       map[pidns.ActorPID]pidns.ActorPID
 	forked, founded map[pidns.ActorPID]bool // The saved processes, and the groups, that exist so far.
 	premature       *Process                // One that had to be forked before it was ready.
 }
@@ -76,7 +76,8 @@ func plan(saved []*Process, nested *nest.State, order Order) ([]step, error) {
 	}
 	l.findHomes()
 	l.findFosters(order)
-	if err := cmp.Or(l.findBirths(), l.findInherited()); err != nil {
+	l.findInherited()
+	if err := l.findBirths(); err != nil {
 		return nil, err
 	}
 	l.orphans = l.inTurn(slices.DeleteFunc(slices.Clone(saved), func(p *Process) bool { return !l.adopted[p.Pid] }))

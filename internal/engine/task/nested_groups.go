@@ -5,7 +5,6 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/nest"
-	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 // A process cannot name a group that began outside its pid namespace, and so must inherit it.
@@ -17,24 +16,14 @@ func sees(s *nest.State, p *Process, id pidns.ActorPID) bool {
 	return in == 0 || slices.Contains(s.Chain(s.Pids[id].In), in)
 }
 
-// findInherited notes, for each pid namespace, the group from outside it that has members within.
-func (l *planner) findInherited() error {
-	l.inherited = map[nest.ID]pidns.ActorPID{}
+// findInherited notes such a group for each member, and for its ancestors that cannot name it either.
+func (l *planner) findInherited() {
+	l.inherited = map[pidns.ActorPID]pidns.ActorPID{}
 	for _, p := range l.order {
-		if sees(l.nested, p, p.Group) {
-			continue
-		}
-		above := l.nested.Chain(l.nested.Pids[p.Group].In)
-		for _, in := range l.nested.Chain(p.namespaces().In[nest.Pid]) {
-			if slices.Contains(above, in) {
-				continue
-			} else if other := l.inherited[in]; other != 0 && other != p.Group {
-				return tracee.Unsupported("pid %d, to which no order of forks gives its process group", p.Pid)
-			}
-			l.inherited[in] = p.Group
+		for heir := p; !sees(l.nested, heir, p.Group); heir = l.procs[heir.Parent] {
+			l.inherited[heir.Pid] = p.Group // If it needs two, its route finds out.
 		}
 	}
-	return nil
 }
 
 // crosses reports whether p is in another pid namespace than its parent.
@@ -44,7 +33,7 @@ func (l *planner) crosses(p *Process) bool {
 
 // groupAtBirth returns the group that p must be put in as it is forked, or 0.
 func (l *planner) groupAtBirth(p *Process) pidns.ActorPID {
-	if group := l.inherited[p.namespaces().In[nest.Pid]]; group != 0 && l.crosses(p) && sees(l.nested, l.procs[p.Parent], group) {
+	if group := l.inherited[p.Pid]; group != 0 && l.crosses(p) && sees(l.nested, l.procs[p.Parent], group) {
 		return group
 	}
 	return 0

@@ -21,7 +21,8 @@ import (
 // A place is the namespaces and ids that a process has at some point of a restore.
 type place struct {
 	nest.Set
-	ids *Credentials
+	ids   *Credentials
+	group pidns.ActorPID
 }
 
 // A move is one change of place. Only one of its fields is set, apart from the first.
@@ -67,22 +68,26 @@ func (s *State) findRoutes(steps []step) (map[pidns.ActorPID]*route, error) {
 	if s.Nested == nil {
 		return nil, nil
 	}
-	r := &router{State: s.Nested, routes: map[pidns.ActorPID]*route{initPid: {place: place{ids: &Credentials{}}}}, founded: map[nest.ID]bool{}}
+	r := &router{State: s.Nested, routes: map[pidns.ActorPID]*route{initPid: {place: place{ids: &Credentials{}, group: initPid}}}, founded: map[nest.ID]bool{}}
 	saved, sharesDirectories := map[pidns.ActorPID]*Process{}, map[pidns.ActorPID]bool{}
 	for _, p := range s.Processes {
 		if saved[p.Pid] = p; p.Shares&unix.CLONE_FS != 0 {
 			sharesDirectories[p.Pid], sharesDirectories[p.Parent] = true, true
 		}
 	}
+	var birthGroup pidns.ActorPID
 	for _, st := range steps {
 		switch p := saved[st.arg]; st.op {
 		case opForkHelper:
 			r.routes[st.arg] = &route{place: r.routes[st.pid].place}
 		case opSetsid, opSetpgid:
 			r.need(r.Pids[st.pid].In == r.routes[st.pid].In[nest.Pid], st.pid, "its session or group")
+			r.routes[st.pid].group = cmp.Or(st.arg, st.pid)
+		case opBirthGroup:
+			birthGroup = st.arg
 		case opFork:
 			to := &route{place: r.routes[st.pid].place}
-			r.routes[p.Pid] = to
+			r.routes[p.Pid], to.group, birthGroup = to, cmp.Or(birthGroup, to.group), 0
 			if r.cross(to, p); len(p.Threads) > 1 || len(p.Threads) > 0 && (p.Exited != nil || sharesDirectories[p.Pid]) {
 				to.early = r.enter(to, p, p.namespaces().In[nest.User], true)
 			}
@@ -91,7 +96,7 @@ func (s *State) findRoutes(steps []step) (map[pidns.ActorPID]*route, error) {
 		}
 	}
 	for _, p := range s.Processes {
-		if len(p.Threads) > 0 {
+		if r.need(r.routes[p.Pid].group == p.Group, p.Pid, "its process group"); len(p.Threads) > 0 {
 			r.settle(r.routes[p.Pid], p)
 		}
 	}
