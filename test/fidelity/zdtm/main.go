@@ -17,13 +17,14 @@ import (
 	"os/signal"
 	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 )
 
 type options struct {
-	dir, list, stet string
-	run, differ     regexp.Regexp
-	parallel, spare int
+	dir, list, stet, under string
+	run, differ            regexp.Regexp
+	parallel, spare        int
 }
 
 func main() {
@@ -31,6 +32,7 @@ func main() {
 	flag.StringVar(&o.dir, "tests", "", "the built suite: the `directory` that holds static and transition")
 	flag.StringVar(&o.list, "list", "", "a tab-separated `file` with the columns name, dir, category and args")
 	flag.StringVar(&o.stet, "stet", "bin/stet", "the `program` under test")
+	flag.StringVar(&o.under, "under", "", "a `command`, such as bwrap with its options, that runs each test in a sandbox")
 	flag.TextVar(&o.run, "run", regexp.MustCompile(""), "run only the tests whose dir/name matches this `regexp`")
 	flag.TextVar(&o.differ, "differ", regexp.MustCompile("^$"), "a `regexp` for the tests that fail by a documented design choice")
 	flag.IntVar(&o.parallel, "parallel", 24, "how many tests share a host's death")
@@ -53,6 +55,9 @@ func run(ctx context.Context, o *options) (err error) {
 	tests, err := readList(o.list, o.dir, &o.run)
 	if err != nil {
 		return err
+	}
+	for _, t := range tests {
+		t.under = strings.Fields(o.under)
 	}
 	c, err := startCluster(ctx, o.stet)
 	if err != nil {

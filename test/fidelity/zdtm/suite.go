@@ -7,6 +7,8 @@ import (
 	"path"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -23,7 +25,7 @@ const (
 // A test is one line of the list, and then its outcome.
 type test struct {
 	id, name, program string
-	args              []string
+	args, under       []string
 
 	actor   string
 	verdict verdict
@@ -65,7 +67,7 @@ func readList(list, dir string, match *regexp.Regexp) ([]*test, error) {
 func (t *test) launch() []string {
 	const script = `n=$1; shift; "./$n" --pidfile="$n.pid" --outfile="$n.out" "$@" </dev/null >launch.log 2>&1
 echo $? >launch.new; mv launch.new launch.status; exec sleep infinity`
-	return append([]string{"sh", "-c", script, "sh", t.name}, t.args...)
+	return slices.Concat(t.under, []string{"sh", "-c", script, "sh", t.name}, t.args)
 }
 
 // awaitLaunch returns a command that succeeds once the daemon is ready.
@@ -76,13 +78,15 @@ cat launch.log "$1".out* >&2; exit "$(cat launch.status)"`
 }
 
 // finish returns a command that ends the test and prints its output. The daemon
-// renames that file as it exits, unless it crashes.
+// renames that file as it exits, unless it crashes. In a sandbox it has noted its pid in that one's namespace.
 func (t *test) finish() []string {
-	const script = `p=$(cat "$1.pid") && kill -TERM "$p" || echo "FAIL: the test had ended already"
+	const script = `p=$(cat "$1.pid")
+[ "$2" = 0 ] || p=$(grep -sh "^NSpid:	[0-9]*	$p\$" /proc/[0-9]*/status | cut -f2)
+kill -TERM "$p" || echo "FAIL: the test had ended already"
 i=0; while [ ! -e "$1.out" ] && kill -0 "$p" 2>/dev/null; do
 [ $((i += 1)) -lt 1200 ] || { echo "FAIL: the test hangs"; break; }; sleep 0.05; done
 cat "$1".out*; true`
-	return []string{"sh", "-c", script, "sh", t.name}
+	return []string{"sh", "-c", script, "sh", t.name, strconv.Itoa(len(t.under))}
 }
 
 func (t *test) settle(v verdict, detail string) {
