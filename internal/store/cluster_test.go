@@ -122,7 +122,7 @@ func (c *cluster) add() int {
 	if c.onDisk {
 		n.cfg.Dir = c.t.TempDir()
 	} else {
-		n.cfg.Groups = 8
+		n.cfg.Groups, n.env.seats = 8, 0
 		n.env.pace = replicator.Pace{Audit: time.Second, Orphan: time.Hour, Scrub: time.Hour}
 		n.setDisk(vfs.NewCrashableMem())
 	}
@@ -417,8 +417,8 @@ func (c *cluster) expect(i int, objects map[string][]byte) {
 // blobs returns a path for each of a node's blobs. A large one is that file.
 func (c *cluster) blobs(i int) (names []string) {
 	n := c.nodes[i]
-	for g := range n.cfg.Groups {
-		if dir := n.blobs.Load(); dir != nil {
+	if dir := n.blobs.Load(); dir != nil {
+		for g := range dir.Groups() {
 			for blob := range must(dir.List(g)) {
 				names = append(names, fmt.Sprintf("%s/%s/%d/%s", n.cfg.Dir, dataDir, g, blob))
 			}

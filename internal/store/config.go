@@ -44,22 +44,19 @@ type Config struct {
 	// PreviousKey, if set, is accepted too, so that the key can be changed one node at a time.
 	PreviousKey pki.StoreKey
 
-	// Groups is the number of Raft groups in a new store, fixed from then on. Zero means 24, or one for each founder.
+	// Groups is the number of Raft groups in a new store. Zero means 24, doubled as often as the founders call for.
 	Groups int
 	// Log is where the node logs. Nil means [slog.Default].
 	Log *slog.Logger
 }
 
-const (
-	defaultGroups = 24
-	maxGroups     = 1024
-)
+const defaultGroups = 24
 
 func (c Config) withDefaults() Config {
 	c.PeerAdvertise = cmp.Or(c.PeerAdvertise, c.PeerListen)
 	c.Log = cmp.Or(c.Log, slog.Default())
 	c.Peers = slices.Compact(slices.Sorted(slices.Values(c.Peers)))
-	c.Groups = cmp.Or(c.Groups, max(defaultGroups, len(c.Peers)))
+	c.Groups = cmp.Or(c.Groups, roster.GroupsFor(defaultGroups, len(c.Peers), roster.SeatsPerNode))
 	return c
 }
 
@@ -80,8 +77,8 @@ func (c Config) validate() error {
 		return errors.New("a store needs an access key and a secret key")
 	case c.Zone != "" && pki.CheckNode(c.Zone) != nil:
 		return fmt.Errorf("invalid zone %.80q: use 1 to 63 letters, digits, '_', '.' or '-'", c.Zone)
-	case c.Groups < 1 || c.Groups > maxGroups:
-		return fmt.Errorf("a store has 1 to %d groups", maxGroups)
+	case c.Groups < 1 || c.Groups > roster.MaxGroups:
+		return fmt.Errorf("a store has 1 to %d groups", roster.MaxGroups)
 	}
 	return s3.CheckBucket(c.Bucket)
 }

@@ -56,7 +56,7 @@ func newNode(local *member.Local, cfg Config, env environment) *node {
 	n := &node{cfg: cfg, env: env, local: local}
 	n.view = member.NewView(local, member.Config{
 		Addr: cfg.PeerAdvertise, Zone: cfg.Zone, Peers: cfg.Peers, Groups: cfg.Groups,
-		Stall: env.watch.Stall, HasAside: func() bool { return hasAside(env.fs, cfg.Dir) },
+		Grow: n.grow, Stall: env.watch.Stall, HasAside: func() bool { return hasAside(env.fs, cfg.Dir) },
 	})
 	n.data = data.New(local, n.view, env.pace)
 	n.registrar = member.NewRegistrar(n.view, n.data, env.awayAfter)
@@ -129,7 +129,7 @@ func (n *node) assemble(metaFS patientFS) error {
 	if n.env.opened != nil {
 		n.env.opened(n.blobs)
 	}
-	local.Ledger = replicator.NewLedger(count)
+	local.Ledger = replicator.NewLedger()
 	local.Mesh = peer.NewMesh(local.Ctx, peer.Config{
 		Client: local.Client, Store: n.view.Roster().Store, Node: local.Self.ID, Run: local.Self.Run,
 		Stamp: stamp.Load, Witness: n.disk.Witness(), Ping: n.view.Ping, Lag: local.Lag, Version: func() version.Version { return n.view.Roster().Format() },
@@ -150,6 +150,15 @@ func (n *node) assemble(metaFS patientFS) error {
 		Pace: n.env.pace, UploadMemory: n.env.uploadMemory, Log: local.Log,
 	})
 	n.data.Attach(n.blobs, n.keeper, n.shards)
+	return nil
+}
+
+// grow prepares the node's parts for more groups.
+func (n *node) grow(groups int) error {
+	if err := n.blobs.Grow(groups); err != nil {
+		return err
+	}
+	n.local.Host.Grow(groups)
 	return nil
 }
 

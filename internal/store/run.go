@@ -23,6 +23,7 @@ import (
 	"github.com/stet-run/stet/internal/store/member"
 	"github.com/stet-run/stet/internal/store/peer"
 	"github.com/stet-run/stet/internal/store/replicator"
+	"github.com/stet-run/stet/internal/store/roster"
 	"github.com/stet-run/stet/internal/store/trust"
 	"github.com/stet-run/stet/internal/store/watchfs"
 )
@@ -40,6 +41,8 @@ type environment struct {
 	pace  replicator.Pace
 	// awayAfter is how long a member may be silent before others take over its replicas.
 	awayAfter time.Duration
+	// seats is the mean number of replicas on a node below which the groups double.
+	seats int
 	// farewellTime is how long a node that stops waits for its peers to take note.
 	farewellTime time.Duration
 	// witnessTime is how long a node that was stopped in good order waits for a witness.
@@ -55,7 +58,7 @@ type environment struct {
 func production() environment {
 	return environment{
 		fs: privateFS{vfs.Default}, pace: replicator.DefaultPace, awayAfter: 10 * time.Minute, maxIdle: idle.Limit(), uploadMemory: 512 << 20,
-		farewellTime: 500 * time.Millisecond, witnessTime: 30 * time.Second, machine: trust.MachineOf,
+		farewellTime: 500 * time.Millisecond, witnessTime: 30 * time.Second, machine: trust.MachineOf, seats: roster.SeatsPerNode,
 	}
 }
 

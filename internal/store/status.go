@@ -74,6 +74,9 @@ func (n *node) checkHistories() error {
 func (n *node) checkGroups(ctx context.Context, r *roster.Roster) error {
 	var checks errgroup.Group
 	for g := range r.Placement {
+		if n.view.Standing(g) != g {
+			continue
+		}
 		if _, err := n.view.Candidates(g); err != nil {
 			checks.Go(func() error { return err })
 		} else if slices.Contains(append(r.Holders(g), r.BlobHolders(g)...), n.local.Self.ID) {

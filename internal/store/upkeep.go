@@ -27,6 +27,7 @@ func (n *node) upkeep() {
 	every(time.Second, n.view.StuckReporter())
 	every(250*time.Millisecond, n.view.Steer)
 	every(250*time.Millisecond, n.registrar.Keep)
+	every(250*time.Millisecond, func() { n.registrar.Split(n.env.seats) })
 	every(250*time.Millisecond, n.data.MeasureRoom)
 	every(time.Second, n.data.Compact)
 	every(time.Second, n.disk.KeepAnchor)

@@ -14,17 +14,23 @@ import (
 // GuardPrefix begins the keys of the guards.
 const GuardPrefix = "recovery-guards/"
 
-// guardNames is enough names for one to fall in each of several hundred groups.
-const guardNames = 1 << 14
+// guardNames is enough names for one to fall in each of several thousand groups.
+const guardNames = 1 << 17
 
-// guardKeys yields names with their groups. The first in a group is its guard.
-func (s *Service) guardKeys(yield func(group int, key string) bool) {
-	for n := range guardNames {
-		key := GuardPrefix + strconv.Itoa(n)
-		if group := s.store.Group(key); group == blob.NoGroup || !yield(group, key) {
-			return
+func guardKeys(yield func(string) bool) {
+	for n := 0; n < guardNames && yield(GuardPrefix+strconv.Itoa(n)); n++ {
+		continue
+	}
+}
+
+// GuardKey returns the key of a group's guard: the first name that lies in it.
+func GuardKey(inGroup func(key string) bool) string {
+	for key := range guardKeys {
+		if inGroup(key) {
+			return key
 		}
 	}
+	return ""
 }
 
 // Known returns what [Service.Last] has last read, without asking the store.
@@ -35,19 +41,32 @@ func (s *Service) Known() string {
 
 // Guard returns what stops the deletion of a key once there has been another recovery than the one named.
 func (s *Service) Guard(key, recovery string) blob.Guard {
-	wanted := s.store.Group(key)
-	for group, key := range s.guardKeys {
-		if group == wanted {
-			return blob.Guard{Key: key, Value: recovery}
+	for {
+		group := s.store.Group(key)
+		if group == blob.NoGroup {
+			return blob.Guard{}
+		}
+		inGroup := func(name string) bool { return s.store.Group(name) == group }
+		known, _ := s.guards.Load(group)
+		guard, _ := known.(string)
+		if guard == "" || !inGroup(guard) {
+			guard = GuardKey(inGroup)
+			s.guards.Store(group, guard)
+		}
+		if s.store.Group(key) == s.store.Group(guard) || guard == "" { // Or else the groups have split meanwhile.
+			return blob.Guard{Key: guard, Value: recovery}
 		}
 	}
-	return blob.Guard{}
 }
 
 // RaiseGuards stops all deletions but those whose senders have heard [Service.Announce] tell of this recovery. Every head must have its mark.
 func (s *Service) RaiseGuards(ctx context.Context, recovery string) error {
 	raised := map[int]bool{}
-	for group, key := range s.guardKeys {
+	for key := range guardKeys {
+		group := s.store.Group(key)
+		if group == blob.NoGroup {
+			break
+		}
 		if !raised[group] {
 			if err := s.packs.Overwrite(ctx, key, []byte(recovery)); err != nil {
 				return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,8 @@ type Service struct {
 	heads *heads.Table
 	// last is the name that [Service.Last] has read.
 	last atomic.Value
+	// guards has the key of each group's guard, once that has been looked for.
+	guards sync.Map
 }
 
 // New returns a service that has heard of no recovery.

@@ -33,6 +33,8 @@ type Dir struct {
 	serial              atomic.Uint64
 	sizes               []atomic.Int64 // of each group's files; [Dir.List] corrects any drift
 
+	groups atomic.Int64
+
 	// promised counts the bytes of writes in progress that the disk does not have yet. It rises only while promising is held.
 	promised  atomic.Int64
 	promising sync.Mutex
@@ -40,23 +42,16 @@ type Dir struct {
 
 // Open prepares dir for so many groups, and removes what interrupted writes left there.
 func Open(disk vfs.FS, dir string, groups int) (*Dir, error) {
-	s := &Dir{fs: disk, dir: dir, sizes: make([]atomic.Int64, groups)}
+	s := &Dir{fs: disk, dir: dir, sizes: make([]atomic.Int64, roster.MaxGroups)}
 	logs := map[string]**segmentLog{"segments": &s.log, "copies": &s.copies, "shards": &s.shards}
 	err := errors.Join(disk.RemoveAll(s.tmp()), disk.MkdirAll(s.tmp(), 0o700))
 	for name := range logs {
 		err = errors.Join(err, disk.MkdirAll(path.Join(dir, name), 0o700))
 	}
-	for g := range groups {
-		err = errors.Join(err, disk.MkdirAll(s.group(g), 0o700))
-	}
-	err = errors.Join(err, SyncDir(disk, dir), SyncDir(disk, path.Dir(dir)))
+	err = errors.Join(err, s.Grow(groups), SyncDir(disk, path.Dir(dir)))
 	for name, l := range logs {
-		bins := groups
-		if l == &s.shards {
-			bins = roster.MaxGroups
-		}
 		if err == nil {
-			*l, err = openLog(disk, path.Join(dir, name), bins, l != &s.log)
+			*l, err = openLog(disk, path.Join(dir, name), roster.MaxGroups, l != &s.log)
 		}
 	}
 	if err != nil {
@@ -64,6 +59,18 @@ func Open(disk vfs.FS, dir string, groups int) (*Dir, error) {
 	}
 	return s, nil
 }
+
+// Grow prepares the directory for more groups. Calls must not overlap.
+func (s *Dir) Grow(groups int) (err error) {
+	for g := s.Groups(); g < groups; g++ {
+		err = errors.Join(err, s.fs.MkdirAll(s.group(g), 0o700))
+	}
+	s.groups.Store(int64(groups))
+	return errors.Join(err, SyncDir(s.fs, s.dir))
+}
+
+// Groups returns for how many it is prepared.
+func (s *Dir) Groups() int { return int(s.groups.Load()) }
 
 // Close seals the open segments. No other call may be in progress.
 func (s *Dir) Close() {

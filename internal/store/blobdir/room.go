@@ -27,7 +27,7 @@ var Upload, Repair, Swap = Purpose{}, Purpose{eighths: 4}, Purpose{eighths: 5}
 
 // Used returns the bytes that blobs take, without asking the disk.
 func (s *Dir) Used() (total int64) {
-	for g := range s.sizes {
+	for g := range s.Groups() {
 		total += max(s.sizes[g].Load(), 0)
 	}
 	for _, l := range s.logs() {

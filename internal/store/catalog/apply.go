@@ -40,6 +40,12 @@ const (
 	Move                   // make Transfer in the stripe of Key
 )
 
+// These ops are applied by package groups.
+const (
+	Split   Op = iota + 32 // keep only the keys of Span
+	Release                // drop what was kept for the child of Span
+)
+
 // A Condition guards a change of a key. The zero value allows any.
 type Condition struct {
 	Absent  bool   `cbor:"1,keyasint,omitempty"`
@@ -82,6 +88,12 @@ type Command struct {
 	Stripe   *Stripe   `cbor:"20,keyasint,omitempty"`
 	Unstored []int     `cbor:"21,keyasint,omitempty"`
 	Transfer *Transfer `cbor:"22,keyasint,omitempty"`
+
+	Span Span `cbor:"16,keyasint,omitzero"`
+	// Founded says that the child of a [Split] exists already.
+	Founded bool `cbor:"17,keyasint,omitempty"`
+	// Staged is the group under which the blobs of Object were written.
+	Staged int `cbor:"-"`
 }
 
 // A Guard fails if Key exists and does not hold Value inline.
@@ -147,6 +159,7 @@ type Txn struct {
 
 	batch    *pebble.Batch
 	space    Space
+	span     Span
 	replica  uint64
 	sessions map[roster.NodeID]*session
 	err      error // the first failure of the database
@@ -154,7 +167,8 @@ type Txn struct {
 
 // Begin starts to apply commands for a replica. The batch must be indexed.
 func (s Space) Begin(batch *pebble.Batch, replica uint64) *Txn {
-	return &Txn{batch: batch, space: s, replica: replica, sessions: map[roster.NodeID]*session{}}
+	span, err := View{batch, s}.Span()
+	return &Txn{batch: batch, space: s, span: span, err: err, replica: replica, sessions: map[roster.NodeID]*session{}}
 }
 
 // Finish completes the batch. After an error, neither the batch nor any result is valid.
@@ -189,6 +203,9 @@ func (t *Txn) Apply(c *Command, replicas []uint64) Code {
 }
 
 func (t *Txn) run(c *Command, replicas []uint64) Code {
+	if t.moved(c) {
+		return ErrMoved
+	}
 	switch c.Op {
 	case Put:
 		code := t.put(c, replicas)

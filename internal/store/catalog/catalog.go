@@ -29,6 +29,8 @@ const (
 	ErrFull
 	ErrClosed
 	ErrSpokenFor
+	// ErrMoved also says that nothing was written.
+	ErrMoved
 )
 
 var reasons = map[Code]string{
@@ -43,6 +45,7 @@ var reasons = map[Code]string{
 	ErrBusy:         "too many requests at once",
 	ErrFull:         "store disks are full",
 	ErrClosed:       "closed until 'stet node recover' has finished",
+	ErrMoved:        "the key has passed to another group",
 	ErrSpokenFor:    "the upload would not leave as much room as it asks to",
 }
 

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -16,13 +17,17 @@ type View struct {
 	Space  Space
 }
 
-// Get returns the object at key, or [ErrNotFound].
+// Get returns the object at key, or [ErrNotFound], or [ErrMoved].
 func (v View) Get(key string) (o Object, err error) {
 	found, err := record.Load(v.Reader, v.Space.object(key), &o)
-	if err == nil && !found {
-		err = ErrNotFound
+	if found || err != nil {
+		return o, err
 	}
-	return o, err
+	span, err := v.Span()
+	if span.lacks(key) {
+		return o, ErrMoved
+	}
+	return o, cmp.Or(err, error(ErrNotFound))
 }
 
 // A Query asks for the first Limit entries that start with Prefix and sort after After.

@@ -5,15 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/member"
 	"github.com/stet-run/stet/internal/store/replicator"
+	"github.com/stet-run/stet/internal/store/roster"
 	"github.com/stet-run/stet/internal/store/shards"
 
 	"github.com/stet-run/stet/internal/store/blobdir"
@@ -45,7 +48,7 @@ func New(local *member.Local, view *member.View, pace replicator.Pace) *Service 
 // Attach gives the service the node's blobs and their keepers. It must come before [member.View.Serve].
 func (svc *Service) Attach(blobs *blobdir.Dir, keeper *replicator.Keeper, coded *shards.Keeper) {
 	svc.shards = coded
-	svc.blobs, svc.keeper, svc.tickets = blobs, keeper, newTickets(svc.local.Self, svc.view.Groups())
+	svc.blobs, svc.keeper, svc.tickets = blobs, keeper, newTickets(svc.local.Self, roster.MaxGroups)
 }
 
 // Lag returns how long goroutines have had to wait for a processor of late.
@@ -62,27 +65,47 @@ func (svc *Service) groupOf(key string) (int, error) {
 	return svc.view.GroupOf(key), nil
 }
 
+// inGroupOf calls try with a key's group, and again for as long as that has passed the key on.
+func (svc *Service) inGroupOf(ctx context.Context, key string, try func(group int) error) error {
+	began, pace := time.Now(), retry.NewPace(10*time.Millisecond, 100*time.Millisecond)
+	for {
+		group, err := svc.groupOf(key)
+		if err == nil {
+			err = try(group)
+		}
+		if !errors.Is(err, catalog.ErrMoved) {
+			return err
+		}
+		svc.view.Refresh(group)
+		svc.view.Refresh(catalog.GroupOf(key, svc.view.Groups()))
+		if time.Since(began) > member.AskTimeout || pace.Wait(ctx) != nil {
+			return err
+		}
+	}
+}
+
+func (svc *Service) get(ctx context.Context, q question) (_ catalog.Object, err error) {
+	var a answer
+	err = svc.inGroupOf(ctx, q.Key, func(group int) (err error) {
+		q.Group = group
+		a, err = svc.ask(ctx, q)
+		return err
+	})
+	return a.Object, err
+}
+
 // Get returns a key's newest value.
 func (svc *Service) Get(ctx context.Context, key string) (catalog.Object, error) {
-	group, err := svc.groupOf(key)
-	if err != nil {
-		return catalog.Object{}, err
-	}
-	a, err := svc.ask(ctx, question{Group: group, Key: key})
-	return a.Object, err
+	return svc.get(ctx, question{Key: key})
 }
 
 // Tag implements member.Catalog.
 func (svc *Service) Tag(ctx context.Context, key string) (string, error) {
-	group, err := svc.groupOf(key)
-	if err != nil {
-		return "", err
-	}
-	a, err := svc.ask(ctx, question{Group: group, Key: key, TagOnly: true})
+	o, err := svc.get(ctx, question{Key: key, TagOnly: true})
 	if errors.Is(err, catalog.ErrNotFound) {
 		err = nil
 	}
-	return a.Object.ETag, err
+	return o.ETag, err
 }
 
 // Peek returns what this node's own replica has for a key, which may be out of date.
@@ -98,13 +121,12 @@ func (svc *Service) Peek(key string) (o catalog.Object, found bool) {
 	return o, err == nil
 }
 
-// Do runs a command in the group of its key.
+// Do runs a command in the group of its key. One that brings blobs can run only where they were staged.
 func (svc *Service) Do(ctx context.Context, c catalog.Command) error {
-	group, err := svc.groupOf(c.Key)
-	if err != nil {
-		return err
+	if len(c.Object.Extents) > 0 {
+		return svc.Commit(ctx, c.Staged, c)
 	}
-	return svc.Commit(ctx, group, c)
+	return svc.inGroupOf(ctx, c.Key, func(group int) error { return svc.Commit(ctx, group, c) })
 }
 
 // List asks each group for somewhat more than its share, and again if that was too little.
@@ -112,20 +134,12 @@ func (svc *Service) List(ctx context.Context, q catalog.Query) (all catalog.Page
 	if err := svc.view.CheckServing(); err != nil {
 		return all, err
 	}
-	pages := make([]catalog.Page, svc.view.Groups())
 	for {
 		left := q.Limit - len(all.Entries)
 		share := q
-		share.Limit = min(left, 2*q.Limit/len(pages)+16)
-		tasks, ctx := errgroup.WithContext(ctx)
-		for g := range pages {
-			tasks.Go(func() error {
-				a, err := svc.ask(ctx, question{Group: g, Query: &share})
-				pages[g] = a.Page
-				return err
-			})
-		}
-		if err := tasks.Wait(); err != nil {
+		share.Limit = min(left, 2*q.Limit/svc.view.Groups()+16)
+		pages, err := svc.askAll(ctx, &share)
+		if err != nil {
 			return catalog.Page{}, err
 		}
 		page := catalog.Merge(pages, left)
@@ -135,6 +149,35 @@ func (svc *Service) List(ctx context.Context, q catalog.Query) (all catalog.Page
 		}
 		q.After = all.Entries[len(all.Entries)-1].Key
 	}
+}
+
+// askAll puts a query to every group. Each says how far it has split, and so which children must be asked after it.
+func (svc *Service) askAll(ctx context.Context, q *catalog.Query) (pages []catalog.Page, _ error) {
+	tasks, ctx := errgroup.WithContext(ctx)
+	var mu sync.Mutex
+	var ask func(group, among int)
+	ask = func(group, among int) {
+		tasks.Go(func() error {
+			a, err := svc.ask(ctx, question{Group: group, Query: q})
+			for ; among < a.Groups; among *= 2 {
+				ask(group+among, 2*among)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			pages = append(pages, a.Page)
+			return err
+		})
+	}
+	r := svc.view.Roster()
+	count := len(r.Placement)
+	if r.Splitting {
+		count /= 2
+	}
+	for g := range count {
+		ask(g, count)
+	}
+	err := tasks.Wait()
+	return pages, err
 }
 
 // Stage stores the body of a put, inline or as extents, and notes in the command where it is.
@@ -158,6 +201,7 @@ func (svc *Service) Stage(ctx context.Context, put *catalog.Command, body io.Rea
 
 func (svc *Service) stageBlobs(ctx context.Context, group int, put *catalog.Command, body io.Reader, size, leave int64) error {
 	o := &put.Object
+	put.Staged = group
 	// A full store takes a head that is beyond maxSwap too, or nothing could be done to make it smaller.
 	terms := replicator.Terms{Spare: svc.mustSpare(group, leave), Swap: put.Op == catalog.Put && put.Condition.ETag != "" && size <= replicator.MaxBlob}
 	for o.Size = size; size > 0; size -= replicator.MaxBlob {
@@ -188,8 +232,8 @@ func (svc *Service) Read(ctx context.Context, key string, o catalog.Object, off,
 		_, err = w.Write(data[off : off+length])
 		return err
 	}
-	group := catalog.GroupOf(key, svc.view.Groups())
 	for _, e := range o.Extents {
+		group := svc.view.GroupOf(key)
 		if part := min(length, e.Size-off); part > 0 {
 			if err := svc.readExtent(ctx, group, e, off, part, w); err != nil {
 				return err

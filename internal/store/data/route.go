@@ -41,6 +41,8 @@ type answer struct {
 	Object catalog.Object      `cbor:",omitzero"`
 	Page   catalog.Page        `cbor:",omitzero"`
 	Shards catalog.ShardReport `cbor:",omitzero"`
+	// Groups comes with a page, and is that of the group's [catalog.Span].
+	Groups int `cbor:",omitempty"`
 }
 
 // ServeAsk puts a question to the local replica.
@@ -54,7 +56,9 @@ func (svc *Service) ServeAsk(ctx context.Context, q question) (a answer, err err
 		} else if q.Shards != nil {
 			a.Shards, err = v.Shards(*q.Shards)
 		} else if q.Query != nil {
+			span, failed := v.Span()
 			a.Page, err = v.List(*q.Query)
+			a.Groups, err = span.Groups, errors.Join(failed, err)
 		} else if a.Object, err = v.Get(q.Key); q.TagOnly {
 			a.Object = catalog.Object{ETag: a.Object.ETag}
 		}
@@ -67,6 +71,9 @@ func (svc *Service) ServeAsk(ctx context.Context, q question) (a answer, err err
 func (svc *Service) ask(ctx context.Context, q question) (answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, member.AskTimeout)
 	defer cancel()
+	if err := svc.view.AwaitGroup(ctx, q.Group); err != nil {
+		return answer{}, err
+	}
 	start := time.Now()
 	q.Privileged = privileged(ctx)
 	pace := retry.NewPace(2*time.Millisecond, 100*time.Millisecond)
@@ -80,6 +87,8 @@ func (svc *Service) ask(ctx context.Context, q question) (answer, error) {
 			return a, nil
 		} else if ok && code <= catalog.ErrVoid {
 			return answer{}, code
+		} else if code == catalog.ErrMoved {
+			return answer{}, fmt.Errorf("%w: %w", catalog.ErrUnavailable, code)
 		} else if code == catalog.ErrClosed {
 			return answer{}, fmt.Errorf("%w: %s", catalog.ErrUnavailable, code.Error())
 		}

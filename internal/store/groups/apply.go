@@ -81,7 +81,7 @@ func (r *replica) apply(messages []*raftpb.Message) error {
 				r.raft.ApplyConfChange(c.change)
 			}
 		}
-		r.position = at
+		r.advanceLocked(at)
 		for _, m := range messages {
 			r.respondLocked(m)
 		}
@@ -93,6 +93,13 @@ func (r *replica) apply(messages []*raftpb.Message) error {
 	return nil
 }
 
+func (r *replica) advanceLocked(at Position) {
+	if at.Split.Groups != r.position.Split.Groups {
+		r.host.splits.push(struct{}{})
+	}
+	r.position = at
+}
+
 // run applies a command, unless the group is closed to it.
 func (p *Position) run(txn *catalog.Txn, c *catalog.Command) catalog.Code {
 	switch {
@@ -101,6 +108,11 @@ func (p *Position) run(txn *catalog.Txn, c *catalog.Command) catalog.Code {
 		return 0
 	case p.Closed && !c.Privileged:
 		return catalog.ErrClosed
+	case c.Op == catalog.Split || c.Op == catalog.Release:
+		if !p.Closed {
+			p.split(txn, c)
+		}
+		return 0
 	}
 	code := txn.Apply(c, p.Seats.All())
 	p.Closed = p.Closed && (c.Op != catalog.Reopen || code != 0)

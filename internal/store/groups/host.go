@@ -76,8 +76,10 @@ type Host struct {
 	stop     context.CancelFunc
 	wg       sync.WaitGroup
 	writes   queue[write]
-	transfer chan struct{} // limits the snapshots being sent
-	tables   atomic.Uint64 // numbers the files in Config.Incoming
+	splits   queue[struct{}] // a child may be due
+	count    atomic.Int64    // of all groups
+	transfer chan struct{}   // limits the snapshots being sent
+	tables   atomic.Uint64   // numbers the files in Config.Incoming
 
 	replicas []atomic.Pointer[replica]
 	// own lists the groups that have one, in order.
@@ -95,17 +97,19 @@ func Open(ctx context.Context, cfg Config) (*Host, error) {
 	h := &Host{
 		cfg:       cfg,
 		writes:    newQueue[write](),
+		splits:    newQueue[struct{}](),
 		transfer:  make(chan struct{}, 4),
-		replicas:  make([]atomic.Pointer[replica], cfg.Groups),
-		benched:   make([]atomic.Bool, cfg.Groups),
-		slowdowns: make([]atomic.Int64, cfg.Groups),
-		floors:    make([]uint64, cfg.Groups),
+		replicas:  make([]atomic.Pointer[replica], roster.MaxGroups),
+		benched:   make([]atomic.Bool, roster.MaxGroups),
+		slowdowns: make([]atomic.Int64, roster.MaxGroups),
+		floors:    make([]uint64, roster.MaxGroups),
 	}
 	if err := errors.Join(checkIngested(cfg.DB), cfg.FS.RemoveAll(cfg.Incoming), cfg.FS.MkdirAll(cfg.Incoming, 0o700)); err != nil {
 		return nil, err
 	}
 	h.ctx, h.stop = context.WithCancel(ctx)
 	h.own.Store(new([]int))
+	h.count.Store(int64(cfg.Groups))
 	for g := range cfg.Groups {
 		if err := h.load(g); err != nil {
 			h.Close()
@@ -133,6 +137,7 @@ func (h *Host) load(group int) error {
 // Start lets time pass for the replicas.
 func (h *Host) Start() {
 	h.wg.Go(h.writeLogs)
+	h.wg.Go(h.foundChildren)
 	h.wg.Go(func() {
 		t := time.NewTicker(tick)
 		defer t.Stop()
@@ -200,7 +205,7 @@ func (h *Host) Step(group int, m *raftpb.Message) {
 // addressee returns the replica that should get a message, or nil. A leader's message to a replica that is
 // new creates it, in place of any older one.
 func (h *Host) addressee(group int, m *raftpb.Message) *replica {
-	if group < 0 || group >= len(h.replicas) || roster.NodeOf(m.GetTo()) != h.cfg.Node || h.Benched(group) {
+	if !h.has(group) || roster.NodeOf(m.GetTo()) != h.cfg.Node || h.Benched(group) {
 		return nil
 	}
 	if r := h.replicas[group].Load(); r != nil && r.id == m.GetTo() {
@@ -298,7 +303,7 @@ func (h *Host) Report(group int) Report {
 
 // Replica returns the ID of the local replica of a group, or zero.
 func (h *Host) Replica(group int) uint64 {
-	if group < 0 || group >= len(h.replicas) {
+	if !h.has(group) {
 		return 0
 	}
 	if r := h.replicas[group].Load(); r != nil {

@@ -133,7 +133,7 @@ func (r *replica) reload() error {
 	}
 	r.stored = at
 	r.do(func() {
-		r.position = at
+		r.advanceLocked(at)
 		r.releaseLocked()
 	})
 	return nil

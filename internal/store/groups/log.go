@@ -59,18 +59,24 @@ func loadReplica(db *pebble.DB, group int) (s savedReplica, found bool, err erro
 // Found adds to batch the replicas that a node starts with under a store's first roster.
 func Found(batch *pebble.Batch, first *roster.Roster, node roster.NodeID) (err error) {
 	for g := range first.Placement {
-		at := Position{Index: 1, Term: 1, Seats: Seats{Since: 1}}
+		var at Position
 		for _, holder := range first.Holders(g) {
 			at.Seats.Voters = append(at.Seats.Voters, roster.ReplicaID(holder, 0))
 		}
 		if id := roster.ReplicaID(node, 0); slices.Contains(at.Seats.Voters, id) {
-			h := header{ID: id, Term: 1, Commit: 1, StartIndex: 1, StartTerm: 1, LastIndex: 1}
-			err = errors.Join(err,
-				batch.Set(headerKey(g), record.Encode(h), nil),
-				batch.Set(catalog.SpaceOf(g).Position(), record.Encode(at), nil))
+			_, failed := stageFirst(batch, g, id, at)
+			err = errors.Join(err, failed)
 		}
 	}
 	return err
+}
+
+// stageFirst adds to batch a replica that begins its group.
+func stageFirst(batch *pebble.Batch, group int, id uint64, at Position) (savedReplica, error) {
+	at.Index, at.Term, at.Seats.Since = 1, 1, 1
+	h := header{ID: id, Term: 1, Commit: 1, StartIndex: 1, StartTerm: 1, LastIndex: 1}
+	return savedReplica{header: h, position: at},
+		errors.Join(batch.Set(headerKey(group), record.Encode(h), nil), batch.Set(catalog.SpaceOf(group).Position(), record.Encode(at), nil))
 }
 
 // A write is work for the log of one replica. It is one of five kinds.

@@ -37,6 +37,7 @@ type replica struct {
 	position  Position // as Raft and readers know it
 	restored  uint64   // index of the last snapshot that Raft accepted
 	steered   uint64   // its index at the last call of Host.Steer
+	eager     int      // for how many more ticks it stands at once
 	leader    uint64
 	term      uint64
 	news      chan struct{} // closed when the leader or the term changes
@@ -182,6 +183,10 @@ func (r *replica) stepLocked(m *raftpb.Message) {
 
 func (r *replica) tickLocked() {
 	r.raft.Tick()
+	if r.eager > 0 && r.term <= 1 {
+		r.eager--
+		_ = r.raft.Campaign() // It fails for no message of this kind.
+	}
 	if r.reads.age++; r.reads.age >= readRetryTicks {
 		r.askLocked()
 	}

@@ -45,7 +45,8 @@ type Position struct {
 	Index, Term uint64
 	Seats       Seats
 	// Closed means that the group was forced, and has not been reopened.
-	Closed bool `cbor:",omitempty"`
+	Closed bool  `cbor:",omitempty"`
+	Split  Split `cbor:",omitzero"`
 }
 
 func (p Position) snapshot() *raftpb.Snapshot {

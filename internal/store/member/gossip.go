@@ -34,8 +34,9 @@ type exchange struct {
 	Brief    bool `cbor:",omitempty"`
 	Holdings []holding
 	Replicas map[int]holding `cbor:",omitempty"`
-	// Unsplit lists the node's groups that have yet to finish the split of its roster.
-	Unsplit []int `cbor:",omitempty"`
+	// Unsplit has those of the node's groups that are not yet one of Groups, and whether each is lending.
+	Unsplit map[int]bool `cbor:",omitempty"`
+	Groups  int          `cbor:",omitempty"`
 	// News says which nodes the one that answers has lately found to have become sound, or to have ceased to be.
 	News  map[roster.NodeID]bool `cbor:",omitempty"`
 	Fill  Fill                   `cbor:",omitzero"`  // only in the answer
@@ -95,8 +96,9 @@ func (v *View) ServePing(_ context.Context, ping exchange) (exchange, error) {
 		}
 		return p, nil
 	}
-	p.Replicas, p.Unsplit, p.News = map[int]holding{}, v.unsplit(r), v.gossip.news()
-	for _, g := range v.local.Host.Groups() {
+	own := v.local.Host.Groups()
+	p.Replicas, p.Unsplit, p.Groups, p.News = make(map[int]holding, len(own)), v.unsplit(r, own), len(r.Placement), v.gossip.news()
+	for _, g := range own {
 		p.Replicas[g] = v.holding(g)
 	}
 	return p, nil
@@ -119,7 +121,7 @@ func (v *View) Ping(ctx context.Context, to roster.NodeID) {
 		p.Replicas = maps.Collect(slices.All(p.Holdings))
 		maps.DeleteFunc(p.Replicas, func(_ int, h holding) bool { return h.Replica == 0 })
 	}
-	v.gossip.note(to, hearing{exchange{Version: p.Version, Replicas: p.Replicas, Unsplit: p.Unsplit, Fill: p.Fill, Stall: p.Stall}, asked})
+	v.gossip.note(to, hearing{exchange{Groups: p.Groups, Replicas: p.Replicas, Unsplit: p.Unsplit, Fill: p.Fill, Stall: p.Stall}, asked})
 	chans.Signal(v.heard)
 	for node, sound := range p.News {
 		if sound != v.sound(node) {
@@ -220,6 +222,12 @@ func (v *View) adopt(r *roster.Roster) {
 		v.local.Fail(err)
 		return
 	}
+	if len(r.Placement) > len(old.Placement) {
+		if err := v.cfg.Grow(len(r.Placement)); err != nil {
+			v.local.Fail(err)
+			return
+		}
+	}
 	v.roster.Store(r)
 	v.connect(r.Members)
 	// A lost disk may have known seats that its group, rebuilt without it, never had.
@@ -228,12 +236,15 @@ func (v *View) adopt(r *roster.Roster) {
 			v.gossip.note(m.ID, hearing{asked: time.Now()})
 		}
 	}
+	for g := len(r.Placement) / 2; old.Splitting && !r.Splitting && g < len(r.Placement); g++ {
+		v.Refresh(g)
+	}
 	for _, g := range v.local.Host.Groups() {
 		if (old.Overflows[g].Arbiter == v.local.Self.Name) != (r.Overflows[g].Arbiter == v.local.Self.Name) {
 			v.local.Ledger.Reset(g)
 		}
 	}
-	v.local.Log.Info("the store's members have changed", "version", r.Version, "members", len(r.Members))
+	v.local.Log.Info("the store's members have changed", "version", r.Version, "members", len(r.Members), "groups", len(r.Placement))
 }
 
 // Room returns what the node has left once it has all its copies. One that has not told yet is taken to have plenty.

@@ -157,7 +157,7 @@ func (reg *Registrar) nextRoster(r *roster.Roster) (*roster.Roster, error) {
 func (reg *Registrar) checkSpare(disk roster.NodeID) error {
 	var checks errgroup.Group
 	for g := range reg.view.Groups() {
-		if !reg.view.seatedIn(g, disk) {
+		if !reg.view.seatedIn(g, disk) || reg.view.Standing(g) != g {
 			continue
 		}
 		checks.Go(func() error {

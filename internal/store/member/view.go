@@ -23,6 +23,8 @@ type Config struct {
 	Groups int
 	// Stall returns how long the node has been waiting for its disk.
 	Stall func() time.Duration
+	// Grow prepares the node for so many groups.
+	Grow func(groups int) error
 	// HasAside reports whether the node has metadata in [AsideDir].
 	HasAside func() bool
 }

@@ -65,6 +65,8 @@ type Damage struct {
 	Survivors map[int]string
 	// Dropped lists, as BUCKET/KEY, the objects that a rebuild deleted because no node has their bytes.
 	Dropped []string
+	// Unborn lists the groups whose keys are still their parents'.
+	Unborn []int `cbor:",omitempty"`
 	// Copies says that some are so because their disks are copies.
 	Copies bool `cbor:",omitempty"`
 	// Stripes counts those that have a quorum, and are so because too many shards of an object are lost.
@@ -79,7 +81,11 @@ type assessment struct {
 
 // Covers reports whether an object lies in a damaged group, and so may have gone back in time.
 func (d Damage) Covers(bucket, key string) bool {
-	return d.Survivors[catalog.GroupOf(catalog.ObjectKey(bucket, key), d.Groups)] != ""
+	group := catalog.GroupOf(catalog.ObjectKey(bucket, key), d.Groups)
+	if slices.Contains(d.Unborn, group) {
+		group -= d.Groups / 2
+	}
+	return d.Survivors[group] != ""
 }
 
 // Wrap adds an admin's calls to the S3 service, and marks all others' requests.
@@ -119,7 +125,7 @@ func (svc *Service) takeCensus(ctx context.Context) (census, error) {
 				return fmt.Errorf("another node than %s is at %s", m.Name, m.Addr)
 			case c[i].Waiting:
 				return fmt.Errorf("%s has not joined yet: 'stet node ls' says why", m.Name)
-			case c[i].Roster.Version > r.Version:
+			case c[i].Roster.Version > r.Version || len(c[i].Reports) != len(r.Placement):
 				return errors.New("the store's members are changing: try again")
 			}
 			return nil
@@ -161,6 +167,10 @@ func (c census) damage() (Damage, error) {
 	d.Copies = slices.ContainsFunc(c, func(a trust.Account) bool { return len(a.Held) > 0 })
 	for g := range d.Groups {
 		if r := c.newest(g).Reports[g]; r.Index == 0 {
+			if parent, ok := c[0].Roster.Parent(g); ok && c.newest(parent).Reports[parent].Split.Groups < d.Groups {
+				d.Unborn = append(d.Unborn, g)
+				continue
+			}
 			return d, fmt.Errorf("no node has a copy of group %d", g)
 		} else if r.Closed || c.stuck(g) {
 			d.Survivors[g] = c.longest(g).Member.Name

@@ -22,6 +22,10 @@ import (
 
 // A Store is what a keeper needs to know of the whole store.
 type Store interface {
+	// Groups returns their number, which never falls.
+	Groups() int
+	// Parent returns the group that may still keep the blobs of a new one.
+	Parent(group int) (parent int, ok bool)
 	// Seats returns the newest seats of a group that this node has heard of.
 	Seats(group int) groups.Seats
 	// Arbiter returns the node that votes in a group without being meant to keep its blobs, or zero.
@@ -98,12 +102,18 @@ func (k *Keeper) Register(mux *http.ServeMux) {
 // Start repairs, scrubs and collects.
 func (k *Keeper) Start() {
 	ctx := k.ctx
-	for g := range k.Ledger.accounts {
-		k.wg.Go(func() { k.tend(ctx, g) })
+	tended := 0
+	tendNew := func() {
+		for ; tended < k.Store.Groups(); tended++ {
+			group := tended
+			k.wg.Go(func() { k.tend(ctx, group) })
+		}
 	}
+	tendNew()
 	k.wg.Go(func() {
 		var due, large []drop
 		for timers.Sleep(ctx, lingerSmall) == nil {
+			tendNew()
 			for _, d := range k.Ledger.due() {
 				if k.BlobDir.InSegment(d.group, d.blob) {
 					k.remove(d.group, d.blob)

@@ -16,7 +16,7 @@ const linger, lingerSmall = 3 * time.Second, 500 * time.Millisecond
 // Goroutines may share it.
 type Ledger struct {
 	mu       sync.Mutex
-	accounts []account
+	accounts map[int]*account
 	dropped  []drop // oldest first
 }
 
@@ -49,18 +49,15 @@ type drop struct {
 }
 
 // NewLedger returns the ledger of a node that has checked nothing yet.
-func NewLedger(groups int) *Ledger {
-	l := &Ledger{accounts: make([]account, groups)}
-	for g := range l.accounts {
-		l.accounts[g] = account{wanted: map[catalog.Ticket]want{}, wake: make(chan struct{}, 1)}
-	}
-	return l
-}
+func NewLedger() *Ledger { return &Ledger{accounts: map[int]*account{}} }
 
 func (l *Ledger) with(group int, f func(*account)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	f(&l.accounts[group])
+	if l.accounts[group] == nil {
+		l.accounts[group] = &account{wanted: map[catalog.Ticket]want{}, wake: make(chan struct{}, 1)}
+	}
+	f(l.accounts[group])
 }
 
 func (a *account) add(w want) {

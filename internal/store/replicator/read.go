@@ -49,8 +49,8 @@ func (k *Keeper) gather(ctx context.Context, group int, span blobdir.Span, emit 
 	for patience := firstPatience; ; {
 		before := span.First
 		var failures []error
-		for _, node := range k.sources(group) {
-			err := k.readFrom(ctx, node, group, &span, patience, emit)
+		for _, from := range k.places(group) {
+			err := k.readFrom(ctx, from.node, from.group, &span, patience, emit)
 			if sink, ok := errors.AsType[sinkError](err); ok || err == nil {
 				return sink.error
 			}
@@ -62,6 +62,31 @@ func (k *Keeper) gather(ctx context.Context, group int, span blobdir.Span, emit 
 			return unavailable(fmt.Sprintf("no good copy of block %d of blob %s", before, span.Blob), failures)
 		}
 	}
+}
+
+// A place is where a blob may be filed.
+type place struct {
+	node  roster.NodeID
+	group int
+}
+
+// places returns those of a group, and of a parent that keeps its first blobs. This node's come first.
+func (k *Keeper) places(group int) []place {
+	groups := []int{group}
+	if parent, ok := k.Store.Parent(group); ok {
+		groups = append(groups, parent)
+	}
+	var first, rest []place
+	for _, g := range groups {
+		for i, node := range k.sources(g) {
+			if i == 0 && node == k.Node {
+				first = append(first, place{node, g})
+			} else {
+				rest = append(rest, place{node, g})
+			}
+		}
+	}
+	return append(first, rest...)
 }
 
 // sources returns a group's nodes: this one, then those that answer, then an arbiter or any whose disk is stuck, then the rest.

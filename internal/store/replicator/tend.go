@@ -33,6 +33,8 @@ const (
 func (k *Keeper) tend(ctx context.Context, group int) {
 	orphans := map[catalog.Ticket]time.Time{}
 	var nextAudit time.Time
+	var wake <-chan struct{}
+	k.Ledger.with(group, func(a *account) { wake = a.wake })
 	retry, absent := time.Second, k.Pace.Audit
 	// The pause lets copies arrive that were still on their way.
 	for timers.Sleep(ctx, 50*time.Millisecond) == nil {
@@ -60,7 +62,7 @@ func (k *Keeper) tend(ctx context.Context, group int) {
 		}
 		select {
 		case <-ctx.Done():
-		case <-k.Ledger.accounts[group].wake:
+		case <-wake:
 		case <-time.After(wait):
 		}
 	}
@@ -230,7 +232,7 @@ func ScrubForever(ctx context.Context, pace Pace, log *slog.Logger, scrub func(c
 // Scrub verifies every blob on the blob directory that an object holds, books the repair of the
 // damaged ones and returns their number.
 func (k *Keeper) Scrub(ctx context.Context, limit *rate.Limiter) (damaged int, err error) {
-	for group := range k.Ledger.accounts {
+	for _, group := range k.Host.Groups() {
 		var extents []catalog.Extent
 		err := k.Host.View(group, func(v catalog.View) (err error) {
 			extents, err = v.Extents()

@@ -92,11 +92,12 @@ func (disk *Disk) OutgrowDoubt() {
 // askMembers returns a bar for each of the node's groups, or else names the members that have not answered.
 func (disk *Disk) askMembers() (bars map[int]groups.LogEnd, absent []string) {
 	c, gone := Census{disk.account()}, map[roster.NodeID]bool{}
+	count := len(c[0].Logs)
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for _, m := range disk.fellows(c) {
 		calls.Go(func() {
-			a, answered := disk.accountOf(m)
+			a, answered := disk.accountOf(m, count)
 			succeeded := !answered && disk.view.Succeeded(m)
 			mu.Lock()
 			defer mu.Unlock()
@@ -106,6 +107,9 @@ func (disk *Disk) askMembers() (bars map[int]groups.LogEnd, absent []string) {
 		})
 	}
 	calls.Wait()
+	if !disk.view.Serving() {
+		disk.claimSeats(c)
+	}
 	for _, m := range disk.fellows(c) { // The answers may tell of further ones.
 		if !gone[m.ID] && !slices.ContainsFunc(c, func(a Account) bool { return a.Member.ID == m.ID }) {
 			absent = append(absent, m.Name)
@@ -115,7 +119,7 @@ func (disk *Disk) askMembers() (bars map[int]groups.LogEnd, absent []string) {
 		return nil, absent
 	}
 	bars = map[int]groups.LogEnd{}
-	for g := range disk.view.Groups() {
+	for g := range count {
 		if seats, own := disk.ownSeats(c, g); own {
 			bars[g] = c.bar(g, seats.Voters)
 		}
@@ -124,7 +128,7 @@ func (disk *Disk) askMembers() (bars map[int]groups.LogEnd, absent []string) {
 }
 
 // accountOf asks a member that has vouched for this run.
-func (disk *Disk) accountOf(m roster.Member) (a Account, answered bool) {
+func (disk *Disk) accountOf(m roster.Member, groups int) (a Account, answered bool) {
 	ctx, cancel := disk.local.Mesh.Watch(disk.local.Ctx, m.ID)
 	defer cancel()
 	ctx, cancel = context.WithTimeout(ctx, member.AskTimeout)
@@ -132,18 +136,30 @@ func (disk *Disk) accountOf(m roster.Member) (a Account, answered bool) {
 	if !disk.local.Mesh.Alive(m.ID) || disk.local.Client.Call(ctx, disk.view.AsCalled(m).Addr, AccountPath, struct{}{}, &a) != nil {
 		return a, false
 	}
-	return a, a.Member.ID == m.ID && len(a.Logs) == disk.view.Groups()
+	return a, a.Member.ID == m.ID && len(a.Logs) == groups
 }
 
 // ownSeats returns the newest seats of a group that anyone has told of, and whether the group may count on this node.
 func (disk *Disk) ownSeats(c Census, group int) (_ groups.Seats, own bool) {
 	seats, me := disk.view.Seats(group), disk.local.Host.Replica(group)
 	for _, a := range c {
-		if told := a.Reports[group].Seats; told.Since > seats.Since {
-			seats = told
+		if group < len(a.Reports) && a.Reports[group].Seats.Since > seats.Since {
+			seats = a.Reports[group].Seats
 		}
 	}
 	return seats, me != 0 && slices.Contains(slices.Concat(seats.All(), disk.view.SeatsKnownTo(2, group).All()), me)
+}
+
+// claimSeats makes up for the replicas that the disk may have forgotten altogether. One from before a split would found its child anew, and vote there without a bar.
+func (disk *Disk) claimSeats(c Census) {
+	for g := range c[0].Logs {
+		seats, _ := disk.ownSeats(c, g)
+		for _, replica := range seats.Voters {
+			if roster.NodeOf(replica) == disk.local.Self.ID {
+				disk.local.Host.Claim(g, replica)
+			}
+		}
+	}
 }
 
 // fellows returns the other members of the node's groups.

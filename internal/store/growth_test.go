@@ -1,0 +1,157 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/store/roster"
+)
+
+// groups returns how many a node knows of.
+func (c *cluster) groups(i int) int {
+	if dir := c.nodes[i].blobs.Load(); dir != nil {
+		return dir.Groups()
+	}
+	return 0
+}
+
+func (c *cluster) waitGroups(i, want int) {
+	c.t.Helper()
+	c.eventually("split", func() error {
+		if got := c.groups(i); got < want {
+			return fmt.Errorf("%d groups, want %d", got, want)
+		}
+		return nil
+	})
+}
+
+// keepReading lists and reads objects through a node until stop is called. Any may be refused, and none may be missing or wrong.
+func (c *cluster) keepReading(i int, prefix string, objects map[string][]byte) (stop func()) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	done, s, want := make(chan struct{}), c.nodes[i].s3, slices.Sorted(maps.Keys(objects))
+	go func() {
+		defer close(done)
+		for n := 0; timers.Sleep(ctx, 20*time.Millisecond) == nil; n++ {
+			key := want[n%len(want)]
+			if got, _, err := s.Get(ctx, key); errors.Is(err, blob.ErrNotFound) || err == nil && !bytes.Equal(got, objects[key]) {
+				c.t.Errorf("get %s: %d bytes, %v", key, len(got), err)
+			}
+			if n%10 > 0 {
+				continue
+			}
+			var listed []string
+			var failure error
+			for o, err := range s.List(ctx, prefix) {
+				listed, failure = append(listed, o.Key), errors.Join(failure, err)
+			}
+			if failure == nil && !slices.Equal(listed, want) {
+				c.t.Errorf("listed %d of %d objects", len(listed), len(want))
+			}
+		}
+	}()
+	stop = func() { cancel(); <-done }
+	c.t.Cleanup(stop)
+	return stop
+}
+
+func TestAStoreGrowsFromThreeNodesToThirtyAndShrinksUnderLoad(t *testing.T) {
+	c := newCluster(t, 3)
+	start := func(i int) {
+		c.nodes[i].cfg.Zone, c.nodes[i].cfg.Groups, c.nodes[i].env.seats = fmt.Sprint("zone-", i%3), 0, roster.SeatsPerNode
+		c.nodes[i].env.pace.Audit = 5 * time.Second
+		c.start(i)
+	}
+	for i := range 3 {
+		start(i)
+	}
+	c.waitReady()
+	objects := c.fill(0, "old", 600)
+	w, stopReading := c.startWorkload(1), c.keepReading(1, "old", objects)
+	for len(c.nodes) < 30 {
+		for range 9 {
+			start(c.add())
+		}
+		c.waitReady()
+	}
+	c.waitGroups(29, 96)
+	c.waitReady()
+	w.progress()
+	for i := range c.nodes {
+		c.eventually("use every node", func() error {
+			if len(c.blobs(i)) == 0 {
+				return fmt.Errorf("node %d holds nothing", i)
+			}
+			return nil
+		})
+	}
+	c.expect(29, objects)
+	leavers := c.all()[3:]
+	for _, i := range leavers {
+		c.eventually("remove", func() error { return c.admin.Remove(t.Context(), c.nodes[0].cfg.PeerListen, c.nodes[i].cfg.Name) })
+	}
+	c.waitState(Left, leavers...)
+	for _, i := range leavers {
+		c.wipe(i)
+	}
+	c.waitReady()
+	w.progress()
+	stopReading()
+	c.shutDown(2)
+	w.check(0)
+	c.expect(1, objects)
+}
+
+// Two groups become 32 while nodes crash, lose their power together, and come back empty.
+func TestGroupsSplitThroughFaults(t *testing.T) {
+	t.Parallel()
+	c, rng := newCluster(t, 3), rand.New(rand.NewPCG(1, 2))
+	for i, n := range c.nodes {
+		n.cfg.Groups = 2
+		c.start(i)
+	}
+	c.waitReady()
+	objects := c.fill(0, "old", 120)
+	w, stopReading := c.startWorkload(2), c.keepReading(1, "old", objects)
+	for i, n := range c.nodes {
+		c.shutDown(i)
+		n.env.seats = 32
+	}
+	for round, fault := range []func(){
+		func() {},
+		func() { c.crash(rng, 1) },
+		func() { c.powerOff(rng, 0, 1, 2) },
+		func() { c.powerOff(rng, 2); w.progress() },
+		func() { c.wipe(1) },
+	} {
+		if round > 0 {
+			c.waitGroups(0, 2<<round)
+			time.Sleep(time.Duration(rng.IntN(500)) * time.Millisecond)
+		}
+		fault()
+		for i, n := range c.nodes {
+			if n.stop == nil {
+				c.start(i)
+			}
+		}
+	}
+	c.waitReady()
+	w.progress()
+	stopReading()
+	w.check(0)
+	for o, err := range c.nodes[0].s3.List(t.Context(), "k") {
+		c.eventually("delete", func() error { return c.nodes[0].s3.Delete(t.Context(), must(o, err).Key) })
+	}
+	for i := range c.nodes {
+		c.waitBlobs(80, i)
+		c.expect(i, objects)
+	}
+}
