@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -77,7 +78,7 @@ func writeOverview(w io.Writer, o *v1.OverviewResponse) {
 		row(w, "Memory missing:", shortage)
 	}
 	for _, n := range o.Nodes {
-		if n.Node.State != "ready" {
+		if n.Node.State != "ready" || strings.HasPrefix(n.Node.Detail, status.Warning) {
 			row(w, n.Node.Name+":", n.Node.State+" "+n.Node.Detail)
 		}
 	}

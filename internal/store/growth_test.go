@@ -13,6 +13,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/recovery"
 	"github.com/stet-run/stet/internal/store/roster"
 )
 
@@ -154,4 +155,54 @@ func TestGroupsSplitThroughFaults(t *testing.T) {
 		c.waitBlobs(80, i)
 		c.expect(i, objects)
 	}
+}
+
+// The client is that of a worker which has last heard from a node before the split.
+func TestACommitOfOneWhoHasNotHeardOfASplitLandsAndKeepsItsGuard(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	var stale []blob.Store
+	for range 3 {
+		stale = append(stale, c.committer(0))
+	}
+	groupOf := func(key string, groups int) int { return blob.GroupOf("stet/"+key, groups) }
+	var parted []string // They share a group with the head until the split.
+	for n := 0; len(parted) < 3; n++ {
+		if key := fmt.Sprint("pack", n); groupOf(key, 8) == groupOf("head", 8) && groupOf(key, 16) != groupOf("head", 16) {
+			parted = append(parted, key)
+		}
+	}
+	objects := map[string][]byte{parted[1]: content(1, 20_000), parted[2]: content(2, 20_000)}
+	for key, data := range objects {
+		c.put(0, key, data)
+	}
+	for i, n := range c.nodes {
+		c.shutDown(i)
+		n.env.seats = 16
+		c.start(i)
+	}
+	for i := range c.nodes {
+		c.waitGroups(i, 16)
+	}
+	c.waitReady()
+	guardOf := func(key string, groups int) string {
+		return recovery.GuardKey(func(name string) bool { return groupOf(name, groups) == groupOf(key, groups) })
+	}
+	c.put(0, guardOf(parted[0], 16), []byte("second"))
+	c.put(0, guardOf("head", 16), []byte("second"))
+	commit := blob.Commit{
+		PackKey: parted[0], Pack: content(0, 20_000), Key: "head", Data: []byte("new"), Condition: blob.Condition{Absent: true},
+		Drop: []string{parted[1]}, Guard: blob.Guard{Key: guardOf("head", 8), Value: "second"},
+	}
+	if first, again := must(stale[0].Commit(t.Context(), commit)), must(stale[1].Commit(t.Context(), commit)); first != again {
+		t.Errorf("the tags are %s and %s", first, again)
+	}
+	late := blob.Commit{Drop: []string{parted[2], "head"}, Guard: blob.Guard{Key: commit.Guard.Key, Value: "first"}}
+	if _, err := stale[2].Commit(t.Context(), late); !errors.Is(err, blob.ErrPrecondition) {
+		t.Errorf("a deletion from before the last recovery: %v", err)
+	}
+	if _, _, err := c.nodes[0].s3.Get(t.Context(), parted[1]); !errors.Is(err, blob.ErrNotFound) {
+		t.Errorf("what the commit has dropped: %v", err)
+	}
+	c.expect(1, map[string][]byte{"head": commit.Data, parted[0]: commit.Pack, parted[2]: objects[parted[2]]})
 }

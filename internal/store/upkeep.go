@@ -10,12 +10,15 @@ import (
 	"github.com/stet-run/stet/internal/store/member"
 )
 
+// often is a multiple of Raft's heartbeat, for which the process wakes anyway.
+const often = 240 * time.Millisecond
+
 // upkeep does the node's chores until it stops.
 func (n *node) upkeep() {
 	var wg sync.WaitGroup
 	every := func(d time.Duration, chore func()) {
 		wg.Go(func() {
-			for ok := n.local.Ctx.Err() == nil; ok; ok = timers.Sleep(n.local.Ctx, d) == nil {
+			for ok := n.local.Ctx.Err() == nil; ok; ok = timers.Sleep(n.local.Ctx, timers.UntilBeat(d)) == nil {
 				chore()
 			}
 		})
@@ -25,10 +28,10 @@ func (n *node) upkeep() {
 	wg.Go(n.disk.OutgrowDoubt)
 	every(100*time.Millisecond, n.view.Bench)
 	every(time.Second, n.view.StuckReporter())
-	every(250*time.Millisecond, n.view.Steer)
-	every(250*time.Millisecond, n.registrar.Keep)
-	every(250*time.Millisecond, func() { n.registrar.Split(n.env.seats) })
-	every(250*time.Millisecond, n.data.MeasureRoom)
+	every(often, n.view.Steer)
+	every(often, n.registrar.Keep)
+	every(often, func() { n.registrar.Split(n.env.seats) })
+	every(often, n.data.MeasureRoom)
 	every(time.Second, n.data.Compact)
 	every(time.Second, n.disk.KeepAnchor)
 	every(time.Second, n.dropAside)

@@ -17,6 +17,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/control/leader"
+	overview "github.com/stet-run/stet/internal/control/status"
 	"github.com/stet-run/stet/internal/store"
 )
 
@@ -167,6 +168,9 @@ func (svc nodeService) storeNodes(ctx context.Context) (nodes []node) {
 				defer cancel()
 				if status, err := admin.Status(ctx, address); err == nil && status.Name == name {
 					n.State, n.Detail, n.Zone = string(status.State), status.Reason, status.Zone
+					if status.Warning != "" && n.Detail == "" {
+						n.Detail = overview.Warning + status.Warning
+					}
 					ask(status.Members)
 					mu.Lock()
 					defer mu.Unlock()

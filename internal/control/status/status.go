@@ -52,3 +52,6 @@ func Worst(actors []*v1.Actor) []*v1.Actor {
 	})
 	return actors[:min(len(actors), MaxActors)]
 }
+
+// Warning begins the detail of a node that needs attention, though it may be ready.
+const Warning = "warning: "

@@ -25,6 +25,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/record"
 	"github.com/stet-run/stet/internal/store/roster"
@@ -139,19 +140,16 @@ func (h *Host) Start() {
 	h.wg.Go(h.writeLogs)
 	h.wg.Go(h.foundChildren)
 	h.wg.Go(func() {
-		t := time.NewTicker(tick)
-		defer t.Stop()
-		for ticks := int64(0); ; ticks++ {
-			select {
-			case <-h.ctx.Done():
-				return
-			case <-t.C:
-			}
+		for ticks := int64(0); timers.Sleep(h.ctx, timers.UntilBeat(tick)) == nil; ticks++ {
 			runtime.Gosched() // On a node that lags, time passes no faster than heartbeats get through its run queue.
 			for _, g := range h.Groups() {
 				if r := h.replicas[g].Load(); r != nil && !h.Benched(g) {
 					r.do(func() {
-						if r.leader != 0 || ticks%max(h.slowdowns[g].Load(), 1) == 0 {
+						if r.leader == r.id { // All leaders' heartbeats leave together.
+							for n := 0; n < heartbeatTicks && ticks%heartbeatTicks == 0; n++ {
+								r.tickLocked()
+							}
+						} else if r.leader != 0 || ticks%max(h.slowdowns[g].Load(), 1) == 0 {
 							r.tickLocked()
 						}
 					})

@@ -26,8 +26,9 @@ type Meter struct {
 func (m *Meter) Run(ctx context.Context) {
 	defer m.due.Store(nil)
 	for {
-		m.due.Store(new(time.Now().Add(Period)))
-		if timers.Sleep(ctx, Period) != nil {
+		wait := timers.UntilBeat(Period)
+		m.due.Store(new(time.Now().Add(wait)))
+		if timers.Sleep(ctx, wait) != nil {
 			return
 		}
 		runtime.Gosched() // A timer jumps the run queue. What the network wakes does not.

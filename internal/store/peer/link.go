@@ -104,7 +104,7 @@ func (m *Mesh) Hasten(node roster.NodeID) {
 // pingInTurn hastens one node after another of those that are not near, in random order.
 func (m *Mesh) pingInTurn() {
 	var turn []roster.NodeID
-	for timers.Sleep(m.ctx, untilNextPing()) == nil {
+	for timers.Sleep(m.ctx, timers.UntilBeat(pingEvery)) == nil {
 		if len(turn) == 0 {
 			m.mu.RLock()
 			turn = slices.DeleteFunc(slices.Collect(maps.Keys(m.links)), func(node roster.NodeID) bool { return slices.Contains(m.near, node) })
@@ -118,11 +118,6 @@ func (m *Mesh) pingInTurn() {
 	}
 }
 
-var started = time.Now()
-
-// untilNextPing lets all of a process's pings leave together, as waking it costs more than a ping does.
-func untilNextPing() time.Duration { return pingEvery - time.Since(started)%pingEvery }
-
 func (m *Mesh) open(to roster.Member) *link {
 	ctx, stop := context.WithCancel(m.ctx)
 	now := time.Now()
@@ -133,7 +128,7 @@ func (m *Mesh) open(to roster.Member) *link {
 	m.wg.Go(func() {
 		m.Ping(ctx, to.ID)
 		close(l.tried)
-		for timers.Sleep(ctx, untilNextPing()) == nil {
+		for timers.Sleep(ctx, timers.UntilBeat(pingEvery)) == nil {
 			if l.awaitCause(ctx) {
 				m.Ping(ctx, to.ID)
 			}

@@ -38,7 +38,7 @@ func New() *Watch {
 
 // Run lets time pass until ctx ends.
 func (w *Watch) Run(ctx context.Context) {
-	for timers.Sleep(ctx, tick) == nil {
+	for timers.Sleep(ctx, timers.UntilBeat(tick)) == nil {
 		w.advance()
 	}
 }
