@@ -77,11 +77,21 @@ func TestAStoreGrowsFromThreeNodesToThirtyAndShrinksUnderLoad(t *testing.T) {
 	c.waitReady()
 	objects := c.fill(0, "old", 600)
 	w, stopReading := c.startWorkload(1), c.keepReading(1, "old", objects)
+	coded := map[string][]byte{}
 	for len(c.nodes) < 30 {
 		for range 9 {
 			start(c.add())
 		}
 		c.waitReady()
+		s := c.committer(c.all()...)
+		for n := range 12 {
+			key := fmt.Sprint("coded/", len(c.nodes), "/", n)
+			coded[key] = content(len(coded), 1<<20)
+			c.eventually("put "+key, func() error {
+				_, err := s.Put(t.Context(), key, coded[key], blob.Condition{})
+				return err
+			})
+		}
 	}
 	c.waitGroups(29, 96)
 	c.waitReady()
@@ -94,7 +104,11 @@ func TestAStoreGrowsFromThreeNodesToThirtyAndShrinksUnderLoad(t *testing.T) {
 			return nil
 		})
 	}
+	if !slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.blobs.Load().Shards().Used() > 0 }) {
+		t.Error("nothing was coded")
+	}
 	c.expect(29, objects)
+	c.expect(29, coded)
 	leavers := c.all()[3:]
 	for _, i := range leavers {
 		c.eventually("remove", func() error { return c.admin.Remove(t.Context(), c.nodes[0].cfg.PeerListen, c.nodes[i].cfg.Name) })
@@ -109,6 +123,7 @@ func TestAStoreGrowsFromThreeNodesToThirtyAndShrinksUnderLoad(t *testing.T) {
 	c.shutDown(2)
 	w.check(0)
 	c.expect(1, objects)
+	c.expect(1, coded)
 }
 
 // Two groups become 32 while nodes crash, lose their power together, and come back empty.

@@ -173,6 +173,11 @@ func (svc *Service) Commit(ctx context.Context, group int, c catalog.Command) er
 	if err != nil && news {
 		svc.tickets.retell(group)
 	}
+	for i := 0; err == nil && i < len(c.Holders); i++ {
+		if node := svc.view.Roster().OtherZone(group, c.Holders[i]); node != 0 && !svc.view.FillOf(node).Full {
+			svc.keeper.AwaitCopy(ctx, group, c.Object.Extents[i], node)
+		}
+	}
 	return err
 }
 

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/store/blobdir"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/roster"
@@ -29,6 +30,17 @@ var errStalled = fmt.Errorf("%w: a node's read has stalled", catalog.ErrUnavaila
 func (k *Keeper) Read(ctx context.Context, group int, e catalog.Extent, off, n int64, w io.Writer) error {
 	span, emit := blobdir.Unframe(e, off, n, w)
 	return k.gather(ctx, group, span, emit)
+}
+
+// AwaitCopy waits for a node to fetch a committed blob, for as long as it is sound and a read would.
+func (k *Keeper) AwaitCopy(ctx context.Context, group int, e catalog.Extent, node roster.NodeID) {
+	ctx, cancel := context.WithTimeout(ctx, lastPatience)
+	defer cancel()
+	for k.Mesh.Alive(node) && !k.Store.Stuck(node) {
+		if k.readFrom(ctx, node, group, &blobdir.Span{Extent: e, End: 1}, firstPatience, func([]byte) error { return nil }) == nil || timers.Sleep(ctx, 20*time.Millisecond) != nil {
+			return
+		}
+	}
 }
 
 // A sinkError is a failure of whoever takes the frames, and says nothing about the copy.

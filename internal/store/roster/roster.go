@@ -152,6 +152,24 @@ func (r *Roster) OverflowOf(group int) (arbiter, host NodeID) {
 	return a.ID, h.ID
 }
 
+// OtherZone returns the holder that must have a blob too for it to outlive a zone, if an [Overflow] has put all these replicas in one. Otherwise it returns zero.
+func (r *Roster) OtherZone(group int, replicas []uint64) NodeID {
+	host, overflows := r.ByName(r.Overflows[group].Host)
+	elsewhere := func(node NodeID) bool {
+		m, _ := r.ByID(node)
+		return m.Domain() != host.Domain()
+	}
+	if !overflows || len(replicas) == 0 || slices.ContainsFunc(replicas, func(id uint64) bool { return elsewhere(NodeOf(id)) }) {
+		return 0
+	}
+	for _, node := range r.BlobHolders(group) {
+		if elsewhere(node) {
+			return node
+		}
+	}
+	return 0
+}
+
 // ErrTooFew refuses a change that would leave fewer nodes than copies.
 var ErrTooFew = errors.New("a store needs three nodes: add another first")
 
