@@ -159,7 +159,7 @@ func TestBadConfig(t *testing.T) {
 		"store role":              func(c *Config) { c.Identity = nil },
 		"secret key":              func(c *Config) { c.SecretKey = "" },
 		"bucket's name":           func(c *Config) { c.Bucket = "Not/OK" },
-		"1 to 1024 groups":        func(c *Config) { c.Groups = -1 },
+		"1 to 4096 groups":        func(c *Config) { c.Groups = -1 },
 		"belongs to node store-0": func(c *Config) { c.Name = "other" },
 		"already in use":          func(cfg *Config) { cfg.Listen = c.nodes[1].cfg.Listen },
 	} {

@@ -30,6 +30,7 @@ func (n *node) upkeep() {
 	every(time.Second, n.view.StuckReporter())
 	every(often, n.view.Steer)
 	every(often, n.registrar.Keep)
+	every(often, n.registrar.Dismiss)
 	every(often, func() { n.registrar.Split(n.env.seats) })
 	every(often, n.data.MeasureRoom)
 	every(time.Second, n.data.Compact)

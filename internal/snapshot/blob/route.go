@@ -60,6 +60,9 @@ func (r *router) Do(req *http.Request) (*http.Response, error) {
 func (r *router) hearSeats(seats string) {
 	if old := r.seats.Load(); seats != "" && (old == nil || *old != seats) {
 		r.seats.Store(&seats)
+		for most := r.bucket.mostGroups.Load(); most < int64(len(seats)) && !r.bucket.mostGroups.CompareAndSwap(most, int64(len(seats))); {
+			most = r.bucket.mostGroups.Load()
+		}
 	}
 }
 
@@ -113,12 +116,5 @@ func (r *router) seat(name string) Seat {
 	return (*seats)[GroupOf(name, len(*seats))]
 }
 
-// groups returns how many groups the store has, or 0 if it is not Stet's own or has not answered yet.
-func (b *bucket) groups() int {
-	for _, e := range b.endpoints {
-		if seats := e.router.seats.Load(); seats != nil {
-			return len(*seats)
-		}
-	}
-	return 0
-}
+// groups returns the most groups that any node has told of, or 0 if the store is not Stet's own or has not answered yet.
+func (b *bucket) groups() int { return int(b.mostGroups.Load()) }

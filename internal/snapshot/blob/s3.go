@@ -51,6 +51,7 @@ type bucket struct {
 	layouts                layouts
 	usualPlan, usualFinish atomic.Int64
 	usualPart              [5]atomic.Int64 // by the logarithm of its size
+	mostGroups             atomic.Int64
 }
 
 // NewS3 returns the bucket that cfg names. It sends no request.

@@ -105,7 +105,7 @@ func (reg *Registrar) Amend(ctx context.Context, change func(*roster.Roster) (*r
 	}
 }
 
-// Keep makes the change of the roster that is due, if any: it enters this node, or forgets a member that has left.
+// Keep enters this node in the roster, unless that lists it as it is.
 func (reg *Registrar) Keep() {
 	if reg.view.YieldIfReplaced() || reg.view.Stuck(reg.local.Self.ID) {
 		return
@@ -114,11 +114,8 @@ func (reg *Registrar) Keep() {
 	if next != nil {
 		err = reg.Amend(reg.local.Ctx, func(r *roster.Roster) (*roster.Roster, error) {
 			next, err := reg.nextRoster(r)
-			if next != nil && len(next.Former) > len(r.Former) { // No member is given up on old news.
-				reg.view.survey(idsOf(r.Members, reg.local.Mesh.Alive))
-				next, err = reg.nextRoster(r)
-			}
 			if old, ok := r.ByName(reg.local.Self.Name); next != nil && ok && next.Former[old.ID] == roster.Replaced {
+				reg.view.survey(idsOf(r.Members, reg.local.Mesh.Alive))
 				if err := reg.checkSpare(old.ID); err != nil {
 					return nil, err
 				}
@@ -131,7 +128,7 @@ func (reg *Registrar) Keep() {
 	}
 }
 
-// nextRoster enters this node, or forgets a member that has finished leaving. If neither is due it returns nil.
+// nextRoster enters this node, or returns nil if that is not due.
 func (reg *Registrar) nextRoster(r *roster.Roster) (*roster.Roster, error) {
 	me := reg.view.Member()
 	listed, ok := r.ByName(me.Name)
@@ -144,12 +141,27 @@ func (reg *Registrar) nextRoster(r *roster.Roster) (*roster.Roster, error) {
 		me.Leaving = listed.Leaving && listed.ID == me.ID
 		return r.With(me)
 	}
-	for _, m := range r.Members {
-		if m.Leaving && !reg.view.seated(m.ID) && !reg.catalog.HoldsShards(reg.local.Ctx, m.Name) {
-			return r.Without(m.ID), nil
-		}
-	}
 	return nil, nil
+}
+
+// Dismiss forgets the members that have finished leaving.
+func (reg *Registrar) Dismiss() {
+	if !reg.steward() {
+		return
+	}
+	for _, m := range reg.view.Roster().Members {
+		free := func() bool { return !reg.view.seated(m.ID) && !reg.catalog.HoldsShards(reg.local.Ctx, m.Name) }
+		if !m.Leaving || !free() {
+			continue
+		}
+		reg.amendOrWarn(func(r *roster.Roster) *roster.Roster {
+			reg.view.survey(idsOf(r.Members, reg.local.Mesh.Alive)) // None is given up on old news.
+			if now, _ := r.ByID(m.ID); !now.Leaving || !free() {
+				return nil
+			}
+			return r.Without(m.ID)
+		})
+	}
 }
 
 // checkSpare fails unless every group that may count on a silent disk has just committed without it. A disk that is

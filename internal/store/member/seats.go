@@ -165,6 +165,7 @@ func (v *View) Steer() {
 func (v *View) seated(node roster.NodeID) bool {
 	for g := range v.Groups() {
 		if v.seatedIn(g, node) {
+			v.Refresh(g)
 			return true
 		}
 	}
