@@ -16,6 +16,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/sched"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
@@ -27,8 +28,8 @@ const (
 	warmFor = 2 * time.Minute
 	// The copies of suspended actors take at most keptBytes, and one part in keptShare of the disk's room.
 	keptBytes, keptShare = 32 << 30, 4
-	// They are fetched one at a time, with keptWidth requests at once.
-	keptWidth = 2
+	// They are fetched one at a time, with suspendedWidth requests at once, as a resume may soon follow. A followed actor's makes keptWidth.
+	suspendedWidth, keptWidth = 8, 2
 )
 
 // A warmCopy is a cache with the pages of an actor that is about to move here, is being
@@ -195,7 +196,7 @@ func (w *warmCopy) topUp(ctx context.Context, saved *packstore.Generation) {
 // keep fetches, in the background, the warm copy of an actor that has just been suspended here.
 func (h *Host) keep(id string) {
 	w := h.warmCopyOf(id)
-	ctx, cancel := context.WithCancel(page.WithWidth(w.ctx, keptWidth))
+	ctx, cancel := context.WithCancel(sched.InBackground(page.WithTurns(page.WithWidth(w.ctx, suspendedWidth), h.wave.yielder())))
 	h.mu.Lock()
 	w.stopKeeping = cancel
 	h.mu.Unlock()
