@@ -25,7 +25,8 @@ const AnyAge = "max-stale"
 
 type immutableKey struct{}
 
-// Immutable marks reads of objects that are never replaced. Such a read may still find one that has been deleted.
+// Immutable marks calls for objects that are never replaced. Such a read may still find one that has been deleted,
+// and such a put may land again after it has returned.
 func Immutable(ctx context.Context) context.Context {
 	return context.WithValue(ctx, immutableKey{}, true)
 }

@@ -48,6 +48,7 @@ type bucket struct {
 	named                  atomic.Bool // a node has said which it is
 	nodes                  sync.Map    // endpoints, by the IDs of their nodes
 	introductions          rate.Sometimes
+	uplink                 uplink
 	layouts                layouts
 	usualPlan, usualFinish atomic.Int64
 	usualPart              [5]atomic.Int64 // by the logarithm of its size
@@ -131,10 +132,11 @@ func (cfg Config) dial(ctx context.Context, network, address string) (net.Conn, 
 }
 
 func (b *bucket) Put(ctx context.Context, key string, data []byte, cond Condition) (etag string, err error) {
-	if cond.ETag != "" && len(data) < MaxCarried && len(b.endpoints) > 1 {
+	repeatable := cond.ETag != "" || !cond.Absent && len(data) < MinDirect && ctx.Value(immutableKey{}) != nil
+	if repeatable && len(data) < MaxCarried && len(b.endpoints) > 1 {
 		return b.swapHedged(ctx, key, data, cond)
 	}
-	if cond.ETag == "" && !cond.Absent && len(data) >= MinDirect && len(data) <= MaxDirect && b.direct() {
+	if cond.ETag == "" && !cond.Absent && len(data) >= MinDirect && len(data) <= MaxDirect && b.direct() && !b.uplink.narrow(time.Now()) {
 		if etag, err = b.putDirect(ctx, key, data, cond.Leave); errors.Is(err, ErrFull) && cond.Leave <= 0 {
 			b.room.refused()
 		}

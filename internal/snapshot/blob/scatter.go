@@ -161,6 +161,10 @@ func (u *upload) scatter(ctx context.Context, data []byte) (receipts []string, e
 		}
 	}()
 	began := time.Now()
+	if code.IsCopies() {
+		u.uplink.begin(began)
+		defer func() { u.uplink.end(time.Now(), int64(len(receipts)*len(data))) }()
+	}
 	for i, bytes := range shards {
 		s := &u.shards[i]
 		s.bytes, s.sum = bytes, sync.OnceValue(func() string { return crc32cOf(bytes) })

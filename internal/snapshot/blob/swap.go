@@ -13,6 +13,7 @@ var errUnresolved = errors.New("a server has not said whether it made the swap")
 
 // swapHedged makes a swap that waits for no single server, as leases are opened and renewed by it.
 // If the first is slow, a second gets the same swap. At most one of them can land.
+// It also puts a small immutable object, of which both may.
 func (b *bucket) swapHedged(ctx context.Context, key string, data []byte, cond Condition) (string, error) {
 	var sending sync.WaitGroup
 	defer sending.Wait() // The caller's data must be let go of.

@@ -151,7 +151,7 @@ func (ps *Store) PutPack(ctx context.Context, key string, data []byte, cond blob
 		ps.spooled(key)
 		return nil
 	}
-	return blob.RetryOn(ctx, ps.uploads, len(data), func(ctx context.Context) error {
+	return blob.RetryOn(blob.Immutable(ctx), ps.uploads, len(data), func(ctx context.Context) error {
 		sending()
 		_, err := ps.store.Put(ctx, key, data, cond)
 		return err

@@ -77,6 +77,13 @@ func (c Code) encoder() reedsolomon.Encoder {
 
 var scratch = sync.Pool{New: func() any { return new([]byte) }}
 
+// borrow returns size bytes that hold anything.
+func borrow(size int) (p []byte, release func()) {
+	buffer := scratch.Get().(*[]byte)
+	*buffer = slices.Grow((*buffer)[:0], size)[:size]
+	return *buffer, func() { scratch.Put(buffer) }
+}
+
 // Encode returns the shards of data, which is not empty. They share its memory, and must not be touched after release.
 func (c Code) Encode(data []byte) (shards [][]byte, release func()) {
 	if c.IsCopies() {
@@ -84,12 +91,11 @@ func (c Code) Encode(data []byte) (shards [][]byte, release func()) {
 	}
 	size := int(c.ShardSize(int64(len(data))))
 	whole := len(data) / size * size
-	buffer, more := scratch.Get().(*[]byte), c.Shards()*size-whole
-	*buffer = slices.Grow((*buffer)[:0], more)[:more]
-	clear((*buffer)[copy(*buffer, data[whole:]) : c.Data*size-whole])
-	shards = slices.AppendSeq(slices.Collect(slices.Chunk(data[:whole], size)), slices.Chunk(*buffer, size))
+	buffer, release := borrow(c.Shards()*size - whole)
+	clear(buffer[copy(buffer, data[whole:]) : c.Data*size-whole])
+	shards = slices.AppendSeq(slices.Collect(slices.Chunk(data[:whole], size)), slices.Chunk(buffer, size))
 	_ = c.encoder().Encode(shards) // It fails only for shards of the wrong number or size.
-	return shards, func() { scratch.Put(buffer) }
+	return shards, release
 }
 
 // Sum returns a shard's CRC32C.

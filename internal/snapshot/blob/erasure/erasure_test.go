@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -109,4 +110,22 @@ func TestFoldsShowAFlippedBitInAnyShard(t *testing.T) {
 			t.Fatal("the flipped bit went unseen")
 		}
 	})
+}
+
+func TestAWholeReadWithoutAZoneFetchesNoMoreThanTheObject(t *testing.T) {
+	var fetched atomic.Int64
+	data := content(5 << 18)
+	shards, _ := Narrow.Encode(data)
+	r := Reader{Code: Narrow, Size: int64(len(data)), Hedge: time.Hour, Ailing: func(shard int) bool { return shard%3 == 0 }}
+	r.Fetch = func(_ context.Context, shard int, p []byte, off int64) error {
+		if r.Ailing(shard) {
+			return io.EOF
+		}
+		fetched.Add(int64(copy(p, shards[shard][off:])))
+		return nil
+	}
+	got := make([]byte, r.Size)
+	if err := r.ReadAt(t.Context(), got, 0); err != nil || !bytes.Equal(got, data) || fetched.Load() != r.Size {
+		t.Fatalf("fetched %d bytes for %d: %v", fetched.Load(), r.Size, err)
+	}
 }

@@ -43,6 +43,11 @@ func (r *Reader) ReadAt(ctx context.Context, p []byte, off int64) error {
 	if off%size+int64(len(p)) <= size {
 		return r.ReadShard(ctx, int(off/size), p, off%size)
 	}
+	for shard := off / size; shard*size < off+int64(len(p)) && int64(len(p)) >= size; shard++ {
+		if r.Ailing(int(shard)) {
+			return r.decode(ctx, p, off)
+		}
+	}
 	reads, ctx := errgroup.WithContext(ctx)
 	for len(p) > 0 {
 		shard, at := int(off/size), off%size
@@ -51,6 +56,28 @@ func (r *Reader) ReadAt(ctx context.Context, p []byte, off int64) error {
 		p, off = p[len(part):], off+int64(len(part))
 	}
 	return reads.Wait()
+}
+
+// decode is [Reader.ReadAt] by way of the whole object. It takes no more bytes than that has, however many shards are missing.
+func (r *Reader) decode(ctx context.Context, p []byte, off int64) error {
+	size := int(r.Code.ShardSize(r.Size))
+	buffer, release := borrow(r.Code.Shards() * size)
+	defer release()
+	shards, sources := slices.Collect(slices.Chunk(buffer, size)), make([]int, r.Code.Shards())
+	for i := range shards {
+		shards[i], sources[i] = shards[i][:0], i
+	}
+	reads, ctx := errgroup.WithContext(ctx)
+	for _, i := range r.ailingLast(sources)[:r.Code.Data] {
+		shards[i] = shards[i][:size]
+		reads.Go(func() error { return r.ReadShard(ctx, i, shards[i], 0) })
+	}
+	err := reads.Wait()
+	if err == nil {
+		err = r.Code.encoder().ReconstructData(shards)
+		copy(p, buffer[off:])
+	}
+	return err
 }
 
 // ReadShard fills p with a shard's bytes from off on. For each block it needs that shard, or any [Code.Data] others.
@@ -89,7 +116,7 @@ func (r *Reader) race(ctx context.Context, shard int, p []byte, off int64) error
 	widen := func() {
 		more := 1
 		if others == nil {
-			others, more = r.others(shard), r.Code.Data
+			others, more = r.ailingLast(slices.DeleteFunc(rand.Perm(len(got)), func(i int) bool { return i == shard })), r.Code.Data
 		}
 		for ; more > 0 && len(others) > 0; more, others, pending = more-1, others[1:], pending+1 {
 			other, bytes := others[0], make([]byte, len(p))
@@ -139,15 +166,12 @@ func (r *Reader) race(ctx context.Context, shard int, p []byte, off int64) error
 	return r.Code.encoder().ReconstructSome(got, wanted)
 }
 
-// others returns all shards but one, in a random order with the ailing last.
-func (r *Reader) others(shard int) []int {
+func (r *Reader) ailingLast(shards []int) []int {
 	var well, ailing []int
-	for _, i := range rand.Perm(r.Code.Shards()) {
-		switch {
-		case i == shard:
-		case r.Ailing(i):
+	for _, i := range shards {
+		if r.Ailing(i) {
 			ailing = append(ailing, i)
-		default:
+		} else {
 			well = append(well, i)
 		}
 	}
