@@ -267,6 +267,14 @@ func TestShardsOfALongDeadZoneMoveAwayAndBack(t *testing.T) {
 		c.shutDown(i)
 	}
 	c.waitShards(8*len(c.objects), c.running()...)
+	c.eventually("warn", func() error {
+		for _, i := range c.running() {
+			if s, _ := c.status(i); strings.Contains(s.Warning, "have no node in their zone") {
+				return nil
+			}
+		}
+		return errors.New("no node does")
+	})
 	c.expectAll()
 	for _, i := range c.zone(0) {
 		c.start(i)
@@ -439,4 +447,43 @@ func TestARecoveryDropsOnlyTheStripesThatAreLost(t *testing.T) {
 	}
 	c.waitWhole(erasure.Narrow)
 	c.expectAll()
+}
+
+func TestShardsSpreadToNewNodes(t *testing.T) {
+	c := startCoded(t, 9)
+	c.putStripes(60, 2*packSize)
+	for range 3 {
+		c.join(c.add())
+	}
+	c.waitReady()
+	c.eventually("even out", func() error {
+		for i := range c.nodes {
+			if count, mean := c.shardsOn(i), 60*9/12; float64(count) > 1.15*float64(mean) {
+				return fmt.Errorf("node %d has %d shards, and the mean is %d", i, count, mean)
+			}
+		}
+		return nil
+	})
+	c.waitWhole(erasure.Narrow)
+	c.expectAll()
+}
+
+func TestACodedStoreTellsTheRoomThatItsCodeGives(t *testing.T) {
+	const room = 40 * mib
+	c := startCoded(t, 9, func(n *testNode) {
+		disk := &smallDisk{FS: n.disk}
+		disk.room.Store(room)
+		n.env.fs = disk
+	})
+	waitFree := func(want int64) {
+		c.eventually("hear of the room", func() error {
+			if free := c.client.Free(t.Context(), 0); free > want || free < want-2*mib {
+				return fmt.Errorf("%d bytes, want %d", free, want)
+			}
+			return nil
+		})
+	}
+	waitFree(5 * room)
+	c.putStripes(5, 4*mib)
+	waitFree(5*room - 20*mib)
 }

@@ -42,6 +42,8 @@ func (n *node) status(ctx context.Context) Status {
 	}
 	if count := len(slices.DeleteFunc(slices.Collect(maps.Values(r.Overflows)), func(o roster.Overflow) bool { return o.Arbiter != s.Name })); count > 0 {
 		s.Warning = fmt.Sprintf("its zone lacks room, so the data of %d groups lies in only two zones: add nodes to it, or bring them back", count)
+	} else if count := n.shards.Stranded(); count > 0 {
+		s.Warning = fmt.Sprintf("shards of %d objects have no node in their zone, so those outlive fewer failures: add nodes, or bring them back", count)
 	}
 	me, member := r.ByID(n.local.Self.ID)
 	switch {

@@ -38,8 +38,9 @@ func (svc *Service) measureVacancy(mine member.Fill, blobs int64) *vacancy {
 	}
 	fills[svc.local.Self.ID] = mine
 	v.free, v.scale = leastFree(svc.seatingOf(r).holders, fills, svc.local.Self.ID, blobs-slices.Min(v.blobs))
-	gain := roster.Copies / svc.shards.Overhead()
-	v.free, v.scale = v.free*gain, v.scale*gain
+	if free, scale := svc.shards.Capacity(); free > v.free {
+		v.free, v.scale = free, scale
+	}
 	return v
 }
 

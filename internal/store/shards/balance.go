@@ -20,6 +20,8 @@ const (
 	overfull = 1.06
 	// balanceBatch is how many shards of one group are looked at in a row.
 	balanceBatch = 256
+	// mostFruitless is after how many groups without a move a round ends.
+	mostFruitless = 8
 )
 
 func (k *Keeper) balanceForever(ctx context.Context) {
@@ -72,6 +74,7 @@ func (k *Keeper) balance(ctx context.Context) (moved bool) {
 		}
 		return to, ok
 	}
+	fruitless := 0
 	for _, group := range rand.Perm(k.View.Groups()) {
 		var moves atomic.Int64
 		_ = each(ctx, k.someStripes(ctx, group), rebuildsAtOnce, func(s catalog.Stripe) error { // What fails stays here.
@@ -84,10 +87,11 @@ func (k *Keeper) balance(ctx context.Context) (moved bool) {
 			}
 			return nil
 		})
-		if moves.Load() == 0 {
+		if moves.Load() > 0 {
+			moved, fruitless = true, 0
+		} else if fruitless++; fruitless == mostFruitless {
 			break
 		}
-		moved = true
 	}
 	return moved
 }

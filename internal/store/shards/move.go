@@ -50,6 +50,16 @@ func (p *passes) with(group int, change func(*pass)) pass {
 	return last
 }
 
+// Stranded returns how many stripes of the groups that this node leads have a shard without a proper place.
+func (k *Keeper) Stranded() (count int) {
+	k.passes.mu.Lock()
+	defer k.passes.mu.Unlock()
+	for _, p := range k.passes.last {
+		count += p.stuck
+	}
+	return count
+}
+
 func (k *Keeper) checkPasses() error {
 	for group := range k.View.Groups() {
 		switch last := k.passes.with(group, func(*pass) {}); {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -22,6 +23,9 @@ const (
 	// mostSpares bounds the spares of one plan.
 	mostSpares = 3
 )
+
+// largestShard is the room that a node must have to be given any.
+var largestShard = erasure.Narrow.ShardSize(blob.MaxDirect)
 
 // A survey is what the node knew of the members at one moment. It is never modified.
 type survey struct {
@@ -43,7 +47,7 @@ func (k *Keeper) look() *survey {
 	for _, m := range r.Members {
 		site := roster.Site{Member: m}
 		if k.well(m.ID) {
-			site.Free = int64(min(k.View.FillOf(m.ID).Room(), blob.Unbounded)) - blob.MaxDirect/int64(erasure.Narrow.Data)
+			site.Free = int64(min(k.View.FillOf(m.ID).Room(), blob.Unbounded)) - largestShard
 		}
 		s.byName[m.Name], s.sites = m, append(s.sites, site)
 		fmt.Fprintln(layout, m.Name, m.Zone, m.Leaving, m.Away)
@@ -116,11 +120,34 @@ func (v *survey) place(p *catalog.Plan) (ok bool) {
 	return true
 }
 
-// Overhead returns how many bytes the disks take for each byte of a full pack, as the store is now.
-func (k *Keeper) Overhead() float64 {
-	p := catalog.Plan{Size: wideFrom}
-	if !k.inUse() || !k.look().place(&p) {
-		return roster.Copies
+// Capacity returns how many more bytes of full packs the store can code, and about how many of those there are for each byte on a node.
+func (k *Keeper) Capacity() (free, scale float64) {
+	if !k.inUse() {
+		return 0, 0
 	}
-	return float64(p.Code.Shards()) / float64(p.Code.Data)
+	v, p := k.look(), catalog.Plan{Size: wideFrom}
+	if !v.place(&p) {
+		return 0, 0
+	}
+	rooms := map[string][]float64{} // by zone
+	for _, site := range v.sites {
+		if v.active(site.Name) && site.Free > 0 {
+			rooms[site.Domain()] = append(rooms[site.Domain()], float64(site.Free+largestShard))
+			scale += float64(p.Code.Data) / float64(p.Code.Shards())
+		}
+	}
+	// A node takes one shard of each stripe at most, and a zone a few. The search is for the sum of the stripes' shard sizes.
+	const unit, most = 1 << 16, 1 << 42
+	units := sort.Search(most, func(units int) bool {
+		each, placed := float64(units+1)*unit, 0.0
+		for _, nodes := range rooms {
+			inZone := 0.0
+			for _, room := range nodes {
+				inZone += min(room, each)
+			}
+			placed += min(inZone, each*float64(p.Code.PerZone()))
+		}
+		return placed < each*float64(p.Code.Shards())
+	})
+	return float64(units) * unit * float64(p.Code.Data), scale
 }
