@@ -42,6 +42,7 @@ type Cluster struct {
 	binary, dir string
 	direct      bool
 	bandwidth   int
+	stores      int
 	world       networktest.World
 	names       net.PacketConn
 	janitor     *exec.Cmd
@@ -50,7 +51,7 @@ type Cluster struct {
 
 // Start brings up a cluster of the stet binary in a new directory, as the plan needs it. Close removes it, all but its logs.
 func Start(ctx context.Context, binary, dir string, p Plan) (_ *Cluster, err error) {
-	c := &Cluster{binary: cmp.Or(p.From, binary), dir: dir, direct: p.Direct, bandwidth: p.bandwidth()}
+	c := &Cluster{binary: cmp.Or(p.From, binary), dir: dir, direct: p.Direct, bandwidth: p.bandwidth(), stores: cmp.Or(p.Stores, replicas)}
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -103,8 +104,12 @@ func (c *Cluster) buildOutside(context.Context) (err error) {
 }
 
 func (c *Cluster) up(ctx context.Context) error {
-	return c.stet(ctx, "up", "--port=0", fmt.Sprint("--bandwidth=", c.bandwidth), fmt.Sprint("--direct=", c.direct), fmt.Sprint("--workers=", workers), "--resolvers="+networktest.NameServer.String(),
-		fmt.Sprintf("--egress-netns=/proc/%d/fd/%d", os.Getpid(), c.world.Host.Fd()))
+	args := []string{"up", "--port=0", fmt.Sprint("--bandwidth=", c.bandwidth), fmt.Sprint("--direct=", c.direct), fmt.Sprint("--workers=", workers), "--resolvers=" + networktest.NameServer.String(),
+		fmt.Sprintf("--egress-netns=/proc/%d/fd/%d", os.Getpid(), c.world.Host.Fd())}
+	if c.stores != replicas { // Earlier binaries lack these flags.
+		args = append(args, fmt.Sprint("--stores=", c.stores), fmt.Sprint("--zones=", replicas))
+	}
+	return c.stet(ctx, args...)
 }
 
 func (c *Cluster) readBundles(context.Context) error {

@@ -26,6 +26,8 @@ type Plan struct {
 	Stories []string
 	// Direct leaves out the egress node, so that workers forward the connections of actors that have left.
 	Direct bool
+	// Stores is the number of store nodes, in three zones. Zero means three.
+	Stores int
 	// From, if not empty, is the binary that founds the cluster. A node that is started again has the present one.
 	From string
 	Log  *slog.Logger
@@ -221,7 +223,7 @@ func (s *scene) cut(node, direction string, peers ...string) {
 
 // nodes returns the nodes of a lane in a random order.
 func (s *scene) nodes(of lane) (names []string) {
-	for _, i := range s.Perm(map[lane]int{onWorkers: workers, onStores: replicas, onControllers: replicas, onGateway: 1, onEgress: s.c.egressNodes()}[of]) {
+	for _, i := range s.Perm(map[lane]int{onWorkers: workers, onStores: s.c.stores, onControllers: replicas, onGateway: 1, onEgress: s.c.egressNodes()}[of]) {
 		names = append(names, fmt.Sprintf("%s-%d", of, i+1))
 	}
 	return names

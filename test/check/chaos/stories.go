@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -112,6 +113,7 @@ var stories = []story{
 	{"two-disks-lost", onAll, 0, twoDisksLost},    // Only on request: after other stories, the last copy may have flipped bits.
 	{"store-stays-full", onAll, 0, diskStaysFull}, // These take long.
 	{"store-disk-hangs", onAll, 0, diskHangs},
+	{"store-zone-and-disk", onAll, 0, zoneAndDisk},
 	{"store-disks-return", onAll, 0, disksGoAndReturn},
 	{"spot-notice", onAll, 0, spotNotice},
 	{"without-store", onAll, 0, withoutStore},
@@ -364,6 +366,18 @@ func flippedData(s *scene) {
 	const node = "store-2"
 	damage := func() error { return flip(s.Rand, filepath.Join(s.c.disk(node), "data"), 200) }
 	s.inflict(history.Fault{Kind: "flip", Node: node}, damage, func() error { return nil })
+}
+
+// zoneAndDisk has a worker's actors restored from a store that has lost the disks of a zone, and has damaged data in another.
+func zoneAndDisk(s *scene) {
+	flippedData(s)
+	var zone []string
+	for i := 1; i <= s.c.stores; i += replicas {
+		zone = append(zone, fmt.Sprint("store-", i))
+	}
+	s.fail("wipe", zone...)
+	s.wait(2, 3)
+	deathAfterAck(s)
 }
 
 func flippedMetadata(s *scene) {
