@@ -85,6 +85,7 @@ func (c candidate) Lead(ctx context.Context, w *index.Writer) error {
 
 // Run serves until ctx ends.
 func Run(ctx context.Context, config Config) error {
+	config.Store.IdleConns = 2048 // In a mass failover the leader reads a head for each worker at once, and must not shake hands for each.
 	store, err := blob.NewS3(config.Store)
 	if err != nil {
 		return err

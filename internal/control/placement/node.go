@@ -205,7 +205,9 @@ func (n *node) lacksDisk(need int64) bool { return n.Disk > 0 && n.DiskFree-n.in
 func (n *node) draining() bool { return n.Cordoned || n.Leaving }
 
 // busy reports whether as many actors are on their way to the node as a drain would send.
-func (n *node) busy() bool { return n.incoming >= max(1, n.CPUs/coresPerArrival) }
+func (n *node) busy() bool { return n.incoming >= n.arrivals() }
+
+func (n *node) arrivals() int { return max(1, n.CPUs/coresPerArrival) }
 
 func (s *Scheduler) node(name string) *node {
 	n := s.nodes[name]

@@ -17,7 +17,7 @@ const (
 	// A drain sends a worker one actor at a time for each coresPerArrival. Restores that share
 	// processors lengthen each other's blackouts, and the pauses of the actors that are there.
 	coresPerArrival = 4
-	// drainRest is how long a drain waits after its best target was busy.
+	// drainRest is how long a drain waits after its best target was busy. It waits up to ten times as long for one that failovers swamp.
 	drainRest = 100 * time.Millisecond
 	// leastLife spaces the restarts of an actor that breaks as soon as it runs.
 	leastLife = 500 * time.Millisecond
@@ -141,7 +141,7 @@ func (s *Scheduler) steer(a *actor) {
 			s.stall(a, err.Error())
 		case to.busy():
 			// Its other actors are looked at again at the node's next handover or renewal.
-			n.restUntil = s.now + drainRest
+			n.restUntil = s.now + drainRest*time.Duration(min(to.incoming/to.arrivals(), 10))
 			s.timers.Set(a, n.restUntil)
 		default:
 			s.handOver(a, to)

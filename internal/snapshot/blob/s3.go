@@ -82,7 +82,7 @@ func NewS3(cfg Config) (Store, error) {
 		transport := &http.Transport{
 			DialContext:         cfg.dial,
 			DialTLSContext:      cork.Dialer(cfg.dial, tlsConfig),
-			MaxIdleConnsPerHost: 64,
+			MaxIdleConnsPerHost: max(cfg.IdleConns, 64),
 			IdleConnTimeout:     time.Minute,
 			DisableCompression:  true,
 			WriteBufferSize:     32 << 10,
