@@ -25,7 +25,7 @@ import (
 type Broker struct {
 	sb     *sandbox.Sandbox
 	decoys []decoy
-	devpts *os.File // An inotify instance with a watch on each devpts, which ends with that. It may be nil.
+	devpts []int // A watch on each one that it has mounted, which ends with that.
 }
 
 // New returns the broker for a sandbox.
@@ -102,7 +102,6 @@ func (b *Broker) Close() {
 		unix.Close(d.fd)
 	}
 	b.decoys = nil
-	b.devpts.Close()
 }
 
 // A caller is the thread that has made a call. It keeps the first error of its methods.

@@ -92,18 +92,19 @@ func (m *mounting) checkOptions() error {
 }
 
 func (b *Broker) checkDevpts() error {
-	if b.devpts == nil {
-		fd, err := unix.InotifyInit1(unix.IN_CLOEXEC)
-		if err != nil {
-			return err
-		}
-		b.devpts = os.NewFile(uintptr(fd), "inotify")
+	if len(b.devpts) < maxDevpts {
+		return nil
 	}
-	watches, err := os.ReadFile(fmt.Sprint("/proc/self/fdinfo/", b.devpts.Fd()))
-	if bytes.Count(watches, []byte("inotify wd:")) >= maxDevpts {
+	watcher, _ := hostproc.Watcher() // It has served before.
+	watches, err := os.ReadFile(fmt.Sprint("/proc/self/fdinfo/", watcher))
+	if err != nil {
+		return err
+	}
+	b.devpts = slices.DeleteFunc(b.devpts, func(wd int) bool { return !bytes.Contains(watches, fmt.Appendf(nil, "wd:%x ", wd)) })
+	if len(b.devpts) >= maxDevpts {
 		return unix.ENOSPC
 	}
-	return err
+	return nil
 }
 
 func (m *mounting) run(h *tracee.Process) error {
@@ -155,6 +156,13 @@ func (m *mounting) count(h *tracee.Process) error {
 	if unix.Fstatfs(dir, &fs) != nil || fs.Type != unix.DEVPTS_SUPER_MAGIC {
 		return unix.EINVAL
 	}
-	_, err = unix.InotifyAddWatch(int(m.devpts.Fd()), fmt.Sprint("/proc/self/fd/", dir), unix.IN_DELETE_SELF|unix.IN_MASK_CREATE)
+	watcher, err := hostproc.Watcher()
+	if err != nil {
+		return err
+	}
+	wd, err := unix.InotifyAddWatch(watcher, fmt.Sprint("/proc/self/fd/", dir), unix.IN_DELETE_SELF|unix.IN_MASK_CREATE)
+	if err == nil {
+		m.devpts = append(m.devpts, wd)
+	}
 	return err
 }

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"regexp"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/mounts"
 	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/obstacle"
@@ -130,4 +133,15 @@ func (o *Opener) enter(t *tracee.Thread, id ID, call inject.Call, fd int) error 
 		return err
 	}
 	return errors.Join(unix.Chmod(SelfLink(handle), st.Mode|0o111), t.Run(call, closing), unix.Chmod(SelfLink(handle), st.Mode))
+}
+
+// namespacePath returns one in /proc for the namespace with that link.
+func (t *Table) namespacePath(link string) (Path, error) {
+	kind, _, _ := strings.Cut(link, ":")
+	if own, _ := os.Readlink(hostproc.Path(t.sb.Pid(), "ns/"+kind)); own == link {
+		return Path("/proc/1/ns/" + kind), nil
+	} else if member := t.Namespaces.MemberOf(kind, link); member != nil {
+		return Path(fmt.Sprintf("/proc/%d/ns/%s", member.NSPid, kind)), nil
+	}
+	return "", tracee.Unsupported("a file without a path")
 }

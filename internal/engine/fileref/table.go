@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"regexp"
 	"runtime"
 	"slices"
@@ -263,12 +262,8 @@ func (t *Table) classify(e *entry, fd int, st *unix.Stat_t, found Link) (err err
 		return nil
 	}
 	if !strings.HasPrefix(link, "/") {
-		kind, _, _ := strings.Cut(link, ":")
-		e.file.Path = Path("/proc/1/ns/" + kind)
-		if own, _ := os.Readlink(fmt.Sprintf("/proc/%d/ns/%s", t.sb.Pid(), kind)); own != link {
-			return tracee.Unsupported("a file without a path")
-		}
-		return nil
+		e.file.Path, err = t.namespacePath(link)
+		return err
 	}
 	path, deleted := t.pathOf(link, st)
 	e.file.Path = Path(path)

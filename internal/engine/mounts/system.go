@@ -18,11 +18,11 @@ import (
 )
 
 // A tmpfs has nothing but the kernel's directory entries, so those are its whole tree, whatever is mounted on it.
-// No time stamp shows a write through a mapping, so every cut reads every file.
+// No time stamp shows a write through a mapping, so every cut reads every small file.
 const (
 	maxEntries = 16384
-	// Up to largestInline bytes of a file, and mostInline in all, go into the state.
-	largestInline, mostInline = 16 << 10, 16 << 20
+	// mostInline bounds the bytes of the small files that go into the state.
+	mostInline = 16 << 20
 )
 
 // standIns takes the place of a superblock's address for the tmpfs that gets a copy of each deleted file of the actor's that is a mount's root.
@@ -246,7 +246,7 @@ func (t *Table) Capture(large *shmem.Set) error {
 	var inline uint64
 	for _, s := range t.systems {
 		for _, u := range s.unread {
-			j := job{unread: u, source: s.root + s.paths[u.dentry], inline: u.size <= largestInline && inline < mostInline}
+			j := job{unread: u, source: s.root + s.paths[u.dentry], inline: u.size <= shmem.LargestInline && inline < mostInline}
 			if j.dir, j.path = t.wayTo(s, u.dentry); j.inline {
 				inline += u.size
 			}

@@ -223,6 +223,19 @@ func (s *Survey) Occupied(kind Kind) map[ID]Members {
 	return all
 }
 
+// MemberOf returns a process whose namespace of the kind with that name has that link in /proc, or nil. s may be nil.
+func (s *Survey) MemberOf(name, link string) *tracee.Process {
+	if s == nil {
+		return nil
+	}
+	for _, members := range s.members {
+		if its, _ := os.Readlink(members[0].Path("ns/" + name)); its == link && members[0].Pid == members[0].Tgid {
+			return members[0]
+		}
+	}
+	return nil
+}
+
 // LacksIDs reports whether a user namespace has a map that is yet to be written. s may be nil.
 func (s *Survey) LacksIDs() bool {
 	if s == nil {

@@ -66,6 +66,9 @@ func (t *Tracker) Ahead(ctx context.Context, pids []pidns.HostPID) error {
 		s.addAllIn(fmt.Sprintf("/proc/%d/map_files/", pid))
 		s.addAllIn(fmt.Sprintf("/proc/%d/fd/", pid))
 	}
+	if t.sandbox.Nests() {
+		s.addLargeFiles(pids)
+	}
 	_ = s.update(nil, false) // an object may shrink under it; Capture repeats any lasting error
 	return ctx.Err()
 }
@@ -173,13 +176,15 @@ func (s *Set) update(writes *Writes, inPause bool) error {
 			views++
 		}
 		suspects := page.All()
-		if mirror.recent {
+		if m.Path != "" && rests(m.fd, m.key.address) && mirror.whole {
+			suspects = nil
+		} else if m.Path == "" && mirror.recent {
 			suspects = writes.suspects(m)
 		}
 		s.hashed += suspects.Intersect(page.Ranges{{End: m.Size}}).Len()
 		g.Go(func() error {
 			err := mirror.update(s.tracker.stage, m.fd, m.Size, mapped, suspects)
-			if mirror.recent = err == nil; m.Memfd != nil && inPause {
+			if mirror.recent, mirror.whole = err == nil, err == nil; m.Memfd != nil && inPause {
 				m.Memfd.Reserved = reserved(m.fd, mirror.data)
 			}
 			return err

@@ -45,6 +45,8 @@ type mirror struct {
 	view []byte
 	// recent says that it has been updated since the last Ahead began.
 	recent bool
+	// whole says that its last update succeeded.
+	whole bool
 	// data are the pages that were no holes at the last update.
 	data page.Ranges
 }

@@ -1,6 +1,7 @@
 package shmem
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -23,8 +24,8 @@ func inodeAddress(fd int) uint64 {
 // AddFile adds a file of a tmpfs, which a restore finds empty at path.
 func (s *Set) AddFile(fd int, path string) error {
 	var st unix.Stat_t
-	if err := unix.Fstat(fd, &st); err != nil {
-		return err
+	if err := unix.Fstat(fd, &st); err != nil || st.Mode&unix.S_IFMT != unix.S_IFREG {
+		return cmp.Or[error](err, unix.EINVAL)
 	}
 	_, err := s.add(fd, &st, key{address: inodeAddress(fd)}, Object{Path: path})
 	return err

@@ -35,11 +35,14 @@ static void users(void) {
 	pthread_t thread;
 	enter(7, CLONE_NEWUTS | CLONE_NEWCGROUP);
 	CHECK(!sethostname("inner", 5));
+	int names = open("/proc/self/ns/uts", O_RDONLY);
+	struct stat held, own;
 	enter(9, 0);
 	CHECK(!pipe(gate) && !pthread_create(&thread, NULL, steady, NULL));
 	CHECK(!prctl(PR_CAPBSET_DROP, CAP_KILL) && !prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
 	restore_twice();
 	CHECK(!gethostname(name, sizeof name) && !strcmp(name, "inner"));
+	CHECK(!fstat(names, &held) && !stat("/proc/self/ns/uts", &own) && held.st_ino == own.st_ino);
 	FAILS(sethostname("other", 5), EPERM);
 	drop_capabilities();
 	restore_twice();

@@ -1,0 +1,87 @@
+package nest_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stet-run/stet/internal/engine"
+)
+
+// inBubblewrap returns the command that runs a script in a sandbox.
+func inBubblewrap(script string) []string {
+	return append(strings.Fields("bwrap --unshare-all --ro-bind / / --dev /dev --proc /proc --tmpfs /tmp --chdir /tmp sh -ec"), script)
+}
+
+func TestOnlyAWorkerThatAllowsSandboxesRestoresOne(t *testing.T) {
+	t.Parallel()
+	a := newActor(t)
+	a.Start("sleep", "1000")
+	out := a.Start(inBubblewrap("echo ready; read a")...)
+	out.Expect("ready\n")
+	// Releases before 5 refuse every stamp but 1.
+	if cut := a.Cut(); !engine.HasNesting(cut.Needs) || !strings.Contains(string(cut.State), "Version\x05") {
+		t.Error("a cut with a sandbox does not say so")
+	}
+	a.Flat = true
+	if err := a.TryRestore(); err == nil || !strings.Contains(err.Error(), "nested_sandboxes") {
+		t.Errorf("a restore without sandboxes gave %v", err)
+	}
+	a.Flat = false
+	a.Failover()
+	out.Send("\n")
+	out.Succeed()
+	if cut := a.Cut(); engine.HasNesting(cut.Needs) || !strings.Contains(string(cut.State), "Version\x01") {
+		t.Error("a cut needs sandboxes after the last has ended")
+	}
+	a.Flat = true
+	a.Failover()
+	a.Start("sh", "-c", "! unshare -U true").Succeed()
+}
+
+func TestAPauseReadsNoLargeFileOfATmpfsThatIsAtRest(t *testing.T) {
+	t.Parallel()
+	a := newActor(t)
+	out := a.Start(inBubblewrap(`head -c 32m /dev/urandom >large; echo ready
+read a; printf changed 1<>large; md5sum large >sum; echo changed; read a; md5sum -c sum`)...)
+	out.Expect("ready\n")
+	if hashed := a.Cut().Hashed; hashed > 0 {
+		t.Errorf("the pause hashed %d bytes", hashed)
+	}
+	out.Send("\n")
+	out.Expect("changed\n")
+	a.Move()
+	a.Move()
+	out.Send("\n")
+	out.Succeed()
+}
+
+func BenchmarkPause(b *testing.B) {
+	engine.CrossCheck = false
+	const rest = "echo ready; sleep 1000"
+	files := func(n int) []string { return inBubblewrap(fmt.Sprintf("seq %d | split -l 1 -a 4; %s", n, rest)) }
+	for name, command := range map[string][]string{
+		"denied": {"sh", "-c", rest}, "none": {"sh", "-c", rest}, "bubblewrap": inBubblewrap(rest),
+		"1000 files": files(1000), "8000 files": files(8000), "256 MiB": inBubblewrap("head -c 256m /dev/urandom >large; " + rest),
+	} {
+		b.Run(name, func(b *testing.B) {
+			a := newActor(b)
+			a.Flat = name == "denied"
+			a.Start(command...).Expect("ready\n")
+			a.Hold()
+			began := time.Now()
+			a.Failover()
+			restore := time.Since(began)
+			var pauses []time.Duration
+			for b.Loop() {
+				pauses = append(pauses, a.Cut().Pause)
+			}
+			slices.Sort(pauses)
+			b.ReportMetric(pauses[len(pauses)/2].Seconds()*1000, "ms/pause")
+			b.ReportMetric(pauses[0].Seconds()*1000, "ms/best")
+			b.ReportMetric(restore.Seconds()*1000, "ms/failover")
+		})
+	}
+}
