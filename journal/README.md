@@ -44,6 +44,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Start times, processor time and timers](what-programs-read-of-themselves.md)
 - [A fleet with several kinds of processor](processor-kinds.md)
 - [Root inside, nobody outside](user-namespace.md)
+- [Sandboxes inside an actor](nested-sandboxes.md)
 - [Showing an actor its own limits](own-share.md)
 
 ## Volumes and images

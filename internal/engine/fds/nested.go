@@ -75,6 +75,9 @@ func (c *capture) checkListing(d *description) error {
 	return fmt.Errorf("a directory of a tmpfs is half read: %w", obstacle.Busy)
 }
 
+// innerProcess matches the source path of a process's entry in a proc that a program has mounted.
+var innerProcess = regexp.MustCompile(`^/\.stet/\d+/\d+/`)
+
 var mountList = regexp.MustCompile(`^/(proc|\.stet/\d+)/\d+/(task/\d+/)?mount(s|info)$`)
 
 // checkMountList waits for the end of a sandbox's list of mounts, which has another order and other ids after a restore.

@@ -174,6 +174,9 @@ func (r *Restorer) create(descs []int, s *script.Script) error {
 // OpenEnding opens the entries in /proc of processes that are about to become zombies, whose own many cannot be opened.
 func (r *Restorer) OpenEnding(pids map[pidns.ActorPID]bool) error {
 	return r.createFiles(func(d *Desc) bool {
+		if path := string(r.opener.File(d.File).Path); innerProcess.MatchString(path) { // It is no harm to those of the others.
+			return !mountList.MatchString(path)
+		}
 		pid, entry := r.opener.File(d.File).Process()
 		return pids[pid] && entry != "/stat" // That one is yet to be covered.
 	})

@@ -147,3 +147,9 @@ func (r *reader) device(super uint64) uint64 {
 	dev := r.Field("super_block", super, "s_dev")
 	return unix.Mkdev(uint32(dev>>minorBits), uint32(dev&(1<<minorBits-1)))
 }
+
+// ofReaped reports whether an entry of a proc belongs to a task that is gone.
+func (r *reader) ofReaped(dentry uint64) bool {
+	pid := r.Field("proc_inode", r.Container("proc_inode", "vfs_inode", r.entry(dentry).inode), "pid")
+	return pid != 0 && r.Field("pid", pid, "tasks") == 0
+}

@@ -277,6 +277,7 @@ func (t *Table) Locate(fd int) (at Location, _ error) {
 		at.Path = t.pathIn(s.system, dentry)
 		s.system.hold(dentry, fd)
 	}
+	at.Deleted = at.Deleted || at.Entry != "" && t.ofReaped(dentry)
 	path, within := below(at.Path, s.Source)
 	switch {
 	case !within || !t.leadsTo(s.root, dentry):

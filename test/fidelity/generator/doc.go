@@ -8,6 +8,8 @@
 //
 // testdata/family.c covers the pages that forks share, shared memory and dead timers, through failed commits and shed stages.
 //
+// testdata/sandboxes.c covers nested namespaces and their mounts. Bubblewrap is restored at random instants of its work.
+//
 // For a longer run:
 //
 //	go test ./test/fidelity/generator -seeds 100 -restores 20 -pressure -timeout 1h

@@ -133,6 +133,18 @@ static void terminals(void) {
 	CHECK(!strcmp(ptsname(posix_openpt(O_RDWR)), "/dev/pts/1"));
 }
 
+static void dead(void) {
+	enter(0, CLONE_NEWNS | CLONE_NEWPID);
+	descend();
+	CHECK(!mount("proc", "/proc", "proc", 0, NULL));
+	if (!fork() || !fork()) pause();
+	int reaped = open("/proc/2/status", O_RDONLY), zombie = open("/proc/3/maps", O_RDONLY);
+	CHECK(!kill(-1, SIGKILL) && waitpid(2, NULL, 0) == 2 && !waitid(P_PID, 3, &(siginfo_t){0}, WEXITED | WNOWAIT));
+	restore_twice();
+	FAILS(read(reaped, &(char){0}, 1), ESRCH);
+	CHECK(read(zombie, &(char){0}, 1) == 0);
+}
+
 static void unavailable(void) {
 	FAILS(mount("none", "/mnt", "tmpfs", 0, NULL), EPERM);
 	enter(0, 0);
@@ -162,6 +174,6 @@ static void unavailable(void) {
 
 int main(int argc, char **argv) {
 	return run_named((struct test[]){
-		{"binds", binds}, {"locks", locks}, {"tmpfs", tmpfs}, {"detached", detached}, {"terminals", terminals}, {"unavailable", unavailable},
+		{"binds", binds}, {"locks", locks}, {"tmpfs", tmpfs}, {"detached", detached}, {"terminals", terminals}, {"dead", dead}, {"unavailable", unavailable},
 	}, argv);
 }

@@ -1,0 +1,76 @@
+# Sandboxes inside an actor
+
+With its defaults Codex failed every command, because bubblewrap could not make a namespace. So did sandbox-runtime and Chromium's sandbox.
+[The manual](../docs/sandboxes.md) says what works now. All runs were on Linux 7.3; the names of older kernels' fields are from memory, and were not run.
+
+## What the programs do
+
+Bubblewrap 0.12, Codex and Chromium were traced with `strace`. For sandbox-runtime I read its source and the strings of its helper.
+
+| Program | What matters |
+|---|---|
+| Bubblewrap | One `clone` with up to seven namespaces, cgroup among them. Two netlink requests for loopback. Only the old `mount`, aimed at `/proc/self/fd/N`. Two `pivot_root`. Without `--new-session` its processes are in a group that they cannot name |
+| Codex | Two runs of bubblewrap for each command, with about 20 new file systems. Some are covered by later mounts |
+| sandbox-runtime | Mounts the files of listening sockets. Makes a second user, pid and mount namespace inside, in which all of bubblewrap's mounts, with its proc, are locked |
+| Chromium | No mounts. Two user namespaces, the pid and network namespace owned by the outer one. A pid namespace for each renderer. Its root is `/proc/PID/fdinfo` of a dead process |
+
+## Keeping the rest of the kernel closed
+
+A filter cannot read a file system's name or a netlink message, and a program has every capability in a user namespace of its own.
+
+| Option | Outcome |
+|---|---|
+| A BPF security module on the actor's cgroup | The best fit, but this machine refuses to load one (`EPERM`), so it was dropped. Not every distribution enables it either |
+| Read the argument at a seccomp notification, and let the call go on | Reasoned only: another thread can change it in between |
+| Stop the whole tree for each mount | Reasoned only: 20 pauses for each of Codex's commands |
+| A process of the worker's enters the sandbox | Reasoned only: the host's root would stand in a tenant's pid namespace |
+| **A fork of init makes the call from the worker's copy** | Chosen. It takes the caller's namespaces, root, ids and capabilities, so the kernel's own checks apply. It takes a high pid by `set_tid`, which leaves the programs' next pid alone |
+
+Netlink can be written with `write`, so no filter can catch the messages. A socket speaks to the namespace that it was made in, though. A sandbox gets one from
+a second loopback-only namespace, which the actor's user namespace owns. The worker answers bubblewrap's two requests, which a filter can tell by their sizes.
+The price is that **every** actor's `socket(AF_NETLINK)` passes the worker: a thread can have only one listener, so a filter for sandboxes alone cannot be added later.
+`ip link set lo up` uses `sendmsg`, and is refused.
+
+The kernel lets a user namespace mount a proc only if it has one with nothing on it, and the actor's has covers. One more proc therefore lies under a locked mount in `/.stet`.
+
+## Restoring
+
+**When a process enters its user namespace.** My first plan was last of all, so that no other part of the restore would change. That cannot work: `setns` refuses a process with
+threads, and the init of a pid namespace is born in that namespace's owner. So processes enter while the tree is built, each as late as it can (`task/route.go`). Init then opens
+their files, and a helper in each pid namespace sets `ns_last_pid`, since `set_tid` takes a capability at every level. The same routes are computed at each cut, which refuses a family that has none.
+
+**Files** keep their path in the actor's own namespace, plus the mount. During a restore each new file system is mounted under `/.stet/N` too. So host files, deleted files,
+socket files, FIFOs, terminals and watches use the code that they had. Opening mapped files through the actor's mounts would have been simpler, but `/proc/self/exe` would then lead to a writable file.
+
+**Locks on mounts** show nowhere but in the kernel's memory, and no call sets them. Each group is built with only its locked flags, copied into a namespace of another owner, and bound from there (`mounts/assemble.go`).
+A proc needs its pid namespace, which needs a process, which may need files. So mounts are made when a file is first asked for, as far as they can be.
+
+**Landlock's** place among the credentials depends on the modules that were booted. A thread restricts itself and looks for the result; if it does not read back exactly, Landlock stays unavailable.
+
+## What went wrong
+
+| Found by | Fault |
+|---|---|
+| Random families | The moves of a process with threads were planned and never made. It came back in the **actor's** user namespace with every capability. All my own tests, and the three real programs, had passed: their threaded processes were born inside. A restore now checks each process's namespaces |
+| Random families | A group from outside was taken to belong to a pid namespace. It belongs to each process that enters |
+| Bubblewrap, restored at random instants | An open `mountinfo` keeps the root that its process had at the `open`. It came back empty, and bubblewrap's remount failed |
+| Codex | Making a whole bind read-only, for mounts that only the new host has, also changed the hidden proc |
+| CRIU's `remap_dead_pid` | An entry of a reaped process does not always show as deleted. The checkpoint could not be restored |
+| The suite of descriptors | Carried host files lie on a detached mount, and were taken for a sandbox's |
+| Reading | An inotify instance for each actor would have used up root's 128 |
+
+## The pause
+
+Best of 21 cuts of an idle actor, on 3 cores at a load of about 50 (`BenchmarkPause`). Medians were up to three times as long.
+
+| | ms |
+|---|---|
+| Sandboxes denied; allowed and none made | 0.72; 0.82 |
+| One of bubblewrap's | 2.5 |
+| 256 MiB in its tmpfs, hashed in every pause as a memfd is | 29.9 |
+| The same, staged ahead and known to be at rest | 3.7 |
+| 1,000 small files; 8,000 | 22; 109 |
+
+A time stamp does not show a write through a mapping. But any write needs a description that is open for writing, so a file rests while `i_writecount` is 0 and a one-shot watch for `IN_CLOSE_WRITE` still exists.
+**Small files cost 14 µs each in every pause, so some thousands break the promise.** A watch on each would take too many of root's. Backing a tmpfs with a directory of the volume, now that the worker makes
+those mounts, would remove the cost and the limits; it was not tried. A process in a pid namespace gets no twin, because that namespace's init would adopt it.
