@@ -17,6 +17,9 @@ The journal's authors, testers and reviewers were language models. An "independe
 
 - [A cut that is cheap enough to take twice a second](cheap-cuts.md)
 - [Holding a cut of memory](holding-a-cut.md)
+- [What a cut costs a hot actor](hot-cuts.md)
+- [The pause of an actor that writes files](pause-of-writers.md)
+- [The processor time of saving idle and typical actors](quiet-actors-processor-time.md)
 - [Stopping a tree that never rests](stopping-the-tree.md)
 - [A cut that leaves sleeping threads alone](sleeping-threads.md)
 - [Threads that the worker cannot seize or stop](threads-that-cannot-stop.md)

@@ -95,6 +95,8 @@ Synchronous write protection would need no brake, but a mapping has only one use
 
 ## One allowance
 
+The rounds have since left it for [a buffer that all actors share](hot-cuts.md).
+
 The steps above gave the stage half of the node's spare memory first, and a twin any size: hot actors took 53 to 93% more memory. Now both share a fifth of the actor's.
 A twin holds at most two thirds of that, since a fast writer duplicates all of it, and a larger remainder is slowed. We meant to slow the actor while its twin is drained instead, but a stop of the tree
 would take the twin for a traced process. Eighteen constants went with the rules that they served, and eight came; a round now only has to leave a quarter less than the last.
