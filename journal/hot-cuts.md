@@ -44,12 +44,12 @@ The last program hardly runs while its pages are protected, so it loses about th
 The hot C agent on a cluster, cut every 3 s for its follower, was stopped for 0.5% of its time and spent 0.9% in faults. Its own passes over memory took 4 points more of its profile, probably because copying empties the caches.
 It also waited for a processor for 9% of the time, as both workers, the stores and the controllers shared its four cores at a higher priority. `stet bench` read 20% there.
 
-BENCHHOT
-
 ## Wrong guesses
 
 - **Huge pages make the buffer quicker.** The first cut rose from 1.1 to 3.1 s. This machine hands free huge pages back to its host, and 768 MiB of them took 780 to 1,330 ms to fill on four cores, against 120 to 220 ms in small pages.
   The buffer asks for none now, and keeps idle memory for 30 s in place of 10. That cut then took 0.3 to 1.7 s, and once 4.4.
+- **Pinning leaves no trace.** It sets a flag of the address space for good, so the next cut asks the process for its settings once more. In a process that can map nothing, that splits scratch memory off the stack,
+  and the tests' cross-check took the stack's new address in the kernel for a change. It now allows for that.
 - **Sentinels are free.** One in each 512 KiB made 2,048 calls a GiB, each with a flush of the running actor's TLB. That took 100 ms of each cut.
 - **A twin is the best end for rounds that stall.** Its fork took 70 ms, and protects every page again.
 

@@ -18,8 +18,6 @@ and when compaction or a promotion empties the base's pack. Pages of a space wer
 **A ticking actor** is looked at as often as it used to be cut, so work that it begins is saved no later than a busy actor's. Its share of a processor is judged from look to look.
 An average since the last cut would let an actor that had rested for an hour compute for a minute unsaved. Page faults count too, as 2% of a core can rewrite tens of megabytes a second.
 
-BENCHCPU
-
 ## Where the rest goes
 
 A typical agent of 1 GiB costs the worker about 45 ms for each commit of 1.3 MB here, and three stores about as much. The worker's profile is flat:
