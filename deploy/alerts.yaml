@@ -41,6 +41,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} does not answer; start it, or run 'stet node rm {{ $labels.node }}'."
+      - alert: StetEgressDown
+        expr: up{job="stet", role="egress"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} does not answer. Its connections are lost, and without an egress node none outlives a failover."
+      - alert: StetEgressShortOfRoom
+        expr: stet_egress_connections > 0.4 * stet_egress_max_connections or stet_egress_retained_bytes > 0.75 * stet_egress_max_retained_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is short of open files or memory; add egress nodes."
+      - alert: StetEgressLosesConnections
+        expr: increase(stet_egress_lost_total[10m]) + increase(stet_egress_refused_total[10m]) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} resets or refuses connections; its log says whose it has reset."
       - alert: StetWorkerUnhealthy
         expr: stet_workers{state="unhealthy"} > 0
         for: 1m

@@ -24,7 +24,7 @@ import (
 func TestDeployment(t *testing.T) {
 	t.Parallel()
 	c := localtest.New(t)
-	c.Run("init", "--controllers=127.0.1.1", "--stores=127.0.1.1,127.0.1.2,127.0.1.3", "--gateways=127.0.1.1")
+	c.Run("init", "--controllers=127.0.1.1", "--stores=127.0.1.1,127.0.1.2,127.0.1.3", "--gateways=127.0.1.1", "--egress=127.0.1.1")
 	token := c.Run("issue", "worker", "late", "127.0.1.4", "--token")
 	if _, err := c.Try("up"); err == nil {
 		t.Fatal("a local cluster took over the directory of a real one")
@@ -53,6 +53,7 @@ func TestDeployment(t *testing.T) {
 	}
 	start("controller", "controller-1")
 	start("gateway", "gateway-1")
+	start("egress", "egress-1")
 	start("worker", "late")
 	startStore := func(i int) {
 		start("store", fmt.Sprint("store-", i), fmt.Sprintf("--listen=127.0.1.%d:7303", i), fmt.Sprintf("--peer-listen=127.0.1.%d:7304", i))
@@ -81,7 +82,7 @@ func TestDeployment(t *testing.T) {
 		t.Helper()
 		c.Eventually(func() error { return cmp.Or(shows(n, " ready ", "node", "ls"), shows(n+1, "\n", "node", "ls")) })
 	}
-	awaitReady(6)
+	awaitReady(7)
 
 	// A token that has run out opens nothing on a machine that has not used it.
 	stale := c.Command(t.Context(), "gateway")
@@ -92,7 +93,7 @@ func TestDeployment(t *testing.T) {
 	}
 
 	// Apart from the gateway, S3 and the API, which check each request, no port talks to a stranger.
-	for _, addr := range []string{"127.0.1.1:7301", "127.0.1.1:7302", "127.0.1.1:7304", "127.0.1.4:7305", "127.0.1.1:7306"} {
+	for _, addr := range []string{"127.0.1.1:7301", "127.0.1.1:7302", "127.0.1.1:7304", "127.0.1.4:7305", "127.0.1.1:7306", "127.0.1.1:7307"} {
 		raw, err := network.DialFrom(t.Context(), c.World.Host, "tcp", netip.MustParseAddrPort(addr))
 		must(t, err)
 		conn := tls.Client(raw, &tls.Config{InsecureSkipVerify: true})
@@ -117,7 +118,7 @@ func TestDeployment(t *testing.T) {
 	must(t, nodes["store-1"].Process.Signal(syscall.SIGTERM))
 	startStore(4)
 	c.Eventually(func() error { return shows(1, "removed store-1", "node", "rm", "store-1") })
-	awaitReady(6)
+	awaitReady(7)
 	must(t, shows(1, "store-4 has 0 damaged", "node", "scrub", "store-4"))
 	must(t, nodes["store-2"].Process.Signal(syscall.SIGTERM))
 	c.Eventually(func() error { return shows(1, `"problems": []`, "fsck", "a", "-o", "json") })

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -62,7 +64,11 @@ own credentials as AWS tools do, such as its machine's role.`,
 	}
 	f := cmd.Flags()
 	for _, r := range nodeRoles {
-		hosts[r] = f.StringSlice(string(r)+"s", nil, "the `hosts` that run a "+string(r))
+		flag, node := string(r)+"s", "a "+string(r)
+		if r == pki.Egress {
+			flag, node = "egress", "an egress node"
+		}
+		hosts[r] = f.StringSlice(flag, nil, "the `hosts` that run "+node)
 	}
 	f.StringVar(&shared.URL, "url", "", "base of the URLs that users are given (default: each gateway's own address)")
 	f.StringSliceVar(&shared.S3Endpoints, "s3-endpoints", nil, "`URLs` of an S3 service with conditional writes, in place of stores")
@@ -71,7 +77,7 @@ own credentials as AWS tools do, such as its machine's role.`,
 	return cmd
 }
 
-var nodeRoles = []pki.Role{pki.Controller, pki.Store, pki.Gateway, pki.Worker}
+var nodeRoles = []pki.Role{pki.Controller, pki.Store, pki.Gateway, pki.Egress, pki.Worker}
 
 func newCluster(controllers, stores []string, given config.File) (*config.Cluster, error) {
 	external := len(given.S3Endpoints) > 0
@@ -105,6 +111,9 @@ func newCluster(controllers, stores []string, given config.File) (*config.Cluste
 func issueAll(c *config.Cluster, dir string, hosts map[pki.Role]*[]string) ([]bundle, error) {
 	for _, r := range slices.Sorted(maps.Keys(hosts)) {
 		c.Shield(*hosts[r]...)
+	}
+	for _, host := range *hosts[pki.Egress] {
+		c.Shared.Egress = append(c.Shared.Egress, net.JoinHostPort(host, strconv.Itoa(config.EgressPort)))
 	}
 	admin, err := c.Issue(pki.Admin, "admin")
 	bundles := []bundle{{"admin", pki.Admin, "", filepath.Join(dir, config.AdminFile), admin}}

@@ -353,6 +353,10 @@ class Package(unittest.TestCase):
         pty.connect(shell.pid).wait(on_pty=seen.append)
         self.assertIn(b"12 30 100", b"".join(seen))
 
+    def test_durable_connections(self) -> None:
+        with Sandbox.create(durable_connections=True) as sandbox:
+            self.assertRaisesRegex(CommandExitException, "No route to host", sandbox.commands.run, "exec 3<>/dev/udp/far.example/9; echo >&3; cat <&3")
+
     def test_limits(self) -> None:
         sandbox = Sandbox.create(metadata={"test": "python"}, timeout=3600, allow_internet_access=False)
         found = Sandbox.list(query=SandboxQuery(metadata={"test": "python"})).next_items()

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http/httptest"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -173,6 +174,10 @@ func TestAReplyOutlivesAHostThatComesBack(t *testing.T) {
 		awaitGone(c, node)
 		c.Run("fault", repair, node)
 		c.AwaitReady()
+	}
+	if nodes, metrics := c.Run("node", "ls"), c.Run("node", "metrics", "egress-1"); !strings.Contains(nodes, "egress-1") ||
+		!regexp.MustCompile(`stet_egress_verdicts_total{verdict="continue"} [2-9]`).MatchString(metrics) {
+		t.Errorf("the egress node is not listed, or has not counted two verdicts:\n%s%s", nodes, metrics)
 	}
 	expectReset(t, "the far end of a download", replies["floods"].NetConn())
 	awaitOutput(c, "floods is reset after 1000")

@@ -43,6 +43,19 @@ func Parse(data []byte) (*Identity, error) {
 	return id, nil
 }
 
+// Host returns a host that the certificate is valid for, and an address rather than a name. It is empty for a user's.
+func (id *Identity) Host() string {
+	if leaf := id.pair.Leaf; len(leaf.IPAddresses) > 0 {
+		return leaf.IPAddresses[0].String()
+	}
+	for _, name := range id.pair.Leaf.DNSNames {
+		if !rolePattern.MatchString(name) {
+			return name
+		}
+	}
+	return ""
+}
+
 // PEM returns the holder's certificate, the authority's, and the secret key.
 func (id *Identity) PEM() []byte {
 	return slices.Concat(certPEM(id.pair.Leaf.Raw), id.AuthorityPEM(), keyPEM(id.pair.PrivateKey))

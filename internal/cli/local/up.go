@@ -239,7 +239,7 @@ func (c *cluster) awaitReady(ctx context.Context, nodes []node, r Reporter) erro
 func unready(nodes []node, known []*v1.Node) (list []string) {
 	for _, n := range nodes {
 		i := slices.IndexFunc(known, func(k *v1.Node) bool { return k.Name == n.name })
-		if n.role == pki.Egress { // The controllers know nothing of it.
+		if n.role == pki.Egress && i < 0 { // It or the controllers may be of a release that lists none.
 			continue
 		} else if i < 0 {
 			list = append(list, n.name)

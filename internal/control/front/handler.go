@@ -59,7 +59,7 @@ func Handler(c Config) http.Handler {
 	allow(filePath, fileHandler, pki.Admin)
 	allow(rpc.ContentPath, c.Proxy.Content(), pki.Admin)
 	allow(api.ControlServiceWatchRoutesProcedure, leader, pki.Gateway)
-	allow(api.ControlServiceAnnounceProcedure, leader, pki.Gateway)
+	allow(api.ControlServiceAnnounceProcedure, leader, pki.Gateway, pki.Egress)
 	allow(api.ControlServiceLocateProcedure, leader, pki.Gateway)
 	allow(api.ControlServiceContestProcedure, leader, pki.Worker)
 	allow(api.ControlServiceDozeProcedure, leader, pki.Worker)

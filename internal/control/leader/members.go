@@ -19,7 +19,7 @@ import (
 // Present is how long after its last announcement a member counts as ready.
 const Present = 3 * time.Second
 
-// Members are the controllers and gateways, which announce themselves. The term's lock guards their state.
+// Members are the controllers, gateways and egress nodes, which announce themselves. The term's lock guards their state.
 type Members struct {
 	t     *Term
 	known map[string]*presence
@@ -54,7 +54,7 @@ func (ms *Members) Announce(ctx context.Context, req *connect.Request[v1.Announc
 	}
 	ms.t.do(func(time.Duration) {
 		old := ms.known[m.Name]
-		if taken = old != nil && old.Role == pki.Controller && m.Role != pki.Controller; taken {
+		if taken = old != nil && old.Role != m.Role && (old.Role == pki.Controller || m.Role == pki.Egress); taken {
 			return
 		}
 		if old == nil || old.Member != m {
@@ -67,7 +67,7 @@ func (ms *Members) Announce(ctx context.Context, req *connect.Request[v1.Announc
 		}
 	})
 	if taken {
-		return nil, rpc.Errorf(connect.CodeAlreadyExists, "a controller is named %s: issue this %s a bundle under another name", m.Name, m.Role)
+		return nil, rpc.Errorf(connect.CodeAlreadyExists, "a controller or gateway is named %s: issue this %s a bundle under another name", m.Name, m.Role)
 	}
 	err := ms.t.Sync(ctx)
 	res.IndexSerial = ms.t.serial.Vouch()

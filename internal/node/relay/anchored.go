@@ -1,11 +1,13 @@
 package relay
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/fair"
@@ -45,6 +47,7 @@ func (e *egress) serveLocked(a *egressActor, c *anchored, wait time.Duration) {
 		_, named := errors.AsType[reason](err)
 		lost := named || errors.Is(err, errAbandoned)
 		if lost {
+			e.counts.lost.Add(1)
 			slog.Warn("reset a connection", "actor", c.Actor, "remote", c.Remote, "cause", err)
 		}
 		if lost || errors.Is(err, errDismissed) || c.anchor.Mode() == tunnel.Plain || len(a.conns) > 2*maxOutbound {
@@ -117,6 +120,7 @@ func (e *egress) settle(a *egressActor, epoch uint64, claims map[string]tunnel.C
 		if claim, claimed := claims[c.Stream]; claimed && a.conns[c.Stream] == c {
 			standing := c.anchor.Standing()
 			verdict = c.anchor.Adopt(claim)
+			e.counts.verdicts[verdict].Add(1)
 			slog.Info("judged a connection", "actor", c.Actor, "epoch", epoch, "remote", c.Remote, "verdict", verdict, "claim", claim, "standing", standing)
 		}
 		if verdict == tunnel.Reset {
@@ -194,8 +198,26 @@ func (e *egress) serveResume(rw http.ResponseWriter, req *http.Request) {
 // A farSocket gets a bulkWindow once it has shown that it needs one, if its actor may have another.
 type farSocket struct {
 	*socket
-	actor *egressActor
-	bulk  bool
+	actor    *egressActor
+	bulk     bool
+	retiring *atomic.Bool
+	// answered is how much input had arrived when the actor last sent leastRequest bytes.
+	answered uint64
+}
+
+// leastRequest is more than the acknowledgments and pings that a client sends during a reply, and less than a request to a model.
+const leastRequest = 256
+
+// Deliver ends a connection of a retiring node where that harms least: after a reply, and before any of the next request has left.
+func (f *farSocket) Deliver(ctx context.Context, p []byte) error {
+	if len(p) >= leastRequest {
+		answered := f.received()
+		if answered > f.answered && f.retiring.Load() {
+			return reason("its egress node is stopping, and a further request has begun")
+		}
+		f.answered = answered
+	}
+	return f.socket.Deliver(ctx, p)
 }
 
 func (f *farSocket) Discard(offset uint64) error {

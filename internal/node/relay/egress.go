@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/fair"
-	"github.com/stet-run/stet/internal/base/monitor"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
@@ -58,6 +57,9 @@ type egress struct {
 	ctx, stopping context.Context
 	node          *Node // has no holder
 	retained      tunnel.RetentionPool
+	counts        egressCounts
+	// retiring says that a node which is stopping lets no further request begin.
+	retiring atomic.Bool
 
 	mu     sync.Mutex
 	actors map[string]*egressActor
@@ -96,27 +98,31 @@ func RunEgress(ctx context.Context, config EgressConfig) (err error) {
 	e.retained.Size = fair.Memory() / 4
 	config.Identity.RememberRevocations(config.Dir)
 	go rpc.WatchRevocations(lasting, config.Identity, config.Controllers)
-	go e.watchOrphans()
+	if controllers, err := rpc.NewControllers(config.Identity, config.Controllers); err == nil { // Otherwise that watch says so.
+		defer controllers.Drop()
+		go e.watchOrphans(controllers)
+		go e.announce(controllers)
+	}
 	mux := http.NewServeMux()
-	mux.HandleFunc(tunnel.ConnectPattern, e.serveConnect)
-	mux.HandleFunc(tunnel.ForwardPattern, e.serveResume)
-	mux.HandleFunc(tunnel.DismissPattern, e.serveDismiss)
-	mux.HandleFunc(tunnel.AdoptPattern, e.serveAdopt)
-	mux.HandleFunc(tunnel.ForgetPattern, e.serveForget)
-	mux.HandleFunc(tunnel.ReadyPattern, e.serveReady)
-	monitor.RegisterHealth(mux, ctx.Err)
+	for pattern, serve := range map[string]http.HandlerFunc{
+		tunnel.ConnectPattern: e.serveConnect, tunnel.ForwardPattern: e.serveResume, tunnel.ReadyPattern: e.serveReady,
+		tunnel.DismissPattern: e.serveDismiss, tunnel.AdoptPattern: e.serveAdopt, tunnel.ForgetPattern: e.serveForget,
+	} {
+		mux.Handle(pattern, rpc.Only(serve, pki.Worker))
+	}
+	e.monitor(mux)
 	go func() {
 		for timers.Sleep(ctx, rememberFor) == nil {
 			e.count()
 		}
 		slog.Info("stopping once its connections have ended", "connections", e.count())
-		giveUp := time.Now().Add(cmp.Or(config.StopTimeout, DefaultStopTimeout))
-		for e.count() > 0 && time.Now().Before(giveUp) {
+		for began, limit := time.Now(), cmp.Or(config.StopTimeout, DefaultStopTimeout); e.count() > 0 && time.Since(began) < limit; {
+			e.retiring.Store(time.Since(began) > limit/2)
 			time.Sleep(50 * time.Millisecond)
 		}
 		stop(reason("its egress node has stopped"))
 	}()
-	err = rpc.Serve(lasting, config.Listener, config.Identity.ServerTLS(pki.Worker), rpc.Vet(config.Identity, mux))
+	err = rpc.Serve(lasting, config.Listener, config.Identity.ServerTLS(pki.Worker, pki.Controller, pki.Monitor), rpc.Vet(config.Identity, mux))
 	for stop(reason("its egress node has failed")); e.count() > 0; { // Both ends of each are being told.
 		time.Sleep(10 * time.Millisecond)
 	}
@@ -186,6 +192,7 @@ func (e *egress) connect(ctx context.Context, tenant string, r record) (_ *conn,
 	owner := fair.Owner{Tenant: tenant, Name: r.Actor}
 	free := e.node.places.TryFor(owner)
 	if free == nil {
+		e.counts.refused.Add(1)
 		return nil, tunnel.ErrRefused // The actor then connects directly.
 	}
 	defer func() {
@@ -215,7 +222,7 @@ func (e *egress) connect(ctx context.Context, tenant string, r record) (_ *conn,
 		return nil, cmp.Or(err, tunnel.ErrReset)
 	}
 	c.free = free
-	made := &anchored{conn: c, caller: r.Epoch, owner: owner, far: &farSocket{socket: c.socket, actor: a}}
+	made := &anchored{conn: c, caller: r.Epoch, owner: owner, far: &farSocket{socket: c.socket, actor: a, retiring: &e.retiring}}
 	made.anchor, a.conns[r.Stream] = tunnel.NewAnchor(made.far, a.retention), made
 	e.serveLocked(a, made, patience)
 	return made.conn, nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stet-run/stet/internal/base/fair"
@@ -33,5 +34,20 @@ func TestAnActorHasOnlyItsShareOfAnEgressNode(t *testing.T) {
 	e.admit("other", 2, true, nil)
 	if used := e.node.places.Used(); used != 0 {
 		t.Errorf("%d places are still taken", used)
+	}
+}
+
+func TestARetiringNodeEndsAConnectionOnlyBeforeARequest(t *testing.T) {
+	c, far := connected(t)
+	defer c.close(false)
+	f, request, ack := &farSocket{socket: c.socket, retiring: new(atomic.Bool)}, make([]byte, 1000), make([]byte, 60)
+	check(t, f.Deliver(t.Context(), request))
+	f.retiring.Store(true)
+	check(t, f.Deliver(t.Context(), request)) // It is the rest of the same.
+	fmt.Fprint(far, "a reply")
+	_, err := f.Await(t.Context(), 0)
+	check(t, errors.Join(err, f.Deliver(t.Context(), ack)))
+	if err := f.Deliver(t.Context(), request); !errors.Is(err, tunnel.ErrReset) || f.delivered.Load() != 2060 {
+		t.Errorf("the next request got %v, and %d bytes have left", err, f.delivered.Load())
 	}
 }

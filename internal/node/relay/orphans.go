@@ -17,12 +17,7 @@ type instance struct {
 
 // watchOrphans resets the connections that have been told to wait for an instance which will never come.
 // It asks about those that were waiting at its last look too, by when the others have given up.
-func (e *egress) watchOrphans() {
-	controllers, err := rpc.NewControllers(e.Identity, e.Controllers)
-	if err != nil { // The watch for revocations says so.
-		return
-	}
-	defer controllers.Drop()
+func (e *egress) watchOrphans(controllers *rpc.Controllers) {
 	var before map[*conn]instance
 	for timers.Sleep(e.ctx, patience) == nil {
 		now, overdue := e.waiting(), map[instance][]*conn{}
