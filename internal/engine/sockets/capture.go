@@ -249,7 +249,7 @@ func (c *capture) identify(s Socket) (Common, error) {
 		UID:      c.innerID(st.Uid),
 		GID:      c.innerID(st.Gid),
 	}
-	if r.err == nil {
+	if _, workers := c.relayed[s.Inode]; r.err == nil && !workers { // The worker's may lie in its own namespace.
 		com.Net, r.err = c.networkOf(s.FD)
 	}
 	if com.blind = isBlind(&st); com.blind && r.err == nil {
