@@ -57,6 +57,7 @@ A proc needs its pid namespace, which needs a process, which may need files. So 
 | Codex | Making a whole bind read-only, for mounts that only the new host has, also changed the hidden proc |
 | CRIU's `remap_dead_pid` | An entry of a reaped process does not always show as deleted. The checkpoint could not be restored |
 | The suite of descriptors | Carried host files lie on a detached mount, and were taken for a sandbox's |
+| A test of debuggers, once in three runs | The worker now takes each call at once, to see whether it must wait. One that it had taken when it ended was never answered, and no pause could interrupt the child of a `vfork`. The next worker finds such calls in the kernel's memory |
 | Reading | An inotify instance for each actor would have used up root's 128 |
 
 ## The pause

@@ -99,25 +99,30 @@ func (t *Tree) returnTurnstile(init *tracee.Process) error {
 
 // admitCalls takes the calls that wait, until Close or the sandbox's end. Those that need the token get it one at a time.
 func (t *Tree) admitCalls() {
-	b, waiting := broker.New(t.config.Sandbox), make(chan broker.Call, 256)
-	defer close(waiting)
+	b, waiting := broker.New(t.config.Sandbox), broker.NewQueue()
+	defer waiting.Close()
 	go func() {
 		defer b.Close()
-		for c := range waiting {
-			// A caller that a pause has interrupted meanwhile calls again. So does, after
-			// the next pause, one that a dying worker has taken and not answered.
-			for c.Waits() && t.ctx.Err() == nil && !t.admit(b, c) {
+		for c := range waiting.All {
+			// A caller that a pause has interrupted meanwhile calls again.
+			for c.Waits() && t.ctx.Err() == nil && !t.admit(b, waiting, c) {
 				time.Sleep(10 * time.Millisecond)
+			}
+			if t.ctx.Err() != nil && c.Nr == unix.SYS_PTRACE && CanNest() != nil { // The next worker could not find it.
+				_ = c.Continue()
 			}
 		}
 	}()
+	if CanNest() == nil {
+		waiting.AddAbandoned(t.turnstile)
+	}
 	for err := error(nil); err == nil || errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EINTR); {
 		awaitReadable(t.turnstile)
 		var c broker.Call
 		switch c, err = broker.Next(t.turnstile); {
 		case err != nil:
 		case c.Nr == unix.SYS_PTRACE || b.Wants(c):
-			waiting <- c
+			waiting.Add(c)
 		default:
 			err = c.Continue()
 		}
@@ -125,25 +130,25 @@ func (t *Tree) admitCalls() {
 }
 
 // admit reports false if the call has to wait.
-func (t *Tree) admit(b *broker.Broker, c broker.Call) bool {
+func (t *Tree) admit(b *broker.Broker, waiting *broker.Queue, c broker.Call) bool {
 	if c.Nr == unix.SYS_PTRACE {
-		return t.admitAttach(c)
+		return t.admitAttach(waiting, c)
 	}
-	err := t.inInit(t.ctx, func(init *tracee.Process) error { return b.Serve(c, init) })
+	err := t.inInit(t.ctx, func(init *tracee.Process) error { return b.Serve(waiting.Renew(c), init) })
 	if err != nil && !obstacle.In(err) && !errors.Is(err, sandbox.ErrGone) && t.ctx.Err() == nil && c.Fail(unix.EPERM) == nil {
 		slog.Warn("a program's call for its sandbox has failed", "call", c.Nr, "error", err)
 	}
 	return err == nil
 }
 
-func (t *Tree) admitAttach(c broker.Call) bool {
+func (t *Tree) admitAttach(waiting *broker.Queue, c broker.Call) bool {
 	select {
 	case t.tracing <- struct{}{}:
 		defer func() { <-t.tracing }()
 	case <-t.ctx.Done():
 		return false
 	}
-	switch {
+	switch c = waiting.Renew(c); {
 	case t.awaitsLate.Load(): // That stop has its threads without the token.
 		return false
 	case attach{c.Caller, c.Args[0], int32(c.Args[1])}.nests():

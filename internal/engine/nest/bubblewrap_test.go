@@ -58,6 +58,18 @@ read a; printf changed 1<>large; md5sum large >sum; echo changed; read a; md5sum
 	out.Succeed()
 }
 
+func TestAMountThatAWorkerHasLeftIsMadeByTheNext(t *testing.T) {
+	t.Parallel()
+	a := newActor(t)
+	out := a.Start("sh", "-c", "while bwrap --unshare-user --ro-bind / / "+strings.Repeat("--tmpfs /tmp ", 20)+"true; do echo lap; done")
+	for range 20 {
+		out.ExpectCount("lap\n", strings.Count(out.String(), "lap\n")+1)
+		time.Sleep(10 * time.Millisecond) // That is most likely among the mounts.
+		a.Detach()
+		a.Attach()
+	}
+}
+
 func BenchmarkPause(b *testing.B) {
 	engine.CrossCheck = false
 	const rest = "echo ready; sleep 1000"
