@@ -62,7 +62,7 @@ func (p patientFS) open(try func() (vfs.File, error)) (f vfs.File, err error) {
 	if err := p.persist(func() error { f, err = try(); return err }); err != nil {
 		return nil, err
 	}
-	return patientFile{f, p}, nil
+	return &patientFile{File: f, fs: p}, nil
 }
 
 func (p patientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -76,9 +76,19 @@ func (p patientFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategor
 type patientFile struct {
 	vfs.File
 	fs patientFS
+	// end is how much has been written, reserved how much room is set aside, and wanted how much Pebble has asked for.
+	end, reserved, wanted int64
 }
 
-func (f patientFile) Write(p []byte) (written int, err error) {
+// reserveAhead bounds the room that a file takes before it has the bytes. Pebble asks for 70 MB for each log, and a snapshot that arrives begins another.
+const reserveAhead = 4 << 20
+
+func (f *patientFile) Write(p []byte) (written int, err error) {
+	if f.end += int64(len(p)); f.end > f.reserved && f.reserved < f.wanted {
+		next := min(f.end+reserveAhead, f.wanted)
+		_ = f.File.Preallocate(f.reserved, next-f.reserved)
+		f.reserved = next
+	}
 	err = f.fs.persist(func() error {
 		n, err := f.File.Write(p[written:])
 		written += n
@@ -88,7 +98,7 @@ func (f patientFile) Write(p []byte) (written int, err error) {
 }
 
 // Preallocate is only a hint, and Write waits for whatever it could not reserve.
-func (f patientFile) Preallocate(offset, length int64) error {
-	_ = f.File.Preallocate(offset, length)
+func (f *patientFile) Preallocate(offset, length int64) error {
+	f.wanted = offset + length
 	return nil
 }

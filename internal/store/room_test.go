@@ -3,11 +3,13 @@ package store
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/blobdir"
@@ -140,5 +142,19 @@ func TestDeadNodesDoNotFillTheirZone(t *testing.T) {
 			}
 			c.settle(true)
 		})
+	}
+}
+
+func TestAnEmptyNodeTakesLittleRoom(t *testing.T) {
+	t.Parallel()
+	var taken int64
+	for _, name := range must(filepath.Glob(filepath.Join(startCluster(t, 3, onDisk).nodes[0].cfg.Dir, metaDir, "*"))) {
+		var info unix.Stat_t
+		if unix.Stat(name, &info) == nil {
+			taken += info.Blocks * 512
+		}
+	}
+	if taken > 4*reserveAhead {
+		t.Errorf("its metadata takes %d bytes", taken)
 	}
 }
