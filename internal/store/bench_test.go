@@ -108,9 +108,13 @@ func measure(b *testing.B, nodes []*exec.Cmd, clients, size int, newClient func(
 	}
 	wg.Wait()
 	b.StopTimer()
-	var busiest float64
+	var busiest, all float64
 	for i, node := range nodes {
-		busiest = max(busiest, stat(node).CPUTime()-before[i])
+		used := stat(node).CPUTime() - before[i]
+		busiest, all = max(busiest, used), all+used
+	}
+	if size > 0 {
+		b.ReportMetric(all*1e9/float64(b.N*size), "store-s/GB")
 	}
 	b.ReportMetric(busiest*1e6/float64(b.N), "node-us/call")
 	slices.Sort(took)
@@ -148,7 +152,7 @@ func BenchmarkLoad(b *testing.B) {
 			measure(b, nodes, clients, 0, func() func() error { return swapper(ctx, s) })
 		})
 	}
-	for _, load := range []struct{ size, clients int }{{256 << 10, 1}, {256 << 10, 32}, {16 << 20, 8}} {
+	for _, load := range []struct{ size, clients int }{{256 << 10, 1}, {256 << 10, 32}, {1 << 20, 64}, {4 << 20, 24}, {16 << 20, 8}} {
 		b.Run(fmt.Sprintf("put/KiB=%d/clients=%d", load.size>>10, load.clients), func(b *testing.B) {
 			measure(b, nodes, load.clients, load.size, func() func() error {
 				return func() error {
@@ -232,6 +236,57 @@ func BenchmarkRebuild(b *testing.B) {
 		procs[0] = c.spawn(0)
 		c.waitReady(0)
 	}
+}
+
+// BenchmarkPacks stores 40 packs of 4 MiB for each of STORE_NODES nodes, and reports the speed of reading each for the first time.
+// It then kills and removes a node, and reports the time until the others have all its data, and the latency of swaps before and meanwhile.
+func BenchmarkPacks(b *testing.B) {
+	nodes := must(strconv.Atoi(cmp.Or(os.Getenv("STORE_NODES"), "12")))
+	c, procs := spawnCluster(b, nodes)
+	ctx, s, pack := blob.Immutable(b.Context()), c.committer(c.all()...), content(1, 4<<20)
+	forAll := func(call func(ctx context.Context, key string, p []byte) error) (rate float64) {
+		var callers sync.WaitGroup
+		began := time.Now()
+		for caller := range 8 {
+			callers.Go(func() {
+				for i, p := caller, slices.Clone(pack); i < 40*nodes; i += 8 {
+					if err := blob.Retry(ctx, len(p), func(ctx context.Context) error { return call(ctx, fmt.Sprint(i), p) }); err != nil || !bytes.Equal(p, pack) {
+						b.Errorf("pack %d: %v", i, err)
+					}
+				}
+			})
+		}
+		callers.Wait()
+		return float64(40*nodes*len(pack)) / 1e6 / time.Since(began).Seconds()
+	}
+	read := func(ctx context.Context, key string, p []byte) error { clear(p); return s.ReadAt(ctx, key, p, 0) }
+	b.ReportMetric(forAll(func(ctx context.Context, key string, p []byte) error {
+		_, err := s.Put(ctx, key, p, blob.Condition{})
+		return err
+	}), "put-MB/s")
+	b.ReportMetric(forAll(read), "first-read-MB/s")
+	_, _ = procs[1].Process.Kill(), procs[1].Wait()
+	time.Sleep(2 * time.Second)
+	swap := swapper(b.Context(), s)
+	swapUntil := func(metric string, done func() bool) {
+		var took []time.Duration
+		for len(took)%20 != 19 || !done() {
+			began := time.Now()
+			if swap() != nil {
+				swap = swapper(b.Context(), s)
+			}
+			took = append(took, time.Since(began))
+		}
+		slices.Sort(took)
+		b.ReportMetric(took[len(took)*99/100].Seconds()*1e3, metric)
+	}
+	began := time.Now()
+	swapUntil("calm-p99-ms", func() bool { return time.Since(began) > time.Second })
+	began = time.Now()
+	c.eventually("remove", func() error { return c.admin.Remove(b.Context(), c.nodes[0].cfg.PeerListen, "store-1") })
+	swapUntil("repair-p99-ms", func() bool { s, _ := c.status(0); return len(s.Members) == nodes-1 || time.Since(began) > patience })
+	b.ReportMetric(time.Since(began).Seconds(), "repair-s")
+	forAll(read)
 }
 
 // BenchmarkIdle reports what one node costs when nobody uses the store.

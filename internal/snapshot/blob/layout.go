@@ -84,7 +84,10 @@ func (b *bucket) endpointOf(node uint64) *endpoint {
 		}
 	}
 	b.introductions.Do(func() {
-		for _, e := range b.endpoints { // A node that rejoins has another ID at the same address.
+		for _, e := range b.endpoints {
+			if e.router.node.Load() != 0 {
+				continue
+			}
 			go func() {
 				ctx, cancel := context.WithTimeout(context.Background(), attemptTime)
 				defer cancel()

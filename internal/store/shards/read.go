@@ -67,7 +67,7 @@ func (k *Keeper) fetch(ctx context.Context, node roster.NodeID, bin int, e catal
 	if node == k.Local.Self.ID {
 		n, done := int64(len(p)), make(chan error, 1)
 		own, release := buffer.Get(n)
-		k.wg.Go(func() { done <- k.ReadShard(bin, e, off, n, bytes.NewBuffer(own[:0])) })
+		go func() { done <- k.ReadShard(bin, e, off, n, bytes.NewBuffer(own[:0])) }()
 		select {
 		case err := <-done:
 			copy(p, own)
