@@ -239,7 +239,7 @@ func TestRolesAreChecked(t *testing.T) {
 		config := c.issue(role, "x").ClientTLS(pki.Worker)
 		_, _, err := in.Open(c.ctx, config, "80", "stream")
 		contains(t, fmt.Sprint(err), "403")
-		contains(t, fmt.Sprint(errOf(in.Resume(c.ctx, config, "stream", tunnel.Resumption{}))), "403")
+		contains(t, fmt.Sprint(errOf(in.Resume(c.ctx, config, "stream", &tunnel.Resumption{}))), "403")
 	}
 	contains(t, fmt.Sprint(errOf(in.ResumeForwarded(c.ctx, c.issue(pki.Gateway, "x").ClientTLS(pki.Worker), "stream", time.Minute))), "403")
 

@@ -223,3 +223,44 @@ socket.create_connection(("far.example", 8000))`
 		t.Errorf("the far end got %q and the command showed %q (%v), want one key", paid, shown, err)
 	}
 }
+
+// Among them are stalled ones, half-closed ones, some that wait to be accepted, and a command's.
+func TestDurableConnectionsOfEveryKindOutliveAFailover(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=2")
+	talkers := newCrowd(t)
+	talkers.talkOn("outbound", runEchoer(t, c, 3, "--durable-connections"))
+	talkers.talkInbound(c.Inspect("a").URLs, 3)
+	talkers.talkToCommand(c, "cat")
+	talkers.awaitAll(c)
+	killHost(c)
+	talkers.awaitAll(c)
+	talkers.end()
+}
+
+func TestADurableActorConnectsThroughAFailoverAndIsHeardAfterItsExit(t *testing.T) {
+	t.Parallel()
+	const caller = `
+import select, socket
+c = socket.socket()
+c.setblocking(False)
+c.connect_ex(("far.example", 8000))
+print("connecting")
+select.select([], [c], [])
+c.send(b"hello")`
+	c := localtest.Start(t, "--workers=2")
+	l := networktest.Listen(t, c.World.Outside, ":8000")
+	c.Run("fault", "kill", "egress-1")
+	c.Run("run", "--name=a", "--durable-connections", "--", "python3", "-uc", caller)
+	awaitOutput(c, "connecting")
+	c.Checkpoint("a")
+	killHost(c)
+	c.Run("fault", "start", "egress-1")
+	must(t, l.(*net.TCPListener).SetDeadline(time.Now().Add(localtest.Patience)))
+	far, err := l.Accept()
+	must(t, err)
+	defer far.Close()
+	if got, err := io.ReadAll(far); string(got) != "hello" || err != nil {
+		t.Errorf("the far end got %q and %v", got, err)
+	}
+}

@@ -187,10 +187,13 @@ func (in Instance) Open(ctx context.Context, config *tls.Config, port, stream st
 }
 
 // Resume returns a connection on which to Run a stream that was opened at this instance or an earlier one.
-// The error is ErrReset if the stream is gone.
-func (in Instance) Resume(ctx context.Context, config *tls.Config, stream string, r Resumption) (Conn, error) {
+// The error is ErrReset if the stream is gone. If the worker opens it again, r says so.
+func (in Instance) Resume(ctx context.Context, config *tls.Config, stream string, r *Resumption) (Conn, error) {
 	resumption, _ := json.Marshal(r) // It has only plain fields.
-	return in.upgrade(ctx, config, "streams", stream, http.Header{StreamHeader: {stream}, ResumeHeader: {string(resumption)}}, dialTimeout)
+	header := http.Header{StreamHeader: {stream}, ResumeHeader: {string(resumption)}}
+	conn, err := in.upgrade(ctx, config, "streams", stream, header, dialTimeout)
+	_ = json.Unmarshal([]byte(header.Get(OpenedHeader)), &r.Opened) // Mostly there is none.
+	return conn, err
 }
 
 // ResumeForwarded is like Resume, for the instance itself to call the worker at Address.

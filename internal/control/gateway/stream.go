@@ -37,6 +37,7 @@ func (p *place) open(ctx context.Context, port string) (*tunnel.Pipe, error) {
 		defer unlist()
 		anchor := tunnel.NewAnchor(pipe, p.roster.retention)
 		defer anchor.Close()
+		from := &tunnel.Resumption{Port: port, Opened: opened}
 		for at, unheard := p, 0; ; free = g.tunnelsTo(at.Address).Take(owner) {
 			err := at.carry(pipe.Context(), anchor, transport)
 			free()
@@ -47,7 +48,8 @@ func (p *place) open(ctx context.Context, port string) (*tunnel.Pipe, error) {
 				return
 			}
 			// Also for a pipe that is reset: a worker that has missed that would wait for this gateway.
-			if at, transport = g.resume(g.ctx, p.ID, stream, tunnel.Resumption{Standing: anchor.Standing(), Port: port, Opened: opened}); at == nil {
+			from.Standing = anchor.Standing()
+			if at, transport = g.resume(g.ctx, p.ID, stream, from); at == nil {
 				return
 			}
 			anchor.Rewind()
@@ -65,7 +67,7 @@ func (p *place) carry(ctx context.Context, end tunnel.End, transport tunnel.Conn
 }
 
 // resume finds the instance that has a stream now. It returns nil if none has.
-func (g *gateway) resume(ctx context.Context, actor, stream string, from tunnel.Resumption) (*place, tunnel.Conn) {
+func (g *gateway) resume(ctx context.Context, actor, stream string, from *tunnel.Resumption) (*place, tunnel.Conn) {
 	ctx, cancel := context.WithTimeout(ctx, maxHold)
 	defer cancel()
 	for began := time.Now(); ctx.Err() == nil; {

@@ -45,6 +45,8 @@ type Relayed struct {
 	// Output is the last of what the actor has written, and Reset says that a reset has followed it.
 	Output []byte
 	Reset  bool
+	// Later, for a socket that is closed, has the cut tried again.
+	Later bool
 }
 
 // maxUnread bounds the unread bytes that are saved of a Stream. A program may have peeked at those. The rest can come again.
@@ -73,9 +75,7 @@ func (c *capture) saveStreams() error {
 		at, before := tuple{s.Local, s.Remote}, len(c.state.Relayed)
 		if taken[at] { // A restore could not make both.
 			continue
-		} else if t := held[at]; t != nil {
-			c.saveStream(s, t.copyAs(Paired))
-		} else if err := c.saveUnheld(s); err != nil {
+		} else if err := c.saveStream(s, held[at]); err != nil {
 			return err
 		}
 		taken[at] = len(c.state.Relayed) > before
@@ -89,19 +89,23 @@ func (t *tcpSocket) copyAs(phase Phase) *tcpSocket {
 	return &tcpSocket{TCP: &TCP{Common: com, Phase: phase, Local: t.Local, Remote: t.Remote}, fd: t.fd, info: t.info}
 }
 
-// saveStream leaves out a connection that it cannot read, as when that has just been reset. No cut fails for one.
-func (c *capture) saveStream(s Stream, t *tcpSocket) {
+// saveStream leaves out a connection that it cannot read. Own is the actor's socket, or nil.
+func (c *capture) saveStream(s Stream, own *tcpSocket) error {
+	if own == nil {
+		return c.saveUnheld(s)
+	}
+	t := own.copyAs(Paired)
 	err := c.saveInside(t)
 	n, errTally := t.tally()
-	if err != nil || errTally != nil || n.state == closed {
-		return
+	if n.state == closed { // The next attempt saves its last bytes.
+		return busy("connection to %v has just ended", t.Remote)
 	}
 	unread := min(n.in, maxUnread)
 	if gotFIN(n.state) && t.ShutWrite { // Its stream is about to be forgotten.
 		unread = n.in
 	}
-	if c.saveInbound(t, unread, nil) != nil {
-		return
+	if err != nil || errTally != nil || c.saveInbound(t, unread, nil) != nil {
+		return nil //nolint:nilerr // A restore resets it.
 	}
 	saved := s.Save(Position{
 		Read: n.received - uint64(n.in+count(gotFIN(n.state))), Unread: uint64(unread),
@@ -110,13 +114,14 @@ func (c *capture) saveStream(s Stream, t *tcpSocket) {
 		Unsent:  func(last int) ([]byte, error) { return c.peekUnsent(t, last, n.out) },
 	})
 	if saved == nil {
-		return
+		return nil
 	}
 	relay := c.addRelayed(s, saved, Paired)
 	relay.Peer, relay.ShutWrite = t.ID, gotFIN(n.state) && unread == n.in
 	t.Peer, t.Client, t.Marked = relay.ID, s.Client, true
 	t.Options = withoutDevice(t.Options)
 	c.state.Relayed = append(c.state.Relayed, t.TCP)
+	return nil
 }
 
 // saveUnheld saves a connection that the actor has closed, or has yet to accept.
@@ -134,6 +139,8 @@ func (c *capture) saveUnheld(s Stream) error {
 	}
 	switch saved := s.Save(Position{Closed: !waiting}); {
 	case saved == nil:
+	case saved.Later:
+		return busy("closed socket at %v has yet to send its last bytes", s.Local)
 	case waiting:
 		c.addRelayed(s, saved, Waiting)
 	case saved.Reset:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"strings"
 	"sync"
@@ -152,4 +153,14 @@ func (s *Set) Held(h tunnel.Held) error {
 		}
 	}
 	return nil
+}
+
+// anyEpoch asks whether an actor has ended in a way that no failover follows.
+const anyEpoch = math.MaxUint64
+
+// dismissIfGone spares egress nodes the wait for an actor that has been removed.
+func (s *Set) dismissIfGone() {
+	if s.node.config.Lost(s.node.ctx, s.id, anyEpoch) {
+		s.node.egress.dismiss(s.id, s.epoch+1, nil)
+	}
 }

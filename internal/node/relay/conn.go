@@ -89,6 +89,8 @@ type conn struct {
 	covered *tunnel.Covered
 	// atActor has the local and remote address of the actor's socket.
 	atActor [2]netip.AddrPort
+	// closing is when a cut first found that closed, with bytes on their way. Only cuts use it.
+	closing time.Time
 	// noted has the cuts that are not known to be committed, and committed the output of the last that is. Set.mu guards them.
 	noted     []noting
 	committed uint64

@@ -24,6 +24,8 @@ const (
 	maxOutput = 128 << 20
 	// joinPatience and drawPatience bound a cut's wait for a handshake to be noticed, and for a closed socket's last bytes.
 	joinPatience, drawPatience = 20 * time.Millisecond, 20 * time.Millisecond
+	// durablePatience is how long cuts wait, or are tried again, before they leave a durable connection out.
+	durablePatience = time.Second
 )
 
 // An origin says when the cut was taken from which an instance has been restored.
@@ -71,15 +73,20 @@ func (s *Set) Streams(has func(local, remote netip.AddrPort) bool) (streams []so
 	return streams
 }
 
-// awaitJoins returns once the set has each connection whose handshake the actor has completed.
+// awaitJoins returns once the set has each connection on which the actor may have written.
 func (s *Set) awaitJoins(has func(local, remote netip.AddrPort) bool) {
-	deadline := time.Now().Add(joinPatience)
-	for ends, joined := range s.handshakes.Range {
-		if ends := ends.([2]netip.AddrPort); has(ends[0], ends[1]) {
-			select {
-			case <-joined.(chan struct{}):
-			case <-time.After(time.Until(deadline)):
-			}
+	began := time.Now()
+	for key, joined := range s.handshakes.Range {
+		ends, limit := key.([2]netip.AddrPort), joinPatience
+		switch connected := has(ends[0], ends[1]); {
+		case s.hold == HoldAll && connected:
+			limit = durablePatience
+		case s.hold != HoldAll && !connected:
+			continue
+		}
+		select {
+		case <-joined.(chan struct{}):
+		case <-time.After(limit - time.Since(began)):
 		}
 	}
 }
@@ -115,7 +122,10 @@ func (k *cut) save(c *conn, p sockets.Position) *sockets.Relayed {
 		written, read, p.Ended = c.socket.received(), delivered, !saved.Reset
 	}
 	switch {
-	case p.Closed && end == nil:
+	case p.Closed && end == nil: // Its kernel may be waiting to repeat a packet.
+		if c.closing = cmp.Or(c.closing, time.Now()); time.Since(c.closing) < durablePatience {
+			return &sockets.Relayed{Later: true}
+		}
 		return nil
 	case !p.Closed && (end != nil && !p.Ended || read > delivered || written < c.socket.received()): // Another socket has taken its addresses.
 		return nil

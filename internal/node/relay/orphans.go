@@ -1,8 +1,6 @@
 package relay
 
 import (
-	"math"
-
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/internal/base/rpc"
@@ -48,8 +46,8 @@ func (e *egress) waiting() map[*conn]instance {
 	all := map[*conn]instance{}
 	for id, a := range e.actors {
 		for _, c := range a.conns {
-			if c.waiting.Load() && c.awaitsHeirs() { // No loss of an instance is its end.
-				all[c.conn] = instance{id, math.MaxUint64}
+			if c.waiting.Load() && c.awaitsHeirs() {
+				all[c.conn] = instance{id, anyEpoch}
 			} else if c.waiting.Load() {
 				all[c.conn] = instance{id, c.caller}
 			}

@@ -367,7 +367,9 @@ func (s *Set) End(heirs bool) {
 	s.node.forget(s)
 	s.mu.Lock()
 	if s.running && s.node.ctx.Err() == nil {
-		s.resetForwardersLocked()
+		if s.resetForwardersLocked(); heirs {
+			go s.dismissIfGone()
+		}
 	}
 	s.mu.Unlock()
 	if heirs {

@@ -62,5 +62,5 @@ func (r *running) release(ctx context.Context) error {
 // mayFailOver reports whether an actor may go on from its last generation, once its instance has ended for that cause.
 func mayFailOver(cause error) bool {
 	_, exited := errors.AsType[*life.ExitError](cause)
-	return !exited && !errors.Is(cause, life.ErrHandedOver) && !errors.Is(cause, life.ErrKilled)
+	return !exited && !errors.Is(cause, life.ErrHandedOver)
 }
