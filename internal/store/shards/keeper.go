@@ -57,13 +57,12 @@ type Keeper struct {
 	disk   blobdir.Shards
 	wg     sync.WaitGroup
 
-	survey   atomic.Pointer[survey]
-	storing  sync.Map     // the tickets of uploads that are being written
-	received atomic.Int64 // when the last of those came, in Unix nanoseconds
-	turns    turns
-	notices  notices
-	books    books
-	passes   passes
+	survey  atomic.Pointer[survey]
+	storing sync.Map // the tickets of uploads that are being written
+	turns   turns
+	notices notices
+	books   books
+	passes  passes
 	// lastHolding is the group that [Keeper.Holds] asks first.
 	lastHolding atomic.Int64
 }

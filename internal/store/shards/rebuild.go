@@ -18,9 +18,9 @@ const (
 	rebuildPath = "/peer/shard/rebuild"
 	// rebuildsAtOnce bounds the shards that one node rebuilds.
 	rebuildsAtOnce = 4
-	// busyFor is how long after an upload a node counts as busy with them.
-	busyFor = time.Second
-	// safeMargin is how many more shards a stripe must be able to lose for its repair to give way to uploads.
+	// A turn rests for as long as it has worked, and as long again for each lagPerRest that the node's processors are behind, up to longestRest.
+	lagPerRest, longestRest = 2 * time.Millisecond, time.Second
+	// safeMargin is how many more shards a stripe must be able to lose for its repair to give way to clients.
 	safeMargin = 2
 )
 
@@ -60,9 +60,9 @@ func (k *Keeper) rebuild(ctx context.Context, j job) (sum uint32, _ error) {
 		return 0, err
 	}
 	defer func(began time.Time) {
-		// Beside uploads a turn rests for as long as it has worked. So repair slows down with whatever is scarce: links, disks or processors.
-		if margin >= safeMargin && time.Since(time.Unix(0, k.received.Load())) < busyFor {
-			time.AfterFunc(min(time.Since(began), busyFor), k.turns.give)
+		// So repair slows down with whatever is scarce: links, disks or processors.
+		if margin >= safeMargin {
+			time.AfterFunc(min(time.Since(began)*(1+k.Local.Lag()/lagPerRest), longestRest), k.turns.give)
 		} else {
 			k.turns.give()
 		}

@@ -105,7 +105,6 @@ func (k *Keeper) store(args relayArgs, r blobdir.Record) (holder uint64, _ error
 		return 0, errTaken
 	}
 	defer k.storing.Delete(r.Blob)
-	k.received.Store(time.Now().UnixNano())
 	why := blobdir.Upload
 	if leave := args.Plan.Leave; leave != nil && leave[args.Slot] > 0 {
 		why.Leave = leave[args.Slot] + k.copies.Owed() + k.Owed()
