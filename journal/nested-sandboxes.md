@@ -58,6 +58,7 @@ A proc needs its pid namespace, which needs a process, which may need files. So 
 | CRIU's `remap_dead_pid` | An entry of a reaped process does not always show as deleted. The checkpoint could not be restored |
 | The suite of descriptors | Carried host files lie on a detached mount, and were taken for a sandbox's |
 | A test of debuggers, once in three runs | The worker now takes each call at once, to see whether it must wait. One that it had taken when it ended was never answered, and no pause could interrupt the child of a `vfork`. The next worker finds such calls in the kernel's memory |
+| Reading each place where a restore replaces a file | The stand-in for a directory that the new host lacks had a parent outside the sandbox. Binding a socket again removed a mount that masked its file. Limits under `/proc/sys/user` were lost |
 | Reading | An inotify instance for each actor would have used up root's 128 |
 
 ## The pause

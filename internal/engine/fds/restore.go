@@ -48,17 +48,17 @@ func Prepare(s *State, init *tracee.Process, opener *fileref.Opener) (*Restorer,
 		state: s, sb: opener.Sandbox(), init: init, opener: opener, copies: none(len(s.Descs)),
 		masters: none(len(s.Terminals)), slaves: none(len(s.Terminals)),
 	}
-	if err := script.Steps(r.createTerminals, r.bindMounted, r.createDeadPidfds, r.offerMapped); err != nil {
+	if err := script.Steps(r.createTerminals, r.bindFiles, r.createDeadPidfds, r.offerMapped); err != nil {
 		r.Close()
 		return nil, err
 	}
 	return r, nil
 }
 
-// bindMounted must come before any file is opened in a sandbox.
-func (r *Restorer) bindMounted() (err error) {
+// bindFiles must come before any file is opened in a sandbox.
+func (r *Restorer) bindFiles() (err error) {
 	if o := r.opener; o.Namespaces != nil && r.state.Sockets != nil {
-		r.bound, err = sockets.Prepare(r.sb, r.state.Sockets, r.init, o.Namespaces, func(path string) bool { return o.Mounts != nil && o.Mounts.Binds(path) })
+		r.bound, err = sockets.Prepare(r.sb, r.state.Sockets, r.init, o.Namespaces)
 	}
 	return err
 }

@@ -286,7 +286,7 @@ func (t *Table) classify(e *entry, fd int, st *unix.Stat_t, found Link) (err err
 		}
 		err = e.holdHost(fd, st)
 	case place == sandbox.Elsewhere && deleted && ofTheMachine(e.file.Path):
-		e.file = File{Path: nowhere, System: true}
+		e.file = e.file.vanished()
 	case place == sandbox.Elsewhere && inProc:
 		e.file.Dead = processEntry.MatchString(path) && (deleted || !t.leadsTo(path, st))
 	case !deleted:

@@ -17,6 +17,15 @@ func ofTheMachine(path Path) bool {
 	return strings.HasPrefix(string(path), "/sys/") || strings.HasPrefix(string(path), "/proc/") && !processEntry.MatchString(string(path))
 }
 
+// vanished returns what stands in for f once it has gone. A removed directory still has
+// a parent, which would lead out of a sandbox. That of a dead process has none.
+func (f File) vanished() File {
+	if f.Mount != 0 {
+		return File{Path: "/proc/1", Dead: true}
+	}
+	return File{Path: nowhere, System: true}
+}
+
 // renameVanished gives each such file that this host lacks a path at which a stand-in can be made.
 // Init looks for them, since /proc/sys shows the namespaces of whoever asks.
 func (o *Opener) renameVanished() error {
@@ -29,7 +38,7 @@ func (o *Opener) renameVanished() error {
 		default:
 			s.Try("look for a file", func(r inject.Result) error {
 				if errors.Is(r.Err, unix.ENOENT) || errors.Is(r.Err, unix.ENOTDIR) {
-					*f = File{Path: nowhere, System: true}
+					*f = f.vanished()
 				}
 				return nil
 			}, unix.SYS_READLINK, string(f.Path), make([]byte, 1), 1)
@@ -47,6 +56,10 @@ func (o *Opener) replaceVanished() error {
 			continue
 		}
 		if _, err := lstat(o.sb, string(f.Path)); errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) {
+			if f.Mount != 0 {
+				o.state.Files[i] = f.vanished()
+				continue
+			}
 			dirs := &scaffold{sb: o.sb, init: o.init}
 			if err := errors.Join(o.raise(Ghost{Mode: unix.S_IFDIR | 0o755}, []int{i}, nil, dirs), dirs.dismantle()); err != nil {
 				return fmt.Errorf("this host lacks %q: %w", f.Path, err)

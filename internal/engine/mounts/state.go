@@ -10,7 +10,6 @@
 package mounts
 
 import (
-	"slices"
 	"strconv"
 	"strings"
 
@@ -128,9 +127,4 @@ func Split(path string) (root, rest string) {
 func below(path, top string) (rest string, ok bool) {
 	rest, ok = strings.CutPrefix(path, top)
 	return rest, ok && (rest == "" || rest[0] == '/')
-}
-
-// Binds reports whether a source path is the root of a mount. s may be nil.
-func (s *State) Binds(path string) bool {
-	return s != nil && slices.ContainsFunc(s.Mounts, func(m *Mount) bool { return m.Source == path })
 }

@@ -1,7 +1,9 @@
 package nest_test
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -68,6 +70,24 @@ func TestAMountThatAWorkerHasLeftIsMadeByTheNext(t *testing.T) {
 		a.Detach()
 		a.Attach()
 	}
+}
+
+func TestADirectoryThatTheNewHostLacksLeadsOutOfNoSandbox(t *testing.T) {
+	t.Parallel()
+	dir, err := os.MkdirTemp("/usr/lib", "stet-test-")
+	if err = errors.Join(err, os.Chmod(dir, 0o755)); err != nil {
+		t.Fatal(err)
+	}
+	defer os.Remove(dir)
+	a := newActor(t)
+	out := a.Start(inBubblewrap("cd " + dir + "; exec 3<.; echo ready; read a; ! touch ../escaped && ! touch /dev/fd/3/../escaped")...)
+	out.Expect("ready\n")
+	a.Hold()
+	os.Remove(dir)
+	a.Failover()
+	a.Move()
+	out.Send("\n")
+	out.Succeed()
 }
 
 func BenchmarkPause(b *testing.B) {

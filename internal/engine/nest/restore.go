@@ -75,10 +75,7 @@ func (r *Restorer) makeUsers(h *tracee.Process, id ID) error {
 		return err
 	}
 	write := func(name, text string) {
-		if text != "" {
-			fd := s.Add("open "+name, unix.SYS_OPEN, fmt.Sprintf("/proc/%d/%s", first.NSTid, name), unix.O_WRONLY)
-			s.Add("write "+name, unix.SYS_WRITE, fd, text, len(text))
-		}
+		writeFile(&s, fmt.Sprintf("/proc/%d/%s", first.NSTid, name), text)
 	}
 	if SetCapabilities(&s, all, all, 0); u.DenyGroups {
 		write("setgroups", "deny")
@@ -242,8 +239,15 @@ func (r *Restorer) Spare() int32 {
 	return id
 }
 
-// Finish has each pid namespace go on from its last id. No task may be made in one afterwards.
+// Finish has each pid namespace go on from its last id, and sets the limits on namespaces. No task or namespace may be made afterwards.
 func (r *Restorer) Finish() error {
+	for i, n := range r.Namespaces {
+		if n.Kind == User && len(n.Users.Limits) > 0 {
+			if err := r.As(ID(i+1), n.Users.setLimits); err != nil {
+				return err
+			}
+		}
+	}
 	for id := range r.cursors {
 		if id == 0 {
 			continue
@@ -253,6 +257,22 @@ func (r *Restorer) Finish() error {
 		}
 	}
 	return nil
+}
+
+func (u *Users) setLimits(member *tracee.Process) error {
+	var s script.Script
+	for name, most := range u.Limits {
+		writeFile(&s, "/proc/sys/user/"+name, strconv.FormatUint(most, 10))
+	}
+	_, err := s.Run(member)
+	return err
+}
+
+// writeFile adds the calls by which a helper writes a file, unless text is empty.
+func writeFile(s *script.Script, path, text string) {
+	if text != "" {
+		s.Add("write "+path, unix.SYS_WRITE, s.Add("open "+path, unix.SYS_OPEN, path, unix.O_WRONLY), text, len(text))
+	}
 }
 
 // Close ends the helpers, and lets go of the namespaces.

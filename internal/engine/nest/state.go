@@ -93,6 +93,8 @@ type Users struct {
 	UID, GID   uint32
 	UIDs, GIDs IDMap `cbor:",omitempty"`
 	DenyGroups bool  `cbor:",omitempty"`
+	// Limits has the settings under /proc/sys/user that have been lowered, by which bubblewrap forbids further namespaces.
+	Limits map[string]uint64 `cbor:",omitempty"`
 	// MayMapRoot says that its maker had CAP_SETFCAP.
 	MayMapRoot bool `cbor:",omitempty"`
 }

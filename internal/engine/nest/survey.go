@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"sync"
@@ -172,8 +173,15 @@ func (s *Survey) readUsers(ns kernel.Struct) *Users {
 		}
 		return m
 	}
+	limits := map[string]uint64{}
+	for i, kind := range []Kind{User, Pid, UTS, IPC, Net, Mount, Cgroup} { // As in the kernel's enum ucount_type.
+		if most := s.r.Pointer(ns.At("ucount_max") + 8*uint64(i)); most != math.MaxInt32 {
+			limits["max_"+kind.String()+"_namespaces"] = most
+		}
+	}
 	return &Users{
-		UID: uint32(ns.Number("owner")) - s.root, GID: uint32(ns.Number("group")) - s.root, UIDs: readMap("uid_map"), GIDs: readMap("gid_map"),
+		Limits: limits,
+		UID:    uint32(ns.Number("owner")) - s.root, GID: uint32(ns.Number("group")) - s.root, UIDs: readMap("uid_map"), GIDs: readMap("gid_map"),
 		DenyGroups: ns.Number("flags")&groupsAllowed == 0, MayMapRoot: ns.Number("parent_could_setfcap") != 0,
 	}
 }

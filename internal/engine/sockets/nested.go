@@ -131,14 +131,14 @@ func (c *capture) saveNested() error {
 	return nil
 }
 
-// Prepare must come before [Restore] if the actor has made namespaces. It binds the sockets whose files
-// are mounted, by their paths, since a mount stays with the inode that it was made of. The caller closes the result.
-func Prepare(sb *sandbox.Sandbox, st *State, init *tracee.Process, namespaces *nest.Restorer, mounted func(path string) bool) (*Restored, error) {
+// Prepare must come before [Restore] if the actor has made namespaces. It binds the sockets that have files,
+// which replaces those: a mount of the old one would be stale, and one on it would fall off. The caller closes the result.
+func Prepare(sb *sandbox.Sandbox, st *State, init *tracee.Process, namespaces *nest.Restorer) (*Restored, error) {
 	st.namespaces = namespaces
 	r := newRestored(sb, st, map[pidns.ActorPID]*tracee.Process{1: init})
 	defer r.closeSpares()
 	for _, u := range st.Unix {
-		if u.File == nil || !mounted(string(u.File.Path)) {
+		if u.File == nil {
 			continue
 		}
 		fd, err := r.create(&u.Common)

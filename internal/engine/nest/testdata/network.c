@@ -40,8 +40,10 @@ static void sockets(void) {
 	enter(0, CLONE_NEWNET | CLONE_NEWNS);
 	put(mounted.sun_path, "");
 	bind_at(file.sun_path, mounted.sun_path, 0);
+	bind_at("/dev/null", file.sun_path, 0);
 	int netlink = socket(AF_NETLINK, SOCK_RAW, NETLINK_ROUTE);
 	restore_twice();
+	CHECK(DIAL(AF_UNIX, SOCK_STREAM, file) < 0);
 	FAILS(DIAL(AF_INET, SOCK_STREAM, port), ENETUNREACH);
 	CHECK(!ask_netlink(netlink, RTM_NEWLINK) && !socketpair(AF_UNIX, SOCK_DGRAM, 0, pair));
 	int listeners[] = {BOUND(AF_INET, SOCK_STREAM, port), BOUND(AF_UNIX, SOCK_STREAM, name), proxy};

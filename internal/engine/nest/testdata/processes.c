@@ -56,6 +56,9 @@ static void unmapped(void) {
 	restore_twice();
 	put("/proc/self/uid_map", map);
 	CHECK(getuid() == 5);
+	put("/proc/sys/user/max_uts_namespaces", "0");
+	restore_twice();
+	FAILS(unshare(CLONE_NEWUTS), ENOSPC);
 }
 
 static void pids(void) {
