@@ -55,9 +55,11 @@ A proc needs its pid namespace, which needs a process, which may need files. So 
 | Random families | A group from outside was taken to belong to a pid namespace. It belongs to each process that enters |
 | Bubblewrap, restored at random instants | An open `mountinfo` keeps the root that its process had at the `open`. It came back empty, and bubblewrap's remount failed |
 | Codex | Making a whole bind read-only, for mounts that only the new host has, also changed the hidden proc |
+| Codex, at its 19th move | Bubblewrap holds a detached directory for an instant. That was refused for good, where a retry passes |
 | CRIU's `remap_dead_pid` | An entry of a reaped process does not always show as deleted. The checkpoint could not be restored |
 | The suite of descriptors | Carried host files lie on a detached mount, and were taken for a sandbox's |
 | A test of debuggers, once in three runs | The worker now takes each call at once, to see whether it must wait. One that it had taken when it ended was never answered, and no pause could interrupt the child of a `vfork`. The next worker finds such calls in the kernel's memory |
+| The tests of connections | A relayed socket lies in the worker's own network namespace, and was taken for a sandbox's. Moves failed. I had not run that suite before landing |
 | Reading each place where a restore replaces a file | The stand-in for a directory that the new host lacks had a parent outside the sandbox. Binding a socket again removed a mount that masked its file. Limits under `/proc/sys/user` were lost |
 | Reading | An inotify instance for each actor would have used up root's 128 |
 

@@ -45,8 +45,8 @@ type system struct {
 // An unread node has more than the kernel's memory readily shows.
 type unread struct {
 	*Node
-	dentry, size uint64
-	xattrs       bool
+	dentry, size  uint64
+	xattrs, locks bool
 }
 
 func (t *Table) systemOf(super uint64) *system {
@@ -177,7 +177,7 @@ func (t *Table) readNode(s *system, dentry uint64) *Node {
 	inode := t.entry(dentry).inode
 	row := t.Row(t.view.inode, inode, nil)
 	word := func(n int) uint64 { return row.Word(t.view.attrs, n) }
-	u := unread{dentry: dentry, Node: &Node{
+	u := unread{dentry: dentry, locks: word(12) != 0, Node: &Node{
 		Number: word(0), Mode: uint32(word(1)), UID: t.inner(word(2)), GID: t.inner(word(3)),
 		Atime: [2]int64{int64(word(4)), int64(word(5))}, Mtime: [2]int64{int64(word(6)), int64(word(7))},
 	}}
@@ -259,6 +259,9 @@ func (t *Table) Capture(large *shmem.Set) error {
 		return err
 	}
 	return parallel.Each(jobs, 64, func(j job) error {
+		if j.inline && j.is(unix.S_IFREG) && !j.xattrs && !j.locks && j.path != "" { // Most are so, and take half the calls.
+			return j.readFrom(openBelowFor(j.dir, j.path, unix.O_RDONLY|unix.O_NOATIME|unix.O_NONBLOCK))
+		}
 		handle, err := openBelow(j.dir, j.path)
 		if err == nil {
 			defer unix.Close(handle)
@@ -293,7 +296,9 @@ func (t *Table) wayTo(s *system, dentry uint64) (dir int, path string) {
 			return handle, path
 		}
 	}
-	if covered != nil {
+	if covered != nil && covered.top.lookUp("", false) != covered.top {
+		t.await("a mount covers the root of a sandbox that has files in a tmpfs")
+	} else if covered != nil {
 		t.refuse("the file %q in a tmpfs, which another mount covers or which has been detached", s.paths[dentry])
 	}
 	return -1, ""
@@ -346,7 +351,11 @@ func openBelow(dir int, path string) (int, error) {
 	if path == "" {
 		return unix.FcntlInt(uintptr(dir), unix.F_DUPFD_CLOEXEC, 0)
 	}
-	return unix.Openat2(dir, "."+path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS})
+	return openBelowFor(dir, path, unix.O_PATH)
+}
+
+func openBelowFor(dir int, path string, flags uint64) (int, error) {
+	return unix.Openat2(dir, "."+path, &unix.OpenHow{Flags: flags | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS})
 }
 
 // read fills in the node from a handle on it. It leaves out a file's content unless that is to be inline.
@@ -359,15 +368,21 @@ func (u unread) read(sb *sandbox.Sandbox, handle int, inline bool) (err error) {
 	if u.size == 0 || u.is(unix.S_IFREG) && !inline {
 		return nil
 	}
-	if u.Data = make([]byte, u.size); u.is(unix.S_IFLNK) {
+	if u.is(unix.S_IFLNK) {
+		u.Data = make([]byte, u.size)
 		_, err = unix.Readlinkat(handle, "", u.Data)
 		return err
 	}
-	fd, err := shmem.OpenToRead(handle)
+	return u.readFrom(shmem.OpenToRead(handle))
+}
+
+// readFrom takes the results of an open.
+func (u unread) readFrom(fd int, err error) error {
 	if err != nil {
 		return err
 	}
 	defer unix.Close(fd)
+	u.Data = make([]byte, u.size)
 	_, err = unix.Pread(fd, u.Data, 0)
 	return err
 }

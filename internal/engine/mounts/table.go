@@ -80,6 +80,13 @@ func (t *Table) refuse(format string, args ...any) {
 	}
 }
 
+// await is like refuse, for what bubblewrap passes through as it changes its root.
+func (t *Table) await(format string, args ...any) {
+	if t.refusal == nil {
+		t.refusal = fmt.Errorf("%s: %w", fmt.Sprintf(format, args...), obstacle.Busy)
+	}
+}
+
 func (t *Table) addNamespace(address uint64) {
 	id, err := t.survey.Add(nest.Mount, address)
 	if err != nil {
@@ -176,10 +183,10 @@ func (t *Table) findSource(s *sighting) {
 	switch {
 	case s.Implied:
 		s.Source = s.origin.path
+	case t.entry(s.root).deleted && (own.supers[s.super] || t.magic(s.super) != unix.TMPFS_MAGIC):
+		s.system = t.systemOf(standIns)
 	case !own.supers[s.super]:
 		s.system = t.systemOf(s.super)
-	case t.entry(s.root).deleted:
-		s.system = t.systemOf(standIns)
 	default:
 		if s.origin = t.originOf(s.root); s.origin == nil {
 			t.refuse("the mount at %q, whose source the actor cannot reach", s.fromTop)
@@ -285,7 +292,7 @@ func (t *Table) Locate(fd int) (at Location, _ error) {
 	case !s.reachable(path):
 		t.refuse("the file %q, which a locked mount covers", s.fromTop+path)
 	case s.Namespace == 0 && t.isDir(dentry) && t.hasLostMounts(s.mount):
-		t.refuse("the directory %q of a detached mount, which had locked ones on it", at.Path)
+		t.await("the directory %q is open on a detached mount, which had others on it", at.Path)
 	case s.lookUp(path, false) != s && !slices.Contains(s.Covered, path):
 		s.Covered = append(s.Covered, path)
 	}

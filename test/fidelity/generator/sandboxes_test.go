@@ -63,8 +63,10 @@ done; echo FAIL`
 	eachNestingSeed(t, func(_ *testing.T, a *enginetest.Actor, seed uint64) {
 		out, random := a.Start("sh", "-c", loop), rand.New(rand.NewPCG(seed, 0))
 		for range *restores {
-			time.Sleep(time.Duration(random.IntN(50_000)) * time.Microsecond)
-			a.Cut()
+			for range 1 + random.IntN(30) {
+				time.Sleep(time.Duration(random.IntN(2000)) * time.Microsecond)
+				a.Cut()
+			}
 			a.Failover()
 			out.ExpectCount("lap\n", strings.Count(out.String(), "lap\n")+1)
 		}

@@ -63,7 +63,7 @@ func (p *program) await(what string, done func(status) bool) (s status, err erro
 
 func (p *program) start(node string) error {
 	_, err := p.cluster.Try(slices.Concat([]string{"run", "--name", p.name, "--node", node, "--copy", p.dir, "--interval", interval.String()},
-		limits(), []string{"--port", strconv.Itoa(publishedPort), "--", "bash", "main.sh"})...)
+		limits(), []string{"--port", strconv.Itoa(publishedPort), "--"}, strings.Fields(*under), []string{"bash", "main.sh"})...)
 	if err != nil {
 		return err
 	}

@@ -21,6 +21,7 @@ var (
 	interval = flag.Duration("interval", 500*time.Millisecond, "time between routine checkpoints")
 	pressure = flag.Int("pressure", 512, "MiB of memory, all of which is taken before every second death, as is the disk; 0 for no pressure")
 	moves    = flag.Bool("moves", false, "also move each program away and back in every round")
+	under    = flag.String("under", "", "a command, such as bwrap with its options, that runs each program in a sandbox")
 	dwell    = flag.Duration("dwell", time.Second, "least time that the programs run in each round")
 )
 

@@ -125,7 +125,10 @@ static void terminals(void) {
 	int master = posix_openpt(O_RDWR), status = open("/proc/1/status", O_RDONLY), proc = open("/proc", O_PATH);
 	CHECK(!unlockpt(master) && setsid() == 1);
 	int slave = open(ptsname(master), O_RDWR), own = open("/dev/tty", O_RDWR);
-	CHECK(write(master, "one\ntwo\n", 8) == 8 && outer >= 0);
+	int ended = posix_openpt(O_RDWR);
+	put("/tmp/console", "");
+	bind_at(ptsname(ended), "/tmp/console", 0);
+	CHECK(!close(ended) && write(master, "one\ntwo\n", 8) == 8 && outer >= 0);
 	restore_twice();
 	char buf[16];
 	CHECK(read(slave, buf, 16) == 4 && read(own, buf, 16) == 4 && tcgetpgrp(slave) == 1 && !strcmp(ttyname(slave), "/dev/pts/0"));

@@ -36,14 +36,16 @@ static void sockets(void) {
 	int outer = BOUND(AF_INET, SOCK_STREAM, port), outer_named = BOUND(AF_UNIX, SOCK_STREAM, name), pair[2];
 	struct sockaddr_un file = {AF_UNIX, "/tmp/proxy"}, mounted = {AF_UNIX, "/tmp/mounted"}, log = {AF_UNIX, "\0log"};
 	int proxy = BOUND(AF_UNIX, SOCK_STREAM, file);
+	struct sockaddr_un masked = {AF_UNIX, "/tmp/masked"};
 	BOUND(AF_UNIX, SOCK_DGRAM, log);
+	BOUND(AF_UNIX, SOCK_STREAM, masked);
 	enter(0, CLONE_NEWNET | CLONE_NEWNS);
 	put(mounted.sun_path, "");
 	bind_at(file.sun_path, mounted.sun_path, 0);
-	bind_at("/dev/null", file.sun_path, 0);
+	bind_at("/dev/null", masked.sun_path, 0);
 	int netlink = socket(AF_NETLINK, SOCK_RAW, NETLINK_ROUTE);
 	restore_twice();
-	CHECK(DIAL(AF_UNIX, SOCK_STREAM, file) < 0);
+	CHECK(DIAL(AF_UNIX, SOCK_STREAM, masked) < 0);
 	FAILS(DIAL(AF_INET, SOCK_STREAM, port), ENETUNREACH);
 	CHECK(!ask_netlink(netlink, RTM_NEWLINK) && !socketpair(AF_UNIX, SOCK_DGRAM, 0, pair));
 	int listeners[] = {BOUND(AF_INET, SOCK_STREAM, port), BOUND(AF_UNIX, SOCK_STREAM, name), proxy};
