@@ -83,6 +83,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Rebuilding during the lease's wait](standbys.md)
 - [Keeping packs on the likely successor](followers.md)
 - [The wave of rebuilds](wave-of-rebuilds.md)
+- [Loading a hot actor's volume](loading-volumes.md)
 - [Loading memory on demand](memory-on-demand.md)
 - [Warming the target of a move](warm-moves.md)
 - [Draining a fleet, and storms on a slow store](fleet-drain.md)
