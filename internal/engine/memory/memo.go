@@ -124,9 +124,6 @@ func (c *Pending) CrossCheck() error {
 		same := slices.EqualFunc(pt.vmas, fresh.vmas, func(a, b vma) bool {
 			// A file is named anew at each cut. Injected code is written to the vDSO, and to scratch memory that may join its like.
 			b.File, b.Description, b.path = a.File, a.Description, a.path
-			if a.Flags&GrowsDown != 0 && groups[i][0].Scratch() != 0 { // A process that can map nothing has that split off its stack.
-				b.address = a.address
-			}
 			if a.Flags&GrowsDown != 0 && len(groups[i][0].Reserved()) > 0 { // Scratch memory that is split off a stack leaves that a new structure.
 				b.address = a.address
 			}
