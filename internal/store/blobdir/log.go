@@ -38,6 +38,7 @@ type segmentLog struct {
 	segments map[*segment]bool
 	serial   uint64
 	size     int64 // of all segments
+	indexed  int64 // the part of that which the index names
 }
 
 // A place is where a blob lies.
@@ -125,12 +126,14 @@ func (l *segmentLog) indexLocked(p place) {
 	e := p.segment.entries[p.entry]
 	l.removeLocked(int(e.group), e.Blob)
 	l.index[e.group][e.Blob] = p
+	l.indexed += p.segment.room(e)
 }
 
 func (l *segmentLog) removeLocked(group int, blob catalog.Ticket) (found bool) {
 	p, found := l.index[group][blob]
 	if found {
 		s, e := p.segment, p.segment.entries[p.entry]
+		l.indexed -= s.room(e)
 		if s.live -= s.room(e); s.paged {
 			s.dead = append(s.dead, e)
 		}

@@ -68,6 +68,14 @@ func (s Shards) Remove(bin int, blob catalog.Ticket) { s.dir.shards.remove(bin, 
 // Used returns the bytes that they take.
 func (s Shards) Used() int64 { return s.dir.shards.used() }
 
+// Dead returns how many of those belong to no shard any more.
+func (s Shards) Dead() int64 {
+	l := s.dir.shards
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return max(0, l.size-l.indexed)
+}
+
 // setDirect says whether a file's writes pass by the page cache, where they can.
 func setDirect(f vfs.File, direct bool) {
 	flags := 0

@@ -22,6 +22,7 @@ func (svc *Service) MeasureRoom() {
 	}
 	used := blobs + int64(svc.local.DB.Metrics().DiskSpaceUsage())
 	mine := member.Fill{Share: float64(used) / float64(used+max(free, 0)), Full: !svc.blobs.Takes(0), Used: used, Free: free, Owed: owed, Apart: svc.blobs.Shards().Used() + svc.shards.Owed()}
+	mine.Dead = svc.blobs.Shards().Dead()
 	svc.vacancy.Store(svc.measureVacancy(mine, blobs+owed))
 	svc.view.SetFill(mine)
 

@@ -267,6 +267,8 @@ type Fill struct {
 	Owed int64 `cbor:",omitempty"`
 	// Apart is the part of Used that does not move with the groups.
 	Apart int64 `cbor:",omitempty"`
+	// Dead is the part of Apart that is deleted, and not yet freed.
+	Dead int64 `cbor:",omitempty"`
 }
 
 // FillOf returns how full a node has last said it is, or the zero Fill.

@@ -16,7 +16,7 @@ import (
 // This file has a group's leader move shards off the nodes that are away or leaving, and out of zones that have too many.
 
 const (
-	passEvery = 250 * time.Millisecond
+	passEvery = 200 * time.Millisecond
 	// movesAtOnce bounds the moves that one node orders. Their targets set the pace.
 	movesAtOnce = 32
 	// mostMoves bounds one pass, so that the next can put newly endangered stripes first.
@@ -74,7 +74,7 @@ func (k *Keeper) checkPasses() error {
 }
 
 func (k *Keeper) evacuateForever(ctx context.Context) {
-	for timers.Sleep(ctx, passEvery) == nil {
+	for timers.Sleep(ctx, timers.UntilBeat(passEvery)) == nil {
 		if !k.inUse() {
 			continue
 		}

@@ -72,7 +72,7 @@ func (o observer) Applied(group int, effects catalog.Effects) {
 
 // notifyForever has only a group's leader tell of dropped shards, and once. All its replicas tell of wanted ones, until they are heard.
 func (k *Keeper) notifyForever(ctx context.Context) {
-	for timers.Sleep(ctx, noticeEvery) == nil {
+	for timers.Sleep(ctx, timers.UntilBeat(noticeEvery)) == nil {
 		k.notices.mu.Lock()
 		due := k.notices.due
 		k.notices.due = map[string]*notice{}
