@@ -32,3 +32,27 @@ Strict priority would let one working actor that fits nowhere block all idle one
 Standbys are made before any head is read, and so are left out while room is scarce, but for hot actors.
 
 A wrong guess: we expected every actor to reach its follower. One in a hundred did not, because another actor there had its device numbers. Hot actors' followers now avoid that.
+
+## The storms
+
+Simulated, with 2,000 workers and 150,000 actors: a zone and the leader are lost 20 s into a drain of 60. Processor time is from the loss until all ran, on a busy machine.
+
+| | Median, p99 and worst | The scheduler's time in reports |
+|---|---|---|
+| With the limit lifted for a lost zone | 11.8, 12.8 and 14.1 s | 9.5 s |
+| Standbys for the whole zone; reports reuse the last one's actors (`f8888739`) | 9.5, 10.3 and 10.4 s | 6.6 s, of which 1.6 s is for the standbys |
+
+The standbys give the first column and the reuse the second, as the simulated leader takes no time. Each answer to a start carries its worker's whole report, so 50,000 starts are ten million look-ups.
+What is left of that is one cache miss for each instance. Reports of changes only would remove it, and were not built.
+
+A standby's memory was counted twice once it was built, by the leader and by its worker. With 50,000 of them room would have looked scarce, so the leader now lets go of it.
+
+Emulated workers on a quiet machine with 32 cores (`91b8bb28`) ran the last actor after 51 s, and the median after 31 s. All 2,000 workers, the stores and the controllers shared those cores, and kept 25 busy on average.
+Two living workers lost their leases, and few actors got standbys: we guess because fewer than nine tenths of the others were heard in time. The new leader used 4.8 cores:
+
+| Of 59 s of samples | | Then |
+|---|---|---|
+| TLS handshakes with the store | 9.1 s | It reads 2,000 heads at once, and kept 64 idle connections to each node. It now keeps 2,048 (`27aacba2`) |
+| Calls of workers | 5.9 s | |
+| Decoding renewals | 4.5 s | |
+| The drain's search for a target, under the lock | 1.8 s | Every target was busy with failovers. A drain now rests up to ten times as long then |
