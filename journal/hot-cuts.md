@@ -44,6 +44,17 @@ The last program hardly runs while its pages are protected, so it loses about th
 The hot C agent on a cluster, cut every 3 s for its follower, was stopped for 0.5% of its time and spent 0.9% in faults. Its own passes over memory took 4 points more of its profile, probably because copying empties the caches.
 It also waited for a processor for 9% of the time, as both workers, the stores and the controllers shared its four cores at a higher priority. `stet bench` read 20% there.
 
+On 16 cores of a quiet machine with 32, whose disk took 1.6 GB/s, the two builds ran in turn: `stet bench --workloads c --paces hot --files 200MiB --windows 3 --workers 2`. Another benchmark had the other cores.
+
+| | 235eed42 | f396364f |
+|---|---|---|
+| Slowdown, % | 6.2, 5.2, 10.8 | 1.6, -5.0 |
+| The longest gap that it saw in 5 s, median, ms | 21, 16, 14 | 6.5, 6.1 |
+| A requested checkpoint, s, of one to four | 4.1, 2.9, 0.8 | 1.3, 0.6 |
+| Extra memory at peak, % | 37, 31, 33 | 130, 130 |
+
+The -5 shows how good a single control is. A third run of f396364f failed before its control had given a figure, and its message was not kept. That build also has the follower's cuts and other changes of the same days. No slow disk was tried; a test shows that the cut uses none.
+
 ## Wrong guesses
 
 - **Huge pages make the buffer quicker.** The first cut rose from 1.1 to 3.1 s. This machine hands free huge pages back to its host, and 768 MiB of them took 780 to 1,330 ms to fill on four cores, against 120 to 220 ms in small pages.

@@ -23,7 +23,7 @@ On a host without the tracepoint or the kernel's addresses, every wait searches 
 | Idle ones, which append to a file | 4.9 | 1.8 |
 | Those that write nothing, as a measure of the noise | 2.9 | 1.7 |
 
-Back to back at loads of 73 and 90, typical agents had 7.0 ms against 17.9. The later figures include the quicker read of [hot-cuts.md](hot-cuts.md). 3e6ac60 was not run again; it had 3.5 to 4.1 ms on a quiet machine.
+Back to back at loads of 73 and 90, typical agents had 7.0 ms against 17.9. The later figures include the quicker read of [hot-cuts.md](hot-cuts.md). On [a quiet machine](quiet-actors-processor-time.md#the-result), agents of 1 GiB had 4.2 to 5.4 ms against 6.2 to 6.6. 3e6ac60 was not run again; it had 3.5 to 4.1 ms with agents of 128 MiB, whose scan is a millisecond shorter.
 
 **What stays.** After a fork, the work item on each processor is still needed. A read of a host's file wakes its caller before the interrupt that ends it has queued anything.
 

@@ -18,6 +18,22 @@ and when compaction or a promotion empties the base's pack. Pages of a space wer
 **A ticking actor** is looked at as often as it used to be cut, so work that it begins is saved no later than a busy actor's. Its share of a processor is judged from look to look.
 An average since the last cut would let an actor that had rested for an hour compute for a minute unsaved. Page faults count too, as 2% of a core can rewrite tens of megabytes a second.
 
+## The result
+
+7 ticking, 8 idle and 8 typical agents of 1 GiB, on 16 cores of a quiet machine with 32, in turn. Another benchmark had the other cores. The first run of 235eed42 reached our time limit before it had these figures.
+
+    stet bench --reference --actors 25 --paces idle,typical --workloads c,go,node,python --files 32MiB --workers 2 --windows 0 --deaths 0 --drains 0 --phase 0 --rest 8s --settle 20s --scratch /dev/shm
+
+| | 235eed42 | f396364f |
+|---|---|---|
+| Commits a second | 34.0, 34.3 | 25.3, 25.4, 25.4 |
+| Cores of the workers, with the follower | 1.22, 1.23 | 1.22, 1.18, 1.14 |
+| Cores of the stores | 0.70, 0.70 | 0.61, 0.60, 0.56 |
+| Uploads of the ticking and the idle agents, MB/s | 0.28 and 0.34 | 0.05 and 0.25 |
+| A typical agent's pause, median, ms | 6.2, 6.6 | 5.4, 4.2, 4.7 |
+
+That is 8% less, for a quarter fewer commits. We had expected a fifth: the commits that went were the cheapest, and typical agents and the cluster's fixed costs are most of the bill.
+
 ## Where the rest goes
 
 A typical agent of 1 GiB costs the worker about 45 ms for each commit of 1.3 MB here, and three stores about as much. The worker's profile is flat:
@@ -40,5 +56,5 @@ A typical agent of 1 GiB costs the worker about 45 ms for each commit of 1.3 MB 
 | One goroutine for all frames of a small cut | The worker used 4% less, and so did the stores beside it, which had not changed |
 | A timer slack of 1 ms for Go's monitor thread, which was 17% of the stores' samples | In four alternations, block servers and the watchdog halved, stores fell by 7%, and the worker did not move: 0.06 of 0.87 cores. Threads that it starts would inherit the slack, and hand it on to actors. Left out |
 
-What would give a half is half as many commits, since most of the cost goes with their number. That adds 0.7 s to the seconds that idle and typical actors lose, which have a target of 3 s with a lease of 1.5.
+The only large lever left is the typical actors' cadence, which was not measured. Halving it adds 0.7 s to the seconds that idle and typical actors lose, which have a target of 3 s with a lease of 1.5.
 The default stays, and `--interval` makes that trade for one actor.
