@@ -1,0 +1,48 @@
+# Connections through failovers
+
+**Problem.** Four real coding agents, killed while they read a model's reply, each lost 16 to 31 s and a paid call, because the connection was reset. Killed just after a tool's POST, six turns of eight posted twice.
+
+## The rule
+
+A cut notes, for each relayed connection, how much the program has read (R) and written (W), and from where it holds the output (A). The anchor has passed on S bytes, and retains input from K.
+A stream continues exactly if A ≤ S ≤ W and K ≤ R: `tunnel.Judge`. A gateway also requires that it has offered nothing beyond R, unless the connections are durable.
+
+| Choice | Why | Set aside, by reasoning only |
+|---|---|---|
+| A routine cut reads the counters of the actor's socket, while the tunnels run | It costs some forty system calls for a connection | Packing as for a move ends every tunnel, and saves up to 1.5 MiB of each stalled connection in every cut |
+| The state has a second list of TCP sockets, which replace those of the first in a failover | The last release ignores it, and resets as before. So no format is gated | Restoring a move's own sockets after a failover. They include unread and unaccepted requests, which the move's target may have served. So a move's cut has both lists |
+| A cut saves the first 16 KiB of unread input | A program may have peeked at them, and a gateway calls only after the thaw | Refilling from the anchor before the thaw |
+| An egress node judges in one call before the thaw. For a gateway the worker judges, from numbers in the gateway's call | Workers need not reach gateways | |
+| A gateway tells a new instance which streams it still has | Otherwise a server with one thread would wait 5.5 s on a line that was closed after the cut | |
+| Input is copied into the retention when it is acknowledged | A stalled stream then takes no more memory than before | Copying it as it is sent saves a system call, and doubles each stalled window |
+| A worker tells an egress node of ended streams once a commit holds their end | The tunnel is gone by then | Keeping each for 2 minutes: about 30 GB for 60,000 busy agents |
+| A record that awaits its verdict has a mark in its actor's id | A worker of the last release would drop the new field, and resume without a verdict. With the mark it resets | |
+| A durable actor's link forwards nothing, in its own table of the firewall | No mistake in the relay can pass around the hold | |
+
+## What went wrong on the way
+
+- **The simulator found a hole in the design**, at seed 4. Until its verdict a stream's cuts vouch only for the inherited W. But such a cut, committed after the verdict, released all that it held. A second failover then found S beyond the claim, and reset a durable connection. Now a cut releases only what it vouches for.
+- A worker sent its covers also to a gateway that retained nothing, which reset the stream for an unknown frame. The first end-to-end test found that.
+- A durable upload ran at 8 to 10 MB/s. I blamed the shared disk, but it was as slow in memory. The state's delta probed each of 16 MB of random bytes, 1.2 to 2.3 s for a commit, and routine commits saved the waiting bytes without releasing them: about four commits for each bufferful. With a widening step in the delta, release by any commit, and a buffer of 6 MiB it was 36 MB/s on three busy cores. I did not measure those three apart.
+- A durable test failed on a reset that was right: a connection made after the cut, which had carried nothing. The test now allows exactly that.
+- By reading: a stream that had been opened again kept its first instant, so one instance could have opened it twice; and a cut left out a durable connection whose handshake or last bytes were late. No test shows these.
+
+`TestEachPartOfTheRuleIsNeeded` removes each inequality, the inherited claim, the fence, and the wait for a commit in turn. Each gives a violation.
+
+## Real programs
+
+Each ran once in each mode on a local cluster, against a mock model over HTTP/1.1 without TLS, with telemetry off. The host was killed 10 s into a reply of 20 s, and with the flag again just after the tool's POST.
+
+| Program | Default | `--durable-connections` |
+|---|---|---|
+| Claude Code, Gemini CLI, Codex, from npm | One call for the reply, one effect | One call, one effect |
+| OpenSSH to Dropbear, through the gateway | Not run | 390 lines echoed exactly, through three deaths |
+| A WebSocket with a chain of random ids | Not run | 670 messages, through the same three |
+
+## Not built
+
+- **Early cuts after a write.** They would help HTTP/2, whose clients acknowledge during a reply.
+- **A limit on a durable actor's commits.** One that relays tokens commits back to back, as with durable replies. A limit of three a second would add 333 ms to each keystroke of a long ssh session.
+- **Slowing a hot durable actor** while its bytes wait. What the manual says of hot actors is reasoned, not measured.
+- **An egress node's replacement that ends nothing.** Under TLS it cannot tell an idle connection from a wait for a model. It resets a connection at the next write of 256 bytes that follows input, which for HTTP/1.1 is a request. On HTTP/2 that can end another stream's reply.
+- If an egress node has died with the worker, the thaw waits 1.2 s for it.
