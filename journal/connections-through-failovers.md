@@ -25,6 +25,7 @@ A stream continues exactly if A ≤ S ≤ W and K ≤ R: `tunnel.Judge`. A gatew
 - A worker sent its covers also to a gateway that retained nothing, which reset the stream for an unknown frame. The first end-to-end test found that.
 - A durable upload ran at 8 to 10 MB/s. I blamed the shared disk, but it was as slow in memory. The state's delta probed each of 16 MB of random bytes, 1.2 to 2.3 s for a commit, and routine commits saved the waiting bytes without releasing them: about four commits for each bufferful. With a widening step in the delta, release by any commit, and a buffer of 6 MiB it was 36 MB/s on three busy cores. I did not measure those three apart.
 - A durable test failed on a reset that was right: a connection made after the cut, which had carried nothing. The test now allows exactly that.
+- **One run in three left an actor stuck.** A move had brought a socket whose two ends had both passed, `getpeername` failed on it, and the next cut saved a connection without an address. The address now comes from `SO_PEERNAME`. A move can fail safely and a failover cannot, so a worker that fails to restore a generation's connections now also tries it without them. No test reaches that fallback.
 - By reading: a stream that had been opened again kept its first instant, so one instance could have opened it twice; and a cut left out a durable connection whose handshake or last bytes were late. No test shows these.
 
 `TestEachPartOfTheRuleIsNeeded` removes each inequality, the inherited claim, the fence, and the wait for a commit in turn. Each gives a violation.

@@ -78,6 +78,16 @@ func inetAddresses(fd, family int) (tuple, error) {
 	return t, nil
 }
 
+// Addresses returns those of a TCP socket, also once its connection is over.
+func Addresses(fd int) (local, remote netip.AddrPort, _ error) {
+	family, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
+	if err != nil {
+		return local, remote, err
+	}
+	t, err := inetAddresses(fd, family)
+	return t.local, t.remote, err
+}
+
 func bound(a netip.AddrPort) bool { return a.Port() != 0 || !a.Addr().IsUnspecified() }
 
 func bindInet(fd, family int, a netip.AddrPort) error {

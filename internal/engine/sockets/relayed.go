@@ -1,11 +1,15 @@
 package sockets
 
 import (
+	"errors"
 	"net/netip"
 	"slices"
 
 	"golang.org/x/sys/unix"
 )
+
+// ErrRelayed marks the failure of a restore after a failover that might work without an [Arrival].
+var ErrRelayed = errors.New("with its connections")
 
 // A Relay has routine cuts note where the worker's relayed connections stand, so that those can outlive a failover.
 // Unlike for a [Carry], they go on meanwhile. It is called while the actor is stopped.
@@ -73,7 +77,7 @@ func (c *capture) saveStreams() error {
 	}
 	for _, s := range c.Relay.Streams(func(local, remote netip.AddrPort) bool { return held[tuple{local, remote}] != nil }) {
 		at, before := tuple{s.Local, s.Remote}, len(c.state.Relayed)
-		if taken[at] { // A restore could not make both.
+		if taken[at] || !s.Local.IsValid() || !s.Remote.IsValid() { // A restore could not make it.
 			continue
 		} else if err := c.saveStream(s, held[at]); err != nil {
 			return err

@@ -69,7 +69,9 @@ func Restore(sb *sandbox.Sandbox, st *State, procs map[pidns.ActorPID]*tracee.Pr
 		err = r.restoreNested()
 	}
 	if err != nil {
-		r.Close()
+		if r.Close(); arrive != nil && arrive.Failover && len(r.state.Relayed) > 0 {
+			err = fmt.Errorf("%w: %w", ErrRelayed, err)
+		}
 		return nil, fmt.Errorf("restore sockets: %w", err)
 	}
 	if arrive != nil {

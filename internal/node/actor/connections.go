@@ -2,9 +2,12 @@ package actor
 
 import (
 	"context"
+	"errors"
 	"os"
+	"time"
 
 	"github.com/stet-run/stet/internal/engine/sockets"
+	"github.com/stet-run/stet/internal/node/life"
 )
 
 // Carry has the [Instance.Cut] that follows keep the actor's connections to the outside.
@@ -26,3 +29,21 @@ func (in *parts) AwaitPause(ctx context.Context) { in.tree.AwaitPause(ctx) }
 
 // NetNS opens the actor's network namespace.
 func (in *parts) NetNS() (*os.File, error) { return in.sandbox.NetNS() }
+
+// receiveConnections has the restore that follows keep them, if it is for a move or a failover.
+func (in *parts) receiveConnections(plan life.Plan) {
+	if _, failed := in.host.unconnectable.Load(plan.From.Manifest); failed {
+		return
+	}
+	if plan.Why != life.Resume && (plan.Head.RollbackID == 0 || plan.From.Generation > plan.Head.Generation) {
+		in.tree.Receive(in.ctx, plan.Why == life.Recovery || plan.Head.Abandoned && plan.From.Generation == plan.Head.Generation)
+	}
+}
+
+// blameConnections has the next restores of a generation reset them, if they may be why this one has failed. No actor is stuck for them.
+func (in *parts) blameConnections(plan life.Plan, err error) {
+	if failed, manifest := &in.host.unconnectable, plan.From.Manifest; errors.Is(err, sockets.ErrRelayed) {
+		failed.Store(manifest, true)
+		time.AfterFunc(time.Hour, func() { failed.Delete(manifest) })
+	}
+}

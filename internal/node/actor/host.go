@@ -75,6 +75,9 @@ type Config struct {
 
 // A Host is the actors of one node. Goroutines may share it.
 type Host struct {
+	// unconnectable has the manifests that could not be restored with their connections.
+	unconnectable sync.Map
+
 	// ctx ends at Close.
 	ctx         context.Context
 	cancel      context.CancelFunc

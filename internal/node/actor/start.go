@@ -90,10 +90,9 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	if plan.Why == life.Recovery || plan.Head.Abandoned || plan.Head.RollbackID != 0 {
 		in.tree.Repeat()
 	}
-	if plan.Why != life.Resume && (plan.Head.RollbackID == 0 || from.Generation > plan.Head.Generation) {
-		in.tree.Receive(in.ctx, plan.Why == life.Recovery || plan.Head.Abandoned && from.Generation == plan.Head.Generation)
-	}
+	in.receiveConnections(plan)
 	if err := b.restore(ctx, saved, plan.Why); err != nil {
+		in.blameConnections(plan, err)
 		return fmt.Errorf("restore generation %d: %w", from.Generation, err)
 	}
 	if !in.Rehearsal() && needsFiles(saved) {

@@ -151,7 +151,7 @@ func (s *Set) addLocked(c *conn) {
 	case c.Egress:
 		mode, c.atActor = tunnel.Retained, [2]netip.AddrPort{netip.AddrPortFrom(network.Address, c.Port), c.Remote}
 	default:
-		c.atActor = [2]netip.AddrPort{c.socket.address(unix.Getpeername), c.socket.local()}
+		c.atActor = c.socket.atPeer()
 	}
 	if s.hold == HoldAll {
 		mode = tunnel.Durable

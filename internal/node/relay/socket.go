@@ -276,18 +276,11 @@ func (s *socket) Finish(ctx context.Context) (err error) {
 }
 
 // local returns its address, or the zero value once it is closed.
-func (s *socket) local() netip.AddrPort { return s.address(unix.Getsockname) }
+func (s *socket) local() netip.AddrPort { return s.atPeer()[1] }
 
-func (s *socket) address(get func(fd int) (unix.Sockaddr, error)) (at netip.AddrPort) {
-	_ = s.control(func(fd int) error {
-		switch addr, _ := get(fd); addr := addr.(type) {
-		case *unix.SockaddrInet4:
-			at = netip.AddrPortFrom(netip.AddrFrom4(addr.Addr), uint16(addr.Port))
-		case *unix.SockaddrInet6:
-			at = netip.AddrPortFrom(netip.AddrFrom16(addr.Addr).Unmap(), uint16(addr.Port))
-		}
-		return nil
-	})
+// atPeer returns the local and the remote address of its peer.
+func (s *socket) atPeer() (at [2]netip.AddrPort) {
+	_ = s.control(func(fd int) (err error) { at[1], at[0], err = sockets.Addresses(fd); return err }) // One that is closed has none.
 	return at
 }
 

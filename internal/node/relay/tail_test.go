@@ -135,3 +135,15 @@ func TestARestartKeepsTheEndOfAForwardedStreamThatWasResetLater(t *testing.T) {
 		t.Errorf("it ends at %d with %v, want %d and an orderly end", available, err, whole)
 	}
 }
+
+// A move can bring one whose two ends have both passed. Its last bytes are still to be saved.
+func TestASocketWhoseConnectionIsOverKeepsItsAddresses(t *testing.T) {
+	c, program := connected(t)
+	defer c.close(false)
+	want := c.socket.atPeer()
+	check(t, errors.Join(program.CloseWrite(), c.socket.Finish(t.Context())))
+	check(t, c.socket.control(func(fd int) error { awaitEvent(fd, unix.POLLHUP); return nil }))
+	if got := c.socket.atPeer(); got != want || !got[0].IsValid() {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
