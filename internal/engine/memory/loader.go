@@ -3,6 +3,7 @@ package memory
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 
@@ -52,7 +53,7 @@ func (l *Loader) Userfaults() (fds []int) {
 	return fds
 }
 
-// Start begins the load in the background: the working sets at once, and the rest once turn returns, unless that
+// Start begins the load in the background: the working sets at once and at full width, and the rest once turn returns, unless that
 // is nil. Until someone waits for the load, gently adapts its context. Then turn's context ends.
 func (l *Loader) Start(turn func(context.Context) (done func()), gently func(context.Context) context.Context) {
 	l.work.Go(func() {
@@ -61,7 +62,7 @@ func (l *Loader) Start(turn func(context.Context) (done func()), gently func(con
 		defer cancel()
 		defer context.AfterFunc(l.hurried, cancel)()
 		_ = parallel.All(len(l.all), func(i int) error {
-			l.all[i].need(calm, l.all[i].space.recent.ranges()...)
+			l.all[i].need(page.WithWidth(calm, math.MaxInt), l.all[i].space.recent.ranges()...)
 			return nil
 		})
 		if turn != nil {
