@@ -24,3 +24,5 @@ Simulated: 20 workers, 1,400 actors, 85% to 90% full, and every 2 s one actor qu
 A search costs a visit to every worker. One that finds nothing is repeated only after 10 s, and tries a further actor only if that is half the size.
 
 Not built: suspending an actor when nothing fits. It would stop a running actor for a harm that may not come; `stet node ls` says that the worker is short of memory.
+
+On a local cluster, six real hot actors were started on one worker. Two had moved after 75 s, and none moved in the next three minutes.

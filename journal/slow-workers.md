@@ -37,3 +37,6 @@ The detour is not rationed, since it costs no work and saves some. The drain tha
 
 Ages alone would let one tenant have a worker drained, by actors that cannot be saved. So an actor counts only without a `last_error`, only those actors are moved, and each at most once in 10 minutes.
 The worker counts samples and not the age itself: after its restart an idle actor's last cut may be hours old.
+
+On a local cluster we cut a worker's uplink to 6 Mbit/s under an actor that makes 40 MiB of fresh memory every 4 s. `node ls` named the fault after 60 s, and the move began within 15 s more.
+It had not ended three minutes later, though generations were being committed: every round crosses that link twice. Only `node drain --force` is quick there, at the price of the unsaved work.
