@@ -101,6 +101,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Recovering the store from its last disk](store-recovery.md)
 - [Making the store grow with its nodes](store-scaling.md)
 - [Three copies, erasure coding, or an outside service](copies-and-coding.md)
+- [Coding packs on the worker](coded-packs.md)
 - [A store that fills up](full-store.md)
 - [Overload that ends](overload.md)
 - [Other makers' S3 services](outside-services.md)

@@ -1,0 +1,104 @@
+# Coding packs on the worker
+
+A large put went to one node, which passed it to two others, and each wrote a file. That cost the store 8 to 16 core-seconds a GB (s/GB), and three bytes of
+disk for each. [An earlier trial](copies-and-coding.md) coded on a store node and gained nothing. A prototype that coded on the worker, without metadata, took 3.0 s/GB.
+The targets were 3.5 s/GB coded and 4.5 with copies for packs of 4 MiB, 5 for 1 MiB, and 1.8 bytes on disk. [The manual](../docs/coding.md) says what was built.
+
+## Where the places of shards are recorded
+
+| Option | For | Against |
+|---|---|---|
+| Segments that span a set of nodes, with epochs and a Raft entry to seal each | Little metadata; a bounded list of sets | A slow node's shard has no place on a spare. Packs die unevenly, so segments need compaction across nodes, which rewrites catalog entries in many groups. A second kind of fence beside tickets. |
+| **A record for each stripe in its object's group; segments are each node's own affair** | Spares, repair and balance are all "change one holder". Tickets and fences stay the only rule for deleting. | 10 to 13 more keys a pack. Sets are not bounded; see the end. |
+
+Only the second was built. These choices followed from it.
+
+- **A shard that moves gets a new ticket.** With the same ticket, a late order to delete a surplus shard could hit one that had since been moved back. Now "not listed for me, and void" is final, as for copies.
+- **Holders are named, not identified by disk.** An old disk rejoins under a new ID and keeps its blobs. By name it needs no Raft entry for each stripe, and reads find its shards meanwhile. Receipts do name the disk.
+- **Holders audit themselves,** through an index by holder. The first plan had each leader ask every node for an inventory. Then a node cannot tell whether it is `ready`.
+- **Any node commits.** If only the planner could, its freezing would cost a new upload. So a commit can come twice, even after a deletion. Giving both the planner's command ticket
+  would hold back `Oldest` for a minute after each dead writer, and every command would rewrite a growing session. Instead a session lists the few blobs that were dropped before their fence passed them.
+- **Parity is checked at the commit, not by scrubs.** A CRC does not commute with multiplication in GF(256), but the XOR of a shard's 64-bit words does. Each receipt has that fold, and the committing node checks
+  that the folds are a codeword. It reads nothing, and refuses a worker's flipped bit before it is acknowledged. It misses errors that cancel in pairs; a rebuilt shard is also held to its recorded CRC.
+  A shard that arrives after its commit is covered only by its CRC.
+- **Three copies stay on the group's nodes,** so their repair, recovery and room are unchanged. Only the way there is new.
+- **Shards are filed under the group that their key would have after all possible splits.** A holder that asks a group which has just split would see half its shards unlisted and void.
+  So it deletes only after reading the committed roster, and finding that no split was under way.
+
+## How a node writes
+
+Processor time of the writing process on ext4, with a sync for each write and the deletion, in s/GB. One run each, on a busy machine.
+
+| | 208 KiB | 820 KiB | 4 MiB |
+|---|---|---|---|
+| A file for each, renamed, with a sync of the directory | 6.4 | 1.7 | 3.3 |
+| The same with `O_DIRECT` | 6.9 | 1.8 | 0.58 |
+| Segments through the page cache | 1.1 | 0.73 | 0.69 |
+| New preallocated segments, `O_DIRECT` | 0.57 to 0.83 | 0.26 to 0.30 | 0.14 to 0.18 |
+| The same, with a hole punched for each | 0.83 | 0.41 | 0.16 |
+| Reused segments, `O_DIRECT` | 0.55 | 0.25 | 0.16 |
+
+I had expected to keep a file for each shard, as the simplest; it would have cost more than the whole target. Reuse gains nothing that shows, and would bring stale records back after a crash, so
+**no segment is ever reused**. Holes cost about 0.1 ms each and make compaction needless. The store does not preallocate either, since that room would be missing from a small disk's count; that was not measured apart.
+A segment takes one write at a time. On a network disk with milliseconds of latency that may bound a node; it was not tried.
+
+## Results
+
+A quiet machine with 32 cores: the nodes shared eight and one disk, and the client had twelve. Each put is later deleted by a request of its own, which is counted.
+Medians and ranges of three runs of 2.5 s, 235eed42 against 624f8aae, with 24 callers for 4 MiB and 64 for 1 MiB.
+
+| On ext4 | Store before, s/GB | Store now | Target | Worker before | Worker now | MB/s before | Now |
+|---|---|---|---|---|---|---|---|
+| 3 nodes, 4 MiB | 7.9 (7.4 to 16.8) | 5.0 (4.9 to 5.5) | 4.5 | 1.5 | 3.6 | 565 | 574 |
+| 3 nodes, 1 MiB | 13.5 (12.9 to 14.1) | 8.3 (7.8 to 8.6) | 5 | 2.1 | 4.7 | 448 | 389 |
+| 9 nodes, 4 MiB | 9.5 (8.7 to 10.7) | 5.4 (5.1 to 6.0) | 3.5 | 1.4 | 3.2 | 607 | 763 |
+| 9 nodes, 1 MiB | 16.1 (15.6 to 16.2) | 11.4 (10.0 to 11.5) | 5 | 2.2 | 5.0 | 405 | 549 |
+| 9 nodes, read 4 MiB from memory | 1.4 | 1.8 | | 0.9 | 1.4 | 5,600 | 4,400 |
+
+On tmpfs, nine nodes went from 6.8 to 5.1 s/GB for 4 MiB and from 10.7 to 7.8 for 1 MiB; three nodes from 6.4 to 6.2 and from 10.0 to 8.2.
+So with copies most of the gain is from segments and `O_DIRECT`, and little from sparing the forwarding. The disks were sent 1.8 bytes for each with 5+4.
+MinIO (2025-01-20, six nodes, 4+2) took 11.4 and 23.6 s/GB, on four cores of the busy machine, where this store took 5.8 and 10.1 coded, and 3.9 for copies of 4 MiB.
+
+**The targets for processor time are missed.** The two sizes put the cost at about 3.4 s/GB and 8 ms a pack. A profile of 1 MiB on twelve nodes gives a quarter to Go's scheduler and its monitor thread,
+which wake for each message; a quarter to Raft and its transport; a sixth to HTTP and signatures; an eighth to the disk; and an eighth to the bytes themselves.
+A put and a deletion of 4 KiB, which have no shards at all, cost 5 ms at 245 a second. The prototype's estimate of 1.2 ms for two entries holds only when they are batched, and at
+100 to 600 packs a second over 24 groups none is. A fleet's node takes ten times the bytes of these, so it should wake less for each; that is a guess.
+
+Not tried: a lasting stream for shards in place of HTTP, which by the profile saves a tenth; and sending the commits of several packs as one entry, which is where the rest is.
+
+## What it costs elsewhere
+
+Four cores of a busy machine, one run each.
+
+| | 235eed42 | Now |
+|---|---|---|
+| Longest put of 2 MiB while one of 12 nodes is frozen, of 76 | 2,021 ms | 118 ms |
+| The same with three nodes | | 329 ms |
+| A range of 64 KiB from 12 nodes, median and p99 | 0.4 and 1.2 ms | 0.6 and 1.5 ms |
+| Whole packs with a zone down | 1,630 MB/s | 470 MB/s at first; 1,310 since a read decodes once |
+
+- **A frozen leader** still costs the commits in its groups an election of 0.32 to 0.6 s, so the longest checkpoint can pass 0.3 s. Small packs are now put through a second node after 250 ms.
+- **The worker's link** carries 1.8 or 3 times the bytes. For copies that would cut a 1 Gbit/s worker to 40 MB/s, so a client whose uploads stay under 300 MB/s goes back to plain puts.
+  Comparing the two ways' latencies would not work: three flows get three shares of a full link. The rule was tested with a made-up clock, not on a narrow link. A slow store triggers it too.
+- **First reads come from the disk:** 1.0 to 1.2 GB/s here, for one disk under ten nodes.
+
+## Repair
+
+At first a rebuild rested only while its node took shards. With ten nodes on four cores, removing a dead one (1.7 GB of packs) took 2.1 to 2.3 s, and swaps went from 5 ms at p99 to 144 to 163.
+Resting always, and longer when the node's goroutines lag, gives 2.9 to 3.0 s and 30 to 56 ms. A fixed rate was rejected: the fleet needs gigabytes a second from each node, which would swamp a small store.
+
+Balancing first went by the bytes in use. Its test, whose file system has no holes, then failed once: shards that had moved still counted, on every node that had given any.
+Nodes now tell each other what is dead.
+
+By arithmetic, a fleet's node with 4.9 TB of 7+5 shards needs 34 TB of reads. Only the 63 to 127 other nodes of its zone can take the shards, so with whole links of 25 Gbit/s that is 1.5 to 3 minutes, and **twice that with the rests**.
+
+## Sets are not bounded
+
+With 72 million stripes of 7+5 on 384 nodes, six disks that die within one repair lose some pack with a chance near 72M × C(12,6) / C(384,6) = 1.5%; five lose nothing.
+The groups' 128 triples lose everything in one of them with a chance of 0.03% for six disks, and can with three. Drawing each stripe from one of four pools would bring the first to about 0.1%,
+and make repair four times slower. It was not built.
+
+## A frozen MinIO node
+
+When one of six MinIO nodes froze, no actor was saved. The client is not at fault. Puts by `curl` to two healthy nodes, begun 0, 8, 16 and 24 s into a freeze of 40 s, took 40, 32, 15 and 15 s;
+those begun at 32 s took 0.05. That was the release of 2025-01-20.
