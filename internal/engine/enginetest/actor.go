@@ -134,6 +134,9 @@ func NewOnDisk(t testing.TB, size int64) *Actor {
 
 func (a *Actor) must(err error) {
 	a.t.Helper()
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("%w%s", err, a.whereThreadsAre())
+	}
 	if err != nil {
 		a.t.Fatalf("%v%s", err, a.transcript())
 	}
