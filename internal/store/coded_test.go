@@ -3,11 +3,13 @@ package store
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,6 +24,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/erasure"
 	"github.com/stet-run/stet/internal/store/blobdir"
+	"github.com/stet-run/stet/internal/store/record"
 	"github.com/stet-run/stet/internal/store/roster"
 )
 
@@ -83,13 +86,24 @@ func (c *codedCluster) putStripes(count, size int) {
 	for range count {
 		key := c.putPack(size)
 		c.eventually("code "+key, func() error {
-			if answer, _ := c.request(c.running()[0], http.MethodGet, key, http.Header{blob.LayoutHeader: {"1"}}, nil); answer.Get(blob.LayoutHeader) != "" {
+			if c.layoutOf(key).Nodes != nil {
 				return nil
 			}
 			_, err := c.client.Put(c.t.Context(), key, c.objects[key], blob.Condition{})
 			return errors.Join(errors.New("it has copies"), err)
 		})
 	}
+}
+
+// layoutOf returns the zero layout unless a node says that an object is coded.
+func (c *codedCluster) layoutOf(key string) blob.Layout {
+	answer, _ := c.request(c.running()[0], http.MethodGet, key, http.Header{blob.LayoutHeader: {"1"}}, nil)
+	return layoutIn(answer)
+}
+
+func layoutIn(answer http.Header) (l blob.Layout) {
+	_ = record.Decode(must(base64.RawURLEncoding.DecodeString(answer.Get(blob.LayoutHeader))), &l)
+	return l
 }
 
 func (c *cluster) shardsOn(nodes ...int) (count int) {
@@ -384,7 +398,7 @@ func TestAStoreGrowsIntoCodingAndShrinksOutOfItUnderLoad(t *testing.T) {
 }
 
 func TestTheShardOfAHungDiskGoesToASpareOrFollowsLater(t *testing.T) {
-	for nodes, stored := range map[int]int{9: 8, 12: 9} {
+	for nodes, spare := range map[int]bool{9: false, 12: true} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			var hang sync.RWMutex
 			var hung atomic.Int64
@@ -397,21 +411,23 @@ func TestTheShardOfAHungDiskGoesToASpareOrFollowsLater(t *testing.T) {
 			})
 			c.putStripes(3, packSize)
 			c.waitWhole(erasure.Narrow)
-			hang.Lock()
-			release := sync.OnceFunc(hang.Unlock)
-			defer release()
-			for hung.Store(0); hung.Load() == 0; {
-				before := c.shardsOn(c.all()...)
-				if c.putStripes(1, packSize); hung.Load() > 0 {
-					c.eventually("store the shards without that disk", func() error {
-						if got := c.shardsOn(c.all()...) - before; got < stored {
-							return fmt.Errorf("%d, want %d", got, stored)
-						}
-						return nil
-					})
+			slow := must(strconv.ParseUint(must(c.request(1, http.MethodHead, "", nil, nil)).Get(blob.NodeHeader), 16, 64))
+			// A plan may leave that node out, and the client may suspect the spare.
+			c.eventually("commit a stripe while one of its disks hangs", func() error {
+				c.waitReady()
+				hang.Lock()
+				defer hang.Unlock()
+				hung.Store(0)
+				c.objects["late"] = content(9, packSize)
+				if _, err := c.client.Put(t.Context(), "late", c.objects["late"], blob.Condition{}); err != nil {
+					return err
 				}
-			}
-			release()
+				holders := c.layoutOf("late").Nodes
+				if hung.Load() == 0 || len(holders) == 0 || slices.Contains(holders, slow) == spare {
+					return fmt.Errorf("%d writes hung, and the holders are %v", hung.Load(), holders)
+				}
+				return nil
+			})
 			c.waitWhole(erasure.Narrow)
 			c.expectAll()
 		})

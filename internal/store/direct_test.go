@@ -22,7 +22,6 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/erasure"
 	"github.com/stet-run/stet/internal/snapshot/heads"
-	"github.com/stet-run/stet/internal/store/record"
 	"github.com/stet-run/stet/internal/store/sigv4"
 )
 
@@ -63,10 +62,7 @@ func (c *cluster) plan(code erasure.Code, key string, data []byte, as ...pki.Sto
 	u := &manualUpload{cluster: c, key: key, as: as}
 	c.eventually("plan "+key, func() error {
 		answer, err := c.request(0, http.MethodPost, fmt.Sprint(key, "?plan=", len(data)), nil, nil, as...)
-		if err == nil {
-			err = record.Decode(must(base64.RawURLEncoding.DecodeString(answer.Get(blob.LayoutHeader))), &u.layout)
-		}
-		if err == nil && u.layout.Code != code {
+		if u.layout = layoutIn(answer); err == nil && u.layout.Code != code {
 			err = fmt.Errorf("its code is %v", u.layout.Code)
 		}
 		return err
@@ -163,6 +159,7 @@ func TestADirectUploadTakesEffectOnce(t *testing.T) {
 		u.receipts = nil
 		c.eventually("give up too late", func() error { return u.finish(2) })
 		waitStored(code.Shards())
+		c.eventually("send a shard again", func() error { return u.put(0, 0) })
 		u.shards[0] = content(2, len(u.shards[0]))
 		c.expectRefusal("replace a shard", "collected", func() error { return u.put(0, 0) })
 		c.expectAll()

@@ -100,9 +100,8 @@ func (k *Keeper) serveRelay(req *http.Request, args relayArgs, w io.Writer) erro
 
 // store syncs an upload here, and returns what its receipt names. It replaces nothing, so a receipt stays true.
 func (k *Keeper) store(args relayArgs, r blobdir.Record) (holder uint64, _ error) {
-	errTaken := fmt.Errorf("%w: that shard has been sent before", catalog.ErrVoid)
 	if _, taken := k.storing.LoadOrStore(r.Blob, true); taken {
-		return 0, errTaken
+		return 0, fmt.Errorf("%w: that shard is being written", catalog.ErrUnavailable)
 	}
 	defer k.storing.Delete(r.Blob)
 	why := blobdir.Upload
@@ -111,7 +110,7 @@ func (k *Keeper) store(args relayArgs, r blobdir.Record) (holder uint64, _ error
 	}
 	if !args.Plan.Code.IsCopies() {
 		if k.disk.Has(r.Group, r.Blob) {
-			return 0, errTaken
+			return uint64(k.Local.Self.ID), checkSame(r, k.disk.Read)
 		}
 		return uint64(k.Local.Self.ID), k.disk.Put(r, why)
 	}
@@ -119,10 +118,22 @@ func (k *Keeper) store(args relayArgs, r blobdir.Record) (holder uint64, _ error
 	case replica == 0:
 		return 0, fmt.Errorf("%w: no replica of group %d is here", catalog.ErrUnavailable, r.Group)
 	case k.BlobDir.Has(r.Group, r.Extent):
-		return 0, errTaken
+		return replica, checkSame(r, k.BlobDir.Read)
 	default:
 		return replica, k.BlobDir.PutCopy(r, why)
 	}
+}
+
+// checkSame fails unless a record that is sent again is what was stored.
+func checkSame(r blobdir.Record, read func(int, *blobdir.Span, func([]byte) error) error) error {
+	rest := r.Frames()
+	return read(r.Group, new(blobdir.Whole(r.Extent)), func(frames []byte) (err error) {
+		var same bool
+		if rest, same = bytes.CutPrefix(rest, frames); !same {
+			err = fmt.Errorf("%w: that shard was sent with other bytes before", catalog.ErrVoid)
+		}
+		return err
+	})
 }
 
 // ErrInconsistent refuses shards that are not all of one object.
