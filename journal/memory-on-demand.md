@@ -101,3 +101,14 @@ With 5 GiB of files, `stet bench` gave one warm resume each of 0.47 s for C, 0.5
 decoded twice, one after the other, and the block server's turn took 38 and 72 ms in two traces. With its garbage collector eased for that, it took 18 to 25, and Node answered after 0.33, 0.29 and 0.28 s.
 
 Leaving the actor frozen in memory would be quicker still, but freeing that memory is what a suspension is for.
+
+## A hot actor's resume
+
+A program that rewrites random pages of 1 GiB had taken 4.0 s from a resume until it had touched them all, on the worker that suspended it 4 s earlier. That was hardly better than on a cold one.
+On tmpfs and four busy cores it took 1.2 s. There the worker fetched its copy at 440 MB/s, so on a loaded disk the copy was most likely unfinished. With eight requests in place of two it comes at 740 MB/s, and gives way to rebuilds.
+
+With a whole copy, four resumes took 1.05, 1.07, 1.98 and 0.78 s, of which 0.17 to 0.23 passed before the program ran. The load took 1.4 s of processor time: 0.56 in `UFFDIO_COPY`, 0.37 reading packs, and 0.3 keeping lists of the missing pages, beside their garbage.
+Those lists are now a table (50865b76), and the load uses all processors in place of half. Neither was timed by itself.
+
+Dead pages are still read and decoded: a frame has one checksum and is one block of its codec. To skip them takes smaller frames or more compaction.
+No CRIU was run beside it. Debian's 3.17 does not start on Linux 7.3.

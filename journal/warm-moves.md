@@ -129,3 +129,11 @@ A target that needs over 10 s for every rebuild still stops its actor for that l
 
 A typical agent's restore between machines took 1.7 s from the store and 0.33 to 0.45 from a local copy. A standing copy would save that 1.3 s of
 about 12 lost at a death, and the slow reads that follow. It would have each node fetch as much as it sends, and hold a second node's snapshots. It was not built.
+
+## A drain's blackout again
+
+One drain of seven between machines had stopped a typical actor for 1.3 s. On one kernel a move takes 0.85 to 1.2 s, much of it the rehearsal and the wait for the source's loop device, which says nothing of that.
+A throwaway build that gave the target other device numbers has neither. With it, three drains of five agents of 700 MiB on four busy cores had blackouts of 0.29 to 0.59 s, and once 0.93, in which every step was slow.
+The usual one was 0.03 for the cut, 0.08 for volume and sandbox, 0.18 for copying memory, and 0.05 for the commit and thaw.
+
+So building the sandbox ahead, which a mounted ext4 forbids, could save a fifth. The long ones look like contention. The fetching for the next moves now gives way to a rebuild, as their decoding did (2cdfe7c8). Its gain was not measured.

@@ -89,3 +89,23 @@ Hot actors' age is set by the byte budget. Their climb is worse than the last re
 
 A Python program with 1 GiB of memory and 5 GiB of files ran for 42 minutes under one `stet exec`, on a local cluster. Each step hashed and rewrote pieces of both, in a chain. Its worker was killed and wiped ten times.
 Its output and its final digest of all that state were those of a run outside Stet, on `dc6940f` and again on `02ead66`.
+
+## By the work at stake
+
+Hot memory came last because a hot actor had lost a minute already. Between machines its rebuild then took 11.6 s. Now that its cut is seconds old, it should come first.
+
+To reverse the waits would leave processors idle whenever the first load waited for something else. So each bulk load takes a turn for every 2 MiB that it fetches and decodes, earliest deadline first (44867275, 73de2251).
+A load's rank is a delay added to its deadlines, so none starves, and each turn adds a millisecond, so a small load passes a large one.
+
+- **Wrong first:** turns for decoding alone. With the store as the limit they ordered nothing, and a hot actor's files were in before its memory, which took 3.5 s.
+- Turns that also covered the fetch left that at 3.4 s. Reading then showed that pages hold their turns while they wait for their patches, which needed turns too. Patches now take none. That case without a follower was not timed again; with one, memory came first.
+
+Four idle and three typical C agents of 1 GiB, all onto their follower. The whole cluster had four cores of a machine at a load of 100 to 700. The builds took turns, and every check passed.
+
+| Worst, seconds from the kill | 235eed42 | 914de070 |
+|---|---|---|
+| An idle one answers | 2.4, 2.6 | 2.8, 2.2 |
+| A typical one answers | 2.5, 2.8 | 3.0, 2.6 |
+| A typical one is at 90% | 4.8, 6.9 | 5.9, 4.9 |
+
+**That shows no gain for these two paces,** and with the cut's age it misses 3 s. Of a typical one's rebuild, 0.6 to 1.2 s were its volume and sandbox, which on one kernel wait for the dead worker's, and 1 s its processes. It was not run between machines.
