@@ -100,6 +100,9 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Rejoining the store with an empty or old disk](store-rejoining.md)
 - [Recovering the store from its last disk](store-recovery.md)
 - [Making the store grow with its nodes](store-scaling.md)
+- [Placing groups by room, with arbiters](placing-by-room.md)
+- [Splitting groups as the store grows](splitting-groups.md)
+- [Pings and listings that do not grow with the store](store-control-traffic.md)
 - [Three copies, erasure coding, or an outside service](copies-and-coding.md)
 - [Coding packs on the worker](coded-packs.md)
 - [A store that fills up](full-store.md)

@@ -109,15 +109,16 @@ func TestAStoreGrowsFromThreeNodesToThirtyAndShrinksUnderLoad(t *testing.T) {
 	}
 	c.expect(29, objects)
 	c.expect(29, coded)
-	leavers := c.all()[3:]
-	for _, i := range leavers {
-		c.eventually("remove", func() error { return c.admin.Remove(t.Context(), c.nodes[0].cfg.PeerListen, c.nodes[i].cfg.Name) })
+	for leavers := range slices.Chunk(c.all()[3:], 9) {
+		for _, i := range leavers {
+			c.eventually("remove", func() error { return c.admin.Remove(t.Context(), c.nodes[0].cfg.PeerListen, c.nodes[i].cfg.Name) })
+		}
+		c.waitState(Left, leavers...)
+		for _, i := range leavers {
+			c.wipe(i)
+		}
+		c.waitReady()
 	}
-	c.waitState(Left, leavers...)
-	for _, i := range leavers {
-		c.wipe(i)
-	}
-	c.waitReady()
 	w.progress()
 	stopReading()
 	c.shutDown(2)
@@ -131,7 +132,7 @@ func TestGroupsSplitThroughFaults(t *testing.T) {
 	t.Parallel()
 	c, rng := newCluster(t, 3), rand.New(rand.NewPCG(1, 2))
 	for i, n := range c.nodes {
-		n.cfg.Groups = 2
+		n.cfg.Groups, n.env.pace.Orphan = 2, 5*time.Second
 		c.start(i)
 	}
 	c.waitReady()

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Measures the processor time of an idle store, whose nodes are processes in three zones on loopback. Each takes 70 MB of TMPDIR.
+# Measures the processor time of an idle store, whose nodes are processes in three zones on loopback.
 #
 # usage: idle-store.sh STET NODES [FOUNDERS]
 set -euo pipefail
