@@ -56,3 +56,5 @@ Two living workers lost their leases, and few actors got standbys: we guess beca
 | Calls of workers | 5.9 s | |
 | Decoding renewals | 4.5 s | |
 | The drain's search for a target, under the lock | 1.8 s | Every target was busy with failovers. A drain now rests up to ten times as long then |
+
+That was one run. The quiet machine was not free for another, so the gains of those two changes are not measured.
