@@ -82,4 +82,13 @@ The -5 shows how good a single control is. A third run of f396364f failed before
 | The first save | 2.79 | 2.32 |
 | `dd conv=fsync` of all 512 MiB, which no full dump can beat | 2.2 to 2.3 | |
 
-The stores used 70% of the processor time. CRIU itself was not run: Debian 12's 3.17 does not start on this kernel.
+The stores used 70% of the processor time. At full size, 1 GiB and 300 MiB/s, three runs in turn on a quiet machine with 32 cores:
+
+| Seconds | 235eed42 | 45292169 |
+|---|---|---|
+| Until acknowledged | 1.55, 1.15, 1.21 | 0.59, 0.62, 0.61 |
+| Of that, the cut | 0.37 to 0.53 | 0.12 to 0.13 |
+| The first save | 3.4, 2.7, 3.0 | 1.7, 1.8, 2.0 |
+| `dd conv=fsync` of 1 GiB of zeros | 0.47, 0.62, 0.69 | 0.54, 0.56, 0.69 |
+
+Its three copies of 305 MB reach the disk at 2.1 GB/s, which is the disk's limit. CRIU itself was not run: Debian 12's 3.17 does not start on this kernel.

@@ -23,7 +23,7 @@ share 144 MiB, in calm times and among forks, attachments, discards and holes. N
 Idle page tracking follows a page through all mappings, but the kernel here lacks it, and it is a hint for reclaim that may miss an access. A missed write would make a cut wrong, so neither was built.
 
 **A later attempt.** In `BenchmarkSharedPause` (2 GiB, four cores) a watched object paused for 39 ms and a memfd for 88. Of each, 24 ms were one thread that counted the object's pages. That is now shared among the processors,
-and chunks with no suspect page are skipped (adc579db).
+and chunks with no suspect page are skipped (adc579db). In three runs in turn on a quiet machine with 32 cores, the watched object fell from 38 to 48 ms to 18 to 24, and the memfd from 65 to 71 to 44 to 53.
 
 A memfd, and an object whose processes fork, are still hashed whole, at the speed of memory. Three more ways were reasoned about, and each can harm the actor or miss a write:
 - Synchronous write protection reports a child's writes too, but some futex operations and `/proc/pid/mem` cannot wait for the worker, and would fail.
