@@ -92,6 +92,16 @@ Nodes now tell each other what is dead.
 
 By arithmetic, a fleet's node with 4.9 TB of 7+5 shards needs 34 TB of reads. Only the 63 to 127 other nodes of its zone can take the shards, so with whole links of 25 Gbit/s that is 1.5 to 3 minutes, and **twice that with the rests**.
 
+## What was checked
+
+- With the sync of shards, the list of dropped blobs, the check of folds and the use of spares all taken out, the four tests that are meant for them failed.
+- The checker ran on twelve store nodes through a wiped zone with flipped bits in another, a worker's death in a commit, an old disk and a restart of all: 22 faults, and no promise broken. Its bounds on pauses were off.
+  An earlier run on nine, overloaded and stopped by a time limit, lost nothing either. It broke the bound on pauses, and two promises through an error in saving sockets.
+- Nine nodes of 235eed42 were upgraded one at a time under puts and reads. None failed, the longest put took 0.72 s, and shards appeared without a restart of the client.
+- The power cuts are those of an in-memory file system, which has neither `O_DIRECT` nor holes. Those two have been through kills on ext4, and no real power cut.
+
+A recovery from a survivor that was far behind can now lose more than it did. Copies that it had not heard were deleted stayed on its own disk; shards are deleted by their holders.
+
 ## Sets are not bounded
 
 With 72 million stripes of 7+5 on 384 nodes, six disks that die within one repair lose some pack with a chance near 72M × C(12,6) / C(384,6) = 1.5%; five lose nothing.
