@@ -5,4 +5,4 @@
 
 install -d -o nobody /home/nobody
 chmod 755 /app
-HOME=/home/nobody exec setpriv --reuid nobody --regid nogroup --clear-groups node browse.mjs
+HOME=/home/nobody setpriv --reuid nobody --regid nogroup --clear-groups node browse.mjs
