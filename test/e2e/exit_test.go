@@ -12,7 +12,7 @@ func TestAnExitBehindAStuckCheckpointIsRolledBack(t *testing.T) {
 	c := localtest.Start(t, "--workers", "2")
 	c.Run("run", "--name", "a", "--node", "worker-1", "--interval", "200ms", "--", "sh", "-c", "while [ ! -e stop ]; do date >now; sleep 0.1; done")
 	c.Run("checkpoint", "a", "--label", "start")
-	c.Run("fault", "isolate", "worker-1", "--from", "store")
+	c.Run("fault", "isolate", "worker-1", "--from", "store,worker") // It would otherwise reach the store through worker-2.
 	c.Await("a", func(a localtest.Actor) bool { return strings.Contains(a.LastError, "store") })
 	c.Run("exec", "a", "--", "touch", "stop")
 	c.Run("rollback", "a", "start")
