@@ -1,7 +1,7 @@
 # Sandboxes inside an actor
 
 With its defaults Codex failed every command, because bubblewrap could not make a namespace. So did sandbox-runtime and Chromium's sandbox.
-[The manual](../docs/sandboxes.md) says what works now. All runs were on Linux 7.3; the names of older kernels' fields are from memory, and were not run.
+[The manual](../docs/fidelity.md#sandboxes-inside-an-actor) says what works now. All runs were on Linux 7.3; the names of older kernels' fields are from memory, and were not run.
 
 ## What the programs do
 
@@ -56,12 +56,23 @@ A proc needs its pid namespace, which needs a process, which may need files. So 
 | Bubblewrap, restored at random instants | An open `mountinfo` keeps the root that its process had at the `open`. It came back empty, and bubblewrap's remount failed |
 | Codex | Making a whole bind read-only, for mounts that only the new host has, also changed the hidden proc |
 | Codex, at its 19th move | Bubblewrap holds a detached directory for an instant. That was refused for good, where a retry passes |
+| CRIU's `thread-bomb` | One check still took a new thread of an inner pid namespace for a stranger's, so stops timed out. I first blamed the machine's load |
 | CRIU's `remap_dead_pid` | An entry of a reaped process does not always show as deleted. The checkpoint could not be restored |
 | The suite of descriptors | Carried host files lie on a detached mount, and were taken for a sandbox's |
 | A test of debuggers, once in three runs | The worker now takes each call at once, to see whether it must wait. One that it had taken when it ended was never answered, and no pause could interrupt the child of a `vfork`. The next worker finds such calls in the kernel's memory |
 | The tests of connections | A relayed socket lies in the worker's own network namespace, and was taken for a sandbox's. Moves failed. I had not run that suite before landing |
 | Reading each place where a restore replaces a file | The stand-in for a directory that the new host lacks had a parent outside the sandbox. Binding a socket again removed a mount that masked its file. Limits under `/proc/sys/user` were lost |
 | Reading | An inotify instance for each actor would have used up root's 128 |
+
+## Runs
+
+| Run | Outcome |
+|---|---|
+| Codex, sandbox-runtime, Chromium: 40 moves and 20 deaths each | All stayed confined. Pauses at p99 were 183, 233 and 228 ms, with two clusters on 3 cores. Side by side, Chromium's were 175 ms without its sandbox and 177 with it |
+| 80 random families | 472 restores, none wrong. 168 cuts were refused for want of an order of forks |
+| CRIU's 292 in bubblewrap | 279 passed at first, and four more when run again after fixes or alone. Six do not start, one wants `no_new_privs` off, and `session02` and `poll` are as outside |
+| 42 of CRIU's for mounts and namespaces | 24 pass, 3 are refused by name, and 14 do not start, mostly for a remount, propagation or a second user. `pid00` fails for the last reason |
+| Costs under load, best and median | `socket(AF_NETLINK)` takes 18 and 46 µs, against 5 on the host. Bubblewrap starts in 60 and 161 ms, against 24 and 59 |
 
 ## The pause
 

@@ -37,7 +37,7 @@ func run(t *testing.T, file string, names ...string) {
 }
 
 func TestProcesses(t *testing.T) {
-	run(t, "processes", "users", "unmapped", "pids", "job", "ended", "signals", "ipc", "zygote", "shut_out", "split")
+	run(t, "processes", "users", "unmapped", "pids", "job", "ended", "signals", "ipc", "zygote", "shut_out", "fleeting", "split")
 }
 
 func TestMounts(t *testing.T) {

@@ -90,7 +90,7 @@ func (s *stopper) seizeSome(tr *tracer, tids []pidns.HostPID, descend bool) (boo
 	}
 	// On a busy host, an id that was listed a moment ago may be a stranger's by now.
 	// Seizing pins it, and does not disturb the thread.
-	threads = slices.DeleteFunc(threads, func(t *Thread) bool { return !s.stillSeen(t.Tid) && pidNamespace(t.Tid) != s.namespace })
+	threads = slices.DeleteFunc(threads, func(t *Thread) bool { return !s.stillSeen(t.Tid) && s.homeOf(t.Tid) != s.namespace })
 	for i := 0; descend && i < len(threads); i++ {
 		children, _ := hostproc.Children(threads[i].Tid) // A thread that has gone has none.
 		children = slices.DeleteFunc(children, func(child pidns.HostPID) bool { _, listed := s.depths[child]; return listed })

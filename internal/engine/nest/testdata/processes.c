@@ -206,6 +206,22 @@ static void shut_out(void) {
 	await(child);
 }
 
+static void *relay(void *unused) {
+	pthread_t next;
+	while (pthread_create(&next, NULL, relay, NULL)) {}
+	pthread_detach(pthread_self());
+	return unused;
+}
+
+// Each thread starts the next and ends, so a stop finds only those that it has never seen.
+static void fleeting(void) {
+	enter(0, CLONE_NEWPID);
+	descend();
+	for (int i = 0; i < 4; i++) relay(NULL);
+	restore_twice();
+	_exit(0);
+}
+
 static void *unshare_network(void *unused) {
 	CHECK(!unshare(CLONE_NEWNET));
 	refused("threads are in different namespaces");
@@ -222,6 +238,6 @@ static void split(void) {
 int main(int argc, char **argv) {
 	return run_named((struct test[]){
 		{"users", users}, {"unmapped", unmapped}, {"pids", pids}, {"job", job}, {"ended", ended},
-		{"signals", signals}, {"ipc", ipc}, {"zygote", zygote}, {"shut_out", shut_out}, {"split", split},
+		{"signals", signals}, {"ipc", ipc}, {"zygote", zygote}, {"shut_out", shut_out}, {"fleeting", fleeting}, {"split", split},
 	}, argv);
 }
