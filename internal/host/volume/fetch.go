@@ -56,7 +56,7 @@ func (f *fetcher) read(p []byte, off uint64) error {
 	switch {
 	case err != nil || len(missing) == 0:
 	case len(p) < smallRead && f.hurried.Load() && len(missing.Intersect(f.shown)) == 0:
-		f.readPast(p, off, missing)
+		err = f.readPast(p, off)
 	default:
 		f.need(span(p, off), func() { err = f.disk.read(p, off) })
 	}
@@ -64,10 +64,17 @@ func (f *fetcher) read(p []byte, off uint64) error {
 }
 
 // readPast fills the missing blocks of p straight from the base. A load at full speed will store them, and to do so now would wait for its writes.
-func (f *fetcher) readPast(p []byte, off uint64, missing page.Ranges) {
+func (f *fetcher) readPast(p []byte, off uint64) error {
 	f.stalls.count(time.Now(), 1)
-	f.get(order{}, func() page.Ranges { return missing }, func(blocks []byte, at uint64) { copy(p[at-off:], blocks) })
-	f.stalls.count(time.Now(), -1)
+	defer func() { f.stalls.count(time.Now(), -1) }()
+	fetched := make([]byte, len(p))
+	f.get(order{}, func() page.Ranges { return f.disk.missing(span(p, off)) }, func(blocks []byte, at uint64) { copy(fetched[at-off:], blocks) })
+	// The answer is good only for blocks that are still missing: once the load has ended, the base is the image alone.
+	missing, err := f.disk.readLocal(p, off)
+	for _, r := range missing {
+		copy(part(p, off, r), part(fetched, off, r))
+	}
+	return err
 }
 
 // need calls read once no block of r is missing, and then returns.

@@ -3,6 +3,7 @@ package volume
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -80,4 +81,37 @@ func TestSmallReadsAtOnceGetTheirBlocks(t *testing.T) {
 		})
 	}
 	readers.Wait()
+}
+
+// answering is a base that a function speaks for.
+type answering func(o order, put func([]byte, uint64) error) error
+
+func (answering) watch() (stop func()) { return func() {} }
+
+func (a answering) order(o order, put func([]byte, uint64) error) error { return a(o, put) }
+
+// Once the load has ended, the worker has let go of the saved blocks, and has the image's at most.
+func TestASmallReadThatTheLoadOvertakesGetsItsBlocks(t *testing.T) {
+	saved := pages{0: 1}
+	for name, afterwards := range map[string]answering{
+		"no image":               func(order, func([]byte, uint64) error) error { return errors.New("the volume has no base") },
+		"an image with others":   bundles{pages: pages{0: 2}}.order,
+		"an image that has none": bundles{}.order,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := &fetcher{disk: newDisk(page.Size, make(memoryStorage, 2*page.Size), saved.Present())}
+			f.hurried.Store(true)
+			want, got := bytes.Repeat([]byte{saved[0]}, page.Size), make([]byte, page.Size)
+			f.base = answering(func(o order, put func([]byte, uint64) error) error {
+				if f.done.Swap(true) {
+					t.Fatal("it asks again for a block that is loaded")
+				}
+				f.putLast(want, 0)
+				return afterwards(o, put)
+			})
+			if check(t, f.read(got, 0)); !bytes.Equal(got, want) {
+				t.Errorf("the block holds %d, and %d was saved", got[0], want[0])
+			}
+		})
+	}
 }
