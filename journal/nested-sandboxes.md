@@ -60,6 +60,7 @@ A proc needs its pid namespace, which needs a process, which may need files. So 
 | CRIU's `remap_dead_pid` | An entry of a reaped process does not always show as deleted. The checkpoint could not be restored |
 | The suite of descriptors | Carried host files lie on a detached mount, and were taken for a sandbox's |
 | A test of debuggers, once in three runs | The worker now takes each call at once, to see whether it must wait. One that it had taken when it ended was never answered, and no pause could interrupt the child of a `vfork`. The next worker finds such calls in the kernel's memory |
+| The test of an upgrade | Workers offered sandboxes from the start. An older controller takes an actor to need all that its worker offers, so none could move to an older worker |
 | The tests of connections | A relayed socket lies in the worker's own network namespace, and was taken for a sandbox's. Moves failed. I had not run that suite before landing |
 | Reading each place where a restore replaces a file | The stand-in for a directory that the new host lacks had a parent outside the sandbox. Binding a socket again removed a mount that masked its file. Limits under `/proc/sys/user` were lost |
 | Reading | An inotify instance for each actor would have used up root's 128 |

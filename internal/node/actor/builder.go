@@ -64,7 +64,7 @@ func (in builder) build(ctx context.Context, plan life.Plan, saved *packstore.Ge
 	}
 	in.sandbox, err = sandbox.Start(ctx, sandbox.Config{
 		ID: in.ID(), Hostname: spec.Bare(actor.Name), Dir: in.path(sandboxDir), Root: in.volume.Path(), RunDir: in.path(runDir),
-		Init: stub.ELF(), Memory: actor.Memory, Pids: spec.MaxTasks, Builder: with.builder, Image: actor.Image != "", Nests: in.host.letsNest(needs), Landlock: engine.CanLandlock() == nil,
+		Init: stub.ELF(), Memory: actor.Memory, Pids: spec.MaxTasks, Builder: with.builder, Image: actor.Image != "", Nests: engine.HasNesting(in.host.Features()), Landlock: engine.CanLandlock() == nil,
 		Monotonic: needs.Monotonic, Boottime: needs.Boottime, Devices: needs.Devices, HostInodes: needs.HostInodes,
 		ResolvConf: config.Network.ResolvConf(), Hide: append([]string{config.Dir}, config.Hide...), Worker: config.Dir, FirstName: spec.Bare(plan.Head.FirstName),
 	})
