@@ -40,6 +40,20 @@ Each ran once in each mode on a local cluster, against a mock model over HTTP/1.
 | OpenSSH to Dropbear, through the gateway | Not run | 390 lines echoed exactly, through three deaths |
 | A WebSocket with a chain of random ids | Not run | 670 messages, through the same three |
 
+## What the default costs
+
+[The manual](../docs/connections.md#failovers) has the figures. These compare them with the last release, in turn, on three cores of a machine whose load was over 100. Other changes lie between the two builds.
+
+| | Last release | Now |
+|---|---|---|
+| Download, MB/s | 71, 92, 96 | 95, 83, 78 |
+| Upload, MB/s | 96, 126, 112 | 93, 114, 99 |
+| The egress node's processor time for a download of 600 MiB, s | 5.00, 5.03 | 4.79, 5.01 |
+| Pause with ten connections, p50, ms | 3.1, 3.1, 2.4 | 2.6, 3.3, 3.8 |
+| The thaw after a failover, ms | 2.9, 2.2, 240 | 8.9, 6.5, 16.5 |
+
+The medians of throughput are 10 and 12% lower, and runs of one build differ by more. So the target of 5% is not shown, and needs a quiet machine. The egress node's processor time, where the new copy is, has not grown.
+
 ## Not built
 
 - **Early cuts after a write.** They would help HTTP/2, whose clients acknowledge during a reply.
