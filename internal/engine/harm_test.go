@@ -191,6 +191,20 @@ func TestCutsRefuseNoAttachToAChild(t *testing.T) {
 	out.Succeed()
 }
 
+func TestAnAttachThatAWorkerHasLeftIsAdmittedByTheNext(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	out := a.StartC("testdata/debugger.c")
+	out.Expect("running\n")
+	for done := range 20 {
+		time.Sleep(time.Duration(done%3) * time.Millisecond)
+		a.Detach()
+		a.Attach()
+	}
+	out.Send("\n")
+	out.Succeed()
+}
+
 func TestRestoreRefusesWhatItCannotRead(t *testing.T) {
 	t.Parallel()
 	a := enginetest.New(t)
