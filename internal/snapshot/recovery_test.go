@@ -26,6 +26,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/images"
 
 	"github.com/stet-run/stet/internal/snapshot/fsck"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
 
 // survivor returns a function that takes the keys under a prefix back to what they are now.
@@ -333,9 +334,16 @@ func TestARecoveryPutsLostPinsBack(t *testing.T) {
 	}
 }
 
+type hostContent struct {
+	io.ReadCloser
+	io.ReaderAt
+}
+
 func putHostFile(t failer, repo *Repo, content []byte) (hash string) {
 	hash = fmt.Sprintf("%x", sha256.Sum256(content))
-	must(t, repo.Packs.PutHostFile(bg, hash, func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(content)), nil }))
+	must(t, repo.Packs.PutHostFile(bg, hash, func() (packstore.Content, error) {
+		return hostContent{io.NopCloser(bytes.NewReader(content)), bytes.NewReader(content)}, nil
+	}))
 	return hash
 }
 
@@ -394,7 +402,7 @@ func TestAFailedUploadWritesNoWrongPartOfAHostFile(t *testing.T) {
 	old, upgraded := bytes.Repeat([]byte("old "), 2<<20), bytes.Repeat([]byte("new "), 2<<20)
 	for replacedAt := range 2 {
 		store := blobtest.NewMemory()
-		repo, opens, stored := NewRepo(store), 0, map[string][]byte{}
+		repo, stored := NewRepo(store), map[string][]byte{}
 		hash := fmt.Sprintf("%x", sha256.Sum256(old))
 		objects := func() map[string][]byte {
 			all := map[string][]byte{}
@@ -403,13 +411,14 @@ func TestAFailedUploadWritesNoWrongPartOfAHostFile(t *testing.T) {
 			}
 			return all
 		}
-		_ = repo.Packs.PutHostFile(bg, hash, func() (io.ReadCloser, error) {
+		_ = repo.Packs.PutHostFile(bg, hash, func() (packstore.Content, error) {
 			putHostFile(t, repo, old)
 			stored = objects()
-			if opens++; opens <= replacedAt {
-				return io.NopCloser(bytes.NewReader(old)), nil
+			if replacedAt > 0 {
+				return hostContent{io.NopCloser(bytes.NewReader(old)), bytes.NewReader(upgraded)}, nil
 			}
-			return io.NopCloser(io.MultiReader(bytes.NewReader(upgraded), iotest.ErrReader(errors.New("the file has changed")))), nil
+			failing := io.MultiReader(bytes.NewReader(upgraded), iotest.ErrReader(errors.New("the file has changed")))
+			return hostContent{io.NopCloser(failing), bytes.NewReader(upgraded)}, nil
 		})
 		if !maps.EqualFunc(stored, objects(), bytes.Equal) {
 			t.Errorf("replaced before reading %d: the stored file has changed", replacedAt)

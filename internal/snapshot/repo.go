@@ -3,7 +3,6 @@ package snapshot
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/page"
@@ -66,20 +65,27 @@ func (r *Repo) WithVersion(cluster *version.Cluster) *Repo {
 // WithCache returns a repo on [packstore.Store.WithCache].
 func (r *Repo) WithCache(dir string) *Repo { return r.on(r.Packs.WithCache(dir)) }
 
-// PutImage stores the blocks of an image for a tenant, and fills in the rest of its
-// description. If the tenant has the image by then, it returns that entry.
-func (r *Repo) PutImage(ctx context.Context, tenant string, m images.Image, blocks page.Change) (images.Entry, error) {
+// PutBuild stores the blocks of an image as m.Build, and fills in the rest of its description.
+func (r *Repo) PutBuild(ctx context.Context, tenant string, m images.Image, blocks page.Change) error {
 	ctx, cancel := context.WithTimeout(ctx, images.ImportLimit)
 	defer cancel()
-	m.Build = fmt.Sprint(time.Now().Unix(), "-", format.NewID())
 	r.learnMargins(ctx)
 	w := &Writer{repo: r, id: images.Holder(tenant), image: true, prefix: images.BuildPrefix(m.Build), base: &baseline{}, ledger: packLedger{issued: map[string]bool{}}}
 	u, err := w.Upload(ctx, Cut{At: time.Now(), Changes: []page.Change{blocks}})
 	if err != nil {
-		return images.Entry{}, err
+		return err
 	}
 	m.Manifest, m.Stored = u.ref, int64(u.StoredBytes)
-	return r.Images.Enter(ctx, tenant, m)
+	return r.Images.Describe(ctx, m)
+}
+
+// PutImage stores a new build and [images.Catalog.Enter]s it, which a confined worker may not.
+func (r *Repo) PutImage(ctx context.Context, tenant string, m images.Image, blocks page.Change) (images.Entry, error) {
+	m.Build = format.NewBuild("")
+	if err := r.PutBuild(ctx, tenant, m, blocks); err != nil {
+		return images.Entry{}, err
+	}
+	return r.Images.Enter(ctx, tenant, m.ID, m.Build)
 }
 
 // Room says how full the store is.

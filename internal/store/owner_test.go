@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"io"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/images"
 )
 
 // A keyedCluster holds workers to their own actors. Its actor "a" is that of the worker "owner".
@@ -160,26 +160,23 @@ func TestARepeatedHandoverGetsTheFirstAnswer(t *testing.T) {
 	})
 }
 
-func TestAWorkerChangesNoWholeHostFileOrImage(t *testing.T) {
+func TestAWorkerChangesOnlyItsOwnUnfinishedBuilds(t *testing.T) {
 	t.Parallel()
 	c, ctx := startKeyedCluster(t, 3), t.Context()
-	worker := c.clientWith(c.key.ForWorker("other"))
-	for part, last := range map[string]string{"hostfiles/hash/0": "hostfiles/hash/count", "imagedata/build/1": "imagedata/build/image"} {
-		must(worker.Put(ctx, part, []byte("x"), blob.Condition{}))
-		must(worker.Put(ctx, last, []byte("x"), blob.Condition{}))
-		for _, key := range []string{part, last} {
-			if _, err := worker.Put(ctx, key, nil, blob.Condition{}); !errors.Is(err, blob.ErrNotOwner) || worker.Delete(ctx, key) == nil {
-				t.Errorf("it has changed %s: %v", key, err)
-			}
+	worker, own, others := c.clientWith(c.key.ForWorker("other")), images.BuildPrefix(format.NewBuild("other")), images.BuildPrefix(format.NewBuild("owner"))
+	must(worker.Put(ctx, own+"1", []byte("x"), blob.Condition{}))
+	must(worker.Put(ctx, own+"image", []byte("x"), blob.Condition{}))
+	tag := must(c.admin.Put(ctx, "images/@tenant/id", []byte("x"), blob.Condition{}))
+	for key, cond := range map[string]blob.Condition{
+		own + "1": {}, own + "image": {}, others + "1": {}, others + "image": {}, others + "@other/1": {},
+		"images/@tenant/id": {ETag: tag}, "images/@other/new": {Absent: true},
+	} {
+		if _, err := worker.Put(ctx, key, nil, cond); !errors.Is(err, blob.ErrNotOwner) || worker.Delete(ctx, key) == nil {
+			t.Errorf("it has changed %s: %v", key, err)
 		}
-	}
-	repo, content := snapshot.NewRepo(worker), func() (io.ReadCloser, error) { return io.NopCloser(strings.NewReader("x")), nil }
-	overtaken := func() (io.ReadCloser, error) {
-		must(0, repo.Packs.PutHostFile(ctx, "raced", content))
-		return content()
-	}
-	if err := repo.Packs.PutHostFile(ctx, "raced", overtaken); err != nil {
-		t.Errorf("the second to store a host file failed: %v", err)
+		if _, err := worker.Commit(ctx, blob.Commit{Key: key, Data: []byte("y"), Condition: cond}); !errors.Is(err, blob.ErrNotOwner) {
+			t.Errorf("a commit to %s gave %v", key, err)
+		}
 	}
 }
 

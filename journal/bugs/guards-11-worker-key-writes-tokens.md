@@ -116,3 +116,45 @@ With no newer controller up, still nothing starts: a version never falls.
 
 Only read: grants hold no time, so no clock matters; a refused claim is a failed start, which the leader repeats with a new grant. No other maker's service was run.
 A leader writes `access/confined` once in its term. So after a store is put back from a backup that lacks it, workers are not confined until the next election.
+
+## Host files, images and the mark
+
+By a model that had written none of the above. This replaces what "Left" says of them, and the line above. All of it holds once workers are confined.
+
+### Each part of a host file proves itself
+
+A file is many objects in different groups, so no one operation can check them all and close them to writes. All but the last of these were only reasoned.
+
+| Way | Verdict |
+|---|---|
+| The store hashes the parts when the count comes | A put that was admitted earlier can land afterwards, and its sender chooses when. |
+| Parts may only be created, and the store deletes a set that fails | One wrong part keeps every actor with that file unsaved. And one check's deletion races with another's success. |
+| Workers upload to a place of their own, and the store checks and copies | Sound. It takes two more readings and one more writing, within one request, and a collection of leftovers. |
+| A controller does that | A first checkpoint would need the controllers. |
+| **Each part carries the state of SHA-256 before it** | Chosen. |
+
+A part is a whole number of the hash's blocks. From its state the last part must lead to the hash in its key, and any other to the state that the next part was accepted with. The first must begin at the initial state.
+So parts go last to first, and a wrong one needs a preimage of the compression function. The padding holds the length, which fixes the last part's number. A count needs all its parts, and the last must be short.
+Nothing wrong ever lands, so there is no window, nothing to squat on and nothing to repair. The state is S3 metadata, so the objects' bytes are as before and any release reads them.
+Commits, multipart uploads and direct uploads do not show the store the content, and are refused for these keys. A part may expand to 8 MiB at most there.
+
+**Found on the way.** A worker took every refusal for "another has finished first". With refusals of a second kind that would have acknowledged a checkpoint without its file. It now looks for the count. The same goes for an image's description.
+
+**Cost.** The parts of one file are compressed eight at a time, but stored one after the other, and through a store node. That is once for each file in a cluster's life. A binary of 108 MB took 0.61 to 0.85 s in four runs, against 0.36 to 0.43 s to hash it and store it in parallel, as a seed is. That was with three store nodes in one process, on four cores of a busy machine. On a distant service each 4 MiB costs a round trip.
+
+### The leader enters images
+
+The leader names the build, with the importer's name after an `@`, and the store lets only that worker write it. The leader then makes the entry, and no confined worker writes under `images/`.
+The plan was for the worker to answer with its build's name. But then it could name another tenant's, which the leader would delete as a spare. And any worker could list an unfinished build, and write its packs or its description first.
+
+A worker of 235eed42 ignores the header and makes the entry itself; the leader finds no such build, and reads the entry. Without the header a newer worker does the same. A worker that is too old for the cluster is no longer chosen.
+An import that waited for another of the same image would have built it again before the leader had entered the first. So it waits up to 5 s for the entry.
+
+### The mark
+
+The leader reads `access/confined` every 3 s, and writes it if it is missing. Writing it after each recovery would miss a store that was put back unnoticed.
+
+**Left.** An importer is trusted with the image that it is asked for, as a worker is with its actors: only a second unpacking could check it. Any worker reads every snapshot, as it may have to restore any. The manual says both.
+A host file that was stored before the confinement is checked only by `fsck` and by each restore. A worker of 235eed42 in a cluster at version 5 can store no host file; it gets no actors there either.
+
+**Tests.** `TestAWorkerStoresNoWrongHostFile` and `TestAHostFileCountsAsStoredOnlyIfSomeWorkerHasStoredIt` replace the known test. `TestAWorkerChangesOnlyItsOwnUnfinishedBuilds`. On a cluster, `TestImportsOfOneImageLeaveOneBuild`, which with `-old` also has an old leader and old workers, and a step in `TestAWorkerIsHeldToItsActorsAndStillCollectsThoseThatLeave`.

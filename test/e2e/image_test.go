@@ -21,11 +21,13 @@ import (
 	oci "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/remote"
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
+	"golang.org/x/sync/errgroup"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 	"github.com/stet-run/stet/internal/host/image/imagetest"
 	"github.com/stet-run/stet/internal/node/network/networktest"
+	"github.com/stet-run/stet/internal/snapshot/format"
 )
 
 func testImage(t *testing.T, config oci.Config, layers ...[]imagetest.Entry) oci.Image {
@@ -100,6 +102,52 @@ func TestAnImageRunsAsWithDockerAndOutlivesItsSource(t *testing.T) {
 	c.Run("rm", "child")
 	c.Run("image", "rm", id.String())
 	fails(t, c, "no image has the id", "run", "--name", "a", "--image", id.String())
+}
+
+// Before version 5 the worker gives a tenant its image, and from then on the leader does.
+func TestImportsOfOneImageLeaveOneBuild(t *testing.T) {
+	t.Parallel()
+	mixes := map[string][]string{"confined": nil}
+	if *oldBinary != "" {
+		mixes["old leader"] = []string{"worker-1", "worker-2", "store-1", "store-2", "store-3"}
+		mixes["old workers"] = []string{"controller-1", "controller-2", "controller-3", "store-1", "store-2", "store-3"}
+	}
+	archive := filepath.Join(t.TempDir(), "image.tar")
+	must(t, tarball.WriteToFile(archive, name.MustParseReference("test"), testImage(t, oci.Config{Cmd: []string{"sleep", "infinity"}})))
+	data, err := os.ReadFile(archive)
+	must(t, err)
+	for mix, upgraded := range mixes {
+		t.Run(mix, func(t *testing.T) {
+			c := localtest.New(t)
+			if upgraded == nil {
+				c.Up("--workers", "2")
+				awaitConfinement(t, c)
+			} else {
+				c.With(*oldBinary).Up("--workers", "2")
+				replace(c, upgraded)
+			}
+			var imports errgroup.Group
+			api, ids := c.Client(), make([]string, 4)
+			for i := range ids {
+				imports.Go(func() error {
+					image, err := api.ImportImage(t.Context(), "test", func(w io.Writer) error { _, err := w.Write(data); return err })
+					ids[i] = image.GetId()
+					return err
+				})
+			}
+			must(t, imports.Wait())
+			builds := map[string]bool{}
+			for o, err := range storeAs(t, c, "store-1").List(t.Context(), format.BuildsPrefix) {
+				must(t, err)
+				builds[filepath.Dir(o.Key)] = true
+			}
+			if len(builds) != 1 {
+				t.Errorf("the builds are %v", builds)
+			}
+			c.Run("run", "--name", "a", "--image", ids[0])
+			c.Checkpoint("a")
+		})
+	}
 }
 
 func TestPrivateImagesNeedCredentialsAndStayWithTheirTenant(t *testing.T) {

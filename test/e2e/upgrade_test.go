@@ -182,6 +182,15 @@ func upgrade(t *testing.T, order []string) {
 	expect(t, parked+"/add", 2)
 }
 
+// replace starts nodes again with the cluster's own binary, one at a time.
+func replace(c *localtest.Cluster, nodes []string) {
+	for _, node := range nodes {
+		c.Run("fault", "kill", node)
+		c.Run("fault", "start", node)
+		c.AwaitReady()
+	}
+}
+
 // A lease is short only where worker and controllers both know how. In every mix a cut-off host is replaced, and heard no more.
 func TestMixedReleasesFailOver(t *testing.T) {
 	t.Parallel()
@@ -198,11 +207,7 @@ func TestMixedReleasesFailOver(t *testing.T) {
 			c := localtest.New(t)
 			old := c.With(*oldBinary)
 			old.Up("--workers", "2")
-			for _, node := range upgraded {
-				c.Run("fault", "kill", node)
-				c.Run("fault", "start", node)
-				c.AwaitReady()
-			}
+			replace(c, upgraded)
 			outside := listen(t, c)
 			old.Run("run", "--name", "a", "--node", "worker-1", "--", "python3", "-c", shouter, networktest.Public.String())
 			c.Eventually(outside.hasHeard("1"))

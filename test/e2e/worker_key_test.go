@@ -49,6 +49,8 @@ func TestAWorkerIsHeldToItsActorsAndStillCollectsThoseThatLeave(t *testing.T) {
 		}
 	}
 	c.Eventually(refused(second))
+	must(t, storeAs(t, c, "store-1").Delete(ctx, heads.ConfinedKey)) // As a backup from before the upgrade would.
+	awaitConfinement(t, c)
 
 	c.Run("suspend", "a")
 	must(t, refused(first)())

@@ -15,12 +15,13 @@ import (
 const knowsGrants version.Version = 5
 
 // confineWorkers has the store hold each worker to its own actors, as soon as all nodes know grants.
+// It goes on looking for the mark, which a store loses if it is put back to an earlier state.
 func (ms *Members) confineWorkers() {
-	for ok := true; ok; ok = timers.Sleep(ms.t.ctx, time.Second) == nil {
-		var known bool
+	for rest := time.Duration(0); timers.Sleep(ms.t.ctx, rest) == nil; {
+		var known, marked bool
 		ms.t.look(func(time.Duration) { known = ms.t.sched.Version() >= knowsGrants })
-		if known && ms.writeJSON(ms.t.ctx, heads.ConfinedKey, true) == nil {
-			return
+		if rest = time.Second; known && ms.readJSON(ms.t.ctx, heads.ConfinedKey, &marked) == nil && (marked || ms.writeJSON(ms.t.ctx, heads.ConfinedKey, true) == nil) {
+			rest = recoveryPoll
 		}
 	}
 }

@@ -186,6 +186,8 @@ type NodeView struct {
 	Empty bool
 	// Uninformed says that it answers, and has yet to hear that its cordon has begun or ended.
 	Uninformed bool
+	// TooOld says that its release is below the cluster's version.
+	TooOld bool
 	// Forwarded lists the connections that it forwards for actors that have left.
 	Forwarded []Forwarded
 }
@@ -243,7 +245,7 @@ func (s *Scheduler) Node(now time.Duration, name string) (NodeView, bool) {
 			v.Reason = cmp.Or(v.Reason, "it has been slow, and is the last choice")
 		}
 	}
-	if s.answers(n.current) && s.tooOld(n) {
+	if v.TooOld = s.answers(n.current) && s.tooOld(n); v.TooOld {
 		v.Reason = cmp.Or(v.Reason, "its release is too old for the cluster: upgrade it")
 	}
 	if s.answers(n.current) && n.hidden {

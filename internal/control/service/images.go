@@ -25,6 +25,7 @@ import (
 	"github.com/stet-run/stet/internal/control/wire"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/images"
 )
@@ -41,19 +42,20 @@ type imageService struct {
 }
 
 // importer chooses the worker that unpacks an image. Equal seeds give the same worker, which does the work once.
-func (svc imageService) importer(ctx context.Context, seed uint64) (api.ImageServiceClient, error) {
+// It also names the build, which no other worker can write.
+func (svc imageService) importer(ctx context.Context, seed uint64) (_ api.ImageServiceClient, build string, _ error) {
 	if err := svc.term.Informed(ctx); err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	if _, err := svc.quotas.admit(ctx, caller.Tenant(ctx)); err != nil {
-		return nil, err
+		return nil, "", err
 	}
-	var address string
+	var worker, address string
 	var best uint64
 	look := func(s leader.State) {
 		for name, n := range s.Workers {
-			if rank := xxh3.HashStringSeed(name, seed); n.State == "ready" && rank >= best {
-				address, best = n.Address, rank
+			if rank := xxh3.HashStringSeed(name, seed); n.State == "ready" && !n.TooOld && rank >= best {
+				worker, address, best = name, n.Address, rank
 			}
 		}
 	}
@@ -61,39 +63,52 @@ func (svc imageService) importer(ctx context.Context, seed uint64) (api.ImageSer
 	// A worker may be a moment from joining.
 	for began := time.Now(); address == "" && time.Since(began) < lease.TTL; svc.term.Read(look) {
 		if err := timers.Sleep(ctx, 100*time.Millisecond); err != nil {
-			return nil, err
+			return nil, "", err
 		}
 	}
 	if address == "" {
-		return nil, rpc.Errorf(connect.CodeFailedPrecondition, "no worker is ready: start one")
+		return nil, "", rpc.Errorf(connect.CodeFailedPrecondition, "no worker is ready: start one")
 	}
-	return api.NewImageServiceClient(svc.clients.Workers, "https://"+address), nil
+	return api.NewImageServiceClient(svc.clients.Workers, "https://"+address), format.NewBuild(worker), nil
 }
 
-// imported passes on a worker's answer.
-func imported(res *connect.Response[v1.Image], err error) (*connect.Response[v1.Image], error) {
+// imported takes a worker's answer, and gives the caller the build. There is none if the worker has found an entry, or made one itself.
+func (svc imageService) imported(ctx context.Context, build string, res *connect.Response[v1.Image], err error) (*connect.Response[v1.Image], error) {
 	if rpc.Passing(err) {
 		return nil, rpc.Errorf(connect.CodeUnavailable, "lost the worker that unpacks the image: %s", rpc.Message(err))
 	} else if err != nil {
 		return nil, rpc.Errorf(connect.CodeOf(err), "%s", rpc.Message(err))
 	}
-	return connect.NewResponse(res.Msg), nil
+	enter := func(ctx context.Context, tenant, id string) (images.Entry, error) {
+		return svc.repo.Images.Enter(ctx, tenant, id, build)
+	}
+	// With an entry, only the deletion of a spare build can have failed, which a collection finds.
+	if e, err := svc.image(context.WithoutCancel(ctx), res.Msg.Id, enter); err != nil && e.Build == "" && !errors.Is(err, blob.ErrNotFound) {
+		return nil, err
+	}
+	found, err := svc.GetImage(ctx, connect.NewRequest(&v1.ImageRequest{Id: res.Msg.Id}))
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		return nil, rpc.Errorf(connect.CodeAborted, "the image has just been removed: try again")
+	}
+	return found, err
 }
 
 // PullImage implements the API.
 func (svc imageService) PullImage(ctx context.Context, req *connect.Request[v1.PullImageRequest]) (*connect.Response[v1.Image], error) {
-	worker, err := svc.importer(ctx, xxh3.HashString(req.Msg.Reference))
+	worker, build, err := svc.importer(ctx, xxh3.HashString(req.Msg.Reference))
 	if err != nil {
 		return nil, err
 	}
 	pull := connect.NewRequest(req.Msg)
 	pull.Header().Set(wire.Tenant, caller.Tenant(ctx))
-	return imported(worker.PullImage(ctx, pull))
+	pull.Header().Set(wire.Build, build)
+	res, err := worker.PullImage(ctx, pull)
+	return svc.imported(ctx, build, res, err)
 }
 
 // ImportImage implements the API.
 func (svc imageService) ImportImage(ctx context.Context, user *connect.ClientStream[v1.ImportImageRequest]) (*connect.Response[v1.Image], error) {
-	worker, err := svc.importer(ctx, rand.Uint64())
+	worker, build, err := svc.importer(ctx, rand.Uint64())
 	if err != nil {
 		return nil, err
 	}
@@ -101,6 +116,7 @@ func (svc imageService) ImportImage(ctx context.Context, user *connect.ClientStr
 	defer cancel()
 	stream := worker.ImportImage(ctx)
 	stream.RequestHeader().Set(wire.Tenant, caller.Tenant(ctx))
+	stream.RequestHeader().Set(wire.Build, build)
 	for user.Receive() && stream.Send(user.Msg()) == nil { // If a send fails, the answer says why.
 	}
 	if err := user.Err(); err != nil {
@@ -108,7 +124,8 @@ func (svc imageService) ImportImage(ctx context.Context, user *connect.ClientStr
 		_, _ = stream.CloseAndReceive()
 		return nil, err
 	}
-	return imported(stream.CloseAndReceive())
+	res, err := stream.CloseAndReceive()
+	return svc.imported(ctx, build, res, err)
 }
 
 // image reads the caller's entry for an image with find.

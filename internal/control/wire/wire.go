@@ -38,6 +38,10 @@ const SavedAnswer = "Stet-Recall"
 // Tenant names the header that tells a worker for whom it imports an image.
 const Tenant = "Stet-Tenant"
 
+// Build names the header that tells it as which build. The leader then enters that itself, and takes only the image's ID from the answer.
+// A leader of version 4 sends none.
+const Build = "Stet-Build"
+
 // Image describes a stored image.
 func Image(e images.Entry) *v1.Image {
 	return &v1.Image{Id: e.ID, Source: e.Source, SizeBytes: e.Size, StoredBytes: e.Stored, LastUsed: timestamppb.New(e.Used)}

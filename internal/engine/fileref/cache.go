@@ -73,7 +73,7 @@ func OpenCache(dir string, fetch func(context.Context, HostFile, io.Writer) erro
 
 // Open returns the content of a file that a recent cut listed. If the host has
 // replaced it since, Open or a read fails, and the next cut keeps a copy.
-func (c *Cache) Open(h HostFile) (io.ReadCloser, error) {
+func (c *Cache) Open(h HostFile) (*Content, error) {
 	f, err := os.Open(c.pathOf(h.Hash))
 	if errors.Is(err, fs.ErrNotExist) {
 		f, err = os.OpenFile(h.Path, os.O_RDONLY|unix.O_NONBLOCK, 0)
@@ -81,7 +81,7 @@ func (c *Cache) Open(h HostFile) (io.ReadCloser, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &verifier{file: f, want: h, sum: sha256.New()}, nil
+	return &Content{file: f, want: h, sum: sha256.New()}, nil
 }
 
 // known is identify for the usual case: a build that has been read before, and that the host still has.

@@ -9,15 +9,15 @@ import (
 	"os"
 )
 
-// A verifier reads a host file, and ends in an error unless it had the expected content.
-type verifier struct {
+// A Content reads a host file. Read fails at its end unless it is the build that was wanted. ReadAt does not.
+type Content struct {
 	file *os.File
 	want HostFile
 	sum  hash.Hash
 	read int64
 }
 
-func (v *verifier) Read(p []byte) (int, error) {
+func (v *Content) Read(p []byte) (int, error) {
 	n, err := v.file.Read(p)
 	v.sum.Write(p[:n])
 	v.read += int64(n)
@@ -30,7 +30,11 @@ func (v *verifier) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (v *verifier) Close() error { return v.file.Close() }
+// ReadAt implements [io.ReaderAt].
+func (v *Content) ReadAt(p []byte, off int64) (int, error) { return v.file.ReadAt(p, off) }
+
+// Close implements [io.Closer].
+func (v *Content) Close() error { return v.file.Close() }
 
 func (h HostFile) check(sum hash.Hash) error {
 	if hex.EncodeToString(sum.Sum(nil)) != h.Hash {

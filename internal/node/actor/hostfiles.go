@@ -3,11 +3,11 @@ package actor
 import (
 	"context"
 	"fmt"
-	"io"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
 
 // A savedFile lets one actor at a time find out whether the store holds a host file.
@@ -40,7 +40,7 @@ func (in *saver) saveHostFiles(ctx context.Context, files []fileref.HostFile) er
 			case <-ctx.Done():
 				return context.Cause(ctx)
 			}
-			if err := h.repo.Packs.PutHostFile(ctx, f.Hash, func() (io.ReadCloser, error) { return h.hostFiles.Open(f) }); err != nil {
+			if err := h.repo.Packs.PutHostFile(ctx, f.Hash, func() (packstore.Content, error) { return h.hostFiles.Open(f) }); err != nil {
 				return fmt.Errorf("save host file %s: %w", f.Path, err)
 			}
 			if in.savedFiles.Store(f.Hash, true); !entry.noted {

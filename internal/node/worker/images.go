@@ -18,6 +18,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/wire"
 	"github.com/stet-run/stet/internal/host/image"
 	"github.com/stet-run/stet/internal/host/sandbox"
@@ -31,6 +32,7 @@ import (
 
 const (
 	importTimeout = time.Hour
+	entryPatience = 5 * time.Second
 	maxSource     = 512
 )
 
@@ -74,7 +76,7 @@ func (m *importer) PullImage(ctx context.Context, req *connect.Request[v1.PullIm
 	if err != nil {
 		return nil, rpc.Errorf(connect.CodeFailedPrecondition, "pull the image: %.1000s", text(err.Error()))
 	}
-	return m.keep(ctx, end, tenant, req.Msg.Reference, found)
+	return m.keep(ctx, end, req.Header(), req.Msg.Reference, found)
 }
 
 // ImportImage implements the API.
@@ -111,7 +113,7 @@ func (m *importer) ImportImage(ctx context.Context, stream *connect.ClientStream
 	if err != nil {
 		return nil, badImage(err)
 	}
-	return m.keep(ctx, end, tenant, upload.source, found)
+	return m.keep(ctx, end, stream.RequestHeader(), upload.source, found)
 }
 
 func badImage(err error) error {
@@ -165,7 +167,8 @@ func (m *importer) spool(ctx context.Context, file *os.File, archive io.Reader) 
 }
 
 // keep stores an image for a tenant, unless the tenant has it. End ends ctx, and with that any download of a layer.
-func (m *importer) keep(ctx context.Context, end context.CancelCauseFunc, tenant, source string, found *image.Image) (*connect.Response[v1.Image], error) {
+func (m *importer) keep(ctx context.Context, end context.CancelCauseFunc, order http.Header, source string, found *image.Image) (*connect.Response[v1.Image], error) {
+	tenant, build := order.Get(wire.Tenant), order.Get(wire.Build)
 	mine, key := make(chan struct{}), tenant+"/"+found.ID
 	for other, busy := m.building.LoadOrStore(key, mine); busy; other, busy = m.building.LoadOrStore(key, mine) {
 		select {
@@ -174,12 +177,18 @@ func (m *importer) keep(ctx context.Context, end context.CancelCauseFunc, tenant
 			return nil, ctx.Err()
 		}
 	}
-	defer close(mine)
-	defer m.building.Delete(key)
+	var awaited bool
+	defer func() { go m.release(context.WithoutCancel(ctx), tenant, found.ID, awaited) }()
 
-	entry, err := m.repo.Images.Use(ctx, tenant, found.ID)
+	find := m.repo.Images.Get
+	if build == "" {
+		find = m.repo.Images.Use
+	}
+	entry, err := find(ctx, tenant, found.ID)
 	if errors.Is(err, heads.ErrNotFound) {
-		entry, err = m.build(ctx, end, tenant, strings.ToValidUTF8(source[:min(len(source), maxSource)], ""), found)
+		source = strings.ToValidUTF8(source[:min(len(source), maxSource)], "")
+		entry, err = m.build(ctx, end, tenant, images.Image{ID: found.ID, Build: build, Source: source, Config: found.Config}, found)
+		awaited = err == nil
 	}
 	if err != nil && errors.Is(context.Cause(ctx), errTurnOver) {
 		err = errTurnOver
@@ -187,7 +196,19 @@ func (m *importer) keep(ctx context.Context, end context.CancelCauseFunc, tenant
 	return connect.NewResponse(wire.Image(entry)), err
 }
 
-func (m *importer) build(ctx context.Context, end context.CancelCauseFunc, tenant, source string, found *image.Image) (entry images.Entry, _ error) {
+// release lets the next import of an image begin. If the leader is about to enter a build, it waits for that, or the next would build again.
+func (m *importer) release(ctx context.Context, tenant, id string, awaited bool) {
+	ctx, cancel := context.WithTimeout(ctx, entryPatience)
+	defer cancel()
+	for awaited {
+		_, err := m.repo.Images.Get(ctx, tenant, id)
+		awaited = err != nil && timers.Sleep(ctx, 20*time.Millisecond) == nil
+	}
+	turn, _ := m.building.LoadAndDelete(tenant + "/" + id)
+	close(turn.(chan struct{}))
+}
+
+func (m *importer) build(ctx context.Context, end context.CancelCauseFunc, tenant string, description images.Image, found *image.Image) (entry images.Entry, _ error) {
 	done, err := m.shares.build(ctx, tenant, end)
 	if err != nil {
 		return entry, err
@@ -207,6 +228,9 @@ func (m *importer) build(ctx context.Context, end context.CancelCauseFunc, tenan
 		return entry, badImage(err)
 	}
 	defer disk.Close()
-	description := images.Image{ID: found.ID, Source: source, Config: found.Config, DiskSize: disk.Size, Size: int64(disk.Blocks.Written.Len())}
-	return m.repo.PutImage(ctx, tenant, description, disk.Blocks)
+	description.DiskSize, description.Size = disk.Size, int64(disk.Blocks.Written.Len())
+	if description.Build == "" {
+		return m.repo.PutImage(ctx, tenant, description, disk.Blocks)
+	}
+	return images.Entry{Image: description}, m.repo.PutBuild(ctx, tenant, description, disk.Blocks)
 }

@@ -35,7 +35,12 @@ type Condition struct {
 	ETag string
 	// Leave, if positive, has Stet's own store, or a [Metered] one, refuse a [Store.Put] with [ErrFull] unless so many bytes stay free.
 	Leave int64
+	// Proof, if not empty, is kept with the object of a [Store.Put]. Stet's own store judges a part of a host file by it.
+	Proof string
 }
+
+// ProofHeader carries a [Condition]'s Proof.
+const ProofHeader = "X-Amz-Meta-Stet-Proof"
 
 // An Object is one entry of a listing.
 type Object struct {

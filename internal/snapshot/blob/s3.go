@@ -136,7 +136,7 @@ func (b *bucket) Put(ctx context.Context, key string, data []byte, cond Conditio
 	if repeatable && len(data) < MaxCarried && len(b.endpoints) > 1 {
 		return b.swapHedged(ctx, key, data, cond)
 	}
-	if cond.ETag == "" && !cond.Absent && len(data) >= MinDirect && len(data) <= MaxDirect && b.direct() && !b.uplink.narrow(time.Now()) {
+	if cond.ETag == "" && !cond.Absent && cond.Proof == "" && len(data) >= MinDirect && len(data) <= MaxDirect && b.direct() && !b.uplink.narrow(time.Now()) {
 		if etag, err = b.putDirect(ctx, key, data, cond.Leave); errors.Is(err, ErrFull) && cond.Leave <= 0 {
 			b.room.refused()
 		}
@@ -172,6 +172,9 @@ func (b *bucket) put(ctx context.Context, e *endpoint, key string, data []byte, 
 		in.IfMatch = new(strings.Trim(cond.ETag, `"`)) // Ceph's gateway takes the quotes for part of the tag.
 	}
 	options := []func(*s3.Options){s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)}
+	if cond.Proof != "" {
+		options = append(options, s3.WithAPIOptions(smithyhttp.SetHeaderValue(ProofHeader, cond.Proof)))
+	}
 	leaves := cond.Leave > 0 && b.groups() > 0
 	if leaves {
 		options = append(options, s3.WithAPIOptions(smithyhttp.SetHeaderValue(LeaveHeader, fmt.Sprint(cond.Leave))))

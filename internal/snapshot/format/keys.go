@@ -3,8 +3,10 @@ package format
 import (
 	"crypto/rand"
 	"encoding/hex"
+	"fmt"
 	"path"
 	"strings"
+	"time"
 )
 
 // CountName ends the key of the object that makes a file exist.
@@ -62,4 +64,22 @@ func LastOf(key string) string {
 		}
 	}
 	return ""
+}
+
+// IsOfHostFile reports whether a key is that of a host file's part or count.
+func IsOfHostFile(key string) bool {
+	return strings.HasPrefix(key, HostFilesPrefix) && LastOf(key) != ""
+}
+
+// EntriesPrefix begins the keys by which tenants have their images.
+const EntriesPrefix = "images/"
+
+// NewBuild returns a name for a build that only this worker may write. It has never been used, and starts with its time.
+func NewBuild(worker string) string { return fmt.Sprint(time.Now().Unix(), "-", NewID(), "@", worker) }
+
+// BuilderOf returns the worker that may write a key of a build.
+func BuilderOf(key string) string {
+	build, _, _ := strings.Cut(strings.TrimPrefix(key, BuildsPrefix), "/")
+	_, worker, _ := strings.Cut(build, "@")
+	return worker
 }

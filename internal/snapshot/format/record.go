@@ -109,7 +109,21 @@ func EncodeRecord(v any) ([]byte, error) {
 
 // DecodeRecord undoes [EncodeRecord]. Any error is an [ErrCorrupt].
 func DecodeRecord(stored []byte, v any) error {
-	plain, err := decompress(stored, nil)
+	return decodeRecord(decompress, stored, v)
+}
+
+// DecodeRecordUpTo is for a record from a stranger, and refuses one that expands beyond limit.
+func DecodeRecordUpTo(limit uint64, stored []byte, v any) error {
+	d, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(limit))
+	if err != nil {
+		return err
+	}
+	defer d.Close()
+	return decodeRecord(d.DecodeAll, stored, v)
+}
+
+func decodeRecord(expand func(stored, dst []byte) ([]byte, error), stored []byte, v any) error {
+	plain, err := expand(stored, nil)
 	if err == nil {
 		err = decoding.Unmarshal(plain, v)
 	}

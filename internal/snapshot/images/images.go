@@ -29,7 +29,7 @@ type Catalog struct {
 func New(packs *packstore.Store) *Catalog { return &Catalog{store: packs.Bucket(), packs: packs} }
 
 const (
-	imagePrefix = "images/"
+	imagePrefix = format.EntriesPrefix
 	// ImportLimit bounds the time from the start of a build to its entry.
 	ImportLimit = 6 * time.Hour
 )
@@ -63,17 +63,25 @@ type Entry struct {
 	key, etag string
 }
 
-// Enter gives a tenant the build that m describes, whose packs are stored.
-// If the tenant has the image by then, it deletes the build and returns that entry.
-func (c *Catalog) Enter(ctx context.Context, tenant string, m Image) (Entry, error) {
-	if e, err := c.Get(ctx, tenant, m.ID); err == nil { // A worker cannot delete a build that has its description.
-		return e, c.deleteBuild(ctx, m.Build)
+// Describe ends the build that m describes, whose packs are stored.
+func (c *Catalog) Describe(ctx context.Context, m Image) error {
+	// The refusal is that of a repeated write, as nobody else may store this one.
+	err := c.packs.PutSealed(ctx, BuildPrefix(m.Build)+format.DescriptionName, m)
+	if errors.Is(err, blob.ErrNotOwner) {
+		_, err = c.Build(ctx, m.Build)
 	}
-	err := packstore.UnlessFinished(c.packs.PutSealed(ctx, BuildPrefix(m.Build)+format.DescriptionName, m))
+	return err
+}
+
+// Enter gives a tenant a build of an image, or [blob.ErrNotFound] if that has no description.
+// If the tenant has the image by then, it deletes the build and returns that entry.
+func (c *Catalog) Enter(ctx context.Context, tenant, id, build string) (Entry, error) {
+	m, err := c.Build(ctx, build)
+	m.ID, m.Build = id, build // Its builder must not have another's entered, or deleted.
 	for err == nil {
 		var e Entry
 		if e, err = c.readEntry(ctx, entriesPrefix(tenant)+m.ID); err == nil && e.Build != m.Build && !e.Removed {
-			return e, packstore.UnlessFinished(c.deleteBuild(ctx, m.Build)) // A collection finds what that leaves.
+			return e, c.deleteBuild(ctx, m.Build)
 		} else if err != nil || !e.Removed {
 			return e, err
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -26,62 +25,12 @@ const (
 
 // PutSeed stores the archive that fills an actor's /app at its first start.
 func (ps *Store) PutSeed(ctx context.Context, id string, archive io.Reader) error {
-	return ps.putFile(ctx, format.SeedPrefix(id), archive, func([]byte) error { return nil })
+	return ps.putFile(ctx, format.SeedPrefix(id), archive)
 }
 
 // GetSeed writes an actor's archive to w. It is collected after the first commit.
 func (ps *Store) GetSeed(ctx context.Context, id string, w io.Writer) error {
 	return ps.getFile(ctx, format.SeedPrefix(id), w)
-}
-
-// PutHostFile stores a host's file under the hash of its content, unless it is there.
-// All actors share these files, and nothing collects them. A reader must fail, at its end at the latest, unless its content has that hash.
-func (ps *Store) PutHostFile(ctx context.Context, hash string, open func() (io.ReadCloser, error)) error {
-	if err := ps.FindHostFile(ctx, hash); !errors.Is(err, blob.ErrNotFound) {
-		return err
-	}
-	// Only the reader's end shows that it had the right content, and another worker may have stored these parts by then.
-	// So they are read twice, and each is stored only if it is as it was in a reading that ended well.
-	var sums []xxh3.Uint128
-	err := withContent(open, func(content io.Reader) error {
-		return eachPart(ctx, content, func(part []byte) error {
-			sums = append(sums, xxh3.Hash128(part))
-			return nil
-		})
-	})
-	if err != nil {
-		return err
-	}
-	err = withContent(open, func(content io.Reader) error {
-		return ps.putFile(ctx, format.HostFilePrefix(hash), content, func(part []byte) error {
-			if len(sums) == 0 || sums[0] != xxh3.Hash128(part) {
-				return errors.New("the file changed while it was being saved")
-			}
-			sums = sums[1:]
-			return nil
-		})
-	})
-	return UnlessFinished(err)
-}
-
-func withContent(open func() (io.ReadCloser, error), use func(io.Reader) error) error {
-	content, err := open()
-	if err != nil {
-		return err
-	}
-	defer content.Close()
-	return use(content)
-}
-
-// FindHostFile returns [blob.ErrNotFound] unless a host file counts as stored. It reads none of its parts.
-func (ps *Store) FindHostFile(ctx context.Context, hash string) error {
-	_, err := ps.partCount(ctx, format.HostFilePrefix(hash))
-	return err
-}
-
-// GetHostFile writes the host file with that hash to w.
-func (ps *Store) GetHostFile(ctx context.Context, hash string, w io.Writer) error {
-	return ps.getFile(ctx, format.HostFilePrefix(hash), w)
 }
 
 // eachPart passes on the parts of a file, of which only the last is short.
@@ -98,15 +47,11 @@ func eachPart(ctx context.Context, content io.Reader, use func(part []byte) erro
 	return ctx.Err()
 }
 
-// putFile stores a file, unless check refuses one of its parts.
-func (ps *Store) putFile(ctx context.Context, prefix string, content io.Reader, check func(part []byte) error) error {
+func (ps *Store) putFile(ctx context.Context, prefix string, content io.Reader) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelParts)
 	var count uint64
 	readErr := eachPart(groupCtx, content, func(part []byte) error {
-		if err := check(part); err != nil {
-			return err
-		}
 		key := fmt.Sprint(prefix, count)
 		count++
 		group.Go(func() error { return ps.PutSealed(groupCtx, key, part) })
@@ -143,29 +88,40 @@ func seal(key string, body []byte) uint64 { return xxh3.HashSeed(body, xxh3.Hash
 
 // PutSealed stores a record as an object of its own, with a checksum that also covers its key.
 func (ps *Store) PutSealed(ctx context.Context, key string, v any) error {
-	var body []byte
-	var err error
-	if late := ps.Compressing(ctx, func() { body, err = format.EncodeRecord(v) }); late != nil {
-		return late
-	}
+	data, err := ps.sealRecord(ctx, key, v)
 	if err != nil {
 		return err
 	}
-	return ps.put(ctx, key, binary.LittleEndian.AppendUint64(body, seal(key, body)))
+	return ps.put(ctx, key, data)
+}
+
+func (ps *Store) sealRecord(ctx context.Context, key string, v any) (body []byte, err error) {
+	if late := ps.Compressing(ctx, func() { body, err = format.EncodeRecord(v) }); late != nil {
+		return nil, late
+	}
+	return binary.LittleEndian.AppendUint64(body, seal(key, body)), err
+}
+
+// unseal returns the record in an object.
+func unseal(key string, data []byte) ([]byte, error) {
+	n := len(data) - 8
+	if n < 0 || seal(key, data[:n]) != binary.LittleEndian.Uint64(data[n:]) {
+		return nil, fmt.Errorf("%w: %s: checksum mismatch", format.ErrCorrupt, key)
+	}
+	return data[:n], nil
 }
 
 // GetSealed reads what [Store.PutSealed] has stored into v.
 func (ps *Store) GetSealed(ctx context.Context, key string, v any) error {
 	return blob.Retry(ctx, PartBytes, func(ctx context.Context) error {
 		data, _, err := ps.store.Get(ctx, key)
+		if err == nil {
+			data, err = unseal(key, data)
+		}
 		if err != nil {
 			return err
 		}
-		n := len(data) - 8
-		if n < 0 || seal(key, data[:n]) != binary.LittleEndian.Uint64(data[n:]) {
-			return fmt.Errorf("%w: %s: checksum mismatch", format.ErrCorrupt, key)
-		}
-		return format.DecodeRecord(data[:n], v)
+		return format.DecodeRecord(data, v)
 	})
 }
 
@@ -195,12 +151,4 @@ func (ps *Store) DropBrokenHostFiles(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// UnlessFinished passes over the refusal to change a host file or an image that is whole.
-func UnlessFinished(err error) error {
-	if errors.Is(err, blob.ErrNotOwner) {
-		return nil
-	}
-	return err
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"net/http"
+	"strings"
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/format"
@@ -14,7 +15,7 @@ import (
 // This file holds a worker to the actors whose heads name it. It takes another's head only with a controller's grant.
 // A commit is judged by this node's own copy of the head, so it waits for no other node unless that is missing or behind.
 
-var errNotOwner = &apiError{http.StatusForbidden, blob.NotOwnerCode, "a worker changes only its own actors, and no host file or image that is whole"}
+var errNotOwner = &apiError{http.StatusForbidden, blob.NotOwnerCode, "a worker changes only its own actors and imports, and stores a host file only with proof of its hash"}
 
 // refuse returns errNotOwner, unless the cluster still has nodes that know no grants.
 func (q *request) refuse() error {
@@ -46,10 +47,12 @@ func (q *request) permitChange(name string, does action) error {
 	if q.worker == "" {
 		return nil
 	}
-	if last := format.LastOf(name); last != "" {
-		if whole, err := q.exists(last); !whole {
-			return err
-		}
+	switch building := strings.HasPrefix(name, format.BuildsPrefix); {
+	case building && format.BuilderOf(name) == q.worker:
+		return q.permitUnfinished(name)
+	case building, strings.HasPrefix(name, format.EntriesPrefix):
+		return q.refuse()
+	case format.IsOfHostFile(name): // Only a plain put shows its content: see [request.proveHostFile].
 		return q.refuse()
 	}
 	switch _, head := format.HeadOf(name); head {
@@ -60,6 +63,14 @@ func (q *request) permitChange(name string, does action) error {
 	default:
 		return q.permitOwner(catalog.ObjectKey(q.bucket, head), does)
 	}
+}
+
+// permitUnfinished refuses a change to a host file or a build that is whole.
+func (q *request) permitUnfinished(name string) error {
+	if whole, err := q.exists(format.LastOf(name)); !whole {
+		return err
+	}
+	return q.refuse()
 }
 
 func (q *request) permitOwner(key string, does action) error {

@@ -33,7 +33,7 @@ var workersRights = map[string]action{
 	"heads/":     write,
 	"data/":      remove,
 	"hostfiles/": write,
-	"images/":    write,
+	"images/":    write, // Only until workers are confined.
 	"imagedata/": remove,
 	"probe/":     remove,
 }

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/store/catalog"
 )
@@ -70,12 +71,17 @@ func (q *request) put(c catalog.Command, spare int64) error {
 		return err
 	}
 	var r io.Reader = b
-	err = q.permitSwap(q.name, c.Condition, "", func() ([]byte, error) {
-		start := make([]byte, min(b.size, heads.TitleSize))
-		_, err := io.ReadFull(b, start)
-		r = io.MultiReader(bytes.NewReader(start), b)
-		return start, err
-	})
+	hostFile := q.worker != "" && c.Upload == "" && format.IsOfHostFile(q.name)
+	if !hostFile {
+		err = q.permitSwap(q.name, c.Condition, "", func() ([]byte, error) {
+			start := make([]byte, min(b.size, heads.TitleSize))
+			_, err := io.ReadFull(b, start)
+			r = io.MultiReader(bytes.NewReader(start), b)
+			return start, err
+		})
+	} else {
+		err = q.permitUnfinished(q.name)
+	}
 	if err != nil {
 		return err
 	}
@@ -85,6 +91,11 @@ func (q *request) put(c catalog.Command, spare int64) error {
 			return err
 		}
 		defer leave()
+	}
+	if hostFile {
+		if r, err = q.proveHostFile(r, c.Object.Header); err != nil {
+			return err
+		}
 	}
 	sum := b.sums["Content-Md5"]
 	if sum == nil && b.size <= maxHashed {
