@@ -28,6 +28,7 @@ Hot actors are 4% of all, and so set the p99. No encoding fits three of them int
 
 These are few deaths, and no p99. The straight run on the quiet machine was ended by our time limit in its second death. No promotion fell into the successor's windows, so its cores leave those out.
 In a window of 100 s that had one, with 2 GiB of files, the store took 13 MB/s and 0.3 cores.
+Earlier runs on the five cores, with builds and tests beside them, lost 9.5 to 18.5 s in five deaths with 1 or 2 GiB of files. One cut was 7.7 s old, and we did not find why.
 
 **The target of 10 s is reached in some deaths and not in all.** The commit adds 1.2 to 1.8 s, during which the volume loads anyway. The largest part left is the climb after the thaw.
 Where the successor shares five cores with three stores, the upload and the load starve each other.
@@ -61,7 +62,7 @@ None of the rejected ones was built, unless it has figures.
 
 | Change | Before | After |
 |---|---|---|
-| Provisional cuts (`6c9c51d4`), 2 GiB of files: the worst age | 123 s | Under 5 |
+| Provisional cuts (`6c9c51d4`), 2 GiB of files: the worst age | 123 s | About 5 |
 | A Start overtakes its standby's rebuild (`7d93a0cb`) | Rebuild + upload | The longer of the two. In the last column above they overlapped for 4.8 s |
 | A requested checkpoint copies frames that are half live as they are (`BenchmarkCommitOfABacklog`) | 219 ms, 48 MB | 59 ms, 60 MB. With 70% live: 139 ms, 52 MB |
 | A hot actor moves to its follower, which does not decode the stale generation | A cold target fetched for about 8 s of a drain's 28 | Not measured |
