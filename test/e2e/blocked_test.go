@@ -154,3 +154,45 @@ func TestFilesCanBeReadAlthoughTheirWorkerLosesTheStoreAsTheyLoad(t *testing.T) 
 	now := c.Inspect("b")
 	t.Logf("it was read on %s in epoch %d, and %s is cut off", now.Node, now.Epoch, node)
 }
+
+func TestAnActorThatCannotBeSavedLeavesTheBufferToItsNeighbours(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "2")
+	c.Run("run", "--name", "a", "--node", "worker-1", "--", "python3", "-uc", `import os, socket, time, zlib
+def wait_for(name):
+    while not os.path.exists(name): time.sleep(0.05)
+with socket.socket() as s:
+    s.bind(("127.0.0.1", 0))
+    s.connect(s.getsockname())
+    heap = os.urandom(64 << 20)
+    before = zlib.crc32(heap)
+    print("filled")
+    wait_for("close")
+print("closed")
+wait_for("check")
+print("whole" if zlib.crc32(heap) == before else "damaged")
+wait_for("end")`)
+	awaitLine := func(line string) {
+		c.Eventually(func() error {
+			if logs := c.Run("logs", "a"); !strings.Contains(logs, line) {
+				return fmt.Errorf("it has printed %q", logs)
+			}
+			return nil
+		})
+	}
+	awaitLine("filled")
+	if _, err := c.Try("checkpoint", "a"); err == nil {
+		t.Fatal("it was saved")
+	}
+	c.Eventually(func() error {
+		if held := metric(t, c, "worker-1", "stet_actor_staged_bytes"); held > 32<<20 {
+			return fmt.Errorf("its stage holds %v bytes of memory", held)
+		}
+		return nil
+	})
+	c.Run("exec", "a", "--", "touch", "close")
+	awaitLine("closed")
+	c.Run("move", "a")
+	c.Run("exec", "a", "--", "touch", "check")
+	awaitLine("whole")
+}

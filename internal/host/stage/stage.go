@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"math/bits"
 	"slices"
@@ -31,7 +32,7 @@ var ErrClosed = errors.New("stage is closed")
 // its newest captured state.
 //
 // Goroutines may share it, as long as calls that overlap in time concern
-// different pages. Changes, Committed and Close concern all pages.
+// different pages. Changes, Evict, Committed and Close concern all pages.
 type Stage struct {
 	mu     sync.Mutex
 	spaces map[string]*space
@@ -39,7 +40,9 @@ type Stage struct {
 	disk   *spill
 	limit  int64 // of ram's blocks, unless a write is urgent
 	urgent int
-	closed bool
+	// evicting keeps all writes out of memory.
+	evicting bool
+	closed   bool
 }
 
 // Open returns an empty stage that spills into the directory dir.
@@ -277,7 +280,7 @@ func (s *Stage) place(name string, pages page.Ranges) ([]run, error) {
 
 // growLocked adds a block of memory, and reports whether the limits allowed it.
 func (s *Stage) growLocked() bool {
-	return (s.urgent > 0 || int64(len(s.ram.blocks)+1)*blockSize <= s.limit) && s.ram.grow(s.urgent > 0)
+	return !s.evicting && (s.urgent > 0 || int64(len(s.ram.blocks)+1)*blockSize <= s.limit) && s.ram.grow(s.urgent > 0)
 }
 
 func (s *Stage) free(at slot) {
@@ -341,6 +344,47 @@ func (s *Stage) Shed() {
 		sp.shed = sp.shed.Union(spilled)
 	}
 	s.disk.empty()
+}
+
+// Evict gives back the stage's memory, and spills the pages that were there. If the disk
+// refuses any, or ctx ends, it sheds them all.
+func (s *Stage) Evict(ctx context.Context) {
+	s.mu.Lock()
+	s.evicting, s.ram.free = true, nil
+	spaces := maps.Clone(s.spaces)
+	s.mu.Unlock()
+	var failed error
+	for name, sp := range spaces {
+		for batch := range sp.pages(slot.inMemory).Batches(blockSize) {
+			failed = s.evict(name, sp, batch, cmp.Or(failed, ctx.Err()))
+		}
+	}
+	if failed != nil {
+		s.Shed()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.evicting = false
+	s.ram.empty()
+}
+
+// evict spills up to a block of pages, and leaves their memory taken. After a failure it only gives them places on disk, to be shed.
+func (s *Stage) evict(name string, sp *space, pages page.Ranges, failed error) error {
+	buffer := spillBuffers.Get()
+	defer spillBuffers.Put(buffer)
+	content := (*buffer)[:0]
+	s.mu.Lock()
+	for _, r := range pages {
+		for off := r.Start; off < r.End; off += page.Size {
+			at := sp.entry(off)
+			content, *at = append(content, s.ram.pages(at.index(), 1)...), noSlot
+		}
+	}
+	if s.mu.Unlock(); failed != nil {
+		_, _ = s.place(name, pages) // It does that even without room.
+		return failed
+	}
+	return s.WritePages(name, pages, content)
 }
 
 // Reclaim returns the pages of a space that have been borrowed or shed since the last commit. They are

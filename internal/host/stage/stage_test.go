@@ -131,6 +131,7 @@ func TestCommitsFollowTheModel(t *testing.T) {
 			"expect":  func(t *rapid.T) { s.Expect(rapid.Int64Range(0, 1<<40).Draw(t, "expected")) },
 			"await":   func(t *rapid.T) { forgo = s.AwaitRoom(t.Context(), rapid.Int64Range(0, 4*blockSize).Draw(t, "room")) },
 			"forgo":   func(*rapid.T) { forgo() },
+			"evict":   func(t *rapid.T) { s.Evict(t.Context()) },
 			"reserve": func(t *rapid.T) { s.Reserve(rapid.Int64Range(0, 2*blockSize).Draw(t, "reserve")) },
 			"hurry": func(*rapid.T) {
 				calm()
@@ -264,6 +265,18 @@ func TestLargeCutsTakeTurns(t *testing.T) {
 			t.Errorf("after %v, the stages hold %d and %d bytes", waited, second.ram.size(), third.ram.size())
 		}
 	})
+}
+
+func TestAnEvictionThatCannotSpillShedsAllPages(t *testing.T) {
+	s := open(t, NewBudget(2*blockSize))
+	fill(t, s, "a", 3)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	s.Evict(ctx)
+	memory, disk := s.Usage()
+	if lost := s.Reclaim("a"); memory+disk > 0 || lost.Len() != 3*blockSize || len(s.Changes([]string{"a"})[0].Written) > 0 || fill(t, s, "a", 1) != 1 {
+		t.Errorf("it held %d bytes of memory and %d of disk, and had shed %v", memory, disk, lost)
+	}
 }
 
 func TestChangesForgetSpacesThatAreNotLive(t *testing.T) {

@@ -41,6 +41,8 @@ type saver struct {
 	committedCut atomic.Uint64
 	// Only the instance's goroutine uses the pulse.
 	pulse pulse
+	// failed says that the last granted cut did. Only the instance's goroutine uses it.
+	failed bool
 	// historyLost says that the volume's saved history is to be dropped. Only the instance's goroutine uses it.
 	historyLost bool
 	// savedFiles has the hashes of the host files that the store was found to hold since its last recovery.
@@ -111,7 +113,7 @@ func (in *saver) saveGranted() {
 	}
 	if in.provisional.Load() {
 		in.charged.Store(charged)
-		in.saveBegun(in.ctx, request{routine: true, provisional: true})
+		in.evictIfFailing(in.saveBegun(in.ctx, request{routine: true, provisional: true}))
 		return
 	}
 	label, waiters, more := in.requests.take(in.writer.Load().Head().CheckName)
@@ -136,6 +138,19 @@ func (in *saver) saveGranted() {
 	result := in.saveBegun(in.ctx, request{name: label, routine: len(waiters) == 0})
 	for _, waiter := range waiters {
 		waiter.reply <- result
+	}
+	in.evictIfFailing(result)
+}
+
+// leastEvicted is the least memory of a stage that is worth the disk's time.
+const leastEvicted = 16 << 20
+
+// evictIfFailing keeps an actor whose pages no commit may take soon from holding the buffer that its neighbours' cuts need.
+func (in *saver) evictIfFailing(last saved) {
+	lasting := in.failed || in.record.Spec.Interval < 0
+	in.failed = last.err != nil
+	if memory, _ := in.stage.Usage(); in.failed && lasting && memory >= leastEvicted {
+		in.stage.Evict(in.ctx)
 	}
 }
 
