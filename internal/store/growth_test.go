@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
+	"path"
 	"slices"
 	"testing"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/recovery"
+	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/roster"
 )
 
@@ -127,12 +130,29 @@ func TestAStoreGrowsFromThreeNodesToThirtyAndShrinksUnderLoad(t *testing.T) {
 	c.expect(1, coded)
 }
 
+// blobsSince returns the blobs on a node that each node has uploaded in the run that it began at its time.
+func (c *cluster) blobsSince(i int, began []time.Time) (blobs []string) {
+	for j, since := range began {
+		answer, err := c.request(j, http.MethodHead, "old0", nil, nil)
+		if err != nil {
+			return []string{err.Error()}
+		}
+		for _, name := range c.blobs(i) {
+			ticket := must(catalog.ParseTicket(path.Base(name)))
+			if fmt.Sprintf("%x", uint64(ticket.Node)) == answer.Get(blob.NodeHeader) && ticket.Run >= uint64(since.UnixMicro()) {
+				blobs = append(blobs, name)
+			}
+		}
+	}
+	return blobs
+}
+
 // Two groups become 32 while nodes crash, lose their power together, and come back empty.
 func TestGroupsSplitThroughFaults(t *testing.T) {
 	t.Parallel()
 	c, rng := newCluster(t, 3), rand.New(rand.NewPCG(1, 2))
 	for i, n := range c.nodes {
-		n.cfg.Groups, n.env.pace.Orphan = 2, 5*time.Second
+		n.cfg.Groups = 2
 		c.start(i)
 	}
 	c.waitReady()
@@ -142,6 +162,7 @@ func TestGroupsSplitThroughFaults(t *testing.T) {
 		c.shutDown(i)
 		n.env.seats = 32
 	}
+	began := make([]time.Time, len(c.nodes))
 	for round, fault := range []func(){
 		func() {},
 		func() { c.crash(rng, 1) },
@@ -156,6 +177,7 @@ func TestGroupsSplitThroughFaults(t *testing.T) {
 		fault()
 		for i, n := range c.nodes {
 			if n.stop == nil {
+				began[i] = time.Now()
 				c.start(i)
 			}
 		}
@@ -166,6 +188,20 @@ func TestGroupsSplitThroughFaults(t *testing.T) {
 	w.check(0)
 	for o, err := range c.nodes[0].s3.List(t.Context(), "k") {
 		c.eventually("delete", func() error { return c.nodes[0].s3.Delete(t.Context(), must(o, err).Key) })
+	}
+	// Only the uploads that a fault has cut short may wait until they are old: one for each of two clients, in nine runs.
+	c.eventually("collect at once", func() error {
+		for i := range c.nodes {
+			if all, recent := len(c.blobs(i)), c.blobsSince(i, began); all > 80+2*9 || len(recent) > 0 {
+				return fmt.Errorf("node %d has %d blobs, and of the last runs %v", i, all, recent)
+			}
+		}
+		return nil
+	})
+	for i, n := range c.nodes {
+		c.shutDown(i)
+		n.env.pace.Orphan = time.Second
+		c.start(i)
 	}
 	for i := range c.nodes {
 		c.waitBlobs(80, i)

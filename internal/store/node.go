@@ -192,6 +192,7 @@ func (n *node) start(calls *http.ServeMux) {
 	calls.Handle(scrubPath, operators(peer.Handle(n.serveScrub)))
 	calls.Handle(rebuild.ForcePath, storesOnly(peer.Handle(n.rebuild.ServeForce)))
 	calls.Handle(rebuild.LackingPath, storesOnly(peer.Handle(n.data.ServeLacking)))
+	calls.Handle(rebuild.HeldPath, storesOnly(peer.Handle(n.data.ServeHeld)))
 	calls.Handle(rebuild.LostPath, storesOnly(peer.Handle(n.shards.ServeLost)))
 	calls.Handle(shards.InventoryPath, storesOnly(peer.Handle(n.shards.ServeInventory)))
 	n.view.Serve()

@@ -4,14 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/snapshot/blob"
@@ -162,16 +159,8 @@ func TestRebuildKeepsWhatOnlyALeavingNodeHolds(t *testing.T) {
 	}
 	c.waitBlobs(3*len(objects), 0, 1, 2)
 
-	var mayCopy atomic.Bool
-	var refused atomic.Int64
-	successor := c.nodes[c.add()]
-	successor.env.fs = errorfs.Wrap(successor.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if !mayCopy.Load() && op.Kind == errorfs.OpCreate && strings.HasPrefix(op.Path, "/node/data/tmp/") {
-			refused.Add(1)
-			return os.ErrDeadlineExceeded
-		}
-		return nil
-	}))
+	copies := refusal{under: "/node/data/tmp/"}
+	copies.on(c.nodes[c.add()])
 	c.start(3)
 	c.eventually("join", func() error {
 		if s, err := c.status(0); len(s.Members) < 4 {
@@ -181,7 +170,7 @@ func TestRebuildKeepsWhatOnlyALeavingNodeHolds(t *testing.T) {
 	})
 	c.eventually("remove", func() error { return c.admin.Remove(t.Context(), c.nodes[0].cfg.PeerListen, "store-9") })
 	c.eventually("the successor asks for the data", func() error {
-		if n := refused.Load(); n < int64(4*len(objects)) {
+		if n := copies.count.Load(); n < int64(4*len(objects)) {
 			return fmt.Errorf("%d times so far", n)
 		}
 		return nil
@@ -199,7 +188,7 @@ func TestRebuildKeepsWhatOnlyALeavingNodeHolds(t *testing.T) {
 	if len(d.Dropped) > 0 {
 		t.Fatalf("the rebuild from %v deleted %v", d.Survivors, d.Dropped)
 	}
-	mayCopy.Store(true)
+	copies.over.Store(true)
 	c.eventually("reopen", func() error { return admin.Reopen(t.Context(), c.nodes[0].cfg.Listen, d) })
 	c.waitState(Left, 2)
 	c.shutDown(2)

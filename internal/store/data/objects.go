@@ -260,3 +260,17 @@ func (svc *Service) ServeLacking(ctx context.Context, group int) (map[string]str
 		})
 	})
 }
+
+// ServeHeld returns the blobs of a group that this node has a good copy of, with those that it keeps for a child.
+func (svc *Service) ServeHeld(_ context.Context, group int) (held []string, err error) {
+	err = svc.local.Host.View(group, func(v catalog.View) error {
+		extents, err := v.Extents()
+		for _, e := range extents {
+			if !svc.keeper.Lacks(group, e) {
+				held = append(held, e.Blob.String())
+			}
+		}
+		return err
+	})
+	return held, err
+}

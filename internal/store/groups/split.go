@@ -1,10 +1,12 @@
 package groups
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/record"
 	"github.com/stet-run/stet/internal/store/roster"
@@ -63,6 +65,36 @@ func (h *Host) foundChild(group int) error {
 	if !slices.Contains(parent.Split.Seats.All(), parent.Replica) || !h.has(child) || h.Replica(child) != 0 {
 		return nil
 	}
+	return h.found(group, parent, parent.Replica, Position{Seats: parent.Split.Seats})
+}
+
+// Refound founds a group's child anew, closed and on this node alone, in place of an empty replica.
+// The caller must know that no replica of the child has a state, and that its first seats can never again form a quorum.
+func (h *Host) Refound(ctx context.Context, group int) error {
+	parent := h.Report(group)
+	child := group + parent.Split.Groups/2
+	if !parent.Split.Lending {
+		return fmt.Errorf("group %d keeps nothing for a child", group)
+	}
+	h.mu.Lock()
+	if r := h.replicas[child].Load(); r != nil && h.Report(child).Index == 0 {
+		h.destroyLocked(r)
+	}
+	serial := max(h.floors[child], parent.Seats.Serial) + serialGap
+	h.mu.Unlock()
+	erased := make(chan struct{})
+	h.writes.push(write{replica: &replica{group: child}, done: erased})
+	if err := chans.Await(ctx, erased); err != nil {
+		return err
+	}
+	id := roster.ReplicaID(h.cfg.Node, serial)
+	return h.found(group, parent, id, Position{Seats: Seats{Voters: []uint64{id}, Serial: serial}, Closed: true})
+}
+
+// found makes a replica of a group's child from what the group keeps for it.
+func (h *Host) found(group int, parent Report, id uint64, at Position) error {
+	child := group + parent.Split.Groups/2
+	at.Split = Split{Groups: parent.Split.Groups}
 	batch := h.cfg.DB.NewBatch()
 	defer batch.Close()
 	err := h.View(group, func(v catalog.View) error {
@@ -79,10 +111,10 @@ func (h *Host) foundChild(group int) error {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.Replica(child) != 0 || roster.SerialOf(parent.Replica) < h.floors[child] {
+	if h.Replica(child) != 0 || roster.SerialOf(id) < h.floors[child] {
 		return nil
 	}
-	first, err := stageFirst(batch, child, parent.Replica, Position{Seats: parent.Split.Seats, Split: Split{Groups: parent.Split.Groups}})
+	first, err := stageFirst(batch, child, id, at)
 	if err == nil {
 		err = h.cfg.Stamp.Commit(batch)
 	}

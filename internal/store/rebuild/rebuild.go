@@ -51,6 +51,7 @@ const (
 
 	ForcePath   = "/recover/force"
 	LackingPath = "/recover/lacking"
+	HeldPath    = "/recover/held"
 	LostPath    = "/recover/lost"
 
 	// rosterGap is more versions of the roster than can have been lost.
@@ -162,16 +163,26 @@ func (c census) stuck(group int) bool {
 	return 2*len(slices.DeleteFunc(c.present(voters), func(a trust.Account) bool { return slices.Contains(a.Held, group) })) <= len(voters)
 }
 
+// unfounded reports whether a parent keeps the first state of a child, and too few of its seats are left to found that.
+func (c census) unfounded(parent, child int) bool {
+	split := c.newest(parent).Reports[parent].Split
+	founders := slices.DeleteFunc(c.present(split.Seats.Voters), func(a trust.Account) bool { return a.Reports[child].Replica != 0 })
+	return split.Lending && 2*len(founders) <= len(split.Seats.Voters)
+}
+
 func (c census) damage() (Damage, error) {
 	d := Damage{Groups: len(c[0].Reports), Survivors: map[int]string{}}
 	d.Copies = slices.ContainsFunc(c, func(a trust.Account) bool { return len(a.Held) > 0 })
 	for g := range d.Groups {
 		if r := c.newest(g).Reports[g]; r.Index == 0 {
-			if parent, ok := c[0].Roster.Parent(g); ok && c.newest(parent).Reports[parent].Split.Groups < d.Groups {
+			switch parent, ok := c[0].Roster.Parent(g); {
+			case ok && c.newest(parent).Reports[parent].Split.Groups < d.Groups:
 				d.Unborn = append(d.Unborn, g)
-				continue
+			case ok && c.unfounded(parent, g):
+				d.Survivors[g] = c.newest(parent).Member.Name
+			default:
+				return d, fmt.Errorf("no node has a copy of group %d", g)
 			}
-			return d, fmt.Errorf("no node has a copy of group %d", g)
 		} else if r.Closed || c.stuck(g) {
 			d.Survivors[g] = c.longest(g).Member.Name
 		}
@@ -219,15 +230,12 @@ func (svc *Service) serveRebuild(ctx context.Context, _ struct{}) (Damage, error
 	if err != nil || len(d.Survivors) == 0 {
 		return d, err
 	}
-	for g := range d.Survivors {
-		if c.stuck(g) {
-			if err := svc.local.Client.Call(ctx, c.longest(g).Member.Addr, ForcePath, forceArgs{g, c.survivors(g)}, nil); err != nil {
-				return d, fmt.Errorf("rebuild group %d: %w", g, err)
-			}
-		} else if !c.newest(g).Reports[g].Closed {
-			if err := svc.data.Commit(ctx, g, catalog.Command{Op: catalog.Close}); err != nil {
-				return d, fmt.Errorf("close group %d: %w", g, err)
-			}
+	if err := svc.closeAll(ctx, c, d.Survivors); err != nil {
+		return d, err
+	}
+	if len(d.Unborn) > 0 {
+		if err := persist(ctx, func() error { return svc.closeNewborn(ctx, &d) }); err != nil {
+			return d, err
 		}
 	}
 	if err := persist(ctx, func() error { return svc.registrar.Amend(ctx, svc.outrankLostRosters) }); err != nil {
@@ -240,6 +248,47 @@ func (svc *Service) serveRebuild(ctx context.Context, _ struct{}) (Damage, error
 	}
 	slices.Sort(d.Dropped)
 	return d, nil
+}
+
+// closeAll closes groups, and starts those again that have no quorum.
+func (svc *Service) closeAll(ctx context.Context, c census, groups map[int]string) (err error) {
+	for g := range groups {
+		switch r := c.newest(g).Reports[g]; {
+		case r.Index == 0:
+			parent, _ := c[0].Roster.Parent(g)
+			err = svc.local.Client.Call(ctx, c.newest(parent).Member.Addr, ForcePath, forceArgs{Group: g}, nil)
+		case c.stuck(g):
+			err = svc.local.Client.Call(ctx, c.longest(g).Member.Addr, ForcePath, forceArgs{g, c.survivors(g)}, nil)
+		case !r.Closed:
+			err = svc.data.Commit(ctx, g, catalog.Command{Op: catalog.Close})
+		}
+		if err != nil {
+			return fmt.Errorf("rebuild group %d: %w", g, err)
+		}
+	}
+	return nil
+}
+
+// closeNewborn adds to the damage the children of groups whose split was in the log that they have just committed. Their seats are on the lost disks too.
+func (svc *Service) closeNewborn(ctx context.Context, d *Damage) error {
+	c, err := svc.takeCensus(ctx)
+	if err != nil {
+		return err
+	}
+	now, err := c.damage()
+	for g := range d.Survivors {
+		if delete(now.Survivors, g); !c.newest(g).Reports[g].Closed {
+			return fmt.Errorf("group %d has not applied its log", g)
+		}
+	}
+	if err == nil {
+		err = svc.closeAll(ctx, c, now.Survivors)
+	}
+	if err == nil {
+		d.Unborn = now.Unborn
+		maps.Copy(d.Survivors, now.Survivors)
+	}
+	return err
 }
 
 // persist repeats a step for as long as a sound store may need to get there.
@@ -257,7 +306,7 @@ func (svc *Service) outrankLostRosters(*roster.Roster) (*roster.Roster, error) {
 	return &r, nil
 }
 
-// dropLost deletes the objects of a group that need a blob which none of its replicas has.
+// dropLost deletes the objects of a group that need a blob which neither its replicas nor its parent's have.
 // It fails until the group has all its replicas again, since a new one may have kept the blobs of an old one.
 func (svc *Service) dropLost(ctx context.Context, group int, d *Damage) error {
 	c, err := svc.takeCensus(ctx)
@@ -270,6 +319,10 @@ func (svc *Service) dropLost(ctx context.Context, group int, d *Damage) error {
 	}) {
 		return errors.New("it has too few replicas")
 	}
+	lent, err := svc.lentTo(ctx, c, group) // First, as a parent gives its blobs up once the child has them.
+	if err != nil {
+		return err
+	}
 	var lost map[string]string
 	// A blob may pass from a node that has yet to be asked to one that has been, and the first then give up its seat.
 	for i, holder := range slices.Concat(holders, holders) {
@@ -280,7 +333,7 @@ func (svc *Service) dropLost(ctx context.Context, group int, d *Damage) error {
 		if i == 0 {
 			lost = lacking
 		}
-		if maps.DeleteFunc(lost, func(blob, _ string) bool { return lacking[blob] == "" }); len(lost) == 0 {
+		if maps.DeleteFunc(lost, func(blob, _ string) bool { return lacking[blob] == "" || lent[blob] }); len(lost) == 0 {
 			break
 		}
 	}
@@ -298,13 +351,38 @@ func (svc *Service) dropLost(ctx context.Context, group int, d *Damage) error {
 	return nil
 }
 
+// lentTo returns the blobs that a new group can still copy from its parent, whose nodes need not be its own.
+func (svc *Service) lentTo(ctx context.Context, c census, group int) (map[string]bool, error) {
+	lent := map[string]bool{}
+	parent, ok := svc.view.Parent(group)
+	if !ok {
+		return lent, nil
+	}
+	holders := c.present(c.newest(parent).Reports[parent].Seats.All())
+	for _, holder := range slices.Concat(holders, holders) {
+		var held []string
+		if err := svc.local.Client.Call(ctx, holder.Member.Addr, HeldPath, parent, &held); err != nil {
+			return nil, err
+		}
+		for _, blob := range held {
+			lent[blob] = true
+		}
+	}
+	return lent, nil
+}
+
 type forceArgs struct {
 	Group     int
 	Survivors []uint64
 }
 
-// ServeForce starts a group again from this node's replica.
+// ServeForce starts a group again from this node's replica, or if none has survived, from that of its parent.
 func (svc *Service) ServeForce(ctx context.Context, args forceArgs) (struct{}, error) {
+	if parent, ok := svc.view.Parent(args.Group); ok && len(args.Survivors) == 0 {
+		if err := svc.local.Host.Refound(ctx, parent); err != nil {
+			return struct{}{}, err
+		}
+	}
 	return struct{}{}, svc.local.Host.Force(ctx, args.Group, args.Survivors)
 }
 

@@ -1,0 +1,122 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/stet-run/stet/internal/store/blobdir"
+)
+
+// beginSplit restarts all nodes, which then double their groups until each has so many seats.
+func (c *cluster) beginSplit(seats int) {
+	for i, n := range c.nodes {
+		c.shutDown(i)
+		n.env.seats = seats
+	}
+	for i := range c.nodes {
+		c.start(i)
+	}
+}
+
+// A refusal keeps nodes from creating files under a path, until it is over.
+type refusal struct {
+	under string
+	over  atomic.Bool
+	count atomic.Int64
+}
+
+func (r *refusal) on(n *testNode) {
+	n.env.fs = errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if !r.over.Load() && op.Kind == errorfs.OpCreate && strings.HasPrefix(op.Path, r.under) {
+			r.count.Add(1)
+			return os.ErrDeadlineExceeded
+		}
+		return nil
+	}))
+}
+
+// No node has copied a large blob to the new groups yet.
+func TestRebuildDuringASplitKeepsWhatOnlyTheParentsHold(t *testing.T) {
+	t.Parallel()
+	c, objects := startCluster(t, 3), map[string][]byte{}
+	for i := range 16 {
+		key := fmt.Sprint("pack", i)
+		objects[key] = content(i, blobdir.Small)
+		c.put(0, key, objects[key])
+	}
+	c.waitBlobs(3*len(objects), 0, 1, 2)
+	copies := refusal{under: "/node/data/tmp/"}
+	copies.on(c.nodes[0])
+	c.beginSplit(16)
+	c.waitCount(&copies.count, int64(len(objects)))
+	c.wipe(1)
+	c.wipe(2)
+	for _, i := range []int{1, 2} {
+		copies.on(c.nodes[i])
+		c.start(i)
+	}
+	admin, _ := c.operator(0)
+	d := c.rebuild(admin, 0)
+	if len(d.Dropped) > 0 {
+		t.Fatalf("the rebuild deleted %v", d.Dropped)
+	}
+	copies.over.Store(true)
+	c.eventually("reopen", func() error { return admin.Reopen(t.Context(), c.nodes[0].cfg.Listen, d) })
+	c.waitReady()
+	c.waitBlobs(3*len(objects), 0, 1, 2)
+	c.shutDown(0)
+	c.expect(1, objects)
+}
+
+// The survivor was away when the groups split. It has since applied that, and has taken its seats in the new groups empty.
+func TestRebuildFoundsAGroupThatOnlyItsParentHas(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	objects := c.fill(0, "key", 60)
+	c.waitBlobs(3*40, 0, 1, 2)
+	n := c.nodes[0]
+	hang, release := context.WithCancel(t.Context())
+	defer release()
+	n.env.fs = errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpMkdirAll && op.Path == "/node/data/8" {
+			<-hang.Done()
+		}
+		return nil
+	}))
+	c.beginSplit(16)
+	c.eventually("copy to the new groups", func() error {
+		if got := len(c.blobs(1)); got <= 40 {
+			return fmt.Errorf("%d blobs", got)
+		}
+		return nil
+	})
+	c.isolate(0)
+	host, disk := restarted(n.host), c.copyDisk(0)
+	release()
+	c.shutDown(0)
+	n.setDisk(disk)
+	n.host = host
+	snapshots := refusal{under: "/node/" + incomingDir}
+	snapshots.on(n)
+	c.reconnect(0)
+	c.start(0)
+	c.waitCount(&snapshots.count, 8)
+	c.wipe(1)
+	c.wipe(2)
+	snapshots.over.Store(true)
+	c.start(1)
+	c.start(2)
+	admin, _ := c.operator(0)
+	d := c.rebuild(admin, 0)
+	c.eventually("reopen", func() error { return admin.Reopen(t.Context(), c.nodes[0].cfg.Listen, d) })
+	c.waitReady()
+	c.waitBlobs(3*40, 0, 1, 2)
+	c.shutDown(0)
+	c.expect(1, objects)
+}
