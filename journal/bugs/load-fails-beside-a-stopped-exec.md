@@ -27,3 +27,17 @@ So a worker that is killed within a skip can still show that error to an actor, 
 ## Tests
 
 `TestInterceptionShowsInNoCall` now also demands that the last load has succeeded. `TestALoadThatIsGivenUpFailsNoCall` closes the engine while the gate waits for pages. Each failed in five runs of five before the fix.
+
+## A worker that is killed within a skip
+
+By a model that had not written the above. The thread is now also pointed at the loop of `pause` calls that debuggers' threads are parked in, in the same request that replaces its call's number. The end of the skip sets it back, as before.
+If the tracer dies in between, it sleeps there until the next worker kills the lost tree, like a thread that waits for a page.
+
+| Not chosen (reasoned only) | Why |
+|---|---|
+| Let the sandbox's filter pass the number -1, and skip in one step | A program's own list of allowed calls would still fail it. |
+| `PTRACE_O_EXITKILL` during a skip | Its parent would see a kill that the restored actor never had. |
+
+**Cost.** At a process's first refused call in a load, one reading of its vDSO and a write of 11 bytes. A filter of the program's own that kills for an unknown call still does so then.
+
+**Test.** `TestAThreadWhoseTracerEndsInASkipSeesNoFailure` ends the tracing thread at just that point. Without the fix the program's `read` returned, and it exited. No whole worker was killed there.

@@ -1,7 +1,9 @@
 package tracee
 
 import (
+	"cmp"
 	"context"
+	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -62,4 +64,24 @@ func SeizeAndLeave(first, second pidns.HostPID, between func()) error {
 	}
 	between()
 	return relays[0].Send([]ptrace.Operation{{Request: ptrace.Request{Op: unix.PTRACE_SEIZE, Tid: second}}})
+}
+
+// RefuseAndEnd has a tracer begin to skip a thread's next call, and end as if it were killed there.
+func RefuseAndEnd(tid pidns.HostPID) error {
+	result := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		if unix.Gettid() == unix.Getpid() { // That one would not end.
+			defer runtime.UnlockOSThread()
+			result <- RefuseAndEnd(tid)
+			return
+		}
+		tr := &tracer{group: &Group{}, port: ptrace.Direct{}}
+		c := &intercepted{Thread: &Thread{Tid: tid, tracer: tr}}
+		next := func(op int) error {
+			return cmp.Or(c.ptrace(op, 0), unix.Waitid(unix.P_PID, int(tid), nil, unix.WSTOPPED|unix.WALL, nil))
+		}
+		result <- cmp.Or(c.ptrace(unix.PTRACE_SEIZE, interceptOptions), next(unix.PTRACE_INTERRUPT), next(unix.PTRACE_SYSCALL), newInterceptor(tr, nil).admit(c))
+	}()
+	return <-result
 }

@@ -49,7 +49,7 @@ func (g *Group) Intercept(ctx context.Context, gate Gate, load Load) error {
 	}
 	interceptors := make([]*interceptor, len(g.tracers))
 	err := g.onTracers(func(tr *tracer) error {
-		e := &interceptor{tracer: tr, gate: gate, byTid: map[pidns.HostPID]*intercepted{}, closes: map[descriptor]int{}}
+		e := newInterceptor(tr, gate)
 		interceptors[tr.index] = e
 		for _, t := range tr.threads {
 			if err := unlessGone(e.start(t)); err != nil {
@@ -92,7 +92,12 @@ type interceptor struct {
 	*tracer
 	gate   Gate // Nil once no thread is to go on.
 	byTid  map[pidns.HostPID]*intercepted
-	closes map[descriptor]int // How often each has been closed or replaced.
+	closes map[descriptor]int       // How often each has been closed or replaced.
+	loops  map[pidns.HostPID]uint64 // The address of each process's parking code, once that has been needed.
+}
+
+func newInterceptor(tr *tracer, gate Gate) *interceptor {
+	return &interceptor{tracer: tr, gate: gate, byTid: map[pidns.HostPID]*intercepted{}, closes: map[descriptor]int{}, loops: map[pidns.HostPID]uint64{}}
 }
 
 // An intercepted is an intercepted thread.
@@ -140,7 +145,7 @@ func (c *intercepted) proceed(to whereabouts, sig unix.Signal) error {
 }
 
 // follow handles events until done, or ctx ends. Either way it completes the skips that it has begun:
-// a thread that was let go in the middle of one would see its call fail with ENOSYS.
+// a thread that was let go in the middle of one would never make its call.
 func (e *interceptor) follow(ctx context.Context, done func() bool) error {
 	if err := e.handleUntil(func() bool { return ctx.Err() != nil || done() }); err != nil {
 		return err
@@ -349,6 +354,20 @@ func (e *interceptor) admit(c *intercepted) error {
 		return err
 	}
 	c.undone, regs.Orig_rax = new(regs), amd64.NoSyscall
+	// Should the tracer die within the skip, the thread must not return to its program with ENOSYS. Its tree is lost by then.
+	regs.Rip = cmp.Or(e.loopOf(c), regs.Rip)
 	// No filter may judge the call that stands for none.
 	return errors.Join(c.ptrace(unix.PTRACE_SETOPTIONS, baseOptions), c.setRegs(&regs), c.proceed(inCall, 0))
+}
+
+// loopOf returns the address of the parking code in a thread's process, or 0 if that has no room for it or is ending.
+func (e *interceptor) loopOf(c *intercepted) uint64 {
+	if e.loops[c.pid] == 0 {
+		p := newProcess(e.group, c.pid, []*Thread{{Tid: c.Tid}}, newSpace(c.Tid))
+		defer p.close()
+		if loop, err := p.writeParking(); err == nil {
+			e.loops[c.pid] = loop
+		}
+	}
+	return e.loops[c.pid]
 }

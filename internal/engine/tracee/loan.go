@@ -49,16 +49,22 @@ func (l *loan) await(flags int) inject.Call {
 	return inject.NewCall(unix.SYS_WAITID, unix.P_PID, l.id(), nil, unix.WSTOPPED|unix.WALL|flags, nil)
 }
 
-func (l *loan) writeParking() error {
-	p := l.Process
+func (l *loan) writeParking() (err error) {
+	l.parking, err = l.Process.writeParking()
+	return err
+}
+
+// writeParking returns the address of the parking code.
+func (p *Process) writeParking() (uint64, error) {
 	p.space.mu.Lock()
 	defer p.space.mu.Unlock()
 	niche, err := p.nicheLocked()
-	if err == nil {
-		l.parking = niche + nicheSize - uint64(len(parkingCode))
-		_, err = p.WriteAt(parkingCode, int64(l.parking))
+	if err != nil {
+		return 0, err
 	}
-	return err
+	parking := niche + nicheSize - uint64(len(parkingCode))
+	_, err = p.WriteAt(parkingCode, int64(parking))
+	return parking, err
 }
 
 // parked returns registers for an offset in the parking code.
