@@ -28,3 +28,11 @@ A directory on the way to it would move to the front of its parent's list. So a 
 
 **A fault of this fix,** which `TestKinds/system_directory` found. Names that the mask hides looked like given ones, so `/etc` got the layer on its own host. And ext4 lists `..` anywhere, while the layer lists it first, so a rest that had it began at the start.
 Hidden names no longer count. Where the layer is used, a `.` or `..` that was still to come is left out.
+
+## Renamed directories
+
+By a model that had not written the above. A test showed two faults where the reading had found one. The cut saved no names for an unchanged directory below a renamed one, as it looked for it under the actor's path on the host. So that one could also skip names.
+And the restore's layer lay under the new name, while the overlay follows its redirect to the old one. Both now ask the upper layer for the host's name, which the cut does only if the plain path leads elsewhere.
+`TestARenamedSystemDirectoryGivesExactlyTheRestInAnotherOrder` failed before. Its first form renamed into a directory whose rest it shuffled, and so had the actor's own names given before the host's, which no overlay does.
+
+Two readers with different orders need the host to have rewritten that directory between their first reads, on a file system that does not order by hash. By reading, names may then repeat, and none is skipped. The manual says so.

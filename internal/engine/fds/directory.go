@@ -72,7 +72,12 @@ func (c *capture) cursorOf(d *description, fd int, path string) *Cursor {
 	case r.Err != nil, !merged && upper, merged && key.list == 0:
 		return nil
 	case !merged:
-		return c.cursors.get(key, func() *Cursor { return hostCursor(path, key) })
+		return c.cursors.get(key, func() *Cursor {
+			if cursor := hostCursor(path, key); cursor != nil {
+				return cursor
+			}
+			return hostCursor(c.sb.HostDir(path), key) // That asks the volume, so it comes second.
+		})
 	}
 	list := r.Struct("ovl_dir_cache", key.list)
 	key.version = list.Number("version")

@@ -13,9 +13,19 @@ import (
 
 // The state is made that of a host with another order. One directory has two readers, and lies below a third's.
 func TestAHalfReadSystemDirectoryGivesExactlyTheRestInAnotherOrder(t *testing.T) {
+	checkRestsInAnotherOrder(t, "true", "/usr/include/linux/netfilter", "/usr/sbin")
+}
+
+func TestARenamedSystemDirectoryGivesExactlyTheRestInAnotherOrder(t *testing.T) {
+	checkRestsInAnotherOrder(t, "mv /usr/include/linux /usr/include/moved && mv /usr/sbin /usr/share/tools", "/usr/include/moved/netfilter", "/usr/share/tools")
+}
+
+// checkRestsInAnotherOrder has one reader in /usr and in single, and two in shared.
+func checkRestsInAnotherOrder(t *testing.T, setUp, shared, single string) {
 	t.Parallel()
 	a := enginetest.New(t)
-	out := a.Start("python3", "-uc", `import ctypes, os
+	a.Run("sh", "-c", setUp)
+	out := a.Start("python3", "-uc", `import ctypes, os, sys
 libc, buffer = ctypes.CDLL(None), ctypes.create_string_buffer(96)
 def read(fd):
     names = []
@@ -27,12 +37,12 @@ def read(fd):
     return names
 def look():
     return [(p, os.stat(p).st_ino, os.stat(p).st_mode, sorted((e.name, e.inode(), e.is_file()) for e in os.scandir(p))) for p in paths]
-paths = ["/usr", "/usr/include/linux/netfilter", "/usr/include/linux/netfilter", "/usr/sbin"]
+paths = sys.argv[1:]
 fds, before = [os.open(p, os.O_RDONLY) for p in paths], look()
 [read(fd) for fd in fds], print("ready"), input()
 assert look() == before
 for fd in fds:
-    print("rest:", *sorted(n for names in iter(lambda: read(fd), []) for n in names if n not in (".", "..")))`)
+    print("rest:", *sorted(n for names in iter(lambda: read(fd), []) for n in names if n not in (".", "..")))`, "/usr", shared, shared, single)
 	out.Expect("ready\n")
 	a.Cut()
 	var want []string

@@ -25,7 +25,7 @@ type Listing struct {
 func (a *assembly) orderLayers(dir string) ([]string, error) {
 	readers := map[string]map[string]int{} // For each directory and name, how many listings have yet to give it.
 	for _, l := range a.Devices.Listings {
-		if rel, inside := strings.CutPrefix(string(l.Path)+"/", dir+"/"); inside {
+		if rel, inside := strings.CutPrefix(hostDir(plainRoot, string(l.Path))+"/", dir+"/"); inside {
 			if rel = filepath.Clean(rel); readers[rel] == nil {
 				readers[rel] = map[string]int{}
 			}

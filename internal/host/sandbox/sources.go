@@ -54,6 +54,11 @@ func hostPath(root, name string) string {
 	return name
 }
 
+// HostDir returns the host's name for one of the actor's directories, which it may have renamed.
+func (s *Sandbox) HostDir(dir string) string { return hostDir(s.Root(), dir) }
+
+func hostDir(root, dir string) string { return path.Clean(hostPath(root, dir+"/.")) }
+
 func (u upperLayer) at(name string) string { return u.top + strings.TrimPrefix(name, u.dir) }
 
 // below returns the host's directory that the overlay merges with one of the actor's, or "" if there is none.
