@@ -67,7 +67,7 @@ func (k *Keeper) balance(ctx context.Context) (moved bool) {
 				before[site.ID] = now
 			}
 			share := max(settledShare(now, size), settledShare(before[site.ID], taken[site.ID]+size))
-			return min(site.Free, int64((limit-share)*float64(now.Used+max(now.Free, 0))))
+			return min(site.Free, int64((limit-share)*float64(sizeOf(now))))
 		}), s, shard, s.Code.PerZone())
 		if ok {
 			given, taken[to] = given+size, taken[to]+size
@@ -98,7 +98,7 @@ func (k *Keeper) balance(ctx context.Context) (moved bool) {
 
 // settledShare returns the share of a node's room in use once it has all that it lacks, and so many bytes more.
 func settledShare(f member.Fill, more int64) float64 {
-	return float64(f.Used-f.Dead+f.Owed+more) / float64(max(1, f.Used+max(f.Free, 0)))
+	return float64(f.Used-f.Dead+f.Owed+more) / float64(max(1, sizeOf(f)))
 }
 
 // someStripes returns some of a group's stripes that have a shard here, or none if it does not answer.

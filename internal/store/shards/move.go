@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/snapshot/blob/erasure"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/roster"
 )
@@ -23,6 +24,8 @@ const (
 	mostMoves = 4096
 	// roomyBelow is the share of its room up to which a node takes shards that belong in another zone.
 	roomyBelow = 0.7
+	// copiesBelow is the share of its room that a store may fill to let nodes leave. It still takes new actors then.
+	copiesBelow = 0.8
 )
 
 // errNoPlace means that a stripe must stay as it is until the store's nodes change.
@@ -130,7 +133,7 @@ func (k *Keeper) misplaced(group int) (jobs []job) {
 		return nil // The replica has no state yet, or the node is about to fail.
 	}
 	for _, s := range found {
-		if _, err := k.nextStep(v, &s); errors.Is(err, errNoPlace) {
+		if _, err := v.nextStep(group, &s); errors.Is(err, errNoPlace) {
 			now.stuck++
 		} else if now.left++; k.margin(&s) >= 0 {
 			jobs = append(jobs, job{Group: group, Stripe: s})
@@ -157,12 +160,17 @@ func (v *survey) strays(s *catalog.Stripe) []int {
 // target returns a node among the sites that can take one of a stripe's shards.
 func (v *survey) target(sites []roster.Site, s *catalog.Stripe, shard, perZone int) (roster.NodeID, bool) {
 	var others []roster.NodeID
+	var holders []string
 	for i, other := range s.Shards {
-		if i != shard && v.active(other.Holder) {
+		if holders = append(holders, other.Holder); i != shard && v.active(other.Holder) {
 			others = append(others, v.byName[other.Holder].ID)
 		}
 	}
-	return another(slices.DeleteFunc(slices.Clone(sites), func(site roster.Site) bool { return site.Name == s.Shards[shard].Holder }), others, perZone)
+	sites = slices.DeleteFunc(slices.Clone(sites), func(site roster.Site) bool { return site.Name == s.Shards[shard].Holder })
+	if nodes := v.sets().extend(v.sets().nearest(holders...), sites, others, len(others)+1, perZone); len(nodes) > len(others) {
+		return nodes[len(others)], true
+	}
+	return 0, false
 }
 
 // A step moves one shard to a node. Without a node, it turns the stripe into copies.
@@ -172,7 +180,7 @@ type step struct {
 }
 
 // nextStep says what to do for a stripe that has strays.
-func (k *Keeper) nextStep(v *survey, s *catalog.Stripe) (step, error) {
+func (v *survey) nextStep(group int, s *catalog.Stripe) (step, error) {
 	strays := v.strays(s)
 	shard, homeless, leaving := strays[0], 0, false
 	for _, i := range strays {
@@ -187,12 +195,13 @@ func (k *Keeper) nextStep(v *survey, s *catalog.Stripe) (step, error) {
 	}
 	_, couldFit := v.target(v.weighed(func(roster.Site) int64 { return 1 }), s, shard, s.Code.PerZone())
 	mayReturn := slices.ContainsFunc(v.sites, func(site roster.Site) bool { return site.Away && !site.Leaving })
-	if !couldFit && !mayReturn { // The store has become too small for the code.
+	mayCopy := !couldFit && v.affordsCopies(group)
+	if mayCopy && !mayReturn { // The store has become too small for the code.
 		return step{}, nil
 	}
 	allRoomy := true
 	roomy := v.weighed(func(site roster.Site) int64 {
-		if k.View.FillOf(site.ID).Share < roomyBelow {
+		if v.fills[site.ID].Share < roomyBelow {
 			return site.Free
 		}
 		allRoomy = allRoomy && !v.active(site.Name)
@@ -205,16 +214,31 @@ func (k *Keeper) nextStep(v *survey, s *catalog.Stripe) (step, error) {
 	if to, ok := v.target(roomy, s, shard, perZone); ok && homeless > 0 {
 		return step{shard, to}, nil
 	}
-	if !couldFit && (leaving || allRoomy && s.Code.Parity-homeless < safeMargin) {
+	if mayCopy && leaving || !couldFit && allRoomy && s.Code.Parity-homeless < safeMargin {
 		return step{}, nil
 	}
 	return step{}, errNoPlace
 }
 
+// affordsCopies reports whether the active members have room for all stripes as copies, and a group's holders for more of them.
+func (v *survey) affordsCopies(group int) bool {
+	growth := float64(roster.Copies*erasure.Wide.Data)/float64(erasure.Wide.Shards()) - 1
+	var needed, size float64
+	for _, site := range v.sites {
+		f := v.fills[site.ID]
+		if needed += growth * float64(f.Apart-f.Dead); v.active(site.Name) {
+			needed, size = needed+float64(f.Used+f.Owed-f.Dead), size+float64(sizeOf(f))
+		} else {
+			needed += float64(f.Apart - f.Dead)
+		}
+	}
+	return needed < copiesBelow*size && !slices.ContainsFunc(v.of.BlobHolders(group), func(node roster.NodeID) bool { return v.fills[node].Share >= copiesBelow })
+}
+
 // settle takes steps until a stripe has no strays.
 func (k *Keeper) settle(ctx context.Context, group int, s catalog.Stripe) error {
 	for v := k.look(); len(v.strays(&s)) > 0; v = k.look() {
-		next, err := k.nextStep(v, &s)
+		next, err := v.nextStep(group, &s)
 		if err != nil {
 			return err
 		} else if next.to == 0 {

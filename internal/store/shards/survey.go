@@ -1,10 +1,12 @@
 package shards
 
 import (
+	"cmp"
 	"fmt"
-	"math/rand/v2"
+	"math"
 	"slices"
 	"sort"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -12,6 +14,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/erasure"
 	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/member"
 	"github.com/stet-run/stet/internal/store/roster"
 )
 
@@ -36,26 +39,77 @@ type survey struct {
 	sites []roster.Site
 	// layout differs between rosters that allow different places for shards.
 	layout uint64
+	fills  map[roster.NodeID]member.Fill
+	stakes []stake
+	// sets takes tens of milliseconds in a large store, once for each list of stakes.
+	sets func() copysets
+	// thriftiest is the code with which the disks of the active members hold most. Each stripe takes equally much of large and small ones.
+	thriftiest erasure.Code
 }
 
 func (k *Keeper) look() *survey {
-	r := k.View.Roster()
-	if s := k.survey.Load(); s != nil && s.of == r && time.Since(s.at) < surveyLife {
-		return s
+	r, v := k.View.Roster(), k.survey.Load()
+	if v == nil || v.of != r || time.Since(v.at) >= surveyLife {
+		v = newSurvey(r, k.View.FillOf, k.well, v)
+		k.survey.Store(v)
 	}
-	s, layout := &survey{of: r, at: time.Now(), byName: make(map[string]roster.Member, len(r.Members))}, xxhash.New()
+	return v
+}
+
+// newSurvey takes over what still holds of the last one, which may be nil.
+func newSurvey(r *roster.Roster, fillOf func(roster.NodeID) member.Fill, well func(roster.NodeID) bool, last *survey) *survey {
+	v, layout := &survey{of: r, byName: make(map[string]roster.Member, len(r.Members)), fills: make(map[roster.NodeID]member.Fill, len(r.Members))}, xxhash.New()
 	for _, m := range r.Members {
 		site := roster.Site{Member: m}
-		if k.well(m.ID) {
-			site.Free = int64(min(k.View.FillOf(m.ID).Room(), blob.Unbounded)) - largestShard
+		if v.fills[m.ID] = fillOf(m.ID); well(m.ID) {
+			site.Free = int64(min(v.fills[m.ID].Room(), blob.Unbounded)) - largestShard
 		}
-		s.byName[m.Name], s.sites = m, append(s.sites, site)
+		v.byName[m.Name], v.sites = m, append(v.sites, site)
 		fmt.Fprintln(layout, m.Name, m.Zone, m.Leaving, m.Away)
 	}
 	fmt.Fprint(layout, len(r.Placement), r.Splitting)
-	s.layout = layout.Sum64()
-	k.survey.Store(s)
-	return s
+	v.layout = layout.Sum64()
+	if v.stakes = v.weigh(); last != nil && last.layout == v.layout && slices.Equal(last.stakes, v.stakes) {
+		v.sets, v.thriftiest = last.sets, last.thriftiest
+	} else {
+		stakes := v.stakes
+		v.sets, v.thriftiest = sync.OnceValue(func() copysets { return newCopysets(stakes) }), v.thriftiestFor(stakes)
+	}
+	v.at = time.Now()
+	return v
+}
+
+// sizeOf returns a node's room, used or not.
+func sizeOf(f member.Fill) int64 { return f.Used + max(f.Free, 0) }
+
+// weigh takes a member that has not told its size to have the mean.
+func (v *survey) weigh() []stake {
+	var sum, known float64
+	for _, f := range v.fills {
+		if f.Used > 0 {
+			sum, known = sum+float64(sizeOf(f)), known+1
+		}
+	}
+	stakes := make([]stake, len(v.sites))
+	for i, site := range v.sites {
+		stakes[i] = stake{site.Name, site.Domain(), setsPerNode}
+		if f := v.fills[site.ID]; f.Used > 0 {
+			stakes[i].sets = max(1, int(math.Round(setsPerNode*float64(sizeOf(f))*known/sum)))
+		}
+	}
+	return stakes
+}
+
+func (v *survey) thriftiestFor(stakes []stake) erasure.Code {
+	sizes := map[string][]float64{}
+	for _, s := range stakes {
+		if v.active(s.name) {
+			sizes[s.zone] = append(sizes[s.zone], float64(s.sets<<30))
+		}
+	}
+	return slices.MaxFunc([]erasure.Code{erasure.Copies(roster.Copies), erasure.Narrow, erasure.Wide}, func(a, b erasure.Code) int {
+		return cmp.Compare(capacity(sizes, a), capacity(sizes, b))
+	})
 }
 
 // active reports whether a name is that of a member which is meant to hold shards.
@@ -73,36 +127,26 @@ func (v *survey) weighed(free func(roster.Site) int64) []roster.Site {
 	return sites
 }
 
-func choose(sites []roster.Site, have []roster.NodeID, n, perZone int) ([]roster.NodeID, bool) {
-	return roster.Choose(sites, have, n, perZone, rand.New(rand.NewPCG(rand.Uint64(), 0)))
-}
-
-// another returns one more node beside have.
-func another(sites []roster.Site, have []roster.NodeID, perZone int) (roster.NodeID, bool) {
-	nodes, ok := choose(sites, have, len(have)+1, perZone)
-	if !ok {
-		return 0, false
-	}
-	return nodes[len(have)], true
-}
-
-// place fills in a plan's code and nodes, unless the store lacks the nodes or zones for any code.
-func (v *survey) place(p *catalog.Plan) (ok bool) {
-	p.Code = erasure.Narrow
-	if p.Size >= wideFrom { // It takes the wide code only if each zone can lose a node and rebuild it.
-		if _, ok := choose(v.sites, nil, erasure.Wide.Shards()+mostSpares, erasure.Wide.PerZone()+1); ok {
-			p.Code = erasure.Wide
-		}
-	}
-	n := p.Code.Shards()
-	if p.Nodes, ok = choose(v.sites, nil, n, p.Code.PerZone()); !ok {
+// place fills in a plan's code and nodes, unless the store lacks the nodes or zones for any code, or holds more as copies.
+func (v *survey) place(p *catalog.Plan) bool {
+	first, ok := choose(v.sites, nil, 1, 1)
+	if !ok || v.thriftiest.IsCopies() {
 		return false
 	}
-	for spares := mostSpares; spares > 0 && len(p.Nodes) == n; spares-- {
-		if more, ok := choose(v.sites, p.Nodes, n+spares, p.Code.PerZone()+1); ok {
-			p.Nodes = more
+	p.Code = erasure.Narrow
+	if p.Size >= wideFrom { // It takes the wide code only if each zone can lose a node and rebuild it.
+		if _, ok := choose(v.sites, nil, setSize, setPerZone); ok {
+			p.Code = v.thriftiest
 		}
 	}
+	roomy, _ := v.of.ByID(first[0])
+	n, sets := p.Code.Shards(), v.sets()
+	set := sets.nearest(roomy.Name)
+	if p.Nodes = sets.extend(set, v.sites, nil, n, p.Code.PerZone()); len(p.Nodes) < n {
+		p.Nodes = nil
+		return false
+	}
+	p.Nodes = sets.extend(set, v.sites, p.Nodes, n+mostSpares, p.Code.PerZone()+1)
 	zones, inZone := make([]string, len(p.Nodes)), map[string]int{}
 	for i, node := range p.Nodes {
 		m, _ := v.of.ByID(node)
@@ -136,6 +180,11 @@ func (k *Keeper) Capacity() (free, scale float64) {
 			scale += float64(p.Code.Data) / float64(p.Code.Shards())
 		}
 	}
+	return capacity(rooms, p.Code), scale
+}
+
+// capacity returns how many bytes a code fits into nodes with these rooms, by zone.
+func capacity(rooms map[string][]float64, code erasure.Code) float64 {
 	// A node takes one shard of each stripe at most, and a zone a few. The search is for the sum of the stripes' shard sizes.
 	const unit, most = 1 << 16, 1 << 42
 	units := sort.Search(most, func(units int) bool {
@@ -145,9 +194,9 @@ func (k *Keeper) Capacity() (free, scale float64) {
 			for _, room := range nodes {
 				inZone += min(room, each)
 			}
-			placed += min(inZone, each*float64(p.Code.PerZone()))
+			placed += min(inZone, each*float64(code.PerZone()))
 		}
-		return placed < each*float64(p.Code.Shards())
+		return placed < each*float64(code.Shards())
 	})
-	return float64(units) * unit * float64(p.Code.Data), scale
+	return float64(units) * unit * float64(code.Data)
 }
