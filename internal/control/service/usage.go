@@ -131,8 +131,11 @@ func (svc *usageMeter) byHead(ctx context.Context, id string, before, now *sync.
 	size, _ := known.(sized)
 	if size.etag != h.ETag {
 		size.etag = h.ETag
-		size.bytes, err = svc.repo.GC.Kept(ctx, h.Head)
+		if size.bytes, err = svc.repo.GC.Kept(ctx, h.Head); err != nil {
+			return 0, err
+		}
+		before.Store(id, size) // If this measure runs out of time, the next gets further.
 	}
 	now.Store(id, size)
-	return size.bytes, err
+	return size.bytes, nil
 }

@@ -26,34 +26,39 @@ func (c *Collector) Stored(ctx context.Context, id string) (bytes int64, _ error
 	return bytes, nil
 }
 
-// mostManifests bounds those that one [Collector.Kept] reads.
+// mostManifests is how many cost about as much to read as a listing.
 const mostManifests = 2 * heads.MaxNamed
 
-// Kept is like [Collector.Stored] without a listing, which asks every group of the store. It adds up the packs of an actor's newest,
-// oldest, named and pinned generations, and so leaves out garbage, and what only the recent ones in between read.
+// Kept is like [Collector.Stored], but spares most actors the listing, which asks every group of the store. It adds up the packs that a head needs.
+// So it leaves out garbage, and while an owner is still replacing them, what only the unnamed generations between the oldest and the newest read.
 func (c *Collector) Kept(ctx context.Context, h heads.Head) (bytes int64, _ error) {
-	h.Kept = slices.DeleteFunc(slices.Clone(h.Kept), func(k heads.Kept) bool {
-		return k.Name == "" && k.Generation != h.Generation && k.Generation != h.Kept[0].Generation
-	})
-	sizes, read := map[string]uint64{}, map[format.Ref]bool{}
+	if h.Owned() {
+		h.Kept = slices.DeleteFunc(slices.Clone(h.Kept), func(k heads.Kept) bool {
+			return k.Name == "" && k.Generation != h.Generation && k.Generation != h.Kept[0].Generation
+		})
+	}
+	sizes, reached := map[string]uint64{}, map[format.Ref][]string{}
 	for _, ref := range h.Manifests() {
-		if read[ref] || len(read) == mostManifests {
-			continue
-		}
+		reached[ref] = nil
+	}
+	if len(reached) > mostManifests {
+		return c.Stored(ctx, h.ID)
+	}
+	for ref := range reached {
 		m, err := c.packs.Manifest(ctx, ref)
-		if read[ref] = true; errors.Is(err, blob.ErrNotFound) || errors.Is(err, format.ErrCorrupt) {
+		if errors.Is(err, blob.ErrNotFound) || errors.Is(err, format.ErrCorrupt) {
 			continue // It was collected just now, or is for fsck.
 		} else if err != nil {
 			return 0, err
 		}
-		sizes[ref.Key] = max(sizes[ref.Key], ref.Offset+ref.Length)
+		reached[ref], sizes[ref.Key] = m.Reads(ref), max(sizes[ref.Key], ref.Offset+ref.Length)
 		for key, pack := range m.Packs {
 			sizes[key] = max(sizes[key], pack.Size)
 		}
 	}
-	for key, size := range sizes {
+	for key := range h.NeededKeys(reached) {
 		if strings.HasPrefix(key, format.DataPrefix(h.ID)) {
-			bytes += int64(size)
+			bytes += int64(sizes[key])
 		}
 	}
 	return bytes, nil
