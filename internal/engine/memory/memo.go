@@ -124,7 +124,7 @@ func (c *Pending) CrossCheck() error {
 		same := slices.EqualFunc(pt.vmas, fresh.vmas, func(a, b vma) bool {
 			// A file is named anew at each cut. Injected code is written to the vDSO, and to scratch memory that may join its like.
 			b.File, b.Description, b.path = a.File, a.Description, a.path
-			if a.Flags&GrowsDown != 0 && len(groups[i][0].Reserved()) > 0 { // Scratch memory that is split off a stack leaves that a new structure.
+			if a.Flags&GrowsDown != 0 && a.hasPrivate && len(groups[i][0].Reserved()) > 0 { // Scratch memory that is split off a stack leaves that a new structure.
 				b.address = a.address
 			}
 			return a == b || (a.Kind == Special || a.Kind == Anonymous && a.Prot&unix.PROT_EXEC != 0) && a.Mapping == b.Mapping

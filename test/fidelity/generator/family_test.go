@@ -28,7 +28,7 @@ func TestARandomFamilyKeepsItsMemory(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			for range *restores {
 				if a.Budget = nil; random.IntN(2) == 0 {
-					a.Budget = stage.NewBudget(1 << 20) // The next stage spills.
+					a.Budget = stage.NewBudget(1 << 20) // The next stage spills, and this one is evicted.
 				}
 				for committed := false; !committed || random.IntN(3) > 0; {
 					time.Sleep(time.Duration(random.IntN(50_000)) * time.Microsecond)
@@ -40,6 +40,9 @@ func TestARandomFamilyKeepsItsMemory(t *testing.T) {
 					_, err := a.TryCut(engine.CutOptions{MayBeLong: true}, committed)
 					if reclaim.Wait(); err != nil {
 						t.Fatalf("%v\n%s", err, programs[0])
+					}
+					if !committed && a.Budget != nil {
+						a.Stage.Evict(t.Context())
 					}
 					if !committed && random.IntN(3) == 0 {
 						a.Stage.Shed()

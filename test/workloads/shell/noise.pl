@@ -13,7 +13,8 @@ sub block_of {
     return $block;
 }
 sub fresh { return block_of($random) & $mask | $text }
-sub sum { return unpack('%32N*', $_[0]) . "\n" }
+# A sum for each page, as one for all would not show that two have changed places.
+sub sum { return join(',', map { unpack '%32N*' } unpack '(a4096)*', $_[0]) . "\n" }
 
 if (@ARGV) {
     print fresh() for 1 .. $ARGV[0];
