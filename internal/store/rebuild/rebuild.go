@@ -195,7 +195,7 @@ func (svc *Service) assess(ctx context.Context, c census) (Damage, error) {
 	d, err := c.damage()
 	for g := 0; g < d.Groups && err == nil; g++ {
 		var lost []string
-		if d.Survivors[g] != "" {
+		if d.Survivors[g] != "" || slices.Contains(d.Unborn, g) {
 			continue
 		} else if lost, err = svc.lostStripes(ctx, c, g); len(lost) > 0 {
 			d.Survivors[g], d.Stripes = c.longest(g).Member.Name, d.Stripes+1

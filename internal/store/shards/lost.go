@@ -2,10 +2,12 @@ package shards
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
 
+	"github.com/stet-run/stet/internal/snapshot/blob/erasure"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/member"
 )
@@ -15,9 +17,18 @@ import (
 // InventoryPath is where a node serves [Keeper.ServeInventory]. It is called by address, as its disk need not have been admitted.
 const InventoryPath = "/recover/shards"
 
-// ServeInventory returns those of some shards that are here, and good.
-func (k *Keeper) ServeInventory(_ context.Context, shards []filed) ([]filed, error) {
-	return slices.DeleteFunc(shards, func(f filed) bool { return !k.good(f.Bin, f.Blob) }), nil
+// An Inventory has some shards that are on a node, and whether each is good.
+type Inventory map[catalog.Ticket]bool
+
+// ServeInventory returns those of some shards that are here.
+func (k *Keeper) ServeInventory(_ context.Context, shards []filed) (Inventory, error) {
+	here := Inventory{}
+	for _, f := range shards {
+		if k.disk.Has(f.Bin, f.Blob) {
+			here[f.Blob] = k.good(f.Bin, f.Blob)
+		}
+	}
+	return here, nil
 }
 
 // ServeLost returns the keys of the objects in a local group that have too few shards left. It fails unless every holder that is a member answers.
@@ -52,28 +63,37 @@ func (k *Keeper) unreadable(ctx context.Context, group int) (map[catalog.Ticket]
 	if err != nil {
 		return nil, err
 	}
-	var held sync.Map
+	var mu sync.Mutex
+	held := map[string]Inventory{}
 	err = each(ctx, slices.Collect(maps.Keys(holdings)), auditsAtOnce, func(name string) (err error) {
-		var good []filed
+		var there Inventory
 		if m, member := k.look().byName[name]; member {
-			err = k.Local.Client.Call(ctx, m.Addr, InventoryPath, holdings[name], &good)
+			err = k.Local.Client.Call(ctx, m.Addr, InventoryPath, holdings[name], &there)
 		}
-		for _, f := range good {
-			held.Store(catalog.Shard{Holder: name, Blob: f.Blob}, true)
-		}
+		mu.Lock()
+		defer mu.Unlock()
+		held[name] = there
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	maps.DeleteFunc(stripes, func(_ catalog.Ticket, s catalog.Stripe) bool {
-		left := 0
-		for _, shard := range s.Shards {
-			if _, ok := held.Load(catalog.Shard{Holder: shard.Holder, Blob: shard.Blob}); ok {
-				left++
-			}
+	maps.DeleteFunc(stripes, func(_ catalog.Ticket, s catalog.Stripe) bool { return !k.lost(ctx, &s, held) })
+	return stripes, ctx.Err()
+}
+
+// lost reports whether a stripe cannot be read from what its holders have. Damaged shards suffice unless too many fail in the same block.
+func (k *Keeper) lost(ctx context.Context, s *catalog.Stripe, held map[string]Inventory) bool {
+	present, good, reached := 0, 0, true
+	for _, shard := range s.Shards {
+		whole, there := held[shard.Holder][shard.Blob]
+		if there {
+			present, reached = present+1, reached && k.well(k.look().byName[shard.Holder].ID)
 		}
-		return left >= s.Code.Data
-	})
-	return stripes, nil
+		if whole {
+			good++
+		}
+	}
+	return present < s.Code.Data ||
+		good < s.Code.Data && reached && errors.Is(k.reader(s, rebuildHedge).ReadAt(ctx, make([]byte, s.Size), 0), erasure.ErrDamaged)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,6 +33,15 @@ type filed struct {
 	_    struct{} `cbor:",toarray"`
 	Bin  int
 	Blob catalog.Ticket
+}
+
+// confine keeps only the drops that a group which is led here has made of its own keys.
+// One that a recovery has taken back to before its split also has stale records of its child's stripes.
+func (n *notice) confine(groups int, leads func(group int) bool) {
+	for group, dropped := range n.Dropped {
+		n.Dropped[group] = slices.DeleteFunc(dropped, func(f filed) bool { return f.Bin%groups != group })
+	}
+	maps.DeleteFunc(n.Dropped, func(group int, dropped []filed) bool { return len(dropped) == 0 || !leads(group) })
 }
 
 type notices struct {
@@ -79,7 +89,7 @@ func (k *Keeper) notifyForever(ctx context.Context) {
 		k.notices.mu.Unlock()
 		var calls sync.WaitGroup
 		for holder, n := range due {
-			maps.DeleteFunc(n.Dropped, func(group int, _ []filed) bool { return !k.leads(group) })
+			n.confine(k.View.Groups(), k.leads)
 			if m, ok := k.look().byName[holder]; ok && len(n.Dropped)+len(n.Wanted) > 0 {
 				calls.Go(func() { k.notify(ctx, m, n) })
 			}

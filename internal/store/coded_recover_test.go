@@ -1,0 +1,75 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stet-run/stet/internal/snapshot/blob/erasure"
+)
+
+// recoverWhole fails if a recovery through the last node deletes anything, and returns a way to end it.
+func (c *codedCluster) recoverWhole() (reopen func()) {
+	c.t.Helper()
+	last := len(c.nodes) - 1
+	admin, _ := c.operator(last)
+	d := c.rebuild(admin, last)
+	if len(d.Dropped) > 0 {
+		c.t.Fatalf("the recovery deleted %v", d.Dropped)
+	}
+	return func() {
+		c.eventually("reopen", func() error { return admin.Reopen(c.t.Context(), c.nodes[last].cfg.Listen, d) })
+	}
+}
+
+// Closed groups do not split, so the second try meets groups that have no replica yet.
+func TestACodedStoreIsRecoveredInMidSplit(t *testing.T) {
+	c := startCoded(t, 9)
+	c.putStripes(16, packSize)
+	c.waitWhole(erasure.Narrow)
+	c.wipe(0)
+	c.wipe(1)
+	c.start(0)
+	c.start(1)
+	c.recoverWhole()
+	c.beginSplit(5)
+	c.waitGroups(8, 16)
+	c.recoverWhole()()
+	c.waitWhole(erasure.Narrow)
+	c.expectAll()
+}
+
+func TestARecoveryDropsDamagedStripesOnlyIfSomeBlockIsLost(t *testing.T) {
+	for blocks, lost := range map[int]int{3: 0, 2: 3} {
+		t.Run(fmt.Sprint(blocks), func(t *testing.T) {
+			c := startCoded(t, 9)
+			c.putStripes(3, packSize)
+			c.waitWhole(erasure.Narrow)
+			for i := range c.nodes {
+				c.shutDown(i)
+			}
+			repairs := refusal{under: "/node/data/shards/"}
+			for i, n := range c.nodes {
+				c.damageShards(i, i%blocks, erasure.Narrow.ShardSize(packSize))
+				repairs.on(n)
+				c.start(i)
+			}
+			c.waitReady()
+			for i := range c.nodes {
+				c.scrub(i)
+			}
+			admin, _ := c.operator(8)
+			var dropped []string
+			c.eventually("recover", func() error { // A holder that is slow to answer spares its stripes.
+				if dropped = append(dropped, c.rebuild(admin, 8).Dropped...); len(dropped) < lost {
+					return fmt.Errorf("only %v are deleted", dropped)
+				}
+				return nil
+			})
+			if len(dropped) > lost {
+				t.Fatalf("the recovery deleted %v", dropped)
+			} else if lost == 0 {
+				c.expectAll()
+			}
+		})
+	}
+}
