@@ -25,7 +25,7 @@ const (
 	mostInline = 16 << 20
 )
 
-// standIns takes the place of a superblock's address for the tmpfs that gets a copy of each deleted file of the actor's that is a mount's root.
+// standIns takes the place of a superblock's address for the tmpfs that gets a copy of each mount's root that no path leads to.
 const standIns = 0
 
 // A system is a [FileSystem] while it is being captured.
@@ -108,26 +108,34 @@ func (t *Table) pathIn(s *system, dentry uint64) string {
 	if s.Type != "tmpfs" {
 		return s.root + t.path(0, dentry)
 	}
-	path := t.place(s, dentry)
+	path := t.place(s, dentry, 0)
 	t.walk(s, dentry)
 	return s.root + path
 }
 
-func (t *Table) place(s *system, dentry uint64) string {
+// place adds an entry and those above it. It has been called for so many below it.
+func (t *Table) place(s *system, dentry uint64, depth int) string {
 	path, known := s.paths[dentry]
-	if e := t.entry(dentry); !known && e.parent != 0 {
-		if s != t.systems[standIns] {
-			if path = t.place(s, e.parent); e.deleted {
-				t.list(s, e.parent) // Another file may have its name.
-			}
-		}
-		name := e.name
-		for n := 0; s.taken[path+"/"+name]; n++ {
-			name = ".stet-" + strconv.Itoa(n)
-		}
-		path += "/" + name
-		t.addEntry(s, dentry, path)
+	if depth > unix.PathMax/2 {
+		t.refuse("a file in a tmpfs that lies over %d directories deep", unix.PathMax/2)
 	}
+	e := t.entry(dentry)
+	if known || e.parent == 0 || t.refusal != nil {
+		return path
+	}
+	if s != t.systems[standIns] {
+		if path = t.place(s, e.parent, depth+1); t.refusal != nil {
+			return path
+		} else if e.deleted {
+			t.list(s, e.parent) // Another file may have its name.
+		}
+	}
+	name := e.name
+	for n := 0; name == "" || name == "/" || s.taken[path+"/"+name]; n++ {
+		name = ".stet-" + strconv.Itoa(n)
+	}
+	path += "/" + name
+	t.addEntry(s, dentry, path)
 	return path
 }
 

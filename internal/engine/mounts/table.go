@@ -183,7 +183,8 @@ func (t *Table) findSource(s *sighting) {
 	switch {
 	case s.Implied:
 		s.Source = s.origin.path
-	case t.entry(s.root).deleted && (own.supers[s.super] || t.magic(s.super) != unix.TMPFS_MAGIC):
+	case t.entry(s.root).deleted && (own.supers[s.super] || t.magic(s.super) != unix.TMPFS_MAGIC),
+		t.magic(s.super) == unix.NSFS_MAGIC, t.magic(s.super) == unix.PID_FS_MAGIC: // Those are mounted for setns, which is unavailable.
 		s.system = t.systemOf(standIns)
 	case !own.supers[s.super]:
 		s.system = t.systemOf(s.super)

@@ -148,6 +148,21 @@ static void dead(void) {
 	CHECK(read(zombie, &(char){0}, 1) == 0);
 }
 
+// As "unshare --net=FILE" does. The kernel's entry for such a file lies in no directory.
+static void pinned(void) {
+	enter(0, CLONE_NEWNS | CLONE_NEWNET | CLONE_NEWUTS);
+	char process[32];
+	sprintf(process, "/proc/self/fd/%ld", syscall(SYS_pidfd_open, getpid(), 0));
+	put("/app/net", ""), put("/app/uts", ""), put("/app/process", "");
+	bind_at("/proc/self/ns/net", "/app/net", 0);
+	bind_at("/proc/self/ns/uts", "/app/uts", 0);
+	CHECK(!mount(process, "/app/process", NULL, MS_BIND, NULL) || errno == EINVAL); // Older kernels refuse.
+	int held = open("/app/net", O_RDONLY);
+	CHECK(!unshare(CLONE_NEWNET));
+	restore_twice();
+	CHECK(!close(held) && !umount("/app/net") && !umount("/app/uts"));
+}
+
 static void unavailable(void) {
 	FAILS(mount("none", "/mnt", "tmpfs", 0, NULL), EPERM);
 	enter(0, 0);
@@ -177,6 +192,7 @@ static void unavailable(void) {
 
 int main(int argc, char **argv) {
 	return run_named((struct test[]){
-		{"binds", binds}, {"locks", locks}, {"tmpfs", tmpfs}, {"detached", detached}, {"terminals", terminals}, {"dead", dead}, {"unavailable", unavailable},
+		{"binds", binds}, {"locks", locks}, {"tmpfs", tmpfs}, {"detached", detached}, {"terminals", terminals}, {"dead", dead},
+		{"pinned", pinned}, {"unavailable", unavailable},
 	}, argv);
 }
