@@ -113,18 +113,23 @@ func (t *Tree) admitCalls() {
 			}
 		}
 	}()
+	take := func(c broker.Call) error {
+		if c.Nr != unix.SYS_PTRACE && !b.Wants(c) {
+			return c.Continue()
+		}
+		waiting.Add(c)
+		return nil
+	}
 	if CanNest() == nil {
-		waiting.AddAbandoned(t.turnstile)
+		for _, c := range broker.Abandoned(t.turnstile) {
+			_ = take(c) // It may have been interrupted.
+		}
 	}
 	for err := error(nil); err == nil || errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EINTR); {
 		awaitReadable(t.turnstile)
 		var c broker.Call
-		switch c, err = broker.Next(t.turnstile); {
-		case err != nil:
-		case c.Nr == unix.SYS_PTRACE || b.Wants(c):
-			waiting.Add(c)
-		default:
-			err = c.Continue()
+		if c, err = broker.Next(t.turnstile); err == nil {
+			err = take(c)
 		}
 	}
 }

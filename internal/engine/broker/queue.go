@@ -60,9 +60,9 @@ func (q *Queue) Renew(c Call) Call {
 	}
 }
 
-// AddAbandoned adds the calls that an earlier holder of the listener has taken and not answered, if the host shows them.
+// Abandoned returns the calls that an earlier holder of the listener has taken and not answered, if the host shows them.
 // The kernel hands each out only once. It must come before the first [Next].
-func (q *Queue) AddAbandoned(listener *os.File) {
+func Abandoned(listener *os.File) (calls []Call) {
 	const sent, tries = 1, 10 // SECCOMP_NOTIFY_SENT. A call that ends meanwhile can spoil a reading.
 	for range tries {
 		var r kernel.Reader
@@ -74,12 +74,13 @@ func (q *Queue) AddAbandoned(listener *os.File) {
 		for _, n := range r.Struct("notification", r.Field("seccomp_filter", filter, "notif")).List("notifications", "seccomp_knotif", "list") {
 			data := n.Follow("data", "seccomp_data")
 			c := Call{Caller: pidns.HostPID(r.Field("task_struct", n.Number("task"), "pid")), Nr: uint32(data.Number("nr")), id: n.Number("id"), listener: listener}
-			if _, err := binary.Decode(data.Bytes("args"), native, &c.Args); err == nil && r.Err == nil && n.Number("state") == sent && c.Waits() {
-				q.Add(c)
+			if _, err := binary.Decode(data.Bytes("args"), native, &c.Args); err == nil && r.Err == nil && n.Number("state") == sent && c.Waits() && !slices.Contains(calls, c) {
+				calls = append(calls, c)
 			}
 		}
 		if r.Err == nil {
-			return
+			break
 		}
 	}
+	return calls
 }

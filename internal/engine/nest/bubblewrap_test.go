@@ -73,6 +73,28 @@ func TestAMountThatAWorkerHasLeftIsMadeByTheNext(t *testing.T) {
 	}
 }
 
+func TestAPlainProgramsNetlinkSocketStaysInItsNetworkThroughRestarts(t *testing.T) {
+	t.Parallel()
+	a := newActor(t)
+	out := a.StartC("testdata/netlink.c")
+	for range 40 {
+		out.ExpectCount("lap\n", strings.Count(out.String(), "lap\n")+2)
+		a.Detach()
+		a.Attach()
+	}
+}
+
+func TestAVeryDeepMountOfATmpfsIsRefused(t *testing.T) {
+	t.Parallel()
+	a := newActor(t)
+	a.Start("unshare", "-Urm", "sh", "-ec", `mount -t tmpfs none /mnt; cd /mnt
+perl -e 'mkdir "d" and chdir "d" or die for 1..3000; syscall(165, $from = ".", $to = "/tmp", 0, 4096, 0) and die'
+cd /; umount /mnt; echo ready; read a`).Expect("ready\n")
+	if _, err := a.TryCut(engine.CutOptions{}, false); err == nil || !strings.Contains(err.Error(), "directories deep") {
+		t.Errorf("the cut gave %v", err)
+	}
+}
+
 func TestADirectoryThatTheNewHostLacksLeadsOutOfNoSandbox(t *testing.T) {
 	t.Parallel()
 	dir, err := os.MkdirTemp("/usr/lib", "stet-test-")
