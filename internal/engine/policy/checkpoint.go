@@ -53,9 +53,10 @@ type Checkpoint struct {
 	saves   int
 
 	// These start afresh if a cut has to be taken again after its upload.
-	began   time.Time
-	bursts  int
-	backoff time.Duration
+	began    time.Time
+	bursts   int
+	searches int // Those of the bursts that have gone to finding watched files.
+	backoff  time.Duration
 
 	burst   burst
 	attempt attempt
@@ -120,7 +121,7 @@ func (c *Checkpoint) Next(now time.Time, o Outcome) Plan {
 }
 
 func (c *Checkpoint) beginCut(now time.Time) Plan {
-	c.began, c.bursts, c.backoff = now, 0, firstBackoff
+	c.began, c.bursts, c.searches, c.backoff = now, 0, 0, firstBackoff
 	if c.request.Hold {
 		c.policy.flush.raiseTo(LongFlush)
 	}
@@ -219,6 +220,9 @@ func (c *Checkpoint) afterBurst(now time.Time, o Outcome) Plan {
 		c.state, c.policy.failingSince = saving, time.Time{}
 		return Plan{Action: Save}
 	}
+	if obstacle.In(o.Err, obstacle.Searched) {
+		c.searches++
+	}
 	if c.request.OneBurst || !c.worthAnotherBurst(now) {
 		return c.giveUp(o.Err, o)
 	}
@@ -233,7 +237,7 @@ func (c *Checkpoint) worthAnotherBurst(now time.Time) bool {
 	switch {
 	case c.burst.stopGrows, c.policy.flush.get() > c.burst.flushLimit, obstacle.In(err, obstacle.GrowingPause),
 		obstacle.In(err, obstacle.LongPause) && c.bursts < throttledBursts,
-		obstacle.In(err, obstacle.Searched) && c.bursts < searchBursts,
+		obstacle.In(err, obstacle.Searched) && c.searches < searchBursts,
 		sleeperSpoilt(err) && c.bursts <= mostSpoilt:
 		return true
 	}
