@@ -27,7 +27,7 @@ func (o *options) prepare() (err error) {
 		return fmt.Errorf("cannot run %d actors: use 1 to 1000", o.actors)
 	}
 	for _, kind := range o.special {
-		if kinds := append(slices.Clip(history.Special), history.Locking, history.Hot); !slices.Contains(kinds, history.Kind(kind)) {
+		if kinds := append(slices.Clip(history.Special), history.Locking, history.Hot, history.DurableStreams); !slices.Contains(kinds, history.Kind(kind)) {
 			return fmt.Errorf("no kind of actor %.80q: use any of %s", kind, kinds)
 		}
 	}

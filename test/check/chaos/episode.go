@@ -221,9 +221,13 @@ func (s *scene) cut(node, direction string, peers ...string) {
 	s.inflict(history.Fault{Kind: history.Isolate, Node: node, Peers: peers, Direction: direction}, s.command(args...), s.command("heal", node))
 }
 
+func (c *Cluster) size(of lane) int {
+	return map[lane]int{onWorkers: workers, onStores: c.stores, onControllers: replicas, onGateway: 1, onEgress: c.egressNodes()}[of]
+}
+
 // nodes returns the nodes of a lane in a random order.
 func (s *scene) nodes(of lane) (names []string) {
-	for _, i := range s.Perm(map[lane]int{onWorkers: workers, onStores: s.c.stores, onControllers: replicas, onGateway: 1, onEgress: s.c.egressNodes()}[of]) {
+	for _, i := range s.Perm(s.c.size(of)) {
 		names = append(names, fmt.Sprintf("%s-%d", of, i+1))
 	}
 	return names

@@ -3,7 +3,6 @@ package chaos
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -371,11 +370,7 @@ func flippedData(s *scene) {
 // zoneAndDisk has a worker's actors restored from a store that has lost the disks of a zone, and has damaged data in another.
 func zoneAndDisk(s *scene) {
 	flippedData(s)
-	var zone []string
-	for i := 1; i <= s.c.stores; i += replicas {
-		zone = append(zone, fmt.Sprint("store-", i))
-	}
-	s.fail("wipe", zone...)
+	s.fail("wipe", s.firstZone(onStores)...)
 	s.wait(2, 3)
 	deathAfterAck(s)
 }

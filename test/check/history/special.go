@@ -38,7 +38,12 @@ const (
 	Imaged Kind = "image"
 	// Streaming always has one connection open from the gateway, and one to the outside.
 	Streaming Kind = "streaming"
+	// DurableStreams is Streaming with durable connections. It needs an egress node, and no node of an earlier release.
+	DurableStreams Kind = "durable-streams"
 )
+
+// RepliesDurably reports whether each reply waits for a commit.
+func (k Kind) RepliesDurably() bool { return k == DurableReplies || k == DurableStreams }
 
 // Special lists the kinds that suit every story, but for the plain one.
 var Special = []Kind{DurableReplies, SelfSaving, Sleeper, Large, Huge, Branching, Tenant, Resting, Cramped, Threaded, Imaged, Streaming, Holding}

@@ -153,7 +153,7 @@ func (s *subject) outlastsOutages() {
 		}) {
 			continue
 		}
-		held := role == store && s.Kind == history.DurableReplies
+		held := role == store && s.Kind.RepliesDurably()
 		if late, ok := firstAfter(s.Replies, storm.Start+lease); storm.Length() > lease+2*time.Second && !held {
 			s.require(ok && late.End < storm.End, Unharmed, storm.End, "it fell silent in an outage of the %ss alone", role)
 		}

@@ -324,6 +324,9 @@ func TestVerdicts(t *testing.T) {
 			s.fail(history.Isolate, "w2", 2*starvation, store)
 			s.restore("w1")
 		}},
+		{"it is then drained through others", kept, func(s *script) { s.detour(2*starvation, s.checkpoint) }},
+		{"that loses work", Unharmed, func(s *script) { s.detour(2*starvation, func() {}) }},
+		{"that is too soon", Unharmed, func(s *script) { s.detour(starvation/2, s.checkpoint) }},
 		{"a restart once it has loaded", Unharmed, func(s *script) {
 			s.a.Kind = history.Large
 			s.hand("move")
@@ -399,6 +402,14 @@ func TestVerdicts(t *testing.T) {
 		{"it has a wrong byte", Connected, func(s *script) { s.stream(history.Stream{Bad: "x"}, s.failover) }},
 		{"a move breaks it", Connected, func(s *script) { s.stream(reset, func() { s.checkpoint(); s.hand("move"); s.restore("w2") }) }},
 		{"a failover does", kept, func(s *script) { s.stream(reset, s.failover) }},
+		{"it does so to a durable one", Connected, func(s *script) {
+			s.a.Kind = history.DurableStreams
+			s.stream(reset, func() { s.fail("kill", "w1", ms); s.restore("w2") })
+		}},
+		{"its egress node's death does", kept, func(s *script) {
+			s.a.Kind = history.DurableStreams
+			s.stream(reset, func() { s.fail("kill", "e", ms) })
+		}},
 		{"another worker's death does", Connected, func(s *script) { s.stream(reset, func() { s.fail("kill", "w2", ms) }) }},
 		{"a death after a drain does", Connected, func(s *script) { s.stream(reset, func() { s.drainAndDie() }) }},
 		{"the same, if the drain named it", kept, func(s *script) { s.stream(reset, func() { s.drainAndDie("a: it") }) }},

@@ -16,7 +16,7 @@ const (
 
 // repliesStand requires an actor with durable replies to commit before each, and to remember every write that it answered.
 func (s *subject) repliesStand() {
-	if s.Kind != history.DurableReplies {
+	if !s.Kind.RepliesDurably() {
 		return
 	}
 	for _, r := range s.Replies {

@@ -76,6 +76,13 @@ func (s *script) failover() {
 	s.restore("w2")
 }
 
+// detour has the actor work on while w1 is cut off from the store, and then go on elsewhere.
+func (s *script) detour(d time.Duration, before func()) {
+	s.during(history.Fault{Kind: history.Isolate, Node: "w1", Peers: []string{store}}, func() { s.work(d) })
+	before()
+	s.restore("w2")
+}
+
 func (s *script) hand(verb string) {
 	s.Handovers = append(s.Handovers, history.Handover{Span: s.span(ms), Verb: verb, Node: map[string]string{"drain": "w1"}[verb]})
 }

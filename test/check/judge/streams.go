@@ -25,7 +25,7 @@ func (s *subject) streamsSurvive() {
 }
 
 // mayBreak reports whether a call or a fault explains the end of a connection. A move or a worker's quick restart does not,
-// and neither does the death of a worker after the start of a drain that reported nothing.
+// and neither does the death of a worker after the start of a drain that reported nothing. No fault of a worker ends a durable one.
 func (s *subject) mayBreak(c history.Stream) bool {
 	if slices.ContainsFunc(s.handovers("", c.Span), func(h history.Handover) bool { return h.Verb != "move" }) {
 		return true
@@ -36,6 +36,7 @@ func (s *subject) mayBreak(c history.Stream) bool {
 	near := history.Span{Start: c.Start - lease, End: c.End}
 	// The relay is the node at the far end of its stream from the worker.
 	relay := map[bool]string{false: gateway, true: egress}[c.Outbound]
+	durable := s.Kind == history.DurableStreams && !slices.ContainsFunc(s.storms, func(storm storm) bool { return storm.Overlaps(near) && storm.has(history.Recover) })
 	for _, node := range s.hosts(c.Span) {
 		blamed := c.Span
 		for _, call := range s.handovers(node, c.Span) {
@@ -45,12 +46,12 @@ func (s *subject) mayBreak(c history.Stream) bool {
 				blamed.End = min(blamed.End, call.Start)
 			}
 		}
-		if s.mayEnd(node, blamed) {
+		if !durable && s.mayEnd(node, blamed) {
 			return true
 		}
 		if slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {
 			brief := f.Length() <= blip && (f.Kind == history.Isolate || f.Kind == history.Pause) || f.Kind == history.Terminate
-			cutOff := f.Node == node && f.Kind == history.Isolate && s.cuts(f, relay) && (!c.Outbound || f.Length() >= egressSilence && f.Overlaps(c.Span))
+			cutOff := !durable && f.Node == node && f.Kind == history.Isolate && s.cuts(f, relay) && (!c.Outbound || f.Length() >= egressSilence && f.Overlaps(c.Span))
 			return f.Overlaps(near) && !brief && (s.h.Roles[f.Node] == relay || cutOff)
 		}) {
 			return true

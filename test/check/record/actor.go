@@ -65,6 +65,7 @@ var (
 		history.Locking:        typical,
 		history.Imaged:         typical,
 		history.Streaming:      typical,
+		history.DurableStreams: typical,
 	}
 )
 
@@ -118,7 +119,7 @@ func (a *actor) spec(outside net.PacketConn) *v1.Spec {
 	spec := &v1.Spec{
 		Name: path.Base(a.name), Args: []string{"sh", "-c", `cc -O2 -pthread -o run witness/witness.c && exec ./run "$@"`, "sh", a.name},
 		Ports: []uint32{witnessPort}, MemoryBytes: 256 << 20, DiskBytes: 256 << 20,
-		DurableReplies: a.Kind == history.DurableReplies,
+		DurableReplies: a.Kind == history.DurableReplies, DurableConnections: a.Kind == history.DurableStreams,
 	}
 	if t.interval != 0 {
 		spec.Interval = durationpb.New(t.interval)
@@ -136,6 +137,9 @@ func (a *actor) spec(outside net.PacketConn) *v1.Spec {
 		spec.Env = []string{"HOLDING=1", "LOCKING=1"}
 	case history.Huge:
 		spec.Env, spec.MemoryBytes, spec.DiskBytes = []string{"HUGE=1"}, 1<<30, 1<<30
+	case history.DurableStreams:
+		spec.Env = []string{"PATIENT=1"}
+		fallthrough
 	case history.Streaming: // The service has one port for both protocols.
 		spec.Args[2] = `cc -O2 -o streams witness/streams.c && (./streams "$1" $7 $8 &) && ` + spec.Args[2]
 		spec.Ports = append(spec.Ports, echoPort)
@@ -177,6 +181,8 @@ func (a *actor) clients(n int) []func(context.Context) {
 		return loops(a.sometimes(600*time.Millisecond), read)
 	case history.Streaming: // It is moved so often that some connections see two moves.
 		return loops(write, read, save, every(20*time.Millisecond, a.stream), every(3*time.Second, func(ctx context.Context) { a.r.Move(ctx, n, "") }))
+	case history.DurableStreams:
+		return loops(write, read, every(20*time.Millisecond, a.stream))
 	case history.Imaged:
 		return loops(write, read, save, every(time.Second, a.r.removeImageInUse))
 	default:

@@ -1,5 +1,6 @@
 // Runs beside a witness. It echoes on port 8081 after an HTTP upgrade, and calls an outside service again and again.
 // In a call it sends LINES numbered lines, each of which is answered by a numbered block, and then ends its side.
+// With PATIENT in its environment it waits for longer than the service does, so that a stall is not taken for a reset.
 //
 // usage: streams NAME [OUTSIDE_IP OUTSIDE_PORT]
 #define _GNU_SOURCE
@@ -56,7 +57,7 @@ static void call(int fd, const char *name) {
       usleep(REST_US);
       continue;
     }
-    if (poll(&(struct pollfd){.fd = fd, .events = POLLIN}, 1, PATIENCE_MS) != 1) return;
+    if (poll(&(struct pollfd){.fd = fd, .events = POLLIN}, 1, PATIENCE_MS * (getenv("PATIENT") ? 6 : 1)) != 1) return;
     long n = read(fd, (char *)block + got, sizeof block - got);
     if (n == 0 && taken < LINES) bad = "early-end";
     if (n <= 0) return;
