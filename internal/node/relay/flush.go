@@ -29,7 +29,9 @@ func (s *Set) list() []*conn {
 
 // Flush is [Backlog.Flush] for all the actor's connections.
 func (s *Set) Flush(ctx context.Context, netns *os.File) error {
+	s.joining.Lock() // A program can connect, write and exit before the set has its connection.
 	b := &Backlog{conns: s.list(), direct: true}
+	s.joining.Unlock()
 	err := b.Flush(ctx, netns)
 	for _, c := range b.conns {
 		if d := c.held; d != nil && err != nil {

@@ -1,14 +1,17 @@
 package relay
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/tunnel"
+	"github.com/stet-run/stet/internal/node/network/networktest"
 )
 
 // awaitEvent returns once poll gives that event for fd.
@@ -145,5 +148,29 @@ func TestASocketWhoseConnectionIsOverKeepsItsAddresses(t *testing.T) {
 	check(t, c.socket.control(func(fd int) error { awaitEvent(fd, unix.POLLHUP); return nil }))
 	if got := c.socket.atPeer(); got != want || !got[0].IsValid() {
 		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestAFlushWaitsForAConnectionThatIsBeingJoined(t *testing.T) {
+	node, err := Open(Config{})
+	check(t, err)
+	defer node.Close()
+	set := node.NewSet("a", 1, heardActor{}, HoldNone, nil)
+	c, program := connected(t)
+	defer c.close(false)
+	_, err = io.WriteString(program, "last words")
+	check(t, errors.Join(err, program.Close(), c.socket.control(func(fd int) error { awaitEvent(fd, unix.POLLRDHUP); return nil })))
+	netns := networktest.Namespace(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	set.joining.RLock()
+	time.AfterFunc(200*time.Millisecond, func() {
+		defer cancel()
+		defer set.joining.RUnlock()
+		set.mu.Lock()
+		defer set.mu.Unlock()
+		set.addLocked(c)
+	})
+	if err := set.Flush(ctx, netns); !errors.Is(err, context.Canceled) {
+		t.Errorf("it has returned %v, though no byte has left", err)
 	}
 }
