@@ -264,3 +264,24 @@ c.send(b"hello")`
 		t.Errorf("the far end got %q and %v", got, err)
 	}
 }
+
+// They are more than a worker decides about at once.
+func TestABurstOfDurableConnectionsIsNotRefused(t *testing.T) {
+	t.Parallel()
+	const caller = `
+import socket
+all = [socket.socket() for _ in range(400)]
+for c in all:
+    c.setblocking(False)
+    c.connect_ex(("198.51.100.2", 8000))
+for c in all:
+    c.setblocking(True)
+    c.send(b"x")
+print(sum(len(c.recv(1)) for c in all))`
+	c := localtest.Start(t, "--workers=1")
+	networktest.Echo(t, c.World.Outside, netip.AddrPortFrom(networktest.Public, 8000))
+	c.Run("run", "--name=a", "--durable-connections", "--", "sleep", "infinity")
+	if got := c.Run("exec", "a", "--", "python3", "-c", caller); got != "400\n" {
+		t.Errorf("%q were answered", got)
+	}
+}

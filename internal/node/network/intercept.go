@@ -25,7 +25,7 @@ import (
 const (
 	logGroup            = 0x57e7
 	markPass, markRelay = 0x57e70001, 0x57e70002
-	// maxAttempts bounds those of one actor that are being decided. Others pass.
+	// maxAttempts bounds those of one actor that are being decided. Others are declined.
 	maxAttempts = 256
 )
 
@@ -68,7 +68,7 @@ type interceptor struct {
 }
 
 // Intercept has decide called, in a goroutine of its own, for each connection that an actor
-// begins. Until then all pass. It does nothing unless the configuration has Intercept set.
+// begins. Until then all wait. It does nothing unless the configuration has Intercept set.
 func (n *Node) Intercept(decide func(*Attempt)) {
 	if n.interceptor != nil {
 		n.interceptor.decide.Store(&decide)
@@ -172,8 +172,9 @@ func (i *interceptor) begin(syn header.IPv4) {
 	defer i.mu.Unlock()
 	switch {
 	case i.attempts[f] != nil: // The actor has repeated it.
-	case decide == nil || i.counts[f.link] >= maxAttempts:
-		a.Pass()
+	case decide == nil: // It will.
+	case i.counts[f.link] >= maxAttempts:
+		a.Decline()
 	default:
 		i.attempts[f] = a
 		i.counts[f.link]++
@@ -227,6 +228,13 @@ func (a *Attempt) send(mark int) error {
 func (a *Attempt) Pass() {
 	if err := a.send(markPass); err != nil {
 		slog.Debug("pass an actor's connection on", "to", a.To, "error", err) // The actor repeats it.
+	}
+}
+
+// Decline is Pass, except that an actor which that would refuse is left to try again.
+func (a *Attempt) Decline() {
+	if !a.by.node.relaysOnly(a.Actor) {
+		a.Pass()
 	}
 }
 

@@ -44,6 +44,15 @@ func (l *Link) RelayOnly(allow []netip.Prefix) error {
 	return l.Restrict(allow)
 }
 
+func (n *Node) relaysOnly(id string) bool {
+	n.mu.Lock()
+	slot := n.links[id]
+	n.mu.Unlock()
+	n.restricting.Lock()
+	defer n.restricting.Unlock()
+	return n.restricted[slot].relayed
+}
+
 // A restriction is what the actor behind the link with that index may reach.
 type restriction struct {
 	link  int

@@ -27,13 +27,9 @@ func (n *Node) intercepted(a *network.Attempt) {
 	if s == nil {
 		return
 	}
-	unserved := a.Pass
-	if s.hold == HoldAll { // That would be refused. Its kernel asks again, when an egress node may be back.
-		unserved = func() {}
-	}
 	free := s.Reserve()
 	if free == nil {
-		unserved()
+		a.Decline()
 		return
 	}
 	defer free()
@@ -61,7 +57,7 @@ func (n *Node) intercepted(a *network.Attempt) {
 		}
 		n.egress.shun(address, err)
 	}
-	unserved()
+	a.Decline()
 }
 
 // runningSet returns the set of an actor, which may have been thawed only just now. It is nil if there is none.
