@@ -331,6 +331,19 @@ func TestTheNextWorkerBuildsOnTheSpool(t *testing.T) {
 	}
 }
 
+func TestTheNextWorkerMissesASpoolThatWasRemoved(t *testing.T) {
+	p := newPair(t)
+	p.write("m", 0, 100, 3)
+	p.spoolCut()
+	must(t, os.RemoveAll(p.spoolDir))
+	spool := packstore.NewSpool(p.spoolDir)
+	if err := resume(t, p.all, p.Head(), p.now).UseSpool(bg, spool); !errors.Is(err, ErrSpoolLost) {
+		t.Errorf("it gives %v", err)
+	}
+	spool.Clear()
+	must(t, resume(t, p.all, p.Head(), p.now).UseSpool(bg, spool))
+}
+
 func TestNoWriterRunsAheadBesideAnEarlierRelease(t *testing.T) {
 	p := newPair(t)
 	old := resume(t, p.all.WithVersion(&version.Cluster{}), p.Head(), p.now)

@@ -15,9 +15,6 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/format"
 )
 
-// noteFile names the manifest of a spool's newest cut.
-const noteFile = "newest"
-
 // ErrSpool comes with any failure to write to a [Spool].
 var ErrSpool = errors.New("the spool does not take it")
 
@@ -31,7 +28,7 @@ type Spool struct {
 	packs map[string]format.Ref
 }
 
-// NewSpool returns the spool in dir, which is made when it is first written to. Its parent must exist.
+// NewSpool returns the spool in dir, which is made when it is first written to. Its parent must exist, and hold no other.
 func NewSpool(dir string) *Spool { return &Spool{dir: dir, packs: map[string]format.Ref{}} }
 
 // WithSpool returns a store that also reads the packs in s.
@@ -96,9 +93,12 @@ func (s *Spool) Retain(wanted func(key string) bool) {
 	}
 }
 
+// notePath lies beside the directory, so that a spool which has been removed is not taken for one that held nothing.
+func (s *Spool) notePath() string { return filepath.Join(filepath.Dir(s.dir), "newest-cut") }
+
 // Note tells the next worker of the newest cut.
 func (s *Spool) Note(manifest format.Ref) error {
-	path := filepath.Join(s.dir, noteFile)
+	path := s.notePath()
 	data, err := json.Marshal(manifest)
 	if err == nil {
 		err = os.WriteFile(path+".new", data, 0o600)
@@ -114,7 +114,7 @@ func (s *Spool) Note(manifest format.Ref) error {
 
 // Noted returns what Note was last given since Clear, or the zero Ref.
 func (s *Spool) Noted() (manifest format.Ref, _ error) {
-	data, err := os.ReadFile(filepath.Join(s.dir, noteFile))
+	data, err := os.ReadFile(s.notePath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return manifest, nil
 	} else if err != nil {
@@ -129,9 +129,10 @@ func (s *Spool) Clear() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	clear(s.packs)
+	_ = os.Remove(s.notePath()) // One that stays names a cut that cannot be used, and is known by that.
 	if gone := s.dir + "." + format.NewID(); os.Rename(s.dir, gone) == nil {
 		go func() { _ = os.RemoveAll(gone) }() // Otherwise it goes with the instance.
 	} else {
-		_ = os.RemoveAll(s.dir) // A note that stays is of an earlier generation, and is known by that.
+		_ = os.RemoveAll(s.dir) // Likewise.
 	}
 }
