@@ -2,7 +2,7 @@ package sched
 
 import "time"
 
-// This file decides when an actor runs ahead of the store. If the budget or the link keeps its large cuts waiting, they go to its
+// This file decides when an actor runs ahead of the store. If the budget keeps its cuts waiting, or the link its large ones, they go to its
 // follower, as provisional ones. Whenever its account covers all that the store then lacks, the newest of them is promoted to a generation.
 
 // A lead is an actor's part in that.
@@ -49,7 +49,7 @@ func (a *Actor) lag(o Outcome) {
 
 // streams reports whether the actor's next cut is for its follower.
 func (a *Actor) streams() bool {
-	return a.followed && a.Sooner && (!a.asked || !a.funded()) && (a.ahead || a.size > small && (a.slow || !a.funded()))
+	return a.followed && a.Sooner && (!a.asked || !a.funded()) && (a.ahead || a.size > small && a.slow || !a.funded())
 }
 
 // followerPeriod returns the time between the provisional cuts of each actor.
@@ -67,6 +67,9 @@ func (p *Plan) followerPeriod() time.Duration {
 func (a *Actor) streamDue(period time.Duration) time.Time {
 	if a.backoff > 0 {
 		return a.retry
+	}
+	if !a.ahead && a.size <= small { // It is soon paid for, unless the actor is in debt.
+		period = max(period, a.Interval)
 	}
 	return a.saved.Add(max(period, min(pauseShare*a.pause, a.Interval)))
 }

@@ -163,3 +163,18 @@ func TestAnActorThatCoolsGoesBackToTheStore(t *testing.T) {
 		t.Errorf("hot again, it has streamed %.0f bytes, and was %v old", s.streamed, s.worst)
 	}
 }
+
+func TestAnActorInDebtGoesToItsFollowerThoughItsLastCutWasSmall(t *testing.T) {
+	w := newWorld(1, reference(budgetRate/10))
+	s := w.addStreamer(steady(1e6))
+	w.follow(time.Minute, s)
+	for s.actor.phase != waiting {
+		w.run(time.Millisecond)
+	}
+	w.plan.budget.charge(&s.actor.account, 3e9)
+	s.load = fullSize()
+	w.run(time.Minute)
+	if s.noteAge(); s.worst > 7*time.Second {
+		t.Errorf("it was %v old", s.worst)
+	}
+}
