@@ -41,9 +41,14 @@ func startHot(t *testing.T, workers, bandwidth string) hotAgent {
 func (a hotAgent) ahead() (uint64, localtest.Actor) {
 	a.t.Helper()
 	a.c.Await(a.Name, func(now localtest.Actor) bool { return now.FollowerAgeMS != nil })
-	turn, since := turnOf(a.t, a.Agent), time.Now()
+	return turnOf(a.t, a.Agent), awaitFollower(a.c, a.Name)
+}
+
+// awaitFollower returns the actor once its follower has a cut that began after the call.
+func awaitFollower(c *localtest.Cluster, name string) localtest.Actor {
+	since := time.Now()
 	asked := since
-	return turn, a.c.Await(a.Name, func(now localtest.Actor) bool {
+	return c.Await(name, func(now localtest.Actor) bool {
 		defer func() { asked = time.Now() }()
 		return now.FollowerAgeMS != nil && *now.FollowerAgeMS < asked.Sub(since).Milliseconds()
 	})

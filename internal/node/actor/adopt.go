@@ -16,10 +16,16 @@ import (
 // For claimHold it is not compared with the head, which that takeover may have claimed.
 const cutHold, claimHold = time.Second, time.Minute
 
-var errTakingOver = errors.New("it is preparing to take the actor over")
+var (
+	errTakingOver = errors.New("it is preparing to take the actor over")
+	errNoRoom     = errors.New("its disk is nearly full")
+)
 
 // openCopy returns the cache of an actor's warm copy, unless a takeover relies on that as it is.
 func (h *Host) openCopy(id string) (*snapshot.Cache, error) {
+	if !hasRested(h.disk.short.Load()) { // It would drop the copy again, and be sent all of it for each cut.
+		return nil, errNoRoom
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	w := h.warm[id]

@@ -28,6 +28,8 @@ type disk struct {
 	joined      chan struct{}
 	size, spare atomic.Int64
 	volumes     atomic.Value // the []room.Volume of the last look
+	// short is when caches last had to give their room back, or nil.
+	short atomic.Pointer[time.Time]
 
 	mu        sync.Mutex
 	instances []*parts
@@ -111,7 +113,9 @@ func (h *Host) limitVolumes() (spare int64) {
 	}
 	if spare < d.Floor() {
 		h.images.dropUnused()
+		h.disk.short.Store(new(time.Now()))
 		h.dropWarmCopies(instances)
+		h.emptySpools()
 	}
 	return spare
 }

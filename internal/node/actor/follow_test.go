@@ -2,7 +2,9 @@ package actor
 
 import (
 	"context"
+	"errors"
 	"testing"
+	"time"
 )
 
 func TestCopiesTakeOnlySpareRoomAndBusyOnesFirst(t *testing.T) {
@@ -27,5 +29,13 @@ func TestAShortDiskDropsEveryCopyButThatOfAMoveUnderWay(t *testing.T) {
 	h.dropWarmCopies([]*parts{{warmCopy: h.warm["arrived"]}, {}})
 	if len(h.warm) != 1 || h.warm["arriving"] == nil {
 		t.Errorf("left: %v", h.warm)
+	}
+}
+
+func TestAFollowerThatWasShortOfRoomTakesNoPacks(t *testing.T) {
+	h := &Host{}
+	h.disk.short.Store(new(time.Now()))
+	if err := h.TakePack("a", "key", nil); !errors.Is(err, errNoRoom) {
+		t.Errorf("it gives %v", err)
 	}
 }

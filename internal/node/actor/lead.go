@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/room"
 	"github.com/stet-run/stet/internal/node/sched"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
@@ -21,8 +22,14 @@ import (
 // spoolDir is in an instance's directory.
 const spoolDir = "spool"
 
-// spoolRest is how long an instance does without provisional cuts after the disk has refused one.
+// spoolRest is how long an instance does without provisional cuts after the disk has refused one, and a follower after its disk was short of room.
 const spoolRest = time.Minute
+
+// With its dead pages and the cut that is being written, a spool takes up to spoolGrowth times what the store lacks.
+const spoolGrowth = 3
+
+// emptyAgain is how soon a spool that could not be emptied is tried again.
+const emptyAgain = 5 * time.Second
 
 // A lead is what an instance has cut and the store lacks. Only the instance's goroutine, or a departure, uses all but its atomic fields.
 type lead struct {
@@ -30,6 +37,11 @@ type lead struct {
 	follower atomic.Pointer[Follower]
 	// refused is when the spool last failed, or nil.
 	refused atomic.Pointer[time.Time]
+	// crowded says that volumes need the spool's room. No other begins until the disk has needed bytes to spare.
+	crowded chan struct{}
+	needed  atomic.Int64
+	// emptied is when it last tried to give that room back.
+	emptied time.Time
 
 	// newest is the last provisional cut.
 	newest receipt
@@ -70,8 +82,33 @@ func (h *Host) SetFollowers(followers map[string]Follower) {
 }
 
 func (in *saver) mayRunAhead() bool {
-	refused, writer := in.lead.refused.Load(), in.writer.Load()
-	return in.lead.follower.Load() != nil && (refused == nil || time.Since(*refused) > spoolRest) && writer != nil && writer.MayRunAhead()
+	writer, fits := in.writer.Load(), hasRested(in.lead.refused.Load()) && in.host.disk.spare.Load() >= in.lead.needed.Load()
+	return in.lead.follower.Load() != nil && fits && writer != nil && writer.MayRunAhead()
+}
+
+func hasRested(since *time.Time) bool { return since == nil || time.Since(*since) > spoolRest }
+
+// emptySpools has every instance store what it has spooled. It does not wait.
+func (h *Host) emptySpools() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, in := range h.instances {
+		select {
+		case in.lead.crowded <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// emptySpool takes a checkpoint outside the budget, as actors' writes fail meanwhile. It runs on the instance's goroutine.
+func (in *saver) emptySpool() {
+	backlog, ahead := in.writer.Load().Backlog()
+	if !ahead || time.Since(in.lead.emptied) < emptyAgain {
+		return
+	}
+	in.lead.needed.Store(room.Of(in.host.config.Dir).Floor() + spoolGrowth*int64(backlog.StoredBytes))
+	in.save(in.ctx, request{routine: true})
+	in.lead.emptied = time.Now()
 }
 
 // openSpool gives a new writer the instance's spool. The volume has forgotten the changes that an earlier worker has put there.

@@ -70,6 +70,8 @@ func (in *saver) run() {
 			in.promote()
 		case <-in.lead.uploaded():
 			in.commitPromotion()
+		case <-in.lead.crowded:
+			in.emptySpool()
 		}
 	}
 }

@@ -52,6 +52,7 @@ type saver struct {
 // initSaving prepares a new instance. Precondition: its host and ctx are set.
 func (in *saver) initSaving() {
 	in.work, in.mayLoad, in.mayPromote = make(chan func(), 1), make(chan struct{}), make(chan struct{}, 1)
+	in.lead.crowded = make(chan struct{}, 1)
 	in.client = sync.OnceValue(func() *sched.Client {
 		client := in.host.scheduler.Join(sched.Terms{Interval: max(in.record.Spec.Interval, 0), Sooner: in.record.Spec.Sooner, Phase: rand.Float64(), Unsaved: in.unsaved()}, in.grant)
 		context.AfterFunc(in.ctx, client.Leave)
@@ -112,8 +113,11 @@ func (in *saver) saveGranted() {
 		return
 	}
 	if in.provisional.Load() {
-		in.charged.Store(charged)
-		in.evictIfFailing(in.saveBegun(in.ctx, request{routine: true, provisional: true}))
+		if in.charged.Store(charged); in.resting() {
+			client.End(sched.Outcome{Unchanged: true})
+		} else {
+			in.evictIfFailing(in.saveBegun(in.ctx, request{routine: true, provisional: true}))
+		}
 		return
 	}
 	label, waiters, more := in.requests.take(in.writer.Load().Head().CheckName)
@@ -159,8 +163,8 @@ func (in *saver) memoryCharged() int64 {
 	return bytes
 }
 
-// save takes a checkpoint for a move or a suspension, ahead of the scheduler's.
-// Precondition: a departure is under way.
+// save takes a checkpoint that cannot wait, as for a move or a suspension, ahead of the scheduler's.
+// Precondition: it runs on the instance's goroutine, or in a departure.
 func (in *saver) save(ctx context.Context, req request) saved {
 	in.client().Hurry()
 	return in.saveBegun(ctx, req)

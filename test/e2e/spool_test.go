@@ -1,0 +1,69 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/stet-run/stet/internal/cli/local/localtest"
+)
+
+// runChurner starts an actor that keeps rewriting 48 MiB of memory, and returns once its follower has a cut.
+func runChurner(c *localtest.Cluster, flags ...string) localtest.Actor {
+	c.Run(append(append([]string{"run", "--name", "hot"}, flags...), "--", "python3", "-uc", `
+import http.server, os, sys, threading, time
+sys.stderr = sys.stdout
+threading.Thread(target=http.server.HTTPServer(("", 8000), http.server.SimpleHTTPRequestHandler).serve_forever).start()
+memory = bytearray(48 << 20)
+while True:
+    for at in range(0, len(memory), 1 << 20):
+        memory[at:at + (1 << 20)] = os.urandom(1 << 20)
+    time.sleep(0.5)`)...)
+	return c.Await("hot", func(a localtest.Actor) bool { return a.FollowerAgeMS != nil })
+}
+
+func TestASpoolGivesItsRoomToActorsFiles(t *testing.T) {
+	t.Parallel()
+	c := localtest.New(t)
+	smallDisk(t, c)
+	c.Up("--workers", "2", "--bandwidth", starved)
+	c.Run("run", "--name", "writer", "--node", "worker-1", "--disk", "1GiB", "--interval", "0", "--", "sleep", "600")
+	runChurner(c, "--node", "worker-1")
+	// These fit only without the spool.
+	c.Eventually(func() error {
+		_, err := c.Try("exec", "writer", "--", "sh", "-c", "touch file; yes | head -c $((135 * 1048576 - $(stat -c %s file))) >>file && sync file")
+		return err
+	})
+	if c.Run("move", "hot"); c.Inspect("hot").Epoch != 2 {
+		t.Error("the hot actor was restored")
+	}
+}
+
+func TestAProvisionalCutReleasesNoDurableReply(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "2", "--bandwidth", starved)
+	url := runChurner(c, "--durable-connections", "--port", "8000").URLs[8000]
+	saved := c.Checkpoint("hot") // No other is paid for within the test.
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	replied := make(chan error, 1)
+	go func() {
+		_, err := localtest.Fetch(ctx, url+"/")
+		replied <- err
+	}()
+	c.Eventually(func() error {
+		if !strings.Contains(c.Run("logs", "hot"), "GET /") {
+			return errors.New("it has not replied")
+		}
+		return nil
+	})
+	for range 2 {
+		awaitFollower(c, "hot")
+	}
+	if now := c.Inspect("hot"); len(replied) > 0 || now.Generation != saved {
+		t.Fatalf("it was saved as generation %d, %d replies have left, and now: %+v", saved, len(replied), now)
+	}
+	c.Run("fault", "kill", c.Inspect("hot").Node) // The adoption commits the reply.
+	must(t, <-replied)
+}
