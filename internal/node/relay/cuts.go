@@ -144,11 +144,20 @@ func (k *cut) save(c *conn, p sockets.Position) *sockets.Relayed {
 	saved.Note = r.encode()
 	k.set.mu.Lock()
 	defer k.set.mu.Unlock()
-	if n := len(c.noted); n == 0 || c.noted[n-1].read < note.read || c.noted[n-1].written < note.written {
-		const most = 16 // Of a long run of cuts without a commit, the first and the last will do.
-		c.noted = append(c.noted[:min(n, most)], note)
-	}
+	c.noteLocked(note)
 	return saved
+}
+
+// noteLocked keeps the first and the latest of a long run of cuts without a commit. Of a hot actor's, one of the latest is promoted.
+func (c *conn) noteLocked(note noting) {
+	const most = 64
+	if n := len(c.noted); n > 0 && c.noted[n-1].read >= note.read && c.noted[n-1].written >= note.written {
+		return
+	}
+	if len(c.noted) == most {
+		c.noted = slices.Delete(c.noted, 1, 2)
+	}
+	c.noted = append(c.noted, note)
 }
 
 // An ending is a stream through an egress node that was over at some moment.
