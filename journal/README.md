@@ -106,6 +106,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Pings and listings that do not grow with the store](store-control-traffic.md)
 - [Three copies, erasure coding, or an outside service](copies-and-coding.md)
 - [Coding packs on the worker](coded-packs.md)
+- [Copysets for stripes](copysets.md)
 - [A store that fills up](full-store.md)
 - [Overload that ends](overload.md)
 - [Other makers' S3 services](outside-services.md)

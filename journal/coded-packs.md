@@ -9,7 +9,7 @@ The targets were 3.5 s/GB coded and 4.5 with copies for packs of 4 MiB, 5 for 1 
 | Option | For | Against |
 |---|---|---|
 | Segments that span a set of nodes, with epochs and a Raft entry to seal each | Little metadata; a bounded list of sets | A slow node's shard has no place on a spare. Packs die unevenly, so segments need compaction across nodes, which rewrites catalog entries in many groups. A second kind of fence beside tickets. |
-| **A record for each stripe in its object's group; segments are each node's own affair** | Spares, repair and balance are all "change one holder". Tickets and fences stay the only rule for deleting. | 10 to 13 more keys a pack. Sets are not bounded; see the end. |
+| **A record for each stripe in its object's group; segments are each node's own affair** | Spares, repair and balance are all "change one holder". Tickets and fences stay the only rule for deleting. | 10 to 13 more keys a pack. Sets need [a bound of their own](copysets.md). |
 
 Only the second was built. These choices followed from it.
 
@@ -102,13 +102,42 @@ By arithmetic, a fleet's node with 4.9 TB of 7+5 shards needs 34 TB of reads. On
 
 A recovery from a survivor that was far behind can now lose more than it did. Copies that it had not heard were deleted stayed on its own disk; shards are deleted by their holders.
 
-## Sets are not bounded
+## Sets were not bounded at first
 
-With 72 million stripes of 7+5 on 384 nodes, six disks that die within one repair lose some pack with a chance near 72M × C(12,6) / C(384,6) = 1.5%; five lose nothing.
-The groups' 128 triples lose everything in one of them with a chance of 0.03% for six disks, and can with three. Drawing each stripe from one of four pools would bring the first to about 0.1%,
-and make repair four times slower. It was not built.
+With 72 million stripes of 7+5 on 384 nodes, six disks that die within one repair lose some pack with a chance near 72M × C(12,6) / C(384,6) = 1.5%.
+That was accepted for the sake of repair. It left out the stripes of 5+4, which make it ten times as much, so [copysets](copysets.md) followed.
 
 ## A frozen MinIO node
 
 When one of six MinIO nodes froze, no actor was saved. The client is not at fault. Puts by `curl` to two healthy nodes, begun 0, 8, 16 and 24 s into a freeze of 40 s, took 40, 32, 15 and 15 s;
 those begun at 32 s took 0.05. That was the release of 2025-01-20.
+
+## Attempt to break it, by a model that had not written it
+
+All six faults below were found by reading. The first four then failed a test on a running store, before their fix.
+
+| What broke | Fix | Test |
+|---|---|---|
+| **A recovery deleted packs that could be read.** It counted a shard with one bad block as gone, so five such shards lost their stripe while their repair was held up. | With enough shards present but too few good, it reads the stripe, and deletes it only if a block fails. | `TestARecoveryDropsDamagedStripesOnlyIfSomeBlockIsLost` |
+| **A recovery could not end during a split.** It asked groups that were not founded yet for their stripes. Their parents were closed, and a closed group does not split. | It skips them, as their parents have the stripes. | `TestACodedStoreIsRecoveredInMidSplit` |
+| **Removing a dead one of nine nodes closed a store that was 57% full,** as every stripe became three copies. | Stripes become copies for a removal only if all would fit in 80%. | `TestReplacingOneOfNineNodesDoesNotFillTheStore` |
+| **Three small disks among nine closed a store that was 19% full.** Each stripe needed them, and they shared a group. | It takes the code, or copies, with which the disks' sizes hold most. | `TestSmallFoundersDoNotCloseAStoreThatHasGrownLargeDisks` |
+| A group that a recovery takes back to before its split has stale records of its child's stripes. Dropping one as lost would delete the shards that the child still uses. This was not provoked. | A group orders deletions only for its own keys. | `TestAGroupDeletesNoShardOfItsChild`, of the rule alone |
+| Holders were drawn freely. | [Copysets](copysets.md) | |
+
+For the removal, stopping once the holders are 70% full was the simpler rule. But copies never become shards again, so a store would lose that room for nothing. The sum that is used does not change as stripes are converted.
+It goes by gossip: a test store that filled in one second converted one group's stripes on old news, so the test restarts its nodes first.
+
+What held:
+
+- Five runs of ten random faults, on stores that grew from 12 nodes by nine and split their groups, under puts and deletions. Plans lived 0.3 s and audits came as often, so that collection raced with writers.
+  The faults were power cuts of all nodes or of a zone, a wiped zone and another node's shards, old disks, and removals, also while a zone was down. At the end all 781 acknowledged objects were read right without a zone and one more node's shards.
+- Five power cuts of segments on ext4, with `O_DIRECT` and holes: the writer was killed, and its loop device's file copied and mounted. All 220 acknowledged shards were whole. That drops the page cache, but no drive's cache.
+- The checker, on 18 store nodes with these fixes: a wiped zone and flipped bits, two lost disks with a recovery, and an old disk. It made 21 faults and broke no promise. Its bounds on pauses were off.
+- By reading: plans, receipts and locations are bound to their key, and a plan names only new tickets. So a worker's key reaches no shard that another has written.
+
+What stays:
+
+- Four puts of 4 MiB through a client throttled to 12 MB/s took 2.7 s coded, and 1.5 s as plain puts. At 2.5 MB/s they took 22 s and 6.8, as each first attempt timed out. All succeeded.
+  Falling back to plain puts, as for copies, would cost such a store 1.7 times the room, and a slow store would trigger it just when it can least afford that.
+- A shard that arrives after its commit has its parity checked by nothing. A pack's own hashes would refuse the result.
