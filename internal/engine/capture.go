@@ -131,7 +131,7 @@ func (k *capture) finish(ctx context.Context) (_ *Cut, err error) {
 	}
 	var shared []string
 	k.Shared, shared = k.objects.Finish()
-	if err := k.checkSegments(); err != nil {
+	if err := errors.Join(k.checkSegments(), k.checkCode()); err != nil {
 		return nil, err
 	}
 	cut.Spaces = slices.Concat(cut.Spaces, shared)

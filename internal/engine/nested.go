@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/engine/kernel"
@@ -87,6 +89,21 @@ func (k *capture) captureNested() error {
 		k.Version = version.State.Stamp(NestingSince)
 	}
 	return err
+}
+
+// checkCode refuses a mapping that its mount would not let a restore make.
+func (s *state) checkCode() error {
+	if s.Mounts == nil {
+		return nil
+	}
+	for _, space := range s.Memory.Spaces {
+		for _, m := range space.Mappings {
+			if m.File != 0 && m.Prot&unix.PROT_EXEC != 0 && s.Mounts.ForbidsExec(s.Files.Files[m.File-1].Mount) {
+				return tracee.Unsupported("pid %d, which runs code from a mount that has become noexec", space.Pids[0])
+			}
+		}
+	}
+	return nil
 }
 
 // checkSegments refuses an attachment that its process could not make again.

@@ -100,8 +100,8 @@ func (r *reader) entry(address uint64) entry {
 	return e
 }
 
-func (r *reader) isDir(dentry uint64) bool {
-	return r.Field("inode", r.entry(dentry).inode, "i_mode")&unix.S_IFMT == unix.S_IFDIR
+func (r *reader) typeOf(dentry uint64) uint64 {
+	return r.Field("inode", r.entry(dentry).inode, "i_mode") & unix.S_IFMT
 }
 
 // above yields the entries on the way up from dentry, until root or else that of the file system, which it leaves out.

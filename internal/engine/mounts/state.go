@@ -111,6 +111,9 @@ func (n *Node) is(kind uint32) bool { return n.Mode&unix.S_IFMT == kind }
 
 func (s *State) get(id ID) *Mount { return s.Mounts[id-1] }
 
+// ForbidsExec reports whether no file of a mount can be mapped as code.
+func (s *State) ForbidsExec(id ID) bool { return id != 0 && s.get(id).Flags&noExec != 0 }
+
 // rootOf returns the source path of the root of FileSystems[i].
 func rootOf(i int) string { return Bench + "/" + strconv.Itoa(i) }
 

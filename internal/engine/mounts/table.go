@@ -292,7 +292,9 @@ func (t *Table) Locate(fd int) (at Location, _ error) {
 		t.refuse("the file %q, which has been moved out of its mount", at.Path)
 	case !s.reachable(path):
 		t.refuse("the file %q, which a locked mount covers", s.fromTop+path)
-	case s.Namespace == 0 && t.isDir(dentry) && t.hasLostMounts(s.mount):
+	case s.Flags&noDevices != 0 && t.typeOf(dentry) == unix.S_IFCHR && t.Field("file", file, "f_flags")&unix.O_PATH == 0:
+		t.refuse("the open device %q, whose mount has become nodev", s.fromTop+path)
+	case s.Namespace == 0 && t.typeOf(dentry) == unix.S_IFDIR && t.hasLostMounts(s.mount):
 		t.await("the directory %q is open on a detached mount, which had others on it", at.Path)
 	case s.lookUp(path, false) != s && !slices.Contains(s.Covered, path):
 		s.Covered = append(s.Covered, path)

@@ -95,6 +95,32 @@ cd /; umount /mnt; echo ready; read a`).Expect("ready\n")
 	}
 }
 
+// No restore could open or map such a file again.
+func TestAUseThatItsMountHasSinceForbiddenIsRefused(t *testing.T) {
+	t.Parallel()
+	for flag, use := range map[string]string{
+		"noexec": `mount --bind /bin/sleep /tmp/f; /tmp/f 1000 & until grep -qx f /proc/$!/comm && grep -q sleeping /proc/$!/status; do :; done`,
+		"nodev":  "mount --bind /dev/zero /tmp/f; exec 3</tmp/f",
+	} {
+		t.Run(flag, func(t *testing.T) {
+			t.Parallel()
+			a := newActor(t)
+			out := a.Start("unshare", "-Urm", "sh", "-ec", "touch /tmp/f; "+use+`; echo ready; read a
+mount -o remount,bind,$0 /tmp/f; echo forbidden; read a; mount -o remount,bind,${0#no} /tmp/f; echo allowed; read a`, flag)
+			out.Expect("ready\n")
+			a.Cut()
+			out.Send("\n")
+			out.Expect("forbidden\n")
+			if _, err := a.TryCut(engine.CutOptions{}, false); err == nil || !strings.Contains(err.Error(), flag) {
+				t.Fatalf("the cut gave %v", err)
+			}
+			out.Send("\n")
+			out.Expect("allowed\n")
+			a.Move()
+		})
+	}
+}
+
 func TestADirectoryThatTheNewHostLacksLeadsOutOfNoSandbox(t *testing.T) {
 	t.Parallel()
 	dir, err := os.MkdirTemp("/usr/lib", "stet-test-")
