@@ -92,3 +92,18 @@ The stores used 70% of the processor time. At full size, 1 GiB and 300 MiB/s, th
 | `dd conv=fsync` of 1 GiB of zeros | 0.47, 0.62, 0.69 | 0.54, 0.56, 0.69 |
 
 Its three copies of 305 MB reach the disk at 2.1 GB/s, which is the disk's limit. CRIU itself was not run: Debian 12's 3.17 does not start on this kernel.
+
+## Attempt to break it, by a model that had not written it
+
+**One actor could hold the buffer for good.** A stage keeps its pages until a commit. An actor of 400 MiB that could not be saved therefore kept most of a buffer of 512, and each cut of a hot neighbour waited 3 s for room, and then spilled.
+The neighbour's requested checkpoints went from 0.1 to 0.6 s to 5.0 to 5.7; with 235eed42 they stayed under 1. After a second failure in a row, or the first where no retry is coming, a stage is now evicted to disk, and they take 0.14 to 0.21 s.
+To shed its pages instead would lose the progress that later attempts build on, so that is done only if the disk refuses them. To evict at the first failure would charge each passing obstacle a write of the whole cut. Both were only reasoned about.
+`TestAnActorThatCannotBeSavedLeavesTheBufferToItsNeighbours` fails without the fix. An upload that hangs still holds its room until it fails. A neighbour that wrote far more than the worker's `bandwidth` caused no wait in one run.
+
+**What held.** Two programs of about 250 MiB checked every page against its version, with buffers of 300 and 128 MiB. They were hot for three quarters of the time, and used fork, exec, `mremap`, `mprotect`, `MADV_DONTNEED`,
+holes in shared memory, a memfd, direct reads into mappings, and mapped files of a tmpfs. In the second run they also could not be saved now and then.
+Ten minutes had 17 kills of workers, 8 restarts, 10 outages of the store, and moves, forks, rollbacks and suspensions. No page or block was wrong after any of their 31 restores, and `fsck` found all whole.
+The count of the kernel's work items was read, and met only in this way. No host without the tracepoint was tried.
+
+**Changed tests.** A family's first stage no longer spilled; it is now evicted. The cross-check now passes a stack's new address only if the memo does not use it.
+Each of the six agents noticed one stale page of memory, and one of a file. The shell agent's sum could not show two pages that had changed places, and now can.

@@ -62,3 +62,13 @@ Each run of either build later had a half second or two at 37 to 71%, which I ta
 - A false alarm now makes a successor write a hot actor's files until the standby is dropped.
 - The refill opens files that the actor has not read, which a watcher or a lease sees.
 - It may wait for a directory's blocks during the load. A worker that is killed just then [costs the volume](block-server.md), as one that waits in a cut does.
+
+## Attempt to break it, by a model that had not written it
+
+**A small read that the load overtook could hang, or get wrong blocks.** It asked the worker for the blocks that were missing when it began, and kept asking. But once the load has ended, the worker lets go of the saved blocks.
+So a read whose fetch was slow or failed just then waited for ever: on a mounted volume, with a fetch that failed after 3 s, it never returned. On an image it was answered by the image, with its blocks or with zeros, which was shown in the fetcher alone.
+Each try now asks for what is still missing, and the answer counts only for blocks that are missing after it. Then the load has not ended, so the answer is from the saved blocks.
+`TestASmallReadThatTheLoadOvertakesGetsItsBlocks` fails in all three ways without that. It was found by reading.
+
+**What held.** Nine kills of workers, each followed by a restart of the successor or an outage of the store as soon as an actor ran there, left no wrong block in two files of 256 MiB that were being written. Loads of that size may have ended before the second fault.
+Eight actors that were moved eight times each, beside 15 starts and ends, kept their device numbers. The checker still catches the planted bug `load-hides-writes`.

@@ -58,3 +58,8 @@ A typical agent of 1 GiB costs the worker about 45 ms for each commit of 1.3 MB 
 
 The only large lever left is the typical actors' cadence, which was not measured. Halving it adds 0.7 s to the seconds that idle and typical actors lose, which have a target of 3 s with a lease of 1.5.
 The default stays, and `--interval` makes that trade for one actor.
+
+## Attempt to break it, by a model that had not written it
+
+Nothing broke. Ticking actors did one thing every 7 s or so, six times each. The next commit came within 0.7 s of a write to a file or through a mapping, a `mkdir`, a `chmod`, a short computation, a rewrite of 20 MiB, and a late answer to a request.
+A small write to a sandbox's tmpfs counts as memory, and waited up to 4.2 s. States as deltas came through [failovers, forks, rollbacks and `fsck`](hot-cuts.md#attempt-to-break-it-by-a-model-that-had-not-written-it) on a cluster. A store was not recovered there.
