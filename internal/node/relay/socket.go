@@ -262,8 +262,9 @@ func (s *socket) Deliver(ctx context.Context, p []byte) (err error) {
 }
 
 func (s *socket) Finish(ctx context.Context) (err error) {
+	var shutdown sync.Once // Each would wake this wait again.
 	failure := s.wait(ctx, true, func(fd int) bool {
-		_ = unix.Shutdown(fd, unix.SHUT_WR) // It fails once the connection has ended.
+		shutdown.Do(func() { _ = unix.Shutdown(fd, unix.SHUT_WR) }) // It fails once the connection has ended.
 		info, errInfo := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
 		unacked, errCount := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
 		// The end itself counts as one. A peer that has closed may answer it with a reset.
