@@ -28,3 +28,12 @@ It is also lost where something else wakes the thread (a fence, an ignored signa
 
 **Attempt to break it, by a model that had not written the fix.** Forty threads slept, and others were cancelled, signalled or left by `siglongjmp` in `sleep`, through the runs of [the transfers](inventory-A6-short-transfers.md) with and without a worker of 235eed42. No sleep ended early or failed, and every destructor ran. On this release alone 3 of 1,371 remainders were overwritten; the defined race and the restores both fit.
 A sleep without glibc could be mended by a sequel without a gate, so that is a known issue (`TestKnownACutWritesTheRemainderOfARawSleep`).
+
+## Without glibc
+
+By a model that had not written the above. A thread that has no gate now sleeps on in the continuation's page, with the old value in a record, which touches no stack and so suits Go too.
+The table's objection was that sleeps would use up the records. They take only the upper 2,048 of each page's. A search from the first of those would be quadratic in a crowd, at a read of the process's memory for each step, so each thread begins at its id modulo twice the number of threads.
+
+**Cost,** not measured: one more injected `mmap` for each record that is new, and the mappings that a transfer leaves. It arises only where a pause wakes a sleeper that has asked for a remainder. A handler cannot unwind through that code, as with a transfer without a gate. By reading, musl cancels such a thread at the `EINTR`; no musl was run.
+
+**Test.** The four `bare` stories of `TestOnlyASignalGivesASleepItsRemainder` replace the known test.

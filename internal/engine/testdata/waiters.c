@@ -190,6 +190,35 @@ static struct timespec length;
 static long dozing(void) { return nanosleep(&length, &length); }
 static long dozing_raw(void) { return syscall(SYS_nanosleep, &length, &length); }
 
+// It sleeps without the C library, as Go does, and checks a register that the continuation uses.
+static long sleep_bare(struct timespec *time) {
+	long n = SYS_nanosleep;
+	register long r15 asm("r15") = 15;
+	asm volatile("syscall" : "+a"(n), "+r"(r15) : "D"(time), "S"(time) : "rcx", "r11", "memory");
+	CHECK(r15 == 15);
+	return n < 0 ? errno = -n, -1 : n;
+}
+
+static long dozing_bare(void) { return sleep_bare(&length); }
+
+static void *dozing_among_many(void *mark) {
+	struct timespec own = {4, (long)mark};
+	waiter = gettid();
+	CHECK(!sleep_bare(&own) && own.tv_sec == 4 && own.tv_nsec == (long)mark);
+	return 0;
+}
+
+static void bare_crowd(void) {
+	pthread_t threads[20];
+	for (long i = 0; i < 20; i++) {
+		waiter = 0;
+		CHECK(!pthread_create(&threads[i], 0, dozing_among_many, (void *)i));
+		await_sleep();
+	}
+	cut();
+	for (int i = 0; i < 20; i++) CHECK(!pthread_join(threads[i], 0));
+}
+
 // A sleep that ends by itself leaves its remainder alone.
 static void remainder_kept(long (*call)(void), int moves) {
 	length = (struct timespec){4};
@@ -200,10 +229,10 @@ static void remainder_kept(long (*call)(void), int moves) {
 }
 
 // One that a signal ends gets it.
-static void remainder_given(void) {
+static void remainder_given(long (*call)(void)) {
 	length = (struct timespec){1000};
 	CHECK(!sigaction(SIGUSR1, &(struct sigaction){.sa_handler = ignore}, 0));
-	start(dozing);
+	start(call);
 	checkpoint(), await_sleep();
 	CHECK(!pthread_kill(thread, SIGUSR1) && result() == -EINTR && length.tv_sec > 500 && length.tv_sec < 1000);
 }
@@ -324,7 +353,11 @@ int main(int argc, char **argv) {
 	STORY("copy") copied();
 	STORY("remainder") remainder_kept(dozing, 0);
 	STORY("remainder_moved") remainder_kept(dozing_raw, 1);
-	STORY("remainder_given") remainder_given();
+	STORY("remainder_given") remainder_given(dozing);
+	STORY("bare") remainder_kept(dozing_bare, 0);
+	STORY("bare_moved") remainder_kept(dozing_bare, 1);
+	STORY("bare_given") remainder_given(dozing_bare);
+	STORY("bare_crowd") bare_crowd();
 	STORY("sendfile") shut(sending_file, 1, SHUT_WR);
 	STORY("sendmmsg") shut(sending_several, 1, SHUT_WR);
 	STORY("own_end") shut(sending, 1, SHUT_WR);

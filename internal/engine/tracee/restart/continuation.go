@@ -162,7 +162,7 @@ func (t *Thread) enterContinuation(ways []rest) error {
 	at := placeOf(t.Tid, &regs)
 	var taken []uint64
 	if at.code == 0 {
-		code, record, err := t.newRecord(&regs)
+		code, record, err := t.newRecord(&regs, 0)
 		if taken = append(taken, record); record != 0 && err == nil && ways[0].form == between {
 			// The continuation saves too few registers for that, so it returns through code that has a record of its own.
 			regs.Rip, regs.R15 = code+afterWideCall, record
@@ -170,7 +170,7 @@ func (t *Thread) enterContinuation(ways []rest) error {
 				err = t.completePage(code)
 			}
 			if err == nil {
-				code, record, err = t.newRecord(&regs)
+				code, record, err = t.newRecord(&regs, 0)
 				taken = append(taken, record)
 			}
 		}
@@ -217,7 +217,8 @@ var afterWideCallCode = func() []byte {
 // Other threads may be running in the page, so what is jumped to comes first.
 func (t *Thread) completePage(code uint64) error {
 	for _, part := range []amd64.Program{
-		{Base: checksAt, Text: checksCode}, {Base: afterSleep, Text: afterSleepCode}, {Base: afterWideCall, Text: afterWideCallCode}, {Base: gatedAt, Text: gatedCode},
+		{Base: checksAt, Text: checksCode}, {Base: afterSleep, Text: afterSleepCode}, {Base: plainSleep, Text: plainSleepCode},
+		{Base: afterWideCall, Text: afterWideCallCode}, {Base: gatedAt, Text: gatedCode},
 	} {
 		if _, err := t.Process.WriteAt(part.Text, int64(code+part.Base)); err != nil {
 			return err
@@ -268,11 +269,11 @@ func (t *Thread) tryRest(r rest, at place, regs unix.PtraceRegs, filters seccomp
 }
 
 // newRecord returns the addresses of the code and of a record that holds regs.
-// The second is 0 if the process has no room for them.
-func (t *Thread) newRecord(regs *unix.PtraceRegs) (code, record uint64, err error) {
+// The second is 0 if the process has no room for them. It looks from the record with the number first on.
+func (t *Thread) newRecord(regs *unix.PtraceRegs, first uint64) (code, record uint64, err error) {
 	defer t.Process.LockMappings()()
 	for _, code = range continuationPages {
-		if record, err = t.newRecordLocked(code, regs); record != 0 || err != nil {
+		if record, err = t.newRecordLocked(code, regs, first); record != 0 || err != nil {
 			break
 		}
 	}
@@ -284,11 +285,11 @@ func (t *Thread) mapPageLocked(code uint64) (bool, error) {
 	return t.readOrMap(make([]byte, len(continuationCode)), code, page.Size, unix.PROT_EXEC, continuationCode)
 }
 
-func (t *Thread) newRecordLocked(code uint64, r *unix.PtraceRegs) (uint64, error) {
+func (t *Thread) newRecordLocked(code uint64, r *unix.PtraceRegs, first uint64) (uint64, error) {
 	if ok, err := t.mapPageLocked(code); !ok {
 		return 0, err
 	}
-	for n := range uint64(mostRecords) {
+	for n := first; n < mostRecords; n++ {
 		addr, head := code-(n+1)*recordSize, make([]byte, recordSaved)
 		if ok, err := t.readOrMap(head, addr, recordSize, unix.PROT_WRITE, []byte(recordMark)); !ok {
 			return 0, err

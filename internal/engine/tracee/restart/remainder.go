@@ -1,6 +1,7 @@
 package restart
 
 import (
+	"cmp"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -13,7 +14,7 @@ import (
 
 // The kernel writes the remainder of a nanosleep that a stop interrupts, and leaves it when the sleep goes on and ends.
 // The stop cannot put the old value back: a signal may yet fail the sleep before it has started again, and nothing would then
-// write the remainder. So the thread sleeps on at the gate, and puts the value back itself if the call returns 0.
+// write the remainder. So the thread sleeps on at the gate or in the continuation, and puts the value back itself if the call returns 0.
 // See journal/bugs/remainder-of-a-sleep.md.
 
 // A Remainder is the place for one, and what that held while the thread slept. The zero value is none.
@@ -27,23 +28,45 @@ const afterSleep = page.Size * 7 / 8
 
 var afterSleepCode = func() []byte {
 	const popped = 16 // Of the frame, by the two returns.
-	var store, p amd64.Program
-	fromFrame := func(p *amd64.Program, r amd64.Register, offset uint32) { // MOV r, [RSP+...]
-		p.Text = le.AppendUint32(append(p.Text, 0x48|byte(r>>3)<<2, 0x8b, 0x84|byte(r&7)<<3, 0x24), offset-popped)
+	var p amd64.Program
+	fromFrame := func(p *amd64.Program, r amd64.Register, offset int) { // MOV r, [RSP+...]
+		p.Text = le.AppendUint32(append(p.Text, 0x48|byte(r>>3)<<2, 0x8b, 0x84|byte(r&7)<<3, 0x24), uint32(offset-popped))
 	}
-	fromFrame(&store, amd64.RCX, gateNote)
-	for i := range uint32(2) {
-		fromFrame(&store, amd64.R11, gateNote+8+8*i)
-		store.Emit(0x4c, 0x89, 0x59, byte(8*i)) // MOV [RCX+...], R11
-	}
-	p.Emit(0x48, 0x85, 0xc0)            // TEST RAX, RAX
-	p.Emit(0x75, byte(len(store.Text))) // JNZ past the store
-	p.Emit(store.Text...)
+	emitPutBack(&p, gateNote, fromFrame)
 	fromFrame(&p, amd64.RCX, gateRip)
 	p.MoveStack(gateFrame - popped)
 	p.Emit(0xff, 0xe1) // JMP RCX
 	return p.Text
 }()
+
+// plainSleep is where a thread without a gate sleeps on. R15 points at a record that has the remainder in place of a call.
+const plainSleep = afterSleep + 128
+
+var plainSleepCode = func() []byte {
+	var p amd64.Program
+	p.Emit(0x0f, 0x05) // SYSCALL
+	emitPutBack(&p, recordCall, func(p *amd64.Program, r amd64.Register, offset int) { p.Field(amd64.LoadField, r, amd64.R15, offset) })
+	p.Emit(0x4d, 0x89, 0xfb) // MOV R11, R15
+	emitLeaveRecord(&p)
+	return p.Text
+}()
+
+// emitPutBack emits code that puts a remainder back if RAX is 0. It loads its words from the offset at.
+func emitPutBack(p *amd64.Program, at int, load func(p *amd64.Program, r amd64.Register, offset int)) {
+	var store amd64.Program
+	load(&store, amd64.RCX, at)
+	for i := range 2 {
+		load(&store, amd64.R11, at+8+8*i)
+		store.Emit(0x4c, 0x89, 0x59, byte(8*i)) // MOV [RCX+...], R11
+	}
+	p.Emit(0x48, 0x85, 0xc0)            // TEST RAX, RAX
+	p.Emit(0x75, byte(len(store.Text))) // JNZ past the store
+	p.Emit(store.Text...)
+}
+
+func (r Remainder) words() [3]uint64 {
+	return [3]uint64{r.address, le.Uint64(r.old[:]), le.Uint64(r.old[8:])}
+}
 
 // remainderAddress returns where the kernel would write the remainder of a call, or 0.
 func remainderAddress(nr uint32, args [4]uint64) uint64 {
@@ -82,11 +105,13 @@ func (t *Thread) noteRemainder(n Nap) {
 	}
 }
 
-// KeepRemainder changes the thread's Regs so that it has that back once its sleep returns 0. Without a gate it stays overwritten.
+// KeepRemainder changes the thread's Regs so that it has that back once its sleep returns 0.
 func (t *Thread) KeepRemainder() error {
 	r := t.Notes.remainder
 	if t.Notes.remainder = (Remainder{}); r.address == 0 ||
-		slices.ContainsFunc(continuationPages[:], func(code uint64) bool { return atGate(t.Tid, t.Regs, code+afterSleep) }) {
+		slices.ContainsFunc(continuationPages[:], func(code uint64) bool {
+			return t.Regs.Rip == code+plainSleep+2 || atGate(t.Tid, t.Regs, code+afterSleep)
+		}) {
 		return nil
 	}
 	if !amd64.WillRestart(t.Regs) { // Its alarm has ended it.
@@ -96,10 +121,17 @@ func (t *Thread) KeepRemainder() error {
 	// A filter may judge a call by where it is made. A copy of the thread makes the original one.
 	filters, err := t.Process.Filters()
 	nr, mark := splitCall(t.Regs)
-	g := t.findGate()
-	refused := func(nr uint32) bool { return !t.lets(filters, nr, g.syscall+2, amd64.Arguments(t.Regs), *t.Regs) }
-	if err != nil || g.syscall == 0 || refused(nr) || refused(blockCalls[mark>>tagKindBit%tag(len(blockCalls))]) {
+	allowed := func(at uint64) bool {
+		lets := func(nr uint32) bool { return t.lets(filters, nr, at+2, amd64.Arguments(t.Regs), *t.Regs) }
+		return lets(nr) && lets(blockCalls[mark>>tagKindBit%tag(len(blockCalls))])
+	}
+	switch g := t.findGate(); {
+	case err != nil:
 		return err
+	case g.syscall == 0:
+		return t.sleepPlainly(r, allowed)
+	case !allowed(g.syscall):
+		return nil
 	}
 	defer t.Process.LockMappings()()
 	for _, code := range continuationPages {
@@ -111,12 +143,31 @@ func (t *Thread) KeepRemainder() error {
 		if err := t.completePage(code); err != nil {
 			return err
 		}
-		if after := t.openGate(code, afterSleep, [3]uint64{r.address, le.Uint64(r.old[:]), le.Uint64(r.old[8:])}); after != 0 {
+		if after := t.openGate(code, afterSleep, r.words()); after != 0 {
 			t.Regs.Rip, t.Regs.Rsp = after, t.Regs.Rsp-gateFrame
 		}
 		break
 	}
 	return nil
+}
+
+// sleepPlainly moves the thread's sleep to the continuation, if its process has room and a call is allowed there.
+func (t *Thread) sleepPlainly(r Remainder, allowed func(at uint64) bool) error {
+	if slices.ContainsFunc(continuationPages[:], func(code uint64) bool { return !allowed(code + plainSleep) }) {
+		return nil
+	}
+	// Sleeps leave half of the records to transfers. In the others they spread out, so that a crowd needs no long searches.
+	const half = mostRecords / 2
+	code, record, err := t.newRecord(t.Regs, half+uint64(t.NSTid)%uint64(min(2*t.Status.Threads+1, half)))
+	if err != nil || record == 0 {
+		return err
+	}
+	words := r.words()
+	_, err = t.Process.WriteAt(amd64.Words(words[:]...), int64(record)+int64(recordCall))
+	if err = cmp.Or(err, t.completePage(code)); err == nil {
+		t.Regs.Rip, t.Regs.R15 = code+plainSleep+2, record
+	}
+	return err
 }
 
 // RemainderOf reads that of the thread tid, which sleeps with those registers.
