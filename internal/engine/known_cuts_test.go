@@ -17,12 +17,8 @@ func TestKnownACutEndsAHalfSentSendmmsg(t *testing.T) {
 	enginetest.RunC(t, "testdata/known.c", "half_sent")
 }
 
-func TestKnownACutWritesTheRemainderOfARawSleep(t *testing.T) {
-	enginetest.RunC(t, "testdata/known.c", "raw_sleep")
-}
-
-func TestKnownAChildThatSharesPagesForgetsItsExec(t *testing.T) {
-	enginetest.RunC(t, "testdata/known.c", "move_executed")
+func TestKnownAConfinedChildForgetsItsExec(t *testing.T) {
+	enginetest.RunC(t, "testdata/executed.c", "confined")
 }
 
 // The shortest of three pauses counts, so that a busy host alone does not show it.

@@ -34,7 +34,11 @@ func TestACutShortensNoSpliceOrCopy(t *testing.T) {
 }
 
 func TestOnlyASignalGivesASleepItsRemainder(t *testing.T) {
-	runStories(t, "testdata/waiters.c", "remainder", "remainder_moved", "remainder_given")
+	runStories(t, "testdata/waiters.c", "remainder", "remainder_moved", "remainder_given", "bare", "bare_moved", "bare_given", "bare_crowd")
+}
+
+func TestAChildWithAnOrphanedForkRemembersItsExec(t *testing.T) {
+	runStories(t, "testdata/executed.c", "orphan", "daemon")
 }
 
 func TestAShutdownEndsTheRestOfAWrite(t *testing.T) {

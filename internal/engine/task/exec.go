@@ -3,6 +3,7 @@ package task
 import (
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
@@ -14,9 +15,20 @@ import (
 const forkedOnly = 0x40
 
 // needsExec reports whether anyone could tell that p has not executed a program, and whether it may.
-func (tree *Tree) needsExec(p *Process) bool {
-	parent := tree.saved[p.Parent]
+func (p *Process) needsExec(parent *Process) bool {
 	return p.Executed && parent != nil && parent.Session == p.Session && p.Shares&^unix.CLONE_FS == 0
+}
+
+// Fresh returns the pids of the processes that Build marks so, which it can only if they inherit no memory.
+func (s *State) Fresh() map[pidns.ActorPID]bool {
+	byPid, fresh := map[pidns.ActorPID]*Process{}, map[pidns.ActorPID]bool{}
+	for _, p := range s.Processes {
+		byPid[p.Pid] = p
+	}
+	for _, p := range s.Processes {
+		fresh[p.Pid] = p.needsExec(byPid[p.Parent])
+	}
+	return fresh
 }
 
 // execInit has a new copy of init execute init's program. It stays stopped, and has lost only its memory.

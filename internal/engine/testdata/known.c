@@ -30,41 +30,6 @@ static void half_sent(void) {
 	CHECK(!pthread_join(thread, 0));
 }
 
-static void *cut_soon(void *unused) {
-	usleep(500000), cut();
-	return 0;
-}
-
-// The sleep is not made through glibc.
-static void raw_sleep(void) {
-	pthread_t thread;
-	struct timespec length = {10}, left = {7, 7};
-	long result;
-	CHECK(!pthread_create(&thread, 0, cut_soon, 0));
-	asm volatile("syscall" : "=a"(result) : "a"(SYS_nanosleep), "D"(&length), "S"(&left) : "rcx", "r11", "memory");
-	CHECK(!pthread_join(thread, 0) && result == 0 && left.tv_sec == 7 && left.tv_nsec == 7);
-}
-
-// It has executed this program, and shares pages with a fork that is no longer its descendant.
-static void leave_orphan(void) {
-	memset(bytes, 1, sizeof bytes);
-	if (!fork()) {
-		if (fork()) _exit(0);
-	} else {
-		CHECK(wait(0) > 0 && write(1, "", 1) == 1);
-	}
-	for (;;) pause();
-}
-
-static void move_executed(void) {
-	CHECK(!pipe(ends));
-	pid_t child = fork();
-	if (!child) dup2(ends[1], 1), execl("/proc/self/exe", "known", "leave_orphan", NULL);
-	CHECK(read(ends[0], bytes, 1) == 1 && setpgid(child, child) == -1);
-	checkpoint();
-	CHECK(setpgid(child, child) == -1);
-}
-
 int main(int argc, char **argv) {
 	if (!strcmp(argv[1], "stranger")) { // It has no right to set its ids again.
 		if (!fork()) _exit(ptrace(PTRACE_TRACEME, 0, 0, 0) || setresuid(1, 2, 2) || raise(SIGUSR1));
@@ -72,8 +37,5 @@ int main(int argc, char **argv) {
 	}
 	if (!strcmp(argv[1], "sockets")) sockets();
 	if (!strcmp(argv[1], "half_sent")) half_sent();
-	if (!strcmp(argv[1], "raw_sleep")) raw_sleep();
-	if (!strcmp(argv[1], "leave_orphan")) leave_orphan();
-	if (!strcmp(argv[1], "move_executed")) move_executed();
 	cut();
 }

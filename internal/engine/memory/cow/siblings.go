@@ -28,6 +28,8 @@ type Lineage interface {
 	Arrange(Order) ([]Fork, error)
 	// Births returns all pids, the oldest first.
 	Births() []pidns.ActorPID
+	// Fresh returns the pids of the processes that are better made without any inheritance.
+	Fresh() map[pidns.ActorPID]bool
 }
 
 const (
@@ -60,16 +62,27 @@ func arrange(spaces []Space, lineage Lineage, patterns []*pattern) (*Plan, error
 	slices.SortStableFunc(a.patterns, func(p, q *pattern) int { return cmp.Compare(q.size, p.size) })
 	a.patterns = a.patterns[:min(len(a.patterns), mostPatterns)]
 	var err error
-	if a.best, err = a.judge(Order{}); err != nil || a.best.waste < WorthArranging {
-		return a.best.tree, err
+	if a.best, err = a.judge(Order{}); err != nil {
+		return nil, err
 	}
+	if a.best.waste >= WorthArranging {
+		a.search()
+	}
+	a.keepFresh(patterns)
+	_, err = lineage.Arrange(a.best.order)
+	return a.best.tree, err
+}
+
+// search looks for the order that wastes least.
+func (a *arranger) search() {
+	var err error
 	best := a.best
 	for _, foster := range a.fosters() {
 		if a.best, err = a.judge(Order{Foster: foster}); err != nil {
 			continue
 		}
 		a.tries = 0
-		for a.try(lineage.Births()); a.improve(); {
+		for a.try(a.lineage.Births()); a.improve(); {
 		}
 		if a.best.waste < best.waste {
 			best = a.best
@@ -80,8 +93,51 @@ func arrange(spaces []Space, lineage Lineage, patterns []*pattern) (*Plan, error
 	}
 	for a.best, a.tries = best, 0; a.best.waste >= WorthArranging && (a.refoster() || a.improve()); {
 	}
-	_, err = lineage.Arrange(a.best.order)
-	return a.best.tree, err
+}
+
+// keepFresh forks the orphans that share pages with a fresh process's family from that, if fewer then inherit and no more is wasted.
+func (a *arranger) keepFresh(patterns []*pattern) {
+	fresh := a.lineage.Fresh()
+	fosters, heirs := a.strays(a.best.tree, fresh, patterns)
+	if heirs == 0 {
+		return
+	}
+	order := a.best.order
+	order.Fosters = map[pidns.ActorPID]pidns.ActorPID{}
+	maps.Copy(order.Fosters, a.best.order.Fosters)
+	maps.Copy(order.Fosters, fosters)
+	if it, err := a.judge(order); err == nil && it.waste <= a.best.waste {
+		if _, left := a.strays(it.tree, fresh, patterns); left < heirs {
+			a.best = it
+		}
+	}
+}
+
+// strays maps each process that holds a page with a later family to a member of that, and counts those families.
+// A family is a fresh process and all that are forked from it, down to the next.
+func (a *arranger) strays(tree *Plan, fresh map[pidns.ActorPID]bool, patterns []*pattern) (map[pidns.ActorPID]pidns.ActorPID, int) {
+	founder := make([]int, tree.Nodes)
+	for _, f := range tree.Forks {
+		if founder[f.Child] = founder[f.Parent]; fresh[f.childPid] {
+			founder[f.Child] = f.Child
+		}
+	}
+	family := func(space int) int { return founder[tree.Leaves[space]] }
+	fosters, heirs := map[pidns.ActorPID]pidns.ActorPID{}, map[int]bool{}
+	for _, p := range patterns {
+		latest := slices.Repeat([]int{-1}, p.versions())
+		for _, h := range p.holdings {
+			if l := &latest[h.version]; *l < 0 || family(h.space) > family(*l) {
+				*l = h.space
+			}
+		}
+		for _, h := range p.holdings {
+			if l := latest[h.version]; family(h.space) != family(l) {
+				fosters[a.spaces[h.space].Pid], heirs[family(l)] = a.spaces[l].Pid, true
+			}
+		}
+	}
+	return fosters, len(heirs)
 }
 
 // refoster looks for a better order, in which the orphans that hold one version are forked from another of its holders.
