@@ -17,8 +17,8 @@ func TestKnownACutEndsAHalfSentSendmmsg(t *testing.T) {
 	enginetest.RunC(t, "testdata/known.c", "half_sent")
 }
 
-func TestKnownAConfinedChildForgetsItsExec(t *testing.T) {
-	enginetest.RunC(t, "testdata/executed.c", "confined")
+func TestKnownAChildThatSharesPagesForgetsItsExec(t *testing.T) {
+	enginetest.RunC(t, "testdata/executed.c", "subreaper")
 }
 
 // The shortest of three pauses counts, so that a busy host alone does not show it.

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -39,6 +40,13 @@ func TestOnlyASignalGivesASleepItsRemainder(t *testing.T) {
 
 func TestAChildWithAnOrphanedForkRemembersItsExec(t *testing.T) {
 	runStories(t, "testdata/executed.c", "orphan", "daemon")
+}
+
+func TestAConfinedChildRemembersItsExec(t *testing.T) {
+	if err := engine.CanLandlock(); err != nil {
+		t.Skip(err)
+	}
+	runStories(t, "testdata/executed.c", "confined", "landlocked")
 }
 
 func TestAShutdownEndsTheRestOfAWrite(t *testing.T) {

@@ -57,3 +57,16 @@ To save every mapped description would cost a descriptor for each library of eac
 To take the signal's owner away during the refill was not built: a keeper that is killed would leave it so, and setting it again changes the credentials that it is sent with.
 
 **The exec's cost.** A shell with 200 children that had executed took 0.79 to 1.08 s to resume with the previous release, and 1.10 to 1.57 s now, five times each at a load of 70 on 32 cores. That is about 1.5 ms for each such process, as they are made in turn. Other changes are in the difference too.
+
+## The exec of a process with orphans, or in a sandbox
+
+By a model that had not written the above.
+
+**Orphans.** No second copy is needed. The planner could already fork an orphan from any process of its session, but did so only to save memory, and here the usual order wastes none.
+It now also tries one order in which each outsider that shares a page with such a process's family is forked from that family. It takes that if it wastes no more, and fewer such processes inherit. Then the exec comes first, and the pages after it. `TestAChildWithAnOrphanedForkRemembersItsExec` has the former known test's program.
+
+**Sandboxes** had gone without the exec, as it would take their capabilities or be refused. But init's program is a memfd, which Landlock does not judge, and `execveat` needs no proc. Capabilities are made ambient for the exec and lowered after it.
+A process with several user or group ids at that moment still goes without, as an exec makes them one. It costs about 50 more calls in a few batches for each such process, which was not timed. `TestAConfinedChildRemembersItsExec` has a user namespace and Landlock.
+The first attempt failed every such restore: the injection knew only `execve` as a call after which no buffer can be read back.
+
+**Open** (`TestKnownAChildThatSharesPagesForgetsItsExec`): a fork that the child's own parent has adopted, in the same session. The planner makes it like any other child. It could be orphaned again, but that changes the order in which `wait` finds the parent's children, which more programs can see. That was not built.

@@ -162,7 +162,7 @@ func (tree *Tree) fork(from *tracee.Process, saved *Process, domain landlock.Dom
 		return err
 	}
 	tree.Procs[saved.Pid], tree.threads[saved.Pid] = first.Process, first
-	if !inherits && !first.Process.Confined && !first.Process.Landlocked && saved.needsExec(tree.saved[saved.Parent]) { // An exec would take its capabilities, or be refused.
+	if !inherits && saved.needsExec(tree.saved[saved.Parent]) {
 		if err := execInit(first.Process); err != nil {
 			return fmt.Errorf("mark pid %d as having executed a program: %w", saved.Pid, err)
 		}

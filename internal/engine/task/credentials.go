@@ -123,16 +123,22 @@ func (c *Credentials) setCapabilities(s *script.Script, all uint64) {
 		nest.SetCapabilities(s, effective&all, permitted&all, c.Inheritable&all)
 	}
 	capset(all, all)
+	raiseAmbient(s, c.Ambient&all)
 	for n := range 64 {
-		if (c.Ambient&all)>>n&1 != 0 {
-			s.Add("ambient capabilities", unix.SYS_PRCTL, unix.PR_CAP_AMBIENT, unix.PR_CAP_AMBIENT_RAISE, n)
-		}
 		if (all&^c.Bounding)>>n&1 != 0 {
 			s.Add("bounding set", unix.SYS_PRCTL, unix.PR_CAPBSET_DROP, n)
 		}
 	}
 	s.Add("secure bits", unix.SYS_PRCTL, unix.PR_SET_SECUREBITS, c.SecureBits)
 	capset(c.Effective, c.Permitted)
+}
+
+func raiseAmbient(s *script.Script, set uint64) {
+	for n := range 64 {
+		if set>>n&1 != 0 {
+			s.Add("ambient capabilities", unix.SYS_PRCTL, unix.PR_CAP_AMBIENT, unix.PR_CAP_AMBIENT_RAISE, n)
+		}
+	}
 }
 
 // rootCapabilities are what a new command holds in the actor's user namespace: Docker's

@@ -3,13 +3,12 @@ static char bytes[1 << 20];
 
 static void child(char *story) {
 	memset(bytes, 1, sizeof bytes);
-	if (fork()) {
-		CHECK(wait(0) > 0);
-	} else { // It leaves a fork that shares its pages, and is no longer its descendant.
+	if (strcmp(story, "confined") && !fork()) { // It leaves a fork that shares its pages, and is no longer its descendant.
 		if (!strcmp(story, "daemon")) setsid();
 		if (fork()) _exit(0);
 		for (;;) pause();
 	}
+	wait(0);
 	CHECK(write(1, bytes, 1) == 1);
 	for (;;) pause();
 }
@@ -22,6 +21,13 @@ int main(int argc, char **argv) {
 		CHECK(!unshare(CLONE_NEWUSER | CLONE_NEWPID));
 		if (fork()) return wait(&status) < 0 || status;
 	}
+	if (!strcmp(argv[1], "landlocked")) { // It may execute only what lies in its file system.
+		const uint64_t execute = 1;
+		int set = syscall(SYS_landlock_create_ruleset, &execute, 8, 0), root = open("/", O_PATH);
+		CHECK(!syscall(SYS_landlock_add_rule, set, 1, (uint64_t[]){execute, root}, 0) && !prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
+		CHECK(!syscall(SYS_landlock_restrict_self, set, 0) && !close(set) && !close(root));
+	}
+	if (!strcmp(argv[1], "subreaper")) CHECK(!prctl(PR_SET_CHILD_SUBREAPER, 1));
 	CHECK(!pipe(ends));
 	pid_t pid = fork();
 	if (!pid) dup2(ends[1], 1), execl("/proc/self/exe", "executed", argv[1], "child", NULL);

@@ -257,16 +257,26 @@ func (p *Process) ExitLeader(code int) error {
 // Exec executes a program in a process from [Thread.Clone], which then starts with no
 // signal blocked at the group's release. After an error from execve it can be used again.
 func (p *Process) Exec(path string, args, env []string) error {
-	vector := func(list []string) inject.Struct {
-		v := inject.Struct{Data: make([]byte, 8*len(list)+8), Pointers: map[int]any{}}
-		for i, s := range list {
-			v.Pointers[8*i] = s
-		}
-		return v
+	return p.exec(inject.NewCall(unix.SYS_EXECVE, path, stringVector(args), stringVector(env)))
+}
+
+// ExecFile is like Exec, for the program behind one of the process's descriptors, and with no environment.
+func (p *Process) ExecFile(fd int, args []string) error {
+	return p.exec(inject.NewCall(unix.SYS_EXECVEAT, fd, "", stringVector(args), stringVector(nil), unix.AT_EMPTY_PATH))
+}
+
+func stringVector(list []string) inject.Struct {
+	v := inject.Struct{Data: make([]byte, 8*len(list)+8), Pointers: map[int]any{}}
+	for i, s := range list {
+		v.Pointers[8*i] = s
 	}
+	return v
+}
+
+func (p *Process) exec(call inject.Call) error {
 	t := p.Threads[0]
 	return t.do(func() error {
-		r, err := t.step(inject.NewCall(unix.SYS_EXECVE, path, vector(args), vector(env)))
+		r, err := t.step(call)
 		if err != nil {
 			return err
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 	"github.com/stet-run/stet/internal/engine/tracee/inject"
 	"github.com/stet-run/stet/internal/engine/tracee/ptrace"
+	"github.com/stet-run/stet/internal/engine/tracee/restart"
 )
 
 const (
@@ -159,7 +160,7 @@ func (t *Thread) stepLocked(c inject.Call) (r inject.Result, err error) {
 	if err == nil && !t.Process.made {
 		err = t.putBack()
 	}
-	if err == nil && a.HasOutputs() && c.Nr != unix.SYS_EXECVE {
+	if err == nil && a.HasOutputs() && !restart.IsExec(uint32(c.Nr)) {
 		_, err = t.Process.ReadAt(a.Data, int64(a.Base))
 		a.CopyBack()
 	}
