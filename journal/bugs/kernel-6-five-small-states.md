@@ -70,3 +70,5 @@ A process with several user or group ids at that moment still goes without, as a
 The first attempt failed every such restore: the injection knew only `execve` as a call after which no buffer can be read back.
 
 **Open** (`TestKnownAChildThatSharesPagesForgetsItsExec`): a fork that the child's own parent has adopted, in the same session. The planner makes it like any other child. It could be orphaned again, but that changes the order in which `wait` finds the parent's children, which more programs can see. That was not built.
+
+**`SIGIO` for a line with an unusual end.** The quiet copy refused every such line, since its refill takes a byte more. That matters only if the input is nearly full, so it now counts. `TestKinds/signalled` has such a line; a program like it got the signal before. With 3,600 bytes of such lines the cut is refused by name, as the manual says. By reading, so is full input with suspended output.

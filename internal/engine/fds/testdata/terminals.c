@@ -64,14 +64,17 @@ static void columns(void) {
 static void signalled(void) {
 	int m = new_master(), s = open_slave(m);
 	sigset_t set;
-	put(m, "one\ntw"), put(s, "out");
-	for (int n = 0; n < 10;) OK(ioctl(m, FIONREAD, &n));
+	struct termios modes;
+	tcgetattr(s, &modes), modes.c_cc[VEOL] = ';';
+	OK(tcsetattr(s, TCSANOW, &modes));
+	put(m, "one\nodd;tw"), put(s, "out");
+	for (int n = 0; n < 14;) OK(ioctl(m, FIONREAD, &n));
 	sigemptyset(&set), sigaddset(&set, SIGIO), sigprocmask(SIG_BLOCK, &set, 0);
 	for (int i = 0; i < 2; i++) CHECK(!fcntl(i ? m : s, F_SETOWN, getpid()) && !fcntl(i ? m : s, F_SETFL, O_ASYNC));
 	sigtimedwait(&set, 0, &(struct timespec){0, 100000000}); // The kernel may still be announcing them.
 	await_cuts();
 	FAILS(sigtimedwait(&set, 0, &(struct timespec){0}), EAGAIN);
-	CHECK(gives(s, "one\n") && read(m, (char[32]){0}, 32) == 10);
+	CHECK(gives(s, "one\n") && gives(s, "odd;") && read(m, (char[32]){0}, 32) == 14);
 	put(m, "o\n");
 	CHECK(gives(s, "two\n") && sigwaitinfo(&set, 0) == SIGIO);
 }

@@ -128,7 +128,7 @@ func (v *view) copyInput(q *Queues, canonical bool) error {
 		// A zero stands for the end-of-file key, which a refill leaves out after a newline.
 		// It needs a byte more for any end but these two.
 		if v.ring[i] != 0 {
-			q.Input, exact = append(q.Input, v.ring[i]), v.ring[i] == '\n'
+			q.Input, exact = append(q.Input, v.ring[i]), v.ring[i] == '\n' || len(v.behind) == 0 && held+uint64(len(q.Lines))+1 < disciplineRoom
 		} else {
 			exact = len(v.behind) == 0 || !bytes.HasSuffix(q.Input, []byte("\n"))
 		}
