@@ -117,3 +117,12 @@ That is the charge which copy-on-write would have made, one interval late. The a
 
 What the proof does show is that no limit can be exact between two cuts. The fix also needs the set of pages to survive forks, `mremap` and a worker's restart; a scan for actors with `--interval 0`; and a kill by Stet itself, since cgroup v1 refuses a limit below the use.
 A mistake in any of these kills an innocent actor, so it was not worth a hurried attempt.
+
+**A third look,** by another model, by reading only. That fix was again not built, as it would kill innocent actors by design and not only by mistake.
+
+- Stet knows which pages *may* have been written. Hot regions are no longer protected and count as written whole, and so does a range whose tracking was lost. That errs on the safe side for a cut, and on the fatal side for a limit.
+- Freed pages are still shared after the restore. A write by one fork makes a copy, which the kernel charges, and the original stays. Without the restore the kernel would have taken that original, so the addition is needed most after just such a write. It is due until the last holder has written or dropped the page.
+- The known test drops the pages and fills the room with no cut in between, so it would still fail.
+
+What is left to try removes the need for an addition, and so can kill nobody. The engine now reads page tables (`kernel/accessed.go`), where a clean entry for a page that would not go to swap marks a freed one even in a fork. A cut could leave those out.
+That alone does not close the hole, since joined mappings beside 30,000 others bring an addition too. A mistake there loses data, so it needs more than the time that was left.
