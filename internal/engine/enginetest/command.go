@@ -174,7 +174,7 @@ func (o *Output) await(what string, done func() bool) {
 		case ended:
 			a.must(fmt.Errorf("%s ended with code %d before %s", o.id, o.Wait(), what))
 		case time.Since(began) > a.Timeout:
-			a.must(fmt.Errorf("%s: timed out waiting for %s", o.id, what))
+			a.must(fmt.Errorf("%s: timed out waiting for %s%s", o.id, what, a.whereThreadsAre()))
 		}
 	}
 }
