@@ -215,6 +215,12 @@ await withSandbox("options are honoured or refused", async (sandbox) => {
 });
 
 {
+  const sandbox = await Sandbox.create({ durableConnections: true });
+  await assert.rejects(sandbox.commands.run("exec 3<>/dev/udp/far.example/9; echo >&3; cat <&3"), /No route to host/);
+  await sandbox.kill();
+}
+
+{
   const metadata = { test: "typescript" };
   const sandbox = await Sandbox.create({ metadata, timeoutMs: 3_600_000, allowInternetAccess: false });
   assert.deepEqual((await Sandbox.list({ query: { metadata } })).map((s) => [s.sandboxId, s.endAt instanceof Date]), [[sandbox.sandboxId, true]]);
