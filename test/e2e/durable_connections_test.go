@@ -285,3 +285,20 @@ print(sum(len(c.recv(1)) for c in all))`
 		t.Errorf("%q were answered", got)
 	}
 }
+
+// No generation holds the connection, and its gateway misses a whole instance.
+func TestANewDurableConnectionOutlivesTwoFailoversInARow(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=2")
+	runEchoer(t, c, 0, "--interval=0", "--durable-connections")
+	c.Checkpoint("a")
+	client, err := dialPort(c.Inspect("a").URLs[7000])
+	must(t, err)
+	defer client.Close()
+	c.Run("fault", "pause", "gateway-1")
+	killHost(c)
+	c.Checkpoint("a")
+	killHost(c)
+	c.Run("fault", "resume", "gateway-1")
+	awaitEcho(t, client)
+}

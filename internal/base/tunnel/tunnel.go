@@ -65,7 +65,7 @@ const StreamHeader = "Stet-Stream"
 // ResumeHeader has a gateway's Resumption, as JSON.
 const ResumeHeader = "Stet-Resume"
 
-// OpenedHeader has, as JSON in the reply that opens a stream, the Instant before which the actor has had none of its bytes.
+// OpenedHeader has, as JSON in the reply that opens or resumes a stream, the Instant before which the actor has had none of its bytes.
 const OpenedHeader = "Stet-Opened"
 
 // A Resumption is what a worker needs to judge a gateway's stream.
@@ -187,12 +187,12 @@ func (in Instance) Open(ctx context.Context, config *tls.Config, port, stream st
 }
 
 // Resume returns a connection on which to Run a stream that was opened at this instance or an earlier one.
-// The error is ErrReset if the stream is gone. If the worker opens it again, r says so.
+// The error is ErrReset if the stream is gone. It updates r.Opened.
 func (in Instance) Resume(ctx context.Context, config *tls.Config, stream string, r *Resumption) (Conn, error) {
 	resumption, _ := json.Marshal(r) // It has only plain fields.
 	header := http.Header{StreamHeader: {stream}, ResumeHeader: {string(resumption)}}
 	conn, err := in.upgrade(ctx, config, "streams", stream, header, dialTimeout)
-	_ = json.Unmarshal([]byte(header.Get(OpenedHeader)), &r.Opened) // Mostly there is none.
+	_ = json.Unmarshal([]byte(header.Get(OpenedHeader)), &r.Opened) // An earlier release gives none.
 	return conn, err
 }
 

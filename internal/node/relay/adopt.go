@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -103,9 +104,9 @@ func (s *Set) adoptAt(ctx context.Context, address string) error {
 	}
 }
 
-// Resume carries an inbound stream on. From is nil for a gateway of an earlier release.
+// Resume carries an inbound stream on. From is nil for a gateway of an earlier release, and opened is as in Open.
 // The error is tunnel.ErrReset if the stream is gone, or ErrReopen, or ErrLater.
-func (s *Set) Resume(stream string, from *tunnel.Resumption, accept tunnel.Accepter) error {
+func (s *Set) Resume(stream string, from *tunnel.Resumption, opened func(tunnel.Instant), accept tunnel.Accepter) error {
 	s.mu.Lock()
 	c := s.conns[stream]
 	err := s.judgeLocked(c, from)
@@ -113,6 +114,7 @@ func (s *Set) Resume(stream string, from *tunnel.Resumption, accept tunnel.Accep
 		s.mu.Unlock()
 		return err
 	}
+	opened(c.Opened)
 	stopped := c.stopped
 	s.mu.Unlock()
 	return c.answer(stopped, accept)
@@ -122,7 +124,7 @@ func (s *Set) judgeLocked(c *conn, from *tunnel.Resumption) error {
 	switch {
 	case !s.running:
 		return ErrLater
-	case c == nil && from != nil && s.origin.Actor == s.id && from.Reopens(s.origin.At, s.epoch):
+	case c == nil && from != nil && slices.ContainsFunc(s.undone, func(u undone) bool { return from.Reopens(u.Cut, u.Epoch) }):
 		return ErrReopen
 	case c == nil || c.Role != inbound:
 		return tunnel.ErrReset

@@ -55,6 +55,9 @@ type record struct {
 	Base *offsets `cbor:",omitzero"`
 	// Vouched is set until the verdict after a failover. It is how far the instance that was last heard had written at its cut.
 	Vouched *uint64 `cbor:",omitzero"`
+	// Opened is when none of a durable inbound stream's bytes had passed. It is zero once a restore has brought the stream,
+	// which must then never be opened again. The gateway hears it before each session.
+	Opened tunnel.Instant `cbor:",omitzero"`
 }
 
 type offsets struct{ Input, Output uint64 }

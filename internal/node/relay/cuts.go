@@ -32,7 +32,17 @@ const (
 type origin struct {
 	Actor string
 	At    tunnel.Instant
+	// Undone has what the last restores took back. A gateway may call only after several.
+	Undone []undone `cbor:",omitempty"`
 }
+
+// An undone stretch of an actor's life lies between a cut and the epoch that was restored from it.
+type undone struct {
+	Cut   tunnel.Instant
+	Epoch uint64
+}
+
+const maxUndone = 8
 
 func (s *Set) now() tunnel.Instant { return tunnel.Instant{Epoch: s.epoch, Time: uint64(fence.Now())} }
 
@@ -41,7 +51,7 @@ func (s *Set) Note() []byte {
 	if s.hold != HoldAll { // Nothing else is ever opened again.
 		return nil
 	}
-	note, _ := cbor.Marshal(origin{s.id, s.now()}) // It has only plain fields.
+	note, _ := cbor.Marshal(origin{s.id, s.now(), s.undone}) // It has only plain fields.
 	return note
 }
 

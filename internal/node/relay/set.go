@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -56,7 +57,7 @@ type Set struct {
 
 	// heirless says that it began with no connection but those that await a verdict, and inherits that it had such.
 	heirless, inherits bool
-	origin             origin
+	undone             []undone
 	adopting           singleflight.Group
 	following          sync.Once
 	// asking says that a commit is being taken for an anchor.
@@ -114,7 +115,10 @@ func (n *Node) NewSet(id string, epoch uint64, actor Actor, hold Hold, arrived [
 
 func (s *Set) arrive(e sockets.End) {
 	if e.FD < 0 {
-		_ = cbor.Unmarshal(e.Note, &s.origin) // Without one nothing is opened again.
+		var o origin
+		if cbor.Unmarshal(e.Note, &o) == nil && o.Actor == s.id { // Without one nothing is opened again.
+			s.undone = slices.Concat(o.Undone[max(0, len(o.Undone)+1-maxUndone):], []undone{{o.At, s.epoch}})
+		}
 		return
 	}
 	r, err := decode(e.Note)
@@ -124,6 +128,7 @@ func (s *Set) arrive(e sockets.End) {
 		return
 	}
 	r.Epoch, r.Base = s.epoch, &offsets{Input: r.Delivered - e.Unread, Output: r.Kept}
+	r.Opened = tunnel.Instant{}
 	c, err := s.node.newConn(r, e.FD)
 	if err != nil {
 		slog.Error("a connection is lost in a restore", "actor", s.id, "error", err)
@@ -255,7 +260,7 @@ func (s *Set) remove(c *conn, orderly bool) {
 func (s *Set) Reserve() (free func()) { return s.node.places.TryFor(s.owner) }
 
 // Open takes over a new connection to the actor, and joins it to the gateway that has asked for it.
-// It first calls opened with an instant at which none of its bytes had passed.
+// It first calls opened with the record's Opened.
 func (s *Set) Open(stream string, toActor net.Conn, opened func(tunnel.Instant), accept tunnel.Accepter) error {
 	fd, err := release(toActor)
 	if err != nil {
@@ -272,7 +277,11 @@ func (s *Set) Open(stream string, toActor net.Conn, opened func(tunnel.Instant),
 		return ErrLater
 	}
 	s.addLocked(c)
-	opened(s.now())
+	if s.hold == HoldAll { // Any later cut finds it in the set.
+		c.Opened = s.now()
+		c.holder.update(c.key, c.encode())
+	}
+	opened(c.Opened)
 	s.startLocked(c, patience)
 	stopped := c.stopped
 	s.mu.Unlock()

@@ -185,10 +185,14 @@ func (r *running) openStream(ctx context.Context, rw http.ResponseWriter, port i
 	if err != nil {
 		return err
 	}
-	return r.connections.Open(stream, toActor, func(at tunnel.Instant) {
+	return r.connections.Open(stream, toActor, tellOpened(rw), accept)
+}
+
+func tellOpened(rw http.ResponseWriter) func(tunnel.Instant) {
+	return func(at tunnel.Instant) {
 		text, _ := json.Marshal(at) // It has only plain fields.
 		rw.Header().Set(tunnel.OpenedHeader, string(text))
-	}, accept)
+	}
 }
 
 func (w tunnels) serveResume(rw http.ResponseWriter, req *http.Request) {
@@ -201,7 +205,7 @@ func (w tunnels) serveResume(rw http.ResponseWriter, req *http.Request) {
 		from = nil
 	}
 	tunnel.Serve(rw, tunnel.Streaming, func(accept tunnel.Accepter) error {
-		err := r.connections.Resume(stream, from, accept)
+		err := r.connections.Resume(stream, from, tellOpened(rw), accept)
 		if errors.Is(err, relay.ErrReopen) {
 			return r.openStream(req.Context(), rw, portNumber(from.Port), stream, accept)
 		}
