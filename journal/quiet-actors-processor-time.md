@@ -63,3 +63,4 @@ The default stays, and `--interval` makes that trade for one actor.
 
 Nothing broke. Ticking actors did one thing every 7 s or so, six times each. The next commit came within 0.7 s of a write to a file or through a mapping, a `mkdir`, a `chmod`, a short computation, a rewrite of 20 MiB, and a late answer to a request.
 A small write to a sandbox's tmpfs counts as memory, and waited up to 4.2 s. States as deltas came through [failovers, forks, rollbacks and `fsck`](hot-cuts.md#attempt-to-break-it-by-a-model-that-had-not-written-it) on a cluster. A store was not recovered there.
+The model tests of generations and of recovery had only states too small for a delta. Half of their runs now have large ones, and pass.

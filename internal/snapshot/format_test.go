@@ -33,7 +33,11 @@ func TestEveryKeptGenerationMatchesItsModel(t *testing.T) {
 			must(t, err)
 			a = resume(t, repo, h, saved[h.Generation])
 		}
-		commit := func(t *rapid.T) { saved[a.save(t).Generation] = a.now.clone() }
+		largeState := rapid.Bool().Draw(t, "large state")
+		commit := func(t *rapid.T) {
+			a.largeState = largeState
+			saved[a.save(t).Generation] = a.now.clone()
+		}
 		write := func(t *rapid.T) {
 			a.write(name.Draw(t, "space"), first.Draw(t, "first"), n.Draw(t, "n"), rapid.Uint64Range(0, 5).Draw(t, "seed"))
 		}

@@ -178,8 +178,9 @@ func TestWhatIsAcknowledgedAfterARecoveryIsWhole(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		store, repo, a := newActor(t)
 		store.Groups = rapid.SampledFrom([]int{0, 24}).Draw(t, "groups")
-		seed := uint64(0)
+		seed, largeState := uint64(0), rapid.Bool().Draw(t, "large state")
 		work := func() {
+			a.largeState = largeState
 			name, first, n := rapid.SampledFrom([]string{"m", "n"}).Draw(t, "space"), rapid.Uint64Range(0, 30).Draw(t, "first"), rapid.Uint64Range(1, 20).Draw(t, "n")
 			switch seed++; rapid.IntRange(0, 3).Draw(t, "how") {
 			case 0:
