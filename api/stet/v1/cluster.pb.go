@@ -851,9 +851,11 @@ type StartRequest struct {
 	// The actor's tenant, by which the worker shares its restores.
 	Tenant string `protobuf:"bytes,6,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// The leader's leave to take that head, which the worker shows to the store.
-	Grant         string `protobuf:"bytes,7,opt,name=grant,proto3" json:"grant,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Grant string `protobuf:"bytes,7,opt,name=grant,proto3" json:"grant,omitempty"`
+	// As in RenewResponse. It decides what the actor may do, and the next renewal could come too late.
+	ClusterVersion uint32 `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StartRequest) Reset() {
@@ -947,6 +949,13 @@ func (x *StartRequest) GetGrant() string {
 		return x.Grant
 	}
 	return ""
+}
+
+func (x *StartRequest) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 type PrepareRequest struct {
@@ -2824,7 +2833,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x02to\x18\x04 \x01(\v2\x0e.stet.v1.OwnerR\x02toB\t\n" +
 	"\a_cordon\"\x17\n" +
 	"\x15ResetForwardedRequest\"\x18\n" +
-	"\x16ResetForwardedResponse\"\xe1\x01\n" +
+	"\x16ResetForwardedResponse\"\x8a\x02\n" +
 	"\fStartRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x1d\n" +
@@ -2835,7 +2844,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\bfailover\x18G \x01(\bR\bfailover\x12\x14\n" +
 	"\x05unrun\x182 \x01(\bR\x05unrun\x12\x16\n" +
 	"\x06tenant\x18\x06 \x01(\tR\x06tenant\x12\x14\n" +
-	"\x05grant\x18\a \x01(\tR\x05grant\"\x8a\x01\n" +
+	"\x05grant\x18\a \x01(\tR\x05grant\x12'\n" +
+	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\"\x8a\x01\n" +
 	"\x0ePrepareRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x14\n" +

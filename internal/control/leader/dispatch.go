@@ -66,8 +66,10 @@ func (d dispatcher) commandWorker(ctx context.Context, c placement.Command) plac
 	case placement.Prepare, placement.Drop:
 		res, err = d.t.config.Clients.Worker(c.Address).Prepare(ctx, connect.NewRequest(&v1.PrepareRequest{Id: c.ID, Tenant: c.Tenant, Lease: c.To.Lease, Epoch: c.Epoch, Drop: c.Kind == placement.Drop}))
 	case placement.Start:
+		var cluster uint32
+		d.t.look(func(time.Duration) { cluster = uint32(d.t.sched.Version()) })
 		res, err = d.t.config.Clients.Worker(c.Address).Start(ctx, connect.NewRequest(&v1.StartRequest{
-			Id: c.ID, Tenant: c.Tenant, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken, Handed: c.From == c.To, Unrun: c.Unrun,
+			Id: c.ID, Tenant: c.Tenant, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken, Handed: c.From == c.To, Unrun: c.Unrun, ClusterVersion: cluster,
 			Failover: c.From != c.To && c.From != lease.Owner{}, Grant: d.t.config.StoreKey.Grant(heads.GrantText(c.ID, c.HeadToken, c.To.Node)),
 		}))
 	default:

@@ -9,7 +9,11 @@ func (s *Scheduler) Version() version.Version { return max(s.version, version.Ol
 func (s *Scheduler) tooOld(n *node) bool { return s.Version() > max(n.Version, version.Oldest) }
 
 // SetOthersVersion takes the lowest version among the listed nodes that are not workers.
-func (s *Scheduler) SetOthersVersion(v version.Version) { s.othersVersion = v }
+func (s *Scheduler) SetOthersVersion(v version.Version) {
+	if s.othersVersion = v; len(s.nodeList) > 0 {
+		s.raiseVersion(0)
+	}
+}
 
 // raiseVersion takes the cluster's version as a worker has heard it, perhaps from an earlier leader.
 // A worker that is down, and has not been heard in this term, holds the version where it is.

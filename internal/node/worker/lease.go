@@ -278,12 +278,8 @@ func (w *worker) renew(ctx context.Context, a lease.Attempt) (lease.Verdict, err
 	w.drained.Store(res.Msg.Drained)
 	w.detour.offer(res.Msg.Detours)
 	wallclock.Agree(res.Msg.PresentMs, sent)
-	before := w.cluster.Load()
-	w.cluster.Raise(version.Of(res.Msg.ClusterVersion))
+	w.hearVersion(res.Msg.ClusterVersion)
 	w.mu.Lock()
-	if w.cluster.Load() != before { // The features depend on it, and go only with a report.
-		w.version++
-	}
 	defer w.mu.Unlock()
 	if w.tenure.lease == a.Lease {
 		if w.known = res.Msg.ReportVersion; w.known == 0 {

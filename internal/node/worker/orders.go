@@ -25,6 +25,7 @@ type orders struct{ *lives }
 // Start implements the API.
 func (s orders) Start(ctx context.Context, req *connect.Request[v1.StartRequest]) (*connect.Response[v1.Outcome], error) {
 	m := req.Msg
+	s.worker.hearVersion(m.ClusterVersion)
 	return s.obey(ctx, &life.Order{Kind: life.Start, ID: m.Id, Tenant: m.Tenant, Lease: m.Lease, Epoch: m.Epoch, HeadToken: m.HeadToken, Handed: m.Handed, Failover: m.Failover, Unrun: m.Unrun, Grant: m.Grant})
 }
 

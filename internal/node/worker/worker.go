@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -81,9 +82,11 @@ type Config struct {
 	leader *controlLink // the same
 	// cluster is the highest version that a leader has told of.
 	cluster *version.Cluster
-	home    string        // the same, and Listen then stands in
-	examine func() health // nil on such a host too
-	detour  *detour       // the same
+	// versionFile, if set, keeps that for the next worker.
+	versionFile string
+	home        string        // the same, and Listen then stands in
+	examine     func() health // nil on such a host too
+	detour      *detour       // the same
 }
 
 type worker struct {
@@ -140,7 +143,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	config.Network.Intercept = len(config.Egress) > 0
-	config.leader, config.cluster = &controlLink{}, &version.Cluster{}
+	config.versionFile = filepath.Join(config.Dir, "cluster-version")
+	config.leader, config.cluster = &controlLink{}, recallVersion(config.versionFile)
 	host, err := openHost(config)
 	if err != nil {
 		return err
