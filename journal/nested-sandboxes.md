@@ -90,3 +90,26 @@ Best of 21 cuts of an idle actor, on 3 cores at a load of about 50 (`BenchmarkPa
 A time stamp does not show a write through a mapping. But any write needs a description that is open for writing, so a file rests while `i_writecount` is 0 and a one-shot watch for `IN_CLOSE_WRITE` still exists.
 **Small files cost 14 µs each in every pause, so some thousands break the promise.** A watch on each would take too many of root's. Backing a tmpfs with a directory of the volume, now that the worker makes
 those mounts, would remove the cost and the limits; it was not tried. A process in a pid namespace gets no twin, because that namespace's init would adopt it.
+
+## Attempt to break it, by a model that had not written it
+
+I ran 54 one-line uses of `unshare`, `mount`, bubblewrap and other tools as actors, and saved and moved each.
+
+| What broke | Cause | Now |
+|---|---|---|
+| `unshare --net=FILE` **crashed the worker** at every cut, 19 times until I removed the actor | A namespace file's directory entry is its own parent, and the way up a tmpfs had no bound | It comes back as an empty file. A refusal would leave the actor unsaved, and without `setns` the file has no use. The way up is bounded too, as a very deep bind took memory by the square of its depth |
+| After a worker's restart, a **plain** program's netlink socket could be a decoy's. Found by reading; the test met it in both runs | Calls that the last worker had taken were all served as a sandbox's | They are sorted like new ones |
+| A remount with `noexec` under a running program, or `nodev` under an open device, gave confirmed generations that **no worker could restore** | A restore sets a mount's flags before it opens files | The cut is refused by name. Setting flags last would not work for locked ones, and would let other mappings of that mount become code (reasoned only) |
+| An actor that started right after `stet up` could make no sandbox until its next move. I met it by accident | A worker learnt the cluster's version only at its next renewal, and nobody kept it on disk | A start tells the version, and workers keep it. By reading, one worker that stayed down after a restart of all nodes would also have held up every actor with a sandbox |
+
+**Checkpoints that failed with "new inotify watches had to be found".** The search and its rule are older than sandboxes. I first suspected long searches, but Chromium's took 4 to 56 ms, and I did not see the failure myself.
+The first cut after each restore has to search. A search earned another burst only within a checkpoint's first five, whatever those had gone to, so a checkpoint that was already late gave up just when it had what it needed.
+The story `policy/testdata/late_search` shows that, and it fits the reported 12 to 23 s on a starved host. Only bursts that searched count now.
+
+**What held.** Five kinds of sandbox each tried 59 commands against read-only and locked mounts, other file systems, `nft`, `tc`, `ip`, `nsenter` and limits. None got more than its actor. Their answers, ids, capabilities and mount flags were
+the same after a move, a worker's restart, a failover, a fork and a suspension. `sandboxes: deny` closed namespaces and Landlock, also for an actor that moved there, and an actor with a sandbox was kept off that worker.
+A loop of `getaddrinfo` never failed through all that, and waited 5 s at most.
+
+**Open,** with tests: a fresh proc has none of the actor's read-only covers; and with a timer at 100 Hz, 4 of 1,000 calls of Python's `if_nameindex` failed with `EINTR` in a plain actor. Both follow from the design above.
+An inner network's 49 settings under `/proc/sys/net/netfilter` are writable, though no rule can be made. The refusal that ordinary work meets first is that of 2,048 large files in a tmpfs: a copy of `/usr/include` passed it.
+Once, 11 s after a failover, Chromium answered "Unable to capture screenshot". Others report that as a passing fault of its own; I did not show that this was one.

@@ -1,0 +1,17 @@
+//go:build known
+
+package nest_test
+
+import "testing"
+
+func TestKnownASandboxsProcHasTheActorsReadOnlySettings(t *testing.T) {
+	newActor(t).Start("unshare", "-Urpf", "--mount-proc", "sh", "-c", "! echo 1 >/proc/sys/kernel/shm_rmid_forced").Succeed()
+}
+
+func TestKnownASignalFailsANetlinkSocket(t *testing.T) {
+	newActor(t).Start("python3", "-c", `import signal, socket
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+for _ in range(100000): socket.socket(socket.AF_NETLINK, socket.SOCK_RAW).close()
+signal.setitimer(signal.ITIMER_REAL, 0)`).Succeed()
+}
