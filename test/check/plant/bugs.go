@@ -181,6 +181,15 @@ var Bugs = []Bug{
 	{"inspect-hides-loss", judge.Shown, history.Plain, times(2, "death"), []Edit{{
 		"internal/control/wire/loss.go", "if l.Requested() {", "if true {",
 	}}},
+	{"adoption-skips-upload", judge.Back, history.Hot, times(2, "hot-owner-fails"), []Edit{{
+		"internal/snapshot/offer.go", "i < len(o.Packs) &&", "i < len(o.Packs)/2 &&",
+	}}},
+	{"provisional-shown-as-saved", judge.Fresh, history.Hot, times(4, "hot-both-fail"), []Edit{{
+		"internal/node/actor/delivery.go", "s.FollowerAt = at", "s.FollowerAt, s.CutAt = at, at",
+	}}},
+	{"restart-forgets-spool", judge.Whole, history.Hot, times(3, "hot-owner-restarts"), []Edit{{
+		"internal/snapshot/provisional.go", "} else if manifest == (format.Ref{}) {", "} else if true {",
+	}}},
 	{"list-shows-all", judge.Private, history.Tenant, times(1, "calm"), []Edit{{
 		"internal/control/service/describe.go", "PageToken, !caller.IsTenant(ctx)", "PageToken, true",
 	}}},
