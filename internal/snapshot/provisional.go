@@ -74,11 +74,11 @@ func (w *Writer) UseSpool(ctx context.Context, spool *packstore.Spool) error {
 }
 
 // MayRunAhead reports whether [Writer.Spool] may be called. The writer must have committed all that an earlier
-// one had left, and lack nothing. A worker of an earlier release would not look in the spool after a restart.
+// one had left, and again since any recovery, and lack nothing. A worker of an earlier release would not look in the spool after a restart.
 func (w *Writer) MayRunAhead() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.spool != nil && w.repo.cluster.Load() >= version.Provisional && w.wrote(w.head.Latest().Manifest.Key) && len(w.lost) == 0
+	return w.spool != nil && w.repo.cluster.Load() >= version.Provisional && w.wrote(w.head.Latest().Manifest.Key) && w.audited == w.head.Recovery && len(w.lost) == 0
 }
 
 // OpenSpooled opens a pack of the spool, and returns its size.

@@ -344,6 +344,18 @@ func TestTheNextWorkerMissesASpoolThatWasRemoved(t *testing.T) {
 	must(t, resume(t, p.all, p.Head(), p.now).UseSpool(bg, spool))
 }
 
+func TestAfterARecoveryAWriterCommitsBeforeItRunsAhead(t *testing.T) {
+	p := newPair(t)
+	_, err := p.all.Heads.Mark(bg, "a", "r1")
+	must(t, err)
+	_, err = p.Audit(bg)
+	must(t, err)
+	before := p.MayRunAhead()
+	if p.save(t); before || !p.MayRunAhead() {
+		t.Errorf("it may before the commit: %t, and after: %t", before, p.MayRunAhead())
+	}
+}
+
 func TestNoWriterRunsAheadBesideAnEarlierRelease(t *testing.T) {
 	p := newPair(t)
 	old := resume(t, p.all.WithVersion(&version.Cluster{}), p.Head(), p.now)

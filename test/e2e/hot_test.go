@@ -211,3 +211,18 @@ func TestAHotActorIsCommittedWithinItsBudgetAndCoolsDown(t *testing.T) {
 	a.awaitFailover(before)
 	a.c.Run("fsck", a.Name)
 }
+
+func TestAFollowersCutCountsAgainAfterARecoveryOfTheStore(t *testing.T) {
+	t.Parallel()
+	a := startHot(t, "2", starved)
+	_, before := a.ahead()
+	a.c.AwaitReady()
+	for _, verb := range []string{"wipe", "start"} {
+		a.c.Run("fault", verb, "store-2")
+		a.c.Run("fault", verb, "store-3")
+	}
+	a.c.Eventually(func() error { _, err := a.c.Try("node", "recover", "--accept-loss"); return err })
+	a.c.AwaitReady()
+	a.c.Await(a.Name, func(now localtest.Actor) bool { return now.Generation > before.Generation })
+	a.expectAdoption(a.wipe)
+}

@@ -80,7 +80,15 @@ func (in *saver) outliveRecoveries() {
 func (in *saver) outliveRecovery() (err error) {
 	writer, whole, audited := in.writer.Load(), false, make(chan struct{})
 	select {
-	case in.tasks <- func() { whole, err = writer.Audit(in.ctx); close(audited) }:
+	case in.tasks <- func() {
+		defer close(audited)
+		whole, err = writer.Audit(in.ctx)
+		if _, ahead := writer.Backlog(); ahead && !writer.MayRunAhead() { // No cut of its follower's counts before the next commit.
+			whole = false
+			in.lead.delivery.stop()
+			in.updateStatus(func(s *Status) { s.FollowerAt = time.Time{} })
+		}
+	}:
 		<-audited
 	case <-in.ctx.Done():
 		return nil
