@@ -106,7 +106,7 @@ I ran 54 one-line uses of `unshare`, `mount`, bubblewrap and other tools as acto
 The first cut after each restore has to search. A search earned another burst only within a checkpoint's first five, whatever those had gone to, so a checkpoint that was already late gave up just when it had what it needed.
 The story `policy/testdata/late_search` shows that, and it fits the reported 12 to 23 s on a starved host. Only bursts that searched count now.
 
-**What held.** Five kinds of sandbox each tried 59 commands against read-only and locked mounts, other file systems, `nft`, `tc`, `ip`, `nsenter` and limits. None got more than its actor. Their answers, ids, capabilities and mount flags were
+**What held.** Five kinds of sandbox each tried 59 commands against read-only and locked mounts, other file systems, `nft`, `tc`, `ip`, `nsenter` and limits. None got more than its actor, and `--outbound` bound a sandbox like its actor. Their answers, ids, capabilities and mount flags were
 the same after a move, a worker's restart, a failover, a fork and a suspension. `sandboxes: deny` closed namespaces and Landlock, also for an actor that moved there, and an actor with a sandbox was kept off that worker.
 A loop of `getaddrinfo` never failed through all that, and waited 5 s at most.
 
