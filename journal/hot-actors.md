@@ -85,8 +85,31 @@ The checker kept every promise through 91 faults and 55 failovers of two actors.
     go run ./test/check --seed 2 --actors 1 --special hot --errands=false --faults 90 \
       --stories hot-owner-fails,hot-both-fail,hot-store-fails,hot-both-fail,hot-follower-fails,hot-store-fails,hot-owner-restarts
 
+## Attempt to break it, by a model that had not written it
+
+The actors rewrote and checked 12 MiB of memory and of a file, on local clusters with `--bandwidth` at 20 kB/s or 4 MB/s.
+
+| What broke | How it showed | Fix |
+|---|---|---|
+| **A torn checkpoint was acknowledged.** The note of the spool's cut lay inside the spool. With the directory removed, a restarted worker took it for empty | After a resume the file disagreed with memory | The note lies beside it. The old test had removed only the packs |
+| **After a recovery of the store every further cut was void,** as it bore the old mark until the next promotion | `inspect` showed 0.2 s on the follower, and a death lost 41 s | A writer commits before it runs ahead again, and one that is ahead asks for that commit |
+| **An actor in debt whose last cut was under 4 MiB got no cut at all** | 73 s old after a move, with no follower's age | It goes to the follower once its interval has passed. Not after 3 s, so that typical actors on a full worker stay with the store |
+| **A spool kept its room while volumes had none.** It was limited like a cache, but caches are dropped | A neighbour's writes failed for three minutes, until the test gave up | The backlog is stored at once. A mere request could wait minutes for the budget. The next spool needs thrice the room, so that this cannot recur each minute |
+| A follower that was short of room would drop its copy, and be sent all of it again for each cut | By reading | It refuses packs for a minute |
+| A connection remembered the first 16 cuts after a commit, and the last. A promotion so released only the input of the first 48 s | By reading | It remembers the first, and the last 63 |
+
+These held: a damaged spool at a checkpoint and a missing one at an exit; an owner that is back at once; a follower's restart or slow link; four short hangs before a death; a death with two controllers'; fork, rollback and `down`.
+So did 14 rounds with three actors in three zones of nine stores: lost zones, double failovers, double restarts, deaths in moves, cooling. An actor was ahead at the start of only six of those. `fsck` passed, and after `rm` the spools and copies were gone within three minutes.
+
+The checker had no planted bug for its hot stories. It now has three, and each broke a promise: half an upload, a provisional cut shown as saved, and a restart that ignores the spool.
+It would not notice a follower that never adopts; `test/e2e/hot_test.go` would. Its hot actor has no durable connection, so `TestAProvisionalCutReleasesNoDurableReply` covers that, and fails if a provisional cut moves the watermark.
+
+Not run: a real 235eed42 beside it, a nearly full store at the takeover, a raced rebuild, outbound connections or a command's output through an adoption, and anything at full size.
+
 ## Open
 
+- An instance that ends alone gives up its head, which voids the follower's cut. When its block server was killed, an actor lost 303 s that its follower had. The worker would have to leave that head for the follower to claim.
+- A death just after the follower was drained went back to the last generation, as the next follower had no cut yet.
 - A requested checkpoint, a move's first round and the first commit after a worker's restart take no provisional cuts while they store the backlog. They could be a provisional cut and a promotion.
 - A move still commits its rounds to the store.
 - For about one delivery after a promotion's commit, the follower's cut is void. A death then goes back to the promoted cut, which is as old as its upload took.
