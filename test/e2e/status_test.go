@@ -60,7 +60,7 @@ func TestTheStatusPageShowsRisksAndDrainsInABrowser(t *testing.T) {
 			return nil
 		})
 	}
-	shows(`Actors running 2`, `Nodes ready 8 of 9`, `Oldest unsaved work [1-9]`, `worker-2 drained 0 Nothing`,
+	shows(`Actors running 2`, `Nodes ready 9 of 10`, `Oldest unsaved work [1-9]`, `worker-2 drained 0 Nothing`,
 		fmt.Sprintf(`calm running worker-1 [%d-9][0-9]* [0-9.]+m?s [1-9][0-9.]*.?s`, generation), `worker-1 worker ready 2`)
 	if _, err := localtest.Fetch(t.Context(), strings.TrimSuffix(url, path.Base(url))); err == nil {
 		t.Error("the page is served without its secret")
