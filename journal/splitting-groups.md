@@ -33,7 +33,7 @@ These were found by reading, before any ran.
 - **Let a request for a vote create an empty replica,** to mend that. The leader's child asks within milliseconds, so usually both followers would be created empty, and then skip founding.
 - **Share a directory of blobs among a family of groups.** A blob could then be deleted only when all of up to 64 groups had disowned it. Hard links would spare large files the copy, but most blobs lie in segments.
   The price is that half of the groups' blobs are copied once for each doubling, and take twice their room meanwhile. So fuller nodes split one group at a time.
-- **An old disk from before the split** would found the child anew, and vote in it with no bar. A disk in doubt now first claims, empty, each seat that its fellows say it has. No test puts such a disk back.
+- **An old disk from before the split** would found the child anew, and vote in it with no bar. A disk in doubt now first claims, empty, each seat that its fellows say it has. No test fails without that.
 
 A client that has not heard of the split sends commits whose keys lie in two groups. The node then does them in turn, and gives each deletion its own group's guard.
 A child's guard does not exist until the next recovery. A deletion that was decided before an earlier recovery, and arrives only after a split as well, has only its deadline against it.
@@ -43,8 +43,34 @@ A child's guard does not exist until the next recovery. A deletion that was deci
 
 - `TestAStoreGrowsFromThreeNodesToThirtyAndShrinksUnderLoad`: 24 groups become 96, with coded objects, a reader of keys and listings, and about 5,000 calls checked for linearizability. Each doubling took 4 s.
 - `TestGroupsSplitThroughFaults`: 2 groups become 32 through a crash, a power cut of all, a node that is away, and an empty disk.
-  It first failed in four runs of seven, with one blob too many at the end. Orphans were kept for an hour, and nothing else fences the last upload of a node that is then wiped. They now go after 5 s.
+  It first failed in four runs of seven, with one blob too many at the end. Orphans were kept for an hour, and nothing else fences the last upload of a node that is then wiped. See below.
 - 200 processes grew from 3, and from 24 groups to 768, in 52 s.
 - Twelve released processes with 500 objects were upgraded one at a time, with one step back and two wiped nodes, one of each release. After the last they split to 48, and every object read back right. That passed six times. A first run printed nothing in 250 s, kept no logs, and did not recur.
 
 Not measured: how long a group of 200,000 objects stands still while it applies `Split`, which scans them in one batch.
+
+## Attempt to break it, by a model that had not written it
+
+Three things broke. Each has a test in `split_test.go`, whose first form failed before the fix.
+
+- **A recovery deleted objects whose bytes the survivor had:** 10 of 16. It looked for a child's blobs only under the child. The first test passed, because the empty nodes fetched them from the parent before the recovery looked, which no store of real size would.
+  Looking under the parent on the child's nodes is not enough, as the two are placed apart as soon as a node joins. The parent's nodes are now asked, and first.
+- **A recovery refused the whole store,** with "no node has a copy of group 8". A survivor that is slow or rebooted takes its seat in the child empty, and waits for a snapshot. If the two others are lost then, only the parent's frozen part is left.
+  The recovery now founds the child from that, under a new ID, once the first seats can form no quorum. It also looks again after it has forced the parents, whose logs may have held a `Split`, so it need not be run twice.
+  That second part has no test: it was tried four times, with a `Split` that was made to take 0.4 s.
+- **Full nodes did not take turns.** Twelve nodes at 65% went to 98%, and the store refused new actors. Leaders on different nodes all saw a free turn at once, and the next turn began while the released blobs still lingered.
+  Now the lowest group goes first, and a turn lasts until its blobs are deleted: 70% at most, for a split of 25 s in place of 3. A pause between turns would have been simpler, but holds on no slow disk. Small blobs give their room back only at a compaction.
+
+Blobs too many came in 3 runs of 15. All four were 17 KB values of the workload, with tickets of runs that a fault had ended: two of the node that was wiped, and two of one that only lost its power. So they are ordinary orphans.
+But an age of 5 s would also hide a split that leaks every refused upload. The test has the hour again, allows no blob of a run that is still going, and only then shortens the age.
+A restart can also bring back from a segment the last released blob of a run that has ended. That too goes after the hour.
+
+What held:
+
+- 16 recoveries on three nodes, with the survivor's power cut at points around `Split`.
+- 36 runs of growth from three nodes to seven, with one of these in mid-split: two lost disks, a power cut of all with one or two empty disks or an old one, or the removal of a dead node. Two ended early by a mistake of the script's, and one on such an orphan.
+- Nine nodes with coded objects, split three times through a power cut of all, an empty disk and a crashed zone. Shards were then exactly as many as due, and none once the objects were deleted.
+- A machine put back from before a split, with the only witness cut off. That passes without the claiming of seats too, as the parents' bars keep it from applying `Split`.
+- Eight rolling upgrades of twelve processes from 235eed42, in random orders under writes and reads, each with a step back and two wiped nodes. No read was wrong, and none hung. The earlier silent run stays unexplained.
+
+Read, and not run: a node without room for half a group stalls the split until it has some. And a group whose three disks are all from before a finished split has no child to recover.

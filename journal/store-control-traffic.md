@@ -49,3 +49,18 @@ Left as they are:
 - A writer's sweep lists its actor after a restore, and every six hours. For 150,000 actors and 1,536 groups that is about 11,000 reads a second, or 28 for each node.
 - Each node reads the two lists of revocations every 2 s, which all falls on two groups.
 - Each answer to a client has a byte for each group, and each node's status names all members.
+
+## Attempt to break it, by a model that had not written it
+
+Measuring by heads was compared with a listing, and was wrong in three ways that last (`usage_test.go`).
+
+| Actor | By its head | Stored | Now |
+|---|---|---|---|
+| Suspended, and so keeping its last minute for good | 3.1 MB | 17.6 MB | All manifests of an actor without an owner are read, once |
+| Forked at 200 generations | 165 MB | 259 MB | One with over 128 manifests is listed |
+| Removed, with a pin that was narrowed | 3.1 MB | 2.1 MB | Only the keys that the head needs count |
+
+Listing each resting actor once would be exact too, but costs a new leader a read of every group for each. As the first measure now takes longer, one that runs out of time keeps what it has learnt. That has no test.
+
+Read, and not changed: the search of all objects begins again after a failed listing or with a new leader. With 50 million objects it takes 14 hours, so if either happens more often, the last IDs are never searched.
+What stays then is only uploads that landed after their actor's removal, from a worker that died, and that the sweep of the lately removed has missed.

@@ -189,7 +189,7 @@ func TestGroupsSplitThroughFaults(t *testing.T) {
 	for o, err := range c.nodes[0].s3.List(t.Context(), "k") {
 		c.eventually("delete", func() error { return c.nodes[0].s3.Delete(t.Context(), must(o, err).Key) })
 	}
-	// Only the uploads that a fault has cut short may wait until they are old: one for each of two clients, in nine runs.
+	// Only the last uploads of the nine runs that have ended, by two clients each, may wait until they are old.
 	c.eventually("collect at once", func() error {
 		for i := range c.nodes {
 			if all, recent := len(c.blobs(i)), c.blobsSince(i, began); all > 80+2*9 || len(recent) > 0 {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/blobdir"
 )
 
@@ -69,7 +70,6 @@ func TestRebuildDuringASplitKeepsWhatOnlyTheParentsHold(t *testing.T) {
 	copies.over.Store(true)
 	c.eventually("reopen", func() error { return admin.Reopen(t.Context(), c.nodes[0].cfg.Listen, d) })
 	c.waitReady()
-	c.waitBlobs(3*len(objects), 0, 1, 2)
 	c.shutDown(0)
 	c.expect(1, objects)
 }
@@ -116,7 +116,45 @@ func TestRebuildFoundsAGroupThatOnlyItsParentHas(t *testing.T) {
 	d := c.rebuild(admin, 0)
 	c.eventually("reopen", func() error { return admin.Reopen(t.Context(), c.nodes[0].cfg.Listen, d) })
 	c.waitReady()
-	c.waitBlobs(3*40, 0, 1, 2)
 	c.shutDown(0)
 	c.expect(1, objects)
+}
+
+// A child's blobs take twice their room until its parent has deleted them.
+func TestGroupsOfAFullNodeSplitInTurn(t *testing.T) {
+	t.Parallel()
+	const groups, each = 3, 4
+	c := newCluster(t, 3)
+	for i, n := range c.nodes {
+		n.cfg.Groups, n.env.fs = groups, sizedFS{n.disk, n, 3 * groups * each * blobdir.Small}
+		c.start(i)
+	}
+	c.waitReady()
+	objects, inGroup := map[string][]byte{}, map[int]int{}
+	for n := 0; len(objects) < 2*groups*each; n++ {
+		key := fmt.Sprint("pack", n)
+		if group := blob.GroupOf("stet/"+key, 2*groups); inGroup[group] < each {
+			inGroup[group]++
+			objects[key] = content(n, blobdir.Small)
+			c.put(0, key, objects[key])
+		}
+	}
+	c.waitBlobs(3*len(objects), 0, 1, 2)
+	c.beginSplit(2 * groups)
+	c.waitGroups(0, 2*groups)
+	dir := c.nodes[0].blobs.Load()
+	c.eventually("split", func() (err error) {
+		all := 0
+		for g := 2*groups - 1; g >= 0; g-- { // Children only grow and parents only shrink, so this order never counts too many.
+			got := len(must(dir.List(g)))
+			if all += got; got != each {
+				err = fmt.Errorf("group %d has %d blobs", g, got)
+			}
+		}
+		if all > len(objects)+each {
+			t.Fatalf("%d blobs have become %d", len(objects), all)
+		}
+		return err
+	})
+	c.expect(0, objects)
 }

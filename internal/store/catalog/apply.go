@@ -149,6 +149,8 @@ func (s *session) fence(blob Ticket) {
 type Effects struct {
 	Wanted  []Extent // committed without this replica's copy
 	Dropped []Ticket // never to be needed again
+	// Released says that a child has copies of some of Dropped.
+	Released bool
 	// WantedShards and DroppedShards are the same for the holders of shards, who must be told.
 	WantedShards, DroppedShards []KeyedShard
 }

@@ -86,5 +86,6 @@ func (t *Txn) Release() {
 	kept := []byte(t.space.child())
 	extents, err := View{t.batch, t.space.child()}.Extents()
 	t.drop(extents)
+	t.Released = true
 	t.note(errors.Join(err, t.batch.DeleteRange(kept, record.After(kept), nil)))
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -57,12 +56,14 @@ func dueStep(r *roster.Roster, group int, last groups.Split) (_ catalog.Command,
 	return catalog.Command{Op: catalog.Split, Span: span}, span.Groups <= len(r.Placement)
 }
 
-// unsplit returns those of the node's groups that have a step to take, and whether each is lending.
+// unsplit returns those of the node's groups that have a step to take, and whether each is lending. On a cramped node that lasts until the blobs are deleted.
 func (v *View) unsplit(r *roster.Roster, own []int) map[int]bool {
 	unsplit := map[int]bool{}
 	for _, g := range own {
 		last := v.local.Host.Report(g).Split
-		if _, due := dueStep(r, g, last); due {
+		if v.local.Ledger.Releasing(g) && v.cramped(v.local.Self.ID) {
+			unsplit[g] = true
+		} else if _, due := dueStep(r, g, last); due {
 			unsplit[g] = last.Lending
 		}
 	}
@@ -88,10 +89,8 @@ func (reg *Registrar) Split(seats int) {
 			if reg.view.Refresh(child); reg.view.whole(r, child, 0) && reg.view.survey(r.BlobHolders(child)) && reg.view.whole(r, child, 0) {
 				steps.Go(commit)
 			}
-		case !slices.ContainsFunc(r.BlobHolders(g), reg.view.cramped):
+		case !slices.ContainsFunc(reg.view.concerned(r, g, mine.Seats), func(node roster.NodeID) bool { return reg.view.defers(r, node, g) }):
 			steps.Go(commit)
-		case !slices.ContainsFunc(r.BlobHolders(g), reg.view.lending):
-			commit()
 		}
 	}
 	if reg.steward() && reg.nextSplit(r, seats) != nil {
@@ -105,12 +104,21 @@ func (v *View) cramped(node roster.NodeID) bool {
 	return f.Room() < float64(f.Used/2+f.Used-f.Apart)
 }
 
-func (v *View) lending(node roster.NodeID) bool {
-	unsplit := v.gossip.of(node).Unsplit
+// defers reports whether a group must wait for its turn on a node. The lowest goes first, so that leaders on different nodes agree.
+func (v *View) defers(r *roster.Roster, node roster.NodeID, group int) bool {
+	heard := v.gossip.of(node)
 	if node == v.local.Self.ID {
-		unsplit = v.unsplit(v.roster.Load(), v.local.Host.Groups())
+		heard.Groups, heard.Unsplit = len(r.Placement), v.unsplit(r, v.ownGroups(r))
 	}
-	return slices.Contains(slices.Collect(maps.Values(unsplit)), true)
+	if !v.cramped(node) {
+		return v.FillOf(node).Used == 0 && v.local.Mesh.Alive(node) // It has yet to tell.
+	}
+	for other, lending := range heard.Unsplit {
+		if lending || other < group {
+			return true
+		}
+	}
+	return heard.Groups != len(r.Placement)
 }
 
 // nextSplit returns the roster that begins or ends a split, if either is due. None begins while a node is missed, as it would have to wait for that.

@@ -116,14 +116,14 @@ func (k *Keeper) Start() {
 			tendNew()
 			for _, d := range k.Ledger.due() {
 				if k.BlobDir.InSegment(d.group, d.blob) {
-					k.remove(d.group, d.blob)
+					k.collect(d)
 				} else {
 					large = append(large, d)
 				}
 			}
 			due, large = olderThan(large, linger)
 			for _, d := range due {
-				k.remove(d.group, d.blob)
+				k.collect(d)
 			}
 		}
 	})
@@ -132,6 +132,12 @@ func (k *Keeper) Start() {
 
 // Wait waits for all work to end, once its contexts have.
 func (k *Keeper) Wait() { k.wg.Wait() }
+
+func (k *Keeper) collect(d drop) {
+	if k.remove(d.group, d.blob); d.released {
+		k.Ledger.with(d.group, func(a *account) { a.lent-- })
+	}
+}
 
 // remove leaves a file that it cannot delete to the next audit.
 func (k *Keeper) remove(group int, blob catalog.Ticket) {

@@ -26,6 +26,7 @@ type account struct {
 	epoch   int   // counts resets
 	audited bool  // wanted is complete for this epoch
 	arbiter bool  // nothing is wanted in this epoch
+	lent    int   // counts the drops that are released
 	wake    chan struct{}
 }
 
@@ -43,9 +44,10 @@ func (w want) room() int64 {
 }
 
 type drop struct {
-	group int
-	blob  catalog.Ticket
-	at    time.Time
+	group    int
+	blob     catalog.Ticket
+	at       time.Time
+	released bool
 }
 
 // NewLedger returns the ledger of a node that has checked nothing yet.
@@ -91,9 +93,18 @@ func (l *Ledger) Applied(group int, effects catalog.Effects) {
 		}
 		for _, blob := range effects.Dropped {
 			a.strike(blob)
-			l.dropped = append(l.dropped, drop{group, blob, time.Now()})
+			l.dropped = append(l.dropped, drop{group, blob, time.Now(), effects.Released})
+		}
+		if effects.Released {
+			a.lent += len(effects.Dropped)
 		}
 	})
+}
+
+// Releasing reports whether the node has yet to delete blobs that a group had kept for its child.
+func (l *Ledger) Releasing(group int) (releasing bool) {
+	l.with(group, func(a *account) { releasing = a.lent > 0 })
+	return releasing
 }
 
 // Reset notes that a group's needs are unknown until its next audit.
