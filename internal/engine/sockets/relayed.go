@@ -1,11 +1,14 @@
 package sockets
 
 import (
+	"cmp"
 	"errors"
 	"net/netip"
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
 // ErrRelayed marks the failure of a restore after a failover that might work without an [Arrival].
@@ -36,8 +39,8 @@ type Position struct {
 	// Written counts those that it has written, and Ended says that their end has followed.
 	Written uint64
 	Ended   bool
-	// Unsent returns the last n bytes that were written, or as many as the socket still has.
-	Unsent func(n int) ([]byte, error)
+	// Unsent returns the last n bytes that were written, or as many as the socket still has. If it cannot read them, the attempt fails.
+	Unsent func(n int) []byte
 	// Closed says that the program has let go of the socket, of which nothing else is known then.
 	Closed bool
 }
@@ -75,16 +78,16 @@ func (c *capture) saveStreams() error {
 			}
 		}
 	}
+	var failure error // All are asked even so, or each that is late would take attempts of its own.
 	for _, s := range c.Relay.Streams(func(local, remote netip.AddrPort) bool { return held[tuple{local, remote}] != nil }) {
 		at, before := tuple{s.Local, s.Remote}, len(c.state.Relayed)
 		if taken[at] || !s.Local.IsValid() || !s.Remote.IsValid() { // A restore could not make it.
 			continue
-		} else if err := c.saveStream(s, held[at]); err != nil {
-			return err
 		}
+		failure = cmp.Or(failure, c.saveStream(s, held[at]))
 		taken[at] = len(c.state.Relayed) > before
 	}
-	return nil
+	return failure
 }
 
 func (t *tcpSocket) copyAs(phase Phase) *tcpSocket {
@@ -108,17 +111,22 @@ func (c *capture) saveStream(s Stream, own *tcpSocket) error {
 	if gotFIN(n.state) && t.ShutWrite { // Its stream is about to be forgotten.
 		unread = n.in
 	}
-	if err != nil || errTally != nil || c.saveInbound(t, unread, nil) != nil {
+	if err = cmp.Or(err, errTally); err == nil {
+		err = c.saveInbound(t, unread, nil)
+	}
+	if obstacle.In(err, obstacle.Woken, obstacle.Exposed) {
+		return err
+	} else if err != nil {
 		return nil //nolint:nilerr // A restore resets it.
 	}
 	saved := s.Save(Position{
 		Read: n.received - uint64(n.in+count(gotFIN(n.state))), Unread: uint64(unread),
 		Written: n.acked + uint64(n.out) - uint64(count(s.Client)+count(wroteFIN(n.state))),
 		Ended:   t.ShutWrite,
-		Unsent:  func(last int) ([]byte, error) { return c.peekUnsent(t, last, n.out) },
+		Unsent:  func(last int) (tail []byte) { tail, err = c.peekUnsent(t, last, n.out); return tail },
 	})
-	if saved == nil {
-		return nil
+	if saved == nil || err != nil { // A commit would let bytes leave that it does not hold.
+		return err
 	}
 	relay := c.addRelayed(s, saved, Paired)
 	relay.Peer, relay.ShutWrite = t.ID, gotFIN(n.state) && unread == n.in

@@ -83,6 +83,12 @@ func (s *Set) Streams(has func(local, remote netip.AddrPort) bool) (streams []so
 	return streams
 }
 
+// hasDurableAt reports whether a durable connection has those addresses in the actor. The kernel frees them while
+// its last bytes are still held, and a cut could not tell a new connection with the same ones from it.
+func (s *Set) hasDurableAt(at [2]netip.AddrPort) bool {
+	return s.hold == HoldAll && at[0].IsValid() && slices.ContainsFunc(s.list(), func(c *conn) bool { return c.atActor == at })
+}
+
 // awaitJoins returns once the set has each connection on which the actor may have written.
 func (s *Set) awaitJoins(has func(local, remote netip.AddrPort) bool) {
 	began := time.Now()
@@ -246,7 +252,7 @@ func (s *socket) drawIn(deadline time.Time) {
 
 // output returns the bytes before written that the peer has yet to acknowledge, or none if they are more than room.
 // Unsent gives the last of those that the stopped actor's own socket has.
-func (s *socket) output(written, room uint64, unsent func(int) ([]byte, error)) []byte {
+func (s *socket) output(written, room uint64, unsent func(int) []byte) []byte {
 	if room == 0 {
 		return nil
 	}
@@ -258,7 +264,7 @@ func (s *socket) output(written, room uint64, unsent func(int) ([]byte, error)) 
 	// Bytes only move from the tail to the head, so a tail that is read first meets the head.
 	var tail []byte
 	if arrived := s.receivedLocked(); arrived < written && unsent != nil {
-		tail, _ = unsent(int(written - arrived)) // The lengths tell.
+		tail = unsent(int(written - arrived))
 	}
 	all := make([]byte, written-s.kept)
 	if copy(all[len(all)-len(tail):], tail); len(all) > 0 && s.peekLocked(all, s.kept)+len(tail) < len(all) {

@@ -24,7 +24,7 @@ const (
 // fails for any reason the actor connects by itself, and so learns the true answer.
 func (n *Node) intercepted(a *network.Attempt) {
 	s := n.runningSet(a.Actor)
-	if s == nil {
+	if s == nil || s.hasDurableAt([2]netip.AddrPort{netip.AddrPortFrom(network.Address, a.From), a.To}) {
 		return
 	}
 	free := s.Reserve()

@@ -270,8 +270,9 @@ func (s *Set) Open(stream string, toActor net.Conn, opened func(tunnel.Instant),
 	if err != nil {
 		return err
 	}
+	ambiguous := s.hasDurableAt(c.socket.atPeer())
 	s.mu.Lock()
-	if !s.running || s.conns[stream] != nil {
+	if !s.running || s.conns[stream] != nil || ambiguous {
 		s.mu.Unlock()
 		c.close(false)
 		return ErrLater

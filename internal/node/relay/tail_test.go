@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -172,5 +173,20 @@ func TestAFlushWaitsForAConnectionThatIsBeingJoined(t *testing.T) {
 	})
 	if err := set.Flush(ctx, netns); !errors.Is(err, context.Canceled) {
 		t.Errorf("it has returned %v, though no byte has left", err)
+	}
+}
+
+func TestNoTwoDurableConnectionsHaveTheSameAddresses(t *testing.T) {
+	node, err := Open(Config{})
+	check(t, err)
+	defer node.Close()
+	set := node.NewSet("a", 1, heardActor{}, HoldAll, nil)
+	set.Start()
+	toActor, err := net.Dial("tcp", listen(t).Addr().String())
+	check(t, err)
+	set.conns["old"] = &conn{atActor: [2]netip.AddrPort{netip.MustParseAddrPort(toActor.RemoteAddr().String()), netip.MustParseAddrPort(toActor.LocalAddr().String())}}
+	defer delete(set.conns, "old")
+	if err := set.Open("new", toActor, func(tunnel.Instant) {}, func() (tunnel.Conn, error) { return nil, io.EOF }); !errors.Is(err, ErrLater) {
+		t.Errorf("got %v, want the gateway to call again", err)
 	}
 }
