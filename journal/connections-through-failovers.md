@@ -54,6 +54,28 @@ Each ran once in each mode on a local cluster, against a mock model over HTTP/1.
 
 The medians of throughput are 10 and 12% lower, and runs of one build differ by more. So the target of 5% is not shown, and needs a quiet machine. The egress node's processor time, where the new copy is, has not grown.
 
+## Attempt to break it, by a model that had not written it
+
+One actor held 28 conversations of fresh random bytes, each message with a hash of all before it. They used dual-stack and loopback sockets, corks, tiny buffers, deferred accepts,
+passed descriptors, half-closes and slow readers. With the flag there were also six HTTP clients, and in one run a command. Four runs had 46 faults: deaths in pairs, in moves and after restarts,
+a worker that was cut off and lived on, outages of the store and of the controllers, paused anchors, and `drain --force`. No byte was wrong, and no request came twice.
+A build that logged each connection which a cut did not hold whole found more than the deaths did, as it checks every cut.
+
+| What broke | Cause | Fix |
+|---|---|---|
+| 7 of 20 stalled durable uploads were reset by a failover | A send queue cannot be read while sleeping threads are left alone. That error asks for another attempt, and was dropped | It fails the attempt. Then 20 of 20 arrived. This has no test: a short one passed without the fix too |
+| A test failed 2 runs of 3: a program that connected, wrote and exited was not heard | Its flush listed the connections before the worker had added that one | The flush waits for handshakes. Then 15 of 15 passed |
+| A durable request got a 502 after two failovers that its gateway had slept through | A worker knew only its own restore's cut, and so took the stream for one that had ended | Cuts list what the last eight restores took back. A gateway hears before each session whether its stream may be opened again, or a lost reply could have had it delivered twice |
+| Some of 400 durable `connect`s at once were refused | Those beyond 256 were passed to the firewall | They are left for the kernel to repeat |
+| With 200 stalled uploads nothing was committed for 55 s after a failover | Each closed socket that was late began its second of patience only after the one before | One attempt asks all. This has no test |
+| One cut left a connection out | The kernel had given a new one the addresses of one whose last bytes were held | The new one is made again. An attempt to force this end to end failed, so the test plants the old one |
+
+Forks, rollbacks, suspensions and dead anchors next to a failover reset what they should, in both modes. Sixty stalled downloads came through two deaths.
+Stalled durable uploads are dear: every cut copies them, and at the limit of 128 MiB it paused the actor for 0.75 s on three busy cores.
+By reading, a stream that no generation holds is still reset if the worker restarts before its gateway has called, or if the restored cut had no socket at all.
+The latter probably failed the test of two failovers once, when that did not yet wait for its program to start.
+Not tried: a follower's cut, a recovery of the store, zones, and nested sandboxes.
+
 ## Not built
 
 - **Early cuts after a write.** They would help HTTP/2, whose clients acknowledge during a reply.

@@ -290,7 +290,7 @@ print(sum(len(c.recv(1)) for c in all))`
 func TestANewDurableConnectionOutlivesTwoFailoversInARow(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, "--workers=2")
-	runEchoer(t, c, 0, "--interval=0", "--durable-connections")
+	awaitEcho(t, runEchoer(t, c, 1, "--interval=0", "--durable-connections")[0]) // It has started.
 	c.Checkpoint("a")
 	client, err := dialPort(c.Inspect("a").URLs[7000])
 	must(t, err)
