@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// Loads crawl once all together have brought under crawlBytes in each of crawlSamples seconds.
+	// Loads crawl once all together have brought under crawlBytes a second, on average over crawlSamples seconds.
 	crawlBytes, crawlSamples = 4 << 20, 10
 	// An actor goes unsaved once its checkpoint is overdue for unsavedSamples seconds and the time that its memory takes at unsavedRate bytes a second.
 	unsavedSamples, unsavedRate = 15, 50 << 20
@@ -17,16 +17,25 @@ const (
 
 // A loadWatch tells when the memory of a worker's restored actors comes in so slowly that they are better off elsewhere.
 type loadWatch struct {
-	// slow counts the samples in a row that have brought too little.
-	slow int
+	// samples counts those in a row at which something was left, and loaded has the bytes of the latest.
+	samples int
+	loaded  [crawlSamples]int64
 }
 
 // sample takes the bytes that have come since the last, and those that are left. It reports whether the loads crawl, and are far from over.
 func (l *loadWatch) sample(loaded, left int64) bool {
-	if l.slow++; left == 0 || loaded >= crawlBytes {
-		l.slow = 0
+	if left == 0 {
+		*l = loadWatch{}
+		return false
 	}
-	return l.slow >= crawlSamples && left > crawlSamples*max(loaded, crawlBytes/2)
+	l.loaded[l.samples%crawlSamples] = loaded
+	l.samples++
+	var sum int64
+	for _, n := range l.loaded {
+		sum += n
+	}
+	const enough = crawlSamples * crawlBytes
+	return l.samples >= crawlSamples && sum < enough && left > max(sum, enough/2)
 }
 
 // goesUnsaved takes a sample, and reports whether an actor's checkpoint has long been overdue although nothing about the actor prevents it.

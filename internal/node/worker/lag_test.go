@@ -66,3 +66,17 @@ func TestADetourLeadsOnlyToTheStore(t *testing.T) {
 		t.Errorf("the answer is %d", res.Code)
 	}
 }
+
+// Fetches that share a slow link end together.
+func TestALoadThatComesInBurstsCrawlsToo(t *testing.T) {
+	var watch loadWatch
+	for i := range 3 * crawlSamples {
+		var loaded int64
+		if i%4 == 0 {
+			loaded = crawlBytes
+		}
+		if got, want := watch.sample(loaded, 1<<30), i+1 >= crawlSamples; got != want {
+			t.Fatalf("sample %d says %v", i, got)
+		}
+	}
+}
