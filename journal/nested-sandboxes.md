@@ -113,3 +113,10 @@ A loop of `getaddrinfo` never failed through all that, and waited 5 s at most.
 **Open,** with tests: a fresh proc has none of the actor's read-only covers; and with a timer at 100 Hz, 4 of 1,000 calls of Python's `if_nameindex` failed with `EINTR` in a plain actor. Both follow from the design above.
 An inner network's 49 settings under `/proc/sys/net/netfilter` are writable, though no rule can be made. The refusal that ordinary work meets first is that of 2,048 large files in a tmpfs: a copy of `/usr/include` passed it.
 Once, 11 s after a failover, Chromium answered "Unable to capture screenshot". Others report that as a passing fault of its own; I did not show that this was one.
+
+## A library that changed its mount
+
+`TestOnlyAWorkerThatAllowsSandboxesRestoresOne` failed in 18 of 72 runs: after the sandbox had ended, a cut still needed one. The first guess, a sandbox's init that ends late, had already added a wait to the test, and was not the cause.
+The cut had one process, a `sleep` outside the sandbox, and that mapped libc through the sandbox's `/usr`. A cut names each mapped file once, by the kernel's mount and entry. For an overlay's file those are the layer's, whichever mount the program used.
+So the first process to be read decided the mount for all, inside the sandbox or not. While an actor has namespaces of its own, mapped files are now named once for each open file. Then 72 of 72 runs passed.
+What that adds to a sandboxed actor's pause is not measured.

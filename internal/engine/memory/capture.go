@@ -285,6 +285,8 @@ func (c *Pending) nameFile(pt *part, i int) (err error) {
 	var key any = v.place
 	if v.openFile == 0 {
 		key = v.backing
+	} else if c.table.Namespaces.State() != nil { // A mapping of an overlay's file has its layer's place, whichever mount it came through.
+		key = v.openFile
 	}
 	known, ok := c.files.Load(key)
 	if !ok {
