@@ -42,7 +42,8 @@ fds, before = [os.open(p, os.O_RDONLY) for p in paths], look()
 [read(fd) for fd in fds], print("ready"), input()
 assert look() == before
 for fd in fds:
-    print("rest:", *sorted(n for names in iter(lambda: read(fd), []) for n in names if n not in (".", "..")))`, "/usr", shared, shared, single)
+    print("rest:", *sorted(n for names in iter(lambda: read(fd), []) for n in names if n not in (".", "..")))
+print("all is read")`, "/usr", shared, shared, single)
 	out.Expect("ready\n")
 	a.Cut()
 	var want []string
@@ -68,6 +69,7 @@ for fd in fds:
 	a.Move() // That cut reads the list in its new order.
 	out.Send("\n")
 	out.Succeed()
+	out.Expect("all is read\n") // The output can come after the exit code.
 	for _, line := range want {
 		if !strings.Contains(out.String(), line) {
 			t.Errorf("got\n%swithout\n%s", out.String(), line)
