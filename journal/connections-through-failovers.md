@@ -67,13 +67,13 @@ A build that logged each connection which a cut did not hold whole found more th
 | A test failed 2 runs of 3: a program that connected, wrote and exited was not heard | Its flush listed the connections before the worker had added that one | The flush waits for handshakes. Then 15 of 15 passed |
 | A durable request got a 502 after two failovers that its gateway had slept through | A worker knew only its own restore's cut, and so took the stream for one that had ended | Cuts list what the last eight restores took back. A gateway hears before each session whether its stream may be opened again, or a lost reply could have had it delivered twice |
 | Some of 400 durable `connect`s at once were refused | Those beyond 256 were passed to the firewall | They are left for the kernel to repeat |
-| With 200 stalled uploads nothing was committed for 55 s after a failover | Each closed socket that was late began its second of patience only after the one before | One attempt asks all. This has no test |
+| With 200 stalled uploads nothing was committed for 55 s after a failover | Each closed socket that was late began its second of patience only after the one before | One attempt asks all. Then it was 3 s, in one run. This has no test |
 | One cut left a connection out | The kernel had given a new one the addresses of one whose last bytes were held | The new one is made again. An attempt to force this end to end failed, so the test plants the old one |
 
 Forks, rollbacks, suspensions and dead anchors next to a failover reset what they should, in both modes. Sixty stalled downloads came through two deaths.
 Stalled durable uploads are dear: every cut copies them, and at the limit of 128 MiB it paused the actor for 0.75 s on three busy cores.
-By reading, a stream that no generation holds is still reset if the worker restarts before its gateway has called, or if the restored cut had no socket at all.
-The latter probably failed the test of two failovers once, when that did not yet wait for its program to start.
+By reading, a stream that no generation holds is still reset if the worker restarts before its gateway has called.
+A cut of an actor without any socket skipped its connections, so a failover lost the last bytes of those that it had closed. That is fixed, and probably also failed the test of two failovers once, when that did not yet wait for its program to start.
 Not tried: a follower's cut, a recovery of the store, zones, and nested sandboxes.
 
 ## Not built

@@ -302,3 +302,25 @@ func TestANewDurableConnectionOutlivesTwoFailoversInARow(t *testing.T) {
 	c.Run("fault", "resume", "gateway-1")
 	awaitEcho(t, client)
 }
+
+func TestTheLastBytesOfADurableActorWithoutSocketsOutliveAFailover(t *testing.T) {
+	t.Parallel()
+	const sender = `
+import socket, time
+with socket.create_connection(("far.example", 8000)) as c:
+    c.sendall(bytes(3_000_000))
+print("closed")
+time.sleep(1e6)`
+	c := localtest.Start(t, "--workers=2")
+	l := networktest.Listen(t, c.World.Outside, ":8000")
+	c.Run("run", "--name=a", "--durable-connections", "--", "python3", "-uc", sender)
+	awaitOutput(c, "closed")
+	c.Checkpoint("a")
+	killHost(c)
+	far, err := l.Accept()
+	must(t, err)
+	defer far.Close()
+	if got, err := io.ReadAll(far); len(got) != 3_000_000 || err != nil {
+		t.Errorf("the far end got %d bytes and %v", len(got), err)
+	}
+}
