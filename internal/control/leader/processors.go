@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/task"
 )
 
@@ -26,15 +27,23 @@ func missingFeatures() func(needs, have string) []string {
 	}
 }
 
-// processorKinds returns a function that names the kind of CPU with given features, and remembers.
-func processorKinds() func(features string) string {
+// processorKinds returns a function that names the kind of CPU with given features.
+func processorKinds() func(features string) string { return remembered(task.Features.Kind) }
+
+// usualNeeds returns a function that leaves out sandboxes, which workers begin to offer at different moments.
+func usualNeeds() func(features string) string {
+	return remembered(func(f task.Features) string { return string(engine.WithoutNesting(f).JSON()) })
+}
+
+// remembered applies describe to features in JSON, once for each text. What is not such a text gives "".
+func remembered(describe func(task.Features) string) func(features string) string {
 	known := map[string]string{}
 	return func(features string) string {
 		kind, ok := known[features]
 		if !ok {
 			var f task.Features
 			if json.Unmarshal([]byte(features), &f) == nil {
-				kind = f.Kind()
+				kind = describe(f)
 			}
 			known[features] = kind
 		}

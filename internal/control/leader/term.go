@@ -104,7 +104,7 @@ func New(ctx context.Context, config Config) (*Term, error) {
 	t := &Term{
 		config: config, ctx: ctx, start: time.Now(), complete: x.Complete,
 		warm: make(chan struct{}), usable: make(chan struct{}), indexed: make(chan struct{}), queued: make(chan struct{}, 1), timer: time.NewTimer(0),
-		sched:    placement.New(0, placement.Config{Index: x.Index, Missing: missingFeatures(), Processor: processorKinds(), Reserve: config.Reserve, Seed: rand.Uint64()}),
+		sched:    placement.New(0, placement.Config{Index: x.Index, Missing: missingFeatures(), Processor: processorKinds(), Usual: usualNeeds(), Reserve: config.Reserve, Seed: rand.Uint64()}),
 		inFlight: map[uint64]context.CancelFunc{}, changes: map[string]chan struct{}{},
 		watchers: map[*routeWatcher]bool{}, epochs: epochLog{}, serial: index.NewSerial(x), leasesChanged: make(chan struct{}, 1),
 	}

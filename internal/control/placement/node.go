@@ -35,6 +35,8 @@ type node struct {
 	NodeRecord
 	Capacity
 	features string
+	// usual is what an actor here is taken to need until it is reported.
+	usual string
 	// silentAt, unless it is 0, is since when it has missed its renewals.
 	silentAt time.Duration
 	// current is the lease that it last renewed, and tenures all that have not ended.
@@ -288,6 +290,9 @@ func (s *Scheduler) Renew(now time.Duration, r Renewal) (state lease.State, vers
 	was := n.NodeRecord
 	if n.Address, n.Zone = r.Address, r.Zone; r.Report != nil {
 		n.features, n.Processor = r.Features, s.processorOf(r.Features)
+		if n.usual = r.Features; s.usual != nil {
+			n.usual = s.usual(r.Features)
+		}
 	}
 	if n.NodeRecord != was {
 		s.write(Write{Node: new(n.NodeRecord)})

@@ -69,7 +69,7 @@ func (a *actor) need() need {
 	n := need{memory: max(a.memory, leastMemory), disk: a.disk, hot: a.hot, avoid: a.failedOn, published: len(a.Spec.Ports) > 0}
 	n.slots = a.slots()
 	if a.at != nil {
-		n.features, n.not = cmp.Or(a.needs, a.at.node.features), a.at.node
+		n.features, n.not = cmp.Or(a.needs, a.at.node.usual), a.at.node
 	} else if a.head != nil {
 		n.features = a.head.Needs
 		if a.head.Phase == Suspended {

@@ -34,6 +34,8 @@ type Config struct {
 	Missing func(needs, have string) []string
 	// Processor names the kind of CPU that has those features. If it is nil, there is one kind.
 	Processor func(features string) string
+	// Usual, if not nil, leaves out of a worker's features those that an actor needs only once it has used them.
+	Usual func(features string) string
 	// Reserve is the percentage of each worker's memory that new actors leave for those that fail over or move. 0 means 5.
 	Reserve int
 	Seed    uint64
@@ -78,6 +80,7 @@ type Ready struct {
 type Scheduler struct {
 	missing   func(needs, have string) []string
 	processor func(features string) string
+	usual     func(features string) string
 	rand      *rand.Rand
 	grantor   *lease.Grantor
 	now       time.Duration
@@ -134,26 +137,26 @@ type Scheduler struct {
 func New(now time.Duration, config Config) *Scheduler {
 	s := &Scheduler{
 		missing:   config.Missing,
-		processor: config.Processor,
-		rand:      rand.New(rand.NewPCG(config.Seed, 0)),
-		grantor:   lease.NewGrantor(now, config.Index.Leases),
-		now:       now,
-		halted:    config.Index.Halted,
-		reserve:   int64(cmp.Or(config.Reserve, defaultReserve)),
-		actors:    map[string]*actor{},
-		byName:    map[string]*actor{},
-		names:     btree.NewOrderedG[string](32),
-		census:    map[tally]int{},
-		unknown:   actorSet{},
-		unseen:    actorSet{},
-		nodes:     map[string]*node{},
-		terms:     map[lease.Owner]*tenure{},
-		awaited:   map[lease.Owner]bool{},
-		began:     now,
-		warmAt:    now + warmup,
-		noRoom:    map[kind]noRoom{},
-		unwanted:  map[uint64]Command{},
-		bound:     map[*actor]lease.Owner{},
+		processor: config.Processor, usual: config.Usual,
+		rand:     rand.New(rand.NewPCG(config.Seed, 0)),
+		grantor:  lease.NewGrantor(now, config.Index.Leases),
+		now:      now,
+		halted:   config.Index.Halted,
+		reserve:  int64(cmp.Or(config.Reserve, defaultReserve)),
+		actors:   map[string]*actor{},
+		byName:   map[string]*actor{},
+		names:    btree.NewOrderedG[string](32),
+		census:   map[tally]int{},
+		unknown:  actorSet{},
+		unseen:   actorSet{},
+		nodes:    map[string]*node{},
+		terms:    map[lease.Owner]*tenure{},
+		awaited:  map[lease.Owner]bool{},
+		began:    now,
+		warmAt:   now + warmup,
+		noRoom:   map[kind]noRoom{},
+		unwanted: map[uint64]Command{},
+		bound:    map[*actor]lease.Owner{},
 	}
 	s.grantor.Spare = s.spare
 	for _, r := range config.Index.Nodes {
