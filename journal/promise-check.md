@@ -767,3 +767,30 @@ These are for 2106aa8a and 969c08c8 together.
 | Those for which it names only tests, `directed.sh` or `earlier.sh` | Not checked here |
 
 Not run: 1,000 faults on one commit, the planted bugs, `directed.sh`, `earlier.sh`, `recoveries.sh`, `store-stays-full`, the hasty stops, the Python checkers, separate machines, a real loss of power.
+
+## The check at 125cd8bd
+
+A model that had written none of the changes ran these on six cores of a busy machine, always beside one or two other clusters. It wrote the two fixes below.
+
+| Commit | Seed | Stories | Faults | Pause, p99 (as workers report it) | Longest failover | Verdict |
+|---|---|---|---|---|---|---|
+| 125cd8bd | 17007 | At random, with `durable-streams` | 102 | **122 ms** (58) | 8 s | **Failed:** pauses. It drew no greedy neighbour |
+| 668df497 | 17006 | At random, on four actors, two of them `durable-streams` | 80 | 66 ms (59) | 23 s | Passed |
+| 668df497 | 17005 | `upgrade,death`, from 235eed42, on nine actors | 14 | 68 ms (40) | 2 s | Passed |
+| Before 78fc6cfa | 16017 | At random | 96 | **171 ms** (76) | 16 s | **Failed:** pauses. Interrupted after its last fault |
+| Before 78fc6cfa | 16016 | At random, `--direct` | 93 of 150 | **183 ms** (75) | 19 s | **Failed:** pauses. Interrupted |
+| Before 78fc6cfa | 17004 | 12 stores in zones: the fleet's four stories, `store-zone-and-disk` and four of workers | 21 | **192 ms** (66) | 4 s | **Failed:** pauses |
+| af6e04ee | 17003 | 12 stores | 0 | **519 ms** (72) | | **Failed:** pauses, and a connection stalled for 10 s. Interrupted before its first story |
+| af6e04ee | 17002 | The five `hot-` stories, twice | 18 | **431 ms** (68) | 13 s | **Failed:** pauses |
+| af6e04ee | 17001 | At random | 69 of 100 | **356 ms** (78) | 22 s | **Failed:** pauses, and promise 6 once. Interrupted |
+
+Runs were interrupted for want of time, and those have no final check of logs and stored data. No run showed a lost acknowledgment, a torn cut or a wrong byte.
+
+- **Promise 4 is not shown to hold with the full set of actors.** The figure fell with the load, and nodes run at nice -10 above their actors, so waiting for a processor is the likely cause. No run was made alone, or beside 235eed42, so a regression is not ruled out.
+- **Promise 6, in seed 17001.** Three checkers shared the six cores, and this one read its datagrams over 20 s late, as the times that they echoed show. It dates each by its reading, so those from before a move seemed to follow the next instance's lines on a connection. The kernel's timestamps would avoid that.
+- **Promise 5 held in seeds 16016 and 16017.** The first did not play all its episodes. A directed case [broke it twice](slow-workers.md#attempt-to-break-it-by-a-model-that-had-not-written-it).
+- A profile of a worker showed [a relay that spun](bugs/check-23-an-end-that-spins.md).
+
+The kind `durable-streams` is new: no fault of a worker excuses a reset or a lost reply. A notice is now judged as a handover, and its host is then wiped. `zone-lost` kills the workers and stores of one zone. None has a planted bug.
+
+Of the older directed cases, 84 passed and two failed: the slow worker's, and the removal of a fork loop, which took over 10 s. That one must run alone, did not, and was not repeated. Four had no verdict; 86 scripts and those in Go were not run.

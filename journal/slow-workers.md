@@ -40,3 +40,19 @@ The worker counts samples and not the age itself: after its restart an idle acto
 
 On a local cluster we cut a worker's uplink to 6 Mbit/s under an actor that makes 40 MiB of fresh memory every 4 s. `node ls` named the fault after 60 s, and the move began within 15 s more.
 It had not ended three minutes later, though generations were being committed: every round crosses that link twice. Only `node drain --force` is quick there, at the price of the unsaved work.
+
+## Attempt to break it, by a model that had not written it
+
+| Tried | Result |
+|---|---|
+| The cut heals, or a peer dies, during a move on a detour; the worker is cut off from one peer too | Nothing lost |
+| The worker's process is killed on a detour | A failover, with its loss reported. The restart seems to have outlasted the lease, under load. One by SIGTERM lost nothing |
+| Three actors that outrun a `bandwidth` of 50 kB/s, for 100 s | None moved |
+| Both successors are slow | Replaced once |
+| Four actors of 100 MiB fail over, and one successor has 10 Mbit/s | **Two of 21 runs broke promise 5** |
+
+In the first of those an actor ran on at the slow worker. Its logs were not kept. One second that brought 4 MiB began the count of slow seconds anew, and such loads do come in bursts.
+So the pace is now an average over 10 s, which `TestALoadThatComesInBurstsCrawlsToo` checks. It is not shown that this was the cause.
+
+**The second is open.** With that change in, two crawling instances were evicted together. One ended in 0.45 s. The other had not ended 48 s later, and its actor was still `starting` on no worker.
+Twelve more runs did not repeat it, so there are no stacks. A guess: `Tree.Close` waits for a cut or a load that does not end.

@@ -24,3 +24,8 @@ The worker needs no further right: it says `leaving` in its renewals, as at a sh
 - **`on-stop` stays `restart`** outside the image: an upgrade in place should move nothing.
 - **Not built: a reserve from the measured first save.** One actor that cannot be saved would then take the time for moves from all its neighbours.
 - **Two paths on the health port.** A liveness probe on `/healthz` would restart every worker when the store is away.
+
+## Attempt to break it, by a model that had not written it
+
+Notices went to two of three workers, to all three, with the store down for 35 s, with no controller, and to a worker that was cut off from the store. In the last two the host was wiped at the deadline.
+Every actor ran again, and `inspect` showed no loss. Hot actors were not tried.
