@@ -108,3 +108,11 @@ Go lets go of its fork lock when the child begins its `exec`, before the descrip
 - A process that had ended failed the step for all the others, which reading showed. Each address space now stands alone.
 
 `TestACopyOfTheLoadersDescriptorCostsNoFullCut` and `TestStopsThatFailAtTheEndOfALoadCostNoFullCut` failed three runs of three without these.
+
+## A move that lost an overlay's device number
+
+`TestUpgradeLosesNothing` failed once at f0352254, while `make test` ran beside `make test-long`. The source took 1.2 s to end its instance after the commit. The target then got the volume's number, but not that of an overlay,
+and turned the actor away. It ran again on its source, and `move` reported that it had not stayed.
+
+The cause is not found. Either another cluster's mount took the number while it was free, or the source's overlay outlived its volume. Sandboxes' ends now give way to starts, which may widen either gap.
+The test passed in the two earlier runs of the whole suite, and three times alone. Nothing was changed.
