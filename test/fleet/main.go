@@ -9,10 +9,10 @@
 //	fleet --admin admin.yaml drain WORKER...
 //	fleet --admin admin.yaml endure DOOMED_WORKER...
 //
-// Deaths starts idle and typical agents of every language on one worker. Its command silences that worker's host at once,
+// Deaths runs the reference worker, or so many of its agents. Its command silences that worker's host at once,
 // and returns when the worker is ready again.
 //
-//	fleet --admin admin.yaml --actors 16 --memory 1024 --files 1024 deaths 10 WORKER COMMAND...
+//	fleet --admin admin.yaml --actors 14 --files 200 --languages c,python deaths 10 WORKER COMMAND...
 //
 // Starts runs the reference worker, or so many of its agents, all at once. It measures their first saves, and then their ages.
 // --memory and --files resize those that are not hot. With --pace, it runs one agent of each language instead, of that size.
@@ -82,6 +82,7 @@ var (
 	period    = pflag.Duration("period", 15*time.Second, "load, endure: for how long; emulate, scale: the time between reports")
 	label     = pflag.String("label", "storm", "storm: the name that keeps each checkpoint")
 	calm      = pflag.Duration("calm", 30*time.Second, "calm, drain, endure, scale: how long to watch a fleet that is left alone")
+	spoken    = pflag.StringSlice("languages", nil, "deaths: those of the agents (default: all)")
 	soloPace  = pflag.String("pace", "", "starts: idle, typical or hot")
 	doomed    = pflag.StringSlice("doomed", nil, "drain: the `workers` that you will kill")
 )
@@ -150,11 +151,7 @@ func run(ctx context.Context, args []string) ([]bench.Figure, error) {
 		}
 		return nil, crowd(ctx, c, count)
 	case verb == "deaths" && len(args) > 3:
-		count, err := strconv.Atoi(args[1])
-		if err != nil {
-			return nil, err
-		}
-		return f.Deaths(ctx, bench.WithoutHot(*actors, bench.Size{MemoryMiB: *memory, FilesMiB: *files}), args[2], count, *calm, args[3:])
+		return deaths(ctx, f, args[1], args[2], args[3:])
 	case verb == "moves" && len(args) > 3:
 		return moves(ctx, f, args[1], args[2], args[3], args[4:])
 	case verb == "starts" && len(args) > 2:
