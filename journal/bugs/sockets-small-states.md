@@ -54,6 +54,6 @@ Three were regressions, and each left an actor that no worker could restore. All
 One older fault is fixed too: a UDP socket that a disconnect had left with an address and no port got a new port (`address_without_port`).
 
 Held: pools with `SO_REUSEPORT` in both families, mapped and broadcast addresses, multicast, queues of errors, 1,500 chosen ports, 600 refused sockets beside 600 listeners, 60,000 supplementary groups, and socket files that were linked, held or watched.
-1,500 socket files took 7 to 12 s to restore on a saturated host, and 6 to 8 s on the last release. On both, a connection that waits in a `SO_REUSEPORT` group can come back at another listener of that group, as the hash differs.
+1,500 socket files took 7 to 12 s to restore on a saturated host, and 6 to 8 s on the last release. On both, a connection that waits in a `SO_REUSEPORT` group can come back at another listener of that group, as the hash differs. [That is fixed](a-waiting-connection-changes-its-listener.md).
 
 **A regression, found by the random changes under shortages** (seeds 1061004 and 1061005). While `inode_goal` is set, ext4 searches the goal's group only from the goal upwards. The scratch directory was made under it, so on a volume without free inodes it missed the spare ones, and the restore failed with `ENOSPC`. The goal now covers only the removal and the `bind`, which is repeated without it if it finds no inode. `TestChangedHostFiles/socket_without_inodes` shows it, and 16 seeds pass.

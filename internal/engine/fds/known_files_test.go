@@ -17,7 +17,3 @@ func TestKnownAHalfReadFileOfProcGoesOnInAnotherText(t *testing.T) {
 func TestKnownTheRestOfStatusShowsAStop(t *testing.T) {
 	enginetest.RunC(t, knownFiles, "stopped_status")
 }
-
-func TestKnownAWaitingConnectionGoesToAnotherListenerOfItsPort(t *testing.T) {
-	enginetest.RunC(t, knownFiles, "shared_port")
-}

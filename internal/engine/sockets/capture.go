@@ -3,6 +3,7 @@ package sockets
 import (
 	"cmp"
 	"fmt"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -62,7 +63,8 @@ type capture struct {
 	unixTable map[uint64]*unixEntry
 	unix      []*unixSocket
 	tcp       []*tcpSocket
-	listeners map[uint16][]*tcpSocket // by port
+	listeners map[uint16][]*tcpSocket              // by port
+	queues    map[uint16]map[netip.AddrPort]uint64 // for queueOf
 	dumps     map[kind][]inetEntry
 }
 

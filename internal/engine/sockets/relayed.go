@@ -137,10 +137,9 @@ func (c *capture) saveStream(s Stream, own *tcpSocket) error {
 }
 
 // saveUnheld saves a connection that the actor has closed, or has yet to accept.
-func (c *capture) saveUnheld(s Stream) error {
+func (c *capture) saveUnheld(s Stream) (err error) {
 	var own inetEntry
 	if !s.Client && c.listenerFor(s.Local) != nil {
-		var err error
 		if own, err = c.findTCP(tuple{s.Local, s.Remote}); err != nil {
 			return err
 		}
@@ -154,13 +153,13 @@ func (c *capture) saveUnheld(s Stream) error {
 	case saved.Later:
 		return busy("closed socket at %v has yet to send its last bytes", s.Local)
 	case waiting:
-		c.addRelayed(s, saved, Waiting)
+		c.addRelayed(s, saved, Waiting).Listener, err = c.queueOf(tuple{s.Remote, s.Local})
 	case saved.Reset:
 		c.addRelayed(s, saved, Ended).Failed = true
 	default:
 		c.addRelayed(s, saved, Widowed)
 	}
-	return nil
+	return err
 }
 
 // addRelayed adds the worker's end of a stream.

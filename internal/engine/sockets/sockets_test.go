@@ -67,7 +67,7 @@ func TestScenes(t *testing.T) {
 	for program, scenes := range map[string]string{
 		"unix": "full_stream boundaries peek_offset names accept_queue senders credentials in_flight closed_peers " +
 			"unaccepted_bytes unaccepted_kinds unaccepted_pipes own_peeks last_rights released_mark empty_datagram empty_in_flight deleted_names peer_groups file_numbers",
-		"inet": "families full_buffers large_backlog corked closing unconnected accept_queue shared_port " +
+		"inet": "families full_buffers large_backlog corked closing unconnected accept_queue shared_port shared_queues " +
 			"options datagrams multicast netlink unaccepted_bytes unaccepted_shared empty_udp closed_sender " +
 			"netlink_answers netlink_overrun urgent unaccepted_urgent fast_open unqueued unread_errors group_datagrams joined_datagrams orphans",
 		"ports": "session_socket early_datagram crossed_datagrams older_server reserved_port automatic_address refused_address " +

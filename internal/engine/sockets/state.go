@@ -170,6 +170,8 @@ type TCP struct {
 	Local, Remote netip.AddrPort
 	Backlog       int    `cbor:",omitempty"`
 	Peer          uint64 `cbor:",omitempty"`
+	// Listener is the ID of the one in whose queue a client waits, if several have that port.
+	Listener uint64 `cbor:",omitempty"`
 	// Client marks the end that called connect.
 	Client bool `cbor:",omitempty"`
 	// Closed marks a waiting client that has been closed.

@@ -106,7 +106,7 @@ func (c *capture) addTCP(fd int, com Common) error {
 // linkTCP saves the TCP sockets, now that all are known.
 func (c *capture) linkTCP() error {
 	connected := map[tuple]*tcpSocket{}
-	c.listeners = map[uint16][]*tcpSocket{}
+	c.listeners, c.queues = map[uint16][]*tcpSocket{}, map[uint16]map[netip.AddrPort]uint64{}
 	for _, t := range c.tcp {
 		switch t.info.State {
 		case listening:

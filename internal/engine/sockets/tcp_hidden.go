@@ -56,11 +56,15 @@ func (c *capture) drawIn(t *tcpSocket, peer inetEntry) error {
 }
 
 // saveAcceptQueues saves the bytes that waiting clients have written.
-func (c *capture) saveAcceptQueues() error {
+func (c *capture) saveAcceptQueues() (err error) {
 	waiting := map[uint16][]*tcpSocket{}
 	for _, t := range c.tcp {
-		if t.Phase == Waiting {
-			waiting[t.Remote.Port()] = append(waiting[t.Remote.Port()], t)
+		if t.Phase != Waiting {
+			continue
+		}
+		waiting[t.Remote.Port()] = append(waiting[t.Remote.Port()], t)
+		if t.Listener, err = c.queueOf(t.tuple()); err != nil {
+			return err
 		}
 	}
 	for port, clients := range waiting {
@@ -99,8 +103,7 @@ func (c *capture) readAcceptQueues(listeners, clients []*tcpSocket) (bool, error
 	}
 	var ordered []*TCP
 	for _, l := range listeners {
-		for r := q.Pointer(q.sock(l.fd) + q.acceptQueue); r != 0; r = q.Pointer(r + q.nextRequest) {
-			server := q.Pointer(r + q.requestSock)
+		for _, server := range q.unaccepted(l.fd) {
 			from := q.remote(server, l.Family)
 			t := left[from]
 			if t == nil {
@@ -123,6 +126,14 @@ func (c *capture) readAcceptQueues(listeners, clients []*tcpSocket) (bool, error
 	}
 	c.putFirst(ordered)
 	return true, q.Err
+}
+
+// unaccepted lists the struct sock of each connection in a listener's queue, oldest first.
+func (q *queueReader) unaccepted(fd int) (socks []uint64) {
+	for r := q.Pointer(q.sock(fd) + q.acceptQueue); r != 0; r = q.Pointer(r + q.nextRequest) {
+		socks = append(socks, q.Pointer(r+q.requestSock))
+	}
+	return socks
 }
 
 // remote returns the peer's address of a struct sock.

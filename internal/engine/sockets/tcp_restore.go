@@ -25,16 +25,6 @@ func (r *Restored) restoreTCP() error {
 	}
 	// A refused socket has given up a port that the kernel chose, so another may hold that.
 	slices.SortStableFunc(byPhase[Refused], func(a, b *TCP) int { return count(b.Automatic.hasPort()) - count(a.Automatic.hasPort()) })
-	each := func(do func(*TCP) error) func([]*TCP) error {
-		return func(all []*TCP) error {
-			for _, t := range all {
-				if err := do(t); err != nil {
-					return fmt.Errorf("%s TCP socket at %v: %w", t.Phase, t.Local, err)
-				}
-			}
-			return nil
-		}
-	}
 	for _, step := range []struct {
 		phase Phase
 		do    func([]*TCP) error
@@ -50,7 +40,7 @@ func (r *Restored) restoreTCP() error {
 		{Listening, each(r.bindTCP)},
 		{Listening, each(func(t *TCP) error { return r.listenTCP(t, listeners[t.Local.Port()] > 1) })},
 		{Listening, each(r.completeTCP)}, // for the waiting connections to inherit
-		{Waiting, each(r.wait)},
+		{Waiting, func(all []*TCP) error { return r.fillQueues(byPhase[Listening], all) }},
 		{Listening, each(func(t *TCP) error { return unix.Listen(r.fds[t.ID], t.Backlog) })},
 	} {
 		if err := step.do(byPhase[step.phase]); err != nil {
@@ -58,6 +48,18 @@ func (r *Restored) restoreTCP() error {
 		}
 	}
 	return each(r.completeTCP)(slices.DeleteFunc(slices.Clone(r.tcp), func(t *TCP) bool { return t.Phase == Listening || t.Closed }))
+}
+
+// each returns a step that does the same to every socket.
+func each(do func(*TCP) error) func([]*TCP) error {
+	return func(all []*TCP) error {
+		for _, t := range all {
+			if err := do(t); err != nil {
+				return fmt.Errorf("%s TCP socket at %v: %w", t.Phase, t.Local, err)
+			}
+		}
+		return nil
+	}
 }
 
 // far reports whether one end of t's connection is to have another host's address.

@@ -402,6 +402,36 @@ static void unaccepted_shared(void) {
 	}
 }
 
+// Each connection stays with its listener, although others that would now get it have come since.
+static void shared_queues(void) {
+	enum { listeners = 6, each = 12 };
+	const char *addresses[listeners] = {"::", "0.0.0.0", "0.0.0.0", "127.0.0.1", "127.0.0.1", "127.0.0.1"};
+	int l[listeners];
+	unsigned queued[listeners];
+	for (int i = 0; i < listeners; i++) {
+		address at = inet(addresses[i], 7000);
+		set(l[i] = socket(at.sa.sa_family, SOCK_STREAM | SOCK_NONBLOCK, 0), SOL_SOCKET, SO_REUSEPORT, 1);
+		CHECK(!bind(l[i], &at.sa, at.len) && !listen(l[i], 500));
+		for (int n = 0; n < each; n++) {
+			int c = dial(SOCK_STREAM, inet("127.0.0.1", 7000));
+			if (n % 2) put(c, "x");
+			if (n % 3 == 0) close(c);
+		}
+	}
+	for (int i = 0; i < listeners; i++) {
+		struct tcp_info info;
+		CHECK(!getsockopt(l[i], SOL_TCP, TCP_INFO, &info, &(socklen_t){sizeof info}));
+		queued[i] = info.tcpi_unacked;
+	}
+	hold();
+	for (int i = 0; i < listeners; i++) {
+		for (int s; (s = accept(l[i], 0, 0)) >= 0; queued[i]--) CHECK(get(s, SOL_SOCKET, SO_REUSEPORT));
+		CHECK(!queued[i] && !get(l[i], SOL_SOCKET, SO_BINDTOIFINDEX));
+	}
+	for (int n = 0; n < 100; n++) dial(SOCK_STREAM, inet("127.0.0.1", 7000));
+	for (int i = 3; i < listeners; i++) CHECK(await(l[i], POLLIN) == POLLIN);
+}
+
 static void empty_udp(void) {
 	int r = bound(SOCK_DGRAM, inet("::", 7000)), four = bound(SOCK_DGRAM, inet("127.0.0.5", 7001)), six = dial(SOCK_DGRAM, inet("::1", 7000));
 	put(six, "one"), put_to(four, inet("127.0.0.1", 7000), ""), put(six, "");
@@ -590,6 +620,6 @@ int main(int argc, char **argv) {
 	SCENE(netlink_answers) SCENE(netlink_overrun) SCENE(urgent)
 	SCENE(unaccepted_urgent) SCENE(one_process) SCENE(unaccepted_shared) SCENE(empty_udp) SCENE(carried)
 	SCENE(fast_open) SCENE(unqueued) SCENE(unread_errors) SCENE(group_datagrams) SCENE(joined_datagrams) SCENE(half_a_datagram)
-	SCENE(orphans)
+	SCENE(orphans) SCENE(shared_queues)
 	return 2;
 }
