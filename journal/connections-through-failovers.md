@@ -72,7 +72,8 @@ A build that logged each connection which a cut did not hold whole found more th
 
 Forks, rollbacks, suspensions and dead anchors next to a failover reset what they should, in both modes. Sixty stalled downloads came through two deaths.
 Stalled durable uploads are dear: every cut copies them, and at the limit of 128 MiB it paused the actor for 0.75 s on three busy cores.
-By reading, a stream that no generation holds is still reset if the worker restarts before its gateway has called.
+A stream that no generation holds was reset if the worker restarted before its gateway had called: what the failover had taken back was only in its memory, and later cuts then lacked it too.
+The process that holds its sockets now keeps that as well, as a record with a spare descriptor, which the last release drops (by reading). A file would have needed its own cleaning up. The test restarts a relay twice, and failed without the fix.
 A cut of an actor without any socket skipped its connections, so a failover lost the last bytes of those that it had closed. That is fixed, and probably also failed the test of two failovers once, when that did not yet wait for its program to start.
 Not tried: a follower's cut, a recovery of the store, zones, and nested sandboxes.
 

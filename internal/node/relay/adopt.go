@@ -124,7 +124,7 @@ func (s *Set) judgeLocked(c *conn, from *tunnel.Resumption) error {
 	switch {
 	case !s.running:
 		return ErrLater
-	case c == nil && from != nil && slices.ContainsFunc(s.undone, func(u undone) bool { return from.Reopens(u.Cut, u.Epoch) }):
+	case c == nil && from != nil && slices.ContainsFunc(s.past.undone, func(u undone) bool { return from.Reopens(u.Cut, u.Epoch) }):
 		return ErrReopen
 	case c == nil || c.Role != inbound:
 		return tunnel.ErrReset

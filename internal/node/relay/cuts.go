@@ -7,12 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/engine/sockets"
-	"github.com/stet-run/stet/internal/node/fence"
 )
 
 // This file tells cuts where the connections stand, and their anchors what has been committed.
@@ -27,33 +25,6 @@ const (
 	// durablePatience is how long cuts wait, or are tried again, before they leave a durable connection out.
 	durablePatience = time.Second
 )
-
-// An origin says when the cut was taken from which an instance has been restored.
-type origin struct {
-	Actor string
-	At    tunnel.Instant
-	// Undone has what the last restores took back. A gateway may call only after several.
-	Undone []undone `cbor:",omitempty"`
-}
-
-// An undone stretch of an actor's life lies between a cut and the epoch that was restored from it.
-type undone struct {
-	Cut   tunnel.Instant
-	Epoch uint64
-}
-
-const maxUndone = 8
-
-func (s *Set) now() tunnel.Instant { return tunnel.Instant{Epoch: s.epoch, Time: uint64(fence.Now())} }
-
-// Note implements sockets.Relay.
-func (s *Set) Note() []byte {
-	if s.hold != HoldAll { // Nothing else is ever opened again.
-		return nil
-	}
-	note, _ := cbor.Marshal(origin{s.id, s.now(), s.undone}) // It has only plain fields.
-	return note
-}
 
 // Streams implements sockets.Relay.
 func (s *Set) Streams(has func(local, remote netip.AddrPort) bool) (streams []sockets.Stream) {

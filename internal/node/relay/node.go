@@ -54,8 +54,9 @@ type Node struct {
 	mu    sync.Mutex
 	lease string
 	sets  map[*Set]bool
-	// unclaimed has what the last worker left of instances' connections, until Recovered.
+	// unclaimed and pasts have what the last worker left of instances, until Recovered.
 	unclaimed []*conn
+	pasts     map[instance]past
 	links     map[string]*keptLink
 	lost      []Forwarded
 }
@@ -64,7 +65,7 @@ type Node struct {
 // at once. Those of instances wait for NewSet, and Recovered must follow.
 // The program's main function must call reexec.Init.
 func Open(config Config) (_ *Node, err error) {
-	n := &Node{config: config, sets: map[*Set]bool{}, links: map[string]*keptLink{}}
+	n := &Node{config: config, sets: map[*Set]bool{}, links: map[string]*keptLink{}, pasts: map[instance]past{}}
 	n.places.Total = fair.OpenFiles() / 4            // Each takes two, so half are left for all else.
 	n.backlogs = tunnel.Backlogs(fair.Memory() / 32) // It is half of what new actors leave free.
 	var found []held
@@ -77,6 +78,10 @@ func Open(config Config) (_ *Node, err error) {
 	n.egress = newEgressList(n.ctx, config.Egress, config.EgressTLS)
 	var forwarding []*conn
 	for _, h := range found {
+		if r, err := decode(h.message[keySize:]); err == nil && r.Undone != nil {
+			n.pasts[instance{r.Actor, r.Epoch}] = past{r.Undone, h.key(), h.fd}
+			continue
+		}
 		switch c, err := n.recoverConn(h); {
 		case err != nil:
 			if slog.Info("a connection is not recovered", "error", err); c != nil {
@@ -107,7 +112,8 @@ func (n *Node) live() bool {
 func (n *Node) claim(s *Set) (conns []*conn) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.sets[s] = true
+	n.sets[s], s.past = true, n.pasts[instance{s.id, s.epoch}]
+	delete(n.pasts, instance{s.id, s.epoch})
 	n.unclaimed = slices.DeleteFunc(n.unclaimed, func(c *conn) bool {
 		own := c.Actor == s.id && c.Epoch == s.epoch
 		if own {
@@ -131,7 +137,10 @@ func (n *Node) Recovered() {
 	for _, c := range n.unclaimed {
 		c.close(false)
 	}
-	n.unclaimed = nil
+	for _, p := range n.pasts {
+		p.release(n.holder)
+	}
+	n.unclaimed, n.pasts = nil, nil
 }
 
 // Close tells every peer to wait, and leaves the connections to the next worker.

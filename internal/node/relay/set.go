@@ -11,13 +11,11 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/sys/unix"
 
@@ -57,7 +55,7 @@ type Set struct {
 
 	// heirless says that it began with no connection but those that await a verdict, and inherits that it had such.
 	heirless, inherits bool
-	undone             []undone
+	past               past
 	adopting           singleflight.Group
 	following          sync.Once
 	// asking says that a commit is being taken for an anchor.
@@ -115,10 +113,7 @@ func (n *Node) NewSet(id string, epoch uint64, actor Actor, hold Hold, arrived [
 
 func (s *Set) arrive(e sockets.End) {
 	if e.FD < 0 {
-		var o origin
-		if cbor.Unmarshal(e.Note, &o) == nil && o.Actor == s.id { // Without one nothing is opened again.
-			s.undone = slices.Concat(o.Undone[max(0, len(o.Undone)+1-maxUndone):], []undone{{o.At, s.epoch}})
-		}
+		s.inherit(e.Note)
 		return
 	}
 	r, err := decode(e.Note)
@@ -390,6 +385,9 @@ func (s *Set) End(heirs bool) {
 	if s.carry != nil {
 		s.carry.Close()
 		s.carry = nil
+	}
+	if s.node.ctx.Err() == nil {
+		s.past.release(s.node.holder)
 	}
 	running := s.running
 	end := func() {
