@@ -29,5 +29,5 @@ func (l clientListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tunnel.NewSocket(conn.(*net.TCPConn)), nil
+	return &clientSocket{Socket: tunnel.NewSocket(conn.(*net.TCPConn))}, nil
 }

@@ -144,7 +144,7 @@ func (x *exchange) finish() {
 // Simple servers send a body where none may be, and take a body that they have refused for their next request.
 func (x *exchange) inStep() bool {
 	switch res := x.reply; {
-	case res.Close, x.r.Method == http.MethodHead:
+	case res.Close, x.r.Method == http.MethodHead, x.certain.Err() != nil:
 		return false
 	case bodiless(res.StatusCode) && (res.TransferEncoding != nil || cmp.Or(res.Header.Get("Content-Length"), "0") != "0"):
 		return false

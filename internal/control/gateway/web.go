@@ -27,6 +27,8 @@ type exchange struct {
 	target    wire.Port
 	path      string
 	ownOrigin bool
+	// certain is as in watchClient.
+	certain context.Context
 
 	// These are set once the request has begun to leave.
 	place  *place
@@ -44,7 +46,9 @@ var errSwitched = errors.New("the protocol was switched")
 
 func (g *gateway) serveWeb(w http.ResponseWriter, r *http.Request, t wire.Port, path string, ownOrigin bool) {
 	_ = http.NewResponseController(w).EnableFullDuplex() // HTTP/2 is so already.
-	x := &exchange{gateway: g, w: w, r: r, target: t, path: path, ownOrigin: ownOrigin}
+	present, certain, stop := g.watchClient(r)
+	defer stop()
+	x := &exchange{gateway: g, w: w, r: r, target: t, path: path, ownOrigin: ownOrigin, certain: certain}
 	proxy := httputil.ReverseProxy{
 		Rewrite: x.rewrite, Transport: x, ModifyResponse: x.editReply,
 		BufferPool: tunnel.Buffers, FlushInterval: 5 * time.Millisecond, ErrorLog: g.log,
@@ -69,7 +73,7 @@ func (g *gateway) serveWeb(w http.ResponseWriter, r *http.Request, t wire.Port, 
 			tunnel.Abort(clientOf(r).conn)
 		}
 	}()
-	proxy.ServeHTTP(w, r)
+	proxy.ServeHTTP(w, r.WithContext(present))
 	whole = true
 	if x.reply != nil && x.reply.StatusCode == http.StatusSwitchingProtocols {
 		x.switchProtocols()
@@ -121,7 +125,8 @@ func (x *exchange) RoundTrip(r *http.Request) (*http.Response, error) {
 		x.w.WriteHeader(http.StatusContinue)
 	}
 	x.upload = startUpload(x.line, r, x.r.Body)
-	x.heed = context.AfterFunc(ctx, x.hangUp)
+	stayed, sending := context.AfterFunc(ctx, x.hangUp), context.AfterFunc(x.certain, x.passEnd)
+	x.heed = func() bool { sending(); return stayed() }
 	defer x.place.idle.yieldTo(x.line)()
 	x.reply, err = x.line.receive(r, func(interim *http.Response) {
 		if interim.StatusCode == http.StatusContinue || !x.r.ProtoAtLeast(1, 1) { // The client has had one, or knows none.
@@ -140,6 +145,13 @@ func (x *exchange) RoundTrip(r *http.Request) (*http.Response, error) {
 // expects reports whether a client of HTTP/1.1 waits to be told to send its body. The server has refused other expectations.
 func (x *exchange) expects() bool {
 	return x.r.ProtoMajor == 1 && x.r.ProtoMinor > 0 && x.r.Header.Get("Expect") != ""
+}
+
+// passEnd lets the actor see the end of the client's bytes, as it would without a gateway.
+func (x *exchange) passEnd() {
+	if <-x.upload.done; x.upload.delivered() {
+		_ = x.line.CloseWrite() // A pipe's never fails.
+	}
 }
 
 // hangUp closes the line: in good order only if the actor has all of the request.
