@@ -114,5 +114,12 @@ Go lets go of its fork lock when the child begins its `exec`, before the descrip
 `TestUpgradeLosesNothing` failed once at f0352254, while `make test` ran beside `make test-long`. The source took 1.2 s to end its instance after the commit. The target then got the volume's number, but not that of an overlay,
 and turned the actor away. It ran again on its source, and `move` reported that it had not stayed.
 
-The cause is not found. Either another cluster's mount took the number while it was free, or the source's overlay outlived its volume. Sandboxes' ends now give way to starts, which may widen either gap.
-The test passed in the two earlier runs of the whole suite, and three times alone. Nothing was changed.
+The log was gone, but 1.2 s is the second for which an end waits for a number that it cannot plug. Two ways lead there, and which it was is unknown.
+
+| Way | Shown by | Fix |
+|---|---|---|
+| Actors may now make IPC namespaces, and each comes with a file system, under no lock. A number is free from its overlay's end until the whole batch is plugged: up to 10 ms on a calm machine | `TestANumberOnItsWayBackGoesToNoStranger` | The end first frees four numbers below the pool's. The kernel gives strangers the lowest, so they get those |
+| Since a158d8a0 an overlay with a late user ended outside the lock, where any of Stet's mounts could get its number. That had been judged from a suite with no late user in 591 ends | Logging in two cluster tests: 2 of 42 ends had one | The end keeps the lock for them for half a second, and watches with `ustat` |
+
+Neither closes the gap: a number is the lowest free one for the microseconds before it is plugged or used. So the refusal changed too. It is there to find a better machine, but a move whose source has ended has only this one to go back to.
+Such a move now stays, with a `devices` event. `TestAMoveThatLosesADeviceNumberStays` takes the number on purpose: it failed three times of three before, and passed ten of ten after.

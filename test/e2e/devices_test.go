@@ -1,11 +1,17 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 	"github.com/stet-run/stet/internal/host/devnum"
 )
@@ -44,27 +50,65 @@ func TestDeviceNumbersStayOnOneKernel(t *testing.T) {
 	}
 }
 
-// The test takes a number out of the pool and keeps it, as other software's mount would. No worker of the machine then has it.
+func deviceOfUsr(t *testing.T, c *localtest.Cluster) uint64 {
+	dev, err := strconv.ParseUint(strings.TrimSpace(c.Run("exec", "a", "--", "stat", "-c", "%d", "/usr")), 10, 64)
+	must(t, err)
+	return dev
+}
+
+// takeDevice takes a number out of the pool and keeps it, as other software's mount would. No worker of the machine then has it.
+func takeDevice(t *testing.T, dev uint64) error {
+	taken, got, err := devnum.Choose([]uint64{dev}, 0, t.Name())
+	if err != nil {
+		return err
+	} else if got[0] != dev {
+		taken.Close()
+		return errors.New("the number is still in use")
+	}
+	t.Cleanup(taken.Close)
+	return nil
+}
+
+// The number is taken between the source's end and the target's rebuild. Where the target is quicker, the actor moves again.
+func TestAMoveThatLosesADeviceNumberStays(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "2")
+	c.Run("run", "--name", "a", "--", "sleep", "600")
+	c.Eventually(func() (taken error) {
+		dev, before := deviceOfUsr(t, c), c.Inspect("a")
+		moving, moved := context.WithCancel(t.Context())
+		var stranger sync.WaitGroup
+		stranger.Go(func() {
+			// The overlay is told from the pool's plug by its free blocks.
+			var overlay, now unix.Ustat_t
+			taken = unix.Ustat(int(dev), &overlay)
+			for timers.Sleep(moving, time.Millisecond) == nil {
+				if unix.Ustat(int(dev), &now) != nil || max(now.Tfree-overlay.Tfree, overlay.Tfree-now.Tfree) > 1000 {
+					break
+				}
+			}
+			taken = errors.Join(taken, takeDevice(t, dev))
+		})
+		c.Run("move", "a")
+		moved()
+		stranger.Wait()
+		if after := c.Inspect("a"); after.Epoch != before.Epoch+1 || after.Node == before.Node {
+			t.Fatalf("from epoch %d on %s it came to epoch %d on %s", before.Epoch, before.Node, after.Epoch, after.Node)
+		}
+		return taken
+	})
+	if events := c.Run("events", "a"); !strings.Contains(events, "other device numbers") {
+		t.Errorf("its events are:\n%s", events)
+	}
+}
+
 func TestAnActorIsRenumberedOnlyAfterEveryWorkerHasBeenTried(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	c.Run("run", "--name", "a", "--", "sleep", "600")
-	dev, err := strconv.ParseUint(strings.TrimSpace(c.Run("exec", "a", "--", "stat", "-c", "%d", "/usr")), 10, 64)
-	if err != nil {
-		t.Fatal(err)
-	}
+	dev := deviceOfUsr(t, c)
 	c.Run("suspend", "a")
-	c.Eventually(func() error {
-		taken, got, err := devnum.Choose([]uint64{dev}, 0, t.Name())
-		if err != nil {
-			return err
-		} else if got[0] != dev {
-			taken.Close()
-			return errors.New("the number is still in use")
-		}
-		t.Cleanup(taken.Close)
-		return nil
-	})
+	c.Eventually(func() error { return takeDevice(t, dev) })
 	before := c.Inspect("a")
 	c.Run("resume", "a")
 	if after := c.Inspect("a"); after.Epoch < before.Epoch+3 {

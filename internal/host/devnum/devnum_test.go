@@ -4,6 +4,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"os"
+	"os/exec"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -76,5 +79,50 @@ func TestAStrangersShortMountCostsNoNumber(t *testing.T) {
 func TestAStrangersLastingMountCostsTheNumberAndNoMore(t *testing.T) {
 	if mountBesideAStranger(t, func(*os.File) {}) {
 		t.Error("two file systems have one number")
+	}
+}
+
+// Two file systems end in one batch, and one has a late user. Meanwhile an actor makes an IPC namespace, and keeps it.
+func TestANumberOnItsWayBackGoesToNoStranger(t *testing.T) {
+	check := func(errs ...error) {
+		t.Helper()
+		if err := errors.Join(errs...); err != nil {
+			t.Fatal(err)
+		}
+	}
+	check(Hold())
+	id := rand.Text()
+	set, devs, err := Choose([]uint64{0, 0}, spec.Slot(id), id)
+	check(err)
+	defer set.pool.close()
+	lateUser, err := unix.FcntlInt(set.plugs[devs[1]].Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	check(err)
+	returned := make(chan error)
+	go func() { returned <- returnFiles([]*os.File{set.plugs[devs[0]], set.plugs[devs[1]]}) }()
+	freed := time.Now() // It stays behind if this process stalls, and then nothing can be told.
+	for ; mounted(devs[0]); time.Sleep(time.Millisecond) {
+		select {
+		case <-returned:
+			unix.Close(lateUser)
+			if time.Since(freed) < lateUsers/2 {
+				t.Fatal("the end did not keep the lock for the late user")
+			}
+			t.Skip("the test did not run while the number was free")
+		default:
+		}
+		if now := time.Now(); now.Sub(freed) < lateUsers/2 {
+			freed = now
+		}
+	}
+	stranger := exec.Command("sleep", "60")
+	stranger.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWIPC}
+	check(stranger.Start(), unix.Close(lateUser))
+	defer func() { _, _ = stranger.Process.Kill(), stranger.Wait() }()
+	inTime := time.Since(freed) < lateUsers/2
+	check(<-returned)
+	again, got, err := Choose(devs, spec.Slot(id), id)
+	check(err)
+	if again.Close(); inTime && !slices.Equal(got, devs) {
+		t.Errorf("it got %x back for %x", got, devs)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -98,14 +99,45 @@ func (b *batch) seal() []Pin {
 	return b.pins
 }
 
+// lateUsers is how long an end keeps the lock for a file system's other users, such as a child that has yet to execute its program.
+// After that, its number could go to a mount under [Guard].
+const lateUsers = patience / 4
+
+// takeDecoys takes the plugs of a few numbers below the pool's. An actor makes a file system with each IPC namespace, under no lock,
+// as other software does with each mount. While the decoys are free, those get them, and not a number that is on its way back.
+func takeDecoys() (plugs []*os.File) {
+	const decoys, tries = 4, first / 2
+	_ = withPool(func(p *pool) error { // An end goes on without them.
+		return p.inside(func() error {
+			for minor := uint32(first - 1); minor >= first-tries && len(plugs) < decoys; minor-- {
+				if plug, err := detach(unix.Mkdev(0, minor)); err == nil {
+					plugs = append(plugs, plug)
+				}
+			}
+			return nil
+		})
+	})
+	return plugs
+}
+
+// mounted reports whether a file system has dev, which belongs in the pool.
+func mounted(dev uint64) bool { return InPool(dev) && unix.Ustat(int(dev), new(unix.Ustat_t)) == nil }
+
 func (b *batch) drop() (inUse []uint64, err error) {
+	decoys := takeDecoys()
 	dropAll := func() (devs []uint64) {
+		for _, decoy := range decoys {
+			decoy.Close()
+		}
 		var dropping sync.WaitGroup
 		for _, p := range b.seal() {
 			devs = append(devs, p.dev)
 			dropping.Go(p.drop)
 		}
 		dropping.Wait()
+		for began := time.Now(); slices.ContainsFunc(devs, mounted) && time.Since(began) < lateUsers; {
+			time.Sleep(time.Millisecond)
+		}
 		return devs
 	}
 	l, err := OpenLock()

@@ -42,7 +42,9 @@ func (in builder) checkDevices(needs engine.Needs, plan life.Plan) error {
 		lost = lost || now.Overlays[dir] != 0 && now.Overlays[dir] != dev
 	}
 	// Another actor would have the volume's number too, and then placement has found no better worker.
-	if lost && now.Root == needs.Devices.Root && plan.Why != life.Browse && in.firstRefusal() {
+	// A move whose source has ended has nothing to go back to, and that source was on this machine.
+	elsewhere := plan.Why != life.Browse && (plan.Why != life.Move || !plan.Final)
+	if lost && now.Root == needs.Devices.Root && elsewhere && in.firstRefusal() {
 		return errors.New("another mount on this machine has one of the actor's device numbers")
 	}
 	if in.renumbered = lost || now.Root != needs.Devices.Root; in.renumbered {
