@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/wallclock"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
 // It is not parallel, since all goroutines share the agreed time.
@@ -30,5 +31,31 @@ func TestOneWrongClockEndsNoHistoryEarly(t *testing.T) {
 		if saveAt(95*time.Second, off); !slices.Equal(kept(t, repo), []uint64{4, 5, 6}) {
 			t.Errorf("with a clock that is off by %v, it keeps %v, and not just the last minute", off, kept(t, repo))
 		}
+	}
+}
+
+// The clock has jumped by a day while the worker restarted, and no leader has said so.
+func TestAWorkerThatWasNeverToldTheTimeEndsHistoryEarly(t *testing.T) {
+	_, repo, a := newActor(t)
+	a.retention.agreed = func() bool { return false }
+	for i, step := range []time.Duration{0, time.Second, time.Second, 24 * time.Hour} {
+		a.clock = a.clock.Add(step)
+		a.write("m", 0, 8, uint64(i+1))
+		a.save(t)
+	}
+	if got := kept(t, repo); len(got) != 4 {
+		t.Errorf("it keeps %v of four generations in a few seconds", got)
+	}
+}
+
+func TestAWorkerThatWasNeverToldTheTimeStillRetiresHistory(t *testing.T) {
+	r, start := retention{agreed: func() bool { return false }}, time.Now()
+	var h heads.Head
+	for i := range time.Duration(20) {
+		h.Push(heads.Kept{CutAt: start.Add(i * time.Hour)})
+		r.retire(&h, nil, start.Add(i*10*time.Second))
+	}
+	if len(h.Kept) != 7 {
+		t.Errorf("it keeps %d generations, 10 s apart", len(h.Kept))
 	}
 }

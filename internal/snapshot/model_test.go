@@ -95,6 +95,7 @@ func resume(t failer, repo *Repo, h heads.Head, from model) *instance {
 	t.Helper()
 	w, _, err := repo.NewWriter(bg, h)
 	must(t, err)
+	w.retention.agreed = func() bool { return true }
 	return &instance{Writer: w, now: from.clone(), pending: map[string]*page.Change{}, clock: time.Now()}
 }
 

@@ -40,6 +40,8 @@ type Writer struct {
 
 	// Only Upload uses the prints.
 	prints map[string]*prints
+	// Only Commit uses the retention.
+	retention retention
 
 	mu     sync.Mutex // guards the fields below
 	head   heads.Tagged
@@ -90,7 +92,8 @@ func (r *Repo) newWriter(ctx context.Context, h heads.Head, from func(heads.Head
 	name := format.NewID()[:12]
 	prefix := fmt.Sprintf("%s%d-%s-", format.DataPrefix(h.ID), h.Epoch, name)
 	ledger := packLedger{issued: map[string]bool{}, untidy: cur.Generation > 0 || cur.Epoch > 1 || cur.Spec.Seeded}
-	return &Writer{repo: r, id: h.ID, epoch: h.Epoch, name: name, prefix: prefix, collectNow: make(chan struct{}, 1), zero: time.Now().Add(-cur.Ran), head: cur, base: &base, ledger: ledger}, g, nil
+	return &Writer{repo: r, id: h.ID, epoch: h.Epoch, name: name, prefix: prefix, collectNow: make(chan struct{}, 1), zero: time.Now().Add(-cur.Ran), head: cur, base: &base, ledger: ledger,
+		retention: retention{agreed: wallclock.Agreed}}, g, nil
 }
 
 // newKey names a pack of a cut, or else of a compaction. A key that is to be beside the head
@@ -156,7 +159,7 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (hea
 		}
 		h.AddChurn(u.ChangedBytes)
 		h.Push(mine)
-		h.Retire(opts.Hold)
+		w.retention.retire(h, opts.Hold, time.Now())
 		if short {
 			h.Shed(wallclock.Now(), opts.Hold)
 		}

@@ -59,4 +59,11 @@ The agreed time had three gaps of its own, which would now have destroyed histor
 
 Rollbacks' holds and the age of a pin use it too. The same run then kept generation 1 through a worker ahead, one behind, a step, and a leader that was behind and then ahead, and had dropped it 65 s later.
 The test is `TestOneWrongClockEndsNoHistoryEarly`. Steps need the patched `time` package, and were only run by hand.
-A worker process that has never been told the time, as after a restart with no controller up, has only its own clock.
+
+## A worker that was never told the time
+
+After a restart with no controller up, a worker has only its own clock. Its writer now retires a generation only once it has itself seen a later one stand for a minute, on the monotonic clock, and lets no rollback's hold lapse.
+So older generations last up to a minute longer. Two other ways failed on paper. Dating each cut from the one before misdates all by the worker's downtime, also when its clock is right. Retiring nothing fills the store during a long outage of the controllers.
+
+The dates of those cuts stay as its clock gave them, so the writer goes on in this way for a minute after it is told. A successor within that minute believes them.
+The tests are `TestAWorkerThatWasNeverToldTheTimeEndsHistoryEarly` and `...StillRetiresHistory`.

@@ -28,6 +28,9 @@ func Now() time.Time {
 	return now.Round(0).Add(Lag(now))
 }
 
+// Agreed reports whether this process has been told the time.
+func Agreed() bool { return last.Load() != nil }
+
 // Lag returns by how much a reading of this machine's clock was behind. If that is as [time.Now] gave it,
 // its monotonic part shows any step between it and the last call of [Agree].
 func Lag(reading time.Time) time.Duration {

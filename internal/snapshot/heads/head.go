@@ -165,10 +165,20 @@ func (h *Head) Push(k Kept) {
 // Retire drops the generations that retention no longer covers, except those in hold.
 func (h *Head) Retire(hold []uint64) {
 	now := h.Latest().agreed()
+	h.retire(hold, now, func(next Kept) bool { return now.Sub(next.agreed()) >= KeepFor })
+}
+
+// RetireBefore is Retire for a caller who does not know the time, but has seen that generation get old enough.
+func (h *Head) RetireBefore(generation uint64, hold []uint64) {
+	h.retire(hold, time.Time{}, func(next Kept) bool { return next.Generation <= generation })
+}
+
+// retire asks old about the successor of each generation.
+func (h *Head) retire(hold []uint64, now time.Time, old func(next Kept) bool) {
 	var kept []Kept
 	for i, k := range h.Kept {
 		later := h.Kept[i+1:]
-		recent := len(later) == 0 || len(later) < MaxRecent && now.Sub(later[0].agreed()) < KeepFor
+		recent := len(later) == 0 || len(later) < MaxRecent && !old(later[0])
 		if recent || k.Name != "" || slices.Contains(hold, k.Generation) || h.Undo.keeps(k.Generation, now) {
 			kept = append(kept, k)
 		}
