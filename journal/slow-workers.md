@@ -54,5 +54,4 @@ It had not ended three minutes later, though generations were being committed: e
 In the first of those an actor ran on at the slow worker. Its logs were not kept. One second that brought 4 MiB began the count of slow seconds anew, and such loads do come in bursts.
 So the pace is now an average over 10 s, which `TestALoadThatComesInBurstsCrawlsToo` checks. It is not shown that this was the cause.
 
-**The second is open.** With that change in, two crawling instances were evicted together. One ended in 0.45 s. The other had not ended 48 s later, and its actor was still `starting` on no worker.
-Twelve more runs did not repeat it, so there are no stacks. A guess: `Tree.Close` waits for a cut or a load that does not end.
+In the second, [an eviction never ended](bugs/an-eviction-that-never-ended.md).

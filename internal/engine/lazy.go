@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -49,6 +50,7 @@ type load struct {
 	held  []int32       // Init's copies of the loader's descriptors.
 	lost  error         // Set before over is closed.
 	over  chan struct{} // Closed once the tree is like any other, or lost.
+	once  sync.Once
 }
 
 // newLoader returns nil if the tree cannot be loaded on demand.
@@ -107,13 +109,15 @@ func checkWhole(sb *sandbox.Sandbox) error {
 // end leaves the descriptors of a load that has failed to [Tree.Close]. When the sandbox
 // is killed, init may close its own a moment before the others have had their signal.
 func (l *load) end(err error) {
-	if err != nil {
-		l.lost = fmt.Errorf("load memory: %w", err)
-	} else {
-		l.Close()
-	}
-	close(l.over)
-	l.ended(l.lost)
+	l.once.Do(func() {
+		if err != nil {
+			l.lost = fmt.Errorf("load memory: %w", err)
+		} else {
+			l.Close()
+		}
+		close(l.over)
+		l.ended(l.lost)
+	})
 }
 
 // intercept runs a restored tree while its memory comes in.
@@ -121,11 +125,13 @@ func (t *Tree) intercept(p *pause) error {
 	l := p.load
 	t.streams.open()
 	p.whole = false
+	// A tracer that reads a missing page waits for it like the program, and only the tree's end frees it once the load has failed.
+	unwatch := l.OnFailure(l.end)
 	err := p.Intercept(t.ctx, l.Admit, l)
 	if err != nil {
-		l.Stop() // From here on nothing gets past a fault, a fork or a discard.
+		l.Fail(err) // From here on nothing gets past a fault, a fork or a discard.
 	}
-	if err := errors.Join(err, p.end(false)); err != nil {
+	if err := errors.Join(err, p.end(false), unwatch()); err != nil {
 		return err
 	}
 	return t.adopt(l)

@@ -236,6 +236,28 @@ func TestALoadThatIsGivenUpFailsNoCall(t *testing.T) {
 	}
 }
 
+func TestALoadEndsWhileTheEngineWaitsForAPage(t *testing.T) {
+	for _, end := range []string{"killed", "damaged"} {
+		t.Run(end, func(t *testing.T) {
+			a, out := startLazy(t, "open_missing", stuck)
+			out.Expect("<<opening>>")
+			a.Source.Down.Store(true)
+			out.Send("\n")
+			if time.Sleep(settleTime); end == "damaged" {
+				a.Source.Damaged.Store(true)
+				a.Source.Down.Store(false)
+				if err := a.Tree.Loaded(t.Context()); !errors.Is(err, enginetest.ErrDamaged) {
+					t.Errorf("the load has ended with %v", err)
+				}
+			}
+			must(t, a.Sandbox.Kill())
+			if a.Detach(); strings.Contains(out.String(), "opened") {
+				t.Errorf("the program has gone on: %s", out)
+			}
+		})
+	}
+}
+
 // A restoral is what the process that serves pages is told.
 type restoral struct {
 	Sandbox, Dir string

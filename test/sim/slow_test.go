@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/stet-run/stet/internal/control/placement"
 )
 
 // epochs adds up those of all actors, and so rises with each move or failover.
@@ -68,6 +70,39 @@ func TestAnInstanceThatCrawlsAfterAFailoverIsReplacedOnce(t *testing.T) {
 		checkSettled(t, s, 1)
 		if crawling == 1 && !slices.Equal(slow.Actors(), own) || epochs(s) > before+2*len(ids) {
 			t.Errorf("with %d that crawl, the first has %v after %d restores", crawling, slow.Actors(), epochs(s)-before)
+		}
+	}
+}
+
+// The worker's other actors stay there, in their epochs.
+func TestAnInstanceWhoseEndHangsIsReplacedWithoutItsWorker(t *testing.T) {
+	for seed := range *seeds / 5 {
+		s := saved(seed, 3, 12)
+		dead, slow := s.Workers[2], s.Workers[0]
+		ids, own := dead.Actors(), slow.Actors()
+		slow.EndsHungUntil = s.now + time.Hour
+		switch seed % 3 {
+		case 0:
+			slow.Crawls = true
+			dead.Kill()
+		case 1:
+			ids, own = own[:1], own[1:]
+			slow.Break(ids[0])
+		case 2:
+			s.Do(func(sc *placement.Scheduler) { sc.Remove(own[0]) })
+			if s.Run(45 * time.Second); s.leader.sched.Lookup(own[0]) != "" {
+				t.Fatalf("seed %d: a removed actor still has its name", seed)
+			}
+			ids, own = nil, own[1:]
+		}
+		s.Run(45 * time.Second)
+		if away(s, ids, slow) != len(ids) || len(s.Violations) > 0 {
+			t.Fatalf("seed %d: %d of %d run elsewhere, with %v", seed, away(s, ids, slow), len(ids), s.Violations)
+		}
+		for _, id := range own {
+			if on := s.Running(id); s.heads[id].Epoch != 1 || !slices.Equal(on, []string{slow.Name}) {
+				t.Fatalf("seed %d: %s runs on %v in epoch %d", seed, id, on, s.heads[id].Epoch)
+			}
 		}
 	}
 }

@@ -45,8 +45,10 @@ func (t *task) cancel() {
 // hang returns for how much longer the task waits for the disk.
 func (t *task) hang() time.Duration {
 	switch t.Kind {
-	case life.Rebuild, life.Round, life.Cut, life.Exit, life.End:
+	case life.Rebuild, life.Round, life.Cut, life.Exit:
 		return t.DiskHungUntil - t.sim.now
+	case life.End:
+		return max(t.DiskHungUntil, t.EndsHungUntil) - t.sim.now
 	}
 	return 0
 }

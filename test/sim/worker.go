@@ -28,6 +28,8 @@ type Worker struct {
 	// DiskHungUntil is the end of a hang of its disk, which no step on an instance outlasts. If it is Mute, it does not tell the leader.
 	DiskHungUntil time.Duration
 	Mute          bool
+	// EndsHungUntil is until when it takes no instance apart.
+	EndsHungUntil time.Duration
 	// Vague leaves the epochs out of the arrivals that it reports, as the release before does for steps that hang.
 	Vague bool
 	// Fault is any other reason that it gives for having no actors.

@@ -130,6 +130,8 @@ type actor struct {
 	buriedAt time.Duration
 	// lastOwner is the lease that the tombstone names, until it is known not to run the actor.
 	lastOwner lease.Owner
+	// defiedBy is a lease that has left an order to end its instance unanswered.
+	defiedBy *tenure
 	// deposedFrom is the last lease from which it has been expelled.
 	deposedFrom *tenure
 	// promisedBy is the worker that had room for it then.
@@ -265,7 +267,7 @@ func (s *Scheduler) locate(a *actor, t *tenure) {
 		t.node.occupy(a.slots(), 1)
 		delete(s.unseen, a)
 		delete(s.bound, a)
-		a.stopNotes, a.noteAgainAt, a.deposedFrom = 0, 0, nil
+		a.stopNotes, a.noteAgainAt, a.deposedFrom, a.defiedBy = 0, 0, nil, nil
 		a.failures, a.failedOn, a.badCommand, a.startedAt = 0, nil, false, s.now
 		a.pace, a.homeless, a.offeredAt = working, false, 0
 		s.hold(a, nil)

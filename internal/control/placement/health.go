@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/stet-run/stet/internal/base/timers"
 )
 
 // A worker can keep its lease and yet be of no use, as when its disk hangs. Three things follow from its Fault, each graver than the last:
@@ -15,7 +17,7 @@ const (
 	sickAfter, expelAfter = 10 * time.Second, 30 * time.Second
 	// sickTurn is for how long a sick worker that still has actors counts against the limit. Those may fit nowhere else.
 	sickTurn = time.Minute
-	// killPatience is how long a forced drain waits for a worker to end its instances, if its disk works.
+	// killPatience is how long a forced drain or an eviction waits for a worker to end its instances, if its disk works.
 	killPatience = 12 * time.Second
 )
 
@@ -77,6 +79,27 @@ func (s *Scheduler) expels(n *node) bool {
 		return true
 	}
 	return n.sick && n.Stalled >= expelAfter && s.now >= n.sickAt+patience && s.now < n.current.heard+patience
+}
+
+// takesFrom is expels for one actor.
+func (s *Scheduler) takesFrom(t *tenure, a *actor) bool { return a.defiedBy == t || s.expels(t.node) }
+
+// obeyBy returns when an actor is taken from its worker, if that has not answered the command under way.
+func (a *actor) obeyBy() time.Duration {
+	c := a.command
+	if c == nil || c.worker == nil {
+		return timers.Never
+	}
+	switch n := c.worker.node; {
+	case n.evicting() && n.evict == Kill:
+		return n.evictAt + killPatience
+	case n.StoreAway: // It could open no other lease, and would lose all its actors.
+	case c.Kind == Evict && (a.at == nil || a.crawls):
+		return c.sent + killPatience
+	case c.Kind == Kill:
+		return c.sent + expelAfter
+	}
+	return timers.Never
 }
 
 // Keeps reports whether a grant may promise the named worker that the actors of its [Report.Kept] stay with it.

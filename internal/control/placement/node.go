@@ -279,7 +279,7 @@ func (s *Scheduler) Renew(now time.Duration, r Renewal) (state lease.State, vers
 		return state, 0
 	}
 	t := s.tenure(r.Owner)
-	n, answered, leaving := t.node, s.answers(t), t.node.Leaving
+	n, answered, leaving, storeAway := t.node, s.answers(t), t.node.Leaving, t.node.StoreAway
 	if n.current != t {
 		n.shunUntil = 0
 	}
@@ -316,7 +316,7 @@ func (s *Scheduler) Renew(now time.Duration, r Renewal) (state lease.State, vers
 	}
 	s.diagnose(n)
 	s.relieve(n)
-	if n.StoreAway {
+	if n.StoreAway || storeAway {
 		s.touchAll(t.involved)
 		for _, a := range t.running.sorted() {
 			if a.stuck != nil {

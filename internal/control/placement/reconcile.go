@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/lease"
 )
 
@@ -35,13 +36,17 @@ func (s *Scheduler) reconcile(a *actor) {
 	if c := a.command; c != nil && (c.Kind == Stop || c.Kind == ForceStop) && s.wedged(a) {
 		s.abandon(a)
 	}
-	if c := a.command; c != nil && c.worker != nil {
-		if n := c.worker.node; s.expels(n) {
-			s.abandon(a)
-		} else if n.evicting() && n.evict == Kill {
-			s.timers.Set(a, n.evictAt+killPatience)
-		}
+	if c := a.command; c != nil && c.worker != nil && s.expels(c.worker.node) {
+		s.abandon(a)
+	} else if s.now >= a.obeyBy() {
+		a.defiedBy, c.worker.node.slowUntil = c.worker, s.now+doubt
+		s.abandon(a)
 	}
+	defer func() {
+		if by := a.obeyBy(); by != timers.Never {
+			s.timers.Set(a, by)
+		}
+	}()
 	if s.tend(a); a.command != nil {
 		return
 	}
@@ -104,7 +109,7 @@ func (s *Scheduler) steer(a *actor) {
 	}
 	moving := a.request.is(move)
 	switch {
-	case s.expels(n) && (!s.wedged(a) || !a.finishable()):
+	case s.takesFrom(t, a) && (!s.wedged(a) || !a.finishable()):
 		s.expel(a, t, a.epoch)
 	case s.wedged(a):
 		s.unwedge(a)
@@ -245,7 +250,7 @@ func (s *Scheduler) rest(a *actor, p Phase) {
 // prompt has the live lease that a head names run the actor or give it up.
 func (s *Scheduler) prompt(a *actor, t *tenure, h *Head) {
 	s.hold(a, t)
-	if s.expels(t.node) {
+	if s.takesFrom(t, a) {
 		s.expel(a, t, h.Epoch)
 		return
 	}
@@ -278,6 +283,10 @@ func (s *Scheduler) remove(a *actor) {
 		a.lastOwner = lease.Owner{}
 	}
 	if k := s.keeper(a); k != nil && a.at == nil && a.holder == nil {
+		if a.defiedBy != nil && a.defiedBy.node == k.node { // It keeps an instance that is ending for no longer than the old lease.
+			s.stall(a, k.node.Name+" has not ended it")
+			return
+		}
 		s.hold(a, k)
 	}
 	t := cmp.Or(a.at, a.holder)
@@ -285,7 +294,7 @@ func (s *Scheduler) remove(a *actor) {
 	switch {
 	case !a.buried:
 		s.send(a, Command{Kind: Bury})
-	case t != nil && s.expels(t.node): // The tombstone has deposed it.
+	case t != nil && s.takesFrom(t, a): // The tombstone has deposed it.
 		s.seal(t)
 		s.stall(a, t.node.Name+" has not ended it")
 	case t != nil && s.answers(t) && (a.failures < 3 || restarting):

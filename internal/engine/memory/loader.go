@@ -85,9 +85,23 @@ func (l *Loader) Done() <-chan struct{} { return l.done }
 func (l *Loader) Err() error { return l.err }
 
 // Stop ends the serving of faults. It returns once no page is on its way.
-func (l *Loader) Stop() {
-	l.fail(errors.New("the load was given up"))
+func (l *Loader) Stop() { l.Fail(errors.New("the load was given up")) }
+
+// Fail is Stop for a cause.
+func (l *Loader) Fail(cause error) {
+	l.fail(cause)
 	l.work.Wait()
+}
+
+// OnFailure calls f, on a goroutine of its own, once faults are served no more. Unwatch prevents that, or else returns what f is given.
+func (l *Loader) OnFailure(f func(cause error)) (unwatch func() error) {
+	stop := context.AfterFunc(l.ctx, func() { f(context.Cause(l.ctx)) })
+	return func() error {
+		if stop() {
+			return nil
+		}
+		return context.Cause(l.ctx)
+	}
 }
 
 // Close is Stop, and closes the loader's descriptors.

@@ -301,6 +301,15 @@ static void last_moment(void) {
 	CHECK(!pthread_join(threads[0], 0) && !pthread_join(threads[1], 0));
 }
 
+// The engine looks at the path, whose page is missing.
+static void open_missing(void) {
+	char *volatile path = address(PAGES / 2);
+	CHECK(open("/dev/null", O_RDONLY) >= 0); // That loads whatever else the call touches.
+	ask("opening");
+	(void)!open(path, O_RDONLY);
+	puts("opened");
+}
+
 static void sweep(void) {
 	puts("reading");
 	expect(0, PAGES);
@@ -330,6 +339,7 @@ int main(int argc, char **argv) {
 	if (!strcmp(argv[1], "replaced")) atomic_fetch_add(&unready, 16), stolen(write_to_replaced);
 	if (!strcmp(argv[1], "overtaking")) overtaking();
 	if (!strcmp(argv[1], "last_moment")) last_moment();
+	if (!strcmp(argv[1], "open_missing")) open_missing();
 	if (!strcmp(argv[1], "sweep")) sweep();
 	ask("done");
 	return 0;

@@ -84,6 +84,9 @@ func (in *Instance) kill() error {
 	if in.sandbox != nil {
 		err = errors.Join(err, in.cutOff(), in.sandbox.Kill())
 	}
+	if in.volume != nil && in.volume.Fetching() { // Neither a process nor its tracer can end while it waits for a block.
+		in.volume.Abort()
+	}
 	return err
 }
 

@@ -75,7 +75,7 @@ func (n *Node) Keeps() bool {
 func (n *Node) Vouched(now, sent time.Duration, under string, kept []string) {
 	n.now = now
 	for _, id := range kept {
-		if l := n.actors[id]; l != nil && under == n.renewed() && l.kept() != notKept {
+		if l := n.actors[id]; l != nil && under == n.renewed() && l.kept() != notKept && l.cause == nil { // An end that hangs must not keep it for ever.
 			l.vouchedUntil = max(l.vouchedUntil, sent+lease.TTL)
 		}
 	}
