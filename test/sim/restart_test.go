@@ -153,3 +153,21 @@ func TestNewLeadersDoNotBeginARestartsGraceAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAForcedDrainDoesNotWaitOutARestart(t *testing.T) {
+	for seed := range *seeds / 5 {
+		s := saved(seed, 3, 12)
+		w := s.Workers[0]
+		actors := w.Actors()
+		w.Stop()
+		s.Run(time.Second)
+		s.Cordon(w, true)
+		s.Do(func(sc *placement.Scheduler) { sc.Evict(w.Name, placement.Kill) })
+		if s.Run(9 * time.Second); away(s, actors, w) != len(actors) {
+			t.Fatalf("seed %d: %d of %d actors run elsewhere", seed, away(s, actors, w), len(actors))
+		}
+		w.Restart()
+		s.Run(10 * time.Second)
+		checkSettled(t, s, seed)
+	}
+}

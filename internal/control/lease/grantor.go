@@ -53,6 +53,10 @@ type Grantor struct {
 	// sealCredit is the time from which credit for sealing has built up.
 	sealCredit time.Duration
 	open       int
+	// polls says that the caller asks the voters.
+	polls bool
+	// due is when the last Tick has asked for the next, and caughtUp when the caller will have made up for coming late.
+	due, caughtUp time.Duration
 
 	checks   []Check
 	changes  []Change
@@ -84,7 +88,7 @@ type grant struct {
 
 // NewGrantor starts a term at now, which is after the election was won, with the leases in the index.
 func NewGrantor(now time.Duration, listed []Owner) *Grantor {
-	g := &Grantor{leases: map[Owner]*grant{}, unended: map[Owner]*grant{}, sealCredit: math.MinInt64}
+	g := &Grantor{leases: map[Owner]*grant{}, unended: map[Owner]*grant{}, sealCredit: math.MinInt64, due: now}
 	for _, o := range listed {
 		g.track(now, o).state = Listed
 	}
@@ -110,6 +114,12 @@ func (g *Grantor) State(now time.Duration, o Owner) State { return g.track(now, 
 // GraceEnds returns until when the restart that a lease's record has announced may take, or 0.
 func (g *Grantor) GraceEnds(now time.Duration, o Owner) time.Duration {
 	return g.track(now, o).graceEnds
+}
+
+// EndGrace stops waiting for a restart that the lease's record has announced.
+func (g *Grantor) EndGrace(now time.Duration, o Owner) {
+	l := g.track(now, o)
+	l.graceEnds = min(l.graceEnds, now)
 }
 
 // Renew takes a request whose last attempt through the store was seq. It is granted if the result is Listed.
@@ -139,7 +149,7 @@ func (g *Grantor) Observe(now time.Duration, o Owner, r Record) {
 		g.timers.Set(l, now+retry)
 	}
 	l.stored, l.unheard = max(l.stored, r.lastSeq(o.Lease)), now-l.heard >= silence
-	g.setSilent(l, l.unheard || l.unvoted)
+	g.judgeSilence(now, l)
 	if r.Restarting && r.Holds(o.Lease) && l.graceEnds == 0 {
 		l.graceEnds = now + max(RestartGrace-r.Waited, TTL)
 	}
@@ -180,6 +190,9 @@ func (g *Grantor) Next() time.Duration { return g.timers.Next() }
 
 // Tick lets time pass, and returns what has come up since the last call.
 func (g *Grantor) Tick(now time.Duration) (checks []Check, changes []Change) {
+	if now-stall > g.due {
+		g.caughtUp = now + catchUp
+	}
 	for l, ok := g.timers.Pop(now); ok; l, ok = g.timers.Pop(now) {
 		if l.state == Closing {
 			g.change(l, Ended)
@@ -191,16 +204,17 @@ func (g *Grantor) Tick(now time.Duration) (checks []Check, changes []Change) {
 		if now < sealAt {
 			next = min(next, sealAt)
 		}
-		g.check(now, l, now >= sealAt, l.seq)
+		g.check(now, l, now >= sealAt && g.missed(now, l), l.seq)
 		g.timers.Set(l, next)
 	}
+	g.due = g.Next()
 	checks, changes, g.checks, g.changes = g.checks, g.changes, nil, nil
 	return checks, changes
 }
 
 // check has a lease's record read, and sealed too if that is due and allowed.
 func (g *Grantor) check(now time.Duration, l *grant, due bool, seq uint64) {
-	seal := due && now >= l.graceEnds && g.maySeal(now, l)
+	seal := due && now >= l.graceEnds && (now >= g.caughtUp || now-l.heard >= longestUnheard) && g.maySeal(now, l)
 	c := Check{Owner: l.owner, Seal: seal, Seq: seq}
 	if l.graceEnds != 0 {
 		c.Overdue, c.Waited = seal, min(RestartGrace+now-l.graceEnds, RestartGrace).Truncate(TTL)

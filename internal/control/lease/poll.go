@@ -21,6 +21,8 @@ type inquest struct {
 	voters []string
 	// said has each voter's last testimony.
 	said map[string]witnessed
+	// polled is when the last poll was sent that any has answered.
+	polled time.Duration
 	// lapsed says that most voters have found the lease about to run out.
 	lapsed bool
 	// checked is when the store was last asked on their account.
@@ -35,6 +37,7 @@ type witnessed struct {
 
 // Polls returns the leases to ask all controllers about, given what the leader's own voter hears.
 func (g *Grantor) Polls(now time.Duration, hears func(Owner) (short, timely bool)) (polls []Poll) {
+	g.polls = true
 	for _, l := range g.unended {
 		short, timely := hears(l.owner)
 		switch {
@@ -42,7 +45,7 @@ func (g *Grantor) Polls(now time.Duration, hears func(Owner) (short, timely bool
 			if l.sealed {
 				polls = append(polls, Poll{l.owner, l.lapsed})
 			}
-		case short && !timely || l.silent || !short && (!l.renewed || now-l.heard > fallback):
+		case short && !timely || l.silent || !short && !l.renewed || now-l.heard > fallback:
 			polls = append(polls, Poll{Owner: l.owner})
 		}
 	}
@@ -61,7 +64,7 @@ func (g *Grantor) Testify(now, asked time.Duration, t Testimony) {
 	if l.said == nil {
 		l.said = map[string]witnessed{}
 	}
-	l.said[t.Voter] = witnessed{t, asked, now}
+	l.said[t.Voter], l.polled = witnessed{t, asked, now}, max(l.polled, asked)
 	for i, name := range t.Voters {
 		if l.voters == nil {
 			l.term, l.voters = t.Term, make([]string, len(t.Voters))
@@ -114,7 +117,7 @@ func (g *Grantor) judge(now time.Duration, l *grant) {
 		return
 	}
 	l.unvoted, _ = l.most(func(w witnessed) bool { return recent(w) && overdue(w.Left, l.term) })
-	g.setSilent(l, l.unvoted || l.unheard)
+	g.judgeSilence(now, l)
 	if l.unvoted && (lapsed && !l.lapsed || now-l.checked >= beatEvery(l.term)) {
 		l.checked = now
 		g.check(now, l, lapsed, l.stored)

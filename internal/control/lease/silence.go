@@ -1,5 +1,7 @@
 package lease
 
+import "time"
+
 // A Silence says that a lease's worker has missed its renewals and may be dead, or that it has been heard again.
 // It is a hint, on which no safety rests.
 type Silence struct {
@@ -18,4 +20,35 @@ func (g *Grantor) setSilent(l *grant, silent bool) {
 		l.silent = silent
 		g.silences = append(g.silences, Silence{l.owner, silent})
 	}
+}
+
+// A leader that is busy misses renewals which have been sent. So its own silence ends a lease only once it has had the
+// time to look, and no controller hears that worker's beats. See journal/bugs/a-busy-leader-ends-leases.md.
+const (
+	// A leader that is late by stall seals nothing for catchUp.
+	stall, catchUp = time.Second, time.Second
+	// longestUnheard is for how long beats alone keep a lease open. Its actors are frozen for all but TTL of that.
+	longestUnheard = 30 * time.Second
+)
+
+// beats reports whether some voter has lately heard the worker, and most have not missed it.
+func (l *grant) beats(now time.Duration) bool {
+	if l.unvoted || now-l.heard >= longestUnheard {
+		return false
+	}
+	for _, w := range l.said {
+		if w.Voters != nil && w.Left > 0 && l.polled-w.asked < silence {
+			return true
+		}
+	}
+	return false
+}
+
+// missed reports whether the leader's silence is the worker's doing.
+func (g *Grantor) missed(now time.Duration, l *grant) bool {
+	return now-l.heard >= longestUnheard || !l.beats(now) && (!g.polls || l.polled >= l.heard+silence)
+}
+
+func (g *Grantor) judgeSilence(now time.Duration, l *grant) {
+	g.setSilent(l, l.unvoted || l.unheard && !l.beats(now))
 }

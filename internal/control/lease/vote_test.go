@@ -31,8 +31,10 @@ type world struct {
 	// cut has until when nothing gets between two places.
 	cut          map[[2]string]time.Duration
 	stoppedUntil time.Duration
-	loss         float64
-	delay        time.Duration
+	// Until busyUntil the leader gets to no renewal, and until stalledUntil to nothing.
+	busyUntil, stalledUntil time.Duration
+	loss                    float64
+	delay                   time.Duration
 	// frozen adds up the time for which the worker could run nothing.
 	frozen time.Duration
 	// plant breaks the protocol, to show that the test can fail.
@@ -130,6 +132,9 @@ func (w *world) work() {
 			continue
 		}
 		w.call("w", controller(w.leader), func() func() {
+			if w.now < max(w.busyUntil, w.stalledUntil) {
+				return func() {}
+			}
 			return done([]Verdict{Failed, Granted, Closed, Closed}[w.grantor.Renew(w.now, Owner{"w", a.Lease}, a.Seq)])
 		})
 	}
@@ -193,7 +198,9 @@ func (w *world) run(d time.Duration) error {
 		if w.now >= w.stoppedUntil {
 			w.work()
 		}
-		w.lead()
+		if w.now >= w.stalledUntil {
+			w.lead()
+		}
 		alive := false
 		for lease, deadline := range w.deadlines {
 			_, ended := w.ended[lease]
@@ -397,6 +404,35 @@ func TestAWorkerThatCanGetNoGrantLosesItsActors(t *testing.T) {
 	w := settled(t, 1)
 	w.part(time.Hour, "w", "store", "c1", "c2")
 	if err := w.run(2 * TTL); err != nil || len(w.ended) != 1 {
+		t.Errorf("ended: %v, error: %v", w.ended, err)
+	}
+}
+
+// The store refuses the worker meanwhile, as when a zone is lost with the leaders of both.
+func TestABusyLeaderEndsNoLiveLease(t *testing.T) {
+	const long = 12 * time.Second
+	for name, fault := range map[string]func(*world){
+		"busy":    func(w *world) { w.busyUntil = w.now + long },
+		"new":     func(w *world) { w.part(time.Hour, "c0", everyone...); w.elect(1); w.busyUntil = w.now + long },
+		"stalled": func(w *world) { w.part(long, "c0", everyone...); w.stalledUntil = w.now + long },
+	} {
+		for seed := range uint64(20) {
+			w := settled(t, seed)
+			w.part(long+time.Second, "w", "store")
+			fault(w)
+			if err := w.run(2 * long); err != nil || len(w.ended) > 0 {
+				t.Errorf("%s, seed %d: ended: %v, error: %v", name, seed, w.ended, err)
+				break
+			}
+		}
+	}
+}
+
+func TestBeatsAloneKeepNoLeaseForEver(t *testing.T) {
+	w := settled(t, 1)
+	w.part(time.Hour, "w", "store")
+	w.busyUntil = timers.Never
+	if err := w.run(longestUnheard + time.Second); err != nil || len(w.ended) != 1 {
 		t.Errorf("ended: %v, error: %v", w.ended, err)
 	}
 }

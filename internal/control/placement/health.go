@@ -75,7 +75,7 @@ func (n *node) shedding(a *actor) bool { return n.draining() || n.sick || n.shun
 
 // expels reports whether a worker's actors are to be taken from it without its help.
 func (s *Scheduler) expels(n *node) bool {
-	if n.evicting() && n.evict == Kill && (n.Stalled > 0 || s.now >= n.evictAt+killPatience) {
+	if n.evicting() && n.evict == Kill && (n.Stalled > 0 || s.now < n.graceEnds && n.silentAt != 0 || s.now >= n.evictAt+killPatience) {
 		return true
 	}
 	return n.sick && n.Stalled >= expelAfter && s.now >= n.sickAt+patience && s.now < n.current.heard+patience
@@ -114,6 +114,9 @@ func (s *Scheduler) expel(a *actor, t *tenure, epoch uint64) {
 	n := t.node
 	why := n.Name + " " + cmp.Or(n.Fault, "has not ended it")
 	if a.deposedFrom == t {
+		if n.evicting() {
+			s.grantor.EndGrace(s.now, t.owner)
+		}
 		s.seal(t)
 		a.reason = why
 		s.timers.Set(a, s.now+stopNoteGather)

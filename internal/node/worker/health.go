@@ -26,6 +26,8 @@ const (
 	// A disk that finishes other writes is only busy, unless the probe has waited for longestBusy.
 	// One that does not count its writes is taken for busy until longestUncounted.
 	longestBusy, longestUncounted = 5 * time.Minute, time.Minute
+	// longestWrite is how long a device that is known to crawl may take over one write: 8 MB at 130 KB/s.
+	longestWrite = time.Minute
 )
 
 // A health is why a worker should have no actors. The zero value says that it may.
@@ -58,6 +60,8 @@ type diskWatch struct {
 	// before is the count as that probe began. Uncounted says that the last to succeed did not change it, as with iostats off.
 	before    string
 	uncounted bool
+	// crawling is for how much longer the device counts as one whose single writes take seconds.
+	crawling time.Duration
 }
 
 func newDiskWatch(dir string) *diskWatch {
@@ -112,6 +116,9 @@ func (d *diskWatch) look() health {
 	}
 	uncounted := d.uncounted || count == ""
 	d.waited, d.stalled = d.waited+healthEvery, d.stalled+healthEvery
+	if d.crawling -= healthEvery; count != d.last && d.stalled > healthEvery && d.result != nil { // A thaw would have ended the probe too.
+		d.crawling = longestBusy
+	}
 	if count != d.last || uncounted {
 		d.last, d.stalled = count, 0
 	}
@@ -124,7 +131,11 @@ func (d *diskWatch) look() health {
 	if uncounted {
 		grace = longestUncounted
 	}
-	if stalled := max(d.stalled, d.waited-grace); stalled >= leastStall {
+	stalled := d.stalled
+	if d.crawling > 0 && stalled < longestWrite {
+		stalled = 0
+	}
+	if stalled = max(stalled, d.waited-grace); stalled >= leastStall {
 		return health{"has a disk that does not answer", stalled}
 	}
 	for _, broken := range []error{unix.EIO, unix.EROFS, unix.EUCLEAN} { // A full disk is no fault.

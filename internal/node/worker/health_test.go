@@ -63,6 +63,26 @@ func TestADeviceWhoseCountIsSwitchedOffIsNotTakenForHung(t *testing.T) {
 	})
 }
 
+func TestADiskThatCrawlsIsNotTakenForHung(t *testing.T) {
+	answer, writes := make(chan struct{}), 0
+	defer close(answer)
+	d := &diskWatch{probe: func() error { <-answer; return nil }, written: func() string { return fmt.Sprint(writes) }}
+	for _, seconds := range []int{3, 40, 8, 55} {
+		for range seconds {
+			if h := d.look(); h != (health{}) {
+				t.Fatalf("in a write of %d s it has %+v", seconds, h)
+			}
+		}
+		writes++
+	}
+	for range longestWrite / healthEvery {
+		d.look()
+	}
+	if h := d.look(); h.stalled != longestWrite {
+		t.Errorf("once it hangs it has %+v", h)
+	}
+}
+
 func TestAFailingDiskAndANewLimitAreFaults(t *testing.T) {
 	for want, c := range map[string]struct{ disk, limit error }{
 		"":           {disk: unix.ENOSPC},
