@@ -108,7 +108,9 @@ So a thread that was binding a function at its cut on Skylake would die on Ice L
 | Clear the header's bits only | Drops the AVX-512 registers, which follow those of MPX |
 | **Call 57 bytes in place of the `XRSTOR`, which convert the area as it is loaded** | Built. It meets only live areas, on any stack |
 
-The code goes into the padding behind the loader's own. About one build in 70 has too little, and stays as it was. Test: `TestAFunctionThatIsBeingBoundSurvivesTheLossOfMPX`.
+The code goes into the padding behind the loader's own. About one build in 70 has too little, and gets a page in the nearest gap below the loader, before the process gets its limits back.
+I passed over the loader's unused trampolines, since only its tables say which are unused; and over a far call in place of three instructions, since a signal's frame may return between those.
+Test: `TestAFunctionThatIsBeingBoundSurvivesTheLossOfMPX`, whose story `full` fills the padding of the running loader.
 
 **A thread's own `CPUID` faulting** was dropped at a restore. It is saved now, and only such an actor needs a host that has it (`TestAThreadKeepsItsCPUIDFaulting`).
 I first listed it among the host's features, as guard regions are. By reading, the last release's leader would then have kept every actor of a new worker off old ones. So "can" and "does" are two fields.

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
@@ -34,7 +36,7 @@ func widenTrampolines(s *state, procs map[pidns.ActorPID]*tracee.Process) error 
 	found := map[text][]trampoline.Site{}
 	for _, space := range s.Memory.Spaces {
 		p, loader := procs[space.Pids[0]], loaderOf(&space)
-		for _, m := range space.Mappings {
+		for i, m := range space.Mappings {
 			if m.File != loader || m.Kind != memory.PrivateFile || m.Prot&unix.PROT_EXEC == 0 {
 				continue
 			}
@@ -43,12 +45,13 @@ func widenTrampolines(s *state, procs map[pidns.ActorPID]*tracee.Process) error 
 			if _, known := found[key]; !known {
 				found[key], err = trampoline.Find(mappedFile(p, m), key.offset, key.length)
 			}
+			var reloads []uint64
 			for _, site := range found[key] {
 				at := m.Start + site.Offset - m.Offset
-				err = errors.Join(err, trampoline.Widen(p, at, task.SaveAreaSize(site.Mask)))
-				if s.CPU.HasMPX() && !LocalCPU().HasMPX() {
-					err = errors.Join(err, trampoline.DropMPX(p, at+site.Reload, m.End))
-				}
+				err, reloads = errors.Join(err, trampoline.Widen(p, at, task.SaveAreaSize(site.Mask))), append(reloads, at+site.Reload)
+			}
+			if s.CPU.HasMPX() && !LocalCPU().HasMPX() {
+				err = errors.Join(err, trampoline.DropMPX(p, reloads, m.End, func() (uint64, error) { return mapCodeNear(p, space.Mappings, i) }))
 			}
 			if err != nil {
 				return fmt.Errorf("pid %d: %w", p.NSPid, err)
@@ -56,6 +59,27 @@ func widenTrampolines(s *state, procs map[pidns.ActorPID]*tracee.Process) error 
 		}
 	}
 	return nil
+}
+
+// mapCodeNear maps a page that a relative call from mappings[i] reaches. It tries below that first, as a heap may grow above.
+func mapCodeNear(p *tracee.Process, mappings []memory.Mapping, i int) (uint64, error) {
+	var places []uint64
+	for _, m := range slices.Backward(mappings[:i+1]) {
+		places = append(places, m.Start-page.Size)
+	}
+	for _, m := range mappings[i:] {
+		places = append(places, m.End)
+	}
+	for _, at := range places {
+		if max(at+page.Size, mappings[i].End)-min(at, mappings[i].Start) > math.MaxInt32 {
+			continue
+		}
+		_, err := p.Call(unix.SYS_MMAP, at, page.Size, unix.PROT_READ|unix.PROT_EXEC, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_FIXED_NOREPLACE, -1, 0)
+		if _, refused := errors.AsType[unix.Errno](err); !refused {
+			return at, err
+		}
+	}
+	return 0, errors.New("no page is free within 2 GiB of its loader, so it needs a processor with MPX")
 }
 
 // loaderOf returns the file that binds a process's functions: its interpreter, or else its program.

@@ -115,10 +115,16 @@ func TestAFunctionThatIsBeingBoundSurvivesTheLossOfMPX(t *testing.T) {
 	if engine.LocalCPU().HasMPX() || !slices.Contains(engine.LocalCPU().Flags, "xsavec") {
 		t.Skip("this processor has MPX, or no XSAVEC")
 	}
+	for _, loader := range []string{"padded", "full"} {
+		t.Run(loader, func(t *testing.T) { loseMPX(t, loader) })
+	}
+}
+
+func loseMPX(t *testing.T, loader string) {
 	const source = "testdata/being_bound.c"
 	a := enginetest.New(t)
 	a.Install("/app/bound.so", enginetest.CompileC(t, source, "-DLIBRARY", "-shared", "-fPIC", "-Wl,-z,lazy"))
-	out := a.StartC(source)
+	out := a.StartC(source, loader)
 	out.Expect("ready")
 	a.Hold()
 	comeFromPoorerCPU(a) // That leaves room for the larger form.

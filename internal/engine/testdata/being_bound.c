@@ -39,8 +39,18 @@ void first_call(int wide) {
 }
 #else
 #include <dlfcn.h>
+#include <sys/auxv.h>
 
-int main(void) {
+// fill_padding makes the loader's code reach the end of its last page.
+static void fill_padding(void) {
+	Elf64_Ehdr *loader = (void *)getauxval(AT_BASE);
+	Elf64_Phdr *text = (void *)((char *)loader + loader->e_phoff);
+	while (!(text->p_flags & PF_X)) text++;
+	CHECK(pwrite(open("/proc/self/mem", O_WRONLY), "\xc3", 1, ((off_t)loader + text->p_vaddr + text->p_memsz - 1) | 4095) == 1);
+}
+
+int main(int argc, char **argv) {
+	if (!strcmp(argv[1], "full")) fill_padding();
 	await("ready");
 	void (*first_call)(int) = dlsym(dlopen("/app/bound.so", RTLD_LAZY), "first_call");
 	CHECK(first_call != NULL);

@@ -2,7 +2,9 @@ package trampoline
 
 import (
 	"bytes"
-	"encoding/binary"
+	"sync"
+
+	"github.com/stet-run/stet/internal/engine/detour"
 )
 
 // XSAVEC lists the bound registers in its area's header whether or not they are used, and XRSTOR faults on such a header
@@ -26,21 +28,35 @@ var reloadWithoutMPX = []byte{
 	0xc3, // RET
 }
 
-// DropMPX has a site's reload, at address, accept an area that a processor with MPX has written. The code for that goes into the
-// padding before end, where the mapping ends. It leaves alone code that the program has changed, or that has no such padding.
-func DropMPX(m Memory, address, end uint64) error {
-	const call = 0xe8
-	now, room := make([]byte, len(reload)), make([]byte, len(reloadWithoutMPX))
-	at := end - uint64(len(room))
-	if _, err := m.ReadAt(now, int64(address)); err != nil || !bytes.Equal(now, reload) {
-		return err
+// DropMPX has the reloads at these addresses accept an area that a processor with MPX has written. The code for that goes into the padding
+// before end, where their mapping ends, or else into a page nearby from newPage. It leaves alone code that the program has changed.
+func DropMPX(m Memory, reloads []uint64, end uint64, newPage func() (uint64, error)) error {
+	place := sync.OnceValues(func() (uint64, error) {
+		room := make([]byte, len(reloadWithoutMPX))
+		at := end - uint64(len(room))
+		_, err := m.ReadAt(room, int64(at))
+		if err != nil || !bytes.Equal(room, reloadWithoutMPX) && len(bytes.Trim(room, "\x00")) > 0 {
+			at, err = newPage()
+		}
+		if err == nil {
+			_, err = m.WriteAt(reloadWithoutMPX, int64(at))
+		}
+		return at, err
+	})
+	for _, address := range reloads {
+		now := make([]byte, len(reload))
+		if _, err := m.ReadAt(now, int64(address)); err != nil {
+			return err
+		} else if !bytes.Equal(now, reload) {
+			continue
+		}
+		at, err := place()
+		if err == nil {
+			_, err = m.WriteAt(detour.Branch(detour.Call, address, at), int64(address))
+		}
+		if err != nil {
+			return err
+		}
 	}
-	if _, err := m.ReadAt(room, int64(at)); err != nil || !bytes.Equal(room, reloadWithoutMPX) && len(bytes.Trim(room, "\x00")) > 0 {
-		return err
-	}
-	if _, err := m.WriteAt(reloadWithoutMPX, int64(at)); err != nil {
-		return err
-	}
-	_, err := m.WriteAt(binary.LittleEndian.AppendUint32([]byte{call}, uint32(at-address-uint64(len(reload)))), int64(address))
-	return err
+	return nil
 }
