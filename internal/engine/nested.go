@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/engine/kernel"
@@ -63,7 +65,7 @@ func (c *cutter) surveyNested(p *pause, k *capture) (err error) {
 	if err != nil {
 		return err
 	}
-	k.table.Namespaces, k.table.Mounts = survey, mounts.NewTable(sb, survey)
+	k.table.Namespaces, k.table.Mounts = survey, mounts.NewTable(sb, survey, p.Procs[0])
 	k.NestedIPC = map[nest.ID]*sysv.State{}
 	for id, members := range survey.Occupied(nest.IPC) {
 		if k.NestedIPC[id], err = sysv.CaptureNested(sb, members); err != nil {
@@ -165,6 +167,17 @@ func (t *Tree) beginNested(s *state, init *tracee.Process) (n *nestedRestore, er
 		}
 	}
 	return n, errors.Join(err, n.inEachIPC(func(st *sysv.State) error { return sysv.SkipUsedIDs(t.config.Sandbox, st) }))
+}
+
+// extract fills the files of each tmpfs, apart from the large ones.
+func (n *nestedRestore) extract(ctx context.Context, init *tracee.Process, src page.Source) error {
+	return n.ifMounts(func(m *mounts.Restorer) error {
+		files, err := m.Archived()
+		if err != nil {
+			return err
+		}
+		return errors.Join(n.shared.Extract(ctx, n.state.Shared, files, init, src), m.SetRights())
+	})
 }
 
 func (n *nestedRestore) ifMounts(f func(*mounts.Restorer) error) error {

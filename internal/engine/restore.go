@@ -95,6 +95,9 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 	}
 	nested, err := t.beginNested(s, init)
 	defer func() { err = errors.Join(err, nested.close()) }()
+	if err == nil {
+		err = nested.extract(ctx, init, src)
+	}
 	if err != nil {
 		return fmt.Errorf("sandboxes: %w", err)
 	}
@@ -141,10 +144,10 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		{"shared memory", objects.Finish},
 		{"attaches", func() error { return t.returnTurnstile(init) }},
 		{"start times", func() error { return t.lendStarts(init) }},
+		{"room for registers", func() error { return widenTrampolines(s, tree.Procs) }},
 		{"threads", func() error { return tree.Finish(task.Clocks{Monotonic: s.Monotonic, Boottime: s.Boottime}, t.clocks) }},
 		{"processor time", func() error { return carryUsage(ctx, s, tree.Procs, opener, src) }},
 		{"random numbers", func() error { return reseedAll(s, tree.Procs, opener) }},
-		{"room for registers", func() error { return widenTrampolines(s, tree.Procs) }},
 		{"sandboxes", nested.finish},
 		{"boot id", func() error { return t.announceFork(s) }},
 		{"sessions", func() error { return t.restoreSessions(s.Sessions) }},

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strconv"
@@ -11,8 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/script"
+	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/tracee/amd64"
-	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 // mostSkipped bounds the inode numbers that a restore uses up in one tmpfs, which takes about 3 µs each.
@@ -42,17 +43,42 @@ func (r *Restorer) fill(fs *FileSystem, root string) error {
 			names[n], placed[n] = root+e.Path, true
 		}
 	}
-	for _, n := range fs.Nodes {
-		if s.Add("chown", unix.SYS_LCHOWN, names[n], n.UID, n.GID); !n.is(unix.S_IFLNK) {
-			s.Add("chmod", unix.SYS_CHMOD, names[n], n.Mode&^unix.S_IFMT)
+	if _, err := s.Run(r.init); err != nil {
+		return fmt.Errorf("fill a tmpfs: %w", err)
+	}
+	maps.Copy(r.names, names)
+	return nil
+}
+
+// Archived returns the files that package shmem has to extract.
+func (r *Restorer) Archived() (files []shmem.RestoredFile, _ error) {
+	for n, name := range r.names {
+		if n.Size == 0 {
+			continue
+		}
+		var st unix.Stat_t
+		if err := r.withSource(name, func(fd int) error { return unix.Fstat(fd, &st) }); err != nil {
+			return nil, err
+		}
+		files = append(files, shmem.RestoredFile{ID: shmem.FileID{Device: st.Dev, Inode: st.Ino}, Path: name, Offset: n.Offset, Size: n.Size})
+	}
+	return files, nil
+}
+
+// SetRights gives the files in each tmpfs their owners, modes and attributes. It follows the extraction, as a write clears some.
+func (r *Restorer) SetRights() error {
+	var s script.Script
+	for n, name := range r.names {
+		if s.Add("chown", unix.SYS_LCHOWN, name, n.UID, n.GID); !n.is(unix.S_IFLNK) {
+			s.Add("chmod", unix.SYS_CHMOD, name, n.Mode&^unix.S_IFMT)
 		}
 	}
 	if _, err := s.Run(r.init); err != nil {
 		return fmt.Errorf("fill a tmpfs: %w", err)
 	}
-	for _, n := range fs.Nodes {
+	for n, name := range r.names {
 		if len(n.Xattrs) > 0 {
-			if err := r.withSource(names[n], func(fd int) error { return n.Xattrs.Write(r.sb, fd) }); err != nil {
+			if err := r.withSource(name, func(fd int) error { return n.Xattrs.Write(r.sb, fd) }); err != nil {
 				return err
 			}
 		}
@@ -65,16 +91,10 @@ func (n *Node) create(s *script.Script, name string) {
 	case n.is(unix.S_IFDIR):
 		s.Add("mkdir", unix.SYS_MKDIR, name, 0o700)
 	case n.is(unix.S_IFLNK):
-		s.Add("symlink", unix.SYS_SYMLINK, cmp.Or(string(n.Data), "."), name) // One that nothing can reach was not read.
-	case len(n.Data) > 0:
-		fd := s.Add("create", unix.SYS_OPEN, name, unix.O_CREAT|unix.O_WRONLY, 0o600)
-		s.Try("write", func(r inject.Result) error {
-			if r.Err == nil && int(r.Value) < len(n.Data) {
-				return unix.ENOSPC
-			}
-			return r.Err
-		}, unix.SYS_WRITE, fd, string(n.Data), len(n.Data))
-		s.Add("close", unix.SYS_CLOSE, fd)
+		s.Add("symlink", unix.SYS_SYMLINK, cmp.Or(string(n.Target), "."), name) // One that nothing can reach was not read.
+	case n.Size > 0:
+		s.Add("mknod", unix.SYS_MKNOD, name, n.Mode, 0)
+		s.Add("truncate", unix.SYS_TRUNCATE, name, n.Size)
 	default:
 		s.Add("mknod", unix.SYS_MKNOD, name, n.Mode, 0)
 	}

@@ -21,7 +21,8 @@ var loadView = sync.OnceValues(func() (*view, error) {
 	v.mountFields = v.mount.Add("mnt_parent", "mnt_mountpoint", "mnt.mnt_root", "mnt.mnt_sb", "mnt_ns", "mnt_id", "mnt_mounts.next", "mnt_child.next", "mnt.mnt_flags")
 	v.entryFields = v.entry.Add("d_parent", "d_inode", "d_children.first", "d_sib.next", "d_hash.pprev", "d_name.len", "d_name.name")
 	v.short = v.entry.Add("d_shortname|d_iname")
-	v.attrs = v.inode.Add("i_ino", "i_mode", "i_uid", "i_gid", "i_atime_sec", "i_atime_nsec", "i_mtime_sec", "i_mtime_nsec", "i_size", "i_acl", "i_default_acl", "i_link", "i_flctx")
+	v.attrs = v.inode.Add("i_ino", "i_mode", "i_uid", "i_gid", "i_atime_sec", "i_atime_nsec", "i_mtime_sec", "i_mtime_nsec", "i_size", "i_acl", "i_default_acl", "i_link", "i_flctx",
+		"i_nlink", "i_ctime_sec", "i_ctime_nsec", "i_writecount")
 	return v, errors.Join(kernel.Load(), v.mount.Prepare(), v.entry.Prepare(), v.inode.Prepare(),
 		kernel.Offsets(map[string]*uint64{"mount.mnt_mounts": &v.mountsAt, "mount.mnt_child": &v.siblingAt, "shmem_inode_info.xattrs": &v.xattrsAt}))
 })

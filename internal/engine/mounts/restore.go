@@ -28,7 +28,8 @@ type Restorer struct {
 	namespaces *nest.Restorer
 	// These are the actor's mount namespace, its root, and what it has at Bench.
 	home, root, underBench *os.File
-	ownPoints              []string // Where paths lead to its mounts.
+	ownPoints              []string         // Where paths lead to its mounts.
+	names                  map[*Node]string // A source path of each.
 
 	mu      sync.Mutex
 	absent  map[string]bool // The roots of the file systems that are yet to be made.
@@ -48,7 +49,7 @@ type coveredFile struct {
 // and have the actor's mounts so far. The caller must close the result.
 func Restore(s *State, sb *sandbox.Sandbox, init *tracee.Process, namespaces *nest.Restorer) (*Restorer, error) {
 	r := &Restorer{
-		State: s, sb: sb, init: init, namespaces: namespaces, changed: true,
+		State: s, sb: sb, init: init, namespaces: namespaces, changed: true, names: map[*Node]string{},
 		absent: map[string]bool{}, done: map[ID]bool{}, roots: map[ID]int{}, points: map[ID]int{}, covered: map[coveredFile]int{},
 	}
 	var errs [4]error

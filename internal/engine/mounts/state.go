@@ -102,9 +102,10 @@ type Node struct {
 	Number         uint64
 	Mode, UID, GID uint32
 	Atime, Mtime   [2]int64
-	// Data is a link's target, or a small file's content. Package shmem has that of the others.
-	Data   []byte
-	Xattrs xattr.List
+	Target         []byte // That of a link.
+	// Offset and Size place a file's content in the archive of package shmem. A large one may be an object there instead.
+	Offset, Size uint64
+	Xattrs       xattr.List
 }
 
 func (n *Node) is(kind uint32) bool { return n.Mode&unix.S_IFMT == kind }

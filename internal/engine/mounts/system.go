@@ -11,19 +11,13 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/helper"
 	"github.com/stet-run/stet/internal/engine/nest"
-	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/shmem"
-	"github.com/stet-run/stet/internal/engine/xattr"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // A tmpfs has nothing but the kernel's directory entries, so those are its whole tree, whatever is mounted on it.
-// No time stamp shows a write through a mapping, so every cut reads every small file.
-const (
-	maxEntries = 16384
-	// mostInline bounds the bytes of the small files that go into the state.
-	mostInline = 16 << 20
-)
+// A cut reads all of them. An entry costs the actor and the worker about a KiB each, and one with a long path counts as several.
+const maxEntries, usualPath = 1 << 20, 256
 
 // standIns takes the place of a superblock's address for the tmpfs that gets a copy of each mount's root that no path leads to.
 const standIns = 0
@@ -37,16 +31,10 @@ type system struct {
 	paths  map[uint64]string // By the address of a dentry, from the root.
 	taken  map[string]bool
 	walked map[uint64]bool
-	nodes  map[uint64]int // By the address of an inode.
+	nodes  map[uint64]int      // By the address of an inode.
+	links  map[uint64][]uint64 // The further dentries of an inode.
 	unread []unread
 	held   map[uint64]int // Descriptors, by the address of a dentry.
-}
-
-// An unread node has more than the kernel's memory readily shows.
-type unread struct {
-	*Node
-	dentry, size  uint64
-	xattrs, locks bool
 }
 
 func (t *Table) systemOf(super uint64) *system {
@@ -55,7 +43,7 @@ func (t *Table) systemOf(super uint64) *system {
 	}
 	s := &system{
 		FileSystem: &FileSystem{Type: "tmpfs"}, root: rootOf(len(t.state.FileSystems)),
-		paths: map[uint64]string{}, taken: map[string]bool{}, walked: map[uint64]bool{}, nodes: map[uint64]int{}, held: map[uint64]int{},
+		paths: map[uint64]string{}, taken: map[string]bool{}, walked: map[uint64]bool{}, nodes: map[uint64]int{}, links: map[uint64][]uint64{}, held: map[uint64]int{},
 	}
 	t.systems[super], t.state.FileSystems = s, append(t.state.FileSystems, s.FileSystem)
 	if super == standIns {
@@ -168,7 +156,7 @@ func (t *Table) walk(s *system, dentry uint64) {
 }
 
 func (t *Table) addEntry(s *system, dentry uint64, path string) {
-	if t.named++; t.named > maxEntries {
+	if t.named += 1 + len(path)/usualPath; t.named > maxEntries {
 		t.refuse("more than %d files in tmpfs mounts", maxEntries)
 	} else if len(s.root)+len(path) >= unix.PathMax {
 		t.refuse("a file in a tmpfs whose path is longer than %d bytes", unix.PathMax-len(s.root))
@@ -176,12 +164,15 @@ func (t *Table) addEntry(s *system, dentry uint64, path string) {
 	e := t.entry(dentry)
 	if _, known := s.nodes[e.inode]; !known {
 		s.nodes[e.inode], s.Nodes = len(s.Nodes), append(s.Nodes, t.readNode(s, dentry))
+	} else {
+		s.links[e.inode] = append(s.links[e.inode], dentry)
 	}
 	s.paths[dentry], s.taken[path] = path, true
 	s.Entries = append(s.Entries, Entry{Path: path, Node: s.nodes[e.inode], Deleted: e.deleted})
 }
 
 func (t *Table) readNode(s *system, dentry uint64) *Node {
+	const nanosecondBits = 1<<30 - 1 // A flag lies above them.
 	inode := t.entry(dentry).inode
 	row := t.Row(t.view.inode, inode, nil)
 	word := func(n int) uint64 { return row.Word(t.view.attrs, n) }
@@ -190,31 +181,29 @@ func (t *Table) readNode(s *system, dentry uint64) *Node {
 		Atime: [2]int64{int64(word(4)), int64(word(5))}, Mtime: [2]int64{int64(word(6)), int64(word(7))},
 	}}
 	if u.is(unix.S_IFLNK) && word(11) != 0 { // A short target is beside the inode.
-		u.Data = t.Bytes(word(11), int(min(word(8), unix.PathMax)))
+		u.Target = t.Bytes(word(11), int(min(word(8), unix.PathMax)))
 	} else if u.is(unix.S_IFREG) || u.is(unix.S_IFLNK) {
-		u.size = word(8)
+		u.file = shmem.File{
+			ID: shmem.FileID{Inode: inode}, Size: word(8), Links: word(13),
+			Changed: unix.Timespec{Sec: int64(word(14)), Nsec: int64(word(15) & nanosecondBits)}, Writable: int32(word(16)) > 0,
+		}
 	}
 	if s != t.systems[standIns] {
 		const notCached = ^uint64(0)
+		if u.file.Size > 0 {
+			dir := s.Nodes[s.nodes[t.entry(t.entry(dentry).parent).inode]]
+			u.file.ID, u.file.Directory = shmem.FileID{Device: s.device, Inode: u.Number}, shmem.FileID{Device: s.device, Inode: dir.Number}
+		}
 		at := t.Container("shmem_inode_info", "vfs_inode", inode) + t.view.xattrsAt
 		first := t.Pointer(at) // Of a tree, or of a list, which points at itself while it is empty.
 		u.xattrs = first != 0 && first != at || word(9) != 0 && word(9) != notCached || word(10) != 0 && word(10) != notCached
 	} else if u.Number = 0; u.is(unix.S_IFCHR) { // A terminal that has gone. Like it, a socket cannot be opened.
 		u.Mode ^= unix.S_IFCHR ^ unix.S_IFSOCK
 	}
-	if u.size > 0 || u.xattrs {
+	if u.file.Size > 0 || u.xattrs {
 		s.unread = append(s.unread, u)
 	}
 	return u.Node
-}
-
-// hold keeps a way to a file that no path may lead to.
-func (s *system) hold(dentry uint64, fd int) {
-	if _, held := s.held[dentry]; !held && s.Type == "tmpfs" {
-		if handle, err := unix.Open(selfLink(fd), unix.O_PATH|unix.O_CLOEXEC, 0); err == nil { // Otherwise a path is tried.
-			s.held[dentry] = handle
-		}
-	}
 }
 
 func selfLink(fd int) string { return "/proc/self/fd/" + strconv.Itoa(fd) }
@@ -237,113 +226,6 @@ func (t *Table) PathOf(dev, ino uint64) (string, bool) {
 	return "", false
 }
 
-// Capture reads the content of the small files in each tmpfs, and adds the others to large.
-// Call it last in the pause, before that set is captured.
-func (t *Table) Capture(large *shmem.Set) error {
-	if t == nil {
-		return nil
-	}
-	defer t.Close()
-	type job struct {
-		unread
-		dir          int
-		path, source string
-		inline       bool
-	}
-	var jobs []job
-	var inline uint64
-	for _, s := range t.systems {
-		for _, u := range s.unread {
-			j := job{unread: u, source: s.root + s.paths[u.dentry], inline: u.size <= shmem.LargestInline && inline < mostInline}
-			if j.dir, j.path = t.wayTo(s, u.dentry); j.inline {
-				inline += u.size
-			}
-			if j.dir >= 0 {
-				jobs = append(jobs, j)
-			}
-		}
-	}
-	if err := t.errLocked(); err != nil {
-		return err
-	}
-	return parallel.Each(jobs, 64, func(j job) error {
-		if j.inline && j.is(unix.S_IFREG) && !j.xattrs && !j.locks && j.path != "" { // Most are so, and take half the calls.
-			return j.readFrom(openBelowFor(j.dir, j.path, unix.O_RDONLY|unix.O_NOATIME|unix.O_NONBLOCK))
-		}
-		handle, err := openBelow(j.dir, j.path)
-		if err == nil {
-			defer unix.Close(handle)
-			if err = j.read(t.sb, handle, j.inline); err == nil && j.is(unix.S_IFREG) && !j.inline {
-				err = large.AddFile(handle, j.source)
-			}
-		}
-		if err != nil {
-			return fmt.Errorf("file %q in a tmpfs: %w", j.path, err)
-		}
-		return nil
-	})
-}
-
-// wayTo returns a descriptor, and the path from there to an entry of s. It returns -1 if no program can ever reach that.
-func (t *Table) wayTo(s *system, dentry uint64) (dir int, path string) {
-	if handle, held := s.held[dentry]; held {
-		return handle, ""
-	}
-	var covered *sighting
-	for _, m := range s.mounts {
-		path, ok := below(s.root+s.paths[dentry], m.Source)
-		if !ok || !m.reachable(path) || t.entry(dentry).deleted && m.root != dentry {
-			continue
-		}
-		if covered = m; m.Namespace != 0 && m.top.lookUp(m.fromTop+path, false) == m && m.top.lookUp("", false) == m.top {
-			return t.openRoot(m.Namespace), m.fromTop + path
-		}
-	}
-	for above, handle := range s.held {
-		if path, ok := below(s.paths[dentry], s.paths[above]); ok && t.holds(handle, path, dentry) {
-			return handle, path
-		}
-	}
-	if covered != nil && covered.top.lookUp("", false) != covered.top {
-		t.await("a mount covers the root of a sandbox that has files in a tmpfs")
-	} else if covered != nil {
-		t.refuse("the file %q in a tmpfs, which another mount covers or which has been detached", s.paths[dentry])
-	}
-	return -1, ""
-}
-
-// holds reports whether a path from dir leads to that entry.
-func (t *Table) holds(dir int, path string, dentry uint64) bool {
-	fd, err := openBelow(dir, path)
-	if err != nil {
-		return false
-	}
-	defer unix.Close(fd)
-	return t.Field("file", t.File(fd), "f_path.dentry") == dentry
-}
-
-func (t *Table) openRoot(id nest.ID) int {
-	if fd, ok := t.roots[id]; ok {
-		return fd
-	}
-	members := t.survey.Occupied(nest.Mount)[id]
-	if members == nil {
-		t.refuse("a mount namespace without a process")
-		return -1
-	}
-	namespace, err := nest.Open(members[0], nest.Mount)
-	if err == nil {
-		defer unix.Close(namespace)
-		err = onMountThread(namespace, func() error {
-			fd, err := unix.Open("/", unix.O_PATH|unix.O_CLOEXEC, 0)
-			t.roots[id] = fd
-			return err
-		})
-	}
-	t.Err = errors.Join(t.Err, err)
-	return t.roots[id]
-}
-
 // onMountThread runs f on a thread of its own, which begins in the mount namespace behind a descriptor.
 func onMountThread(namespace int, f func() error) error {
 	return helper.OnOwnThread(func() error {
@@ -364,33 +246,4 @@ func openBelow(dir int, path string) (int, error) {
 
 func openBelowFor(dir int, path string, flags uint64) (int, error) {
 	return unix.Openat2(dir, "."+path, &unix.OpenHow{Flags: flags | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS})
-}
-
-// read fills in the node from a handle on it. It leaves out a file's content unless that is to be inline.
-func (u unread) read(sb *sandbox.Sandbox, handle int, inline bool) (err error) {
-	if u.xattrs {
-		if u.Xattrs, err = xattr.Read(sb, handle); err != nil {
-			return err
-		}
-	}
-	if u.size == 0 || u.is(unix.S_IFREG) && !inline {
-		return nil
-	}
-	if u.is(unix.S_IFLNK) {
-		u.Data = make([]byte, u.size)
-		_, err = unix.Readlinkat(handle, "", u.Data)
-		return err
-	}
-	return u.readFrom(shmem.OpenToRead(handle))
-}
-
-// readFrom takes the results of an open.
-func (u unread) readFrom(fd int, err error) error {
-	if err != nil {
-		return err
-	}
-	defer unix.Close(fd)
-	u.Data = make([]byte, u.size)
-	_, err = unix.Pread(fd, u.Data, 0)
-	return err
 }

@@ -20,6 +20,7 @@ import (
 type Table struct {
 	sb     *sandbox.Sandbox
 	survey *nest.Survey
+	init   *tracee.Process
 	plain  sync.Map // Has the address of each vfsmount that is known to be none of this package's.
 
 	mu sync.Mutex
@@ -27,10 +28,11 @@ type Table struct {
 	own     *ownMounts // Read when it is first needed.
 	seen    map[uint64]*sighting
 	systems map[uint64]*system // By the address of the superblock.
-	roots   map[nest.ID]int    // Descriptors for the roots of namespaces.
 	named   int                // The entries of every tmpfs.
 	state   State
 	refusal error
+	// These have descriptors: for the roots of trees, and for those of mounts without what covers them.
+	tops, uncovered map[*sighting]int
 }
 
 // A sighting is a [Mount] while it is being captured.
@@ -38,7 +40,9 @@ type sighting struct {
 	*Mount
 	mount
 	id       ID
+	above    *sighting // Its parent.
 	children []*sighting
+	entered  bool // A program holds a directory of the detached tree whose top it is.
 	// top is that of its tree, and base the nearest one up that is not locked to its parent. Their paths lead from there to it.
 	top, base         *sighting
 	fromTop, fromBase string
@@ -48,8 +52,11 @@ type sighting struct {
 }
 
 // NewTable returns an empty table for the stopped tree of a survey.
-func NewTable(sb *sandbox.Sandbox, survey *nest.Survey) *Table {
-	return &Table{sb: sb, survey: survey, reader: newReader(), seen: map[uint64]*sighting{}, systems: map[uint64]*system{}, roots: map[nest.ID]int{}}
+func NewTable(sb *sandbox.Sandbox, survey *nest.Survey, init *tracee.Process) *Table {
+	return &Table{
+		sb: sb, survey: survey, init: init, reader: newReader(),
+		seen: map[uint64]*sighting{}, systems: map[uint64]*system{}, tops: map[*sighting]int{}, uncovered: map[*sighting]int{},
+	}
 }
 
 // AddNamespaces adds the mounts of each namespace that has a process.
@@ -110,7 +117,7 @@ func (t *Table) addTree(top mount, in nest.ID) {
 	var all []*sighting
 	var add func(m mount, parent *sighting, origin *ownMount, at string)
 	add = func(m mount, parent *sighting, origin *ownMount, at string) {
-		s := &sighting{Mount: &Mount{Namespace: in, At: at, Flags: m.flags & savedFlags, Implied: origin != nil}, mount: m, origin: origin}
+		s := &sighting{Mount: &Mount{Namespace: in, At: at, Flags: m.flags & savedFlags, Implied: origin != nil}, mount: m, above: parent, origin: origin}
 		t.state.Mounts, all = append(t.state.Mounts, s.Mount), append(all, s)
 		s.id, s.top, s.base, t.seen[m.address] = ID(len(t.state.Mounts)), s, s, s
 		if parent != nil {
@@ -285,6 +292,10 @@ func (t *Table) Locate(fd int) (at Location, _ error) {
 		at.Path = t.pathIn(s.system, dentry)
 		s.system.hold(dentry, fd)
 	}
+	if s.Namespace == 0 && t.typeOf(dentry) == unix.S_IFDIR {
+		s.top.entered = true
+		t.holdTop(s, fd)
+	}
 	at.Deleted = at.Deleted || at.Entry != "" && t.ofReaped(dentry)
 	path, within := below(at.Path, s.Source)
 	switch {
@@ -331,7 +342,8 @@ func (t *Table) Close() {
 	for _, s := range t.systems {
 		closeAll(s.held)
 	}
-	closeAll(t.roots)
+	closeAll(t.tops)
+	closeAll(t.uncovered)
 }
 
 func closeAll[K comparable](fds map[K]int) {

@@ -61,6 +61,27 @@ read a; printf changed 1<>large; md5sum large >sum; echo changed; read a; md5sum
 	out.Succeed()
 }
 
+func TestATmpfsWithManyFilesIsSaved(t *testing.T) {
+	t.Parallel()
+	a := newActor(t)
+	out := a.Start(inBubblewrap(`mkdir small medium large
+seq 17000 | split -l 1 -a 4 - small/; seq 6000000 | split -b 20000 -a 4 - medium/
+seq 1100 | split -l 1 -a 4 - large/; truncate -s 1025K large/*
+sum() { find small medium large -type f | sort | xargs cat | cksum; du -s small medium large; }
+echo ready; read a; printf changed 1<>medium/aaab; rm medium/aaac; seq 9000 >>small/aaab; truncate -s 5 medium/aaad
+before=$(sum); echo changed; read a; test "$before" = "$(sum)"`)...)
+	out.Expect("ready\n")
+	a.Move()
+	out.Send("\n")
+	out.Expect("changed\n")
+	if cut := a.Cut(); a.Written > 1<<20 || cut.Hashed > 1<<20 {
+		t.Errorf("after few changes a cut wrote %d bytes, and its pause hashed %d", a.Written, cut.Hashed)
+	}
+	a.Failover()
+	out.Send("\n")
+	out.Succeed()
+}
+
 func TestAMountThatAWorkerHasLeftIsMadeByTheNext(t *testing.T) {
 	t.Parallel()
 	a := newActor(t)
@@ -145,7 +166,7 @@ func BenchmarkPause(b *testing.B) {
 	files := func(n int) []string { return inBubblewrap(fmt.Sprintf("seq %d | split -l 1 -a 4; %s", n, rest)) }
 	for name, command := range map[string][]string{
 		"denied": {"sh", "-c", rest}, "none": {"sh", "-c", rest}, "bubblewrap": inBubblewrap(rest),
-		"1000 files": files(1000), "8000 files": files(8000), "256 MiB": inBubblewrap("head -c 256m /dev/urandom >large; " + rest),
+		"headers": inBubblewrap("cp -r /usr/include .; " + rest), "1000 files": files(1000), "8000 files": files(8000), "256 MiB": inBubblewrap("head -c 256m /dev/urandom >large; " + rest),
 	} {
 		b.Run(name, func(b *testing.B) {
 			a := newActor(b)

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -33,7 +34,8 @@ type Set struct {
 	members []*member
 	byKey   map[key]ID
 	nested  map[uint64]bool // The inodes of the segments in other namespaces than the actor's.
-	hashed  uint64
+
+	hashed, large atomic.Uint64
 }
 
 type member struct {
@@ -45,7 +47,10 @@ type member struct {
 }
 
 // Begin starts a cut. The caller must close the set.
-func (t *Tracker) Begin() *Set { return &Set{tracker: t, byKey: map[key]ID{}} }
+func (t *Tracker) Begin() *Set {
+	t.archive.begin()
+	return &Set{tracker: t, byKey: map[key]ID{}}
+}
 
 // Ahead stages what has changed in the objects that the running processes hold,
 // so that the pause has little to copy. It is only a head start: what it misses,
@@ -67,7 +72,7 @@ func (t *Tracker) Ahead(ctx context.Context, pids []pidns.HostPID) error {
 		s.addAllIn(fmt.Sprintf("/proc/%d/fd/", pid))
 	}
 	if t.sandbox.Nests() {
-		s.addLargeFiles(pids)
+		s.addFiles(pids)
 	}
 	_ = s.update(nil, false) // an object may shrink under it; Capture repeats any lasting error
 	return ctx.Err()
@@ -181,7 +186,7 @@ func (s *Set) update(writes *Writes, inPause bool) error {
 		} else if m.Path == "" && mirror.recent {
 			suspects = writes.suspects(m)
 		}
-		s.hashed += suspects.Intersect(page.Ranges{{End: m.Size}}).Len()
+		s.hashed.Add(suspects.Intersect(page.Ranges{{End: m.Size}}).Len())
 		g.Go(func() error {
 			err := mirror.update(s.tracker.stage, m.fd, m.Size, mapped, suspects)
 			if mirror.recent, mirror.whole = err == nil, err == nil; m.Memfd != nil && inPause {
@@ -194,13 +199,16 @@ func (s *Set) update(writes *Writes, inPause bool) error {
 }
 
 // Hashed returns at most how many bytes Capture has had to look at.
-func (s *Set) Hashed() uint64 { return s.hashed }
+func (s *Set) Hashed() uint64 { return s.hashed.Load() }
 
 // Finish returns the saved form of a captured set, and the spaces that it needs.
 func (s *Set) Finish() (state *State, spaces []string) {
 	state = &State{}
 	for _, m := range s.members {
 		state.Objects, spaces = append(state.Objects, m.Object), append(spaces, m.Space)
+	}
+	if state.Archive = s.tracker.archive.finish(); state.Archive != "" {
+		spaces = append(spaces, state.Archive)
 	}
 	s.Close()
 	for k := range s.tracker.mirrors {

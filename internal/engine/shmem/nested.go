@@ -1,7 +1,6 @@
 package shmem
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 
@@ -19,16 +18,6 @@ import (
 func inodeAddress(fd int) uint64 {
 	var r kernel.Reader
 	return r.Field("file", r.File(fd), "f_inode")
-}
-
-// AddFile adds a file of a tmpfs, which a restore finds empty at path.
-func (s *Set) AddFile(fd int, path string) error {
-	var st unix.Stat_t
-	if err := unix.Fstat(fd, &st); err != nil || st.Mode&unix.S_IFMT != unix.S_IFREG {
-		return cmp.Or[error](err, unix.EINVAL)
-	}
-	_, err := s.add(fd, &st, key{address: inodeAddress(fd)}, Object{Path: path})
-	return err
 }
 
 // AddNamespace adds the segments of an IPC namespace that a program has made. It must come before any Add.

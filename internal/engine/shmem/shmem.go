@@ -29,6 +29,8 @@ type ID int
 type State struct {
 	// Objects[i] has the ID i+1.
 	Objects []Object `cbor:",omitempty"`
+	// Archive is the space of the files that were given to [Set.Archive].
+	Archive string `cbor:",omitempty"`
 }
 
 // An Object is shared anonymous memory, unless Memfd, Segment or Path is set.
@@ -73,6 +75,7 @@ type Tracker struct {
 	stage   *stage.Stage
 	sandbox *sandbox.Sandbox
 	mirrors map[key]*mirror
+	archive archive
 
 	// Namespaces has, during a restore, those that the actor has made.
 	Namespaces *nest.Restorer
@@ -81,7 +84,7 @@ type Tracker struct {
 // NewTracker returns a tracker that knows no object yet.
 func NewTracker(st *stage.Stage, sb *sandbox.Sandbox) *Tracker {
 	_, _ = leaseOffsets() // too slow for a pause
-	return &Tracker{stage: st, sandbox: sb, mirrors: map[key]*mirror{}}
+	return &Tracker{stage: st, sandbox: sb, mirrors: map[key]*mirror{}, archive: archive{stage: st}}
 }
 
 // Close lets go of the objects that Ahead opened for a cut that did not follow.

@@ -3,6 +3,7 @@ package shmem
 import (
 	"errors"
 	"os"
+	"sync"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -16,25 +17,87 @@ import (
 // a truncation, or through a description that is open for writing, which a mapping keeps open. The kernel
 // counts those, and tells a watcher of a truncation or of a description's end before it counts that off.
 
-// rests reports whether the file behind fd has not changed since the last call for it.
-func rests(fd int, inode uint64) bool {
+// A large file has a watch of its own. The others share their directory's, and their change times show a truncation.
+const (
+	largeFile     = 1 << 20
+	maxLargeFiles = MaxObjects / 2
+	// maxWatched bounds the directories, as all actors of a host draw on root's supply of watches.
+	maxWatched = 8192
+	// These bound the entries that Ahead looks at, and the directories that it has open.
+	mostAhead, deepestAhead = 1 << 18, 64
+)
+
+// keepWatch has the next of some events end a watch on fd, and reports whether that existed already.
+func keepWatch(fd int, events uint32) (existed bool, _ error) {
 	watcher, err := hostproc.Watcher()
-	if err != nil {
-		return false
+	if err == nil {
+		_, err = unix.InotifyAddWatch(watcher, selfLink(fd), events|unix.IN_ONESHOT|unix.IN_MASK_CREATE)
 	}
-	var r kernel.Reader
-	writers := int32(r.Field("inode", inode, "i_writecount"))
-	const once = unix.IN_MODIFY | unix.IN_CLOSE_WRITE | unix.IN_ONESHOT | unix.IN_MASK_CREATE
-	_, err = unix.InotifyAddWatch(watcher, selfLink(fd), once)
-	return errors.Is(err, unix.EEXIST) && writers <= 0 && r.Err == nil
+	if errors.Is(err, unix.EEXIST) {
+		return true, nil
+	}
+	return false, err
 }
 
-// LargestInline is the size above which a file of a tmpfs should be given to [Set.AddFile].
-const LargestInline = 16 << 10
+func writable(inode uint64) bool {
+	var r kernel.Reader
+	return int32(r.Field("inode", inode, "i_writecount")) > 0 || r.Err != nil
+}
 
-// addLargeFiles adds those in the tmpfs mounts of running processes, as far as paths lead to them.
-func (s *Set) addLargeFiles(pids []pidns.HostPID) {
-	seen, left := map[string]bool{}, 8*MaxObjects
+// rests reports whether the file behind fd has not changed since the last call for it.
+func rests(fd int, inode uint64) bool {
+	open := writable(inode)
+	existed, _ := keepWatch(fd, unix.IN_MODIFY|unix.IN_CLOSE_WRITE) // Without one it is hashed.
+	return existed && !open
+}
+
+// Watch lets later cuts know which archived files of a directory are at rest. It comes before they are archived.
+func (s *Set) Watch(dir int) (id FileID) {
+	a := &s.tracker.archive
+	var st unix.Stat_t
+	if unix.Fstat(dir, &st) != nil {
+		return id
+	}
+	id = FileID{st.Dev, st.Ino}
+	a.mu.Lock()
+	w, known := a.watches[id]
+	full := len(a.watches) >= maxWatched
+	a.mu.Unlock()
+	if full && !known {
+		return id
+	}
+	existed, err := keepWatch(dir, unix.IN_CLOSE_WRITE)
+	if w.seen = a.pass; err != nil {
+		w = watch{}
+	} else if !existed || w.number == 0 {
+		w.number = a.made.Add(1)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.watches[id] = w
+	return id
+}
+
+// Large reports whether [Set.AddLarge] may take it.
+func (f File) Large() bool { return f.Size > largeFile }
+
+// AddLarge tries to make an object of a file, which a restore finds empty at path. fd may be O_PATH. One that it does not take must be archived.
+func (s *Set) AddLarge(f File, fd int, path string) bool {
+	a := &s.tracker.archive
+	a.mu.Lock()
+	archived := a.slots[f.ID] != nil && a.slots[f.ID].Len() >= f.Size
+	a.mu.Unlock()
+	var st unix.Stat_t
+	if archived || !f.Large() || s.large.Add(1) > maxLargeFiles || unix.Fstat(fd, &st) != nil {
+		return false
+	}
+	_, err := s.add(fd, &st, key{address: inodeAddress(fd)}, Object{Path: path})
+	return err == nil
+}
+
+// addFiles adds those in the tmpfs mounts of running processes, as far as paths lead to them.
+func (s *Set) addFiles(pids []pidns.HostPID) {
+	seen, left := map[string]bool{}, mostAhead
 	for i, pid := range append([]pidns.HostPID{s.tracker.sandbox.Pid()}, pids...) {
 		namespace, _ := os.Readlink(hostproc.Path(pid, "ns/mnt")) // One that has gone has no mounts.
 		known := seen[namespace]
@@ -46,15 +109,15 @@ func (s *Set) addLargeFiles(pids []pidns.HostPID) {
 		for _, m := range mounts {
 			if err == nil && m.FSType == "tmpfs" && !seen[m.MajorMinorVer+m.Root] {
 				seen[m.MajorMinorVer+m.Root] = true
-				s.addLargeFilesIn(root, m.MountPoint, unix.RESOLVE_IN_ROOT, &left)
+				s.addFilesIn(root, m.MountPoint, unix.RESOLVE_IN_ROOT, 0, &left)
 			}
 		}
 		root.Close()
 	}
 }
 
-// addLargeFilesIn looks at up to left entries, and counts those off.
-func (s *Set) addLargeFilesIn(parent *os.File, name string, resolve uint64, left *int) {
+// addFilesIn looks at up to left entries, and counts those off.
+func (s *Set) addFilesIn(parent *os.File, name string, resolve uint64, depth int, left *int) {
 	how := unix.OpenHow{Flags: unix.O_DIRECTORY | unix.O_NOATIME | unix.O_CLOEXEC, Resolve: resolve | unix.RESOLVE_NO_SYMLINKS}
 	fd, err := unix.Openat2(int(parent.Fd()), name, &how)
 	if err != nil {
@@ -62,20 +125,43 @@ func (s *Set) addLargeFilesIn(parent *os.File, name string, resolve uint64, left
 	}
 	dir := os.NewFile(uintptr(fd), name)
 	defer dir.Close()
-	if fs := new(unix.Statfs_t); unix.Fstatfs(fd, fs) != nil || fs.Type != unix.TMPFS_MAGIC || *left <= 0 {
+	if fs := new(unix.Statfs_t); unix.Fstatfs(fd, fs) != nil || fs.Type != unix.TMPFS_MAGIC || *left <= 0 || depth > deepestAhead {
 		return
 	}
 	entries, _ := dir.ReadDir(*left) // The pause finds the rest.
 	*left -= len(entries)
+	watch := sync.OnceValue(func() FileID { return s.Watch(fd) })
 	for _, e := range entries {
-		var st unix.Stat_t
 		if e.IsDir() {
-			s.addLargeFilesIn(dir, e.Name(), unix.RESOLVE_NO_XDEV, left)
-		} else if unix.Fstatat(fd, e.Name(), &st, unix.AT_SYMLINK_NOFOLLOW) != nil || st.Size <= LargestInline {
-			continue
-		} else if file, err := unix.Openat2(fd, e.Name(), &unix.OpenHow{Flags: unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_XDEV}); err == nil {
-			_ = s.AddFile(file, e.Name())
-			unix.Close(file)
+			s.addFilesIn(dir, e.Name(), unix.RESOLVE_NO_XDEV, depth+1, left)
+		} else if e.Type().IsRegular() {
+			s.addFile(fd, watch(), e.Name())
 		}
+	}
+}
+
+func (s *Set) addFile(dir int, id FileID, name string) {
+	var st unix.Stat_t
+	file := func() File {
+		return File{ID: FileID{st.Dev, st.Ino}, Directory: id, Size: uint64(st.Size), Links: st.Nlink, Changed: st.Ctim}
+	}
+	if unix.Fstatat(dir, name, &st, unix.AT_SYMLINK_NOFOLLOW) != nil || st.Size == 0 {
+		return
+	} else if _, done := s.Archived(file()); done {
+		return
+	}
+	handle, err := unix.Openat2(dir, name, &unix.OpenHow{Flags: unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_XDEV})
+	if err != nil {
+		return
+	}
+	defer unix.Close(handle)
+	if unix.Fstat(handle, &st) != nil || st.Mode&unix.S_IFMT != unix.S_IFREG || st.Size == 0 || s.AddLarge(file(), handle, name) {
+		return
+	}
+	if fd, err := OpenToRead(handle); err == nil {
+		f := file()
+		f.Writable = writable(inodeAddress(fd))
+		_, _ = s.Archive(f, fd) // The pause repeats any lasting error.
+		unix.Close(fd)
 	}
 }

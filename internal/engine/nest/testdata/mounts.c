@@ -107,13 +107,74 @@ static void tmpfs(void) {
 	CHECK(!statvfs(".", &fs) && fs.f_blocks * fs.f_bsize == 8 << 20 && !mkdir("dir/new", 0700) && read(watcher, buf, sizeof buf) > 0);
 }
 
+// poke writes through a mapping that it has read first, which changes no time stamp.
+static void poke(volatile char *mapped) { *mapped += 1; }
+
+static char *map(const char *path) {
+	int fd = open(path, O_RDWR);
+	char *mapped = mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+	CHECK(mapped != MAP_FAILED && !close(fd));
+	return mapped;
+}
+
+static void quiet(void) {
+	static const char *const files[] = {"closed/f", "open/f", "linked/f", "relinked/f", "cut/f"};
+	enter(0, CLONE_NEWNS);
+	CHECK(!mount("none", "/mnt", "tmpfs", 0, NULL) && !chdir("/mnt"));
+	for (int i = 0; i < 5; i++) {
+		CHECK(!mkdir(strtok(strdup(files[i]), "/"), 0700));
+		put(files[i], "a");
+	}
+	char *lasting = map("open/f"), *brief;
+	CHECK(!link("linked/f", "other") && !chmod("closed/f", 04755) && !usleep(50000));
+	cut();
+	cut();
+	poke(lasting);
+	poke(brief = map("closed/f")), munmap(brief, 1);
+	poke(brief = map("other")), munmap(brief, 1);
+	CHECK(!link("relinked/f", "brief"));
+	poke(brief = map("brief")), munmap(brief, 1);
+	CHECK(!unlink("brief") && !truncate("cut/f", 0) && !truncate("cut/f", 1));
+	restore_twice();
+	for (int i = 0; i < 5; i++) CHECK(!strcmp(get(files[i]), i < 4 ? "b" : ""));
+	struct stat st;
+	CHECK(!stat("closed/f", &st) && st.st_mode & S_ISUID);
+}
+
+static void cover(const char *path) { CHECK(!mount("none", path, "tmpfs", 0, NULL)); }
+
+static void covered(void) {
+	enter(0, CLONE_NEWNS);
+	cover("/mnt");
+	CHECK(!mkdir("/mnt/a", 0700) && !mkdir("/mnt/a/b", 0700) && !mkdir("/mnt/a/gone", 0700) && !mkdir("/mnt/kept", 0700));
+	put("/mnt/a/b/f", "1");
+	cover("/mnt/a/b"), put("/mnt/a/b/f", "2");
+	cover("/mnt/a/b"), put("/mnt/a/b/f", "3");
+	bind_at("/dev/null", "/mnt/a/b/f", 0);
+	// Only the second name of this file can still be reached.
+	cover("/mnt/a/gone"), put("/mnt/a/gone/f", "6");
+	CHECK(!mkdir("/mnt/a/gone/d", 0700) && !link("/mnt/a/gone/f", "/mnt/a/gone/d/f"));
+	bind_at("/mnt/a/gone/d", "/mnt/kept", 0);
+	CHECK(!umount("/mnt/a/gone"));
+	cover("/mnt/a"), put("/mnt/a/f", "4");
+	cover("/mnt"), put("/mnt/f", "5");
+	restore_twice();
+	CHECK(*get("/mnt/f") == '5' && !umount("/mnt") && *get("/mnt/a/f") == '4' && !umount("/mnt/a") && !umount("/mnt/a/b/f"));
+	CHECK(*get("/mnt/a/b/f") == '3' && !umount("/mnt/a/b") && *get("/mnt/a/b/f") == '2' && !umount("/mnt/a/b") && *get("/mnt/a/b/f") == '1');
+	CHECK(*get("/mnt/kept/f") == '6');
+}
+
 static void detached(void) {
 	enter(0, CLONE_NEWNS);
 	put("/tmp/replaced", "old"), put("/tmp/point", "");
 	bind_at("/tmp/replaced", "/tmp/point", MS_RDONLY);
 	CHECK(!unlink("/tmp/replaced") && !mount("none", "/mnt", "tmpfs", 0, NULL) && !chdir("/mnt") && !umount2("/mnt", MNT_DETACH));
 	put("file", "text");
+	cover("/mnt"), put("/mnt/held", "held"), put("/mnt/lost", "lost");
+	int held = open("/mnt/held", O_RDONLY);
+	CHECK(!mkdir("below", 0700) && !chdir("below") && !umount2("/mnt", MNT_DETACH));
 	restore_twice();
+	CHECK(read(held, (char[8]){0}, 8) == 4 && !chdir(".."));
 	CHECK(!strcmp(get("../file"), "text") && access("/mnt/file", F_OK) && !strcmp(get("/tmp/point"), "old"));
 }
 
@@ -193,6 +254,6 @@ static void unavailable(void) {
 int main(int argc, char **argv) {
 	return run_named((struct test[]){
 		{"binds", binds}, {"locks", locks}, {"tmpfs", tmpfs}, {"detached", detached}, {"terminals", terminals}, {"dead", dead},
-		{"pinned", pinned}, {"unavailable", unavailable},
+		{"quiet", quiet}, {"covered", covered}, {"pinned", pinned}, {"unavailable", unavailable},
 	}, argv);
 }

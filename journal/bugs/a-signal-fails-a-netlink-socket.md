@@ -1,0 +1,33 @@
+# A signal fails `socket(AF_NETLINK)`
+
+**Open:** `TestKnownASignalFailsANetlinkSocket`. A sandbox must not get a netlink socket of its own network, so [that call waits for the worker](../nested-sandboxes.md#keeping-the-rest-of-the-kernel-closed), in every actor.
+The kernel ends that wait with `ERESTARTSYS`, which a handler without `SA_RESTART` turns into `EINTR`.
+
+## Tried
+
+A program of 25 lines answered its own notifications as fast as it could. It made 100,000 sockets under a timer of 1 kHz, on Linux 7.3 and a busy host.
+
+| Way | Outcome |
+|---|---|
+| As the worker does | 1,303 failed, for 6,988 signals |
+| `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` | 997 for 7,741. It guards only the time after the call is taken. It would also keep a pause from stopping a thread that waits for a mount |
+| `SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP` | 321 for 1,207. The run is shorter, and a signal is no less likely to hit |
+| Both | 224 for 1,144 |
+| A second filter with a listener, for sandboxes alone | `EBUSY` while the first listener is open |
+| A second filter that notifies, in the hope that the first one's listener hears it | `ENOSYS` |
+
+## Reasoned only
+
+A filter sees only the call, its arguments and its address, and glibc's and bubblewrap's calls have the same arguments. Filters only add up, and a sandbox descends from a plain process.
+
+| Way | Why not |
+|---|---|
+| Replace the listener at the first network namespace | A plain process has neither `no_new_privs` nor `CAP_SYS_ADMIN`, so it can take no filter |
+| Take `CAP_NET_ADMIN` from each new user namespace, and let the call be | A process outside has every capability in a namespace that its user made. It can be sent the socket, and `sendmsg` with an address checks only the sender |
+| Have the actor's user namespace own the new network | To enter it takes `CAP_SYS_ADMIN` there |
+| No netlink in sandboxes, with bubblewrap's first calls traced | `getifaddrs` would always fail there, and with it Node's `os.networkInterfaces`. That is worse |
+| Patch the C library's `socket` to try again, at its first wait | The first call of each program can still fail, and most make few |
+| A BPF security module | This machine refuses to load one |
+
+**Left to try.** Start an actor with a filter that notifies for `CLONE_NEWNET` and not for netlink, and at the first such call rebuild it on the same worker with today's filter. Plain actors would then never wait.
+It needs a move to the same worker, which does not exist, and the first sandbox would take as long as a move. Actors with sandboxes would keep the fault.
