@@ -41,6 +41,10 @@ The worker counts samples and not the age itself: after its restart an idle acto
 On a local cluster we cut a worker's uplink to 6 Mbit/s under an actor that makes 40 MiB of fresh memory every 4 s. `node ls` named the fault after 60 s, and the move began within 15 s more.
 It had not ended three minutes later, though generations were being committed: every round crosses that link twice. Only `node drain --force` is quick there, at the price of the unsaved work.
 
+It would have taken most of an hour. One crossing takes 56 s, and the last cut was given 4 s, then 8, and so on, with three rounds before each attempt.
+Its time is now at least twice the quickest round's (`TestAMoveOffANarrowLinkIsNotBegunAnew`). And once packs have gone to the target at under 4 MiB/s for 2 s, the rest of that round goes through the store alone.
+That counts only the time in which one is on its way. Judging by the round's length would switch the copies off when the *store* is slow, just when they spare it the most.
+
 ## Attempt to break it, by a model that had not written it
 
 | Tried | Result |

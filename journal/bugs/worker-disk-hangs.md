@@ -75,7 +75,11 @@ Both requests now end with the fault (`TestAMovesSourceIsNotHeldByADiskThatHangs
 A probe that succeeds and leaves the count unchanged now marks the device as uncounted (`TestADeviceWhoseCountIsSwitchedOffIsNotTakenForHung`).
 
 **Held.** A loop device was throttled to 500 KB/s for 80 s, under a writer of 100 MB files, a loop of `sync` and a neighbour. The worker was `ready` at each look and nothing moved.
-The margin was thin: a request of 8 MB took 16 s, and only a pair of small writes every 4 to 5 s kept the count going. A disk that is slower still may be taken for hung.
+The margin was thin: a request of 8 MB took 16 s, and only a pair of small writes every 4 to 5 s kept the count going. A disk that was slower still could be taken for hung.
+
+No count tells one long write from a hang, but the past does. A write that ends after seconds of silence while the probe still waits shows a disk that crawls, since a thaw would have ended the probe too.
+For five minutes such a disk gets a minute for each write (`TestADiskThatCrawlsIsNotTakenForHung`, with a stand-in). If it then does hang, its actors are expelled after 70 s and not 30.
+A disk whose very first slow write takes over 30 s is still taken for hung. Its actors have been stuck for as long.
 
 A freeze of 22 s with the worker's log on that disk lost nothing. Nor did one of 24 s under a move to it. Forty actors, thawed at 32 s, all ran elsewhere within 12 s more. A worker that crashed during a freeze had its actors failed over as at a death.
 

@@ -40,7 +40,7 @@ func (r *run) command(c placement.Command, reply func(placement.Result)) {
 
 // callTimeout is how long the leader or a worker waits for a worker.
 func (w *Worker) callTimeout() time.Duration {
-	return 6*time.Second + w.sim.WarmTime + w.sim.FetchTime + w.Slow + max(0, w.EndsHungUntil-w.sim.now)
+	return 6*time.Second + w.sim.WarmTime + w.sim.FetchTime + 5*w.sim.CutTime + w.Slow + max(0, w.EndsHungUntil-w.sim.now)
 }
 
 func (r *run) submit(o *life.Order, reply func(life.Reply)) {

@@ -35,6 +35,8 @@ type Sim struct {
 	WarmTime, FetchTime time.Duration
 	// RoundTime is how long a handover takes to save an actor that runs.
 	RoundTime time.Duration
+	// CutTime is what a last cut takes.
+	CutTime time.Duration
 	// Fails, if not nil, says which steps on instances and between workers fail.
 	Fails func(*Worker, *life.Step) bool
 	// OneKernel makes every rebuild beside another instance a rehearsal, unless it has the head.

@@ -158,3 +158,14 @@ func TestRacesDetoursAndReliefAreSafeAmongFaults(t *testing.T) {
 		checkSettled(t, s, seed)
 	}
 }
+
+// Three rounds and the last cut cross the link.
+func TestAMoveOffANarrowLinkIsNotBegunAnew(t *testing.T) {
+	s := saved(1, 2, 1)
+	from := s.byName[s.Running("a0")[0]]
+	s.RoundTime, s.CutTime = time.Minute, time.Minute
+	s.Cordon(from, true)
+	if s.Run(5 * time.Minute); away(s, []string{"a0"}, from) != 1 {
+		t.Errorf("it runs on %v", s.Running("a0"))
+	}
+}

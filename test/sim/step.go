@@ -112,6 +112,11 @@ func (t *task) begin() {
 		t.callPeer()
 	case life.Round:
 		t.later(localTime+t.sim.RoundTime, t.onInstance)
+	case life.Cut:
+		if t.Limit > 0 && t.Limit < t.sim.CutTime {
+			t.later(t.Limit+t.Limit/100, func() { t.fail(context.Canceled) })
+		}
+		t.later(localTime+t.sim.CutTime, t.onInstance)
 	default:
 		t.later(localTime, t.onInstance)
 	}

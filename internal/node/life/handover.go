@@ -129,6 +129,9 @@ func (h *handover) round() {
 }
 
 func (h *handover) cut() {
+	if h.blackout > 0 { // On a narrow link each attempt that runs out of time costs minutes of rounds.
+		h.blackout = max(h.blackout, 2*h.rounds.shortest)
+	}
 	began := h.node.now
 	h.try(Step{Kind: Cut, IfIdle: h.order.IfIdle, Limit: h.blackout}, func(r Result) {
 		h.lastCut = r.Cut

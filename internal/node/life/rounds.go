@@ -1,6 +1,9 @@
 package life
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// The actor stops after a round that is quick, or hardly quicker than the last.
@@ -24,9 +27,9 @@ const (
 // rounds decides when a handover stops its actor, and does no I/O. A round saves the running
 // actor and warms the target, and so carries what changed during the round before.
 type rounds struct {
-	began time.Duration
-	last  time.Duration
-	count int
+	began          time.Duration
+	last, shortest time.Duration
+	count          int
 	// slowed counts the rounds since the actor was, with the one under way.
 	slowed int
 }
@@ -34,7 +37,7 @@ type rounds struct {
 // next takes the time that a round took.
 func (r *rounds) next(now, took time.Duration, moves bool) sequel {
 	shrinks := r.count == 0 || took <= r.last*3/4
-	r.count, r.last = r.count+1, took
+	r.count, r.last, r.shortest = r.count+1, took, min(cmp.Or(r.shortest, took), took)
 	switch {
 	case took < quickRound:
 		return stop

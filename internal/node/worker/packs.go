@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/pool"
@@ -29,11 +31,47 @@ func (p peers) beside(address, id string) actor.Beside {
 	if address == "" {
 		return nil
 	}
+	var pace sendPace
 	return func(ctx context.Context, key string, pack []byte) {
+		if !pace.begin() {
+			return
+		}
+		defer pace.end(len(pack))
 		if _, err := p.put(ctx, "https://"+address+"/packs/"+id+"/"+url.PathEscape(key), bytes.NewReader(pack), int64(len(pack))); err != nil {
 			slog.Debug("send a pack to a move's target", "actor", id, "error", err)
 		}
 	}
+}
+
+// narrowAfter is for how long sends must have crawled for their link to count as narrow.
+const narrowAfter = 2 * time.Second
+
+// A sendPace tells when the link is too narrow for packs to cross it twice. It counts only the time in which one is on its way.
+type sendPace struct {
+	mu      sync.Mutex
+	sending int
+	since   time.Time
+	busy    time.Duration
+	sent    int
+}
+
+// begin reports whether to send a further pack. End must then follow.
+func (p *sendPace) begin() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.busy > narrowAfter && float64(p.sent) < crawlBytes*p.busy.Seconds() {
+		return false
+	}
+	if p.sending++; p.sending == 1 {
+		p.since = time.Now()
+	}
+	return true
+}
+
+func (p *sendPace) end(size int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.sending, p.sent, p.busy, p.since = p.sending-1, p.sent+size, p.busy+time.Since(p.since), time.Now()
 }
 
 // put sends a worker so many bytes, and returns its answer.
