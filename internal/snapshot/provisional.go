@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -26,7 +27,7 @@ import (
 // uploads them too. One cut copies about maxSpoolMove bytes at most to be rid of them.
 const spoolWastePercent, leastSpoolWaste, maxSpoolMove = 40, 1 << 20, 128 << 20
 
-// Somebody waits for a cut that goes straight to the store. It takes a frame of the spool as it is, if at most hastyDeadPercent of that are dead.
+// A generation that somebody waits for takes a frame of the spool as it is, if at most hastyDeadPercent of that are dead.
 const hastyDeadPercent = 50
 
 // A tip is a writer's newest provisional cut, which the next cut's changes are against.
@@ -230,10 +231,27 @@ func (w *Writer) noteDamage(err error) error {
 	return errors.Join(err, &LostError{Spaces: slices.Sorted(maps.Keys(w.tip.lacking(lost))), Spooled: true})
 }
 
+// A Promotion says how a provisional cut is stored.
+type Promotion struct {
+	// Name and Beside are as in a [Cut].
+	Name   string
+	Beside func(ctx context.Context, key string, pack []byte)
+	// Hasty says that somebody waits for it.
+	Hasty bool
+}
+
+// deadPercent returns how much of a frame may be dead, if it is to be copied as it is to a generation that somebody waits for.
+func (w *Writer) deadPercent(p *packer) int {
+	if p.allowed.most < math.MaxInt64 || w.short.Load() { // The store has no room for dead pages.
+		return 0
+	}
+	return hastyDeadPercent
+}
+
 // Promote returns a function that stores the newest provisional cut as the successor of the last committed generation.
 // That must be called, and may run beside Spool, but not beside Upload, Commit or another like it.
 // Precondition: [Writer.MayRunAhead], and [Writer.Backlog] says that there is such a cut.
-func (w *Writer) Promote(beside func(ctx context.Context, key string, pack []byte)) func(context.Context) (*Upload, error) {
+func (w *Writer) Promote(how Promotion) func(context.Context) (*Upload, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	base, from, number := w.base, w.tip, w.head.NextGeneration()
@@ -245,19 +263,22 @@ func (w *Writer) Promote(beside func(ctx context.Context, key string, pack []byt
 			w.promoting = nil
 		}()
 		cut, emptied := from.cut, from.beyond(base)
-		cut.Beside = beside
+		cut.Name, cut.Beside = how.Name, how.Beside
 		for name := range from.index {
 			if !format.IsPatches(name) {
 				cut.Changes = append(cut.Changes, page.Change{Space: name})
 			}
 		}
-		if !w.short.Load() { // It is the only compaction that such an actor gets.
+		if !w.short.Load() && !how.Hasty { // It is the only compaction that such an actor gets.
 			maps.Copy(emptied, base.victims(false))
 		}
 		var moved relocation
 		u, err := w.store(ctx, base, number, from.since(base, emptied, cut), func(p *packer) (d *draft, err error) {
-			d = from.draft(format.Index{})
-			moved, err = d.empty(p, emptied, 0)
+			dead := 0
+			if d = from.draft(format.Index{}); how.Hasty {
+				dead = w.deadPercent(p)
+			}
+			moved, err = d.empty(p, emptied, dead)
 			return d, err
 		})
 		if err == nil {

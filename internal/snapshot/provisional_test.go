@@ -84,7 +84,9 @@ func (p *pair) takeOver() heads.Head {
 	cut := p.claim()
 	_, err := p.follower.Upload(bg, cut)
 	must(p.t, errors.Join(err, p.all.GC.Sweep(bg, "a"), p.Sweep(bg)))
-	h, err := p.all.Heads.Adopt(bg, "a", successor, cut)
+	h, err := p.all.Heads.Get(bg, "a")
+	must(p.t, err)
+	h, err = p.all.Heads.Adopt(bg, "a", h.Epoch, successor, cut)
 	must(p.t, errors.Join(err, p.all.GC.Sweep(bg, "a")))
 	return h
 }
@@ -150,7 +152,7 @@ func TestProvisionalCutsBesidePromotionsLoansAndPatches(t *testing.T) {
 				finish()
 			}
 			if _, ahead := p.Backlog(); ahead && promote == nil && random.IntN(4) == 0 {
-				promote, promoted = p.Promote(nil), p.now.clone()
+				promote, promoted = p.Promote(Promotion{}), p.now.clone()
 			}
 		}
 		finish()
@@ -211,7 +213,11 @@ func TestWhatVoidsAProvisionalCut(t *testing.T) {
 			_, err := p.all.Heads.Mark(bg, "a", "r1")
 			return err
 		},
-		"an expulsion": func(p *pair) error { return p.all.Heads.Depose(bg, "a", 1, "n1") },
+		"a run after an expulsion": func(p *pair) error {
+			must(t, p.all.Heads.Depose(bg, "a", 1, "n1"))
+			_, err := p.all.Heads.Accept(bg, "a", 2, p.Head().Owner)
+			return err
+		},
 		"a release": func(p *pair) error {
 			_, err := p.all.Heads.Claim(bg, p.Head(), heads.Owner{}, false)
 			return err
@@ -252,18 +258,27 @@ func TestAnAdoptionThatIsLateCannotLandAfterItIsForgone(t *testing.T) {
 		cancel()
 		return context.Canceled
 	})
-	if _, err := p.all.Heads.Adopt(ctx, "a", successor, cut); err == nil {
+	if _, err := p.all.Heads.Adopt(ctx, "a", cut.Epoch+1, successor, cut); err == nil {
 		t.Fatal("a swap without an answer counts as made")
 	}
 	p.store.SetFault(nil)
-	_, err := p.all.Heads.Forgo(bg, "a", successor, cut)
+	_, err := p.all.Heads.Forgo(bg, "a", cut.Epoch+1, successor, cut)
 	if must(t, err); late() == nil {
 		t.Error("the late swap has landed")
 	}
-	if h, err := p.all.Heads.Adopt(bg, "a", successor, cut); err != nil || h.Has(cut.Kept) || h.NextGeneration() <= cut.Generation {
+	if h, err := p.all.Heads.Adopt(bg, "a", cut.Epoch+1, successor, cut); err != nil || h.Has(cut.Kept) || h.NextGeneration() <= cut.Generation {
 		t.Errorf("another attempt leaves %+v: %v", h, err)
 	}
 	headHolds(t, p.all, "a", committed)
+}
+
+func TestTheCutOfADeposedInstanceIsAdopted(t *testing.T) {
+	p := newPair(t)
+	p.write("m", 0, 10, 3)
+	p.deliver(p.spoolCut())
+	must(t, p.all.Heads.Depose(bg, "a", p.Head().Epoch, p.Head().Owner.Node))
+	p.takeOver()
+	headHolds(t, p.all, "a", p.now)
 }
 
 func TestADamagedProvisionalCutIsNotUploaded(t *testing.T) {
@@ -293,7 +308,7 @@ func TestADamagedSpoolHasItsSpacesSavedAgain(t *testing.T) {
 	p.write("m", 0, 10, 3)
 	p.spoolCut()
 	spoil(t, p.spoolDir)
-	if _, err := p.Promote(nil)(bg); err == nil || p.MayRunAhead() {
+	if _, err := p.Promote(Promotion{})(bg); err == nil || p.MayRunAhead() {
 		t.Fatalf("the writer may go on after a promotion that ended with %v", err)
 	}
 	_, err := p.upload(bg)
@@ -321,7 +336,7 @@ func TestTheNextWorkerBuildsOnTheSpool(t *testing.T) {
 	// This worker dies between a promotion's commit and the next note in the spool.
 	p.instance = next
 	p.spoolCut()
-	u, err := p.Promote(nil)(bg)
+	u, err := p.Promote(Promotion{})(bg)
 	must(t, err)
 	p.spoolCut()
 	h, err := p.Commit(bg, u, CommitOptions{})

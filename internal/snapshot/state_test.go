@@ -47,7 +47,7 @@ func TestNoCommittedStateHasItsBaseInTheSpool(t *testing.T) {
 			p.deliver(p.spoolCut())
 		}
 		if round%2 == 0 {
-			u, err := p.Promote(nil)(bg)
+			u, err := p.Promote(Promotion{})(bg)
 			must(t, err)
 			_, err = p.Commit(bg, u, CommitOptions{})
 			must(t, err)

@@ -107,11 +107,7 @@ func (w *Writer) Upload(ctx context.Context, cut Cut) (_ *Upload, err error) {
 		}
 		d := from.draft(change)
 		d.takeUp(w.readyCompaction())
-		deadPercent := hastyDeadPercent
-		if p.allowed.most < math.MaxInt64 || w.short.Load() { // The store has no room for dead pages.
-			deadPercent = 0
-		}
-		_, err = d.empty(p, spooled, deadPercent)
+		_, err = d.empty(p, spooled, w.deadPercent(p))
 		return d, err
 	})
 }

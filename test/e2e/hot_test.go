@@ -12,6 +12,8 @@ import (
 
 	"github.com/stet-run/stet/internal/cli/bench"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
+	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/test/check/chaos"
 	"github.com/stet-run/stet/test/workloads"
 )
 
@@ -80,6 +82,16 @@ func (a hotAgent) expectAdoption(fault func(owner string)) (owner string) {
 
 func (a hotAgent) wipe(node string) { a.c.Run("fault", "wipe", node) }
 
+// stored returns the newest generation in the store.
+func (a hotAgent) stored() (newest uint64) {
+	history, err := a.c.Client().History(a.t.Context(), a.Name)
+	must(a.t, err)
+	for _, g := range history {
+		newest = max(newest, g.GetGeneration())
+	}
+	return newest
+}
+
 func other(worker string) string {
 	return map[string]string{"worker-1": "worker-2", "worker-2": "worker-1"}[worker]
 }
@@ -96,6 +108,62 @@ func TestAHotActorGoesOnFromItsFollowersCut(t *testing.T) {
 		a.c.Run("fault", fault[1], owner)
 	}
 	a.c.Run("fsck", a.Name)
+}
+
+func TestAHotActorsCutOutlastsItsInstanceAndACordon(t *testing.T) {
+	t.Parallel()
+	a := startHot(t, "2", starved)
+	a.expectAdoption(func(owner string) { must(t, chaos.KillProgram(a.c.Node(owner), volume.ServerName)) })
+
+	turn, before := a.ahead()
+	for _, store := range []string{"store-1", "store-2"} { // So that the owner cannot commit in its place.
+		a.c.Run("fault", "pause", store)
+	}
+	_, _ = a.c.Try("node", "drain", "--timeout", "1ms", other(before.Node)) // The cordon stays.
+	a.wipe(before.Node)
+	for _, store := range []string{"store-1", "store-2"} {
+		a.c.Run("fault", "resume", store)
+	}
+	a.c.Run("fault", "start", before.Node)
+	if a.awaitFailover(before); turnOf(t, a.Agent) < turn {
+		t.Errorf("its cordoned follower had turn %d, and it has gone back", turn)
+	}
+	a.c.Run("fsck", a.Name)
+}
+
+func TestADrainedFollowerMayBeSwitchedOff(t *testing.T) {
+	t.Parallel()
+	a := startHot(t, "2", starved)
+	_, before := a.ahead()
+	if a.c.Run("node", "drain", "worker-2"); a.stored() == before.Generation {
+		t.Errorf("the store still has generation %d, and nobody follows", before.Generation)
+	}
+}
+
+func TestAFollowerGetsCutsWhileACheckpointOrAMoveWaitsForTheStore(t *testing.T) {
+	t.Parallel()
+	a := startHot(t, "2", starved)
+	stores := func(fault string) {
+		for _, store := range []string{"store-1", "store-2", "store-3"} {
+			a.c.Run("fault", fault, store)
+		}
+	}
+	for _, verb := range []string{"checkpoint", "move"} {
+		_, before := a.ahead()
+		stores("slow") // Its backlog then takes half a minute.
+		done := make(chan error)
+		go func() {
+			_, err := a.c.Try(verb, a.Name)
+			done <- err
+		}()
+		awaitFollower(a.c, a.Name) // This cut may be from before the call.
+		if now := awaitFollower(a.c, a.Name); now.Generation != before.Generation {
+			t.Errorf("its follower got no cut during the %s", verb)
+		}
+		stores("heal")
+		must(t, <-done)
+	}
+	must(t, a.Check(t.Context()))
 }
 
 func TestAFollowersFailureCostsAHotActorOnlyTime(t *testing.T) {
@@ -137,6 +205,7 @@ func TestAHotActorFallsBackToItsGeneration(t *testing.T) {
 		_, before := a.ahead()
 		a.c.Run("fault", "pause", other(before.Node))
 		a.wipe(before.Node)
+		before.Generation = a.stored() // An owner that has heard of its follower's end commits.
 		spoil(other(before.Node))
 		if now := a.awaitFailover(before); now.RestoredFrom != before.Generation {
 			t.Errorf("%s: generation %d was saved, and now: %+v", name, before.Generation, now)

@@ -10,7 +10,7 @@ import (
 )
 
 var orderKinds = map[placement.Kind]life.OrderKind{
-	placement.Start: life.Start, placement.Prepare: life.Prepare, placement.Drop: life.Drop,
+	placement.Start: life.Start, placement.Salvage: life.Salvage, placement.Prepare: life.Prepare, placement.Drop: life.Drop,
 	placement.Stop: life.Stop, placement.ForceStop: life.ForceStop, placement.Evict: life.Evict, placement.Kill: life.Kill,
 }
 
@@ -19,6 +19,9 @@ func (r *run) command(c placement.Command, reply func(placement.Result)) {
 	if in := r.instances[c.ID]; c.Kind == placement.Evict && !c.Saved && !c.Lags && (!r.storeAway() || in != nil && in.thawed && !in.starved() && !r.life.IsStuck(c.ID)) {
 		reply(placement.Result{Outcome: placement.Stale})
 		return
+	}
+	if cut := r.sim.provisional[r.cuts[c.ID].Manifest]; cut != nil && c.Kind == placement.Salvage {
+		cut.salvaged = true
 	}
 	o := &life.Order{
 		Kind: orderKinds[c.Kind], ID: c.ID, Tenant: c.Tenant, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken, Handed: c.From == c.To, Unrun: c.Unrun, Failover: c.From != c.To && c.From.Node != "",

@@ -25,6 +25,8 @@ type instance struct {
 	saving bool
 	// fetching says that it cannot work without the store.
 	fetching bool
+	// cutHolder is the last follower that it has sent a provisional cut.
+	cutHolder string
 }
 
 // A lastCut is a generation that a handover has uploaded.

@@ -15,12 +15,13 @@ const uploadTime = time.Second
 // A provisionalCut is one that an owner has taken.
 type provisionalCut struct {
 	heads.Provisional
-	uploaded, rebuilt bool
+	// One that is salvaged need not be rebuilt.
+	uploaded, rebuilt, salvaged bool
 }
 
 // Stream sends a follower a provisional cut of an actor.
 func (w *Worker) Stream(id string, follower *Worker) {
-	w.tell(id, func(_ *run, in *instance) {
+	w.tell(id, func(r *run, in *instance) {
 		s, to := w.sim, follower.run
 		h := s.heads[id].stored(id)
 		if !in.open || !in.live() || h.Generation == 0 {
@@ -30,6 +31,8 @@ func (w *Worker) Stream(id string, follower *Worker) {
 		cut := heads.Provisional{Kept: kept, Node: w.Name, Epoch: in.epoch, Base: h.Latest().Manifest}
 		s.provisional[cut.Manifest] = &provisionalCut{Provisional: cut}
 		s.send(&to.process, max(w.isolatedUntil(), follower.isolatedUntil()), func() { to.cuts[id] = cut })
+		in.cutHolder = follower.Name
+		r.changed()
 	})
 }
 
@@ -67,7 +70,7 @@ func (t *task) settle() {
 		default:
 			h.used = t.Cut.Generation
 		}
-		return h.Phase == placement.Running && h.Epoch == t.Cut.Epoch+1 && h.Owner == lease.Owner(t.Owner)
+		return h.Phase == placement.Running && h.Epoch == t.Epoch && h.Owner == lease.Owner(t.Owner)
 	}, t.swapped)
 }
 
@@ -80,12 +83,13 @@ func (s *Sim) checkAdoption(id string, old, h *head) {
 	if c == nil || h.manifest == old.manifest {
 		return
 	}
+	deposed := h.Epoch == c.Epoch+2 && !s.ran[life.Epoch{ID: id, Epoch: c.Epoch + 1}]
 	switch s.Adoptions++; {
-	case !c.uploaded || !c.rebuilt:
+	case !c.uploaded || !c.rebuilt && !c.salvaged:
 		s.violate("a provisional cut of %s is committed, and was not both stored and rebuilt", id)
 	case c.Base != old.manifest || c.Generation <= max(old.generation, old.used):
 		s.violate("a provisional cut of %s is committed over another generation than its base", id)
-	case h.Epoch != c.Epoch+1 || h.replaced != c.Node:
+	case h.Epoch != c.Epoch+1 && !deposed || h.replaced != c.Node:
 		s.violate("a provisional cut of %s is committed by an epoch that has not replaced its maker's", id)
 	case s.ran[life.Epoch{ID: id, Epoch: h.Epoch}]:
 		s.violate("a provisional cut of %s is committed under an instance that has run", id)

@@ -73,44 +73,47 @@ func TestAFollowerAdoptsItsCutBesideTheRebuild(t *testing.T) {
 	}
 }
 
+const briefFault, longFault = 6 * time.Second, 40 * time.Second
+
+var adoptionFaults = map[string]func(s *Sim, follower *Worker){
+	"the follower dies":     func(_ *Sim, f *Worker) { f.Kill() },
+	"the follower restarts": func(_ *Sim, f *Worker) { f.Restart() },
+	"the follower hangs":    func(_ *Sim, f *Worker) { f.Pause(longFault) },
+	"the follower is cut off": func(s *Sim, f *Worker) {
+		f.ControllersCutUntil, f.StoreCutUntil = s.now+longFault, s.now+longFault
+	},
+	"the follower loses the store": func(s *Sim, f *Worker) { f.StoreCutUntil = s.now + longFault },
+	"its copy breaks":              func(_ *Sim, f *Worker) { f.Break("a0") },
+	"the store blinks":             func(s *Sim, _ *Worker) { s.StoreDownUntil = s.now + briefFault },
+	"the store is down":            func(s *Sim, _ *Worker) { s.StoreDownUntil = s.now + longFault },
+	"messages are late":            func(s *Sim, _ *Worker) { s.Late = 0.5; s.Run(longFault); s.Late = 0 },
+	"the leader changes":           func(s *Sim, _ *Worker) { s.Elect(0) },
+	"the upload fails": func(s *Sim, _ *Worker) {
+		s.Fails = func(_ *Worker, step *life.Step) bool { return step.Kind == life.Upload }
+	},
+	"the rebuild fails": func(s *Sim, _ *Worker) {
+		s.Fails = func(_ *Worker, step *life.Step) bool {
+			return s.provisional[step.Plan.From.Manifest] != nil && s.Adoptions == 0
+		}
+	},
+	"the actor is removed":     func(s *Sim, _ *Worker) { s.Do(func(sc *placement.Scheduler) { sc.Remove("a0") }) },
+	"the actor is rolled back": func(s *Sim, _ *Worker) { s.Do(func(sc *placement.Scheduler) { sc.Rollback("a0", 1) }) },
+}
+
 func TestAFaultAtEachStepOfAnAdoption(t *testing.T) {
-	const brief, long = 6 * time.Second, 40 * time.Second
-	for name, fault := range map[string]func(s *Sim, follower *Worker){
-		"the follower dies":     func(_ *Sim, f *Worker) { f.Kill() },
-		"the follower restarts": func(_ *Sim, f *Worker) { f.Restart() },
-		"the follower hangs":    func(_ *Sim, f *Worker) { f.Pause(long) },
-		"the follower is cut off": func(s *Sim, f *Worker) {
-			f.ControllersCutUntil, f.StoreCutUntil = s.now+long, s.now+long
-		},
-		"the follower loses the store": func(s *Sim, f *Worker) { f.StoreCutUntil = s.now + long },
-		"its copy breaks":              func(_ *Sim, f *Worker) { f.Break("a0") },
-		"the store blinks":             func(s *Sim, _ *Worker) { s.StoreDownUntil = s.now + brief },
-		"the store is down":            func(s *Sim, _ *Worker) { s.StoreDownUntil = s.now + long },
-		"messages are late":            func(s *Sim, _ *Worker) { s.Late = 0.5; s.Run(long); s.Late = 0 },
-		"the leader changes":           func(s *Sim, _ *Worker) { s.Elect(0) },
-		"the upload fails": func(s *Sim, _ *Worker) {
-			s.Fails = func(_ *Worker, step *life.Step) bool { return step.Kind == life.Upload }
-		},
-		"the rebuild fails": func(s *Sim, _ *Worker) {
-			s.Fails = func(_ *Worker, step *life.Step) bool {
-				return s.provisional[step.Plan.From.Manifest] != nil && s.Adoptions == 0
-			}
-		},
-		"the actor is removed":     func(s *Sim, _ *Worker) { s.Do(func(sc *placement.Scheduler) { sc.Remove("a0") }) },
-		"the actor is rolled back": func(s *Sim, _ *Worker) { s.Do(func(sc *placement.Scheduler) { sc.Rollback("a0", 1) }) },
-	} {
+	for name, fault := range adoptionFaults {
 		for _, kind := range []life.StepKind{life.Rebuild, life.Claim, life.Upload, life.Adopt, life.Thaw} {
 			t.Run(name+" in "+string(kind), func(t *testing.T) {
 				for seed := range *seeds / 10 {
 					s, owner, follower := streaming(seed)
-					[]func(){owner.Kill, func() { owner.Pause(long) }, func() { owner.ControllersCutUntil, owner.StoreCutUntil = s.now+long, s.now+long }}[seed%3]()
+					[]func(){owner.Kill, func() { owner.Pause(longFault) }, func() { owner.ControllersCutUntil, owner.StoreCutUntil = s.now+longFault, s.now+longFault }}[seed%3]()
 					s.OneKernel, s.FetchTime = seed%2 == 1, time.Duration(seed%5)*700*time.Millisecond
 					if !runUntilStep(s, follower, kind, 20*time.Second) {
 						t.Fatalf("seed %d: it never came to that", seed)
 					}
 					s.Run(time.Duration(seed) * 500 * time.Microsecond)
 					fault(s, follower)
-					s.Run(long + time.Minute)
+					s.Run(longFault + time.Minute)
 					checkSettled(t, s, seed)
 				}
 			})

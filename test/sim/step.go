@@ -220,7 +220,7 @@ func (t *task) onInstance() {
 		})
 	case life.End:
 		t.drop(t.ID)
-		t.fail(nil)
+		t.finish(life.Result{Ahead: in.cutHolder != ""})
 	}
 }
 

@@ -303,7 +303,7 @@ func (r *run) report() *placement.Report {
 	for _, e := range state.Running {
 		report.Instances = append(report.Instances, placement.Instance{
 			ID: e.ID, Epoch: e.Epoch, Memory: r.sim.size(e.ID), Hot: new(r.sim.Hot != nil && r.sim.Hot(e.ID)), Starved: r.instances[e.ID].starved(),
-			Crawls: r.Crawls, Unsaved: r.Unsaved,
+			Crawls: r.Crawls, Unsaved: r.Unsaved, CutHolder: r.instances[e.ID].cutHolder,
 		})
 	}
 	for _, e := range state.Standbys {

@@ -854,8 +854,10 @@ type StartRequest struct {
 	Grant string `protobuf:"bytes,7,opt,name=grant,proto3" json:"grant,omitempty"`
 	// As in RenewResponse. It decides what the actor may do, and the next renewal could come too late.
 	ClusterVersion uint32 `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The worker only commits the provisional cut that it has of the actor, and then leaves the head to nobody.
+	Salvage       bool `protobuf:"varint,135,opt,name=salvage,proto3" json:"salvage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StartRequest) Reset() {
@@ -956,6 +958,13 @@ func (x *StartRequest) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *StartRequest) GetSalvage() bool {
+	if x != nil {
+		return x.Salvage
+	}
+	return false
 }
 
 type PrepareRequest struct {
@@ -2476,6 +2485,8 @@ type Report_Instance struct {
 	Crawls bool `protobuf:"varint,130,opt,name=crawls,proto3" json:"crawls,omitempty"`
 	// Its checkpoints are long overdue, through no fault of its own.
 	Unsaved bool `protobuf:"varint,131,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
+	// The address of the worker that has its newest provisional cut, while the store lacks that.
+	CutHolder string `protobuf:"bytes,135,opt,name=cut_holder,json=cutHolder,proto3" json:"cut_holder,omitempty"`
 	// Of a spent epoch: it never ran, so nothing is lost with it.
 	Unrun bool `protobuf:"varint,50,opt,name=unrun,proto3" json:"unrun,omitempty"`
 	// Which of the report's `needs` its last generation has, from 1. Unset means all of the worker's features.
@@ -2582,6 +2593,13 @@ func (x *Report_Instance) GetUnsaved() bool {
 		return x.Unsaved
 	}
 	return false
+}
+
+func (x *Report_Instance) GetCutHolder() string {
+	if x != nil {
+		return x.CutHolder
+	}
+	return ""
 }
 
 func (x *Report_Instance) GetUnrun() bool {
@@ -2792,7 +2810,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x18\n" +
 	"\arenewed\x18\x02 \x01(\bR\arenewed\x12\x1d\n" +
 	"\n" +
-	"silence_ms\x18\x03 \x01(\x03R\tsilenceMs\"\xf0\a\n" +
+	"silence_ms\x18\x03 \x01(\x03R\tsilenceMs\"\x90\b\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05needs\x18Z \x03(\tR\x05needs\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x18\n" +
@@ -2804,7 +2822,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x06cordon\x18< \x01(\x04H\x00R\x06cordon\x88\x01\x01\x124\n" +
 	"\barriving\x18= \x03(\v2\x18.stet.v1.Report.InstanceR\barriving\x12+\n" +
 	"\x05stuck\x18> \x03(\v2\x15.stet.v1.Report.StuckR\x05stuck\x12\x12\n" +
-	"\x04kept\x18? \x03(\tR\x04kept\x1a\xe7\x02\n" +
+	"\x04kept\x18? \x03(\tR\x04kept\x1a\x87\x03\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
@@ -2816,7 +2834,9 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x03hot\x18\x05 \x01(\bH\x01R\x03hot\x88\x01\x01\x12\x18\n" +
 	"\astarved\x18\x06 \x01(\bR\astarved\x12\x17\n" +
 	"\x06crawls\x18\x82\x01 \x01(\bR\x06crawls\x12\x19\n" +
-	"\aunsaved\x18\x83\x01 \x01(\bR\aunsaved\x12\x14\n" +
+	"\aunsaved\x18\x83\x01 \x01(\bR\aunsaved\x12\x1e\n" +
+	"\n" +
+	"cut_holder\x18\x87\x01 \x01(\tR\tcutHolder\x12\x14\n" +
 	"\x05unrun\x182 \x01(\bR\x05unrun\x12\x14\n" +
 	"\x05needs\x18Z \x01(\rR\x05needsB\x15\n" +
 	"\x13_extra_memory_bytesB\x06\n" +
@@ -2833,7 +2853,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x02to\x18\x04 \x01(\v2\x0e.stet.v1.OwnerR\x02toB\t\n" +
 	"\a_cordon\"\x17\n" +
 	"\x15ResetForwardedRequest\"\x18\n" +
-	"\x16ResetForwardedResponse\"\x8a\x02\n" +
+	"\x16ResetForwardedResponse\"\xa5\x02\n" +
 	"\fStartRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x1d\n" +
@@ -2845,7 +2865,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x05unrun\x182 \x01(\bR\x05unrun\x12\x16\n" +
 	"\x06tenant\x18\x06 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05grant\x18\a \x01(\tR\x05grant\x12'\n" +
-	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\"\x8a\x01\n" +
+	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\x12\x19\n" +
+	"\asalvage\x18\x87\x01 \x01(\bR\asalvage\"\x8a\x01\n" +
 	"\x0ePrepareRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x14\n" +

@@ -65,11 +65,11 @@ func (d dispatcher) commandWorker(ctx context.Context, c placement.Command) plac
 	switch c.Kind {
 	case placement.Prepare, placement.Drop:
 		res, err = d.t.config.Clients.Worker(c.Address).Prepare(ctx, connect.NewRequest(&v1.PrepareRequest{Id: c.ID, Tenant: c.Tenant, Lease: c.To.Lease, Epoch: c.Epoch, Drop: c.Kind == placement.Drop}))
-	case placement.Start:
+	case placement.Start, placement.Salvage:
 		var cluster uint32
 		d.t.look(func(time.Duration) { cluster = uint32(d.t.sched.Version()) })
 		res, err = d.t.config.Clients.Worker(c.Address).Start(ctx, connect.NewRequest(&v1.StartRequest{
-			Id: c.ID, Tenant: c.Tenant, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken, Handed: c.From == c.To, Unrun: c.Unrun, ClusterVersion: cluster,
+			Id: c.ID, Tenant: c.Tenant, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken, Handed: c.From == c.To, Unrun: c.Unrun, ClusterVersion: cluster, Salvage: c.Kind == placement.Salvage,
 			Failover: c.From != c.To && c.From != lease.Owner{}, Grant: d.t.config.StoreKey.Grant(heads.GrantText(c.ID, c.HeadToken, c.To.Node)),
 		}))
 	default:
@@ -102,7 +102,7 @@ func reportOf(r *v1.Report) *placement.Report {
 	for _, in := range r.Instances {
 		report.Instances = append(report.Instances, placement.Instance{
 			ID: in.Id, Epoch: in.Epoch, Memory: in.MemoryBytes, Extra: in.ExtraMemoryBytes, Disk: in.DiskBytes, CPU: float64(in.Cpu), Hot: in.Hot,
-			Starved: in.Starved, Crawls: in.Crawls, Unsaved: in.Unsaved, Needs: reportedNeeds(r, in),
+			Starved: in.Starved, Crawls: in.Crawls, Unsaved: in.Unsaved, Needs: reportedNeeds(r, in), CutHolder: in.CutHolder,
 		})
 	}
 	for _, in := range r.Standbys {

@@ -2,10 +2,11 @@ package leader
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/chans"
@@ -16,29 +17,51 @@ import (
 // Workers are told whom to follow one after another, at a pace that gives each so long, within these bounds for a round.
 const followEach, followSoonest, followLatest = 30 * time.Millisecond, 2 * time.Second, time.Minute
 
+// followLook is how soon a round notices that a hot actor has lost its follower.
+const followLook = 250 * time.Millisecond
+
 // tellFollowers returns when the term ends.
 func (d dispatcher) tellFollowers() {
 	if chans.Await(d.t.ctx, d.t.warm) != nil {
 		return
 	}
 	for d.t.ctx.Err() == nil {
+		d.followRound()
+	}
+}
+
+// followRound tells each worker once, and those at once whose hot actors get another follower meanwhile.
+func (d dispatcher) followRound() {
+	var lists map[string]*placement.FollowList
+	tell := func(address string) {
+		if list := lists[address]; list != nil {
+			go func() { _ = d.tellFollower(address, list) }() // The next round tells it again.
+		}
+	}
+	decide := func() {
 		var followers placement.Followers
 		d.t.do(func(time.Duration) { followers = d.t.sched.Followers() })
-		lists := followers.Lists()
-		round := min(time.Duration(len(lists))*followEach, followLatest)
-		var calls errgroup.Group
-		for _, urgent := range []bool{true, false} {
-			for address, list := range lists {
-				if list.Urgent == urgent {
-					calls.Go(func() error { return d.tellFollower(address, list) })
-				}
-				if !urgent {
-					_ = timers.Sleep(d.t.ctx, round/time.Duration(len(lists)))
-				}
+		lists = followers.Lists()
+		for address, list := range lists {
+			if list.Urgent {
+				tell(address)
 			}
 		}
-		_ = calls.Wait() // The next round tells them again.
-		_ = timers.Sleep(d.t.ctx, followSoonest-round)
+	}
+	decide()
+	left, began := slices.Collect(maps.Keys(lists)), time.Now()
+	each, looked := min(followEach, followLatest/time.Duration(len(left)+1)), began
+	for (len(left) > 0 || time.Since(began) < followSoonest) && timers.Sleep(d.t.ctx, each) == nil {
+		if len(left) > 0 {
+			tell(left[0])
+			left = left[1:]
+		}
+		if lost := false; time.Since(looked) > followLook {
+			if d.t.look(func(time.Duration) { lost = d.t.sched.FollowerLost() }); lost {
+				decide()
+			}
+			looked = time.Now()
+		}
 	}
 }
 

@@ -58,6 +58,8 @@ type Record struct {
 	Extra int64 `json:"extra,omitempty"`
 	// Follower names the one that it was given when it was last hot.
 	Follower string `json:"follower,omitempty"`
+	// CutHolder names the worker that was last reported to have a provisional cut of it.
+	CutHolder string `json:"cut_holder,omitempty"`
 	// Reached is what its head is known to have had. It is stored when the actor comes to rest, and with any other change.
 	Reached Numbers `json:"reached,omitzero"`
 }
@@ -97,6 +99,8 @@ type actor struct {
 	epoch        uint64
 	memory, disk int64
 	hot          bool
+	// stored says that its CutHolder has nothing to add to the store.
+	stored bool
 	// needs is from the last report of its instance.
 	needs string
 	// starved says that its instance waits for pages which its worker cannot fetch.
@@ -237,6 +241,7 @@ func (s *Scheduler) forget(a *actor) {
 	s.locate(a, nil)
 	s.hold(a, nil)
 	s.leave(a, nil)
+	s.noteCutHolder(a, "")
 	s.timers.Set(a, timers.Never)
 	if s.actors[a.ID] != nil {
 		s.slotUsers[spec.Slot(a.ID)]--

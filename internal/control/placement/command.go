@@ -18,6 +18,8 @@ type Kind string
 const (
 	// Start takes the head from From, if it still has HeadToken, for the lease To, and runs the actor.
 	Start Kind = "start"
+	// Salvage takes the head as a Start does, commits the provisional cut that the worker has, and leaves the head to nobody.
+	Salvage Kind = "salvage"
 	// Stop saves the instance of Epoch and gives its head to To, which may be nobody.
 	// With no instance, it gives up a head that names the worker.
 	Stop Kind = "stop"
@@ -334,6 +336,8 @@ func (s *Scheduler) fail(a *actor, c *Command, r Result) {
 		} else {
 			n.doubtUntil = s.now + doubt
 		}
+	case c.Kind == Salvage:
+		a.reason = ""
 	case c.Kind == Read:
 		a.damaged = r.Outcome == Failed
 	case c.Kind == Sweep:

@@ -125,6 +125,9 @@ func (s *Scheduler) prefer(need *need, a *actor, from *node) {
 	if need.warm, need.warmth = s.follower(a, from), failoverWarmth; a.hot {
 		need.warmth = hotWarmth
 	}
+	if n := s.cutHolder(a); n != nil && n.mayFollow() {
+		need.warm, need.warmth = n, hotWarmth
+	}
 }
 
 // needToMove has a hot actor go to its follower, which need not fetch it first.
@@ -140,8 +143,9 @@ func (s *Scheduler) needToMove(a *actor) need {
 // It returns the actors that have a new one.
 func (s *Scheduler) nameFollowers(hot []*actor, workers []candidate) map[*actor]bool {
 	renamed := map[*actor]bool{}
+	s.named = map[*node]int{}
 	slices.SortFunc(hot, func(a, b *actor) int { return cmp.Or(cmp.Compare(b.Follower, a.Follower), cmp.Compare(a.ID, b.ID)) })
-	share, load := (len(hot)-1)/max(len(workers), 1)+1, map[*node]int{}
+	share, load := (len(hot)-1)/max(len(workers), 1)+1, s.named
 	for _, a := range hot {
 		f, slots := s.followed(a, a.at.node), a.slots()
 		n := f.choose(workers, func(n *node) int {
@@ -159,6 +163,16 @@ func (s *Scheduler) nameFollowers(hot []*actor, workers []candidate) map[*actor]
 		}
 	}
 	return renamed
+}
+
+// FollowerLost reports whether a hot actor needs another follower than the last call of [Scheduler.Followers] has named.
+func (s *Scheduler) FollowerLost() bool {
+	for n := range s.named {
+		if n != nil && !n.mayFollow() {
+			return true
+		}
+	}
+	return false
 }
 
 // Followers visits every actor and names the followers of the hot ones. It leaves the rest of the work to [Followers.Lists].

@@ -44,6 +44,9 @@ func (s *Scheduler) admit(r *ration, n *node, over func(*node) bool) bool {
 
 // diagnose follows a renewal. Only a share of the fleet is judged sick at once, as a fault that many have may soon pass.
 func (s *Scheduler) diagnose(n *node) {
+	if !n.draining() {
+		n.undrainedAt = s.now
+	}
 	if n.Fault != "" {
 		n.provenAt = s.now + expelAfter // Disks that hang together come back at about the same time.
 	}

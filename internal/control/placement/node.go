@@ -53,6 +53,9 @@ type node struct {
 	slots map[int]int
 	// left holds the actors that a drain took from it and that do not run yet.
 	left actorSet
+	// cuts holds the actors whose newest provisional cut it has. It was last heard without a cordon at undrainedAt.
+	cuts        actorSet
+	undrainedAt time.Duration
 	// forwarded is from its last report, which came at the time forwardedAt.
 	forwarded   []Forwarded
 	forwardedAt time.Duration
@@ -196,6 +199,8 @@ type Instance struct {
 	Crawls, Unsaved bool
 	// Needs is what its last generation needs of a worker's features, or "" for all that its own worker has.
 	Needs string
+	// CutHolder is the address of the worker that has its newest provisional cut, while the store lacks that.
+	CutHolder string
 	// Unrun says of a spent epoch that it never ran.
 	Unrun bool
 }
@@ -394,6 +399,7 @@ func (s *Scheduler) report(t *tenure, r *Report) {
 			s.save(a)
 		}
 		s.noteStuck(a, r.Stuck)
+		s.noteCutHolder(a, in.CutHolder)
 	}
 	for _, in := range r.Standbys {
 		s.inherit(t, in)

@@ -102,6 +102,9 @@ type Scheduler struct {
 	reading int
 	tokens  uint64
 
+	// named counts the hot actors that each worker was last given to follow.
+	named map[*node]int
+
 	nodes    map[string]*node
 	nodeList []*node
 	expiry   timers.Queue[*node]

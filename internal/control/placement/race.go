@@ -19,7 +19,7 @@ func (a *actor) laggard() (*tenure, time.Duration) {
 	switch c := a.command; {
 	case a.at == nil && a.Started && c != nil && c.Kind == Start:
 		from := c.sent + lagAfter + time.Duration(c.memory/lagRate)*time.Second
-		if c.hot && c.worker.node.Name == a.Follower {
+		if n := c.worker.node; c.hot && n.Name == a.Follower || !a.stored && n.Name == a.CutHolder {
 			from += adoptionTime
 		}
 		return c.worker, from

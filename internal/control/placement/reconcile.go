@@ -33,6 +33,13 @@ func (s *Scheduler) reconcile(a *actor) {
 		a.avoid(c.worker.node)
 		s.abandon(a) // Its head then shows whether the store works for others.
 	}
+	if c := a.command; c != nil && c.Kind == Salvage {
+		if overdue := c.sent + lagAfter + adoptionTime; s.now < overdue {
+			s.timers.Set(a, overdue)
+		} else {
+			s.abandon(a)
+		}
+	}
 	if c := a.command; c != nil && (c.Kind == Stop || c.Kind == ForceStop) && s.wedged(a) {
 		s.abandon(a)
 	}
@@ -196,6 +203,7 @@ func (s *Scheduler) follow(a *actor, h *Head) {
 	s.hold(a, nil)
 	unrun := t != nil && t.spent[a.ID].Epoch == h.Epoch && t.spent[a.ID].Unrun
 	switch {
+	case t != nil && s.wantsRest(a) && s.salvage(a, h, nil):
 	case t != nil && s.wantsRest(a):
 		if !unrun {
 			a.lastError = "its instance on " + t.node.Name + " was lost"
@@ -215,6 +223,9 @@ func (s *Scheduler) follow(a *actor, h *Head) {
 		s.timers.Set(a, a.startedAt+leastLife)
 	default:
 		to, err := s.home(a, h)
+		if s.salvage(a, h, to) {
+			return
+		}
 		if s.dismiss(a, to); err != nil && s.awaitsFirstNode(a) {
 			a.reason = err.Error()
 			s.timers.Set(a, s.now+targetPoll)

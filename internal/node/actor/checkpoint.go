@@ -22,17 +22,17 @@ type request struct {
 	handover *lastCut
 	beside   Beside
 	routine  bool // Nobody waits for it.
-	// provisional says that it is for the follower, if it can be.
-	provisional bool
+	// provisional says that it is for the follower, if it can be, and promoted that its promotion then begins at once.
+	provisional, promoted bool
 }
 
 // A saved is the outcome of a checkpoint.
 type saved struct {
 	// generation is 0 unless it has been committed.
-	generation  uint64
-	provisional bool
-	stats       snapshot.Stats
-	pause       time.Duration
+	generation            uint64
+	provisional, promoted bool
+	stats                 snapshot.Stats
+	pause                 time.Duration
 	// head may be newer than the commit, if the instance has been fenced since.
 	head heads.Head
 	err  error
@@ -92,7 +92,7 @@ func (in *saver) commitCut(ctx context.Context, c *cut, req request, began time.
 	}
 	defer func() { in.resave(result.err, changes, c.Spaces) }()
 	if req.provisional && writer.MayRunAhead() {
-		return in.spoolCut(ctx, c, changes)
+		return in.spoolCut(ctx, c, changes, req.promoted)
 	}
 	if err := in.finishPromotion(ctx); err != nil {
 		return saved{err: err}
@@ -154,10 +154,14 @@ func (in *saver) commit(handover *lastCut, upload *snapshot.Upload, r receipt, o
 		}
 		return saved{err: err}
 	}
-	in.lead.delivery.stop() // Its cut builds on the generation before.
+	in.lead.delivery.Load().stop() // Its cut builds on the generation before.
 	in.lead.failure = ""
 	in.watermark.commit(r.moment)
+	_, ahead := in.writer.Load().Backlog()
 	in.updateStatus(func(s *Status) {
+		if !ahead {
+			s.CutHolder = ""
+		}
 		s.Generation, s.CutAt, s.FollowerAt, s.LastError = upload.Generation, r.at, time.Time{}, ""
 		s.Checkpoints++
 		s.StoredBytes += upload.StoredBytes

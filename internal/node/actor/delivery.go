@@ -24,6 +24,8 @@ const (
 
 // A Follower is the worker that would take an actor over, as its owner calls it. Those of one worker are equal.
 type Follower interface {
+	// Address is its worker's.
+	Address() string
 	// Put gives it a pack.
 	Put(ctx context.Context, key string, pack io.Reader, size int64) error
 	// Offer is its [Host.TakeOffer].
@@ -42,12 +44,11 @@ type delivery struct {
 
 // newDelivery returns one that takes the place of the last.
 func (in *saver) newDelivery() *delivery {
-	in.lead.delivery.stop()
 	d := &delivery{in: in, to: in.lead.follower.Load(), turns: semaphore.NewWeighted(deliveryWidth)}
 	if d.ctx, d.cancel = context.WithCancelCause(in.ctx); d.to == nil {
 		d.stop()
 	}
-	in.lead.delivery = d
+	in.lead.delivery.Swap(d).stop()
 	return d
 }
 
@@ -98,7 +99,10 @@ func (d *delivery) offer(o *snapshot.Offer, at time.Time) {
 		err := d.complete(o)
 		if err == nil {
 			d.in.updateStatus(func(s *Status) {
-				if d.to == d.in.lead.follower.Load() && s.Generation < o.Generation && at.After(s.FollowerAt) {
+				if s.Generation >= o.Generation {
+					return
+				}
+				if s.CutHolder = (*d.to).Address(); d.to == d.in.lead.follower.Load() && at.After(s.FollowerAt) {
 					s.FollowerAt = at
 				}
 			})

@@ -108,10 +108,16 @@ func (in *Instance) endDeparture(then func() error) (err error) {
 	return err
 }
 
-// Round commits a checkpoint for a handover, outside the byte budget. From then until Thaw no other is taken.
+// Round commits a checkpoint for a handover, outside the byte budget. After the first that is slowed, or finds the store
+// up to date, no other cut is taken until Thaw.
 func (in *Instance) Round(ctx context.Context, slowed bool, beside Beside) error {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
+	if in.departure == nil && !slowed {
+		if done, err := in.streamingRound(ctx, beside); done {
+			return err
+		}
+	}
 	if err := in.depart(ctx); err != nil {
 		return err
 	}

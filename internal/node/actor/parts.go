@@ -91,6 +91,8 @@ type Status struct {
 	CutAt      time.Time
 	// FollowerAt is the instant of the provisional cut that its follower was last known to have, or zero if it has none that is newer than CutAt.
 	FollowerAt time.Time
+	// CutHolder is the address of the last follower to have taken a whole provisional cut, until the store has caught up.
+	CutHolder string
 	// Cuts counts those that were committed at once and the provisional ones, and FollowerBytes what its followers have been sent.
 	Cuts, FollowerBytes uint64
 	// Started is when the instance first ran, or zero if that was under an earlier process of the worker.

@@ -85,7 +85,7 @@ func (in *saver) outliveRecovery() (err error) {
 		whole, err = writer.Audit(in.ctx)
 		if _, ahead := writer.Backlog(); ahead && !writer.MayRunAhead() { // No cut of its follower's counts before the next commit.
 			whole = false
-			in.lead.delivery.stop()
+			in.lead.delivery.Load().stop()
 			in.updateStatus(func(s *Status) { s.FollowerAt = time.Time{} })
 		}
 	}:

@@ -2,6 +2,7 @@ package actor
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 )
@@ -51,6 +52,20 @@ func (r *requests) take(check func(label string) error) (label string, taken []*
 	}
 	r.waiting = left
 	return label, taken, len(left) > 0
+}
+
+// answer gives waiters the outcome of their checkpoint, unless it is to be taken again.
+func (in *saver) answer(waiters []*waiter, result saved) {
+	if !errors.Is(result.err, errSpoolFailed) {
+		for _, w := range waiters {
+			w.reply <- result
+		}
+		return
+	}
+	defer in.client().Ask()
+	in.requests.mu.Lock()
+	defer in.requests.mu.Unlock()
+	in.requests.waiting = append(waiters, in.requests.waiting...)
 }
 
 // ask has a cut taken that begins after the call. The caller withdraws the waiter when it stops waiting.

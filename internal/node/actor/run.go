@@ -72,6 +72,8 @@ func (in *saver) run() {
 			in.commitPromotion()
 		case <-in.lead.crowded:
 			in.emptySpool()
+		case <-in.lead.deserted:
+			in.saveDeserted()
 		}
 	}
 }

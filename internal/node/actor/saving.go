@@ -52,7 +52,7 @@ type saver struct {
 // initSaving prepares a new instance. Precondition: its host and ctx are set.
 func (in *saver) initSaving() {
 	in.work, in.mayLoad, in.mayPromote = make(chan func(), 1), make(chan struct{}), make(chan struct{}, 1)
-	in.lead.crowded = make(chan struct{}, 1)
+	in.lead.crowded, in.lead.deserted = make(chan struct{}, 1), make(chan struct{}, 1)
 	in.client = sync.OnceValue(func() *sched.Client {
 		client := in.host.scheduler.Join(sched.Terms{Interval: max(in.record.Spec.Interval, 0), Sooner: in.record.Spec.Sooner, Phase: rand.Float64(), Unsaved: in.unsaved()}, in.grant)
 		context.AfterFunc(in.ctx, client.Leave)
@@ -139,10 +139,13 @@ func (in *saver) saveGranted() {
 		return
 	}
 	in.charged.Store(charged)
-	result := in.saveBegun(in.ctx, request{name: label, routine: len(waiters) == 0})
-	for _, waiter := range waiters {
-		waiter.reply <- result
+	answer := func(result saved) { in.answer(waiters, result) }
+	if len(waiters) > 0 && in.streams() && in.lead.promotion == nil {
+		in.saveStreaming(request{name: label}, answer)
+		return
 	}
+	result := in.saveBegun(in.ctx, request{name: label, routine: len(waiters) == 0})
+	answer(result)
 	in.evictIfFailing(result)
 }
 

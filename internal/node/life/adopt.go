@@ -1,6 +1,7 @@
 package life
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -19,6 +20,8 @@ const leastAdoption, mostAdoption = 10 * time.Second, 30 * time.Second
 type adoption struct {
 	*life
 	cut heads.Provisional
+	// salvages says that it is for a Salvage, and so rebuilds nothing.
+	salvages bool
 	// until is when it stops trying.
 	until time.Duration
 	// rebuilt is the result of the Rebuild. Next, unless it is nil, waits for that.
@@ -37,6 +40,28 @@ func successorOf(head heads.Head, cut heads.Provisional) heads.Kept {
 func (l *life) newAdoption(seen heads.Head, cut heads.Provisional) *adoption {
 	gain := cut.CutAt.Sub(seen.Latest().CutAt)
 	return &adoption{life: l, cut: cut, until: l.node.now + min(max(gain, leastAdoption), mostAdoption)}
+}
+
+// salvage carries out a Salvage. A cordon does not bar it, as the actor does not come to run here.
+func (l *life) salvage(o *Order) {
+	switch {
+	case l.state == Frozen:
+		l.again(ErrUnused)
+		return
+	case l.state != Gone || !l.node.grants(o.Lease):
+		l.finish(ErrStale)
+		return
+	}
+	l.become(Starting)
+	l.do(Step{Kind: Read, TakesOver: true}, func(r Result) {
+		if r.Err != nil || !r.Head.StandsAs(o.HeadToken) || !r.Provisional.Follows(r.Head) {
+			l.finish(cmp.Or(r.Err, ErrStale))
+			return
+		}
+		a := l.newAdoption(r.Head, r.Provisional)
+		a.salvages = true
+		a.claim(l.claimOf(o, r.Head))
+	})
 }
 
 // overtake begins the Start that waits for the rebuild of a provisional cut, so that the upload does not. It answers the Prepare, and keeps its Rebuild.
@@ -97,7 +122,7 @@ func (a *adoption) claim(s Step) {
 func (a *adoption) resolveClaim(s Step, failure error) {
 	a.take(Step{Kind: Read, Delay: retryAfter}, func(r Result) {
 		switch patient := a.node.now < a.until && a.node.grants(s.Owner.Lease); {
-		case r.Err == nil && r.Head.HeldBy(s.Owner, a.cut.Epoch+1) && a.cut.Awaited(r.Head):
+		case r.Err == nil && r.Head.HeldBy(s.Owner, s.Head.Epoch+1) && a.cut.Awaited(r.Head):
 			a.upload(r.Head)
 		case patient && r.Err != nil:
 			a.resolveClaim(s, failure)
@@ -112,11 +137,12 @@ func (a *adoption) resolveClaim(s Step, failure error) {
 }
 
 func (a *adoption) upload(claimed heads.Head) {
+	a.plan.Epoch = claimed.Epoch
 	if a.own(claimed); a.rebuilt.Err != nil {
 		a.runFrom(claimed)
 		return
 	}
-	if a.state == Starting {
+	if a.state == Starting && !a.salvages {
 		a.plan = Plan{Head: claimed, Epoch: claimed.Epoch, From: a.cut.Kept, Why: Recovery, Final: true}
 		a.become(Restoring)
 		a.do(Step{Kind: Rebuild, Plan: a.plan}, a.joinRebuild)
@@ -134,7 +160,7 @@ func (a *adoption) upload(claimed heads.Head) {
 
 // settle takes an Adopt or a Forgo. If neither gets an answer, the instance ends and the head is given up, by a swap that rules both out.
 func (a *adoption) settle(s Step) {
-	s.Owner, s.Cut = a.owner, a.cut
+	s.Owner, s.Epoch, s.Cut = a.owner, a.head.Epoch, a.cut
 	a.do(s, func(r Result) {
 		switch {
 		case r.Err == nil:
@@ -151,6 +177,10 @@ func (a *adoption) settle(s Step) {
 
 // runFrom runs the newest generation of head. Precondition: no Adopt can still land.
 func (a *adoption) runFrom(head heads.Head) {
+	if a.salvages {
+		a.discard(func() { a.release(a.finish) })
+		return
+	}
 	if a.state != Frozen || a.plan.is(head.Epoch, head.Latest()) && !a.rebuilt.Rehearsal {
 		a.launch(head, Recovery)
 		return

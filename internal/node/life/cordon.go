@@ -71,7 +71,7 @@ func (n *Node) arriving() (all []Epoch) {
 
 // Brings reports whether the order may end with a head that names this worker.
 func (o *Order) Brings() bool {
-	return o != nil && (o.Kind == Start || o.Kind == Prepare && o.Cut.Generation != 0)
+	return o != nil && (o.Kind == Start || o.Kind == Salvage || o.Kind == Prepare && o.Cut.Generation != 0)
 }
 
 // TurnAway has the node take on no further actor, but for those that have been handed to it.

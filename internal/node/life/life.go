@@ -62,6 +62,9 @@ type life struct {
 	tenant string
 	// spent is an epoch that has ended here, while its head may still name this worker.
 	spent uint64
+	// ahead is the last epoch to have ended here of which a follower may have a cut. Its head is left for that one to claim.
+	// Told is the last such epoch for which a Start has been refused.
+	ahead, told uint64
 	// ran is the last epoch that may have run here. It is kept for as long as its head may name this worker.
 	ran     uint64
 	retryAt time.Duration
@@ -265,8 +268,11 @@ func (l *life) fail(err error) {
 
 func (l *life) end() {
 	l.become(Ending)
-	l.run(Step{Kind: End, Cause: l.cause}, func(Result) {
+	l.run(Step{Kind: End, Cause: l.cause}, func(r Result) {
 		was := l.instance
+		if r.Ahead {
+			l.ahead = was.plan.Epoch
+		}
 		_, exited := errors.AsType[*ExitError](was.cause)
 		if was.owner.Node != "" && !exited && !errors.Is(was.cause, ErrHandedOver) && !errors.Is(was.cause, heads.ErrFenced) {
 			l.spent, l.node.ready.Changed = was.plan.Epoch, true
@@ -299,6 +305,11 @@ func (l *life) release(then func(error)) {
 	l.do(Step{Kind: Read}, func(r Result) {
 		if r.Err != nil || r.Head.Owner.Node != l.node.self.Node || r.Head.Epoch != l.spent {
 			over(r.Err)
+			return
+		}
+		if l.spent == l.ahead {
+			l.retryAt = l.node.now + retryAfter
+			then(nil)
 			return
 		}
 		l.do(Step{Kind: Claim, Head: r.Head, Unrun: l.unrun(r.Head)}, func(r Result) { over(r.Err) })

@@ -15,6 +15,8 @@ type OrderKind string
 const (
 	// Start takes the head, if it still has HeadToken, for Lease, and runs the actor.
 	Start OrderKind = "start"
+	// Salvage takes the head as a Start does, commits the worker's provisional cut, and gives the head up. It runs nothing.
+	Salvage OrderKind = "salvage"
 	// Prepare rebuilds the actor frozen, as the successor of its instance of Epoch elsewhere:
 	// from Cut, which a move has yet to commit, or else from its newest generation.
 	Prepare OrderKind = "prepare"
@@ -159,6 +161,8 @@ func (l *life) begin() bool {
 	switch o.Kind {
 	case Start:
 		l.start(o)
+	case Salvage:
+		l.salvage(o)
 	case Prepare:
 		l.prepare(o)
 	case Stop, ForceStop:

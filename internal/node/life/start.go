@@ -51,6 +51,9 @@ func (l *life) start(o *Order) {
 			l.finish(r.Err)
 		case !seen.StandsAs(o.HeadToken):
 			l.finish(ErrStale)
+		case seen.Owner == self && seen.Epoch == l.ahead && l.told != l.ahead: // The leader may not have heard of its end. The reply says so.
+			l.told = l.ahead
+			l.finish(ErrStale)
 		case !handed && l.node.cordon != 0:
 			l.finish(ErrStale)
 		case !handed && refusal != nil:

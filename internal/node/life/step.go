@@ -23,7 +23,7 @@ const (
 	Reclaim StepKind = "reclaim"
 	// Upload stores the packs of Cut, for a head that has been claimed.
 	Upload StepKind = "upload"
-	// Adopt commits Cut for Owner, and Forgo rules that out. Each returns the head as whichever came first has left it.
+	// Adopt commits Cut for Owner in Epoch, and Forgo rules that out. Each returns the head as whichever came first has left it.
 	Adopt StepKind = "adopt"
 	Forgo StepKind = "forgo"
 )
@@ -98,6 +98,8 @@ type Result struct {
 	// Rehearsal says that a Rebuild has worked, but that its copy must not run: an older one on the
 	// same kernel holds something that it needs. It is never so for a plan that is Final.
 	Rehearsal bool
+	// Ahead says that a follower may have a cut, which the store lacks, of the instance that an End has removed.
+	Ahead bool
 	// Accepts says that the release of the worker which a Send has reached knows the Accept step.
 	Accepts bool
 	Err     error

@@ -40,8 +40,8 @@ type Job struct {
 // An Outcome is how a cut ended. The zero value is one that was called off.
 type Outcome struct {
 	Committed, Failed bool
-	// Provisional says that it was taken for the follower.
-	Provisional bool
+	// Provisional says that it was taken for the follower, and Promoted that somebody waits for its promotion, which has begun.
+	Provisional, Promoted bool
 	// Ahead says that a provisional cut is the actor's newest, and Backlog what it would cost to promote.
 	Ahead   bool
 	Backlog uint64

@@ -132,7 +132,9 @@ func (p *Plan) End(now time.Time, a *Actor, o Outcome) {
 	case o.Provisional:
 		a.size, a.pause, a.resting, a.fresh = o.Stored, smooth(a.pause, min(o.Pause, longCut)), false, true
 		a.saved, a.backoff, a.probe, a.quiet = a.began, 0, time.Time{}, false
-		a.lag(o)
+		if a.lag(o); o.Promoted {
+			a.promoting, a.promoted, a.free = true, now, a.hurried
+		}
 	case o.Unchanged:
 		a.need, a.size, a.faults[1], a.resting = 0, 0, 0, true
 		a.saved, a.backoff, a.probe, a.quiet = a.began, 0, time.Time{}, false

@@ -15,6 +15,8 @@ type lead struct {
 	// delivering counts those that the follower is being sent, and promoting says that the store is being sent one.
 	delivering int
 	promoting  bool
+	// free says that this promotion is for a move, and so outside the budget.
+	free bool
 	// slow says that the store took longer than followerAim over its last large generation.
 	slow bool
 	// unstored is what a promotion would cost, and promised what the one under way has paid, at promoted.
@@ -30,14 +32,16 @@ func (p *Plan) Delivering(a *Actor, change int) { a.delivering += change }
 
 // Promoted says how a [Promote] job has ended. What a failed one has paid is spent, so that it is not repeated at the link's speed.
 func (p *Plan) Promoted(now time.Time, a *Actor, o Outcome) {
-	if !o.Failed {
+	if o.Failed {
+		a.answering = false // The request may be repeated without the spool, and has not been charged.
+	} else if !a.free {
 		a.credit += a.promised
 		p.budget.charge(&a.account, o.cost())
 	}
 	if o.Committed {
 		a.slow = now.Sub(a.promoted) > followerAim
 	}
-	a.promoting, a.promised = false, 0
+	a.promoting, a.free, a.promised = false, false, 0
 	a.lag(o)
 }
 
@@ -49,7 +53,7 @@ func (a *Actor) lag(o Outcome) {
 
 // streams reports whether the actor's next cut is for its follower.
 func (a *Actor) streams() bool {
-	return a.followed && a.Sooner && (!a.asked || !a.funded()) && (a.ahead || a.size > small && a.slow || !a.funded())
+	return a.followed && a.Sooner && (!a.asked || !a.funded() || a.promoting) && (a.ahead || a.size > small && a.slow || !a.funded())
 }
 
 // followerPeriod returns the time between the provisional cuts of each actor.

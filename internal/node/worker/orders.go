@@ -26,7 +26,11 @@ type orders struct{ *lives }
 func (s orders) Start(ctx context.Context, req *connect.Request[v1.StartRequest]) (*connect.Response[v1.Outcome], error) {
 	m := req.Msg
 	s.worker.hearVersion(m.ClusterVersion)
-	return s.obey(ctx, &life.Order{Kind: life.Start, ID: m.Id, Tenant: m.Tenant, Lease: m.Lease, Epoch: m.Epoch, HeadToken: m.HeadToken, Handed: m.Handed, Failover: m.Failover, Unrun: m.Unrun, Grant: m.Grant})
+	kind := life.Start
+	if m.Salvage {
+		kind = life.Salvage
+	}
+	return s.obey(ctx, &life.Order{Kind: kind, ID: m.Id, Tenant: m.Tenant, Lease: m.Lease, Epoch: m.Epoch, HeadToken: m.HeadToken, Handed: m.Handed, Failover: m.Failover, Unrun: m.Unrun, Grant: m.Grant})
 }
 
 // Stop implements the API.

@@ -40,7 +40,7 @@ func (w *worker) provisional() provisionalHost {
 func (l *lives) setFollowers(addresses map[string]string) {
 	followers := make(map[string]actor.Follower, len(addresses))
 	for id, address := range addresses {
-		followers[id] = follower{l.peers, "https://" + address + provisionalPath + id}
+		followers[id] = follower{l.peers, address, "https://" + address + provisionalPath + id}
 	}
 	if host := l.worker.provisional(); host != nil {
 		host.SetFollowers(followers)
@@ -49,9 +49,11 @@ func (l *lives) setFollowers(addresses map[string]string) {
 
 // A follower implements [actor.Follower].
 type follower struct {
-	peers peers
-	url   string
+	peers        peers
+	address, url string
 }
+
+func (f follower) Address() string { return f.address }
 
 func (f follower) Put(ctx context.Context, key string, pack io.Reader, size int64) error {
 	_, err := f.peers.put(ctx, f.url+"/"+url.PathEscape(key), pack, size)

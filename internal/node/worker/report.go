@@ -32,6 +32,7 @@ type usage struct {
 	changed      uint64
 	hot          *bool
 	needs        string
+	cutHolder    string
 	// unloaded is the part of memory that a restore has yet to load, and extra what restores have added to its limit.
 	unloaded, extra int64
 	// fed is when it last needed nothing that the worker could not fetch.
@@ -73,7 +74,7 @@ func (u *usage) heat(s actor.Status, interval time.Duration) (hot, known bool) {
 	if u.checkpoints == 0 || s.Cuts == u.checkpoints {
 		return false, false
 	}
-	return !s.FollowerAt.IsZero() || interval > 0 && float64(s.ChangedBytes-u.changed) > hotRate*interval.Seconds()*float64(s.Cuts-u.checkpoints), true
+	return s.CutHolder != "" || interval > 0 && float64(s.ChangedBytes-u.changed) > hotRate*interval.Seconds()*float64(s.Cuts-u.checkpoints), true
 }
 
 func (w *worker) reportLocked() *v1.Report {
@@ -94,7 +95,7 @@ func (w *worker) reportLocked() *v1.Report {
 		r := w.lives.built[e.ID]
 		report.Instances = append(report.Instances, &v1.Report_Instance{
 			Id: e.ID, Epoch: e.Epoch, MemoryBytes: r.usage.memory, DiskBytes: r.usage.disk, Cpu: float32(r.usage.cpu), Hot: r.usage.hot, Starved: r.usage.starved,
-			Crawls: r.usage.crawls, Unsaved: r.usage.unsaved, Needs: listNeeds(report, r.usage.needs), ExtraMemoryBytes: new(r.usage.extra),
+			Crawls: r.usage.crawls, Unsaved: r.usage.unsaved, Needs: listNeeds(report, r.usage.needs), ExtraMemoryBytes: new(r.usage.extra), CutHolder: r.usage.cutHolder,
 		})
 	}
 	for _, e := range state.Standbys {
@@ -163,8 +164,8 @@ func (w *worker) watchUsage() error {
 				u.hot = &hot
 				w.version++
 			}
-			if s.Needs != u.needs {
-				u.needs = s.Needs
+			if s.Needs != u.needs || s.CutHolder != u.cutHolder {
+				u.needs, u.cutHolder = s.Needs, s.CutHolder
 				w.version++
 			}
 			if !s.Waiting || !w.storeAway.Load() {

@@ -78,9 +78,9 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 	case life.Upload:
 		res.Err = l.worker.provisional().UploadProvisional(ctx, s.ID, s.Cut)
 	case life.Adopt:
-		res.Head, res.Err = repo.Heads.Adopt(ctx, s.ID, s.Owner, s.Cut)
+		res.Head, res.Err = repo.Heads.Adopt(ctx, s.ID, s.Epoch, s.Owner, s.Cut)
 	case life.Forgo:
-		res.Head, res.Err = repo.Heads.Forgo(ctx, s.ID, s.Owner, s.Cut)
+		res.Head, res.Err = repo.Heads.Forgo(ctx, s.ID, s.Epoch, s.Owner, s.Cut)
 	case life.Claim:
 		res.Head, res.Err = repo.Heads.Claim(ctx, s.Head, s.Owner, s.Unrun)
 	case life.Accept:
@@ -111,6 +111,7 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 		res.Err = r.recordExit(ctx, s.Code)
 	case life.End:
 		l.end(r, s.Cause)
+		res.Ahead = r != nil && r.Status().CutHolder != ""
 	case life.Warm:
 		res.Err = l.peers.warm(ctx, s.Address, s.ID)
 	case life.Send:

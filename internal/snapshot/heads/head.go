@@ -251,8 +251,11 @@ func (h *Head) Shed(now time.Time, hold []uint64) bool {
 	return dropped
 }
 
-// InFlight reports whether a key is of the epoch that may still commit.
+// InFlight reports whether a key is of the epoch that may still commit, or of a deposed instance's provisional cut that this may yet adopt.
 func (h Head) InFlight(key string) bool {
+	if n := len(h.Losses); h.Owned() && h.Abandoned && h.Unrun && n > 0 && strings.HasPrefix(key, ProvisionalPrefix(h.ID, h.Losses[n-1].Epoch)) {
+		return true
+	}
 	return h.Owned() && strings.HasPrefix(key, fmt.Sprint(format.DataPrefix(h.ID), h.Epoch, "-"))
 }
 

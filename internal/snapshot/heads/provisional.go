@@ -29,15 +29,19 @@ type Provisional struct {
 	Changed   uint64           `json:"changed"`
 }
 
-// ProvisionalPrefix begins the keys of the packs of an epoch's provisional cuts. Only the next epoch stores
-// them, so they bear its number: a sweep then spares them as it does any upload in flight.
+// ProvisionalPrefix begins the keys of the packs of an epoch's provisional cuts. Only a later epoch stores
+// them, so they bear the next one's number. See [Head.InFlight].
 func ProvisionalPrefix(id string, epoch uint64) string {
 	return fmt.Sprint(format.DataPrefix(id), epoch+1, "-")
 }
 
-// Follows reports whether a worker that claims exactly h may adopt p: h names the instance that made p, and p is its next generation.
+// Follows reports whether a worker that claims exactly h may adopt p: h names the instance that made p, or is
+// as that one's [Table.Depose] has left it, and p is its next generation.
 func (p Provisional) Follows(h Head) bool {
-	return h.HeldBy(Owner{Node: p.Node, Lease: h.Owner.Lease}, p.Epoch) && h.Owned() && !h.Unrun && p.Awaited(h)
+	if h.Unrun {
+		p.Epoch++
+	}
+	return h.HeldBy(Owner{Node: p.Node, Lease: h.Owner.Lease}, p.Epoch) && h.Owned() && p.Awaited(h)
 }
 
 // Awaited reports whether p would be the next generation of h.
@@ -48,8 +52,8 @@ func (p Provisional) Awaited(h Head) bool {
 // Adopt commits p for an owner that has claimed a head which p follows, has stored p's packs, and has not run the actor yet.
 // It returns the head, which lacks p if a recovery or a [Table.Forgo] has come first, or [ErrFenced] if that is another's.
 // After any other error the swap may still land.
-func (t *Table) Adopt(ctx context.Context, id string, owner Owner, p Provisional) (Head, error) {
-	return t.settle(ctx, id, owner, p, func(h *Head) {
+func (t *Table) Adopt(ctx context.Context, id string, epoch uint64, owner Owner, p Provisional) (Head, error) {
+	return t.settle(ctx, id, epoch, owner, p, func(h *Head) {
 		h.AddChurn(p.Changed)
 		h.Push(p.Kept)
 		h.Needs, h.Footprint, h.Ran = p.Needs, p.Footprint, max(h.Ran, p.Ran)
@@ -61,15 +65,15 @@ func (t *Table) Adopt(ctx context.Context, id string, owner Owner, p Provisional
 }
 
 // Forgo uses up p's number, so that no [Table.Adopt] of it can land any more. It returns the head, which has p if one has landed already.
-func (t *Table) Forgo(ctx context.Context, id string, owner Owner, p Provisional) (Head, error) {
-	return t.settle(ctx, id, owner, p, func(h *Head) { h.Used = p.Generation })
+func (t *Table) Forgo(ctx context.Context, id string, epoch uint64, owner Owner, p Provisional) (Head, error) {
+	return t.settle(ctx, id, epoch, owner, p, func(h *Head) { h.Used = p.Generation })
 }
 
 // settle applies a decision about p, unless there has been one.
-func (t *Table) settle(ctx context.Context, id string, owner Owner, p Provisional, decide func(*Head)) (Head, error) {
+func (t *Table) settle(ctx context.Context, id string, epoch uint64, owner Owner, p Provisional, decide func(*Head)) (Head, error) {
 	return t.Update(ctx, id, func(h *Head, _ bool) error {
 		switch {
-		case !h.HeldBy(owner, p.Epoch+1):
+		case !h.HeldBy(owner, epoch):
 			return ErrFenced
 		case !p.Awaited(*h):
 			return ErrDone

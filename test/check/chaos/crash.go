@@ -28,7 +28,16 @@ func (s *scene) crash(node, program string) {
 }
 
 func (c *Cluster) kill(node, program string) error {
-	pids, err := c.find(node, program)
+	info, err := local.Describe(c.dir, node)
+	if err != nil {
+		return err
+	}
+	return KillProgram(info, program)
+}
+
+// KillProgram kills a node's processes that run a program.
+func KillProgram(node local.NodeInfo, program string) error {
+	pids, err := findProgram(node, program)
 	for _, pid := range pids {
 		if failed := unix.Kill(pid, unix.SIGKILL); !errors.Is(failed, unix.ESRCH) {
 			err = errors.Join(err, failed)
@@ -43,7 +52,11 @@ func (c *Cluster) find(node, program string) (pids []int, err error) {
 	if err != nil {
 		return nil, err
 	}
-	err = filepath.WalkDir(info.Cgroup, func(path string, _ fs.DirEntry, _ error) error {
+	return findProgram(info, program)
+}
+
+func findProgram(node local.NodeInfo, program string) (pids []int, err error) {
+	err = filepath.WalkDir(node.Cgroup, func(path string, _ fs.DirEntry, _ error) error {
 		if filepath.Base(path) != "cgroup.procs" {
 			return nil
 		}

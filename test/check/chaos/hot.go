@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/test/check/history"
+	"github.com/stet-run/stet/test/check/record"
 )
 
 // These stories need an actor of the kind [history.Hot], whose follower has a cut that the store lacks.
@@ -66,6 +67,23 @@ func hotOwnerRestarts(s *scene) {
 	s.wait(0, 4)
 	s.fail("kill", owner)
 	s.replaced(owner)
+}
+
+func hotInstanceEnds(s *scene) {
+	_, owner, _ := s.ahead()
+	s.wait(0, 3)
+	s.crash(owner, blockServer)
+	s.wait(0, 3)
+}
+
+func hotFollowerDrains(s *scene) {
+	_, owner, follower := s.ahead()
+	drained := beside(func() { _ = s.r.Drain(s.ctx, follower, record.Patience) }) // The history has its outcome.
+	s.wait(0, 2)
+	s.fail(s.anyEnd(), owner)
+	s.replaced(owner)
+	drained()
+	s.do(func() error { return s.r.Uncordon(s.ctx, follower) })
 }
 
 func hotFollowerFails(s *scene) {

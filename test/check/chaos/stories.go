@@ -123,6 +123,8 @@ var stories = []story{
 	{"hot-owner-fails", onAll, 0, hotOwnerFails},
 	{"hot-owner-restarts", onAll, 0, hotOwnerRestarts},
 	{"hot-follower-fails", onAll, 0, hotFollowerFails},
+	{"hot-instance-ends", onAll, 0, hotInstanceEnds},
+	{"hot-follower-drains", onAll, 0, hotFollowerDrains},
 	{"hot-both-fail", onAll, 0, hotBothFail},
 	{"hot-store-fails", onAll, 0, hotStoreFails},
 	{"upgrade", onAll, 0, upgrade(false)},
