@@ -14,6 +14,8 @@ type client struct {
 	conn net.Conn
 	// gone is closed once it can send no further request.
 	gone chan struct{}
+	// declined has each wire.Port that has declined HTTP/2 for it.
+	declined sync.Map
 }
 
 type clientKey struct{}
@@ -22,7 +24,7 @@ type clientKey struct{}
 func trackClients(server *http.Server) {
 	var open sync.Map
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		c := &client{conn, make(chan struct{})}
+		c := &client{conn: conn, gone: make(chan struct{})}
 		open.Store(conn, c)
 		return context.WithValue(ctx, clientKey{}, c)
 	}

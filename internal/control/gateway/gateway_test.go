@@ -49,7 +49,7 @@ func gatewayTo(t *testing.T, worker *httptest.Server) (*gateway, *place) {
 	ctx := t.Context()
 	g := &gateway{
 		ctx: ctx, held: fair.Places{Total: maxHeld}, origins: origins{scheme: "http", domain: "localhost"}, failures: newFailures(),
-		uploads: tunnel.Backlogs(0), tunnelTLS: worker.Client().Transport.(*http.Transport).TLSClientConfig,
+		backlogs: tunnel.Backlogs(0), uploads: tunnel.Backlogs(0), tunnelTLS: worker.Client().Transport.(*http.Transport).TLSClientConfig,
 	}
 	g.tunnelTLS.ServerName = "example.com"
 	p := g.newPlace(ctx, tunnel.Instance{Address: worker.Listener.Addr().String(), ID: published.Actor})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,8 @@ type place struct {
 	ctx  context.Context
 	end  context.CancelFunc
 	idle idleLines
+	// trunks has a *trunkSlot for each trunk.
+	trunks sync.Map
 	// roster passes from each place of an actor to the next.
 	roster *roster
 
@@ -83,6 +86,12 @@ func (p *place) follow(moved string) {
 		next.Tokens, next.Tenant = r.tokens, r.tenant
 		g.applyLocked(g.ctx, next)
 	}
+}
+
+// current reports whether the actor's route still leads here.
+func (p *place) current() bool {
+	r := p.gateway.route(p.ID)
+	return r != nil && r.place == p
 }
 
 // fresh reports whether a request may begin without a probe.

@@ -15,6 +15,8 @@ import (
 // A roster has the names of this gateway's streams to one actor, and the room for their input.
 type roster struct {
 	retention *tunnel.Retention
+	// onlyHTTP2 has the numbers of the ports that have answered HTTP/1 with a frame of HTTP/2.
+	onlyHTTP2 sync.Map
 
 	mu      sync.Mutex
 	streams map[string]bool

@@ -29,8 +29,12 @@ type exchange struct {
 	ownOrigin bool
 	// certain is as in watchClient.
 	certain context.Context
+	body    body
+	proxy   httputil.ReverseProxy
+	// repeated says that a server of HTTP/2 has been sent the request in HTTP/1.
+	repeated bool
 
-	// These are set once the request has begun to leave.
+	// These are set once the request has begun to leave, all but place only in HTTP/1.
 	place  *place
 	line   *line
 	upload *upload
@@ -48,8 +52,11 @@ func (g *gateway) serveWeb(w http.ResponseWriter, r *http.Request, t wire.Port, 
 	_ = http.NewResponseController(w).EnableFullDuplex() // HTTP/2 is so already.
 	present, certain, stop := g.watchClient(r)
 	defer stop()
-	x := &exchange{gateway: g, w: w, r: r, target: t, path: path, ownOrigin: ownOrigin, certain: certain}
-	proxy := httputil.ReverseProxy{
+	x := &exchange{gateway: g, w: w, r: r, target: t, path: path, ownOrigin: ownOrigin, certain: certain, body: body{source: r.Body, interrupt: r.Body.Close}}
+	if r.ProtoMajor == 1 { // Its Close would wait for the client.
+		x.body.interrupt = func() error { return clientOf(r).conn.SetReadDeadline(time.Unix(1, 0)) }
+	}
+	x.proxy = httputil.ReverseProxy{
 		Rewrite: x.rewrite, Transport: x, ModifyResponse: x.editReply,
 		BufferPool: tunnel.Buffers, FlushInterval: 5 * time.Millisecond, ErrorLog: g.log,
 		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
@@ -73,7 +80,7 @@ func (g *gateway) serveWeb(w http.ResponseWriter, r *http.Request, t wire.Port, 
 			tunnel.Abort(clientOf(r).conn)
 		}
 	}()
-	proxy.ServeHTTP(w, r.WithContext(present))
+	x.proxy.ServeHTTP(w, r.WithContext(present))
 	whole = true
 	if x.reply != nil && x.reply.StatusCode == http.StatusSwitchingProtocols {
 		x.switchProtocols()
@@ -110,24 +117,50 @@ func escapeRest(path string) string {
 	return strings.Join(pieces, "%")
 }
 
-// RoundTrip sends the request once.
+// RoundTrip has the actor get the request once.
 func (x *exchange) RoundTrip(r *http.Request) (*http.Response, error) {
-	ctx := r.Context()
-	err := x.gateway.hold(ctx, x.target, func(p *place) (final bool, err error) {
-		x.place = p
-		x.line, err = p.line(ctx, portOf(x.target), senderOf(x.r))
-		return err == nil, err
+	err := x.gateway.hold(r.Context(), x.target, func(p *place) (final bool, err error) {
+		if x.place = p; x.prefersHTTP2() {
+			if final, err = x.sendHTTP2(r); !errors.Is(err, errHTTP1) || !p.current() { // A failover may have cut its answer off.
+				return final, err
+			}
+			clientOf(x.r).declined.Store(x.target, true)
+			p.roster.onlyHTTP2.Delete(x.target.Number)
+		}
+		if x.line, err = p.line(r.Context(), portOf(x.target), senderOf(x.r)); err != nil {
+			return false, err
+		}
+		return x.sendHTTP1(r)
 	})
 	if err != nil {
 		return nil, err
 	}
+	x.reply.Body = replyBody{x.reply.Body, x.reply}
+	return x.reply, nil
+}
+
+// sendHTTP1 is final unless the server has not understood the request, which can then be sent in HTTP/2.
+func (x *exchange) sendHTTP1(r *http.Request) (final bool, err error) {
+	ctx := r.Context()
 	if x.expects() { // The server would not say so once the actor has replied.
 		x.w.WriteHeader(http.StatusContinue)
 	}
-	x.upload = startUpload(x.line, r, x.r.Body)
+	x.upload = startUpload(x.line, r, x.body.reader())
 	stayed, sending := context.AfterFunc(ctx, x.hangUp), context.AfterFunc(x.certain, x.passEnd)
 	x.heed = func() bool { sending(); return stayed() }
 	defer x.place.idle.yieldTo(x.line)()
+	if <-x.line.spoke; !x.line.used && x.line.hasFrame() {
+		x.place.roster.onlyHTTP2.Store(x.target.Number, true)
+		if !x.prefersHTTP2() {
+			return true, refusal{http.StatusBadGateway, "the actor speaks only HTTP/2, which has no Upgrade"}
+		} else if x.repeated || x.certain.Err() != nil || !x.body.rewind() || !x.heed() {
+			return true, errHTTP2
+		}
+		tunnel.Abort(x.line.Pipe)
+		x.line, x.upload, x.repeated = nil, nil, true
+		return false, errHTTP2
+	}
+	x.body.forget()
 	x.reply, err = x.line.receive(r, func(interim *http.Response) {
 		if interim.StatusCode == http.StatusContinue || !x.r.ProtoAtLeast(1, 1) { // The client has had one, or knows none.
 			return
@@ -135,11 +168,10 @@ func (x *exchange) RoundTrip(r *http.Request) (*http.Response, error) {
 		x.confine(interim.Header)
 		_ = httptrace.ContextClientTrace(ctx).Got1xxResponse(interim.StatusCode, textproto.MIMEHeader(interim.Header)) // The proxy's never fails.
 	})
-	if err != nil {
-		return nil, err
+	if err == nil {
+		x.reply.Body = io.NopCloser(x.reply.Body) // Its own Close would read to the end.
 	}
-	x.reply.Body = replyBody{x.reply.Body, x.reply}
-	return x.reply, nil
+	return true, err
 }
 
 // expects reports whether a client of HTTP/1.1 waits to be told to send its body. The server has refused other expectations.
@@ -187,7 +219,10 @@ func (x *exchange) editReply(res *http.Response) error {
 	if res.Header["Content-Type"] == nil {
 		x.w.Header()["Content-Type"] = nil // The server would guess one.
 	}
-	if !x.upload.read.Load() {
+	if res.ContentLength == 0 { // A status of gRPC without a body must come in the frame that ends the stream.
+		x.proxy.FlushInterval = 0
+	}
+	if x.upload != nil && !x.upload.read.Load() {
 		x.editEarlyReply(res)
 	}
 	return nil
@@ -211,14 +246,13 @@ func confineTrailer(h http.Header) {
 
 // A replyBody confines the trailer that follows it.
 type replyBody struct {
-	io.Reader
+	io.ReadCloser
 	reply *http.Response
 }
 
-// Close leaves the line to its exchange. That of the body itself would read to the end.
 func (b replyBody) Close() error {
-	confineTrailer(b.reply.Trailer)
-	return nil
+	defer confineTrailer(b.reply.Trailer)
+	return b.ReadCloser.Close()
 }
 
 // switchProtocols passes on a reply of 101, and then carries the connection.

@@ -1,0 +1,160 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
+	"strings"
+	"sync"
+
+	"github.com/stet-run/stet/internal/base/tunnel"
+)
+
+// This file reaches servers that speak HTTP/2 without TLS, as those of gRPC do.
+
+// errHTTP1 and errHTTP2 mean that the server speaks only that, and so has seen no request.
+var (
+	errHTTP1 = errors.New("the server does not speak HTTP/2")
+	errHTTP2 = refusal{http.StatusServiceUnavailable, "the actor has turned out to speak only HTTP/2: try again"}
+)
+
+// A stream may be a wideWindow ahead of its client if it has a place for a backlog, and otherwise a narrowWindow.
+const narrowWindow, wideWindow = 64 << 10, tunnel.Window
+
+// A trunk is a line that carries HTTP/2. Like a line it has one sender.
+type trunk struct {
+	port   string
+	sender sender
+	window int
+}
+
+// A trunkSlot has a trunk's present connection, or nil. Those who want one meanwhile wait for it to be made.
+type trunkSlot struct {
+	mu   sync.Mutex
+	conn *http.ClientConn
+}
+
+// prefersHTTP2 reports whether the actor is first offered that. A server of HTTP/1 would log the offer as a bad request,
+// so it is made only with a reason. A browser's choice under TLS is none.
+func (x *exchange) prefersHTTP2() bool {
+	if x.r.Header.Get("Upgrade") != "" {
+		return false
+	} else if _, only := x.place.roster.onlyHTTP2.Load(x.target.Number); only {
+		return true
+	}
+	_, declined := clientOf(x.r).declined.Load(x.target)
+	kind := x.r.Header.Get("Content-Type")
+	grpc := strings.HasPrefix(kind, "application/grpc") && !strings.HasPrefix(kind, "application/grpc-web")
+	return x.r.ProtoMajor == 2 && (x.r.TLS == nil || grpc) && !declined
+}
+
+// sendHTTP2 is final unless no connection could be had.
+func (x *exchange) sendHTTP2(r *http.Request) (final bool, err error) {
+	g, t := x.gateway, trunk{portOf(x.target), senderOf(x.r), narrowWindow}
+	free := g.backlogs.TryFor(g.owner(x.target.Actor))
+	if free != nil {
+		t.window = wideWindow
+	} else {
+		free = func() {}
+	}
+	conn, err := x.place.reserve(r.Context(), t)
+	if err != nil {
+		free()
+		return false, err
+	}
+	context.AfterFunc(r.Context(), free)
+	// This runs before the proxy's own.
+	interim := &httptrace.ClientTrace{Got1xxResponse: func(_ int, h textproto.MIMEHeader) error { x.confine(http.Header(h)); return nil }}
+	r = r.WithContext(httptrace.WithClientTrace(r.Context(), interim))
+	if r.Header.Del("Expect"); r.Body != nil { // The server answers that at the first read.
+		r.Body = x.body.reader()
+	}
+	x.body.forget()
+	x.reply, err = conn.RoundTrip(r) //nolint:bodyclose // The proxy does.
+	return true, err
+}
+
+// reserve returns a connection that has room for one more request.
+func (p *place) reserve(ctx context.Context, t trunk) (*http.ClientConn, error) {
+	found, known := p.trunks.LoadOrStore(t, &trunkSlot{})
+	slot := found.(*trunkSlot)
+	slot.mu.Lock()
+	defer slot.mu.Unlock()
+	if known && slot.conn != nil && slot.conn.Reserve() == nil {
+		return slot.conn, nil
+	}
+	conn, closed, err := p.dialHTTP2(ctx, t)
+	if slot.conn = conn; err != nil {
+		p.trunks.CompareAndDelete(t, slot)
+		return nil, err
+	}
+	context.AfterFunc(closed, func() {
+		slot.mu.Lock()
+		defer slot.mu.Unlock()
+		if slot.conn == conn {
+			p.trunks.CompareAndDelete(t, slot)
+		}
+	})
+	return conn, nil
+}
+
+// dialHTTP2 returns a connection with a reservation, once the server has answered its preface. Closed ends with its tunnel.
+func (p *place) dialHTTP2(ctx context.Context, t trunk) (_ *http.ClientConn, closed context.Context, err error) {
+	pipe, err := p.open(ctx, t.port)
+	if err != nil {
+		return nil, nil, err
+	}
+	l, heard := newLine(pipe, t.port, t.sender), make(chan struct{})
+	defer p.idle.yieldTo(l)()
+	defer func() {
+		if err != nil {
+			l.Close()
+		}
+		<-l.spoke
+		close(heard)
+	}()
+	transport := &http.Transport{
+		Protocols: new(http.Protocols), DisableCompression: true, IdleConnTimeout: idleTimeout, MaxResponseHeaderBytes: http.DefaultMaxHeaderBytes,
+		HTTP2:       &http.HTTP2Config{MaxReceiveBufferPerStream: t.window},
+		DialContext: func(context.Context, string, string) (net.Conn, error) { return heardLine{l, heard}, nil },
+	}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	conn, err := transport.NewClientConn(p.gateway.ctx, "http", "actor:"+t.port)
+	if err == nil {
+		err = conn.Reserve()
+	}
+	select {
+	case <-l.spoke:
+	case <-ctx.Done():
+		return nil, nil, ctx.Err()
+	}
+	if !l.hasFrame() {
+		err = errHTTP1
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return conn, pipe.Context(), nil
+}
+
+// hasFrame reports whether a new line that has spoken begins with HTTP/2's SETTINGS or GOAWAY.
+func (l *line) hasFrame() bool {
+	const settings, goAway = 4, 7
+	head, err := l.in.Peek(4)
+	return err == nil && head[0] == 0 && (head[3] == settings || head[3] == goAway)
+}
+
+// A heardLine can be read once heard is closed.
+type heardLine struct {
+	*line
+	heard chan struct{}
+}
+
+func (l heardLine) Read(p []byte) (int, error) {
+	<-l.heard
+	l.limit.N = int64(max(len(p), l.in.Size()))
+	return l.in.Read(p)
+}
