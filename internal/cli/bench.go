@@ -129,6 +129,10 @@ func (b *benchFlags) groups() ([]bench.Group, error) {
 // measure runs the groups on a new cluster, and removes that unless something failed.
 func (b *benchFlags) measure(ctx context.Context, groups []bench.Group) (figures []bench.Figure, err error) {
 	figures = []bench.Figure{}
+	if b.Model, err = bench.NewModel(); err != nil {
+		return figures, err
+	}
+	defer b.Model.Close()
 	if b.Dir, err = os.MkdirTemp(b.scratch, "stet-bench-"); err != nil {
 		return figures, err
 	}
@@ -140,7 +144,7 @@ func (b *benchFlags) measure(ctx context.Context, groups []bench.Group) (figures
 		}
 	}()
 	bandwidth := cmp.Or(b.bandwidth, config.Size(actor.DefaultBandwidth*b.size().Scale()))
-	err = b.Command(ctx, "up", "--port", "0", "--workers", fmt.Sprint(b.workers), "--bandwidth", fmt.Sprint(int64(bandwidth)))
+	err = b.Command(ctx, "up", "--port", "0", "--workers", fmt.Sprint(b.workers), "--bandwidth", fmt.Sprint(int64(bandwidth)), b.Model.Flag())
 	if err != nil {
 		return figures, err
 	}

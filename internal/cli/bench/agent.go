@@ -30,6 +30,8 @@ type Agent struct {
 	web  *http.Client
 	// oldest is the greatest checkpoint age that has been sampled.
 	oldest time.Duration
+	// talk names its requests to the Model. It is empty while it makes none.
+	talk string
 }
 
 // StartAgent runs m under a name, on node if that is not empty, and returns once it has filled its state.

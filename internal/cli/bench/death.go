@@ -38,11 +38,15 @@ type victim struct {
 	age time.Duration
 	// Its successor took so long to rebuild it, and let it run so long after the death.
 	rebuild, thawed time.Duration
+	repetition
 }
 
 // death measures one of the worker that has the group.
 func (t *trial) death(ctx context.Context) error {
 	if err := t.follow(ctx); err != nil {
+		return err
+	}
+	if err := t.talk(ctx, true); err != nil {
 		return err
 	}
 	if err := t.rest(ctx); err != nil {
@@ -94,7 +98,11 @@ func (t *trial) measureDeath(ctx context.Context, kill func(context.Context) err
 		if err := victims[i].watch(ctx, a, died); err != nil {
 			return err
 		}
-		return t.trace(ctx, &victims[i], died)
+		err := t.trace(ctx, &victims[i], died)
+		if err == nil && a.talk != "" {
+			victims[i].repetition, err = t.Model.repeated(ctx, t.Client, a, died)
+		}
+		return err
 	})
 	if err = errors.Join(err, group.Wait()); err != nil {
 		return err
@@ -107,7 +115,10 @@ func (t *trial) measureDeath(ctx context.Context, kill func(context.Context) err
 		if v.answered < noticed-time.Second {
 			return fmt.Errorf("%s answered after %v, so the kill was too slow to measure", a.Name, v.answered)
 		}
-		t.add(a.Pace, secondsLost, (v.age + v.back).Seconds())
+		t.add(a.Pace, secondsLost, v.lost(died).Seconds())
+		if a.talk != "" {
+			t.add(a.Pace, "  a reply that is asked for again (s)", (v.lost(died) - v.age - v.back).Seconds())
+		}
 		t.add(a.Pace, "  age of the cut (s)", v.age.Seconds())
 		t.add(a.Pace, "  death to first answer (s)", v.answered.Seconds())
 		t.add(a.Pace, "    death to thaw (s)", v.thawed.Seconds())
@@ -115,7 +126,7 @@ func (t *trial) measureDeath(ctx context.Context, kill func(context.Context) err
 		t.add(a.Pace, "  then to 90% of its rate (s)", (v.back - v.answered).Seconds())
 		slog.Debug("failed over", "agent", a.Name, "age", v.age, "rebuild", v.rebuild, "thawed", v.thawed, "answered", v.answered, "back", v.back, "rate", v.rate)
 		if t.Settle > 0 {
-			t.add(a.Pace, secondsLost+" at its oldest checkpoint", (max(v.age, a.oldest) + v.back).Seconds())
+			t.add(a.Pace, secondsLost+" at its oldest checkpoint", max(v.lost(died), a.oldest+v.back).Seconds())
 		}
 	}
 	return nil

@@ -25,6 +25,9 @@ func (t *trial) rest(ctx context.Context) error {
 				return err
 			}
 		}
+		if err := t.talk(ctx, t.talking); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -18,6 +18,8 @@ import (
 type Bench struct {
 	Cluster
 	Client *client.Client
+	// Model, if not nil, streams replies to the busy agents while their host dies.
+	Model *Model
 	// Windows is the number of checkpoint intervals that each steady phase lasts.
 	// With 0, those phases and the control run are left out.
 	Windows int
@@ -50,6 +52,8 @@ type trial struct {
 	started func(*Agent)
 	// startsAtOnce, if not 0, is how many agents fill their state at a time.
 	startsAtOnce int
+	// talking says that the busy agents read replies.
+	talking bool
 }
 
 // Run measures one group. It returns the figures so far even with an error.
@@ -84,6 +88,7 @@ func (t *trial) run(ctx context.Context, g Group) (err error) {
 		{"steady run", min(t.Windows, 1), func(ctx context.Context) error { return t.compare(ctx, control) }},
 		{"watch", min(int(t.Settle), 1), t.settle},
 		{"host death", t.Deaths, t.death},
+		{"last replies", min(t.Deaths, 1), func(ctx context.Context) error { return t.talk(ctx, false) }},
 		{"drain", t.Drains, t.drain},
 		{"cold restore", t.Drains, t.coldRestore},
 		{"warm resume", t.Drains, t.wake},

@@ -21,6 +21,7 @@ import (
 	"github.com/stet-run/stet/internal/cli/local"
 	"github.com/stet-run/stet/internal/node/network"
 	"github.com/stet-run/stet/internal/node/network/networktest"
+	"github.com/stet-run/stet/internal/node/network/world"
 	"github.com/stet-run/stet/test/check/record"
 )
 
@@ -43,7 +44,7 @@ type Cluster struct {
 	direct      bool
 	bandwidth   int
 	stores      int
-	world       networktest.World
+	world       *world.World
 	names       net.PacketConn
 	janitor     *exec.Cmd
 	line        io.Closer
@@ -83,8 +84,9 @@ func (c *Cluster) Close() error {
 	if c.names != nil {
 		c.names.Close()
 	}
-	c.world.Host.Close()
-	c.world.Outside.Close()
+	if c.world != nil {
+		c.world.Close()
+	}
 	if err != nil {
 		return fmt.Errorf("remove the cluster in %s: %w", c.dir, err)
 	}
@@ -92,12 +94,7 @@ func (c *Cluster) Close() error {
 }
 
 func (c *Cluster) buildOutside(context.Context) (err error) {
-	for _, ns := range []**os.File{&c.world.Host, &c.world.Outside} {
-		if *ns, err = network.NewNamespace(); err != nil {
-			return fmt.Errorf("%w: a local cluster needs root", err)
-		}
-	}
-	if err := c.world.Join(); err != nil {
+	if c.world, err = world.New(); err != nil {
 		return err
 	}
 	return network.Enter(c.world.Outside, func() error { return c.Target.Listen(netip.AddrPortFrom(networktest.Public, 0).String()) })
@@ -105,7 +102,7 @@ func (c *Cluster) buildOutside(context.Context) (err error) {
 
 func (c *Cluster) up(ctx context.Context) error {
 	args := []string{"up", "--port=0", fmt.Sprint("--bandwidth=", c.bandwidth), fmt.Sprint("--direct=", c.direct), fmt.Sprint("--workers=", workers), "--resolvers=" + networktest.NameServer.String(),
-		fmt.Sprintf("--egress-netns=/proc/%d/fd/%d", os.Getpid(), c.world.Host.Fd())}
+		c.world.Flag()}
 	if c.stores != replicas { // Earlier binaries lack these flags.
 		args = append(args, fmt.Sprint("--stores=", c.stores), fmt.Sprint("--zones=", replicas))
 	}

@@ -108,8 +108,7 @@ func (c *Cluster) Env() []string {
 // Up runs 'stet up' with the given flags.
 func (c *Cluster) Up(flags ...string) {
 	c.t.Helper()
-	egress := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), c.World.Host.Fd())
-	c.Run(append([]string{"up", "--port=0", "--egress-netns=" + egress, "--resolvers=" + networktest.NameServer.String()}, flags...)...)
+	c.Run(append([]string{"up", "--port=0", c.World.Flag(), "--resolvers=" + networktest.NameServer.String()}, flags...)...)
 }
 
 // Command returns a stet command on this cluster that has not been started.

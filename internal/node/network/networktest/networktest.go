@@ -3,29 +3,26 @@
 package networktest
 
 import (
-	"errors"
 	"net"
 	"net/netip"
 	"os"
 	"testing"
 
 	"github.com/miekg/dns"
-	"github.com/vishvananda/netlink"
 
 	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/node/network/world"
 )
 
 // The addresses of a World. Host belongs to the host, the others to the outside.
 var (
-	Host    = netip.MustParseAddr("198.51.100.1")
-	Public  = netip.MustParseAddr("198.51.100.2")
-	Private = netip.MustParseAddr("10.99.0.2")
+	Host, Public, Private = world.Host, world.Public, world.Private
 	// NameServer is on the host's loopback. It resolves every name to Public.
 	NameServer = netip.MustParseAddrPort("127.0.0.53:53")
 )
 
 // A World is a host whose default route leads to an outside.
-type World struct{ Host, Outside *os.File }
+type World struct{ *world.World }
 
 // Namespace creates a network namespace that lasts until the test ends.
 func Namespace(t testing.TB) *os.File {
@@ -39,33 +36,12 @@ func Namespace(t testing.TB) *os.File {
 // NewWorld creates a world that lasts until the test ends.
 func NewWorld(t testing.TB) *World {
 	t.Helper()
-	w := &World{Host: Namespace(t), Outside: Namespace(t)}
-	check(t, w.Join())
+	made, err := world.New()
+	check(t, err)
+	t.Cleanup(made.Close)
+	w := &World{made}
 	w.serveNames(t)
 	return w
-}
-
-// Join links the two new namespaces of a world that is built outside a test.
-func (w *World) Join() error {
-	err := network.Netlink(w.Host, func(h *netlink.Handle) error {
-		link := netlink.NewVeth(netlink.NewLinkAttrs())
-		link.Name, link.PeerName, link.PeerNamespace = "uplink", "uplink", netlink.NsFd(w.Outside.Fd())
-		return errors.Join(h.LinkAdd(link), addAddr(h, Host, 24), h.RouteAdd(&netlink.Route{Gw: Public.AsSlice()}))
-	})
-	if err != nil {
-		return err
-	}
-	return network.Netlink(w.Outside, func(h *netlink.Handle) error {
-		return errors.Join(addAddr(h, Public, 24), addAddr(h, Private, 32))
-	})
-}
-
-func addAddr(h *netlink.Handle, addr netip.Addr, bits int) error {
-	link, err := h.LinkByName("uplink")
-	if err != nil {
-		return err
-	}
-	return errors.Join(h.AddrAdd(link, &netlink.Addr{IPNet: network.IPNet(netip.PrefixFrom(addr, bits))}), h.LinkSetUp(link))
 }
 
 func (w *World) serveNames(t testing.TB) {
