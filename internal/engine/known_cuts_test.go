@@ -13,10 +13,6 @@ func TestKnownSomeOrdinaryStatesAreNotSaved(t *testing.T) {
 	enginetest.RunC(t, "testdata/known.c", "stranger")
 }
 
-func TestKnownACutEndsAHalfSentSendmmsg(t *testing.T) {
-	enginetest.RunC(t, "testdata/known.c", "half_sent")
-}
-
 func TestKnownAChildThatSharesPagesForgetsItsExec(t *testing.T) {
 	enginetest.RunC(t, "testdata/executed.c", "subreaper")
 }

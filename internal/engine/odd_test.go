@@ -43,7 +43,7 @@ func TestACutShortensNoWriteThatAFilterLetsGoOn(t *testing.T) {
 
 func TestACutEndsNoRareTransferEarly(t *testing.T) {
 	needKernel(t)
-	runStories(t, "testdata/transfers.c", "pwritev2", "sendmmsg", "recvmmsg", "preadv2", "splice")
+	runStories(t, "testdata/transfers.c", "pwritev2", "sendmmsg", "unix_parts", "tcp_parts", "vain_part", "recvmmsg", "preadv2", "splice")
 }
 
 func TestACutProlongsNoReceiptOfMessagesPastItsTimeout(t *testing.T) {

@@ -45,4 +45,5 @@ A `splice` is carried on if it has left bytes in its pipe, and its target blocks
 and a `sendmmsg` of whose message a stream has taken a part. The last could be finished by a `sendmsg` and then a second `sendmmsg`, which the sequel, with its one call, cannot chain. That was not built: the message's `msg_len` tells its caller of the part.
 
 **Attempt to break it, by a model that had not written the fix.** A C program, dynamic and static, had 12 threads in `write`, `writev`, `splice` and `sendfile` of 1 MiB to slow pipes, Unix and TCP sockets. With a checkpoint each second, each went through 12 moves, 8 of them to or from a worker of 235eed42. No byte was wrong, and only `splice` was short, as that release leaves it. On this release alone, through 4 moves, 4 restarts of the worker, a death and a suspension, none of 232 transfers was short.
-The half-sent `sendmmsg` is laborious and not impossible, so it is a known issue (`TestKnownACutEndsAHalfSentSendmmsg`). A design that was not built: set up the usual sequel for the later messages, and in front of it a second record whose `sendmsg` returns through code that stores `msg_len`.
+The half-sent `sendmmsg` was fixed later, in `part.go`. Its sendmsg has a copy of the frame by which an unwinder finds the program, which no test of cancellation has run.
+The stories `unix_parts`, `tcp_parts` and `vain_part` cut it in three messages. The usual continuation is set up for the later messages, and in front of it a second record whose `sendmsg` returns through code that stores `msg_len`.

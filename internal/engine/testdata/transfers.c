@@ -44,6 +44,42 @@ static void send_messages(void) {
 	}
 }
 
+// Cuts come twice in the first message, and then in the second and in the last.
+static void send_large_messages(int family) {
+	enum { size = sizeof bytes / 4 };
+	struct sockaddr at = {AF_INET};
+	int l = socket(AF_INET, SOCK_STREAM, 0), small = 8192;
+	CHECK(!setsockopt(l, SOL_SOCKET, SO_RCVBUF, &small, sizeof small) && !listen(l, 1) && !getsockname(l, &at, &(socklen_t){sizeof at}));
+	if (family == AF_UNIX) CHECK(!socketpair(AF_UNIX, SOCK_STREAM, 0, ends));
+	else CHECK(!connect(ends[1] = socket(AF_INET, SOCK_STREAM, 0), &at, sizeof at) && (ends[0] = accept(l, 0, 0)) >= 0);
+	CHECK(!setsockopt(ends[1], SOL_SOCKET, SO_SNDBUF, &small, sizeof small));
+	for (size_t i = 0; i < sizeof bytes; i++) bytes[i] = (char)(i % 251);
+	for (int i = 0; i < 4; i++) vectors[i] = (struct iovec){bytes + i * size, size};
+	pid_t child = fork();
+	if (!child) {
+		CHECK(sendmmsg(ends[1], messages, 4, 0) == 4);
+		for (int i = 0; i < 4; i++) CHECK(messages[i].msg_len == size);
+		_exit(0);
+	}
+	CHECK(close(ends[1]) == 0);
+	int stops[] = {0, 1, size / 4, size + size / 4, 3 * size + size / 4, 4 * size};
+	for (int i = 1; i < 6; i++) {
+		CHECK(recv(ends[0], got + stops[i - 1], stops[i] - stops[i - 1], MSG_WAITALL) == stops[i] - stops[i - 1]);
+		if (i < 5) interrupt(child);
+	}
+	CHECK(!memcmp(got, bytes, sizeof bytes) && read(ends[0], got, 1) == 0);
+}
+
+// The reader goes away after the cut.
+static void send_in_vain(void) {
+	CHECK(!socketpair(AF_UNIX, SOCK_STREAM, 0, ends));
+	vectors[0] = (struct iovec){bytes, sizeof bytes};
+	pid_t child = fork();
+	if (!child) _exit(close(ends[0]) || sendmmsg(ends[1], messages, 2, 0) != 1 || !messages[0].msg_len || messages[0].msg_len == sizeof bytes);
+	interrupt(child);
+	CHECK(close(ends[0]) == 0);
+}
+
 static void receive_messages(void) {
 	CHECK(socketpair(AF_UNIX, SOCK_DGRAM, 0, ends) == 0 && write(ends[1], &(int){7}, sizeof(int)) > 0);
 	pid_t child = fork();
@@ -101,6 +137,9 @@ int main(int argc, char **argv) {
 	}
 	if (!strcmp(argv[1], "pwritev2")) write_vectors();
 	else if (!strcmp(argv[1], "sendmmsg")) send_messages();
+	else if (!strcmp(argv[1], "unix_parts")) send_large_messages(AF_UNIX);
+	else if (!strcmp(argv[1], "tcp_parts")) send_large_messages(AF_INET);
+	else if (!strcmp(argv[1], "vain_part")) send_in_vain();
 	else if (!strcmp(argv[1], "recvmmsg")) receive_messages();
 	else if (!strcmp(argv[1], "timed")) receive_for_a_time();
 	else if (!strcmp(argv[1], "overdue")) receive_nothing_for((struct timespec){0, 500000000}, 1);

@@ -188,6 +188,11 @@ func (t *Thread) enterContinuation(ways []rest) error {
 	if err := t.completePage(at.code); err != nil {
 		return err
 	}
+	return t.tryWays(ways, at, regs, filters, taken...)
+}
+
+// tryWays calls tryRest until one may be made. If none may, it frees the records that were taken.
+func (t *Thread) tryWays(ways []rest, at place, regs unix.PtraceRegs, filters seccomp.Filters, taken ...uint64) error {
 	for _, r := range ways {
 		if entered, err := t.tryRest(r, at, regs, filters); entered || err != nil {
 			return err
@@ -218,7 +223,7 @@ var afterWideCallCode = func() []byte {
 func (t *Thread) completePage(code uint64) error {
 	for _, part := range []amd64.Program{
 		{Base: checksAt, Text: checksCode}, {Base: afterSleep, Text: afterSleepCode}, {Base: plainSleep, Text: plainSleepCode},
-		{Base: afterWideCall, Text: afterWideCallCode}, {Base: gatedAt, Text: gatedCode},
+		{Base: afterWideCall, Text: afterWideCallCode}, {Base: afterPart, Text: afterPartCode}, {Base: gatedAt, Text: gatedCode},
 	} {
 		if _, err := t.Process.WriteAt(part.Text, int64(code+part.Base)); err != nil {
 			return err

@@ -70,12 +70,16 @@ func (t *Thread) openGate(code, back uint64, note [3]uint64) uint64 {
 	}
 	frame := amd64.Words(g.skip, code+back, code+handlerEnd, g.syscall, note[0], note[1], note[2], 0,
 		r.R8, r.R9, r.R10, r.R11, r.R12, r.R13, r.R14, r.R15, r.Rdi, r.Rsi, r.Rbp, r.Rbx, r.Rdx, r.Rax, r.Rcx, r.Rsp, r.Rip)
-	// Unlike WriteAt, this stops at a guard page.
-	n, err := unix.ProcessVMWritev(int(t.Tid), []unix.Iovec{{Base: &frame[0], Len: uint64(len(frame))}}, []unix.RemoteIovec{{Base: uintptr(r.Rsp - gateFrame), Len: len(frame)}}, 0)
-	if err != nil || n != len(frame) {
+	if !t.pushFrame(r.Rsp, frame) {
 		return 0
 	}
 	return g.syscall + 2
+}
+
+// pushFrame writes a frame below a stack pointer, and reports whether there was room. Unlike WriteAt, it stops at a guard page.
+func (t *Thread) pushFrame(stack uint64, frame []byte) bool {
+	n, err := unix.ProcessVMWritev(int(t.Tid), []unix.Iovec{{Base: &frame[0], Len: uint64(len(frame))}}, []unix.RemoteIovec{{Base: uintptr(stack - gateFrame), Len: len(frame)}}, 0)
+	return err == nil && n == len(frame)
 }
 
 // A gate is what a search of one mapping has found.

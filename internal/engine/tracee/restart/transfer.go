@@ -74,6 +74,8 @@ type rest struct {
 	mustCheck     bool
 	socket, local bool   // It is on a socket, and on a Unix one.
 	moved         uint64 // By the call before.
+	// part, unless nil, must come first. It is the rest of the last message that a sendmmsg has counted.
+	part *rest
 }
 
 // LeavingTransfer reports whether the thread is on its way out of a transfer of some bytes.
@@ -90,8 +92,14 @@ func (t *Thread) finishTransfer() error {
 	r := t.restOfTransfer()
 	if r == nil {
 		return nil
+	} else if r.part != nil {
+		return t.finishMessages(*r)
 	}
-	var ways []rest
+	return t.enterContinuation(t.waysFor(r))
+}
+
+// waysFor lists the ways to make r, best first.
+func (t *Thread) waysFor(r *rest) (ways []rest) {
 	if !r.local || !r.sends { // The poll of a Unix socket shows no shutdown for writing.
 		ways = append(ways, *r)
 		ways[0].mustCheck = t.Process.HasSiblings()
@@ -102,7 +110,7 @@ func (t *Thread) finishTransfer() error {
 		ways = append(ways, *r)
 		ways[len(ways)-1].ready = 0
 	}
-	return t.enterContinuation(append(ways, *r))
+	return append(ways, *r)
 }
 
 // restOfTransfer returns what is left of a transfer that would not have ended by itself, or nil.
@@ -112,7 +120,7 @@ func (t *Thread) restOfTransfer() *rest {
 	}
 	nr, _ := splitCall(t.Regs)
 	r := &rest{transfer: transfers[nr], nr: nr, args: amd64.Arguments(t.Regs), last: [2]uint64{t.Regs.R8, t.Regs.R9}, moved: t.Regs.Rax}
-	if !r.skip(t.Process, t.Regs.Rax) || !r.wouldHaveFinished(t.Process) || t.mayEndShort(nr) {
+	if !r.skip(t.Process, t.Regs.Rax) || !r.wouldHaveFinished(t.Process) || t.mayEndShort(nr) || r.part != nil && !r.part.wouldHaveFinished(t.Process) {
 		return nil
 	}
 	return r
@@ -184,19 +192,22 @@ func (r *rest) skip(p Process, moved uint64) bool {
 	return shorten(&r.args[2])
 }
 
-// skipMessages takes whole messages off the call. One that a stream has taken a part of ends it, as it always does.
+// skipMessages takes messages off the call.
 func (r *rest) skipMessages(p Process, moved uint64) bool {
-	const size, lengthAt = 64, unix.SizeofMsghdr
-	var last [size]byte
 	count := uint64(uint32(r.args[2]))
 	if r.sends {
 		count = min(count, mostVectors)
 	}
-	r.args[1], r.args[2] = r.args[1]+size*moved, count-moved
-	if _, err := p.ReadAt(last[:], int64(r.args[1]-size)); err != nil || moved >= count {
+	r.args[1], r.args[2] = r.args[1]+messageSize*moved, count-moved
+	last, length := r.args[1]-messageSize, make([]byte, 4)
+	if _, err := p.ReadAt(length, int64(last+lengthAt)); err != nil {
 		return false
 	}
-	return !r.sends || !new(rest).skipVectors(p, le.Uint64(last[16:]), le.Uint64(last[24:]), uint64(le.Uint32(last[lengthAt:])))
+	part := &rest{transfer: transfers[unix.SYS_SENDMSG], nr: unix.SYS_SENDMSG, last: r.last, args: [4]uint64{r.args[0], last, r.args[3]}, moved: uint64(le.Uint32(length))}
+	if r.sends && part.skip(p, part.moved) {
+		r.part = part
+	}
+	return moved < count || r.part != nil
 }
 
 func (r *rest) skipVectors(p Process, addr, count, moved uint64) bool {
