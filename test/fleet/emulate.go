@@ -93,7 +93,7 @@ func hollowName(host string, port int) string { return fmt.Sprint("hollow-", hos
 // crowd creates actors for emulated workers.
 func crowd(ctx context.Context, c *client.Client, count int) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(512)
+	group.SetLimit(*creators)
 	for i := 0; i < count && ctx.Err() == nil; i++ {
 		if i%10000 == 0 {
 			slog.Info("creating", "done", i)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -32,6 +33,7 @@ type hollow struct {
 	end    context.CancelCauseFunc
 	writer atomic.Pointer[snapshot.Writer]
 	client func() *sched.Client
+	thawed atomic.Bool
 
 	mu     sync.Mutex // held for a checkpoint; guards the rest
 	memory *pages
@@ -107,7 +109,7 @@ func (in *hollow) Commands() *command.Set {
 }
 
 func (in *hollow) Status() actor.Status {
-	s := actor.Status{Epoch: in.plan.Epoch, Generation: in.plan.From.Generation, RestoredFrom: in.plan.From.Generation, Memory: 1 << 20}
+	s := actor.Status{Epoch: in.plan.Epoch, Generation: in.plan.From.Generation, RestoredFrom: in.plan.From.Generation, Memory: 1 << 20, CutAt: time.Now()}
 	if writer := in.writer.Load(); writer != nil {
 		s.Generation = writer.Head().Generation
 	}
@@ -132,8 +134,8 @@ func (in *hollow) Open(ctx context.Context, head heads.Head) error {
 }
 
 func (in *hollow) Thaw(context.Context, heads.Head) error {
-	if in.hold(false); in.plan.Why == life.Recovery && in.plan.From.Generation > 0 && paceOf(in.ID()) == typical {
-		in.host.tally.sample(timeLost, time.Since(in.plan.From.CutAt))
+	if in.hold(false); !in.thawed.Swap(true) && in.plan.Why == life.Recovery && in.plan.Epoch > 1 {
+		slog.Warn(recoveryMessage, "pace", in.memory.name, "lost", time.Since(cmp.Or(in.plan.From.CutAt, time.Now())))
 	}
 	return nil
 }

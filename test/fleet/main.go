@@ -40,6 +40,12 @@
 //
 //	fleet --workers 2000 --actors 75 zone bin/stet DIR
 //
+// On many machines, run emulate on each with its --zone, and crowd on one. Outlive begins the drain, and you then silence a zone.
+// Tell makes zone's table from that Unix time, and the logs in JSON of the controllers and emulators.
+//
+//	fleet --admin admin.yaml --workers 2000 --actors 75 outlive zone
+//	fleet tell TIME LOG...
+//
 // To load only the store, run this on several machines at once, and add up their rates.
 //
 //	fleet --clients 300 load DIR
@@ -78,6 +84,7 @@ var (
 	zoneName  = pflag.String("zone", "", "emulate: the workers' zone")
 	leaseTerm = pflag.Duration("lease", 0, "emulate, scale: the workers' lease, if not the default")
 	interval  = pflag.Duration("interval", 0, "crowd, scale: the actors' interval, if not the default")
+	creators  = pflag.Int("creators", 512, "crowd, scale: how many actors are created at once")
 	clients   = pflag.Int("clients", 32, "load: how many commit at once")
 	period    = pflag.Duration("period", 15*time.Second, "load, endure: for how long; emulate, scale: the time between reports")
 	label     = pflag.String("label", "storm", "storm: the name that keeps each checkpoint")
@@ -103,7 +110,7 @@ func main() {
 	}
 }
 
-var errUsage = errors.New("usage: fleet --admin BUNDLE fill DIR WORKER... | calm WORKER... | storm FILE WORKER... | restore FILE | drain WORKER... | endure WORKER... | deaths COUNT WORKER COMMAND... | moves COUNT WORKER PACE [LANGUAGE...] | starts WORKER LANGUAGE... | crowd COUNT, or fleet emulate DIR HOST | scale STET DIR | zone STET DIR | load [STET] DIR")
+var errUsage = errors.New("usage: fleet --admin BUNDLE fill DIR WORKER... | calm WORKER... | storm FILE WORKER... | restore FILE | drain WORKER... | endure WORKER... | deaths COUNT WORKER COMMAND... | moves COUNT WORKER PACE [LANGUAGE...] | starts WORKER LANGUAGE... | crowd COUNT | outlive zone, or fleet emulate DIR HOST | tell TIME LOG... | scale STET DIR | zone STET DIR | load [STET] DIR")
 
 func connect(path string) (*client.Client, error) {
 	bundle, err := config.Load(path)
@@ -133,6 +140,9 @@ func run(ctx context.Context, args []string) ([]bench.Figure, error) {
 	if len(args) == 3 && args[0] == "load" {
 		return nil, loadOwn(ctx, args[1], args[2])
 	}
+	if len(args) > 2 && args[0] == "tell" {
+		return nil, tell(args[1], args[2:])
+	}
 	if len(args) < 2 || *admin == "" {
 		return nil, errUsage
 	}
@@ -150,6 +160,8 @@ func run(ctx context.Context, args []string) ([]bench.Figure, error) {
 			return nil, err
 		}
 		return nil, crowd(ctx, c, count)
+	case verb == "outlive" && args[1] == "zone":
+		return nil, outlive(ctx, c)
 	case verb == "deaths" && len(args) > 3:
 		return deaths(ctx, f, args[1], args[2], args[3:])
 	case verb == "moves" && len(args) > 3:

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"bufio"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -12,14 +10,12 @@ import (
 	"strings"
 	"sync"
 	"syscall"
-	"time"
 
 	"github.com/prometheus/procfs"
 
 	"github.com/stet-run/stet/internal/base/loopback"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/cli/config"
-	"github.com/stet-run/stet/internal/control/lease"
 )
 
 // A rig is a cluster of processes on a part of loopback of its own, and what their logs have told.
@@ -28,24 +24,14 @@ type rig struct {
 	stet, dir, net string
 	processes      map[string]*exec.Cmd
 	readers        sync.WaitGroup
-
-	mu sync.Mutex // Guards the rest.
-	// ended holds when each node's lease ended, and started when the last start of an actor was answered.
-	ended   map[string]time.Time
-	started time.Time
-	// starts has the time of each start that has worked.
-	starts []time.Time
-	// leastLeft is the least that was left of a lease at a late renewal.
-	leastLeft time.Duration
-	// checked counts the heads that emulators have read back, and wrong those that failed.
-	checked, wrong int
+	*story
 }
 
 // The last bytes of the addresses of each role's first node, less one.
 var hostBase = map[pki.Role]int{pki.Controller: 0, pki.Store: 10, pki.Gateway: 20, pki.Worker: 30}
 
 func newRig(stet, dir string) (*rig, error) {
-	r := &rig{stet: stet, dir: dir, processes: map[string]*exec.Cmd{}, ended: map[string]time.Time{}, leastLeft: lease.TTL}
+	r := &rig{stet: stet, dir: dir, processes: map[string]*exec.Cmd{}, story: newStory()}
 	var err error
 	if r.net, r.reservation, err = loopback.Reserve(); err != nil {
 		return r, err
@@ -72,6 +58,9 @@ func (r *rig) startNode(role pki.Role, n int) error {
 		fmt.Sprintf("--listen=%s:%d", r.host(role, n), ports[0]), fmt.Sprintf("--peer-listen=%s:%d", r.host(role, n), ports[1]))
 	if role != pki.Gateway {
 		cmd.Args = append(cmd.Args, "--dir", filepath.Join(r.dir, name))
+	}
+	if role == pki.Store {
+		cmd.Args = append(cmd.Args, fmt.Sprint("--zone=zone-", n))
 	}
 	if role == pki.Controller {
 		cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", *cores))
@@ -105,41 +94,9 @@ func (r *rig) start(name string, cmd *exec.Cmd) error {
 	r.processes[name] = cmd
 	r.readers.Go(func() {
 		defer file.Close()
-		for lines := bufio.NewScanner(io.TeeReader(log, file)); lines.Scan(); {
-			r.note(lines.Bytes())
-		}
-		_ = cmd.Wait() // It was killed, or its log says why not.
+		_ = errors.Join(r.read(io.TeeReader(log, file)), cmd.Wait()) // It was killed, or its log says why not.
 	})
 	return nil
-}
-
-func (r *rig) note(line []byte) {
-	var e struct {
-		Time             time.Time
-		Msg, Node, Error string
-		State            lease.State
-		Left             time.Duration
-		Stale            bool
-		Heads, Wrong     int
-	}
-	if json.Unmarshal(line, &e) != nil {
-		return
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if e.Msg == "start" && e.Error == "" && !e.Stale {
-		r.starts = append(r.starts, e.Time)
-	}
-	switch {
-	case e.Msg == "lease" && e.State == lease.Ended:
-		r.ended[e.Node] = e.Time
-	case e.Msg == "start" && e.Time.After(r.started):
-		r.started = e.Time
-	case e.Msg == checkMessage:
-		r.checked, r.wrong = r.checked+e.Heads, r.wrong+e.Wrong
-	case e.Msg == lateRenewal:
-		r.leastLeft = min(r.leastLeft, e.Left)
-	}
 }
 
 // signal reaches every process whose name begins with prefix.
@@ -178,4 +135,17 @@ func (r *rig) use(name string) use {
 	stat, _ := p.Stat()
 	files, _ := p.FileDescriptorsLen()
 	return use{stat.CPUTime(), stat.ResidentMemory(), files}
+}
+
+// seconds adds up the processor time of each role, and has that of each controller apart. "hollow" is the emulators.
+func (r *rig) seconds() map[string]float64 {
+	all := map[string]float64{}
+	for name := range r.processes {
+		role, _, _ := strings.Cut(name, "-")
+		if role == string(pki.Controller) {
+			role = name
+		}
+		all[role] += r.use(name).cpuSeconds
+	}
+	return all
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -81,18 +82,15 @@ func play(ctx context.Context, stet, dir string, steps func(*trial) []step) erro
 func (t *trial) measure(ctx context.Context, name string, patience time.Duration, do func(context.Context) (string, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	var before [3]use
-	for i := range before {
-		before[i] = t.use(config.NodeName(pki.Controller, i+1))
-	}
+	before := t.seconds()
 	began := time.Now()
 	note, err := do(ctx)
 	took, files := time.Since(began).Seconds(), 0
 	fmt.Printf("%-10s %5.1f s; cores", name, took)
-	for i := range before {
-		after := t.use(config.NodeName(pki.Controller, i+1))
-		fmt.Printf(" %.2f", max(0, after.cpuSeconds-before[i].cpuSeconds)/took)
-		files = max(files, after.files)
+	after := t.seconds()
+	for _, role := range slices.Sorted(maps.Keys(after)) {
+		fmt.Printf(" %s %.2f", role, max(0, after[role]-before[role])/took)
+		files = max(files, t.use(role).files)
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()

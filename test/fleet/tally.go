@@ -27,8 +27,8 @@ type tally struct {
 
 func newTally() *tally { return &tally{since: time.Now(), samples: map[string][]time.Duration{}} }
 
-// The figures that are sampled besides each pace's age, which is that of the last cut when the next is acknowledged.
-const commitTime, timeLost = "commit", "lost"
+// commitTime is sampled besides each pace's age, which is that of the last cut when the next is acknowledged.
+const commitTime = "commit"
 
 func (t *tally) sample(figure string, d time.Duration) {
 	t.mu.Lock()
@@ -45,7 +45,7 @@ func (t *tally) count(stored uint64, err error) {
 }
 
 // The messages of an emulator's log that say how its actors do.
-const reportMessage, checkMessage = "emulated", "checked"
+const reportMessage, checkMessage, recoveryMessage = "emulated", "checked", "recovered"
 
 // report logs each figure as its number of samples, and its median, 99th percentile and maximum in milliseconds.
 func (t *tally) report() {

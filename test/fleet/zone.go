@@ -3,10 +3,11 @@ package main
 import (
 	"context"
 	"fmt"
-	"slices"
 	"syscall"
 	"time"
 
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/cli/config"
@@ -26,11 +27,7 @@ func (t *trial) loseZone(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	drained := make(chan string, 1)
-	go func() {
-		note, err := t.drain(ctx)
-		drained <- fmt.Sprintf("%s drained (%.80v)", note, err) // It may name actors that it had moved to that zone.
-	}()
+	drained := t.beginDrain(ctx)
 	_ = timers.Sleep(ctx, time.Second)
 	died, before := time.Now(), t.alive
 	t.signal(leader, syscall.SIGSTOP)
@@ -39,28 +36,28 @@ func (t *trial) loseZone(ctx context.Context) (string, error) {
 		t.signal(name, syscall.SIGSTOP)
 		t.alive -= count
 	}
-	t.mu.Lock()
-	t.starts = nil
-	t.mu.Unlock()
 	_, err = t.await(ctx, t.whole)
-	note := fmt.Sprintf("%d workers; %s", before-t.alive, <-drained)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	var ends []time.Time
-	for _, at := range t.ended {
-		ends = append(ends, at)
-	}
-	return note + "; leases ended " + spread(ends, died) + "; actors ran " + spread(t.starts, died), err
+	return fmt.Sprintf("%d workers; %s\n%s", before-t.alive, <-drained, t.since(died)), err
 }
 
-// spread gives the first, the median, the p99 and the last of some times.
-func spread(times []time.Time, zero time.Time) (text string) {
-	if len(times) == 0 {
-		return "never"
-	}
-	slices.SortFunc(times, time.Time.Compare)
-	for _, percent := range []int{0, 50, 99, 100} {
-		text += fmt.Sprintf("%.1f ", times[(len(times)-1)*percent/100].Sub(zero).Seconds())
-	}
-	return fmt.Sprintf("after %ss (%d)", text, len(times))
+func (t *trial) beginDrain(ctx context.Context) <-chan string {
+	drained, began := make(chan string, 1), time.Now()
+	go func() {
+		note, err := t.drain(ctx)
+		drained <- fmt.Sprintf("%s drained in %.0f s (%.40v)", note, time.Since(began).Seconds(), err) // It may name actors that it had moved to the lost zone.
+	}()
+	return drained
+}
+
+// outlive begins a drain of an emulated fleet, and returns once that is over, the caller has silenced a zone, and every actor runs again.
+func outlive(ctx context.Context, c *client.Client) error {
+	t := &trial{api: c, alive: *workers}
+	drained := t.beginDrain(ctx)
+	_, err := t.await(ctx, func(nodes []*v1.Node) bool {
+		left := trial{alive: ready(nodes, pki.Worker)}
+		return left.alive < *workers*3/4 && left.whole(nodes)
+	})
+	fmt.Printf("all ran at %d\n", time.Now().Unix())
+	fmt.Println(<-drained)
+	return err
 }
