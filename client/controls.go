@@ -34,3 +34,8 @@ func (c *Client) Quotas(ctx context.Context) ([]*v1.Quota, error) {
 	res, err := call(ctx, c, c.quotas().ListQuotas, &v1.ListQuotasRequest{})
 	return res.GetQuotas(), err
 }
+
+// DescribeKey says which of the cluster's keys is in use. If id names another, it also says why that one is not.
+func (c *Client) DescribeKey(ctx context.Context, id string) (*v1.DescribeKeyResponse, error) {
+	return call(ctx, c, c.api.DescribeKey, &v1.DescribeKeyRequest{Id: id})
+}

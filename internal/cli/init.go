@@ -29,6 +29,9 @@ func (a *app) init() *cobra.Command {
 bundle to its machine and run 'stet ROLE --config BUNDLE' there. Roles may share
 a machine. Add nodes later with 'stet issue'.
 
+Snapshots are encrypted under the key in cluster.key, which is made unless
+STET_DIR has one. Keep a copy of it away from the cluster.
+
 With --s3-endpoints in place of --stores, lasting keys in AWS_ACCESS_KEY_ID and
 AWS_SECRET_ACCESS_KEY go into the bundles. Without such keys, each node finds its
 own credentials as AWS tools do, such as its machine's role.`,
@@ -39,6 +42,9 @@ own credentials as AWS tools do, such as its machine's role.`,
 				return fmt.Errorf("%s already holds a cluster: add nodes with 'stet issue', or set STET_DIR to another directory", dir)
 			}
 			cluster, err := newCluster(*hosts[pki.Controller], *hosts[pki.Store], shared)
+			if err == nil {
+				err = cluster.KeepKeys(dir)
+			}
 			if err != nil {
 				return err
 			}
@@ -54,6 +60,7 @@ own credentials as AWS tools do, such as its machine's role.`,
 			if err := cluster.Save(dir); err != nil {
 				return err
 			}
+			defer fmt.Fprintln(a.stderr, keepKeys(dir))
 			return a.report(bundles, func(w io.Writer) {
 				row(w, "NAME", "HOST", "BUNDLE")
 				for _, b := range bundles {

@@ -23,6 +23,7 @@ import (
 	"github.com/stet-run/stet/internal/control/token"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 	"github.com/stet-run/stet/internal/store"
 	"github.com/stet-run/stet/internal/store/rebuild"
 )
@@ -115,6 +116,10 @@ func (a *app) rebuildStore(ctx context.Context, admin *store.Admin, addr string,
 	if err != nil {
 		return err
 	}
+	keys, err := config.LoadKeys(clusterDir())
+	if err != nil {
+		return err
+	}
 	a.Step("rebuilding from the survivors")
 	damage, err := admin.Rebuild(ctx, addr)
 	r := recovery{Groups: len(damage.Survivors), Dropped: append([]string{}, damage.Dropped...), Revoked: []string{}}
@@ -129,7 +134,7 @@ func (a *app) rebuildStore(ctx context.Context, admin *store.Admin, addr string,
 	}
 	if err == nil {
 		a.Step("sealing leases, and checking every actor")
-		r.Actors, err = rescue.Fence(ctx, bucket, func(key string) bool { return damage.Covers(s3.Bucket, key) }, known)
+		r.Actors, err = rescue.Fence(ctx, bucket, keyring.NewCluster(keys...), func(key string) bool { return damage.Covers(s3.Bucket, key) }, known)
 	}
 	if err == nil && damage.Covers(s3.Bucket, token.Key) {
 		var ended []token.Token

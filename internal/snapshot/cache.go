@@ -62,7 +62,7 @@ func (s *Cache) newest(ctx context.Context) (heads.Head, *packstore.Generation, 
 	if err != nil {
 		return h, nil, err
 	}
-	g, err := s.repo.Packs.Open(ctx, h.Latest().Manifest)
+	g, err := s.repo.Heads.Open(ctx, h, h.Latest())
 	return h, g, err
 }
 

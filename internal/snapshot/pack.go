@@ -14,6 +14,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pool"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
 const (
@@ -25,7 +26,7 @@ const (
 	ownPack = 2 << 20
 )
 
-var packBuffers = pool.Pool[[packBytes + format.FrameBytes]byte]{}
+var packBuffers = pool.Pool[[packBytes + len(format.FrameBuffer{})]byte]{}
 
 // A packer turns the pages and records of one generation into packs, and uploads each when it is full.
 type packer struct {
@@ -36,11 +37,14 @@ type packer struct {
 	newKey  func() string
 	beside  func(context.Context, string, []byte)
 
-	mu      sync.Mutex // guards the fields below
-	key     string     // of the open pack, or empty
-	open    []byte
-	size    int                                  // at which it is full
-	buffer  *[packBytes + format.FrameBytes]byte // under open, until that outgrows it
+	mu     sync.Mutex      // guards the fields below
+	key    string          // of the open pack, or empty
+	cipher *keyring.Cipher // the same, or nil
+	open   []byte
+	// filling counts those who write to their places in open without the lock.
+	filling sync.WaitGroup
+	size    int                                          // at which it is full
+	buffer  *[packBytes + len(format.FrameBuffer{})]byte // under open, until that outgrows it
 	sizes   map[string]uint64
 	written map[string][]format.Extent // in no order
 	stats   Stats
@@ -56,26 +60,68 @@ func newPacker(ctx context.Context, repo *Repo, codec format.Codec, newKey func(
 	return p
 }
 
-// add appends stored bytes to the open pack.
-func (p *packer) add(stored []byte) format.Ref {
-	sum := xxh3.Hash(stored)
+// add appends a frame or a record to the open pack, encrypted if the actor is.
+func (p *packer) add(content []byte) format.Ref {
+	if p.repo.Packs.Ring() == nil {
+		return p.addAs(format.NoKey, content)
+	}
+	return p.addAs(format.ObjectKey, content)
+}
+
+func (p *packer) addAs(key format.KeyID, content []byte) format.Ref {
+	ref := format.Ref{KeyID: key}
+	ref.Length = uint64(len(content)) + ref.Overhead()
+	place, cipher, full := p.reserve(&ref)
+	if key == format.NoKey {
+		copy(place, content)
+	} else {
+		cipher.Encrypt(place[:0], content)
+	}
+	ref.Sum = xxh3.Hash(place)
+	p.filling.Done()
+	if full {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.key == ref.Key {
+			p.flushLocked()
+		}
+	}
+	return ref
+}
+
+// reserve finds ref a place in the open pack, and reports whether that is then full. The caller fills the place, and tells p.filling.
+func (p *packer) reserve(ref *format.Ref) (place []byte, _ *keyring.Cipher, full bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if len(p.open) >= p.size {
+		p.flushLocked()
+	}
 	if p.key == "" {
 		p.buffer = packBuffers.Get()
 		p.key, p.open = p.newKey(), p.buffer[:0]
+		p.cipher = p.repo.Packs.Ring().Own(p.key)
 	}
-	ref := format.Ref{Key: p.key, Offset: uint64(len(p.open)), Length: uint64(len(stored)), Sum: sum}
-	p.open = append(p.open, stored...)
+	start, length := len(p.open), int(ref.Length)
+	if start+length > cap(p.open) {
+		p.filling.Wait()
+	}
+	ref.Key, ref.Offset, p.open = p.key, uint64(start), slices.Grow(p.open, length)[:start+length]
 	p.sizes[p.key] += ref.Length
 	p.stats.StoredBytes += ref.Length
 	if p.allowed != nil && int64(p.stats.StoredBytes) > p.allowed.most {
 		p.overrun()
 	}
-	if len(p.open) >= p.size {
-		p.flushLocked()
+	p.filling.Add(1)
+	return p.open[start:], p.cipher, len(p.open) >= p.size
+}
+
+// addManifest leaves it unencrypted: it holds nothing of the actor's, and collection, quotas and followers need no key for it.
+func (p *packer) addManifest(m format.Manifest) (format.Ref, error) {
+	stored, err := format.EncodeRecord(m)
+	if err != nil {
+		return format.Ref{}, err
 	}
-	return ref
+	return p.addAs(format.NoKey, stored), nil
 }
 
 func (p *packer) addRecord(v any) (format.Ref, error) {
@@ -93,6 +139,7 @@ func (p *packer) flushLocked() {
 	if key == "" {
 		return
 	}
+	p.filling.Wait()
 	p.key = ""
 	p.size = min(packBytes, p.repo.Packs.Uploads().PackSize())
 	var cond blob.Condition
@@ -125,6 +172,7 @@ func (p *packer) takeOnly(limit int) (key string, data []byte) {
 	if p.key == "" || len(p.sizes) > 1 || len(p.open) >= limit {
 		return "", nil
 	}
+	p.filling.Wait()
 	defer packBuffers.Put(p.buffer)
 	key, p.key = p.key, ""
 	return key, slices.Clone(p.open)

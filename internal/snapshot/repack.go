@@ -99,8 +99,8 @@ func (p *packer) repackSpace(work *errgroup.Group, frames []*relocated, deadPerc
 func (p *packer) copyFrame(r *relocated) error {
 	buffer := format.FrameBuffers.Get()
 	defer format.FrameBuffers.Put(buffer)
-	stored := buffer[:r.from.Length]
-	if err := p.repo.Packs.Read(p.ctx, r.from.Ref, stored); err != nil {
+	stored, err := p.repo.Packs.Read(p.ctx, r.from.Ref, buffer[:])
+	if err != nil {
 		return err
 	}
 	r.to = new(*r.from)
@@ -116,10 +116,11 @@ func (p *packer) mergeFrames(batch []*relocated) error {
 	defer format.FrameBuffers.Put(scratch)
 	to, merged := &format.Frame{}, plain[:0]
 	for _, r := range batch {
-		if err := p.repo.Packs.Read(p.ctx, r.from.Ref, stored[:r.from.Length]); err != nil {
+		content, err := p.repo.Packs.Read(p.ctx, r.from.Ref, stored[:])
+		if err != nil {
 			return err
 		}
-		pages, err := r.from.Decode(stored[:r.from.Length], scratch)
+		pages, err := r.from.Decode(content, scratch)
 		if err != nil {
 			return err
 		}

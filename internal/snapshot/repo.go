@@ -9,6 +9,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/images"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/gc"
@@ -60,6 +61,13 @@ func (r *Repo) WithVersion(cluster *version.Cluster) *Repo {
 	with := *r
 	with.cluster = cmp.Or(cluster, r.cluster)
 	return &with
+}
+
+// WithKeys returns a repo on [packstore.Store.WithKeys], which has heard of no recovery.
+func (r *Repo) WithKeys(source keyring.Source) *Repo {
+	with, packs := *r, r.Packs.WithKeys(source)
+	with.Recovery = recovery.New(packs)
+	return with.on(packs)
 }
 
 // WithCache returns a repo on [packstore.Store.WithCache].

@@ -212,6 +212,9 @@ func (w *Writer) addRecords(p *packer, d *draft, number uint64, cut Cut) (_ *Upl
 
 	// A worker may have yet to hear what its base's stamp shows, and the layers that it keeps need that stamp.
 	v := max(w.repo.cluster.Load(), version.Version(base.manifest.Version))
+	if w.repo.Packs.Ring() != nil {
+		v = max(v, version.Encrypted)
+	}
 	m := format.Manifest{Version: version.Manifest.Stamp(v), Generation: number, CutAt: cut.At, Needs: cut.Needs, Footprint: cut.Footprint, Packs: map[string]format.PackInfo{}}
 	for i := range next.layers {
 		l := &next.layers[i]
@@ -235,7 +238,7 @@ func (w *Writer) addRecords(p *packer, d *draft, number uint64, cut Cut) (_ *Upl
 		m.Packs[key] = format.PackInfo{Size: size, Generation: number}
 	}
 	next.manifest = m
-	ref, err := p.addRecord(m)
+	ref, err := p.addManifest(m)
 	largest := base.largest
 	if largest == 0 { // It is the generation that the writer began with.
 		largest = format.WeightOf(base.index).Stored

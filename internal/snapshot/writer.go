@@ -13,6 +13,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
 
@@ -63,7 +64,7 @@ type Writer struct {
 	pinned   map[format.Ref][]string // the keys that each pin reaches; guarded by sweeping
 }
 
-// NewWriter starts committing for the owner and epoch in h. It also returns the
+// NewWriter starts committing for the owner and epoch in h, with its Ring. It also returns the
 // generation that the head names now, which the first cut's changes must be against.
 // It returns [heads.ErrFenced] if the head has moved to another owner or epoch.
 func (r *Repo) NewWriter(ctx context.Context, h heads.Head) (*Writer, *packstore.Generation, error) {
@@ -83,6 +84,12 @@ func (r *Repo) newWriter(ctx context.Context, h heads.Head, from func(heads.Head
 	}
 	if !cur.HeldBy(h.Owner, h.Epoch) {
 		return nil, nil, heads.ErrFenced
+	}
+	if !cur.Keys.Admits(h.Ring) {
+		return nil, nil, fmt.Errorf("save %s: %w", cur.Spec.Name, keyring.ErrNoKey)
+	}
+	if h.Ring != nil {
+		r = r.on(r.Packs.WithRing(h.Ring))
 	}
 	g, err := r.Packs.Open(ctx, from(cur.Head))
 	if err != nil {
@@ -227,7 +234,9 @@ func (w *Writer) fenced(ctx context.Context, cur heads.Tagged) (heads.Tagged, er
 }
 
 // owns reports whether the writer's instance is the one that may commit to h.
-func (w *Writer) owns(h heads.Head) bool { return h.Owned() && h.Epoch == w.epoch }
+func (w *Writer) owns(h heads.Head) bool {
+	return h.Owned() && h.Epoch == w.epoch && h.Keys.Admits(w.repo.Packs.Ring())
+}
 
 // adoptLocked makes h the writer's head. What was garbage before a recovery may be needed after it, and a compaction's packs may be gone.
 func (w *Writer) adoptLocked(h heads.Tagged) {

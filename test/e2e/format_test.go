@@ -6,14 +6,13 @@ import (
 
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
-	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/format"
 )
 
 func TestANewClusterWritesTheNewestFormat(t *testing.T) {
 	t.Parallel()
 	c, ctx := localtest.Start(t, "--workers", "1"), t.Context()
-	repo := snapshot.NewRepo(storeAs(t, c, "store-1"))
+	repo := operatorsRepo(t, c)
 	c.Run("run", "--name", "a", "--", "sh", "-c", "while date >now; do sleep 0.1; done")
 	var actor struct{ ID string }
 	c.JSON(&actor, "inspect", "a")
@@ -21,7 +20,7 @@ func TestANewClusterWritesTheNewestFormat(t *testing.T) {
 		c.Checkpoint("a")
 		h, err := repo.Heads.Get(ctx, actor.ID)
 		must(t, err)
-		g, err := repo.Packs.Open(ctx, h.Latest().Manifest)
+		g, err := repo.Heads.Open(ctx, h, h.Latest())
 		must(t, err)
 		for _, extents := range g.Index {
 			for _, e := range extents {

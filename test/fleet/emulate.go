@@ -27,6 +27,7 @@ import (
 	"github.com/stet-run/stet/internal/node/worker"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
 
@@ -62,7 +63,7 @@ func emulate(ctx context.Context, dir, host string, port, count int) error {
 			return err
 		}
 		scheduler := sched.New(sched.Config{Bandwidth: bandwidth / int64(*shrink), Processors: processors, Policy: sched.EqualShares})
-		repo := snapshot.NewRepo(store).WithLinks(scheduler.Uploads, scheduler.Fetches)
+		repo := snapshot.NewRepo(store).WithLinks(scheduler.Uploads, scheduler.Fetches).WithKeys(keyring.NewCluster(cluster.Keys...)) // The keys are for the last check.
 		group.Go(func() error {
 			return worker.RunOn(ctx, settings, hollowHost{repo, scheduler, tally, blank, new(time.Duration)}, store)
 		})

@@ -44,7 +44,7 @@ type hollow struct {
 }
 
 func (h hollowHost) Rebuild(ctx context.Context, plan life.Plan) (worker.Instance, error) {
-	from, err := h.repo.Packs.Open(ctx, plan.From.Manifest)
+	from, err := h.repo.Heads.Open(ctx, plan.Head, plan.From)
 	if err != nil {
 		return nil, err
 	}

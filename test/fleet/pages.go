@@ -112,7 +112,7 @@ func checkHead(ctx context.Context, repo *snapshot.Repo, id string, acknowledged
 	if head.Generation == 0 {
 		return nil
 	}
-	saved, err := repo.Packs.Open(ctx, head.Latest().Manifest)
+	saved, err := repo.Heads.Open(ctx, head, head.Latest())
 	if err != nil {
 		return err
 	}

@@ -135,7 +135,7 @@ func (x Outcome_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome_Result.Descriptor instead.
 func (Outcome_Result) EnumDescriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{17, 0}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type Owner struct {
@@ -855,7 +855,9 @@ type StartRequest struct {
 	// As in RenewResponse. It decides what the actor may do, and the next renewal could come too late.
 	ClusterVersion uint32 `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The worker only commits the provisional cut that it has of the actor, and then leaves the head to nobody.
-	Salvage       bool `protobuf:"varint,135,opt,name=salvage,proto3" json:"salvage,omitempty"`
+	Salvage bool `protobuf:"varint,135,opt,name=salvage,proto3" json:"salvage,omitempty"`
+	// The actor's keys, if it is encrypted.
+	Keys          []byte `protobuf:"bytes,140,opt,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -967,6 +969,13 @@ func (x *StartRequest) GetSalvage() bool {
 	return false
 }
 
+func (x *StartRequest) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type PrepareRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -980,6 +989,7 @@ type PrepareRequest struct {
 	Drop bool `protobuf:"varint,5,opt,name=drop,proto3" json:"drop,omitempty"`
 	// As in StartRequest.
 	Tenant        string `protobuf:"bytes,6,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Keys          []byte `protobuf:"bytes,140,opt,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1056,6 +1066,13 @@ func (x *PrepareRequest) GetTenant() string {
 	return ""
 }
 
+func (x *PrepareRequest) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type StopRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1068,7 +1085,9 @@ type StopRequest struct {
 	// With MODE_EVICT: the leader has made that epoch's last commit, so the handover is over.
 	Committed bool `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"`
 	// With MODE_EVICT: another worker has a copy ready. End the instance only if it has yet to run, or crawls.
-	Lags          bool `protobuf:"varint,130,opt,name=lags,proto3" json:"lags,omitempty"`
+	Lags bool `protobuf:"varint,130,opt,name=lags,proto3" json:"lags,omitempty"`
+	// The actor's keys, for the next owner.
+	Keys          []byte `protobuf:"bytes,140,opt,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1152,16 +1171,105 @@ func (x *StopRequest) GetLags() bool {
 	return false
 }
 
-type WarmRequest struct {
+func (x *StopRequest) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type LendRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Keys          []byte                 `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LendRequest) Reset() {
+	*x = LendRequest{}
+	mi := &file_stet_v1_cluster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LendRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LendRequest) ProtoMessage() {}
+
+func (x *LendRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_cluster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LendRequest.ProtoReflect.Descriptor instead.
+func (*LendRequest) Descriptor() ([]byte, []int) {
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *LendRequest) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type LendResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LendResponse) Reset() {
+	*x = LendResponse{}
+	mi := &file_stet_v1_cluster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LendResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LendResponse) ProtoMessage() {}
+
+func (x *LendResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_cluster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LendResponse.ProtoReflect.Descriptor instead.
+func (*LendResponse) Descriptor() ([]byte, []int) {
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{12}
+}
+
+type WarmRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// As in StartRequest.
+	Keys          []byte `protobuf:"bytes,140,opt,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WarmRequest) Reset() {
 	*x = WarmRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[11]
+	mi := &file_stet_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1281,7 @@ func (x *WarmRequest) String() string {
 func (*WarmRequest) ProtoMessage() {}
 
 func (x *WarmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[11]
+	mi := &file_stet_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1294,7 @@ func (x *WarmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmRequest.ProtoReflect.Descriptor instead.
 func (*WarmRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WarmRequest) GetId() string {
@@ -1194,6 +1302,13 @@ func (x *WarmRequest) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *WarmRequest) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
 }
 
 type WarmResponse struct {
@@ -1204,7 +1319,7 @@ type WarmResponse struct {
 
 func (x *WarmResponse) Reset() {
 	*x = WarmResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[12]
+	mi := &file_stet_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1331,7 @@ func (x *WarmResponse) String() string {
 func (*WarmResponse) ProtoMessage() {}
 
 func (x *WarmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[12]
+	mi := &file_stet_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1344,7 @@ func (x *WarmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmResponse.ProtoReflect.Descriptor instead.
 func (*WarmResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 type AdvancingRequest struct {
@@ -1241,7 +1356,7 @@ type AdvancingRequest struct {
 
 func (x *AdvancingRequest) Reset() {
 	*x = AdvancingRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[13]
+	mi := &file_stet_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1368,7 @@ func (x *AdvancingRequest) String() string {
 func (*AdvancingRequest) ProtoMessage() {}
 
 func (x *AdvancingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[13]
+	mi := &file_stet_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1381,7 @@ func (x *AdvancingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvancingRequest.ProtoReflect.Descriptor instead.
 func (*AdvancingRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AdvancingRequest) GetId() string {
@@ -1285,7 +1400,7 @@ type AdvancingResponse struct {
 
 func (x *AdvancingResponse) Reset() {
 	*x = AdvancingResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[14]
+	mi := &file_stet_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1412,7 @@ func (x *AdvancingResponse) String() string {
 func (*AdvancingResponse) ProtoMessage() {}
 
 func (x *AdvancingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[14]
+	mi := &file_stet_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1425,7 @@ func (x *AdvancingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvancingResponse.ProtoReflect.Descriptor instead.
 func (*AdvancingResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AdvancingResponse) GetAdvancing() bool {
@@ -1332,7 +1447,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[15]
+	mi := &file_stet_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1459,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[15]
+	mi := &file_stet_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1472,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FollowRequest) GetIds() []string {
@@ -1382,7 +1497,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[16]
+	mi := &file_stet_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1509,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[16]
+	mi := &file_stet_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1522,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 type Outcome struct {
@@ -1428,7 +1543,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[17]
+	mi := &file_stet_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1555,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[17]
+	mi := &file_stet_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1568,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Outcome) GetResult() Outcome_Result {
@@ -1507,7 +1622,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[18]
+	mi := &file_stet_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1634,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[18]
+	mi := &file_stet_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1647,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StatusRequest) GetIds() []string {
@@ -1552,7 +1667,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[19]
+	mi := &file_stet_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1679,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[19]
+	mi := &file_stet_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1692,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StatusResponse) GetActors() []*Actor {
@@ -1596,7 +1711,7 @@ type AuthenticateRequest struct {
 
 func (x *AuthenticateRequest) Reset() {
 	*x = AuthenticateRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[20]
+	mi := &file_stet_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1723,7 @@ func (x *AuthenticateRequest) String() string {
 func (*AuthenticateRequest) ProtoMessage() {}
 
 func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[20]
+	mi := &file_stet_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1736,7 @@ func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthenticateRequest.ProtoReflect.Descriptor instead.
 func (*AuthenticateRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AuthenticateRequest) GetSecret() string {
@@ -1640,7 +1755,7 @@ type AuthenticateResponse struct {
 
 func (x *AuthenticateResponse) Reset() {
 	*x = AuthenticateResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[21]
+	mi := &file_stet_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1767,7 @@ func (x *AuthenticateResponse) String() string {
 func (*AuthenticateResponse) ProtoMessage() {}
 
 func (x *AuthenticateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[21]
+	mi := &file_stet_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1780,7 @@ func (x *AuthenticateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthenticateResponse.ProtoReflect.Descriptor instead.
 func (*AuthenticateResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AuthenticateResponse) GetTenant() string {
@@ -1690,14 +1805,16 @@ type AnnounceRequest struct {
 	// For a controller, the last count of writes to the index that a leader has told it, or 0.
 	IndexSerial uint64 `protobuf:"varint,50,opt,name=index_serial,json=indexSerial,proto3" json:"index_serial,omitempty"`
 	// The version of its build. Unset means 4.
-	Version       uint32 `protobuf:"varint,32,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint32 `protobuf:"varint,32,opt,name=version,proto3" json:"version,omitempty"`
+	// For a controller, the IDs of the cluster's keys that it has.
+	ClusterKeys   []string `protobuf:"bytes,140,rep,name=cluster_keys,json=clusterKeys,proto3" json:"cluster_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AnnounceRequest) Reset() {
 	*x = AnnounceRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[22]
+	mi := &file_stet_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1826,7 @@ func (x *AnnounceRequest) String() string {
 func (*AnnounceRequest) ProtoMessage() {}
 
 func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[22]
+	mi := &file_stet_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1839,7 @@ func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AnnounceRequest) GetAddress() string {
@@ -1774,6 +1891,13 @@ func (x *AnnounceRequest) GetVersion() uint32 {
 	return 0
 }
 
+func (x *AnnounceRequest) GetClusterKeys() []string {
+	if x != nil {
+		return x.ClusterKeys
+	}
+	return nil
+}
+
 type AnnounceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The workers that some gateway cannot reach, which this one should try too.
@@ -1788,7 +1912,7 @@ type AnnounceResponse struct {
 
 func (x *AnnounceResponse) Reset() {
 	*x = AnnounceResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[23]
+	mi := &file_stet_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1924,7 @@ func (x *AnnounceResponse) String() string {
 func (*AnnounceResponse) ProtoMessage() {}
 
 func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[23]
+	mi := &file_stet_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +1937,7 @@ func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AnnounceResponse) GetSuspects() []string {
@@ -1846,7 +1970,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[24]
+	mi := &file_stet_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1982,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[24]
+	mi := &file_stet_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1995,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RejoinRequest) GetPeerUrl() string {
@@ -1891,7 +2015,7 @@ type RejoinResponse struct {
 
 func (x *RejoinResponse) Reset() {
 	*x = RejoinResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[25]
+	mi := &file_stet_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +2027,7 @@ func (x *RejoinResponse) String() string {
 func (*RejoinResponse) ProtoMessage() {}
 
 func (x *RejoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[25]
+	mi := &file_stet_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2040,7 @@ func (x *RejoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinResponse.ProtoReflect.Descriptor instead.
 func (*RejoinResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RejoinResponse) GetMembers() string {
@@ -1934,7 +2058,7 @@ type WatchRoutesRequest struct {
 
 func (x *WatchRoutesRequest) Reset() {
 	*x = WatchRoutesRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[26]
+	mi := &file_stet_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2070,7 @@ func (x *WatchRoutesRequest) String() string {
 func (*WatchRoutesRequest) ProtoMessage() {}
 
 func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[26]
+	mi := &file_stet_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2083,7 @@ func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesRequest.ProtoReflect.Descriptor instead.
 func (*WatchRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 type Route struct {
@@ -1982,7 +2106,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[27]
+	mi := &file_stet_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2118,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[27]
+	mi := &file_stet_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2131,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Route) GetId() string {
@@ -2072,7 +2196,7 @@ type WatchRoutesResponse struct {
 
 func (x *WatchRoutesResponse) Reset() {
 	*x = WatchRoutesResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[28]
+	mi := &file_stet_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2208,7 @@ func (x *WatchRoutesResponse) String() string {
 func (*WatchRoutesResponse) ProtoMessage() {}
 
 func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[28]
+	mi := &file_stet_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2221,7 @@ func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesResponse.ProtoReflect.Descriptor instead.
 func (*WatchRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WatchRoutesResponse) GetRoutes() []*Route {
@@ -2139,7 +2263,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[29]
+	mi := &file_stet_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2275,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[29]
+	mi := &file_stet_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2288,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LocateRequest) GetName() string {
@@ -2218,7 +2342,7 @@ type DozeRequest struct {
 
 func (x *DozeRequest) Reset() {
 	*x = DozeRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[30]
+	mi := &file_stet_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2354,7 @@ func (x *DozeRequest) String() string {
 func (*DozeRequest) ProtoMessage() {}
 
 func (x *DozeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[30]
+	mi := &file_stet_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2367,7 @@ func (x *DozeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DozeRequest.ProtoReflect.Descriptor instead.
 func (*DozeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DozeRequest) GetId() string {
@@ -2261,7 +2385,7 @@ type DozeResponse struct {
 
 func (x *DozeResponse) Reset() {
 	*x = DozeResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[31]
+	mi := &file_stet_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2397,7 @@ func (x *DozeResponse) String() string {
 func (*DozeResponse) ProtoMessage() {}
 
 func (x *DozeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[31]
+	mi := &file_stet_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2410,7 @@ func (x *DozeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DozeResponse.ProtoReflect.Descriptor instead.
 func (*DozeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 type AdmitLabelRequest struct {
@@ -2299,7 +2423,7 @@ type AdmitLabelRequest struct {
 
 func (x *AdmitLabelRequest) Reset() {
 	*x = AdmitLabelRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[32]
+	mi := &file_stet_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2435,7 @@ func (x *AdmitLabelRequest) String() string {
 func (*AdmitLabelRequest) ProtoMessage() {}
 
 func (x *AdmitLabelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[32]
+	mi := &file_stet_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2448,7 @@ func (x *AdmitLabelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitLabelRequest.ProtoReflect.Descriptor instead.
 func (*AdmitLabelRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AdmitLabelRequest) GetName() string {
@@ -2342,7 +2466,7 @@ type AdmitLabelResponse struct {
 
 func (x *AdmitLabelResponse) Reset() {
 	*x = AdmitLabelResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[33]
+	mi := &file_stet_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2354,7 +2478,7 @@ func (x *AdmitLabelResponse) String() string {
 func (*AdmitLabelResponse) ProtoMessage() {}
 
 func (x *AdmitLabelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[33]
+	mi := &file_stet_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2367,7 +2491,7 @@ func (x *AdmitLabelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitLabelResponse.ProtoReflect.Descriptor instead.
 func (*AdmitLabelResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 type LocateResponse struct {
@@ -2389,7 +2513,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[34]
+	mi := &file_stet_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2525,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[34]
+	mi := &file_stet_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2538,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LocateResponse) GetId() string {
@@ -2497,7 +2621,7 @@ type Report_Instance struct {
 
 func (x *Report_Instance) Reset() {
 	*x = Report_Instance{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[35]
+	mi := &file_stet_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2633,7 @@ func (x *Report_Instance) String() string {
 func (*Report_Instance) ProtoMessage() {}
 
 func (x *Report_Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[35]
+	mi := &file_stet_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2631,7 +2755,7 @@ type Report_Forwarded struct {
 
 func (x *Report_Forwarded) Reset() {
 	*x = Report_Forwarded{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[36]
+	mi := &file_stet_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2767,7 @@ func (x *Report_Forwarded) String() string {
 func (*Report_Forwarded) ProtoMessage() {}
 
 func (x *Report_Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[36]
+	mi := &file_stet_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2825,7 @@ type Report_Stuck struct {
 
 func (x *Report_Stuck) Reset() {
 	*x = Report_Stuck{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[37]
+	mi := &file_stet_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2713,7 +2837,7 @@ func (x *Report_Stuck) String() string {
 func (*Report_Stuck) ProtoMessage() {}
 
 func (x *Report_Stuck) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[37]
+	mi := &file_stet_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2853,7 +2977,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x02to\x18\x04 \x01(\v2\x0e.stet.v1.OwnerR\x02toB\t\n" +
 	"\a_cordon\"\x17\n" +
 	"\x15ResetForwardedRequest\"\x18\n" +
-	"\x16ResetForwardedResponse\"\xa5\x02\n" +
+	"\x16ResetForwardedResponse\"\xba\x02\n" +
 	"\fStartRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x1d\n" +
@@ -2866,14 +2990,16 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x06tenant\x18\x06 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05grant\x18\a \x01(\tR\x05grant\x12'\n" +
 	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\x12\x19\n" +
-	"\asalvage\x18\x87\x01 \x01(\bR\asalvage\"\x8a\x01\n" +
+	"\asalvage\x18\x87\x01 \x01(\bR\asalvage\x12\x13\n" +
+	"\x04keys\x18\x8c\x01 \x01(\fR\x04keys\"\x9f\x01\n" +
 	"\x0ePrepareRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03cut\x18\x04 \x01(\fR\x03cut\x12\x12\n" +
 	"\x04drop\x18\x05 \x01(\bR\x04drop\x12\x16\n" +
-	"\x06tenant\x18\x06 \x01(\tR\x06tenant\"\xa9\x02\n" +
+	"\x06tenant\x18\x06 \x01(\tR\x06tenant\x12\x13\n" +
+	"\x04keys\x18\x8c\x01 \x01(\fR\x04keys\"\xbe\x02\n" +
 	"\vStopRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
@@ -2882,7 +3008,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"to_address\x18\x05 \x01(\tR\ttoAddress\x12\x1c\n" +
 	"\tcommitted\x18\x06 \x01(\bR\tcommitted\x12\x13\n" +
-	"\x04lags\x18\x82\x01 \x01(\bR\x04lags\"S\n" +
+	"\x04lags\x18\x82\x01 \x01(\bR\x04lags\x12\x13\n" +
+	"\x04keys\x18\x8c\x01 \x01(\fR\x04keys\"S\n" +
 	"\x04Mode\x12\r\n" +
 	"\tMODE_SAVE\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2890,9 +3017,13 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\tMODE_KILL\x10\x02\x12\r\n" +
 	"\tMODE_IDLE\x10\x03\x12\x0e\n" +
 	"\n" +
-	"MODE_EVICT\x10\x04\"\x1d\n" +
+	"MODE_EVICT\x10\x04\"!\n" +
+	"\vLendRequest\x12\x12\n" +
+	"\x04keys\x18\x01 \x01(\fR\x04keys\"\x0e\n" +
+	"\fLendResponse\"2\n" +
 	"\vWarmRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x13\n" +
+	"\x04keys\x18\x8c\x01 \x01(\fR\x04keys\"\x0e\n" +
 	"\fWarmResponse\"\"\n" +
 	"\x10AdvancingRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"1\n" +
@@ -2925,7 +3056,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x13AuthenticateRequest\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\".\n" +
 	"\x14AuthenticateResponse\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"\xe2\x01\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"\x86\x02\n" +
 	"\x0fAnnounceRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x18\n" +
@@ -2933,7 +3064,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\bclock_ms\x18G \x01(\x03R\aclockMs\x12 \n" +
 	"\vunreachable\x18\x04 \x03(\tR\vunreachable\x12!\n" +
 	"\findex_serial\x182 \x01(\x04R\vindexSerial\x12\x18\n" +
-	"\aversion\x18  \x01(\rR\aversion\"x\n" +
+	"\aversion\x18  \x01(\rR\aversion\x12\"\n" +
+	"\fcluster_keys\x18\x8c\x01 \x03(\tR\vclusterKeys\"x\n" +
 	"\x10AnnounceResponse\x12\x1a\n" +
 	"\bsuspects\x18\x01 \x03(\tR\bsuspects\x12!\n" +
 	"\findex_serial\x182 \x01(\x04R\vindexSerial\x12%\n" +
@@ -2989,14 +3121,15 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"AdmitLabel\x12\x1a.stet.v1.AdmitLabelRequest\x1a\x1b.stet.v1.AdmitLabelResponse\x12K\n" +
 	"\fAuthenticate\x12\x1c.stet.v1.AuthenticateRequest\x1a\x1d.stet.v1.AuthenticateResponse\x12?\n" +
 	"\bAnnounce\x12\x18.stet.v1.AnnounceRequest\x1a\x19.stet.v1.AnnounceResponse\x129\n" +
-	"\x06Rejoin\x12\x16.stet.v1.RejoinRequest\x1a\x17.stet.v1.RejoinResponse2\xcd\x05\n" +
+	"\x06Rejoin\x12\x16.stet.v1.RejoinRequest\x1a\x17.stet.v1.RejoinResponse2\x82\x06\n" +
 	"\rWorkerService\x120\n" +
 	"\x05Start\x12\x15.stet.v1.StartRequest\x1a\x10.stet.v1.Outcome\x124\n" +
 	"\aPrepare\x12\x17.stet.v1.PrepareRequest\x1a\x10.stet.v1.Outcome\x12.\n" +
 	"\x04Stop\x12\x14.stet.v1.StopRequest\x1a\x10.stet.v1.Outcome\x123\n" +
 	"\x04Warm\x12\x14.stet.v1.WarmRequest\x1a\x15.stet.v1.WarmResponse\x12B\n" +
 	"\tAdvancing\x12\x19.stet.v1.AdvancingRequest\x1a\x1a.stet.v1.AdvancingResponse\x129\n" +
-	"\x06Follow\x12\x16.stet.v1.FollowRequest\x1a\x17.stet.v1.FollowResponse\x129\n" +
+	"\x06Follow\x12\x16.stet.v1.FollowRequest\x1a\x17.stet.v1.FollowResponse\x123\n" +
+	"\x04Lend\x12\x14.stet.v1.LendRequest\x1a\x15.stet.v1.LendResponse\x129\n" +
 	"\x06Status\x12\x16.stet.v1.StatusRequest\x1a\x17.stet.v1.StatusResponse\x12Q\n" +
 	"\x0eResetForwarded\x12\x1e.stet.v1.ResetForwardedRequest\x1a\x1f.stet.v1.ResetForwardedResponse\x12E\n" +
 	"\n" +
@@ -3018,7 +3151,7 @@ func file_stet_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_stet_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_stet_v1_cluster_proto_goTypes = []any{
 	(StopRequest_Mode)(0),          // 0: stet.v1.StopRequest.Mode
 	(Outcome_Result)(0),            // 1: stet.v1.Outcome.Result
@@ -3033,108 +3166,112 @@ var file_stet_v1_cluster_proto_goTypes = []any{
 	(*StartRequest)(nil),           // 10: stet.v1.StartRequest
 	(*PrepareRequest)(nil),         // 11: stet.v1.PrepareRequest
 	(*StopRequest)(nil),            // 12: stet.v1.StopRequest
-	(*WarmRequest)(nil),            // 13: stet.v1.WarmRequest
-	(*WarmResponse)(nil),           // 14: stet.v1.WarmResponse
-	(*AdvancingRequest)(nil),       // 15: stet.v1.AdvancingRequest
-	(*AdvancingResponse)(nil),      // 16: stet.v1.AdvancingResponse
-	(*FollowRequest)(nil),          // 17: stet.v1.FollowRequest
-	(*FollowResponse)(nil),         // 18: stet.v1.FollowResponse
-	(*Outcome)(nil),                // 19: stet.v1.Outcome
-	(*StatusRequest)(nil),          // 20: stet.v1.StatusRequest
-	(*StatusResponse)(nil),         // 21: stet.v1.StatusResponse
-	(*AuthenticateRequest)(nil),    // 22: stet.v1.AuthenticateRequest
-	(*AuthenticateResponse)(nil),   // 23: stet.v1.AuthenticateResponse
-	(*AnnounceRequest)(nil),        // 24: stet.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),       // 25: stet.v1.AnnounceResponse
-	(*RejoinRequest)(nil),          // 26: stet.v1.RejoinRequest
-	(*RejoinResponse)(nil),         // 27: stet.v1.RejoinResponse
-	(*WatchRoutesRequest)(nil),     // 28: stet.v1.WatchRoutesRequest
-	(*Route)(nil),                  // 29: stet.v1.Route
-	(*WatchRoutesResponse)(nil),    // 30: stet.v1.WatchRoutesResponse
-	(*LocateRequest)(nil),          // 31: stet.v1.LocateRequest
-	(*DozeRequest)(nil),            // 32: stet.v1.DozeRequest
-	(*DozeResponse)(nil),           // 33: stet.v1.DozeResponse
-	(*AdmitLabelRequest)(nil),      // 34: stet.v1.AdmitLabelRequest
-	(*AdmitLabelResponse)(nil),     // 35: stet.v1.AdmitLabelResponse
-	(*LocateResponse)(nil),         // 36: stet.v1.LocateResponse
-	(*Report_Instance)(nil),        // 37: stet.v1.Report.Instance
-	(*Report_Forwarded)(nil),       // 38: stet.v1.Report.Forwarded
-	(*Report_Stuck)(nil),           // 39: stet.v1.Report.Stuck
-	nil,                            // 40: stet.v1.FollowRequest.FollowersEntry
-	nil,                            // 41: stet.v1.Route.TokensEntry
-	(*Actor)(nil),                  // 42: stet.v1.Actor
-	(*durationpb.Duration)(nil),    // 43: google.protobuf.Duration
-	(*CheckpointRequest)(nil),      // 44: stet.v1.CheckpointRequest
-	(*ExecRequest)(nil),            // 45: stet.v1.ExecRequest
-	(*LogsRequest)(nil),            // 46: stet.v1.LogsRequest
-	(*CheckpointResponse)(nil),     // 47: stet.v1.CheckpointResponse
-	(*ExecResponse)(nil),           // 48: stet.v1.ExecResponse
-	(*Record)(nil),                 // 49: stet.v1.Record
+	(*LendRequest)(nil),            // 13: stet.v1.LendRequest
+	(*LendResponse)(nil),           // 14: stet.v1.LendResponse
+	(*WarmRequest)(nil),            // 15: stet.v1.WarmRequest
+	(*WarmResponse)(nil),           // 16: stet.v1.WarmResponse
+	(*AdvancingRequest)(nil),       // 17: stet.v1.AdvancingRequest
+	(*AdvancingResponse)(nil),      // 18: stet.v1.AdvancingResponse
+	(*FollowRequest)(nil),          // 19: stet.v1.FollowRequest
+	(*FollowResponse)(nil),         // 20: stet.v1.FollowResponse
+	(*Outcome)(nil),                // 21: stet.v1.Outcome
+	(*StatusRequest)(nil),          // 22: stet.v1.StatusRequest
+	(*StatusResponse)(nil),         // 23: stet.v1.StatusResponse
+	(*AuthenticateRequest)(nil),    // 24: stet.v1.AuthenticateRequest
+	(*AuthenticateResponse)(nil),   // 25: stet.v1.AuthenticateResponse
+	(*AnnounceRequest)(nil),        // 26: stet.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),       // 27: stet.v1.AnnounceResponse
+	(*RejoinRequest)(nil),          // 28: stet.v1.RejoinRequest
+	(*RejoinResponse)(nil),         // 29: stet.v1.RejoinResponse
+	(*WatchRoutesRequest)(nil),     // 30: stet.v1.WatchRoutesRequest
+	(*Route)(nil),                  // 31: stet.v1.Route
+	(*WatchRoutesResponse)(nil),    // 32: stet.v1.WatchRoutesResponse
+	(*LocateRequest)(nil),          // 33: stet.v1.LocateRequest
+	(*DozeRequest)(nil),            // 34: stet.v1.DozeRequest
+	(*DozeResponse)(nil),           // 35: stet.v1.DozeResponse
+	(*AdmitLabelRequest)(nil),      // 36: stet.v1.AdmitLabelRequest
+	(*AdmitLabelResponse)(nil),     // 37: stet.v1.AdmitLabelResponse
+	(*LocateResponse)(nil),         // 38: stet.v1.LocateResponse
+	(*Report_Instance)(nil),        // 39: stet.v1.Report.Instance
+	(*Report_Forwarded)(nil),       // 40: stet.v1.Report.Forwarded
+	(*Report_Stuck)(nil),           // 41: stet.v1.Report.Stuck
+	nil,                            // 42: stet.v1.FollowRequest.FollowersEntry
+	nil,                            // 43: stet.v1.Route.TokensEntry
+	(*Actor)(nil),                  // 44: stet.v1.Actor
+	(*durationpb.Duration)(nil),    // 45: google.protobuf.Duration
+	(*CheckpointRequest)(nil),      // 46: stet.v1.CheckpointRequest
+	(*ExecRequest)(nil),            // 47: stet.v1.ExecRequest
+	(*LogsRequest)(nil),            // 48: stet.v1.LogsRequest
+	(*CheckpointResponse)(nil),     // 49: stet.v1.CheckpointResponse
+	(*ExecResponse)(nil),           // 50: stet.v1.ExecResponse
+	(*Record)(nil),                 // 51: stet.v1.Record
 }
 var file_stet_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: stet.v1.RenewRequest.owner:type_name -> stet.v1.Owner
 	7,  // 1: stet.v1.RenewRequest.report:type_name -> stet.v1.Report
-	37, // 2: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
-	37, // 3: stet.v1.Report.spent:type_name -> stet.v1.Report.Instance
-	37, // 4: stet.v1.Report.standbys:type_name -> stet.v1.Report.Instance
-	38, // 5: stet.v1.Report.forwarded:type_name -> stet.v1.Report.Forwarded
-	37, // 6: stet.v1.Report.arriving:type_name -> stet.v1.Report.Instance
-	39, // 7: stet.v1.Report.stuck:type_name -> stet.v1.Report.Stuck
+	39, // 2: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
+	39, // 3: stet.v1.Report.spent:type_name -> stet.v1.Report.Instance
+	39, // 4: stet.v1.Report.standbys:type_name -> stet.v1.Report.Instance
+	40, // 5: stet.v1.Report.forwarded:type_name -> stet.v1.Report.Forwarded
+	39, // 6: stet.v1.Report.arriving:type_name -> stet.v1.Report.Instance
+	41, // 7: stet.v1.Report.stuck:type_name -> stet.v1.Report.Stuck
 	2,  // 8: stet.v1.StopRequest.to:type_name -> stet.v1.Owner
 	0,  // 9: stet.v1.StopRequest.mode:type_name -> stet.v1.StopRequest.Mode
-	40, // 10: stet.v1.FollowRequest.followers:type_name -> stet.v1.FollowRequest.FollowersEntry
+	42, // 10: stet.v1.FollowRequest.followers:type_name -> stet.v1.FollowRequest.FollowersEntry
 	1,  // 11: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
 	7,  // 12: stet.v1.Outcome.report:type_name -> stet.v1.Report
-	42, // 13: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
-	41, // 14: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
-	29, // 15: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
-	29, // 16: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
-	43, // 17: stet.v1.LocateResponse.age:type_name -> google.protobuf.Duration
+	44, // 13: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
+	43, // 14: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
+	31, // 15: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
+	31, // 16: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
+	45, // 17: stet.v1.LocateResponse.age:type_name -> google.protobuf.Duration
 	2,  // 18: stet.v1.Report.Stuck.to:type_name -> stet.v1.Owner
 	3,  // 19: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
 	5,  // 20: stet.v1.ControlService.Contest:input_type -> stet.v1.ContestRequest
-	28, // 21: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
-	31, // 22: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
-	32, // 23: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
-	34, // 24: stet.v1.ControlService.AdmitLabel:input_type -> stet.v1.AdmitLabelRequest
-	22, // 25: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
-	24, // 26: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
-	26, // 27: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
+	30, // 21: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
+	33, // 22: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
+	34, // 23: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
+	36, // 24: stet.v1.ControlService.AdmitLabel:input_type -> stet.v1.AdmitLabelRequest
+	24, // 25: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
+	26, // 26: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
+	28, // 27: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
 	10, // 28: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
 	11, // 29: stet.v1.WorkerService.Prepare:input_type -> stet.v1.PrepareRequest
 	12, // 30: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
-	13, // 31: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
-	15, // 32: stet.v1.WorkerService.Advancing:input_type -> stet.v1.AdvancingRequest
-	17, // 33: stet.v1.WorkerService.Follow:input_type -> stet.v1.FollowRequest
-	20, // 34: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
-	8,  // 35: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
-	44, // 36: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	45, // 37: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
-	46, // 38: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
-	46, // 39: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
-	4,  // 40: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
-	6,  // 41: stet.v1.ControlService.Contest:output_type -> stet.v1.ContestResponse
-	30, // 42: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
-	36, // 43: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
-	33, // 44: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
-	35, // 45: stet.v1.ControlService.AdmitLabel:output_type -> stet.v1.AdmitLabelResponse
-	23, // 46: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
-	25, // 47: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
-	27, // 48: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
-	19, // 49: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
-	19, // 50: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
-	19, // 51: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
-	14, // 52: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
-	16, // 53: stet.v1.WorkerService.Advancing:output_type -> stet.v1.AdvancingResponse
-	18, // 54: stet.v1.WorkerService.Follow:output_type -> stet.v1.FollowResponse
-	21, // 55: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
-	9,  // 56: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
-	47, // 57: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	48, // 58: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
-	49, // 59: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
-	49, // 60: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
-	40, // [40:61] is the sub-list for method output_type
-	19, // [19:40] is the sub-list for method input_type
+	15, // 31: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
+	17, // 32: stet.v1.WorkerService.Advancing:input_type -> stet.v1.AdvancingRequest
+	19, // 33: stet.v1.WorkerService.Follow:input_type -> stet.v1.FollowRequest
+	13, // 34: stet.v1.WorkerService.Lend:input_type -> stet.v1.LendRequest
+	22, // 35: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
+	8,  // 36: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
+	46, // 37: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	47, // 38: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
+	48, // 39: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
+	48, // 40: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
+	4,  // 41: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
+	6,  // 42: stet.v1.ControlService.Contest:output_type -> stet.v1.ContestResponse
+	32, // 43: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
+	38, // 44: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
+	35, // 45: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
+	37, // 46: stet.v1.ControlService.AdmitLabel:output_type -> stet.v1.AdmitLabelResponse
+	25, // 47: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
+	27, // 48: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
+	29, // 49: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
+	21, // 50: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
+	21, // 51: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
+	21, // 52: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
+	16, // 53: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
+	18, // 54: stet.v1.WorkerService.Advancing:output_type -> stet.v1.AdvancingResponse
+	20, // 55: stet.v1.WorkerService.Follow:output_type -> stet.v1.FollowResponse
+	14, // 56: stet.v1.WorkerService.Lend:output_type -> stet.v1.LendResponse
+	23, // 57: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
+	9,  // 58: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
+	49, // 59: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	50, // 60: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
+	51, // 61: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
+	51, // 62: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
+	41, // [41:63] is the sub-list for method output_type
+	19, // [19:41] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
 	19, // [19:19] is the sub-list for extension extendee
 	0,  // [0:19] is the sub-list for field type_name
@@ -3147,14 +3284,14 @@ func file_stet_v1_cluster_proto_init() {
 	}
 	file_stet_v1_stet_proto_init()
 	file_stet_v1_cluster_proto_msgTypes[5].OneofWrappers = []any{}
-	file_stet_v1_cluster_proto_msgTypes[35].OneofWrappers = []any{}
+	file_stet_v1_cluster_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_cluster_proto_rawDesc), len(file_stet_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   40,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -3712,6 +3712,114 @@ func (*RevokeResponse) Descriptor() ([]byte, []int) {
 	return file_stet_v1_stet_proto_rawDescGZIP(), []int{51}
 }
 
+type DescribeKeyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key that should be in use, if the caller knows.
+	Id            string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeKeyRequest) Reset() {
+	*x = DescribeKeyRequest{}
+	mi := &file_stet_v1_stet_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeKeyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeKeyRequest) ProtoMessage() {}
+
+func (x *DescribeKeyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeKeyRequest.ProtoReflect.Descriptor instead.
+func (*DescribeKeyRequest) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *DescribeKeyRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+type DescribeKeyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key in use. Empty if snapshots are not encrypted.
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// It wraps the keys of every actor.
+	Complete bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
+	// What keeps a newer key from being used, or this one from being complete.
+	Obstacles     []string `protobuf:"bytes,3,rep,name=obstacles,proto3" json:"obstacles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeKeyResponse) Reset() {
+	*x = DescribeKeyResponse{}
+	mi := &file_stet_v1_stet_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeKeyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeKeyResponse) ProtoMessage() {}
+
+func (x *DescribeKeyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeKeyResponse.ProtoReflect.Descriptor instead.
+func (*DescribeKeyResponse) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *DescribeKeyResponse) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *DescribeKeyResponse) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+func (x *DescribeKeyResponse) GetObstacles() []string {
+	if x != nil {
+		return x.Obstacles
+	}
+	return nil
+}
+
 type ScrubNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3721,7 +3829,7 @@ type ScrubNodeRequest struct {
 
 func (x *ScrubNodeRequest) Reset() {
 	*x = ScrubNodeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[52]
+	mi := &file_stet_v1_stet_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3733,7 +3841,7 @@ func (x *ScrubNodeRequest) String() string {
 func (*ScrubNodeRequest) ProtoMessage() {}
 
 func (x *ScrubNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[52]
+	mi := &file_stet_v1_stet_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3746,7 +3854,7 @@ func (x *ScrubNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubNodeRequest.ProtoReflect.Descriptor instead.
 func (*ScrubNodeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{52}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ScrubNodeRequest) GetName() string {
@@ -3766,7 +3874,7 @@ type ScrubNodeResponse struct {
 
 func (x *ScrubNodeResponse) Reset() {
 	*x = ScrubNodeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[53]
+	mi := &file_stet_v1_stet_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3778,7 +3886,7 @@ func (x *ScrubNodeResponse) String() string {
 func (*ScrubNodeResponse) ProtoMessage() {}
 
 func (x *ScrubNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[53]
+	mi := &file_stet_v1_stet_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3791,7 +3899,7 @@ func (x *ScrubNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubNodeResponse.ProtoReflect.Descriptor instead.
 func (*ScrubNodeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{53}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ScrubNodeResponse) GetDamaged() uint64 {
@@ -3810,7 +3918,7 @@ type HaltRequest struct {
 
 func (x *HaltRequest) Reset() {
 	*x = HaltRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[54]
+	mi := &file_stet_v1_stet_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3822,7 +3930,7 @@ func (x *HaltRequest) String() string {
 func (*HaltRequest) ProtoMessage() {}
 
 func (x *HaltRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[54]
+	mi := &file_stet_v1_stet_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3835,7 +3943,7 @@ func (x *HaltRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HaltRequest.ProtoReflect.Descriptor instead.
 func (*HaltRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{54}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *HaltRequest) GetRequestId() string {
@@ -3855,7 +3963,7 @@ type HaltResponse struct {
 
 func (x *HaltResponse) Reset() {
 	*x = HaltResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[55]
+	mi := &file_stet_v1_stet_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3867,7 +3975,7 @@ func (x *HaltResponse) String() string {
 func (*HaltResponse) ProtoMessage() {}
 
 func (x *HaltResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[55]
+	mi := &file_stet_v1_stet_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3880,7 +3988,7 @@ func (x *HaltResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HaltResponse.ProtoReflect.Descriptor instead.
 func (*HaltResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{55}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *HaltResponse) GetUnsaved() map[string]string {
@@ -3899,7 +4007,7 @@ type WakeRequest struct {
 
 func (x *WakeRequest) Reset() {
 	*x = WakeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[56]
+	mi := &file_stet_v1_stet_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3911,7 +4019,7 @@ func (x *WakeRequest) String() string {
 func (*WakeRequest) ProtoMessage() {}
 
 func (x *WakeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[56]
+	mi := &file_stet_v1_stet_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3924,7 +4032,7 @@ func (x *WakeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeRequest.ProtoReflect.Descriptor instead.
 func (*WakeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{56}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *WakeRequest) GetRequestId() string {
@@ -3944,7 +4052,7 @@ type WakeResponse struct {
 
 func (x *WakeResponse) Reset() {
 	*x = WakeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[57]
+	mi := &file_stet_v1_stet_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3956,7 +4064,7 @@ func (x *WakeResponse) String() string {
 func (*WakeResponse) ProtoMessage() {}
 
 func (x *WakeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[57]
+	mi := &file_stet_v1_stet_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3969,7 +4077,7 @@ func (x *WakeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeResponse.ProtoReflect.Descriptor instead.
 func (*WakeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{57}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *WakeResponse) GetPending() map[string]string {
@@ -3991,7 +4099,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_stet_v1_stet_proto_msgTypes[58]
+	mi := &file_stet_v1_stet_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4003,7 +4111,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[58]
+	mi := &file_stet_v1_stet_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4016,7 +4124,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{58}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Token) GetId() string {
@@ -4060,7 +4168,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[59]
+	mi := &file_stet_v1_stet_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4072,7 +4180,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[59]
+	mi := &file_stet_v1_stet_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4085,7 +4193,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{59}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CreateTokenRequest) GetTenant() string {
@@ -4120,7 +4228,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[60]
+	mi := &file_stet_v1_stet_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4132,7 +4240,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[60]
+	mi := &file_stet_v1_stet_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4145,7 +4253,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{60}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *CreateTokenResponse) GetToken() *Token {
@@ -4172,7 +4280,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[61]
+	mi := &file_stet_v1_stet_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4184,7 +4292,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[61]
+	mi := &file_stet_v1_stet_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4197,7 +4305,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{61}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListTokensRequest) GetTenant() string {
@@ -4216,7 +4324,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[62]
+	mi := &file_stet_v1_stet_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4228,7 +4336,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[62]
+	mi := &file_stet_v1_stet_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4241,7 +4349,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{62}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -4260,7 +4368,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[63]
+	mi := &file_stet_v1_stet_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4272,7 +4380,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[63]
+	mi := &file_stet_v1_stet_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4285,7 +4393,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{63}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -4303,7 +4411,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[64]
+	mi := &file_stet_v1_stet_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4315,7 +4423,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[64]
+	mi := &file_stet_v1_stet_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4328,7 +4436,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{64}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{66}
 }
 
 var File_stet_v1_stet_proto protoreflect.FileDescriptor
@@ -4650,7 +4758,13 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\"\x10\n" +
-	"\x0eRevokeResponse\"&\n" +
+	"\x0eRevokeResponse\"$\n" +
+	"\x12DescribeKeyRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"_\n" +
+	"\x13DescribeKeyResponse\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12\x1c\n" +
+	"\tobstacles\x18\x03 \x03(\tR\tobstacles\"&\n" +
 	"\x10ScrubNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"-\n" +
 	"\x11ScrubNodeResponse\x12\x18\n" +
@@ -4690,7 +4804,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x06tokens\x18\x01 \x03(\v2\x0e.stet.v1.TokenR\x06tokens\"$\n" +
 	"\x12RevokeTokenRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x15\n" +
-	"\x13RevokeTokenResponse2\xb2\r\n" +
+	"\x13RevokeTokenResponse2\xfc\r\n" +
 	"\vStetService\x120\n" +
 	"\x03Run\x12\x13.stet.v1.RunRequest\x1a\x14.stet.v1.RunResponse\x12@\n" +
 	"\n" +
@@ -4716,7 +4830,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\bUncordon\x12\x18.stet.v1.UncordonRequest\x1a\x19.stet.v1.UncordonResponse\x12E\n" +
 	"\n" +
 	"RemoveNode\x12\x1a.stet.v1.RemoveNodeRequest\x1a\x1b.stet.v1.RemoveNodeResponse\x129\n" +
-	"\x06Revoke\x12\x16.stet.v1.RevokeRequest\x1a\x17.stet.v1.RevokeResponse\x12B\n" +
+	"\x06Revoke\x12\x16.stet.v1.RevokeRequest\x1a\x17.stet.v1.RevokeResponse\x12H\n" +
+	"\vDescribeKey\x12\x1b.stet.v1.DescribeKeyRequest\x1a\x1c.stet.v1.DescribeKeyResponse\x12B\n" +
 	"\tScrubNode\x12\x19.stet.v1.ScrubNodeRequest\x1a\x1a.stet.v1.ScrubNodeResponse\x123\n" +
 	"\x04Halt\x12\x14.stet.v1.HaltRequest\x1a\x15.stet.v1.HaltResponse\x123\n" +
 	"\x04Wake\x12\x14.stet.v1.WakeRequest\x1a\x15.stet.v1.WakeResponse\x12H\n" +
@@ -4737,7 +4852,7 @@ func file_stet_v1_stet_proto_rawDescGZIP() []byte {
 	return file_stet_v1_stet_proto_rawDescData
 }
 
-var file_stet_v1_stet_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
+var file_stet_v1_stet_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
 var file_stet_v1_stet_proto_goTypes = []any{
 	(*Spec)(nil),                  // 0: stet.v1.Spec
 	(*Outbound)(nil),              // 1: stet.v1.Outbound
@@ -4791,86 +4906,88 @@ var file_stet_v1_stet_proto_goTypes = []any{
 	(*RemoveNodeResponse)(nil),    // 49: stet.v1.RemoveNodeResponse
 	(*RevokeRequest)(nil),         // 50: stet.v1.RevokeRequest
 	(*RevokeResponse)(nil),        // 51: stet.v1.RevokeResponse
-	(*ScrubNodeRequest)(nil),      // 52: stet.v1.ScrubNodeRequest
-	(*ScrubNodeResponse)(nil),     // 53: stet.v1.ScrubNodeResponse
-	(*HaltRequest)(nil),           // 54: stet.v1.HaltRequest
-	(*HaltResponse)(nil),          // 55: stet.v1.HaltResponse
-	(*WakeRequest)(nil),           // 56: stet.v1.WakeRequest
-	(*WakeResponse)(nil),          // 57: stet.v1.WakeResponse
-	(*Token)(nil),                 // 58: stet.v1.Token
-	(*CreateTokenRequest)(nil),    // 59: stet.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),   // 60: stet.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),     // 61: stet.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),    // 62: stet.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),    // 63: stet.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),   // 64: stet.v1.RevokeTokenResponse
-	nil,                           // 65: stet.v1.Spec.LabelsEntry
-	nil,                           // 66: stet.v1.Actor.UrlsEntry
-	nil,                           // 67: stet.v1.Actor.OriginsEntry
-	nil,                           // 68: stet.v1.ListRequest.LabelsEntry
-	nil,                           // 69: stet.v1.ForkRequest.LabelsEntry
-	nil,                           // 70: stet.v1.DrainResponse.WaitingEntry
-	nil,                           // 71: stet.v1.DrainResponse.LostEntry
-	nil,                           // 72: stet.v1.HaltResponse.UnsavedEntry
-	nil,                           // 73: stet.v1.WakeResponse.PendingEntry
-	(*durationpb.Duration)(nil),   // 74: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 75: google.protobuf.Timestamp
+	(*DescribeKeyRequest)(nil),    // 52: stet.v1.DescribeKeyRequest
+	(*DescribeKeyResponse)(nil),   // 53: stet.v1.DescribeKeyResponse
+	(*ScrubNodeRequest)(nil),      // 54: stet.v1.ScrubNodeRequest
+	(*ScrubNodeResponse)(nil),     // 55: stet.v1.ScrubNodeResponse
+	(*HaltRequest)(nil),           // 56: stet.v1.HaltRequest
+	(*HaltResponse)(nil),          // 57: stet.v1.HaltResponse
+	(*WakeRequest)(nil),           // 58: stet.v1.WakeRequest
+	(*WakeResponse)(nil),          // 59: stet.v1.WakeResponse
+	(*Token)(nil),                 // 60: stet.v1.Token
+	(*CreateTokenRequest)(nil),    // 61: stet.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),   // 62: stet.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),     // 63: stet.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),    // 64: stet.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),    // 65: stet.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),   // 66: stet.v1.RevokeTokenResponse
+	nil,                           // 67: stet.v1.Spec.LabelsEntry
+	nil,                           // 68: stet.v1.Actor.UrlsEntry
+	nil,                           // 69: stet.v1.Actor.OriginsEntry
+	nil,                           // 70: stet.v1.ListRequest.LabelsEntry
+	nil,                           // 71: stet.v1.ForkRequest.LabelsEntry
+	nil,                           // 72: stet.v1.DrainResponse.WaitingEntry
+	nil,                           // 73: stet.v1.DrainResponse.LostEntry
+	nil,                           // 74: stet.v1.HaltResponse.UnsavedEntry
+	nil,                           // 75: stet.v1.WakeResponse.PendingEntry
+	(*durationpb.Duration)(nil),   // 76: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 77: google.protobuf.Timestamp
 }
 var file_stet_v1_stet_proto_depIdxs = []int32{
-	74, // 0: stet.v1.Spec.interval:type_name -> google.protobuf.Duration
-	74, // 1: stet.v1.Spec.idle_after:type_name -> google.protobuf.Duration
-	74, // 2: stet.v1.Spec.lifetime:type_name -> google.protobuf.Duration
-	65, // 3: stet.v1.Spec.labels:type_name -> stet.v1.Spec.LabelsEntry
+	76, // 0: stet.v1.Spec.interval:type_name -> google.protobuf.Duration
+	76, // 1: stet.v1.Spec.idle_after:type_name -> google.protobuf.Duration
+	76, // 2: stet.v1.Spec.lifetime:type_name -> google.protobuf.Duration
+	67, // 3: stet.v1.Spec.labels:type_name -> stet.v1.Spec.LabelsEntry
 	1,  // 4: stet.v1.Spec.outbound:type_name -> stet.v1.Outbound
-	74, // 5: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
-	74, // 6: stet.v1.Actor.follower_age:type_name -> google.protobuf.Duration
-	66, // 7: stet.v1.Actor.urls:type_name -> stet.v1.Actor.UrlsEntry
-	67, // 8: stet.v1.Actor.origins:type_name -> stet.v1.Actor.OriginsEntry
+	76, // 5: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
+	76, // 6: stet.v1.Actor.follower_age:type_name -> google.protobuf.Duration
+	68, // 7: stet.v1.Actor.urls:type_name -> stet.v1.Actor.UrlsEntry
+	69, // 8: stet.v1.Actor.origins:type_name -> stet.v1.Actor.OriginsEntry
 	0,  // 9: stet.v1.Actor.spec:type_name -> stet.v1.Spec
-	75, // 10: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
+	77, // 10: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
 	4,  // 11: stet.v1.Actor.usage:type_name -> stet.v1.Usage
 	3,  // 12: stet.v1.Actor.last_loss:type_name -> stet.v1.Loss
-	75, // 13: stet.v1.Actor.expires:type_name -> google.protobuf.Timestamp
-	75, // 14: stet.v1.Loss.time:type_name -> google.protobuf.Timestamp
-	75, // 15: stet.v1.Loss.cut_time:type_name -> google.protobuf.Timestamp
-	74, // 16: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
-	74, // 17: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
-	74, // 18: stet.v1.Usage.uptime:type_name -> google.protobuf.Duration
+	77, // 13: stet.v1.Actor.expires:type_name -> google.protobuf.Timestamp
+	77, // 14: stet.v1.Loss.time:type_name -> google.protobuf.Timestamp
+	77, // 15: stet.v1.Loss.cut_time:type_name -> google.protobuf.Timestamp
+	76, // 16: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
+	76, // 17: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
+	76, // 18: stet.v1.Usage.uptime:type_name -> google.protobuf.Duration
 	0,  // 19: stet.v1.RunRequest.spec:type_name -> stet.v1.Spec
 	5,  // 20: stet.v1.RunArchiveRequest.run:type_name -> stet.v1.RunRequest
 	2,  // 21: stet.v1.RunResponse.actor:type_name -> stet.v1.Actor
-	68, // 22: stet.v1.ListRequest.labels:type_name -> stet.v1.ListRequest.LabelsEntry
+	70, // 22: stet.v1.ListRequest.labels:type_name -> stet.v1.ListRequest.LabelsEntry
 	2,  // 23: stet.v1.ListResponse.actors:type_name -> stet.v1.Actor
 	2,  // 24: stet.v1.InspectResponse.actor:type_name -> stet.v1.Actor
 	14, // 25: stet.v1.ExecStart.terminal:type_name -> stet.v1.TerminalSize
-	75, // 26: stet.v1.ExecStart.started:type_name -> google.protobuf.Timestamp
+	77, // 26: stet.v1.ExecStart.started:type_name -> google.protobuf.Timestamp
 	15, // 27: stet.v1.ExecRequest.start:type_name -> stet.v1.ExecStart
 	14, // 28: stet.v1.ExecRequest.resize:type_name -> stet.v1.TerminalSize
-	75, // 29: stet.v1.ExecResponse.started:type_name -> google.protobuf.Timestamp
+	77, // 29: stet.v1.ExecResponse.started:type_name -> google.protobuf.Timestamp
 	19, // 30: stet.v1.LogsRequest.after:type_name -> stet.v1.Cursor
 	20, // 31: stet.v1.Cursor.branches:type_name -> stet.v1.Branch
-	75, // 32: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
+	77, // 32: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
 	19, // 33: stet.v1.Record.cursor:type_name -> stet.v1.Cursor
 	2,  // 34: stet.v1.MoveResponse.actor:type_name -> stet.v1.Actor
 	2,  // 35: stet.v1.SuspendResponse.actor:type_name -> stet.v1.Actor
 	2,  // 36: stet.v1.ResumeResponse.actor:type_name -> stet.v1.Actor
-	69, // 37: stet.v1.ForkRequest.labels:type_name -> stet.v1.ForkRequest.LabelsEntry
-	74, // 38: stet.v1.ForkRequest.lifetime:type_name -> google.protobuf.Duration
-	74, // 39: stet.v1.UpdateRequest.lifetime:type_name -> google.protobuf.Duration
+	71, // 37: stet.v1.ForkRequest.labels:type_name -> stet.v1.ForkRequest.LabelsEntry
+	76, // 38: stet.v1.ForkRequest.lifetime:type_name -> google.protobuf.Duration
+	76, // 39: stet.v1.UpdateRequest.lifetime:type_name -> google.protobuf.Duration
 	2,  // 40: stet.v1.UpdateResponse.actor:type_name -> stet.v1.Actor
 	2,  // 41: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
 	2,  // 42: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
-	75, // 43: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
+	77, // 43: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
 	37, // 44: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
 	41, // 45: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
-	74, // 46: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
-	70, // 47: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
-	71, // 48: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
-	72, // 49: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
-	73, // 50: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
-	75, // 51: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
-	58, // 52: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
-	58, // 53: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
+	76, // 46: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
+	72, // 47: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
+	73, // 48: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
+	74, // 49: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
+	75, // 50: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
+	77, // 51: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
+	60, // 52: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
+	60, // 53: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
 	5,  // 54: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
 	6,  // 55: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
 	8,  // 56: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
@@ -4893,42 +5010,44 @@ var file_stet_v1_stet_proto_depIdxs = []int32{
 	46, // 73: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
 	48, // 74: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
 	50, // 75: stet.v1.StetService.Revoke:input_type -> stet.v1.RevokeRequest
-	52, // 76: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
-	54, // 77: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
-	56, // 78: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
-	59, // 79: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
-	61, // 80: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
-	63, // 81: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
-	7,  // 82: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
-	7,  // 83: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
-	9,  // 84: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
-	11, // 85: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
-	13, // 86: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	17, // 87: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
-	21, // 88: stet.v1.StetService.Logs:output_type -> stet.v1.Record
-	21, // 89: stet.v1.StetService.Events:output_type -> stet.v1.Record
-	23, // 90: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
-	25, // 91: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
-	27, // 92: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
-	29, // 93: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
-	33, // 94: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
-	32, // 95: stet.v1.StetService.Update:output_type -> stet.v1.UpdateResponse
-	35, // 96: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
-	38, // 97: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
-	40, // 98: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
-	43, // 99: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
-	45, // 100: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
-	47, // 101: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
-	49, // 102: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
-	51, // 103: stet.v1.StetService.Revoke:output_type -> stet.v1.RevokeResponse
-	53, // 104: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
-	55, // 105: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
-	57, // 106: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
-	60, // 107: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
-	62, // 108: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
-	64, // 109: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
-	82, // [82:110] is the sub-list for method output_type
-	54, // [54:82] is the sub-list for method input_type
+	52, // 76: stet.v1.StetService.DescribeKey:input_type -> stet.v1.DescribeKeyRequest
+	54, // 77: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
+	56, // 78: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
+	58, // 79: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
+	61, // 80: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
+	63, // 81: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
+	65, // 82: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
+	7,  // 83: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
+	7,  // 84: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
+	9,  // 85: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
+	11, // 86: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
+	13, // 87: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	17, // 88: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
+	21, // 89: stet.v1.StetService.Logs:output_type -> stet.v1.Record
+	21, // 90: stet.v1.StetService.Events:output_type -> stet.v1.Record
+	23, // 91: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
+	25, // 92: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
+	27, // 93: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
+	29, // 94: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
+	33, // 95: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
+	32, // 96: stet.v1.StetService.Update:output_type -> stet.v1.UpdateResponse
+	35, // 97: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
+	38, // 98: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
+	40, // 99: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
+	43, // 100: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
+	45, // 101: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
+	47, // 102: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
+	49, // 103: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
+	51, // 104: stet.v1.StetService.Revoke:output_type -> stet.v1.RevokeResponse
+	53, // 105: stet.v1.StetService.DescribeKey:output_type -> stet.v1.DescribeKeyResponse
+	55, // 106: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
+	57, // 107: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
+	59, // 108: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
+	62, // 109: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
+	64, // 110: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
+	66, // 111: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
+	83, // [83:112] is the sub-list for method output_type
+	54, // [54:83] is the sub-list for method input_type
 	54, // [54:54] is the sub-list for extension type_name
 	54, // [54:54] is the sub-list for extension extendee
 	0,  // [0:54] is the sub-list for field type_name
@@ -4968,7 +5087,7 @@ func file_stet_v1_stet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_stet_proto_rawDesc), len(file_stet_v1_stet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   74,
+			NumMessages:   76,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

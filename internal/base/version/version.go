@@ -29,6 +29,9 @@ const Named Version = 5
 // Provisional is the first version in which an owner sends its follower cuts that the store does not have.
 const Provisional Version = 5
 
+// Encrypted is the first version in which an actor may have keys.
+const Encrypted Version = 5
+
 // Of returns the version of a node that has reported n. Those of [Oldest] report none, or a lower number.
 func Of(n uint32) Version { return max(Version(n), Oldest) }
 
@@ -66,7 +69,7 @@ var stamps = [Current + 1][kinds]int{
 	2: {Head: 2, Manifest: 2, State: 1, Disk: 1}, // patches
 	3: {Head: 3, Manifest: 3, State: 1, Disk: 2}, // MinLZ frames; limits, lifetimes and labels; segments
 	4: {Head: 3, Manifest: 3, State: 1, Disk: 2}, // more of the engine's state
-	5: {Head: 3, Manifest: 5, State: 5, Disk: 5}, // a frame names its codec and key, and an extent its layout; nested sandboxes
+	5: {Head: 5, Manifest: 5, State: 5, Disk: 5}, // a frame names its codec and key, and an extent its layout; nested sandboxes; encryption
 }
 
 // Stamp returns the stamp for data that is written while the cluster has version v.

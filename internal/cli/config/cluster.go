@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
 // The files of a cluster's directory.
@@ -33,7 +34,9 @@ func BundlePath(dir, node string) string { return filepath.Join(dir, "bundles", 
 // A Cluster issues bundles.
 type Cluster struct {
 	// Shared goes into every bundle, as far as the role needs it.
-	Shared    File
+	Shared File
+	// Keys are those under which snapshots are encrypted.
+	Keys      []keyring.Key
 	authority *pki.Authority
 }
 
@@ -45,7 +48,7 @@ func NewCluster(controllers, stores []string) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{authority: authority}
+	c := &Cluster{authority: authority, Keys: []keyring.Key{keyring.NewKey(0)}}
 	s := &c.Shared
 	s.ControllerPeers, s.StorePeers, s.S3Region, s.S3Bucket = map[string]string{}, map[string]string{}, "us-east-1", "stet"
 	for i, host := range controllers {
@@ -80,6 +83,9 @@ func Exists(dir string) bool {
 
 // Save writes the cluster's credentials to dir.
 func (c *Cluster) Save(dir string) error {
+	if err := saveKeys(dir, c.Keys); err != nil {
+		return err
+	}
 	if err := WritePrivate(filepath.Join(dir, authorityFile), c.authority.PEM()); err != nil {
 		return err
 	}
@@ -106,7 +112,11 @@ func OpenCluster(dir string) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Cluster{Shared: shared, authority: authority}, nil
+	keys, err := LoadKeys(dir)
+	if err != nil {
+		return nil, err
+	}
+	return &Cluster{Shared: shared, Keys: keys, authority: authority}, nil
 }
 
 // Issue returns the bundle of a node or user. Other nodes reach a node at the
@@ -142,7 +152,7 @@ func (c *Cluster) Issue(role pki.Role, name string, hosts ...string) (File, erro
 	case pki.Admin, pki.Monitor, pki.Egress:
 		f.Controllers = s.Controllers
 	case pki.Controller:
-		f.Advertise, f.Controllers = hostPort(hosts[0], ControllerPort), s.Controllers
+		f.Advertise, f.Controllers, f.ClusterKeys = hostPort(hosts[0], ControllerPort), s.Controllers, keyTexts(c.Keys)
 		f.ControllerPeers, f.StorePeers = map[string]string{}, s.StorePeers
 		maps.Copy(f.ControllerPeers, s.ControllerPeers)
 		f.ControllerPeers[name] = hostPort(hosts[0], ControllerPeerPort)

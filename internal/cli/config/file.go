@@ -98,6 +98,9 @@ type File struct {
 	// S3CA is the authority of the endpoints, in PEM. Empty means the system's.
 	S3CA string `yaml:"s3-ca,omitempty"`
 
+	// ClusterKeys are those in [KeyFile]. Only controllers have them.
+	ClusterKeys []string `yaml:"cluster-keys,omitempty"`
+
 	// Identity is what pki.Identity.PEM wrote. It gives the role and the name.
 	Identity string `yaml:"identity,omitempty"`
 	// Sealed is the encrypted bundle in a token. See [File.Redeem].

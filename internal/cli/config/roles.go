@@ -45,6 +45,9 @@ func (f File) Controller() (controller.Config, error) {
 		Etcd:      index.Etcd{Endpoints: f.EtcdEndpoints, Cert: f.EtcdCert, Key: f.EtcdKey, CA: f.EtcdCA},
 		HostFiles: engine.HostFilesOf, StoreSize: int64(f.S3Size), Reserve: int(f.Reserve),
 	}
+	if c.Keys, err = parseKeys("cluster-keys", f.ClusterKeys); err != nil {
+		return c, err
+	}
 	if f.S3Size != 0 && len(f.StorePeers) > 0 {
 		return c, errors.New("s3-size is for another maker's service: leave it out, as Stet's own store knows its room")
 	}

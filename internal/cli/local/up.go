@@ -120,6 +120,9 @@ func (c *cluster) found() (hub *os.File, err error) {
 		}
 		authority, err := config.NewCluster(hosts[pki.Controller], hosts[pki.Store])
 		if err == nil {
+			err = authority.KeepKeys(c.dir)
+		}
+		if err == nil {
 			err = authority.Save(c.dir)
 		}
 		if err != nil {

@@ -28,6 +28,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/fsck"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
 // Config describes one controller.
@@ -55,6 +56,8 @@ type Config struct {
 	// StorePeers gives, by name, the peer address of each node of Stet's own store, for listing nodes.
 	StorePeers map[string]string
 	Identity   *pki.Identity
+	// Keys are the cluster's. Without any, actors are not encrypted.
+	Keys []keyring.Key
 	// HostFiles, if set, lets a check cover the host files that generations need.
 	HostFiles fsck.HostFiles
 }
@@ -106,7 +109,8 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 		store = blob.Metered(store)
 	}
 	store = request.MarkFailures(store)
-	repo, clients := snapshot.NewRepo(store), peer.New(config.Identity)
+	keys := keyring.NewCluster(config.Keys...)
+	repo, clients := snapshot.NewRepo(store).WithKeys(keys), peer.New(config.Identity)
 	defer clients.Close()
 	logs := &http.Client{Transport: rpc.NewNarrowPool(config.Identity, pki.Worker)}
 	defer logs.CloseIdleConnections()
@@ -125,7 +129,7 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 		link: link,
 		leader: leader.Config{
 			Name: config.Name, Advertise: config.Advertise, Store: store, Repo: repo, Clients: clients, Voter: voter, Revocations: revocations,
-			StoreKey: pki.StoreKey{Access: config.Store.AccessKey, Secret: config.Store.SecretKey}, Reserve: config.Reserve,
+			StoreKey: pki.StoreKey{Access: config.Store.AccessKey, Secret: config.Store.SecretKey}, Reserve: config.Reserve, Keys: keys,
 		},
 		service: service.Config{
 			Name: config.Name, Identity: config.Identity, Clients: clients, Store: store, Repo: repo, AccessKey: config.Store.AccessKey,
@@ -147,6 +151,7 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 		defer context.AfterFunc(running, func() { streams.Abort(); api.Close() })()
 		return rpc.ServeOn(api, l)
 	})
+	group.Go(func() error { return requireKey(running, keys, store) })
 	go revocations.Watch(running, pki.RevokedWorkersKey)
 	go revocations.Watch(running, pki.RevokedOthersKey)
 	go rpc.WatchRevocations(running, config.Identity, config.Controllers) // This one alone may lack the store.
@@ -158,7 +163,7 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 	defer stopEtcd()
 	group.Go(func() error { db.Campaign(running, self); return nil })
 	succession := leader.Succession{Store: store, Depose: db.Depose}
-	group.Go(func() error { link.Announce(running, config.Advertise, succession.Heard); return nil })
+	group.Go(func() error { link.Announce(running, config.Advertise, keys.IDs(), succession.Heard); return nil })
 	return unlessDone(ctx, group.Wait())
 }
 

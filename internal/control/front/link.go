@@ -90,13 +90,13 @@ func (s *Link) Vouched() uint64 { return s.vouched.Load() }
 
 // Announce keeps telling the leader that this controller is ready at an address, until ctx ends.
 // Heard gets the address and the version of each leader that answers.
-func (s *Link) Announce(ctx context.Context, address string, heard func(context.Context, string, version.Version)) {
+func (s *Link) Announce(ctx context.Context, address string, keys []string, heard func(context.Context, string, version.Version)) {
 	for ctx.Err() == nil {
 		l := s.leader.Load()
 		call, cancel := context.WithTimeout(ctx, time.Second)
 		if l.address != "" {
 			res, err := l.control.Announce(call, connect.NewRequest(&v1.AnnounceRequest{
-				Address: address, IndexSerial: s.vouched.Load(), Version: uint32(version.Current), ClockMs: time.Now().UnixMilli(),
+				Address: address, ClusterKeys: keys, IndexSerial: s.vouched.Load(), Version: uint32(version.Current), ClockMs: time.Now().UnixMilli(),
 			}))
 			if err == nil && res.Msg.IndexSerial != 0 { // Otherwise silence is the report.
 				s.vouched.Store(res.Msg.IndexSerial)

@@ -18,6 +18,7 @@ import (
 	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
 var (
@@ -62,14 +63,18 @@ func (d dispatcher) command(ctx context.Context, c placement.Command) {
 func (d dispatcher) commandWorker(ctx context.Context, c placement.Command) placement.Result {
 	var res *connect.Response[v1.Outcome]
 	var err error
+	var keys []byte
+	if c.Kind == placement.Prepare || c.Kind == placement.Start || c.ToAddress != "" {
+		keys = d.t.Heads.ringOf(ctx, c.ID)
+	}
 	switch c.Kind {
 	case placement.Prepare, placement.Drop:
-		res, err = d.t.config.Clients.Worker(c.Address).Prepare(ctx, connect.NewRequest(&v1.PrepareRequest{Id: c.ID, Tenant: c.Tenant, Lease: c.To.Lease, Epoch: c.Epoch, Drop: c.Kind == placement.Drop}))
+		res, err = d.t.config.Clients.Worker(c.Address).Prepare(ctx, connect.NewRequest(&v1.PrepareRequest{Id: c.ID, Keys: keys, Tenant: c.Tenant, Lease: c.To.Lease, Epoch: c.Epoch, Drop: c.Kind == placement.Drop}))
 	case placement.Start, placement.Salvage:
 		var cluster uint32
 		d.t.look(func(time.Duration) { cluster = uint32(d.t.sched.Version()) })
 		res, err = d.t.config.Clients.Worker(c.Address).Start(ctx, connect.NewRequest(&v1.StartRequest{
-			Id: c.ID, Tenant: c.Tenant, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken, Handed: c.From == c.To, Unrun: c.Unrun, ClusterVersion: cluster, Salvage: c.Kind == placement.Salvage,
+			Id: c.ID, Keys: keys, Tenant: c.Tenant, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken, Handed: c.From == c.To, Unrun: c.Unrun, ClusterVersion: cluster, Salvage: c.Kind == placement.Salvage,
 			Failover: c.From != c.To && c.From != lease.Owner{}, Grant: d.t.config.StoreKey.Grant(heads.GrantText(c.ID, c.HeadToken, c.To.Node)),
 		}))
 	default:
@@ -78,7 +83,7 @@ func (d dispatcher) commandWorker(ctx context.Context, c placement.Command) plac
 		if c.IfIdle {
 			mode = v1.StopRequest_MODE_IDLE
 		}
-		res, err = d.t.config.Clients.Worker(c.Address).Stop(ctx, connect.NewRequest(&v1.StopRequest{Id: c.ID, Epoch: c.Epoch, To: to, ToAddress: c.ToAddress, Mode: mode, Committed: c.Saved, Lags: c.Lags}))
+		res, err = d.t.config.Clients.Worker(c.Address).Stop(ctx, connect.NewRequest(&v1.StopRequest{Id: c.ID, Keys: keys, Epoch: c.Epoch, To: to, ToAddress: c.ToAddress, Mode: mode, Committed: c.Saved, Lags: c.Lags}))
 	}
 	if err != nil {
 		return placement.Result{Outcome: placement.Unanswered, Error: rpc.Message(err)}
@@ -153,7 +158,7 @@ func (d dispatcher) commandStore(ctx context.Context, c placement.Command) (r pl
 	switch {
 	case errors.Is(err, heads.ErrFenced):
 		r.Outcome = placement.Stale
-	case errors.Is(err, heads.ErrNotFound) || errors.Is(err, format.ErrCorrupt):
+	case errors.Is(err, heads.ErrNotFound) || errors.Is(err, format.ErrCorrupt) || errors.Is(err, keyring.ErrNoKey):
 		r.Outcome, r.Error = placement.Failed, err.Error()
 	case err != nil:
 		r.Outcome, r.Error = placement.Unanswered, err.Error()

@@ -1,9 +1,11 @@
 package leader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +25,8 @@ type Heads struct {
 	followed atomic.Pointer[string]
 	// turns has a key for each actor's ID.
 	turns keylock.Map
+	// wrapped has, by ID, the [heads.Head.Keys] of listed actors.
+	wrapped sync.Map
 }
 
 func newHeads(t *Term, followed string) *Heads {
@@ -93,9 +97,11 @@ func (hs *Heads) Stored(ctx context.Context, id string) (heads.Head, error) {
 	var reached placement.Numbers
 	hs.t.look(func(time.Duration) { reached = hs.t.sched.Reached(id) }) // First, so that only a loss puts the head behind them.
 	h, skipped, err := hs.t.config.Repo.Recovery.HeadPast(ctx, id, heads.Numbers(reached))
-	if err != nil {
+	if err = cmp.Or(err, h.Locked()); err != nil {
 		return h, err
 	}
+	hs.noteKeys(h)
+	hs.t.Keys.notice(h)
 	if skipped {
 		slog.Warn("the store has lost an actor's newest writes", "actor", id, "epoch", reached.Epoch, "generation", reached.Generation)
 		hs.t.do(func(time.Duration) { hs.t.sched.Recovered(id, phases[h.State]) })

@@ -32,6 +32,8 @@ type presence struct {
 	heard time.Time
 	// unreachable has the addresses of the workers that a gateway cannot reach.
 	unreachable []string
+	// keys has the IDs of the cluster's keys that a controller has.
+	keys []string
 }
 
 func newMembers(t *Term, stored []index.Member) *Members {
@@ -60,7 +62,7 @@ func (ms *Members) Announce(ctx context.Context, req *connect.Request[v1.Announc
 		if old == nil || old.Member != m {
 			ms.t.queueLocked(index.PutMember(m))
 		}
-		ms.known[m.Name] = &presence{m, time.Now(), req.Msg.Unreachable}
+		ms.known[m.Name] = &presence{m, time.Now(), req.Msg.Unreachable, req.Msg.ClusterKeys}
 		ms.t.sched.SetOthersVersion(ms.lowestVersionLocked())
 		if m.Role == pki.Gateway {
 			res.Suspects = ms.compareGatewaysLocked()

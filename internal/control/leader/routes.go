@@ -142,6 +142,8 @@ func (rs Routes) Locate(ctx context.Context, req *connect.Request[v1.LocateReque
 			rs.t.look(func(now time.Duration) { res.Reader, err = rs.t.sched.Reader(now) })
 			if err != nil {
 				err = rpc.Errorf(connect.CodeFailedPrecondition, "%s is %s, and %w", v.Spec.Name, v.State, err)
+			} else {
+				rs.t.Heads.lend(ctx, v.ID, res.Reader)
 			}
 		}
 	}

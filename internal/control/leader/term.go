@@ -19,6 +19,7 @@ import (
 	"github.com/stet-run/stet/internal/control/revocation"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
 var errOldIndex = errors.New("etcd holds an old copy of the index, which is now rebuilt from the store")
@@ -46,6 +47,8 @@ type Config struct {
 	Revocations     revocation.Lists
 	// StoreKey signs grants.
 	StoreKey pki.StoreKey
+	// Keys are the cluster's, and those of Repo.
+	Keys *keyring.Cluster
 	// Vouched is the last count of writes to the index that the controller has heard of, or 0.
 	Vouched uint64
 	// Reserve is [placement.Config.Reserve].
@@ -56,6 +59,7 @@ type Config struct {
 type Term struct {
 	Heads    *Heads
 	Members  *Members
+	Keys     *Keys
 	Clocks   Clocks
 	Requests *request.Book
 
@@ -109,6 +113,7 @@ func New(ctx context.Context, config Config) (*Term, error) {
 		watchers: map[*routeWatcher]bool{}, epochs: epochLog{}, serial: index.NewSerial(x), leasesChanged: make(chan struct{}, 1),
 	}
 	t.Heads, t.Members, t.Requests = newHeads(t, x.Recovery), newMembers(t, x.Members), request.NewBook(requestIndex{t})
+	t.config.Keys, t.Keys = cmp.Or(config.Keys, &keyring.Cluster{}), &Keys{t: t, known: make(chan struct{})}
 	t.checks, t.lifetimes.start = newChecker(ctx, config.Store, Leases{t}.observe), t.start
 	for _, r := range x.Actors {
 		t.lifetimes.note(r)
@@ -134,6 +139,7 @@ func (t *Term) Run(reread func(context.Context) error) error {
 	go reaper{t}.run()
 	go t.Members.keepGateway()
 	go t.Members.confineWorkers()
+	go t.Keys.maintain()
 	go reachWatch{t, peer.Prober{Clients: t.config.Clients, Store: t.config.Store}}.watchReach()
 	return t.write()
 }
@@ -191,6 +197,7 @@ func (t *Term) do(f func(now time.Duration)) {
 			t.epochs.note(v)
 		} else {
 			delete(t.epochs, id)
+			t.Heads.wrapped.Delete(id)
 		}
 		t.notifyLocked(id)
 	}

@@ -8,6 +8,9 @@ func (s *Scheduler) Version() version.Version { return max(s.version, version.Ol
 
 func (s *Scheduler) tooOld(n *node) bool { return s.Version() > max(n.Version, version.Oldest) }
 
+// RequireVersion raises the cluster's version to one that its stored data needs.
+func (s *Scheduler) RequireVersion(v version.Version) { s.version = max(s.version, v) }
+
 // SetOthersVersion takes the lowest version among the listed nodes that are not workers.
 func (s *Scheduler) SetOthersVersion(v version.Version) {
 	if s.othersVersion = v; len(s.nodeList) > 0 {

@@ -102,7 +102,7 @@ func (s *Proxy) replay(ctx context.Context, id, space string, after *v1.Cursor, 
 	if head.State == heads.Removed {
 		return request.ErrRemoved
 	}
-	generation, err := s.config.Repo.Packs.Open(brief, head.Latest().Manifest)
+	generation, err := s.config.Repo.Heads.Open(brief, head, head.Latest())
 	if err == nil {
 		err = wire.Log(func(_ bool, each func(outlog.Record) error) error {
 			return outlog.Replay(ctx, generation.Space(space), 0, each)

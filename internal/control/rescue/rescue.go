@@ -28,6 +28,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/gc"
 	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 
 	"github.com/stet-run/stet/internal/snapshot/fsck"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
@@ -64,9 +65,12 @@ type Outcome struct {
 
 // Fence does the work on a store that serves nobody else the keys that are in doubt.
 // Known holds actors by their IDs. It is safe to repeat.
-func Fence(ctx context.Context, store blob.Store, inDoubt func(key string) bool, known map[string]Instance) ([]Outcome, error) {
+func Fence(ctx context.Context, store blob.Store, keys *keyring.Cluster, inDoubt func(key string) bool, known map[string]Instance) ([]Outcome, error) {
+	if _, _, err := keys.ReadChoice(ctx, store); errors.Is(err, keyring.ErrNoKey) {
+		return nil, err
+	}
 	r := &recovery{
-		repo: snapshot.NewRepo(store), checker: fsck.New(packstore.New(store), engine.HostFilesOf), name: format.NewID(),
+		repo: snapshot.NewRepo(store), checker: fsck.New(packstore.New(store).WithKeys(keys), engine.HostFilesOf), name: format.NewID(),
 		inDoubt: inDoubt, known: known, outcomes: map[string]Outcome{},
 	}
 	for id, in := range known {

@@ -119,15 +119,19 @@ func (svc createService) runOnce(ctx context.Context, try *request.Attempt, req 
 		if err := svc.images.claimImage(ctx, actor); err != nil {
 			return err
 		}
+		first, err := svc.repo.Heads.First(id, actor, heads.Owner{})
+		if err != nil {
+			return err
+		}
 		if seed != nil {
 			seed.limit = actor.Disk
-			if err := svc.repo.Packs.PutSeed(ctx, id, seed); err != nil {
+			if err := svc.repo.Packs.WithRing(first.Ring).PutSeed(ctx, id, seed); err != nil {
 				return err
 			}
 		}
 		ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 		defer cancel()
-		_, err := svc.repo.Heads.Create(ctx, id, actor, heads.Owner{})
+		_, err = svc.repo.Heads.Insert(ctx, first)
 		return err
 	})
 }
@@ -145,6 +149,9 @@ func (svc createService) create(ctx context.Context, try *request.Attempt, actor
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	if err := svc.room.checkStoreRoom(ctx); err != nil {
+		return nil, err
+	}
+	if err := svc.term.Keys.Await(ctx); err != nil {
 		return nil, err
 	}
 	if err := svc.term.AwaitWorkers(ctx, node); err != nil {

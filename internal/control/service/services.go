@@ -71,6 +71,7 @@ type calls struct {
 	*quotaService
 	leader.Leases
 	leader.Routes
+	*leader.Keys
 	announcer
 	servedByTheFront
 }
@@ -112,7 +113,7 @@ func Start(t *leader.Term, config Config) *Services {
 		createService: createService{t, repo, len(config.StorePeers) > 0, config.CheckIndexRoom, describer, losses, lifecycle, checkpoints, images, quotas, room},
 		updateService: updateService{t, repo, describer, losses, checkpoints},
 		drainService:  drainService{t, clients, losses},
-		Leases:        t.Leases(), Routes: t.Routes(), announcer: t.Members,
+		Leases:        t.Leases(), Routes: t.Routes(), Keys: t.Keys, announcer: t.Members,
 	}}
 }
 

@@ -121,7 +121,7 @@ func (in builder) seed(ctx context.Context) (engine.Command, error) {
 		archive, w := io.Pipe()
 		fetched := make(chan error, 1)
 		go func() {
-			err := in.host.repo.Packs.GetSeed(ctx, in.ID(), w)
+			err := in.host.repo.Packs.WithRing(in.record.Ring).GetSeed(ctx, in.ID(), w)
 			w.CloseWithError(err)
 			fetched <- err
 		}()

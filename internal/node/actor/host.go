@@ -6,6 +6,7 @@
 package actor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,7 @@ import (
 	"github.com/stet-run/stet/internal/node/sched"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
 // DefaultBandwidth is that of a node.
@@ -71,6 +73,8 @@ type Config struct {
 	Sweep func(ctx context.Context, id string) error
 	// Version is the cluster's, which says what may be written. Nil stays at the oldest.
 	Version *version.Cluster
+	// Keys has the rings that the node has been lent. Nil has none.
+	Keys *keyring.Cache
 }
 
 // A Host is the actors of one node. Goroutines may share it.
@@ -119,6 +123,7 @@ func OpenHost(config Config) (*Host, error) {
 	if config.StageMemory == 0 {
 		config.StageMemory = defaultStageMemory()
 	}
+	config.Keys = cmp.Or(config.Keys, &keyring.Cache{})
 	debug.SetGCPercent(gcPercent)
 	store, err := blob.NewS3(config.Store)
 	if err != nil {
@@ -126,7 +131,7 @@ func OpenHost(config Config) (*Host, error) {
 	}
 	scheduler := sched.New(sched.Config{Bandwidth: config.Bandwidth, Processors: runtime.GOMAXPROCS(0), Policy: sched.EqualShares})
 	h := &Host{
-		ballast: make([]byte, ballastBytes), config: config, repo: snapshot.NewRepo(blob.Metered(store)).WithLinks(scheduler.Uploads, scheduler.Fetches).WithSweeper(config.Sweep).WithVersion(config.Version),
+		ballast: make([]byte, ballastBytes), config: config, repo: snapshot.NewRepo(blob.Metered(store)).WithLinks(scheduler.Uploads, scheduler.Fetches).WithSweeper(config.Sweep).WithVersion(config.Version).WithKeys(config.Keys),
 		budget: stage.NewBudget(config.StageMemory), scheduler: scheduler,
 		wave: newWave(), keeping: semaphore.NewWeighted(1),
 		instances: map[string]*Instance{}, warm: map[string]*warmCopy{}, savedFiles: map[string]*savedFile{},
@@ -192,6 +197,7 @@ func (h *Host) Recover(ctx context.Context) ([]*Instance, error) {
 				go in.End(err) // That can take longer than the lease of the others has left.
 				return
 			}
+			context.AfterFunc(in.ctx, h.config.Keys.Hold(in.record.Ring))
 			go in.watchParts()
 			go in.watchProgram()
 			h.disk.add(in.parts)

@@ -13,6 +13,7 @@ import (
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/node/network"
 	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
 
@@ -39,6 +40,9 @@ func (h *Host) newInstance(r record) *Instance {
 	in.initSaving()
 	return in
 }
+
+// Ring returns the keys with which the instance is saved, or nil.
+func (in *Instance) Ring() *keyring.Ring { return in.record.Ring }
 
 // Exited delivers the exit code of the actor's program, once its output is kept.
 func (in *Instance) Exited() <-chan int { return in.exited }

@@ -20,6 +20,7 @@ import (
 	"github.com/stet-run/stet/internal/node/command"
 	"github.com/stet-run/stet/internal/node/network"
 	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
 
@@ -29,6 +30,8 @@ type record struct {
 	Epoch        uint64     `json:"epoch"`
 	RestoredFrom uint64     `json:"restored_from"`
 	Spec         spec.Actor `json:"spec"`
+	// Ring is nil unless it is encrypted. It is kept here so that the next worker saves it without any controller.
+	Ring *keyring.Ring `json:"ring,omitempty"`
 	// Started is when it first ran.
 	Started time.Time `json:"started"`
 	// Manifest is that of RestoredFrom, and ImageManifest that of the image. The release before kept neither.

@@ -25,6 +25,7 @@ func (in *saver) Open(ctx context.Context, head heads.Head) error {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
 	repo := in.host.repo.WithCache(in.cache())
+	head.Ring = in.record.Ring
 	writer, _, err := repo.NewWriter(ctx, head)
 	if err == nil && in.awaitedBy(writer.Head()) {
 		err = fmt.Errorf("generation %d: %w", in.recalled, blob.ErrNotFound)

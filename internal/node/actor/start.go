@@ -36,10 +36,14 @@ func (e *StartError) Unwrap() error { return e.Err }
 // Rebuild makes the instance that plan describes. It has no lease and runs nothing until its first
 // [Instance.Thaw], and by then all that can fail in a restore has been done. ctx bounds only the call.
 func (h *Host) Rebuild(ctx context.Context, plan life.Plan) (*Instance, error) {
-	in := h.newInstance(record{ID: plan.Head.ID, Epoch: plan.Epoch, RestoredFrom: plan.From.Generation, Manifest: plan.From.Manifest, Spec: plan.Head.Spec})
+	if err := plan.Head.Locked(); err != nil {
+		return nil, err
+	}
+	in := h.newInstance(record{ID: plan.Head.ID, Epoch: plan.Epoch, RestoredFrom: plan.From.Generation, Manifest: plan.From.Manifest, Spec: plan.Head.Spec, Ring: plan.Head.Ring})
 	if err := h.claim(ctx, in); err != nil {
 		return nil, err
 	}
+	context.AfterFunc(in.ctx, h.config.Keys.Hold(in.record.Ring))
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
 	defer h.scheduler.Restoring()()
@@ -63,7 +67,7 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	if err := os.MkdirAll(in.dir, 0o700); err != nil {
 		return err
 	}
-	saved, err := in.host.repo.Packs.WithCache(in.cache()).Open(ctx, from.Manifest)
+	saved, err := in.host.repo.Packs.WithCache(in.cache()).WithRing(in.record.Ring).Open(ctx, from.Manifest)
 	if err != nil {
 		return fmt.Errorf("read generation %d: %w", from.Generation, err)
 	}

@@ -130,7 +130,7 @@ func openHost(c Config) (_ *realHost, err error) {
 	}
 	h.actors, err = actor.OpenHost(actor.Config{
 		Dir: c.Dir, Node: c.Name, Store: c.Store, Network: h.network, Fence: h.Fence, Hide: c.Hide, DenySandboxes: c.DenySandboxes,
-		Bandwidth: c.Bandwidth, StageMemory: c.StageMemory, AdmitLabel: c.leader.admitLabel, Sweep: c.leader.sweep, Version: c.cluster,
+		Bandwidth: c.Bandwidth, StageMemory: c.StageMemory, AdmitLabel: c.leader.admitLabel, Sweep: c.leader.sweep, Version: c.cluster, Keys: c.keys,
 	})
 	return h, err
 }

@@ -25,6 +25,9 @@ type orders struct{ *lives }
 // Start implements the API.
 func (s orders) Start(ctx context.Context, req *connect.Request[v1.StartRequest]) (*connect.Response[v1.Outcome], error) {
 	m := req.Msg
+	if err := s.holdKeys(ctx, m.Keys); err != nil {
+		return nil, err
+	}
 	s.worker.hearVersion(m.ClusterVersion)
 	kind := life.Start
 	if m.Salvage {
@@ -40,6 +43,9 @@ func (s orders) Stop(ctx context.Context, req *connect.Request[v1.StopRequest]) 
 	if !known {
 		return nil, rpc.Errorf(connect.CodeUnimplemented, "this worker does not know the mode %d: upgrade it", m.Mode)
 	}
+	if m.ToAddress != "" {
+		s.passKeys(m.Id, m.Keys)
+	}
 	ifUnrun := m.Lags && !s.worker.crawls(m.Id)
 	if kind == life.Evict && m.Committed {
 		if r := s.worker.find(m.Id); r != nil && r.epoch == m.Epoch {
@@ -54,6 +60,9 @@ func (s orders) Stop(ctx context.Context, req *connect.Request[v1.StopRequest]) 
 // Prepare implements the API.
 func (s orders) Prepare(ctx context.Context, req *connect.Request[v1.PrepareRequest]) (*connect.Response[v1.Outcome], error) {
 	m := req.Msg
+	if err := s.holdKeys(ctx, m.Keys); err != nil {
+		return nil, err
+	}
 	o := &life.Order{Kind: life.Prepare, ID: m.Id, Tenant: m.Tenant, Lease: m.Lease, Epoch: m.Epoch}
 	if m.Drop {
 		o.Kind = life.Drop
@@ -68,6 +77,9 @@ func (s orders) Prepare(ctx context.Context, req *connect.Request[v1.PrepareRequ
 
 // Warm implements the API.
 func (s orders) Warm(ctx context.Context, req *connect.Request[v1.WarmRequest]) (*connect.Response[v1.WarmResponse], error) {
+	if err := s.holdKeys(ctx, req.Msg.Keys); err != nil {
+		return nil, err
+	}
 	err := s.worker.whileHealthy(func() error { return s.worker.host.Warm(ctx, req.Msg.Id) })
 	return connect.NewResponse(&v1.WarmResponse{}), err
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -30,12 +31,16 @@ const startPatience = 30 * time.Second
 const rebuildPoll = 10 * time.Second
 
 // peers calls the workers that actors move to.
-type peers struct{ client *http.Client }
+type peers struct {
+	client *http.Client
+	// keys has the encoded rings of the actors that are moving, by their IDs.
+	keys *sync.Map
+}
 
 func newPeers(id *pki.Identity) peers {
 	transport := rpc.NewTransport(id, pki.Worker)
 	transport.HTTP2.SendPingTimeout, transport.HTTP2.PingTimeout, transport.IdleConnTimeout = peerQuiet, peerPatience, 10*time.Second
-	return peers{&http.Client{Transport: transport}}
+	return peers{&http.Client{Transport: transport}, &sync.Map{}}
 }
 
 func (p peers) at(address string) stetv1connect.WorkerServiceClient {
@@ -43,7 +48,7 @@ func (p peers) at(address string) stetv1connect.WorkerServiceClient {
 }
 
 func (p peers) warm(ctx context.Context, address, id string) error {
-	_, err := p.at(address).Warm(ctx, connect.NewRequest(&v1.WarmRequest{Id: id}))
+	_, err := p.at(address).Warm(ctx, connect.NewRequest(&v1.WarmRequest{Id: id, Keys: p.keysOf(id)}))
 	return peerError(ctx, err)
 }
 
@@ -57,7 +62,7 @@ func (p peers) send(ctx context.Context, address string, o *life.Order) (accepts
 	if o.Kind == life.Start {
 		// There may be no leader to send it again. A second one finds the instance running, and is stale.
 		res, err = backoff.Retry(ctx, func() (*connect.Response[v1.Outcome], error) {
-			res, err := p.at(address).Start(ctx, connect.NewRequest(&v1.StartRequest{Id: o.ID, Lease: o.Lease, Epoch: o.Epoch, HeadToken: o.HeadToken, Handed: o.Handed}))
+			res, err := p.at(address).Start(ctx, connect.NewRequest(&v1.StartRequest{Id: o.ID, Keys: p.keysOf(o.ID), Lease: o.Lease, Epoch: o.Epoch, HeadToken: o.HeadToken, Handed: o.Handed}))
 			if err == nil && res.Msg.Result != v1.Outcome_RESULT_DONE && res.Msg.Result != v1.Outcome_RESULT_STALE {
 				err = errors.New(res.Msg.Error)
 			}
@@ -69,7 +74,7 @@ func (p peers) send(ctx context.Context, address string, o *life.Order) (accepts
 			defer stop()
 			go p.watchRebuild(watch, address, o.ID)
 		}
-		res, err = p.at(address).Prepare(ctx, connect.NewRequest(&v1.PrepareRequest{Id: o.ID, Lease: o.Lease, Epoch: o.Epoch, Cut: cut, Drop: o.Kind == life.Drop}))
+		res, err = p.at(address).Prepare(ctx, connect.NewRequest(&v1.PrepareRequest{Id: o.ID, Keys: p.keysOf(o.ID), Lease: o.Lease, Epoch: o.Epoch, Cut: cut, Drop: o.Kind == life.Drop}))
 	}
 	switch {
 	case err != nil:

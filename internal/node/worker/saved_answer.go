@@ -27,7 +27,7 @@ func savedAnswer[Res any](ctx context.Context, w commandService, actor string, a
 	head, free, err := w.headInPlace(ctx, &w.savedReaders, actor)
 	if err == nil {
 		defer free()
-		saved, err = w.repo.Packs.Open(ctx, head.Latest().Manifest)
+		saved, err = w.repo.Heads.Open(ctx, head, head.Latest())
 	}
 	if err == nil {
 		res, err = ask(command.Record{Saved: saved})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -76,7 +77,7 @@ func TestAMoveWaitsForARebuildForAsLongAsItAdvances(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			target := &lives{worker: &worker{host: slowHost{advances: advances}}}
 			defer target.stepping.Wait()
-			source := &lives{worker: &worker{}, peers: peers{&http.Client{Transport: rebuilder{target: orders{target}}}}}
+			source := &lives{worker: &worker{}, peers: peers{client: &http.Client{Transport: rebuilder{target: orders{target}}}, keys: &sync.Map{}}}
 			send := &life.Step{Kind: life.Send, Address: "target.test", Order: &life.Order{Kind: life.Prepare, ID: "a"}}
 			began := time.Now()
 			err := source.step(t.Context(), send, &running{Instance: smallInstance{}}).Err

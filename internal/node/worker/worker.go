@@ -38,6 +38,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
 // Config describes one worker.
@@ -82,6 +83,8 @@ type Config struct {
 	leader *controlLink // the same
 	// cluster is the highest version that a leader has told of.
 	cluster *version.Cluster
+	// keys has the rings that the worker has been lent.
+	keys *keyring.Cache
 	// versionFile, if set, keeps that for the next worker.
 	versionFile string
 	home        string        // the same, and Listen then stands in
@@ -145,6 +148,7 @@ func Run(ctx context.Context, config Config) error {
 	config.Network.Intercept = len(config.Egress) > 0
 	config.versionFile = filepath.Join(config.Dir, "cluster-version")
 	config.leader, config.cluster = &controlLink{}, recallVersion(config.versionFile)
+	config.keys = &keyring.Cache{}
 	host, err := openHost(config)
 	if err != nil {
 		return err
@@ -192,9 +196,9 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 	ctx, stop := context.WithCancel(context.WithoutCancel(parent))
 	defer stop()
 	group, ctx := errgroup.WithContext(ctx)
-	config.cluster = cmp.Or(config.cluster, &version.Cluster{})
+	config.cluster, config.keys = cmp.Or(config.cluster, &version.Cluster{}), cmp.Or(config.keys, &keyring.Cache{})
 	w := &worker{
-		Config: config, ctx: ctx, host: host, store: store, repo: snapshot.NewRepo(store),
+		Config: config, ctx: ctx, host: host, store: store, repo: snapshot.NewRepo(store).WithKeys(config.keys),
 		controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
 		news: make(chan struct{}, 1), lingers: make(chan struct{}, 1),
 		tenure: newTenure(""), version: uint64(fence.Now()), pauses: newPauses(), inherited: newInheritance(host.Note()),

@@ -66,8 +66,8 @@ func FuzzPatch(f *testing.F) {
 }
 
 func TestALayerIsRefusedForWhatItsFramesName(t *testing.T) {
-	for want, frame := range map[string]Frame{"has codec 9": {Codec: 9}, "encrypted with key 2a": {Codec: Raw, KeyID: 42}} {
-		frame.Ref, frame.Pages = Ref{Key: "pack", Length: page.Size + 16}, 1
+	for want, frame := range map[string]Frame{"has codec 9": {Codec: 9}, "encrypted with key 2a": {Codec: Raw, Ref: Ref{KeyID: 42}}} {
+		frame.Ref, frame.Pages = Ref{Key: "pack", Length: page.Size + 16, KeyID: frame.KeyID}, 1
 		record, _ := EncodeRecord(Index{"m": {{Range: page.Range{End: page.Size}, Frame: &frame}}}.Columns(version.Current))
 		var stored StoredLayer
 		if err := DecodeRecord(record, &stored); err != nil {

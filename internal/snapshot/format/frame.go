@@ -26,24 +26,44 @@ const (
 	codecs
 )
 
-// A KeyID names the key with which a frame is encrypted. Its values are stored.
+// A KeyID names the key with which a frame or a record is encrypted. Its values are stored.
 type KeyID uint64
 
-// NoKey is that of a frame which is not encrypted, the only kind that this build writes or reads.
-const NoKey KeyID = 0
+const (
+	// NoKey is that of one which is not encrypted.
+	NoKey KeyID = iota
+	// ObjectKey is the key that package keyring derives for the object in which it lies.
+	ObjectKey
+)
+
+// CipherOverhead is what encryption adds to a frame or a record: a nonce and a tag.
+const CipherOverhead = 12 + 16
+
+// CheckKey returns an [ErrUnknown] unless this build knows the kind of key that ref names.
+func (ref Ref) CheckKey() error {
+	if ref.KeyID > ObjectKey {
+		return fmt.Errorf("a part of %s is encrypted with key %x, and %w", ref.Key, ref.KeyID, ErrUnknown)
+	}
+	return nil
+}
+
+// Overhead returns how many of the bytes that ref names are not content.
+func (ref Ref) Overhead() uint64 {
+	if ref.KeyID == NoKey {
+		return 0
+	}
+	return CipherOverhead
+}
 
 // ErrUnknown refuses a frame that names what this build does not know. It is not damage: a newer build reads it.
 var ErrUnknown = errors.New("this build cannot read it: upgrade stet")
 
-// checkKnown returns an [ErrUnknown] unless [Frame.Decode] knows the frame's codec and key.
+// checkKnown returns an [ErrUnknown] unless this build knows the frame's codec and key.
 func (f *Frame) checkKnown() error {
-	switch {
-	case f.Codec >= codecs:
+	if f.Codec >= codecs {
 		return fmt.Errorf("a frame of %s has codec %d, and %w", f.Key, f.Codec, ErrUnknown)
-	case f.KeyID != NoKey:
-		return fmt.Errorf("a frame of %s is encrypted with key %x, and %w", f.Key, f.KeyID, ErrUnknown)
 	}
-	return nil
+	return f.CheckKey()
 }
 
 // Encode returns what is stored of some pages, and notes in f how many they are and how to decode them.
@@ -77,7 +97,7 @@ func encodeMinLZ(pages []byte, dst *FrameBuffer) []byte {
 	return stored
 }
 
-// Decode returns the pages of a frame, given its stored bytes. They lie in those or in scratch.
+// Decode returns the pages of a frame, given its stored bytes once they are decrypted. They lie in those or in scratch.
 func (f *Frame) Decode(stored []byte, scratch *FrameBuffer) (pages []byte, err error) {
 	size, codec := int(f.Pages)*page.Size, f.Codec
 	if codec == Unnamed {
@@ -108,7 +128,7 @@ func codecOf(stored []byte, size int) Codec {
 	return Zstd
 }
 
-// A FrameBuffer has slack, with which the decoder is faster.
+// A FrameBuffer has slack for the cipher, with which the decoder is also faster.
 type FrameBuffer [FrameBytes + 64]byte
 
 var (

@@ -21,7 +21,6 @@ type Frame struct {
 	Ref
 	Pages uint32
 	Codec Codec
-	KeyID KeyID
 	// Hashes identify each page's content. Only the writer that made the frame has them.
 	Hashes []xxh3.Uint128
 }

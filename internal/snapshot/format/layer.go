@@ -94,7 +94,7 @@ func (l StoredLayer) Index() (Index, error) {
 		if pack >= uint64(len(l.Packs)) {
 			return nil, malformed
 		}
-		f := &Frame{Ref: Ref{l.Packs[pack], off, length, sum}, Pages: uint32(pages)}
+		f := &Frame{Ref: Ref{l.Packs[pack], off, length, sum, NoKey}, Pages: uint32(pages)}
 		if len(l.Codecs) > 0 {
 			f.Codec = l.Codecs[i]
 		}
@@ -104,7 +104,7 @@ func (l StoredLayer) Index() (Index, error) {
 		if err := f.checkKnown(); err != nil { // First, as the bounds below need not hold for an unknown frame.
 			return nil, err
 		}
-		if off > MaxRecord || pages > FramePages || length == 0 || length > pages*page.Size {
+		if off > MaxRecord || pages > FramePages || length <= f.Overhead() || length > pages*page.Size+f.Overhead() {
 			return nil, malformed
 		}
 		frames = append(frames, f)

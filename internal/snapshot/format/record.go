@@ -63,6 +63,8 @@ type Ref struct {
 	Offset uint64 `json:"offset"`
 	Length uint64 `json:"length"`
 	Sum    uint64 `json:"sum,string"`
+	// KeyID says how the stretch is encrypted. Length and Sum are of the bytes as they are stored.
+	KeyID KeyID `json:"key_id,omitempty"`
 }
 
 // Verify returns an [ErrCorrupt] unless stored has the checksum of ref.

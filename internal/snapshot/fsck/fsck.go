@@ -51,7 +51,7 @@ func New(packs *packstore.Store, hostFiles HostFiles) *Checker {
 // shares with ancestors, and the actor's image or seed. It goes on past whatever it cannot read, as long as it can read the head.
 func (k *Checker) Check(ctx context.Context, id string) (Report, error) {
 	m := &readMeter{Store: k.packs.Bucket()}
-	report, err := New(packstore.New(m), k.hostFiles).newCheck(true).actor(ctx, id)
+	report, err := New(packstore.New(m).WithKeys(k.packs.Keys()), k.hostFiles).newCheck(true).actor(ctx, id)
 	report.ReadBytes = m.bytes.Load()
 	return report, err
 }
@@ -100,7 +100,7 @@ type check struct {
 }
 
 func (k *Checker) newCheck(deep bool) *check {
-	return &check{parts: k, deep: deep, packs: k.packs.NewChecker(deep), pins: k.heads.NewPinChecker(), files: map[string]error{}}
+	return &check{parts: k, deep: deep, pins: k.heads.NewPinChecker(), files: map[string]error{}}
 }
 
 func (c *check) actor(ctx context.Context, id string) (Report, error) {
@@ -108,7 +108,11 @@ func (c *check) actor(ctx context.Context, id string) (Report, error) {
 	h, err := c.parts.heads.Get(ctx, id)
 	if err != nil {
 		return report, err
+	} else if h.Locked() != nil {
+		return Report{Problems: []string{h.Locked().Error()}, Stuck: true}, nil
 	}
+	packs := c.parts.packs.WithRing(h.Ring)
+	c.packs = packs.NewChecker(c.deep)
 	// note reports a problem, unless the head shows that the thing was given up and collected meanwhile.
 	note := func(what string, problem error, first bool, needed func(now heads.Head) bool) error {
 		if problem == nil {
@@ -144,7 +148,7 @@ func (c *check) actor(ctx context.Context, id string) (Report, error) {
 		}
 	}
 	if h.Generation == 0 && h.Spec.Seeded {
-		err = note("the copied files", c.parts.packs.GetSeed(ctx, id, io.Discard), true, func(now heads.Head) bool { return now.Generation == 0 && now.State != heads.Removed })
+		err = note("the copied files", packs.GetSeed(ctx, id, io.Discard), true, func(now heads.Head) bool { return now.Generation == 0 && now.State != heads.Removed })
 	}
 	return report, err
 }

@@ -54,9 +54,18 @@ func (t *Table) Fork(ctx context.Context, id string, generation uint64, newID st
 	if err != nil {
 		return Head{}, err
 	}
+	if m.State.KeyID != format.NoKey && !parent.Encrypted() { // Its keys went with its removal, after an earlier attempt had pinned it.
+		if _, err := t.Get(ctx, newID); err != nil {
+			return Head{}, err
+		}
+	}
 	child := Head{ID: newID, Spec: actor, State: Suspended, Due: true, Parent: holder, Recovery: parent.Recovery, Needs: m.Needs, Footprint: m.Footprint, Generation: max(source.Generation, m.Generation) - 1}
 	child.FirstName = cmp.Or(parent.FirstName, parent.Spec.Name)
 	child.Push(Kept{CutAt: m.CutAt, Manifest: source.Manifest})
+	keys, err := t.cluster().Fork(newID, parent.ID, parent.Keys, m.Reads(source.Manifest))
+	if err = cmp.Or(err, t.setKeys(&child, keys)); err != nil {
+		return Head{}, err
+	}
 	h, err := t.Insert(ctx, child)
 	if err == nil || errors.Is(err, ErrExists) && h.Parent == holder && h.State != Removed {
 		return t.settleFork(ctx, h, parent)

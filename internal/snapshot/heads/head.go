@@ -12,6 +12,7 @@ import (
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
 // Retention limits.
@@ -54,6 +55,11 @@ type Head struct {
 	State    State      `json:"state"`
 	ExitCode int        `json:"exit_code,omitempty"`
 	Spec     spec.Actor `json:"spec"`
+	// Keys is zero unless the actor is encrypted. Private then has the secret part of Spec, which is stored without that.
+	Keys    keyring.Wrapped `json:"keys,omitzero"`
+	Private []byte          `json:"private,omitempty"`
+	// Ring is what Keys holds, unless the head is [Head.Locked].
+	Ring *keyring.Ring `json:"-"`
 	// Due says that a Suspended head only waits for a worker: nobody has asked for it to rest.
 	Due bool `json:"due,omitempty"`
 	// LastOwner is whom a tombstone has taken the head from. It may not have heard yet.
@@ -93,6 +99,9 @@ type Head struct {
 
 	// aside is set by an edit after which the head stands as it did.
 	aside bool
+	// private is what Private holds, or zero if locked says why that is unknown.
+	private privateSpec
+	locked  error
 }
 
 // A Kept is one generation in a head.
@@ -210,6 +219,9 @@ type sealedHead struct {
 }
 
 func (h Head) encode() ([]byte, error) {
+	if h.Encrypted() {
+		privateSpec{}.into(&h.Spec)
+	}
 	body, err := json.Marshal(h)
 	if err != nil {
 		return nil, err

@@ -13,9 +13,19 @@ import (
 // Create writes the first head of an actor, at generation 0. Its first owner,
 // given here or by a takeover, has epoch 1.
 func (t *Table) Create(ctx context.Context, id string, actor spec.Actor, owner Owner) (Head, error) {
+	first, err := t.First(id, actor, owner)
+	if err != nil {
+		return first, err
+	}
+	return t.Insert(ctx, first)
+}
+
+// First returns the head that [Table.Create] would insert. It has new keys if one of the cluster's is in use.
+func (t *Table) First(id string, actor spec.Actor, owner Owner) (Head, error) {
 	first := Head{ID: id, Spec: actor}
 	first.hand(owner)
-	return t.Insert(ctx, first)
+	err := t.setKeys(&first, t.cluster().Issue(id))
+	return first, err
 }
 
 // Insert writes a head for an ID that has none. Otherwise it returns the head as it is, and [ErrExists].
@@ -127,7 +137,7 @@ func (t *Table) Remove(ctx context.Context, id string) error {
 		if h.State == Removed {
 			return ErrDone
 		}
-		// The spec goes too: its environment may hold secrets.
+		// The spec and the keys go too, so that nothing opens what is left on a disk.
 		*h = Head{ID: id, State: Removed, LastOwner: h.Owner, Epoch: h.Epoch, Generation: h.Generation, Parent: h.Parent, Pins: h.Pins, Recovery: h.Recovery}
 		return nil
 	})

@@ -42,7 +42,7 @@ func (t *Table) checkSurvival(ctx context.Context, h Head, k Kept) error {
 	if h.Recovery == "" {
 		return nil
 	}
-	if _, _, err := t.packs.NewChecker(false).Check(ctx, k.Manifest); err != nil {
+	if _, _, err := t.packs.WithRing(h.Ring).NewChecker(false).Check(ctx, k.Manifest); err != nil {
 		return fmt.Errorf("look for that generation after a recovery of the store: %w", err)
 	}
 	return nil

@@ -78,6 +78,9 @@ func (t *Table) Read(ctx context.Context, id string) (h Tagged, err error) {
 	if errors.Is(err, blob.ErrNotFound) {
 		return Tagged{Head: Head{ID: id}}, nil
 	}
+	if err == nil {
+		h.unlock(t.packs.Keys())
+	}
 	return h, err
 }
 
@@ -120,8 +123,14 @@ func (t *Table) SwapWith(ctx context.Context, cur Tagged, c blob.Commit, stalled
 			return cur, err
 		}
 		next.Version = version.Head.Stamp(version.Oldest)
+		if next.Encrypted() { // An earlier release would drop its keys.
+			next.Version = version.Head.Stamp(version.Encrypted)
+		}
 		next.stamp()
-		var err error
+		err := next.encryptSpec()
+		if err != nil {
+			return cur, err
+		}
 		if c.Data, err = next.encode(); err != nil {
 			return cur, err
 		}

@@ -79,7 +79,7 @@ func (t *Table) PrepareRollback(ctx context.Context, id string, generation uint6
 		if target, err = h.restorable(generation); err != nil {
 			return err
 		}
-		if _, err := t.packs.Open(ctx, target.Manifest); err != nil { // The actor is not stopped for a target that is damaged.
+		if _, err := t.Open(ctx, *h, target); err != nil { // The actor is not stopped for a target that is damaged.
 			return err
 		}
 		if err := t.checkSurvival(ctx, *h, target); err != nil {

@@ -99,6 +99,7 @@ func (ps *Store) sealRecord(ctx context.Context, key string, v any) (body []byte
 	if late := ps.Compressing(ctx, func() { body, err = format.EncodeRecord(v) }); late != nil {
 		return nil, late
 	}
+	body = ps.encryptObject(key, body)
 	return binary.LittleEndian.AppendUint64(body, seal(key, body)), err
 }
 
@@ -117,6 +118,9 @@ func (ps *Store) GetSealed(ctx context.Context, key string, v any) error {
 		data, _, err := ps.store.Get(ctx, key)
 		if err == nil {
 			data, err = unseal(key, data)
+		}
+		if err == nil {
+			data, err = ps.decryptObject(key, data)
 		}
 		if err != nil {
 			return err

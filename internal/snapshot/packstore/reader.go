@@ -105,7 +105,7 @@ func (s space) Load(ctx context.Context, want page.Ranges, put func([]byte, uint
 		if bulk {
 			defer page.AwaitTurn(ctx)()
 		}
-		return s.packs.fetchSpan(ctx, batch, func(stored []byte) error { return unpack(batch, stored, put) })
+		return s.packs.fetchSpan(ctx, batch, func(stored []byte) error { return s.packs.unpack(batch, stored, put) })
 	}
 	if len(batches) == 1 { // Someone is likely to wait for it, and a second goroutine would take two wakings.
 		return load(blob.Immutable(ctx), batches[0])
@@ -181,13 +181,17 @@ func (ps *Store) fetchSpan(ctx context.Context, s format.Extents, use func(store
 }
 
 // unpack passes the pages of a span's extents to put.
-func unpack(s format.Extents, span []byte, put func([]byte, uint64) error) (err error) {
-	scratch := format.FrameBuffers.Get()
+func (ps *Store) unpack(s format.Extents, span []byte, put func([]byte, uint64) error) (err error) {
+	decrypted, scratch, pack := format.FrameBuffers.Get(), format.FrameBuffers.Get(), decrypter{ring: ps.ring}
+	defer format.FrameBuffers.Put(decrypted)
 	defer format.FrameBuffers.Put(scratch)
 	var pages []byte
 	for i, e := range s {
 		if f := e.Frame; i == 0 || f != s[i-1].Frame {
-			if pages, err = f.Decode(f.In(span, s[0].Frame), scratch); err != nil {
+			if pages, err = pack.open(decrypted[:0], f.Ref, f.In(span, s[0].Frame)); err != nil {
+				return err
+			}
+			if pages, err = f.Decode(pages, scratch); err != nil {
 				return err
 			}
 		}

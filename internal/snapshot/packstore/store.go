@@ -12,6 +12,7 @@ import (
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
 // A Store is the objects of one bucket that are written once. Goroutines may share it.
@@ -25,11 +26,13 @@ type Store struct {
 	// spool may be nil. Spooled, if not nil, hears of each pack that goes there in place of the bucket.
 	spool   *Spool
 	spooled func(key string)
+	keys    keyring.Source
+	ring    *keyring.Ring
 }
 
 // New returns the pack store in s.
 func New(s blob.Store) *Store {
-	return &Store{store: s, uploads: blob.Direct, downloads: blob.Direct, compressors: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))}
+	return &Store{store: s, keys: &keyring.Cluster{}, uploads: blob.Direct, downloads: blob.Direct, compressors: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))}
 }
 
 // WithLinks returns a store whose packs wait for their turn on these links.
@@ -82,8 +85,16 @@ func Lost(err error) bool {
 	return errors.Is(err, format.ErrCorrupt) || errors.Is(err, blob.ErrNotFound)
 }
 
-// Read fills stored, which has its length, with what ref names.
-func (ps *Store) Read(ctx context.Context, ref format.Ref, stored []byte) error {
+// Read returns the content of what ref names, decrypted. It lies in buffer, which must have room for the length of ref.
+func (ps *Store) Read(ctx context.Context, ref format.Ref, buffer []byte) ([]byte, error) {
+	stored := buffer[:ref.Length]
+	if err := ps.readStored(ctx, ref, stored); err != nil {
+		return nil, err
+	}
+	return (&decrypter{ring: ps.ring}).open(nil, ref, stored)
+}
+
+func (ps *Store) readStored(ctx context.Context, ref format.Ref, stored []byte) error {
 	return ps.fetch(ctx, ref.Key, stored, ref.Offset, func() error { return ref.Verify(stored) })
 }
 
@@ -93,13 +104,17 @@ func (ps *Store) Record(ctx context.Context, ref format.Ref, v any) error {
 		return fmt.Errorf("%w: a record of %d bytes", format.ErrCorrupt, ref.Length)
 	}
 	stored := make([]byte, ref.Length)
-	if err := ps.Read(ctx, ref, stored); err != nil {
+	if err := ps.readStored(ctx, ref, stored); err != nil {
 		return err
 	}
 	if ps.cache != "" {
 		_ = ps.writeCache(ref.Key, stored, ref.Offset) // The next reader then asks the store.
 	}
-	return format.DecodeRecord(stored, v)
+	record, err := (&decrypter{ring: ps.ring}).open(nil, ref, stored)
+	if err != nil {
+		return err
+	}
+	return format.DecodeRecord(record, v)
 }
 
 // Manifest reads a manifest, and refuses one whose stamp is newer than this build.

@@ -70,6 +70,8 @@ const (
 	WorkerServiceAdvancingProcedure = "/stet.v1.WorkerService/Advancing"
 	// WorkerServiceFollowProcedure is the fully-qualified name of the WorkerService's Follow RPC.
 	WorkerServiceFollowProcedure = "/stet.v1.WorkerService/Follow"
+	// WorkerServiceLendProcedure is the fully-qualified name of the WorkerService's Lend RPC.
+	WorkerServiceLendProcedure = "/stet.v1.WorkerService/Lend"
 	// WorkerServiceStatusProcedure is the fully-qualified name of the WorkerService's Status RPC.
 	WorkerServiceStatusProcedure = "/stet.v1.WorkerService/Status"
 	// WorkerServiceResetForwardedProcedure is the fully-qualified name of the WorkerService's
@@ -396,6 +398,8 @@ type WorkerServiceClient interface {
 	Advancing(context.Context, *connect.Request[v1.AdvancingRequest]) (*connect.Response[v1.AdvancingResponse], error)
 	// Follow names the actors of other workers whose packs this one is to keep, as their likely successor.
 	Follow(context.Context, *connect.Request[v1.FollowRequest]) (*connect.Response[v1.FollowResponse], error)
+	// Lend gives the worker, for a short while, the keys of an actor whose saved state it is about to be asked for.
+	Lend(context.Context, *connect.Request[v1.LendRequest]) (*connect.Response[v1.LendResponse], error)
 	// Status describes the instances that run here, of those asked for.
 	Status(context.Context, *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error)
 	// ResetForwarded ends the connections that the worker forwards, and tells both their ends.
@@ -454,6 +458,12 @@ func NewWorkerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(workerServiceMethods.ByName("Follow")),
 			connect.WithClientOptions(opts...),
 		),
+		lend: connect.NewClient[v1.LendRequest, v1.LendResponse](
+			httpClient,
+			baseURL+WorkerServiceLendProcedure,
+			connect.WithSchema(workerServiceMethods.ByName("Lend")),
+			connect.WithClientOptions(opts...),
+		),
 		status: connect.NewClient[v1.StatusRequest, v1.StatusResponse](
 			httpClient,
 			baseURL+WorkerServiceStatusProcedure,
@@ -501,6 +511,7 @@ type workerServiceClient struct {
 	warm           *connect.Client[v1.WarmRequest, v1.WarmResponse]
 	advancing      *connect.Client[v1.AdvancingRequest, v1.AdvancingResponse]
 	follow         *connect.Client[v1.FollowRequest, v1.FollowResponse]
+	lend           *connect.Client[v1.LendRequest, v1.LendResponse]
 	status         *connect.Client[v1.StatusRequest, v1.StatusResponse]
 	resetForwarded *connect.Client[v1.ResetForwardedRequest, v1.ResetForwardedResponse]
 	checkpoint     *connect.Client[v1.CheckpointRequest, v1.CheckpointResponse]
@@ -537,6 +548,11 @@ func (c *workerServiceClient) Advancing(ctx context.Context, req *connect.Reques
 // Follow calls stet.v1.WorkerService.Follow.
 func (c *workerServiceClient) Follow(ctx context.Context, req *connect.Request[v1.FollowRequest]) (*connect.Response[v1.FollowResponse], error) {
 	return c.follow.CallUnary(ctx, req)
+}
+
+// Lend calls stet.v1.WorkerService.Lend.
+func (c *workerServiceClient) Lend(ctx context.Context, req *connect.Request[v1.LendRequest]) (*connect.Response[v1.LendResponse], error) {
+	return c.lend.CallUnary(ctx, req)
 }
 
 // Status calls stet.v1.WorkerService.Status.
@@ -583,6 +599,8 @@ type WorkerServiceHandler interface {
 	Advancing(context.Context, *connect.Request[v1.AdvancingRequest]) (*connect.Response[v1.AdvancingResponse], error)
 	// Follow names the actors of other workers whose packs this one is to keep, as their likely successor.
 	Follow(context.Context, *connect.Request[v1.FollowRequest]) (*connect.Response[v1.FollowResponse], error)
+	// Lend gives the worker, for a short while, the keys of an actor whose saved state it is about to be asked for.
+	Lend(context.Context, *connect.Request[v1.LendRequest]) (*connect.Response[v1.LendResponse], error)
 	// Status describes the instances that run here, of those asked for.
 	Status(context.Context, *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error)
 	// ResetForwarded ends the connections that the worker forwards, and tells both their ends.
@@ -637,6 +655,12 @@ func NewWorkerServiceHandler(svc WorkerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(workerServiceMethods.ByName("Follow")),
 		connect.WithHandlerOptions(opts...),
 	)
+	workerServiceLendHandler := connect.NewUnaryHandler(
+		WorkerServiceLendProcedure,
+		svc.Lend,
+		connect.WithSchema(workerServiceMethods.ByName("Lend")),
+		connect.WithHandlerOptions(opts...),
+	)
 	workerServiceStatusHandler := connect.NewUnaryHandler(
 		WorkerServiceStatusProcedure,
 		svc.Status,
@@ -687,6 +711,8 @@ func NewWorkerServiceHandler(svc WorkerServiceHandler, opts ...connect.HandlerOp
 			workerServiceAdvancingHandler.ServeHTTP(w, r)
 		case WorkerServiceFollowProcedure:
 			workerServiceFollowHandler.ServeHTTP(w, r)
+		case WorkerServiceLendProcedure:
+			workerServiceLendHandler.ServeHTTP(w, r)
 		case WorkerServiceStatusProcedure:
 			workerServiceStatusHandler.ServeHTTP(w, r)
 		case WorkerServiceResetForwardedProcedure:
@@ -730,6 +756,10 @@ func (UnimplementedWorkerServiceHandler) Advancing(context.Context, *connect.Req
 
 func (UnimplementedWorkerServiceHandler) Follow(context.Context, *connect.Request[v1.FollowRequest]) (*connect.Response[v1.FollowResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.WorkerService.Follow is not implemented"))
+}
+
+func (UnimplementedWorkerServiceHandler) Lend(context.Context, *connect.Request[v1.LendRequest]) (*connect.Response[v1.LendResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.WorkerService.Lend is not implemented"))
 }
 
 func (UnimplementedWorkerServiceHandler) Status(context.Context, *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error) {

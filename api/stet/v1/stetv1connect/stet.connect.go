@@ -79,6 +79,8 @@ const (
 	StetServiceRemoveNodeProcedure = "/stet.v1.StetService/RemoveNode"
 	// StetServiceRevokeProcedure is the fully-qualified name of the StetService's Revoke RPC.
 	StetServiceRevokeProcedure = "/stet.v1.StetService/Revoke"
+	// StetServiceDescribeKeyProcedure is the fully-qualified name of the StetService's DescribeKey RPC.
+	StetServiceDescribeKeyProcedure = "/stet.v1.StetService/DescribeKey"
 	// StetServiceScrubNodeProcedure is the fully-qualified name of the StetService's ScrubNode RPC.
 	StetServiceScrubNodeProcedure = "/stet.v1.StetService/ScrubNode"
 	// StetServiceHaltProcedure is the fully-qualified name of the StetService's Halt RPC.
@@ -142,6 +144,8 @@ type StetServiceClient interface {
 	RemoveNode(context.Context, *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error)
 	// Revoke ends all credentials that have been issued so far to a user, or to a node that is not listed.
 	Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error)
+	// DescribeKey says under which of the cluster's keys snapshots are encrypted.
+	DescribeKey(context.Context, *connect.Request[v1.DescribeKeyRequest]) (*connect.Response[v1.DescribeKeyResponse], error)
 	// ScrubNode has a store node verify all its data now.
 	ScrubNode(context.Context, *connect.Request[v1.ScrubNodeRequest]) (*connect.Response[v1.ScrubNodeResponse], error)
 	// Halt saves and stops every actor, and starts none until Wake.
@@ -299,6 +303,12 @@ func NewStetServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(stetServiceMethods.ByName("Revoke")),
 			connect.WithClientOptions(opts...),
 		),
+		describeKey: connect.NewClient[v1.DescribeKeyRequest, v1.DescribeKeyResponse](
+			httpClient,
+			baseURL+StetServiceDescribeKeyProcedure,
+			connect.WithSchema(stetServiceMethods.ByName("DescribeKey")),
+			connect.WithClientOptions(opts...),
+		),
 		scrubNode: connect.NewClient[v1.ScrubNodeRequest, v1.ScrubNodeResponse](
 			httpClient,
 			baseURL+StetServiceScrubNodeProcedure,
@@ -362,6 +372,7 @@ type stetServiceClient struct {
 	uncordon    *connect.Client[v1.UncordonRequest, v1.UncordonResponse]
 	removeNode  *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
 	revoke      *connect.Client[v1.RevokeRequest, v1.RevokeResponse]
+	describeKey *connect.Client[v1.DescribeKeyRequest, v1.DescribeKeyResponse]
 	scrubNode   *connect.Client[v1.ScrubNodeRequest, v1.ScrubNodeResponse]
 	halt        *connect.Client[v1.HaltRequest, v1.HaltResponse]
 	wake        *connect.Client[v1.WakeRequest, v1.WakeResponse]
@@ -480,6 +491,11 @@ func (c *stetServiceClient) Revoke(ctx context.Context, req *connect.Request[v1.
 	return c.revoke.CallUnary(ctx, req)
 }
 
+// DescribeKey calls stet.v1.StetService.DescribeKey.
+func (c *stetServiceClient) DescribeKey(ctx context.Context, req *connect.Request[v1.DescribeKeyRequest]) (*connect.Response[v1.DescribeKeyResponse], error) {
+	return c.describeKey.CallUnary(ctx, req)
+}
+
 // ScrubNode calls stet.v1.StetService.ScrubNode.
 func (c *stetServiceClient) ScrubNode(ctx context.Context, req *connect.Request[v1.ScrubNodeRequest]) (*connect.Response[v1.ScrubNodeResponse], error) {
 	return c.scrubNode.CallUnary(ctx, req)
@@ -559,6 +575,8 @@ type StetServiceHandler interface {
 	RemoveNode(context.Context, *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error)
 	// Revoke ends all credentials that have been issued so far to a user, or to a node that is not listed.
 	Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error)
+	// DescribeKey says under which of the cluster's keys snapshots are encrypted.
+	DescribeKey(context.Context, *connect.Request[v1.DescribeKeyRequest]) (*connect.Response[v1.DescribeKeyResponse], error)
 	// ScrubNode has a store node verify all its data now.
 	ScrubNode(context.Context, *connect.Request[v1.ScrubNodeRequest]) (*connect.Response[v1.ScrubNodeResponse], error)
 	// Halt saves and stops every actor, and starts none until Wake.
@@ -712,6 +730,12 @@ func NewStetServiceHandler(svc StetServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(stetServiceMethods.ByName("Revoke")),
 		connect.WithHandlerOptions(opts...),
 	)
+	stetServiceDescribeKeyHandler := connect.NewUnaryHandler(
+		StetServiceDescribeKeyProcedure,
+		svc.DescribeKey,
+		connect.WithSchema(stetServiceMethods.ByName("DescribeKey")),
+		connect.WithHandlerOptions(opts...),
+	)
 	stetServiceScrubNodeHandler := connect.NewUnaryHandler(
 		StetServiceScrubNodeProcedure,
 		svc.ScrubNode,
@@ -794,6 +818,8 @@ func NewStetServiceHandler(svc StetServiceHandler, opts ...connect.HandlerOption
 			stetServiceRemoveNodeHandler.ServeHTTP(w, r)
 		case StetServiceRevokeProcedure:
 			stetServiceRevokeHandler.ServeHTTP(w, r)
+		case StetServiceDescribeKeyProcedure:
+			stetServiceDescribeKeyHandler.ServeHTTP(w, r)
 		case StetServiceScrubNodeProcedure:
 			stetServiceScrubNodeHandler.ServeHTTP(w, r)
 		case StetServiceHaltProcedure:
@@ -901,6 +927,10 @@ func (UnimplementedStetServiceHandler) RemoveNode(context.Context, *connect.Requ
 
 func (UnimplementedStetServiceHandler) Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.StetService.Revoke is not implemented"))
+}
+
+func (UnimplementedStetServiceHandler) DescribeKey(context.Context, *connect.Request[v1.DescribeKeyRequest]) (*connect.Response[v1.DescribeKeyResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.StetService.DescribeKey is not implemented"))
 }
 
 func (UnimplementedStetServiceHandler) ScrubNode(context.Context, *connect.Request[v1.ScrubNodeRequest]) (*connect.Response[v1.ScrubNodeResponse], error) {

@@ -1,0 +1,199 @@
+package leader
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/chans"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
+)
+
+// Keys decides which of the cluster's keys is in use, and brings every actor's keys under that one.
+type Keys struct {
+	t *Term
+	// known is closed once new actors can be given their keys.
+	known chan struct{}
+
+	mu     sync.Mutex // Guards the rest.
+	choice keyring.Choice
+	// failure is that of the last step.
+	failure error
+}
+
+// Await returns once it is known whether, and under which key, new actors are encrypted.
+func (ks *Keys) Await(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	return chans.Await(ctx, ks.known)
+}
+
+func (ks *Keys) state() (keyring.Choice, error) {
+	ks.mu.Lock()
+	defer ks.mu.Unlock()
+	return ks.choice, ks.failure
+}
+
+// notice has all heads gone over again if h is not under the key in use, as when a leader of an earlier release has made it.
+func (ks *Keys) notice(h heads.Head) {
+	ks.mu.Lock()
+	defer ks.mu.Unlock()
+	if h.State != heads.Removed && h.Keys.By != ks.choice.ID {
+		ks.choice.Complete = false
+	}
+}
+
+// maintain returns when the term ends.
+func (ks *Keys) maintain() {
+	for rest := time.Duration(0); timers.Sleep(ks.t.ctx, rest) == nil; {
+		began := time.Now()
+		err := ks.step()
+		ks.mu.Lock()
+		ks.failure = err
+		ks.mu.Unlock()
+		if rest = 200 * time.Millisecond; err != nil && chans.IsClosed(ks.known) {
+			slog.Warn("cannot bring all actors under the cluster's key", "error", err)
+			rest = recoveryPoll + time.Since(began)
+		}
+	}
+}
+
+// step makes the next change to the choice, if one is due.
+func (ks *Keys) step() error {
+	recovery := *ks.t.Heads.followed.Load()
+	choice, failure := ks.state()
+	if next, _ := ks.successor(choice); !chans.IsClosed(ks.known) || failure != nil || next != choice {
+		if err := ks.change(func(c keyring.Choice) keyring.Choice { c, _ = ks.successor(c); return c }); err != nil {
+			return err
+		}
+	}
+	if choice, _ = ks.state(); choice.ID == "" || choice.Complete && choice.Recovery == recovery || !chans.IsClosed(ks.t.usable) {
+		return nil
+	}
+	if err := ks.rewrapAll(); err != nil {
+		return err
+	}
+	return ks.change(func(c keyring.Choice) keyring.Choice {
+		c.Complete, c.Recovery = c.ID == choice.ID, recovery
+		return c
+	})
+}
+
+// change swaps the stored choice, and then acts on it.
+func (ks *Keys) change(edit func(keyring.Choice) keyring.Choice) error {
+	config := ks.t.config
+	ctx, cancel := context.WithTimeout(ks.t.ctx, storeTimeout)
+	defer cancel()
+	stored, unchanged, err := config.Keys.ReadChoice(ctx, config.Store)
+	if err != nil {
+		return err
+	}
+	choice := stored
+	if last, _ := ks.state(); last.ID != "" && (stored.ID == "" || last.Serial > stored.Serial) { // A recovery has taken it back.
+		choice = keyring.Choice{ID: last.ID, Serial: last.Serial}
+	}
+	if choice = edit(choice); choice != stored {
+		data, _ := json.Marshal(choice) // It holds only text and numbers.
+		if _, err := config.Store.Put(ctx, keyring.ChoiceKey, data, unchanged); err != nil {
+			return err
+		}
+		slog.Info("the cluster's key", "id", choice.ID, "complete", choice.Complete)
+	}
+	if choice.ID != "" {
+		ks.t.do(func(time.Duration) { ks.t.sched.RequireVersion(version.Encrypted) })
+	}
+	ks.mu.Lock()
+	defer ks.mu.Unlock()
+	if ks.choice = choice; choice.ID != "" {
+		err = config.Keys.Use(choice.ID)
+	}
+	if err == nil && !chans.IsClosed(ks.known) {
+		close(ks.known)
+	}
+	return err
+}
+
+// successor returns the choice that should replace c, or c itself and what keeps a newer key from being used.
+// A key that was made with the cluster is in every bundle, and so waits for nobody.
+func (ks *Keys) successor(c keyring.Choice) (_ keyring.Choice, obstacles []string) {
+	newest, ok := ks.t.config.Keys.Newest()
+	if !ok || c.ID != "" && newest.Serial <= c.Serial {
+		return c, nil
+	}
+	if newest.Serial > 0 {
+		obstacles = ks.obstacles(newest.ID())
+	}
+	if len(obstacles) > 0 {
+		return c, obstacles
+	}
+	return keyring.Choice{ID: newest.ID(), Serial: newest.Serial}, nil
+}
+
+// obstacles says why the key with an ID cannot be used yet.
+func (ks *Keys) obstacles(id string) (list []string) {
+	ks.t.look(func(time.Duration) {
+		lacking := ks.t.Members.unheardVotersLocked()
+		for name, m := range ks.t.Members.known {
+			if m.Role == pki.Controller && !slices.Contains(m.keys, id) {
+				lacking = append(lacking, name)
+			}
+		}
+		for _, name := range slices.Sorted(slices.Values(lacking)) {
+			list = append(list, name+" has not been started with it")
+		}
+		if ks.t.sched.Version() < version.Encrypted {
+			list = append(list, "some nodes are of an earlier release")
+		}
+	})
+	return list
+}
+
+// rewrapAll goes over all heads. It first waits for the actors that are being created, as they may have the key before.
+func (ks *Keys) rewrapAll() error {
+	t := ks.t
+	var ids []string
+	t.look(func(time.Duration) { ids = t.sched.Page("", math.MaxInt32) })
+	for _, id := range ids {
+		_, _ = t.Watch(t.ctx, id, func(v placement.View) (bool, error) { return v.Phase != placement.Creating, nil })
+		if v, _ := t.Actor(id); v.Phase == placement.Creating {
+			return fmt.Errorf("%s is still being created", v.Spec.Name)
+		}
+	}
+	return reconciler{t}.search(t.config.Repo.Heads.IDs(t.ctx), func(id string) error {
+		ctx, cancel := context.WithTimeout(t.ctx, time.Minute)
+		defer cancel()
+		if err := t.config.Repo.Heads.Rewrap(ctx, id); !heads.IsDamage(err) { // That is for fsck.
+			return err
+		}
+		return nil
+	})
+}
+
+// DescribeKey implements the API.
+func (ks *Keys) DescribeKey(ctx context.Context, req *connect.Request[v1.DescribeKeyRequest]) (*connect.Response[v1.DescribeKeyResponse], error) {
+	if err := ks.Await(ctx); err != nil {
+		return nil, err
+	}
+	choice, failure := ks.state()
+	res := &v1.DescribeKeyResponse{Id: choice.ID, Complete: choice.Complete && choice.Recovery == *ks.t.Heads.followed.Load()}
+	if _, res.Obstacles = ks.successor(choice); req.Msg.Id != "" && req.Msg.Id != choice.ID {
+		res.Obstacles = ks.obstacles(req.Msg.Id)
+	}
+	if failure != nil {
+		res.Obstacles = append(res.Obstacles, failure.Error())
+	}
+	return connect.NewResponse(res), nil
+}
