@@ -13,6 +13,7 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/engine/broker"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/landlock"
 	"github.com/stet-run/stet/internal/engine/memory"
@@ -30,7 +31,7 @@ import (
 var CanNest = sync.OnceValue(func() error {
 	var r kernel.Reader
 	r.Task(pidns.Self(), 0) // It fails in a pid namespace.
-	return errors.Join(r.Err, mounts.Load())
+	return errors.Join(r.Err, mounts.Load(), broker.Load())
 })
 
 // CanLandlock is like CanNest, for the part of them that Landlock makes.

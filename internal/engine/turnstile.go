@@ -62,6 +62,9 @@ func (t *Tree) openTurnstile() error {
 		}
 		if err := t.inInit(t.ctx, func(init *tracee.Process) error {
 			code, err := attachFilter(t.config.Sandbox.Nests())
+			if err == nil && t.config.Sandbox.Nests() {
+				err = broker.GuardSettings(t.config.Sandbox.Cgroup().UnifiedPath())
+			}
 			if err != nil {
 				return err
 			}

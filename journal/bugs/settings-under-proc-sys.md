@@ -36,3 +36,17 @@ And the restore's layer lay under the new name, while the overlay follows its re
 `TestARenamedSystemDirectoryGivesExactlyTheRestInAnotherOrder` failed before. Its first form renamed into a directory whose rest it shuffled, and so had the actor's own names given before the host's, which no overlay does.
 
 Two readers with different orders need the host to have rewritten that directory between their first reads, on a file system that does not order by hash. By reading, names may then repeat, and none is skipped. The manual says so.
+
+## Through a sandbox's proc
+
+A proc that a program mounts has none of the actor's covers, so `shm_rmid_forced` and `pid_max` could be written again. The first is worse than a reset: a cut attaches each segment, and with that setting its detach would destroy one that nobody else has attached (by reading).
+An inner `pid_max` of 1,000 failed each mount of a proc, whose helper takes pid 32,767. Any setting of an inner IPC namespace left the actor unsaved.
+
+| Option | Outcome |
+|---|---|
+| Cover them in each new proc | Reasoned only. The sandbox could unmount the covers, and locked ones would keep a sandbox inside it from mounting a proc |
+| Save them | Reasoned only. Each cut would have to switch `shm_rmid_forced` off and on, and helpers would need pids under any limit |
+| **A `BPF_CGROUP_SYSCTL` program on the actor's cgroup** | Built (`broker/settings.go`). It judges the name, through any mount, and lasts as long as the cgroup. One program serves all actors |
+
+Such writes now answer `EPERM`, much as in a container. My first version refused reads too, as the hook sees both; my own test passed, and `TestScenes/settings` of the IPC suite did not.
+The story `settings` of `TestProcesses` failed before, and now also reads.

@@ -56,7 +56,7 @@ func (b *Broker) mount(c *caller, init *tracee.Process) error {
 	return nest.WithHelper(init, 0, func(outer *tracee.Process) error {
 		if m.kind != "proc" {
 			return m.run(outer)
-		} else if err := nest.Join(outer, pids); err != nil {
+		} else if err := nest.Join(outer.Caller(), pids); err != nil {
 			return err
 		}
 		return nest.WithHelper(outer, c.status.Depth, m.run)

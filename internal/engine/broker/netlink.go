@@ -82,7 +82,7 @@ func (b *Broker) openNetlink(c *caller, init *tracee.Process) error {
 // enterDecoy puts a helper in the decoy for a namespace. One that the helper makes counts against the actor's limits.
 func (b *Broker) enterDecoy(h *tracee.Process, of uint64) (network, error) {
 	if i := slices.IndexFunc(b.decoys, func(d decoy) bool { return d.of == of }); i >= 0 {
-		return network(b.decoys[i].fd), nest.Join(h, b.decoys[i].fd)
+		return network(b.decoys[i].fd), nest.Join(h.Caller(), b.decoys[i].fd)
 	}
 	if _, err := h.Call(unix.SYS_UNSHARE, unix.CLONE_NEWNET); err != nil {
 		return -1, err

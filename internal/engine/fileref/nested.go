@@ -141,7 +141,7 @@ func (t *Table) namespacePath(link string) (Path, error) {
 	if own, _ := os.Readlink(hostproc.Path(t.sb.Pid(), "ns/"+kind)); own == link {
 		return Path("/proc/1/ns/" + kind), nil
 	} else if member := t.Namespaces.MemberOf(kind, link); member != nil {
-		return Path(fmt.Sprintf("/proc/%d/ns/%s", member.NSPid, kind)), nil
+		return Path(fmt.Sprintf("/proc/%d/ns/%s", member.NSTid, kind)), nil
 	}
 	return "", tracee.Unsupported("a file without a path")
 }

@@ -193,10 +193,10 @@ func (t *Table) openOnce(known map[*sighting]int, m *sighting, open func(namespa
 		t.refuse("a tmpfs in mounts without a process")
 		return -1
 	}
-	namespace, err := nest.Open(members[0], nest.Mount)
+	namespace, err := members.Namespace(nest.Mount.String())
 	if err == nil {
-		defer unix.Close(namespace)
-		known[m], err = open(namespace)
+		defer namespace.Close()
+		known[m], err = open(int(namespace.Fd()))
 	}
 	t.Err = errors.Join(t.Err, err)
 	return known[m]
@@ -224,7 +224,7 @@ func (t *Table) openUncovered(m *sighting) int {
 		defer unix.Close(owner)
 		fd := -1
 		err = nest.WithHelper(t.init, 0, func(h *tracee.Process) error {
-			if err := script.Steps(func() error { return nest.Join(h, namespace) }, func() error { return nest.Join(h, owner) }); err != nil {
+			if err := script.Steps(func() error { return nest.Join(h.Caller(), namespace) }, func() error { return nest.Join(h.Caller(), owner) }); err != nil {
 				return err
 			} else if _, err := h.Call(unix.SYS_UNSHARE, unix.CLONE_NEWNS); err != nil { // A script would go on, in the program's own namespace.
 				return err

@@ -68,7 +68,7 @@ func (t *Table) AddNamespaces() error {
 	defer t.mu.Unlock()
 	occupied := t.survey.Occupied(nest.Mount)
 	for _, id := range slices.Sorted(maps.Keys(occupied)) {
-		proxy, _ := occupied[id][0].Threads[0].Namespaces(&t.Reader)
+		proxy, _ := occupied[id][0].Namespaces(&t.Reader)
 		t.addNamespace(t.Field("nsproxy", proxy, "mnt_ns"))
 	}
 	return t.errLocked()

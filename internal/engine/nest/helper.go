@@ -66,16 +66,16 @@ func WithHelper(parent *tracee.Process, depth int, f func(*tracee.Process) error
 	return errors.Join(f(h.Process), h.End())
 }
 
-// Join has p enter the namespace behind the caller's descriptor.
-func Join(p *tracee.Process, namespace int) error {
-	given, err := p.GiveFDs([]int{namespace})
+// Join has a thread enter the namespace behind the caller's descriptor.
+func Join(t *tracee.Thread, namespace int) error {
+	given, err := t.Process.GiveFDs([]int{namespace})
 	if err != nil {
 		return err
 	}
 	var s script.Script
 	s.Add("enter a namespace", unix.SYS_SETNS, given[0], 0)
 	s.Add("close", unix.SYS_CLOSE, given[0])
-	_, err = s.Run(p)
+	_, err = s.Run(t)
 	return err
 }
 

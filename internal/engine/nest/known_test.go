@@ -4,10 +4,6 @@ package nest_test
 
 import "testing"
 
-func TestKnownASandboxsProcHasTheActorsReadOnlySettings(t *testing.T) {
-	newActor(t).Start("unshare", "-Urpf", "--mount-proc", "sh", "-c", "! echo 1 >/proc/sys/kernel/shm_rmid_forced").Succeed()
-}
-
 func TestKnownASignalFailsANetlinkSocket(t *testing.T) {
 	newActor(t).Start("python3", "-c", `import signal, socket
 signal.signal(signal.SIGALRM, lambda *_: None)

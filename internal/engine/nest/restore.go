@@ -59,7 +59,7 @@ func (r *Restorer) makeUsers(h *tracee.Process, id ID) error {
 	n, all := r.Get(id), r.init.Threads[0].Status.CapPermitted
 	u, parent := n.Users, r.Users(n.Owner)
 	err := h.Run(inject.NewCall(unix.SYS_SETRESGID, u.GID, u.GID, u.GID), inject.NewCall(unix.SYS_SETRESUID, u.UID, u.UID, u.UID))
-	if err := errors.Join(err, r.Join(h, n.Owner)); err != nil {
+	if err := errors.Join(err, r.Join(h.Caller(), n.Owner)); err != nil {
 		return err
 	}
 	var s script.Script
@@ -130,7 +130,7 @@ func (r *Restorer) makeOwnedBy(owner ID) error {
 // As calls f with a helper that has every capability in a user namespace.
 func (r *Restorer) As(user ID, f func(*tracee.Process) error) error {
 	return WithHelper(r.init, 0, func(h *tracee.Process) error {
-		if err := r.Join(h, user); err != nil {
+		if err := r.Join(h.Caller(), user); err != nil {
 			return err
 		}
 		return f(h)
@@ -146,13 +146,13 @@ func (r *Restorer) Has(id ID, t *tracee.Thread) bool {
 	return unix.Fstat(r.files[id], &want) == nil && unix.Stat(t.Path("ns/"+r.Get(id).Kind.String()), &got) == nil && got.Ino == want.Ino
 }
 
-// Join has p enter a namespace. It does nothing for the actor's own.
-func (r *Restorer) Join(p *tracee.Process, id ID) error {
+// Join has a thread enter a namespace. It does nothing for the actor's own.
+func (r *Restorer) Join(t *tracee.Thread, id ID) error {
 	if id == 0 {
 		return nil
 	}
-	p.Confined = p.Confined || r.Get(id).Kind == User
-	return Join(p, r.files[id])
+	t.Process.Confined = t.Process.Confined || r.Get(id).Kind == User
+	return Join(t, r.files[id])
 }
 
 // Visit calls f while a network or IPC namespace is init's, and so the sandbox's. r may be nil if id is 0.
@@ -165,10 +165,10 @@ func (r *Restorer) Visit(id ID, f func() error) error {
 		return err
 	}
 	defer unix.Close(own)
-	if err := r.Join(r.init, id); err != nil {
+	if err := r.Join(r.init.Caller(), id); err != nil {
 		return err
 	}
-	return errors.Join(f(), Join(r.init, own))
+	return errors.Join(f(), Join(r.init.Caller(), own))
 }
 
 // Found takes note of a pid namespace that has just begun with first. It returns a helper in it that has init's capabilities.

@@ -61,6 +61,8 @@ type State struct {
 	Namespaces []*Namespace
 	// Pids has each thread, process group and session that began in one of them.
 	Pids map[pidns.ActorPID]InnerPid `cbor:",omitempty"`
+	// Threads has the namespaces of each thread that has left some of its process's.
+	Threads map[pidns.ActorPID]Set `cbor:",omitempty"`
 }
 
 // An InnerPid is the further ids of a task.

@@ -25,7 +25,7 @@ type Survey struct {
 	root    uint32            // The host's id for the actor's 0.
 	own     [kindCount]uint64 // The kernel's addresses of the actor's namespaces.
 	sets    map[pidns.ActorPID]Set
-	members map[ID][]*tracee.Process
+	members map[ID]Members
 
 	mu    sync.Mutex
 	r     kernel.Reader
@@ -36,29 +36,27 @@ type Survey struct {
 // NewSurvey finds the namespaces of a stopped tree. hostID is the host's id for the actor's root.
 // It reads next to nothing of a tree that has made none.
 func NewSurvey(g *tracee.Group, hostID int) (*Survey, error) {
-	s := &Survey{root: uint32(hostID), sets: map[pidns.ActorPID]Set{}, members: map[ID][]*tracee.Process{}, ids: map[uint64]ID{}}
-	s.state.Pids = map[pidns.ActorPID]InnerPid{}
+	s := &Survey{root: uint32(hostID), sets: map[pidns.ActorPID]Set{}, members: map[ID]Members{}, ids: map[uint64]ID{}}
+	s.state.Pids, s.state.Threads = map[pidns.ActorPID]InnerPid{}, map[pidns.ActorPID]Set{}
 	proxy, user := g.Procs[0].Threads[0].Namespaces(&s.r)
 	s.own = s.addresses(proxy, user)
 	known := map[[2]uint64]Set{{proxy, user}: {}}
+	var sets []Set
 	for _, p := range g.Procs[1:] {
-		var set Set
-		for i, t := range p.Threads {
+		sets = sets[:0]
+		for _, t := range p.Threads {
 			proxy, user := t.Namespaces(&s.r)
 			its, ok := known[[2]uint64{proxy, user}]
 			if !ok {
 				for kind, address := range s.addresses(proxy, user) {
 					its.In[kind] = s.addLocked(Kind(kind), address)
 				}
+				its.Children, its.In[Pid] = its.In[Pid], 0
 				known[[2]uint64{proxy, user}] = its
 			}
-			if i > 0 && its != set && s.r.Err == nil {
-				return nil, tracee.Unsupported("pid %d, whose threads are in different namespaces", p.NSPid)
-			}
-			set = its
+			sets = append(sets, its)
 		}
-		set.Children, set.In[Pid] = set.In[Pid], 0
-		if err := s.addProcess(p, set); err != nil {
+		if err := s.addProcess(p, sets); err != nil {
 			return nil, err
 		}
 	}
@@ -80,23 +78,51 @@ func (s *Survey) addresses(proxy, user uint64) (all [kindCount]uint64) {
 	return all
 }
 
-func (s *Survey) addProcess(p *tracee.Process, set Set) error {
+// addProcess takes the namespaces of each thread, apart from that of its pid.
+func (s *Survey) addProcess(p *tracee.Process, sets []Set) error {
+	var pids ID
 	if depth := p.Threads[0].Status.Depth; depth > hostproc.MaxDepth {
 		return tracee.Unsupported("pid %d, which is over %d pid namespaces deep", p.NSPid, hostproc.MaxDepth)
 	} else if depth > 0 {
-		set.In[Pid] = s.addPids(p.Pid)
-		for _, t := range p.Threads {
-			s.state.Pids[t.NSTid] = InnerPid{set.In[Pid], slices.Clone(t.Status.InnerTid[:depth])}
+		pids = s.addPids(p.Pid)
+		for i, t := range p.Threads {
+			sets[i].In[Pid], s.state.Pids[t.NSTid] = pids, InnerPid{pids, slices.Clone(t.Status.InnerTid[:depth])}
 		}
 	}
-	if set == (Set{}) {
+	if s.r.Err != nil {
+		return s.errLocked()
+	}
+	// Threads share their user namespace, which owns all that any of them has made since. So those of the process are the others.
+	common := sets[0]
+	for _, its := range sets[1:] {
+		for kind := Mount; kind < kindCount; kind++ {
+			if id := its.In[kind]; id == 0 || s.state.Get(id).Owner != its.In[User] {
+				common.In[kind] = id
+			}
+		}
+		if its.Children != common.Children {
+			common.Children = pids
+		}
+	}
+	if common == (Set{}) {
 		return nil
 	}
-	s.sets[p.NSPid] = set
-	for _, id := range set.In {
-		if id != 0 {
-			s.members[id] = append(s.members[id], p)
+	s.sets[p.NSPid] = common
+	split := false
+	for i, t := range p.Threads {
+		if sets[i].In[IPC] != common.In[IPC] {
+			return tracee.Unsupported("pid %d, whose threads are in different IPC namespaces", p.NSPid)
+		} else if sets[i] != common {
+			s.state.Threads[t.NSTid], split = sets[i], true
 		}
+		for _, id := range sets[i].In {
+			if m := s.members[id]; id != 0 && (len(m) == 0 || m[len(m)-1].Process != p) {
+				s.members[id] = append(m, t)
+			}
+		}
+	}
+	if split && slices.ContainsFunc(p.Threads, func(t *tracee.Thread) bool { return !t.Shares(hostproc.Descriptors, p.Threads[0]) }) {
+		return tracee.Unsupported("pid %d, whose threads differ both in namespaces and in descriptors", p.NSPid)
 	}
 	return nil
 }
@@ -209,8 +235,16 @@ func (s *Survey) SetOf(pid pidns.ActorPID) *Set {
 	return nil
 }
 
-// Members are the processes in a namespace.
-type Members []*tracee.Process
+// Members has a thread of each process in a namespace.
+type Members []*tracee.Thread
+
+// Processes returns those.
+func (m Members) Processes() (procs []*tracee.Process) {
+	for _, t := range m {
+		procs = append(procs, t.Process)
+	}
+	return procs
+}
 
 // Namespace opens theirs of the kind with that name.
 func (m Members) Namespace(name string) (*os.File, error) { return os.Open(m[0].Path("ns/" + name)) }
@@ -231,13 +265,13 @@ func (s *Survey) Occupied(kind Kind) map[ID]Members {
 	return all
 }
 
-// MemberOf returns a process whose namespace of the kind with that name has that link in /proc, or nil. s may be nil.
-func (s *Survey) MemberOf(name, link string) *tracee.Process {
+// MemberOf returns a thread whose namespace of the kind with that name has that link in /proc, or nil. s may be nil.
+func (s *Survey) MemberOf(name, link string) *tracee.Thread {
 	if s == nil {
 		return nil
 	}
 	for _, members := range s.members {
-		if its, _ := os.Readlink(members[0].Path("ns/" + name)); its == link && members[0].Pid == members[0].Tgid {
+		if its, _ := os.Readlink(members[0].Path("ns/" + name)); its == link {
 			return members[0]
 		}
 	}

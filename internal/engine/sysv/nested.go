@@ -17,19 +17,19 @@ import (
 // change its settings, and nothing lists its POSIX queues, so it refuses both.
 func CaptureNested(sb *sandbox.Sandbox, members nest.Members) (*State, error) {
 	var r kernel.Reader
-	proxy, _ := members[0].Threads[0].Namespaces(&r)
+	proxy, _ := members[0].Namespaces(&r)
 	if r.Field("ipc_namespace", r.Field("nsproxy", proxy, "ipc_ns"), "mq_queues_count") != 0 {
-		return nil, tracee.Unsupported("a POSIX message queue in the IPC namespace of pid %d", members[0].NSPid)
+		return nil, tracee.Unsupported("a POSIX message queue in the IPC namespace of pid %d", members[0].NSTid)
 	}
-	ns, st := &namespace{sb: sb, nested: true}, &State{LastIDs: readLastIDs(members[0])}
+	ns, st := &namespace{sb: sb, nested: true}, &State{LastIDs: readLastIDs(members[0].Process)}
 	err := nscall.InNamespace(members, "ipc", func() error {
 		if err := st.saveSettings(); err != nil {
 			return err
 		}
 		for name := range maps.Keys(st.Settings) {
-			return tracee.Unsupported("the setting %s in the IPC namespace of pid %d", name, members[0].NSPid)
+			return tracee.Unsupported("the setting %s in the IPC namespace of pid %d", name, members[0].NSTid)
 		}
-		return errors.Join(ns.saveQueues(st), ns.saveSemaphores(st, members))
+		return errors.Join(ns.saveQueues(st), ns.saveSemaphores(st, members.Processes()))
 	})
 	if err != nil {
 		return nil, fmt.Errorf("save IPC objects: %w", err)

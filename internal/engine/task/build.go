@@ -68,6 +68,12 @@ func Build(state *State, tables map[pidns.ActorPID]int, init *tracee.Process, fo
 		return nil, err
 	}
 	tree.planDomains(steps)
+	delayed := map[int][]*Process{}
+	for _, p := range state.Processes {
+		if before := tree.routeOf(p.Pid).delay; before > 0 {
+			delayed[before] = append(delayed[before], p)
+		}
+	}
 	for i, st := range steps {
 		inherits := false
 		if st.op == opForkHelper || st.op == opFork && tree.saved[st.arg].Shares&unix.CLONE_VM == 0 {
@@ -75,12 +81,16 @@ func Build(state *State, tables map[pidns.ActorPID]int, init *tracee.Process, fo
 				return nil, err
 			}
 		}
-		if err := tree.take(st, tree.domains.before[i], founded, inherits); err != nil {
+		err := tree.take(st, tree.domains.before[i], founded, inherits)
+		for next := delayed[i+1]; err == nil && len(next) > 0; next = next[1:] {
+			err = tree.cloneThreads(next[0])
+		}
+		if err != nil {
 			return nil, fmt.Errorf("build the process tree: %w", err)
 		}
 	}
 	if err := tree.eachLive(func(saved *Process, p *tracee.Process) error {
-		return errors.Join(tree.logIn(saved, p), tree.follow(p, tree.routeOf(saved.Pid).late), tree.checkNamespaces(saved, p))
+		return errors.Join(tree.logIn(saved, p), tree.settle(saved, p))
 	}); err != nil {
 		return nil, err
 	}
@@ -185,10 +195,10 @@ func (tree *Tree) fork(from *tracee.Process, saved *Process, domain landlock.Dom
 	if err := errors.Join(first.Process.MoveScratch(saved.Scratch), run(&s, first), tree.restrict(first, tree.domains.atBirth[saved.Pid])); err != nil {
 		return err
 	}
-	if err := tree.follow(first.Process, tree.routeOf(saved.Pid).early); err != nil {
-		return err
+	if tree.routeOf(saved.Pid).delay > 0 {
+		return nil
 	}
-	return tree.cloneThreads(first, saved)
+	return tree.cloneThreads(saved)
 }
 
 func (tree *Tree) bury(saved *Process) error {

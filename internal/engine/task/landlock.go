@@ -54,7 +54,11 @@ func (tree *Tree) planDomains(steps []step) {
 			}
 		}
 		if common, ok := ahead[st.arg]; ok {
-			narrow(forker, common)
+			if narrow(forker, common); tree.saved[st.pid] != nil && i < tree.routeOf(st.pid).delay {
+				for _, t := range tree.saved[st.pid].Threads {
+					narrow(forker, ahead[t.Tid])
+				}
+			}
 			d.before[i] = ahead[forker]
 		}
 		delete(ahead, st.arg) // A helper's pid is used again.

@@ -122,7 +122,7 @@ func (tree *Tree) forkInto(forker *tracee.Thread, flags uint64, pid, group pidns
 	if group != 0 {
 		err = between.Run(inject.NewCall(unix.SYS_SETPGID, 0, tree.innerID(between.Process, group)))
 	}
-	if err := errors.Join(err, tree.follow(between.Process, to.before)); err != nil {
+	if err := errors.Join(err, tree.follow(between, to.before)); err != nil {
 		return nil, err
 	}
 	if flags = flags&^unix.CSIGNAL | unix.CLONE_PARENT; to.founds {
@@ -138,34 +138,63 @@ func (tree *Tree) forkInto(forker *tracee.Thread, flags uint64, pid, group pidns
 	return child, tree.state.founded(in, helper)
 }
 
-// follow has a process make moves. It keeps the actor's root until [Tree.EnterRoots].
-func (tree *Tree) follow(p *tracee.Process, moves []move) (err error) {
+// follow has a thread make moves. It keeps the actor's root until [Tree.EnterRoots].
+func (tree *Tree) follow(t *tracee.Thread, moves []move) (err error) {
 	namespaces := tree.state.namespaces
 	for _, m := range moves {
 		switch {
 		case m.become != nil:
 			var s script.Script
 			m.become.setIDs(&s, namespaces.Users(m.from.In[nest.User]), m.from.ids)
-			err = run(&s, p.Threads[0])
+			err = run(&s, t)
 		case m.unshare != 0:
-			err = unsharePids(p.Threads[0], namespaces.Get(m.unshare).Ended)
+			err = unsharePids(t, namespaces.Get(m.unshare).Ended)
 		case namespaces.Get(m.join).Kind == nest.Mount:
-			err = keepingRoot(p, func() error { return namespaces.Join(p, m.join) })
+			err = keepingRoot(t, func() error { return namespaces.Join(t, m.join) })
 		default:
-			err = namespaces.Join(p, m.join)
+			err = namespaces.Join(t, m.join)
 		}
 		if err != nil {
-			return fmt.Errorf("namespaces of pid %d: %w", p.NSPid, err)
+			return fmt.Errorf("namespaces of pid %d: %w", t.NSTid, err)
 		}
 	}
 	return nil
 }
 
-// checkNamespaces keeps a flaw in a route from giving a process its capabilities in a wider namespace than its own.
-func (tree *Tree) checkNamespaces(saved *Process, p *tracee.Process) error {
-	for _, id := range saved.namespaces().In {
-		if id != 0 && !tree.state.namespaces.Has(id, p.Threads[len(p.Threads)-1]) {
-			return fmt.Errorf("pid %d is outside its %v namespace", saved.Pid, tree.state.Nested.Get(id).Kind)
+// settle has a process and its threads make their last moves. It keeps a flaw in a route from giving
+// one its capabilities in a wider namespace than its own.
+func (tree *Tree) settle(saved *Process, p *tracee.Process) error {
+	if tree.routes == nil {
+		return nil
+	}
+	to := tree.routes[saved.Pid]
+	if err := tree.follow(p.Threads[0], to.late); err != nil {
+		return err
+	}
+	for i, t := range saved.Threads {
+		own, differs := tree.state.Nested.Threads[t.Tid]
+		if !differs && i < len(saved.Threads)-1 && to.apart == nil {
+			continue
+		} else if !differs {
+			own = saved.namespaces()
+		}
+		if err := tree.follow(tree.threads[t.Tid], to.apart[t.Tid]); err != nil {
+			return err
+		}
+		for _, id := range own.In {
+			if id != 0 && !tree.state.namespaces.Has(id, tree.threads[t.Tid]) {
+				return fmt.Errorf("pid %d is outside its %v namespace", t.Tid, tree.state.Nested.Get(id).Kind)
+			}
+		}
+	}
+	return nil
+}
+
+// ownMounts returns the move that takes a thread from its process's mount namespace to its own, if that is another.
+func (tree *Tree) ownMounts(saved *Process, t *Thread) []move {
+	if tree.routes != nil {
+		if own, differs := tree.state.Nested.Threads[t.Tid]; differs && own.In[nest.Mount] != saved.namespaces().In[nest.Mount] {
+			return []move{{join: own.In[nest.Mount]}}
 		}
 	}
 	return nil
@@ -183,7 +212,7 @@ func (tree *Tree) WithRoots(files *fileref.Opener, f func() error) error {
 				if err != nil {
 					return err
 				}
-				return keepingRoot(p, func() error { return script.Steps(change, inner) })
+				return keepingRoot(p.Threads[0], func() error { return script.Steps(change, inner) })
 			}
 		}
 	}
@@ -201,12 +230,12 @@ func unsharePids(t *tracee.Thread, ended bool) error {
 	return nest.Reap(t, first.Process)
 }
 
-func keepingRoot(p *tracee.Process, f func() error) error {
-	root, err := p.Call(unix.SYS_OPEN, "/", unix.O_PATH)
+func keepingRoot(t *tracee.Thread, f func() error) error {
+	root, err := t.Call(unix.SYS_OPEN, "/", unix.O_PATH)
 	if err := errors.Join(err, f()); err != nil {
 		return err
 	}
-	return p.Run(inject.NewCall(unix.SYS_FCHDIR, root), inject.NewCall(unix.SYS_CHROOT, "."), inject.NewCall(unix.SYS_CLOSE, root))
+	return t.Run(inject.NewCall(unix.SYS_FCHDIR, root), inject.NewCall(unix.SYS_CHROOT, "."), inject.NewCall(unix.SYS_CLOSE, root))
 }
 
 // applyCredentials adds the calls that give c to a thread of the process pid.

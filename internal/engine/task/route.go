@@ -40,8 +40,12 @@ type route struct {
 	// before, and forks it. If founds is set, the namespace begins with it.
 	crosses, founds bool
 	before          []move
-	// early comes before it has threads or children, and late when the tree is whole.
+	// early comes before it has threads, and late when the tree is whole.
 	early, late []move
+	// delay, unless it is 0, is the index of the step before which it makes the early moves and its threads.
+	delay int
+	// apart has the last moves of each thread that leaves some of its namespaces.
+	apart map[pidns.ActorPID][]move
 	place
 }
 
@@ -68,6 +72,17 @@ func (s *State) findRoutes(steps []step) (map[pidns.ActorPID]*route, error) {
 	if s.Nested == nil {
 		return nil, nil
 	}
+	routes, err := s.tryRoutes(steps, false)
+	if err != nil { // A parent may have forked before it entered a user namespace and made its threads.
+		if delayed, failure := s.tryRoutes(steps, true); failure == nil {
+			return delayed, nil
+		}
+	}
+	return routes, err
+}
+
+// tryRoutes has each process make its threads at its birth, or with delay as late as it can.
+func (s *State) tryRoutes(steps []step, delay bool) (map[pidns.ActorPID]*route, error) {
 	r := &router{State: s.Nested, routes: map[pidns.ActorPID]*route{initPid: {place: place{ids: &Credentials{}, group: initPid}}}, founded: map[nest.ID]bool{}}
 	saved, sharesDirectories := map[pidns.ActorPID]*Process{}, map[pidns.ActorPID]bool{}
 	for _, p := range s.Processes {
@@ -76,26 +91,51 @@ func (s *State) findRoutes(steps []step) (map[pidns.ActorPID]*route, error) {
 		}
 	}
 	var birthGroup pidns.ActorPID
-	for _, st := range steps {
+	makeThreads := func(p *Process, before int) {
+		to := r.routes[p.Pid]
+		to.early, to.delay = r.enter(to, p, p.namespaces().In[nest.User], true), before
+	}
+	bornOf := func(pid, tid pidns.ActorPID) *route {
+		to := &route{place: r.routes[pid].place}
+		if own, differs := r.Threads[tid]; differs && r.routes[pid].delay < len(steps) {
+			to.In[nest.Mount] = own.In[nest.Mount]
+		}
+		return to
+	}
+	for i, st := range steps {
 		switch p := saved[st.arg]; st.op {
 		case opForkHelper:
-			r.routes[st.arg] = &route{place: r.routes[st.pid].place}
+			r.routes[st.arg] = bornOf(st.pid, st.pid)
 		case opSetsid, opSetpgid:
 			r.need(r.Pids[st.pid].In == r.routes[st.pid].In[nest.Pid], st.pid, "its session or group")
 			r.routes[st.pid].group = cmp.Or(st.arg, st.pid)
 		case opBirthGroup:
 			birthGroup = st.arg
 		case opFork:
-			to := &route{place: r.routes[st.pid].place}
+			if r.routes[st.pid].delay == len(steps) && p.ParentThread != st.pid {
+				makeThreads(saved[st.pid], i)
+			}
+			to := bornOf(st.pid, st.pid)
+			if st.pid == p.Parent {
+				to = bornOf(st.pid, p.ParentThread)
+			}
 			r.routes[p.Pid], to.group, birthGroup = to, cmp.Or(birthGroup, to.group), 0
-			if r.cross(to, p); len(p.Threads) > 1 || len(p.Threads) > 0 && (p.Exited != nil || sharesDirectories[p.Pid]) {
-				to.early = r.enter(to, p, p.namespaces().In[nest.User], true)
+			r.cross(to, p)
+			switch threaded := len(p.Threads) > 1 || p.Exited != nil; {
+			case len(p.Threads) == 0:
+			case sharesDirectories[p.Pid] || threaded && !delay:
+				makeThreads(p, 0)
+			case threaded:
+				to.delay = len(steps)
 			}
 			r.need(p.Shares&unix.CLONE_FS == 0 || len(to.before)+len(to.early) == 0, p.Pid, "namespaces that it does not share with its working directory")
 		default:
 		}
 	}
 	for _, p := range s.Processes {
+		if r.routes[p.Pid].delay == len(steps) {
+			makeThreads(p, len(steps))
+		}
 		if r.need(r.routes[p.Pid].group == p.Group, p.Pid, "its process group"); len(p.Threads) > 0 {
 			r.settle(r.routes[p.Pid], p)
 		}
@@ -172,11 +212,17 @@ func (r *router) settle(to *route, p *Process) {
 	user := want.In[nest.User]
 	if want.Children != to.Children && r.founded[want.Children] {
 		to.late = append(to.late, r.join(to, p, want.Children))
+	} else if want.Children != to.Children && !r.Get(want.Children).Ended && r.Get(want.Children).Owner != user {
+		to.late, to.Children = append(r.enter(to, p, r.Get(want.Children).Owner, false), move{unshare: want.Children}), want.Children
 	}
 	to.late = append(to.late, r.enter(to, p, user, true)...)
 	if want.Children != to.Children && r.err == nil {
-		r.need(r.Get(want.Children).Owner == user, p.Pid, "the pid namespace of its children")
 		to.late = append(to.late, move{unshare: want.Children})
+	}
+	for _, t := range p.Threads {
+		if own, differs := r.Threads[t.Tid]; differs {
+			r.setApart(to, p, t, own)
+		}
 	}
 	if user != 0 {
 		r.need(!slices.ContainsFunc(p.Threads, func(t *Thread) bool { return !mayBecome(r.Users(user), to.ids, &t.Credentials) }), p.Pid, "its ids")
@@ -184,6 +230,29 @@ func (r *router) settle(to *route, p *Process) {
 			to.late, to.ids = append(to.late, move{from: to.place, become: p.ids()}), p.ids()
 		}
 	}
+}
+
+// setApart takes a thread from its process's namespaces to its own. See cloneThreads for that of its mounts.
+func (r *router) setApart(to *route, p *Process, t *Thread, own nest.Set) {
+	var moves []move
+	its := &route{place: to.place}
+	for kind, id := range own.In {
+		if id == to.In[kind] {
+			continue
+		} else if m := r.join(its, p, id); nest.Kind(kind) != nest.Mount {
+			moves = append(moves, m)
+		}
+	}
+	r.need(own.In[nest.Mount] == to.In[nest.Mount] || t != p.Threads[0] || p.Shares&unix.CLONE_FS == 0, p.Pid, "its mounts")
+	if own.Children != to.Children && r.founded[own.Children] {
+		moves = append(moves, r.join(its, p, own.Children))
+	} else if own.Children != to.Children {
+		moves = append(moves, move{unshare: own.Children})
+	}
+	if to.apart == nil {
+		to.apart = map[pidns.ActorPID][]move{}
+	}
+	to.apart[t.Tid] = moves
 }
 
 // mayBecome reports whether a thread with every capability among those users can change its ids so.

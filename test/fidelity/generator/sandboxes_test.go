@@ -27,7 +27,7 @@ func eachNestingSeed(t *testing.T, test func(t *testing.T, a *enginetest.Actor, 
 }
 
 // documented matches the refusals that the manual gives for what these families do.
-var documented = regexp.MustCompile("no order of forks|which another mount covers")
+var documented = regexp.MustCompile("no order of forks")
 
 // Each family that is not refused so must come back as it was.
 func TestRandomSandboxesStayAsConfined(t *testing.T) {

@@ -222,22 +222,103 @@ static void fleeting(void) {
 	_exit(0);
 }
 
-static void *unshare_network(void *unused) {
-	CHECK(!unshare(CLONE_NEWNET));
-	refused("threads are in different namespaces");
-	return unused;
+static pthread_barrier_t meeting;
+
+static ino_t namespace_of(const char *kind) {
+	struct stat st;
+	CHECK(!fstatat(open("/proc/thread-self/ns", O_PATH), kind, &st, 0));
+	return st.st_ino;
 }
 
+// named meets the others around two restores, and checks the name of its host and of its /mnt.
+static void *named(void *name) {
+	char host[16];
+	if (pthread_barrier_wait(&meeting)) restore_twice();
+	pthread_barrier_wait(&meeting);
+	CHECK(!gethostname(host, sizeof host) && (name ? !strcmp(host, name) && !strcmp(get("/mnt/name"), name) : access("/mnt/name", F_OK)));
+	return (void *)namespace_of("net");
+}
+
+static void *leaving(void *name) {
+	pthread_t companion;
+	void *network;
+	CHECK(!unshare(CLONE_NEWNET | CLONE_NEWUTS | CLONE_NEWNS) && !sethostname(name, strlen(name)) && !mount("none", "/mnt", "tmpfs", 0, NULL));
+	put("/mnt/name", name);
+	CHECK(!pthread_create(&companion, NULL, named, name) && !unshare(CLONE_NEWPID));
+	pid_t init = fork();
+	if (!init) _exit(read(gate[0], &(char){0}, 1) != 1 || strcmp(get("/mnt/name"), name));
+	void *own = named(name);
+	CHECK(!pthread_join(companion, &network) && network == own);
+	pid_t second = fork();
+	if (!second) _exit(getpid() != 2);
+	await(second);
+	return own;
+}
+
+// The first thread and another leave for namespaces of their own, as a Go program's do. A third stays.
 static void split(void) {
-	pthread_t thread;
+	pthread_t stays, leaves;
+	void *networks[3];
 	enter(0, 0);
-	CHECK(!pthread_create(&thread, NULL, unshare_network, NULL) && !pthread_join(thread, NULL));
+	CHECK(!pipe(gate) && !pthread_barrier_init(&meeting, NULL, 5) && !pthread_create(&stays, NULL, named, NULL) && !pthread_create(&leaves, NULL, leaving, "second"));
+	networks[0] = leaving("first");
+	CHECK(!pthread_join(stays, networks + 1) && !pthread_join(leaves, networks + 2) && write(gate[1], "12", 2) == 2);
+	for (int i = 0, status; i < 3; i++) CHECK(networks[i] != networks[(i + 1) % 3] && (!i || (wait(&status) > 0 && !status)));
+}
+
+// A parent leaves a child outside, and then makes threads, of which one forks.
+static void left_behind(void) {
+	pthread_t threads[2];
+	CHECK(!pipe(gate));
+	pid_t outside = fork();
+	if (!outside) wait_at_gate(), _exit(strstr(get("/proc/self/uid_map"), " 1\n") != NULL);
+	enter(0, CLONE_NEWNS);
+	CHECK(!pthread_create(threads, NULL, steady, NULL));
 	restore_twice();
+	CHECK(!pthread_create(threads + 1, NULL, forking, NULL));
+	while (kill(outside + 3, 0)) usleep(1000);
+	restore_twice();
+	CHECK(write(gate[1], "123", 3) == 3 && !pthread_join(threads[0], NULL) && !pthread_join(threads[1], NULL));
+	await(outside);
+}
+
+// The pid namespace of its children belongs to the user namespace that it has left.
+static void overtaken(void) {
+	enter(0, CLONE_NEWPID);
+	enter(0, CLONE_NEWNS);
+	restore_twice();
+	pid_t init = fork();
+	if (!init) _exit(getpid() != 1 || !mount("proc", "/proc", "proc", 0, NULL));
+	await(init);
+	restore_twice();
+	FAILS(fork(), ENOMEM);
+}
+
+static void refuses(const char *setting, const char *value) {
+	int fd = open(setting, O_WRONLY);
+	CHECK(fd < 0 || (write(fd, value, strlen(value)) < 0 && !close(fd)));
+	CHECK(*get(setting));
+}
+
+// No cut holds these, and a fresh proc has nothing that covers them.
+static void settings(void) {
+	enter(0, CLONE_NEWNS | CLONE_NEWPID);
+	descend();
+	CHECK(!mount("proc", "/proc", "proc", 0, NULL));
+	checkpoint();
+	refuses("/proc/sys/kernel/shm_rmid_forced", "1");
+	refuses("/proc/sys/kernel/pid_max", "1000");
+	CHECK(!unshare(CLONE_NEWIPC));
+	refuses("/proc/sys/kernel/shm_rmid_forced", "1");
+	refuses("/proc/sys/kernel/shmmax", "4096");
+	refuses("/proc/sys/fs/mqueue/msg_max", "5");
+	checkpoint();
 }
 
 int main(int argc, char **argv) {
 	return run_named((struct test[]){
 		{"users", users}, {"unmapped", unmapped}, {"pids", pids}, {"job", job}, {"ended", ended},
 		{"signals", signals}, {"ipc", ipc}, {"zygote", zygote}, {"shut_out", shut_out}, {"fleeting", fleeting}, {"split", split},
+		{"left_behind", left_behind}, {"overtaken", overtaken}, {"settings", settings},
 	}, argv);
 }
