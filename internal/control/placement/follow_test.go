@@ -45,3 +45,19 @@ func TestFollowersAreEvenStableAndChosenInAFailover(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLossOfAHotActorsFollowerIsUrgent(t *testing.T) {
+	f := newSlotFleet(t, 4)
+	for _, n := range f.nodeList {
+		n.Address = n.Name
+	}
+	a := f.create("")
+	a.Spec.Sooner, a.Phase, a.hot = true, Running, true
+	if f.Followers(); f.FollowerLost() {
+		t.Fatal("a follower that has just been named is lost")
+	}
+	f.nodes[a.Follower].Cordoned = true
+	if !f.FollowerLost() || !f.Followers().Lists()[a.at.node.Address].Urgent || f.FollowerLost() {
+		t.Error("its owner is not told of the next at once, or is told again and again")
+	}
+}

@@ -178,3 +178,20 @@ func TestAnActorInDebtGoesToItsFollowerThoughItsLastCutWasSmall(t *testing.T) {
 		t.Errorf("it was %v old", s.worst)
 	}
 }
+
+func TestARequestThatWaitsForAPromotionHoldsUpNoProvisionalCut(t *testing.T) {
+	w := newWorld(1, reference(budgetRate/10))
+	s := w.addStreamer(fullSize())
+	w.follow(time.Minute, s)
+	held := s.held
+	s.actor.promoting = true
+	w.plan.Ask(s.actor)
+	w.run(30 * time.Second)
+	if s.noteAge(); s.worst > 5*time.Second || s.held != held {
+		t.Errorf("it was %v old, or was committed beside its promotion", s.worst)
+	}
+	w.plan.Promoted(w.now, s.actor, s.behind(Outcome{Failed: true}))
+	if w.run(30 * time.Second); s.held == held {
+		t.Error("the request is never answered")
+	}
+}
