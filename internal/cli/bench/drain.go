@@ -50,9 +50,9 @@ func (t *trial) blackouts(ctx context.Context, name string, displace func(contex
 			turns[i], longest[i], last = report.Turn, max(longest[i], time.Since(last)), time.Now()
 		}
 		t.add(a.Pace, name+" blackout (s)", longest[i].Seconds())
-		ages, _, err := Fleet{t.Client}.restores(ctx, &fleetAgent{Agent: *a}, began)
-		for _, age := range ages {
-			t.add(a.Pace, name+", last cut to thaw (s)", age.Seconds())
+		restores, err := Fleet{t.Client}.restores(ctx, &fleetAgent{Agent: *a}, began)
+		for _, r := range restores {
+			t.add(a.Pace, name+", last cut to thaw (s)", r.age.Seconds())
 		}
 		return err
 	})

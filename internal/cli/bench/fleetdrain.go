@@ -19,11 +19,14 @@ import (
 // askEvery is how often each agent is asked for its turn.
 const askEvery = 4 * time.Second
 
+// restoredOn finds the worker in the event of a restore.
+var restoredOn = regexp.MustCompile(` on (\S+), epoch `)
+
 // cutAge finds, in the event of a restore, how long before its end the actor was stopped.
 var cutAge = regexp.MustCompile(`from a cut (\S+) old`)
 
 // Drain watches the fleet for a calm period, drains the workers all at once with the other filled ones next in line, and has every
-// agent check its state. Each has a connection in use throughout. The agents of a worker in doomed, which the caller kills meanwhile,
+// agent check its state. Each has a connection in use throughout. Those that are on a worker in doomed when the caller kills it
 // are counted apart. It is an error if any other agent loses work or its connection.
 func (f Fleet) Drain(ctx context.Context, workers, doomed []string, calm time.Duration) ([]Figure, error) {
 	return f.disturb(ctx, "drain", workers, doomed, calm, func(others []*fleetAgent) error {
@@ -77,25 +80,32 @@ func (f Fleet) disturb(ctx context.Context, name string, workers, doomed []strin
 		}
 	}
 	err = each(all, fleetWidth, func(a *fleetAgent) error {
-		ages, undone, err := f.restores(ctx, a, began)
-		label, echo := "blackout (s)", echoes.of[a]
-		switch {
-		case undone && slices.Contains(doomed, a.node):
-			label = "killed worker: since the restored cut (s)"
+		restores, err := f.restores(ctx, a, began)
+		var killed, undone bool
+		for _, r := range restores {
+			switch {
+			case slices.Contains(doomed, r.from) && r.undone:
+				killed = true
+				t.add(a.Pace, "killed worker: since the restored cut (s)", r.age.Seconds())
+			case r.undone:
+				undone = true
+			default:
+				t.add(a.Pace, "blackout (s)", r.age.Seconds())
+			}
+		}
+		switch echo := echoes.of[a]; {
+		case killed && !undone:
 		case undone || turns.of[a].lost():
 			err = errors.Join(err, fmt.Errorf("%s was rolled back", a.Name))
 		case echo.err != nil:
 			err = errors.Join(err, fmt.Errorf("%s lost its connection: %w", a.Name, echo.err))
-		case len(ages) > 0:
+		case len(restores) > 0:
 			t.add(a.Pace, "moved: longest wait for an echo (s)", echo.longest.Seconds())
 		default:
 			t.add(a.Pace, "others: longest wait for an echo (s)", echo.longest.Seconds())
 		}
-		for _, age := range ages {
-			t.add(a.Pace, label, age.Seconds())
-		}
 		if slices.Contains(workers, a.node) {
-			t.add(anyPace, "restores of an agent that left", float64(len(ages)))
+			t.add(anyPace, "restores of an agent that left", float64(len(restores)))
 		}
 		return errors.Join(err, a.Check(ctx))
 	})
@@ -103,22 +113,32 @@ func (f Fleet) disturb(ctx context.Context, name string, workers, doomed []strin
 	return t.figures(name), errors.Join(failure, err)
 }
 
-// restores returns the age of the cut at each of an agent's restores since a time, and whether any of them undid work.
-func (f Fleet) restores(ctx context.Context, a *fleetAgent, since time.Time) (ages []time.Duration, undone bool, _ error) {
+// A restore took an agent from a worker, with a cut of some age. It undid work unless it was a move.
+type restore struct {
+	from   string
+	age    time.Duration
+	undone bool
+}
+
+// restores returns an agent's restores since a time.
+func (f Fleet) restores(ctx context.Context, a *fleetAgent, since time.Time) (restores []restore, _ error) {
+	node := a.node
 	err := f.Client.Events(ctx, a.Name, false, func(r *v1.Record) error {
 		if r.Time.AsTime().Before(since) {
 			return nil
 		}
-		undone = undone || bytes.Contains(r.Data, []byte("its last instance ended"))
-		m := cutAge.FindSubmatch(r.Data)
-		if m == nil {
+		if len(restores) > 0 && bytes.Contains(r.Data, []byte("its last instance ended")) { // It follows its restore.
+			restores[len(restores)-1].undone = true
+		}
+		m, on := cutAge.FindSubmatch(r.Data), restoredOn.FindSubmatch(r.Data)
+		if m == nil || on == nil {
 			return nil
 		}
 		age, err := time.ParseDuration(string(m[1]))
-		ages = append(ages, age)
+		restores, node = append(restores, restore{from: node, age: age}), string(on[1])
 		return err
 	})
-	return ages, undone, err
+	return restores, err
 }
 
 // A sighting is an agent's turn at some time.
