@@ -73,6 +73,7 @@ func (t *Tree) RestoreOnDemand(ctx context.Context, state []byte, src page.Sourc
 		d.Ended(nil)
 	}
 	t.hold(p)
+	go t.endHeadStarts()
 	return nil
 }
 

@@ -38,7 +38,9 @@ type Session struct {
 	conduit Conduit
 
 	turn atomic.Uint32 // Which output to read first.
-	late atomic.Int64  // The bytes that ReadOutput has returned since the command ended.
+	// drained is when output was last thrown away, in Unix nanoseconds.
+	drained atomic.Int64
+	late    atomic.Int64 // The bytes that ReadOutput has returned since the command ended.
 
 	ctx    context.Context // Ends at Forget or Close.
 	cancel context.CancelCauseFunc
@@ -108,7 +110,10 @@ func (t *Tree) openSession(index int, record slot) (*Session, error) {
 		s.closeFiles()
 		return nil, fmt.Errorf("open the streams of session %s: %w", s.id, err)
 	}
-	if record.Forgotten {
+	if record.Draining {
+		s.beginDrain(record)
+		return s, nil
+	} else if record.Forgotten {
 		go s.finishForgetting(record)
 		return s, nil
 	}
@@ -227,29 +232,41 @@ func control(f *os.File, op func(fd int) error) error {
 
 // Forget closes the far ends of the command's streams, which hangs up its terminal, and
 // drops its exit code. What still runs stays part of the actor.
-func (s *Session) Forget() error {
+func (s *Session) Forget() error { return s.forget(false) }
+
+// Retire is Forget for a command that has ended. The processes that it has left behind may go on
+// writing to its pipes, and that is thrown away.
+func (s *Session) Retire() error { return s.forget(!s.tty && (isHeld(s.stdout) || isHeld(s.stderr))) }
+
+func (s *Session) forget(drain bool) error {
 	t := s.tree
 	if t.Session(s.id) != s {
 		return nil
 	}
 	err := s.edit(func(init *tracee.Process, record slot) error {
-		record.Forgotten = true // From here on the next worker finishes the work.
+		record.Forgotten, record.Draining = true, drain // From here on the next worker finishes the work.
 		if err := t.writeSlot(s.index, record); err != nil {
 			return err
 		}
-		s.cancel(errForgotten)
 		t.mu.Lock()
 		delete(t.sessions, s.id)
 		t.mu.Unlock()
+		if drain {
+			s.beginDrain(record)
+			return endStreams(init, record.Stdin)
+		}
+		s.cancel(errForgotten)
 		return s.freeSlot(init, record)
 	})
 	if s.ctx.Err() != nil {
 		t.closeStreams(s.closeFiles)
+	} else if drain && s.stdin != nil {
+		t.closeStreams(func() { s.stdin.Close() })
 	}
 	return err
 }
 
-// finishForgetting does what is left of a Forget whose worker was killed.
+// finishForgetting does what is left of a Retire, or of a Forget whose worker was killed.
 func (s *Session) finishForgetting(record slot) {
 	t := s.tree
 	defer t.closeStreams(s.closeFiles)

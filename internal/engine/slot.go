@@ -28,8 +28,10 @@ type slot struct {
 	TTY                   bool
 	// Forgotten says that the session is over, and that its streams have yet to be closed.
 	Forgotten bool `cbor:",omitempty"`
-	_         [6]byte
-	ID        [maxSessionID]byte
+	// Draining says that its outputs are first read until nobody holds them.
+	Draining bool `cbor:",omitempty"`
+	_        [5]byte
+	ID       [maxSessionID]byte
 }
 
 func (s *slot) id() string { return string(bytes.TrimRight(s.ID[:], "\x00")) }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -31,6 +32,8 @@ type Command struct {
 	Files []*os.File
 	// Dir is the working directory, or "" for the root.
 	Dir string
+	// OtherDirs are tried in turn if there is no such directory.
+	OtherDirs []string
 	// TTY gives it a terminal of Rows by Cols for all three streams.
 	TTY        bool
 	Rows, Cols uint16
@@ -40,6 +43,8 @@ type Command struct {
 	User task.User
 	// Expendable makes it and its descendants the first that the kernel kills for memory, whatever their size.
 	Expendable bool
+	// Urgent puts it ahead of the actor's other processes in the queue for processors, for longer than others.
+	Urgent bool
 }
 
 // An ExecError says that a command's directory or program cannot be used.
@@ -63,13 +68,13 @@ func (t *Tree) Spawn(ctx context.Context, id string, c Command) (session *Sessio
 		return nil, errors.New("no command to run")
 	}
 	err = t.inInit(ctx, func(init *tracee.Process) error {
-		index, err := t.freeSlot(id)
+		index, err := t.freeSlot(init, id)
 		if err != nil {
 			return err
 		}
 		record := slot{Stdin: noFD, Stdout: noFD, Stderr: noFD, TTY: c.TTY}
 		copy(record.ID[:], id)
-		if err = launch(init, &record, c); err == nil {
+		if err = t.launch(init, &record, c); err == nil {
 			err = t.writeSlot(index, record)
 		}
 		if err == nil {
@@ -83,7 +88,7 @@ func (t *Tree) Spawn(ctx context.Context, id string, c Command) (session *Sessio
 	return session, err
 }
 
-func (t *Tree) freeSlot(id string) (int, error) {
+func (t *Tree) freeSlot(init *tracee.Process, id string) (int, error) {
 	if t.Session(id) != nil {
 		return 0, fmt.Errorf("session %s exists", id)
 	}
@@ -93,11 +98,11 @@ func (t *Tree) freeSlot(id string) (int, error) {
 			return index, err
 		}
 	}
-	return 0, ErrSessions
+	return t.endQuietestDrain(init, used)
 }
 
 // launch forks the command, loads its program, and notes its pid and streams in record.
-func launch(init *tracee.Process, record *slot, c Command) (err error) {
+func (t *Tree) launch(init *tracee.Process, record *slot, c Command) (err error) {
 	near := []int32{noFD, noFD, noFD} // The command's descriptors 0 to 2.
 	defer func() { err = errors.Join(err, closeIn(init, near)) }()
 	if c.TTY {
@@ -147,14 +152,26 @@ func launch(init *tracee.Process, record *slot, c Command) (err error) {
 	if err := errors.Join(child.Run(calls...), task.DropPrivilege(child, init, c.User)); err != nil {
 		return err
 	}
-	dir := cmp.Or(c.Dir, "/")
-	if _, err := child.Call(unix.SYS_CHDIR, dir); err != nil {
-		return blame("enter", dir, err)
+	if err := enterDir(child, cmp.Or(c.Dir, "/"), c.OtherDirs); err != nil {
+		return err
 	}
+	run := execute
 	if len(c.Files) > 0 {
-		return executeLent(child, c)
+		run = executeLent
 	}
-	return execute(child, c)
+	if err := run(child, c); err != nil {
+		return err
+	}
+	return t.prioritize(child.Tgid, c.Urgent)
+}
+
+func enterDir(child *tracee.Process, dir string, others []string) error {
+	_, err := child.Call(unix.SYS_CHDIR, dir)
+	if (errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR)) &&
+		slices.ContainsFunc(others, func(other string) bool { return enterDir(child, other, nil) == nil }) {
+		return nil
+	}
+	return blame("enter", dir, err)
 }
 
 // executeLent needs the child to have its first three descriptors, and no others.

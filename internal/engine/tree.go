@@ -89,11 +89,14 @@ type Tree struct {
 	hollow   bool             // See LeaveHollow.
 	repeated bool             // See Repeat.
 
+	favored sync.Map // Has the host's id of each session that has a head start.
+
 	turnstile *os.File // Where the programs' own attaches wait for the token, or nil.
 
 	mu       sync.Mutex
 	held     *pause
 	sessions map[string]*Session
+	draining map[*Session]slot             // Those that have been retired, and whose outputs are still read.
 	alarms   map[pidns.HostPID]*time.Timer // By the host's id of the thread.
 }
 
@@ -128,13 +131,14 @@ func Attach(c Config) (*Tree, error) {
 	t := &Tree{
 		config: c, initMem: mem, filters: init.SeccompFilters, tracing: make(chan struct{}, 1),
 		memory: memory.NewTracker(c.Stage, c.Sandbox.Cgroup()), shared: shmem.NewTracker(c.Stage, c.Sandbox), files: fds.NewTracker(c.Sandbox, c.Version),
-		sessions: map[string]*Session{}, alarms: map[pidns.HostPID]*time.Timer{},
+		sessions: map[string]*Session{}, draining: map[*Session]slot{}, alarms: map[pidns.HostPID]*time.Timer{},
 	}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	if err := script.Steps(t.openTurnstile, t.reopenStarts, t.openSessions, t.resumeProcessorLimits); err != nil {
 		return nil, errors.Join(fmt.Errorf("attach to init: %w", err), t.Close())
 	}
 	t.FindAlarms()
+	go t.endHeadStarts()
 	return t, nil
 }
 
@@ -370,6 +374,7 @@ func (t *Tree) inInit(ctx context.Context, f func(init *tracee.Process) error) e
 	if l := t.load.Load(); l != nil {
 		l.Hurry()
 	}
+	_ = setNice(t.config.Sandbox.Pid(), urgentNice) // It only changes who waits. Init keeps that, so it also reaps at once.
 	p, err := t.stop(ctx, t.config.Sandbox.Pid(), alone)
 	if err != nil {
 		return err

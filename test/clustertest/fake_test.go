@@ -563,6 +563,8 @@ func (s *fakeSession) TTY() bool { return false }
 
 func (s *fakeSession) CloseInput() error { return s.change(func() { s.Closed = true }) }
 
+func (s *fakeSession) Retire() error { return s.Forget() }
+
 func (s *fakeSession) Forget() error { return s.change(func() { delete(s.in.state.Sessions, s.Name) }) }
 
 func (s *fakeSession) Resize(rows, cols uint16) error {

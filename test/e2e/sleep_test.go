@@ -98,3 +98,62 @@ func TestAnAttachedReaderDoesNotUndoASuspension(t *testing.T) {
 	c.Run("exec", "a", "--", "touch", "end") // A new call does.
 	must(t, errors.Join(<-ended, <-ended))
 }
+
+func TestAJobKeepsItsActorAwakeAndAServerOrPromptDoesNot(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "2")
+	jobs := map[string]string{
+		"shell":     "while :; do sleep 9; done",
+		"left":      "nohup sh -c 'while :; do sleep 9; done' &",
+		"node":      "node -e 'setInterval(() => {}, 9000)'",
+		"thread":    "python3 -c 'import threading\nwhile True: threading.Event().wait(9)'",
+		"alarm":     "python3 -c 'import signal as s; s.signal(s.SIGALRM, print)\nwhile True: s.alarm(9); s.pause()'",
+		"beside":    "python3 -m http.server & while :; do sleep 9; done",
+		"by-server": `python3 -c 'import os, socket; s = socket.create_server(("", 80)); os.system("while :; do sleep 9; done")'`,
+	}
+	resting := map[string]string{
+		"nothing":  "true",
+		"server":   "nohup python3 -m http.server &",
+		"launched": "node -e 'setInterval(() => {}, 500); require(`http`).createServer().listen(80)'; echo ended",
+		"prompt":   "bash",
+		"ticking":  "node -e 'setInterval(() => {}, 500); process.stdin.resume()'",
+		"tail":     "tail -f /dev/null",
+	}
+	start := func(name, flags, script string) {
+		c.Run("run", "--name", name, "--idle-after", "1s", "--", "sleep", "infinity")
+		c.Run("exec", flags, name, "--", "sh", "-c", script)
+	}
+	epochs := map[string]uint64{}
+	for name, script := range jobs {
+		start(name, "-d", script)
+		c.Run("move", name) // A restored wait looks different.
+		epochs[name] = c.Inspect(name).Epoch
+	}
+	for name, script := range resting {
+		start(name, map[bool]string{true: "-d", false: "-dt"}[name == "server"], script)
+	}
+	for range 2 {
+		for name := range resting {
+			c.Run("exec", name, "--", "true")
+		}
+		for name := range resting {
+			c.Await(name, suspended)
+		}
+	}
+	for name := range jobs {
+		if now := c.Inspect(name); now.State != "running" || now.Epoch != epochs[name] {
+			t.Errorf("got %+v", now)
+		}
+	}
+}
+
+func TestAnActorSleepsThroughALongWaitAndWakesForItsEnd(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "1")
+	c.Run("run", "--name", "a", "--idle-after", "1s", "--", "sh", "-c", "sleep 40; exit 7")
+	a := c.Await("a", func(a localtest.Actor) bool { return a.State == "exited" })
+	if *a.ExitCode != 7 || a.Epoch > 2 { // On a slow machine too little of the wait may be left to fall asleep.
+		t.Errorf("got %+v", a)
+	}
+	t.Logf("it ended in epoch %d", a.Epoch)
+}

@@ -2334,8 +2334,10 @@ func (x *LocateRequest) GetAttached() bool {
 }
 
 type DozeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// If not 0, the actor has a job, for which it must run again so soon.
+	WakeAfterMs   int64 `protobuf:"varint,2,opt,name=wake_after_ms,json=wakeAfterMs,proto3" json:"wake_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2375,6 +2377,13 @@ func (x *DozeRequest) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *DozeRequest) GetWakeAfterMs() int64 {
+	if x != nil {
+		return x.WakeAfterMs
+	}
+	return 0
 }
 
 type DozeResponse struct {
@@ -3096,9 +3105,10 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\apending\x18\x03 \x01(\bR\apending\x12\x16\n" +
 	"\x06reader\x18\x04 \x01(\bR\x06reader\x12\x1c\n" +
 	"\timpatient\x18\x05 \x01(\bR\timpatient\x12\x1a\n" +
-	"\battached\x18\x06 \x01(\bR\battached\"\x1d\n" +
+	"\battached\x18\x06 \x01(\bR\battached\"A\n" +
 	"\vDozeRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\"\n" +
+	"\rwake_after_ms\x18\x02 \x01(\x03R\vwakeAfterMs\"\x0e\n" +
 	"\fDozeResponse\"'\n" +
 	"\x11AdmitLabelRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +

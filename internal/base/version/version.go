@@ -32,6 +32,9 @@ const Provisional Version = 5
 // Encrypted is the first version in which an actor may have keys.
 const Encrypted Version = 5
 
+// Controls is the first version in which an actor can be restarted, be given other limits, and be woken for a timer.
+const Controls Version = 5
+
 // Of returns the version of a node that has reported n. Those of [Oldest] report none, or a lower number.
 func Of(n uint32) Version { return max(Version(n), Oldest) }
 

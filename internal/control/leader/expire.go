@@ -36,6 +36,9 @@ func (l *lifetimes) note(r placement.Record) {
 	if !r.Spec.Expires.IsZero() && r.Phase != placement.Removing && r.Phase != placement.Removed {
 		at = time.Since(l.start) + time.Until(r.Spec.Expires) - l.ahead
 	}
+	if wake := wakeTime(r); !wake.IsZero() {
+		at = min(at, time.Since(l.start)+time.Until(wake)-l.ahead)
+	}
 	if r.Updating != 0 && r.Phase != placement.Removing && r.Phase != placement.Removed {
 		// An update may land without an answer. Only the head then tells when the actor expires.
 		at = min(at, time.Since(l.start)+storeTimeout)
@@ -43,7 +46,7 @@ func (l *lifetimes) note(r placement.Record) {
 	l.due.Set(r.ID, at)
 }
 
-// A reaper removes the actors whose lifetimes are over.
+// A reaper removes the actors whose lifetimes are over, and wakes those whose jobs are due.
 type reaper struct{ t *Term }
 
 func (rp reaper) run() {
@@ -76,13 +79,16 @@ func (rp reaper) expire(id string) {
 	h, err := rp.t.Heads.Get(ctx, id)
 	ahead, _, _ := rp.t.Clocks.skews()
 	rp.t.do(func(now time.Duration) {
-		_, exists := rp.t.sched.View(now, id)
+		v, exists := rp.t.sched.View(now, id)
 		switch {
 		case !exists || h.State == heads.Removed:
 		case err != nil:
 			rp.t.lifetimes.due.Set(id, now+storeTimeout)
 		case h.Spec.Expires.IsZero() || time.Now().Add(ahead).Before(h.Spec.Expires):
 			rp.t.sched.Respec(id, h.Spec)
+			if wake := wakeTime(v.Record); !wake.IsZero() && !v.Busy && !time.Now().Add(ahead).Before(wake) {
+				rp.t.sched.Resume(id)
+			}
 		default:
 			slog.Info("lifetime is over", "actor", h.Spec.Name)
 			rp.t.sched.Remove(id)

@@ -2,12 +2,15 @@ package leader
 
 import (
 	"context"
+	"time"
 
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/caller"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
 // asleep reports whether an actor is suspended until somebody wants it.
@@ -34,11 +37,51 @@ func (rs Routes) Doze(ctx context.Context, req *connect.Request[v1.DozeRequest])
 	if err := rs.t.Informed(ctx); err != nil {
 		return nil, err
 	}
-	err := rs.t.Request(ctx, req.Msg.Id, func(_ Tx, v placement.View) (*placement.Request, error) {
-		if v.Phase != placement.Running || v.State != placement.StateRunning || v.Node != caller.Of(ctx).Node || v.Spec.IdleAfter == 0 {
+	mayDoze := func(v placement.View) bool {
+		return v.Phase == placement.Running && v.State == placement.StateRunning && v.Node == caller.Of(ctx).Node && v.Spec.IdleAfter > 0
+	}
+	v, _ := rs.t.Actor(req.Msg.Id)
+	if !mayDoze(v) {
+		return connect.NewResponse(&v1.DozeResponse{}), nil
+	}
+	if at := rs.t.Expiry(time.Duration(req.Msg.WakeAfterMs) * time.Millisecond); !at.Equal(v.Spec.WakeAt) {
+		if err := rs.t.setWake(ctx, v.ID, at); err != nil {
+			return nil, err
+		}
+	}
+	err := rs.t.Request(ctx, v.ID, func(_ Tx, v placement.View) (*placement.Request, error) {
+		if !mayDoze(v) {
 			return nil, nil
 		}
 		return rs.t.sched.Doze(v.ID), nil
 	})
 	return connect.NewResponse(&v1.DozeResponse{}), err
+}
+
+// setWake stores when an actor that is about to fall asleep must run again. In its head, that outlives the index.
+func (t *Term) setWake(ctx context.Context, id string, at time.Time) error {
+	end, err := t.Heads.Take(ctx, id)
+	if err != nil {
+		return err
+	}
+	defer end()
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	h, err := t.config.Repo.Heads.Respec(ctx, id, func(h heads.Head) (spec.Actor, error) {
+		a := t.Heads.Spec(h)
+		a.WakeAt = at
+		return a, nil
+	})
+	if err == nil {
+		t.Update(func(tx Tx) { tx.Respec(id, h.Spec) })
+	}
+	return err
+}
+
+// wakeTime returns when an actor that has fallen asleep is to be woken, or zero.
+func wakeTime(r placement.Record) time.Time {
+	if r.Phase != placement.Suspended || r.Paused {
+		return time.Time{}
+	}
+	return r.Spec.WakeAt
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -42,6 +43,7 @@ func (svc createService) forkOnce(ctx context.Context, try *request.Attempt, req
 	}
 	actor := parent.Spec
 	actor.Name, actor.Shared, actor.Labels = req.NewName, false, map[string]string{}
+	actor.WakeAt = time.Time{}
 	maps.Copy(actor.Labels, parent.Spec.Labels)
 	maps.Copy(actor.Labels, req.Labels)
 	if req.Lifetime != nil {

@@ -233,8 +233,14 @@ func Monotonic() time.Duration {
 
 // SleepingCall returns the call that the thread sleeps in, and its first arguments.
 func SleepingCall(tid pidns.HostPID) (nr uint32, arg [4]uint64, ok bool) {
+	nr, all, ok := WholeSleepingCall(tid)
+	return nr, [4]uint64(all[:]), ok
+}
+
+// WholeSleepingCall is [SleepingCall] with all the arguments.
+func WholeSleepingCall(tid pidns.HostPID) (nr uint32, arg [6]uint64, ok bool) {
 	b, _ := ReadFile(Path(tid, "syscall"))
-	_, err := fmt.Sscan(string(b), &nr, &arg[0], &arg[1], &arg[2], &arg[3])
+	_, err := fmt.Sscan(string(b), &nr, &arg[0], &arg[1], &arg[2], &arg[3], &arg[4], &arg[5])
 	return nr, arg, err == nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -39,19 +40,42 @@ func Below(name string) (Paths, error) {
 
 // ForActor is like Below, for a group that competes for processors as one.
 func ForActor(name string) (Paths, error) {
-	self, err := procfs.Self()
-	if err != nil {
-		return Paths{}, err
-	}
-	groups, err := self.Cgroups()
-	if err != nil {
-		return Paths{}, err
-	}
-	mounts, err := self.MountInfo()
+	groups, mounts, err := readOwn()
 	if err != nil {
 		return Paths{}, err
 	}
 	return below(name, groups, mounts)
+}
+
+func readOwn() ([]procfs.Cgroup, []*procfs.MountInfo, error) {
+	self, err := procfs.Self()
+	if err != nil {
+		return nil, nil, err
+	}
+	groups, groupsErr := self.Cgroups()
+	mounts, err := self.MountInfo()
+	return groups, mounts, errors.Join(groupsErr, err)
+}
+
+// callersLegacyDir is [ownDir] for version 1 hierarchies, in which the caller stays where it began.
+var callersLegacyDir = sync.OnceValue(func() func(controller string) string {
+	groups, mounts, _ := readOwn() // ForActor has reported a failure.
+	return func(controller string) string { return ownDir(controller, groups, mounts) }
+})
+
+// LegacyDirs returns where the group's processes are in the version 1 hierarchy of each controller that has one.
+// In one that the group does not use, that is the caller's own directory.
+func (p Paths) LegacyDirs(controllers []string) map[string]string {
+	dirs := map[string]string{}
+	for _, name := range controllers {
+		own := callersLegacyDir()(name)
+		if i := slices.IndexFunc(p.Legacy(), func(dir string) bool { return filepath.Dir(dir) == own }); i >= 0 {
+			dirs[name] = p.Legacy()[i]
+		} else if own != "" {
+			dirs[name] = own
+		}
+	}
+	return dirs
 }
 
 func below(name string, groups []procfs.Cgroup, mounts []*procfs.MountInfo) (Paths, error) {

@@ -23,9 +23,30 @@ func coverKernelFiles() error {
 	return errors.Join(err, makeReadOnly("/proc/sys/kernel/shm_rmid_forced"), makeReadOnly("/proc/sys/kernel/pid_max"))
 }
 
-func makeReadOnly(path string) error {
+// showCgroup fills /sys/fs/cgroup. Runtimes read limits there only if the list of mounts has the kernel's file system at that place.
+// The limits that they read are those of package share, since a cut raises the real ones for a moment. See journal/own-share.md.
+func showCgroup(p plan) error {
+	const top, shown = "/sys/fs/cgroup", ShareDir + "/" + share.CgroupDir
+	if unix.Access(newRoot+"/run/stet/"+shown, unix.F_OK) != nil {
+		return nil //nolint:nilerr // The sandbox has no limits to show.
+	}
+	if group := p.Paths; group.Memory == group.Unified {
+		return errors.Join(bindReadOnly(group.Unified, top), cover(shown+"/memory.max", top+"/memory.max"), cover(shown+"/cpu.max", top+"/cpu.max"))
+	}
+	err := cover(shown, top)
+	for _, name := range share.Controllers {
+		if dir := p.LegacyDirs[name]; dir != "" {
+			err = errors.Join(err, bindReadOnly(dir, top+"/"+name))
+		}
+	}
+	return errors.Join(err, cover(shown, top)) // Some of those are the worker's, so all go out of reach.
+}
+
+func makeReadOnly(path string) error { return bindReadOnly(newRoot+path, path) }
+
+func bindReadOnly(source, path string) error {
 	const flags = unix.MS_BIND | unix.MS_REMOUNT | unix.MS_RDONLY | unix.MS_NOSUID | unix.MS_NODEV | unix.MS_NOEXEC
-	if err := mountAt(newRoot+path, newRoot+path, "", unix.MS_BIND, ""); err != nil {
+	if err := mountAt(source, newRoot+path, "", unix.MS_BIND, ""); err != nil {
 		return err
 	}
 	return mountAt("", newRoot+path, "", flags, "")

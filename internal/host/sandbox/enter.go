@@ -25,7 +25,7 @@ func enter(p plan) error {
 		{"reset priority", priority.Reset},
 		{"join cgroups", func() error { return joinCgroups(len(p.Paths.Legacy())) }},
 		{"become root", becomeRoot},
-		{"change root", func() error { return changeRoot(devices) }},
+		{"change root", func() error { return changeRoot(devices, p) }},
 		{"set host name", func() error { return unix.Sethostname([]byte(p.Hostname)) }},
 		{"bring up loopback", func() error { return SetLoopback(true) }},
 		// A connection that the worker opens then keeps its mark on the accepting side,
@@ -72,7 +72,7 @@ func becomeRoot() error {
 
 // changeRoot copies the builder's mounts, which locks them and their flags, adds
 // those that belong to this process's namespaces, and drops all others.
-func changeRoot(devices devnum.Lock) error {
+func changeRoot(devices devnum.Lock, p plan) error {
 	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
 		return err
 	}
@@ -82,7 +82,7 @@ func changeRoot(devices devnum.Lock) error {
 	if err := devices.Guard(mountKernelDirs); err != nil {
 		return err
 	}
-	if err := errors.Join(coverKernelFiles(), unix.Chdir(newRoot)); err != nil {
+	if err := errors.Join(coverKernelFiles(), showCgroup(p), unix.Chdir(newRoot)); err != nil {
 		return err
 	}
 	if err := unix.PivotRoot(".", "."); err != nil {

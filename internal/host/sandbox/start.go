@@ -25,6 +25,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/host/cgroup"
 	"github.com/stet-run/stet/internal/host/devnum"
+	"github.com/stet-run/stet/internal/host/share"
 	"github.com/stet-run/stet/internal/host/volume"
 )
 
@@ -77,7 +78,9 @@ type plan struct {
 	HostID  int
 	Offsets clocks
 	Paths   cgroup.Paths
-	Origins map[string]origins // by system directory
+	// LegacyDirs has its directory for each of [share.Controllers] that is of version 1.
+	LegacyDirs map[string]string
+	Origins    map[string]origins // by system directory
 }
 
 // built is the builder's answer.
@@ -201,6 +204,7 @@ func start(ctx context.Context, c Config, mayRecopy bool, successors map[uint64]
 	st.Offsets = ahead.add(st.OwnOffsets)
 
 	p.HostID, p.Offsets, p.Paths = st.HostID, st.Offsets, st.Cgroup
+	p.LegacyDirs = st.Cgroup.LegacyDirs(share.Controllers)
 	b, err := runBuilderWithRoom(ctx, p)
 	if err != nil {
 		return nil, err

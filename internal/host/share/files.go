@@ -1,5 +1,5 @@
 // Package share shows an actor its own limits where programs look for the size of their machine:
-// in /proc/meminfo, in the lists of processors, and in the processors that it may run on.
+// in /proc/meminfo, in /sys/fs/cgroup, in the lists of processors, and in the processors that it may run on.
 // See journal/own-share.md.
 package share
 
@@ -7,9 +7,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -28,31 +31,74 @@ func (l Limits) processors(host int) int {
 	return min(int(math.Ceil(l.CPUs)), host)
 }
 
-// Covers has the kernel's file for each that [Table.Write] may make.
-var Covers = map[string]string{"meminfo": "/proc/meminfo", "cpuinfo": "/proc/cpuinfo", "online": "/sys/devices/system/cpu/online"}
+// Covers has the kernel's file for each that [Table.Write] may make outside [CgroupDir].
+var Covers = map[string]string{"meminfo": "/proc/meminfo", "cpuinfo": "/proc/cpuinfo", "stat": "/proc/stat", "online": "/sys/devices/system/cpu/online"}
+
+// CgroupDir stands for /sys/fs/cgroup. It has the files of both versions, since an actor moves between hosts of either.
+const CgroupDir = "cgroup"
+
+// Controllers are the directories in CgroupDir. Java takes no limit from version 1 unless it finds a mount for each.
+var Controllers = []string{"memory", "cpu", "cpuacct", "cpuset"}
+
+// files has contents by name.
+type files map[string][]byte
+
+func line(words ...any) []byte { return fmt.Appendln(nil, words...) }
 
 // Write makes dir hold the files of an actor that is about to start.
 func (t *Table) Write(dir string, l Limits) error {
-	files := map[string][]byte{}
-	if l.Memory > 0 {
-		files["meminfo"] = meminfo(l.Memory, usage{})
+	all := t.limitFiles(l)
+	maps.Copy(all, usageFiles(l, usage{}))
+	if n := l.processors(len(t.cpus)); n < len(t.cpus) { // Others keep the kernel's, which counts without steps.
+		all["stat"] = stat(n, 0, time.Now())
 	}
-	if n := l.processors(len(t.cpus)); n < len(t.cpus) {
-		all, err := t.cpuinfo()
-		if err != nil {
-			return err
-		}
-		files["cpuinfo"] = bytes.Join(bytes.SplitAfter(all, []byte("\n\n"))[:n], nil)
-		if files["online"] = []byte("0\n"); n > 1 {
-			files["online"] = fmt.Appendf(nil, "0-%d\n", n-1)
-		}
+	errs := []error{os.RemoveAll(dir)}
+	dirs := []string{dir, filepath.Join(dir, CgroupDir)}
+	for _, name := range Controllers {
+		dirs = append(dirs, filepath.Join(dir, CgroupDir, name))
 	}
-	errs := []error{os.RemoveAll(dir), os.Mkdir(dir, 0o700), os.Chmod(dir, 0o755)}
-	for name, content := range files {
+	for _, dir := range dirs {
+		errs = append(errs, os.Mkdir(dir, 0o700), os.Chmod(dir, 0o755))
+	}
+	for name, content := range all {
 		path := filepath.Join(dir, name)
 		errs = append(errs, os.WriteFile(path, content, 0o600), os.Chmod(path, 0o444))
 	}
 	return errors.Join(errs...)
+}
+
+// limitFiles are those that change only with the limits.
+func (t *Table) limitFiles(l Limits) files {
+	const period, noLimit = 100_000, math.MaxInt64 &^ 4095
+	f := files{
+		"cpuinfo": t.cpuinfo, "online": t.online,
+		"cgroup/cpu.max": line("max", period), "cgroup/cpu/cpu.cfs_quota_us": line(-1),
+		"cgroup/cpu/cpu.cfs_period_us": line(period), "cgroup/cpu/cpu.shares": line(1024),
+	}
+	if quota := int(math.Round(l.CPUs * period)); quota > 0 {
+		f["cgroup/cpu.max"], f["cgroup/cpu/cpu.cfs_quota_us"] = line(quota, period), line(quota)
+	}
+	if n := l.processors(len(t.cpus)); n < len(t.cpus) {
+		f["cpuinfo"] = bytes.Join(bytes.SplitAfter(t.cpuinfo, []byte("\n\n"))[:n], nil)
+		if f["online"] = line(0); n > 1 {
+			f["online"] = fmt.Appendf(nil, "0-%d\n", n-1)
+		}
+	}
+	if l.Memory > 0 {
+		f["cgroup/memory.max"], f["cgroup/memory/memory.limit_in_bytes"] = line(l.Memory), line(l.Memory)
+		// Node takes no limit without these.
+		f["cgroup/memory.high"], f["cgroup/memory/memory.soft_limit_in_bytes"] = line("max"), line(noLimit)
+	}
+	return f
+}
+
+// usageFiles are those that change as the actor runs.
+func usageFiles(l Limits, u usage) files {
+	if l.Memory == 0 {
+		return nil
+	}
+	used := line(min(u.all, l.Memory))
+	return files{"meminfo": meminfo(l.Memory, u), "cgroup/memory.current": used, "cgroup/memory/memory.usage_in_bytes": used}
 }
 
 // usage is the bytes that are charged to an actor in all, and those of them that are its private and shared memory.
@@ -65,7 +111,7 @@ func meminfo(limit int64, u usage) (text []byte) {
 	shared := min(u.shared, limit-private)
 	all := min(max(u.all, private+shared), limit)
 	width := max(8, len(fmt.Sprint(limit>>10)))
-	for _, line := range []struct {
+	for _, entry := range []struct {
 		name  string
 		bytes int64
 	}{
@@ -74,15 +120,29 @@ func meminfo(limit int64, u usage) (text []byte) {
 		{"SwapTotal", 0}, {"SwapFree", 0}, {"AnonPages", private}, {"Shmem", shared}, {"Slab", 0}, {"SReclaimable", 0},
 		{"CommitLimit", limit}, {"Committed_AS", private + shared},
 	} {
-		text = fmt.Appendf(text, "%-16s%*d kB\n", line.name+":", width, line.bytes>>10)
+		text = fmt.Appendf(text, "%-16s%*d kB\n", entry.name+":", width, entry.bytes>>10)
 	}
 	return text
+}
+
+// stat is /proc/stat for so many processors, by whose lines Node counts them. They share the time used evenly.
+func stat(processors int, used time.Duration, boot time.Time) []byte {
+	const tick = 10 * time.Millisecond
+	n := int64(processors)
+	busy := int64(used/tick) / n
+	idle := max(0, int64(time.Since(boot)/tick)-busy)
+	text := fmt.Appendf(nil, "cpu  %d 0 0 %d 0 0 0 0 0 0\n", n*busy, n*idle)
+	for cpu := range processors {
+		text = fmt.Appendf(text, "cpu%d %d 0 0 %d 0 0 0 0 0 0\n", cpu, busy, idle)
+	}
+	return fmt.Appendf(text, "intr 0\nctxt 0\nbtime %d\nprocesses 0\nprocs_running 1\nprocs_blocked 0\nsoftirq 0 0 0 0 0 0 0 0 0 0 0\n", boot.Unix())
 }
 
 // A liveFile is one that the actor has mounted, and that is written over while it runs.
 type liveFile struct {
 	path string
 	file *os.File
+	size int // of what was last written
 }
 
 // overwrite leaves the file in place, and never short. It fails while the actor has a lease on it,
@@ -93,6 +153,21 @@ func (f *liveFile) overwrite(content []byte) (err error) {
 			return err
 		}
 	}
-	_, err = f.file.WriteAt(content, 0)
+	if f.size == 0 {
+		info, err := f.file.Stat()
+		if err != nil {
+			return err
+		}
+		f.size = int(info.Size())
+	}
+	// Until the file is cut to its length, a reader finds empty lines behind the content.
+	excess := max(0, f.size-len(content))
+	f.size = 0
+	if _, err = f.file.WriteAt(slices.Concat(content, bytes.Repeat(line(), excess)), 0); err == nil && excess > 0 {
+		err = f.file.Truncate(int64(len(content)))
+	}
+	if err == nil {
+		f.size = len(content)
+	}
 	return err
 }

@@ -44,7 +44,7 @@ func freeTerminals() int {
 }
 
 // limitTerminals holds the actor to its share. It keeps those that it has.
-func (m *member) limitTerminals(free, actors int) error {
+func (m *Member) limitTerminals(free, actors int) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.gone || m.Terminals == nil {

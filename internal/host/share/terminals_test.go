@@ -38,7 +38,7 @@ func TestAnActorGetsNoMoreTerminalsThanItsShare(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer func() { _ = unix.Unmount(dir, unix.MNT_DETACH) }()
-	m := &member{Actor: Actor{HostID: 7000, Terminals: func() (*os.File, error) { return os.Open(dir) }}}
+	m := &Member{Actor: Actor{HostID: 7000, Terminals: func() (*os.File, error) { return os.Open(dir) }}}
 	for _, step := range []struct{ free, want int }{{9, 3}, {0, 0}, {12, 2}} {
 		if err := m.limitTerminals(step.free, 1); err != nil {
 			t.Fatal(err)

@@ -19,6 +19,9 @@ type Activity struct {
 	Packets uint64
 	// Connected says that it has a TCP connection to the outside, and so may be waiting for an answer.
 	Connected bool
+	// HasJob says that one of its processes will go on by itself, and NextJob how soon.
+	HasJob  bool
+	NextJob time.Duration
 }
 
 // Activity costs the kernel a walk of the host's TCP table.
@@ -26,7 +29,9 @@ func (in *parts) Activity() (a Activity, err error) {
 	if a.CPUTime, err = in.sandbox.Cgroup().CPUTime(); err != nil {
 		return a, err
 	}
-	err = in.sandbox.InProc(a.readNetwork)
+	if err = in.sandbox.InProc(a.readNetwork); err == nil && !a.Connected {
+		a.NextJob, a.HasJob, err = in.tree.NextJob(in.tree.Session(mainSession))
+	}
 	return a, err
 }
 

@@ -43,7 +43,7 @@ func (in builder) build(ctx context.Context, plan life.Plan, saved *packstore.Ge
 			return fmt.Errorf("generation %d needs a host with %s", from.Generation, strings.Join(missing, ", "))
 		}
 		in.updateStatus(func(s *Status) { s.Needs = lastingNeeds(needs.CPU) })
-		if plan.Why == life.Recovery {
+		if sleptThroughJob := plan.Why == life.Resume && !actor.WakeAt.IsZero() && plan.Head.RollbackID == 0; sleptThroughJob || plan.Why == life.Recovery {
 			needs = needs.Later()
 		}
 		disk.Revive, disk.Device, disk.Older = needs.Revive, needs.Devices.Root, olderCopy(plan)

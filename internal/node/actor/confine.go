@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -32,8 +33,10 @@ func (in *parts) confine() error {
 			return err
 		}
 	}
-	err := in.host.shares.Add(in.ctx, share.Actor{
+	_, uptime := in.sandbox.Clocks()
+	_, err := in.host.shares.Add(in.ctx, share.Actor{
 		Limits: in.limits(), Dir: in.shareDir(), Group: in.sandbox.Cgroup(), Init: int(in.sandbox.Pid()), HostID: in.sandbox.HostID(),
+		Written: in.record.Started.IsZero(), Boot: time.Now().Add(-uptime),
 		Terminals: func() (*os.File, error) { return in.sandbox.Open("/dev/pts", os.O_RDONLY|unix.O_DIRECTORY) },
 	})
 	if err != nil || s.CPUs == 0 {

@@ -40,6 +40,9 @@ func (in *parts) complete(s command.Spec) (engine.Command, error) {
 		}
 		cmd.User, home = task.User{UID: u.UID, GID: u.GID, Groups: u.Groups}, u.Home
 	}
+	if s.Dir == "" && s.ID != "" { // As after a login. Otherwise no plain command could make the directory again.
+		cmd.OtherDirs = []string{home, "/"}
+	}
 	defaults := []string{"PATH=" + usualPath, "HOME=" + home, "HOSTNAME=" + spec.Bare(in.record.Spec.Name)}
 	if cmd.TTY {
 		defaults = append(defaults, "TERM=xterm")

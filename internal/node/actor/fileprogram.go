@@ -48,7 +48,7 @@ func (h *Host) asFileCall(cmd *engine.Command) error {
 	if err != nil {
 		return &engine.ExecError{Op: "run", Path: fileop.Path, Err: unix.ENOENT}
 	}
-	cmd.Files = executable
+	cmd.Files, cmd.Urgent, cmd.OtherDirs = executable, true, nil // A relative path must not come to mean another file.
 	cmd.Args, cmd.Env = executable.Command(cmd.Args, cmd.Env)
 	return nil
 }

@@ -53,6 +53,7 @@ type Process interface {
 	SignalGroup(sig syscall.Signal, note func(sent bool) error) error
 	Wait(ctx context.Context) (int, error)
 	Forget() error
+	Retire() error
 }
 
 // Info is what never changes about a command.

@@ -36,6 +36,7 @@ func (*script) Resize(_, _ uint16) error                           { return nil 
 func (*script) SignalGroup(syscall.Signal, func(bool) error) error { return nil }
 func (*script) Wait(context.Context) (int, error)                  { return 3, nil }
 func (*script) Through(engine.Conduit)                             {}
+func (*script) Retire() error                                      { return nil }
 func (*script) Forget() error                                      { return nil }
 
 func (s *script) WriteInputNoting(_ context.Context, p []byte, wrote func(int)) (int, error) {

@@ -369,6 +369,10 @@ func (s *Set) removeLocked(c *Command, signals ...syscall.Signal) error {
 	if err := c.awaitThaw(); err != nil {
 		return err
 	}
+	release := Process.Forget
+	if _, exit := c.Status(); exit != nil {
+		release = Process.Retire
+	}
 	for _, sig := range signals {
 		if err := c.Signal(sig); err != nil {
 			return err
@@ -376,7 +380,7 @@ func (s *Set) removeLocked(c *Command, signals ...syscall.Signal) error {
 	}
 	c.cancel(ErrRemoved)
 	if c.process != nil {
-		if err := c.process.Forget(); err != nil {
+		if err := release(c.process); err != nil {
 			return err
 		}
 	}
@@ -399,7 +403,7 @@ func (c *Command) awaitThaw() error {
 // retire frees the process of a command that has ended, and the oldest such commands beyond the limits.
 // Those whose owner has had the exit code in the foreground go first.
 func (s *Set) retire(ended *Command) {
-	_ = ended.process.Forget() // It fails only as the instance ends, and the next one tries again.
+	_ = ended.process.Retire() // It fails only as the instance ends, and the next one tries again.
 	var read, unread []*Command
 	var size int64
 	spared := s.awaited()

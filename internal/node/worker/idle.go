@@ -5,12 +5,14 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/node/actor"
 )
 
@@ -20,6 +22,8 @@ const (
 	idleShare, idleSlack = 50, 20 * time.Millisecond
 	// idleLooks is how often an actor is looked at in its idle time.
 	idleLooks = 4
+	// A job's wait is spent asleep if it lasts napFactor idle times, or longNap. The actor is woken wakeAhead before its end.
+	napFactor, longNap, wakeAhead = 30, 10 * time.Minute, 5 * time.Second
 )
 
 var errNotIdle = errors.New("the actor is not idle")
@@ -37,6 +41,8 @@ type idleness struct {
 	mu    sync.Mutex
 	since time.Time
 	first sign
+	// wakeable says that the leader can wake the actor for a timer.
+	wakeable atomic.Bool
 }
 
 // observe reports whether, by s, the actor has been idle for at least d.
@@ -53,22 +59,36 @@ func (i *idleness) observe(now time.Time, s sign, d time.Duration) bool {
 	return idle >= d
 }
 
-func (r *running) idle() bool {
+// look reports whether the instance has been idle for long enough, and what it has done.
+func (r *running) look() (_ actor.Activity, idle bool) {
 	activity, err := r.Activity()
 	if err != nil && r.live() {
 		slog.Warn("cannot tell whether an actor is idle", "actor", r.ID(), "error", err)
 	}
-	s := sign{activity, r.writes.Load(), err != nil || r.inUse() || !r.live()}
-	return r.idleness.observe(time.Now(), s, r.Spec().IdleAfter)
+	after := r.Spec().IdleAfter
+	working := activity.HasJob && (activity.NextJob < min(napFactor*min(after, longNap), longNap) || !r.idleness.wakeable.Load())
+	s := sign{activity, r.writes.Load(), err != nil || working || r.inUse() || !r.live()}
+	return activity, r.idleness.observe(time.Now(), s, after)
+}
+
+func (r *running) idle() bool {
+	_, idle := r.look()
+	return idle
 }
 
 // doze asks the leader to suspend the instance whenever it has been idle for long enough.
 func (w *worker) doze(r *running) {
 	after := r.Spec().IdleAfter
 	for wait := time.Duration(0); after > 0 && timers.Sleep(r.ctx, wait) == nil; {
-		if wait = after / idleLooks; r.idle() {
+		r.idleness.wakeable.Store(w.cluster.Load() >= version.Controls)
+		activity, idle := r.look()
+		if wait = after / idleLooks; idle {
+			req := &v1.DozeRequest{Id: r.ID()}
+			if activity.HasJob {
+				req.WakeAfterMs = (activity.NextJob - wakeAhead).Milliseconds()
+			}
 			ctx, cancel := context.WithTimeout(w.ctx, transferTimeout(r.Status().Memory))
-			_, err := w.control.Doze(ctx, connect.NewRequest(&v1.DozeRequest{Id: r.ID()}))
+			_, err := w.control.Doze(ctx, connect.NewRequest(req))
 			cancel()
 			if err != nil {
 				wait = max(after, 5*time.Second)

@@ -1,0 +1,93 @@
+package engine
+
+import (
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
+)
+
+// Among many busy threads a command would get one share of its actor's processors. So it begins with a higher
+// priority, which counts only within the actor. See journal/bugs/saturated-actor.md.
+
+const (
+	// urgentNice gives a thread the weight of 87 ordinary ones. No program can give itself a value below 0.
+	urgentNice = -20
+	// A command keeps that for headStart, and an urgent one for urgentHeadStart.
+	headStart, urgentHeadStart = time.Second, time.Minute
+)
+
+// usualNice is what package sandbox gives init.
+var usualNice = sync.OnceValue(func() int { return max(0, niceOf(pidns.HostPID(os.Getpid()))) })
+
+// niceOf returns 0 for a thread that is gone.
+func niceOf(tid pidns.HostPID) int {
+	level, err := unix.Getpriority(unix.PRIO_PROCESS, int(tid))
+	if err != nil {
+		return 0
+	}
+	return 20 - level
+}
+
+func setNice(tid pidns.HostPID, nice int) error {
+	return os.NewSyscallError("setpriority", unix.Setpriority(unix.PRIO_PROCESS, int(tid), nice))
+}
+
+// prioritize decides how long a new session keeps the priority that its leader has from init.
+func (t *Tree) prioritize(leader pidns.HostPID, urgent bool) error {
+	if !t.saturated() {
+		return setNice(leader, usualNice())
+	}
+	length := headStart
+	if urgent {
+		length = urgentHeadStart
+	}
+	t.favored.Store(int(leader), true)
+	time.AfterFunc(length, func() {
+		t.favored.Delete(int(leader))
+		t.endHeadStarts()
+	})
+	return nil
+}
+
+// saturated reports whether over two threads want each of the actor's processors, as far as a sample shows.
+func (t *Tree) saturated() bool {
+	const sample = 64
+	var cpus unix.CPUSet
+	tids, _ := t.config.Sandbox.Cgroup().Threads() // An actor that is gone has none.
+	if unix.SchedGetaffinity(int(t.config.Sandbox.Pid()), &cpus) != nil || len(tids) <= 2*cpus.Count() {
+		return false
+	}
+	stride, runnable := 1+len(tids)/sample, 0
+	for i := 0; i < len(tids); i += stride {
+		if stat, err := hostproc.ReadStat(tids[i]); err == nil && stat.State == 'R' {
+			runnable += stride
+		}
+	}
+	return runnable > 2*cpus.Count()
+}
+
+// endHeadStarts takes the priority from all but init and the favored sessions. It looks again for threads that were being made meanwhile.
+func (t *Tree) endHeadStarts() {
+	for again := true; again && t.ctx.Err() == nil; {
+		tids, _ := t.config.Sandbox.Cgroup().Threads() // As above.
+		again = false
+		for _, tid := range tids {
+			nice := niceOf(tid)
+			if nice >= 0 || tid == t.config.Sandbox.Pid() {
+				continue
+			}
+			session, _ := unix.Getsid(int(tid)) // The next call then fails too.
+			if _, favored := t.favored.Load(session); !favored {
+				again = setNice(tid, nice-urgentNice+usualNice()) == nil || again
+			}
+		}
+		if again {
+			time.Sleep(headStart / 10) // A fork that had begun with the old value may be waiting for a processor.
+		}
+	}
+}
