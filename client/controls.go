@@ -8,13 +8,19 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 )
 
-// Update publishes more ports of an actor, gives it a new lifetime, or shares it.
+// Update publishes more ports of an actor, gives it other limits, labels or a new lifetime, or shares it.
 func (c *Client) Update(ctx context.Context, req *v1.UpdateRequest) (*v1.Actor, error) {
 	res, err := call(ctx, c, c.api.Update, req)
 	return res.GetActor(), err
 }
 
-// ForkWith is [Client.Fork] with all the options.
+// Restart starts an actor's program afresh on its files, or another if there are args, and returns once that runs.
+func (c *Client) Restart(ctx context.Context, name string, args ...string) (*v1.Actor, error) {
+	res, err := call(ctx, c, c.api.Restart, &v1.RestartRequest{Name: name, Args: args})
+	return res.GetActor(), err
+}
+
+// ForkWith is [Client.Fork] with all the options, such as a template to start from.
 func (c *Client) ForkWith(ctx context.Context, req *v1.ForkRequest) (*v1.Actor, error) {
 	res, err := call(ctx, c, c.api.Fork, req)
 	return res.GetActor(), err

@@ -15,6 +15,8 @@ func (a *app) fork() *cobra.Command {
 	var (
 		from     string
 		template bool
+		limits   limitFlags
+		outbound []string
 		lifetime time.Duration
 		req      v1.ForkRequest
 	)
@@ -24,7 +26,10 @@ func (a *app) fork() *cobra.Command {
 			if cmd.Flags().Changed("lifetime") {
 				req.Lifetime = durationpb.New(lifetime)
 			}
-			return nil
+			if req.Env = environment(req.Env); cmd.Flags().Changed("outbound") {
+				req.Outbound = &v1.Outbound{Allow: outboundRanges(outbound)}
+			}
+			return limits.fill(cmd, &req.MemoryBytes, &req.Cpus)
 		},
 		RunE: calling(func(ctx context.Context, c *client.Client, args []string) (err error) {
 			req.Name, req.NewName = args[0], args[1]
@@ -47,6 +52,10 @@ func (a *app) fork() *cobra.Command {
 	cmd.Flags().BoolVar(&template, "template", false, "NAME is an actor that an admin has shared with all tenants: start from its newest generation")
 	cmd.Flags().DurationVar(&lifetime, "lifetime", 0, "remove the copy this long from now; 0 lets it live on (default: as long as NAME was given)")
 	cmd.Flags().VarP(labelFlag{&req.Labels}, "label", "l", "add to the labels that the copy inherits")
+	limits.add(cmd)
+	cmd.Flags().StringArrayVarP(&req.Env, "env", "e", nil, "set `NAME=VALUE` for the copy's later commands, or pass on NAME from this environment")
+	cmd.Flags().StringSliceVar(&outbound, "outbound", nil, "all the `ranges` that the copy may reach, or none (default: those of NAME)")
+	cmd.Flags().StringVar(&req.Node, "node", "", "the worker to start on")
 	cmd.MarkFlagsMutuallyExclusive("template", "generation")
 	return cmd
 }

@@ -52,10 +52,7 @@ func (a *app) run() *cobra.Command {
 			}
 			if cmd.Flags().Changed("outbound") {
 				var err error
-				if slices.Equal(outbound, []string{"none"}) {
-					outbound = nil
-				}
-				if s.Outbound, err = spec.ParseOutbound(outbound); err != nil {
+				if s.Outbound, err = spec.ParseOutbound(outboundRanges(outbound)); err != nil {
 					return err
 				}
 			}
@@ -127,6 +124,14 @@ func (a *app) run() *cobra.Command {
 	f.String("entrypoint", "", "a `program` in place of the image's Entrypoint and Cmd")
 	f.StringVar(&node, "node", "", "the worker to start on")
 	return cmd
+}
+
+// outboundRanges reads the value of --outbound.
+func outboundRanges(given []string) []string {
+	if slices.Equal(given, []string{"none"}) {
+		return nil
+	}
+	return given
 }
 
 // environment gives each bare NAME its value here. One that is not set stays

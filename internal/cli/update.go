@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/client"
+	"github.com/stet-run/stet/internal/cli/config"
 )
 
 func (a *app) publish() *cobra.Command {
@@ -36,10 +38,11 @@ func (a *app) update() *cobra.Command {
 	var (
 		lifetime time.Duration
 		shared   bool
+		limits   limitFlags
 		req      v1.UpdateRequest
 	)
 	cmd := &cobra.Command{
-		Use: "update NAME", Short: "Give an actor a new lifetime, or share it with all tenants", Args: arguments(1, 1), ValidArgsFunction: completeActor,
+		Use: "update NAME", Short: "Change an actor's limits, labels or lifetime, or share it with all tenants", Args: arguments(1, 1), ValidArgsFunction: completeActor,
 		PreRunE: func(cmd *cobra.Command, _ []string) error {
 			if cmd.Flags().Changed("lifetime") {
 				req.Lifetime = durationpb.New(lifetime)
@@ -47,8 +50,11 @@ func (a *app) update() *cobra.Command {
 			if cmd.Flags().Changed("shared") {
 				req.Shared = &shared
 			}
-			if req.Lifetime == nil && req.Shared == nil {
-				return usageError(cmd, errors.New("nothing to change: give --lifetime or --shared"))
+			if err := limits.fill(cmd, &req.MemoryBytes, &req.Cpus); err != nil {
+				return err
+			}
+			if proto.Size(&req) == 0 {
+				return usageError(cmd, errors.New("nothing to change: give --memory, --cpus, --label, --lifetime or --shared"))
 			}
 			return nil
 		},
@@ -58,11 +64,37 @@ func (a *app) update() *cobra.Command {
 		}),
 	}
 	cmd.Flags().DurationVar(&lifetime, "lifetime", 0, "remove it this long from now; 0 lets it live on")
+	limits.add(cmd)
+	cmd.Flags().VarP(labelFlag{&req.Labels}, "label", "l", "set a label")
+	cmd.Flags().StringArrayVar(&req.RemoveLabels, "remove-label", nil, "remove the label with this `KEY`")
 	// Sharing lets every tenant start from one prepared actor; the time that saves was not measured. It is off because
 	// each copy has all that the actor holds, secrets too. Turn it on for a template that holds none. See
 	// journal/bugs/guards-9-template-generation.md.
 	cmd.Flags().BoolVar(&shared, "shared", false, "let every tenant start copies of it, with all that it holds, by 'stet fork --template'")
 	return cmd
+}
+
+// limitFlags change the limits that an actor has or inherits.
+type limitFlags struct {
+	memory config.Size
+	cpus   float64
+}
+
+func (f *limitFlags) add(cmd *cobra.Command) {
+	cmd.Flags().Var(&f.memory, "memory", "another limit of memory")
+	cmd.Flags().Lookup("memory").DefValue = ""
+	cmd.Flags().Float64Var(&f.cpus, "cpus", 0, "another limit of processor time, in processors; 0 gives a fair share of its worker's")
+}
+
+// fill sets those that were given.
+func (f *limitFlags) fill(cmd *cobra.Command, memory *int64, cpus **float64) error {
+	if cmd.Flags().Changed("cpus") {
+		*cpus = &f.cpus
+	}
+	if *memory = int64(f.memory); *memory == 0 && cmd.Flags().Changed("memory") {
+		return usageError(cmd, errors.New("memory of 0 bytes is out of range: use 16MiB to 1TiB"))
+	}
+	return nil
 }
 
 // A labelFlag gathers KEY=VALUE pairs. A value may hold commas.

@@ -457,6 +457,10 @@ func newServer(ctx context.Context, h http.Handler) *portServer {
 
 func (in *fakeInstance) Now() actor.Moment { return 0 }
 
+func (in *fakeInstance) Resize(context.Context) error { return nil }
+
+func (in *fakeInstance) KillProgram() error { return errors.ErrUnsupported }
+
 func (in *fakeInstance) Activity() (actor.Activity, error) { return actor.Activity{}, nil }
 
 func (in *fakeInstance) Save(ctx context.Context, _ actor.Moment) error {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -41,6 +42,10 @@ func TestRuntimesFindTheActorsLimits(t *testing.T) {
 	awaitScript(c, "a", "cat procs", "1")
 	c.Run("move", "a")
 	awaitScript(c, "a", limitsSeen, "512 512 512 1 1 1 1")
+	if runtime.NumCPU() > 2 { // An actor that has all of its worker's processors sees the whole host.
+		c.Run("update", "a", "--memory", "700MiB", "--cpus", "2")
+		awaitScript(c, "a", limitsSeen+"; cat procs", "700 700 700 2 2 2 2 2")
+	}
 }
 
 func TestAServerThatACommandLeavesBehindWorks(t *testing.T) {

@@ -247,3 +247,7 @@ func (in *hollow) Commit(ctx context.Context, to heads.Owner, accepts bool) (hea
 	defer in.mu.Unlock()
 	return in.writer.Load().Commit(ctx, in.last, snapshot.CommitOptions{Handover: &to, Accepts: accepts})
 }
+
+func (*hollow) Resize(context.Context) error { return nil }
+
+func (*hollow) KillProgram() error { return errors.ErrUnsupported }

@@ -2333,6 +2333,174 @@ func (x *LocateRequest) GetAttached() bool {
 	return false
 }
 
+type ResizeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResizeRequest) Reset() {
+	*x = ResizeRequest{}
+	mi := &file_stet_v1_cluster_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResizeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResizeRequest) ProtoMessage() {}
+
+func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_cluster_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResizeRequest.ProtoReflect.Descriptor instead.
+func (*ResizeRequest) Descriptor() ([]byte, []int) {
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ResizeRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+type ResizeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResizeResponse) Reset() {
+	*x = ResizeResponse{}
+	mi := &file_stet_v1_cluster_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResizeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResizeResponse) ProtoMessage() {}
+
+func (x *ResizeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_cluster_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResizeResponse.ProtoReflect.Descriptor instead.
+func (*ResizeResponse) Descriptor() ([]byte, []int) {
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{33}
+}
+
+type KillProgramRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KillProgramRequest) Reset() {
+	*x = KillProgramRequest{}
+	mi := &file_stet_v1_cluster_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KillProgramRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KillProgramRequest) ProtoMessage() {}
+
+func (x *KillProgramRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_cluster_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KillProgramRequest.ProtoReflect.Descriptor instead.
+func (*KillProgramRequest) Descriptor() ([]byte, []int) {
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *KillProgramRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *KillProgramRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+type KillProgramResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KillProgramResponse) Reset() {
+	*x = KillProgramResponse{}
+	mi := &file_stet_v1_cluster_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KillProgramResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KillProgramResponse) ProtoMessage() {}
+
+func (x *KillProgramResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_cluster_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KillProgramResponse.ProtoReflect.Descriptor instead.
+func (*KillProgramResponse) Descriptor() ([]byte, []int) {
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{35}
+}
+
 type DozeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2344,7 +2512,7 @@ type DozeRequest struct {
 
 func (x *DozeRequest) Reset() {
 	*x = DozeRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[32]
+	mi := &file_stet_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2524,7 @@ func (x *DozeRequest) String() string {
 func (*DozeRequest) ProtoMessage() {}
 
 func (x *DozeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[32]
+	mi := &file_stet_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2537,7 @@ func (x *DozeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DozeRequest.ProtoReflect.Descriptor instead.
 func (*DozeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DozeRequest) GetId() string {
@@ -2394,7 +2562,7 @@ type DozeResponse struct {
 
 func (x *DozeResponse) Reset() {
 	*x = DozeResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[33]
+	mi := &file_stet_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2574,7 @@ func (x *DozeResponse) String() string {
 func (*DozeResponse) ProtoMessage() {}
 
 func (x *DozeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[33]
+	mi := &file_stet_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2587,7 @@ func (x *DozeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DozeResponse.ProtoReflect.Descriptor instead.
 func (*DozeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 type AdmitLabelRequest struct {
@@ -2432,7 +2600,7 @@ type AdmitLabelRequest struct {
 
 func (x *AdmitLabelRequest) Reset() {
 	*x = AdmitLabelRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[34]
+	mi := &file_stet_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2612,7 @@ func (x *AdmitLabelRequest) String() string {
 func (*AdmitLabelRequest) ProtoMessage() {}
 
 func (x *AdmitLabelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[34]
+	mi := &file_stet_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2625,7 @@ func (x *AdmitLabelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitLabelRequest.ProtoReflect.Descriptor instead.
 func (*AdmitLabelRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AdmitLabelRequest) GetName() string {
@@ -2475,7 +2643,7 @@ type AdmitLabelResponse struct {
 
 func (x *AdmitLabelResponse) Reset() {
 	*x = AdmitLabelResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[35]
+	mi := &file_stet_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2655,7 @@ func (x *AdmitLabelResponse) String() string {
 func (*AdmitLabelResponse) ProtoMessage() {}
 
 func (x *AdmitLabelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[35]
+	mi := &file_stet_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2668,7 @@ func (x *AdmitLabelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitLabelResponse.ProtoReflect.Descriptor instead.
 func (*AdmitLabelResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 type LocateResponse struct {
@@ -2522,7 +2690,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[36]
+	mi := &file_stet_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2702,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[36]
+	mi := &file_stet_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2715,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LocateResponse) GetId() string {
@@ -2630,7 +2798,7 @@ type Report_Instance struct {
 
 func (x *Report_Instance) Reset() {
 	*x = Report_Instance{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[37]
+	mi := &file_stet_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2642,7 +2810,7 @@ func (x *Report_Instance) String() string {
 func (*Report_Instance) ProtoMessage() {}
 
 func (x *Report_Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[37]
+	mi := &file_stet_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2932,7 @@ type Report_Forwarded struct {
 
 func (x *Report_Forwarded) Reset() {
 	*x = Report_Forwarded{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[38]
+	mi := &file_stet_v1_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2776,7 +2944,7 @@ func (x *Report_Forwarded) String() string {
 func (*Report_Forwarded) ProtoMessage() {}
 
 func (x *Report_Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[38]
+	mi := &file_stet_v1_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2834,7 +3002,7 @@ type Report_Stuck struct {
 
 func (x *Report_Stuck) Reset() {
 	*x = Report_Stuck{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[39]
+	mi := &file_stet_v1_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2846,7 +3014,7 @@ func (x *Report_Stuck) String() string {
 func (*Report_Stuck) ProtoMessage() {}
 
 func (x *Report_Stuck) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[39]
+	mi := &file_stet_v1_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3105,7 +3273,14 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\apending\x18\x03 \x01(\bR\apending\x12\x16\n" +
 	"\x06reader\x18\x04 \x01(\bR\x06reader\x12\x1c\n" +
 	"\timpatient\x18\x05 \x01(\bR\timpatient\x12\x1a\n" +
-	"\battached\x18\x06 \x01(\bR\battached\"A\n" +
+	"\battached\x18\x06 \x01(\bR\battached\"\x1f\n" +
+	"\rResizeRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x10\n" +
+	"\x0eResizeResponse\":\n" +
+	"\x12KillProgramRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x15\n" +
+	"\x13KillProgramResponse\"A\n" +
 	"\vDozeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\"\n" +
 	"\rwake_after_ms\x18\x02 \x01(\x03R\vwakeAfterMs\"\x0e\n" +
@@ -3131,7 +3306,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"AdmitLabel\x12\x1a.stet.v1.AdmitLabelRequest\x1a\x1b.stet.v1.AdmitLabelResponse\x12K\n" +
 	"\fAuthenticate\x12\x1c.stet.v1.AuthenticateRequest\x1a\x1d.stet.v1.AuthenticateResponse\x12?\n" +
 	"\bAnnounce\x12\x18.stet.v1.AnnounceRequest\x1a\x19.stet.v1.AnnounceResponse\x129\n" +
-	"\x06Rejoin\x12\x16.stet.v1.RejoinRequest\x1a\x17.stet.v1.RejoinResponse2\x82\x06\n" +
+	"\x06Rejoin\x12\x16.stet.v1.RejoinRequest\x1a\x17.stet.v1.RejoinResponse2\x87\a\n" +
 	"\rWorkerService\x120\n" +
 	"\x05Start\x12\x15.stet.v1.StartRequest\x1a\x10.stet.v1.Outcome\x124\n" +
 	"\aPrepare\x12\x17.stet.v1.PrepareRequest\x1a\x10.stet.v1.Outcome\x12.\n" +
@@ -3141,7 +3316,9 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x06Follow\x12\x16.stet.v1.FollowRequest\x1a\x17.stet.v1.FollowResponse\x123\n" +
 	"\x04Lend\x12\x14.stet.v1.LendRequest\x1a\x15.stet.v1.LendResponse\x129\n" +
 	"\x06Status\x12\x16.stet.v1.StatusRequest\x1a\x17.stet.v1.StatusResponse\x12Q\n" +
-	"\x0eResetForwarded\x12\x1e.stet.v1.ResetForwardedRequest\x1a\x1f.stet.v1.ResetForwardedResponse\x12E\n" +
+	"\x0eResetForwarded\x12\x1e.stet.v1.ResetForwardedRequest\x1a\x1f.stet.v1.ResetForwardedResponse\x129\n" +
+	"\x06Resize\x12\x16.stet.v1.ResizeRequest\x1a\x17.stet.v1.ResizeResponse\x12H\n" +
+	"\vKillProgram\x12\x1b.stet.v1.KillProgramRequest\x1a\x1c.stet.v1.KillProgramResponse\x12E\n" +
 	"\n" +
 	"Checkpoint\x12\x1a.stet.v1.CheckpointRequest\x1a\x1b.stet.v1.CheckpointResponse\x127\n" +
 	"\x04Exec\x12\x14.stet.v1.ExecRequest\x1a\x15.stet.v1.ExecResponse(\x010\x01\x12/\n" +
@@ -3161,7 +3338,7 @@ func file_stet_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_stet_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_stet_v1_cluster_proto_goTypes = []any{
 	(StopRequest_Mode)(0),          // 0: stet.v1.StopRequest.Mode
 	(Outcome_Result)(0),            // 1: stet.v1.Outcome.Result
@@ -3197,51 +3374,55 @@ var file_stet_v1_cluster_proto_goTypes = []any{
 	(*Route)(nil),                  // 31: stet.v1.Route
 	(*WatchRoutesResponse)(nil),    // 32: stet.v1.WatchRoutesResponse
 	(*LocateRequest)(nil),          // 33: stet.v1.LocateRequest
-	(*DozeRequest)(nil),            // 34: stet.v1.DozeRequest
-	(*DozeResponse)(nil),           // 35: stet.v1.DozeResponse
-	(*AdmitLabelRequest)(nil),      // 36: stet.v1.AdmitLabelRequest
-	(*AdmitLabelResponse)(nil),     // 37: stet.v1.AdmitLabelResponse
-	(*LocateResponse)(nil),         // 38: stet.v1.LocateResponse
-	(*Report_Instance)(nil),        // 39: stet.v1.Report.Instance
-	(*Report_Forwarded)(nil),       // 40: stet.v1.Report.Forwarded
-	(*Report_Stuck)(nil),           // 41: stet.v1.Report.Stuck
-	nil,                            // 42: stet.v1.FollowRequest.FollowersEntry
-	nil,                            // 43: stet.v1.Route.TokensEntry
-	(*Actor)(nil),                  // 44: stet.v1.Actor
-	(*durationpb.Duration)(nil),    // 45: google.protobuf.Duration
-	(*CheckpointRequest)(nil),      // 46: stet.v1.CheckpointRequest
-	(*ExecRequest)(nil),            // 47: stet.v1.ExecRequest
-	(*LogsRequest)(nil),            // 48: stet.v1.LogsRequest
-	(*CheckpointResponse)(nil),     // 49: stet.v1.CheckpointResponse
-	(*ExecResponse)(nil),           // 50: stet.v1.ExecResponse
-	(*Record)(nil),                 // 51: stet.v1.Record
+	(*ResizeRequest)(nil),          // 34: stet.v1.ResizeRequest
+	(*ResizeResponse)(nil),         // 35: stet.v1.ResizeResponse
+	(*KillProgramRequest)(nil),     // 36: stet.v1.KillProgramRequest
+	(*KillProgramResponse)(nil),    // 37: stet.v1.KillProgramResponse
+	(*DozeRequest)(nil),            // 38: stet.v1.DozeRequest
+	(*DozeResponse)(nil),           // 39: stet.v1.DozeResponse
+	(*AdmitLabelRequest)(nil),      // 40: stet.v1.AdmitLabelRequest
+	(*AdmitLabelResponse)(nil),     // 41: stet.v1.AdmitLabelResponse
+	(*LocateResponse)(nil),         // 42: stet.v1.LocateResponse
+	(*Report_Instance)(nil),        // 43: stet.v1.Report.Instance
+	(*Report_Forwarded)(nil),       // 44: stet.v1.Report.Forwarded
+	(*Report_Stuck)(nil),           // 45: stet.v1.Report.Stuck
+	nil,                            // 46: stet.v1.FollowRequest.FollowersEntry
+	nil,                            // 47: stet.v1.Route.TokensEntry
+	(*Actor)(nil),                  // 48: stet.v1.Actor
+	(*durationpb.Duration)(nil),    // 49: google.protobuf.Duration
+	(*CheckpointRequest)(nil),      // 50: stet.v1.CheckpointRequest
+	(*ExecRequest)(nil),            // 51: stet.v1.ExecRequest
+	(*LogsRequest)(nil),            // 52: stet.v1.LogsRequest
+	(*CheckpointResponse)(nil),     // 53: stet.v1.CheckpointResponse
+	(*ExecResponse)(nil),           // 54: stet.v1.ExecResponse
+	(*Record)(nil),                 // 55: stet.v1.Record
 }
 var file_stet_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: stet.v1.RenewRequest.owner:type_name -> stet.v1.Owner
 	7,  // 1: stet.v1.RenewRequest.report:type_name -> stet.v1.Report
-	39, // 2: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
-	39, // 3: stet.v1.Report.spent:type_name -> stet.v1.Report.Instance
-	39, // 4: stet.v1.Report.standbys:type_name -> stet.v1.Report.Instance
-	40, // 5: stet.v1.Report.forwarded:type_name -> stet.v1.Report.Forwarded
-	39, // 6: stet.v1.Report.arriving:type_name -> stet.v1.Report.Instance
-	41, // 7: stet.v1.Report.stuck:type_name -> stet.v1.Report.Stuck
+	43, // 2: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
+	43, // 3: stet.v1.Report.spent:type_name -> stet.v1.Report.Instance
+	43, // 4: stet.v1.Report.standbys:type_name -> stet.v1.Report.Instance
+	44, // 5: stet.v1.Report.forwarded:type_name -> stet.v1.Report.Forwarded
+	43, // 6: stet.v1.Report.arriving:type_name -> stet.v1.Report.Instance
+	45, // 7: stet.v1.Report.stuck:type_name -> stet.v1.Report.Stuck
 	2,  // 8: stet.v1.StopRequest.to:type_name -> stet.v1.Owner
 	0,  // 9: stet.v1.StopRequest.mode:type_name -> stet.v1.StopRequest.Mode
-	42, // 10: stet.v1.FollowRequest.followers:type_name -> stet.v1.FollowRequest.FollowersEntry
+	46, // 10: stet.v1.FollowRequest.followers:type_name -> stet.v1.FollowRequest.FollowersEntry
 	1,  // 11: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
 	7,  // 12: stet.v1.Outcome.report:type_name -> stet.v1.Report
-	44, // 13: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
-	43, // 14: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
+	48, // 13: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
+	47, // 14: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
 	31, // 15: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
 	31, // 16: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
-	45, // 17: stet.v1.LocateResponse.age:type_name -> google.protobuf.Duration
+	49, // 17: stet.v1.LocateResponse.age:type_name -> google.protobuf.Duration
 	2,  // 18: stet.v1.Report.Stuck.to:type_name -> stet.v1.Owner
 	3,  // 19: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
 	5,  // 20: stet.v1.ControlService.Contest:input_type -> stet.v1.ContestRequest
 	30, // 21: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
 	33, // 22: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
-	34, // 23: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
-	36, // 24: stet.v1.ControlService.AdmitLabel:input_type -> stet.v1.AdmitLabelRequest
+	38, // 23: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
+	40, // 24: stet.v1.ControlService.AdmitLabel:input_type -> stet.v1.AdmitLabelRequest
 	24, // 25: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
 	26, // 26: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
 	28, // 27: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
@@ -3254,34 +3435,38 @@ var file_stet_v1_cluster_proto_depIdxs = []int32{
 	13, // 34: stet.v1.WorkerService.Lend:input_type -> stet.v1.LendRequest
 	22, // 35: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
 	8,  // 36: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
-	46, // 37: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	47, // 38: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
-	48, // 39: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
-	48, // 40: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
-	4,  // 41: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
-	6,  // 42: stet.v1.ControlService.Contest:output_type -> stet.v1.ContestResponse
-	32, // 43: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
-	38, // 44: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
-	35, // 45: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
-	37, // 46: stet.v1.ControlService.AdmitLabel:output_type -> stet.v1.AdmitLabelResponse
-	25, // 47: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
-	27, // 48: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
-	29, // 49: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
-	21, // 50: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
-	21, // 51: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
-	21, // 52: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
-	16, // 53: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
-	18, // 54: stet.v1.WorkerService.Advancing:output_type -> stet.v1.AdvancingResponse
-	20, // 55: stet.v1.WorkerService.Follow:output_type -> stet.v1.FollowResponse
-	14, // 56: stet.v1.WorkerService.Lend:output_type -> stet.v1.LendResponse
-	23, // 57: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
-	9,  // 58: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
-	49, // 59: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	50, // 60: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
-	51, // 61: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
-	51, // 62: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
-	41, // [41:63] is the sub-list for method output_type
-	19, // [19:41] is the sub-list for method input_type
+	34, // 37: stet.v1.WorkerService.Resize:input_type -> stet.v1.ResizeRequest
+	36, // 38: stet.v1.WorkerService.KillProgram:input_type -> stet.v1.KillProgramRequest
+	50, // 39: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	51, // 40: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
+	52, // 41: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
+	52, // 42: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
+	4,  // 43: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
+	6,  // 44: stet.v1.ControlService.Contest:output_type -> stet.v1.ContestResponse
+	32, // 45: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
+	42, // 46: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
+	39, // 47: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
+	41, // 48: stet.v1.ControlService.AdmitLabel:output_type -> stet.v1.AdmitLabelResponse
+	25, // 49: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
+	27, // 50: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
+	29, // 51: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
+	21, // 52: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
+	21, // 53: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
+	21, // 54: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
+	16, // 55: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
+	18, // 56: stet.v1.WorkerService.Advancing:output_type -> stet.v1.AdvancingResponse
+	20, // 57: stet.v1.WorkerService.Follow:output_type -> stet.v1.FollowResponse
+	14, // 58: stet.v1.WorkerService.Lend:output_type -> stet.v1.LendResponse
+	23, // 59: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
+	9,  // 60: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
+	35, // 61: stet.v1.WorkerService.Resize:output_type -> stet.v1.ResizeResponse
+	37, // 62: stet.v1.WorkerService.KillProgram:output_type -> stet.v1.KillProgramResponse
+	53, // 63: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	54, // 64: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
+	55, // 65: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
+	55, // 66: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
+	43, // [43:67] is the sub-list for method output_type
+	19, // [19:43] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
 	19, // [19:19] is the sub-list for extension extendee
 	0,  // [0:19] is the sub-list for field type_name
@@ -3294,14 +3479,14 @@ func file_stet_v1_cluster_proto_init() {
 	}
 	file_stet_v1_stet_proto_init()
 	file_stet_v1_cluster_proto_msgTypes[5].OneofWrappers = []any{}
-	file_stet_v1_cluster_proto_msgTypes[37].OneofWrappers = []any{}
+	file_stet_v1_cluster_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_cluster_proto_rawDesc), len(file_stet_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   42,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -2455,7 +2455,15 @@ type ForkRequest struct {
 	// Added to the labels that the copy inherits.
 	Labels map[string]string `protobuf:"bytes,6,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// In place of the lifetime that it inherits, which also counts from now.
-	Lifetime      *durationpb.Duration `protobuf:"bytes,7,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
+	Lifetime *durationpb.Duration `protobuf:"bytes,7,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
+	// Entries of the form NAME=VALUE, over those that it inherits. They are for its later commands and restarts.
+	Env []string `protobuf:"bytes,40,rep,name=env,proto3" json:"env,omitempty"`
+	// These take the place of what it inherits, if they are set. Zero processors give it a fair share.
+	MemoryBytes int64     `protobuf:"varint,41,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	Cpus        *float64  `protobuf:"fixed64,42,opt,name=cpus,proto3,oneof" json:"cpus,omitempty"`
+	Outbound    *Outbound `protobuf:"bytes,43,opt,name=outbound,proto3" json:"outbound,omitempty"`
+	// The worker to start on. Empty lets Stet choose.
+	Node          string `protobuf:"bytes,44,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2539,6 +2547,41 @@ func (x *ForkRequest) GetLifetime() *durationpb.Duration {
 	return nil
 }
 
+func (x *ForkRequest) GetEnv() []string {
+	if x != nil {
+		return x.Env
+	}
+	return nil
+}
+
+func (x *ForkRequest) GetMemoryBytes() int64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *ForkRequest) GetCpus() float64 {
+	if x != nil && x.Cpus != nil {
+		return *x.Cpus
+	}
+	return 0
+}
+
+func (x *ForkRequest) GetOutbound() *Outbound {
+	if x != nil {
+		return x.Outbound
+	}
+	return nil
+}
+
+func (x *ForkRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
 type UpdateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2549,8 +2592,15 @@ type UpdateRequest struct {
 	// If set, whether every tenant may fork it. A token may not set it.
 	// An actor starts unshared, because each copy has all that it holds. Share a template without secrets, so that tenants
 	// need not prepare their own; that gain was not measured. See journal/bugs/guards-9-template-generation.md.
-	Shared        *bool  `protobuf:"varint,4,opt,name=shared,proto3,oneof" json:"shared,omitempty"`
-	RequestId     string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Shared    *bool  `protobuf:"varint,4,opt,name=shared,proto3,oneof" json:"shared,omitempty"`
+	RequestId string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// If set, its limit on memory. One that is too low for what it holds is refused.
+	MemoryBytes int64 `protobuf:"varint,40,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	// If set, its limit on processors. Zero gives it a fair share.
+	Cpus *float64 `protobuf:"fixed64,41,opt,name=cpus,proto3,oneof" json:"cpus,omitempty"`
+	// Labels to set, and the keys of those to remove.
+	Labels        map[string]string `protobuf:"bytes,42,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	RemoveLabels  []string          `protobuf:"bytes,43,rep,name=remove_labels,json=removeLabels,proto3" json:"remove_labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2618,6 +2668,34 @@ func (x *UpdateRequest) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *UpdateRequest) GetMemoryBytes() int64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *UpdateRequest) GetCpus() float64 {
+	if x != nil && x.Cpus != nil {
+		return *x.Cpus
+	}
+	return 0
+}
+
+func (x *UpdateRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *UpdateRequest) GetRemoveLabels() []string {
+	if x != nil {
+		return x.RemoveLabels
+	}
+	return nil
 }
 
 type UpdateResponse struct {
@@ -2812,6 +2890,111 @@ func (x *RollbackResponse) GetActor() *Actor {
 	return nil
 }
 
+type RestartRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// If not empty, its whole command from now on. No Entrypoint goes before it.
+	Args          []string `protobuf:"bytes,2,rep,name=args,proto3" json:"args,omitempty"`
+	RequestId     string   `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestartRequest) Reset() {
+	*x = RestartRequest{}
+	mi := &file_stet_v1_stet_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestartRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestartRequest) ProtoMessage() {}
+
+func (x *RestartRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestartRequest.ProtoReflect.Descriptor instead.
+func (*RestartRequest) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *RestartRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RestartRequest) GetArgs() []string {
+	if x != nil {
+		return x.Args
+	}
+	return nil
+}
+
+func (x *RestartRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+type RestartResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Actor         *Actor                 `protobuf:"bytes,1,opt,name=actor,proto3" json:"actor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestartResponse) Reset() {
+	*x = RestartResponse{}
+	mi := &file_stet_v1_stet_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestartResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestartResponse) ProtoMessage() {}
+
+func (x *RestartResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestartResponse.ProtoReflect.Descriptor instead.
+func (*RestartResponse) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *RestartResponse) GetActor() *Actor {
+	if x != nil {
+		return x.Actor
+	}
+	return nil
+}
+
 type HistoryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2821,7 +3004,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[36]
+	mi := &file_stet_v1_stet_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2833,7 +3016,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[36]
+	mi := &file_stet_v1_stet_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2846,7 +3029,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{36}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *HistoryRequest) GetName() string {
@@ -2867,7 +3050,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_stet_v1_stet_proto_msgTypes[37]
+	mi := &file_stet_v1_stet_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +3062,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[37]
+	mi := &file_stet_v1_stet_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +3075,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{37}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Generation) GetGeneration() uint64 {
@@ -2926,7 +3109,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[38]
+	mi := &file_stet_v1_stet_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2938,7 +3121,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[38]
+	mi := &file_stet_v1_stet_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2951,7 +3134,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{38}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *HistoryResponse) GetGenerations() []*Generation {
@@ -2970,7 +3153,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[39]
+	mi := &file_stet_v1_stet_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2982,7 +3165,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[39]
+	mi := &file_stet_v1_stet_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2995,7 +3178,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{39}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CheckRequest) GetName() string {
@@ -3017,7 +3200,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[40]
+	mi := &file_stet_v1_stet_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3029,7 +3212,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[40]
+	mi := &file_stet_v1_stet_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3042,7 +3225,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{40}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CheckResponse) GetGenerations() uint64 {
@@ -3091,7 +3274,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_stet_v1_stet_proto_msgTypes[41]
+	mi := &file_stet_v1_stet_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3286,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[41]
+	mi := &file_stet_v1_stet_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3299,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{41}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Node) GetName() string {
@@ -3197,7 +3380,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[42]
+	mi := &file_stet_v1_stet_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3209,7 +3392,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[42]
+	mi := &file_stet_v1_stet_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3222,7 +3405,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{42}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{44}
 }
 
 type ListNodesResponse struct {
@@ -3234,7 +3417,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[43]
+	mi := &file_stet_v1_stet_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3246,7 +3429,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[43]
+	mi := &file_stet_v1_stet_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3259,7 +3442,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{43}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -3287,7 +3470,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[44]
+	mi := &file_stet_v1_stet_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3299,7 +3482,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[44]
+	mi := &file_stet_v1_stet_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3312,7 +3495,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{44}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DrainRequest) GetNodes() []string {
@@ -3370,7 +3553,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[45]
+	mi := &file_stet_v1_stet_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3382,7 +3565,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[45]
+	mi := &file_stet_v1_stet_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3395,7 +3578,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{45}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *DrainResponse) GetRemaining() uint32 {
@@ -3450,7 +3633,7 @@ type UncordonRequest struct {
 
 func (x *UncordonRequest) Reset() {
 	*x = UncordonRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[46]
+	mi := &file_stet_v1_stet_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3462,7 +3645,7 @@ func (x *UncordonRequest) String() string {
 func (*UncordonRequest) ProtoMessage() {}
 
 func (x *UncordonRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[46]
+	mi := &file_stet_v1_stet_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3475,7 +3658,7 @@ func (x *UncordonRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UncordonRequest.ProtoReflect.Descriptor instead.
 func (*UncordonRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{46}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *UncordonRequest) GetNodes() []string {
@@ -3500,7 +3683,7 @@ type UncordonResponse struct {
 
 func (x *UncordonResponse) Reset() {
 	*x = UncordonResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[47]
+	mi := &file_stet_v1_stet_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3512,7 +3695,7 @@ func (x *UncordonResponse) String() string {
 func (*UncordonResponse) ProtoMessage() {}
 
 func (x *UncordonResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[47]
+	mi := &file_stet_v1_stet_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3525,7 +3708,7 @@ func (x *UncordonResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UncordonResponse.ProtoReflect.Descriptor instead.
 func (*UncordonResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{47}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{49}
 }
 
 type RemoveNodeRequest struct {
@@ -3538,7 +3721,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[48]
+	mi := &file_stet_v1_stet_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3550,7 +3733,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[48]
+	mi := &file_stet_v1_stet_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3563,7 +3746,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{48}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -3588,7 +3771,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[49]
+	mi := &file_stet_v1_stet_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3600,7 +3783,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[49]
+	mi := &file_stet_v1_stet_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3613,7 +3796,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{49}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{51}
 }
 
 type RevokeRequest struct {
@@ -3627,7 +3810,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[50]
+	mi := &file_stet_v1_stet_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3639,7 +3822,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[50]
+	mi := &file_stet_v1_stet_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3652,7 +3835,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{50}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RevokeRequest) GetRole() string {
@@ -3684,7 +3867,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[51]
+	mi := &file_stet_v1_stet_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3696,7 +3879,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[51]
+	mi := &file_stet_v1_stet_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3709,7 +3892,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{51}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{53}
 }
 
 type DescribeKeyRequest struct {
@@ -3722,7 +3905,7 @@ type DescribeKeyRequest struct {
 
 func (x *DescribeKeyRequest) Reset() {
 	*x = DescribeKeyRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[52]
+	mi := &file_stet_v1_stet_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3734,7 +3917,7 @@ func (x *DescribeKeyRequest) String() string {
 func (*DescribeKeyRequest) ProtoMessage() {}
 
 func (x *DescribeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[52]
+	mi := &file_stet_v1_stet_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3747,7 +3930,7 @@ func (x *DescribeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeKeyRequest.ProtoReflect.Descriptor instead.
 func (*DescribeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{52}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *DescribeKeyRequest) GetId() string {
@@ -3771,7 +3954,7 @@ type DescribeKeyResponse struct {
 
 func (x *DescribeKeyResponse) Reset() {
 	*x = DescribeKeyResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[53]
+	mi := &file_stet_v1_stet_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3783,7 +3966,7 @@ func (x *DescribeKeyResponse) String() string {
 func (*DescribeKeyResponse) ProtoMessage() {}
 
 func (x *DescribeKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[53]
+	mi := &file_stet_v1_stet_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3796,7 +3979,7 @@ func (x *DescribeKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeKeyResponse.ProtoReflect.Descriptor instead.
 func (*DescribeKeyResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{53}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *DescribeKeyResponse) GetId() string {
@@ -3829,7 +4012,7 @@ type ScrubNodeRequest struct {
 
 func (x *ScrubNodeRequest) Reset() {
 	*x = ScrubNodeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[54]
+	mi := &file_stet_v1_stet_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3841,7 +4024,7 @@ func (x *ScrubNodeRequest) String() string {
 func (*ScrubNodeRequest) ProtoMessage() {}
 
 func (x *ScrubNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[54]
+	mi := &file_stet_v1_stet_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3854,7 +4037,7 @@ func (x *ScrubNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubNodeRequest.ProtoReflect.Descriptor instead.
 func (*ScrubNodeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{54}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ScrubNodeRequest) GetName() string {
@@ -3874,7 +4057,7 @@ type ScrubNodeResponse struct {
 
 func (x *ScrubNodeResponse) Reset() {
 	*x = ScrubNodeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[55]
+	mi := &file_stet_v1_stet_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3886,7 +4069,7 @@ func (x *ScrubNodeResponse) String() string {
 func (*ScrubNodeResponse) ProtoMessage() {}
 
 func (x *ScrubNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[55]
+	mi := &file_stet_v1_stet_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3899,7 +4082,7 @@ func (x *ScrubNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubNodeResponse.ProtoReflect.Descriptor instead.
 func (*ScrubNodeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{55}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ScrubNodeResponse) GetDamaged() uint64 {
@@ -3918,7 +4101,7 @@ type HaltRequest struct {
 
 func (x *HaltRequest) Reset() {
 	*x = HaltRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[56]
+	mi := &file_stet_v1_stet_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3930,7 +4113,7 @@ func (x *HaltRequest) String() string {
 func (*HaltRequest) ProtoMessage() {}
 
 func (x *HaltRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[56]
+	mi := &file_stet_v1_stet_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3943,7 +4126,7 @@ func (x *HaltRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HaltRequest.ProtoReflect.Descriptor instead.
 func (*HaltRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{56}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *HaltRequest) GetRequestId() string {
@@ -3963,7 +4146,7 @@ type HaltResponse struct {
 
 func (x *HaltResponse) Reset() {
 	*x = HaltResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[57]
+	mi := &file_stet_v1_stet_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3975,7 +4158,7 @@ func (x *HaltResponse) String() string {
 func (*HaltResponse) ProtoMessage() {}
 
 func (x *HaltResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[57]
+	mi := &file_stet_v1_stet_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3988,7 +4171,7 @@ func (x *HaltResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HaltResponse.ProtoReflect.Descriptor instead.
 func (*HaltResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{57}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *HaltResponse) GetUnsaved() map[string]string {
@@ -4007,7 +4190,7 @@ type WakeRequest struct {
 
 func (x *WakeRequest) Reset() {
 	*x = WakeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[58]
+	mi := &file_stet_v1_stet_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4019,7 +4202,7 @@ func (x *WakeRequest) String() string {
 func (*WakeRequest) ProtoMessage() {}
 
 func (x *WakeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[58]
+	mi := &file_stet_v1_stet_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4032,7 +4215,7 @@ func (x *WakeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeRequest.ProtoReflect.Descriptor instead.
 func (*WakeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{58}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *WakeRequest) GetRequestId() string {
@@ -4052,7 +4235,7 @@ type WakeResponse struct {
 
 func (x *WakeResponse) Reset() {
 	*x = WakeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[59]
+	mi := &file_stet_v1_stet_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4064,7 +4247,7 @@ func (x *WakeResponse) String() string {
 func (*WakeResponse) ProtoMessage() {}
 
 func (x *WakeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[59]
+	mi := &file_stet_v1_stet_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4077,7 +4260,7 @@ func (x *WakeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeResponse.ProtoReflect.Descriptor instead.
 func (*WakeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{59}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *WakeResponse) GetPending() map[string]string {
@@ -4099,7 +4282,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_stet_v1_stet_proto_msgTypes[60]
+	mi := &file_stet_v1_stet_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4111,7 +4294,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[60]
+	mi := &file_stet_v1_stet_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4124,7 +4307,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{60}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Token) GetId() string {
@@ -4168,7 +4351,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[61]
+	mi := &file_stet_v1_stet_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4180,7 +4363,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[61]
+	mi := &file_stet_v1_stet_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4193,7 +4376,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{61}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *CreateTokenRequest) GetTenant() string {
@@ -4228,7 +4411,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[62]
+	mi := &file_stet_v1_stet_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4240,7 +4423,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[62]
+	mi := &file_stet_v1_stet_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4253,7 +4436,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{62}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *CreateTokenResponse) GetToken() *Token {
@@ -4280,7 +4463,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[63]
+	mi := &file_stet_v1_stet_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4292,7 +4475,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[63]
+	mi := &file_stet_v1_stet_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4305,7 +4488,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{63}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ListTokensRequest) GetTenant() string {
@@ -4324,7 +4507,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[64]
+	mi := &file_stet_v1_stet_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4336,7 +4519,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[64]
+	mi := &file_stet_v1_stet_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4349,7 +4532,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{64}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -4368,7 +4551,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[65]
+	mi := &file_stet_v1_stet_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4380,7 +4563,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[65]
+	mi := &file_stet_v1_stet_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4393,7 +4576,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{65}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -4411,7 +4594,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[66]
+	mi := &file_stet_v1_stet_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4423,7 +4606,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[66]
+	mi := &file_stet_v1_stet_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4436,7 +4619,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{66}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{68}
 }
 
 var File_stet_v1_stet_proto protoreflect.FileDescriptor
@@ -4656,7 +4839,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\"6\n" +
 	"\x0eResumeResponse\x12$\n" +
-	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"\xc3\x02\n" +
+	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"\xdd\x03\n" +
 	"\vForkRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bnew_name\x18\x02 \x01(\tR\anewName\x12\x1e\n" +
@@ -4667,18 +4850,32 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"request_id\x18\x04 \x01(\tR\trequestId\x12\x1a\n" +
 	"\btemplate\x18\x05 \x01(\tR\btemplate\x128\n" +
 	"\x06labels\x18\x06 \x03(\v2 .stet.v1.ForkRequest.LabelsEntryR\x06labels\x125\n" +
-	"\blifetime\x18\a \x01(\v2\x19.google.protobuf.DurationR\blifetime\x1a9\n" +
+	"\blifetime\x18\a \x01(\v2\x19.google.protobuf.DurationR\blifetime\x12\x10\n" +
+	"\x03env\x18( \x03(\tR\x03env\x12!\n" +
+	"\fmemory_bytes\x18) \x01(\x03R\vmemoryBytes\x12\x17\n" +
+	"\x04cpus\x18* \x01(\x01H\x00R\x04cpus\x88\x01\x01\x12-\n" +
+	"\boutbound\x18+ \x01(\v2\x11.stet.v1.OutboundR\boutbound\x12\x12\n" +
+	"\x04node\x18, \x01(\tR\x04node\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbb\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\a\n" +
+	"\x05_cpus\"\x9c\x03\n" +
 	"\rUpdateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\apublish\x18\x02 \x03(\rR\apublish\x125\n" +
 	"\blifetime\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\blifetime\x12\x1b\n" +
 	"\x06shared\x18\x04 \x01(\bH\x00R\x06shared\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\tR\trequestIdB\t\n" +
-	"\a_shared\"6\n" +
+	"request_id\x18\x05 \x01(\tR\trequestId\x12!\n" +
+	"\fmemory_bytes\x18( \x01(\x03R\vmemoryBytes\x12\x17\n" +
+	"\x04cpus\x18) \x01(\x01H\x01R\x04cpus\x88\x01\x01\x12:\n" +
+	"\x06labels\x18* \x03(\v2\".stet.v1.UpdateRequest.LabelsEntryR\x06labels\x12#\n" +
+	"\rremove_labels\x18+ \x03(\tR\fremoveLabels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\t\n" +
+	"\a_sharedB\a\n" +
+	"\x05_cpus\"6\n" +
 	"\x0eUpdateResponse\x12$\n" +
 	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"4\n" +
 	"\fForkResponse\x12$\n" +
@@ -4691,6 +4888,13 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\"8\n" +
 	"\x10RollbackResponse\x12$\n" +
+	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"W\n" +
+	"\x0eRestartRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04args\x18\x02 \x03(\tR\x04args\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\"7\n" +
+	"\x0fRestartResponse\x12$\n" +
 	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"$\n" +
 	"\x0eHistoryRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"r\n" +
@@ -4804,7 +5008,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x06tokens\x18\x01 \x03(\v2\x0e.stet.v1.TokenR\x06tokens\"$\n" +
 	"\x12RevokeTokenRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x15\n" +
-	"\x13RevokeTokenResponse2\xfc\r\n" +
+	"\x13RevokeTokenResponse2\xba\x0e\n" +
 	"\vStetService\x120\n" +
 	"\x03Run\x12\x13.stet.v1.RunRequest\x1a\x14.stet.v1.RunResponse\x12@\n" +
 	"\n" +
@@ -4823,6 +5027,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x04Fork\x12\x14.stet.v1.ForkRequest\x1a\x15.stet.v1.ForkResponse\x129\n" +
 	"\x06Update\x12\x16.stet.v1.UpdateRequest\x1a\x17.stet.v1.UpdateResponse\x12?\n" +
 	"\bRollback\x12\x18.stet.v1.RollbackRequest\x1a\x19.stet.v1.RollbackResponse\x12<\n" +
+	"\aRestart\x12\x17.stet.v1.RestartRequest\x1a\x18.stet.v1.RestartResponse\x12<\n" +
 	"\aHistory\x12\x17.stet.v1.HistoryRequest\x1a\x18.stet.v1.HistoryResponse\x126\n" +
 	"\x05Check\x12\x15.stet.v1.CheckRequest\x1a\x16.stet.v1.CheckResponse\x12B\n" +
 	"\tListNodes\x12\x19.stet.v1.ListNodesRequest\x1a\x1a.stet.v1.ListNodesResponse\x128\n" +
@@ -4852,7 +5057,7 @@ func file_stet_v1_stet_proto_rawDescGZIP() []byte {
 	return file_stet_v1_stet_proto_rawDescData
 }
 
-var file_stet_v1_stet_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
+var file_stet_v1_stet_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
 var file_stet_v1_stet_proto_goTypes = []any{
 	(*Spec)(nil),                  // 0: stet.v1.Spec
 	(*Outbound)(nil),              // 1: stet.v1.Outbound
@@ -4890,167 +5095,175 @@ var file_stet_v1_stet_proto_goTypes = []any{
 	(*ForkResponse)(nil),          // 33: stet.v1.ForkResponse
 	(*RollbackRequest)(nil),       // 34: stet.v1.RollbackRequest
 	(*RollbackResponse)(nil),      // 35: stet.v1.RollbackResponse
-	(*HistoryRequest)(nil),        // 36: stet.v1.HistoryRequest
-	(*Generation)(nil),            // 37: stet.v1.Generation
-	(*HistoryResponse)(nil),       // 38: stet.v1.HistoryResponse
-	(*CheckRequest)(nil),          // 39: stet.v1.CheckRequest
-	(*CheckResponse)(nil),         // 40: stet.v1.CheckResponse
-	(*Node)(nil),                  // 41: stet.v1.Node
-	(*ListNodesRequest)(nil),      // 42: stet.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),     // 43: stet.v1.ListNodesResponse
-	(*DrainRequest)(nil),          // 44: stet.v1.DrainRequest
-	(*DrainResponse)(nil),         // 45: stet.v1.DrainResponse
-	(*UncordonRequest)(nil),       // 46: stet.v1.UncordonRequest
-	(*UncordonResponse)(nil),      // 47: stet.v1.UncordonResponse
-	(*RemoveNodeRequest)(nil),     // 48: stet.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),    // 49: stet.v1.RemoveNodeResponse
-	(*RevokeRequest)(nil),         // 50: stet.v1.RevokeRequest
-	(*RevokeResponse)(nil),        // 51: stet.v1.RevokeResponse
-	(*DescribeKeyRequest)(nil),    // 52: stet.v1.DescribeKeyRequest
-	(*DescribeKeyResponse)(nil),   // 53: stet.v1.DescribeKeyResponse
-	(*ScrubNodeRequest)(nil),      // 54: stet.v1.ScrubNodeRequest
-	(*ScrubNodeResponse)(nil),     // 55: stet.v1.ScrubNodeResponse
-	(*HaltRequest)(nil),           // 56: stet.v1.HaltRequest
-	(*HaltResponse)(nil),          // 57: stet.v1.HaltResponse
-	(*WakeRequest)(nil),           // 58: stet.v1.WakeRequest
-	(*WakeResponse)(nil),          // 59: stet.v1.WakeResponse
-	(*Token)(nil),                 // 60: stet.v1.Token
-	(*CreateTokenRequest)(nil),    // 61: stet.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),   // 62: stet.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),     // 63: stet.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),    // 64: stet.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),    // 65: stet.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),   // 66: stet.v1.RevokeTokenResponse
-	nil,                           // 67: stet.v1.Spec.LabelsEntry
-	nil,                           // 68: stet.v1.Actor.UrlsEntry
-	nil,                           // 69: stet.v1.Actor.OriginsEntry
-	nil,                           // 70: stet.v1.ListRequest.LabelsEntry
-	nil,                           // 71: stet.v1.ForkRequest.LabelsEntry
-	nil,                           // 72: stet.v1.DrainResponse.WaitingEntry
-	nil,                           // 73: stet.v1.DrainResponse.LostEntry
-	nil,                           // 74: stet.v1.HaltResponse.UnsavedEntry
-	nil,                           // 75: stet.v1.WakeResponse.PendingEntry
-	(*durationpb.Duration)(nil),   // 76: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 77: google.protobuf.Timestamp
+	(*RestartRequest)(nil),        // 36: stet.v1.RestartRequest
+	(*RestartResponse)(nil),       // 37: stet.v1.RestartResponse
+	(*HistoryRequest)(nil),        // 38: stet.v1.HistoryRequest
+	(*Generation)(nil),            // 39: stet.v1.Generation
+	(*HistoryResponse)(nil),       // 40: stet.v1.HistoryResponse
+	(*CheckRequest)(nil),          // 41: stet.v1.CheckRequest
+	(*CheckResponse)(nil),         // 42: stet.v1.CheckResponse
+	(*Node)(nil),                  // 43: stet.v1.Node
+	(*ListNodesRequest)(nil),      // 44: stet.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),     // 45: stet.v1.ListNodesResponse
+	(*DrainRequest)(nil),          // 46: stet.v1.DrainRequest
+	(*DrainResponse)(nil),         // 47: stet.v1.DrainResponse
+	(*UncordonRequest)(nil),       // 48: stet.v1.UncordonRequest
+	(*UncordonResponse)(nil),      // 49: stet.v1.UncordonResponse
+	(*RemoveNodeRequest)(nil),     // 50: stet.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),    // 51: stet.v1.RemoveNodeResponse
+	(*RevokeRequest)(nil),         // 52: stet.v1.RevokeRequest
+	(*RevokeResponse)(nil),        // 53: stet.v1.RevokeResponse
+	(*DescribeKeyRequest)(nil),    // 54: stet.v1.DescribeKeyRequest
+	(*DescribeKeyResponse)(nil),   // 55: stet.v1.DescribeKeyResponse
+	(*ScrubNodeRequest)(nil),      // 56: stet.v1.ScrubNodeRequest
+	(*ScrubNodeResponse)(nil),     // 57: stet.v1.ScrubNodeResponse
+	(*HaltRequest)(nil),           // 58: stet.v1.HaltRequest
+	(*HaltResponse)(nil),          // 59: stet.v1.HaltResponse
+	(*WakeRequest)(nil),           // 60: stet.v1.WakeRequest
+	(*WakeResponse)(nil),          // 61: stet.v1.WakeResponse
+	(*Token)(nil),                 // 62: stet.v1.Token
+	(*CreateTokenRequest)(nil),    // 63: stet.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),   // 64: stet.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),     // 65: stet.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),    // 66: stet.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),    // 67: stet.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),   // 68: stet.v1.RevokeTokenResponse
+	nil,                           // 69: stet.v1.Spec.LabelsEntry
+	nil,                           // 70: stet.v1.Actor.UrlsEntry
+	nil,                           // 71: stet.v1.Actor.OriginsEntry
+	nil,                           // 72: stet.v1.ListRequest.LabelsEntry
+	nil,                           // 73: stet.v1.ForkRequest.LabelsEntry
+	nil,                           // 74: stet.v1.UpdateRequest.LabelsEntry
+	nil,                           // 75: stet.v1.DrainResponse.WaitingEntry
+	nil,                           // 76: stet.v1.DrainResponse.LostEntry
+	nil,                           // 77: stet.v1.HaltResponse.UnsavedEntry
+	nil,                           // 78: stet.v1.WakeResponse.PendingEntry
+	(*durationpb.Duration)(nil),   // 79: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 80: google.protobuf.Timestamp
 }
 var file_stet_v1_stet_proto_depIdxs = []int32{
-	76, // 0: stet.v1.Spec.interval:type_name -> google.protobuf.Duration
-	76, // 1: stet.v1.Spec.idle_after:type_name -> google.protobuf.Duration
-	76, // 2: stet.v1.Spec.lifetime:type_name -> google.protobuf.Duration
-	67, // 3: stet.v1.Spec.labels:type_name -> stet.v1.Spec.LabelsEntry
+	79, // 0: stet.v1.Spec.interval:type_name -> google.protobuf.Duration
+	79, // 1: stet.v1.Spec.idle_after:type_name -> google.protobuf.Duration
+	79, // 2: stet.v1.Spec.lifetime:type_name -> google.protobuf.Duration
+	69, // 3: stet.v1.Spec.labels:type_name -> stet.v1.Spec.LabelsEntry
 	1,  // 4: stet.v1.Spec.outbound:type_name -> stet.v1.Outbound
-	76, // 5: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
-	76, // 6: stet.v1.Actor.follower_age:type_name -> google.protobuf.Duration
-	68, // 7: stet.v1.Actor.urls:type_name -> stet.v1.Actor.UrlsEntry
-	69, // 8: stet.v1.Actor.origins:type_name -> stet.v1.Actor.OriginsEntry
+	79, // 5: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
+	79, // 6: stet.v1.Actor.follower_age:type_name -> google.protobuf.Duration
+	70, // 7: stet.v1.Actor.urls:type_name -> stet.v1.Actor.UrlsEntry
+	71, // 8: stet.v1.Actor.origins:type_name -> stet.v1.Actor.OriginsEntry
 	0,  // 9: stet.v1.Actor.spec:type_name -> stet.v1.Spec
-	77, // 10: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
+	80, // 10: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
 	4,  // 11: stet.v1.Actor.usage:type_name -> stet.v1.Usage
 	3,  // 12: stet.v1.Actor.last_loss:type_name -> stet.v1.Loss
-	77, // 13: stet.v1.Actor.expires:type_name -> google.protobuf.Timestamp
-	77, // 14: stet.v1.Loss.time:type_name -> google.protobuf.Timestamp
-	77, // 15: stet.v1.Loss.cut_time:type_name -> google.protobuf.Timestamp
-	76, // 16: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
-	76, // 17: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
-	76, // 18: stet.v1.Usage.uptime:type_name -> google.protobuf.Duration
+	80, // 13: stet.v1.Actor.expires:type_name -> google.protobuf.Timestamp
+	80, // 14: stet.v1.Loss.time:type_name -> google.protobuf.Timestamp
+	80, // 15: stet.v1.Loss.cut_time:type_name -> google.protobuf.Timestamp
+	79, // 16: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
+	79, // 17: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
+	79, // 18: stet.v1.Usage.uptime:type_name -> google.protobuf.Duration
 	0,  // 19: stet.v1.RunRequest.spec:type_name -> stet.v1.Spec
 	5,  // 20: stet.v1.RunArchiveRequest.run:type_name -> stet.v1.RunRequest
 	2,  // 21: stet.v1.RunResponse.actor:type_name -> stet.v1.Actor
-	70, // 22: stet.v1.ListRequest.labels:type_name -> stet.v1.ListRequest.LabelsEntry
+	72, // 22: stet.v1.ListRequest.labels:type_name -> stet.v1.ListRequest.LabelsEntry
 	2,  // 23: stet.v1.ListResponse.actors:type_name -> stet.v1.Actor
 	2,  // 24: stet.v1.InspectResponse.actor:type_name -> stet.v1.Actor
 	14, // 25: stet.v1.ExecStart.terminal:type_name -> stet.v1.TerminalSize
-	77, // 26: stet.v1.ExecStart.started:type_name -> google.protobuf.Timestamp
+	80, // 26: stet.v1.ExecStart.started:type_name -> google.protobuf.Timestamp
 	15, // 27: stet.v1.ExecRequest.start:type_name -> stet.v1.ExecStart
 	14, // 28: stet.v1.ExecRequest.resize:type_name -> stet.v1.TerminalSize
-	77, // 29: stet.v1.ExecResponse.started:type_name -> google.protobuf.Timestamp
+	80, // 29: stet.v1.ExecResponse.started:type_name -> google.protobuf.Timestamp
 	19, // 30: stet.v1.LogsRequest.after:type_name -> stet.v1.Cursor
 	20, // 31: stet.v1.Cursor.branches:type_name -> stet.v1.Branch
-	77, // 32: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
+	80, // 32: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
 	19, // 33: stet.v1.Record.cursor:type_name -> stet.v1.Cursor
 	2,  // 34: stet.v1.MoveResponse.actor:type_name -> stet.v1.Actor
 	2,  // 35: stet.v1.SuspendResponse.actor:type_name -> stet.v1.Actor
 	2,  // 36: stet.v1.ResumeResponse.actor:type_name -> stet.v1.Actor
-	71, // 37: stet.v1.ForkRequest.labels:type_name -> stet.v1.ForkRequest.LabelsEntry
-	76, // 38: stet.v1.ForkRequest.lifetime:type_name -> google.protobuf.Duration
-	76, // 39: stet.v1.UpdateRequest.lifetime:type_name -> google.protobuf.Duration
-	2,  // 40: stet.v1.UpdateResponse.actor:type_name -> stet.v1.Actor
-	2,  // 41: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
-	2,  // 42: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
-	77, // 43: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
-	37, // 44: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
-	41, // 45: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
-	76, // 46: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
-	72, // 47: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
-	73, // 48: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
-	74, // 49: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
-	75, // 50: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
-	77, // 51: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
-	60, // 52: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
-	60, // 53: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
-	5,  // 54: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
-	6,  // 55: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
-	8,  // 56: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
-	10, // 57: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
-	12, // 58: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	16, // 59: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
-	18, // 60: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
-	18, // 61: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
-	22, // 62: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
-	24, // 63: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
-	26, // 64: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
-	28, // 65: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
-	30, // 66: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
-	31, // 67: stet.v1.StetService.Update:input_type -> stet.v1.UpdateRequest
-	34, // 68: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
-	36, // 69: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
-	39, // 70: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
-	42, // 71: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
-	44, // 72: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
-	46, // 73: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
-	48, // 74: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
-	50, // 75: stet.v1.StetService.Revoke:input_type -> stet.v1.RevokeRequest
-	52, // 76: stet.v1.StetService.DescribeKey:input_type -> stet.v1.DescribeKeyRequest
-	54, // 77: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
-	56, // 78: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
-	58, // 79: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
-	61, // 80: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
-	63, // 81: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
-	65, // 82: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
-	7,  // 83: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
-	7,  // 84: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
-	9,  // 85: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
-	11, // 86: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
-	13, // 87: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	17, // 88: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
-	21, // 89: stet.v1.StetService.Logs:output_type -> stet.v1.Record
-	21, // 90: stet.v1.StetService.Events:output_type -> stet.v1.Record
-	23, // 91: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
-	25, // 92: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
-	27, // 93: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
-	29, // 94: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
-	33, // 95: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
-	32, // 96: stet.v1.StetService.Update:output_type -> stet.v1.UpdateResponse
-	35, // 97: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
-	38, // 98: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
-	40, // 99: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
-	43, // 100: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
-	45, // 101: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
-	47, // 102: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
-	49, // 103: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
-	51, // 104: stet.v1.StetService.Revoke:output_type -> stet.v1.RevokeResponse
-	53, // 105: stet.v1.StetService.DescribeKey:output_type -> stet.v1.DescribeKeyResponse
-	55, // 106: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
-	57, // 107: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
-	59, // 108: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
-	62, // 109: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
-	64, // 110: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
-	66, // 111: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
-	83, // [83:112] is the sub-list for method output_type
-	54, // [54:83] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	73, // 37: stet.v1.ForkRequest.labels:type_name -> stet.v1.ForkRequest.LabelsEntry
+	79, // 38: stet.v1.ForkRequest.lifetime:type_name -> google.protobuf.Duration
+	1,  // 39: stet.v1.ForkRequest.outbound:type_name -> stet.v1.Outbound
+	79, // 40: stet.v1.UpdateRequest.lifetime:type_name -> google.protobuf.Duration
+	74, // 41: stet.v1.UpdateRequest.labels:type_name -> stet.v1.UpdateRequest.LabelsEntry
+	2,  // 42: stet.v1.UpdateResponse.actor:type_name -> stet.v1.Actor
+	2,  // 43: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
+	2,  // 44: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
+	2,  // 45: stet.v1.RestartResponse.actor:type_name -> stet.v1.Actor
+	80, // 46: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
+	39, // 47: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
+	43, // 48: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
+	79, // 49: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
+	75, // 50: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
+	76, // 51: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
+	77, // 52: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
+	78, // 53: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
+	80, // 54: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
+	62, // 55: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
+	62, // 56: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
+	5,  // 57: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
+	6,  // 58: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
+	8,  // 59: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
+	10, // 60: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
+	12, // 61: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	16, // 62: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
+	18, // 63: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
+	18, // 64: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
+	22, // 65: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
+	24, // 66: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
+	26, // 67: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
+	28, // 68: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
+	30, // 69: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
+	31, // 70: stet.v1.StetService.Update:input_type -> stet.v1.UpdateRequest
+	34, // 71: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
+	36, // 72: stet.v1.StetService.Restart:input_type -> stet.v1.RestartRequest
+	38, // 73: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
+	41, // 74: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
+	44, // 75: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
+	46, // 76: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
+	48, // 77: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
+	50, // 78: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
+	52, // 79: stet.v1.StetService.Revoke:input_type -> stet.v1.RevokeRequest
+	54, // 80: stet.v1.StetService.DescribeKey:input_type -> stet.v1.DescribeKeyRequest
+	56, // 81: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
+	58, // 82: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
+	60, // 83: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
+	63, // 84: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
+	65, // 85: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
+	67, // 86: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
+	7,  // 87: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
+	7,  // 88: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
+	9,  // 89: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
+	11, // 90: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
+	13, // 91: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	17, // 92: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
+	21, // 93: stet.v1.StetService.Logs:output_type -> stet.v1.Record
+	21, // 94: stet.v1.StetService.Events:output_type -> stet.v1.Record
+	23, // 95: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
+	25, // 96: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
+	27, // 97: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
+	29, // 98: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
+	33, // 99: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
+	32, // 100: stet.v1.StetService.Update:output_type -> stet.v1.UpdateResponse
+	35, // 101: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
+	37, // 102: stet.v1.StetService.Restart:output_type -> stet.v1.RestartResponse
+	40, // 103: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
+	42, // 104: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
+	45, // 105: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
+	47, // 106: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
+	49, // 107: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
+	51, // 108: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
+	53, // 109: stet.v1.StetService.Revoke:output_type -> stet.v1.RevokeResponse
+	55, // 110: stet.v1.StetService.DescribeKey:output_type -> stet.v1.DescribeKeyResponse
+	57, // 111: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
+	59, // 112: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
+	61, // 113: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
+	64, // 114: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
+	66, // 115: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
+	68, // 116: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
+	87, // [87:117] is the sub-list for method output_type
+	57, // [57:87] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_stet_proto_init() }
@@ -5080,6 +5293,7 @@ func file_stet_v1_stet_proto_init() {
 		(*ExecResponse_Freed)(nil),
 	}
 	file_stet_v1_stet_proto_msgTypes[19].OneofWrappers = []any{}
+	file_stet_v1_stet_proto_msgTypes[30].OneofWrappers = []any{}
 	file_stet_v1_stet_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -5087,7 +5301,7 @@ func file_stet_v1_stet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_stet_proto_rawDesc), len(file_stet_v1_stet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   76,
+			NumMessages:   79,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/netip"
 	"regexp"
+	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 )
@@ -80,4 +82,30 @@ func (a Actor) validateControls() error {
 		return fmt.Errorf("%d labels of %d bytes are too many: use at most %d, of %d bytes in all", len(a.Labels), size, MaxLabels, MaxLabelBytes)
 	}
 	return nil
+}
+
+// MemoryFor returns the least limit for an actor that holds so many bytes, with room for their page tables and for its code.
+func MemoryFor(held int64) int64 { return held + held/16 + 8<<20 }
+
+// MergeEnv joins environments. A later entry takes the place of an earlier one with its name.
+func MergeEnv(lists ...[]string) (env []string) {
+	position := map[string]int{}
+	for _, entry := range slices.Concat(lists...) {
+		name, _, _ := strings.Cut(entry, "=")
+		if i, set := position[name]; set {
+			env[i] = entry
+		} else {
+			position[name], env = len(env), append(env, entry)
+		}
+	}
+	return env
+}
+
+// A Restart is the wish that an actor's program start afresh on its files.
+type Restart struct {
+	// Args are the actor's from then on.
+	Args []string `json:"args"`
+	// Undo takes back a restart whose program could not be run. ExitCode is then the one that the actor had, if any.
+	Undo     bool `json:"undo,omitempty"`
+	ExitCode int  `json:"exit_code,omitempty"`
 }

@@ -25,7 +25,7 @@ var tenantCalls = []string{
 	api.StetServiceInspectProcedure, api.StetServiceCheckpointProcedure, api.StetServiceExecProcedure,
 	api.StetServiceLogsProcedure, api.StetServiceEventsProcedure, api.StetServiceRemoveProcedure,
 	api.StetServiceSuspendProcedure, api.StetServiceResumeProcedure, api.StetServiceForkProcedure,
-	api.StetServiceRollbackProcedure, api.StetServiceHistoryProcedure, api.StetServiceCheckProcedure,
+	api.StetServiceRollbackProcedure, api.StetServiceRestartProcedure, api.StetServiceHistoryProcedure, api.StetServiceCheckProcedure,
 	api.StetServiceUpdateProcedure, api.QuotaServiceListQuotasProcedure,
 
 	api.CommandServiceStartCommandProcedure, api.CommandServiceRunCommandProcedure, api.CommandServiceAttachCommandProcedure,

@@ -147,7 +147,11 @@ func (d dispatcher) commandStore(ctx context.Context, c placement.Command) (r pl
 	case placement.Suspend:
 		_, err = d.t.config.Repo.Heads.Suspend(brief, c.ID)
 	case placement.Rollback:
-		_, err = d.t.config.Repo.Heads.Rollback(brief, heads.Head{ID: c.ID, Token: c.HeadToken, RollbackID: c.RollbackID}, c.Generation)
+		if seen := (heads.Head{ID: c.ID, Token: c.HeadToken, RollbackID: c.RollbackID}); c.Restart != nil {
+			_, err = d.t.config.Repo.Heads.Restart(brief, seen, *c.Restart)
+		} else {
+			_, err = d.t.config.Repo.Heads.Rollback(brief, seen, c.Generation)
+		}
 	case placement.Bury:
 		if err = d.t.config.Repo.Heads.Remove(brief, c.ID); err == nil {
 			r.Head, err = d.readHead(brief, c.ID)

@@ -169,8 +169,13 @@ func (tx Tx) Rollback(id string, generation uint64) *placement.Request {
 	return tx.t.sched.Rollback(id, generation)
 }
 
+// Restart starts an actor's program afresh on its files.
+func (tx Tx) Restart(id string, r spec.Restart) *placement.Request { return tx.t.sched.Restart(id, r) }
+
 // BeginUpdate notes that the spec in an actor's head is about to change.
-func (tx Tx) BeginUpdate(id, update string) error { return tx.t.sched.BeginUpdate(id, update) }
+func (tx Tx) BeginUpdate(id, update string, growth int64) error {
+	return tx.t.sched.BeginUpdate(id, update, growth)
+}
 
 // Respec takes the spec that its head has.
 func (tx Tx) Respec(id string, changed spec.Actor) { tx.t.sched.Respec(id, changed) }

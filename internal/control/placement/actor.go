@@ -39,6 +39,8 @@ type Record struct {
 	Rollback uint64 `json:"rollback,omitempty"`
 	// RollbackID tells that wish from every other, so that a new leader does not grant it again.
 	RollbackID uint64 `json:"rollback_id,omitempty"`
+	// Restart, if set, is made in the place of that rollback.
+	Restart *spec.Restart `json:"restart,omitempty"`
 	// StopNoted, if not 0, is the epoch for which its head may hold a StopNote.
 	StopNoted uint64 `json:"recalled,omitempty"`
 	// IfIdle says that a suspension is called off unless the actor is still idle.
@@ -54,6 +56,8 @@ type Record struct {
 	Update string `json:"update,omitempty"`
 	// Updating is not zero until Spec is known to be the head's again.
 	Updating int `json:"level,omitempty"`
+	// Growth is what that update adds to its memory. It counts against its tenant's quota meanwhile.
+	Growth int64 `json:"growth,omitempty"`
 	// Extra is the bytes that restores have added to its limit on memory. They count against its tenant's quota.
 	Extra int64 `json:"extra,omitempty"`
 	// Follower names the one that it was given when it was last hot.

@@ -44,7 +44,7 @@ const (
 	// Suspend marks a head that nobody owns as suspended. It always writes,
 	// which makes any Start that is still on its way stale.
 	Suspend Kind = "suspend"
-	// Rollback commits Generation again, to a head that still has HeadToken.
+	// Rollback commits Generation again, or makes the Restart, in a head that still has HeadToken.
 	Rollback Kind = "rollback"
 	// Finish commits Cut for the instance of Epoch and gives the head to To, if From still has it. It is done too if that has happened.
 	Finish Kind = "finish"
@@ -69,6 +69,7 @@ type Command struct {
 	From, To             lease.Owner
 	HeadToken, ToAddress string
 	RollbackID           uint64
+	Restart              *spec.Restart
 	// Tenant is the actor's, if the command brings that to a worker.
 	Tenant string
 	// IfIdle makes a Stop fail if the actor is busy, which is no error of the actor's.
@@ -302,6 +303,9 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 			s.rest(a, Suspended)
 		}
 	case Rollback:
+		if c.Restart != nil {
+			a.Spec.Args, a.badCommand = c.Restart.Args, false
+		}
 		s.endRollback(a, "")
 	case Bury:
 		a.buried, a.buriedAt, a.lastOwner, a.failures = true, s.now, r.Head.LastOwner, 0
@@ -311,7 +315,7 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 }
 
 func (s *Scheduler) endRollback(a *actor, failure string) {
-	a.Rollback = 0
+	a.Rollback, a.Restart = 0, nil
 	s.save(a)
 	a.request.finish(failure)
 }

@@ -210,7 +210,7 @@ func (s *Scheduler) follow(a *actor, h *Head) {
 		}
 		s.send(a, Command{Kind: Release, From: h.Owner, Unrun: unrun})
 	case a.Rollback != 0:
-		s.send(a, Command{Kind: Rollback, Generation: a.Rollback, RollbackID: a.RollbackID})
+		s.send(a, Command{Kind: Rollback, Generation: a.Rollback, RollbackID: a.RollbackID, Restart: a.Restart})
 	case h.Phase == Exited:
 		a.request.finish("it has exited")
 		s.rest(a, Exited)

@@ -3,8 +3,11 @@ package placement
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"time"
+
+	"github.com/stet-run/stet/internal/base/spec"
 )
 
 type requestKind int
@@ -165,10 +168,19 @@ func (s *Scheduler) Resume(id string) { s.begin(id, nil, Running) }
 
 // Rollback stops an actor and commits a kept generation again, which then runs.
 func (s *Scheduler) Rollback(id string, generation uint64) *Request {
+	return s.commitAgain(id, generation, nil)
+}
+
+// Restart saves and stops an actor, and has it run again without its processes.
+func (s *Scheduler) Restart(id string, r spec.Restart) *Request {
+	return s.commitAgain(id, math.MaxInt64, &r)
+}
+
+func (s *Scheduler) commitAgain(id string, generation uint64, restart *spec.Restart) *Request {
 	a := s.actors[id]
 	r := &Request{kind: rollback, before: a.Phase}
 	a.Rollback, a.RollbackID, a.Phase, a.IfIdle = generation, max(a.RollbackID+1, uint64(s.now)), Running, false
-	a.Paused = false
+	a.Paused, a.Restart, a.badCommand = false, restart, false
 	s.save(a)
 	return s.begin(id, r, Running)
 }

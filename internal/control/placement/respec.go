@@ -7,12 +7,12 @@ import (
 )
 
 // BeginUpdate notes that the change named update may reach the actor's head from now on.
-func (s *Scheduler) BeginUpdate(id, update string) error {
+func (s *Scheduler) BeginUpdate(id, update string, growth int64) error {
 	a := s.actors[id]
 	if a == nil {
 		return errors.New("it was removed")
 	}
-	a.Update, a.Updating = update, 1
+	a.Update, a.Updating, a.Growth = update, 1, max(a.Growth, growth)
 	s.save(a)
 	return nil
 }
@@ -24,7 +24,7 @@ func (s *Scheduler) Respec(id string, changed spec.Actor) {
 		return
 	}
 	changed.Name, changed.Env = a.Spec.Name, nil
-	a.Spec, a.Updating = changed, 0
+	a.Spec, a.Updating, a.Growth = changed, 0, 0
 	s.save(a)
 	s.touch(a)
 }

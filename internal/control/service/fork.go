@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"time"
 
 	"connectrpc.com/connect"
@@ -41,17 +40,19 @@ func (svc createService) forkOnce(ctx context.Context, try *request.Attempt, req
 			return nil, err
 		}
 	}
-	actor := parent.Spec
-	actor.Name, actor.Shared, actor.Labels = req.NewName, false, map[string]string{}
-	actor.WakeAt = time.Time{}
-	maps.Copy(actor.Labels, parent.Spec.Labels)
-	maps.Copy(actor.Labels, req.Labels)
-	if req.Lifetime != nil {
-		actor.Lifetime = req.Lifetime.AsDuration()
+	actor, err := specOfFork(parent.Spec, req)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	return svc.create(ctx, try, actor, parent.ID, "", req.RequestId, func(id string, actor spec.Actor) error {
+	return svc.create(ctx, try, actor, parent.ID, req.Node, req.RequestId, func(id string, actor spec.Actor) error {
 		if copiesPresent {
 			if generation, err = svc.present(ctx, parent.ID, since); err != nil {
+				return err
+			}
+		}
+		if req.MemoryBytes != 0 || req.Generation != 0 {
+			h, err := svc.term.Heads.Get(ctx, parent.ID)
+			if err = cmp.Or(err, checkGenerationFits(ctx, svc.repo, h, generation, actor.Memory)); err != nil {
 				return err
 			}
 		}
@@ -77,6 +78,22 @@ func (svc createService) forkOnce(ctx context.Context, try *request.Attempt, req
 		}
 		return blameGeneration(ctx, svc.term, parent.ID, parent.Spec.Name, generation, err)
 	})
+}
+
+// specOfFork returns its parent's, with what the request gives it of its own.
+func specOfFork(a spec.Actor, req *v1.ForkRequest) (_ spec.Actor, err error) {
+	a.Name, a.Shared, a.WakeAt = req.NewName, false, time.Time{}
+	a.Labels, a.Env, a.Memory = withLabels(a.Labels, req.Labels, nil), spec.MergeEnv(a.Env, req.Env), cmp.Or(req.MemoryBytes, a.Memory)
+	if req.Lifetime != nil {
+		a.Lifetime = req.Lifetime.AsDuration()
+	}
+	if req.Cpus != nil {
+		a.CPUs = *req.Cpus
+	}
+	if req.Outbound != nil {
+		a.Outbound, err = spec.ParseOutbound(req.Outbound.Allow)
+	}
+	return a, err
 }
 
 // source returns the head to fork, and the generation that is asked for.

@@ -29,7 +29,7 @@ func (svc lifecycleService) Rollback(ctx context.Context, req *connect.Request[v
 		}
 		h, err := svc.term.Heads.Named(ctx, name)
 		if err == nil {
-			err = checkKept(name, h, generation)
+			err = cmp.Or(checkKept(name, h, generation), checkGenerationFits(ctx, svc.repo, h, generation, h.Spec.Memory))
 		}
 		if err != nil {
 			return nil, err

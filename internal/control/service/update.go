@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/control/caller"
 	"github.com/stet-run/stet/internal/control/leader"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/quota"
 	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/control/request/ledger"
 	"github.com/stet-run/stet/internal/snapshot"
@@ -45,8 +47,15 @@ func (svc updateService) Update(ctx context.Context, req *connect.Request[v1.Upd
 		if err == nil && req.Msg.GetShared() && try.Earlier == nil {
 			err = svc.saveForSharing(ctx, id)
 		}
+		u, resizes := &update{Attempt: try, term: t, repo: svc.repo, id: id, req: req.Msg}, req.Msg.MemoryBytes != 0 || req.Msg.Cpus != nil
+		if err == nil && resizes {
+			err = svc.prepareResize(ctx, u)
+		}
 		if err == nil {
-			err = (&update{Attempt: try, term: t, repo: svc.repo, id: id, req: req.Msg}).run(ctx)
+			err = u.run(ctx)
+		}
+		if err == nil && resizes {
+			err = svc.resize(ctx, id)
 		}
 		if err != nil {
 			return nil, err
@@ -63,6 +72,25 @@ func (svc updateService) saveForSharing(ctx context.Context, id string) error {
 	if err != nil || h.Spec.Shared || h.State == heads.Exited || spec.Tenant(h.Spec.Name) != "" {
 		return err
 	}
+	return svc.saveNow(ctx, id)
+}
+
+// prepareResize reads the quota. Before memory is taken away, it has the head say how much the actor holds now.
+func (svc updateService) prepareResize(ctx context.Context, u *update) error {
+	v, _ := svc.term.Actor(u.id)
+	quotas, err := svc.checkpoints.quotas.all(ctx)
+	u.quota = quotas[cmp.Or(spec.Tenant(v.Spec.Name), spec.DefaultTenant)]
+	err = cmp.Or(err, checkControls(svc.term, "a change of limits"))
+	if wanted := u.req.MemoryBytes; err == nil && v.State == placement.StateRunning && wanted >= spec.MinMemory && wanted < v.Spec.Memory {
+		err = svc.saveNow(ctx, u.id)
+		if connect.CodeOf(err) == connect.CodeAborted { // It has gone back to what its head says.
+			return nil
+		}
+	}
+	return err
+}
+
+func (svc updateService) saveNow(ctx context.Context, id string) error {
 	since, err := svc.losses.baselineOf(ctx, id, false)
 	if err == nil {
 		_, err = svc.checkpoints.checkpointSince(ctx, id, "", since)
@@ -81,10 +109,11 @@ func checkStays(v placement.View) error {
 // An update is one attempt to change a spec.
 type update struct {
 	*request.Attempt
-	term *leader.Term
-	repo *snapshot.Repo
-	id   string
-	req  *v1.UpdateRequest
+	term  *leader.Term
+	repo  *snapshot.Repo
+	id    string
+	req   *v1.UpdateRequest
+	quota quota.Amounts
 	// expires is the end of the new lifetime.
 	expires time.Time
 }
@@ -119,13 +148,18 @@ func (u *update) run(ctx context.Context) error {
 // store marks the update as the actor's last, and makes it.
 func (u *update) store(seen heads.Head) error {
 	t := u.term
-	_, err := u.apply(seen.Spec)
+	changed, err := u.apply(seen)
 	if err != nil {
 		return err
 	}
 	mark := ledger.Mark{Actor: u.id, Update: format.NewID(), Expires: u.expires}
 	t.Update(func(tx leader.Tx) {
-		if err = tx.BeginUpdate(u.id, mark.Update); err != nil {
+		v, _ := tx.Actor(u.id)
+		growth := changed.Memory - v.Spec.Memory
+		if err = admitGrowth(tx.State, u.quota, v.Spec.Name, growth-v.Growth); err != nil {
+			return
+		}
+		if err = tx.BeginUpdate(u.id, mark.Update, growth); err != nil {
 			err = connect.NewError(connect.CodeFailedPrecondition, err)
 			return
 		}
@@ -153,7 +187,8 @@ func (u *update) store(seen heads.Head) error {
 		if err := confirm(); err != nil {
 			return h.Spec, err
 		}
-		return u.apply(t.Heads.Spec(h))
+		h.Spec = t.Heads.Spec(h)
+		return u.apply(h)
 	})
 	if errors.Is(err, heads.ErrNotFound) {
 		return request.ErrRemoved
@@ -172,12 +207,16 @@ func (u *update) store(seen heads.Head) error {
 func (u *update) heldBy(a spec.Actor, expires time.Time) bool {
 	m := u.req
 	return slices.Equal(withPorts(a.Ports, m.Publish), withPorts(a.Ports, nil)) && (m.Shared == nil || *m.Shared == a.Shared) &&
+		cmp.Or(m.MemoryBytes, a.Memory) == a.Memory && (m.Cpus == nil || *m.Cpus == a.CPUs) && maps.Equal(withLabels(a.Labels, m.Labels, m.RemoveLabels), a.Labels) &&
 		(m.Lifetime == nil || m.Lifetime.AsDuration() == a.Lifetime && !a.Expires.Before(expires))
 }
 
-func (u *update) apply(a spec.Actor) (spec.Actor, error) {
-	m := u.req
-	a.Ports = withPorts(a.Ports, m.Publish)
+func (u *update) apply(h heads.Head) (spec.Actor, error) {
+	a, m := h.Spec, u.req
+	a.Ports, a.Memory, a.Labels = withPorts(a.Ports, m.Publish), cmp.Or(m.MemoryBytes, a.Memory), withLabels(a.Labels, m.Labels, m.RemoveLabels)
+	if m.Cpus != nil {
+		a.CPUs = *m.Cpus
+	}
 	if m.Lifetime != nil {
 		a.Lifetime, a.Expires = m.Lifetime.AsDuration(), u.expires
 	}
@@ -192,7 +231,17 @@ func (u *update) apply(a spec.Actor) (spec.Actor, error) {
 	if err := bare.Validate(); err != nil {
 		return a, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	return a, nil
+	return a, checkFits(a.Name, h.Footprint.Memory, h.Spec.Memory, a.Memory)
+}
+
+func withLabels(old, set map[string]string, remove []string) map[string]string {
+	labels := map[string]string{}
+	maps.Copy(labels, old)
+	for _, key := range remove {
+		delete(labels, key)
+	}
+	maps.Copy(labels, set)
+	return labels
 }
 
 func withPorts(ports []int, more []uint32) []int {

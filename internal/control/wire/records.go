@@ -17,7 +17,7 @@ import (
 var (
 	streamNames = map[outlog.Stream]string{outlog.Stdout: "stdout", outlog.Stderr: "stderr", outlog.System: "stet"}
 	// epochMark matches the record with which an instance begins, in either log.
-	epochMark = regexp.MustCompile(`^(?:\{"kind":"(?:start|restore)"|restored generation|its last instance).*?, epoch (\d+)`)
+	epochMark = regexp.MustCompile(`^(?:\{"kind":"(?:start|restore)"|restored generation|restarted with|its last instance).*?, epoch (\d+)`)
 )
 
 // epochOf returns the epoch that begins with r, if one does.

@@ -38,7 +38,7 @@ type Group struct {
 	quota  quota
 
 	mu       sync.Mutex
-	headroom int64 // guarded by mu, as is limits.Extra
+	headroom int64 // guarded by mu, as are limits.Memory and limits.Extra
 }
 
 // Create makes the group at p, in place of an empty one that was left there.
@@ -58,14 +58,22 @@ func Create(p Paths, l Limits) (*Group, error) {
 	if err := p.limitTasks(l.Pids); err != nil {
 		return nil, err
 	}
-	if l.Memory > 0 && p.Memory != p.Unified {
-		// Version 1 counts TCP's buffers apart, and only if they have a limit. Any that a cut can save fit in the least.
-		const least = 1 << 30
-		if err := write(p.Memory, "memory.kmem.tcp.limit_in_bytes", strconv.FormatInt(max(l.Memory, least), 10)); err != nil {
-			return nil, fmt.Errorf("limit socket memory: %w", err)
-		}
+	if err := p.limitSockets(l.Memory); err != nil {
+		return nil, err
 	}
 	return Open(p, l)
+}
+
+// limitSockets is for version 1, which counts TCP's buffers apart, and only if they have a limit. Any that a cut can save fit in the least.
+func (p Paths) limitSockets(memory int64) error {
+	const least = 1 << 30
+	if memory == 0 || p.Memory == p.Unified {
+		return nil
+	}
+	if err := write(p.Memory, "memory.kmem.tcp.limit_in_bytes", strconv.FormatInt(max(memory, least), 10)); err != nil {
+		return fmt.Errorf("limit socket memory: %w", err)
+	}
+	return nil
 }
 
 // Open returns the existing group at p, and takes back any headroom, boost or throttle that an
@@ -129,6 +137,24 @@ func (g *Group) Extend(n int64) (Limits, error) {
 	return l, g.adjust(0)
 }
 
+// Limits returns those with which to open the group.
+func (g *Group) Limits() Limits {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.limits
+}
+
+// Resize changes the limit on memory. If the group holds more, version 1 refuses that, and version 2 kills.
+func (g *Group) Resize(memory int64) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if err := g.limitLocked(memory); err != nil {
+		return fmt.Errorf("limit memory: %w", err)
+	}
+	g.limits.Memory = memory
+	return g.paths.limitSockets(memory)
+}
+
 // CountsTCPApart reports whether TCP's buffers are outside the memory limit, as in version 1.
 func (g *Group) CountsTCPApart() bool { return g.paths.Memory != g.paths.Unified }
 
@@ -148,14 +174,18 @@ func (p Paths) limitTasks(n int) error {
 }
 
 func (g *Group) adjust(delta int64) error {
-	if g.limits.Memory == 0 {
-		return nil
-	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.headroom += delta
+	return g.limitLocked(g.limits.Memory)
+}
+
+func (g *Group) limitLocked(memory int64) error {
+	if memory == 0 {
+		return nil
+	}
 	file := g.memoryFile("memory.limit_in_bytes", "memory.max")
-	return write(g.paths.Memory, file, strconv.FormatInt(g.limits.Memory+g.limits.Extra+g.headroom, 10))
+	return write(g.paths.Memory, file, strconv.FormatInt(memory+g.limits.Extra+g.headroom, 10))
 }
 
 func (g *Group) memoryFile(v1, v2 string) string {

@@ -156,8 +156,8 @@ func (s *Sandbox) Root() string { return s.state.Root }
 // host, for users and groups.
 func (s *Sandbox) HostID() int { return s.state.HostID }
 
-// MemoryLimit returns [Config.Memory].
-func (s *Sandbox) MemoryLimit() int64 { return s.state.Limits.Memory }
+// MemoryLimit returns [Config.Memory], or what [Sandbox.Resize] has made of it.
+func (s *Sandbox) MemoryLimit() int64 { return s.group.Limits().Memory }
 
 // Cgroup returns the actor's cgroup.
 func (s *Sandbox) Cgroup() *cgroup.Group { return s.group }

@@ -10,12 +10,14 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
 
+var errNoFiles = errors.New("it exited under an earlier release, which kept no files: fork one of its earlier generations")
+
 // browse builds the files of saved and none of its processes. Commands can be started there. With no
 // lease and no writer, they reach no network and nothing of them is kept.
 func (in builder) browse(ctx context.Context, plan life.Plan, saved *packstore.Generation, with *helpers) error {
 	if !slices.Contains(saved.Spaces(), volume.Space) {
 		if plan.From.Final {
-			return &StartError{errors.New("it exited under an earlier release, which kept no files: fork one of its earlier generations")}
+			return &StartError{errNoFiles}
 		}
 		return &StartError{errors.New("it has never been saved")}
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -35,7 +36,8 @@ func (in builder) build(ctx context.Context, plan life.Plan, saved *packstore.Ge
 	config, actor, from := in.host.config, in.record.Spec, plan.From
 	disk := volume.Config{ID: in.ID(), Epoch: plan.Epoch, Dir: in.path(volumeDir), Size: actor.Disk, LoadAfter: latestLoad, Server: with.server}
 	var needs engine.Needs
-	if from.Generation > 0 && plan.Why != life.Browse {
+	if from.Generation > 0 && plan.Why != life.Browse && !from.Afresh {
+		actor.Memory = memoryToRestore(actor.Memory, saved.Manifest.Footprint)
 		if needs, err = engine.Describe(saved.State); err != nil {
 			return err
 		}
@@ -147,11 +149,32 @@ func (in builder) blame(ctx context.Context, err error) error {
 	return &StartError{err}
 }
 
-func (in builder) restore(ctx context.Context, saved *packstore.Generation, why life.Occasion) error {
+// restart takes in what an actor has written, and returns its program.
+func (in builder) restart(ctx context.Context, saved *packstore.Generation) (engine.Command, error) {
+	cmd, err := in.complete(command.Spec{Args: in.record.Spec.Args})
+	if !slices.Contains(saved.Spaces(), volume.Space) {
+		err = errNoFiles
+	}
+	if err != nil {
+		return cmd, in.blame(ctx, err)
+	}
+	if err := in.loadOutput(ctx, saved); err != nil {
+		return cmd, err
+	}
+	return cmd, in.adoptCommands()
+}
+
+func (in builder) loadOutput(ctx context.Context, saved *packstore.Generation) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return in.logs.Load(ctx, saved.Space(outlog.LogSpace)) })
 	group.Go(func() error { return in.events.Load(ctx, saved.Space(outlog.EventSpace)) })
 	group.Go(func() error { return in.commands.Load(ctx, saved) })
+	return group.Wait()
+}
+
+func (in builder) restore(ctx context.Context, saved *packstore.Generation, why life.Occasion) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return in.loadOutput(ctx, saved) })
 	group.Go(func() error { return in.restoreProcesses(ctx, saved, why) })
 	return group.Wait()
 }
@@ -164,7 +187,7 @@ func (in builder) writeRunDir() error {
 		return err
 	}
 	dir := in.path(runDir)
-	errs := []error{os.MkdirAll(dir, 0o700), os.Chmod(dir, 0o755), in.host.shares.Write(in.shareDir(), in.limits())}
+	errs := []error{os.MkdirAll(dir, 0o700), os.Chmod(dir, 0o755), in.host.shares.Write(in.shareDir(), limitsOf(r.Spec))}
 	for name, value := range map[string]any{"epoch": r.Epoch, "generation": r.RestoredFrom, "status.json": string(status)} {
 		errs = append(errs, os.WriteFile(dir+"/"+name, fmt.Appendln(nil, value), 0o600), os.Chmod(dir+"/"+name, 0o644))
 	}

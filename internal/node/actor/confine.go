@@ -14,10 +14,6 @@ import (
 	"github.com/stet-run/stet/internal/host/share"
 )
 
-func (in *parts) limits() share.Limits {
-	return share.Limits{Memory: in.record.Spec.Memory, CPUs: in.record.Spec.CPUs}
-}
-
 func (in *parts) shareDir() string { return filepath.Join(in.path(runDir), sandbox.ShareDir) }
 
 // confine applies the limits that a rebuild need not keep to. It comes before the instance runs or is heard.
@@ -34,13 +30,16 @@ func (in *parts) confine() error {
 		}
 	}
 	_, uptime := in.sandbox.Clocks()
-	_, err := in.host.shares.Add(in.ctx, share.Actor{
-		Limits: in.limits(), Dir: in.shareDir(), Group: in.sandbox.Cgroup(), Init: int(in.sandbox.Pid()), HostID: in.sandbox.HostID(),
+	limits := in.firstLimits()
+	member, err := in.host.shares.Add(in.ctx, share.Actor{
+		Limits: limits, Dir: in.shareDir(), Group: in.sandbox.Cgroup(), Init: int(in.sandbox.Pid()), HostID: in.sandbox.HostID(),
 		Written: in.record.Started.IsZero(), Boot: time.Now().Add(-uptime),
 		Terminals: func() (*os.File, error) { return in.sandbox.Open("/dev/pts", os.O_RDONLY|unix.O_DIRECTORY) },
 	})
-	if err != nil || s.CPUs == 0 {
+	in.sizing.mu.Lock()
+	defer in.sizing.mu.Unlock()
+	if in.sizing.member, in.sizing.wanted = member, limits; err != nil || limits.CPUs == 0 {
 		return err
 	}
-	return in.sandbox.Cgroup().LimitCPUs(s.CPUs)
+	return in.sandbox.Cgroup().LimitCPUs(limits.CPUs)
 }

@@ -7,7 +7,6 @@ import (
 	"net"
 	"os"
 	"path"
-	"slices"
 	"strings"
 
 	"github.com/stet-run/stet/internal/base/spec"
@@ -40,22 +39,14 @@ func (in *parts) complete(s command.Spec) (engine.Command, error) {
 		}
 		cmd.User, home = task.User{UID: u.UID, GID: u.GID, Groups: u.Groups}, u.Home
 	}
-	if s.Dir == "" && s.ID != "" { // As after a login. Otherwise no plain command could make the directory again.
+	if s.Dir == "" { // As after a login. Otherwise no plain command could make the directory again.
 		cmd.OtherDirs = []string{home, "/"}
 	}
 	defaults := []string{"PATH=" + usualPath, "HOME=" + home, "HOSTNAME=" + spec.Bare(in.record.Spec.Name)}
 	if cmd.TTY {
 		defaults = append(defaults, "TERM=xterm")
 	}
-	position := map[string]int{}
-	for _, entry := range slices.Concat(defaults, image.Env, in.record.Spec.Env, s.Env) {
-		name, _, _ := strings.Cut(entry, "=")
-		if i, set := position[name]; set {
-			cmd.Env[i] = entry
-		} else {
-			position[name], cmd.Env = len(cmd.Env), append(cmd.Env, entry)
-		}
-	}
+	cmd.Env = spec.MergeEnv(defaults, image.Env, in.record.Spec.Env, s.Env)
 	return cmd, nil
 }
 

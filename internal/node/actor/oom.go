@@ -36,7 +36,7 @@ func (in *parts) checkKills() error {
 		in.cancel(errHostOOM)
 	case kills.Own > 0:
 		in.oom.last = now
-		in.event("memory", "it reached its --memory of %d MiB, and the kernel killed %s", in.record.Spec.Memory>>20, describeKills(kills))
+		in.event("memory", "it reached its --memory of %d MiB, and the kernel killed %s", in.sandbox.MemoryLimit()>>20, describeKills(kills))
 	}
 	if err := in.Err(); errors.Is(err, errHostOOM) {
 		return err

@@ -69,7 +69,8 @@ type parts struct {
 	// confined applies its limits, once.
 	confined func() error
 
-	oom oom
+	sizing sizing
+	oom    oom
 	// loading counts the load of memory on demand, while there is one.
 	loading sync.WaitGroup
 	// throwaway says that it only serves the reading of saved files, and firstUsed is then how much those took.
@@ -179,7 +180,7 @@ func (in *parts) footprint() format.Footprint {
 	r, _ := in.sandbox.Cgroup().Resident() // It fails only as the instance ends.
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return format.Footprint{Memory: r.Private + r.Shared, Disk: in.status.Disk}
+	return format.Footprint{Memory: r.Private + r.Shared, Disk: in.status.Disk, Limit: r.Limit - r.Extra}
 }
 
 func (in *parts) updateStatus(change func(*Status)) {

@@ -3,6 +3,7 @@ package actor
 import (
 	"context"
 	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/stet-run/stet/internal/node/command"
@@ -47,6 +48,7 @@ func (in *saver) Open(ctx context.Context, head heads.Head) error {
 	}
 	in.writer.Store(writer)
 	in.running.Go(in.run)
+	in.running.Go(in.keepLimits)
 	return nil
 }
 
@@ -100,6 +102,11 @@ func (in *Instance) watchProgram() {
 	case <-time.After(lastOutput):
 	}
 	in.exited <- code
+}
+
+// KillProgram has the instance exit.
+func (in *parts) KillProgram() error {
+	return in.tree.Session(mainSession).SignalGroup(syscall.SIGKILL, func(bool) error { return nil })
 }
 
 type logWriter struct {

@@ -86,8 +86,13 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 		return fmt.Errorf("listen for the actor's requests: %w", err)
 	}
 	built := time.Now()
-	if from.Generation == 0 {
-		cmd, err := b.seed(ctx)
+	if from.Generation == 0 || from.Afresh {
+		var cmd engine.Command
+		if from.Afresh {
+			cmd, err = b.restart(ctx, saved)
+		} else {
+			cmd, err = b.seed(ctx)
+		}
 		in.begin = func(ctx context.Context, head heads.Head) error { return in.launch(ctx, cmd, head) }
 		return err
 	}
@@ -118,10 +123,19 @@ func (in *Instance) launch(ctx context.Context, cmd engine.Command, head heads.H
 	} else if err != nil {
 		return err
 	}
-	in.event("start", "started on %s, epoch %d", in.host.config.Node, head.Epoch)
-	if head.Abandoned {
-		const note = "its last instance ended before it was ever saved, so it has started again from scratch"
-		in.event("loss", note)
+	if from := in.record.RestoredFrom; from > 0 {
+		note := fmt.Sprintf("restarted with the files of generation %d on %s, epoch %d", from, in.host.config.Node, head.Epoch)
+		in.event("start", "%s", note)
+		err = in.logs.Append(outlog.System, []byte(note+"\n"))
+	} else {
+		in.event("start", "started on %s, epoch %d", in.host.config.Node, head.Epoch)
+	}
+	if head.Abandoned && err == nil {
+		note := "its last instance ended before it was ever saved, so it has started again from scratch"
+		if in.record.RestoredFrom > 0 {
+			note = "its last instance ended before it was saved, so it has gone back to its restart"
+		}
+		in.event("loss", "%s", note)
 		err = in.logs.Append(outlog.System, fmt.Appendf(nil, "%s, epoch %d\n", note, head.Epoch))
 	}
 	return errors.Join(err, in.markRunning())

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"fmt"
 
 	"connectrpc.com/connect"
 
@@ -24,6 +25,32 @@ func (w actorService) Checkpoint(ctx context.Context, req *connect.Request[v1.Ch
 		return nil, r.explain(connect.CodeFailedPrecondition, err)
 	}
 	return connect.NewResponse(&v1.CheckpointResponse{Generation: generation, Epoch: r.epoch}), nil
+}
+
+// Resize implements the API.
+func (w actorService) Resize(ctx context.Context, req *connect.Request[v1.ResizeRequest]) (*connect.Response[v1.ResizeResponse], error) {
+	r := w.find(req.Msg.Id)
+	if !r.live() {
+		return nil, errGone
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	if err := r.Resize(ctx); err != nil {
+		return nil, r.explain(connect.CodeUnavailable, fmt.Errorf("change its limits: %w", err))
+	}
+	return connect.NewResponse(&v1.ResizeResponse{}), nil
+}
+
+// KillProgram implements the API.
+func (w actorService) KillProgram(_ context.Context, req *connect.Request[v1.KillProgramRequest]) (*connect.Response[v1.KillProgramResponse], error) {
+	r := w.find(req.Msg.Id)
+	if !r.live() || r.epoch != req.Msg.Epoch {
+		return nil, errGone
+	}
+	if err := r.KillProgram(); err != nil {
+		return nil, r.explain(connect.CodeFailedPrecondition, err)
+	}
+	return connect.NewResponse(&v1.KillProgramResponse{}), nil
 }
 
 // Logs implements the API.

@@ -48,6 +48,8 @@ type Instance interface {
 	Spec() spec.Actor
 	Status() actor.Status
 	Checkpoint(ctx context.Context, name string) (uint64, error)
+	Resize(ctx context.Context) error
+	KillProgram() error
 	Now() actor.Moment
 	Save(ctx context.Context, m actor.Moment) error
 	Settle(ctx context.Context)

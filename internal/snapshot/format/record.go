@@ -142,6 +142,8 @@ var ErrCorrupt = errors.New("corrupt snapshot")
 type Footprint struct {
 	Memory int64 `json:"memory,omitempty"`
 	Disk   int64 `json:"disk,omitempty"`
+	// Limit is the one on memory that it had, if that was recorded.
+	Limit int64 `json:"limit,omitempty"`
 }
 
 // IsRecent reports whether a pack is from one of the last few generations.

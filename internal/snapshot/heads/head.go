@@ -114,6 +114,8 @@ type Kept struct {
 	Manifest format.Ref    `json:"manifest"`
 	// Final marks what an actor left when it exited: its output, and nothing to run.
 	Final bool `json:"final,omitempty"`
+	// Afresh marks a restart: only the files and output count, and the actor's program is started on them.
+	Afresh bool `json:"afresh,omitempty"`
 }
 
 // agreed returns the time of the cut by most clocks, by which alone history is retired.

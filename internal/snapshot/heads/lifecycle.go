@@ -3,6 +3,7 @@ package heads
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -148,6 +149,30 @@ func (t *Table) Remove(ctx context.Context, id string) error {
 // suspended. It returns [ErrFenced] if the actor has an owner, or a head other than seen.
 // If seen has a RollbackID, a repetition does nothing while that generation is the newest.
 func (t *Table) Rollback(ctx context.Context, seen Head, generation uint64) (Head, error) {
+	return t.commitAgain(ctx, seen, func(h *Head) (Kept, error) { return h.restorable(generation) })
+}
+
+// Restart is like [Table.Rollback], but commits the newest generation again without its processes.
+func (t *Table) Restart(ctx context.Context, seen Head, r spec.Restart) (Head, error) {
+	return t.commitAgain(ctx, seen, func(h *Head) (Kept, error) {
+		target := h.Latest()
+		switch n := len(h.Kept); {
+		case n == 0:
+			return target, fmt.Errorf("it has never been saved: %w", ErrNotFound)
+		case !r.Undo:
+			target.Afresh, target.Final = true, false
+		case n == 1 || !target.Afresh:
+			return target, fmt.Errorf("the generation before its restart: %w", ErrNotFound)
+		default:
+			target = h.Kept[n-2]
+		}
+		h.Spec.Args, h.ExitCode = r.Args, r.ExitCode
+		return target, nil
+	})
+}
+
+// commitAgain makes the generation that choose returns the newest.
+func (t *Table) commitAgain(ctx context.Context, seen Head, choose func(*Head) (Kept, error)) (Head, error) {
 	var pushed Kept
 	return t.Update(ctx, seen.ID, func(h *Head, again bool) error {
 		if again && h.Has(pushed) || seen.RollbackID != 0 && h.RollbackID == seen.RollbackID {
@@ -156,7 +181,7 @@ func (t *Table) Rollback(ctx context.Context, seen Head, generation uint64) (Hea
 		if h.Owned() || !h.StandsAs(seen.Token) {
 			return ErrFenced
 		}
-		target, err := h.restorable(generation)
+		target, err := choose(h)
 		if err != nil {
 			return err
 		}
@@ -167,8 +192,14 @@ func (t *Table) Rollback(ctx context.Context, seen Head, generation uint64) (Hea
 		h.lose(target)
 		h.hold(target.Generation, true, wallclock.Now())
 		now := time.Now()
-		h.Push(Kept{CutAt: now, Lag: wallclock.Lag(now), Manifest: target.Manifest})
-		h.State, h.Due, h.ExitCode, h.Needs, h.Footprint, h.RollbackID = Suspended, true, 0, m.Needs, m.Footprint, seen.RollbackID
+		h.Push(Kept{CutAt: now, Lag: wallclock.Lag(now), Manifest: target.Manifest, Afresh: target.Afresh, Final: target.Final})
+		h.State, h.Due, h.Needs, h.Footprint, h.RollbackID = Exited, !target.Final, m.Needs, m.Footprint, seen.RollbackID
+		if !target.Final {
+			h.State, h.ExitCode = Suspended, 0
+		}
+		if target.Afresh {
+			h.Needs, h.Footprint.Memory = nil, 0
+		}
 		pushed = h.Latest()
 		return nil
 	})

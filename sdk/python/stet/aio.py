@@ -210,7 +210,7 @@ class _Maker(Generic[_P]):
 class AsyncSandbox:
     """See Sandbox. Leaving an `async with` block kills it."""
 
-    create, connect = _Maker(Sandbox.create), _Maker(Sandbox.connect)
+    create, from_template, connect = _Maker(Sandbox.create), _Maker(Sandbox.from_template), _Maker(Sandbox.connect)
 
     def __init__(self, sandbox: Sandbox) -> None:
         """Use `create` or `connect`."""
@@ -220,6 +220,7 @@ class AsyncSandbox:
         self.get_url, self.get_origin, self.get_host = _threaded(sandbox.get_url), _threaded(sandbox.get_origin), _threaded(sandbox.get_host)
         self.publish, self.checkpoint, self.rollback = _threaded(sandbox.publish), _threaded(sandbox.checkpoint), _threaded(sandbox.rollback)
         self.pause, self.resume, self.kill = _threaded(sandbox.pause), _threaded(sandbox.resume), _threaded(sandbox.kill)
+        self.update, self.restart = _threaded(sandbox.update), _threaded(sandbox.restart)
         self.fork: Callable[..., Awaitable[AsyncSandbox]] = _wrapping(sandbox.fork, AsyncSandbox)
 
     @staticmethod

@@ -13,6 +13,20 @@ from .listing import SandboxInfo, SandboxPaginator, SandboxQuery, info
 from .pty import Pty
 
 
+def _own(envs: Mapping[str, str] | None, memory_mb: int, cpus: float | None, metadata: Mapping[str, str] | None, outbound: Sequence[str] | None) -> Message:
+    """Returns the settings that are given, and no others: a controller of the release before refuses their names."""
+    if isinstance(outbound, str):
+        raise failure("invalid_argument", "outbound is a list of addresses and ranges: give [] for none")
+    settings = {
+        "env": pairs("envs", envs) or None,
+        "memoryBytes": memory_mb << 20 or None,
+        "cpus": cpus,
+        "labels": dict(metadata) if metadata else None,
+        "outbound": None if outbound is None else {"allow": [*outbound]},
+    }
+    return {name: value for name, value in settings.items() if value is not None}
+
+
 class Sandbox:
     """A running program with its files, which outlives its host. Leaving a `with` block kills it.
 
@@ -77,6 +91,27 @@ class Sandbox:
         return sandbox
 
     @classmethod
+    def from_template(
+        cls,
+        template: str,
+        *,
+        name: str = "",
+        envs: Mapping[str, str] | None = None,
+        memory_mb: int = 0,
+        cpus: float | None = None,
+        timeout: float | None = None,
+        metadata: Mapping[str, str] | None = None,
+        outbound: Sequence[str] | None = None,
+        durable: bool = True,
+        connection: Connection | None = None,
+    ) -> Sandbox:
+        """Starts a copy of a sandbox that an admin has shared, with its processes. The settings are those of `fork`."""
+        sandbox = cls(name or f"sandbox-{new_id()}", connection or Connection(), durable)
+        lifetime = None if timeout is None else duration(timeout)
+        sandbox._call("Fork", name="", template=template, newName=sandbox.sandbox_id, lifetime=lifetime, **_own(envs, memory_mb, cpus, metadata, outbound))
+        return sandbox
+
+    @classmethod
     def connect(cls, sandbox_id: str, *, durable: bool = True, connection: Connection | None = None) -> Sandbox:
         """Returns a sandbox that exists, and resumes it if it is paused."""
         sandbox = cls(sandbox_id, connection or Connection(), durable)
@@ -105,6 +140,16 @@ class Sandbox:
     def set_timeout(self, timeout: float) -> None:
         """Has the sandbox killed so many seconds from now. With 0 it lives on."""
         self._call("Update", lifetime=duration(timeout))
+
+    def update(self, *, memory_mb: int = 0, cpus: float | None = None, metadata: Mapping[str, str | None] | None = None) -> SandboxInfo:
+        """Changes limits and metadata while the sandbox runs. With 0 `cpus` it gets a fair share, and a value of None removes its key."""
+        labels = dict(metadata or {})
+        settings = _own(None, memory_mb, cpus, {key: value for key, value in labels.items() if value is not None}, None)
+        return info(self._call("Update", removeLabels=[key for key, value in labels.items() if value is None], **settings)["actor"])
+
+    def restart(self, cmd: str | Sequence[str] | None = None) -> None:
+        """Ends its processes, and starts its program or another afresh on its files, also after an exit."""
+        self._call("Restart", args=[] if cmd is None else arguments(cmd))
 
     def publish(self, port: int) -> SandboxInfo:
         """Gives a port a URL, unless it has one."""
@@ -153,13 +198,24 @@ class Sandbox:
         """Returns once the sandbox runs."""
         self._call("Resume")
 
-    def fork(self, name: str = "", generation: int | str = 0) -> Sandbox:
-        """Starts a copy of the sandbox as it is now, or of a kept generation."""
+    def fork(
+        self,
+        name: str = "",
+        generation: int | str = 0,
+        *,
+        envs: Mapping[str, str] | None = None,
+        memory_mb: int = 0,
+        cpus: float | None = None,
+        metadata: Mapping[str, str] | None = None,
+        outbound: Sequence[str] | None = None,
+    ) -> Sandbox:
+        """Starts a copy of the sandbox as it is now, or of a kept generation.
+
+        It inherits the settings that are left out. `envs` are for its later commands, and `outbound` lists all the ranges that it may reach.
+        """
         copy = Sandbox(name or f"sandbox-{new_id()}", self._connection, self._durable)
-        if generation:
-            self._call("Fork", newName=copy.sandbox_id, generation=self._number(generation))
-        else:
-            self._call("Fork", newName=copy.sandbox_id)
+        number = self._number(generation) if generation else 0
+        self._call("Fork", newName=copy.sandbox_id, generation=number, **_own(envs, memory_mb, cpus, metadata, outbound))
         return copy
 
     def kill(self) -> bool:

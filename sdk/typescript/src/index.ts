@@ -11,4 +11,4 @@ export { AuthenticationError, NotFoundError, SandboxError, TimeoutError } from "
 export { Filesystem } from "./files.js";
 export type { EntryInfo, FileData } from "./files.js";
 export { Sandbox } from "./sandbox.js";
-export type { ConnectOptions, SandboxInfo, SandboxOptions } from "./sandbox.js";
+export type { ConnectOptions, CopyOptions, SandboxInfo, SandboxOptions, UpdateOptions } from "./sandbox.js";

@@ -50,6 +50,21 @@ export interface SandboxOptions extends ConnectOptions {
   durableConnections?: boolean;
 }
 
+/** A copy inherits the settings that are left out. */
+export interface CopyOptions extends Pick<SandboxOptions, "name" | "memoryMB" | "cpus" | "timeoutMs" | "metadata"> {
+  /** For its later commands. */
+  envs?: Record<string, string>;
+  /** All the addresses and ranges that it may reach. */
+  outbound?: string[];
+}
+
+export interface UpdateOptions extends Pick<SandboxOptions, "memoryMB" | "cpus" | "metadata"> {
+  /** The keys of the metadata to remove. */
+  removeMetadata?: string[];
+}
+
+const limitKinds = { memoryMB: "number", cpus: "number", metadata: "plain object of strings" } as const;
+const copyKinds = { ...limitKinds, name: "string", envs: "object", timeoutMs: "number", outbound: "object" } as const;
 const connectKinds = { durable: "boolean", connection: "object" } as const;
 const createKinds = {
   ...connectKinds,
@@ -90,6 +105,18 @@ function info({ name, state, node, epoch, generation, generationUnknown, urls = 
 
 function duration(ms = 0): string {
   return `${(ms / 1000).toFixed(3)}s`;
+}
+
+// What is not given is not sent: a controller of the release before refuses those names.
+function settings({ envs, memoryMB, cpus, timeoutMs, metadata, outbound }: CopyOptions): object {
+  return {
+    env: envs && environment(envs),
+    memoryBytes: memoryMB && memoryMB * 2 ** 20,
+    cpus,
+    lifetime: timeoutMs === undefined ? undefined : duration(timeoutMs),
+    labels: metadata,
+    outbound: outbound && { allow: outbound },
+  };
 }
 
 /** A running program with its files, which outlives its host. The rest of Stet calls it an actor. */
@@ -133,6 +160,14 @@ export class Sandbox {
       outbound: options.allowInternetAccess === false ? {} : undefined,
     };
     await sandbox.call("Run", { spec });
+    return sandbox;
+  }
+
+  /** Starts a copy of a sandbox that an admin has shared, with its processes. */
+  static async fromTemplate(template: string, options: CopyOptions & ConnectOptions = {}): Promise<Sandbox> {
+    checkOptions(options, { ...copyKinds, ...connectKinds });
+    const sandbox = new Sandbox(options.name, options);
+    await sandbox.call("Fork", { name: "", template, newName: sandbox.sandboxId, ...settings(options) });
     return sandbox;
   }
 
@@ -180,6 +215,18 @@ export class Sandbox {
     checkOptions({ timeoutMs, ...options }, { timeoutMs: "number" });
     if (typeof timeoutMs !== "number") refuse("give a timeout, or 0 for none");
     await this.call("Update", { lifetime: duration(timeoutMs) });
+  }
+
+  /** Changes limits and metadata while the sandbox runs. With 0 cpus it gets a fair share. */
+  async update(options: UpdateOptions): Promise<SandboxInfo> {
+    checkOptions(options, { ...limitKinds, removeMetadata: "object" });
+    return info((await this.call<{ actor: Actor }>("Update", { ...settings(options), removeLabels: options.removeMetadata })).actor);
+  }
+
+  /** Ends its processes, and starts its program or another afresh on its files, also after an exit. */
+  async restart(options: Pick<SandboxOptions, "cmd"> = {}): Promise<void> {
+    checkOptions(options, { cmd: "any" });
+    await this.call("Restart", { args: options.cmd === undefined ? [] : commandArguments(options.cmd) });
   }
 
   /** Gives a port a URL, unless it has one. */
@@ -237,12 +284,11 @@ export class Sandbox {
   }
 
   /** Starts a copy of the sandbox as it is now, or of a kept generation. */
-  async fork(options: { name?: string; generation?: number | string } = {}): Promise<Sandbox> {
-    checkOptions(options, { name: "string", generation: "any" });
+  async fork(options: CopyOptions & { generation?: number | string } = {}): Promise<Sandbox> {
+    checkOptions(options, { ...copyKinds, generation: "any" });
     const { name, generation = 0 } = options;
     const copy = new Sandbox(name, this.target);
-    if (generation) await this.call("Fork", { newName: copy.sandboxId, generation: await this.numberOf(generation) });
-    else await this.call("Fork", { newName: copy.sandboxId });
+    await this.call("Fork", { newName: copy.sandboxId, generation: generation ? await this.numberOf(generation) : 0, ...settings(options) });
     return copy;
   }
 

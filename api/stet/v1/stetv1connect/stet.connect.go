@@ -65,6 +65,8 @@ const (
 	StetServiceUpdateProcedure = "/stet.v1.StetService/Update"
 	// StetServiceRollbackProcedure is the fully-qualified name of the StetService's Rollback RPC.
 	StetServiceRollbackProcedure = "/stet.v1.StetService/Rollback"
+	// StetServiceRestartProcedure is the fully-qualified name of the StetService's Restart RPC.
+	StetServiceRestartProcedure = "/stet.v1.StetService/Restart"
 	// StetServiceHistoryProcedure is the fully-qualified name of the StetService's History RPC.
 	StetServiceHistoryProcedure = "/stet.v1.StetService/History"
 	// StetServiceCheckProcedure is the fully-qualified name of the StetService's Check RPC.
@@ -128,6 +130,9 @@ type StetServiceClient interface {
 	Update(context.Context, *connect.Request[v1.UpdateRequest]) (*connect.Response[v1.UpdateResponse], error)
 	// Rollback commits a kept generation again, under a higher number, and runs it.
 	Rollback(context.Context, *connect.Request[v1.RollbackRequest]) (*connect.Response[v1.RollbackResponse], error)
+	// Restart ends an actor's processes, and starts its program afresh on its files, also after an exit.
+	// If that program cannot be run, the actor goes back to what it was.
+	Restart(context.Context, *connect.Request[v1.RestartRequest]) (*connect.Response[v1.RestartResponse], error)
 	// History lists the generations that are kept.
 	History(context.Context, *connect.Request[v1.HistoryRequest]) (*connect.Response[v1.HistoryResponse], error)
 	// Check reads every kept generation of an actor and reports damage.
@@ -261,6 +266,12 @@ func NewStetServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(stetServiceMethods.ByName("Rollback")),
 			connect.WithClientOptions(opts...),
 		),
+		restart: connect.NewClient[v1.RestartRequest, v1.RestartResponse](
+			httpClient,
+			baseURL+StetServiceRestartProcedure,
+			connect.WithSchema(stetServiceMethods.ByName("Restart")),
+			connect.WithClientOptions(opts...),
+		),
 		history: connect.NewClient[v1.HistoryRequest, v1.HistoryResponse](
 			httpClient,
 			baseURL+StetServiceHistoryProcedure,
@@ -365,6 +376,7 @@ type stetServiceClient struct {
 	fork        *connect.Client[v1.ForkRequest, v1.ForkResponse]
 	update      *connect.Client[v1.UpdateRequest, v1.UpdateResponse]
 	rollback    *connect.Client[v1.RollbackRequest, v1.RollbackResponse]
+	restart     *connect.Client[v1.RestartRequest, v1.RestartResponse]
 	history     *connect.Client[v1.HistoryRequest, v1.HistoryResponse]
 	check       *connect.Client[v1.CheckRequest, v1.CheckResponse]
 	listNodes   *connect.Client[v1.ListNodesRequest, v1.ListNodesResponse]
@@ -454,6 +466,11 @@ func (c *stetServiceClient) Update(ctx context.Context, req *connect.Request[v1.
 // Rollback calls stet.v1.StetService.Rollback.
 func (c *stetServiceClient) Rollback(ctx context.Context, req *connect.Request[v1.RollbackRequest]) (*connect.Response[v1.RollbackResponse], error) {
 	return c.rollback.CallUnary(ctx, req)
+}
+
+// Restart calls stet.v1.StetService.Restart.
+func (c *stetServiceClient) Restart(ctx context.Context, req *connect.Request[v1.RestartRequest]) (*connect.Response[v1.RestartResponse], error) {
+	return c.restart.CallUnary(ctx, req)
 }
 
 // History calls stet.v1.StetService.History.
@@ -559,6 +576,9 @@ type StetServiceHandler interface {
 	Update(context.Context, *connect.Request[v1.UpdateRequest]) (*connect.Response[v1.UpdateResponse], error)
 	// Rollback commits a kept generation again, under a higher number, and runs it.
 	Rollback(context.Context, *connect.Request[v1.RollbackRequest]) (*connect.Response[v1.RollbackResponse], error)
+	// Restart ends an actor's processes, and starts its program afresh on its files, also after an exit.
+	// If that program cannot be run, the actor goes back to what it was.
+	Restart(context.Context, *connect.Request[v1.RestartRequest]) (*connect.Response[v1.RestartResponse], error)
 	// History lists the generations that are kept.
 	History(context.Context, *connect.Request[v1.HistoryRequest]) (*connect.Response[v1.HistoryResponse], error)
 	// Check reads every kept generation of an actor and reports damage.
@@ -688,6 +708,12 @@ func NewStetServiceHandler(svc StetServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(stetServiceMethods.ByName("Rollback")),
 		connect.WithHandlerOptions(opts...),
 	)
+	stetServiceRestartHandler := connect.NewUnaryHandler(
+		StetServiceRestartProcedure,
+		svc.Restart,
+		connect.WithSchema(stetServiceMethods.ByName("Restart")),
+		connect.WithHandlerOptions(opts...),
+	)
 	stetServiceHistoryHandler := connect.NewUnaryHandler(
 		StetServiceHistoryProcedure,
 		svc.History,
@@ -804,6 +830,8 @@ func NewStetServiceHandler(svc StetServiceHandler, opts ...connect.HandlerOption
 			stetServiceUpdateHandler.ServeHTTP(w, r)
 		case StetServiceRollbackProcedure:
 			stetServiceRollbackHandler.ServeHTTP(w, r)
+		case StetServiceRestartProcedure:
+			stetServiceRestartHandler.ServeHTTP(w, r)
 		case StetServiceHistoryProcedure:
 			stetServiceHistoryHandler.ServeHTTP(w, r)
 		case StetServiceCheckProcedure:
@@ -899,6 +927,10 @@ func (UnimplementedStetServiceHandler) Update(context.Context, *connect.Request[
 
 func (UnimplementedStetServiceHandler) Rollback(context.Context, *connect.Request[v1.RollbackRequest]) (*connect.Response[v1.RollbackResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.StetService.Rollback is not implemented"))
+}
+
+func (UnimplementedStetServiceHandler) Restart(context.Context, *connect.Request[v1.RestartRequest]) (*connect.Response[v1.RestartResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.StetService.Restart is not implemented"))
 }
 
 func (UnimplementedStetServiceHandler) History(context.Context, *connect.Request[v1.HistoryRequest]) (*connect.Response[v1.HistoryResponse], error) {

@@ -1,0 +1,114 @@
+package actor
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/statefile"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/host/share"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+)
+
+// limitsFile has the limits of an instance that has been given others than those in its record.
+const limitsFile = "limits.json"
+
+// A sizing is the limits that a user can change while an instance runs. See journal/restart-and-update.md.
+type sizing struct {
+	// reading is held from a read of the head until its limits apply, so that no older ones follow.
+	reading sync.Mutex
+
+	mu     sync.Mutex // guards the rest; taken after reading
+	member *share.Member
+	wanted share.Limits
+}
+
+func limitsOf(a spec.Actor) share.Limits { return share.Limits{Memory: a.Memory, CPUs: a.CPUs} }
+
+// memoryToRestore returns the limit under which a generation is rebuilt. One that was cut just as the actor's was lowered may need more.
+func memoryToRestore(limit int64, saved format.Footprint) int64 {
+	return max(limit, min(saved.Limit, spec.MemoryFor(saved.Memory)))
+}
+
+// firstLimits returns those of the record, or those that an earlier worker has given the instance since.
+func (in *parts) firstLimits() share.Limits {
+	if l, err := statefile.Load[share.Limits](in.path(limitsFile)); err == nil {
+		return l
+	}
+	return limitsOf(in.record.Spec)
+}
+
+// Resize gives the instance the limits that its head has. It returns [heads.ErrFenced] if that names another.
+func (in *parts) Resize(ctx context.Context) error {
+	in.sizing.reading.Lock()
+	defer in.sizing.reading.Unlock()
+	head, err := in.host.repo.Heads.Get(ctx, in.ID())
+	if err = errors.Join(err, in.confined()); err != nil {
+		return err
+	} else if !head.Owned() || head.Epoch != in.record.Epoch {
+		return heads.ErrFenced
+	}
+	return in.resize(limitsOf(head.Spec))
+}
+
+// resize needs the instance to be confined.
+func (in *parts) resize(l share.Limits) error {
+	s := &in.sizing
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if l == s.wanted {
+		return nil
+	}
+	if l.CPUs != s.wanted.CPUs {
+		if err := in.sandbox.Cgroup().LimitCPUs(l.CPUs); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(in.approach(l.Memory), s.member.Resize(l), statefile.Save(in.path(limitsFile), l)); err != nil {
+		return err
+	}
+	s.wanted = l
+	return nil
+}
+
+// approach brings the limit on memory as near to the wanted one as it can without a kill.
+func (in *parts) approach(wanted int64) error {
+	present := in.sandbox.MemoryLimit()
+	if wanted == present || wanted == 0 { // It has yet to be confined.
+		return nil
+	}
+	r, err := in.sandbox.Cgroup().Resident()
+	if err == nil {
+		err = in.sandbox.Resize(max(wanted, min(present, spec.MemoryFor(r.Private+r.Shared)-r.Extra)))
+	}
+	if errors.Is(err, syscall.EBUSY) {
+		return nil
+	}
+	return err
+}
+
+// keepLimits finishes a change that was left half done: by an actor that had grown meanwhile, or by a leader that died.
+func (in *saver) keepLimits() {
+	const every, patience = 2 * time.Second, 5 * time.Second
+	for seen := (share.Limits{}); timers.Sleep(in.ctx, every) == nil; {
+		in.sizing.mu.Lock()
+		wanted := in.sizing.wanted
+		_ = in.approach(wanted.Memory) // The next round tries again.
+		in.sizing.mu.Unlock()
+		// The writer's head is that of its last commit, and may be the older.
+		if committed := limitsOf(in.writer.Load().Head().Spec); committed == wanted {
+			seen = committed
+		} else if committed != seen {
+			ctx, cancel := context.WithTimeout(in.ctx, patience)
+			if in.Resize(ctx) == nil {
+				seen = committed
+			}
+			cancel()
+		}
+	}
+}
