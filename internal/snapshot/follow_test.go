@@ -1,9 +1,12 @@
 package snapshot
 
 import (
+	"context"
 	"errors"
 	"os"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
@@ -39,4 +42,26 @@ func TestAFollowerFetchesEachPackOnceAndRestoresWithoutTheStore(t *testing.T) {
 	// A copy that has fallen behind still serves.
 	a.write("m", 50, 500, 99)
 	must(t, differs(repo.WithCache(dir), a.save(t).Latest().Manifest, a.now))
+}
+
+func TestAFollowerDropsTheSentPacksOfSupersededGenerations(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, repo, a := newActor(t)
+		dir := t.TempDir()
+		cache := repo.NewCache("a", dir)
+		for i := range uint64(10) {
+			a.write("m", 0, 200, 2*i+1)
+			cut := a.cut()
+			cut.Defer, cut.Beside = false, func(_ context.Context, key string, pack []byte) { must(t, cache.Add(key, pack)) }
+			u, err := a.Upload(bg, cut)
+			must(t, err)
+			_, err = a.Commit(bg, u, CommitOptions{})
+			must(t, err)
+			size, _, err := cache.Follow(bg, func(uint64) uint64 { return Unlimited })
+			if must(t, err); sizeOfDir(t, dir) > 3*int64(size) {
+				t.Fatalf("the copy has %d bytes, for a generation of %d", sizeOfDir(t, dir), size)
+			}
+			time.Sleep(4 * time.Second)
+		}
+	})
 }

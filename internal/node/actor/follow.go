@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"sync"
 	"time"
 
@@ -87,7 +88,7 @@ func (h *Host) keepFollowing() {
 	}
 }
 
-// follow brings one copy up to date, unless its actor is here.
+// follow brings one copy up to date, unless its actor is here. One that is being sent packs counts as far behind, since it grows as fast.
 func (h *Host) follow(id string) (fetched uint64, _ error) {
 	h.mu.Lock()
 	if w := h.warm[id]; h.instances[id] != nil || w != nil && time.Since(w.held) < claimHold {
@@ -117,6 +118,9 @@ func (h *Host) follow(id string) (fetched uint64, _ error) {
 	}
 	if err != nil && ctx.Err() == nil {
 		slog.Debug("a followed actor's copy stays behind", "id", id, "reason", err)
+	}
+	if w.cache.Receiving() {
+		fetched = math.MaxInt64
 	}
 	return fetched, err
 }

@@ -14,7 +14,8 @@ import (
 )
 
 // receivedFor is how long a pack that an owner has sent waits for a generation or a provisional cut that reads it.
-const receivedFor = time.Minute
+// It waits no longer once a generation reads one that came overtakenBy later.
+const receivedFor, overtakenBy = time.Minute, 5 * time.Second
 
 // received is the packs that a [Cache] has been sent. The zero value has none. Goroutines may share it.
 type received struct {
@@ -52,8 +53,14 @@ func (r *received) awaitedLocked(key string) bool {
 func (r *received) prune(read func(key string) bool) (spared []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for key := range r.packs {
-		if read(key) || r.awaitedLocked(key) {
+	var newest time.Time
+	for key, pack := range r.packs {
+		if pack.at.After(newest) && read(key) {
+			newest = pack.at
+		}
+	}
+	for key, pack := range r.packs {
+		if read(key) || r.pinned[key] || r.awaitedLocked(key) && newest.Sub(pack.at) < overtakenBy {
 			spared = append(spared, key)
 		} else {
 			delete(r.packs, key)
