@@ -217,6 +217,7 @@ func (a allowance) admit(u *Upload) error {
 	if size+left > max(a.limit, a.size) {
 		return ErrMargin
 	}
+	u.growth = size + left - a.size
 	if u.next.granted = size + grace; u.next.granted+left > a.fair {
 		u.next.granted = max(1, a.limit-left)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -263,5 +264,44 @@ func TestAnotherMakersStoreOfAKnownSizeKeepsTheMargin(t *testing.T) {
 	must(t, blob.Measure(bg, silent, 50*mib))
 	if other := blob.Metered(silent); other.Room(bg) != blob.Scarce || other.Free(bg, 0) > 4*mib {
 		t.Errorf("another writer sees the room %v, with %d bytes", other.Room(bg), other.Free(bg, 0))
+	}
+}
+
+// limited is a store that refuses the write which would pass its size, and no other.
+type limited struct{ toldOnce }
+
+func (s limited) Put(ctx context.Context, key string, data []byte, cond blob.Condition) (string, error) {
+	cond.Leave = 1
+	return s.toldOnce.Put(ctx, key, data, cond)
+}
+
+// S3 has no call that tells of room, and nobody has stated this bucket's size.
+func TestAStoreOfUnknownSizeKeepsAMargin(t *testing.T) {
+	t.Parallel()
+	store := blobtest.NewMemory()
+	store.SetSize(70 * mib)
+	saved := growThree(t, NewRepo(blob.Metered(limited{toldOnce{store, blob.Unbounded}})))
+	a := saved[0]
+	for range 23 {
+		if left := store.Free(bg, 0); len(saved) != 2 || left < 4*mib {
+			t.Fatalf("%d are saved, and leave %d bytes", len(saved), left)
+		}
+		if err := a.grow(1); !errors.Is(err, ErrMargin) {
+			must(t, err)
+		}
+	}
+	must(t, neighbour(t, a.repo).grow(3))
+	store.SetSize(200 * mib)
+	must(t, saved[1].grow(40))
+	var puts atomic.Int64
+	store.SetFault(func(op blobtest.Op, apply func() error) error {
+		if op.Verb == "put" {
+			puts.Add(1)
+		}
+		return apply()
+	})
+	a.write("m", 0, 100, 1<<20+1)
+	if a.save(t); puts.Load() > 2 {
+		t.Errorf("an actor that does not grow makes %d puts", puts.Load())
 	}
 }

@@ -57,6 +57,8 @@ type Upload struct {
 
 	next *baseline
 	ref  format.Ref
+	// growth is what it adds to all that stays stored.
+	growth int64
 	// deferred holds its one pack, if that has not been stored.
 	deferred blob.Commit
 	// compaction is the one that it takes up, or nil.
@@ -78,6 +80,8 @@ type baseline struct {
 	largest int64
 	// granted is the size that its successor may have however full the store is, or 0 if that is yet to be decided.
 	granted int64
+	// untried is by how much the actor has grown beyond what [Writer.tryRoom] last allowed it.
+	untried int64
 	// refused is that of the last successor which went beyond it. Only Upload uses it.
 	refused allowance
 }
@@ -120,7 +124,7 @@ func (w *Writer) store(ctx context.Context, base *baseline, number uint64, cut C
 	}
 	ctx, refuse := context.WithCancelCause(ctx)
 	defer refuse(nil)
-	_, err = w.withPacker(ctx, true, func(p *packer) error {
+	p, err := w.withPacker(ctx, true, func(p *packer) error {
 		p.beside, p.allowed, p.overrun = cut.Beside, &allowed, func() { refuse(ErrMargin) }
 		d, err := fill(p)
 		if err != nil {
@@ -134,6 +138,14 @@ func (w *Writer) store(ctx context.Context, base *baseline, number uint64, cut C
 		}
 		return err
 	})
+	if err == nil {
+		if err = w.tryRoom(ctx, base, u); err != nil {
+			w.abandon(p)
+			if errors.Is(err, ErrMargin) {
+				base.refused = allowed
+			}
+		}
+	}
 	if errors.Is(err, ErrMargin) {
 		if allowed.most < math.MaxInt64 { // Otherwise it had the room, until others took that.
 			base.refused = allowed

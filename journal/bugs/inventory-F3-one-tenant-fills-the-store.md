@@ -87,7 +87,7 @@ The new tests passed 40 runs of 40 at a load of up to 200. The table's two rows 
 
 ## A bucket whose size nobody has stated
 
-**This is open.** A model that had not written `s3-size` looked for a safe default, on paper only.
+A model that had not written `s3-size` looked for a safe default, on paper only.
 A bucket with a limit and one without answer alike until the write that crosses it. So room can be left at that moment only if Stet was holding it.
 
 | Option | Why not |
@@ -96,6 +96,17 @@ A bucket with a limit and one without answer alike until the write that crosses 
 | A small ballast, or none, and learn the size from that refusal | Nothing tells when the limit is raised, so new actors would be refused for ever. If the size lapses, the largest actor takes the freed room at each lapse. A probe must write all the room that is thought to be left |
 | Require the setting | It stops an upgraded controller whose bucket has no limit |
 
-The first is a fix, at a price, so this is no proof. `TestKnownActorsTakeTheLastRoomOfAStoreOfUnknownSize` shows the fault.
+The argument had a gap: the room must be held only for a moment, and only by whoever grows. **So an actor that has grown now tries the room.** With its packs stored, it writes filler of a sixth of its size, 8 to 64 MiB,
+and deletes that. If the store refuses, so is the upload, and its packs are collected. Otherwise it may grow by half of the filler, and the grace, until its next trial. Nothing is kept or remembered, so a raised limit works at the next attempt.
+
+| Cost, on such a service only | By arithmetic |
+|---|---|
+| An actor that rewrites and does not grow | None |
+| A first checkpoint of 600 MB | 11% more bytes, and their time |
+| Slow growth | Two bytes of filler for each; one checkpoint, which may be a move's, waits for 8 to 64 MiB |
+
+Trying before the upload would spare a refused actor its packs, but doubles every first checkpoint. Without the bound of 64 MiB the margin would be that of a known size, but one checkpoint of a large actor would wait for hundreds of megabytes.
+So the margin is smaller than with `s3-size`, and a refused attempt fills the store for seconds. A service that counts its quota in the background answers the trial as late as any other write.
+`TestAStoreOfUnknownSizeKeepsAMargin` has the known test's sizes and assertion, and adds small steps and a raised limit. Its store refuses writes at its limit; the known test's refused none, so nothing could have passed that. No real service was run.
 
 The search found that MinIO's answer at a bucket's quota, `XMinioAdminBucketQuotaExceeded`, did not count as a full store, so no history gave way. It does now (`TestAQuotaCountsAsAFullStore`). I took that code from others' source, and ran no MinIO.

@@ -49,6 +49,17 @@ func Measure(ctx context.Context, s Store, size int64) error {
 // writes since. Stet's own store, and one that has not been measured, behave as they did.
 func Metered(s Store) Store { return &metered{Store: s} }
 
+// Unmeasured reports whether a store is another maker's, is [Metered], and was last found to have no stated size.
+func Unmeasured(s Store) bool {
+	m, ok := s.(*metered)
+	if !ok || m.Group(UsageKey) != NoGroup {
+		return false
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.last.Size == 0
+}
+
 type metered struct {
 	Store
 	mu   sync.Mutex
