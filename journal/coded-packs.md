@@ -20,7 +20,6 @@ Only the second was built. These choices followed from it.
   would hold back `Oldest` for a minute after each dead writer, and every command would rewrite a growing session. Instead a session lists the few blobs that were dropped before their fence passed them.
 - **Parity is checked at the commit, not by scrubs.** A CRC does not commute with multiplication in GF(256), but the XOR of a shard's 64-bit words does. Each receipt has that fold, and the committing node checks
   that the folds are a codeword. It reads nothing, and refuses a worker's flipped bit before it is acknowledged. It misses errors that cancel in pairs; a rebuilt shard is also held to its recorded CRC.
-  A shard that arrives after its commit is covered only by its CRC.
 - **Three copies stay on the group's nodes,** so their repair, recovery and room are unchanged. Only the way there is new.
 - **Shards are filed under the group that their key would have after all possible splits.** A holder that asks a group which has just split would see half its shards unlisted and void.
   So it deletes only after reading the committed roster, and finding that no split was under way.
@@ -140,4 +139,30 @@ What stays:
 
 - Four puts of 4 MiB through a client throttled to 12 MB/s took 2.7 s coded, and 1.5 s as plain puts. At 2.5 MB/s they took 22 s and 6.8, as each first attempt timed out. All succeeded.
   Falling back to plain puts, as for copies, would cost such a store 1.7 times the room, and a slow store would trigger it just when it can least afford that.
-- A shard that arrives after its commit has its parity checked by nothing. A pack's own hashes would refuse the result.
+
+## A shard that misses its commit
+
+A stripe is committed with all shards but one. If that one then arrived, nothing held it to the others, and a plain `GET` returned whatever the writer had sent.
+
+| Option | Outcome |
+|---|---|
+| Scrubs read whole stripes | On paper: up to a day late, for five to seven times the scrub's bytes over the network |
+| The holder checks the late shard's fold at its next audit | On paper: reads can come first |
+| **The commit names the shard by a ticket that no client can write** | Built. The holder rebuilds it, and the late bytes are an orphan. |
+
+A writer calls off its stragglers anyway, so few more shards are rebuilt. Each shard's record now also has its fold, which the others' imply, at 9 bytes each. So that rebuild is checked, though no CRC is known for it.
+
+## Shards that moved behind a survivor's back
+
+A moved shard has a new ticket, which says nothing of its stripe. With one node of a group down, six of nine holders were replaced; the group's two other disks were then wiped.
+The recovery deleted that group's packs, though seven shards of each were on disks.
+
+| Option | Outcome |
+|---|---|
+| Keep the old shard until all of the group's replicas have applied the move | On paper: no help when its holder is dead or removed, which is why most shards move |
+| Write the stripe's ID into each shard's record on disk | On paper: a second record header, and 24 more bytes of memory a shard, for a rare event |
+| **Find shards by their bytes** | Built. Each node reads its unlisted shards of the wanted bins and sizes, and tells their CRCs and folds. |
+
+A closed group calls no ticket void, or the audits would delete those shards before the search. A node may by now hold another shard of the same stripe, so holders are assigned by a matching.
+A move or an upload that fails no longer deletes a shard that the search has meanwhile put to use; that race was found by reading.
+A pack that the lost disks had deleted, or turned into copies on themselves, stays lost, like any write that only they had.

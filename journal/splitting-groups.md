@@ -73,4 +73,23 @@ What held:
 - A machine put back from before a split, with the only witness cut off. That passes without the claiming of seats too, as the parents' bars keep it from applying `Split`.
 - Eight rolling upgrades of twelve processes from 235eed42, in random orders under writes and reads, each with a step back and two wiped nodes. No read was wrong, and none hung. The earlier silent run stays unexplained.
 
-Read, and not run: a node without room for half a group stalls the split until it has some. And a group whose three disks are all from before a finished split has no child to recover.
+## A node without room
+
+A child's blobs are copied before its parent releases them. A full node could never finish, and while a split lasts no node leaves and no orphaned shard is deleted.
+
+| Option | Outcome |
+|---|---|
+| Release once two holders are whole | On paper: a group's three nodes tend to fill together |
+| File the blob under the child in the index alone | On paper: no copy at all, but a restart files it under the parent again, whose audit may delete it while the child has no state |
+| **Hand over one blob at a time** | Built. When a repair finds no room, it takes a further eighth of the reserve for that blob, and deletes the parent's copy. The parent then reads it from the child. |
+
+Two more things were needed. A full node also lacks blobs that it never had, and so is never whole: a parent now also releases once each of its nodes says that the child has all that the parent has there.
+And small blobs give their room back only at a compaction, so a full node compacts every segment with a dead byte while the groups split. That can rewrite a segment for each blob; it was not measured.
+`TestGroupsSplitOnNodesThatHaveNoRoom` doubles twice on three such nodes.
+
+## A survivor from before a finished split
+
+A recovery refused with "no node has a copy of group 1", although the survivor's group 0 had all its keys. The roster knew a group's parent only while the last doubling lasted.
+A recovery now marks as many doublings as unfinished as it needs (`Repeats`), and keys, listings and blobs go up through the ancestors until the groups have split again.
+Each node also forgets what the lost disks had told of those groups, or it would go on asking them. If the roster's own group is among them, the new roster spreads by gossip before it can be committed.
+`TestRebuildFromASurvivorThatHasMissedWholeSplits` misses two. Old copies of disks that a peer has seen further on are still set aside, as with no split.

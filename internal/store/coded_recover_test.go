@@ -73,3 +73,30 @@ func TestARecoveryDropsDamagedStripesOnlyIfSomeBlockIsLost(t *testing.T) {
 		})
 	}
 }
+
+// The founders form fixed triples, so one group has only the first three.
+func TestARecoveryFindsTheShardsThatMovedBehindItsSurvivorsBack(t *testing.T) {
+	c := startCoded(t, 9, func(n *testNode) { n.cfg.Groups = 3 })
+	c.putStripes(12, packSize)
+	c.waitWhole(erasure.Narrow)
+	c.shutDown(0)
+	for range 6 {
+		c.join(c.add())
+	}
+	c.waitReady(c.all()[9:]...)
+	for i := 3; i < 9; i++ {
+		c.eventually("remove", func() error { return c.admin.Remove(t.Context(), c.nodes[1].cfg.PeerListen, c.nodes[i].cfg.Name) })
+	}
+	c.waitState(Left, c.all()[3:9]...)
+	c.wipe(1)
+	c.wipe(2)
+	for i := range 3 {
+		c.start(i)
+	}
+	c.recoverWhole()()
+	for i := 3; i < 9; i++ {
+		c.shutDown(i)
+	}
+	c.waitWhole(erasure.Narrow)
+	c.expectAll()
+}

@@ -209,3 +209,13 @@ func TestABadDirectUploadIsRefusedAndDeleted(t *testing.T) {
 		c.expect(1, map[string][]byte{"data/a/1": data})
 	})
 }
+
+func TestAShardThatMissesItsCommitIsNeverUsed(t *testing.T) {
+	c := startCoded(t, 9)
+	c.objects["key"] = content(1, packSize)
+	u := c.plan(erasure.Narrow, "key", c.objects["key"])
+	u.shards[0] = content(2, len(u.shards[0]))
+	u.receipts = u.send(erasure.Narrow.Shards()).receipts[1:]
+	c.eventually("finish", func() error { return u.finish(0) })
+	c.expectAll()
+}

@@ -194,6 +194,8 @@ func (n *node) start(calls *http.ServeMux) {
 	calls.Handle(rebuild.LackingPath, storesOnly(peer.Handle(n.data.ServeLacking)))
 	calls.Handle(rebuild.HeldPath, storesOnly(peer.Handle(n.data.ServeHeld)))
 	calls.Handle(rebuild.LostPath, storesOnly(peer.Handle(n.shards.ServeLost)))
+	calls.Handle(shards.RelocatePath, storesOnly(peer.Handle(n.shards.ServeRelocate)))
+	calls.Handle(shards.SearchPath, storesOnly(peer.Handle(n.shards.ServeSearch)))
 	calls.Handle(shards.InventoryPath, storesOnly(peer.Handle(n.shards.ServeInventory)))
 	n.view.Serve()
 	n.local.Log.Info("store node started", "name", n.cfg.Name, "s3", n.cfg.Listen, "groups", n.view.Groups())

@@ -3,7 +3,9 @@ package store
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
+	"path"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -12,6 +14,8 @@ import (
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/blobdir"
+	"github.com/stet-run/stet/internal/store/data"
+	"github.com/stet-run/stet/internal/store/roster"
 )
 
 // beginSplit restarts all nodes, which then double their groups until each has so many seats.
@@ -157,4 +161,100 @@ func TestGroupsOfAFullNodeSplitInTurn(t *testing.T) {
 		return err
 	})
 	c.expect(0, objects)
+}
+
+// The first node is away from before two doublings. Only one that has no replica yet remembers those.
+func TestRebuildFromASurvivorThatHasMissedWholeSplits(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	for i, n := range c.nodes {
+		n.cfg.Groups = 1
+		c.start(i)
+	}
+	c.waitReady()
+	objects := c.fill(0, "key", 30)
+	c.waitBlobs(20, 0)
+	c.waitReady()
+	c.shutDown(0)
+	for i := 1; i < 4; i++ {
+		c.shutDown(i)
+		c.nodes[i].env.seats = 3
+		soonAway(c.nodes[i])
+		c.start(i)
+	}
+	c.waitGroups(1, 4)
+	c.waitSplit(objects, 4)
+	snapshots := refusal{under: "/node/" + incomingDir}
+	snapshots.on(c.nodes[c.add()])
+	c.start(4)
+	c.waitCount(&snapshots.count, 1)
+	for i := 1; i < 4; i++ {
+		c.wipe(i)
+	}
+	for i := range 4 {
+		c.nodes[i].env.awayAfter = patience
+		c.start(i)
+	}
+	snapshots.over.Store(true)
+	admin, _ := c.operator(4)
+	d := c.rebuild(admin, 4)
+	if len(d.Unborn) != 3 || len(d.Dropped) > 0 || !d.Covers("stet", "key0") {
+		t.Fatalf("the damage is %+v", d)
+	}
+	c.eventually("reopen", func() error { return admin.Reopen(t.Context(), c.nodes[4].cfg.Listen, d) })
+	defer c.keepReading(4, "key", objects)()
+	c.waitSplit(objects, 4)
+	c.waitReady()
+	c.expect(1, objects)
+}
+
+// waitSplit waits until the nodes that run have three copies of each large object, all under its own of so many groups.
+func (c *cluster) waitSplit(objects map[string][]byte, groups int) {
+	c.t.Helper()
+	want := map[string]int{}
+	for key, value := range objects {
+		if len(value) > data.MaxInline {
+			want[fmt.Sprint("/node/data/", blob.GroupOf("stet/"+key, groups))] += roster.Copies
+		}
+	}
+	c.eventually("finish the split", func() error {
+		got := map[string]int{}
+		for i, n := range c.nodes {
+			if n.stop != nil {
+				for _, name := range c.blobs(i) {
+					got[path.Dir(name)]++
+				}
+			}
+		}
+		if !maps.Equal(got, want) {
+			return fmt.Errorf("the groups have %v blobs, want %v", got, want)
+		}
+		return nil
+	})
+}
+
+// No node may repair anything, and one lacks blobs. Each has room for two large ones in all of its reserve.
+func TestGroupsSplitOnNodesThatHaveNoRoom(t *testing.T) {
+	t.Parallel()
+	c, objects := newCluster(t, 3), map[string][]byte{}
+	for i, n := range c.nodes {
+		n.cfg.Groups = 1
+		c.start(i)
+	}
+	c.waitReady()
+	for i := range 32 {
+		key := fmt.Sprint("pack", i)
+		objects[key] = content(i, blobdir.Small>>(i%2))
+		c.put(0, key, objects[key])
+	}
+	c.waitBlobs(3*32, 0, 1, 2)
+	c.shutDown(2)
+	maps.Copy(objects, c.fill(0, "late", 12))
+	for _, n := range c.nodes {
+		n.env.fs = sizedFS{n.disk, n, n.blobs.Load().Used() - blobdir.Reserve*5/8 + 2*blobdir.Small}
+	}
+	c.beginSplit(4) // The second doubling waits for the end of the first.
+	defer c.keepReading(0, "", objects)()
+	c.waitGroups(0, 4)
+	c.expect(2, objects)
 }

@@ -19,15 +19,20 @@ type Policy struct {
 }
 
 // Thrifty outwaits the use of most packs and their minute of history, and Eager is for a store that is short of room.
+// Thorough is for a full node whose groups split, and wait for the room of each blob that they have handed over.
 var (
-	Thrifty = Policy{After: 2 * time.Minute, Live: 0.5}
-	Eager   = Policy{After: 4 * time.Second, Live: 0.8}
+	Thorough = Policy{After: Eager.After, Live: 1}
+	Thrifty  = Policy{After: 2 * time.Minute, Live: 0.5}
+	Eager    = Policy{After: 4 * time.Second, Live: 0.8}
 )
 
 // copyBatch is about how many bytes are copied out with one sync.
 const copyBatch = 4 << 20
 
 func (p Policy) picks(s *segment) bool {
+	if s.punched > 0 || s.size-s.live == int64(len(s.entries))*HeaderSize+footerSize { // Its holes' ends or its trailer are not worth a copy.
+		p.Live = min(p.Live, Eager.Live)
+	}
 	return time.Since(s.since) >= p.After && float64(s.live) < p.Live*float64(s.size-s.punched)
 }
 

@@ -38,6 +38,7 @@ const (
 	Assemble               // Put of one extent that a client has sent to its holders. It takes effect once, through however many nodes it comes.
 	Discard                // see to it that Assemble of Object fails, unless it has taken effect
 	Move                   // make Transfer in the stripe of Key
+	Relocate               // give a stripe the shards of Stripe, whatever their tickets, unless it has had other than its moves
 )
 
 // These ops are applied by package groups.
@@ -219,6 +220,8 @@ func (t *Txn) run(c *Command, replicas []uint64) Code {
 		return t.assemble(c, replicas)
 	case Move:
 		return t.move(c.Key, c.Transfer)
+	case Relocate:
+		return t.relocate(*c.Stripe)
 	case Delete:
 		old, code := t.check(c)
 		if code == 0 {
@@ -288,7 +291,7 @@ func (t *Txn) assemble(c *Command, replicas []uint64) Code {
 	if code != 0 {
 		if t.drop(c.Object.Extents); c.Stripe != nil {
 			for _, shard := range c.Stripe.Shards {
-				t.dropShard(c.Key, shard)
+				t.refuseShard(c.Key, shard)
 			}
 		}
 	}

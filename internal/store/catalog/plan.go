@@ -34,6 +34,12 @@ func (p *Plan) Extent(shard int) Extent {
 	return e
 }
 
+// Tickets returns how many a plan takes, from Blob on.
+func (p *Plan) Tickets() int { return 2 * p.Code.Shards() }
+
+// Rebuilt returns the ticket of a shard that is committed without a receipt. No client can write under it, so bytes that come too late for the check of parity are never used.
+func (p *Plan) Rebuilt(shard int) Ticket { return p.Extent(p.Code.Shards() + shard).Blob }
+
 // Allows reports whether a shard may go to a slot.
 func (p *Plan) Allows(shard, slot int) bool {
 	return shard >= 0 && shard < p.Code.Shards() && (slot == shard || slot > 0 && shard < len(p.Spares) && slot == p.Spares[shard])

@@ -30,8 +30,14 @@ type Shard struct {
 	// Holder is a member's name. So the shard stays with a disk that rejoins under a new ID, and an empty disk knows what to rebuild.
 	Holder string
 	Blob   Ticket
-	// Sum is the CRC32C of its bytes, or zero if that is unknown.
-	Sum uint32
+	// Sum is the CRC32C of its bytes, or zero if that is unknown. Fold is their fold, which the other shards' imply.
+	Sum  uint32
+	Fold uint64
+}
+
+// Matches reports whether bytes with this sum and fold are the shard's.
+func (s Shard) Matches(sum uint32, fold uint64) bool {
+	return fold == s.Fold && (sum == s.Sum || s.Sum == 0)
 }
 
 // Extent returns a shard as its holder's directory knows it.
@@ -94,10 +100,40 @@ func (t *Txn) dropShard(key string, shard Shard) {
 	t.DroppedShards = append(t.DroppedShards, KeyedShard{key, shard})
 }
 
+// refuseShard drops a shard whose command has failed, unless a [Relocate] has put it to use.
+func (t *Txn) refuseShard(key string, shard Shard) {
+	if !t.inUse(shard) {
+		t.dropShard(key, shard)
+	}
+}
+
+func (t *Txn) inUse(shard Shard) bool {
+	used, err := record.Load(t.batch, t.space.holding(shard), &Holding{})
+	t.note(err)
+	return used
+}
+
+// relocate orders no deletion, and leaves that to the holders' audits.
+func (t *Txn) relocate(next Stripe) Code {
+	s := t.loadStripe(next.ID)
+	if s.Moves != next.Moves || s.Shards == nil || slices.ContainsFunc(next.Shards, func(o Shard) bool { return t.inUse(o) && !slices.Contains(s.Shards, o) }) {
+		return ErrVoid
+	}
+	for i, shard := range s.Shards {
+		t.note(t.batch.Delete(t.space.holding(shard), nil))
+		if found := next.Shards[i].Blob; found != shard.Blob {
+			t.session(found.Node).fence(found)
+		}
+	}
+	next.Moves++
+	t.addStripe(&next, nil)
+	return 0
+}
+
 func (t *Txn) move(key string, m *Transfer) Code {
 	s, i := t.loadStripe(m.Stripe), m.Shard
 	if i >= len(s.Shards) || s.Moves != m.Moves || t.session(m.To.Blob.Node).void(m.To.Blob) || slices.ContainsFunc(s.Shards, func(o Shard) bool { return o.Holder == m.To.Holder }) {
-		t.dropShard(key, m.To)
+		t.refuseShard(key, m.To)
 		return ErrVoid
 	}
 	t.dropShard(key, s.Shards[i])
@@ -118,7 +154,7 @@ type ShardQuery struct {
 // A ShardReport answers a [ShardQuery] as of one instant.
 type ShardReport struct {
 	Holdings []Holding `cbor:",omitempty"`
-	// Fences comes with all of a node's holdings. It has the newest void ticket of each node that has one.
+	// Fences comes with all of a node's holdings, unless the group is closed. It has the newest void ticket of each node that has one.
 	Fences  []Ticket `cbor:",omitempty"`
 	Stripes []Stripe `cbor:",omitempty"`
 }

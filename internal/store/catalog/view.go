@@ -102,7 +102,7 @@ func Merge(pages []Page, limit int) Page {
 	}
 	all.Entries = slices.DeleteFunc(all.Entries, func(e Entry) bool { return all.More && e.Key > end })
 	slices.SortFunc(all.Entries, func(a, b Entry) int { return strings.Compare(a.Key, b.Key) })
-	all.Entries = slices.Compact(all.Entries)
+	all.Entries = slices.CompactFunc(all.Entries, func(a, b Entry) bool { return a.Key == b.Key })
 	if len(all.Entries) > limit {
 		return Page{Entries: all.Entries[:limit], More: true}
 	}

@@ -156,7 +156,11 @@ func (svc *Service) askAll(ctx context.Context, q *catalog.Query) (pages []catal
 	tasks, ctx := errgroup.WithContext(ctx)
 	var mu sync.Mutex
 	var ask func(group, among int)
+	var asked sync.Map
 	ask = func(group, among int) {
+		if _, again := asked.LoadOrStore(group, true); again {
+			return
+		}
 		tasks.Go(func() error {
 			a, err := svc.ask(ctx, question{Group: group, Query: q})
 			for ; among < a.Groups; among *= 2 {
@@ -169,12 +173,10 @@ func (svc *Service) askAll(ctx context.Context, q *catalog.Query) (pages []catal
 		})
 	}
 	r := svc.view.Roster()
-	count := len(r.Placement)
-	if r.Splitting {
-		count /= 2
-	}
-	for g := range count {
-		ask(g, count)
+	for g := range r.Placement {
+		if _, among := r.Origin(g); g < r.Established() || r.Repeats > 0 && svc.view.Standing(g) == g { // Its parent may have forgotten it.
+			ask(g, max(among, r.Established()))
+		}
 	}
 	err := tasks.Wait()
 	return pages, err

@@ -69,7 +69,9 @@ func (svc *Service) fullestGroup() (worst float64) {
 // Compact frees the dead parts of segments, more eagerly on a disk that is short of room.
 func (svc *Service) Compact() {
 	policy := blobdir.Thrifty
-	if svc.view.FillOf(svc.local.Self.ID).Share >= shortFrom {
+	if mine := svc.view.FillOf(svc.local.Self.ID); mine.Full && svc.view.Roster().Splitting {
+		policy = blobdir.Thorough
+	} else if mine.Share >= shortFrom {
 		policy = blobdir.Eager
 	}
 	if err := svc.blobs.Compact(svc.local.Ctx, policy); err != nil {

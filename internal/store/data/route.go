@@ -14,7 +14,9 @@ import (
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/groups"
 	"github.com/stet-run/stet/internal/store/member"
+	"github.com/stet-run/stet/internal/store/record"
 	"github.com/stet-run/stet/internal/store/roster"
 )
 
@@ -54,7 +56,7 @@ func (svc *Service) ServeAsk(ctx context.Context, q question) (a answer, err err
 		if !q.Privileged && svc.local.Host.Report(q.Group).Closed {
 			return catalog.ErrClosed
 		} else if q.Shards != nil {
-			a.Shards, err = v.Shards(*q.Shards)
+			a.Shards, err = reportShards(v, *q.Shards)
 		} else if q.Query != nil {
 			span, failed := v.Span()
 			a.Page, err = v.List(*q.Query)
@@ -65,6 +67,17 @@ func (svc *Service) ServeAsk(ctx context.Context, q question) (a answer, err err
 		return err
 	})
 	return a, err
+}
+
+// reportShards calls nothing void in a closed group. That may have gone back in time, and need the shards that it does not list.
+func reportShards(v catalog.View, q catalog.ShardQuery) (catalog.ShardReport, error) {
+	var at groups.Position
+	_, failed := record.Load(v.Reader, v.Space.Position(), &at)
+	report, err := v.Shards(q)
+	if at.Closed {
+		report.Fences = nil
+	}
+	return report, errors.Join(failed, err)
 }
 
 // ask tries the group's replicas in turn until one gives a final answer.

@@ -37,6 +37,8 @@ type exchange struct {
 	// Unsplit has those of the node's groups that are not yet one of Groups, and whether each is lending.
 	Unsplit map[int]bool `cbor:",omitempty"`
 	Groups  int          `cbor:",omitempty"`
+	// Independent has those of its new groups that need nothing more of their parents on that node.
+	Independent []int `cbor:",omitempty"`
 	// News says which nodes the one that answers has lately found to have become sound, or to have ceased to be.
 	News  map[roster.NodeID]bool `cbor:",omitempty"`
 	Fill  Fill                   `cbor:",omitzero"`  // only in the answer
@@ -99,7 +101,9 @@ func (v *View) ServePing(_ context.Context, ping exchange) (exchange, error) {
 	own := v.local.Host.Groups()
 	p.Replicas, p.Unsplit, p.Groups, p.News = make(map[int]holding, len(own)), v.unsplit(r, own), len(r.Placement), v.gossip.news()
 	for _, g := range own {
-		p.Replicas[g] = v.holding(g)
+		if p.Replicas[g] = v.holding(g); r.Splitting && v.local.Ledger.Independent(g) {
+			p.Independent = append(p.Independent, g)
+		}
 	}
 	return p, nil
 }
@@ -121,7 +125,7 @@ func (v *View) Ping(ctx context.Context, to roster.NodeID) {
 		p.Replicas = maps.Collect(slices.All(p.Holdings))
 		maps.DeleteFunc(p.Replicas, func(_ int, h holding) bool { return h.Replica == 0 })
 	}
-	v.gossip.note(to, hearing{exchange{Groups: p.Groups, Replicas: p.Replicas, Unsplit: p.Unsplit, Fill: p.Fill, Stall: p.Stall}, asked})
+	v.gossip.note(to, hearing{exchange{Groups: p.Groups, Replicas: p.Replicas, Unsplit: p.Unsplit, Independent: p.Independent, Fill: p.Fill, Stall: p.Stall}, asked})
 	chans.Signal(v.heard)
 	for node, sound := range p.News {
 		if sound != v.sound(node) {
@@ -232,11 +236,11 @@ func (v *View) adopt(r *roster.Roster) {
 	v.connect(r.Members)
 	// A lost disk may have known seats that its group, rebuilt without it, never had.
 	for _, m := range old.Members {
-		if r.Former[m.ID] == roster.Replaced {
+		if r.Former[m.ID] == roster.Replaced || r.RecoveredSince(old) && !v.local.Mesh.Alive(m.ID) {
 			v.gossip.note(m.ID, hearing{asked: time.Now()})
 		}
 	}
-	for g := len(r.Placement) / 2; old.Splitting && !r.Splitting && g < len(r.Placement); g++ {
+	for g := old.Established(); old.Splitting && !r.Splitting && g < len(r.Placement); g++ {
 		v.Refresh(g)
 	}
 	for _, g := range v.local.Host.Groups() {

@@ -105,6 +105,15 @@ func (reg *Registrar) Amend(ctx context.Context, change func(*roster.Roster) (*r
 	}
 }
 
+// Outrank commits the newest roster known, under a version that no lost disk has seen. So such a disk that comes back learns that it was replaced.
+// The given groups, in order, are to be split off their parents again.
+func (reg *Registrar) Outrank(ctx context.Context, forgotten []int) error {
+	if r := reg.view.Roster(); slices.Contains(forgotten, catalog.GroupOf(catalog.RosterKey, len(r.Placement))) {
+		reg.view.adopt(r.Recovered(forgotten)) // Only that leads to the roster's key. Nobody can have changed it meanwhile.
+	}
+	return reg.Amend(ctx, func(*roster.Roster) (*roster.Roster, error) { return reg.view.Roster().Recovered(forgotten), nil })
+}
+
 // Keep enters this node in the roster, unless that lists it as it is.
 func (reg *Registrar) Keep() {
 	if reg.view.YieldIfReplaced() || reg.view.Stuck(reg.local.Self.ID) {

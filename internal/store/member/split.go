@@ -23,7 +23,7 @@ func (v *View) GroupOf(key string) int { return v.Standing(catalog.GroupOf(key, 
 // Standing returns a group, or its parent if the node has heard of no replica of it yet.
 func (v *View) Standing(group int) int {
 	if parent, ok := v.Parent(group); ok && v.Seats(group).Since == 0 {
-		return parent
+		return v.Standing(parent)
 	}
 	return group
 }
@@ -86,7 +86,8 @@ func (reg *Registrar) Split(seats int) {
 		commit := func() { _ = reg.catalog.Commit(reg.local.Ctx, g, c) } // Or at the next call.
 		switch {
 		case c.Op == catalog.Release:
-			if reg.view.Refresh(child); reg.view.whole(r, child, 0) && reg.view.survey(r.BlobHolders(child)) && reg.view.whole(r, child, 0) {
+			ready := func() bool { return reg.view.whole(r, child, 0) || reg.view.independent(r, child, mine.Seats) }
+			if reg.view.Refresh(child); ready() && reg.view.survey(r.BlobHolders(child)) && ready() {
 				steps.Go(commit)
 			}
 		case !slices.ContainsFunc(reg.view.concerned(r, g, mine.Seats), func(node roster.NodeID) bool { return reg.view.defers(r, node, g) }):
@@ -96,6 +97,16 @@ func (reg *Registrar) Split(seats int) {
 	if reg.steward() && reg.nextSplit(r, seats) != nil {
 		reg.amendOrWarn(func(r *roster.Roster) *roster.Roster { return reg.nextSplit(r, seats) })
 	}
+}
+
+// independent reports whether a child has, on each node of its parent's seats, all that the parent has there. Full nodes may lack other blobs.
+func (v *View) independent(r *roster.Roster, child int, parent groups.Seats) bool {
+	return !slices.ContainsFunc(v.concerned(r, child, parent), func(node roster.NodeID) bool {
+		if node == v.local.Self.ID {
+			return !v.local.Ledger.Independent(child)
+		}
+		return !slices.Contains(v.gossip.of(node).Independent, child)
+	})
 }
 
 // cramped reports whether a node's groups should split one at a time. A child's blobs take twice their room until they are released.

@@ -83,8 +83,8 @@ type assessment struct {
 // Covers reports whether an object lies in a damaged group, and so may have gone back in time.
 func (d Damage) Covers(bucket, key string) bool {
 	group := catalog.GroupOf(catalog.ObjectKey(bucket, key), d.Groups)
-	if slices.Contains(d.Unborn, group) {
-		group -= d.Groups / 2
+	for among := d.Groups / 2; slices.Contains(d.Unborn, group); among /= 2 {
+		group %= among
 	}
 	return d.Survivors[group] != ""
 }
@@ -167,7 +167,17 @@ func (c census) stuck(group int) bool {
 func (c census) unfounded(parent, child int) bool {
 	split := c.newest(parent).Reports[parent].Split
 	founders := slices.DeleteFunc(c.present(split.Seats.Voters), func(a trust.Account) bool { return a.Reports[child].Replica != 0 })
-	return split.Lending && 2*len(founders) <= len(split.Seats.Voters)
+	return split.Lending && parent+split.Groups/2 == child && 2*len(founders) <= len(split.Seats.Voters)
+}
+
+// stateless returns, in order, the groups of which no node has a state.
+func (c census) stateless() (groups []int) {
+	for g := range c[0].Reports {
+		if len(c.survivors(g)) == 0 {
+			groups = append(groups, g)
+		}
+	}
+	return groups
 }
 
 func (c census) damage() (Damage, error) {
@@ -175,10 +185,10 @@ func (c census) damage() (Damage, error) {
 	d.Copies = slices.ContainsFunc(c, func(a trust.Account) bool { return len(a.Held) > 0 })
 	for g := range d.Groups {
 		if r := c.newest(g).Reports[g]; r.Index == 0 {
-			switch parent, ok := c[0].Roster.Parent(g); {
-			case ok && c.newest(parent).Reports[parent].Split.Groups < d.Groups:
+			switch parent, among := c[0].Roster.Origin(g); {
+			case parent != g && c.newest(parent).Reports[parent].Split.Groups < among:
 				d.Unborn = append(d.Unborn, g)
-			case ok && c.unfounded(parent, g):
+			case parent != g && c.unfounded(parent, g):
 				d.Survivors[g] = c.newest(parent).Member.Name
 			default:
 				return d, fmt.Errorf("no node has a copy of group %d", g)
@@ -238,7 +248,7 @@ func (svc *Service) serveRebuild(ctx context.Context, _ struct{}) (Damage, error
 			return d, err
 		}
 	}
-	if err := persist(ctx, func() error { return svc.registrar.Amend(ctx, svc.outrankLostRosters) }); err != nil {
+	if err := persist(ctx, func() error { return svc.registrar.Outrank(ctx, c.stateless()) }); err != nil {
 		return d, err
 	}
 	for g := range d.Survivors {
@@ -255,7 +265,7 @@ func (svc *Service) closeAll(ctx context.Context, c census, groups map[int]strin
 	for g := range groups {
 		switch r := c.newest(g).Reports[g]; {
 		case r.Index == 0:
-			parent, _ := c[0].Roster.Parent(g)
+			parent, _ := c[0].Roster.Origin(g)
 			err = svc.local.Client.Call(ctx, c.newest(parent).Member.Addr, ForcePath, forceArgs{Group: g}, nil)
 		case c.stuck(g):
 			err = svc.local.Client.Call(ctx, c.longest(g).Member.Addr, ForcePath, forceArgs{g, c.survivors(g)}, nil)
@@ -298,14 +308,6 @@ func persist(ctx context.Context, step func() error) error {
 	return retry.Do(ctx, 200*time.Millisecond, 200*time.Millisecond, step)
 }
 
-// outrankLostRosters returns the newest roster known, under a version that no lost disk has seen.
-// So such a disk that comes back learns that it was replaced.
-func (svc *Service) outrankLostRosters(*roster.Roster) (*roster.Roster, error) {
-	r := *svc.view.Roster()
-	r.Version += rosterGap
-	return &r, nil
-}
-
 // dropLost deletes the objects of a group that need a blob which neither its replicas nor its parent's have.
 // It fails until the group has all its replicas again, since a new one may have kept the blobs of an old one.
 func (svc *Service) dropLost(ctx context.Context, group int, d *Damage) error {
@@ -335,6 +337,11 @@ func (svc *Service) dropLost(ctx context.Context, group int, d *Damage) error {
 		}
 		if maps.DeleteFunc(lost, func(blob, _ string) bool { return lacking[blob] == "" || lent[blob] }); len(lost) == 0 {
 			break
+		}
+	}
+	if shards.InUse(svc.view.Roster()) {
+		if err := svc.local.Client.Call(ctx, c.newest(group).Member.Addr, shards.RelocatePath, group, nil); err != nil {
+			return err
 		}
 	}
 	coded, err := svc.lostStripes(ctx, c, group)
@@ -378,7 +385,7 @@ type forceArgs struct {
 
 // ServeForce starts a group again from this node's replica, or if none has survived, from that of its parent.
 func (svc *Service) ServeForce(ctx context.Context, args forceArgs) (struct{}, error) {
-	if parent, ok := svc.view.Parent(args.Group); ok && len(args.Survivors) == 0 {
+	if parent, _ := svc.view.Roster().Origin(args.Group); parent != args.Group && len(args.Survivors) == 0 {
 		if err := svc.local.Host.Refound(ctx, parent); err != nil {
 			return struct{}{}, err
 		}

@@ -76,7 +76,8 @@ type Keeper struct {
 	receives *semaphore.Weighted
 	repairs  *semaphore.Weighted
 	// fetching is the part of what the node lacks for which its directory has set room aside.
-	fetching atomic.Int64
+	fetching   atomic.Int64
+	takingOver sync.Mutex
 }
 
 // New returns a keeper that works until ctx ends.

@@ -27,7 +27,9 @@ type account struct {
 	audited bool  // wanted is complete for this epoch
 	arbiter bool  // nothing is wanted in this epoch
 	lent    int   // counts the drops that are released
-	wake    chan struct{}
+	// independent is as [Ledger.Independent] tells it.
+	independent bool
+	wake        chan struct{}
 }
 
 type want struct {
@@ -111,7 +113,7 @@ func (l *Ledger) Releasing(group int) (releasing bool) {
 func (l *Ledger) Reset(group int) {
 	l.with(group, func(a *account) {
 		a.epoch++
-		a.audited, a.arbiter = false, false
+		a.audited, a.arbiter, a.independent = false, false, false
 		a.alert()
 	})
 }

@@ -85,7 +85,7 @@ type place struct {
 // places returns those of a group, and of a parent that keeps its first blobs. This node's come first.
 func (k *Keeper) places(group int) []place {
 	groups := []int{group}
-	if parent, ok := k.Store.Parent(group); ok {
+	for parent, ok := k.Store.Parent(group); ok; parent, ok = k.Store.Parent(parent) {
 		groups = append(groups, parent)
 	}
 	var first, rest []place
@@ -168,6 +168,7 @@ func (k *Keeper) serveRead(_ *http.Request, args readArgs, w io.Writer) error {
 
 // readBlobDir reads the local copy, and books its repair if it is at fault.
 func (k *Keeper) readBlobDir(group int, span *blobdir.Span, emit func([]byte) error) error {
+	group = k.filedUnder(group, span.Extent)
 	err := k.BlobDir.Read(group, span, emit)
 	if _, sink := errors.AsType[sinkError](err); err == nil || sink || Exhausted(err) {
 		return err

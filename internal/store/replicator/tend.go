@@ -60,6 +60,7 @@ func (k *Keeper) tend(ctx context.Context, group int) {
 		} else {
 			wait, retry = min(wait, retry), min(retry+retry/4, 10*time.Second)
 		}
+		k.noteIndependent(group)
 		select {
 		case <-ctx.Done():
 		case <-wake:
@@ -113,7 +114,7 @@ func (k *Keeper) audit(ctx context.Context, group int, orphans map[catalog.Ticke
 				if files[e.Blob] > 0 {
 					spare = append(spare, e.Blob)
 				}
-			} else if files[e.Blob] != blobdir.Framed(e.Size) && !k.BlobDir.Has(group, e) {
+			} else if files[e.Blob] != blobdir.Framed(e.Size) && !k.BlobDir.Has(k.filedUnder(group, e), e) {
 				k.Ledger.report(group, want{Extent: e})
 			}
 			delete(doubtful, e.Blob)
@@ -198,7 +199,7 @@ func (k *Keeper) Lacks(group int, e catalog.Extent) (lacks bool) {
 func (k *Keeper) Owed() int64 { return max(0, k.Ledger.lacking()-k.fetching.Load()) }
 
 func (k *Keeper) restore(ctx context.Context, group int, w want) error {
-	if !w.damaged && k.BlobDir.Has(group, w.Extent) {
+	if !w.damaged && k.BlobDir.Has(k.filedUnder(group, w.Extent), w.Extent) {
 		return nil
 	}
 	var needed bool
@@ -211,7 +212,14 @@ func (k *Keeper) restore(ctx context.Context, group int, w want) error {
 	} else if !needed || err != nil {
 		return err
 	}
-	return k.BlobDir.Write(group, w.Extent, blobdir.Repair, func(emit func([]byte) error) error {
+	if err = k.fetch(ctx, group, w, blobdir.Repair); errors.Is(err, catalog.ErrFull) && k.inherits(group, w) {
+		return k.takeOver(ctx, group, w)
+	}
+	return err
+}
+
+func (k *Keeper) fetch(ctx context.Context, group int, w want, why blobdir.Purpose) error {
+	return k.BlobDir.Write(group, w.Extent, why, func(emit func([]byte) error) error {
 		k.fetching.Add(w.room())
 		defer k.fetching.Add(-w.room())
 		return k.gather(ctx, group, blobdir.Whole(w.Extent), emit)

@@ -72,6 +72,8 @@ type Roster struct {
 	// Splits counts how often the groups have doubled. Splitting says that some may have yet to do so the last time.
 	Splits    int  `cbor:",omitempty"`
 	Splitting bool `cbor:",omitempty"`
+	// Repeats counts the last doublings that some must make again, since a recovery.
+	Repeats int `cbor:",omitempty"`
 	// Level is the highest that all members have had at once. See [Roster.Format].
 	Level uint32 `cbor:",omitempty"`
 	// Founded is in Unix milliseconds, or zero for a store that is older than this field.

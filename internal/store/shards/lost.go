@@ -50,6 +50,24 @@ func (k *Keeper) ServeLost(ctx context.Context, group int) (keys []string, _ err
 }
 
 func (k *Keeper) unreadable(ctx context.Context, group int) (map[catalog.Ticket]catalog.Stripe, error) {
+	stripes, held, err := k.takeStock(ctx, group)
+	if err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(stripes, func(_ catalog.Ticket, s catalog.Stripe) bool { return !k.lost(ctx, &s, held) })
+	return stripes, ctx.Err()
+}
+
+// A stock has the inventory of each holder, by its name.
+type stock map[string]Inventory
+
+func (held stock) lacks(shard catalog.Shard) bool {
+	_, there := held[shard.Holder][shard.Blob]
+	return !there
+}
+
+// takeStock returns the stripes of a local group, and which of their shards are where it has them.
+func (k *Keeper) takeStock(ctx context.Context, group int) (map[catalog.Ticket]catalog.Stripe, stock, error) {
 	stripes := map[catalog.Ticket]catalog.Stripe{}
 	holdings := map[string][]filed{}
 	err := k.Local.Host.Read(ctx, group, func(v catalog.View) error {
@@ -61,10 +79,10 @@ func (k *Keeper) unreadable(ctx context.Context, group int) (map[catalog.Ticket]
 		})
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var mu sync.Mutex
-	held := map[string]Inventory{}
+	held := stock{}
 	err = each(ctx, slices.Collect(maps.Keys(holdings)), auditsAtOnce, func(name string) (err error) {
 		var there Inventory
 		if m, member := k.look().byName[name]; member {
@@ -75,15 +93,11 @@ func (k *Keeper) unreadable(ctx context.Context, group int) (map[catalog.Ticket]
 		held[name] = there
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	maps.DeleteFunc(stripes, func(_ catalog.Ticket, s catalog.Stripe) bool { return !k.lost(ctx, &s, held) })
-	return stripes, ctx.Err()
+	return stripes, held, err
 }
 
 // lost reports whether a stripe cannot be read from what its holders have. Damaged shards suffice unless too many fail in the same block.
-func (k *Keeper) lost(ctx context.Context, s *catalog.Stripe, held map[string]Inventory) bool {
+func (k *Keeper) lost(ctx context.Context, s *catalog.Stripe, held stock) bool {
 	present, good, reached := 0, 0, true
 	for _, shard := range s.Shards {
 		whole, there := held[shard.Holder][shard.Blob]

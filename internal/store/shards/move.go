@@ -264,7 +264,7 @@ func (k *Keeper) replicate(ctx context.Context, group int, s *catalog.Stripe) er
 func (k *Keeper) move(ctx context.Context, group int, s *catalog.Stripe, shard int, to roster.Member) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, planLife)
 	defer cancel()
-	made := catalog.Shard{Holder: to.Name, Blob: k.Catalog.Reserve(group, 1)}
+	made := catalog.Shard{Holder: to.Name, Blob: k.Catalog.Reserve(group, 1), Fold: s.Shards[shard].Fold}
 	defer k.Catalog.Release(group, made.Blob)
 	if j := (job{group, *s, shard, made.Blob}); to.ID == k.Local.Self.ID {
 		made.Sum, err = k.rebuild(ctx, j)

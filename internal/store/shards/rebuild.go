@@ -75,7 +75,7 @@ func (k *Keeper) rebuild(ctx context.Context, j job) (sum uint32, _ error) {
 		return 0, fmt.Errorf("%s: %q", j.Stripe.Key[1:], err.Error())
 	}
 	sum = erasure.Sum(shard)
-	if want := j.Stripe.Shards[j.Shard].Sum; want != 0 && sum != want {
+	if !j.Stripe.Shards[j.Shard].Matches(sum, erasure.FoldOf(shard)) {
 		return 0, fmt.Errorf("%s: shard %d comes out with another checksum than it was stored with", j.Stripe.Key[1:], j.Shard)
 	}
 	memory, release := buffer.Get(blobdir.Paged(e.Size))

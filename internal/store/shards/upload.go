@@ -37,7 +37,7 @@ func (k *Keeper) Plan(group int, key string, size int64) (catalog.Plan, error) {
 			return p, catalog.ErrUnavailable
 		}
 	}
-	first := k.Catalog.Reserve(group, p.Code.Shards())
+	first := k.Catalog.Reserve(group, p.Tickets())
 	time.AfterFunc(min(planLife, k.Pace.Orphan), func() { k.Catalog.Release(group, first) })
 	p.Blob = first
 	return p, nil
@@ -190,11 +190,18 @@ func (k *Keeper) describe(c *catalog.Command, p *catalog.Plan, receipts []catalo
 		}
 		c.Stripe.Shards[i] = shard
 	}
-	switch {
-	case len(folds) < p.Code.Quorum():
+	if len(folds) < p.Code.Quorum() {
 		return fmt.Errorf("%w: only %d of %d shards were stored", catalog.ErrVoid, len(folds), p.Code.Shards())
-	case !p.Code.Consistent(folds):
+	}
+	all, consistent := p.Code.Complete(folds)
+	if !consistent {
 		return ErrInconsistent
+	}
+	for i, fold := range all {
+		c.Stripe.Shards[i].Fold = fold
+	}
+	for _, i := range c.Unstored {
+		c.Stripe.Shards[i].Blob = p.Rebuilt(i)
 	}
 	return nil
 }

@@ -124,16 +124,26 @@ func (f *Folder) Fold() (fold uint64) {
 	return fold
 }
 
-// Consistent reports whether shards with these folds, by their index, can be of one object. It needs more than c.Data of them.
+// FoldOf returns the fold of a whole shard.
+func FoldOf(shard []byte) uint64 {
+	var f Folder
+	_, _ = f.Write(shard)
+	return f.Fold()
+}
+
+// Complete returns the folds of all of an object's shards, unless those given, by their index, cannot be of one object. It needs more than c.Data of them.
 // The code is linear, so the folds of the parity are the parity of the folds. That checks a writer's parity without bringing the shards together.
-func (c Code) Consistent(folds map[int]uint64) bool {
+func (c Code) Complete(folds map[int]uint64) (all []uint64, consistent bool) {
 	words := make([][]byte, c.Shards())
 	for i, fold := range folds {
 		words[i] = binary.LittleEndian.AppendUint64(nil, fold)
 	}
 	if c.encoder().Reconstruct(words) != nil {
-		return false
+		return nil, false
 	}
-	ok, _ := c.encoder().Verify(words)
-	return ok
+	for _, word := range words {
+		all = append(all, binary.LittleEndian.Uint64(word))
+	}
+	consistent, _ = c.encoder().Verify(words)
+	return all, consistent
 }

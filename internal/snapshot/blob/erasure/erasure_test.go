@@ -99,7 +99,8 @@ func TestFoldsShowAFlippedBitInAnyShard(t *testing.T) {
 				folds[i] = f.Fold()
 			}
 			delete(folds, absent)
-			return code.Consistent(folds)
+			_, ok := code.Complete(folds)
+			return ok
 		}
 		if !consistent() {
 			t.Fatal("sound shards are refused")
