@@ -27,9 +27,9 @@ import (
 )
 
 var (
-	packKiB = pflag.Int("pack", 64, "load: `KiB` that each commit changes")
+	packKiB = pflag.Int("pack", 64, "load, packs: `KiB` that each commit changes, or that each pack has")
 	history = pflag.Int("history", 60, "load: the generations that each head keeps")
-	rate    = pflag.Float64("rate", 0, "load: commits a second; 0 for as many as the store takes")
+	rate    = pflag.Float64("rate", 0, "load, packs: commits or packs a second; 0 for as many as the store takes")
 )
 
 // clientsPerWorker is how many of the load's writers share connections to the store.

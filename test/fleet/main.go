@@ -53,6 +53,15 @@
 // With a binary, it starts three store nodes of its own on loopback, and also prints their processor time.
 //
 //	fleet --clients 300 load bin/stet NEW_DIR
+//
+// These need only a store's founders. Packs puts fresh packs and deletes them, or records them for verify to read back after a fault.
+// Repair removes a node that you have killed, and times its repair.
+//
+//	fleet ready DIR
+//	fleet --clients 24 --pack 4096 packs DIR
+//	fleet --pack 4096 --keep 0 --count 20 --record acks packs DIR
+//	fleet verify DIR acks
+//	fleet repair DIR store-5
 package main
 
 import (
@@ -61,6 +70,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"text/tabwriter"
 	"time"
@@ -85,7 +95,7 @@ var (
 	leaseTerm = pflag.Duration("lease", 0, "emulate, scale: the workers' lease, if not the default")
 	interval  = pflag.Duration("interval", 0, "crowd, scale: the actors' interval, if not the default")
 	creators  = pflag.Int("creators", 512, "crowd, scale: how many actors are created at once")
-	clients   = pflag.Int("clients", 32, "load: how many commit at once")
+	clients   = pflag.Int("clients", 32, "load, packs, verify: how many calls are made at once")
 	period    = pflag.Duration("period", 15*time.Second, "load, endure: for how long; emulate, scale: the time between reports")
 	label     = pflag.String("label", "storm", "storm: the name that keeps each checkpoint")
 	calm      = pflag.Duration("calm", 30*time.Second, "calm, drain, endure, scale: how long to watch a fleet that is left alone")
@@ -110,7 +120,7 @@ func main() {
 	}
 }
 
-var errUsage = errors.New("usage: fleet --admin BUNDLE fill DIR WORKER... | calm WORKER... | storm FILE WORKER... | restore FILE | drain WORKER... | endure WORKER... | deaths COUNT WORKER COMMAND... | moves COUNT WORKER PACE [LANGUAGE...] | starts WORKER LANGUAGE... | crowd COUNT | outlive zone, or fleet emulate DIR HOST | tell TIME LOG... | scale STET DIR | zone STET DIR | load [STET] DIR")
+var errUsage = errors.New("usage: fleet --admin BUNDLE fill DIR WORKER... | calm WORKER... | storm FILE WORKER... | restore FILE | drain WORKER... | endure WORKER... | deaths COUNT WORKER COMMAND... | moves COUNT WORKER PACE [LANGUAGE...] | starts WORKER LANGUAGE... | crowd COUNT | outlive zone, or fleet emulate DIR HOST | tell TIME LOG... | scale STET DIR | zone STET DIR | load [STET] DIR | ready DIR | packs DIR | verify DIR FILE | repair DIR NODE")
 
 func connect(path string) (*client.Client, error) {
 	bundle, err := config.Load(path)
@@ -142,6 +152,9 @@ func run(ctx context.Context, args []string) ([]bench.Figure, error) {
 	}
 	if len(args) > 2 && args[0] == "tell" {
 		return nil, tell(args[1], args[2:])
+	}
+	if len(args) > 1 && slices.Contains([]string{"ready", "packs", "verify", "repair"}, args[0]) {
+		return nil, onStore(ctx, args[0], args[1], args[2:])
 	}
 	if len(args) < 2 || *admin == "" {
 		return nil, errUsage
