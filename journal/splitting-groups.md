@@ -92,4 +92,5 @@ And small blobs give their room back only at a compaction, so a full node compac
 A recovery refused with "no node has a copy of group 1", although the survivor's group 0 had all its keys. The roster knew a group's parent only while the last doubling lasted.
 A recovery now marks as many doublings as unfinished as it needs (`Repeats`), and keys, listings and blobs go up through the ancestors until the groups have split again.
 Each node also forgets what the lost disks had told of those groups, or it would go on asking them. If the roster's own group is among them, the new roster spreads by gossip before it can be committed.
-`TestRebuildFromASurvivorThatHasMissedWholeSplits` misses two. Old copies of disks that a peer has seen further on are still set aside, as with no split.
+`TestRebuildFromASurvivorThatHasMissedWholeSplits` misses two. It first hung in 3 runs of 10: an empty replica that was left of the lost child kept its node from founding the new one, which had only two voters. Such a replica now gives way, and a group splits only with three.
+Old copies of disks that a peer has seen further on are still set aside, as with no split.

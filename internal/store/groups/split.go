@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/stet-run/stet/internal/base/chans"
@@ -62,8 +63,11 @@ func (h *Host) foundChildren() {
 func (h *Host) foundChild(group int) error {
 	parent := h.Report(group)
 	child := group + parent.Split.Groups/2
-	if !slices.Contains(parent.Split.Seats.All(), parent.Replica) || !h.has(child) || h.Replica(child) != 0 {
+	if !slices.Contains(parent.Split.Seats.All(), parent.Replica) || !h.has(child) || h.Replica(child) >= parent.Replica {
 		return nil
+	}
+	if h.Replica(child) != 0 && h.eraseEmpty(h.ctx, child, parent.Replica) != nil { // It is left of a child that a recovery has undone.
+		return catalog.ErrUnavailable
 	}
 	return h.found(group, parent, parent.Replica, Position{Seats: parent.Split.Seats})
 }
@@ -76,19 +80,26 @@ func (h *Host) Refound(ctx context.Context, group int) error {
 	if !parent.Split.Lending {
 		return fmt.Errorf("group %d keeps nothing for a child", group)
 	}
-	h.mu.Lock()
-	if r := h.replicas[child].Load(); r != nil && h.Report(child).Index == 0 {
-		h.destroyLocked(r)
-	}
-	serial := max(h.floors[child], parent.Seats.Serial) + serialGap
-	h.mu.Unlock()
-	erased := make(chan struct{})
-	h.writes.push(write{replica: &replica{group: child}, done: erased})
-	if err := chans.Await(ctx, erased); err != nil {
+	if err := h.eraseEmpty(ctx, child, math.MaxUint64); err != nil {
 		return err
 	}
+	h.mu.Lock()
+	serial := max(h.floors[child], parent.Seats.Serial) + serialGap
+	h.mu.Unlock()
 	id := roster.ReplicaID(h.cfg.Node, serial)
 	return h.found(group, parent, id, Position{Seats: Seats{Voters: []uint64{id}, Serial: serial}, Closed: true})
+}
+
+// eraseEmpty destroys the local replica of a group if it has no state, and an ID below the given one. It waits for the disk.
+func (h *Host) eraseEmpty(ctx context.Context, group int, below uint64) error {
+	h.mu.Lock()
+	if r := h.replicas[group].Load(); r != nil && r.id < below && h.Report(group).Index == 0 {
+		h.destroyLocked(r)
+	}
+	h.mu.Unlock()
+	erased := make(chan struct{})
+	h.writes.push(write{replica: &replica{group: group}, done: erased})
+	return chans.Await(ctx, erased)
 }
 
 // found makes a replica of a group's child from what the group keeps for it.

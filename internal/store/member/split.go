@@ -90,6 +90,7 @@ func (reg *Registrar) Split(seats int) {
 			if reg.view.Refresh(child); ready() && reg.view.survey(r.BlobHolders(child)) && ready() {
 				steps.Go(commit)
 			}
+		case len(mine.Seats.Voters) < roster.Copies: // Its child could not do without any founder.
 		case !slices.ContainsFunc(reg.view.concerned(r, g, mine.Seats), func(node roster.NodeID) bool { return reg.view.defers(r, node, g) }):
 			steps.Go(commit)
 		}
