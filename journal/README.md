@@ -132,6 +132,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [A browser origin for each port](origins.md)
 - [Durable replies are held at the worker, by counting cuts](durable-replies.md)
 - [Connections through failovers](connections-through-failovers.md)
+- [Replacing an egress node](egress-replacement.md)
 - [HTTP/2 through the gateway](http2-through-the-gateway.md)
 - [What counts as idle](idle-actors.md)
 - [A command's output is kept on a tape](command-output.md)

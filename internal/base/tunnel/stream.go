@@ -110,7 +110,7 @@ func RunHeard(ctx context.Context, end End, conn net.Conn) error {
 func (s *session) run(ctx context.Context) error {
 	end, conn := s.end, s.conn
 	s.acks, s.arrivals, s.caughtUp = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
-	s.ctx, s.stop = context.WithCancelCause(ctx)
+	s.ctx, s.stop = context.WithCancelCause(context.WithValue(ctx, sessionKey{}, s))
 	s.acked, s.received = end.Offsets()
 	s.covering, _ = end.(covering)
 	s.backlog, _ = ctx.Value(backlogKey{}).(backlog)
@@ -196,6 +196,11 @@ type session struct {
 	finished, peerFinished, toldFinished bool
 	ackDue, broken                       bool
 }
+
+type sessionKey struct{}
+
+// Undelivered returns, for the context of a Deliver, how many bytes have arrived and are not yet delivered.
+func Undelivered(ctx context.Context) int { return ctx.Value(sessionKey{}).(*session).undelivered() }
 
 func (s *session) undelivered() int {
 	s.mu.Lock()

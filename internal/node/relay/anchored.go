@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -200,24 +199,8 @@ type farSocket struct {
 	*socket
 	actor    *egressActor
 	bulk     bool
-	retiring *atomic.Bool
-	// answered is how much input had arrived when the actor last sent leastRequest bytes.
-	answered uint64
-}
-
-// leastRequest is more than the acknowledgments and pings that a client sends during a reply, and less than a request to a model.
-const leastRequest = 256
-
-// Deliver ends a connection of a retiring node where that harms least: after a reply, and before any of the next request has left.
-func (f *farSocket) Deliver(ctx context.Context, p []byte) error {
-	if len(p) >= leastRequest {
-		answered := f.received()
-		if answered > f.answered && f.retiring.Load() {
-			return reason("its egress node is stopping, and a further request has begun")
-		}
-		f.answered = answered
-	}
-	return f.socket.Deliver(ctx, p)
+	retiring *atomic.Pointer[time.Duration]
+	dialogue
 }
 
 func (f *farSocket) Discard(offset uint64) error {

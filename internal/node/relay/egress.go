@@ -58,8 +58,8 @@ type egress struct {
 	node          *Node // has no holder
 	retained      tunnel.RetentionPool
 	counts        egressCounts
-	// retiring says that a node which is stopping lets no further request begin.
-	retiring atomic.Bool
+	// retiring is set once a node that is stopping lets no further request begin, to the silence that shows the end of all replies.
+	retiring atomic.Pointer[time.Duration]
 
 	mu     sync.Mutex
 	actors map[string]*egressActor
@@ -117,7 +117,9 @@ func RunEgress(ctx context.Context, config EgressConfig) (err error) {
 		}
 		slog.Info("stopping once its connections have ended", "connections", e.count())
 		for began, limit := time.Now(), cmp.Or(config.StopTimeout, DefaultStopTimeout); e.count() > 0 && time.Since(began) < limit; {
-			e.retiring.Store(time.Since(began) > limit/2)
+			if time.Since(began) > limit/2 {
+				e.retiring.Store(new(limit / quietShare))
+			}
 			time.Sleep(50 * time.Millisecond)
 		}
 		stop(reason("its egress node has stopped"))

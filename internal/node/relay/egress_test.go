@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/tunnel"
@@ -40,9 +41,9 @@ func TestAnActorHasOnlyItsShareOfAnEgressNode(t *testing.T) {
 func TestARetiringNodeEndsAConnectionOnlyBeforeARequest(t *testing.T) {
 	c, far := connected(t)
 	defer c.close(false)
-	f, request, ack := &farSocket{socket: c.socket, retiring: new(atomic.Bool)}, make([]byte, 1000), make([]byte, 60)
+	f, request, ack := &farSocket{socket: c.socket, retiring: new(atomic.Pointer[time.Duration])}, make([]byte, 1000), make([]byte, 60)
 	check(t, f.Deliver(t.Context(), request))
-	f.retiring.Store(true)
+	f.retiring.Store(new(time.Hour))
 	check(t, f.Deliver(t.Context(), request)) // It is the rest of the same.
 	fmt.Fprint(far, "a reply")
 	_, err := f.Await(t.Context(), 0)
