@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"flag"
@@ -21,28 +22,47 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 	"github.com/stet-run/stet/internal/node/network/networktest"
 )
 
-var readers, kills = flag.Int("readers", 8, "actors in BenchmarkTurns"), flag.Int("kills", 5, "deaths of their host")
+var (
+	readers, kills = flag.Int("readers", 3, "actors in BenchmarkTurns"), flag.Int("kills", 5, "deaths of their host")
+	heapMiB        = flag.Int("heap", 1024, "the MiB of memory of each")
+	rateMiB        = flag.Int("rate", 5, "the MiB of those that it changes each second")
+	calm           = flag.Duration("calm", 4*time.Second, "the least time between a failover and the next death")
+)
 
-// typical has a Python program change 5 MiB of its 64 MiB a second.
-const typical = `
-import hashlib, os, random, socket, subprocess, sys, threading, time
-def churn(heap=bytearray(64 << 20)):
-    while not time.sleep(0.05):
-        for _ in range(64):
+// churning has a Python program fill so many MiB, and change so many a second. A quarter of each page is random.
+func churning(heapMiB, rateMiB int) string {
+	return fmt.Sprintf(`
+import hashlib, os, random, select, socket, subprocess, sys, threading, time
+heap = bytearray(%d << 20)
+for at in range(0, len(heap), 4096):
+    heap[at:at + 1024] = os.urandom(1024)
+def churn():
+    while True:
+        began = time.monotonic()
+        for _ in range(%d * 256 // 20):
             at = random.randrange(len(heap) >> 12) << 12
             heap[at:at + 1024] = os.urandom(1024)
+        time.sleep(max(0, began + 0.05 - time.monotonic()))
 threading.Thread(target=churn).start()
-`
+`, heapMiB, rateMiB)
+}
 
-// The program has the client in its arguments read one reply after another, and asks again for any that breaks off.
-const turnTaker = typical + `
+// Once it has a name, the program has the client in its arguments read one reply after another, and asks again for any that breaks off.
+const turnTaker = `
+print("ready")
+while not os.path.islink("/tmp/name"):
+    time.sleep(0.1)
+random.seed()
 turn = 0
 while True:
-    query = f"actor={socket.gethostname()}&turn={turn}&nonce={os.urandom(16).hex()}"
+    query = f"actor={os.readlink('/tmp/name')}&turn={turn}&nonce={os.urandom(16).hex()}"
     got = subprocess.run(sys.argv[1:] + ["https://198.51.100.2:8000/?" + query], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
     if got.returncode == 0:
         turn += 1
@@ -65,11 +85,16 @@ r.on("data", d => process.stdout.write(d)).on("close", () => { process.exitCode 
 type model struct {
 	mu    sync.Mutex
 	asked map[string]int
+	// waits has the time from each connection to its request.
+	waits []time.Duration
 }
+
+type connectedKey struct{}
 
 func (m *model) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	m.mu.Lock()
 	m.asked[r.FormValue("actor")+" "+r.FormValue("turn")]++
+	m.waits = append(m.waits, time.Since(r.Context().Value(connectedKey{}).(time.Time)))
 	m.mu.Unlock()
 	pieces, sum := 600, sha256.New()
 	if fmt.Fprint(sum, r.URL.RawQuery); r.FormValue("turn") == "0" {
@@ -104,22 +129,44 @@ func killReaders(b *testing.B, client []string, durable bool) {
 		must(b, exec.Command("go", "build", "-o", dir, source).Run())
 	}
 	server := &http.Server{Handler: m, TLSConfig: anyTLS().Clone(), ErrorLog: log.New(io.Discard, "", 0), ReadHeaderTimeout: time.Minute}
+	server.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+		return context.WithValue(ctx, connectedKey{}, time.Now())
+	}
 	defer server.Close()
 	go server.ServeTLS(networktest.Listen(b, c.World.Outside, ":8000"), "", "") //nolint:errcheck // It ends with the benchmark.
 	names := []string{"a"}
 	for len(names) < *readers {
 		names = append(names, fmt.Sprint("a", len(names)))
 	}
-	for _, name := range names {
-		flags := []string{"run", "--name", name, "--node=worker-1", "--memory=512MiB", "--copy", dir, fmt.Sprint("--durable-connections=", durable)}
-		c.Run(slices.Concat(flags, []string{"--", "python3", "-uc", turnTaker}, client)...)
+	each := func(names []string, command func(name string) []string) {
+		var group errgroup.Group
+		group.SetLimit(16)
+		for _, name := range names {
+			group.Go(func() error { _, err := c.Try(command(name)...); return err })
+		}
+		must(b, group.Wait())
 	}
+	flags := []string{"run", "--name=a", "--node=worker-1", fmt.Sprint("--memory=", *heapMiB+448, "MiB"), "--copy", dir, fmt.Sprint("--durable-connections=", durable)}
+	c.Run(slices.Concat(flags, []string{"--", "python3", "-uc", churning(*heapMiB, *rateMiB) + turnTaker}, client)...)
+	awaitOutput(c, "ready")
+	c.Run("drain", "worker-2")
+	from := fmt.Sprint("--generation=", c.Checkpoint("a"))
+	each(names[1:], func(name string) []string { return []string{"fork", from, "a", name} })
+	c.Run("node", "uncordon", "worker-2")
+	each(names, func(name string) []string { return []string{"exec", name, "--", "ln", "-s", name, "/tmp/name"} })
+	each(names, func(name string) []string { return []string{"checkpoint", name} })
+	followed := 0
 	for i := range *kills {
-		time.Sleep(4*time.Second + mathrand.N(2*time.Second))
+		time.Sleep(*calm + mathrand.N(*calm/2))
+		for _, name := range names {
+			if c.Inspect(name).FollowerAgeMS != nil {
+				followed++
+			}
+		}
 		node := fmt.Sprint("worker-", 1+i%2)
 		c.Run("fault", "kill", node)
 		for _, name := range names {
-			c.Await(name, func(a localtest.Actor) bool { return a.State == "running" && a.Node != node })
+			c.Await(name, func(a localtest.Actor) bool { return a.State == "running" && a.Node != node && a.Epoch > uint64(i+1) })
 		}
 		c.Run("fault", "start", node)
 	}
@@ -133,13 +180,14 @@ func killReaders(b *testing.B, client []string, durable bool) {
 	for _, times := range m.asked {
 		again += times - 1
 	}
-	for unit, n := range map[string]int{"deaths": *readers * *kills, "replies": len(m.asked), "asked-again": again, "spliced": spliced} {
+	for unit, n := range map[string]int{"deaths": *readers * *kills, "replies": len(m.asked), "asked-again": again, "spliced": spliced, "with-follower-cut": followed} {
 		b.ReportMetric(float64(n), unit)
 	}
+	reportTimes(b, "request", m.waits)
 }
 
 // The program has ten connections. On each it echoes, or for "u" and "d" sends or takes a gigabyte first.
-const hauler = typical + `
+var hauler = churning(64, 5) + `
 def serve(c, block=os.urandom(1 << 20)):
     while order := c.recv(1):
         for _ in range(1024 if order == b"u" else 0):
@@ -177,8 +225,11 @@ func BenchmarkConnectionCosts(b *testing.B) {
 				c.Checkpoint("a")
 			}
 			reportTimes(b, "pause", timesIn(c.Run("events", "a"), `paused (\S+),`))
+			spent := func() float64 { return statOf(b, c, "egress-1").CPUTime() + statOf(b, c, "worker-1").CPUTime() }
+			before := spent()
 			b.ReportMetric((1<<30)/1e6/haul(b, far, "d", 1<<30, 1).Seconds(), "down-MB/s")
 			b.ReportMetric((1<<30)/1e6/haul(b, far, "u", 0, 1<<30+1).Seconds(), "up-MB/s")
+			b.ReportMetric(spent()-before, "cpu-s")
 			for _, node := range []string{"egress-1", "worker-1"} {
 				status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", c.Node(node).Pid))
 				must(b, err)
@@ -220,4 +271,101 @@ func reportTimes(b *testing.B, name string, all []time.Duration) {
 	slices.Sort(all)
 	b.ReportMetric(all[len(all)/2].Seconds()*1e3, name+"-p50-ms")
 	b.ReportMetric(all[len(all)*99/100].Seconds()*1e3, name+"-p99-ms")
+}
+
+// The program begins so many uploads of 4 MiB at once. Each ends with its hash.
+const uploader = `
+import hashlib, os, socket, sys, threading
+def upload(c):
+    data = os.urandom(4 << 20)
+    c.recv(1)
+    c.sendall(data + hashlib.sha256(data).digest())
+    c.close()
+for _ in range(int(sys.argv[1])):
+    threading.Thread(target=upload, args=(socket.create_connection(("198.51.100.2", 8000)),)).start()
+threading.Event().wait()`
+
+// BenchmarkStalledUploads measures the pauses of an actor with about as many durable bytes waiting as a cut saves. Run it with -benchtime 1x.
+func BenchmarkStalledUploads(b *testing.B) {
+	c, all := localtest.Start(b, "--workers=2"), make([]net.Conn, 60)
+	l := networktest.Listen(b, c.World.Outside, ":8000")
+	c.Run("run", "--name=a", "--durable-connections", "--", "python3", "-uc", uploader, fmt.Sprint(len(all)))
+	for i := range all {
+		far, err := l.Accept()
+		must(b, err)
+		all[i] = far
+		defer far.Close()
+	}
+	c.Checkpoint("a")
+	for _, far := range all {
+		fmt.Fprint(far, "x")
+	}
+	for range 8 {
+		c.Checkpoint("a")
+	}
+	reportTimes(b, "pause", timesIn(c.Run("events", "a"), `paused (\S+),`)[1:])
+	killHost(c)
+	var reads sync.WaitGroup
+	for _, far := range all {
+		reads.Go(func() {
+			if got, err := io.ReadAll(far); len(got) != 4<<20+sha256.Size || sha256.Sum256(got[:4<<20]) != [sha256.Size]byte(got[4<<20:]) {
+				b.Errorf("%d bytes came without their hash, and %v", len(got), err)
+			}
+		})
+	}
+	reads.Wait()
+}
+
+// The program reads from so many connections.
+const listener = `
+import select, socket, sys
+poll, all = select.epoll(), {}
+for _ in range(int(sys.argv[1])):
+    c = socket.create_connection(("198.51.100.2", 8000))
+    all[c.fileno()] = c
+    poll.register(c, select.EPOLLIN)
+while True:
+    for fd, _ in poll.poll():
+        all[fd].recv(1 << 16)`
+
+// BenchmarkEgressLoad measures what an egress node spends on replies that come as 50 tokens of 150 bytes a second. Run it with -benchtime 1x.
+func BenchmarkEgressLoad(b *testing.B) {
+	const replies, tokens, step = 200, 500, 20 * time.Millisecond
+	c := localtest.Start(b, "--workers=1")
+	l := networktest.Listen(b, c.World.Outside, ":8000")
+	before := statOf(b, c, "egress-1")
+	c.Run("run", "--name=a", "--", "python3", "-c", listener, fmt.Sprint(replies))
+	var all []net.Conn
+	for range replies {
+		far, err := l.Accept()
+		must(b, err)
+		defer far.Close()
+		all = append(all, far)
+	}
+	connected := statOf(b, c, "egress-1")
+	var streams sync.WaitGroup
+	for _, far := range all {
+		streams.Go(func() {
+			for range tokens {
+				time.Sleep(step/2 + mathrand.N(step))
+				if _, err := io.CopyN(far, rand.Reader, 150); err != nil {
+					b.Error(err)
+					return
+				}
+			}
+		})
+	}
+	streams.Wait()
+	after := statOf(b, c, "egress-1")
+	b.ReportMetric((connected.CPUTime()-before.CPUTime())*1e6/replies, "us/connection")
+	b.ReportMetric((after.CPUTime()-connected.CPUTime())*1e6/(replies*tokens), "us/token")
+	b.ReportMetric(float64(after.ResidentMemory()-before.ResidentMemory())/1024/replies, "KiB/reply")
+}
+
+func statOf(b *testing.B, c *localtest.Cluster, node string) procfs.ProcStat {
+	process, err := procfs.NewProc(c.Node(node).Pid)
+	must(b, err)
+	stat, err := process.Stat()
+	must(b, err)
+	return stat
 }

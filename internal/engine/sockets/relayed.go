@@ -52,7 +52,7 @@ type Relayed struct {
 	// Output is the last of what the actor has written, and Reset says that a reset has followed it.
 	Output []byte
 	Reset  bool
-	// Later, for a socket that is closed, has the cut tried again.
+	// Later has the cut tried again.
 	Later bool
 }
 
@@ -127,6 +127,8 @@ func (c *capture) saveStream(s Stream, own *tcpSocket) error {
 	})
 	if saved == nil || err != nil { // A commit would let bytes leave that it does not hold.
 		return err
+	} else if saved.Later {
+		return busy("the bytes for %v have yet to be copied", t.Remote)
 	}
 	relay := c.addRelayed(s, saved, Paired)
 	relay.Peer, relay.ShutWrite = t.ID, gotFIN(n.state) && unread == n.in

@@ -168,6 +168,7 @@ func (c *conn) close(orderly bool) {
 	}
 	c.holder.drop(c.key)
 	c.socket.file.Close()
+	c.socket.closeCopy()
 	if c.free != nil {
 		c.free()
 	}

@@ -42,7 +42,7 @@ func (s *Set) Streams(has func(local, remote netip.AddrPort) bool) (streams []so
 	slices.SortFunc(all, func(a, b candidate) int { return cmp.Compare(b.active, a.active) })
 	k := &cut{set: s, moment: s.actor.Moment(), room: maxOutput, deadline: time.Now().Add(drawPatience)}
 	if s.hold != HoldAll {
-		all, k.room = all[:min(len(all), maxNoted)], 0
+		all = all[:min(len(all), maxNoted)]
 	}
 	slices.SortFunc(all, func(a, b candidate) int { return cmp.Compare(a.Stream, b.Stream) }) // So that one cut's state is like the last.
 	for _, c := range all {
@@ -85,6 +85,8 @@ type cut struct {
 	// room is how much more output it may save, and deadline until when it may wait for any.
 	room     uint64
 	deadline time.Time
+	// copied is how much output it has read from the kernel.
+	copied int
 }
 
 // A noting says how much input the first cut after a moment holds, and how much output it vouches for.
@@ -119,8 +121,9 @@ func (k *cut) save(c *conn, p sockets.Position) *sockets.Relayed {
 	case p.Unread > 0 && k.set.once(c): // Even after a reset the program could read those.
 		return nil
 	}
-	saved.Output = c.socket.output(written, k.room, p.Unsent)
-	k.room -= uint64(len(saved.Output))
+	if saved.Output, saved.Later = k.output(c.socket, written, p.Unsent); saved.Later {
+		return saved
+	}
 	r.Kept, r.Delivered, r.At = written-uint64(len(saved.Output)), read, counters{}
 	note := noting{k.moment, read, min(written, *cmp.Or(r.Vouched, &written))}
 	if r.Vouched == nil { // Otherwise the anchor may have other bytes than those that have been written since.
@@ -219,27 +222,4 @@ func (s *socket) drawIn(deadline time.Time) {
 		}
 		return nil
 	})
-}
-
-// output returns the bytes before written that the peer has yet to acknowledge, or none if they are more than room.
-// Unsent gives the last of those that the stopped actor's own socket has.
-func (s *socket) output(written, room uint64, unsent func(int) []byte) []byte {
-	if room == 0 {
-		return nil
-	}
-	s.mu.Lock() // So no packet is caused, which would disturb a send queue that is being read.
-	defer s.mu.Unlock()
-	if written-s.kept > room {
-		return nil
-	}
-	// Bytes only move from the tail to the head, so a tail that is read first meets the head.
-	var tail []byte
-	if arrived := s.receivedLocked(); arrived < written && unsent != nil {
-		tail = unsent(int(written - arrived))
-	}
-	all := make([]byte, written-s.kept)
-	if copy(all[len(all)-len(tail):], tail); len(all) > 0 && s.peekLocked(all, s.kept)+len(tail) < len(all) {
-		return nil
-	}
-	return all
 }

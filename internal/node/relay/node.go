@@ -45,6 +45,8 @@ type Node struct {
 	places fair.Places
 	// backlogs are for those whose reader is behind.
 	backlogs *fair.Places
+	// copies are for the durable ones whose output is kept from cut to cut.
+	copies fair.Places
 	// ctx ends, with tunnel.ErrPaused as its cause, when the worker stops.
 	ctx  context.Context
 	stop context.CancelCauseFunc
@@ -68,6 +70,7 @@ func Open(config Config) (_ *Node, err error) {
 	n := &Node{config: config, sets: map[*Set]bool{}, links: map[string]*keptLink{}, pasts: map[instance]past{}}
 	n.places.Total = fair.OpenFiles() / 4            // Each takes two, so half are left for all else.
 	n.backlogs = tunnel.Backlogs(fair.Memory() / 32) // It is half of what new actors leave free.
+	n.copies.Total = max(fair.Memory()/64, 4*maxOutput) / usualOutput
 	var found []held
 	if config.Dir != "" {
 		if n.holder, found, err = openHolder(config.Dir); err != nil {

@@ -36,10 +36,11 @@ type socket struct {
 	// facesActor says that its peer is an actor's socket.
 	facesActor bool
 
-	mu   sync.Mutex // Held during calls that use or change the two fields below.
+	mu   sync.Mutex // Held during calls that use or change the fields below.
 	kept uint64
 	// broken says that a write has taken the error that would have told a reset from an orderly end.
 	broken bool
+	copied outputCopy
 }
 
 // newSocket takes over fd, whose receive queue begins at the offset kept.

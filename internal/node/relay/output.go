@@ -1,0 +1,78 @@
+package relay
+
+import "slices"
+
+// A cut saves the bytes of each durable connection that have yet to leave. Those of a stalled one are the same in cut after cut,
+// so it keeps them for the next. Where many are new, it copies them in several short pauses.
+
+const (
+	// pauseOutput is how much one attempt copies before it leaves the connections that have leastKept to the next.
+	pauseOutput, leastKept = 8 << 20, 64 << 10
+	// usualOutput is about what a stalled connection has.
+	usualOutput = 2 << 20
+)
+
+// An outputCopy has the bytes of a stream from an offset on. They never change, so cuts share them. The zero value is empty.
+type outputCopy struct {
+	from uint64
+	data []byte
+	// free gives back its place. Without one nothing is kept.
+	free func()
+	// closed says that its socket is.
+	closed bool
+}
+
+func (o *outputCopy) drop() {
+	if o.free != nil {
+		o.free()
+	}
+	o.data, o.free = nil, nil
+}
+
+func (s *socket) closeCopy() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.copied.drop()
+	s.copied.closed = true
+}
+
+// output returns the bytes before written that the peer has yet to acknowledge, or none if the cut has no room for them.
+// Unsent gives the last of those that the stopped actor's own socket has. Later asks for another attempt.
+func (k *cut) output(s *socket, written uint64, unsent func(int) []byte) (all []byte, later bool) {
+	if k.set.hold != HoldAll {
+		return nil, false
+	}
+	s.mu.Lock() // So no packet is caused, which would disturb a send queue that is being read.
+	defer s.mu.Unlock()
+	o, size := &s.copied, written-s.kept
+	if size > k.room || size < leastKept {
+		o.drop()
+	} else if o.free == nil && !o.closed {
+		o.free = k.set.node.copies.TryFor(k.set.owner)
+	}
+	if size > k.room {
+		return nil, false
+	}
+	k.room -= size
+	all = o.data[min(s.kept-o.from, uint64(len(o.data))):]
+	all = all[:min(uint64(len(all)), size)]
+	missing := int(size) - len(all)
+	if o.free != nil && missing >= leastKept && k.copied >= pauseOutput {
+		return nil, true
+	}
+	k.copied += missing
+	// Bytes only move from the tail to the head, so a tail that is read first meets the head.
+	var tail []byte
+	if arrived := s.receivedLocked(); arrived < written && unsent != nil {
+		tail = unsent(min(int(written-arrived), missing))
+	}
+	all = slices.Grow(all, missing)[:size]
+	copy(all[len(all)-len(tail):], tail)
+	if head := all[len(all)-missing : len(all)-len(tail)]; len(head) > 0 && s.peekLocked(head, written-uint64(missing)) < len(head) {
+		return nil, false
+	}
+	if o.free != nil {
+		o.from, o.data = s.kept, all
+	}
+	return all, false
+}
