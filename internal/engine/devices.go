@@ -1,48 +1,80 @@
 package engine
 
 import (
+	"encoding/binary"
 	"fmt"
 	"io"
 	"os"
+	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/base/pool"
+	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/engine/parallel"
+	"github.com/stet-run/stet/internal/engine/task"
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
-// CheckDevices reports whether sb, which is new, got another device number than a file had, where that could
-// lose data. A POSIX lock is a process's, so libraries such as SQLite keep a process's connections to a file
-// apart themselves, and know the file by device and inode. Under another number two of them write at once.
-func (n Needs) CheckDevices(sb *sandbox.Sandbox) error {
-	now := sb.Devices()
-	changed := map[uint64]bool{now.Root: n.Devices.Root != 0 && n.Devices.Root != now.Root}
-	some := changed[now.Root]
-	for dir, dev := range n.Devices.Overlays {
-		changed[now.Overlays[dir]] = dev != now.Overlays[dir]
-		some = some || dev != now.Overlays[dir]
-	}
-	for _, w := range n.Writable {
-		if !some {
-			break
+// A POSIX lock is a process's, so libraries such as SQLite keep a process's connections to a file apart themselves, and know the
+// file by device and inode. Under another device number two of them would write at once. So a restore that cannot
+// give a database its number gives the process's memory the new one. See journal/device-numbers.md.
+
+// A movedFile is an open one whose device has another number than it had.
+type movedFile struct {
+	fds.Held
+	oldDevice, device, inode uint64
+	database                 bool
+}
+
+// movedFiles lists the regular ones in a new sandbox.
+func movedFiles(held []fds.Held, before sandbox.Devices, sb *sandbox.Sandbox) (moved []movedFile) {
+	old := map[uint64]uint64{}
+	note := func(was, is uint64) {
+		if was != 0 && was != is {
+			old[is] = was
 		}
-		f, err := sb.Open(w.Path, unix.O_PATH|unix.O_NOFOLLOW)
+	}
+	note(before.Root, sb.Devices().Root)
+	for dir, dev := range before.Overlays {
+		note(dev, sb.Devices().Overlays[dir])
+	}
+	if len(old) == 0 {
+		return nil
+	}
+	for _, h := range held {
+		f, err := sb.Open(h.Path, unix.O_PATH|unix.O_NOFOLLOW)
 		if err != nil {
 			continue // The restore makes it, or says why not.
 		}
 		var st unix.Stat_t
-		exposed := unix.Fstat(int(f.Fd()), &st) == nil && changed[st.Dev] && st.Mode&unix.S_IFMT == unix.S_IFREG && (w.Locked || isSQLite(f))
-		f.Close()
-		if exposed {
-			return fmt.Errorf("the device number of %s, which is locked or an open database, is in use on this machine, and under another writes could be lost", w.Path)
+		if unix.Fstat(int(f.Fd()), &st) == nil && old[st.Dev] != 0 && st.Mode&unix.S_IFMT == unix.S_IFREG {
+			moved = append(moved, movedFile{h, old[st.Dev], st.Dev, st.Ino, mayBeSQLite(sb, h, f, st.Size)})
 		}
+		f.Close()
 	}
-	return nil
+	return moved
 }
 
-// isSQLite tells a database that holds no lock between its transactions.
-func isSQLite(handle *os.File) bool {
-	const magic = "SQLite format 3\x00"
+// mayBeSQLite tells a database by its beginning, or in its first transaction by its journal. Before that it is any empty file without a lock.
+func mayBeSQLite(sb *sandbox.Sandbox, h fds.Held, handle *os.File, size int64) bool {
+	const magic, leastPage = "SQLite format 3\x00", 512
+	if h.Locked {
+		if journal, err := sb.Open(h.Path+"-journal", unix.O_PATH|unix.O_NOFOLLOW); err == nil {
+			journal.Close()
+			return true
+		}
+	}
+	if size == 0 || size%leastPage != 0 && !h.Writable {
+		return h.Writable && !h.Locked
+	}
 	f, err := os.Open(fileref.SelfLink(int(handle.Fd())))
 	if err != nil {
 		return false
@@ -50,4 +82,107 @@ func isSQLite(handle *os.File) bool {
 	defer f.Close()
 	head, _ := io.ReadAll(io.LimitReader(f, int64(len(magic))))
 	return string(head) == magic
+}
+
+// CheckDevices fails if sb, which is new, got another device number than a locked file had, and that could lose data.
+// With exact, it also fails for a database that a restore could give its new number.
+func (n Needs) CheckDevices(sb *sandbox.Sandbox, exact bool) error {
+	moved := movedFiles(n.Held, n.Devices, sb)
+	for _, f := range moved {
+		ofDatabase := func(db movedFile) bool { return db.database && db.Path == strings.TrimSuffix(f.Path, "-shm") }
+		if f.Writable && (exact && f.database || f.Locked && !slices.ContainsFunc(moved, ofDatabase)) {
+			return fmt.Errorf("the device number of %s, which is locked or an open database, is in use on this machine, and under another writes could be lost", f.Path)
+		}
+	}
+	return nil
+}
+
+func (s *state) movedDatabases(sb *sandbox.Sandbox) []movedFile {
+	return slices.DeleteFunc(movedFiles(s.Descriptors.Held(s.Files), s.Numbers, sb), func(f movedFile) bool { return !f.database })
+}
+
+// renumberDatabases does so in the memory, which must be loaded, and the saved registers of the processes that have them open.
+func renumberDatabases(s *state, databases []movedFile, procs map[pidns.ActorPID]*tracee.Process, src page.Source) error {
+	for _, space := range s.Memory.Spaces {
+		r := renumbering{devices: map[uint64]uint64{}, inodes: map[[2]uint64]bool{}}
+		for _, db := range databases {
+			if slices.Contains(space.Pids, db.Pid) {
+				r.devices[db.oldDevice], r.inodes[[2]uint64{db.oldDevice, db.inode}] = db.device, true
+			}
+		}
+		if len(r.devices) == 0 {
+			continue
+		}
+		for _, p := range s.Tasks.Processes {
+			if slices.Contains(space.Pids, p.Pid) {
+				r.inRegisters(p.Threads)
+			}
+		}
+		if err := r.inMemory(procs[space.Pids[0]], writablePages(&space, src)); err != nil {
+			return fmt.Errorf("pid %d: %w", space.Pids[0], err)
+		}
+	}
+	return nil
+}
+
+func writablePages(space *memory.AddressSpace, src page.Source) (writable page.Ranges) {
+	for _, m := range space.Mappings {
+		if m.Prot&unix.PROT_WRITE != 0 {
+			writable = writable.Append(page.Range{Start: m.Start, End: m.End})
+		}
+	}
+	return writable.Intersect(src.Space(space.Space).Present())
+}
+
+// A renumbering has the new devices by the old, and the files to which that applies by old device and inode.
+type renumbering struct {
+	devices map[uint64]uint64
+	inodes  map[[2]uint64]bool
+}
+
+// inMemory changes each aligned word with a file's device that its inode follows, as in SQLite's unixFileId and in a struct stat.
+func (r renumbering) inMemory(p *tracee.Process, pages page.Ranges) error {
+	const pieceSize, word = 256 << 10, 8
+	var pieces []page.Range
+	for _, span := range pages {
+		for at := span.Start; at < span.End; at += pieceSize {
+			pieces = append(pieces, page.Range{Start: at, End: min(at+pieceSize+word, span.End)})
+		}
+	}
+	var buffers pool.Pool[[pieceSize + word]byte]
+	return parallel.Each(pieces, 16, func(piece page.Range) error {
+		buffer := buffers.Get()
+		defer buffers.Put(buffer)
+		b := buffer[:piece.Len()]
+		if _, err := p.ReadAt(b, int64(piece.Start)); err != nil {
+			return err
+		}
+		for old, device := range r.devices {
+			for at := 0; at+2*word <= len(b); at += word {
+				if le.Uint64(b[at:]) != old || !r.inodes[[2]uint64{old, le.Uint64(b[at+word:])}] {
+					continue
+				}
+				if _, err := p.WriteAt(amd64.Words(device), int64(piece.Start)+int64(at)); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
+
+var le = binary.LittleEndian
+
+// inRegisters is for a thread that was cut as it compared or copied such a pair.
+func (r renumbering) inRegisters(threads []*task.Thread) {
+	const generalSize, vectorsAt, vectorsEnd = 15 * 8, 160, 416
+	for _, t := range threads {
+		for _, registers := range [][]byte{amd64.RegsBytes(&t.Regs)[:generalSize], t.Extended.Legacy[vectorsAt:vectorsEnd]} {
+			for word := range slices.Chunk(registers, 8) {
+				if device, ok := r.devices[le.Uint64(word)]; ok {
+					le.PutUint64(word, device)
+				}
+			}
+		}
+	}
 }

@@ -136,8 +136,8 @@ type Needs struct {
 	// Devices and HostInodes are for the volume and the sandbox.
 	Devices    sandbox.Devices
 	HostInodes map[string]uint32
-	// Writable lists the files that are open for writing, for [Needs.CheckDevices].
-	Writable []fds.Writable
+	// Held lists the files that are open, for [Needs.CheckDevices].
+	Held []fds.Held
 }
 
 // Later returns the needs of an actor that ran on after its cut, and was lost. Its clocks and
@@ -160,6 +160,6 @@ func Describe(state []byte) (Needs, error) {
 	s.Numbers.Copies, s.Numbers.Listings = s.Descriptors.Copies(s.Files), s.Descriptors.Listings(s.Files)
 	return Needs{
 		Monotonic: s.Monotonic, Boottime: s.Boottime + away, Away: away, Revive: s.Files.Revive(), HostFiles: s.Files.HostFiles(), CPU: s.CPU,
-		Devices: s.Numbers, HostInodes: s.Files.HostInodes(), Writable: s.Descriptors.Writable(s.Files),
+		Devices: s.Numbers, HostInodes: s.Files.HostInodes(), Held: s.Descriptors.Held(s.Files),
 	}, nil
 }

@@ -45,7 +45,10 @@ func TestDeviceNumbersStayOnOneKernel(t *testing.T) {
 			t.Fatalf("after %s:\n%s\nbefore:\n%s", step, got, want)
 		}
 	}
-	if out, err := c.Try("fork", "a", "b"); err == nil || !strings.Contains(out+err.Error(), "/app/notes.db") {
+	c.Run("fork", "a", "with-database")
+	c.Run("exec", "-d", "a", "--", "python3", "-c", "import fcntl, os, signal; fcntl.lockf(os.open('lock', os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX); os.mkdir('locked'); signal.pause()")
+	awaitScript(c, "a", "ls -d locked", "locked")
+	if out, err := c.Try("fork", "a", "b"); err == nil || !strings.Contains(out+err.Error(), "/app/lock") {
 		t.Errorf("a fork beside its parent gave %q, %v", out, err)
 	}
 }

@@ -6,28 +6,31 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
-// A Writable is a named file that is open for reading and writing.
-type Writable struct {
+// A Held is a named file that a process has open.
+type Held struct {
 	Path string
-	// Locked says that a process has a POSIX lock on it.
-	Locked bool
+	// Pid is one of the processes that share the descriptor.
+	Pid pidns.ActorPID
+	// Writable says that it is open for reading and writing, and Locked that the process has a POSIX lock on it.
+	Writable, Locked bool
 }
 
-// Writable lists such files, given the files of the same cut.
-func (s *State) Writable(files *fileref.State) (list []Writable) {
+// Held lists such files, given the files of the same cut.
+func (s *State) Held(files *fileref.State) (list []Held) {
 	for _, t := range s.Tables {
 		for _, slot := range t.Slots {
 			d := &s.Descs[slot.Desc]
-			if d.Kind != KindFile || d.Flags&unix.O_ACCMODE != unix.O_RDWR {
+			if d.Kind != KindFile || d.Flags&unix.O_ACCMODE == unix.O_WRONLY {
 				continue
 			}
 			if f := files.Files[d.File-1]; f.Ghost == 0 && f.Shared == 0 {
-				list = append(list, Writable{string(f.Path), len(slot.Locks) > 0})
+				list = append(list, Held{string(f.Path), t.Pid, d.Flags&unix.O_ACCMODE == unix.O_RDWR, len(slot.Locks) > 0})
 			}
 		}
 	}
@@ -59,7 +62,7 @@ func (s *State) CheckCopies(files *fileref.State) error {
 		return err
 	}
 	for _, c := range s.Copies(files) {
-		if !c.CanKeep() && slices.Contains(s.Writable(files), Writable{string(c.Path), true}) {
+		if !c.CanKeep() && slices.ContainsFunc(s.Held(files), func(h Held) bool { return h.Path == string(c.Path) && h.Writable && h.Locked }) {
 			return tracee.Unsupported("a POSIX lock on %q, a changed host file whose inode number cannot be kept", c.Path)
 		}
 	}

@@ -44,11 +44,22 @@ const (
 // EndOlderCopy fails the volume that has device if it is actor id's from before epoch, so that its worker removes it.
 // The actor's head must have reached that epoch.
 func EndOlderCopy(id string, epoch, device uint64) error {
-	user, _ := userOf(int(unix.Minor(device)))
-	if dir, running := serverDir(user.server); running && user.actor == actorTag(id) && user.epoch < epoch {
-		return killServer(user.server, dir)
+	if server, dir, found := olderCopy(id, epoch, device); found {
+		return killServer(server, dir)
 	}
 	return nil
+}
+
+// HasOlderCopy reports whether [EndOlderCopy] would find one.
+func HasOlderCopy(id string, epoch, device uint64) bool {
+	_, _, found := olderCopy(id, epoch, device)
+	return found
+}
+
+func olderCopy(id string, epoch, device uint64) (server int, dir string, found bool) {
+	user, _ := userOf(int(unix.Minor(device)))
+	dir, running := serverDir(user.server)
+	return user.server, dir, running && user.actor == actorTag(id) && user.epoch < epoch
 }
 
 // preferredLoop spreads actors over the devices, so that only two of one slot can want the same.

@@ -31,7 +31,8 @@ func (in builder) checkDevices(needs engine.Needs, plan life.Plan) error {
 	if in.Rehearsal() || needs.Devices.Root == 0 {
 		return nil
 	}
-	if err := needs.CheckDevices(in.sandbox); err != nil {
+	// The numbers of an older copy will come free, and are worth a wait.
+	if err := needs.CheckDevices(in.sandbox, volume.HasOlderCopy(in.ID(), plan.Epoch, needs.Devices.Root)); err != nil {
 		if plan.Final { // The next try then gets them.
 			err = errors.Join(err, volume.EndOlderCopy(in.ID(), plan.Epoch, needs.Devices.Root))
 		}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -148,7 +149,7 @@ func (in *parts) limitVolume(u volume.Usage, more int64) {
 // dropWarmCopies removes those that only save fetching from the store.
 func (h *Host) dropWarmCopies(running []*parts) {
 	h.mu.Lock()
-	copies := slices.DeleteFunc(slices.Collect(maps.Values(h.warm)), func(w *warmCopy) bool { return w.kept+w.followed == 0 })
+	copies := slices.DeleteFunc(slices.Collect(maps.Values(h.warm)), func(w *warmCopy) bool { return w.kept+w.followed == 0 && !strings.HasPrefix(w.id, familyPrefix) })
 	h.mu.Unlock()
 	for _, in := range running { // One that has moved here has its copy until its volume's turn to load.
 		if w := in.warmCopy; w != nil && w.ctx.Err() == nil {

@@ -67,7 +67,7 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	if err := os.MkdirAll(in.dir, 0o700); err != nil {
 		return err
 	}
-	saved, err := in.host.repo.Packs.WithCache(in.cache()).WithRing(in.record.Ring).Open(ctx, from.Manifest)
+	saved, err := in.host.packsFor(plan.Head).WithCache(in.cache()).WithRing(in.record.Ring).Open(ctx, from.Manifest)
 	if err != nil {
 		return fmt.Errorf("read generation %d: %w", from.Generation, err)
 	}

@@ -84,6 +84,17 @@ func (h *Host) Warm(ctx context.Context, id string) error {
 	return err
 }
 
+// familyPrefix begins the name, in place of an actor's ID, of the warm copy that the forks of one ancestor share.
+const familyPrefix = "forks of "
+
+// packsFor returns the packs as an actor reads them. A fork shares with its kin what it reads of its ancestors'.
+func (h *Host) packsFor(head heads.Head) *packstore.Store {
+	if head.Parent == "" {
+		return h.repo.Packs
+	}
+	return h.repo.Packs.WithInherited(h.warmCopyOf(familyPrefix+head.FirstName).dir, head.ID)
+}
+
 // AddPack takes a pack of an actor that is about to move here, straight from its worker.
 func (h *Host) AddPack(id, key string, pack []byte) error {
 	return h.warmCopyOf(id).cache.Add(key, pack)

@@ -22,7 +22,8 @@ type Store struct {
 	compressors *semaphore.Weighted
 	// Heads and leases use neither link, so that they never wait behind data.
 	uploads, downloads blob.Link
-	cache              string // a directory, or empty
+	cache              string     // a directory, or empty
+	inherited          *inherited // may be nil
 	// spool may be nil. Spooled, if not nil, hears of each pack that goes there in place of the bucket.
 	spool   *Spool
 	spooled func(key string)
@@ -179,6 +180,13 @@ func (ps *Store) fetch(ctx context.Context, key string, p []byte, off uint64, ch
 	if ps.spool != nil && readPack(ps.spool.dir, key, p, off) && check() == nil || ps.readCache(key, p, off) && check() == nil {
 		return nil
 	}
+	if ps.inherited.has(key) {
+		return ps.fetchInherited(ctx, key, p, off, check)
+	}
+	return ps.download(ctx, key, p, off, check)
+}
+
+func (ps *Store) download(ctx context.Context, key string, p []byte, off uint64, check func() error) error {
 	return blob.RetryOn(ctx, ps.downloads, len(p), func(ctx context.Context) error {
 		if err := ps.store.ReadAt(ctx, key, p, int64(off)); err != nil {
 			return err

@@ -1,0 +1,69 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stet-run/stet/internal/cli/local/localtest"
+	"github.com/stet-run/stet/internal/node/network/networktest"
+)
+
+// The program keeps a connection to each database, one of which it has yet to write. For each request it has a new connection
+// and another process try to write beside a transaction. It answers with how many were kept out, and the rows of each database.
+// A thread opens connections all the while, so that some cuts fall inside that.
+const databaseServer = `
+import sqlite3, subprocess, sys, threading
+def connect(path): return sqlite3.connect(path, timeout=0, isolation_level=None)
+held = {path: connect(path) for path in ["/app/plain.db", "/app/wal.db", "/opt/overlay.db", "/app/empty.db"]}
+held["/app/wal.db"].execute("pragma journal_mode=wal")
+for db in list(held.values())[:3]:
+    db.execute("create table rows(x)")
+def reopen():
+    while True: connect("/app/plain.db").close()
+threading.Thread(target=reopen).start()
+TRY = "import sqlite3, sys; sqlite3.connect(sys.argv[1], timeout=0).execute('begin immediate')"
+print("ready", flush=True)
+while open("ask").read():
+    refused = 0
+    for path, db in held.items():
+        db.execute("create table if not exists rows(x)")
+        db.execute("begin immediate")
+        db.execute("insert into rows values (1)")
+        second = connect(path)
+        try: second.execute("insert into rows values (2)")
+        except sqlite3.OperationalError: refused += 1
+        second.close()
+        refused += b"locked" in subprocess.run([sys.executable, "-c", TRY, path], capture_output=True).stderr
+        db.execute("commit")
+    with open("answer", "w") as f:
+        print(refused, *(connect(path).execute("select sum(x) from rows").fetchone()[0] for path in held), file=f)
+`
+
+func TestCopiesOfATemplateWithDatabasesRunOnOneWorker(t *testing.T) {
+	t.Parallel()
+	admin := localtest.Start(t, "--workers", "1")
+	networktest.Listen(t, admin.World.Outside, ":9000")
+	admin.Run("run", "--name", "a", "--cpus", "0.3", "-e", "WHO=template", "-e", "KEPT=kept", "--", "sh", "-c", `mkfifo ask answer; exec python3 -c "$0"`, databaseServer)
+	awaitOutput(admin, "ready")
+	admin.Run("update", "a", "--shared")
+	c := admin.Tenant("acme")
+	write := func(name string, rows int) {
+		t.Helper()
+		if got := c.Run("exec", name, "--", "sh", "-c", "echo >ask; cat answer"); got != fmt.Sprintln(8, rows, rows, rows, rows) {
+			t.Fatalf("%s answered %q, with %d rows to each database", name, got, rows)
+		}
+	}
+	c.Run("fork", "--template", "a", "one")
+	c.Run("fork", "--template", "a", "two", "--env", "WHO=two", "--memory", "200MiB", "--outbound", "none")
+	write("one", 1)
+	write("two", 1)
+	c.Run("fork", "two", "three") // Its cut has the second number.
+	c.Run("suspend", "two")
+	c.Run("resume", "two")
+	write("two", 2)
+	write("three", 2)
+
+	look := fmt.Sprintf(`echo $WHO $KEPT; free -m | awk '/Mem/ {print $2}'; bash -c ': >/dev/tcp/%s/9000'; echo $?`, networktest.Public)
+	awaitScript(c, "one", look, "template kept 4096 0")
+	awaitScript(c, "two", look, "two kept 200 1")
+}
