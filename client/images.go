@@ -15,23 +15,9 @@ func (c *Client) PullImage(ctx context.Context, reference, username, password st
 // ImportImage stores the image in the OCI archive, or the one from `docker save`, that
 // archive writes. That is called again for each retry. Source says where it came from.
 func (c *Client) ImportImage(ctx context.Context, source string, archive func(io.Writer) error) (image *v1.Image, err error) {
-	err = c.retry(ctx, func() error {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		stream := c.images.ImportImage(ctx)
-		_ = stream.Send(&v1.ImportImageRequest{Source: source}) // If it fails, so does the next.
-		if err := sendChunks(archive, func(p []byte) error { return stream.Send(&v1.ImportImageRequest{Data: p}) }); err != nil {
-			cancel()
-			_, _ = stream.CloseAndReceive()
-			return localError{err}
-		}
-		res, err := stream.CloseAndReceive()
-		if err == nil {
-			image = res.Msg
-		}
-		return err
+	return upload(ctx, c, c.images.ImportImage, &v1.ImportImageRequest{Source: source}, archive, func(p []byte) *v1.ImportImageRequest {
+		return &v1.ImportImageRequest{Data: p}
 	})
-	return image, err
 }
 
 // Image describes a stored image.

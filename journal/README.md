@@ -10,6 +10,8 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [The first whole version](baseline.md)
 - [Checkpoint tools, and ways to track dirty pages](checkpoint-tools.md)
 - [One cluster version](cluster-version.md)
+- [Encrypting snapshots](encryption.md)
+- [Export and import](export.md)
 - [An instance's life as a state machine](instance-life.md)
 - [Units tested under a real systemd](packaging.md)
 

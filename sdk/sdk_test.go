@@ -17,6 +17,7 @@ func TestPackagesAndTheirManuals(t *testing.T) {
 	t.Parallel()
 	u := newUser(t, "--workers=1")
 	t.Run("busybox", func(t *testing.T) { t.Parallel(); testOnBusyBox(t, u) })
+	t.Run("exports", func(t *testing.T) { t.Parallel(); testExports(t, u) })
 	for name, args := range map[string][]string{
 		"python":            {"python3", "check.py"},
 		"typescript":        {"node", "check.mjs"},

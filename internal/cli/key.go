@@ -16,7 +16,7 @@ import (
 
 func (a *app) key() *cobra.Command {
 	cmd := group("key", "Show or change the key under which snapshots are encrypted")
-	cmd.AddCommand(a.keyStatus(), a.keyNew())
+	cmd.AddCommand(a.keyStatus(), a.keyNew(), a.keyTrust())
 	return cmd
 }
 
@@ -32,6 +32,9 @@ type keyStatus struct {
 	// Newest is the newest in STET_DIR.
 	Newest    string   `json:"newest"`
 	Obstacles []string `json:"obstacles"`
+	// Signer is that of the cluster's exports, and Trusted has those of other clusters.
+	Signer  string   `json:"signer"`
+	Trusted []string `json:"trusted"`
 }
 
 func (a *app) keyStatus() *cobra.Command {
@@ -48,6 +51,7 @@ func (a *app) keyStatus() *cobra.Command {
 				return err
 			}
 			s.InUse, s.Complete, s.Obstacles = res.Id, res.Complete, append([]string{}, res.Obstacles...)
+			s.Signer, s.Trusted = res.Signer, append([]string{}, res.Trusted...)
 			return a.report(s, s.print)
 		}),
 	}
@@ -70,6 +74,33 @@ func (s keyStatus) print(w io.Writer) {
 	for _, obstacle := range s.Obstacles {
 		fmt.Fprintln(w, "  "+printable(obstacle))
 	}
+	if s.Signer != "" {
+		fmt.Fprintln(w, "Its exports are signed by", s.Signer)
+	}
+	for _, signer := range s.Trusted {
+		fmt.Fprintln(w, "It trusts those signed by", signer)
+	}
+}
+
+func (a *app) keyTrust() *cobra.Command {
+	var revoke bool
+	cmd := &cobra.Command{
+		Use: "trust SIGNER", Short: "Let tenants import what another cluster has exported", Args: arguments(1, 1),
+		Long: `SIGNER is what 'stet key status' shows in the other cluster. Take it only from
+that cluster's operator, whom you then trust with your workers' kernels.`,
+		RunE: calling(func(ctx context.Context, c *client.Client, args []string) error {
+			if err := c.TrustSigner(ctx, args[0], revoke); err != nil {
+				return err
+			}
+			may := "now"
+			if revoke {
+				may = "no longer"
+			}
+			return a.say(map[string]any{"signer": args[0], "trusted": !revoke}, "tenants may %s import the exports of %s", may, args[0])
+		}),
+	}
+	cmd.Flags().BoolVar(&revoke, "revoke", false, "end that trust")
+	return cmd
 }
 
 func (a *app) keyNew() *cobra.Command {

@@ -53,7 +53,7 @@ func (p *packer) repack(x format.Index, deadPercent int) (relocation, error) {
 				r = &relocated{from: e.Frame}
 				m[e.Frame.Ref], bySpace[name] = r, append(bySpace[name], r)
 			}
-			r.live |= (1<<(e.Len()/page.Size) - 1) << (e.Skip / page.Size)
+			r.live |= e.Mask()
 		}
 	}
 	var work errgroup.Group

@@ -75,11 +75,23 @@ func (r *Repo) WithCache(dir string) *Repo { return r.on(r.Packs.WithCache(dir))
 
 // PutBuild stores the blocks of an image as m.Build, and fills in the rest of its description.
 func (r *Repo) PutBuild(ctx context.Context, tenant string, m images.Image, blocks page.Change) error {
+	return r.putBuild(ctx, tenant, m, func(ctx context.Context, w *Writer) (*Upload, error) {
+		return w.Upload(ctx, Cut{At: time.Now(), Changes: []page.Change{blocks}})
+	})
+}
+
+// headlessWriter returns one that only uploads, under a prefix and at the charge of holder.
+func (r *Repo) headlessWriter(ctx context.Context, holder, prefix string) *Writer {
+	r.learnMargins(ctx)
+	return &Writer{repo: r, id: holder, prefix: prefix, base: &baseline{}, ledger: packLedger{issued: map[string]bool{}}}
+}
+
+func (r *Repo) putBuild(ctx context.Context, tenant string, m images.Image, upload func(context.Context, *Writer) (*Upload, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, images.ImportLimit)
 	defer cancel()
-	r.learnMargins(ctx)
-	w := &Writer{repo: r, id: images.Holder(tenant), image: true, prefix: images.BuildPrefix(m.Build), base: &baseline{}, ledger: packLedger{issued: map[string]bool{}}}
-	u, err := w.Upload(ctx, Cut{At: time.Now(), Changes: []page.Change{blocks}})
+	w := r.headlessWriter(ctx, images.Holder(tenant), images.BuildPrefix(m.Build))
+	w.image = true
+	u, err := upload(ctx, w)
 	if err != nil {
 		return err
 	}

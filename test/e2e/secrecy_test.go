@@ -181,3 +181,38 @@ func TestTheClustersKeyChangesUnderLoadAndAWrongOneDestroysNothing(t *testing.T)
 		c.Run("fsck", name)
 	}
 }
+
+func TestAnUpgradedClusterEncryptsOnceItsOperatorHasMadeAKey(t *testing.T) {
+	t.Parallel()
+	if *oldBinary == "" {
+		t.Skip("it needs -old")
+	}
+	c := localtest.New(t)
+	old := c.With(*oldBinary)
+	old.Up("--workers", "2")
+	old.Run("run", "--name", "a", "-e", "KEY=secret", "--", "sh", "-c", recites)
+	word := recitedBy(old, "a")
+	old.Run("checkpoint", "a", "--label", "plain")
+	old.Run("down")
+	c.Up()
+	c.Run("fork", "a", "b")
+	if storedHead(t, c, operatorsRepo(t, c), "b").Encrypted() {
+		t.Fatal("it encrypts under a key that nobody keeps")
+	}
+
+	changeKey(t, c)
+	repo := operatorsRepo(t, c)
+	terminate(t, c, c.Inspect("a").Node)
+	for _, step := range []string{"checkpoint a", "move a", "move b", "rollback a plain", "fork b c", "rm b"} {
+		c.Run(strings.Fields(step)...)
+	}
+	for _, name := range []string{"a", "c"} {
+		c.Checkpoint(name)
+		m, err := repo.Packs.Manifest(t.Context(), storedHead(t, c, repo, name).Latest().Manifest)
+		if must(t, err); m.State.KeyID == format.NoKey || recitedBy(c, name) != word {
+			t.Errorf("%s is saved in plain text, or has forgotten its word", name)
+		}
+		expectOutput(t, c, "secret", "exec", name, "--", "printenv", "KEY")
+	}
+	c.Run("fsck")
+}

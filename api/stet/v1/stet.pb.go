@@ -3947,7 +3947,10 @@ type DescribeKeyResponse struct {
 	// It wraps the keys of every actor.
 	Complete bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
 	// What keeps a newer key from being used, or this one from being complete.
-	Obstacles     []string `protobuf:"bytes,3,rep,name=obstacles,proto3" json:"obstacles,omitempty"`
+	Obstacles []string `protobuf:"bytes,3,rep,name=obstacles,proto3" json:"obstacles,omitempty"`
+	// The public key with which the cluster signs its exports, and those of the other clusters that it trusts.
+	Signer        string   `protobuf:"bytes,4,opt,name=signer,proto3" json:"signer,omitempty"`
+	Trusted       []string `protobuf:"bytes,5,rep,name=trusted,proto3" json:"trusted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4003,6 +4006,329 @@ func (x *DescribeKeyResponse) GetObstacles() []string {
 	return nil
 }
 
+func (x *DescribeKeyResponse) GetSigner() string {
+	if x != nil {
+		return x.Signer
+	}
+	return ""
+}
+
+func (x *DescribeKeyResponse) GetTrusted() []string {
+	if x != nil {
+		return x.Trusted
+	}
+	return nil
+}
+
+type TrustSignerRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Signer string                 `protobuf:"bytes,1,opt,name=signer,proto3" json:"signer,omitempty"`
+	// End the trust instead.
+	Revoke        bool   `protobuf:"varint,2,opt,name=revoke,proto3" json:"revoke,omitempty"`
+	RequestId     string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrustSignerRequest) Reset() {
+	*x = TrustSignerRequest{}
+	mi := &file_stet_v1_stet_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrustSignerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrustSignerRequest) ProtoMessage() {}
+
+func (x *TrustSignerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrustSignerRequest.ProtoReflect.Descriptor instead.
+func (*TrustSignerRequest) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *TrustSignerRequest) GetSigner() string {
+	if x != nil {
+		return x.Signer
+	}
+	return ""
+}
+
+func (x *TrustSignerRequest) GetRevoke() bool {
+	if x != nil {
+		return x.Revoke
+	}
+	return false
+}
+
+func (x *TrustSignerRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+type TrustSignerResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrustSignerResponse) Reset() {
+	*x = TrustSignerResponse{}
+	mi := &file_stet_v1_stet_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrustSignerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrustSignerResponse) ProtoMessage() {}
+
+func (x *TrustSignerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrustSignerResponse.ProtoReflect.Descriptor instead.
+func (*TrustSignerResponse) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{57}
+}
+
+type ExportRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// A kept generation. Unset means the actor as it is now.
+	Generation    uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportRequest) Reset() {
+	*x = ExportRequest{}
+	mi := &file_stet_v1_stet_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportRequest) ProtoMessage() {}
+
+func (x *ExportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
+func (*ExportRequest) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *ExportRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ExportRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+type ExportResponse struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The next bytes of the file.
+	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportResponse) Reset() {
+	*x = ExportResponse{}
+	mi := &file_stet_v1_stet_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportResponse) ProtoMessage() {}
+
+func (x *ExportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
+func (*ExportResponse) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *ExportResponse) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ExportResponse) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+type ImportRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These two are only in the first message.
+	Name      string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	RequestId string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The next bytes of the file, at most 1 MiB.
+	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportRequest) Reset() {
+	*x = ImportRequest{}
+	mi := &file_stet_v1_stet_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportRequest) ProtoMessage() {}
+
+func (x *ImportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
+func (*ImportRequest) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *ImportRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ImportRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *ImportRequest) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+type ImportResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Actor         *Actor                 `protobuf:"bytes,1,opt,name=actor,proto3" json:"actor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportResponse) Reset() {
+	*x = ImportResponse{}
+	mi := &file_stet_v1_stet_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportResponse) ProtoMessage() {}
+
+func (x *ImportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
+func (*ImportResponse) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *ImportResponse) GetActor() *Actor {
+	if x != nil {
+		return x.Actor
+	}
+	return nil
+}
+
 type ScrubNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -4012,7 +4338,7 @@ type ScrubNodeRequest struct {
 
 func (x *ScrubNodeRequest) Reset() {
 	*x = ScrubNodeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[56]
+	mi := &file_stet_v1_stet_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4024,7 +4350,7 @@ func (x *ScrubNodeRequest) String() string {
 func (*ScrubNodeRequest) ProtoMessage() {}
 
 func (x *ScrubNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[56]
+	mi := &file_stet_v1_stet_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4037,7 +4363,7 @@ func (x *ScrubNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubNodeRequest.ProtoReflect.Descriptor instead.
 func (*ScrubNodeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{56}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ScrubNodeRequest) GetName() string {
@@ -4057,7 +4383,7 @@ type ScrubNodeResponse struct {
 
 func (x *ScrubNodeResponse) Reset() {
 	*x = ScrubNodeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[57]
+	mi := &file_stet_v1_stet_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4069,7 +4395,7 @@ func (x *ScrubNodeResponse) String() string {
 func (*ScrubNodeResponse) ProtoMessage() {}
 
 func (x *ScrubNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[57]
+	mi := &file_stet_v1_stet_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4082,7 +4408,7 @@ func (x *ScrubNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubNodeResponse.ProtoReflect.Descriptor instead.
 func (*ScrubNodeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{57}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ScrubNodeResponse) GetDamaged() uint64 {
@@ -4101,7 +4427,7 @@ type HaltRequest struct {
 
 func (x *HaltRequest) Reset() {
 	*x = HaltRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[58]
+	mi := &file_stet_v1_stet_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4113,7 +4439,7 @@ func (x *HaltRequest) String() string {
 func (*HaltRequest) ProtoMessage() {}
 
 func (x *HaltRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[58]
+	mi := &file_stet_v1_stet_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4126,7 +4452,7 @@ func (x *HaltRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HaltRequest.ProtoReflect.Descriptor instead.
 func (*HaltRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{58}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *HaltRequest) GetRequestId() string {
@@ -4146,7 +4472,7 @@ type HaltResponse struct {
 
 func (x *HaltResponse) Reset() {
 	*x = HaltResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[59]
+	mi := &file_stet_v1_stet_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4158,7 +4484,7 @@ func (x *HaltResponse) String() string {
 func (*HaltResponse) ProtoMessage() {}
 
 func (x *HaltResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[59]
+	mi := &file_stet_v1_stet_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4171,7 +4497,7 @@ func (x *HaltResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HaltResponse.ProtoReflect.Descriptor instead.
 func (*HaltResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{59}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *HaltResponse) GetUnsaved() map[string]string {
@@ -4190,7 +4516,7 @@ type WakeRequest struct {
 
 func (x *WakeRequest) Reset() {
 	*x = WakeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[60]
+	mi := &file_stet_v1_stet_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4202,7 +4528,7 @@ func (x *WakeRequest) String() string {
 func (*WakeRequest) ProtoMessage() {}
 
 func (x *WakeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[60]
+	mi := &file_stet_v1_stet_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4215,7 +4541,7 @@ func (x *WakeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeRequest.ProtoReflect.Descriptor instead.
 func (*WakeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{60}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *WakeRequest) GetRequestId() string {
@@ -4235,7 +4561,7 @@ type WakeResponse struct {
 
 func (x *WakeResponse) Reset() {
 	*x = WakeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[61]
+	mi := &file_stet_v1_stet_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4247,7 +4573,7 @@ func (x *WakeResponse) String() string {
 func (*WakeResponse) ProtoMessage() {}
 
 func (x *WakeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[61]
+	mi := &file_stet_v1_stet_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4260,7 +4586,7 @@ func (x *WakeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeResponse.ProtoReflect.Descriptor instead.
 func (*WakeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{61}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *WakeResponse) GetPending() map[string]string {
@@ -4282,7 +4608,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_stet_v1_stet_proto_msgTypes[62]
+	mi := &file_stet_v1_stet_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4294,7 +4620,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[62]
+	mi := &file_stet_v1_stet_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4307,7 +4633,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{62}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Token) GetId() string {
@@ -4351,7 +4677,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[63]
+	mi := &file_stet_v1_stet_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4363,7 +4689,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[63]
+	mi := &file_stet_v1_stet_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4376,7 +4702,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{63}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *CreateTokenRequest) GetTenant() string {
@@ -4411,7 +4737,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[64]
+	mi := &file_stet_v1_stet_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4423,7 +4749,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[64]
+	mi := &file_stet_v1_stet_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4436,7 +4762,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{64}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *CreateTokenResponse) GetToken() *Token {
@@ -4463,7 +4789,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[65]
+	mi := &file_stet_v1_stet_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4475,7 +4801,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[65]
+	mi := &file_stet_v1_stet_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4488,7 +4814,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{65}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ListTokensRequest) GetTenant() string {
@@ -4507,7 +4833,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[66]
+	mi := &file_stet_v1_stet_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4519,7 +4845,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[66]
+	mi := &file_stet_v1_stet_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4532,7 +4858,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{66}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -4551,7 +4877,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[67]
+	mi := &file_stet_v1_stet_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4563,7 +4889,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[67]
+	mi := &file_stet_v1_stet_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4576,7 +4902,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{67}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -4594,7 +4920,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[68]
+	mi := &file_stet_v1_stet_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4606,7 +4932,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[68]
+	mi := &file_stet_v1_stet_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4619,7 +4945,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{68}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{74}
 }
 
 var File_stet_v1_stet_proto protoreflect.FileDescriptor
@@ -4964,11 +5290,36 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\tR\trequestId\"\x10\n" +
 	"\x0eRevokeResponse\"$\n" +
 	"\x12DescribeKeyRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"_\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x91\x01\n" +
 	"\x13DescribeKeyResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12\x1c\n" +
-	"\tobstacles\x18\x03 \x03(\tR\tobstacles\"&\n" +
+	"\tobstacles\x18\x03 \x03(\tR\tobstacles\x12\x16\n" +
+	"\x06signer\x18\x04 \x01(\tR\x06signer\x12\x18\n" +
+	"\atrusted\x18\x05 \x03(\tR\atrusted\"c\n" +
+	"\x12TrustSignerRequest\x12\x16\n" +
+	"\x06signer\x18\x01 \x01(\tR\x06signer\x12\x16\n" +
+	"\x06revoke\x18\x02 \x01(\bR\x06revoke\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\"\x15\n" +
+	"\x13TrustSignerResponse\"C\n" +
+	"\rExportRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\"D\n" +
+	"\x0eExportResponse\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"V\n" +
+	"\rImportRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"6\n" +
+	"\x0eImportResponse\x12$\n" +
+	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"&\n" +
 	"\x10ScrubNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"-\n" +
 	"\x11ScrubNodeResponse\x12\x18\n" +
@@ -5008,7 +5359,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x06tokens\x18\x01 \x03(\v2\x0e.stet.v1.TokenR\x06tokens\"$\n" +
 	"\x12RevokeTokenRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x15\n" +
-	"\x13RevokeTokenResponse2\xba\x0e\n" +
+	"\x13RevokeTokenResponse2\xfe\x0f\n" +
 	"\vStetService\x120\n" +
 	"\x03Run\x12\x13.stet.v1.RunRequest\x1a\x14.stet.v1.RunResponse\x12@\n" +
 	"\n" +
@@ -5024,7 +5375,9 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x04Move\x12\x14.stet.v1.MoveRequest\x1a\x15.stet.v1.MoveResponse\x12<\n" +
 	"\aSuspend\x12\x17.stet.v1.SuspendRequest\x1a\x18.stet.v1.SuspendResponse\x129\n" +
 	"\x06Resume\x12\x16.stet.v1.ResumeRequest\x1a\x17.stet.v1.ResumeResponse\x123\n" +
-	"\x04Fork\x12\x14.stet.v1.ForkRequest\x1a\x15.stet.v1.ForkResponse\x129\n" +
+	"\x04Fork\x12\x14.stet.v1.ForkRequest\x1a\x15.stet.v1.ForkResponse\x12;\n" +
+	"\x06Export\x12\x16.stet.v1.ExportRequest\x1a\x17.stet.v1.ExportResponse0\x01\x12;\n" +
+	"\x06Import\x12\x16.stet.v1.ImportRequest\x1a\x17.stet.v1.ImportResponse(\x01\x129\n" +
 	"\x06Update\x12\x16.stet.v1.UpdateRequest\x1a\x17.stet.v1.UpdateResponse\x12?\n" +
 	"\bRollback\x12\x18.stet.v1.RollbackRequest\x1a\x19.stet.v1.RollbackResponse\x12<\n" +
 	"\aRestart\x12\x17.stet.v1.RestartRequest\x1a\x18.stet.v1.RestartResponse\x12<\n" +
@@ -5036,7 +5389,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\n" +
 	"RemoveNode\x12\x1a.stet.v1.RemoveNodeRequest\x1a\x1b.stet.v1.RemoveNodeResponse\x129\n" +
 	"\x06Revoke\x12\x16.stet.v1.RevokeRequest\x1a\x17.stet.v1.RevokeResponse\x12H\n" +
-	"\vDescribeKey\x12\x1b.stet.v1.DescribeKeyRequest\x1a\x1c.stet.v1.DescribeKeyResponse\x12B\n" +
+	"\vDescribeKey\x12\x1b.stet.v1.DescribeKeyRequest\x1a\x1c.stet.v1.DescribeKeyResponse\x12H\n" +
+	"\vTrustSigner\x12\x1b.stet.v1.TrustSignerRequest\x1a\x1c.stet.v1.TrustSignerResponse\x12B\n" +
 	"\tScrubNode\x12\x19.stet.v1.ScrubNodeRequest\x1a\x1a.stet.v1.ScrubNodeResponse\x123\n" +
 	"\x04Halt\x12\x14.stet.v1.HaltRequest\x1a\x15.stet.v1.HaltResponse\x123\n" +
 	"\x04Wake\x12\x14.stet.v1.WakeRequest\x1a\x15.stet.v1.WakeResponse\x12H\n" +
@@ -5057,7 +5411,7 @@ func file_stet_v1_stet_proto_rawDescGZIP() []byte {
 	return file_stet_v1_stet_proto_rawDescData
 }
 
-var file_stet_v1_stet_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
+var file_stet_v1_stet_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_stet_v1_stet_proto_goTypes = []any{
 	(*Spec)(nil),                  // 0: stet.v1.Spec
 	(*Outbound)(nil),              // 1: stet.v1.Outbound
@@ -5115,155 +5469,168 @@ var file_stet_v1_stet_proto_goTypes = []any{
 	(*RevokeResponse)(nil),        // 53: stet.v1.RevokeResponse
 	(*DescribeKeyRequest)(nil),    // 54: stet.v1.DescribeKeyRequest
 	(*DescribeKeyResponse)(nil),   // 55: stet.v1.DescribeKeyResponse
-	(*ScrubNodeRequest)(nil),      // 56: stet.v1.ScrubNodeRequest
-	(*ScrubNodeResponse)(nil),     // 57: stet.v1.ScrubNodeResponse
-	(*HaltRequest)(nil),           // 58: stet.v1.HaltRequest
-	(*HaltResponse)(nil),          // 59: stet.v1.HaltResponse
-	(*WakeRequest)(nil),           // 60: stet.v1.WakeRequest
-	(*WakeResponse)(nil),          // 61: stet.v1.WakeResponse
-	(*Token)(nil),                 // 62: stet.v1.Token
-	(*CreateTokenRequest)(nil),    // 63: stet.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),   // 64: stet.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),     // 65: stet.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),    // 66: stet.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),    // 67: stet.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),   // 68: stet.v1.RevokeTokenResponse
-	nil,                           // 69: stet.v1.Spec.LabelsEntry
-	nil,                           // 70: stet.v1.Actor.UrlsEntry
-	nil,                           // 71: stet.v1.Actor.OriginsEntry
-	nil,                           // 72: stet.v1.ListRequest.LabelsEntry
-	nil,                           // 73: stet.v1.ForkRequest.LabelsEntry
-	nil,                           // 74: stet.v1.UpdateRequest.LabelsEntry
-	nil,                           // 75: stet.v1.DrainResponse.WaitingEntry
-	nil,                           // 76: stet.v1.DrainResponse.LostEntry
-	nil,                           // 77: stet.v1.HaltResponse.UnsavedEntry
-	nil,                           // 78: stet.v1.WakeResponse.PendingEntry
-	(*durationpb.Duration)(nil),   // 79: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 80: google.protobuf.Timestamp
+	(*TrustSignerRequest)(nil),    // 56: stet.v1.TrustSignerRequest
+	(*TrustSignerResponse)(nil),   // 57: stet.v1.TrustSignerResponse
+	(*ExportRequest)(nil),         // 58: stet.v1.ExportRequest
+	(*ExportResponse)(nil),        // 59: stet.v1.ExportResponse
+	(*ImportRequest)(nil),         // 60: stet.v1.ImportRequest
+	(*ImportResponse)(nil),        // 61: stet.v1.ImportResponse
+	(*ScrubNodeRequest)(nil),      // 62: stet.v1.ScrubNodeRequest
+	(*ScrubNodeResponse)(nil),     // 63: stet.v1.ScrubNodeResponse
+	(*HaltRequest)(nil),           // 64: stet.v1.HaltRequest
+	(*HaltResponse)(nil),          // 65: stet.v1.HaltResponse
+	(*WakeRequest)(nil),           // 66: stet.v1.WakeRequest
+	(*WakeResponse)(nil),          // 67: stet.v1.WakeResponse
+	(*Token)(nil),                 // 68: stet.v1.Token
+	(*CreateTokenRequest)(nil),    // 69: stet.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),   // 70: stet.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),     // 71: stet.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),    // 72: stet.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),    // 73: stet.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),   // 74: stet.v1.RevokeTokenResponse
+	nil,                           // 75: stet.v1.Spec.LabelsEntry
+	nil,                           // 76: stet.v1.Actor.UrlsEntry
+	nil,                           // 77: stet.v1.Actor.OriginsEntry
+	nil,                           // 78: stet.v1.ListRequest.LabelsEntry
+	nil,                           // 79: stet.v1.ForkRequest.LabelsEntry
+	nil,                           // 80: stet.v1.UpdateRequest.LabelsEntry
+	nil,                           // 81: stet.v1.DrainResponse.WaitingEntry
+	nil,                           // 82: stet.v1.DrainResponse.LostEntry
+	nil,                           // 83: stet.v1.HaltResponse.UnsavedEntry
+	nil,                           // 84: stet.v1.WakeResponse.PendingEntry
+	(*durationpb.Duration)(nil),   // 85: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 86: google.protobuf.Timestamp
 }
 var file_stet_v1_stet_proto_depIdxs = []int32{
-	79, // 0: stet.v1.Spec.interval:type_name -> google.protobuf.Duration
-	79, // 1: stet.v1.Spec.idle_after:type_name -> google.protobuf.Duration
-	79, // 2: stet.v1.Spec.lifetime:type_name -> google.protobuf.Duration
-	69, // 3: stet.v1.Spec.labels:type_name -> stet.v1.Spec.LabelsEntry
+	85, // 0: stet.v1.Spec.interval:type_name -> google.protobuf.Duration
+	85, // 1: stet.v1.Spec.idle_after:type_name -> google.protobuf.Duration
+	85, // 2: stet.v1.Spec.lifetime:type_name -> google.protobuf.Duration
+	75, // 3: stet.v1.Spec.labels:type_name -> stet.v1.Spec.LabelsEntry
 	1,  // 4: stet.v1.Spec.outbound:type_name -> stet.v1.Outbound
-	79, // 5: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
-	79, // 6: stet.v1.Actor.follower_age:type_name -> google.protobuf.Duration
-	70, // 7: stet.v1.Actor.urls:type_name -> stet.v1.Actor.UrlsEntry
-	71, // 8: stet.v1.Actor.origins:type_name -> stet.v1.Actor.OriginsEntry
+	85, // 5: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
+	85, // 6: stet.v1.Actor.follower_age:type_name -> google.protobuf.Duration
+	76, // 7: stet.v1.Actor.urls:type_name -> stet.v1.Actor.UrlsEntry
+	77, // 8: stet.v1.Actor.origins:type_name -> stet.v1.Actor.OriginsEntry
 	0,  // 9: stet.v1.Actor.spec:type_name -> stet.v1.Spec
-	80, // 10: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
+	86, // 10: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
 	4,  // 11: stet.v1.Actor.usage:type_name -> stet.v1.Usage
 	3,  // 12: stet.v1.Actor.last_loss:type_name -> stet.v1.Loss
-	80, // 13: stet.v1.Actor.expires:type_name -> google.protobuf.Timestamp
-	80, // 14: stet.v1.Loss.time:type_name -> google.protobuf.Timestamp
-	80, // 15: stet.v1.Loss.cut_time:type_name -> google.protobuf.Timestamp
-	79, // 16: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
-	79, // 17: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
-	79, // 18: stet.v1.Usage.uptime:type_name -> google.protobuf.Duration
+	86, // 13: stet.v1.Actor.expires:type_name -> google.protobuf.Timestamp
+	86, // 14: stet.v1.Loss.time:type_name -> google.protobuf.Timestamp
+	86, // 15: stet.v1.Loss.cut_time:type_name -> google.protobuf.Timestamp
+	85, // 16: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
+	85, // 17: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
+	85, // 18: stet.v1.Usage.uptime:type_name -> google.protobuf.Duration
 	0,  // 19: stet.v1.RunRequest.spec:type_name -> stet.v1.Spec
 	5,  // 20: stet.v1.RunArchiveRequest.run:type_name -> stet.v1.RunRequest
 	2,  // 21: stet.v1.RunResponse.actor:type_name -> stet.v1.Actor
-	72, // 22: stet.v1.ListRequest.labels:type_name -> stet.v1.ListRequest.LabelsEntry
+	78, // 22: stet.v1.ListRequest.labels:type_name -> stet.v1.ListRequest.LabelsEntry
 	2,  // 23: stet.v1.ListResponse.actors:type_name -> stet.v1.Actor
 	2,  // 24: stet.v1.InspectResponse.actor:type_name -> stet.v1.Actor
 	14, // 25: stet.v1.ExecStart.terminal:type_name -> stet.v1.TerminalSize
-	80, // 26: stet.v1.ExecStart.started:type_name -> google.protobuf.Timestamp
+	86, // 26: stet.v1.ExecStart.started:type_name -> google.protobuf.Timestamp
 	15, // 27: stet.v1.ExecRequest.start:type_name -> stet.v1.ExecStart
 	14, // 28: stet.v1.ExecRequest.resize:type_name -> stet.v1.TerminalSize
-	80, // 29: stet.v1.ExecResponse.started:type_name -> google.protobuf.Timestamp
+	86, // 29: stet.v1.ExecResponse.started:type_name -> google.protobuf.Timestamp
 	19, // 30: stet.v1.LogsRequest.after:type_name -> stet.v1.Cursor
 	20, // 31: stet.v1.Cursor.branches:type_name -> stet.v1.Branch
-	80, // 32: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
+	86, // 32: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
 	19, // 33: stet.v1.Record.cursor:type_name -> stet.v1.Cursor
 	2,  // 34: stet.v1.MoveResponse.actor:type_name -> stet.v1.Actor
 	2,  // 35: stet.v1.SuspendResponse.actor:type_name -> stet.v1.Actor
 	2,  // 36: stet.v1.ResumeResponse.actor:type_name -> stet.v1.Actor
-	73, // 37: stet.v1.ForkRequest.labels:type_name -> stet.v1.ForkRequest.LabelsEntry
-	79, // 38: stet.v1.ForkRequest.lifetime:type_name -> google.protobuf.Duration
+	79, // 37: stet.v1.ForkRequest.labels:type_name -> stet.v1.ForkRequest.LabelsEntry
+	85, // 38: stet.v1.ForkRequest.lifetime:type_name -> google.protobuf.Duration
 	1,  // 39: stet.v1.ForkRequest.outbound:type_name -> stet.v1.Outbound
-	79, // 40: stet.v1.UpdateRequest.lifetime:type_name -> google.protobuf.Duration
-	74, // 41: stet.v1.UpdateRequest.labels:type_name -> stet.v1.UpdateRequest.LabelsEntry
+	85, // 40: stet.v1.UpdateRequest.lifetime:type_name -> google.protobuf.Duration
+	80, // 41: stet.v1.UpdateRequest.labels:type_name -> stet.v1.UpdateRequest.LabelsEntry
 	2,  // 42: stet.v1.UpdateResponse.actor:type_name -> stet.v1.Actor
 	2,  // 43: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
 	2,  // 44: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
 	2,  // 45: stet.v1.RestartResponse.actor:type_name -> stet.v1.Actor
-	80, // 46: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
+	86, // 46: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
 	39, // 47: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
 	43, // 48: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
-	79, // 49: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
-	75, // 50: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
-	76, // 51: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
-	77, // 52: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
-	78, // 53: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
-	80, // 54: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
-	62, // 55: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
-	62, // 56: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
-	5,  // 57: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
-	6,  // 58: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
-	8,  // 59: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
-	10, // 60: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
-	12, // 61: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	16, // 62: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
-	18, // 63: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
-	18, // 64: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
-	22, // 65: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
-	24, // 66: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
-	26, // 67: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
-	28, // 68: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
-	30, // 69: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
-	31, // 70: stet.v1.StetService.Update:input_type -> stet.v1.UpdateRequest
-	34, // 71: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
-	36, // 72: stet.v1.StetService.Restart:input_type -> stet.v1.RestartRequest
-	38, // 73: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
-	41, // 74: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
-	44, // 75: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
-	46, // 76: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
-	48, // 77: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
-	50, // 78: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
-	52, // 79: stet.v1.StetService.Revoke:input_type -> stet.v1.RevokeRequest
-	54, // 80: stet.v1.StetService.DescribeKey:input_type -> stet.v1.DescribeKeyRequest
-	56, // 81: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
-	58, // 82: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
-	60, // 83: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
-	63, // 84: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
-	65, // 85: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
-	67, // 86: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
-	7,  // 87: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
-	7,  // 88: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
-	9,  // 89: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
-	11, // 90: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
-	13, // 91: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	17, // 92: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
-	21, // 93: stet.v1.StetService.Logs:output_type -> stet.v1.Record
-	21, // 94: stet.v1.StetService.Events:output_type -> stet.v1.Record
-	23, // 95: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
-	25, // 96: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
-	27, // 97: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
-	29, // 98: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
-	33, // 99: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
-	32, // 100: stet.v1.StetService.Update:output_type -> stet.v1.UpdateResponse
-	35, // 101: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
-	37, // 102: stet.v1.StetService.Restart:output_type -> stet.v1.RestartResponse
-	40, // 103: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
-	42, // 104: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
-	45, // 105: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
-	47, // 106: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
-	49, // 107: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
-	51, // 108: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
-	53, // 109: stet.v1.StetService.Revoke:output_type -> stet.v1.RevokeResponse
-	55, // 110: stet.v1.StetService.DescribeKey:output_type -> stet.v1.DescribeKeyResponse
-	57, // 111: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
-	59, // 112: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
-	61, // 113: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
-	64, // 114: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
-	66, // 115: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
-	68, // 116: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
-	87, // [87:117] is the sub-list for method output_type
-	57, // [57:87] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	85, // 49: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
+	81, // 50: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
+	82, // 51: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
+	2,  // 52: stet.v1.ImportResponse.actor:type_name -> stet.v1.Actor
+	83, // 53: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
+	84, // 54: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
+	86, // 55: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
+	68, // 56: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
+	68, // 57: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
+	5,  // 58: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
+	6,  // 59: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
+	8,  // 60: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
+	10, // 61: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
+	12, // 62: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	16, // 63: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
+	18, // 64: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
+	18, // 65: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
+	22, // 66: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
+	24, // 67: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
+	26, // 68: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
+	28, // 69: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
+	30, // 70: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
+	58, // 71: stet.v1.StetService.Export:input_type -> stet.v1.ExportRequest
+	60, // 72: stet.v1.StetService.Import:input_type -> stet.v1.ImportRequest
+	31, // 73: stet.v1.StetService.Update:input_type -> stet.v1.UpdateRequest
+	34, // 74: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
+	36, // 75: stet.v1.StetService.Restart:input_type -> stet.v1.RestartRequest
+	38, // 76: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
+	41, // 77: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
+	44, // 78: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
+	46, // 79: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
+	48, // 80: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
+	50, // 81: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
+	52, // 82: stet.v1.StetService.Revoke:input_type -> stet.v1.RevokeRequest
+	54, // 83: stet.v1.StetService.DescribeKey:input_type -> stet.v1.DescribeKeyRequest
+	56, // 84: stet.v1.StetService.TrustSigner:input_type -> stet.v1.TrustSignerRequest
+	62, // 85: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
+	64, // 86: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
+	66, // 87: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
+	69, // 88: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
+	71, // 89: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
+	73, // 90: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
+	7,  // 91: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
+	7,  // 92: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
+	9,  // 93: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
+	11, // 94: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
+	13, // 95: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	17, // 96: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
+	21, // 97: stet.v1.StetService.Logs:output_type -> stet.v1.Record
+	21, // 98: stet.v1.StetService.Events:output_type -> stet.v1.Record
+	23, // 99: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
+	25, // 100: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
+	27, // 101: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
+	29, // 102: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
+	33, // 103: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
+	59, // 104: stet.v1.StetService.Export:output_type -> stet.v1.ExportResponse
+	61, // 105: stet.v1.StetService.Import:output_type -> stet.v1.ImportResponse
+	32, // 106: stet.v1.StetService.Update:output_type -> stet.v1.UpdateResponse
+	35, // 107: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
+	37, // 108: stet.v1.StetService.Restart:output_type -> stet.v1.RestartResponse
+	40, // 109: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
+	42, // 110: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
+	45, // 111: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
+	47, // 112: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
+	49, // 113: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
+	51, // 114: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
+	53, // 115: stet.v1.StetService.Revoke:output_type -> stet.v1.RevokeResponse
+	55, // 116: stet.v1.StetService.DescribeKey:output_type -> stet.v1.DescribeKeyResponse
+	57, // 117: stet.v1.StetService.TrustSigner:output_type -> stet.v1.TrustSignerResponse
+	63, // 118: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
+	65, // 119: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
+	67, // 120: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
+	70, // 121: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
+	72, // 122: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
+	74, // 123: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
+	91, // [91:124] is the sub-list for method output_type
+	58, // [58:91] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_stet_proto_init() }
@@ -5301,7 +5668,7 @@ func file_stet_v1_stet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_stet_proto_rawDesc), len(file_stet_v1_stet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   79,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ var tenantCalls = []string{
 	api.StetServiceInspectProcedure, api.StetServiceCheckpointProcedure, api.StetServiceExecProcedure,
 	api.StetServiceLogsProcedure, api.StetServiceEventsProcedure, api.StetServiceRemoveProcedure,
 	api.StetServiceSuspendProcedure, api.StetServiceResumeProcedure, api.StetServiceForkProcedure,
+	api.StetServiceExportProcedure, api.StetServiceImportProcedure,
 	api.StetServiceRollbackProcedure, api.StetServiceRestartProcedure, api.StetServiceHistoryProcedure, api.StetServiceCheckProcedure,
 	api.StetServiceUpdateProcedure, api.QuotaServiceListQuotasProcedure,
 

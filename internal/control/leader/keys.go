@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/pki"
@@ -182,18 +180,15 @@ func (ks *Keys) rewrapAll() error {
 	})
 }
 
-// DescribeKey implements the API.
-func (ks *Keys) DescribeKey(ctx context.Context, req *connect.Request[v1.DescribeKeyRequest]) (*connect.Response[v1.DescribeKeyResponse], error) {
-	if err := ks.Await(ctx); err != nil {
-		return nil, err
-	}
+// Describe says which key is in use and, if wanted is the ID of another, why that one is not.
+func (ks *Keys) Describe(wanted string) *v1.DescribeKeyResponse {
 	choice, failure := ks.state()
 	res := &v1.DescribeKeyResponse{Id: choice.ID, Complete: choice.Complete && choice.Recovery == *ks.t.Heads.followed.Load()}
-	if _, res.Obstacles = ks.successor(choice); req.Msg.Id != "" && req.Msg.Id != choice.ID {
-		res.Obstacles = ks.obstacles(req.Msg.Id)
+	if _, res.Obstacles = ks.successor(choice); wanted != "" && wanted != choice.ID {
+		res.Obstacles = ks.obstacles(wanted)
 	}
 	if failure != nil {
 		res.Obstacles = append(res.Obstacles, failure.Error())
 	}
-	return connect.NewResponse(res), nil
+	return res
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -122,6 +123,20 @@ func (svc *quotaService) admit(ctx context.Context, tenant string) (quota.Amount
 	}
 	stored, err := svc.usage.stored(ctx, tenant)
 	return limit, cmp.Or(err, overQuota(limit.Check(quota.Amounts{Stored: stored})))
+}
+
+// roomOf returns how many more bytes a tenant may store, by a new measure.
+func (svc *quotaService) roomOf(ctx context.Context, tenant string) (int64, error) {
+	all, err := svc.all(ctx)
+	limit := all[cmp.Or(tenant, spec.DefaultTenant)]
+	if err != nil || limit.Stored == 0 {
+		return math.MaxInt64, err
+	}
+	if err := svc.usage.outdate(ctx, tenant); err != nil {
+		return 0, err
+	}
+	stored, err := svc.usage.stored(ctx, tenant)
+	return limit.Stored - stored, err
 }
 
 // admitActor refuses an actor that would take its tenant beyond the limits.

@@ -16,6 +16,8 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/fair"
+	"github.com/stet-run/stet/internal/base/keylock"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/control/leader"
 	"github.com/stet-run/stet/internal/control/peer"
@@ -25,6 +27,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/fsck"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
 const patience, storeTimeout, again = request.Patience, request.StoreTimeout, request.Again
@@ -36,6 +39,10 @@ type Config struct {
 	Clients  *peer.Clients
 	Store    blob.Store
 	Repo     *snapshot.Repo
+	// Keys are the cluster's, and those of Repo.
+	Keys *keyring.Cluster
+	// Dir is the controller's own.
+	Dir string
 	// AccessKey names the store's key.
 	AccessKey string
 	// StoreSize, if not 0, is the bytes that another maker's service has for the bucket.
@@ -71,7 +78,8 @@ type calls struct {
 	*quotaService
 	leader.Leases
 	leader.Routes
-	*leader.Keys
+	keyService
+	exportService
 	announcer
 	servedByTheFront
 }
@@ -99,6 +107,8 @@ func Start(t *leader.Term, config Config) *Services {
 	images := imageService{t, repo, clients, quotas}
 	nodes := nodeService{t, config, make(chan struct{}, 1)}
 	tokens := tokenService{t, token.NewRing(config.Store)}
+	keys := keyService{t, config}
+	creator := createService{t, repo, len(config.StorePeers) > 0, config.CheckIndexRoom, describer, losses, lifecycle, checkpoints, images, quotas, room}
 
 	go nodes.revokeRemoved()
 	go images.collectImages()
@@ -110,10 +120,11 @@ func Start(t *leader.Term, config Config) *Services {
 	return &Services{term: t, overviews: &overviews{term: t, clients: clients, describer: describer, fleet: nodes}, calls: calls{
 		describeService: describer, lifecycleService: lifecycle, checkpointService: checkpoints, imageService: images,
 		nodeService: nodes, tokenService: tokens, quotaService: quotas, haltService: haltService{t},
-		createService: createService{t, repo, len(config.StorePeers) > 0, config.CheckIndexRoom, describer, losses, lifecycle, checkpoints, images, quotas, room},
+		createService: creator, keyService: keys,
+		exportService: exportService{config, creator, keys, &fair.Places{Total: maxTransfers}, &keylock.Map{}},
 		updateService: updateService{t, repo, describer, losses, checkpoints},
 		drainService:  drainService{t, clients, losses},
-		Leases:        t.Leases(), Routes: t.Routes(), Keys: t.Keys, announcer: t.Members,
+		Leases:        t.Leases(), Routes: t.Routes(), announcer: t.Members,
 	}}
 }
 

@@ -61,6 +61,19 @@ func (svc *usageMeter) stored(ctx context.Context, tenant string) (total int64, 
 	return total, err
 }
 
+// outdate has a tenant measured anew at the next question.
+func (svc *usageMeter) outdate(ctx context.Context, tenant string) error {
+	end, err := svc.turns.Lock(ctx, tenant)
+	if err != nil {
+		return err
+	}
+	defer end()
+	if known, ok := svc.measures.Load(tenant); ok {
+		svc.measures.Store(tenant, measure{kept: known.(measure).kept})
+	}
+	return nil
+}
+
 // holdings returns the stored bytes of a tenant's actors by their IDs, and those of its images. Nobody may modify the result.
 // It lists their objects only if they are so few.
 func (svc *usageMeter) holdings(ctx context.Context, tenant string, listed int) (map[string]int64, error) {

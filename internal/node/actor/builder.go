@@ -37,7 +37,7 @@ func (in builder) build(ctx context.Context, plan life.Plan, saved *packstore.Ge
 	disk := volume.Config{ID: in.ID(), Epoch: plan.Epoch, Dir: in.path(volumeDir), Size: actor.Disk, LoadAfter: latestLoad, Server: with.server}
 	var needs engine.Needs
 	if from.Generation > 0 && plan.Why != life.Browse && !from.Afresh {
-		actor.Memory = memoryToRestore(actor.Memory, saved.Manifest.Footprint)
+		actor.Memory = saved.Manifest.Footprint.MemoryToRestore(actor.Memory)
 		if needs, err = engine.Describe(saved.State); err != nil {
 			return err
 		}

@@ -11,7 +11,6 @@ import (
 	"github.com/stet-run/stet/internal/base/statefile"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/host/share"
-	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
@@ -29,11 +28,6 @@ type sizing struct {
 }
 
 func limitsOf(a spec.Actor) share.Limits { return share.Limits{Memory: a.Memory, CPUs: a.CPUs} }
-
-// memoryToRestore returns the limit under which a generation is rebuilt. One that was cut just as the actor's was lowered may need more.
-func memoryToRestore(limit int64, saved format.Footprint) int64 {
-	return max(limit, min(saved.Limit, spec.MemoryFor(saved.Memory)))
-}
 
 // firstLimits returns those of the record, or those that an earlier worker has given the instance since.
 func (in *parts) firstLimits() share.Limits {

@@ -54,6 +54,9 @@ func (e Extent) clip(r page.Range) Extent {
 	return e
 }
 
+// Mask has a bit for each page of its frame that e reads.
+func (e Extent) Mask() uint64 { return (1<<(e.Len()/page.Size) - 1) << (e.Skip / page.Size) }
+
 // Extents are sorted and do not overlap. Once built they never change.
 type Extents []Extent
 
@@ -150,6 +153,20 @@ func (x Index) Under(top Index, bottom bool) Index {
 		}
 		if out[name] = s; len(s) == 0 {
 			delete(out, name)
+		}
+	}
+	return out
+}
+
+// WithFrames returns x with each stored frame replaced by one that has the same pages.
+func (x Index) WithFrames(replace func(*Frame) *Frame) Index {
+	out := make(Index, len(x))
+	for name, s := range x {
+		out[name] = slices.Clone(s)
+		for i, e := range s {
+			if e.Frame.Stored() {
+				out[name][i].Frame = replace(e.Frame)
+			}
 		}
 	}
 	return out

@@ -14,6 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/stet-run/stet/internal/base/pool"
+	"github.com/stet-run/stet/internal/base/spec"
 )
 
 // Reads returns the keys that the generation with this manifest, stored at ref, cannot do without.
@@ -144,6 +145,11 @@ type Footprint struct {
 	Disk   int64 `json:"disk,omitempty"`
 	// Limit is the one on memory that it had, if that was recorded.
 	Limit int64 `json:"limit,omitempty"`
+}
+
+// MemoryToRestore returns the limit under which a generation is rebuilt. One that was cut before the actor's was lowered may need more.
+func (f Footprint) MemoryToRestore(limit int64) int64 {
+	return max(limit, min(f.Limit, spec.MemoryFor(f.Memory)))
 }
 
 // IsRecent reports whether a pack is from one of the last few generations.

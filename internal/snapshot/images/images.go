@@ -81,7 +81,7 @@ func (c *Catalog) Enter(ctx context.Context, tenant, id, build string) (Entry, e
 	for err == nil {
 		var e Entry
 		if e, err = c.readEntry(ctx, entriesPrefix(tenant)+m.ID); err == nil && e.Build != m.Build && !e.Removed {
-			return e, c.deleteBuild(ctx, m.Build)
+			return e, c.DeleteBuild(ctx, m.Build)
 		} else if err != nil || !e.Removed {
 			return e, err
 		}
@@ -187,10 +187,11 @@ func (c *Catalog) Remove(ctx context.Context, e Entry) error {
 	} else if err != nil {
 		return err
 	}
-	return c.deleteBuild(ctx, e.Build)
+	return c.DeleteBuild(ctx, e.Build)
 }
 
-func (c *Catalog) deleteBuild(ctx context.Context, build string) error {
+// DeleteBuild deletes one that no entry names.
+func (c *Catalog) DeleteBuild(ctx context.Context, build string) error {
 	return c.deleteBuilds(ctx, BuildPrefix(build), func(string) bool { return true })
 }
 

@@ -211,6 +211,7 @@ class AsyncSandbox:
     """See Sandbox. Leaving an `async with` block kills it."""
 
     create, from_template, connect = _Maker(Sandbox.create), _Maker(Sandbox.from_template), _Maker(Sandbox.connect)
+    import_ = _Maker(Sandbox.import_)
 
     def __init__(self, sandbox: Sandbox) -> None:
         """Use `create` or `connect`."""
@@ -221,6 +222,7 @@ class AsyncSandbox:
         self.publish, self.checkpoint, self.rollback = _threaded(sandbox.publish), _threaded(sandbox.checkpoint), _threaded(sandbox.rollback)
         self.pause, self.resume, self.kill = _threaded(sandbox.pause), _threaded(sandbox.resume), _threaded(sandbox.kill)
         self.update, self.restart = _threaded(sandbox.update), _threaded(sandbox.restart)
+        self.export = _threaded(sandbox.export)
         self.fork: Callable[..., Awaitable[AsyncSandbox]] = _wrapping(sandbox.fork, AsyncSandbox)
 
     @staticmethod

@@ -10,7 +10,7 @@ import struct
 import threading
 import time
 import weakref
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from datetime import datetime, timezone
@@ -227,7 +227,7 @@ class Connection:
 
     @contextmanager
     def request(
-        self, method: str, path: str, body: bytes | IO[bytes] | None, kind: str, deadline: float | None = None, call: Attempts | None = None
+        self, method: str, path: str, body: bytes | Iterable[bytes] | None, kind: str, deadline: float | None = None, call: Attempts | None = None
     ) -> Iterator[http.client.HTTPResponse]:
         """Makes one attempt and gives its reply. A break, also while the reply is read, raises "unavailable"."""
         if call is not None and call.sandbox and not call.actor:
@@ -294,10 +294,11 @@ class Connection:
 
         return self.retry(attempt)
 
-    def stream(self, procedure: str, message: Message, deadline: float | None = None, call: Attempts | None = None) -> Generator[Message, None, None]:
-        """Makes one attempt at a call that streams its answer."""
-        data = json.dumps(message).encode()
-        body = struct.pack(">BI", 0, len(data)) + data
+    def stream(
+        self, procedure: str, message: Message | Iterator[Message], deadline: float | None = None, call: Attempts | None = None
+    ) -> Generator[Message, None, None]:
+        """Makes one attempt at a call that streams its answer, or its request."""
+        body = _envelope(message) if isinstance(message, dict) else map(_envelope, message)
         with self.request("POST", f"/stet.v1.{procedure}", body, "application/connect+json", deadline, call) as reply:
             while True:
                 flags, size = struct.unpack(">BI", _read(reply, 5))
@@ -308,6 +309,11 @@ class Connection:
                 _time_left(deadline)
             if "error" in answer:  # In here, so that "unavailable" leads to another controller.
                 raise failure(answer["error"]["code"], answer["error"].get("message", ""))
+
+
+def _envelope(message: Message) -> bytes:
+    data = json.dumps(message).encode()
+    return struct.pack(">BI", 0, len(data)) + data
 
 
 def _close_all(idle: list[tuple[int, http.client.HTTPConnection]]) -> None:

@@ -2,12 +2,14 @@
 
 from __future__ import annotations
 
+import os
 from collections.abc import Mapping, Sequence
 from urllib.parse import urlsplit
 
 from .commands import Commands, arguments, pairs
 from .connection import Connection, Message, duration, new_id
 from .errors import NotFoundException, failure
+from .exports import export_file, import_file
 from .files import Filesystem
 from .listing import SandboxInfo, SandboxPaginator, SandboxQuery, info
 from .pty import Pty
@@ -118,6 +120,13 @@ class Sandbox:
         sandbox.resume()
         return sandbox
 
+    @classmethod
+    def import_(cls, path: str | os.PathLike[str], *, name: str = "", durable: bool = True, connection: Connection | None = None) -> Sandbox:
+        """Starts a sandbox from a file that `export` has written, in this cluster or in one that it trusts."""
+        sandbox = cls(name or f"sandbox-{new_id()}", connection or Connection(), durable)
+        import_file(sandbox._connection, sandbox.sandbox_id, path)
+        return sandbox
+
     @staticmethod
     def list(connection: Connection | None = None, *, query: SandboxQuery | None = None, limit: int = 0) -> SandboxPaginator:
         """Gives the tenant's sandboxes, in the order of their ids. `limit` bounds a page."""
@@ -217,6 +226,10 @@ class Sandbox:
         number = self._number(generation) if generation else 0
         self._call("Fork", newName=copy.sandbox_id, generation=number, **_own(envs, memory_mb, cpus, metadata, outbound))
         return copy
+
+    def export(self, path: str | os.PathLike[str], generation: int | str = 0) -> int:
+        """Writes the sandbox as it is now, or a kept generation, to a local file, and returns the generation. The file is not encrypted."""
+        return export_file(self._connection, self.sandbox_id, self._number(generation), path)
 
     def kill(self) -> bool:
         """Ends the sandbox and frees its storage. It tells whether there was one."""

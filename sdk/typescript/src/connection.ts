@@ -31,6 +31,8 @@ export interface ConnectionOptions {
   ca?: string;
 }
 
+type Body = Uint8Array | AsyncIterable<Uint8Array>;
+
 interface Refusal {
   code: string;
   message?: string;
@@ -118,11 +120,12 @@ export class Connection {
    * Makes one attempt, and yields the pieces of its reply. A break throws "unavailable".
    * @internal
    */
-  async *request(method: string, path: string, type: string, body?: Uint8Array, signal?: AbortSignal, call?: Attempts): AsyncGenerator<Buffer> {
+  async *request(method: string, path: string, type: string, body?: Body, signal?: AbortSignal, call?: Attempts): AsyncGenerator<Buffer> {
     if (call?.sandbox && !call.actor) this.bind(call, this.actors.get(call.sandbox) ?? (await this.lookUp(call.sandbox, signal)));
     const index = this.first;
     const at = this.addresses[index] as Address;
-    const headers = { Authorization: `Bearer ${this.key}`, "Content-Type": type, "Content-Length": body?.length ?? 0 };
+    const streamed = body !== undefined && Symbol.asyncIterator in body;
+    const headers = { Authorization: `Bearer ${this.key}`, "Content-Type": type, ...(streamed ? {} : { "Content-Length": body?.length ?? 0 }) };
     const sent = request({ ...at, agent: this.agent, method, path, headers, signal });
     const watch = setInterval(() => {
       const dead = (): void => void sent.destroy(new Error("it does not answer"));
@@ -140,8 +143,9 @@ export class Connection {
         sent.setHeader("Stet-Attempt", ++call.count);
         if (call.actor) sent.setHeader("Stet-Actor", call.actor);
       }
+      if (streamed) Readable.from(body, { highWaterMark: 1 }).on("error", (cause) => sent.destroy(cause)).pipe(sent);
       // In one write, all of a large body would be encrypted before any is sent.
-      if (body && body.length > pieceSize) Readable.from(slices(body)).pipe(sent);
+      else if (body && body.length > pieceSize) Readable.from(slices(body)).pipe(sent);
       else sent.end(body);
       const [reply] = (await once(sent, "response")) as [IncomingMessage];
       const actor = reply.headers["stet-actor"];
@@ -176,10 +180,9 @@ export class Connection {
     return JSON.parse(reply.toString()) as Answer;
   }
 
-  /** Makes one attempt at a call that streams its answer. */
+  /** Makes one attempt at a call that streams its answer, or its request if the message is an async iterable. */
   async *stream<Answer>(procedure: string, message: object, signal?: AbortSignal, call?: Attempts): AsyncGenerator<Answer> {
-    const body = Buffer.concat([Buffer.alloc(5), Buffer.from(JSON.stringify(message))]);
-    body.writeUInt32BE(body.length - 5, 1);
+    const body = Symbol.asyncIterator in message ? envelopes(message as AsyncIterable<object>) : envelope(message);
     let end: { error?: Refusal } = { error: { code: "unavailable", message: "the stream broke off" } };
     let pieces: Buffer[] = [];
     let [have, need] = [0, 5];
@@ -209,6 +212,16 @@ export async function collect(reply: AsyncIterable<Buffer>): Promise<Buffer> {
   const pieces: Buffer[] = [];
   for await (const piece of reply) pieces.push(piece);
   return Buffer.concat(pieces);
+}
+
+function envelope(message: object): Buffer {
+  const whole = Buffer.concat([Buffer.alloc(5), Buffer.from(JSON.stringify(message))]);
+  whole.writeUInt32BE(whole.length - 5, 1);
+  return whole;
+}
+
+async function* envelopes(messages: AsyncIterable<object>): AsyncGenerator<Buffer> {
+  for await (const message of messages) yield envelope(message);
 }
 
 function* slices(body: Uint8Array): Generator<Uint8Array> {

@@ -1,6 +1,7 @@
 import { commandArguments, Commands, environment, type Target } from "./commands.js";
 import { Connection, newId } from "./connection.js";
 import { failure, falseIfMissing } from "./errors.js";
+import { exportFile, importFile } from "./exports.js";
 import { Filesystem } from "./files.js";
 import { checkOptions, type NoOptions, refuse } from "./options.js";
 
@@ -179,6 +180,14 @@ export class Sandbox {
     return sandbox;
   }
 
+  /** Starts a sandbox from a file that `export` has written, in this cluster or in one that it trusts. */
+  static async import(path: string, options: ConnectOptions & { name?: string } = {}): Promise<Sandbox> {
+    checkOptions(options, { ...connectKinds, name: "string" });
+    const sandbox = new Sandbox(options.name, options);
+    await importFile(sandbox.target.connection, sandbox.sandboxId, path);
+    return sandbox;
+  }
+
   /** Lists the tenant's sandboxes, in the order of their ids. A query leaves those that have all of its metadata. */
   static async list(options: Pick<ConnectOptions, "connection"> & { query?: { metadata?: Record<string, string> } } = {}): Promise<SandboxInfo[]> {
     checkOptions(options, { connection: "object", query: "object" });
@@ -290,6 +299,12 @@ export class Sandbox {
     const copy = new Sandbox(name, this.target);
     await this.call("Fork", { newName: copy.sandboxId, generation: generation ? await this.numberOf(generation) : 0, ...settings(options) });
     return copy;
+  }
+
+  /** Writes the sandbox as it is now, or a kept generation, to a local file, and gives the generation. The file is not encrypted. */
+  async export(path: string, options: { generation?: number | string } = {}): Promise<number> {
+    checkOptions(options, { generation: "any" });
+    return exportFile(this.target.connection, this.sandboxId, await this.numberOf(options.generation ?? 0), path);
   }
 
   /** Ends the sandbox and frees its storage. It tells whether there was one. */

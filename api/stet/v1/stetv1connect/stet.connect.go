@@ -61,6 +61,10 @@ const (
 	StetServiceResumeProcedure = "/stet.v1.StetService/Resume"
 	// StetServiceForkProcedure is the fully-qualified name of the StetService's Fork RPC.
 	StetServiceForkProcedure = "/stet.v1.StetService/Fork"
+	// StetServiceExportProcedure is the fully-qualified name of the StetService's Export RPC.
+	StetServiceExportProcedure = "/stet.v1.StetService/Export"
+	// StetServiceImportProcedure is the fully-qualified name of the StetService's Import RPC.
+	StetServiceImportProcedure = "/stet.v1.StetService/Import"
 	// StetServiceUpdateProcedure is the fully-qualified name of the StetService's Update RPC.
 	StetServiceUpdateProcedure = "/stet.v1.StetService/Update"
 	// StetServiceRollbackProcedure is the fully-qualified name of the StetService's Rollback RPC.
@@ -83,6 +87,8 @@ const (
 	StetServiceRevokeProcedure = "/stet.v1.StetService/Revoke"
 	// StetServiceDescribeKeyProcedure is the fully-qualified name of the StetService's DescribeKey RPC.
 	StetServiceDescribeKeyProcedure = "/stet.v1.StetService/DescribeKey"
+	// StetServiceTrustSignerProcedure is the fully-qualified name of the StetService's TrustSigner RPC.
+	StetServiceTrustSignerProcedure = "/stet.v1.StetService/TrustSigner"
 	// StetServiceScrubNodeProcedure is the fully-qualified name of the StetService's ScrubNode RPC.
 	StetServiceScrubNodeProcedure = "/stet.v1.StetService/ScrubNode"
 	// StetServiceHaltProcedure is the fully-qualified name of the StetService's Halt RPC.
@@ -126,6 +132,11 @@ type StetServiceClient interface {
 	Resume(context.Context, *connect.Request[v1.ResumeRequest]) (*connect.Response[v1.ResumeResponse], error)
 	// Fork starts a copy of an actor and returns once it runs.
 	Fork(context.Context, *connect.Request[v1.ForkRequest]) (*connect.Response[v1.ForkResponse], error)
+	// Export streams a file with one generation of an actor, its image and its host files. The actor runs on.
+	Export(context.Context, *connect.Request[v1.ExportRequest]) (*connect.ServerStreamForClient[v1.ExportResponse], error)
+	// Import makes an actor of such a file, and returns once it runs. If it fails, no actor is left.
+	// A tenant may import only what this cluster, or one that it trusts, has exported.
+	Import(context.Context) *connect.ClientStreamForClient[v1.ImportRequest, v1.ImportResponse]
 	// Update changes what an actor has been asked to be.
 	Update(context.Context, *connect.Request[v1.UpdateRequest]) (*connect.Response[v1.UpdateResponse], error)
 	// Rollback commits a kept generation again, under a higher number, and runs it.
@@ -151,6 +162,8 @@ type StetServiceClient interface {
 	Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error)
 	// DescribeKey says under which of the cluster's keys snapshots are encrypted.
 	DescribeKey(context.Context, *connect.Request[v1.DescribeKeyRequest]) (*connect.Response[v1.DescribeKeyResponse], error)
+	// TrustSigner lets tenants import what another cluster has exported.
+	TrustSigner(context.Context, *connect.Request[v1.TrustSignerRequest]) (*connect.Response[v1.TrustSignerResponse], error)
 	// ScrubNode has a store node verify all its data now.
 	ScrubNode(context.Context, *connect.Request[v1.ScrubNodeRequest]) (*connect.Response[v1.ScrubNodeResponse], error)
 	// Halt saves and stops every actor, and starts none until Wake.
@@ -254,6 +267,18 @@ func NewStetServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(stetServiceMethods.ByName("Fork")),
 			connect.WithClientOptions(opts...),
 		),
+		export: connect.NewClient[v1.ExportRequest, v1.ExportResponse](
+			httpClient,
+			baseURL+StetServiceExportProcedure,
+			connect.WithSchema(stetServiceMethods.ByName("Export")),
+			connect.WithClientOptions(opts...),
+		),
+		_import: connect.NewClient[v1.ImportRequest, v1.ImportResponse](
+			httpClient,
+			baseURL+StetServiceImportProcedure,
+			connect.WithSchema(stetServiceMethods.ByName("Import")),
+			connect.WithClientOptions(opts...),
+		),
 		update: connect.NewClient[v1.UpdateRequest, v1.UpdateResponse](
 			httpClient,
 			baseURL+StetServiceUpdateProcedure,
@@ -320,6 +345,12 @@ func NewStetServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(stetServiceMethods.ByName("DescribeKey")),
 			connect.WithClientOptions(opts...),
 		),
+		trustSigner: connect.NewClient[v1.TrustSignerRequest, v1.TrustSignerResponse](
+			httpClient,
+			baseURL+StetServiceTrustSignerProcedure,
+			connect.WithSchema(stetServiceMethods.ByName("TrustSigner")),
+			connect.WithClientOptions(opts...),
+		),
 		scrubNode: connect.NewClient[v1.ScrubNodeRequest, v1.ScrubNodeResponse](
 			httpClient,
 			baseURL+StetServiceScrubNodeProcedure,
@@ -374,6 +405,8 @@ type stetServiceClient struct {
 	suspend     *connect.Client[v1.SuspendRequest, v1.SuspendResponse]
 	resume      *connect.Client[v1.ResumeRequest, v1.ResumeResponse]
 	fork        *connect.Client[v1.ForkRequest, v1.ForkResponse]
+	export      *connect.Client[v1.ExportRequest, v1.ExportResponse]
+	_import     *connect.Client[v1.ImportRequest, v1.ImportResponse]
 	update      *connect.Client[v1.UpdateRequest, v1.UpdateResponse]
 	rollback    *connect.Client[v1.RollbackRequest, v1.RollbackResponse]
 	restart     *connect.Client[v1.RestartRequest, v1.RestartResponse]
@@ -385,6 +418,7 @@ type stetServiceClient struct {
 	removeNode  *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
 	revoke      *connect.Client[v1.RevokeRequest, v1.RevokeResponse]
 	describeKey *connect.Client[v1.DescribeKeyRequest, v1.DescribeKeyResponse]
+	trustSigner *connect.Client[v1.TrustSignerRequest, v1.TrustSignerResponse]
 	scrubNode   *connect.Client[v1.ScrubNodeRequest, v1.ScrubNodeResponse]
 	halt        *connect.Client[v1.HaltRequest, v1.HaltResponse]
 	wake        *connect.Client[v1.WakeRequest, v1.WakeResponse]
@@ -458,6 +492,16 @@ func (c *stetServiceClient) Fork(ctx context.Context, req *connect.Request[v1.Fo
 	return c.fork.CallUnary(ctx, req)
 }
 
+// Export calls stet.v1.StetService.Export.
+func (c *stetServiceClient) Export(ctx context.Context, req *connect.Request[v1.ExportRequest]) (*connect.ServerStreamForClient[v1.ExportResponse], error) {
+	return c.export.CallServerStream(ctx, req)
+}
+
+// Import calls stet.v1.StetService.Import.
+func (c *stetServiceClient) Import(ctx context.Context) *connect.ClientStreamForClient[v1.ImportRequest, v1.ImportResponse] {
+	return c._import.CallClientStream(ctx)
+}
+
 // Update calls stet.v1.StetService.Update.
 func (c *stetServiceClient) Update(ctx context.Context, req *connect.Request[v1.UpdateRequest]) (*connect.Response[v1.UpdateResponse], error) {
 	return c.update.CallUnary(ctx, req)
@@ -511,6 +555,11 @@ func (c *stetServiceClient) Revoke(ctx context.Context, req *connect.Request[v1.
 // DescribeKey calls stet.v1.StetService.DescribeKey.
 func (c *stetServiceClient) DescribeKey(ctx context.Context, req *connect.Request[v1.DescribeKeyRequest]) (*connect.Response[v1.DescribeKeyResponse], error) {
 	return c.describeKey.CallUnary(ctx, req)
+}
+
+// TrustSigner calls stet.v1.StetService.TrustSigner.
+func (c *stetServiceClient) TrustSigner(ctx context.Context, req *connect.Request[v1.TrustSignerRequest]) (*connect.Response[v1.TrustSignerResponse], error) {
+	return c.trustSigner.CallUnary(ctx, req)
 }
 
 // ScrubNode calls stet.v1.StetService.ScrubNode.
@@ -572,6 +621,11 @@ type StetServiceHandler interface {
 	Resume(context.Context, *connect.Request[v1.ResumeRequest]) (*connect.Response[v1.ResumeResponse], error)
 	// Fork starts a copy of an actor and returns once it runs.
 	Fork(context.Context, *connect.Request[v1.ForkRequest]) (*connect.Response[v1.ForkResponse], error)
+	// Export streams a file with one generation of an actor, its image and its host files. The actor runs on.
+	Export(context.Context, *connect.Request[v1.ExportRequest], *connect.ServerStream[v1.ExportResponse]) error
+	// Import makes an actor of such a file, and returns once it runs. If it fails, no actor is left.
+	// A tenant may import only what this cluster, or one that it trusts, has exported.
+	Import(context.Context, *connect.ClientStream[v1.ImportRequest]) (*connect.Response[v1.ImportResponse], error)
 	// Update changes what an actor has been asked to be.
 	Update(context.Context, *connect.Request[v1.UpdateRequest]) (*connect.Response[v1.UpdateResponse], error)
 	// Rollback commits a kept generation again, under a higher number, and runs it.
@@ -597,6 +651,8 @@ type StetServiceHandler interface {
 	Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error)
 	// DescribeKey says under which of the cluster's keys snapshots are encrypted.
 	DescribeKey(context.Context, *connect.Request[v1.DescribeKeyRequest]) (*connect.Response[v1.DescribeKeyResponse], error)
+	// TrustSigner lets tenants import what another cluster has exported.
+	TrustSigner(context.Context, *connect.Request[v1.TrustSignerRequest]) (*connect.Response[v1.TrustSignerResponse], error)
 	// ScrubNode has a store node verify all its data now.
 	ScrubNode(context.Context, *connect.Request[v1.ScrubNodeRequest]) (*connect.Response[v1.ScrubNodeResponse], error)
 	// Halt saves and stops every actor, and starts none until Wake.
@@ -696,6 +752,18 @@ func NewStetServiceHandler(svc StetServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(stetServiceMethods.ByName("Fork")),
 		connect.WithHandlerOptions(opts...),
 	)
+	stetServiceExportHandler := connect.NewServerStreamHandler(
+		StetServiceExportProcedure,
+		svc.Export,
+		connect.WithSchema(stetServiceMethods.ByName("Export")),
+		connect.WithHandlerOptions(opts...),
+	)
+	stetServiceImportHandler := connect.NewClientStreamHandler(
+		StetServiceImportProcedure,
+		svc.Import,
+		connect.WithSchema(stetServiceMethods.ByName("Import")),
+		connect.WithHandlerOptions(opts...),
+	)
 	stetServiceUpdateHandler := connect.NewUnaryHandler(
 		StetServiceUpdateProcedure,
 		svc.Update,
@@ -762,6 +830,12 @@ func NewStetServiceHandler(svc StetServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(stetServiceMethods.ByName("DescribeKey")),
 		connect.WithHandlerOptions(opts...),
 	)
+	stetServiceTrustSignerHandler := connect.NewUnaryHandler(
+		StetServiceTrustSignerProcedure,
+		svc.TrustSigner,
+		connect.WithSchema(stetServiceMethods.ByName("TrustSigner")),
+		connect.WithHandlerOptions(opts...),
+	)
 	stetServiceScrubNodeHandler := connect.NewUnaryHandler(
 		StetServiceScrubNodeProcedure,
 		svc.ScrubNode,
@@ -826,6 +900,10 @@ func NewStetServiceHandler(svc StetServiceHandler, opts ...connect.HandlerOption
 			stetServiceResumeHandler.ServeHTTP(w, r)
 		case StetServiceForkProcedure:
 			stetServiceForkHandler.ServeHTTP(w, r)
+		case StetServiceExportProcedure:
+			stetServiceExportHandler.ServeHTTP(w, r)
+		case StetServiceImportProcedure:
+			stetServiceImportHandler.ServeHTTP(w, r)
 		case StetServiceUpdateProcedure:
 			stetServiceUpdateHandler.ServeHTTP(w, r)
 		case StetServiceRollbackProcedure:
@@ -848,6 +926,8 @@ func NewStetServiceHandler(svc StetServiceHandler, opts ...connect.HandlerOption
 			stetServiceRevokeHandler.ServeHTTP(w, r)
 		case StetServiceDescribeKeyProcedure:
 			stetServiceDescribeKeyHandler.ServeHTTP(w, r)
+		case StetServiceTrustSignerProcedure:
+			stetServiceTrustSignerHandler.ServeHTTP(w, r)
 		case StetServiceScrubNodeProcedure:
 			stetServiceScrubNodeHandler.ServeHTTP(w, r)
 		case StetServiceHaltProcedure:
@@ -921,6 +1001,14 @@ func (UnimplementedStetServiceHandler) Fork(context.Context, *connect.Request[v1
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.StetService.Fork is not implemented"))
 }
 
+func (UnimplementedStetServiceHandler) Export(context.Context, *connect.Request[v1.ExportRequest], *connect.ServerStream[v1.ExportResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.StetService.Export is not implemented"))
+}
+
+func (UnimplementedStetServiceHandler) Import(context.Context, *connect.ClientStream[v1.ImportRequest]) (*connect.Response[v1.ImportResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.StetService.Import is not implemented"))
+}
+
 func (UnimplementedStetServiceHandler) Update(context.Context, *connect.Request[v1.UpdateRequest]) (*connect.Response[v1.UpdateResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.StetService.Update is not implemented"))
 }
@@ -963,6 +1051,10 @@ func (UnimplementedStetServiceHandler) Revoke(context.Context, *connect.Request[
 
 func (UnimplementedStetServiceHandler) DescribeKey(context.Context, *connect.Request[v1.DescribeKeyRequest]) (*connect.Response[v1.DescribeKeyResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.StetService.DescribeKey is not implemented"))
+}
+
+func (UnimplementedStetServiceHandler) TrustSigner(context.Context, *connect.Request[v1.TrustSignerRequest]) (*connect.Response[v1.TrustSignerResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.StetService.TrustSigner is not implemented"))
 }
 
 func (UnimplementedStetServiceHandler) ScrubNode(context.Context, *connect.Request[v1.ScrubNodeRequest]) (*connect.Response[v1.ScrubNodeResponse], error) {

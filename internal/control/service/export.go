@@ -1,0 +1,127 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/fair"
+	"github.com/stet-run/stet/internal/base/keylock"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/caller"
+	"github.com/stet-run/stet/internal/snapshot/export"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/gc"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+)
+
+// maxTransfers bounds the exports and imports that pass through the leader at once. One tenant can have half.
+const maxTransfers = 16
+
+// An exportService takes actors out of the cluster as files, and in again.
+type exportService struct {
+	config  Config
+	creator createService
+	signers keyService
+	places  *fair.Places
+	// importing has a key for each tenant.
+	importing *keylock.Map
+}
+
+// takePlace waits for the caller's turn at a transfer. The caller must call free.
+func (svc exportService) takePlace(ctx context.Context) (free func(), _ error) {
+	for began := time.Now(); time.Since(began) < patience; {
+		if free = svc.places.Try(caller.Tenant(ctx)); free != nil {
+			return free, nil
+		}
+		if err := timers.Sleep(ctx, 100*time.Millisecond); err != nil {
+			return nil, err
+		}
+	}
+	return nil, rpc.Errorf(connect.CodeResourceExhausted, "too many exports and imports are under way: wait for some to end")
+}
+
+// Export implements the API.
+func (svc exportService) Export(ctx context.Context, req *connect.Request[v1.ExportRequest], stream *connect.ServerStream[v1.ExportResponse]) error {
+	free, err := svc.takePlace(ctx)
+	if err != nil {
+		return err
+	}
+	defer free()
+	seen, generation, err := svc.choose(ctx, req.Msg)
+	if err != nil {
+		return err
+	}
+	reader := format.NewID() + "-export"
+	defer svc.unpin(seen.ID, reader)
+	h, k, err := svc.pin(ctx, seen.ID, generation, reader)
+	if err != nil {
+		return blameGeneration(ctx, svc.creator.term, seen.ID, seen.Spec.Name, generation, err)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for timers.Sleep(ctx, gc.AbandonedFork/6) == nil {
+			_ = svc.config.Repo.Heads.RenewPin(ctx, h.ID, reader) // If all fail, the export may miss a pack, and says so.
+		}
+	}()
+	return export.Write(ctx, exportStream{stream, k.Generation}, svc.config.Keys.SigningKey(), svc.config.Repo, svc.config.HostFiles, h, k)
+}
+
+// choose returns the head and the generation to export.
+func (svc exportService) choose(ctx context.Context, req *v1.ExportRequest) (h heads.Head, generation uint64, err error) {
+	switch h, err = svc.creator.term.Heads.Named(ctx, req.Name); {
+	case err != nil:
+		return h, 0, err
+	case caller.IsTenant(ctx) && h.FirstName != "" && spec.Tenant(h.FirstName) != spec.Tenant(h.Spec.Name):
+		return h, 0, rpc.Errorf(connect.CodePermissionDenied, "%s comes of a shared template, whose blocks may hold what was deleted before it was shared: ask an admin to export it", req.Name)
+	case req.Generation != 0:
+		return h, req.Generation, checkKept(req.Name, h, req.Generation)
+	case h.State == heads.Exited:
+		return h, 0, rpc.Errorf(connect.CodeFailedPrecondition, "%s has exited: export one of the generations in its history", req.Name)
+	}
+	since, err := svc.creator.losses.baselineOf(ctx, h.ID, false)
+	if err == nil {
+		generation, err = svc.creator.present(ctx, h.ID, since)
+	}
+	return h, generation, err
+}
+
+func (svc exportService) pin(ctx context.Context, id string, generation uint64, reader string) (heads.Head, heads.Kept, error) {
+	end, err := svc.creator.term.Heads.Take(ctx, id)
+	if err != nil {
+		return heads.Head{}, heads.Kept{}, err
+	}
+	defer end()
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	return svc.config.Repo.Heads.PinForReader(ctx, id, generation, reader)
+}
+
+// unpin also sweeps an actor that has no owner to do so.
+func (svc exportService) unpin(id, reader string) {
+	ctx, cancel := context.WithTimeout(context.Background(), storeTimeout)
+	defer cancel()
+	h, err := svc.config.Repo.Heads.Update(ctx, id, func(h *heads.Head, _ bool) error { return h.Unpin(reader) })
+	if err == nil && !h.Owned() {
+		err = svc.config.Repo.GC.Sweep(ctx, id)
+	}
+	if err != nil && !errors.Is(err, heads.ErrNotFound) {
+		slog.Warn("an exported generation stays until a later sweep", "actor", id, "error", err)
+	}
+}
+
+type exportStream struct {
+	stream     *connect.ServerStream[v1.ExportResponse]
+	generation uint64
+}
+
+func (s exportStream) Write(p []byte) (int, error) {
+	return len(p), s.stream.Send(&v1.ExportResponse{Generation: s.generation, Data: p})
+}

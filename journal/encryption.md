@@ -1,0 +1,50 @@
+# Encrypting snapshots
+
+**Problem.** `grep` found an actor's API key on every store node, also after its removal, and any worker's bundle read every tenant's memory. Tenants' code shares a kernel with that bundle on every host.
+
+## Keys for forks
+
+A controller makes a fork from a committed generation, and the parent's worker never hears of it. So the parent cannot change its key at that moment, and the fork's key must be narrower by construction. These were weighed on paper.
+
+| Option | Verdict |
+|---|---|
+| The fork gets its parent's key | A tenant's copy would read all that a template does later |
+| Encrypt the shared packs again | A fork would take as long as its data, and share no storage |
+| A key for each generation, of which a fork gets those up to its own | My first plan, and wrong. A hot actor spools later cuts under the number of the generation that is being committed, and a fenced instance writes under its successor's numbers. `TestAForkOpensNothingThatItsParentWritesLater` has the first case |
+| A key for each pack, listed in the fork's head | Exact, but 48 KB for 6 GB, in a head that each commit sends |
+| **A key for each pack, as a leaf of a hash tree over its writer's serial numbers** | Chosen. The manifest lists the packs already, and a range of serials takes a few nodes |
+
+The head keeps only the ancestors' secrets and the ranges, wrapped, and a controller derives the nodes. A fork's range is cut to its parent's, so a worker gains nothing by listing others' packs in a manifest.
+The price is that a frame which is copied to another pack is decrypted and encrypted again, and that a removed parent's secret lasts in its forks' heads. A pack's key takes 5.7 µs.
+
+## Nonces
+
+They are random, and 96 bits long. A counter or the offset would save 12 bytes a frame, but would rest on no name being used twice, also after a recovery or a copied machine.
+One key covers one pack, with a few thousand frames at most, so a repeat within it has a chance of about 2^-72.
+
+## What stays plain
+
+- **Manifests.** They hold packs' names and sizes. So collection, quotas, pins and followers needed no change and no key.
+- **Checksums** stay, and are of the encrypted bytes. The tag could replace them, but then a follower could not verify what it stores, and a wrong key would look like damage, to which a worker responds by saving everything anew.
+- **Host files.** Every actor can read them on its host, and the store checks each part against the file's hash, which it could not under a key.
+- **Images.** They are a tenant's and not an actor's, so they would need keys and a delivery of their own. That is not built, and the manual says so.
+
+## Delivery
+
+| Option | Verdict |
+|---|---|
+| The worker asks the leader | The leader would have to know who may: owners, standbys, the targets of moves and readers, also those of an earlier term. A move would need a leader |
+| **The key comes with the order** | Chosen. There is no call to abuse, and no further round trip in a failover |
+
+Workers may give each other orders, so a worker finds a key by the fingerprint in the head, and a false one is never used. An instance keeps its key in its own directory, beside its plain volume. That is what saves actors through a restart without controllers.
+
+## The cluster's key
+
+A root key in the store, wrapped by the operator's, would make a change one write. But whoever had the old key and one old copy of that object would keep everything for good. So each head is wrapped again, in a swap that disturbs no owner.
+The leader uses a new key only once every controller has announced it. A key is only ever made on the operator's machine, so an upgraded cluster cannot encrypt under one that nobody keeps.
+One from `init` is used at once, and raises the cluster's version: otherwise the first actors would be plain for as long as any founder was down.
+It has a file of its own, as the last release refuses unknown settings in `cluster.yaml`. An encrypted head has the stamp 5, since that release would drop its keys in a swap.
+
+An instance that is older than its actor's key goes on in plain text until its next start. Handing it the key would need a write to its directory that is ordered before its next pack, and a move does the same.
+
+**A wrong guess.** The first run started no actor: the leader reads heads through the recovery service, which had kept the store from before the keys were added.

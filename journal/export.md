@@ -1,0 +1,35 @@
+# Export and import
+
+**Problem.** The only backup was a copy of all store nodes, stopped, and nothing took an actor to another cluster. The options below were weighed on paper.
+
+## What the file holds
+
+| Option | Verdict |
+|---|---|
+| The packs as they are, and their keys | It has dead pages, and with them what the actor has deleted. Its records name objects of the store, which an import would have to distrust one by one |
+| Each space's pages | Pages that forked processes share would be stored once for each, so no limit of the actor's would bound the file. Everything is compressed twice |
+| **The live frames, and one index that names them by position** | Chosen. Only a frame with dead pages is compressed again, and a file cannot name anything in the store |
+
+An export pins its generation as a fork does, so it outlasts retention and even the actor's removal. A pin that a dead leader leaves is collected as that of an abandoned fork, after an hour.
+
+## Whom to trust
+
+The volume is mounted by the worker's kernel, which does not claim to withstand a forged ext4, and the engine restores a state as root. A checksum stops neither, and an audit of every field of the state would be out of date at the next change.
+
+| Option | Verdict |
+|---|---|
+| Only admins import | Tenants could not restore their own backups |
+| A MAC under the cluster's key | A second cluster would need that key, and with it every snapshot |
+| **A signature, and a list of trusted signers** | Chosen. An admin's import needs no entry, as the first cluster may be gone |
+
+Each MiB is signed, and not only the end. So a tenant's forged bytes reach no decoder, and take no room on the controller's disk.
+
+## Leaving nothing
+
+The actor's packs go with the removal that follows any failed creation. An image's build is deleted. Host files are never collected, so they wait in an unlinked file on the leader until the end has been verified.
+
+An actor's blocks fit only the build of the image that it ran on, and a tenant may have another build of the same image. So a copy gets an id of its own, made of the signer and the first build. Later imports share it.
+
+A tenant cannot export its copy of a shared template: raw blocks and the bases of patches can hold what the admin had deleted. That was read, not shown.
+
+Both verbs pass through the leader, as `--copy` does. A worker could not store the packs of an actor that has no head yet.
