@@ -101,6 +101,7 @@ var (
 	calm      = pflag.Duration("calm", 30*time.Second, "calm, drain, endure, scale: how long to watch a fleet that is left alone")
 	spoken    = pflag.StringSlice("languages", nil, "deaths: those of the agents (default: all)")
 	soloPace  = pflag.String("pace", "", "starts: idle, typical or hot")
+	gateways  = pflag.StringSlice("gateways", nil, "drain, endure: each gateway's `host:port`, if one cannot hold all connections")
 	doomed    = pflag.StringSlice("doomed", nil, "drain: the `workers` that you will kill")
 )
 
@@ -164,7 +165,7 @@ func run(ctx context.Context, args []string) ([]bench.Figure, error) {
 		return nil, err
 	}
 	defer c.Close()
-	switch f, verb := (bench.Fleet{Client: c}), args[0]; {
+	switch f, verb := (bench.Fleet{Client: c, Gateways: *gateways}), args[0]; {
 	case verb == "fill" && len(args) > 2:
 		return nil, f.Fill(ctx, args[2:], *actors, *restless, bench.Size{MemoryMiB: *memory, FilesMiB: *files}, args[1])
 	case verb == "crowd" && len(args) == 2:

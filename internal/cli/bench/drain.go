@@ -50,7 +50,7 @@ func (t *trial) blackouts(ctx context.Context, name string, displace func(contex
 			turns[i], longest[i], last = report.Turn, max(longest[i], time.Since(last)), time.Now()
 		}
 		t.add(a.Pace, name+" blackout (s)", longest[i].Seconds())
-		restores, err := Fleet{t.Client}.restores(ctx, &fleetAgent{Agent: *a}, began)
+		restores, err := Fleet{Client: t.Client}.restores(ctx, &fleetAgent{Agent: *a}, began)
 		for _, r := range restores {
 			t.add(a.Pace, name+", last cut to thaw (s)", r.age.Seconds())
 		}

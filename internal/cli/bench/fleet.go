@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -31,7 +32,11 @@ const (
 )
 
 // A Fleet measures a cluster on many machines. It touches no actor that Fill did not make.
-type Fleet struct{ Client *client.Client }
+type Fleet struct {
+	Client *client.Client
+	// Gateways, if any, are the hosts and ports over which agents' requests are spread, as a load balancer would.
+	Gateways []string
+}
 
 // Fill starts count agents in the mix of [Node] on each worker. Dir holds the compiled C agent, as "agent".
 // All rest between turns, but for restless ones of the typical pace, which each use a whole core and so feel any slowdown.
@@ -87,6 +92,10 @@ func (f Fleet) agents(ctx context.Context, workers []string) (on, others []*flee
 		}
 		pace, _, _ := strings.Cut(rest, "-")
 		a := &fleetAgent{Agent{Member: Member{Pace: Pace(pace)}, Name: actor.Name, url: actor.Urls[workloads.Port], web: web}, actor.Node, actor.Usage.GetUploadedBytes()}
+		if u, err := url.Parse(a.url); err == nil && len(f.Gateways) > 0 {
+			u.Host = f.Gateways[(len(on)+len(others))%len(f.Gateways)]
+			a.url = u.String()
+		}
 		if slices.Contains(workers, actor.Node) {
 			on = append(on, a)
 		} else {
