@@ -13,10 +13,6 @@ func TestKnownSomeOrdinaryStatesAreNotSaved(t *testing.T) {
 	enginetest.RunC(t, "testdata/known.c", "stranger")
 }
 
-func TestKnownAChildThatSharesPagesForgetsItsExec(t *testing.T) {
-	enginetest.RunC(t, "testdata/executed.c", "subreaper")
-}
-
 // The shortest of three pauses counts, so that a busy host alone does not show it.
 func TestKnownACrowdIsPausedForLong(t *testing.T) {
 	for name, command := range map[string][]string{

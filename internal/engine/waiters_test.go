@@ -39,7 +39,7 @@ func TestOnlyASignalGivesASleepItsRemainder(t *testing.T) {
 }
 
 func TestAChildWithAnOrphanedForkRemembersItsExec(t *testing.T) {
-	runStories(t, "testdata/executed.c", "orphan", "daemon")
+	runStories(t, "testdata/executed.c", "orphan", "daemon", "subreaper", "sibling")
 }
 
 func TestAConfinedChildRemembersItsExec(t *testing.T) {

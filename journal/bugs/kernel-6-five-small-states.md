@@ -40,7 +40,7 @@ Another tester moved 432 pairs of sockets, over both options, three kinds of add
 
 The last had been taken for impossible, as only an exec clears `PF_FORKNOEXEC`. But a restore can exec: a new process is a copy of init until its memory is replaced, so right after its fork it executes init's few hundred bytes again. That is done only where a parent in the same session could tell.
 
-An exec drops the pages that the process was to inherit, so one that inherits any stays a fork. The planner gives a process that has executed an inheritance only if it shares pages with something outside its own subtree, such as an orphaned fork of its own. There `setpgid` still succeeds after a restore; the alternative is a second copy of those pages, which can break the memory limit (`TestKnownAChildThatSharesPagesForgetsItsExec`).
+An exec drops the pages that the process was to inherit, so one that inherits any stays a fork. The planner gives a process that has executed an inheritance only if it shares pages with something outside its own subtree, such as an orphaned fork of its own. There `setpgid` still succeeds after a restore; the alternative is a second copy of those pages, which can break the memory limit.
 
 `Process.Exec` had kept its descriptor on the old address space, and the old vDSO's address. Nothing had made a call after an exec before.
 
@@ -69,6 +69,7 @@ It now also tries one order in which each outsider that shares a page with such 
 A process with several user or group ids at that moment still goes without, as an exec makes them one. It costs about 50 more calls in a few batches for each such process, which was not timed. `TestAConfinedChildRemembersItsExec` has a user namespace and Landlock.
 The first attempt failed every such restore: the injection knew only `execve` as a call after which no buffer can be read back.
 
-**Open** (`TestKnownAChildThatSharesPagesForgetsItsExec`): a fork that the child's own parent has adopted, in the same session. The planner makes it like any other child. It could be orphaned again, but that changes the order in which `wait` finds the parent's children, which more programs can see. That was not built.
+**A fork that the child's own parent has adopted,** in the same session, was made like any other child. A third model let the planner fork it from the child too, as a second try (`Order.Refork`). That changes the order in which `wait` finds the parent's children, which had seemed the greater harm. But a restore already changes it to keep pages shared, and POSIX leaves it open.
+Where no orphan could get that place, as under a second thread, the child uses `CLONE_PARENT`. A foster must not wait for a foster itself, or two could wait for each other. The stories `subreaper` and `sibling` failed before. An order that would waste more memory is still not taken; I built no program for which that happens.
 
 **`SIGIO` for a line with an unusual end.** The quiet copy refused every such line, since its refill takes a byte more. That matters only if the input is nearly full, so it now counts. `TestKinds/signalled` has such a line; a program like it got the signal before. With 3,600 bytes of such lines the cut is refused by name, as the manual says. By reading, so is full input with suspended output.

@@ -164,7 +164,9 @@ func (tree *Tree) fork(from *tracee.Process, saved *Process, domain landlock.Dom
 		return err
 	}
 	flags := saved.Shares
-	if saved.ExitSignal <= lastSignal { // Some kernels' clone takes one beyond, and never sends it.
+	if from.NSPid != saved.Parent && tree.saved[from.NSPid] != nil {
+		flags |= unix.CLONE_PARENT
+	} else if saved.ExitSignal <= lastSignal { // Some kernels' clone takes one beyond, and never sends it.
 		flags |= uint64(saved.ExitSignal)
 	}
 	first, err := tree.forkInto(forker, flags, saved.Pid, tree.birthGroup)

@@ -25,6 +25,8 @@ type Order struct {
 	Foster pidns.ActorPID
 	// Fosters takes its place for some pids.
 	Fosters map[pidns.ActorPID]pidns.ActorPID
+	// Refork has those also fork processes that their own parents could, which changes the order of siblings.
+	Refork bool
 }
 
 // Arrange has Build keep to an order, and returns the forks that it will then make.

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -39,6 +41,7 @@ type planner struct {
 	taken    map[pidns.ActorPID]bool
 	turns    map[pidns.ActorPID]int      // By which siblings are sorted.
 	fosters  map[pidns.ActorPID]*Process // By the pid of an orphan. They may be nil.
+	refork   bool
 
 	home    map[pidns.ActorPID]pidns.ActorPID // For a session without its leader, the parent of a stand-in.
 	birth   map[pidns.ActorPID]pidns.ActorPID // The session that a process must be born in, if it matters.
@@ -61,7 +64,7 @@ func plan(saved []*Process, nested *nest.State, order Order) ([]step, error) {
 	l := &planner{
 		procs: map[pidns.ActorPID]*Process{initPid: init}, order: saved, children: map[pidns.ActorPID][]*Process{}, taken: map[pidns.ActorPID]bool{initPid: true},
 		home: map[pidns.ActorPID]pidns.ActorPID{}, birth: map[pidns.ActorPID]pidns.ActorPID{}, adopted: map[pidns.ActorPID]bool{}, exists: map[pidns.ActorPID]bool{}, turns: map[pidns.ActorPID]int{},
-		nested: nested, forked: map[pidns.ActorPID]bool{initPid: true}, founded: map[pidns.ActorPID]bool{},
+		refork: order.Refork, nested: nested, forked: map[pidns.ActorPID]bool{initPid: true}, founded: map[pidns.ActorPID]bool{},
 	}
 	for i, pid := range order.Turns {
 		l.turns[pid] = i
@@ -79,6 +82,9 @@ func plan(saved []*Process, nested *nest.State, order Order) ([]step, error) {
 	l.findInherited()
 	if err := l.findBirths(); err != nil {
 		return nil, err
+	}
+	if order.Refork {
+		l.findReforks(order)
 	}
 	l.orphans = l.inTurn(slices.DeleteFunc(slices.Clone(saved), func(p *Process) bool { return !l.adopted[p.Pid] }))
 	l.grow(init)
@@ -191,6 +197,33 @@ func (l *planner) findBirths() error {
 	return nil
 }
 
+// findReforks has a foster fork each process that its parent would otherwise, as the foster's own descendant once did.
+func (l *planner) findReforks(order Order) {
+	for _, p := range l.order {
+		f, parent := l.fosters[p.Pid], l.procs[p.Parent]
+		if order.Fosters[p.Pid] == 0 || f == nil || f == parent || !l.covers(p.Parent, f.Pid) || p.Shares != 0 ||
+			f.Session != cmp.Or(l.birth[p.Pid], f.Session) || !p.couldBeOrphan() && !p.couldBeCloneOf(f) {
+			continue
+		}
+		above := f
+		for above != parent && order.Fosters[above.Pid] == 0 {
+			above = l.procs[above.Parent]
+		}
+		if above == parent { // So the foster waits for nobody.
+			l.adopted[p.Pid], l.birth[p.Pid] = true, f.Session
+		}
+	}
+}
+
+func (p *Process) couldBeOrphan() bool {
+	return p.ParentThread == p.Parent && p.ExitSignal == int(unix.SIGCHLD)
+}
+
+// couldBeCloneOf reports whether CLONE_PARENT in q would give p its place.
+func (p *Process) couldBeCloneOf(q *Process) bool {
+	return q != nil && p.ParentThread == q.ParentThread && p.ExitSignal == q.ExitSignal
+}
+
 // grow has p, which exists now, take its session and fork its descendants.
 func (l *planner) grow(p *Process) {
 	var later []*Process
@@ -262,6 +295,11 @@ func (l *planner) freePid() pidns.ActorPID {
 
 // adopt forks p from a member of its session and orphans it, so that it falls to its parent.
 func (l *planner) adopt(p *Process, member pidns.ActorPID) {
+	if l.refork && !p.couldBeOrphan() && p.couldBeCloneOf(l.procs[member]) && !l.crosses(p) && !l.crosses(l.procs[member]) {
+		l.fork(member, p)
+		l.grow(p)
+		return
+	}
 	l.foundBirthGroup(member, p)
 	helper := l.freePid()
 	l.add(opForkHelper, member, helper)

@@ -3,7 +3,9 @@ static char bytes[1 << 20];
 
 static void child(char *story) {
 	memset(bytes, 1, sizeof bytes);
-	if (strcmp(story, "confined") && !fork()) { // It leaves a fork that shares its pages, and is no longer its descendant.
+	if (!strcmp(story, "sibling")) {
+		while (!syscall(SYS_clone, CLONE_PARENT, 0, 0, 0, 0)) pause();
+	} else if (strcmp(story, "confined") && !fork()) { // It leaves a fork that shares its pages, and is no longer its descendant.
 		if (!strcmp(story, "daemon")) setsid();
 		if (fork()) _exit(0);
 		for (;;) pause();
@@ -13,8 +15,22 @@ static void child(char *story) {
 	for (;;) pause();
 }
 
-int main(int argc, char **argv) {
+static void *parent(void *story) {
 	int ends[2];
+	CHECK(!pipe(ends));
+	pid_t pid = fork();
+	if (!pid) dup2(ends[1], 1), execl("/proc/self/exe", "executed", story, "child", NULL);
+	CHECK(read(ends[0], bytes, 1) == 1);
+	for (int i = 0; i < 3; i++) {
+		if (i) checkpoint();
+		CHECK(setpgid(pid, pid) == -1 && errno == EACCES);
+	}
+	// The fork is this thread's child too in two of the stories.
+	CHECK(!kill(pid, SIGKILL) && waitpid(pid, 0, __WNOTHREAD) == pid && !waitpid(-1, 0, WNOHANG | __WNOTHREAD) == (*(char *)story == 's'));
+	return 0;
+}
+
+int main(int argc, char **argv) {
 	if (argc > 2) child(argv[1]);
 	if (!strcmp(argv[1], "confined")) { // The parent is the first process of a sandbox.
 		int status;
@@ -28,12 +44,7 @@ int main(int argc, char **argv) {
 		CHECK(!syscall(SYS_landlock_restrict_self, set, 0) && !close(set) && !close(root));
 	}
 	if (!strcmp(argv[1], "subreaper")) CHECK(!prctl(PR_SET_CHILD_SUBREAPER, 1));
-	CHECK(!pipe(ends));
-	pid_t pid = fork();
-	if (!pid) dup2(ends[1], 1), execl("/proc/self/exe", "executed", argv[1], "child", NULL);
-	CHECK(read(ends[0], bytes, 1) == 1);
-	for (int i = 0; i < 3; i++) {
-		if (i) checkpoint();
-		CHECK(setpgid(pid, pid) == -1 && errno == EACCES);
-	}
+	if (strcmp(argv[1], "sibling")) return parent(argv[1]) != 0;
+	pthread_t thread;
+	CHECK(!pthread_create(&thread, 0, parent, argv[1]) && !pthread_join(thread, 0));
 }

@@ -20,6 +20,8 @@ type Order struct {
 	Foster pidns.ActorPID
 	// Fosters takes its place for some pids.
 	Fosters map[pidns.ActorPID]pidns.ActorPID
+	// Refork has those also fork processes that their own parents could, which changes the order of siblings.
+	Refork bool
 }
 
 // A Lineage says by which forks a tree can be built.
@@ -106,9 +108,11 @@ func (a *arranger) keepFresh(patterns []*pattern) {
 	order.Fosters = map[pidns.ActorPID]pidns.ActorPID{}
 	maps.Copy(order.Fosters, a.best.order.Fosters)
 	maps.Copy(order.Fosters, fosters)
-	if it, err := a.judge(order); err == nil && it.waste <= a.best.waste {
-		if _, left := a.strays(it.tree, fresh, patterns); left < heirs {
-			a.best = it
+	for _, order.Refork = range []bool{false, true} {
+		if it, err := a.judge(order); err == nil && it.waste <= a.best.waste {
+			if _, left := a.strays(it.tree, fresh, patterns); left < heirs {
+				a.best, heirs = it, left
+			}
 		}
 	}
 }
