@@ -3,15 +3,8 @@
 package memory_test
 
 import (
-	"errors"
-	"fmt"
-	"maps"
-	"os"
-	"slices"
 	"testing"
-	"time"
 
-	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/memory"
 )
@@ -42,24 +35,4 @@ func TestKnownAPauseHashesAllSharedMemory(t *testing.T) {
 			}
 		})
 	}
-}
-
-// Nobody can write to a file that a process runs, and the program may end before its twin.
-func TestKnownATwinKeepsItsProgramBusy(t *testing.T) {
-	a, out := start(t, memory.Twin, enginetest.CompileC(t, "testdata/stories.c"), "incremental")
-	out.Expect("<<cut>>")
-	program, err := os.Stat(fmt.Sprintf("/proc/%d/exe", slices.Collect(maps.Values(processes(a)))[0]))
-	check(t, err)
-	_, err = a.TryCut(engine.CutOptions{Hold: true, Stopped: func(time.Duration) error {
-		pid, err := awaitTwin(a)
-		if err != nil {
-			return err
-		}
-		own, err := os.Stat(fmt.Sprintf("/proc/%d/exe", pid))
-		if err == nil && os.SameFile(own, program) {
-			return errors.New("the twin runs the program's file")
-		}
-		return err
-	}}, true)
-	check(t, err)
 }

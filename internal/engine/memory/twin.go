@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -80,16 +81,37 @@ func (c *Pending) makeTwin(tw *twin, pt *part, p *tracee.Process) error {
 	blank := pt.state.Layout
 	blank.ArgEnd, blank.EnvEnd, blank.Auxv = blank.ArgStart, blank.EnvStart, nil
 	calls := []inject.Call{blank.call(-1), inject.NewCall(unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)}
-	// A mapping would keep its file's locks after the actor has let go of them.
-	for _, r := range spansOf(pt.vmas, func(v *vma) bool { return v.Kind == SharedFile || v.Kind == Segment || v.locks != 0 }) {
+	// A mapping would keep its file's locks after the actor has let go of them, and its program from being replaced.
+	for _, r := range spansOf(pt.vmas, func(v *vma) bool {
+		return v.Kind == SharedFile || v.Kind == PrivateFile || v.Kind == Segment || v.locks != 0
+	}) {
 		calls = append(calls, inject.NewCall(unix.SYS_MUNMAP, r.Start, r.Len()))
 	}
 	if err := tw.proc.Run(calls...); err != nil {
 		return err
 	}
+	if err := tw.leaveProgram(blank); err != nil {
+		slog.Debug("a twin keeps its program busy", "pid", p.NSPid, "error", err)
+	}
 	lacking, err := notInherited(tw.proc, pt.vmas, pt.own)
 	tw.lacking = lacking.Union(beyondTwins(pt.vmas))
 	return err
+}
+
+// noProgram is an empty file that may be executed.
+var noProgram = sync.OnceValues(func() (int, error) { return unix.MemfdCreate("stet-twin", unix.MFD_CLOEXEC|unix.MFD_EXEC) })
+
+// leaveProgram gives the twin another executable, as nobody could write to its own. That takes a capability, for which it makes a user namespace.
+func (tw *twin) leaveProgram(layout Layout) error {
+	empty, err := noProgram()
+	if err != nil {
+		return err
+	}
+	given, err := tw.proc.GiveFDs([]int{empty})
+	if err != nil {
+		return err
+	}
+	return tw.proc.Run(inject.NewCall(unix.SYS_UNSHARE, unix.CLONE_NEWUSER), layout.call(given[0]), inject.NewCall(unix.SYS_CLOSE, given[0]))
 }
 
 func hostMemory() (available int64, err error) {

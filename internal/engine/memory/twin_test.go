@@ -3,7 +3,9 @@ package memory_test
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -143,4 +145,26 @@ func TestDirectIOKeepsNothingFromBeingCopiedAhead(t *testing.T) {
 		a.Attach()
 	}
 	t.Error("each first cut copied the memory in its pause")
+}
+
+// Nobody can write to a file that a process runs, and the program may end before its twin.
+func TestATwinDoesNotKeepItsProgramBusy(t *testing.T) {
+	t.Parallel()
+	a, out := start(t, memory.Twin, enginetest.CompileC(t, "testdata/stories.c"), "incremental")
+	out.Expect("<<cut>>")
+	program, err := os.Stat(fmt.Sprintf("/proc/%d/exe", slices.Collect(maps.Values(processes(a)))[0]))
+	check(t, err)
+	_, err = a.TryCut(engine.CutOptions{Hold: true, Stopped: func(time.Duration) error {
+		pid, err := awaitTwin(a)
+		if err != nil {
+			return err
+		}
+		for deadline := time.Now().Add(enginetest.Timeout / 2); time.Now().Before(deadline); time.Sleep(time.Millisecond) { // The pause waits for this.
+			if own, err := os.Stat(fmt.Sprintf("/proc/%d/exe", pid)); err != nil || !os.SameFile(own, program) {
+				return err
+			}
+		}
+		return errors.New("the twin runs the program's file")
+	}}, true)
+	check(t, err)
 }
