@@ -60,6 +60,8 @@ func TestReapingAChildCountsItsTimeBeforeARestore(t *testing.T) {
 	needKernel(t)
 	for name, flags := range map[string][]string{
 		"dynamic": nil, "static": {"-static"}, "musl's form": {"-static", "-DMUSL"}, "later glibc's form": {"-static", "-DLATER_GLIBC"},
+		"by syscall": {"-DBY_SYSCALL"}, "stripped": {"-static", "-s", "-DSTRIPPED"}, "stripped by syscall": {"-static", "-s", "-DSTRIPPED", "-DBY_SYSCALL"},
+		"stripped later glibc": {"-static", "-s", "-DSTRIPPED", "-DLATER_GLIBC"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

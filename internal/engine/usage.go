@@ -36,7 +36,7 @@ func carryUsage(ctx context.Context, s *state, procs map[pidns.ActorPID]*tracee.
 		if past == nil || p.Threads[0].Status.Depth > 0 || slices.ContainsFunc(saved[p.NSPid].Threads, func(t *task.Thread) bool { return t.Debug != nil || len(t.Filters) > 0 }) {
 			continue
 		}
-		lib, ok := code.clockReader(p, &space)
+		lib, ok := code.clockReader(p, &space, len(unreaped[p.NSPid]) > 0)
 		if !ok {
 			lib = cputime.Library{}
 		}
@@ -167,7 +167,7 @@ func (c codeFiles) goCalls(p *tracee.Process, space *memory.AddressSpace) uint64
 }
 
 // clockReader returns the C library through which a process may read its clocks.
-func (c codeFiles) clockReader(p *tracee.Process, space *memory.AddressSpace) (lib cputime.Library, ok bool) {
+func (c codeFiles) clockReader(p *tracee.Process, space *memory.AddressSpace, hasChildren bool) (lib cputime.Library, ok bool) {
 	var texts []memory.Mapping
 	for _, m := range space.Mappings {
 		if m.Kind == memory.PrivateFile && m.Prot&unix.PROT_EXEC != 0 {
@@ -186,6 +186,9 @@ func (c codeFiles) clockReader(p *tracee.Process, space *memory.AddressSpace) (l
 			object = cputime.ReadStatic(path)
 		} else if !read {
 			object = cputime.ReadObject(path, isLibrary)
+		}
+		if object.Stripped && hasChildren {
+			object = cputime.ReadStripped(mappedFile(p, m))
 		}
 		c.objects[m.File], wanted = object, wanted || object.Reads
 		if isLibrary {

@@ -52,7 +52,14 @@ The same programs also went from 235eed42 to these workers. None failed. What a 
 **Cost.** Reading the children's time makes one system call for each restored child that is still there. A child whose pid is given out again before anyone reads the sum is counted when that process has gone too.
 Unwinding stops at the routine, so cancelling a thread there runs no C++ destructors. Handlers of `pthread_cleanup_push` ran.
 
-**Open:** the result of a wait that begins after the restore by the program's own instruction, or in a stripped static program. No function is known to replace. `TestKnownAnotherWaitForgetsAChildsTime` shows it. The library's `syscall` function could be served, at a jump for every futex of Rust's. That was not tried.
+## `syscall`, and stripped programs
+
+By a third model. The `syscall` function of glibc has a move of five bytes just before its instruction, and from memory so has musl's. In a process with children that becomes a call, which returns at once for any other number.
+A stripped static program with children has the last 4 MiB of its code searched for that move, and for the forms of `wait4`; its C library is linked last. Its sums still start afresh.
+Four more cases of the test cover these. One is the former known test.
+
+**Open:** a wait that begins after the restore by an instruction of the program's own. `TestKnownAnotherWaitForgetsAChildsTime` now makes one, with its number in a variable. Only the kernel sees every such call.
+A seccomp listener could stop the thread and move it into the routine. But the filter is the whole actor's, so each `wait4` for a usage, which Go always asks for, would wait for the worker and [could fail with `EINTR`](a-signal-fails-a-netlink-socket.md). That is worse than the fault.
 
 ## What these fixes add to a pause and a restore
 

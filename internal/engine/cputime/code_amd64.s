@@ -568,6 +568,29 @@ other:
 	XORL R11, R11
 	END(JMP ·wait(SB))
 
+// It is called in place of the last move of the C library's syscall function, and takes the waits that ask for a child's usage.
+TEXT ·beforeSyscall(SB), NOSPLIT|NOFRAME, $0-0
+	MOVQ SP, CX
+	MOVQ 16(CX), R9
+	MOVQ R10, CX
+	CMPL AX, $SYS_wait4
+	JEQ  asks
+	MOVQ R8, CX
+	CMPL AX, $SYS_waitid
+	JNE  other
+
+asks:
+	TESTQ CX, CX
+	JNZ  2(PC)
+
+other:
+	RET
+	MOVQ (SP), CX
+	ADDQ $8, SP
+	ADDQ $2, CX
+	XORL R11, R11
+	END(JMP ·wait(SB))
+
 #define NOTE(routine, index) LEAQ routine(SB), AX; MOVQ AX, (index*8)(DI)
 
 TEXT ·addresses(SB), NOSPLIT, $0-8
@@ -587,5 +610,6 @@ TEXT ·addresses(SB), NOSPLIT, $0-8
 	NOTE(·beforeWait4, const_beforeWait4Index)
 	NOTE(·aroundWait4, const_aroundWait4Index)
 	NOTE(·goWait, const_goWaitIndex)
+	NOTE(·beforeSyscall, const_beforeSyscallIndex)
 	NOTE(·afterWait4, const_afterWait4Index)
 	RET

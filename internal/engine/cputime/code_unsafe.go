@@ -28,6 +28,7 @@ func resumeWait()        //nolint:unused // The same.
 func beforeWait4()       //nolint:unused // The same.
 func aroundWait4()       //nolint:unused // The same.
 func goWait()            //nolint:unused // The same.
+func beforeSyscall()     //nolint:unused // The same.
 func afterWait4()        //nolint:unused // The same.
 
 // Their indices, in the order in which they lie. The last has a place of its own.
@@ -47,6 +48,7 @@ const (
 	beforeWait4Index
 	aroundWait4Index
 	goWaitIndex
+	beforeSyscallIndex
 	afterWait4Index
 	routines
 )

@@ -27,15 +27,18 @@ type Library struct {
 	errno     uint64    // Without that function, its offset from the thread pointer.
 	wait4     uint64    // It may be 0.
 	wait4Size uint64
-	spare     uint64 // Unused bytes after its code, for a jump for each function. That for wait4 lies before. It may be 0.
+	anyCall   uint64 // In a stripped program, the middle of the syscall function.
+	spare     uint64 // Unused bytes after its code, for a jump for each function. Those for wait4 and syscall lie before. It may be 0.
 	golang    uint64 // Where a Go program makes its own calls.
 }
 
 // An Object is what a file of code has to do with the clocks.
 type Object struct {
 	// Reads says that it may call the library to read them.
-	Reads   bool
-	library Library
+	Reads bool
+	// Stripped says that only [ReadStripped] can tell more.
+	Stripped bool
+	library  Library
 }
 
 // ReadObject looks at the C library, or at any other file of code. One that cannot be read has nothing to do with the clocks.
@@ -78,6 +81,9 @@ func ReadStatic(path string) (o Object) {
 	var l Library
 	symbols := f.Symbols(elf.SHT_SYMTAB, append(l.names(), "errno", "__errno_location")...)
 	l.locate(f, symbols)
+	if len(symbols) == 0 {
+		return Object{Stripped: true}
+	}
 	errno := slices.IndexFunc(symbols, func(s elffile.Symbol) bool { return s.Name == "errno" && elf.ST_TYPE(s.Info) == elf.STT_TLS })
 	for _, p := range f.Progs {
 		if p.Type == elf.PT_TLS && p.Align > 0 && errno >= 0 { // That block ends at the thread pointer.
@@ -90,7 +96,28 @@ func ReadStatic(path string) (o Object) {
 	if l.functions == [3]uint64{} && l.wait4 == 0 || l.syscall == 0 && l.errno == 0 {
 		return o
 	}
-	return Object{true, l.withSpare(f)}
+	return Object{Reads: true, library: l.withSpare(f)}
+}
+
+// ReadStripped searches the code of a static program for its waits. A restore may have to fetch that code.
+func ReadStripped(path string) (o Object) {
+	const largest = 4 << 20
+	f, err := elffile.Open(path)
+	if err != nil {
+		return o
+	}
+	defer f.Close()
+	text := f.Section(".text")
+	if text == nil || text.ReaderAt == nil {
+		return o
+	}
+	from := text.Size - min(text.Size, largest) // The C library is linked last.
+	code := make([]byte, text.Size-from)
+	n, _ := text.ReadAt(code, int64(from)) // What cannot be read has no wait.
+	if o.library.findWaits(code[:n], text.Offset+from); o.library == (Library{}) {
+		return o
+	}
+	return Object{Reads: true, library: o.library.withSpare(f)}
 }
 
 // muslErrno returns what musl's __errno_location adds to the thread pointer, or 0 for other code.
@@ -157,7 +184,7 @@ func (o Object) At(start, end, offset uint64) (l Library, ok bool) {
 	} else {
 		l.spare = 0
 	}
-	for _, at := range l.byName() {
+	for _, at := range append(slices.Collect(maps.Values(l.byName())), &l.anyCall) {
 		if *at == 0 {
 			continue
 		}

@@ -2,6 +2,7 @@ package cputime
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -86,6 +87,36 @@ var waitForms = []waitForm{
 	{"", "\xe8", "\x48\x83\xc4\x18\xc3", 5, aroundWait4Index, rax},
 }
 
+// syscallForm is how the syscall functions of glibc and musl end their moves.
+var syscallForm = waitForm{"", "\x4c\x8b\x4c\x24\x08", "\x0f\x05", 5, beforeSyscallIndex, rcx}
+
+// findWaits sets wait4 and syscall to where a stripped program's code, which begins at an offset, makes those calls.
+func (l *Library) findWaits(code []byte, offset uint64) {
+	const span = 128 // glibc's wait4 has two system calls within that.
+	if at := laterWait4(code); at >= 0 {
+		l.wait4, l.wait4Size = offset+uint64(at), laterSpan
+	} else if at := bytes.Index(code, []byte(waitForms[1].instruction+waitForms[1].after)); at >= 0 {
+		l.wait4, l.wait4Size = offset+uint64(at), uint64(min(span, len(code)-at))
+	}
+	if at := bytes.Index(code, []byte(syscallForm.instruction+syscallForm.after)); at >= 0 {
+		l.anyCall = offset + uint64(at)
+	}
+}
+
+const pushWait4, laterSpan = "\x6a\x3d", 32
+
+// laterWait4 returns where the wait4 of glibc since 2.41 pushes its number, or -1.
+func laterWait4(code []byte) int {
+	for at := 0; ; at++ {
+		i := bytes.Index(code[at:], []byte(pushWait4))
+		if at += i; i < 0 || at+laterSpan > len(code) {
+			return -1
+		} else if end := bytes.Index(code[at:at+laterSpan], []byte(waitForms[2].after)); end > detour.JumpSize && code[at+end-detour.JumpSize] == detour.Call {
+			return at
+		}
+	}
+}
+
 // divertWaits has the waits that are under way, and later ones of the library, add a child's past.
 func divertWaits(p *tracee.Process, a annex, lib Library, threads []*tracee.Thread) error {
 	const longest = 256
@@ -95,7 +126,7 @@ func divertWaits(p *tracee.Process, a annex, lib Library, threads []*tracee.Thre
 	}
 	var served []uint64
 	for _, form := range waitForms {
-		sites, err := form.divert(p, a, lib, code)
+		sites, err := form.divert(p, a, lib.wait4, max(lib.spare, jumpSize)-jumpSize, code)
 		if err != nil {
 			return err
 		}
@@ -111,15 +142,19 @@ func divertWaits(p *tracee.Process, a annex, lib Library, threads []*tracee.Thre
 			moveWait(p, a, r, served)
 		}
 	}
-	return nil
+	code = make([]byte, detour.Longest)
+	function := cmp.Or(lib.syscall, lib.anyCall)
+	n, _ := p.ReadAt(code, int64(function)) // It may have none.
+	_, err := syscallForm.divert(p, a, function, max(lib.spare, 2*jumpSize)-2*jumpSize, code[:max(n, 0)])
+	return err
 }
 
-// divert changes each instruction of that form in wait4's code, and returns their addresses.
-func (f waitForm) divert(p *tracee.Process, a annex, lib Library, code []byte) (sites []uint64, _ error) {
+// divert changes each instruction of that form in a function's code, and returns their addresses. spare is as for [branch].
+func (f waitForm) divert(p *tracee.Process, a annex, function, spare uint64, code []byte) (sites []uint64, _ error) {
 	_, starts := machineCode()
 	padding := bytes.Repeat([]byte{nop}, f.size-detour.JumpSize)
 	for at := range max(len(code)-f.size, 0) {
-		site, replaced := lib.wait4+uint64(at), code[at:at+f.size]
+		site, replaced := function+uint64(at), code[at:at+f.size]
 		if !bytes.HasSuffix(code[:at], []byte(f.before)) || !bytes.HasPrefix(code[at+f.size:], []byte(f.after)) {
 			continue
 		}
@@ -128,7 +163,7 @@ func (f waitForm) divert(p *tracee.Process, a annex, lib Library, code []byte) (
 			continue
 		}
 		if !diverted && f.routine == aroundWait4Index {
-			if !bytes.Contains(code[:at], []byte{0x6a, unix.SYS_WAIT4}) { // PUSH
+			if !bytes.Contains(code[:at], []byte(pushWait4)) {
 				continue
 			}
 			if _, err := p.WriteAt(amd64.Words(detour.Target(replaced, site)), int64(a.at(cancellableAt))); err != nil {
@@ -136,7 +171,7 @@ func (f waitForm) divert(p *tracee.Process, a annex, lib Library, code []byte) (
 			}
 		}
 		jump := longJump(f.register, a.at(starts[f.routine]))
-		if err := branch(p, detour.Call, site, replaced, max(lib.spare, jumpSize)-jumpSize, jump, padding...); err != nil {
+		if err := branch(p, detour.Call, site, replaced, spare, jump, padding...); err != nil {
 			return nil, err
 		}
 		sites = append(sites, site)

@@ -1,8 +1,17 @@
 // wait4, and then getrusage, times and /proc, count what a child and its descendants had used before each restore, and count it once.
 #include <sys/times.h>
 
-#ifdef OWN_CALL
+#ifdef BY_SYSCALL
 #define wait4(...) syscall(SYS_wait4, __VA_ARGS__)
+#elif defined OWN_CALL
+static long own_wait4(long pid, int *status, long options, struct rusage *usage) {
+	static volatile long number = SYS_wait4;
+	long result = number;
+	register struct rusage *fourth __asm__("r10") = usage;
+	__asm__ volatile("syscall" : "+a"(result) : "D"(pid), "S"(status), "d"(options), "r"(fourth) : "rcx", "r11", "memory");
+	return result;
+}
+#define wait4 own_wait4
 #endif
 
 // These are the forms of other C libraries' wait4, for a static program. They return an error as the kernel does.
@@ -24,10 +33,12 @@ static void expect(long long got, int burns) {
 }
 
 static void expect_children(int burns) {
+#ifndef STRIPPED // Nothing finds these functions there.
 	struct rusage r;
 	struct tms t;
 	CHECK(getrusage(RUSAGE_CHILDREN, &r) == 0 && times(&t) != -1);
 	expect(sum(&r), burns), expect((t.tms_cutime + t.tms_cstime) * 10000, burns);
+#endif
 	FILE *stat = fopen("/proc/self/stat", "r");
 	long user, system;
 	CHECK(fscanf(stat, "%*d %*s %*s %*d %*d %*d %*d %*d %*u %*u %*u %*u %*u %*u %*u %ld %ld", &user, &system) == 2 && fclose(stat) == 0);
