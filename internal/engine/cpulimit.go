@@ -113,7 +113,7 @@ func (w *processorWatch) enforce() (left time.Duration, watched bool) {
 		return 0, false
 	}
 	own := time.Duration(clock.Nano())
-	if stat, err := hostproc.ReadStat(w.HostPid); err != nil || stat.Start != w.HostStart || !w.stands(soft, hard, own) {
+	if !w.lives() || !w.stands(soft, hard, own) {
 		return 0, false
 	}
 	if soft > w.Soft { // The kernel gives the warnings now.
@@ -121,14 +121,19 @@ func (w *processorWatch) enforce() (left time.Duration, watched bool) {
 	}
 	used := w.Past + own
 	if used >= hard {
-		_ = unix.Kill(int(w.HostPid), unix.SIGKILL) // It may have ended.
+		_ = w.HostPid.Signal(unix.SIGKILL, w.lives) // It may have ended.
 		return 0, false
 	}
 	if used >= w.warnAt {
-		_ = unix.Kill(int(w.HostPid), unix.SIGXCPU)
+		_ = w.HostPid.Signal(unix.SIGXCPU, w.lives)
 		w.warnAt = used.Truncate(time.Second) + time.Second
 	}
 	return min(w.warnAt, hard) - used, true
+}
+
+func (w *processorWatch) lives() bool {
+	stat, err := hostproc.ReadStat(w.HostPid)
+	return err == nil && stat.Start == w.HostStart
 }
 
 // readProcessorLimit reads /proc, because prlimit needs a capability that a worker may lack.

@@ -100,7 +100,10 @@ func checkWhole(sb *sandbox.Sandbox) error {
 	pids, err := sb.Cgroup().Procs()
 	for _, pid := range pids {
 		if pid != sb.Pid() {
-			_ = unix.Kill(int(pid), unix.SIGKILL) // It may have ended.
+			_ = pid.Signal(unix.SIGKILL, func() bool { // It may have ended.
+				now, _ := sb.Cgroup().Procs()
+				return slices.Contains(now, pid)
+			})
 		}
 	}
 	return errors.Join(errors.New("its memory was still being loaded"), err)

@@ -26,3 +26,16 @@ func Parse[PID HostPID | ActorPID](text string) (PID, error) {
 	n, err := strconv.Atoi(text)
 	return PID(n), err
 }
+
+// Signal sends sig to the process that has the id, if meant says that it is the right one. A process that gets the id meanwhile is spared.
+func (pid HostPID) Signal(sig os.Signal, meant func() bool) error {
+	process, err := os.FindProcess(int(pid)) // It holds a pidfd.
+	if err != nil {
+		return err
+	}
+	defer process.Release() //nolint:errcheck // It only closes that.
+	if !meant() {
+		return os.ErrProcessDone
+	}
+	return process.Signal(sig)
+}

@@ -152,8 +152,9 @@ func (p *Process) Kill() error {
 	defer p.close()
 	t := p.Threads[0]
 	err := t.do(func() error {
-		if err := unix.Kill(int(p.Tgid), unix.SIGKILL); err != nil {
-			return hostproc.Gone(err)
+		// One whose tracer has died may have been reaped long since.
+		if err := p.Tgid.Signal(unix.SIGKILL, func() bool { _, err := t.poll(); return err == nil && t.state != ended }); err != nil && !errors.Is(err, os.ErrProcessDone) {
+			return err
 		}
 		for b := ptrace.NewBackoff(); t.state != ended; b.Wait() {
 			if _, err := t.poll(); err != nil {

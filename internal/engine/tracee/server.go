@@ -60,7 +60,7 @@ func serveServer(conn *os.File) {
 type servedGroup struct {
 	stopper
 	described sync.Once
-	staked    atomic.Int64 // See [ptrace.OpStake].
+	staked    atomic.Bool // See [ptrace.OpStake].
 	// These count the tracers that have yet to finish each step after the worker's death.
 	parked, mended sync.WaitGroup
 }
@@ -78,16 +78,32 @@ type serverTracer struct {
 	served   map[pidns.HostPID]*servedThread
 	servedMu sync.Mutex             // Is held to change served, and by other goroutines to read it.
 	clones   map[pidns.HostPID]bool // The other threads that it holds.
-	root     pidns.HostPID
+	root     *os.Process            // It may have ended, and its id be another's.
 	pledges  int
 }
 
 // enforcePledges kills the tree if an errand has died. While one lives, the worker sends no request, and the connection does not end.
 func (g *serverTracer) enforcePledges() {
-	if g.pledges != 0 && g.root != 0 {
-		_ = unix.Kill(int(g.root), unix.SIGKILL) // It may have ended.
+	if g.pledges != 0 {
+		g.killTree()
 	}
 	g.pledges = 0
+}
+
+func (g *serverTracer) killTree() {
+	if g.root != nil {
+		_ = g.root.Kill() // It may have ended.
+	}
+}
+
+// setRoot takes 0 for none.
+func (g *serverTracer) setRoot(pid pidns.HostPID) {
+	if g.root != nil {
+		_ = g.root.Release() // It only closes a pidfd.
+	}
+	if g.root = nil; pid != 0 {
+		g.root, _ = os.FindProcess(int(pid)) // It cannot fail on Linux.
+	}
 }
 
 // serve is one tracer. Its thread ends with it, which frees all that it holds.
@@ -100,6 +116,7 @@ func (e *servedGroup) serve(conn int) {
 	g.runner.Store(int64(g.holder)) // All that it does is one job.
 	serverTracers.Store(g, nil)
 	defer serverTracers.Delete(g)
+	defer g.setRoot(0)
 	hurry(g.holder)
 	for list := client.Next(); list != nil; list = client.Next() {
 		if list[0].Op == ptrace.OpPledge {
@@ -115,26 +132,27 @@ func (e *servedGroup) serve(conn int) {
 		case ptrace.OpBegin:
 			r := &list[0]
 			e.described.Do(func() { e.options = Options{ClockOffset: time.Duration(r.Addr), Filters: int(r.Data)} })
-			r.Result, g.root = int(g.holder), r.Tid
+			r.Result = int(g.holder)
+			g.setRoot(r.Tid)
 		case ptrace.OpRest:
 			if !ptrace.HoldsAny() {
 				list[0].Result, e.described = 1, sync.Once{}
-				e.staked.Store(0)
+				e.staked.Store(false)
 				g.servedMu.Lock()
 				clear(g.served)
 				g.servedMu.Unlock()
 				clear(g.clones)
 			}
 		case ptrace.OpStake:
-			e.staked.Store(int64(list[0].Tid))
+			e.staked.Store(list[0].Tid != 0)
 		default:
 			ptrace.RunOperations(list, g.make)
 		}
 		client.Reply()
 	}
 	g.enforcePledges()
-	if root := e.staked.Load(); root != 0 {
-		_ = unix.Kill(int(root), unix.SIGKILL) // It may have ended.
+	if e.staked.Load() {
+		g.killTree()
 	}
 	// No thread goes on before all are parked, or it could rewrite code that runs with no filter.
 	g.park()
