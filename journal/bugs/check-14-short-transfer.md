@@ -56,3 +56,6 @@ A program with six long writes, readers that keep them moving, and a leader in `
 **This does not explain the third case.** The `holding` actor gets no such signal. Without one, about 3,000 cuts on a machine at a load of 30 to 70 shortened nothing, so the watchdog's old reading remains the only cause that fits. It is likely, and still not proved.
 
 The last row is a known issue: `TestKnownAnIgnoredSignalFromTheHostFailsAWaitBesideAParent`. A second tester, a model, reproduced it. A stream of signals took 42 s once and failed to in over a minute twice, so the test sends one after each request. It found no order of stops that serves both kinds of signal.
+
+A third model reasoned about two more ways, and built neither. To wait until all children have stopped, and then stop the parents before the leader, leaves a child that is forked and ends in between; that is commoner than a signal from the host.
+`PTRACE_ATTACH` attaches and interrupts in one call, so it has next to no such moment. But its `SIGSTOP` discards a pending `SIGCONT`, and the thread would have to be parked and seized again for all that follows.

@@ -126,3 +126,14 @@ A mistake in any of these kills an innocent actor, so it was not worth a hurried
 
 What is left to try removes the need for an addition, and so can kill nobody. The engine now reads page tables (`kernel/accessed.go`), where a clean entry for a page that would not go to swap marks a freed one even in a fork. A cut could leave those out.
 That alone does not close the hole, since joined mappings beside 30,000 others bring an addition too. A mistake there loses data, so it needs more than the time that was left.
+
+**A fourth look,** by another model. Nothing was built, for these reasons.
+
+| Way | Finding, by reading |
+|---|---|
+| Leave freed pages out of the cut | The kernel's rule is for each entry: clean, and the page neither dirty nor backed by swap. So each process can be judged alone. But the entries must be read in the pause, at about 250 ms a GiB by the engine's own estimate, or ahead and checked again. It would pass the known test and stop no attacker, who joins mappings instead |
+| Make `MADV_FREE` unavailable | Allocators fall back, and the same objection holds |
+| Cap the addition at a sixteenth, and restore in parts beyond that | It bounds the hole. But nothing bounds what the search for an order misses, and such an innocent actor would be killed or go unsaved |
+| **Keep the extra copies shared with a stopped holder process** | Then the kernel charges each write as it did before, and a dropped page frees nothing, so the addition cannot be spent between cuts. The actor pays for one copy until no process has any, which the holder's pagemap shows exactly. That answers the third look's objections |
+
+The last is the next to try, together with the first. The holder must outlive a worker, be hidden from cuts, and be emptied before the kernel kills for memory, since the last writer of a page is charged for one more than it was.

@@ -40,4 +40,10 @@ The one exact way is to serve the description through FUSE, as `/proc/PID/stat` 
 
 **Tests.** `TestAFileIsItsInode/half_read_texts` and `lines_by_seeks`.
 
-`TestKnownTheRestOfStatusShowsAStop` shows the second open case. No further fix was tried.
+## The rest of `status`
+
+The text is made by the first read, so the thread that it describes now makes that read, and shows as running. It has its own signal mask from the call's entry to its exit, where no signal is delivered. With a full descriptor table the worker reads as before.
+A read into no memory, as the cut uses, did not work: it leaves the position at 0, where the next read makes the text anew. `TestAFileIsItsInode/own_status` is the former known test, and also checks the mask.
+
+**The split word stays open.** Two more ways were reasoned about. A memfd with the old rest, which the next cut exchanges for the real file, is stale for a rewind until then, and that exchange would have to reach epoll sets and descriptors in flight.
+A cut could wait a moment for a reader that has moved since the last one. That would spare active readers, who are the only ones that use the rest, but costs another pause each time and closes nothing.

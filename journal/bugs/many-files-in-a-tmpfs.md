@@ -34,3 +34,9 @@ So a fork of init enters the namespace and its owner, copies it, and unmounts th
 Writing that test showed a loss that nobody had reported: a file whose first name could not be reached came back **empty**, though a second link still could be. Each name is tried now.
 
 **Tests:** `TestATmpfsWithManyFilesIsSaved`, and `covered` and `detached` of `TestMounts`, which were all refused before; `quiet`.
+
+## Two more refusals
+
+**A half-read directory of a tmpfs** was refused until its reader went on, which a walk that works at each name may not do for hours. A restore keeps the order of names, so the cut now notes the next one, as for a system directory (`listed`).
+
+**A deleted file of a system directory** is what an upgrade of a package leaves in a running sandbox. An overlay has no file handles, by which the others get back on their mount. It is now opened through a detached bind of itself with that mount's flags (`upgraded`). The next cut saves that as a copy, like any deleted root of a mount.

@@ -331,9 +331,6 @@ func (c *capture) describeFile(d *description, fd int, st *unix.Stat_t, found fi
 		}
 	}
 	if st.Mode&unix.S_IFMT == unix.S_IFDIR {
-		if err := c.checkListing(d); err != nil {
-			return err
-		}
 		d.Cursor = c.cursorOf(d, fd, link)
 	}
 	d.Kind = KindFile

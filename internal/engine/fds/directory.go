@@ -12,6 +12,7 @@ import (
 
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/mounts"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
@@ -25,7 +26,7 @@ type Cursor struct {
 // Listings returns the half-read system directories, for the sandbox to order.
 func (s *State) Listings(files *fileref.State) (list []sandbox.Listing) {
 	for _, d := range s.Descs {
-		if d.Cursor != nil && len(d.Cursor.Rest) > 0 {
+		if d.Cursor != nil && len(d.Cursor.Rest) > 0 && !mounts.Private(string(files.Files[d.File-1].Path)) {
 			l := sandbox.Listing{Path: []byte(files.Files[d.File-1].Path)}
 			for _, name := range d.Cursor.Rest {
 				l.Rest = append(l.Rest, []byte(name))
@@ -61,7 +62,9 @@ func (c *cursors) get(key cursorKey, read func() *Cursor) *Cursor {
 
 // cursorOf returns nil where the position is enough, or is all that the host shows.
 func (c *capture) cursorOf(d *description, fd int, path string) *Cursor {
-	if d.Pos == 0 || !c.sb.Devices().IsOverlay(d.inode.dev) {
+	if d.Pos != 0 && mounts.Private(path) {
+		return tmpfsCursor(d, fd)
+	} else if d.Pos == 0 || !c.sb.Devices().IsOverlay(d.inode.dev) {
 		return nil
 	}
 	var r kernel.Reader

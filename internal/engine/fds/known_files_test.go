@@ -13,7 +13,3 @@ const knownFiles = "testdata/known.c"
 func TestKnownAHalfReadFileOfProcGoesOnInAnotherText(t *testing.T) {
 	enginetest.RunC(t, knownFiles, "half_read")
 }
-
-func TestKnownTheRestOfStatusShowsAStop(t *testing.T) {
-	enginetest.RunC(t, knownFiles, "stopped_status")
-}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -65,14 +64,18 @@ func (c *capture) statSlave(t *Terminal, master int, node *unix.Stat_t) error {
 	return unix.Fstat(int(fd), node)
 }
 
-// checkListing waits for the end of a directory of a tmpfs, whose positions a restore does not keep.
-func (c *capture) checkListing(d *description) error {
-	if d.Pos == 0 || d.Pos == math.MaxInt32 {
-		return nil
-	} else if _, inTmpfs := c.files.Mounts.PathOf(d.inode.dev, d.inode.ino); !inTmpfs {
+// tmpfsCursor returns one for a half-read directory of a tmpfs. A restore keeps the order of its names, and not their positions.
+func tmpfsCursor(d *description, fd int) *Cursor {
+	const enough = 3 // The two dots, and a name.
+	var fs unix.Statfs_t
+	if unix.Fstatfs(fd, &fs) != nil || fs.Type != unix.TMPFS_MAGIC {
 		return nil
 	}
-	return fmt.Errorf("a directory of a tmpfs is half read: %w", obstacle.Busy)
+	cursor := hostCursor(fileref.SelfLink(fd), cursorKey{inode: d.inode, pos: d.Pos})
+	if cursor != nil {
+		cursor.Rest = cursor.Rest[:min(len(cursor.Rest), enough)]
+	}
+	return cursor
 }
 
 // innerProcess matches the source path of a process's entry in a proc that a program has mounted.

@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"math"
 	"regexp"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/script"
+	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 // The kernel makes the text of a file in /proc or /sys as it is read, and no call puts the old text back.
@@ -189,24 +193,27 @@ func (p *TextPlace) column(line []byte) int {
 
 // readUpTo moves fd to the place that offset finds in its text. It reads, since a seek would not show what it has passed.
 // The text of a process that has gone is empty.
-func readUpTo(fd int, offset func(text []byte) int) {
+func readUpTo(fd int, begin func() []byte, offset func(text []byte) int) {
 	const tries = 4 // Each makes the text anew, and its counters may have grown by a digit.
 	for range tries {
-		text := readAnew(fd, -1)
+		text := readAnew(fd, -1, begin)
 		at := offset(text)
 		if at == len(text) {
 			return
 		}
-		again := readAnew(fd, at)
+		again := readAnew(fd, at, begin)
 		if bytes.LastIndexByte(again, '\n') == bytes.LastIndexByte(text[:at], '\n') {
 			return
 		}
 	}
 }
 
-// readAnew returns the first size bytes of a text, or for -1 all of it.
-func readAnew(fd, size int) (text []byte) {
+// readAnew returns the first size bytes of a text, or for -1 all of it. begin, unless it is nil, reads the first byte, which makes the text.
+func readAnew(fd, size int, begin func() []byte) (text []byte) {
 	_, _ = unix.Seek(fd, 0, unix.SEEK_SET) // The read fails too.
+	if begin != nil && size != 0 {
+		text = begin()
+	}
 	for piece := make([]byte, 16<<10); len(text) != size; {
 		if size >= 0 {
 			piece = piece[:min(len(piece), size-len(text))]
@@ -220,6 +227,38 @@ func readAnew(fd, size int) (text []byte) {
 	return text
 }
 
+// withSubject calls f. If Descs[i] is a thread's status, it passes a function by which that thread reads the first byte,
+// so that the text shows it running.
+func (r *Restorer) withSubject(i int, f func(begin func() []byte)) {
+	if t := r.subjectOf(i); t != nil {
+		if given, err := t.Table().GiveFDs([]int{r.copies[i]}); err == nil { // Its table may be full.
+			defer script.Close(t.Table(), given) //nolint:errcheck // The release notices a thread that has gone.
+			f(func() []byte {
+				first := make([]byte, 1)
+				n, _ := t.CallUnmasked(unix.SYS_READ, given[0], first, 1) // Otherwise the worker reads it.
+				return first[:n]
+			})
+			return
+		}
+	}
+	f(nil)
+}
+
+func (r *Restorer) subjectOf(i int) *tracee.Thread {
+	if d := &r.state.Descs[i]; d.Text.Line == nil || !strings.HasSuffix(string(r.opener.File(d.File).Path), "/status") {
+		return nil
+	}
+	var k kernel.Reader
+	pid := k.Field("proc_inode", k.Container("proc_inode", "vfs_inode", k.Field("file", k.File(r.copies[i]), "f_inode")), "pid")
+	tid := pidns.HostPID(k.Number(k.Struct("pid", pid).At("numbers"), 4))
+	for _, p := range r.procs {
+		if at := slices.IndexFunc(p.Threads, func(t *tracee.Thread) bool { return t.Tid == tid }); at >= 0 {
+			return p.Threads[at]
+		}
+	}
+	return nil
+}
+
 // FindPlaces moves each half-read text to its place. It comes last in a restore, as that makes the text that is read next.
 func (r *Restorer) FindPlaces() {
 	for _, i := range r.ofKind(KindFile) {
@@ -227,10 +266,12 @@ func (r *Restorer) FindPlaces() {
 		_, entry := r.opener.File(d.File).Process()
 		switch {
 		case d.Text != nil:
-			readUpTo(r.copies[i], func(text []byte) int { return d.Text.offset(text, int(d.Pos)) })
+			r.withSubject(i, func(begin func() []byte) {
+				readUpTo(r.copies[i], begin, func(text []byte) int { return d.Text.offset(text, int(d.Pos)) })
+			})
 		case entry == "/stat" && d.Pos != 0: // The worker has served this one line. Its numbers may have grown by some digits.
 			const digits = 16
-			readUpTo(r.copies[i], func(line []byte) int {
+			readUpTo(r.copies[i], nil, func(line []byte) int {
 				if int(d.Pos)+digits >= len(line) {
 					return len(line)
 				}

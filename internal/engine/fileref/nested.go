@@ -17,7 +17,6 @@ import (
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/engine/tracee/inject"
-	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // A file on a mount that a program has made goes by its source path (see package mounts), and is opened
@@ -58,14 +57,6 @@ func (e *entry) classifyNested(st *unix.Stat_t, link Link) (done bool, _ error) 
 		return false, nil
 	}
 	return true, nil
-}
-
-// checkNestedGhost refuses a deleted file that could not be put on its mount again. That takes a file handle.
-func (e *entry) checkNestedGhost(place sandbox.Place) error {
-	if e.file.Mount != 0 && place != sandbox.OnVolume {
-		return tracee.Unsupported("a deleted file of a system directory, in a sandbox")
-	}
-	return nil
 }
 
 // mountedHandle returns a handle, which the caller closes, on a file that must be opened through a mount. Otherwise it returns -1.

@@ -304,7 +304,6 @@ func (t *Table) classify(e *entry, fd int, st *unix.Stat_t, found Link) (err err
 		err = e.holdHost(fd, st)
 	default:
 		e.file.Ghost, err = t.addGhost(e.id, fd, st, path, place, ino)
-		err = cmp.Or(err, e.checkNestedGhost(place))
 	}
 	return err
 }

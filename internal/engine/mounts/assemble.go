@@ -102,16 +102,21 @@ const cloneFlags = unix.OPEN_TREE_CLONE | unix.OPEN_TREE_CLOEXEC | unix.AT_RECUR
 func (r *Restorer) clone(m *Mount, flags Flags) (tree int, err error) {
 	tree = -1
 	err = r.withSource(m.Source, func(fd int) (err error) {
-		if tree, err = unix.OpenTree(fd, "", cloneFlags|unix.AT_EMPTY_PATH); err != nil {
-			return err
-		}
-		if err = flags.set(tree); err != nil {
-			unix.Close(tree)
-			tree = -1
-		}
+		tree, err = cloneOf(fd, flags)
 		return err
 	})
 	return tree, err
+}
+
+func cloneOf(source int, flags Flags) (int, error) {
+	tree, err := unix.OpenTree(source, "", cloneFlags|unix.AT_EMPTY_PATH)
+	if err != nil {
+		return -1, err
+	} else if err := flags.set(tree); err != nil {
+		unix.Close(tree)
+		return -1, err
+	}
+	return tree, nil
 }
 
 func spot(purpose string, id ID) string { return Bench + "/" + purpose + strconv.Itoa(int(id)) }

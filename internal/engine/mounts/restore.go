@@ -157,7 +157,10 @@ func (r *Restorer) Open(id ID, source string, deleted int) (fd int, err error) {
 		defer unix.Close(root)
 	}
 	if deleted >= 0 {
-		return reopenOn(root, deleted)
+		if fd, err = reopenOn(root, deleted); errors.Is(err, unix.EOPNOTSUPP) { // An overlay has no file handles.
+			err = onMountThread(int(r.home.Fd()), func() (err error) { fd, err = cloneOf(deleted, m.Flags); return err })
+		}
+		return fd, err
 	}
 	path := strings.TrimPrefix(strings.TrimSuffix(source, "/"), m.Source)
 	if fd, ok := r.covered[coveredFile{id, path}]; ok {

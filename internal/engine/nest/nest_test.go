@@ -41,7 +41,7 @@ func TestProcesses(t *testing.T) {
 }
 
 func TestMounts(t *testing.T) {
-	run(t, "mounts", "binds", "locks", "tmpfs", "quiet", "covered", "detached", "terminals", "dead", "pinned", "unavailable")
+	run(t, "mounts", "binds", "locks", "tmpfs", "quiet", "listed", "upgraded", "covered", "detached", "terminals", "dead", "pinned", "unavailable")
 }
 
 func TestNetwork(t *testing.T) { run(t, "network", "sockets", "unavailable") }

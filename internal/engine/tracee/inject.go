@@ -40,6 +40,13 @@ func (t *Thread) Call(nr uintptr, args ...any) (uint64, error) {
 	return r.Value, nil
 }
 
+// CallUnmasked is like Call, but the thread has its own signal mask while it is in the kernel. The call must not wait.
+func (t *Thread) CallUnmasked(nr uintptr, args ...any) (uint64, error) {
+	t.showsMask = true
+	defer func() { t.showsMask = false }()
+	return t.Call(nr, args...)
+}
+
 func (t *Thread) callError(nr uintptr, err error) error {
 	return fmt.Errorf("system call %d in pid %d: %w", nr, t.NSTid, err)
 }
@@ -186,8 +193,12 @@ func (t *Thread) pointAtCall(c inject.Call) (b inject.Batch, err error) {
 
 // finishCall runs the thread to the end of its next system call.
 func (t *Thread) finishCall() (inject.Result, error) {
-	for range 2 {
-		if _, err := t.advance(unix.PTRACE_SYSCALL, 0, ptrace.Event.IsSyscall); err != nil {
+	for _, mask := range [2]uint64{t.Mask, amd64.AllSignals} {
+		_, err := t.advance(unix.PTRACE_SYSCALL, 0, ptrace.Event.IsSyscall)
+		if err == nil && t.showsMask {
+			err = t.setMask(mask)
+		}
+		if err != nil {
 			return inject.Result{}, err
 		}
 	}
@@ -288,6 +299,8 @@ func (t *Thread) await() (ptrace.Event, error) {
 		switch {
 		case err != nil:
 			return e, err
+		case e.IsExit() && t.Process.made:
+			return e, fmt.Errorf("host pid %d ended with signal or code %d: %w", t.Tid, e.Status, hostproc.ErrGone)
 		case e.IsExit():
 			return e, hostproc.ErrGone
 		case e.IsStop():

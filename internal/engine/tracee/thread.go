@@ -61,6 +61,7 @@ type Thread struct {
 	cloned     pidns.HostPID // The host's id of its latest clone.
 	settled    bool          // The stop is hidden from its call.
 	lost       bool          // It runs injected code, and nobody waits for it.
+	showsMask  bool          // See [Thread.CallUnmasked].
 	unfiltered bool          // Its seccomp filters are suspended.
 	keep       bool          // It stays stopped after the group's release.
 }

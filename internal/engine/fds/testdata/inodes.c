@@ -229,6 +229,16 @@ static char *rest_of(int fd, char *text) {
 	return text;
 }
 
+// The rest of a thread's status shows nothing of the restore.
+static void own_status(void) {
+	char text[4096] = {0};
+	int fd = OK(open("/proc/self/status", O_RDONLY));
+	sigset_t set;
+	CHECK(!sigemptyset(&set) && !sigaddset(&set, SIGHUP) && !sigprocmask(SIG_SETMASK, &set, NULL) && read(fd, text, 5) == 5);
+	checkpoint(), checkpoint();
+	CHECK(read(fd, text, sizeof text - 1) > 0 && !strstr(text, "stop") && strstr(text, "SigBlk:\t0000000000000001"));
+}
+
 // The name, and with it all that follows, has another length in the new text.
 static void half_read_texts(void) {
 	enum { COPIES = 150, STEP = 7, ROOM = 1 << 13 };
@@ -544,7 +554,7 @@ SCENARIOS(S(watch_lasts_with_its_socket), S(entries_of_descriptors), S(every_ent
 	S(watched_namesakes), S(watched_system_namesakes), S(every_entry_of_a_zombie), S(every_entry_of_a_reaped_process),
 	S(every_entry_of_an_ended_thread), S(in_a_zombie), S(in_the_network_of_a_reaped_process), S(watched_pipe), S(signalfd_of_a_stranger),
 	S(locked_without_its_number), S(watched_ghosts), S(watched_kernel_files), S(entries_of_an_ended_leader),
-	S(linked_socket), S(in_a_reaped_process), S(ended_watch), S(forgotten_watch), S(half_read_maps), S(half_read_texts), S(lines_by_seeks), S(mapping_of_forks), S(successor_of_a_deleted_file),
+	S(linked_socket), S(in_a_reaped_process), S(ended_watch), S(forgotten_watch), S(half_read_maps), S(half_read_texts), S(own_status), S(lines_by_seeks), S(mapping_of_forks), S(successor_of_a_deleted_file),
 	S(neglected_watchers), S(signalfd_of_a_child),
 	S(linked_into_a_successor), S(listed_and_removed), S(connected_without_tmp), S(entries_of_a_zombie), S(watched_parent), S(watched_system_parent),
 	S(watched_working_directory), S(watched_socket), S(watched_deleted_socket))

@@ -10,12 +10,4 @@ static void half_read(void) {
 	CHECK(read(fd, text, sizeof text) > 0 && !strncmp(text, "irst\n", 5));
 }
 
-static void stopped_status(void) {
-	char text[256] = {0};
-	int fd = OK(open("/proc/self/status", O_RDONLY));
-	CHECK(read(fd, text, 5) == 5);
-	checkpoint();
-	CHECK(read(fd, text, sizeof text - 1) > 0 && !strstr(text, "stop"));
-}
-
-SCENARIOS(S(half_read), S(stopped_status))
+SCENARIOS(S(half_read))

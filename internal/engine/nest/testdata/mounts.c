@@ -143,6 +143,49 @@ static void quiet(void) {
 
 static void cover(const char *path) { CHECK(!mount("none", path, "tmpfs", 0, NULL)); }
 
+// Each reader has taken another number of names.
+static void listed(void) {
+	enum { names = 8, entry = 24, name_at = 19 };
+	enter(0, CLONE_NEWNS);
+	cover("/mnt");
+	CHECK(!chdir("/mnt"));
+	for (char name[2] = "a"; *name < 'a' + names; ++*name) put(name, "");
+	CHECK(!unlink("a") && !unlink("d") && !rename("c", "z"));
+	char all[names][entry], rest[names][entry];
+	int readers[names + 1];
+	for (int i = 0; i <= names; i++) {
+		readers[i] = open(".", O_RDONLY);
+		CHECK(!i || getdents64(readers[i], all, i * entry) == i * entry);
+	}
+	restore_twice();
+	for (int i = 0; i <= names; i++) {
+		CHECK(getdents64(readers[i], rest, sizeof rest) == (names - i) * entry);
+		for (int j = i; j < names; j++) CHECK(!strcmp(rest[j - i] + name_at, all[j] + name_at));
+	}
+}
+
+// A package is upgraded while a sandbox uses its files.
+static void upgraded(void) {
+	const char *file = getuid() ? "/app/file" : "/usr/lib/stet-upgraded";
+	put(file, "old");
+	pid_t child = fork();
+	if (child) {
+		CHECK(waitpid(child, NULL, WUNTRACED) == child && !unlink(file));
+		put(file, "new"), kill(child, SIGCONT), await(child);
+		return;
+	}
+	enter(0, CLONE_NEWNS);
+	bind_at(file[1] == 'a' ? "/app" : "/usr/lib", "/mnt", MS_RDONLY);
+	int held = openat(open("/mnt", O_PATH), strrchr(file, '/') + 1, O_RDONLY);
+	char *mapped = mmap(NULL, 3, PROT_READ | PROT_EXEC, MAP_PRIVATE, held, 0), text[4] = "";
+	CHECK(mapped != MAP_FAILED && !raise(SIGSTOP));
+	for (int i = 0; i < 3; i++) {
+		checkpoint();
+		CHECK(!strcmp(mapped, "old") && pread(held, text, 3, 0) == 3 && !strcmp(text, "old"));
+		FAILS(reopen(held, O_WRONLY), EROFS);
+	}
+}
+
 static void covered(void) {
 	enter(0, CLONE_NEWNS);
 	cover("/mnt");
@@ -254,6 +297,6 @@ static void unavailable(void) {
 int main(int argc, char **argv) {
 	return run_named((struct test[]){
 		{"binds", binds}, {"locks", locks}, {"tmpfs", tmpfs}, {"detached", detached}, {"terminals", terminals}, {"dead", dead},
-		{"quiet", quiet}, {"covered", covered}, {"pinned", pinned}, {"unavailable", unavailable},
+		{"quiet", quiet}, {"listed", listed}, {"upgraded", upgraded}, {"covered", covered}, {"pinned", pinned}, {"unavailable", unavailable},
 	}, argv);
 }
