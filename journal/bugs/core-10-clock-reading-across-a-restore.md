@@ -73,3 +73,13 @@ A frame that a handler has left behind costs a stand-in too, once. The former kn
 | Load nothing on demand on such a kernel | Only one build is known to have the known form, so most hosts would lose that for every large actor. |
 | A stand-in at each such restore | Three mappings and two jumps more for each reading, for good. An actor that is woken often reaches its limit on mappings. |
 | Map a spare copy with the old data, move a late frame and its pointers to that, and unmap it after the load if unused | That page must then count as changed, which the loader cannot express. It is the next thing to try. |
+
+## Frames are seen on their way out
+
+By a third model. Each page passes through the worker when it is staged too, long before any restore. On a kernel of unknown form the same search now runs there, and a cut lists the pages that have had a frame inside a vDSO.
+A restore reads those first, from every space, so the stand-in is decided as for a whole load. The list has addresses and not the frames themselves: one that has since been overwritten, as Go's soon are, would otherwise cost a stand-in at every restore.
+
+**Cost.** Nothing on a kernel of the known form. Elsewhere the 15 to 50 ms for each GB that were measured above, and one more fetch before the program runs if the list is not empty. Neither was measured again.
+A generation that 235eed42 has saved has no list, and so is as before until those pages change.
+
+**Test.** `TestAClockReadingOfAnUnknownFormIsFinishedOnAnotherStack` now also loads on demand, as the known test did. No 6.12 was booted.

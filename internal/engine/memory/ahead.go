@@ -162,7 +162,7 @@ func (r *round) run(ctx context.Context, throttle Throttle) error {
 			w := &r.sweeps[i]
 			due := less(w.owed, w.shared)
 			w.saved, w.heat.copied = w.saved.Union(due), w.heat.copied.Union(due)
-			unread, err := copyPages(ctx, r.stage, w.name, source{mem: w.mem, live: w.space}, due, throttle.AwaitTurn)
+			unread, err := r.copyPages(ctx, w.name, source{mem: w.mem, live: w.space}, due, throttle.AwaitTurn)
 			if errors.Is(err, errGone) {
 				w.doubted, w.owed, w.areas = w.doubted.Union(w.owed), nil, nil
 				return nil

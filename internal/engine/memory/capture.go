@@ -323,7 +323,7 @@ func (pt *part) findDirty(all, inFiles *survey) {
 
 // copy stages pages of a part from its process or its twin.
 func (c *Pending) copy(ctx context.Context, pt *part, from source, pages page.Ranges) error {
-	unread, err := copyPages(ctx, c.tracker.stage, pt.name, from, pages, func() {})
+	unread, err := c.tracker.copyPages(ctx, pt.name, from, pages, func() {})
 	if err != nil || len(unread) == 0 {
 		return err
 	}
@@ -421,6 +421,7 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 			t.drop(pid)
 		}
 	}
+	state.Frames = t.frames.into(state.vdsos())
 	return state, names, nil
 }
 

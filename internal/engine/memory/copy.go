@@ -25,7 +25,7 @@ func copiers() int { return min(runtime.GOMAXPROCS(0), 8) }
 
 // copyPages stages pages of a process, and returns those that could not be read, which
 // are staged as zeros. It calls turn before each batch.
-func copyPages(ctx context.Context, st *stage.Stage, name string, from source, pages page.Ranges, turn func()) (page.Ranges, error) {
+func (t *Tracker) copyPages(ctx context.Context, name string, from source, pages page.Ranges, turn func()) (page.Ranges, error) {
 	batchSize := uint64(smallBatch)
 	if pages.Len() >= largeCopy {
 		batchSize = largeBatch
@@ -39,7 +39,12 @@ func copyPages(ctx context.Context, st *stage.Stage, name string, from source, p
 		for n := next.Add(1); n <= int64(len(all)) && ctx.Err() == nil; n = next.Add(1) {
 			turn()
 			r := reader{source: from}
-			if err := st.Fill(name, all[n-1], r.read); err != nil || r.err != nil {
+			if err := t.stage.Fill(name, all[n-1], func(places []stage.Place) {
+				r.read(places)
+				for _, p := range places {
+					t.frames.note(p.Data, p.Offset)
+				}
+			}); err != nil || r.err != nil {
 				next.Store(int64(len(all)))
 				return cmp.Or(r.err, err)
 			}

@@ -78,6 +78,9 @@ func (t *Tracker) Rebuild(ctx context.Context, state *State, site Site, lineage 
 	if site.ClockData != nil && !RepeatsAllReadings(state.VDSO) {
 		site.seen = newSightings(state, site.Source)
 		site.Source = site.seen
+		if err := t.frames.load(ctx, state, site.seen); err != nil {
+			return nil, err
+		}
 	}
 	has, err := t.cgroup.Resident()
 	if err != nil {

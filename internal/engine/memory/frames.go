@@ -2,12 +2,16 @@ package memory
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"sync"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/parallel"
+	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 // A signal's frame has the registers that its handler returns to. It can lie anywhere in memory, as a handler may switch
@@ -33,6 +37,65 @@ func FrameReturns(words []byte, address uint64) (rips []uint64) {
 	return rips
 }
 
+// framePages has the pages, of any space, in which a frame has been staged that may return into a vDSO of unknown form.
+// A restore looks at those at once, as the program already runs when it loads the rest on demand. The zero value is empty.
+type framePages struct {
+	mu      sync.Mutex
+	returns map[uint64]page.Range // The bounds of the addresses that a page's frames return to.
+}
+
+var knownForm = sync.OnceValue(func() bool {
+	image, _ := tracee.VDSO() // A cut reports that.
+	return hasBothReadings(findRetries(image))
+})
+
+// note takes whole pages.
+func (f *framePages) note(pages []byte, address uint64) {
+	if knownForm() && !unknownForm {
+		return
+	}
+	eachFrame(pages, func(at int) {
+		rip, where := binary.LittleEndian.Uint64(pages[at:]), page.Floor(address+uint64(at))
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if f.returns == nil {
+			f.returns = map[uint64]page.Range{}
+		}
+		r := cmp.Or(f.returns[where], page.Range{Start: rip})
+		f.returns[where] = page.Range{Start: min(r.Start, rip), End: max(r.End, rip+1)}
+	})
+}
+
+// into forgets the pages that lead into none of the vDSOs, and returns the others.
+func (f *framePages) into(vdsos page.Ranges) (pages page.Ranges) {
+	maps.DeleteFunc(f.returns, func(_ uint64, r page.Range) bool { return !vdsos.Meets(r) })
+	for _, at := range slices.Sorted(maps.Keys(f.returns)) {
+		pages = pages.Append(page.Range{Start: at, End: at + page.Size})
+	}
+	return pages
+}
+
+// load reads those of a cut.
+func (f *framePages) load(ctx context.Context, s *State, src page.Source) error {
+	if len(s.Frames) == 0 {
+		return nil
+	}
+	return parallel.All(len(s.Spaces), func(i int) error {
+		return src.Space(s.Spaces[i].Space).Load(ctx, s.Frames, func(p []byte, off uint64) error {
+			f.note(p, off)
+			return nil
+		})
+	})
+}
+
+func (s *State) vdsos() page.Ranges {
+	var vdsos []page.Range
+	for _, space := range s.Spaces {
+		vdsos = append(vdsos, spans(space.Mappings, func(m *Mapping) bool { return isVDSOCode(*m) })...)
+	}
+	return page.Normalize(vdsos)
+}
+
 // sightings has the addresses in a vDSO of unknown form that the frames return to which a restore has loaded so far. Forks
 // share pages, of which only one loads each, so all spaces have one list.
 type sightings struct {
@@ -43,11 +106,7 @@ type sightings struct {
 }
 
 func newSightings(s *State, src page.Source) *sightings {
-	var vdsos []page.Range
-	for _, space := range s.Spaces {
-		vdsos = append(vdsos, spans(space.Mappings, func(m *Mapping) bool { return isVDSOCode(*m) })...)
-	}
-	return &sightings{Source: src, vdsos: page.Normalize(vdsos)}
+	return &sightings{Source: src, vdsos: s.vdsos()}
 }
 
 func (s *sightings) Space(name string) page.Space { return sightedSpace{s.Source.Space(name), s} }

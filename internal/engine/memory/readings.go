@@ -23,8 +23,15 @@ var unknownForm bool
 
 // ClockRetries maps the offset of each such instruction in a vDSO's image to that of its loop.
 func ClockRetries(image []byte) map[uint64]uint64 {
+	if unknownForm {
+		return nil
+	}
+	return findRetries(image)
+}
+
+func findRetries(image []byte) map[uint64]uint64 {
 	retries := map[uint64]uint64{}
-	for at := 1; at < len(image) && !unknownForm; at++ {
+	for at := 1; at < len(image); at++ {
 		steps, loop := matchReading(code(image), at)
 		for _, step := range steps {
 			retries[uint64(step)] = uint64(loop)
@@ -34,8 +41,10 @@ func ClockRetries(image []byte) map[uint64]uint64 {
 }
 
 // RepeatsAllReadings reports whether [ClockRetries] knows both the fine and the coarse reading of a vDSO.
-func RepeatsAllReadings(image []byte) bool {
-	return len(slices.Compact(slices.Sorted(maps.Values(ClockRetries(image))))) >= 2
+func RepeatsAllReadings(image []byte) bool { return hasBothReadings(ClockRetries(image)) }
+
+func hasBothReadings(retries map[uint64]uint64) bool {
+	return len(slices.Compact(slices.Sorted(maps.Values(retries)))) >= 2
 }
 
 // matchReading returns the offsets of those instructions and of their loop, if the CMP has its opcode at that offset.

@@ -50,9 +50,13 @@ func TestAClockReadingOfAnUnknownFormIsFinishedWithTheOldData(t *testing.T) {
 
 func TestAClockReadingOfAnUnknownFormIsFinishedOnAnotherStack(t *testing.T) {
 	memory.WithUnknownVDSO(t)
-	a := enginetest.New(t)
-	a.Source = nil // With a load on demand it is a known issue.
-	a.StartC("../testdata/interrupted_vdso.c").Serve()
+	for _, onDemand := range []bool{false, true} {
+		a := enginetest.New(t)
+		if a.Source = nil; onDemand {
+			a.Source = &enginetest.Slow{Store: a.Store}
+		}
+		a.StartC("../testdata/interrupted_vdso.c").Serve()
+	}
 }
 
 func TestAClockReadingIsFinishedOnAKernelWithAnotherVDSO(t *testing.T) {

@@ -11,6 +11,8 @@ type State struct {
 	Spaces []AddressSpace
 	// VDSO is the image of the vDSO that the processes ran with.
 	VDSO []byte `cbor:",omitempty"`
+	// Frames are the pages, of any space, that may have a signal's frame which returns into that, if it has an unknown form.
+	Frames page.Ranges `cbor:",omitempty"`
 	// Extra is what restores had added to the actor's limit on memory. Excess is what the next needs beyond that limit even if it
 	// shares every page again: the part of Extra that may have been in use, and the freed pages that stayed because forks share them.
 	Extra, Excess int64 `cbor:",omitempty"`

@@ -79,6 +79,7 @@ type Tracker struct {
 	recopied int64
 	freed    dropper
 	watch    *watch
+	frames   framePages
 
 	// room is from the pause of the last cut, and fits the last shape that TryRebuild has passed.
 	room cgroup.Resident
