@@ -128,7 +128,8 @@ type actor struct {
 
 	standby *standby
 	// head is set if it was read since the actor last ran or was sent a command.
-	head *Head
+	head   *Head
+	readAt time.Duration
 	// holder is the live lease that the head has named since heldAt, with no instance to show for it.
 	holder *tenure
 	heldAt time.Duration

@@ -251,7 +251,7 @@ func (s *Scheduler) Done(now time.Duration, id string, token uint64, r Result) {
 func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 	switch c.Kind {
 	case Read:
-		a.head = r.Head
+		a.head, a.readAt = r.Head, s.now
 		if r.Head.Phase != Removed {
 			a.epoch = max(a.epoch, r.Head.Epoch)
 		}

@@ -466,7 +466,9 @@ func (s *Scheduler) end(t *tenure) {
 	}
 	for _, a := range t.held.sorted() {
 		s.hold(a, nil)
-		a.head, a.retryAt, a.failures, a.reason = nil, 0, 0, ""
+		if a.retryAt, a.failures, a.reason = 0, 0, ""; !s.awaitsEnd(a, t) || a.readAt < t.node.silentAt {
+			a.head = nil
+		}
 		s.touch(a)
 	}
 }

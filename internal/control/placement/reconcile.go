@@ -258,6 +258,11 @@ func (s *Scheduler) rest(a *actor, p Phase) {
 	}
 }
 
+// awaitsEnd reports whether an actor only waits for the end of a silent lease. Its head is then hardly worth reading again: a stale one is found out when it is used.
+func (s *Scheduler) awaitsEnd(a *actor, t *tenure) bool {
+	return t.silent && a.Started && !s.wantsRest(a)
+}
+
 // prompt has the live lease that a head names run the actor or give it up.
 func (s *Scheduler) prompt(a *actor, t *tenure, h *Head) {
 	s.hold(a, t)
@@ -270,6 +275,14 @@ func (s *Scheduler) prompt(a *actor, t *tenure, h *Head) {
 		s.revoke(t)
 	}
 	switch {
+	case s.awaitsEnd(a, t) && s.now < a.readAt+patience:
+		a.reason = t.node.Name + " has it and does not answer"
+		if a.standby != nil { // Otherwise it looks for one sooner.
+			s.timers.Set(a, a.readAt+patience)
+		} else {
+			s.timers.Set(a, s.now+time.Second)
+		}
+		s.noteStop(a, t, h.Epoch)
 	case !s.answers(t):
 		s.stall(a, t.node.Name+" has it and does not answer")
 		s.noteStop(a, t, h.Epoch)
