@@ -362,10 +362,12 @@ func (x *PollRequest_Question) GetSeal() bool {
 }
 
 type PollResponse_Testimony struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Owner         *Owner                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
-	Promise       *Promise               `protobuf:"bytes,2,opt,name=promise,proto3" json:"promise,omitempty"`
-	Sealed        bool                   `protobuf:"varint,3,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Owner   *Owner                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Promise *Promise               `protobuf:"bytes,2,opt,name=promise,proto3" json:"promise,omitempty"`
+	Sealed  bool                   `protobuf:"varint,3,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// For how many nanoseconds the voter has heard no beat, or 0 if its release does not say.
+	Quiet         int64 `protobuf:"varint,4,opt,name=quiet,proto3" json:"quiet,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,6 +423,13 @@ func (x *PollResponse_Testimony) GetSealed() bool {
 	return false
 }
 
+func (x *PollResponse_Testimony) GetQuiet() int64 {
+	if x != nil {
+		return x.Quiet
+	}
+	return 0
+}
+
 var File_stet_v1_vote_proto protoreflect.FileDescriptor
 
 const file_stet_v1_vote_proto_rawDesc = "" +
@@ -442,15 +451,16 @@ const file_stet_v1_vote_proto_rawDesc = "" +
 	"\tquestions\x18\x01 \x03(\v2\x1d.stet.v1.PollRequest.QuestionR\tquestions\x1aD\n" +
 	"\bQuestion\x12$\n" +
 	"\x05owner\x18\x01 \x01(\v2\x0e.stet.v1.OwnerR\x05owner\x12\x12\n" +
-	"\x04seal\x18\x02 \x01(\bR\x04seal\"\xf6\x01\n" +
+	"\x04seal\x18\x02 \x01(\bR\x04seal\"\x8d\x02\n" +
 	"\fPollResponse\x12\x14\n" +
 	"\x05voter\x18\x01 \x01(\tR\x05voter\x12\x16\n" +
 	"\x06uptime\x18\x02 \x01(\x03R\x06uptime\x12A\n" +
-	"\vtestimonies\x18\x03 \x03(\v2\x1f.stet.v1.PollResponse.TestimonyR\vtestimonies\x1au\n" +
+	"\vtestimonies\x18\x03 \x03(\v2\x1f.stet.v1.PollResponse.TestimonyR\vtestimonies\x1a\x8b\x01\n" +
 	"\tTestimony\x12$\n" +
 	"\x05owner\x18\x01 \x01(\v2\x0e.stet.v1.OwnerR\x05owner\x12*\n" +
 	"\apromise\x18\x02 \x01(\v2\x10.stet.v1.PromiseR\apromise\x12\x16\n" +
-	"\x06sealed\x18\x03 \x01(\bR\x06sealed2{\n" +
+	"\x06sealed\x18\x03 \x01(\bR\x06sealed\x12\x14\n" +
+	"\x05quiet\x18\x04 \x01(\x03R\x05quiet2{\n" +
 	"\vVoteService\x127\n" +
 	"\x04Beat\x12\x14.stet.v1.BeatRequest\x1a\x15.stet.v1.BeatResponse(\x010\x01\x123\n" +
 	"\x04Poll\x12\x14.stet.v1.PollRequest\x1a\x15.stet.v1.PollResponseB-Z+github.com/stet-run/stet/api/stet/v1;stetv1b\x06proto3"

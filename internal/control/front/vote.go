@@ -54,7 +54,7 @@ func (v *Voter) Poll(_ context.Context, req *connect.Request[v1.PollRequest]) (*
 		t := v.votes.Testify(now, lease.Poll{Owner: lease.Owner{Node: q.Owner.GetNode(), Lease: q.Owner.GetLease()}, Seal: q.Seal})
 		res.Voter, res.Uptime = t.Voter, int64(t.Uptime)
 		res.Testimonies = append(res.Testimonies, &v1.PollResponse_Testimony{
-			Owner: q.Owner, Sealed: t.Sealed, Promise: &v1.Promise{Term: int64(t.Term), Voters: t.Voters, StoreSeq: t.Seq, Left: int64(t.Left)},
+			Owner: q.Owner, Sealed: t.Sealed, Quiet: int64(t.Quiet), Promise: &v1.Promise{Term: int64(t.Term), Voters: t.Voters, StoreSeq: t.Seq, Left: int64(t.Left)},
 		})
 	}
 	return connect.NewResponse(res), nil

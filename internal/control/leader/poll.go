@@ -71,7 +71,7 @@ func (l Leases) poll(client witness, asked time.Duration, req *v1.PollRequest) {
 	l.t.do(func(now time.Duration) {
 		for _, m := range res.Msg.Testimonies {
 			l.t.sched.Testify(now, asked, lease.Testimony{
-				Owner: lease.Owner{Node: m.Owner.GetNode(), Lease: m.Owner.GetLease()}, Voter: res.Msg.Voter, Uptime: time.Duration(res.Msg.Uptime), Sealed: m.Sealed,
+				Owner: lease.Owner{Node: m.Owner.GetNode(), Lease: m.Owner.GetLease()}, Voter: res.Msg.Voter, Uptime: time.Duration(res.Msg.Uptime), Sealed: m.Sealed, Quiet: time.Duration(m.Quiet),
 				Term: time.Duration(m.Promise.GetTerm()), Voters: m.Promise.GetVoters(), Seq: m.Promise.GetStoreSeq(), Left: time.Duration(m.Promise.GetLeft()),
 			})
 		}

@@ -1,12 +1,19 @@
 package lease
 
-import "time"
+import (
+	"time"
+
+	"github.com/stet-run/stet/internal/base/timers"
+)
 
 // A Silence says that a lease's worker has missed its renewals and may be dead, or that it has been heard again.
 // It is a hint, on which no safety rests.
 type Silence struct {
 	Owner  Owner
 	Silent bool
+	// Voted says that most controllers have missed it, and For since how long: perhaps from before this leader's term.
+	Voted bool
+	For   time.Duration
 }
 
 // Silences returns what has changed since the last call.
@@ -18,8 +25,28 @@ func (g *Grantor) Silences() (silences []Silence) {
 func (g *Grantor) setSilent(l *grant, silent bool) {
 	if l.silent != silent {
 		l.silent = silent
-		g.silences = append(g.silences, Silence{l.owner, silent})
+		g.silences = append(g.silences, Silence{l.owner, silent, l.unvoted, l.missedFor()})
 	}
+}
+
+// missedFor goes by the voter that has heard the worker last.
+func (l *grant) missedFor() time.Duration {
+	quiet := timers.Never
+	for _, w := range l.said {
+		if w.Voters != nil {
+			quiet = min(quiet, w.Quiet)
+		}
+	}
+	if !l.unvoted || quiet == timers.Never {
+		return 0
+	}
+	return max(0, quiet-doubtAfter(l.term))
+}
+
+// Beats reports whether a controller hears the worker of a lease that the leader has not granted of late.
+func (g *Grantor) Beats(now time.Duration, o Owner) bool {
+	l := g.unended[o]
+	return l != nil && l.beats(now)
 }
 
 // A leader that is busy misses renewals which have been sent. So its own silence ends a lease only once it has had the

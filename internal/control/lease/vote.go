@@ -52,6 +52,8 @@ type Testimony struct {
 	Seq    uint64
 	// Left is for how long those beats may still let the worker run.
 	Left time.Duration
+	// Quiet is for how long it has heard none.
+	Quiet time.Duration
 	// Uptime bounds what it remembers. It may have voted just before.
 	Uptime time.Duration
 	Sealed bool

@@ -436,3 +436,15 @@ func TestBeatsAloneKeepNoLeaseForEver(t *testing.T) {
 		t.Errorf("ended: %v, error: %v", w.ended, err)
 	}
 }
+
+func TestANewLeaderLearnsSinceWhenAWorkerIsSilent(t *testing.T) {
+	w := settled(t, 1)
+	const election = 3 * time.Second
+	w.stoppedUntil, w.stalledUntil = timers.Never, w.now+election+1
+	_ = w.run(election)
+	w.elect(1)
+	_ = w.run(3 * PollEvery)
+	if s := w.grantor.Silences(); len(s) != 1 || !s[0].Voted || s[0].For < election-doubtAfter(DefaultTerm) || s[0].For > election {
+		t.Errorf("it has heard of %+v", s)
+	}
+}

@@ -16,9 +16,9 @@ type Voter struct {
 }
 
 type ballot struct {
-	last           Beat
-	until, touched time.Duration
-	sealed         bool
+	last                  Beat
+	until, heard, touched time.Duration
+	sealed                bool
 }
 
 // NewVoter starts a run of the controller with that name. No other run may have the same boot.
@@ -46,7 +46,7 @@ func (v *Voter) Vote(now time.Duration, node string, beat Beat) Vote {
 	vote.Sealed = b.sealed
 	if !b.sealed && beat.Voters != nil {
 		beat.Seq = max(beat.Seq, b.last.Seq)
-		b.last, b.until = beat, max(b.until, now+stretch(max(beat.Term, beat.Left)))
+		b.last, b.heard, b.until = beat, now, max(b.until, now+stretch(max(beat.Term, beat.Left)))
 	}
 	return vote
 }
@@ -57,7 +57,7 @@ func (v *Voter) Testify(now time.Duration, p Poll) Testimony {
 	b.sealed = b.sealed || p.Seal
 	return Testimony{
 		Owner: p.Owner, Voter: v.vote.Voter, Term: b.last.Term, Voters: b.last.Voters, Seq: b.last.Seq,
-		Left: max(b.until-now, 0), Uptime: now - v.started, Sealed: b.sealed,
+		Left: max(b.until-now, 0), Quiet: now - b.heard, Uptime: now - v.started, Sealed: b.sealed,
 	}
 }
 

@@ -30,7 +30,10 @@ func (s *Scheduler) hearSilences() {
 			s.reclaim(a)
 		}
 		if t.silent {
-			t.node.silentAt = s.now
+			t.node.silentAt = s.now - silence.For
+			if silence.Voted { // No report will come.
+				delete(s.awaited, t.owner)
+			}
 		} else {
 			t.node.silentAt = 0
 			s.ready.Commands, t.drops = append(s.ready.Commands, t.drops...), nil

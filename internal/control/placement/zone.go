@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	"github.com/stet-run/stet/internal/control/lease"
@@ -52,9 +53,13 @@ func (s *Scheduler) survey() *survey {
 		if n.draining() && !heard || len(n.tenures) == 0 && (n.silentAt == 0 || silent > zoneMemory) {
 			continue
 		}
-		if heard && n.saves() {
-			s.fleet.saving++
+		if heard {
+			if s.fleet.heard++; n.saves() {
+				s.fleet.saving++
+			}
 		}
+		// A lost zone keeps the leader from some of the others' renewals.
+		heard = heard || slices.ContainsFunc(n.tenures, func(t *tenure) bool { return s.grantor.Beats(s.now, t.owner) })
 		if zones[n.Zone] == nil {
 			zones[n.Zone] = &attendance{}
 		}
@@ -68,7 +73,6 @@ func (s *Scheduler) survey() *survey {
 			}
 		}
 	}
-	s.fleet.heard = total.heard
 	for name, z := range zones {
 		others, heard := total.all-z.all, total.heard-z.heard
 		if 10*heard < 9*others || 2*others < z.all || z.all <= s.share() {
