@@ -68,6 +68,7 @@ type run struct {
 	// leader is the controller that it last reached.
 	leader         *leader
 	version, known uint64
+	changes        life.Changelog[placement.Instance]
 	life           *life.Node
 	tasks          map[*life.Step]*task
 	callers        map[*life.Order]func(life.Reply)
@@ -285,9 +286,18 @@ func (r *run) changed() {
 	r.sim.wake(&r.process, 0, r.tick)
 }
 
+var heats = map[bool]*bool{false: new(false), true: new(true)}
+
+func (r *run) describe(e life.Epoch) placement.Instance {
+	return placement.Instance{
+		ID: e.ID, Epoch: e.Epoch, Memory: r.sim.size(e.ID), Hot: heats[r.sim.Hot != nil && r.sim.Hot(e.ID)], Starved: r.instances[e.ID].starved(),
+		Crawls: r.Crawls, Unsaved: r.Unsaved, CutHolder: r.instances[e.ID].cutHolder,
+	}
+}
+
 func (r *run) report() *placement.Report {
 	state := r.life.Report()
-	report := &placement.Report{Lease: state.Lease, Version: r.version, Cordon: &state.Cordon, Kept: state.Kept}
+	report := &placement.Report{Lease: state.Lease, Cordon: &state.Cordon, Kept: state.Kept}
 	for _, e := range state.Stuck {
 		report.Stuck = append(report.Stuck, placement.Stuck{ID: e.ID, Epoch: e.Epoch, Cut: e.Cut.Manifest.Key, To: lease.Owner(e.To)})
 		if last := r.sim.lastCuts[e.Cut.Manifest]; last != nil {
@@ -300,11 +310,13 @@ func (r *run) report() *placement.Report {
 		}
 		report.Arriving = append(report.Arriving, placement.Instance{ID: e.ID, Epoch: e.Epoch})
 	}
+	r.version = r.changes.Note(r.version, state.Running, r.describe)
+	if changed, gone, ok := r.changes.Since(r.known, state.Running); ok && len(state.Kept) == 0 {
+		state.Running, report.Gone, report.Since = changed, gone, r.known
+	}
+	report.Version = r.version
 	for _, e := range state.Running {
-		report.Instances = append(report.Instances, placement.Instance{
-			ID: e.ID, Epoch: e.Epoch, Memory: r.sim.size(e.ID), Hot: new(r.sim.Hot != nil && r.sim.Hot(e.ID)), Starved: r.instances[e.ID].starved(),
-			Crawls: r.Crawls, Unsaved: r.Unsaved, CutHolder: r.instances[e.ID].cutHolder,
-		})
+		report.Instances = append(report.Instances, r.describe(e))
 	}
 	for _, e := range state.Standbys {
 		report.Standbys = append(report.Standbys, placement.Instance{ID: e.ID, Epoch: e.Epoch})

@@ -203,6 +203,8 @@ type RenewRequest struct {
 	Features []byte `protobuf:"bytes,7,opt,name=features,proto3" json:"features,omitempty"`
 	// Left out if the leader already has the newest.
 	Report *Report `protobuf:"bytes,8,opt,name=report,proto3" json:"report,omitempty"`
+	// In its place, one that has `since`. A leader of version 4 would take that for whole.
+	Changes *Report `protobuf:"bytes,140,opt,name=changes,proto3" json:"changes,omitempty"`
 	// The worker's last read of the store failed.
 	StoreAway bool `protobuf:"varint,9,opt,name=store_away,json=storeAway,proto3" json:"store_away,omitempty"`
 	// The worker's host is shutting down: drain it for as long as it says so.
@@ -317,6 +319,13 @@ func (x *RenewRequest) GetReport() *Report {
 	return nil
 }
 
+func (x *RenewRequest) GetChanges() *Report {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
 func (x *RenewRequest) GetStoreAway() bool {
 	if x != nil {
 		return x.StoreAway
@@ -427,7 +436,9 @@ type RenewResponse struct {
 	// The present by most nodes' wall clocks, in milliseconds since 1970. The worker dates its cuts by it, and times a restored actor's absence.
 	PresentMs int64 `protobuf:"varint,80,opt,name=present_ms,json=presentMs,proto3" json:"present_ms,omitempty"`
 	// For a worker that alone cannot reach the store: the addresses of others through which it may.
-	Detours       []string `protobuf:"bytes,130,rep,name=detours,proto3" json:"detours,omitempty"`
+	Detours []string `protobuf:"bytes,130,rep,name=detours,proto3" json:"detours,omitempty"`
+	// The leader takes reports that have `since`.
+	TakesChanges  bool `protobuf:"varint,140,opt,name=takes_changes,json=takesChanges,proto3" json:"takes_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,6 +534,13 @@ func (x *RenewResponse) GetDetours() []string {
 		return x.Detours
 	}
 	return nil
+}
+
+func (x *RenewResponse) GetTakesChanges() bool {
+	if x != nil {
+		return x.TakesChanges
+	}
+	return false
 }
 
 type ContestRequest struct {
@@ -650,7 +668,10 @@ type Report struct {
 	Arriving []*Report_Instance `protobuf:"bytes,61,rep,name=arriving,proto3" json:"arriving,omitempty"`
 	Stuck    []*Report_Stuck    `protobuf:"bytes,62,rep,name=stuck,proto3" json:"stuck,omitempty"`
 	// The actors that may run here although their heads name an earlier lease. They are not given away while this one lasts.
-	Kept          []string `protobuf:"bytes,63,rep,name=kept,proto3" json:"kept,omitempty"`
+	Kept []string `protobuf:"bytes,63,rep,name=kept,proto3" json:"kept,omitempty"`
+	// If not 0, `instances` has only those that have changed since this version, and `gone` names those that have left it. The other lists are whole.
+	Since         uint64   `protobuf:"varint,140,opt,name=since,proto3" json:"since,omitempty"`
+	Gone          []string `protobuf:"bytes,141,rep,name=gone,proto3" json:"gone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -758,6 +779,20 @@ func (x *Report) GetStuck() []*Report_Stuck {
 func (x *Report) GetKept() []string {
 	if x != nil {
 		return x.Kept
+	}
+	return nil
+}
+
+func (x *Report) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Report) GetGone() []string {
+	if x != nil {
+		return x.Gone
 	}
 	return nil
 }
@@ -3065,7 +3100,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x15stet/v1/cluster.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x12stet/v1/stet.proto\"1\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05lease\x18\x02 \x01(\tR\x05lease\"\x90\x05\n" +
+	"\x05lease\x18\x02 \x01(\tR\x05lease\"\xbc\x05\n" +
 	"\fRenewRequest\x12$\n" +
 	"\x05owner\x18\x01 \x01(\v2\x0e.stet.v1.OwnerR\x05owner\x12\x1b\n" +
 	"\tstore_seq\x18\x02 \x01(\x04R\bstoreSeq\x12\x18\n" +
@@ -3074,7 +3109,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x11memory_free_bytes\x18\x05 \x01(\x03R\x0fmemoryFreeBytes\x12\x12\n" +
 	"\x04cpus\x18\x06 \x01(\rR\x04cpus\x12\x1a\n" +
 	"\bfeatures\x18\a \x01(\fR\bfeatures\x12'\n" +
-	"\x06report\x18\b \x01(\v2\x0f.stet.v1.ReportR\x06report\x12\x1d\n" +
+	"\x06report\x18\b \x01(\v2\x0f.stet.v1.ReportR\x06report\x12*\n" +
+	"\achanges\x18\x8c\x01 \x01(\v2\x0f.stet.v1.ReportR\achanges\x12\x1d\n" +
 	"\n" +
 	"store_away\x18\t \x01(\bR\tstoreAway\x12\x18\n" +
 	"\aleaving\x18\n" +
@@ -3093,7 +3129,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"restarting\x18x \x01(\bR\n" +
 	"restarting\x12\x13\n" +
-	"\x04zone\x18\x82\x01 \x01(\tR\x04zoneJ\x04\b\x1f\x10 \"\x8f\x02\n" +
+	"\x04zone\x18\x82\x01 \x01(\tR\x04zoneJ\x04\b\x1f\x10 \"\xb5\x02\n" +
 	"\rRenewResponse\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12%\n" +
 	"\x0ereport_version\x18\x02 \x01(\x04R\rreportVersion\x12\x18\n" +
@@ -3104,14 +3140,15 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x05keeps\x18= \x01(\bR\x05keeps\x12\x1d\n" +
 	"\n" +
 	"present_ms\x18P \x01(\x03R\tpresentMs\x12\x19\n" +
-	"\adetours\x18\x82\x01 \x03(\tR\adetours\"&\n" +
+	"\adetours\x18\x82\x01 \x03(\tR\adetours\x12$\n" +
+	"\rtakes_changes\x18\x8c\x01 \x01(\bR\ftakesChanges\"&\n" +
 	"\x0eContestRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\"`\n" +
 	"\x0fContestResponse\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x18\n" +
 	"\arenewed\x18\x02 \x01(\bR\arenewed\x12\x1d\n" +
 	"\n" +
-	"silence_ms\x18\x03 \x01(\x03R\tsilenceMs\"\x90\b\n" +
+	"silence_ms\x18\x03 \x01(\x03R\tsilenceMs\"\xbc\b\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05needs\x18Z \x03(\tR\x05needs\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x18\n" +
@@ -3123,7 +3160,9 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x06cordon\x18< \x01(\x04H\x00R\x06cordon\x88\x01\x01\x124\n" +
 	"\barriving\x18= \x03(\v2\x18.stet.v1.Report.InstanceR\barriving\x12+\n" +
 	"\x05stuck\x18> \x03(\v2\x15.stet.v1.Report.StuckR\x05stuck\x12\x12\n" +
-	"\x04kept\x18? \x03(\tR\x04kept\x1a\x87\x03\n" +
+	"\x04kept\x18? \x03(\tR\x04kept\x12\x15\n" +
+	"\x05since\x18\x8c\x01 \x01(\x04R\x05since\x12\x13\n" +
+	"\x04gone\x18\x8d\x01 \x03(\tR\x04gone\x1a\x87\x03\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
@@ -3400,76 +3439,77 @@ var file_stet_v1_cluster_proto_goTypes = []any{
 var file_stet_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: stet.v1.RenewRequest.owner:type_name -> stet.v1.Owner
 	7,  // 1: stet.v1.RenewRequest.report:type_name -> stet.v1.Report
-	43, // 2: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
-	43, // 3: stet.v1.Report.spent:type_name -> stet.v1.Report.Instance
-	43, // 4: stet.v1.Report.standbys:type_name -> stet.v1.Report.Instance
-	44, // 5: stet.v1.Report.forwarded:type_name -> stet.v1.Report.Forwarded
-	43, // 6: stet.v1.Report.arriving:type_name -> stet.v1.Report.Instance
-	45, // 7: stet.v1.Report.stuck:type_name -> stet.v1.Report.Stuck
-	2,  // 8: stet.v1.StopRequest.to:type_name -> stet.v1.Owner
-	0,  // 9: stet.v1.StopRequest.mode:type_name -> stet.v1.StopRequest.Mode
-	46, // 10: stet.v1.FollowRequest.followers:type_name -> stet.v1.FollowRequest.FollowersEntry
-	1,  // 11: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
-	7,  // 12: stet.v1.Outcome.report:type_name -> stet.v1.Report
-	48, // 13: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
-	47, // 14: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
-	31, // 15: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
-	31, // 16: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
-	49, // 17: stet.v1.LocateResponse.age:type_name -> google.protobuf.Duration
-	2,  // 18: stet.v1.Report.Stuck.to:type_name -> stet.v1.Owner
-	3,  // 19: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
-	5,  // 20: stet.v1.ControlService.Contest:input_type -> stet.v1.ContestRequest
-	30, // 21: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
-	33, // 22: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
-	38, // 23: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
-	40, // 24: stet.v1.ControlService.AdmitLabel:input_type -> stet.v1.AdmitLabelRequest
-	24, // 25: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
-	26, // 26: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
-	28, // 27: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
-	10, // 28: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
-	11, // 29: stet.v1.WorkerService.Prepare:input_type -> stet.v1.PrepareRequest
-	12, // 30: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
-	15, // 31: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
-	17, // 32: stet.v1.WorkerService.Advancing:input_type -> stet.v1.AdvancingRequest
-	19, // 33: stet.v1.WorkerService.Follow:input_type -> stet.v1.FollowRequest
-	13, // 34: stet.v1.WorkerService.Lend:input_type -> stet.v1.LendRequest
-	22, // 35: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
-	8,  // 36: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
-	34, // 37: stet.v1.WorkerService.Resize:input_type -> stet.v1.ResizeRequest
-	36, // 38: stet.v1.WorkerService.KillProgram:input_type -> stet.v1.KillProgramRequest
-	50, // 39: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	51, // 40: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
-	52, // 41: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
-	52, // 42: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
-	4,  // 43: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
-	6,  // 44: stet.v1.ControlService.Contest:output_type -> stet.v1.ContestResponse
-	32, // 45: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
-	42, // 46: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
-	39, // 47: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
-	41, // 48: stet.v1.ControlService.AdmitLabel:output_type -> stet.v1.AdmitLabelResponse
-	25, // 49: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
-	27, // 50: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
-	29, // 51: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
-	21, // 52: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
-	21, // 53: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
-	21, // 54: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
-	16, // 55: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
-	18, // 56: stet.v1.WorkerService.Advancing:output_type -> stet.v1.AdvancingResponse
-	20, // 57: stet.v1.WorkerService.Follow:output_type -> stet.v1.FollowResponse
-	14, // 58: stet.v1.WorkerService.Lend:output_type -> stet.v1.LendResponse
-	23, // 59: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
-	9,  // 60: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
-	35, // 61: stet.v1.WorkerService.Resize:output_type -> stet.v1.ResizeResponse
-	37, // 62: stet.v1.WorkerService.KillProgram:output_type -> stet.v1.KillProgramResponse
-	53, // 63: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	54, // 64: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
-	55, // 65: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
-	55, // 66: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
-	43, // [43:67] is the sub-list for method output_type
-	19, // [19:43] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	7,  // 2: stet.v1.RenewRequest.changes:type_name -> stet.v1.Report
+	43, // 3: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
+	43, // 4: stet.v1.Report.spent:type_name -> stet.v1.Report.Instance
+	43, // 5: stet.v1.Report.standbys:type_name -> stet.v1.Report.Instance
+	44, // 6: stet.v1.Report.forwarded:type_name -> stet.v1.Report.Forwarded
+	43, // 7: stet.v1.Report.arriving:type_name -> stet.v1.Report.Instance
+	45, // 8: stet.v1.Report.stuck:type_name -> stet.v1.Report.Stuck
+	2,  // 9: stet.v1.StopRequest.to:type_name -> stet.v1.Owner
+	0,  // 10: stet.v1.StopRequest.mode:type_name -> stet.v1.StopRequest.Mode
+	46, // 11: stet.v1.FollowRequest.followers:type_name -> stet.v1.FollowRequest.FollowersEntry
+	1,  // 12: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
+	7,  // 13: stet.v1.Outcome.report:type_name -> stet.v1.Report
+	48, // 14: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
+	47, // 15: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
+	31, // 16: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
+	31, // 17: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
+	49, // 18: stet.v1.LocateResponse.age:type_name -> google.protobuf.Duration
+	2,  // 19: stet.v1.Report.Stuck.to:type_name -> stet.v1.Owner
+	3,  // 20: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
+	5,  // 21: stet.v1.ControlService.Contest:input_type -> stet.v1.ContestRequest
+	30, // 22: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
+	33, // 23: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
+	38, // 24: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
+	40, // 25: stet.v1.ControlService.AdmitLabel:input_type -> stet.v1.AdmitLabelRequest
+	24, // 26: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
+	26, // 27: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
+	28, // 28: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
+	10, // 29: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
+	11, // 30: stet.v1.WorkerService.Prepare:input_type -> stet.v1.PrepareRequest
+	12, // 31: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
+	15, // 32: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
+	17, // 33: stet.v1.WorkerService.Advancing:input_type -> stet.v1.AdvancingRequest
+	19, // 34: stet.v1.WorkerService.Follow:input_type -> stet.v1.FollowRequest
+	13, // 35: stet.v1.WorkerService.Lend:input_type -> stet.v1.LendRequest
+	22, // 36: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
+	8,  // 37: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
+	34, // 38: stet.v1.WorkerService.Resize:input_type -> stet.v1.ResizeRequest
+	36, // 39: stet.v1.WorkerService.KillProgram:input_type -> stet.v1.KillProgramRequest
+	50, // 40: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	51, // 41: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
+	52, // 42: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
+	52, // 43: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
+	4,  // 44: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
+	6,  // 45: stet.v1.ControlService.Contest:output_type -> stet.v1.ContestResponse
+	32, // 46: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
+	42, // 47: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
+	39, // 48: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
+	41, // 49: stet.v1.ControlService.AdmitLabel:output_type -> stet.v1.AdmitLabelResponse
+	25, // 50: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
+	27, // 51: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
+	29, // 52: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
+	21, // 53: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
+	21, // 54: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
+	21, // 55: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
+	16, // 56: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
+	18, // 57: stet.v1.WorkerService.Advancing:output_type -> stet.v1.AdvancingResponse
+	20, // 58: stet.v1.WorkerService.Follow:output_type -> stet.v1.FollowResponse
+	14, // 59: stet.v1.WorkerService.Lend:output_type -> stet.v1.LendResponse
+	23, // 60: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
+	9,  // 61: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
+	35, // 62: stet.v1.WorkerService.Resize:output_type -> stet.v1.ResizeResponse
+	37, // 63: stet.v1.WorkerService.KillProgram:output_type -> stet.v1.KillProgramResponse
+	53, // 64: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	54, // 65: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
+	55, // 66: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
+	55, // 67: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
+	44, // [44:68] is the sub-list for method output_type
+	20, // [20:44] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_cluster_proto_init() }

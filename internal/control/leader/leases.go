@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -68,7 +69,7 @@ func (l Leases) Contest(ctx context.Context, req *connect.Request[v1.ContestRequ
 // grant returns the answer to send after a sync, or nil if the lease's record must be read first.
 func (l Leases) grant(r placement.Renewal) *v1.RenewResponse {
 	var state lease.State
-	res := &v1.RenewResponse{Floor: wire.Level}
+	res := &v1.RenewResponse{Floor: wire.Level, TakesChanges: true}
 	if time.Since(l.t.start) > Present { // The first nodes to be heard may share the leader's machine.
 		if now, sure := l.t.Clocks.present(); sure {
 			res.PresentMs = now.UnixMilli()
@@ -99,7 +100,7 @@ func renewalOf(m *v1.RenewRequest) placement.Renewal {
 			Memory: m.MemoryBytes, MemoryFree: m.MemoryFreeBytes, Disk: m.DiskBytes, DiskFree: m.DiskFreeBytes, CPUs: int(m.Cpus), StoreAway: m.StoreAway,
 			Fault: m.Fault, Stalled: time.Duration(m.StalledMs) * time.Millisecond, Leaving: m.Leaving, Version: version.Of(m.Version),
 		},
-		Report: reportOf(m.Report), Features: string(m.Features), ClusterVersion: version.Of(m.ClusterVersion), Calm: time.Duration(m.CalmMs) * time.Millisecond,
+		Report: reportOf(cmp.Or(m.Report, m.Changes)), Features: string(m.Features), ClusterVersion: version.Of(m.ClusterVersion), Calm: time.Duration(m.CalmMs) * time.Millisecond,
 		Restarting: m.Restarting,
 	}
 }

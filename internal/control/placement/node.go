@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -114,9 +115,9 @@ type tenure struct {
 	silent, covered bool
 	// involved holds the actors with a command that this lease carries out or receives.
 	involved actorSet
-	// cordon and arriving are from its last report.
-	cordon   *uint64
-	arriving []Instance
+	// cordon, arriving and instances are from its last report.
+	cordon              *uint64
+	arriving, instances []Instance
 	// listed has the actors of that report. Workers list them in order, so the next finds most of its own here.
 	listed []listing
 }
@@ -167,6 +168,9 @@ type Report struct {
 	Lease     string
 	Version   uint64
 	Instances []Instance
+	// Since, if not 0, says that Instances has only those that have changed since that version. Gone has the IDs of those that have left.
+	Since     uint64
+	Gone      []string
 	Forwarded []Forwarded
 	// Kept lists the actors that may run there although their heads name an earlier lease of the worker.
 	Kept []string
@@ -180,6 +184,21 @@ type Report struct {
 	// Under one, only the actors in Arriving can be added there: each in its Epoch, if that is not 0.
 	Cordon   *uint64
 	Arriving []Instance
+}
+
+// whole returns all the report's instances. It may change last, which has those of a version from Since on, in order.
+func (r *Report) whole(last []Instance) []Instance {
+	if r.Since == 0 {
+		return append(last[:0], r.Instances...)
+	}
+	for _, in := range r.Instances {
+		if i, found := slices.BinarySearchFunc(last, in.ID, func(o Instance, id string) int { return cmp.Compare(o.ID, id) }); found {
+			last[i] = in
+		} else {
+			last = slices.Insert(last, i, in)
+		}
+	}
+	return slices.DeleteFunc(last, func(in Instance) bool { return slices.Contains(r.Gone, in.ID) })
 }
 
 // An Instance is an actor that runs.
@@ -346,9 +365,10 @@ func (s *Scheduler) Observe(now time.Duration, o lease.Owner, r lease.Record) {
 }
 
 func (s *Scheduler) report(t *tenure, r *Report) {
-	if t.state != lease.Listed || r.Version < t.version {
+	if t.state != lease.Listed || r.Version < t.version || r.Since > t.version {
 		return
 	}
+	t.instances = r.whole(t.instances)
 	t.version, t.node.memory, t.node.cpu, t.node.hot, t.node.unsaved = r.Version, 0, 0, 0, 0
 	if t == t.node.current {
 		t.node.noteForwarded(s.now, r.Forwarded)
@@ -361,8 +381,8 @@ func (s *Scheduler) report(t *tenure, r *Report) {
 		delete(s.awaited, t.owner)
 		s.warmAt = min(max(s.warmAt, s.now+lull), s.began+lease.TTL)
 	}
-	last, listed := t.listed, make([]listing, 0, len(r.Instances))
-	for _, in := range r.Instances {
+	last, listed := t.listed, make([]listing, 0, len(t.instances))
+	for _, in := range t.instances {
 		t.node.memory += in.Memory
 		t.node.cpu += in.CPU
 		for len(last) > 0 && last[0].id < in.ID {

@@ -263,6 +263,9 @@ func (w *worker) renew(ctx context.Context, a lease.Attempt) (lease.Verdict, err
 	if req.Report != nil {
 		req.Features = w.host.CPU().JSON()
 	}
+	if req.Report.GetSince() != 0 {
+		req.Report, req.Changes = nil, req.Report
+	}
 	sent := time.Now()
 	res, err := w.control.Renew(ctx, connect.NewRequest(req))
 	switch {
@@ -282,7 +285,7 @@ func (w *worker) renew(ctx context.Context, a lease.Attempt) (lease.Verdict, err
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.tenure.lease == a.Lease {
-		if w.known = res.Msg.ReportVersion; w.known == 0 {
+		if w.known, w.takesChanges = res.Msg.ReportVersion, res.Msg.TakesChanges; w.known == 0 {
 			w.hurry() // The leader is new.
 		}
 	}

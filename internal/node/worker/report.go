@@ -17,29 +17,34 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/node/actor"
+	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 // A memory is in bytes. Available is what the machine has left, and free what the worker's setting leaves of that.
 type memory struct{ total, free, available int64 }
 
-// A usage is an instance's load as last reported, and its CPU time and checkpoints as last sampled.
-type usage struct {
+// A load is what is reported of an instance.
+type load struct {
 	memory, disk int64
-	cpu          float64
-	cpuTime      time.Duration
-	checkpoints  uint64
-	changed      uint64
-	hot          *bool
-	needs        string
-	cutHolder    string
-	// unloaded is the part of memory that a restore has yet to load, and extra what restores have added to its limit.
-	unloaded, extra int64
+	// extra is what restores have added to its limit on memory.
+	extra                    int64
+	cpu                      float64
+	hot                      *bool
+	needs, cutHolder         string
+	starved, crawls, unsaved bool
+}
+
+// A usage is an instance's load, and its CPU time and checkpoints as last sampled.
+type usage struct {
+	load
+	cpuTime     time.Duration
+	checkpoints uint64
+	changed     uint64
+	// unloaded is the part of memory that a restore has yet to load.
+	unloaded int64
 	// fed is when it last needed nothing that the worker could not fetch.
-	fed     time.Time
-	starved bool
-	// crawls and unsaved are as in a report.
-	crawls, unsaved bool
+	fed time.Time
 	// overdue counts the samples in a row at which its checkpoint was.
 	overdue int64
 	sampled time.Time
@@ -77,10 +82,21 @@ func (u *usage) heat(s actor.Status, interval time.Duration) (hot, known bool) {
 	return s.CutHolder != "" || interval > 0 && float64(s.ChangedBytes-u.changed) > hotRate*interval.Seconds()*float64(s.Cuts-u.checkpoints), true
 }
 
+// An entry is all that a report says of an instance.
+type entry struct {
+	epoch uint64
+	load
+}
+
+// reportLocked leaves out the instances that the leader has, if it can. The word of one that then fails to take it must keep no actor here.
 func (w *worker) reportLocked() *v1.Report {
 	state := w.lives.node.Report()
 	w.calm.note(state)
+	w.version = w.changes.Note(w.version, state.Running, func(e life.Epoch) entry { return entry{e.Epoch, w.lives.built[e.ID].usage.load} })
 	report := &v1.Report{Lease: state.Lease, Version: w.version, Forwarded: w.reportForwarded(), Cordon: &state.Cordon, Kept: state.Kept}
+	if changed, gone, ok := w.changes.Since(w.known, state.Running); ok && w.takesChanges && len(state.Kept) == 0 {
+		state.Running, report.Gone, report.Since = changed, gone, w.known
+	}
 	for _, s := range state.Stuck {
 		stuck := &v1.Report_Stuck{Id: s.ID, Epoch: s.Epoch, To: &v1.Owner{Node: s.To.Node, Lease: s.To.Lease}}
 		if s.Cut.Generation != 0 {

@@ -26,7 +26,7 @@ func TestHeat(t *testing.T) {
 }
 
 func TestAnInstanceCountsInFullWhileItsMemoryLoads(t *testing.T) {
-	u := usage{memory: 10}
+	u := usage{load: load{memory: 10}}
 	u.expect(100)
 	if got := u.weigh(actor.Status{Memory: 40, Waiting: true}); got != 100 || u.unloaded != 60 {
 		t.Errorf("it counts %d, with %d to come", got, u.unloaded)

@@ -55,7 +55,7 @@ func newRunning(ctx context.Context, in Instance) *running {
 	s := in.Status()
 	r := &running{
 		Instance: in, epoch: s.Epoch,
-		usage: usage{memory: s.Memory - s.Cached, extra: s.Extra, needs: s.Needs, cpuTime: s.CPUTime, sampled: time.Now(), fed: time.Now()},
+		usage: usage{load: load{memory: s.Memory - s.Cached, extra: s.Extra, needs: s.Needs}, cpuTime: s.CPUTime, sampled: time.Now(), fed: time.Now()},
 	}
 	r.ctx, r.end = context.WithCancel(ctx)
 	return r

@@ -33,6 +33,7 @@ import (
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/host/volume"
 	"github.com/stet-run/stet/internal/node/fence"
+	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/node/network"
 	"github.com/stet-run/stet/internal/node/relay"
 	"github.com/stet-run/stet/internal/snapshot"
@@ -127,7 +128,10 @@ type worker struct {
 	// version counts the changes of the report, and known is the one that the leader has.
 	// It starts above that of every earlier process, whose lease this one may renew.
 	version, known uint64
-	calm           calm
+	// takesChanges says that the leader needs only the changes since then.
+	takesChanges bool
+	changes      life.Changelog[entry]
+	calm         calm
 }
 
 // Run serves until ctx ends. The actors outlive it, for the next worker in Dir to find,
