@@ -74,14 +74,17 @@ func (l *lives) tell(events func(now time.Duration)) {
 	for _, s := range ready.Canceled {
 		l.cancels[s]()
 	}
-	if ready.Changed {
-		w.version++
-		w.hurry()
-	}
+	told := false // In a failover the answer itself is the leader's news.
 	for _, reply := range ready.Replies {
-		if caller := l.callers[reply.Order]; caller != nil {
+		if o, caller := reply.Order, l.callers[reply.Order]; caller != nil {
 			caller <- reply
-			delete(l.callers, reply.Order)
+			delete(l.callers, o)
+			told = told || o.Failover || o.Kind == life.Prepare && o.Cut.Generation == 0
+		}
+	}
+	if ready.Changed {
+		if w.version++; !told {
+			w.hurry()
 		}
 	}
 	l.alarm.Reset(l.node.Next() - now)

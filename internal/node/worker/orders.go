@@ -102,10 +102,12 @@ func (s orders) obey(ctx context.Context, o *life.Order) (*connect.Response[v1.O
 	if err != nil {
 		return nil, err
 	}
-	w := s.worker
-	w.mu.Lock()
-	outcome := &v1.Outcome{Report: w.reportLocked(), Accepts: true}
-	w.mu.Unlock()
+	outcome := &v1.Outcome{Accepts: true}
+	if w := s.worker; o.Kind != life.Prepare && o.Kind != life.Drop { // Nobody reads theirs.
+		w.mu.Lock()
+		outcome.Report = w.reportLocked()
+		w.mu.Unlock()
+	}
 	bad, isBad := errors.AsType[*actor.StartError](reply.Err)
 	if target, ok := errors.AsType[*life.TargetError](reply.Err); ok {
 		outcome.TargetFailed, outcome.TargetAway = true, target.Away()
