@@ -6,6 +6,8 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -74,10 +76,11 @@ type Term struct {
 	// leasesChanged tells of a lease that has a new state.
 	leasesChanged chan struct{}
 	// queued tells the writer that next is not empty.
-	queued chan struct{}
-	timer  *time.Timer
-	serial *index.Serial
-	checks *checker
+	queued    chan struct{}
+	timer     *time.Timer
+	serial    *index.Serial
+	checks    *checker
+	launching sync.Mutex
 
 	mu    sync.Mutex // Guards the rest.
 	sched *placement.Scheduler
@@ -258,16 +261,27 @@ func (t *Term) write() error {
 				return err
 			}
 		}
-		for _, command := range b.commands {
-			go func() {
-				if chans.Await(t.ctx, t.serial.Trusted()) == nil {
-					command()
-				}
-			}()
+		if len(b.commands) > 0 {
+			go t.launch(b.commands)
 		}
 		if b.synced != nil {
 			close(b.synced)
 		}
+	}
+}
+
+// launch begins commands only as fast as the processors get round to them. Renewals would otherwise queue behind those of a whole zone.
+func (t *Term) launch(commands []func()) {
+	if chans.Await(t.ctx, t.serial.Trusted()) != nil {
+		return
+	}
+	for some := range slices.Chunk(commands, 8*runtime.GOMAXPROCS(0)) {
+		t.launching.Lock()
+		for _, command := range some {
+			go command()
+		}
+		runtime.Gosched()
+		t.launching.Unlock()
 	}
 }
 

@@ -104,7 +104,7 @@ func (s *Scheduler) spare(o lease.Owner) bool {
 
 // alarmed reports whether a silent worker's actors may have standbys beyond the limit on those.
 func (s *Scheduler) alarmed(n *node) bool {
-	if n.Zone == "" || n.Zone != s.survey().failing {
+	if fleet := s.survey(); n.Zone == "" || n.Zone != fleet.failing || n.Zone == fleet.lost { // A Start would follow at once.
 		return false
 	}
 	if s.alarmAt == 0 || s.now >= s.alarmAt+alarmRest {
