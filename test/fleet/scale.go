@@ -70,7 +70,7 @@ func play(ctx context.Context, stet, dir string, steps func(*trial) []step) erro
 		return err
 	}
 	defer t.api.Close()
-	fill := []step{{"found", time.Minute, t.found}, {"join", time.Minute, t.join}, {"create", time.Hour, t.create}, {"calm", *calm + time.Minute, t.calm}}
+	fill := []step{{"found", time.Minute, t.found}, {"join", time.Minute, t.join}, {"create", time.Hour, t.create}, {"calm", *calm + time.Hour, t.calm}}
 	for _, step := range slices.Concat(fill, steps(t), []step{{"check", 10 * time.Minute, t.check}}) {
 		if err := t.measure(ctx, step.name, step.patience, step.do); err != nil {
 			return fmt.Errorf("%s: %w", step.name, err)
@@ -189,7 +189,7 @@ func (t *trial) leader(ctx context.Context) (name string, err error) {
 }
 
 func (t *trial) calm(ctx context.Context) (string, error) {
-	if err := timers.Sleep(ctx, *calm); err != nil {
+	if err := timers.Sleep(ctx, max(*calm, 2**interval)); err != nil { // Every actor is then saved.
 		return "", err
 	}
 	leader, err := t.leader(ctx)
