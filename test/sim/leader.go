@@ -296,7 +296,7 @@ func (l *leader) command(c placement.Command) {
 			ok := h.Owner == c.From && h.Epoch == c.Epoch
 			h.generation, h.manifest = h.generation+1, cut
 			handOver(h, c.To)
-			h.unrun = s.lastCuts[cut].accepts
+			h.unrun = ok && s.lastCuts[cut].accepts
 			return ok
 		})
 	case placement.NoteStop:

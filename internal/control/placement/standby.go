@@ -14,6 +14,8 @@ type standby struct {
 	command Command
 	// failed says that there is no copy, and that no other is tried during this silence.
 	failed bool
+	// unknown says that there may be one all the same.
+	unknown bool
 	// answered says that the Prepare is over.
 	answered bool
 	// rival says that it races a start on a worker that is not silent, and won that this has been told to give up.
@@ -111,7 +113,7 @@ func (s *Scheduler) prepared(a *actor, r Result) {
 		s.touch(a)
 	}
 	if c := &a.standby.command; r.Outcome != Done {
-		a.standby.failed = true
+		a.standby.failed, a.standby.unknown = true, r.Outcome == Unanswered
 		c.target.node.expect(c, -1)
 		if r.Outcome == Failed {
 			a.avoid(c.target.node)
@@ -144,6 +146,9 @@ func (s *Scheduler) dismiss(a *actor, heir *node) {
 	t := sb.command.target
 	delete(t.standbys, a)
 	if a.standby = nil; sb.failed {
+		if sb.unknown && t.node != heir {
+			s.drop(sb.command)
+		}
 		return
 	}
 	t.node.expect(&sb.command, -1)
