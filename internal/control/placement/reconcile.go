@@ -277,11 +277,7 @@ func (s *Scheduler) prompt(a *actor, t *tenure, h *Head) {
 	switch {
 	case s.awaitsEnd(a, t) && s.now < a.readAt+patience:
 		a.reason = t.node.Name + " has it and does not answer"
-		if a.standby != nil { // Otherwise it looks for one sooner.
-			s.timers.Set(a, a.readAt+patience)
-		} else {
-			s.timers.Set(a, s.now+time.Second)
-		}
+		s.timers.Set(a, s.now+time.Second) // It may then get a standby, or lose it.
 		s.noteStop(a, t, h.Epoch)
 	case !s.answers(t):
 		s.stall(a, t.node.Name+" has it and does not answer")

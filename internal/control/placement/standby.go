@@ -58,7 +58,11 @@ func (s *Scheduler) tend(a *actor) {
 	switch {
 	case s.wantsRest(a) || (a.at != nil || s.answers(t)) && !t.silent: // A new leader has yet to miss a holder.
 		s.dismiss(a, nil)
-	case t == nil || !t.silent || a.standby != nil:
+	case t == nil || !t.silent:
+	case a.standby != nil:
+		if a.pace == idle && !a.hot && s.scarce() { // It is from before the other deaths were known.
+			s.dismiss(a, nil)
+		}
 	case !a.hot && s.scarce(), !s.alarmed(t.node) && !s.cover(t): // Only its head tells whether it should have that room.
 		s.timers.Set(a, s.now+time.Second)
 	default:
