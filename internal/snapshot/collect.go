@@ -237,7 +237,8 @@ func (c *collector) collect(ctx context.Context) (err error) {
 	c.mu.Lock()
 	untidy := c.ledger.untidy
 	c.mu.Unlock()
-	if since := time.Since(c.swept); since > sweepAnyway || untidy && (since > sweepAfter || short && since > sweepSoon) {
+	since := time.Since(c.swept)
+	if due := since > sweepAnyway || untidy && (since > sweepAfter || short && since > sweepSoon); due && c.repo.GC.MaySweep(ctx, c.swept) {
 		c.swept = time.Now()
 		return errors.Join(err, c.Sweep(ctx))
 	}

@@ -291,3 +291,50 @@ func TestAnActorThatIsNeverAwakeForLongIsCollected(t *testing.T) {
 		}
 	})
 }
+
+func TestAWorkersActorsDoNotAllSweepAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const actors, groups = 30, 200
+		store := blobtest.NewMemory()
+		store.Groups = groups
+		repo := NewRepo(store)
+		ctx, cancel := context.WithCancel(bg)
+		defer cancel()
+		var listings atomic.Int64
+		var failing atomic.Bool
+		failing.Store(true)
+		store.SetFault(func(op blobtest.Op, apply func() error) error {
+			if op.Verb == "list" {
+				if listings.Add(1); failing.Load() {
+					return errors.New("overloaded")
+				}
+			}
+			return apply()
+		})
+		for i := range actors {
+			id := fmt.Sprint("a", i)
+			h, err := repo.Heads.Create(bg, id, spec.Actor{Name: id}, heads.Owner{Node: "n1", Lease: "l1"})
+			must(t, err)
+			_, err = store.Put(bg, format.DataPrefix(id)+"1-stray-1", []byte("stray"), blob.Condition{})
+			must(t, err)
+			h, err = repo.Heads.Takeover(bg, id, h.Owner, second)
+			must(t, err)
+			if i%2 == 0 {
+				go func() { _ = repo.GC.SweepStrays(ctx, id, false) }()
+				continue
+			}
+			w, _, err := repo.NewWriter(bg, h)
+			must(t, err)
+			go w.Collect(ctx, func() []uint64 { return nil })
+		}
+		time.Sleep(3 * time.Minute)
+		if asked := listings.Load() * groups / 180; asked > 45 {
+			t.Errorf("failing sweeps asked %d groups a second", asked)
+		}
+		failing.Store(false)
+		time.Sleep(6 * time.Minute)
+		for i := range actors {
+			holdsJustWhatIsReached(t, repo, fmt.Sprint("a", i))
+		}
+	})
+}

@@ -29,18 +29,19 @@ type Repo struct {
 	store   blob.Store
 	charges *knownCharges
 	sweeper gc.Sweeper
+	pace    *gc.Pace
 	cluster *version.Cluster
 }
 
 // NewRepo returns the snapshots in s. It writes the format of [version.Oldest].
 func NewRepo(s blob.Store) *Repo {
 	packs := packstore.New(s)
-	return Repo{Recovery: recovery.New(packs), store: s, charges: &knownCharges{}, cluster: &version.Cluster{}}.on(packs)
+	return Repo{Recovery: recovery.New(packs), store: s, charges: &knownCharges{}, pace: &gc.Pace{}, cluster: &version.Cluster{}}.on(packs)
 }
 
 // on returns a repo that reads and writes through packs, and shares what r has heard of recoveries and charges.
 func (r Repo) on(packs *packstore.Store) *Repo {
-	r.Packs, r.Heads, r.Images, r.GC = packs, heads.New(packs), images.New(packs), gc.New(packs, r.Recovery, r.sweeper)
+	r.Packs, r.Heads, r.Images, r.GC = packs, heads.New(packs), images.New(packs), gc.New(packs, r.Recovery, r.sweeper, r.pace)
 	return &r
 }
 

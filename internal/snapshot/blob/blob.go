@@ -68,6 +68,8 @@ type Store interface {
 	Commit(ctx context.Context, c Commit) (etag string, err error)
 	// Group returns a number that keys share if one call can commit them together, or [NoGroup].
 	Group(key string) int
+	// ListingCost returns how many groups a listing asks, or 1 if the store tells of none.
+	ListingCost() int
 	// Room says how full the store was at its last answer, and asks again if that was seconds ago.
 	Room(ctx context.Context) Room
 	// Free says how many more bytes the store took when it last told, or [Unbounded], and asks again unless that was within a time.

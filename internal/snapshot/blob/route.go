@@ -118,3 +118,5 @@ func (r *router) seat(name string) Seat {
 
 // groups returns the most groups that any node has told of, or 0 if the store is not Stet's own or has not answered yet.
 func (b *bucket) groups() int { return int(b.mostGroups.Load()) }
+
+func (b *bucket) ListingCost() int { return max(b.groups(), 1) }

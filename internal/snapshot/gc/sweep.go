@@ -25,6 +25,7 @@ type Collector struct {
 	heads    *heads.Table
 	recovery *recovery.Service
 	sweeper  Sweeper
+	pace     *Pace
 	removals removals
 }
 
@@ -33,8 +34,8 @@ type Collector struct {
 type Sweeper func(ctx context.Context, id string) error
 
 // New returns a collector of packs, whose deletions carry the guards of recoveries. The sweeper may be nil.
-func New(packs *packstore.Store, recoveries *recovery.Service, sweeper Sweeper) *Collector {
-	return &Collector{store: packs.Bucket(), packs: packs, heads: heads.New(packs), recovery: recoveries, sweeper: sweeper}
+func New(packs *packstore.Store, recoveries *recovery.Service, sweeper Sweeper, pace *Pace) *Collector {
+	return &Collector{store: packs.Bucket(), packs: packs, heads: heads.New(packs), recovery: recoveries, sweeper: sweeper, pace: pace}
 }
 
 // Sweep deletes the objects of an actor that nothing needs any more. It leaves those
@@ -66,13 +67,22 @@ func (c *Collector) SweepStrays(ctx context.Context, id string, tidy bool) error
 	return retry.Do(ctx, time.Second, time.Minute, func() error {
 		h, err := c.heads.Get(ctx, id)
 		if err == nil && (!tidy || !h.Owned()) {
-			err = c.Sweep(ctx, id)
+			err = c.sweepInTurn(ctx, id)
 		}
 		if heads.IsDamage(err) {
 			return retry.Stop(err)
 		}
 		return err
 	})
+}
+
+func (c *Collector) sweepInTurn(ctx context.Context, id string) error {
+	for since := time.Now(); !c.MaySweep(ctx, since); {
+		if err := timers.Sleep(ctx, paceSlack/2); err != nil {
+			return err
+		}
+	}
+	return c.Sweep(ctx, id)
 }
 
 // Keys lists an actor's objects.

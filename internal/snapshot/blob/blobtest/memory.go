@@ -67,6 +67,9 @@ func (m *Memory) Group(key string) int {
 	return blob.GroupOf(key, m.Groups)
 }
 
+// ListingCost implements [blob.Store].
+func (m *Memory) ListingCost() int { return max(m.Groups, 1) }
+
 // SetRoom sets what the store says of its room. It refuses no write for that.
 func (m *Memory) SetRoom(room blob.Room) {
 	m.mu.Lock()

@@ -1,0 +1,50 @@
+package gc
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/stet-run/stet/internal/snapshot/blob"
+)
+
+const (
+	// A listing asks every group, and both groups and workers grow with the fleet. So that each store node's share stays
+	// the same, a worker's sweeps ask one group in askEvery, on average.
+	askEvery = 25 * time.Millisecond
+	// shortHaste is how many times faster they go while the store is short of room.
+	shortHaste = 4
+	// paceSlack is how far they may get ahead of their pace.
+	paceSlack = 3 * time.Second
+)
+
+// A Pace spaces out one worker's routine sweeps. A drain, a lost zone or a slow store gives all actors cause for one at once.
+// Its zero value is ready.
+type Pace struct {
+	mu   sync.Mutex
+	next time.Time
+	// Of those that have been refused, the first in line has waited since eldest, and last asked at heard.
+	eldest, heard time.Time
+}
+
+// MaySweep reports whether a routine sweep may begin now, and if so counts it. The caller with the earliest since
+// goes first, for as long as it asks again within paceSlack.
+func (c *Collector) MaySweep(ctx context.Context, since time.Time) bool {
+	cost := time.Duration(c.store.ListingCost()) * askEvery
+	if c.store.Room(ctx) >= blob.Short {
+		cost /= shortHaste
+	}
+	p := c.pace
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if since.After(p.eldest) && time.Since(p.heard) < paceSlack {
+		return false
+	}
+	ahead := max(time.Until(p.next), 0)
+	if ahead > paceSlack {
+		p.eldest, p.heard = since, time.Now()
+		return false
+	}
+	p.next, p.heard = time.Now().Add(ahead+cost), time.Time{}
+	return true
+}
