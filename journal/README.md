@@ -137,6 +137,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Replacing an egress node](egress-replacement.md)
 - [HTTP/2 through the gateway](http2-through-the-gateway.md)
 - [What counts as idle](idle-actors.md)
+- [Restarts, and limits that change](restart-and-update.md)
 - [A command's output is kept on a tape](command-output.md)
 - [Output passes through a file](output-and-a-killed-worker.md)
 - [Commands whose caller has gone](abandoned-commands.md)

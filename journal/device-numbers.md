@@ -118,3 +118,23 @@ closing the probe that finds the lowest free number waits for one, and so does t
 | With 16 busy loops | 1.66, 2.00, 1.71 | 1.93, 1.86, 1.37 |
 
 That is `BenchmarkStart/75`. The gain is about 8% on an idle machine, and within the noise on a busy one and on two cores. We had expected more, and did not time the 32-core machine again.
+
+## Forks with open databases
+
+A second copy of a template with SQLite open was refused on each machine. We went through the options again for just those forks.
+
+| Option | Outcome |
+|---|---|
+| A seccomp listener for `stat` | Not built. A filter chain can have one listener, and the actor's has one. A signal would fail `fstat` with `EINTR`, as it does `socket` there, and calls would stall while the worker restarts. |
+| Replace the C library's `stat` | Not built. A stripped static program has no symbol for it. |
+| A FUSE file over the database | Not built. It needs the very number that is taken. |
+| Run under the new number | Run: 8 of 10 forks went wrong, and in 7 the counter differed from the commits made. |
+| **Give the process the new number** | Chosen: 80 of 80 were right. |
+
+Each of those forks was from a fresh cut of three threads that open connections and increment one row. SQLite's `unixFileId` is two words, device and inode, as is the start of a `struct stat`.
+The restore searches the private memory of the processes that hold a database for that aligned pair, and changes the device there and in registers. Nothing is left to run afterwards, and the next cut has the new number like any other.
+
+We thought of changing only a pair that a `unixFile` points at. But a thread that is cut inside an open has it on its stack, or in a record that nothing points at yet. The price is that a program's own copy of the pair changes too; one that has hashed it would notice.
+Java hashes such pairs for its own locks, so other POSIX locks are still refused. A database that is still empty was never recognised before, and now is. One that is encrypted is known only by its journal.
+
+Forks of one ancestor leave what they fetch in one directory, and one of them fetches each range. With a hundred copies of a template that holds 20 MiB of random bytes, that worker's caches took 45 MB, the template's own copy included. Each copy still has its own memory and its own blocks on the worker's disk.

@@ -16,6 +16,8 @@ import (
 func TestPackagesAndTheirManuals(t *testing.T) {
 	t.Parallel()
 	u := newUser(t, "--workers=1")
+	u.Run("run", "--name=prepared", "--env=KEPT=kept", "--", "sleep", "infinity")
+	u.Run("update", "prepared", "--shared")
 	t.Run("busybox", func(t *testing.T) { t.Parallel(); testOnBusyBox(t, u) })
 	t.Run("exports", func(t *testing.T) { t.Parallel(); testExports(t, u) })
 	for name, args := range map[string][]string{

@@ -143,6 +143,19 @@ await withSandbox("files", async ({ files }) => {
   await assert.rejects(files.write("/tmp", Buffer.alloc(25000000)), /not a regular file/);
 });
 
+await withSandbox("template, update and restart", async () => {
+  const run = async (s: Sandbox, script: string): Promise<string> => (await s.commands.run(script)).stdout;
+  const look = "echo $KEPT $WHO $(($(cat /sys/fs/cgroup/memory.max) >> 20))";
+  const sandbox = await Sandbox.fromTemplate("prepared", { envs: { WHO: "ada" }, memoryMB: 100, metadata: { old: "1" }, outbound: [] });
+  assert.equal(await run(sandbox, look), "kept ada 100\n");
+  assert.deepEqual((await sandbox.update({ memoryMB: 200, metadata: { new: "2" }, removeMetadata: ["old"] })).metadata, { new: "2" });
+  await sandbox.files.write("n", "1");
+  await sandbox.restart({ cmd: ["sleep", "12345"] });
+  assert.equal(await run(sandbox, "cat n; pgrep -cfx 'sleep 12345'"), "11\n");
+  const copy = await sandbox.fork({ envs: { WHO: "bo" } });
+  assert.deepEqual([await run(copy, look), await copy.kill(), await sandbox.kill()], ["kept bo 200\n", true, true]);
+});
+
 await withSandbox("saved states", async (sandbox) => {
   await sandbox.commands.run("python3 -m http.server 8000", { background: true });
   await sandbox.commands.run("until curl -s localhost:8000; do sleep .05; done");

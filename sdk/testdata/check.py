@@ -417,6 +417,17 @@ async def main():
 asyncio.run(main())"""
         subprocess.run([sys.executable, "-c", program, self.sandbox.sandbox_id], check=True, timeout=60)
 
+    def test_template_update_and_restart(self) -> None:
+        look = "echo $KEPT $WHO $(cat /sys/fs/cgroup/memory.max)"
+        with Sandbox.from_template("prepared", envs={"WHO": "ada"}, memory_mb=100, metadata={"old": "1"}, outbound=[]) as sandbox:
+            self.assertEqual(sandbox.commands.run(look).stdout, f"kept ada {100 << 20}\n")
+            self.assertEqual(sandbox.update(memory_mb=200, cpus=1, metadata={"old": None, "new": "2"}).metadata, {"new": "2"})
+            sandbox.files.write("n", "1")
+            sandbox.restart(["sleep", "12345"])
+            self.assertEqual(sandbox.commands.run("cat n; pgrep -cfx 'sleep 12345'").stdout, "11\n")
+            with sandbox.fork(envs={"WHO": "bo"}) as copy:
+                self.assertEqual(copy.commands.run(look).stdout, f"kept bo {200 << 20}\n")
+
     def test_saved_states(self) -> None:
         sandbox = self.sandbox
         sandbox.commands.run("python3 -m http.server 8000", background=True)

@@ -2,8 +2,13 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 	"github.com/stet-run/stet/internal/node/network/networktest"
 )
@@ -20,7 +25,7 @@ for db in list(held.values())[:3]:
     db.execute("create table rows(x)")
 def reopen():
     while True: connect("/app/plain.db").close()
-threading.Thread(target=reopen).start()
+threading.Thread(target=reopen, daemon=True).start()
 TRY = "import sqlite3, sys; sqlite3.connect(sys.argv[1], timeout=0).execute('begin immediate')"
 print("ready", flush=True)
 while open("ask").read():
@@ -66,4 +71,59 @@ func TestCopiesOfATemplateWithDatabasesRunOnOneWorker(t *testing.T) {
 	look := fmt.Sprintf(`echo $WHO $KEPT; free -m | awk '/Mem/ {print $2}'; bash -c ': >/dev/tcp/%s/9000'; echo $?`, networktest.Public)
 	awaitScript(c, "one", look, "template kept 4096 0")
 	awaitScript(c, "two", look, "two kept 200 1")
+}
+
+// The server has 10 MiB of its own in memory. For each request it reads as much from a file, and adds a row.
+const templateServer = `
+import http.server, os, sqlite3
+held = os.urandom(10 << 20)
+open("data", "wb").write(os.urandom(10 << 20))
+db = sqlite3.connect("rows.db", isolation_level=None)
+db.executescript("pragma journal_mode=wal; create table rows(x)")
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        db.execute("insert into rows values (?)", [len(open("data", "rb").read()) >> 20])
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(b"%d" % db.execute("select sum(x) from rows").fetchone())
+server = http.server.HTTPServer(("", 8000), Handler)
+print("ready", flush=True)
+server.serve_forever(3600)`
+
+// BenchmarkAHundredCopies gives the milliseconds from asking for each copy of a template until its first answer, on one worker.
+func BenchmarkAHundredCopies(b *testing.B) {
+	for _, width := range []int{1, 10, 100} {
+		b.Run(fmt.Sprint(width, "-at-once"), func(b *testing.B) {
+			c := localtest.Start(b, "--workers", "1")
+			c.Run("run", "--name", "a", "--port", "8000", "--", "python3", "-c", templateServer)
+			awaitOutput(c, "ready")
+			c.Run("suspend", "a")
+			c.Run("update", "a", "--shared")
+			var group errgroup.Group
+			group.SetLimit(width)
+			api, took := c.Client(), make([]time.Duration, 100*b.N)
+			b.ResetTimer()
+			for i := range took {
+				group.Go(func() error {
+					began := time.Now()
+					a, err := api.ForkWith(b.Context(), &v1.ForkRequest{Template: "a", NewName: fmt.Sprint("copy-", i)})
+					if err != nil {
+						return err
+					}
+					answer, err := localtest.Fetch(b.Context(), a.Urls[8000]+"/")
+					if took[i] = time.Since(began); err == nil && answer != "10" {
+						err = fmt.Errorf("a copy answered %q", answer)
+					}
+					return err
+				})
+			}
+			if err := group.Wait(); err != nil {
+				b.Fatal(err)
+			}
+			b.StopTimer()
+			slices.Sort(took)
+			b.ReportMetric(float64(took[len(took)/2].Milliseconds()), "median-ms")
+			b.ReportMetric(float64(took[len(took)-1].Milliseconds()), "worst-ms")
+		})
+	}
 }

@@ -1,0 +1,24 @@
+# Restarts, and limits that change
+
+## A restart
+
+| Option | Verdict |
+|---|---|
+| Kill and spawn inside the running sandbox | Only reasoned about. It is quickest, but an exited or suspended actor needs a second way, and a failover in between brings the old program back. |
+| Write a manifest with only the files | Only reasoned about. A controller would write packs, and collection would have to learn of it. |
+| **A rollback to the newest generation, with a mark** | Built. One swap commits the same manifest again as `Afresh`, with the new arguments. A worker that finds the mark builds the volume and starts the program. |
+
+So a restart has a rollback's handling of repetitions, new leaders, connections and undone commands. The old processes are in the generation before, which is also the way back from a program that cannot be run.
+Only the leader that began the restart knows the old arguments. If that dies just then, the actor waits with the reason until a user restarts it or rolls it back.
+
+A rollback stops an actor by force, which would have lost the files of one that cannot be saved, and that is one which users will restart. So a checkpoint comes first. If that is refused, the program is killed, since an exit commits the files alone.
+
+## Limits
+
+The head changes first. The worker is then told only to read it, under a lock, so calls that overtake each other do no harm. A frozen copy takes the limits of the head with which it is thawed.
+If the leader dies in between and the caller does not repeat, the worker notices after its next commit.
+
+A lower limit could kill, or leave a generation that cannot be restored. So the actor is saved, and the swap itself compares the limit with the newest footprint. The actor may still grow until its worker hears. The worker then lowers the limit only as far as the actor's use, and
+again every two seconds. A footprint records the limit of its cut, and such a generation is restored with as much of that as it needs. A rollback to a large generation would turn that into a way round the quota, and is refused.
+
+The quota counts an increase from before the swap, so two updates cannot both take the last of it. Placement goes by what actors use and not by their limits, so an update reserves nothing on a worker, just as `run` does not.
