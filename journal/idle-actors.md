@@ -34,4 +34,7 @@ A kernel that does not allow that keeps any job awake, and shows no `alarm`. Go'
 Staying awake for `sleep 3600` would have cost an hour of a worker, where the release before slept and never woke. So a long wait is spent asleep. The time to wake is in the spec, like the end of a lifetime, and so outlives the index.
 Clocks stand still in a suspension, so the woken job would have had the whole wait before it again; such an actor is restored with the clocks of a failover. `sh -c 'sleep 40; exit 7'` with `--idle-after 1s` ended in its second epoch, in a test of 44 s.
 
-What cannot be told apart: a server's own timer for a job from its ticks, and `while sleep 1` as a placeholder from a job that polls. The first sleeps, and the second stays awake.
+In a server, only a plain sleep counts, and beside other threads only one of over a second, since reloaders poll so often. We ran jobs in Go, Java, Perl, asyncio, tmux and under `timeout`, which all stayed awake.
+PostgreSQL, Go and Java servers, tmux, vi, top and two REPLs slept. `npm run dev` slept only later, within 35 s; we take V8's start-up timers for the cause.
+
+What cannot be told apart: a job on a server's event loop from its ticks, and `while sleep 1` as a placeholder from a job that polls. The first sleeps, and the second stays awake.

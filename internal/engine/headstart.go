@@ -15,7 +15,7 @@ import (
 // priority, which counts only within the actor. See journal/bugs/saturated-actor.md.
 
 const (
-	// urgentNice gives a thread the weight of 87 ordinary ones. No program can give itself a value below 0.
+	// urgentNice gives a thread the weight of 87 ordinary ones.
 	urgentNice = -20
 	// A command keeps that for headStart, and an urgent one for urgentHeadStart.
 	headStart, urgentHeadStart = time.Second, time.Minute
@@ -23,6 +23,12 @@ const (
 
 // usualNice is what package sandbox gives init.
 var usualNice = sync.OnceValue(func() int { return max(0, niceOf(pidns.HostPID(os.Getpid()))) })
+
+// programsMayRaise reports whether they may give themselves a nice value below 0, which could not be told from a head start.
+var programsMayRaise = sync.OnceValue(func() bool {
+	var limit unix.Rlimit
+	return unix.Getrlimit(unix.RLIMIT_NICE, &limit) != nil || limit.Max > 20
+})
 
 // niceOf returns 0 for a thread that is gone.
 func niceOf(tid pidns.HostPID) int {
@@ -38,9 +44,10 @@ func setNice(tid pidns.HostPID, nice int) error {
 }
 
 // prioritize decides how long a new session keeps the priority that its leader has from init.
-func (t *Tree) prioritize(leader pidns.HostPID, urgent bool) error {
-	if !t.saturated() {
-		return setNice(leader, usualNice())
+func (t *Tree) prioritize(leader pidns.HostPID, urgent bool) {
+	if programsMayRaise() || !t.saturated() {
+		_ = setNice(leader, usualNice()) // Whoever may not do that has not raised init either.
+		return
 	}
 	length := headStart
 	if urgent {
@@ -51,7 +58,6 @@ func (t *Tree) prioritize(leader pidns.HostPID, urgent bool) error {
 		t.favored.Delete(int(leader))
 		t.endHeadStarts()
 	})
-	return nil
 }
 
 // saturated reports whether over two threads want each of the actor's processors, as far as a sample shows.
@@ -73,7 +79,7 @@ func (t *Tree) saturated() bool {
 
 // endHeadStarts takes the priority from all but init and the favored sessions. It looks again for threads that were being made meanwhile.
 func (t *Tree) endHeadStarts() {
-	for again := true; again && t.ctx.Err() == nil; {
+	for again := !programsMayRaise(); again && t.ctx.Err() == nil; {
 		tids, _ := t.config.Sandbox.Cgroup().Threads() // As above.
 		again = false
 		for _, tid := range tids {

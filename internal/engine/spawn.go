@@ -162,7 +162,8 @@ func (t *Tree) launch(init *tracee.Process, record *slot, c Command) (err error)
 	if err := run(child, c); err != nil {
 		return err
 	}
-	return t.prioritize(child.Tgid, c.Urgent)
+	t.prioritize(child.Tgid, c.Urgent)
+	return nil
 }
 
 func enterDir(child *tracee.Process, dir string, others []string) error {

@@ -109,6 +109,7 @@ func TestAJobKeepsItsActorAwakeAndAServerOrPromptDoesNot(t *testing.T) {
 		"thread":    "python3 -c 'import threading\nwhile True: threading.Event().wait(9)'",
 		"alarm":     "python3 -c 'import signal as s; s.signal(s.SIGALRM, print)\nwhile True: s.alarm(9); s.pause()'",
 		"beside":    "python3 -m http.server & while :; do sleep 9; done",
+		"listening": "python3 -c 'import socket, time; s = socket.create_server((str(), 80))\nwhile True: time.sleep(9)'",
 		"by-server": `python3 -c 'import os, socket; s = socket.create_server(("", 80)); os.system("while :; do sleep 9; done")'`,
 	}
 	resting := map[string]string{

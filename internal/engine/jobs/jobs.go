@@ -1,7 +1,7 @@
 // Package jobs tells whether any of an actor's processes is in the middle of a job, without stopping one.
 //
 // A job is a process that will go on by itself: it runs, or waits for a timer. One that waits for a
-// user, as a server or a prompt does, is none whatever timers it has. See journal/idle-actors.md.
+// user, as a server or a prompt does, has one only in a plain sleep. See journal/idle-actors.md.
 package jobs
 
 import (
@@ -62,13 +62,13 @@ type thread struct {
 func (t thread) awaitsChild() bool { return t.Number == unix.SYS_WAIT4 || t.Number == unix.SYS_WAITID }
 
 func (s survey) nextOf(pid pidns.HostPID) time.Duration {
-	if s.serves(pid) || s.isPlaceholder(pid) {
+	if s.isPlaceholder(pid) {
 		return never
 	}
 	threads, allAsleep := observe(pid)
 	files := filesOf(pid)
-	if files.pollsInput() || slices.ContainsFunc(threads, files.awaitsInput) {
-		return never
+	if s.serves(pid) || files.pollsInput() || slices.ContainsFunc(threads, files.awaitsInput) {
+		return s.nextPlainSleep(threads, allAsleep)
 	} else if !allAsleep {
 		return 0
 	}
@@ -77,6 +77,21 @@ func (s survey) nextOf(pid pidns.HostPID) time.Duration {
 		// A runtime's own threads tick on while its program waits for a child, which then is the job or is none.
 		if t.Timed && (!launcher || t.Number != unix.SYS_FUTEX) {
 			next = min(next, s.timeLeft(t))
+		}
+	}
+	return next
+}
+
+// nextPlainSleep returns how soon a thread of a server or prompt ends a sleep that nothing else would end. Short ones beside other threads are ticks.
+func (s survey) nextPlainSleep(threads []thread, all bool) time.Duration {
+	const longestTick = time.Second
+	next := never
+	for _, t := range threads {
+		if t.Number != unix.SYS_NANOSLEEP && t.Number != unix.SYS_CLOCK_NANOSLEEP {
+			continue
+		}
+		if left := s.timeLeft(t); left > longestTick || all && len(threads) == 1 {
+			next = min(next, left)
 		}
 	}
 	return next
