@@ -178,3 +178,22 @@ func TestAWorkingActorThatFitsNowhereHoldsUpNoIdleOne(t *testing.T) {
 		t.Errorf("the last worker has %v", left.Actors())
 	}
 }
+
+func TestAWorkerThatIsLateAfterAZonesLossKeepsItsActors(t *testing.T) {
+	for seed := range uint64(4) {
+		s := zoned(seed, 60, 4)
+		lost, _ := s.zone("z1")
+		for _, w := range lost {
+			w.Kill()
+		}
+		s.Run(8 * time.Second)
+		late, dead := s.Workers[1], s.Workers[2]
+		own, others := late.Actors(), dead.Actors()
+		late.Pause(6 * time.Second)
+		dead.Kill()
+		s.Run(10 * time.Second)
+		if checkSettled(t, s, seed); away(s, own, late) > 0 || away(s, others, dead) != len(others) {
+			t.Errorf("seed %d: %d actors have left the late worker, and %d of %d the dead one", seed, away(s, own, late), away(s, others, dead), len(others))
+		}
+	}
+}

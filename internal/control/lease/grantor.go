@@ -47,6 +47,8 @@ type Change struct {
 type Grantor struct {
 	// Spare, if not nil, names the leases that nothing depends on. Sealing those is not limited, and so delays no failover.
 	Spare func(Owner) bool
+	// Strained, if not nil, names the leases whose workers are expected to be late.
+	Strained func(Owner) bool
 
 	leases, unended map[Owner]*grant
 	timers          timers.Queue[*grant]
@@ -134,7 +136,7 @@ func (g *Grantor) Renew(now time.Duration, o Owner, seq uint64) State {
 
 func (g *Grantor) hear(now time.Duration, l *grant, seq uint64) {
 	l.heard, l.seq, l.paid, l.unheard = now, max(l.seq, seq), l.paid && l.lapsed, false
-	g.setSilent(l, l.unvoted)
+	g.judgeSilence(now, l)
 	g.timers.Set(l, now+silence)
 }
 
@@ -214,7 +216,7 @@ func (g *Grantor) Tick(now time.Duration) (checks []Check, changes []Change) {
 
 // check has a lease's record read, and sealed too if that is due and allowed.
 func (g *Grantor) check(now time.Duration, l *grant, due bool, seq uint64) {
-	seal := due && now >= l.graceEnds && (now >= g.caughtUp || now-l.heard >= longestUnheard) && g.maySeal(now, l)
+	seal := due && !g.excuses(now, l) && now >= l.graceEnds && (now >= g.caughtUp || now-l.heard >= longestUnheard) && g.maySeal(now, l)
 	c := Check{Owner: l.owner, Seal: seal, Seq: seq}
 	if l.graceEnds != 0 {
 		c.Overdue, c.Waited = seal, min(RestartGrace+now-l.graceEnds, RestartGrace).Truncate(TTL)

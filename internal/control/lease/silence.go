@@ -56,6 +56,8 @@ const (
 	stall, catchUp = time.Second, time.Second
 	// longestUnheard is for how long beats alone keep a lease open. Its actors are frozen for all but TTL of that.
 	longestUnheard = 30 * time.Second
+	// longestStrain is for how long a strained worker may be silent.
+	longestStrain = 8 * time.Second
 )
 
 // beats reports whether some voter has lately heard the worker, and most have not missed it.
@@ -76,6 +78,11 @@ func (g *Grantor) missed(now time.Duration, l *grant) bool {
 	return now-l.heard >= longestUnheard || !l.beats(now) && (!g.polls || l.polled >= l.heard+silence)
 }
 
+// excuses reports whether a worker's silence is put down to its load.
+func (g *Grantor) excuses(now time.Duration, l *grant) bool {
+	return !l.silent && now-l.heard < longestStrain && g.Strained != nil && g.Strained(l.owner)
+}
+
 func (g *Grantor) judgeSilence(now time.Duration, l *grant) {
-	g.setSilent(l, l.unvoted || l.unheard && !l.beats(now))
+	g.setSilent(l, (l.unvoted || l.unheard && !l.beats(now)) && !g.excuses(now, l))
 }

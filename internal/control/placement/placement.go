@@ -120,6 +120,8 @@ type Scheduler struct {
 	fleet                  survey
 	// alarmAt, unless it is 0, is when a zone's actors were last given standbys.
 	alarmAt time.Duration
+	// loss is the last zone to have raised an alarm.
+	loss zoneLoss
 	// claims adds up the actors' by pace and stage.
 	claims [idle + 1][unplaced + 1]int64
 	// hidden is what Hide was last given.
@@ -161,7 +163,7 @@ func New(now time.Duration, config Config) *Scheduler {
 		unwanted: map[uint64]Command{},
 		bound:    map[*actor]lease.Owner{},
 	}
-	s.grantor.Spare = s.spare
+	s.grantor.Spare, s.grantor.Strained = s.spare, s.strained
 	for _, r := range config.Index.Nodes {
 		s.node(r.Name).NodeRecord = r
 	}

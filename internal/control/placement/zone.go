@@ -15,6 +15,8 @@ const (
 	zoneAlarm, zoneDoubt = 500 * time.Millisecond, 4 * time.Second
 	// Those are made for zoneMemory, and then not for alarmRest, so that a zone which flaps does not keep the others rebuilding.
 	alarmRest = 10 * time.Minute
+	// zoneStrain is for how long the other zones' workers are then expected to be late.
+	zoneStrain = 30 * time.Second
 	// zoneMemory is for how long a dead worker is still counted among those of its zone.
 	zoneMemory = time.Minute
 	// surveyLife is for how long a survey is used, so that no event costs a visit to every worker.
@@ -85,7 +87,26 @@ func (s *Scheduler) survey() *survey {
 			s.fleet.lost = max(s.fleet.lost, name)
 		}
 	}
+	if zone := s.fleet.failing; zone != "" {
+		if zone != s.loss.zone || s.now > s.loss.last+zoneMemory {
+			s.loss = zoneLoss{zone: zone, first: s.now}
+		}
+		s.loss.last = s.now
+	}
 	return &s.fleet
+}
+
+// A zoneLoss has the times at which a zone was first and last seen to fail.
+type zoneLoss struct {
+	zone        string
+	first, last time.Duration
+}
+
+// strained reports whether a worker is taking over a lost zone's actors. It then has fewer controllers and a
+// store that is electing to renew with, and to take it for dead would add to the others' load.
+func (s *Scheduler) strained(o lease.Owner) bool {
+	n := s.nodes[o.Node]
+	return s.loss.zone != "" && s.now < s.loss.first+zoneStrain && n != nil && n.Zone != s.loss.zone
 }
 
 // offer returns the memory that a worker has for actors that fail over.
