@@ -36,6 +36,9 @@ One key covers one pack, with a few thousand frames at most, so a repeat within 
 | The worker asks the leader | The leader would have to know who may: owners, standbys, the targets of moves and readers, also those of an earlier term. A move would need a leader |
 | **The key comes with the order** | Chosen. There is no call to abuse, and no further round trip in a failover |
 
+My first version also sent the key with the order to move, for the source to pass on. But only a worker's report says that it runs an actor, so any worker could have claimed one and asked to be drained.
+The source now passes on the key that it has, and the leader supplies the target itself if the source is older than the key.
+
 Workers may give each other orders, so a worker finds a key by the fingerprint in the head, and a false one is never used. An instance keeps its key in its own directory, beside its plain volume. That is what saves actors through a restart without controllers.
 
 ## The cluster's key
@@ -44,6 +47,8 @@ A root key in the store, wrapped by the operator's, would make a change one writ
 The leader uses a new key only once every controller has announced it. A key is only ever made on the operator's machine, so an upgraded cluster cannot encrypt under one that nobody keeps.
 One from `init` is used at once, and raises the cluster's version: otherwise the first actors would be plain for as long as any founder was down.
 It has a file of its own, as the last release refuses unknown settings in `cluster.yaml`. An encrypted head has the stamp 5, since that release would drop its keys in a swap.
+
+`stet up` issues the bundles anew, so with `cluster.key` lost it would have overwritten the last copies of the key. No bundle is replaced any more by one that lacks its newest key.
 
 An instance that is older than its actor's key goes on in plain text until its next start. Handing it the key would need a write to its directory that is ordered before its next pack, and a move does the same.
 

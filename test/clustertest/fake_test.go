@@ -31,6 +31,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
 
@@ -187,7 +188,7 @@ func (h *fakeHost) Rebuild(ctx context.Context, plan life.Plan) (worker.Instance
 	if _, cursed := h.cursed.Load(head.ID); cursed || h.broken.Load() {
 		return nil, errors.New("the disk is on fire")
 	}
-	saved, err := h.repo.Packs.Open(ctx, plan.From.Manifest)
+	saved, err := h.repo.Heads.Open(ctx, head, plan.From)
 	if err != nil {
 		return nil, err
 	}
@@ -205,7 +206,7 @@ func (h *fakeHost) Rebuild(ctx context.Context, plan life.Plan) (worker.Instance
 		err = json.Unmarshal(saved.State, &in.state)
 	} else if head.Spec.Seeded {
 		var seed bytes.Buffer
-		err = h.repo.Packs.GetSeed(ctx, head.ID, &seed)
+		err = h.repo.Packs.WithRing(head.Ring).GetSeed(ctx, head.ID, &seed)
 		in.state.SeedSize = seed.Len()
 	}
 	if err = errors.Join(err, in.events.AppendEvent(outlog.Event{Kind: "start", Message: fmt.Sprint("epoch ", head.Epoch)})); err != nil {
@@ -235,6 +236,8 @@ func (h *fakeHost) Rebuild(ctx context.Context, plan life.Plan) (worker.Instance
 }
 
 func (in *fakeInstance) ID() string { return in.plan.Head.ID }
+
+func (in *fakeInstance) Ring() *keyring.Ring { return in.plan.Head.Ring }
 
 func (in *fakeInstance) Spec() spec.Actor { return in.plan.Head.Spec }
 
@@ -399,6 +402,7 @@ func (in *fakeInstance) Open(ctx context.Context, head heads.Head) (err error) {
 	if err := in.host.read(ctx); err != nil || in.writer != nil { // It may have outlived a worker.
 		return err
 	}
+	head.Ring = in.Ring()
 	if in.writer, _, err = in.host.repo.NewWriter(ctx, head); err == nil {
 		close(in.opened)
 	}

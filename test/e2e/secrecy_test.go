@@ -162,11 +162,12 @@ func TestTheClustersKeyChangesUnderLoadAndAWrongOneDestroysNothing(t *testing.T)
 	c.Run("down")
 
 	path := filepath.Join(c.Dir, config.KeyFile)
+	must(t, os.Remove(path))
+	expectRefusal(t, c, "has the cluster's key "+key.ID(), "up") // The bundles have its last copies.
+	must(t, os.RemoveAll(filepath.Join(c.Dir, "bundles")))
 	for _, text := range []string{"", keyring.NewKey(0).Text()} {
 		must(t, os.WriteFile(path, []byte(text), 0o600))
-		if _, err := c.Try("up"); err == nil || !strings.Contains(err.Error(), "encrypted under the cluster's key "+key.ID()) {
-			t.Fatalf("up without the key gave %v", err)
-		}
+		expectRefusal(t, c, "encrypted under the cluster's key "+key.ID(), "up")
 	}
 
 	// The new key alone, and the store, are enough.

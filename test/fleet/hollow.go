@@ -22,6 +22,7 @@ import (
 	"github.com/stet-run/stet/internal/node/worker"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
 
@@ -65,6 +66,8 @@ func (h hollowHost) Rebuild(ctx context.Context, plan life.Plan) (worker.Instanc
 var errHollow = errors.New("an emulated actor has no process")
 
 func (in *hollow) ID() string { return in.plan.Head.ID }
+
+func (in *hollow) Ring() *keyring.Ring { return in.plan.Head.Ring }
 
 func (in *hollow) Spec() spec.Actor { return in.plan.Head.Spec }
 

@@ -1120,9 +1120,7 @@ type StopRequest struct {
 	// With MODE_EVICT: the leader has made that epoch's last commit, so the handover is over.
 	Committed bool `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"`
 	// With MODE_EVICT: another worker has a copy ready. End the instance only if it has yet to run, or crawls.
-	Lags bool `protobuf:"varint,130,opt,name=lags,proto3" json:"lags,omitempty"`
-	// The actor's keys, for the next owner.
-	Keys          []byte `protobuf:"bytes,140,opt,name=keys,proto3" json:"keys,omitempty"`
+	Lags          bool `protobuf:"varint,130,opt,name=lags,proto3" json:"lags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1204,13 +1202,6 @@ func (x *StopRequest) GetLags() bool {
 		return x.Lags
 	}
 	return false
-}
-
-func (x *StopRequest) GetKeys() []byte {
-	if x != nil {
-		return x.Keys
-	}
-	return nil
 }
 
 type LendRequest struct {
@@ -3215,7 +3206,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x03cut\x18\x04 \x01(\fR\x03cut\x12\x12\n" +
 	"\x04drop\x18\x05 \x01(\bR\x04drop\x12\x16\n" +
 	"\x06tenant\x18\x06 \x01(\tR\x06tenant\x12\x13\n" +
-	"\x04keys\x18\x8c\x01 \x01(\fR\x04keys\"\xbe\x02\n" +
+	"\x04keys\x18\x8c\x01 \x01(\fR\x04keys\"\xa9\x02\n" +
 	"\vStopRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
@@ -3224,8 +3215,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"to_address\x18\x05 \x01(\tR\ttoAddress\x12\x1c\n" +
 	"\tcommitted\x18\x06 \x01(\bR\tcommitted\x12\x13\n" +
-	"\x04lags\x18\x82\x01 \x01(\bR\x04lags\x12\x13\n" +
-	"\x04keys\x18\x8c\x01 \x01(\fR\x04keys\"S\n" +
+	"\x04lags\x18\x82\x01 \x01(\bR\x04lags\"S\n" +
 	"\x04Mode\x12\r\n" +
 	"\tMODE_SAVE\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -65,3 +65,15 @@ func (c *Cluster) KeepKeys(dir string) error {
 	}
 	return err
 }
+
+// WriteBundle is [WritePrivate] for a bundle. It does not replace one that may have the last copy of the cluster's key.
+func WriteBundle(path string, f File) error {
+	old, _ := Load(path) // One that cannot be read has no key.
+	had, _ := parseKeys(path, old.ClusterKeys)
+	has, _ := parseKeys(path, f.ClusterKeys)
+	newest, _ := keyring.NewCluster(has...).Newest()
+	if key, ok := keyring.NewCluster(had...).Newest(); ok && key != newest && key.Serial >= newest.Serial {
+		return fmt.Errorf("%s has the cluster's key %s, and %s lacks it: copy it there from under cluster-keys, or delete that bundle", path, key.ID(), KeyFile)
+	}
+	return WritePrivate(path, f.Encode())
+}

@@ -64,8 +64,10 @@ func (d dispatcher) commandWorker(ctx context.Context, c placement.Command) plac
 	var res *connect.Response[v1.Outcome]
 	var err error
 	var keys []byte
-	if c.Kind == placement.Prepare || c.Kind == placement.Start || c.ToAddress != "" {
+	if c.Kind == placement.Prepare || c.Kind == placement.Start {
 		keys = d.t.Heads.ringOf(ctx, c.ID)
+	} else if c.ToAddress != "" {
+		defer d.t.Heads.lendToTarget(ctx, c.ID, c.ToAddress)()
 	}
 	switch c.Kind {
 	case placement.Prepare, placement.Drop:
@@ -83,7 +85,7 @@ func (d dispatcher) commandWorker(ctx context.Context, c placement.Command) plac
 		if c.IfIdle {
 			mode = v1.StopRequest_MODE_IDLE
 		}
-		res, err = d.t.config.Clients.Worker(c.Address).Stop(ctx, connect.NewRequest(&v1.StopRequest{Id: c.ID, Keys: keys, Epoch: c.Epoch, To: to, ToAddress: c.ToAddress, Mode: mode, Committed: c.Saved, Lags: c.Lags}))
+		res, err = d.t.config.Clients.Worker(c.Address).Stop(ctx, connect.NewRequest(&v1.StopRequest{Id: c.ID, Epoch: c.Epoch, To: to, ToAddress: c.ToAddress, Mode: mode, Committed: c.Saved, Lags: c.Lags}))
 	}
 	if err != nil {
 		return placement.Result{Outcome: placement.Unanswered, Error: rpc.Message(err)}

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
@@ -17,21 +18,25 @@ import (
 // lendTimeout bounds each wait for the sake of keys.
 const lendTimeout = 2 * time.Second
 
-// ringOf returns an actor's ring, encoded. It returns nil if there is none or the head cannot be read: a worker that needs the ring then fails its order.
-func (hs *Heads) ringOf(ctx context.Context, id string) []byte {
-	keys := hs.t.config.Keys
-	if _, some := keys.Newest(); !some {
-		return nil
-	}
+// keysOf returns an actor's keys. They are zero if it has none or its head cannot be read: a worker that needs them then fails its order.
+func (hs *Heads) keysOf(ctx context.Context, id string) keyring.Wrapped {
 	if wrapped, ok := hs.wrapped.Load(id); ok {
-		ring, _ := keys.Ring(id, wrapped.(keyring.Wrapped)) // It has opened before.
-		return ring.Bytes()
+		return wrapped.(keyring.Wrapped)
+	}
+	if _, some := hs.t.config.Keys.Newest(); !some {
+		return keyring.Wrapped{}
 	}
 	ctx, cancel := context.WithTimeout(ctx, lendTimeout)
 	defer cancel()
 	h, _ := hs.t.config.Repo.Heads.Get(ctx, id)
 	hs.noteKeys(h)
-	return h.Ring.Bytes()
+	return h.Keys
+}
+
+// ringOf returns the ring that those give, encoded, or nil.
+func (hs *Heads) ringOf(ctx context.Context, id string) []byte {
+	ring, _ := hs.t.config.Keys.Ring(id, hs.keysOf(ctx, id))
+	return ring.Bytes()
 }
 
 // noteKeys spares later orders the reading of a head. An actor's ring never changes.
@@ -57,4 +62,19 @@ func (hs *Heads) lend(ctx context.Context, id, address string) {
 	if _, err := hs.t.config.Clients.Worker(address).Lend(ctx, connect.NewRequest(&v1.LendRequest{Keys: ring})); err != nil {
 		slog.Warn("cannot give a reader an actor's keys", "actor", id, "worker", address, "error", err)
 	}
+}
+
+// lendToTarget keeps the target of a move supplied until stop is called, if the source may be older than the actor's keys and so have none to pass on.
+// The source is never sent them: only its own word says that it runs the actor.
+func (hs *Heads) lendToTarget(ctx context.Context, id, address string) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
+	if hs.keysOf(ctx, id).Late {
+		hs.lend(ctx, id, address)
+		go func() {
+			for timers.Sleep(ctx, keyring.Linger/4) == nil {
+				hs.lend(ctx, id, address)
+			}
+		}()
+	}
+	return stop
 }

@@ -11,8 +11,10 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/chans"
+	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/caller"
 	"github.com/stet-run/stet/internal/control/placement"
 )
 
@@ -142,7 +144,7 @@ func (rs Routes) Locate(ctx context.Context, req *connect.Request[v1.LocateReque
 			rs.t.look(func(now time.Duration) { res.Reader, err = rs.t.sched.Reader(now) })
 			if err != nil {
 				err = rpc.Errorf(connect.CodeFailedPrecondition, "%s is %s, and %w", v.Spec.Name, v.State, err)
-			} else {
+			} else if caller.Of(ctx).Role != pki.Gateway {
 				rs.t.Heads.lend(ctx, v.ID, res.Reader)
 			}
 		}

@@ -20,6 +20,7 @@ import (
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/node/network"
 	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
 
@@ -46,6 +47,7 @@ type Host interface {
 type Instance interface {
 	ID() string
 	Spec() spec.Actor
+	Ring() *keyring.Ring
 	Status() actor.Status
 	Checkpoint(ctx context.Context, name string) (uint64, error)
 	Resize(ctx context.Context) error

@@ -7,7 +7,6 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/internal/node/actor"
 	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
@@ -26,17 +25,13 @@ func (s orders) Lend(ctx context.Context, req *connect.Request[v1.LendRequest]) 
 	return connect.NewResponse(&v1.LendResponse{}), s.holdKeys(ctx, req.Msg.Keys)
 }
 
-// passKeys has the calls of an actor's move carry its ring, so that the target needs no leader. The leader's is
-// for an instance that is older than the actor's keys. They outlast the instance, as the last call does.
-func (s orders) passKeys(id string, leaders []byte) {
+// passKeys has the calls of an actor's move carry its ring, so that the target needs no leader. That outlasts the instance, as the last call does.
+func (s orders) passKeys(id string) {
 	r := s.worker.find(id)
 	if r == nil {
 		return
 	}
-	keys := leaders
-	if in, ok := r.Instance.(*actor.Instance); ok && len(keys) == 0 {
-		keys = in.Ring().Bytes()
-	}
+	keys := r.Ring().Bytes()
 	s.peers.keys.Store(id, &keys)
 	context.AfterFunc(r.ctx, func() {
 		time.AfterFunc(2*startPatience, func() { s.peers.keys.CompareAndDelete(id, &keys) })

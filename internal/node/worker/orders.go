@@ -44,7 +44,7 @@ func (s orders) Stop(ctx context.Context, req *connect.Request[v1.StopRequest]) 
 		return nil, rpc.Errorf(connect.CodeUnimplemented, "this worker does not know the mode %d: upgrade it", m.Mode)
 	}
 	if m.ToAddress != "" {
-		s.passKeys(m.Id, m.Keys)
+		s.passKeys(m.Id)
 	}
 	ifUnrun := m.Lags && !s.worker.crawls(m.Id)
 	if kind == life.Evict && m.Committed {

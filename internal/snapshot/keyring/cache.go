@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// linger is how long a ring outlasts its last hold. It spans the gaps between the calls of a move, or a reader's wait for its turn.
-const linger = 2 * time.Minute
+// Linger is how long a ring outlasts its last hold. It spans the gaps between the calls of a move, or a reader's wait for its turn.
+const Linger = 2 * time.Minute
 
 // A Cache is the rings that a worker has been lent. It finds them by their fingerprints, so a false one
 // is never used, whoever has sent it. The zero value is empty. Goroutines may share it.
@@ -34,7 +34,7 @@ func (c *Cache) Hold(r *Ring) (release func()) {
 		if h = (&held{ring: r}); c.rings == nil {
 			c.rings = map[string]*held{}
 		}
-		c.rings[fingerprint], h.expiry = h, time.AfterFunc(linger, func() {
+		c.rings[fingerprint], h.expiry = h, time.AfterFunc(Linger, func() {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			if h.holds == 0 && c.rings[fingerprint] == h {
@@ -47,7 +47,7 @@ func (c *Cache) Hold(r *Ring) (release func()) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		h.holds--
-		h.expiry.Reset(linger)
+		h.expiry.Reset(Linger)
 	}
 }
 

@@ -112,11 +112,11 @@ func TestAWorkerForgetsARingThatNothingHolds(t *testing.T) {
 		w := c.Issue("a")
 		release := cache.Hold(must(c.Ring("a", w)))
 		cache.Hold(must(c.Ring("a", c.Issue("a")))) // A false one.
-		time.Sleep(10 * linger)
+		time.Sleep(10 * Linger)
 		if release(); !w.Admits(must(cache.Ring("a", w))) {
 			t.Error("it has another ring")
 		}
-		time.Sleep(linger + 1)
+		time.Sleep(Linger + 1)
 		if _, err := cache.Ring("a", w); !errors.Is(err, ErrNoKey) {
 			t.Errorf("it gives %v", err)
 		}

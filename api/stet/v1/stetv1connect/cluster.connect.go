@@ -403,7 +403,7 @@ type WorkerServiceClient interface {
 	Advancing(context.Context, *connect.Request[v1.AdvancingRequest]) (*connect.Response[v1.AdvancingResponse], error)
 	// Follow names the actors of other workers whose packs this one is to keep, as their likely successor.
 	Follow(context.Context, *connect.Request[v1.FollowRequest]) (*connect.Response[v1.FollowResponse], error)
-	// Lend gives the worker, for a short while, the keys of an actor whose saved state it is about to be asked for.
+	// Lend gives the worker, for a short while, the keys of an actor that it is about to read, or to be handed.
 	Lend(context.Context, *connect.Request[v1.LendRequest]) (*connect.Response[v1.LendResponse], error)
 	// Status describes the instances that run here, of those asked for.
 	Status(context.Context, *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error)
@@ -632,7 +632,7 @@ type WorkerServiceHandler interface {
 	Advancing(context.Context, *connect.Request[v1.AdvancingRequest]) (*connect.Response[v1.AdvancingResponse], error)
 	// Follow names the actors of other workers whose packs this one is to keep, as their likely successor.
 	Follow(context.Context, *connect.Request[v1.FollowRequest]) (*connect.Response[v1.FollowResponse], error)
-	// Lend gives the worker, for a short while, the keys of an actor whose saved state it is about to be asked for.
+	// Lend gives the worker, for a short while, the keys of an actor that it is about to read, or to be handed.
 	Lend(context.Context, *connect.Request[v1.LendRequest]) (*connect.Response[v1.LendResponse], error)
 	// Status describes the instances that run here, of those asked for.
 	Status(context.Context, *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error)
