@@ -85,6 +85,8 @@ type Command struct {
 	// Guard, if set, fails the command once a recovery has changed its key.
 	Guard *Guard `cbor:"15,keyasint,omitempty"`
 
+	// Then has a [Commit] remove Drop after its swap, and only if that is made. Guard then fails nothing else. It needs [version.Named].
+	Then bool `cbor:"18,keyasint,omitempty"`
 	// Stripe goes with an extent that is [Coded]. Unstored has the indexes of the shards that their holders lack.
 	Stripe   *Stripe   `cbor:"20,keyasint,omitempty"`
 	Unstored []int     `cbor:"21,keyasint,omitempty"`
@@ -299,19 +301,33 @@ func (t *Txn) assemble(c *Command, replicas []uint64) Code {
 }
 
 func (t *Txn) commit(c *Command, replicas []uint64) Code {
-	if c.Guard != nil {
-		if o, found := t.get(c.Guard.Key); found && string(o.Inline) != c.Guard.Value {
+	if !c.Then {
+		if code := t.removeAll(c.Drop, c.Guard); code != 0 || c.Swap == nil {
+			return code
+		}
+	}
+	code := t.swap(c, replicas)
+	if code == 0 && c.Then {
+		t.removeAll(c.Drop, c.Guard)
+	}
+	return code
+}
+
+func (t *Txn) removeAll(keys []string, guard *Guard) Code {
+	if guard != nil {
+		if o, found := t.get(guard.Key); found && string(o.Inline) != guard.Value {
 			return ErrPrecondition
 		}
 	}
-	for _, key := range c.Drop {
+	for _, key := range keys {
 		if old, found := t.get(key); found {
 			t.remove(key, old)
 		}
 	}
-	if c.Swap == nil {
-		return 0
-	}
+	return 0
+}
+
+func (t *Txn) swap(c *Command, replicas []uint64) Code {
 	old, code := t.check(&Command{Key: c.Swap.Key, Condition: c.Swap.Condition})
 	if old.ETag == c.Swap.Object.ETag { // A client has sent it through two nodes.
 		t.drop(c.Object.Extents)

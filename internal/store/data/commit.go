@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/recovery"
 	"github.com/stet-run/stet/internal/store/catalog"
@@ -18,7 +19,9 @@ func (svc *Service) Land(ctx context.Context, c catalog.Command, pack []byte) er
 	return svc.inGroupOf(ctx, c.Keys()[0], func(int) error {
 		staged := c
 		group, err := svc.groupOfAll(c)
-		if errors.Is(err, errSeveralGroups) && svc.view.Roster().Splits > 0 {
+		if c.Then && (errors.Is(err, errSeveralGroups) || err == nil && svc.view.Roster().Format() < version.Named) {
+			return svc.landThenDrop(ctx, c, pack)
+		} else if errors.Is(err, errSeveralGroups) && svc.view.Roster().Splits > 0 {
 			return svc.landInTurn(ctx, c, pack)
 		}
 		if err == nil && len(pack) > 0 {
@@ -29,6 +32,19 @@ func (svc *Service) Land(ctx context.Context, c catalog.Command, pack []byte) er
 		}
 		return svc.Commit(ctx, group, staged)
 	})
+}
+
+// landThenDrop makes two commands of one that has [catalog.Command.Then].
+func (svc *Service) landThenDrop(ctx context.Context, c catalog.Command, pack []byte) error {
+	drop := catalog.Command{Op: catalog.Commit, Drop: c.Drop, Guard: c.Guard}
+	c.Drop, c.Guard, c.Then = nil, nil, false
+	if err := svc.Land(ctx, c, pack); err != nil {
+		return err
+	}
+	if err := svc.Land(ctx, drop, nil); err != nil && !errors.Is(err, catalog.ErrPrecondition) {
+		return fmt.Errorf("%w: delete after the swap: %s", catalog.ErrUnavailable, err.Error()) // The swap was sent, so this must not say otherwise.
+	}
+	return nil
 }
 
 var errSeveralGroups = fmt.Errorf("%w: the keys of a commit lie in several groups", catalog.ErrVoid)

@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -140,16 +139,12 @@ func (s *commitStream) land(in blob.Entry) (etag string, _ error) {
 	if c.Swap == nil {
 		return "", s.backend.Land(s.ctx, c, in.Pack)
 	}
-	// A group deletes whether or not the swap holds, and one whose swap is refused may know nothing of what the head needs.
-	drop := catalog.Command{Op: catalog.Commit, Drop: c.Drop, Guard: c.Guard}
-	c.Drop, c.Guard = nil, nil
+	c.Then = len(c.Drop) > 0
+	if !c.Then {
+		c.Guard = nil
+	}
 	if err := s.backend.Land(s.ctx, c, in.Pack); err != nil {
 		return "", err
-	}
-	if len(drop.Drop) > 0 {
-		if err := s.backend.Land(s.ctx, drop, nil); err != nil && !errors.Is(err, catalog.ErrPrecondition) {
-			return "", fmt.Errorf("%w: delete after the swap: %s", catalog.ErrUnavailable, err.Error()) // The swap was sent, so this must not say otherwise.
-		}
 	}
 	return quote(c.Swap.Object.ETag), nil
 }
