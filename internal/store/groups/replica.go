@@ -32,12 +32,15 @@ type replica struct {
 	applyMu sync.Mutex // held while the group's space is written
 	stored  Position   // of the space
 
-	mu        sync.Mutex
-	raft      *raft.RawNode
-	position  Position // as Raft and readers know it
-	restored  uint64   // index of the last snapshot that Raft accepted
-	steered   uint64   // its index at the last call of Host.Steer
-	eager     int      // for how many more ticks it stands at once
+	mu       sync.Mutex
+	raft     *raft.RawNode
+	position Position // as Raft and readers know it
+	restored uint64   // index of the last snapshot that Raft accepted
+	steered  uint64   // its index at the last call of Host.Steer
+	eager    int      // for how many more ticks it stands at once
+	// acked says that Raft is answering an acknowledgment. Prompt is for how many more ticks followers hear of each commit at once.
+	acked     bool
+	prompt    int
 	leader    uint64
 	term      uint64
 	news      chan struct{} // closed when the leader or the term changes
@@ -112,6 +115,7 @@ func (r *replica) do(f func()) {
 	for r.raft.HasReady() {
 		r.dispatchLocked(r.raft.Ready())
 	}
+	r.acked = false
 }
 
 func (r *replica) dispatchLocked(rd raft.Ready) {
@@ -127,7 +131,7 @@ func (r *replica) dispatchLocked(rd raft.Ready) {
 		case raftpb.MsgSnap:
 			r.startSnapshotLocked(m)
 		default:
-			if !r.bars(m) {
+			if !r.bars(m) && !r.canWaitLocked(m) {
 				r.host.send(r.group, m)
 			}
 		}
@@ -140,7 +144,7 @@ func (r *replica) dispatchLocked(rd raft.Ready) {
 		leader = rd.Lead
 	}
 	if leader != r.leader || term != r.term {
-		r.leader, r.term = leader, term
+		r.leader, r.term, r.prompt = leader, term, promptTicks
 		close(r.news)
 		r.news = make(chan struct{})
 		r.askLocked()
@@ -179,10 +183,15 @@ func (r *replica) stepLocked(m *raftpb.Message) {
 		return
 	}
 	_ = r.raft.Step(m) // Raft refuses messages from replicas that have left.
+	r.acked = m.GetType() == raftpb.MsgAppResp && !m.GetReject()
+	if m.GetType() == raftpb.MsgProp || m.GetType() == raftpb.MsgReadIndex {
+		r.prompt = promptTicks
+	}
 }
 
 func (r *replica) tickLocked() {
 	r.raft.Tick()
+	r.prompt = max(r.prompt-1, 0)
 	if r.eager > 0 && r.term <= 1 {
 		r.eager--
 		_ = r.raft.Campaign() // It fails for no message of this kind.
