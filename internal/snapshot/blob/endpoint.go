@@ -24,6 +24,8 @@ const (
 	suspectLoad = 1 << 32
 	// forwardLoad is how many more calls a node of the key's group must have before another is asked.
 	forwardLoad = 64
+	// leaderLoad is how many more its leader must have before a follower is sent a write, which it can only pass on.
+	leaderLoad = 32
 )
 
 // An endpoint is one server of a bucket. After a failure it is suspect, and gets
@@ -66,13 +68,13 @@ func (e *endpoint) call(ctx context.Context, verb, key string, request func(*s3.
 // Once a node has failed or is slow, one that has never answered is only probed. A whole zone may be down,
 // and a call that tried its nodes one after another would run out of attempts.
 func (b *bucket) pick(key string, except *endpoint) *endpoint {
-	return b.choose(key, except, except != nil)
+	return b.choose(key, except, except != nil, 0)
 }
 
-// pickProven is pick for a call that something waits for, and that must not be the first to try an endpoint.
-func (b *bucket) pickProven(key string) *endpoint { return b.choose(key, nil, true) }
+// pickProven is pick for a write that something waits for, and that must not be the first to try an endpoint.
+func (b *bucket) pickProven(key string) *endpoint { return b.choose(key, nil, true, leaderLoad) }
 
-func (b *bucket) choose(key string, except *endpoint, wary bool) *endpoint {
+func (b *bucket) choose(key string, except *endpoint, wary bool, followLoad int64) *endpoint {
 	name := *b.name + "/" + key
 	var best *endpoint
 	var bestLoad int64
@@ -87,7 +89,7 @@ func (b *bucket) choose(key string, except *endpoint, wary bool) *endpoint {
 		seat := e.router.seat(name)
 		switch seat {
 		case Follows:
-			load++
+			load += 1 + 2*followLoad
 		case Forwards:
 			load += 2 * forwardLoad
 		}
