@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,15 +30,14 @@ const (
 // An endpoint is one server of a bucket. After a failure it is suspect, and gets
 // calls only when all are, until it answers a probe or a call.
 type endpoint struct {
-	url       string
-	streams   streams
-	client    *s3.Client
-	transport *http.Transport
-	router    *router
-	inFlight  atomic.Int64
-	suspect   atomic.Bool
-	probes    atomic.Int32 // that have failed in a row
-	probing   atomic.Bool
+	url      string
+	streams  streams
+	client   *s3.Client
+	router   *router
+	inFlight atomic.Int64
+	suspect  atomic.Bool
+	probes   atomic.Int32 // that have failed in a row
+	probing  atomic.Bool
 	// clockAhead is by how many nanoseconds the server's clock leads this host's, once it has objected to that.
 	clockAhead atomic.Int64
 }
@@ -140,7 +138,8 @@ func (e *endpoint) observe(err error) {
 	_, answered := errors.AsType[smithy.APIError](err)
 	failed := ailing(err)
 	if !e.suspect.Swap(failed) && failed && !answered {
-		e.transport.CloseIdleConnections()
+		e.router.client.CloseIdleConnections()
+		e.router.own.CloseIdleConnections()
 	}
 }
 
@@ -155,12 +154,6 @@ func (b *revocable) Read(p []byte) (int, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.r.Read(p)
-}
-
-func (b *revocable) ReadAt(p []byte, off int64) (int, error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.r.ReadAt(p, off)
 }
 
 func (b *revocable) Seek(off int64, whence int) (int64, error) {

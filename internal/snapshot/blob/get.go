@@ -36,21 +36,12 @@ func Immutable(ctx context.Context) context.Context {
 // It passes by the SDK's client, whose middleware takes more processor time than the transfer of a frame. A restore makes thousands of these.
 func (e *endpoint) request(ctx context.Context, method, key, query string, header http.Header, body []byte) (*http.Response, error) {
 	url := strings.TrimSuffix(e.url, "/") + httpbinding.EscapePath("/"+*e.router.bucket.name+"/"+key, false)
-	req, err := http.NewRequestWithContext(ctx, method, url, nil)
+	req, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	req.URL.RawQuery = query
 	maps.Copy(req.Header, header)
-	if body != nil {
-		lent := &revocable{r: bytes.NewReader(body)}
-		defer lent.revoke()
-		req.ContentLength = int64(len(body))
-		req.GetBody = func() (io.ReadCloser, error) {
-			return io.NopCloser(io.NewSectionReader(lent, 0, req.ContentLength)), nil
-		}
-		req.Body, _ = req.GetBody()
-	}
 	if err := e.sign(req); err != nil {
 		return nil, err
 	}
@@ -58,7 +49,11 @@ func (e *endpoint) request(ctx context.Context, method, key, query string, heade
 	if ctx.Value(immutableKey{}) != nil {
 		req.Header.Set("Cache-Control", AnyAge)
 	}
-	resp, err := e.router.Do(req)
+	client := &e.router.client
+	if e.router.bucket.groups() > 0 || body != nil {
+		client = &e.router.own
+	}
+	resp, err := e.router.do(client, req)
 	if err != nil || resp.StatusCode == http.StatusOK || resp.StatusCode == http.StatusPartialContent {
 		return resp, err
 	}

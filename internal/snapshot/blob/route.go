@@ -31,16 +31,21 @@ func GroupOf(name string, groups int) int { return int(xxhash.Sum64String(name) 
 
 // A router is one server's HTTP client, which notes the server's seats.
 type router struct {
-	client http.Client
-	seats  atomic.Pointer[string]
-	node   atomic.Uint64 // as in [NodeHeader]
-	bucket *bucket
+	// own is for requests to Stet's own store that may be repeated.
+	client, own http.Client
+	seats       atomic.Pointer[string]
+	node        atomic.Uint64 // as in [NodeHeader]
+	bucket      *bucket
 }
 
 func (r *router) Do(req *http.Request) (*http.Response, error) {
-	do := r.client.Do
+	return r.do(&r.client, req)
+}
+
+func (r *router) do(client *http.Client, req *http.Request) (*http.Response, error) {
+	do := client.Do
 	if req.Method == http.MethodGet {
-		do = r.doKeepingConnection
+		do = func(req *http.Request) (*http.Response, error) { return doKeepingConnection(client, req) }
 	}
 	resp, err := r.bucket.identity.exchange(req, do)
 	if err == nil {
@@ -79,14 +84,14 @@ const drainBytes = 256 << 10
 
 // doKeepingConnection lets a read that is called off before its answer end in the background. Package http
 // would close its connection, and the handshakes that follow keep a slow worker and store slow.
-func (r *router) doKeepingConnection(req *http.Request) (*http.Response, error) {
+func doKeepingConnection(client *http.Client, req *http.Request) (*http.Response, error) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(req.Context()))
 	var resp *http.Response
 	var err error
 	answered := make(chan struct{})
 	go func() {
 		defer close(answered)
-		resp, err = r.client.Do(req.WithContext(ctx)) //nolint:bodyclose // The caller closes it, or else the drain does.
+		resp, err = client.Do(req.WithContext(ctx)) //nolint:bodyclose // The caller closes it, or else the drain does.
 	}()
 	select {
 	case <-answered:

@@ -88,7 +88,11 @@ func NewS3(cfg Config) (Store, error) {
 			WriteBufferSize:     32 << 10,
 		}
 		r := &router{client: http.Client{Transport: transport}, bucket: b}
-		b.endpoints = append(b.endpoints, &endpoint{url: url, transport: transport, router: r, client: s3.New(s3.Options{
+		r.own.Transport = &cork.Transport{Dial: transport.DialTLSContext, MaxIdle: transport.MaxIdleConnsPerHost}
+		if strings.HasPrefix(url, "http:") {
+			r.own.Transport = &cork.Transport{Dial: cfg.dial, MaxIdle: transport.MaxIdleConnsPerHost}
+		}
+		b.endpoints = append(b.endpoints, &endpoint{url: url, router: r, client: s3.New(s3.Options{
 			BaseEndpoint: &url,
 			Region:       cfg.Region,
 			UsePathStyle: true,

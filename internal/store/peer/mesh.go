@@ -202,7 +202,7 @@ func (m *Mesh) Open(ctx context.Context, node roster.NodeID, path string, args a
 		return nil, err
 	}
 	if stream != nil {
-		defer lend(req, stream)()
+		appendStream(req, stream)
 	}
 	return m.send(l, req)
 }
@@ -211,7 +211,7 @@ func (m *Mesh) send(l *link, req *http.Request) (io.ReadCloser, error) {
 	req.Header.Set(fromHeader, fmt.Sprintf(fromFormat, m.cfg.Store, l.to.ID, m.cfg.Node, m.cfg.Run, m.began, m.cfg.Stamp()))
 	req.Header.Set(levelHeader, strconv.Itoa(int(version.Current)))
 	l.expect()
-	resp, err := m.cfg.Client.transport.RoundTrip(req)
+	resp, err := m.cfg.Client.roundTrip(req)
 	if err != nil {
 		return nil, fmt.Errorf("call %s: %w", l.to.Name, err)
 	}

@@ -11,7 +11,6 @@ import (
 	"net"
 	"net/http"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/cork"
@@ -30,23 +29,33 @@ const (
 type DialFunc func(ctx context.Context, network, addr string) (net.Conn, error)
 
 // A Client calls store nodes by address. Goroutines may share it.
-type Client struct{ transport *http.Transport }
+type Client struct {
+	calls *cork.Transport
+	// streams takes the calls of unknown length, which may be refused while they go on.
+	streams *http.Transport
+}
 
 // NewClient returns a client that authenticates with conf. A nil dial means the system's.
 func NewClient(conf *tls.Config, dial DialFunc) *Client {
 	if dial == nil {
 		dial = (&net.Dialer{Timeout: 2 * time.Second}).DialContext
 	}
-	return &Client{&http.Transport{
-		DialTLSContext:      cork.Dialer(dial, conf),
-		MaxIdleConnsPerHost: 128,
-		IdleConnTimeout:     time.Minute,
-		DisableCompression:  true,
-	}}
+	dial = cork.Dialer(dial, conf)
+	return &Client{&cork.Transport{Dial: dial, MaxIdle: 128}, &http.Transport{DialTLSContext: dial, MaxIdleConnsPerHost: 8, IdleConnTimeout: time.Minute, DisableCompression: true}}
 }
 
 // Close drops idle connections.
-func (c *Client) Close() { c.transport.CloseIdleConnections() }
+func (c *Client) Close() {
+	c.calls.CloseIdleConnections()
+	c.streams.CloseIdleConnections()
+}
+
+func (c *Client) roundTrip(req *http.Request) (*http.Response, error) {
+	if req.GetBody == nil {
+		return c.streams.RoundTrip(req)
+	}
+	return c.calls.RoundTrip(req)
+}
 
 // Call makes a call and decodes its answer into reply, unless that is nil.
 func (c *Client) Call(ctx context.Context, addr, path string, args, reply any) error {
@@ -54,7 +63,7 @@ func (c *Client) Call(ctx context.Context, addr, path string, args, reply any) e
 	if err != nil {
 		return err
 	}
-	resp, err := c.transport.RoundTrip(req)
+	resp, err := c.roundTrip(req)
 	if err != nil {
 		return err
 	}
@@ -66,45 +75,16 @@ func (c *Client) Call(ctx context.Context, addr, path string, args, reply any) e
 }
 
 func newRequest(ctx context.Context, addr, path string, body io.Reader) (*http.Request, error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+path, body)
-	if err == nil {
-		// Every call may be repeated, so net/http may resend one that met a dead idle connection.
-		req.Header["Idempotency-Key"] = nil
-	}
-	return req, err
+	return http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+path, body)
 }
 
-// lend appends a stream to a request's body. Nothing touches the stream once end has returned.
-func lend(req *http.Request, stream *io.SectionReader) (end func()) {
-	l, head := &loan{data: stream}, req.GetBody
+func appendStream(req *http.Request, stream *io.SectionReader) {
+	head := req.GetBody
 	req.ContentLength += stream.Size()
 	req.GetBody = func() (io.ReadCloser, error) {
 		args, err := head()
-		return io.NopCloser(io.MultiReader(args, io.NewSectionReader(l, 0, stream.Size()))), err
+		return io.NopCloser(struct{ io.Reader }{io.MultiReader(args, io.NewSectionReader(stream, 0, stream.Size()))}), err
 	}
-	req.Body, _ = req.GetBody() // a body in memory cannot fail
-	return l.end
-}
-
-// A loan lends bytes to net/http, which may go on reading a body after the call has failed.
-type loan struct {
-	mu   sync.Mutex
-	data io.ReaderAt
-}
-
-func (l *loan) ReadAt(p []byte, off int64) (int, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.data == nil {
-		return 0, context.Canceled
-	}
-	return l.data.ReadAt(p, off)
-}
-
-func (l *loan) end() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.data = nil
 }
 
 func failure(resp *http.Response) error {
