@@ -140,7 +140,7 @@ func (n *node) assemble(metaFS patientFS) error {
 	n.shards = shards.New(shards.Config{Local: local, View: n.view, Registrar: n.registrar, Catalog: n.data, BlobDir: n.blobs, Pace: n.env.pace})
 	local.Host, err = groups.Open(local.Ctx, groups.Config{
 		DB: local.DB, FS: n.env.fs, PatientFS: metaFS, Incoming: path.Join(n.cfg.Dir, incomingDir), Node: local.Self.ID, Groups: count, Stamp: stamp,
-		Transport: local.Mesh, Observer: n.shards.Observing(local.Ledger), Fail: local.Fail, Log: local.Log,
+		Transport: local.Mesh, Observer: n.shards.Observing(local.Ledger), Lag: local.Lag, Fail: local.Fail, Log: local.Log,
 	})
 	if err != nil {
 		return err

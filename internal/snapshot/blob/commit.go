@@ -15,7 +15,8 @@ const MaxCarried = 1 << 20
 const MaxDrop = 256
 
 // commitHedge is how long a commit waits for one node alone, unless hedgeFactor times the usual is longer.
-const commitHedge = 250 * time.Millisecond
+// A conditional put waits for swapHedge, as its two copies can leave its outcome open. A commit's second copy waits so long for admission.
+const commitHedge, swapHedge = 100 * time.Millisecond, 250 * time.Millisecond
 
 // ErrUnsent marks a failed [Store.Commit] whose swap can never land.
 var ErrUnsent = errors.New("not sent")
@@ -131,7 +132,7 @@ func (b *bucket) commitHedged(ctx context.Context, key string, entry Entry) (str
 		case <-hedge.C:
 			if len(b.endpoints) > 1 && b.hedges.Allow() {
 				waiting++
-				p.entry.MaxWait = commitHedge
+				p.entry.MaxWait = swapHedge
 				b.pick(key, first).post(p)
 			}
 		case <-ctx.Done():

@@ -28,6 +28,9 @@ func (b *bucket) swapHedged(ctx context.Context, key string, data []byte, cond C
 	}
 	began, first := time.Now(), b.pickProven(key)
 	patience := max(commitHedge, hedgeFactor*time.Duration(b.usualSwap.Load()))
+	if cond.ETag != "" {
+		patience = max(patience, swapHedge)
+	}
 	send(first)
 	select {
 	case r := <-results:

@@ -95,7 +95,11 @@ func (svc *Service) ask(ctx context.Context, q question) (answer, error) {
 		if err != nil {
 			return answer{}, err
 		}
-		a, err := svc.askNode(ctx, nodes[try%len(nodes)], q, max(FirstTry, time.Since(start)))
+		node, patience := nodes[try%len(nodes)], max(FirstTry, time.Since(start))
+		if try == 0 && q.Key != "" && node != svc.local.Self.ID {
+			patience = min(patience, firstGet+8*svc.local.Lag())
+		}
+		a, err := svc.askNode(ctx, node, q, patience)
 		if code, ok := errors.AsType[catalog.Code](err); err == nil {
 			return a, nil
 		} else if ok && code <= catalog.ErrVoid {
@@ -196,6 +200,9 @@ func (svc *Service) Commit(ctx context.Context, group int, c catalog.Command) er
 
 // FirstTry bounds the first wait for one replica.
 const FirstTry = time.Second
+
+// firstGet does so for a key in others' group. Only a follower that is asked replaces a frozen leader early.
+const firstGet = 120 * time.Millisecond
 
 type clientKey struct{}
 

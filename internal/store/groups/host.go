@@ -65,6 +65,8 @@ type Config struct {
 	Stamp         *Stamp
 	Transport     Transport
 	Observer      Observer
+	// Lag, unless nil, returns how long goroutines have had to wait for a processor of late.
+	Lag func() time.Duration
 	// Fail is told of a failure of the database, after which the host must be closed.
 	Fail func(error)
 	Log  *slog.Logger
@@ -88,6 +90,7 @@ type Host struct {
 	benched []atomic.Bool
 	// slowdowns has by how many times each group's clock is slowed while it has no leader.
 	slowdowns []atomic.Int64
+	silences  silences
 
 	mu     sync.Mutex // guards floors, and changes of replicas
 	floors []uint64   // the least serial that a new replica of each group may have
@@ -103,6 +106,7 @@ func Open(ctx context.Context, cfg Config) (*Host, error) {
 		replicas:  make([]atomic.Pointer[replica], roster.MaxGroups),
 		benched:   make([]atomic.Bool, roster.MaxGroups),
 		slowdowns: make([]atomic.Int64, roster.MaxGroups),
+		silences:  silences{byNode: map[roster.NodeID]silence{}},
 		floors:    make([]uint64, roster.MaxGroups),
 	}
 	if err := errors.Join(checkIngested(cfg.DB), cfg.FS.RemoveAll(cfg.Incoming), cfg.FS.MkdirAll(cfg.Incoming, 0o700)); err != nil {
@@ -142,10 +146,11 @@ func (h *Host) Start() {
 	h.wg.Go(func() {
 		for ticks := int64(0); timers.Sleep(h.ctx, timers.UntilBeat(tick)) == nil; ticks++ {
 			runtime.Gosched() // On a node that lags, time passes no faster than heartbeats get through its run queue.
+			h.silences.tick(h.cfg.Lag == nil || h.cfg.Lag() < calmLag)
 			for _, g := range h.Groups() {
 				if r := h.replicas[g].Load(); r != nil && !h.Benched(g) {
 					r.do(func() {
-						if r.leader == r.id { // All leaders' heartbeats leave together.
+						if r.watchLocked(); r.leader == r.id { // All leaders' heartbeats leave together.
 							for n := 0; n < heartbeatTicks && ticks%heartbeatTicks == 0; n++ {
 								r.tickLocked()
 							}
@@ -195,6 +200,7 @@ func (h *Host) Step(group int, m *raftpb.Message) {
 	if m.GetType() == raftpb.MsgSnap {
 		return
 	}
+	h.silences.hear(roster.NodeOf(m.GetFrom()))
 	if r := h.addressee(group, m); r != nil {
 		r.do(func() { r.stepLocked(m) })
 	}

@@ -182,6 +182,7 @@ func (r *replica) stepLocked(m *raftpb.Message) {
 		r.diverged.Store(true)
 		return
 	}
+	r.yieldLocked(m)
 	_ = r.raft.Step(m) // Raft refuses messages from replicas that have left.
 	r.acked = m.GetType() == raftpb.MsgAppResp && !m.GetReject()
 	if m.GetType() == raftpb.MsgProp || m.GetType() == raftpb.MsgReadIndex {

@@ -28,7 +28,9 @@ const (
 	queueTime = time.Second
 	// stragglerTime is how long an upload that has enough copies waits for the rest, or a third of that if it is small.
 	stragglerTime = 750 * time.Millisecond
-	writeTimeout  = time.Minute
+	// glanceEvery is how often it looks meanwhile whether their nodes are quiet.
+	glanceEvery  = 10 * time.Millisecond
+	writeTimeout = time.Minute
 )
 
 // Borrow returns the memory for an upload.
@@ -125,7 +127,7 @@ func (k *Keeper) Write(ctx context.Context, group int, e catalog.Extent, body io
 		return nil, err
 	}
 	defer time.AfterFunc(writeTimeout, cancel).Stop()
-	var patience <-chan time.Time
+	var patience, glance <-chan time.Time
 	review := time.NewTicker(stragglerTime)
 	defer review.Stop()
 	for len(targets) > 0 {
@@ -139,7 +141,11 @@ func (k *Keeper) Write(ctx context.Context, group int, e catalog.Extent, body io
 			if o.err != nil {
 				failures = append(failures, o.err)
 			} else if holders = append(holders, o.replica); len(holders) == catalog.MinCopies {
-				patience = time.After(straggler)
+				patience, glance = time.After(straggler), time.Tick(glanceEvery)
+			}
+		case <-glance:
+			if !slices.ContainsFunc(targets, func(replica uint64) bool { return !k.Host.Quiet(roster.NodeOf(replica)) }) {
+				return holders, nil
 			}
 		case <-patience:
 			return holders, nil
