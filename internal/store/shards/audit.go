@@ -211,7 +211,7 @@ func (k *Keeper) audit(ctx context.Context, group int) (jobs []job, _ error) {
 		}
 		for _, s := range report.Stripes {
 			if i := slices.IndexFunc(s.Shards, k.holds); i >= 0 && !k.good(k.Bin(s.Key), s.Shards[i].Blob) {
-				jobs, size = append(jobs, job{group, s, i, s.Shards[i].Blob}), size+s.Extent(i).Size
+				jobs, size = append(jobs, job{group, s, i, s.Shards[i].Blob, k.Local.Self.ID}), size+s.Extent(i).Size
 			}
 		}
 	}

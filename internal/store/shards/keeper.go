@@ -81,6 +81,7 @@ func New(cfg Config) *Keeper {
 func (k *Keeper) Start(copies *replicator.Keeper, peers *http.ServeMux) {
 	k.copies = copies
 	peers.Handle(relayPath, peer.Stream(k.serveRelay))
+	peers.Handle(deliverPath, peer.Stream(k.serveDelivery))
 	peers.Handle(readPath, peer.Stream(k.serveRead))
 	peers.Handle(noticePath, peer.Handle(k.serveNotice))
 	peers.Handle(rebuildPath, peer.Handle(k.rebuild))

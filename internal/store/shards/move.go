@@ -266,10 +266,10 @@ func (k *Keeper) move(ctx context.Context, group int, s *catalog.Stripe, shard i
 	defer cancel()
 	made := catalog.Shard{Holder: to.Name, Blob: k.Catalog.Reserve(group, 1), Fold: s.Shards[shard].Fold}
 	defer k.Catalog.Release(group, made.Blob)
-	if j := (job{group, *s, shard, made.Blob}); to.ID == k.Local.Self.ID {
+	if j, builder := (job{group, *s, shard, made.Blob, to.ID}), k.builder(s.Shards[shard], to.ID); builder == k.Local.Self.ID {
 		made.Sum, err = k.rebuild(ctx, j)
 	} else {
-		err = k.call(ctx, to.ID, rebuildPath, j, nil, &made.Sum)
+		err = k.call(ctx, builder, rebuildPath, j, nil, &made.Sum)
 	}
 	if err == nil {
 		err = k.Catalog.Commit(ctx, group, catalog.Command{Op: catalog.Move, Key: s.Key, Transfer: &catalog.Transfer{Stripe: s.ID, Moves: s.Moves, Shard: shard, To: made}})

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -12,10 +15,12 @@ import (
 	"github.com/stet-run/stet/internal/store/blobdir"
 	"github.com/stet-run/stet/internal/store/buffer"
 	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/roster"
 )
 
 const (
 	rebuildPath = "/peer/shard/rebuild"
+	deliverPath = "/peer/shard/deliver"
 	// rebuildsAtOnce bounds the shards that one node rebuilds.
 	rebuildsAtOnce = 4
 	// A turn rests for as long as it has worked, and as long again for each lagPerRest that the node's processors are behind, up to longestRest.
@@ -31,6 +36,8 @@ type job struct {
 	Shard  int
 	// Blob is the ticket that it is stored under.
 	Blob catalog.Ticket
+	// To is the node that stores it.
+	To roster.NodeID
 }
 
 // margin returns how many more of a stripe's holders may fail.
@@ -53,7 +60,7 @@ func (k *Keeper) endangeredFirst(jobs []job) {
 	slices.SortStableFunc(jobs, func(a, b job) int { return margins[a.Stripe.ID] - margins[b.Stripe.ID] })
 }
 
-// rebuild stores a shard on this node, and returns its sum.
+// rebuild makes a shard, has it stored, and returns its sum.
 func (k *Keeper) rebuild(ctx context.Context, j job) (sum uint32, _ error) {
 	margin := k.margin(&j.Stripe)
 	if err := k.turns.take(ctx, margin); err != nil {
@@ -84,7 +91,29 @@ func (k *Keeper) rebuild(ctx context.Context, j job) (sum uint32, _ error) {
 	if err := blobdir.Fill(r.Frames(), e.Blob, 0, bytes.NewReader(shard)); err != nil {
 		return 0, err
 	}
+	if j.To != k.Local.Self.ID {
+		return sum, k.call(ctx, j.To, deliverPath, delivery{r.Group, e}, framesOf(r), nil)
+	}
 	return sum, k.disk.Put(r, blobdir.Repair)
+}
+
+// A delivery is a shard that another node has rebuilt.
+type delivery struct {
+	Bin    int
+	Extent catalog.Extent
+}
+
+func (k *Keeper) serveDelivery(req *http.Request, d delivery, _ io.Writer) error {
+	return k.withFrames(req, d.Bin, d.Extent, func(r blobdir.Record) error { return k.disk.Put(r, blobdir.Repair) })
+}
+
+// builder returns the node that makes a shard for another. To compute one takes five or seven times its bytes, so any node does that, and not the few that can hold it.
+func (k *Keeper) builder(shard catalog.Shard, to roster.NodeID) roster.NodeID {
+	v := k.look()
+	if other := v.sites[rand.N(len(v.sites))]; !k.well(v.byName[shard.Holder].ID) && v.active(other.Name) && k.well(other.ID) {
+		return other.ID
+	}
+	return to
 }
 
 // turns lets a few rebuilds run at once, those with the least margin first. The zero value is ready.

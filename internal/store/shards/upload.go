@@ -65,7 +65,7 @@ func (k *Keeper) Receive(ctx context.Context, p *catalog.Plan, shard, slot int, 
 	}
 	receipt = catalog.Receipt{Shard: shard, Fold: folder.Fold()}
 	if node := p.Nodes[slot]; node != k.Local.Self.ID {
-		if err = k.call(ctx, node, relayPath, args, io.NewSectionReader(bytes.NewReader(r.Frames()), 0, int64(len(r.Frames()))), &receipt.Holder); err != nil {
+		if err = k.call(ctx, node, relayPath, args, framesOf(r), &receipt.Holder); err != nil {
 			err = replicator.CodeOf(err)
 		}
 	} else {
@@ -79,8 +79,13 @@ func (k *Keeper) newRecord(ctx context.Context, bin int, e catalog.Extent) (_ bl
 	return blobdir.Record{Group: bin, Extent: e, Bytes: memory}, release, err
 }
 
-func (k *Keeper) serveRelay(req *http.Request, args relayArgs, w io.Writer) error {
-	r, release, err := k.newRecord(req.Context(), args.Plan.Bin, args.Plan.Extent(args.Shard))
+func framesOf(r blobdir.Record) *io.SectionReader {
+	return io.NewSectionReader(bytes.NewReader(r.Frames()), 0, int64(len(r.Frames())))
+}
+
+// withFrames calls use with the record whose frames another node has sent.
+func (k *Keeper) withFrames(req *http.Request, bin int, e catalog.Extent, use func(blobdir.Record) error) error {
+	r, release, err := k.newRecord(req.Context(), bin, e)
 	if err != nil {
 		return err
 	}
@@ -91,11 +96,17 @@ func (k *Keeper) serveRelay(req *http.Request, args relayArgs, w io.Writer) erro
 	if err := blobdir.Check(r.Blob, r.Frames()); err != nil {
 		return err
 	}
-	holder, err := k.store(args, r)
-	if err == nil {
-		_, err = w.Write(record.Encode(holder))
-	}
-	return err
+	return use(r)
+}
+
+func (k *Keeper) serveRelay(req *http.Request, args relayArgs, w io.Writer) error {
+	return k.withFrames(req, args.Plan.Bin, args.Plan.Extent(args.Shard), func(r blobdir.Record) error {
+		holder, err := k.store(args, r)
+		if err == nil {
+			_, err = w.Write(record.Encode(holder))
+		}
+		return err
+	})
 }
 
 // store syncs an upload here, and returns what its receipt names. It replaces nothing, so a receipt stays true.

@@ -110,6 +110,8 @@ func (r *Reader) race(ctx context.Context, shard int, p []byte, off int64) error
 		close(released)
 		arrivals <- arrival{shard, p, err}
 	}()
+	finished := make(chan struct{})
+	defer close(finished)
 	var others []int
 	var failures []error
 	pending, have, got := 1, 0, make([][]byte, r.Code.Shards())
@@ -119,8 +121,12 @@ func (r *Reader) race(ctx context.Context, shard int, p []byte, off int64) error
 			others, more = r.ailingLast(slices.DeleteFunc(rand.Perm(len(got)), func(i int) bool { return i == shard })), r.Code.Data
 		}
 		for ; more > 0 && len(others) > 0; more, others, pending = more-1, others[1:], pending+1 {
-			other, bytes := others[0], make([]byte, len(p))
-			go func() { arrivals <- arrival{other, bytes, r.Fetch(ctx, other, bytes, off)} }()
+			go func(other int) {
+				bytes, release := borrow(len(p))
+				defer release()
+				arrivals <- arrival{other, bytes, r.Fetch(ctx, other, bytes, off)}
+				<-finished
+			}(others[0])
 		}
 	}
 	if r.Ailing(shard) {
