@@ -198,6 +198,7 @@ func (w *Writer) Collect(ctx context.Context, hold func() []uint64) {
 		case <-ctx.Done():
 			return
 		}
+		w.AwaitBatch(ctx, Stats{}, nil)
 		err := c.collect(ctx)
 		if err != nil && !c.failing && ctx.Err() == nil {
 			slog.Warn("collection put off", "actor", w.Head().Spec.Name, "error", err)

@@ -28,6 +28,7 @@ import (
 
 var (
 	packKiB = pflag.Int("pack", 64, "load, packs: `KiB` that each commit changes, or that each pack has")
+	routine = pflag.Bool("routine", false, "load: let each commit wait for others, as a routine checkpoint does")
 	history = pflag.Int("history", 60, "load: the generations that each head keeps")
 	rate    = pflag.Float64("rate", 0, "load, packs: commits or packs a second; 0 for as many as the store takes")
 )
@@ -154,6 +155,9 @@ func (l *loader) write(ctx context.Context, repo *snapshot.Repo, clients float64
 		cut.At = cut.At.Add(heads.KeepFor / time.Duration(*history))
 		upload, err := writer.Upload(ctx, cut)
 		if err == nil {
+			if *routine {
+				writer.AwaitBatch(ctx, upload.Stats, nil)
+			}
 			if head, err = writer.Commit(ctx, upload, snapshot.CommitOptions{}); err != nil && !errors.Is(err, heads.ErrNotCommitted) {
 				return err
 			}

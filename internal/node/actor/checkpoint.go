@@ -114,6 +114,8 @@ func (in *saver) commitCut(ctx context.Context, c *cut, req request, began time.
 	}
 	if hold {
 		c.moment = last
+	} else if interval := in.record.Spec.Interval; req.routine && (interval == 0 || interval >= time.Second) {
+		writer.AwaitBatch(ctx, upload.Stats, in.requests.urgent())
 	}
 	if result = in.commit(req.handover, upload, c.receipt(), opts); result.err != nil {
 		return result

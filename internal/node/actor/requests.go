@@ -17,13 +17,31 @@ type waiter struct {
 type requests struct {
 	mu      sync.Mutex
 	waiting []*waiter
+	// arrived, unless nil, is closed for the next waiter.
+	arrived chan struct{}
+}
+
+// urgent returns a channel that is closed once there is a waiter.
+func (r *requests) urgent() <-chan struct{} {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	urgent := make(chan struct{})
+	if len(r.waiting) > 0 {
+		close(urgent)
+	} else {
+		r.arrived = urgent
+	}
+	return urgent
 }
 
 func (r *requests) add(label string) *waiter {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	w := &waiter{label, make(chan saved, 1)}
-	r.waiting = append(r.waiting, w)
+	if r.waiting = append(r.waiting, w); r.arrived != nil {
+		close(r.arrived)
+		r.arrived = nil
+	}
 	return w
 }
 
