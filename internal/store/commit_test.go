@@ -8,6 +8,7 @@ import (
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/recovery"
 )
 
 // committer returns a streaming client of these nodes.
@@ -92,4 +93,25 @@ func TestACommitThatReachesNoQuorumSaysThatItIsUnsent(t *testing.T) {
 	if _, _, err := c.committer(1).Get(t.Context(), "head"); !errors.Is(err, blob.ErrNotFound) {
 		t.Fatalf("the head: %v", err)
 	}
+}
+
+func TestACommitDeletesOnlyIfItsSwapHolds(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t, 3), t.Context()
+	s := c.committer(0)
+	old, guard := blobtest.Beside(s, "head", "old"), blobtest.Beside(s, "head", recovery.GuardPrefix)
+	kept := map[string][]byte{old: content(1, 20_000), guard: []byte("now")}
+	for key, data := range kept {
+		c.put(0, key, data)
+	}
+	c.put(0, "head", nil)
+	commit := blob.Commit{Key: "head", Data: []byte("1"), Condition: blob.Condition{Absent: true}, Drop: []string{old}}
+	c.expectRefusal("a rival", blob.ErrPrecondition.Error(), func() error { _, err := s.Commit(ctx, commit); return err })
+	for _, value := range []string{"before", "now"} {
+		c.expect(1, kept)
+		commit.Data, commit.Condition, commit.Guard = []byte(value), blob.Condition{}, blob.Guard{Key: guard, Value: value}
+		c.eventually("commit", func() error { _, err := s.Commit(ctx, commit); return err })
+		kept["head"] = commit.Data
+	}
+	c.expectAbsent(old)
 }

@@ -121,29 +121,3 @@ func TestAWorkersCommitsDoOnlyWhatAWorkerNeeds(t *testing.T) {
 		}
 	}
 }
-
-// A refuser is a backend in which no swap holds.
-type refuser struct{ recorder }
-
-func (r refuser) Land(ctx context.Context, c catalog.Command, pack []byte) error {
-	if c.Swap == nil || len(c.Drop) > 0 {
-		_ = r.recorder.Land(ctx, c, pack)
-	}
-	if c.Swap == nil {
-		return nil
-	}
-	return catalog.ErrPrecondition
-}
-
-func TestACommitDeletesOnlyIfItsSwapHolds(t *testing.T) {
-	frames := framesOf(blob.Entry{Key: "head", Data: []byte("x"), Size: 1, Drop: []string{"old"}})
-	s, backend := newServer()
-	if got, _ := stream(s, frames); got[0].ETag == "" || len(backend.done) != 2 {
-		t.Errorf("%d commands ran, with the outcome %v", len(backend.done), got)
-	}
-	s, backend = newServer()
-	s.backend = refuser{backend}
-	if got, _ := stream(s, frames); got[0].Code != "PreconditionFailed" || len(backend.done) > 0 {
-		t.Errorf("%d deletions ran, with the outcome %v", len(backend.done), got)
-	}
-}

@@ -102,8 +102,9 @@ type request struct {
 	sig          *sigv4.Signature
 	worker       string // whose rights it has, if they are limited
 	bucket, name string
-	reading      bool   // the body has been asked for
-	leave        func() // frees its slot
+	reading      bool      // the body has been asked for
+	renewed      time.Time // when its deadline was last set
+	leave        func()    // frees its slot
 }
 
 func (q *request) objectKey() string { return catalog.ObjectKey(q.bucket, q.name) }
@@ -288,8 +289,10 @@ type patient struct {
 }
 
 func (p patient) Read(b []byte) (int, error) {
-	p.q.reading = true
-	_ = p.c.SetReadDeadline(time.Now().Add(stallTime))
+	if p.q.reading = true; time.Since(p.q.renewed) > time.Second {
+		p.q.renewed = time.Now()
+		_ = p.c.SetReadDeadline(p.q.renewed.Add(stallTime))
+	}
 	return p.q.r.Body.Read(b)
 }
 
