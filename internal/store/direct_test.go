@@ -10,11 +10,13 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/spec"
@@ -217,5 +219,31 @@ func TestAShardThatMissesItsCommitIsNeverUsed(t *testing.T) {
 	u.shards[0] = content(2, len(u.shards[0]))
 	u.receipts = u.send(erasure.Narrow.Shards()).receipts[1:]
 	c.eventually("finish", func() error { return u.finish(0) })
+	c.expectAll()
+}
+
+func TestANodeCodesAnObjectForItsClientWhileADiskHangs(t *testing.T) {
+	var hang sync.RWMutex
+	c := startCoded(t, 9, func(n *testNode) {
+		if n.cfg.Name == "store-0" {
+			n.env.fs = hungFS(n.disk, &hang, func(op errorfs.Op) bool { return strings.Contains(op.Path, "/shards/") })
+		}
+	})
+	c.objects["key"] = content(1, packSize)
+	u := c.plan(erasure.Narrow, "key", c.objects["key"])
+	put := func(data []byte) error {
+		answer, err := c.request(0, http.MethodPut, "key?whole", http.Header{blob.TokenHeader: {u.layout.Token}}, data)
+		if u.receipts = answer.Values(blob.ReceiptHeader); err == nil && len(u.receipts) != erasure.Narrow.Quorum() {
+			err = fmt.Errorf("%d receipts", len(u.receipts))
+		}
+		return err
+	}
+	c.expectRefusal("a shorter object", "InvalidArgument", func() error { return put(c.objects["key"][:100]) })
+	hang.Lock()
+	resume := sync.OnceFunc(hang.Unlock)
+	defer resume()
+	c.eventually("put", func() error { return put(c.objects["key"]) })
+	resume()
+	c.eventually("finish", func() error { return u.finish(1) })
 	c.expectAll()
 }

@@ -18,6 +18,7 @@ import (
 //
 //  1. POST KEY?plan=SIZE gives a [Layout].
 //  2. PUT KEY?shard=I&slot=J, with the layout's token, gives a receipt. Any node passes it on to the one in that slot.
+//     Or PUT KEY?whole takes the object itself, for the node to code and send, and gives all receipts.
 //  3. POST KEY?finish, with the token and the receipts, commits the object. It may go to any nodes, and takes effect once.
 //
 // A GET with [LayoutHeader] gives, for an object that has shards, a layout in place of the bytes. GET KEY?shard=I then reads from their holders.
@@ -26,7 +27,7 @@ const (
 	MinDirect, MaxDirect = 512 << 10, 16 << 20
 
 	// The parameters of those requests.
-	PlanParam, ShardParam, SlotParam, FinishParam = "plan", "shard", "slot", "finish"
+	PlanParam, ShardParam, SlotParam, WholeParam, FinishParam = "plan", "shard", "slot", "whole", "finish"
 
 	// NodeHeader is how a node that takes them says which it is.
 	NodeHeader = "Stet-Node"

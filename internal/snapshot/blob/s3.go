@@ -49,6 +49,7 @@ type bucket struct {
 	nodes                  sync.Map    // endpoints, by the IDs of their nodes
 	introductions          rate.Sometimes
 	uplink                 uplink
+	offload                offload
 	layouts                layouts
 	usualPlan, usualFinish atomic.Int64
 	usualPart              [5]atomic.Int64 // by the logarithm of its size

@@ -43,7 +43,7 @@ func (b *bucket) putDirect(ctx context.Context, key string, data []byte, leave i
 		return "", err
 	}
 	u := &upload{bucket: b, key: key, layout: layout, planner: planner}
-	receipts, failure := u.scatter(ctx, data)
+	receipts, failure := u.store(ctx, data)
 	header = http.Header{TokenHeader: {layout.Token}, ReceiptHeader: receipts}
 	if failure != nil {
 		go func() { // Without receipts it frees the room at once, which the store would otherwise do in a minute or two.
@@ -146,6 +146,25 @@ func (u *upload) relay() *endpoint {
 		return u.pickProven(u.key)
 	}
 	return u.planner
+}
+
+// store is [upload.scatter], by this client or by a node.
+func (u *upload) store(ctx context.Context, data []byte) (receipts []string, _ error) {
+	if u.layout.Code.IsCopies() {
+		return u.scatter(ctx, data)
+	}
+	offloaded := u.offload.begin(time.Now())
+	defer func() { u.offload.end(time.Now(), offloaded, min(len(receipts), 1)*len(data)) }()
+	if !offloaded {
+		return u.scatter(ctx, data)
+	}
+	answer, err := u.relay().exchange(ctx, http.MethodPut, u.key, WholeParam, http.Header{TokenHeader: {u.layout.Token}, SumHeader: {crc32cOf(data)}}, data)
+	if err != nil && ctx.Err() != nil {
+		return nil, err
+	} else if receipts = answer.Values(ReceiptHeader); len(receipts) < u.layout.Code.Quorum() {
+		return u.scatter(ctx, data) // That uses spares, and tells one refusal from another.
+	}
+	return receipts, nil
 }
 
 // scatter returns the receipts for all shards that could be stored in good time, or none if those are too few.

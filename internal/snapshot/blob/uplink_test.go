@@ -29,3 +29,28 @@ func TestOnlyALinkThatStaysSlowIsSparedTheCopies(t *testing.T) {
 		t.Fatal("it is not tried again")
 	}
 }
+
+func TestNodesCodeOnlyForAClientThatGainsByIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		own, offloaded time.Duration // bytes a second
+		least, most    int           // of 2,000
+	}{
+		"a wide link":   {1e9, 2e9, 0, 0},
+		"a narrow link": {10e6, 18e6, 1900, 2000},
+		"a slow store":  {20e6, 19e6, 8, 100},
+	} {
+		var o offload
+		now, offloaded := time.Now(), 0
+		for range 2000 {
+			on, rate := o.begin(now), c.own
+			if on {
+				rate, offloaded = c.offloaded, offloaded+1
+			}
+			now = now.Add(4 << 20 * time.Second / rate)
+			o.end(now, on, 4<<20)
+		}
+		if offloaded < c.least || offloaded > c.most {
+			t.Errorf("with %s, nodes coded %d uploads", name, offloaded)
+		}
+	}
+}

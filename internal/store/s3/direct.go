@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bytes"
 	"context"
 	"crypto/hmac"
 	"encoding/base64"
@@ -11,8 +12,12 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/erasure"
+	"github.com/stet-run/stet/internal/store/buffer"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/record"
 	"github.com/stet-run/stet/internal/store/roster"
@@ -103,12 +108,69 @@ func (q *request) planUpload() error {
 	return err
 }
 
-func (q *request) putShard() error {
-	var p catalog.Plan
-	if err := q.unseal(forPlan, q.r.Header.Get(blob.TokenHeader), &p); err != nil {
+func (q *request) openPlanned() (p catalog.Plan, b *body, err error) {
+	if err = q.unseal(forPlan, q.r.Header.Get(blob.TokenHeader), &p); err == nil {
+		b, err = q.openBody(blob.MaxDirect)
+	}
+	return p, b, err
+}
+
+// lastShardTime is how long a node that codes an object waits for more shards than it needs.
+const lastShardTime = 100 * time.Millisecond
+
+// putWhole answers with a receipt for each shard that it could store.
+func (q *request) putWhole() error {
+	p, b, err := q.openPlanned()
+	if err != nil {
+		return err
+	} else if b.size != p.Size {
+		return invalid("the object needs the length that its plan gives it")
+	}
+	weight := 2 * buffer.Room(p.Size)
+	if !q.packMemory.TryAcquire(weight) {
+		return catalog.ErrBusy
+	}
+	defer q.packMemory.Release(weight)
+	data, release := buffer.Get(p.Size)
+	defer release()
+	if _, err := io.ReadFull(b, data); err != nil {
 		return err
 	}
-	b, err := q.openBody(blob.MaxDirect)
+	shards, release := p.Code.Encode(data)
+	defer release()
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	receipts := make(chan string, len(shards))
+	for i, shard := range shards {
+		sending.Go(func() {
+			receipt, err := q.direct.Receive(q.ctx, &p, i, i, bytes.NewReader(shard))
+			if receipt.Sum = erasure.Sum(shard); err != nil {
+				receipts <- ""
+			} else {
+				receipts <- q.seal(forReceipt+p.Blob.String(), receipt)
+			}
+		})
+	}
+	var late <-chan time.Time
+	for range shards {
+		select {
+		case receipt := <-receipts:
+			if receipt == "" {
+				continue
+			} else if q.w.Header().Add(blob.ReceiptHeader, receipt); len(q.w.Header().Values(blob.ReceiptHeader)) == p.Code.Quorum() {
+				late = time.After(lastShardTime)
+			}
+		case <-late: // The answer leaves at once, and its connection waits for the last shard.
+			q.w.Header().Set("Content-Length", "0")
+			q.w.Header().Set("Connection", "close")
+			return http.NewResponseController(q.w).Flush()
+		}
+	}
+	return nil
+}
+
+func (q *request) putShard() error {
+	p, b, err := q.openPlanned()
 	if err != nil {
 		return err
 	}

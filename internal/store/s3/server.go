@@ -187,7 +187,7 @@ type operation struct {
 
 // judgesItself reports whether a change is judged later than its request: a put may be a swap, and a direct upload changes nothing until its finish.
 func (op operation) judgesItself() bool {
-	return op.method == http.MethodPut && op.selector == "" || slices.Contains([]string{blob.PlanParam, blob.ShardParam, blob.FinishParam}, op.selector)
+	return op.method == http.MethodPut && op.selector == "" || slices.Contains([]string{blob.PlanParam, blob.ShardParam, blob.WholeParam, blob.FinishParam}, op.selector)
 }
 
 func (op operation) needsBucket() bool {
@@ -203,6 +203,7 @@ var (
 
 	operations = []operation{
 		{object, http.MethodPut, blob.ShardParam, []string{blob.SlotParam}, (*request).putShard},
+		{object, http.MethodPut, blob.WholeParam, nil, (*request).putWhole},
 		{object, http.MethodGet, blob.ShardParam, nil, (*request).getShard},
 		{object, http.MethodPost, blob.PlanParam, nil, (*request).planUpload},
 		{object, http.MethodPost, blob.FinishParam, nil, (*request).finishUpload},
