@@ -94,3 +94,8 @@ A recovery now marks as many doublings as unfinished as it needs (`Repeats`), an
 Each node also forgets what the lost disks had told of those groups, or it would go on asking them. If the roster's own group is among them, the new roster spreads by gossip before it can be committed.
 `TestRebuildFromASurvivorThatHasMissedWholeSplits` misses two. It first hung in 3 runs of 10: an empty replica that was left of the lost child kept its node from founding the new one, which had only two voters. Such a replica now gives way, and a group splits only with three.
 Old copies of disks that a peer has seen further on are still set aside, as with no split.
+
+## An orphan that a child inherited
+
+`TestGroupsSplitThroughFaults` once kept a blob of a run that was still going, in a new group. By reading: a child inherits its parent's fences as they were at the split, but a node told only the parent that its blobs had settled.
+So a copy that came back in the child after its deletion waited the hour. Each node now tells every new group once.

@@ -34,6 +34,8 @@ type Service struct {
 	keeper  *replicator.Keeper
 	shards  *shards.Keeper
 	tickets *tickets
+	// groupsTold is how many groups [Service.SettleBlobs] knows of.
+	groupsTold int
 
 	seating atomic.Pointer[seating]
 	vacancy atomic.Pointer[vacancy]
@@ -47,7 +49,7 @@ func New(local *member.Local, view *member.View, pace replicator.Pace) *Service 
 
 // Attach gives the service the node's blobs and their keepers. It must come before [member.View.Serve].
 func (svc *Service) Attach(blobs *blobdir.Dir, keeper *replicator.Keeper, coded *shards.Keeper) {
-	svc.shards = coded
+	svc.shards, svc.groupsTold = coded, svc.view.Groups()
 	svc.blobs, svc.keeper, svc.tickets = blobs, keeper, newTickets(svc.local.Self, roster.MaxGroups)
 }
 

@@ -14,8 +14,11 @@ const uploadLife = 7 * 24 * time.Hour
 // SettleBlobs sends an empty command to each group that has gone quiet after an upload. Without
 // it, a slow copy that lands after its object was deleted would wait as a doubtful orphan.
 func (svc *Service) SettleBlobs() {
-	for g := range svc.view.Roster().Placement {
-		if svc.tickets.news(g) {
+	for ; svc.groupsTold < svc.view.Groups(); svc.groupsTold++ { // A new group may have inherited a blob that was in play.
+		svc.tickets.retell(svc.groupsTold)
+	}
+	for g := range svc.groupsTold {
+		if svc.tickets.news(g) && svc.view.Standing(g) == g {
 			ctx, cancel := context.WithTimeout(svc.local.Ctx, svc.pace.Audit)
 			_ = svc.Commit(ctx, g, catalog.Command{Op: catalog.Fence}) // An old orphan is fenced in any case.
 			cancel()
