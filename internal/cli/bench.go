@@ -67,7 +67,7 @@ hot have 5GiB of files, and the others --files, which is then 200MiB by default.
 	}
 	f := cmd.Flags()
 	f.StringSliceVar(&b.languages, "workloads", []string{"c", "go", "java", "node", "python", "shell"}, "which agents to run")
-	f.StringSliceVar(&b.paces, "paces", []string{"typical", "hot"}, "ticking, idle, typical or hot, for agents that run alone; or those that --reference keeps")
+	f.StringSliceVar(&b.paces, "paces", []string{"typical", "hot"}, "ticking, idle, typical or hot, for agents that run alone; one for all --actors; or those that --reference keeps")
 	f.IntVar(&b.actors, "actors", 0, "run this many agents together on one worker")
 	// This measures the full worker for which the targets are set, and changes nothing in the product. It is off because
 	// 75 agents need a large machine. Turn it on to repeat the manual's figures for that worker. See
@@ -117,6 +117,10 @@ func (b *benchFlags) groups() ([]bench.Group, error) {
 		if group = group.Only(b.paces); err == nil && len(group.Members) == 0 {
 			err = errors.New("no agent has those paces: use idle, typical or hot")
 		}
+		return []bench.Group{group}, err
+	}
+	if b.actors > 0 && len(b.paces) == 1 {
+		group, err := bench.Alike(languages, b.actors, b.paces[0], b.size())
 		return []bench.Group{group}, err
 	}
 	if b.actors > 0 {

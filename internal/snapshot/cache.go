@@ -1,13 +1,16 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
 	"sync"
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
 
@@ -21,6 +24,9 @@ type Cache struct {
 	mu sync.Mutex
 	// offer is the newest provisional cut of which it has every pack, or nil.
 	offer *Offer
+	// followed is the manifest of the last generation that Follow has copied whole, and ring is as its head had it.
+	followed format.Ref
+	ring     *keyring.Ring
 }
 
 // NewCache returns an empty cache for an actor, in a directory that exists.
@@ -86,5 +92,22 @@ func (s *Cache) Follow(ctx context.Context, limit func(recent uint64) uint64) (s
 	if !cut.Follows(h) && ctx.Err() == nil {
 		s.forget(cut)
 	}
-	return s.packs.Follow(ctx, h.Latest().Manifest, limit)
+	if size, fetched, err = s.packs.Follow(ctx, h.Latest().Manifest, limit); err == nil && h.Locked() == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.followed, s.ring = h.Latest().Manifest, h.Ring
+	}
+	return size, fetched, err
+}
+
+// Latest opens the cache's provisional cut, or else the generation that it has followed. It returns nil until it has followed one whose keys it had.
+// Any goroutine may call it.
+func (s *Cache) Latest(ctx context.Context) (*packstore.Generation, error) {
+	s.mu.Lock()
+	followed, ring := s.followed, s.ring
+	s.mu.Unlock()
+	if followed == (format.Ref{}) {
+		return nil, nil
+	}
+	return s.repo.Packs.WithRing(ring).Open(ctx, cmp.Or(s.Provisional().Manifest, followed))
 }

@@ -3,10 +3,12 @@ package snapshot
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"reflect"
+	"sync"
 	"testing"
 
 	"github.com/stet-run/stet/internal/base/version"
@@ -397,5 +399,25 @@ func BenchmarkCommitOfABacklog(b *testing.B) {
 		u, err := p.Upload(bg, p.cut())
 		must(b, err)
 		b.ReportMetric(float64(u.StoredBytes)/1e6, "MB")
+	}
+}
+
+func TestAMovesTargetIsStockedWhileItTakesProvisionalCuts(t *testing.T) {
+	p := newPair(t)
+	var taking sync.WaitGroup
+	ctx, stop := context.WithCancel(bg)
+	taking.Go(func() {
+		for ctx.Err() == nil {
+			for i := range 100 {
+				_ = p.follower.Add(fmt.Sprint(heads.ProvisionalPrefix("a", 1), i), []byte("pack"))
+			}
+			_, _ = p.follower.Take(&Offer{Provisional: heads.Provisional{Epoch: 1}}) // It reads none of those.
+		}
+	})
+	defer taking.Wait()
+	defer stop()
+	for range 300 {
+		_, _, err := p.follower.StockAll(bg)
+		must(t, err)
 	}
 }

@@ -6,9 +6,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/cli/bench"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
@@ -127,6 +130,36 @@ func TestAHotActorsCutOutlastsItsInstanceAndACordon(t *testing.T) {
 	a.c.Run("fault", "start", before.Node)
 	if a.awaitFailover(before); turnOf(t, a.Agent) < turn {
 		t.Errorf("its cordoned follower had turn %d, and it has gone back", turn)
+	}
+	a.c.Run("fsck", a.Name)
+}
+
+func TestAHotActorsFilesComeFromItsFollowersMirrorAsFarAsThatIsRight(t *testing.T) {
+	t.Parallel()
+	a := startHot(t, "2", starved)
+	follower := a.c.Node("worker-2")
+	var mirrors []string
+	a.c.Eventually(func() (err error) {
+		if mirrors, err = filepath.Glob(follower.Disk + "/warm/*.blocks"); len(mirrors) != 1 {
+			return errors.Join(err, errors.New("it has no mirror"))
+		}
+		return nil
+	})
+	mirror, err := os.OpenFile(mirrors[0], os.O_WRONLY, 0)
+	must(t, err)
+	defer mirror.Close()
+	a.expectAdoption(func(owner string) {
+		for off := int64(0); ; off += 1 << 20 {
+			if off, err = mirror.Seek(off, unix.SEEK_DATA); err != nil {
+				break
+			}
+			_, err = mirror.WriteAt([]byte("damage"), off+2000)
+			must(t, err)
+		}
+		a.wipe(owner)
+	})
+	if log, err := os.ReadFile(follower.Log); !regexp.MustCompile(`mirrored=[1-9]`).Match(log) {
+		t.Errorf("no rebuild has used the mirror: %v", err)
 	}
 	a.c.Run("fsck", a.Name)
 }

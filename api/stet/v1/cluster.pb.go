@@ -1466,7 +1466,9 @@ type FollowRequest struct {
 	// They replace those of the last request.
 	Ids []string `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
 	// The address of the follower of each actor that runs on this worker, by its ID.
-	Followers     map[string]string `protobuf:"bytes,2,rep,name=followers,proto3" json:"followers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Followers map[string]string `protobuf:"bytes,2,rep,name=followers,proto3" json:"followers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The rings of those followed actors whose files the worker may keep ready to be mounted.
+	Keys          [][]byte `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1511,6 +1513,13 @@ func (x *FollowRequest) GetIds() []string {
 func (x *FollowRequest) GetFollowers() map[string]string {
 	if x != nil {
 		return x.Followers
+	}
+	return nil
+}
+
+func (x *FollowRequest) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
 	}
 	return nil
 }
@@ -3234,10 +3243,11 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x10AdvancingRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"1\n" +
 	"\x11AdvancingResponse\x12\x1c\n" +
-	"\tadvancing\x18\x01 \x01(\bR\tadvancing\"\xa4\x01\n" +
+	"\tadvancing\x18\x01 \x01(\bR\tadvancing\"\xb8\x01\n" +
 	"\rFollowRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12C\n" +
-	"\tfollowers\x18\x02 \x03(\v2%.stet.v1.FollowRequest.FollowersEntryR\tfollowers\x1a<\n" +
+	"\tfollowers\x18\x02 \x03(\v2%.stet.v1.FollowRequest.FollowersEntryR\tfollowers\x12\x12\n" +
+	"\x04keys\x18\x03 \x03(\fR\x04keys\x1a<\n" +
 	"\x0eFollowersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x10\n" +

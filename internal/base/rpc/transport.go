@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/cork"
 	"github.com/stet-run/stet/internal/base/pki"
 )
 
@@ -55,6 +56,14 @@ func NewTransport(id Credentials, peer pki.Role) *http.Transport {
 		return conn, nil
 	}
 	return t
+}
+
+// NewBulkTransport is like [NewTransport] for large bodies. It speaks HTTP/1, whose server copies them less, and so notices no silent peer.
+func NewBulkTransport(id Credentials, peer pki.Role) *http.Transport {
+	return &http.Transport{
+		DialTLSContext:     cork.Dialer((&net.Dialer{Timeout: dialTimeout}).DialContext, id.ClientTLS(peer)),
+		DisableCompression: true, MaxIdleConnsPerHost: 32, IdleConnTimeout: 10 * time.Second,
+	}
 }
 
 // ControllersURL is the base URL of calls made through [Controllers].

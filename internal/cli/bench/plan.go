@@ -76,6 +76,19 @@ func Solo(languages []workloads.Language, paces []string, size Size) (groups []G
 	return groups, nil
 }
 
+// Alike returns a group of agents that all have one pace.
+func Alike(languages []workloads.Language, count int, pace string, size Size) (Group, error) {
+	g := Group{Name: "worker"}
+	for i := range count {
+		m, err := member(languages[i%len(languages)], Pace(pace), size)
+		if err != nil {
+			return Group{}, err
+		}
+		g.Members = append(g.Members, m)
+	}
+	return g, nil
+}
+
 // Node returns a worker's worth of agents: 4% hot, 36% typical and the rest idle.
 // Typical ones rest between turns, so that the worker has cores for them all.
 func Node(languages []workloads.Language, count int, size Size) (Group, error) {

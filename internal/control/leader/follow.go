@@ -66,8 +66,21 @@ func (d dispatcher) followRound() {
 }
 
 func (d dispatcher) tellFollower(address string, list *placement.FollowList) error {
+	req := &v1.FollowRequest{Ids: list.IDs, Followers: list.Followers, Keys: d.ringsOf(list.Mirrored)}
 	ctx, cancel := context.WithTimeout(d.t.ctx, followSoonest)
 	defer cancel()
-	_, err := d.t.config.Clients.Worker(address).Follow(ctx, connect.NewRequest(&v1.FollowRequest{Ids: list.IDs, Followers: list.Followers}))
+	_, err := d.t.config.Clients.Worker(address).Follow(ctx, connect.NewRequest(req))
 	return err
+}
+
+// ringsOf leaves to the next round those that the store does not give at once.
+func (d dispatcher) ringsOf(ids []string) (rings [][]byte) {
+	ctx, cancel := context.WithTimeout(d.t.ctx, followLook)
+	defer cancel()
+	for _, id := range ids {
+		if ring := d.t.Heads.ringOf(ctx, id); ring != nil {
+			rings = append(rings, ring)
+		}
+	}
+	return rings
 }

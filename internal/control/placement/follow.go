@@ -33,7 +33,12 @@ type followed struct {
 	named *node
 	// renamed says that it has only just been named.
 	renamed bool
+	// mirrored says that it is hot or has many files.
+	mirrored bool
 }
+
+// manyFiles is the bytes from which an actor's files take seconds to load.
+const manyFiles = 1 << 30
 
 func (n *node) candidate() candidate {
 	if n == nil {
@@ -189,15 +194,15 @@ func (s *Scheduler) Followers() Followers {
 	renamed := s.nameFollowers(hot, f.workers)
 	for i, a := range all {
 		f.actors[i] = s.followed(a, a.at.node)
-		f.actors[i].renamed = renamed[a]
+		f.actors[i].renamed, f.actors[i].mirrored = renamed[a], a.hot || a.disk > manyFiles
 	}
 	return f
 }
 
 // A FollowList is what one worker is told.
 type FollowList struct {
-	// IDs are the actors that it follows.
-	IDs []string
+	// IDs are the actors that it follows. It may keep the files of those in Mirrored decoded, and so needs their keys.
+	IDs, Mirrored []string
 	// Followers has the address of the follower of each of its own actors.
 	Followers map[string]string
 	// Urgent says that a hot one may be sending its cuts to a worker which would no longer take it over.
@@ -221,6 +226,9 @@ func (f Followers) Lists() map[string]*FollowList {
 		owner.Urgent = owner.Urgent || a.renamed
 		if w := a.choose(f.workers, nil); w.node != nil {
 			listOf(w).IDs, owner.Followers[a.id] = append(listOf(w).IDs, a.id), w.address
+			if a.mirrored {
+				listOf(w).Mirrored = append(listOf(w).Mirrored, a.id)
+			}
 		}
 	}
 	return lists

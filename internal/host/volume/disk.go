@@ -33,10 +33,13 @@ type disk struct {
 
 	local  blockSet // content is in the storage
 	remote blockSet // content is in the base only; blocks in neither are zeros
-	second blockSet // the second slot is the current one
-	since  changes  // since the open cut, or else the last committed one
-	cut    *changes // the open cut, if any
-	moved  blockSet // blocks of the open cut whose current slot is no longer the cut's
+	// mirrored blocks that are remote should be in their first slots too, if they match sums.
+	mirrored blockSet
+	sums     blockSums
+	second   blockSet // the second slot is the current one
+	since    changes  // since the open cut, or else the last committed one
+	cut      *changes // the open cut, if any
+	moved    blockSet // blocks of the open cut whose current slot is no longer the cut's
 }
 
 // changes are two disjoint sets.
@@ -94,9 +97,12 @@ func (d *disk) readLocal(p []byte, off uint64) (page.Ranges, error) {
 	var pieces []piece
 	d.mu.Lock()
 	missing := d.remote.within(span(p, off))
+	mirrored, sums := d.mirrored.within(span(p, off)).Intersect(missing), d.sums
 	for run, local := range d.local.split(span(p, off)) {
 		if !local {
-			clear(part(p, off, run))
+			for _, zeros := range (page.Ranges{run}).Subtract(mirrored) {
+				clear(part(p, off, zeros))
+			}
 			continue
 		}
 		for r, second := range d.second.split(run) {
@@ -108,6 +114,9 @@ func (d *disk) readLocal(p []byte, off uint64) (page.Ranges, error) {
 		if err := d.store.read(piece.p, piece.at); err != nil {
 			return nil, err
 		}
+	}
+	if len(mirrored) > 0 {
+		missing = missing.Subtract(d.readMirrored(p, off, mirrored, sums))
 	}
 	return missing, nil
 }
@@ -228,7 +237,7 @@ func (d *disk) free(slots []page.Range) error {
 func (d *disk) missing(r page.Range) page.Ranges {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.remote.within(r)
+	return d.remote.within(r).Subtract(d.mirrored.within(r))
 }
 
 var (

@@ -3,6 +3,7 @@ package volume
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -58,7 +59,9 @@ func (f *fetcher) read(p []byte, off uint64) error {
 	case len(p) < smallRead && f.hurried.Load() && len(missing.Intersect(f.shown)) == 0:
 		err = f.readPast(p, off)
 	default:
-		f.need(span(p, off), func() { err = f.disk.read(p, off) })
+		for err = errRemote; errors.Is(err, errRemote); { // A fetch that is under way lacks what has since proved wrong in the mirror.
+			f.need(span(p, off), func() { err = f.disk.read(p, off) })
+		}
 	}
 	return err
 }
@@ -219,6 +222,11 @@ func (f *fetcher) loadAll(first []uint32) {
 			load(units)
 		}
 	}
+	f.disk.awaitReaders()
+	if err := f.disk.checkMirror(); err != nil {
+		f.fail(err)
+	}
+	f.get(order{Unasked: true}, func() page.Ranges { return f.eager(page.Range{End: f.disk.size}) }, f.putLast) // What was wrong in it.
 	f.done.Store(true)
 }
 

@@ -16,11 +16,17 @@ const inodeSize = 256
 type inode struct {
 	mode, links uint16
 	freed       bool
+	// modified is in seconds since 1970.
+	modified, generation uint32
+	size                 uint64
 }
 
 func parseInode(b []byte) inode {
 	le := binary.LittleEndian
-	return inode{mode: le.Uint16(b[0x00:]), freed: le.Uint32(b[0x14:]) != 0, links: le.Uint16(b[0x1a:])}
+	return inode{
+		mode: le.Uint16(b[0x00:]), freed: le.Uint32(b[0x14:]) != 0, links: le.Uint16(b[0x1a:]),
+		modified: le.Uint32(b[0x10:]), generation: le.Uint32(b[0x64:]), size: uint64(le.Uint32(b[0x6c:]))<<32 | uint64(le.Uint32(b[0x04:])),
+	}
 }
 
 func (n inode) inUse() bool { return n.mode != 0 && !n.freed }

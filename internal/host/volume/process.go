@@ -59,7 +59,7 @@ func (s *Server) Close() {
 }
 
 // startServer configures the block server, and returns once it serves the disk.
-func startServer(ctx context.Context, c Config, base page.Space, st *state) (err error) {
+func startServer(ctx context.Context, c Config, base page.Space, told serverConfig, st *state) (err error) {
 	s := c.Server
 	if s == nil {
 		if s, err = Launch(c.Dir); err != nil {
@@ -77,7 +77,6 @@ func startServer(ctx context.Context, c Config, base page.Space, st *state) (err
 	if err := st.save(c.Dir); err != nil {
 		return err
 	}
-	told := serverConfig{Dir: c.Dir, Size: c.Size, History: c.History, LoadAfter: c.LoadAfter, Hurried: c.Hurried}
 	if base != nil {
 		told.Present = base.Present()
 	}
@@ -88,7 +87,7 @@ func startServer(ctx context.Context, c Config, base page.Space, st *state) (err
 		_, err = s.ready.Read(make([]byte, 1))
 	} else if c.Server != nil && ctx.Err() == nil { // It has died while it waited, and so has touched nothing.
 		c.Server = nil
-		return startServer(ctx, c, base, st)
+		return startServer(ctx, c, base, told, st)
 	}
 	if err != nil {
 		return errors.Join(ctx.Err(), explain(c.Dir, errServerEnded))

@@ -26,7 +26,7 @@ const (
 	// Files up to wholeRead are brought in by the kernel's own readahead.
 	wholeRead = 128 << 10
 	// adviceStep is no more than the kernel reads for one piece of advice.
-	adviceStep = 128 << 10
+	adviceStep = 1 << 20
 	// heldFor is how much of a file is asked for while it is open, and a cut has to wait.
 	heldFor = 2 << 20
 	// filesAtOnce are asked for side by side, as the caller has to allocate their pages.

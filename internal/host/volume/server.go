@@ -41,6 +41,9 @@ type serverConfig struct {
 	History               []byte
 	LoadAfter             time.Duration
 	Hurried               bool
+	// Mirrored is the blocks that the block file has from a [Mirror].
+	Mirrored page.Ranges
+	Sums     blockSums
 }
 
 // serve is the body of the block server process. It does not return.
@@ -51,7 +54,7 @@ func serve() {
 	debug.SetGCPercent(50)
 	c, err := configure()
 	must(err)
-	file, err := openBlockFile(filepath.Join(c.Dir, blocksFile), os.O_RDWR|os.O_CREATE|os.O_EXCL)
+	file, err := openBlockFile(filepath.Join(c.Dir, blocksFile), os.O_RDWR|os.O_CREATE)
 	must(err)
 	cache, err := newHostCache(file)
 	must(err)
@@ -67,6 +70,8 @@ func serve() {
 	}
 	fs.fetcher = f
 	f.done.Store(len(f.eager(page.Range{End: f.disk.size})) == 0)
+	fs.disk.useMirror(c.Mirrored, c.Sums)
+	c.Sums = nil // The disk lets go of them.
 	go f.fetchAhead(early)
 	ctl.load = sync.OnceFunc(func() { go f.loadAll(recent) })
 	if f.hurried.Store(c.Hurried); c.Hurried {

@@ -69,6 +69,8 @@ type Config struct {
 	LoadAfter time.Duration
 	// Hurried is like a [Volume.Hurry] before the mount.
 	Hurried bool
+	// Mirror, if not nil, has forgotten all that differs from the base. The caller must only close it afterwards.
+	Mirror *Mirror
 	// Server, if not nil, has been launched for Dir.
 	Server *Server
 }
@@ -162,7 +164,12 @@ func open(ctx context.Context, c Config, giveUp func(error)) (_ *Volume, err err
 		}
 	}
 	st := state{Size: c.Size}
-	if err := startServer(ctx, c, base, &st); err != nil {
+	told := serverConfig{Dir: c.Dir, Size: c.Size, History: c.History, LoadAfter: c.LoadAfter, Hurried: c.Hurried}
+	told.Mirrored, told.Sums = c.Mirror.handOver(c.Dir)
+	for _, r := range told.Mirrored {
+		v.supplier.noteSent(r)
+	}
+	if err := startServer(ctx, c, base, told, &st); err != nil {
 		return nil, err
 	}
 	// Only the server's end wakes a call that waits for a block.

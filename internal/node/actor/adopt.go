@@ -21,8 +21,8 @@ var (
 	errNoRoom     = errors.New("its disk is nearly full")
 )
 
-// openCopy returns the cache of an actor's warm copy, unless a takeover relies on that as it is.
-func (h *Host) openCopy(id string) (*snapshot.Cache, error) {
+// openCopy returns an actor's warm copy, unless a takeover relies on that as it is.
+func (h *Host) openCopy(id string) (*warmCopy, error) {
 	if !hasRested(h.disk.short.Load()) { // It would drop the copy again, and be sent all of it for each cut.
 		return nil, errNoRoom
 	}
@@ -36,25 +36,28 @@ func (h *Host) openCopy(id string) (*snapshot.Cache, error) {
 		w = h.warmCopyOfLocked(id)
 	}
 	w.used, w.followed, w.busy, w.kept = time.Now(), max(w.followed, 1), true, 0
-	return w.cache, nil
+	return w, nil
 }
 
 // TakePack keeps a pack that the owner of a followed actor has sent.
 func (h *Host) TakePack(id, key string, pack []byte) error {
-	cache, err := h.openCopy(id)
+	w, err := h.openCopy(id)
 	if err != nil {
 		return err
 	}
-	return cache.Add(key, pack)
+	return w.cache.Add(key, pack)
 }
 
 // TakeOffer is [snapshot.Cache.Take] for a followed actor.
 func (h *Host) TakeOffer(id string, o *snapshot.Offer) (missing []string, _ error) {
-	cache, err := h.openCopy(id)
+	w, err := h.openCopy(id)
 	if err != nil {
 		return nil, err
 	}
-	return cache.Take(o)
+	if missing, err = w.cache.Take(o); err == nil && len(missing) == 0 {
+		h.noteFetched(w, mirrorLag)
+	}
+	return missing, err
 }
 
 // Provisional returns the cut that this worker would adopt if it claimed head, or the zero value.

@@ -61,6 +61,10 @@ func (in builder) build(ctx context.Context, plan life.Plan, saved *packstore.Ge
 	if err := errors.Join(describeBase(ctx, &disk, plan, saved), in.writeRunDir()); err != nil {
 		return err
 	}
+	if plan.Why != life.Browse {
+		in.useMirror(&disk, saved)
+		defer disk.Mirror.Close()
+	}
 	if in.volume, err = volume.Open(ctx, disk); err != nil {
 		return fmt.Errorf("open the volume: %w", err)
 	}

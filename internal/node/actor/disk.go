@@ -26,9 +26,9 @@ const fastest, longestLook = 8e9, 2 * time.Second
 
 // disk is the instances that share the worker's disk. See journal/worker-disk.md.
 type disk struct {
-	joined      chan struct{}
-	size, spare atomic.Int64
-	volumes     atomic.Value // the []room.Volume of the last look
+	joined                chan struct{}
+	size, spare, mirrored atomic.Int64
+	volumes               atomic.Value // the []room.Volume of the last look
 	// short is when caches last had to give their room back, or nil.
 	short atomic.Pointer[time.Time]
 
@@ -62,8 +62,10 @@ func (d *disk) running() []*parts {
 	return slices.Clone(d.instances)
 }
 
-// Disk returns the size of the worker's disk, and the room that it has for further actors.
-func (h *Host) Disk() (size, spare int64) { return h.disk.size.Load(), h.disk.spare.Load() }
+// Disk returns the size of the worker's disk, and the room that it has for further actors, to whom mirrors give way.
+func (h *Host) Disk() (size, spare int64) {
+	return h.disk.size.Load(), h.disk.spare.Load() + h.disk.mirrored.Load()
+}
 
 // shareDisk keeps the volumes, which are promised more than there is, from filling the disk.
 func (h *Host) shareDisk() {
@@ -112,7 +114,12 @@ func (h *Host) limitVolumes() (spare int64) {
 		in.diskLeft.Store(&more[i])
 		in.limitVolume(usages[i], more[i])
 	}
-	if spare < d.Floor() {
+	mirrors, mirrored := h.mirrors()
+	if h.disk.mirrored.Store(mirrored); spare < d.Floor() && mirrored > 0 {
+		for _, w := range mirrors {
+			h.dropMirror(w)
+		}
+	} else if spare < d.Floor() {
 		h.images.dropUnused()
 		h.disk.short.Store(new(time.Now()))
 		h.dropWarmCopies(instances)

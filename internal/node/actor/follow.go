@@ -119,7 +119,7 @@ func (h *Host) follow(id string) (fetched uint64, _ error) {
 	if err != nil && ctx.Err() == nil {
 		slog.Debug("a followed actor's copy stays behind", "id", id, "reason", err)
 	}
-	if w.cache.Receiving() {
+	if h.noteFetched(w, fetched); w.cache.Receiving() {
 		fetched = math.MaxInt64
 	}
 	return fetched, err
@@ -128,7 +128,8 @@ func (h *Host) follow(id string) (fetched uint64, _ error) {
 // roomToFollow returns the bytes that the copies of other actors leave to this one's. A busy actor, which
 // cannot work before all its memory is in, takes the room of idle ones. Those find that out at their next update.
 func (h *Host) roomToFollow(id string, busy bool) uint64 {
-	all, others := uint64(max(0, h.disk.spare.Load())), uint64(0)
+	_, spare := h.Disk()
+	all, others := uint64(max(0, spare)), uint64(0)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, w := range h.warm {

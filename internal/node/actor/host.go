@@ -100,9 +100,9 @@ type Host struct {
 	following  following
 	shares     *share.Table
 	recoveries recoveries
-	// keeping is held while a suspended actor's warm copy is fetched.
-	keeping *semaphore.Weighted
-	ballast []byte
+	// keeping is held while a suspended actor's warm copy is fetched, and mirroring while the mirror of one that is not hot is updated.
+	keeping, mirroring *semaphore.Weighted
+	ballast            []byte
 
 	// strays has the ids of the actors whose sweeps wait, with true if another is due after that.
 	strays sync.Map
@@ -133,7 +133,7 @@ func OpenHost(config Config) (*Host, error) {
 	h := &Host{
 		ballast: make([]byte, ballastBytes), config: config, repo: snapshot.NewRepo(blob.Metered(store)).WithLinks(scheduler.Uploads, scheduler.Fetches).WithSweeper(config.Sweep).WithVersion(config.Version).WithKeys(config.Keys),
 		budget: stage.NewBudget(config.StageMemory), scheduler: scheduler,
-		wave: newWave(), keeping: semaphore.NewWeighted(1),
+		wave: newWave(), keeping: semaphore.NewWeighted(1), mirroring: semaphore.NewWeighted(1),
 		instances: map[string]*Instance{}, warm: map[string]*warmCopy{}, savedFiles: map[string]*savedFile{},
 	}
 	h.loads = newLoads(h.wave)

@@ -57,6 +57,8 @@ type parts struct {
 	volume     *volume.Volume
 	sandbox    *sandbox.Sandbox
 	renumbered bool // Its files have other device numbers than they had.
+	// mirrored is the bytes that its volume has from a mirror.
+	mirrored uint64
 	// climbs says that it was hot, and cannot be so again before its files are loaded.
 	climbs       bool
 	link         *network.Link

@@ -106,10 +106,10 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	}
 	if !in.Rehearsal() && needsFiles(saved) {
 		in.climbs = isHot(saved)
-		b.fetchFiles(began)
+		b.fetchFiles(saved, began)
 	}
 	took := time.Since(began)
-	slog.Info("rebuilt", "actor", in.record.Spec.Name, "epoch", plan.Epoch, "early", !plan.Final, "rehearsal", in.Rehearsal(),
+	slog.Info("rebuilt", "actor", in.record.Spec.Name, "epoch", plan.Epoch, "early", !plan.Final, "rehearsal", in.Rehearsal(), "mirrored", in.mirrored,
 		"index", round(opened.Sub(began)), "sandbox", round(built.Sub(opened)), "processes", round(time.Since(built)))
 	in.begin = func(_ context.Context, head heads.Head) error { return in.resume(head, took) }
 	return in.adoptCommands()

@@ -28,8 +28,8 @@ const (
 	warmFor = 2 * time.Minute
 	// The copies of suspended actors take at most keptBytes, and one part in keptShare of the disk's room.
 	keptBytes, keptShare = 32 << 30, 4
-	// They are fetched one at a time, with suspendedWidth requests at once, as a resume may soon follow. A followed actor's makes keptWidth.
-	suspendedWidth, keptWidth = 8, 2
+	// They are fetched one at a time, with suspendedWidth requests at once, as a resume may soon follow. A followed actor's makes keptWidth, and its mirror mirrorWidth.
+	suspendedWidth, keptWidth, mirrorWidth = 8, 4, 2
 )
 
 // A warmCopy is a cache with the pages of an actor that is about to move here, is being
@@ -41,6 +41,7 @@ type warmCopy struct {
 	cancel context.CancelFunc
 
 	memory preloaded
+	mirror mirror
 
 	stocking sync.Mutex // guards the two fields below, and is held while the directory is removed
 	cache    *snapshot.Cache

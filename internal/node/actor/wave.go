@@ -125,7 +125,15 @@ func needsFiles(saved *packstore.Generation) bool {
 }
 
 // fetchFiles has the volume loaded at full speed, for a rebuild that began then.
-func (in builder) fetchFiles(began time.Time) {
+func (in builder) fetchFiles(saved *packstore.Generation, began time.Time) {
+	if 2*in.mirrored > saved.Space(volume.Space).Present().Len() { // Little is left, and none of it is urgent.
+		go func() {
+			if in.volume.Hurry(in.ctx) == nil {
+				in.prewarm(saved, began)
+			}
+		}()
+		return
+	}
 	done, name := in.host.wave.hurry(), in.record.Spec.Name
 	go func() {
 		defer done()

@@ -224,4 +224,5 @@ func (l *lives) wait() {
 	l.worker.mu.Unlock()
 	l.stepping.Wait()
 	l.peers.client.CloseIdleConnections()
+	l.peers.bulk.CloseIdleConnections()
 }

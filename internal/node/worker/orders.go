@@ -91,7 +91,12 @@ func (s orders) Advancing(_ context.Context, req *connect.Request[v1.AdvancingRe
 }
 
 // Follow implements the API.
-func (s orders) Follow(_ context.Context, req *connect.Request[v1.FollowRequest]) (*connect.Response[v1.FollowResponse], error) {
+func (s orders) Follow(ctx context.Context, req *connect.Request[v1.FollowRequest]) (*connect.Response[v1.FollowResponse], error) {
+	for _, keys := range req.Msg.Keys {
+		if err := s.holdKeys(ctx, keys); err != nil {
+			return nil, err
+		}
+	}
 	s.worker.host.Follow(req.Msg.Ids)
 	s.setFollowers(req.Msg.Followers)
 	return connect.NewResponse(&v1.FollowResponse{}), nil

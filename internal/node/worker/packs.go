@@ -37,7 +37,7 @@ func (p peers) beside(address, id string) actor.Beside {
 			return
 		}
 		defer pace.end(len(pack))
-		if _, err := p.put(ctx, "https://"+address+"/packs/"+id+"/"+url.PathEscape(key), bytes.NewReader(pack), int64(len(pack))); err != nil {
+		if _, err := put(ctx, p.client, "https://"+address+"/packs/"+id+"/"+url.PathEscape(key), bytes.NewReader(pack), int64(len(pack))); err != nil {
 			slog.Debug("send a pack to a move's target", "actor", id, "error", err)
 		}
 	}
@@ -75,13 +75,13 @@ func (p *sendPace) end(size int) {
 }
 
 // put sends a worker so many bytes, and returns its answer.
-func (p peers) put(ctx context.Context, url string, body io.Reader, size int64) ([]byte, error) {
+func put(ctx context.Context, client *http.Client, url string, body io.Reader, size int64) ([]byte, error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodPut, url, body)
 	if err != nil {
 		return nil, err
 	}
 	req.ContentLength = size
-	res, err := p.client.Do(req)
+	res, err := client.Do(req)
 	if err != nil {
 		return nil, err
 	}

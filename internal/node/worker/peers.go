@@ -30,9 +30,9 @@ const startPatience = 30 * time.Second
 // rebuildPoll is how often a target is asked whether its rebuild advances.
 const rebuildPoll = 10 * time.Second
 
-// peers calls the workers that actors move to.
+// peers calls the workers that actors move to, and sends packs to followers through bulk.
 type peers struct {
-	client *http.Client
+	client, bulk *http.Client
 	// keys has the encoded rings of the actors that are moving, by their IDs.
 	keys *sync.Map
 }
@@ -40,7 +40,7 @@ type peers struct {
 func newPeers(id *pki.Identity) peers {
 	transport := rpc.NewTransport(id, pki.Worker)
 	transport.HTTP2.SendPingTimeout, transport.HTTP2.PingTimeout, transport.IdleConnTimeout = peerQuiet, peerPatience, 10*time.Second
-	return peers{&http.Client{Transport: transport}, &sync.Map{}}
+	return peers{&http.Client{Transport: transport}, &http.Client{Transport: rpc.NewBulkTransport(id, pki.Worker)}, &sync.Map{}}
 }
 
 func (p peers) at(address string) stetv1connect.WorkerServiceClient {

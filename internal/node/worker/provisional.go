@@ -56,14 +56,14 @@ type follower struct {
 func (f follower) Address() string { return f.address }
 
 func (f follower) Put(ctx context.Context, key string, pack io.Reader, size int64) error {
-	_, err := f.peers.put(ctx, f.url+"/"+url.PathEscape(key), pack, size)
+	_, err := put(ctx, f.peers.bulk, f.url+"/"+url.PathEscape(key), pack, size)
 	return err
 }
 
 func (f follower) Offer(ctx context.Context, o *snapshot.Offer) (missing []string, _ error) {
 	body, err := json.Marshal(o)
 	if err == nil {
-		body, err = f.peers.put(ctx, f.url, bytes.NewReader(body), int64(len(body)))
+		body, err = put(ctx, f.peers.client, f.url, bytes.NewReader(body), int64(len(body)))
 	}
 	if err == nil {
 		err = json.Unmarshal(body, &missing)

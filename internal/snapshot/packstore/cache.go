@@ -1,6 +1,7 @@
 package packstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
@@ -100,7 +102,7 @@ func (s *Cache) prune(ref format.Ref, m format.Manifest, limit uint64) (size uin
 	}
 	for _, entry := range entries {
 		if path := filepath.Join(s.packs.cache, entry.Name()); !live[path] {
-			err = errors.Join(err, os.Remove(path))
+			err = errors.Join(err, os.RemoveAll(path)) // A newer provisional cut may just have removed it.
 		}
 	}
 	return size, err
@@ -155,36 +157,41 @@ func (s *Cache) Follow(ctx context.Context, ref format.Ref, limit func(recent ui
 	if size, err = s.prune(ref, m, limit(recent)); err != nil {
 		return 0, 0, err
 	}
-	for key, pack := range m.Packs {
-		if s.whole[key] || s.received.has(key) {
-			continue
-		}
-		if err := s.copyPack(ctx, key, pack.Size); err != nil {
-			return size, fetched, err
-		}
-		s.whole[key], fetched = true, fetched+pack.Size
+	var mu sync.Mutex
+	group, ctx := errgroup.WithContext(blob.Patient(blob.Immutable(ctx)))
+	group.SetLimit(page.Width(ctx, parallelReads))
+	lacking := slices.DeleteFunc(slices.Collect(maps.Keys(m.Packs)), func(key string) bool { return s.whole[key] || s.received.has(key) })
+	// The oldest are the likeliest to last.
+	slices.SortFunc(lacking, func(a, b string) int { return cmp.Compare(m.Packs[a].Generation, m.Packs[b].Generation) })
+	for _, key := range lacking {
+		group.Go(func() error {
+			if err := s.copyPack(ctx, key, m.Packs[key].Size); err != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			s.whole[key], fetched = true, fetched+m.Packs[key].Size
+			return nil
+		})
 	}
-	return size, fetched, nil
+	err = group.Wait()
+	return size, fetched, err
 }
 
 func (s *Cache) copyPack(ctx context.Context, key string, size uint64) error {
-	group, ctx := errgroup.WithContext(blob.Patient(blob.Immutable(ctx)))
-	group.SetLimit(page.Width(ctx, parallelReads))
-	for off := uint64(0); off < size; off += maxSpan {
-		group.Go(func() error {
-			buffer := spanBuffers.Get()
-			defer spanBuffers.Put(buffer)
-			part := buffer[:min(maxSpan, size-off)]
-			err := blob.RetryOn(ctx, s.packs.downloads, len(part), func(ctx context.Context) error {
-				return s.packs.store.ReadAt(ctx, key, part, int64(off))
-			})
-			if err != nil {
-				return err
-			}
-			return s.packs.writeCache(key, part, off)
+	buffer := spanBuffers.Get()
+	defer spanBuffers.Put(buffer)
+	err := ctx.Err()
+	for off := uint64(0); off < size && err == nil; off += maxSpan {
+		part := buffer[:min(maxSpan, size-off)]
+		err = blob.RetryOn(ctx, s.packs.downloads, len(part), func(ctx context.Context) error {
+			return s.packs.store.ReadAt(ctx, key, part, int64(off))
 		})
+		if err == nil {
+			err = s.packs.writeCache(key, part, off)
+		}
 	}
-	return group.Wait()
+	return err
 }
 
 // StockWhole fetches all of a generation that no head names, such as an image's, to the directory of [Store.WithCache].

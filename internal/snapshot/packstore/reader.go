@@ -205,17 +205,26 @@ func (ps *Store) unpack(s format.Extents, span []byte, put func([]byte, uint64) 
 // Recent returns how many bytes of the spaces whose names begin so were written in the last few generations.
 // It tells a hot actor from a typical one, and that from an idle one.
 func (g *Generation) Recent(prefix string) (size uint64) {
-	for name, s := range g.Index {
-		if !strings.HasPrefix(strings.TrimPrefix(name, format.PatchPrefix), prefix) {
-			continue
-		}
-		for _, e := range s {
-			if e.Frame.Stored() && g.Manifest.IsRecent(g.Manifest.Packs[e.Frame.Key]) {
-				size += e.Len()
-			}
+	for name := range g.Index {
+		if strings.HasPrefix(strings.TrimPrefix(name, format.PatchPrefix), prefix) {
+			size += g.recent(name).Len()
 		}
 	}
 	return size
+}
+
+// RecentPages returns the pages of one space that [Generation.Recent] counts.
+func (g *Generation) RecentPages(space string) page.Ranges {
+	return g.recent(space).Union(g.recent(format.PatchPrefix + space))
+}
+
+func (g *Generation) recent(name string) (pages page.Ranges) {
+	for _, e := range g.Index[name] {
+		if e.Frame.Stored() && g.Manifest.IsRecent(g.Manifest.Packs[e.Frame.Key]) {
+			pages = pages.Append(e.Range)
+		}
+	}
+	return pages
 }
 
 // Since returns the pages of a space that may differ from those of another generation, or be present in only one of the two.

@@ -1,0 +1,129 @@
+package volume
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/page"
+)
+
+func (im *image) mirror(t testing.TB) *Mirror {
+	m, err := NewMirror(filepath.Join(t.TempDir(), "mirror"))
+	check(t, err)
+	t.Cleanup(m.Close)
+	check(t, m.Fill(t.Context(), im))
+	return m
+}
+
+func (im *image) openMirrored(t testing.TB, m *Mirror) *Volume {
+	c := im.config(t)
+	c.Mirror, c.LoadAfter = m, time.Hour
+	return openVolume(t, c)
+}
+
+func TestAVolumeOnAMirrorNeedsNothingOfItsBase(t *testing.T) {
+	t.Parallel()
+	v, im := newVolume(t, smallSize)
+	kept := writeRandom(t, v, "kept", 3<<20)
+	writeRandom(t, v, "changed", 2<<20)
+	im.commit(t, v)
+	m := im.mirror(t)
+	changed := writeRandom(t, v, "changed", 1<<20)
+	change := im.commit(t, v)
+	m.Forget(change.Written.Union(change.Discarded))
+	check(t, m.Fill(t.Context(), im))
+
+	v = im.openMirrored(t, m)
+	im.setDown(t, true)
+	expectFile(t, v, "changed", changed)
+	added := writeRandom(t, v, "added", 1<<20)
+	check(t, v.Load(t.Context()))
+	expectFile(t, v, "kept", kept)
+
+	im.setDown(t, false)
+	if m.Forget(im.Blocks); m.Fill(t.Context(), im) == nil {
+		t.Error("the mirror still writes to the file that the volume has taken")
+	}
+	im.commit(t, v)
+	v = openVolume(t, im.config(t))
+	expectFile(t, v, "added", added)
+	expectFile(t, v, "kept", kept)
+}
+
+func TestAVolumeDoesNotTrustItsMirror(t *testing.T) {
+	t.Parallel()
+	v, im := newVolume(t, smallSize)
+	read, unread := writeRandom(t, v, "read", 2<<20), writeRandom(t, v, "unread", 2<<20)
+	im.commit(t, v)
+	for name, spoil := range map[string]func(f *os.File){
+		"cut short": func(f *os.File) { check(t, f.Truncate(5000)) },
+		"altered": func(f *os.File) {
+			for _, r := range im.Blocks {
+				for off := r.Start; off < r.End; off += 7 * page.Size {
+					_, err := f.WriteAt([]byte("damage"), int64(off+1100))
+					check(t, err)
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := im.mirror(t)
+			spoil(m.file.file)
+			v := im.openMirrored(t, m)
+			expectFile(t, v, "read", read)
+			check(t, v.Load(t.Context()))
+			expectFile(t, v, "unread", unread)
+		})
+	}
+}
+
+func TestPrewarmCachesTheFilesThatWereJustModified(t *testing.T) {
+	t.Parallel()
+	const size = 3 << 20
+	v, im := newVolume(t, smallSize)
+	writeRandom(t, v, "old", size)
+	writeRandom(t, v, "new", size)
+	shell(t, v.Path(), "touch -d 2020-01-01 old")
+	im.commit(t, v)
+	v = im.openMirrored(t, im.mirror(t))
+	cached := func(name string) uint64 {
+		f, err := os.Open(filepath.Join(v.Path(), name))
+		check(t, err)
+		defer f.Close()
+		var stat unix.Cachestat_t
+		check(t, unix.Cachestat(uint(f.Fd()), &unix.CachestatRange{}, &stat, 0))
+		return stat.Cache * page.Size
+	}
+	eventually(t, "the new file is cached", func() bool { // The kernel may skip some of the advice.
+		check(t, v.Prewarm(t.Context(), im.Blocks, time.Now().Add(-time.Hour), 1<<30))
+		return cached("new") == size
+	})
+	if n := cached("old"); n != 0 {
+		t.Errorf("%d bytes of the old file are cached", n)
+	}
+}
+
+// BenchmarkPrewarm times the restore of a volume from a mirror, until its files are in the page cache.
+func BenchmarkPrewarm(b *testing.B) {
+	const files = 2048
+	v, im := newVolume(b, benchSize)
+	shell(b, v.Path(), "tr '\\0' x </dev/zero | head -c 2048M | split -b 1M -d -a 4 - f")
+	im.commit(b, v)
+	check(b, v.Close())
+	b.SetBytes(files << 20)
+	for b.Loop() {
+		b.StopTimer()
+		m := im.mirror(b)
+		b.StartTimer()
+		v := im.openMirrored(b, m)
+		check(b, v.Prewarm(b.Context(), im.Blocks, time.Time{}, benchSize))
+		shell(b, v.Path(), "cat f0000 f2047 >/dev/null")
+		b.StopTimer()
+		check(b, v.Close())
+		b.StartTimer()
+	}
+}

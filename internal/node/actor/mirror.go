@@ -1,0 +1,181 @@
+package actor
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/chans"
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/sched"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
+)
+
+// A follower keeps the block file of an actor that is busy with many files ready to be mounted. See journal/mirrors.md.
+const (
+	// A mirror is updated at each provisional cut, and whenever mirrorLag bytes have been fetched for its actor.
+	mirrorLag = 128 << 20
+	// The mirrors take at most mirrorPercent of the room that would be spare without them.
+	mirrorPercent = 80
+	// One is dropped once the actor has not been busy for mirrorFor.
+	mirrorFor = 10 * time.Minute
+	// A hot actor's files are read before it runs, if it has modified them within warmFiles of its cut.
+	warmFiles = 5 * time.Minute
+)
+
+// A mirror is a warm copy's [volume.Mirror], if it has one.
+type mirror struct {
+	// stale is nil until its goroutine begins. Host.mu guards it, and the five that follow.
+	stale chan struct{}
+	// size is what it may take of the disk, lag what has been fetched since its last update, and hot says that this was for a provisional cut.
+	size, lag uint64
+	hot       bool
+	busyAt    time.Time
+	// stop, unless it is nil, ends the update under way.
+	stop func()
+
+	mu     sync.Mutex // guards the rest, and comes before Host.mu
+	blocks *volume.Mirror
+	of     *packstore.Generation // in which all those blocks are the same
+}
+
+// noteFetched has a copy's mirror updated, if so many more bytes make that due. It does not wait.
+func (h *Host) noteFetched(w *warmCopy, bytes uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	m := &w.mirror
+	if w.busy {
+		m.busyAt = time.Now()
+	}
+	if m.lag += bytes; w.busy && m.lag >= mirrorLag {
+		if m.lag = 0; m.stale == nil {
+			m.stale = make(chan struct{}, 1)
+			go h.keepMirror(w, m.stale)
+		}
+		chans.Signal(m.stale)
+	} else if m.size > 0 && time.Since(m.busyAt) > mirrorFor {
+		go h.dropMirror(w)
+	}
+}
+
+func (h *Host) keepMirror(w *warmCopy, stale chan struct{}) {
+	defer h.dropMirror(w)
+	for chans.Await(w.ctx, stale) == nil {
+		if err := h.updateMirror(w); err != nil {
+			slog.Debug("a followed actor's mirror stays behind", "id", w.id, "reason", err)
+		}
+	}
+}
+
+func (h *Host) updateMirror(w *warmCopy) error {
+	m, hot := &w.mirror, w.cache.Provisional().Generation > 0
+	ctx, stop := context.WithCancel(sched.InBackground(page.WithTurns(page.WithWidth(w.ctx, mirrorWidth), h.wave.yielder())))
+	defer stop()
+	if !hot {
+		if err := h.mirroring.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer h.mirroring.Release(1)
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	h.mu.Lock()
+	m.stop = stop
+	here := h.instances[w.id] != nil
+	if h.mu.Unlock(); here {
+		return nil
+	}
+	g, err := w.cache.Latest(ctx)
+	if g == nil || m.blocks == nil && !wantsMirror(g, hot) {
+		return err
+	}
+	files := g.Space(volume.Space)
+	if !h.reserveMirror(w, files.Present().Len(), hot) {
+		m.release().Close()
+		return packstore.ErrTooLarge
+	}
+	if m.blocks != nil {
+		m.blocks.Forget(g.Since(m.of, volume.Space))
+	} else if m.blocks, err = volume.NewMirror(w.dir + ".blocks"); err != nil {
+		return err
+	}
+	m.of = g
+	return m.blocks.Fill(ctx, files)
+}
+
+// wantsMirror reports whether a restore of the actor would be slow for long without one.
+func wantsMirror(g *packstore.Generation, hot bool) bool {
+	recent, size := g.Recent(volume.Space), g.Space(volume.Space).Present().Len()
+	// All the files of a young actor are recent, whatever its pace.
+	return hot && needsFiles(g) || size > smallVolume && recent >= busyFiles && recent < size/2
+}
+
+// reserveMirror reports whether one of that size fits. Those of hot actors take the room of others, which find that out at their next update.
+func (h *Host) reserveMirror(w *warmCopy, size uint64, hot bool) bool {
+	all, taken := uint64(max(0, h.disk.spare.Load())), size
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, other := range h.warm {
+		if all += other.mirror.size; other != w && (other.mirror.hot || !hot) {
+			taken += other.mirror.size
+		}
+	}
+	if taken > all*mirrorPercent/100 {
+		size = 0
+	}
+	w.mirror.size, w.mirror.hot = size, hot
+	return size > 0
+}
+
+// release returns the blocks, or nil, and forgets them. Precondition: mu is held.
+func (m *mirror) release() (blocks *volume.Mirror) {
+	blocks, m.blocks, m.of = m.blocks, nil, nil
+	return blocks
+}
+
+// takeMirror returns what a copy has of the blocks of g, or nil. The caller closes it. With a nil g it is only fit for that.
+func (h *Host) takeMirror(w *warmCopy, g *packstore.Generation) *volume.Mirror {
+	m := &w.mirror
+	h.mu.Lock()
+	if m.stop != nil {
+		m.stop()
+	}
+	h.mu.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if h.reserveMirror(w, 0, false); m.blocks != nil && g != nil {
+		m.blocks.Forget(g.Since(m.of, volume.Space))
+	}
+	return m.release()
+}
+
+func (h *Host) dropMirror(w *warmCopy) { h.takeMirror(w, nil).Close() }
+
+// mirrors returns the copies that have one, and the sum of their sizes.
+func (h *Host) mirrors() (copies []*warmCopy, size int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, w := range h.warm {
+		if w.mirror.size > 0 {
+			copies, size = append(copies, w), size+int64(w.mirror.size)
+		}
+	}
+	return copies, size
+}
+
+// useMirror gives a volume the actor's mirror, if there is one. The few blocks that it lacks are the likeliest to be read next.
+func (in builder) useMirror(disk *volume.Config, saved *packstore.Generation) {
+	if disk.Mirror = in.host.takeMirror(in.warmCopy, saved); disk.Mirror != nil {
+		in.mirrored = disk.Mirror.Held()
+		disk.Hurried = disk.Hurried || saved.Space(volume.Space).Present().Len()-in.mirrored < sched.Shrink*mirrorLag
+	}
+}
+
+// prewarm fills the page cache of a volume that was made of a mirror, once the rebuilds under way are over.
+func (in builder) prewarm(saved *packstore.Generation, began time.Time) {
+	in.host.wave.yield(in.ctx)
+	err := in.volume.Prewarm(in.ctx, saved.RecentPages(volume.Space), saved.Manifest.CutAt.Add(-warmFiles), 2*in.record.Spec.Memory)
+	slog.Info("warmed files", "actor", in.record.Spec.Name, "took", round(time.Since(began)), "error", err)
+}
