@@ -131,7 +131,7 @@ func (d *delivery) complete(o *snapshot.Offer) error {
 	return errors.New("it keeps losing packs")
 }
 
-// copyToFollower returns a [Beside] that spares the follower fetching a promotion's packs, until it first fails to take one.
+// copyToFollower returns a [Beside] that spares the follower fetching a generation's packs, until it first fails to take one.
 func (in *saver) copyToFollower() Beside {
 	var failed atomic.Bool
 	return func(ctx context.Context, key string, pack []byte) {

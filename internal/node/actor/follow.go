@@ -119,8 +119,11 @@ func (h *Host) follow(id string) (fetched uint64, _ error) {
 	if err != nil && ctx.Err() == nil {
 		slog.Debug("a followed actor's copy stays behind", "id", id, "reason", err)
 	}
-	if h.noteFetched(w, fetched); w.cache.Receiving() {
-		fetched = math.MaxInt64
+	if w.cache.Receiving() {
+		fetched = math.MaxInt32
+	}
+	if w.cache.Provisional().Generation == 0 {
+		h.noteFetched(w, fetched)
 	}
 	return fetched, err
 }

@@ -27,6 +27,9 @@ const spoolRest = time.Minute
 // With its dead pages and the cut that is being written, a spool takes up to spoolGrowth times what the store lacks.
 const spoolGrowth = 3
 
+// A follower is sent routine generations of over bulkyCut bytes while they are stored. If it fetched them, it would always lack the newest.
+const bulkyCut = 32 << 20
+
 // emptyAgain is how soon a spool that could not be emptied is tried again.
 const emptyAgain = 5 * time.Second
 
@@ -44,6 +47,8 @@ type lead struct {
 	// emptied is when it last tried to give that room back.
 	emptied time.Time
 
+	// bulky says that its last granted cut that was committed at once rewrote over bulkyCut.
+	bulky bool
 	// newest is the last provisional cut.
 	newest receipt
 	// failure is why the last promotion failed, unless a commit has come since.

@@ -144,7 +144,12 @@ func (in *saver) saveGranted() {
 		in.saveStreaming(request{name: label}, answer)
 		return
 	}
-	result := in.saveBegun(in.ctx, request{name: label, routine: len(waiters) == 0})
+	req := request{name: label, routine: len(waiters) == 0}
+	if req.routine && in.lead.bulky {
+		req.beside = in.copyToFollower()
+	}
+	result := in.saveBegun(in.ctx, req)
+	in.lead.bulky = result.stats.StoredBytes-result.stats.GrownBytes > bulkyCut
 	answer(result)
 	in.evictIfFailing(result)
 }

@@ -31,7 +31,11 @@ type turn struct {
 func (q *turns) after(delay time.Duration) page.Turn {
 	first, taken := time.Now().Add(delay), new(atomic.Int64)
 	return func(ctx context.Context) func() {
-		q.await(ctx, first.Add(time.Duration(taken.Add(1))*turnCost))
+		spent := time.Duration(taken.Add(1)) * turnCost
+		if delay == 0 && spent < longestYield { // Hot memory lies in thousands of small pieces, and must stay ahead of files.
+			spent /= longestYield / filesDelay
+		}
+		q.await(ctx, first.Add(spent))
 		release := sync.OnceFunc(func() { q.update(func() { q.free++ }) })
 		lapse := time.AfterFunc(longestTurn, release)
 		return func() { lapse.Stop(); release() }

@@ -49,6 +49,20 @@ func TestLoadsTakeTurnsByTheWorkAtStake(t *testing.T) {
 	}
 }
 
+func TestHotMemoryStaysAheadOfFilesThroughThousandsOfRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := &turns{free: 4}
+		var volumes sync.WaitGroup
+		for range 7 {
+			volumes.Go(func() { timeLoad(q.after(filesDelay), 2400) })
+		}
+		if took := timeLoad(q.after(memoryDelay(600<<20)), 2400); took > 3*time.Second {
+			t.Errorf("it took %v, and 2.4 s alone", took)
+		}
+		volumes.Wait()
+	})
+}
+
 func TestALoadThatHangsOrIsCalledOffKeepsNoTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := &turns{free: 1}
