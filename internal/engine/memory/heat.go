@@ -84,16 +84,31 @@ func (h *heat) sample(pages page.Ranges, every uint64) (picked page.Ranges) {
 
 // leaveHotOpen unprotects the hot regions of a part whose cut is staged.
 func (t *Tracker) leaveHotOpen(pt *part) {
-	if pt.uffd < 0 || t.Leaving || t.Method != Auto {
-		pt.heat = heat{}
+	t.openHot(pt.space, pt.vmas, pt.dirty)
+}
+
+// Expect opens the regions of spaces that have just been restored whole, as a cut would have that found some of their pages rewritten.
+func (t *Tracker) Expect(rewritten func(space string) page.Ranges) {
+	for _, s := range t.spaces {
+		if pages := rewritten(s.name); pages.Len() >= busySpace {
+			vmas, _ := listMappings(s.tid, false) // Without them nothing is opened.
+			s.heat.had = s.saved
+			t.openHot(s, vmas, pages)
+		}
+	}
+}
+
+func (t *Tracker) openHot(s *space, vmas []vma, dirty page.Ranges) {
+	if s.uffd < 0 || t.Leaving || t.Method != Auto {
+		s.heat = heat{}
 		return
 	}
-	staged := pt.heat.copied.Len()
-	pt.heat.next(pt.saved.Intersect(spansOf(pt.vmas, func(v *vma) bool { return v.Kind == Anonymous })), pt.dirty)
-	for _, r := range pt.heat.open {
-		_ = pt.uffd.unprotect(r) // Its mapping may have gone.
+	staged := s.heat.copied.Len()
+	s.heat.next(s.saved.Intersect(spansOf(vmas, func(v *vma) bool { return v.Kind == Anonymous })), dirty)
+	for _, r := range s.heat.open {
+		_ = s.uffd.unprotect(r) // Its mapping may have gone.
 	}
-	if open := pt.heat.open.Len(); open > 0 {
+	if open := s.heat.open.Len(); open > 0 {
 		t.recopied, t.hotCut = t.recopied+int64(open), t.hotCut+int64(max(open, staged))
 	}
 }

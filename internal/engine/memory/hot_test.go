@@ -41,6 +41,13 @@ for n, line in enumerate(sys.stdin):
 	if faults := write(fmt.Sprintln(size)); faults > size/page.Size/2 {
 		t.Errorf("rewriting its memory took %d faults", faults)
 	}
+	a.Move()
+	a.Tree.Expect(func(space string) page.Ranges { return a.Store.Space(space).Present() })
+	if faults := write(fmt.Sprintln(size)); faults > size/page.Size/2 {
+		t.Errorf("rewriting its memory after a restore took %d faults", faults)
+	}
+	answer(t, a, "compare")
+	write(fmt.Sprintln(size))
 	a.Cut()
 	write("5000\n") // Most likely no sentinel sees this.
 	answer(t, a, "compare")

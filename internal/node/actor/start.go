@@ -104,6 +104,9 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 		in.blameConnections(plan, err)
 		return fmt.Errorf("restore generation %d: %w", from.Generation, err)
 	}
+	if !in.Rehearsal() && plan.Why != life.Resume && wasHot(plan) {
+		in.tree.Expect(saved.NewPages)
+	}
 	if !in.Rehearsal() && needsFiles(saved) {
 		in.climbs = isHot(saved)
 		b.fetchFiles(saved, began)

@@ -13,7 +13,9 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/wallclock"
 	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/node/sched"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
@@ -111,6 +113,11 @@ func (w *wave) backfill(ctx context.Context) context.Context {
 
 // isHot reports whether the actor was rewriting much of its memory.
 func isHot(saved *packstore.Generation) bool { return saved.Recent("mem/") > hotMemory }
+
+// wasHot reports whether an actor was hot up to its last cut, and had not only filled its memory.
+func wasHot(plan life.Plan) bool {
+	return plan.Head.Hot(wallclock.Now()) || plan.Why == life.Recovery && plan.From.Generation > plan.Head.Generation
+}
 
 // memoryDelay ranks the memory of an actor that has just rewritten so much of it.
 func memoryDelay(recent uint64) time.Duration {

@@ -218,9 +218,16 @@ func (g *Generation) RecentPages(space string) page.Ranges {
 	return g.recent(space).Union(g.recent(format.PatchPrefix + space))
 }
 
-func (g *Generation) recent(name string) (pages page.Ranges) {
+// NewPages returns the pages of one space that the generation itself has stored whole.
+func (g *Generation) NewPages(space string) page.Ranges {
+	return g.storedIn(space, func(pack format.PackInfo) bool { return pack.Generation == g.Manifest.Generation })
+}
+
+func (g *Generation) recent(name string) page.Ranges { return g.storedIn(name, g.Manifest.IsRecent) }
+
+func (g *Generation) storedIn(name string, packs func(format.PackInfo) bool) (pages page.Ranges) {
 	for _, e := range g.Index[name] {
-		if e.Frame.Stored() && g.Manifest.IsRecent(g.Manifest.Packs[e.Frame.Key]) {
+		if e.Frame.Stored() && packs(g.Manifest.Packs[e.Frame.Key]) {
 			pages = pages.Append(e.Range)
 		}
 	}
