@@ -24,7 +24,16 @@ My first version named a watch by the pass that had made it. Reading it again sh
 | 8,000 | 109 | 52 |
 | `/usr/include`: 8,900 files, 132 MB | refused | 67; the restore takes 1 s |
 
-What is left is the walk through the kernel's entries, 6 µs each. So a pause still passes 100 ms at about 15,000 files, and the state holds each name.
+What was left is the walk through the kernel's entries, 6 µs each, of which a profile gave 70% to three BPF calls. Three binaries took turns on 4 busy cores, three times each:
+
+| Best pause of 21, ms | As above | Attributes in the inode's query | And read ahead in parallel |
+|---|---|---|---|
+| 8,000 files in one directory | 50 to 57 | 44 to 53 | 30 to 37 |
+| `/usr/include` | 60 to 77 | 53 to 59 | 31 to 36 |
+
+So a pause still passes 100 ms at about 25,000 files, and the state holds each name. To do better, a cut must keep the last one's tree and skip the directories whose watch stands. That watch would then have to cover names, attributes and times of access.
+
+On a local cluster, a sandbox kept copying and checking that tree through three moves, a failover, a suspension and a fork, beside a covered tmpfs and a thread in its own namespaces. All came back right.
 
 ## Covered files
 

@@ -232,7 +232,7 @@ func readAnew(fd, size int, begin func() []byte) (text []byte) {
 func (r *Restorer) withSubject(i int, f func(begin func() []byte)) {
 	if t := r.subjectOf(i); t != nil {
 		if given, err := t.Table().GiveFDs([]int{r.copies[i]}); err == nil { // Its table may be full.
-			defer script.Close(t.Table(), given) //nolint:errcheck // The release notices a thread that has gone.
+			defer script.Close(t.Table(), given) // The release notices a thread that has gone.
 			f(func() []byte {
 				first := make([]byte, 1)
 				n, _ := t.CallUnmasked(unix.SYS_READ, given[0], first, 1) // Otherwise the worker reads it.

@@ -3,28 +3,39 @@ package mounts
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/parallel"
 )
 
 // A view is the queries by which a cut reads mounts and directory entries.
 type view struct {
-	mount, entry, inode                    *kernel.Query
-	mountFields, entryFields, short, attrs kernel.Column
-	mountsAt, siblingAt, xattrsAt          uint64
+	mount, entry, inode                            *kernel.Query
+	mountFields, entryFields, short, attrs, xattrs kernel.Column
+	mountsAt, siblingAt, xattrsAt, inodeAt, linkAt uint64
 }
 
 var loadView = sync.OnceValues(func() (*view, error) {
-	v := &view{mount: kernel.NewQuery("mount"), entry: kernel.NewQuery("dentry"), inode: kernel.NewQuery("inode")}
+	v := &view{mount: kernel.NewQuery("mount"), entry: kernel.NewQuery("dentry"), inode: kernel.NewQuery("shmem_inode_info")}
 	v.mountFields = v.mount.Add("mnt_parent", "mnt_mountpoint", "mnt.mnt_root", "mnt.mnt_sb", "mnt_ns", "mnt_id", "mnt_mounts.next", "mnt_child.next", "mnt.mnt_flags")
 	v.entryFields = v.entry.Add("d_parent", "d_inode", "d_children.first", "d_sib.next", "d_hash.pprev", "d_name.len", "d_name.name")
 	v.short = v.entry.Add("d_shortname|d_iname")
-	v.attrs = v.inode.Add("i_ino", "i_mode", "i_uid", "i_gid", "i_atime_sec", "i_atime_nsec", "i_mtime_sec", "i_mtime_nsec", "i_size", "i_acl", "i_default_acl", "i_link", "i_flctx",
-		"i_nlink", "i_ctime_sec", "i_ctime_nsec", "i_writecount")
+	attrs := []string{
+		"i_ino", "i_mode", "i_uid", "i_gid", "i_atime_sec", "i_atime_nsec", "i_mtime_sec", "i_mtime_nsec", "i_size", "i_acl", "i_default_acl", "i_link", "i_flctx",
+		"i_nlink", "i_ctime_sec", "i_ctime_nsec", "i_writecount",
+	}
+	for i := range attrs {
+		attrs[i] = "vfs_inode." + attrs[i]
+	}
+	v.attrs, v.xattrs = v.inode.Add(attrs...), v.inode.Add("xattrs")
 	return v, errors.Join(kernel.Load(), v.mount.Prepare(), v.entry.Prepare(), v.inode.Prepare(),
-		kernel.Offsets(map[string]*uint64{"mount.mnt_mounts": &v.mountsAt, "mount.mnt_child": &v.siblingAt, "shmem_inode_info.xattrs": &v.xattrsAt}))
+		kernel.Offsets(map[string]*uint64{
+			"mount.mnt_mounts": &v.mountsAt, "mount.mnt_child": &v.siblingAt, "dentry.d_sib": &v.linkAt,
+			"shmem_inode_info.xattrs": &v.xattrsAt, "shmem_inode_info.vfs_inode": &v.inodeAt,
+		}))
 })
 
 // Load does the work that is too slow for a pause. It returns why this host's mounts cannot be read, if so.
@@ -38,13 +49,13 @@ type reader struct {
 	kernel.Reader
 	view    *view
 	mounts  map[uint64]mount
-	entries map[uint64]entry
+	entries map[uint64]*entry
 	magics  map[uint64]uint64
 }
 
 func newReader() reader {
 	v, _ := loadView() // The caller has checked.
-	return reader{view: v, mounts: map[uint64]mount{}, entries: map[uint64]entry{}, magics: map[uint64]uint64{}}
+	return reader{view: v, mounts: map[uint64]mount{}, entries: map[uint64]*entry{}, magics: map[uint64]uint64{}}
 }
 
 // A mount is the kernel's struct of that name. All but id and flags are addresses.
@@ -78,27 +89,73 @@ func (r *reader) hasLostMounts(m mount) bool {
 
 // An entry is the kernel's struct dentry.
 type entry struct {
-	parent, inode, firstChild, sibling uint64
-	name                               string
-	deleted                            bool
+	address, parent, inode, firstChild, sibling uint64
+	name                                        string
+	deleted                                     bool
+	attrs                                       kernel.Row // Those of its inode, if readBelow has met it.
 }
 
-func (r *reader) entry(address uint64) entry {
+func (r *reader) entry(address uint64) *entry {
 	e, ok := r.entries[address]
-	if ok {
-		return e
+	if !ok {
+		e = r.view.readEntry(&r.Reader, address)
+		r.entries[address] = e
 	}
-	row := r.Row(r.view.entry, address, nil)
-	word := func(n int) uint64 { return row.Word(r.view.entryFields, n) }
-	e = entry{parent: word(0), inode: word(1), firstChild: word(2), sibling: word(3), deleted: word(4) == 0 && word(0) != address}
+	return e
+}
+
+func (v *view) readEntry(r *kernel.Reader, address uint64) *entry {
+	row := r.Row(v.entry, address, nil)
+	word := func(n int) uint64 { return row.Word(v.entryFields, n) }
+	e := &entry{address: address, parent: word(0), inode: word(1), firstChild: word(2), sibling: word(3), deleted: word(4) == 0 && word(0) != address}
 	const dentrySize = 192
-	if length, short := int(min(word(5), unix.NAME_MAX)), row.Bytes(r.view.short); word(6)-address < dentrySize && length <= len(short) {
+	if length, short := int(min(word(5), unix.NAME_MAX)), row.Bytes(v.short); word(6)-address < dentrySize && length <= len(short) {
 		e.name = string(short[:length])
 	} else {
 		e.name = string(r.Bytes(word(6), length))
 	}
-	r.entries[address] = e
 	return e
+}
+
+func (v *view) readInode(r *kernel.Reader, inode uint64) kernel.Row {
+	return r.Row(v.inode, inode-v.inodeAt, nil)
+}
+
+// readBelow reads ahead, on several processors, up to most of the entries below one of a tmpfs. It leaves errors to a later reading.
+func (r *reader) readBelow(dentry uint64, most int) {
+	const dirShare, inodeShare = 8, 128
+	var all []*entry
+	var mu sync.Mutex
+	var count atomic.Int64
+	for dirs := []*entry{r.entry(dentry)}; len(dirs) > 0; {
+		var next []*entry
+		_ = parallel.Each(dirs, dirShare, func(dir *entry) error {
+			var own kernel.Reader
+			for link := dir.firstChild; link != 0 && count.Add(1) <= int64(most); {
+				e := r.view.readEntry(&own, link-r.view.linkAt)
+				if link = e.sibling; own.Err != nil {
+					break
+				}
+				mu.Lock()
+				if all = append(all, e); e.firstChild != 0 {
+					next = append(next, e)
+				}
+				mu.Unlock()
+			}
+			return nil
+		})
+		dirs = next
+	}
+	_ = parallel.Each(all, inodeShare, func(e *entry) error {
+		var own kernel.Reader
+		if row := r.view.readInode(&own, e.inode); own.Err == nil {
+			e.attrs = row
+		}
+		return nil
+	})
+	for _, e := range all {
+		r.entries[e.address] = e
+	}
 }
 
 func (r *reader) typeOf(dentry uint64) uint64 {
@@ -106,8 +163,8 @@ func (r *reader) typeOf(dentry uint64) uint64 {
 }
 
 // above yields the entries on the way up from dentry, until root or else that of the file system, which it leaves out.
-func (r *reader) above(root, dentry uint64) func(func(entry) bool) {
-	return func(yield func(entry) bool) {
+func (r *reader) above(root, dentry uint64) func(func(*entry) bool) {
+	return func(yield func(*entry) bool) {
 		for range unix.PathMax {
 			e := r.entry(dentry)
 			if dentry == root || e.parent == dentry || e.parent == 0 || !yield(e) {

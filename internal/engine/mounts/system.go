@@ -97,6 +97,9 @@ func (t *Table) pathIn(s *system, dentry uint64) string {
 		return s.root + t.path(0, dentry)
 	}
 	path := t.place(s, dentry, 0)
+	if !s.walked[dentry] {
+		t.readBelow(dentry, maxEntries-t.named)
+	}
 	t.walk(s, dentry)
 	return s.root + path
 }
@@ -130,7 +133,7 @@ func (t *Table) place(s *system, dentry uint64, depth int) string {
 // list adds and returns the entries of a directory, the oldest first.
 func (t *Table) list(s *system, dir uint64) (children []uint64) {
 	for link := t.entry(dir).firstChild; link != 0 && len(children) <= maxEntries; {
-		child := t.Container("dentry", "d_sib", link)
+		child := link - t.view.linkAt
 		e := t.entry(child)
 		if link = e.sibling; e.inode != 0 && !e.deleted {
 			children = append(children, child)
@@ -174,7 +177,10 @@ func (t *Table) addEntry(s *system, dentry uint64, path string) {
 func (t *Table) readNode(s *system, dentry uint64) *Node {
 	const nanosecondBits = 1<<30 - 1 // A flag lies above them.
 	inode := t.entry(dentry).inode
-	row := t.Row(t.view.inode, inode, nil)
+	row := t.entry(dentry).attrs
+	if row == nil {
+		row = t.view.readInode(&t.Reader, inode)
+	}
 	word := func(n int) uint64 { return row.Word(t.view.attrs, n) }
 	u := unread{dentry: dentry, locks: word(12) != 0, Node: &Node{
 		Number: word(0), Mode: uint32(word(1)), UID: t.inner(word(2)), GID: t.inner(word(3)),
@@ -194,8 +200,8 @@ func (t *Table) readNode(s *system, dentry uint64) *Node {
 			dir := s.Nodes[s.nodes[t.entry(t.entry(dentry).parent).inode]]
 			u.file.ID, u.file.Directory = shmem.FileID{Device: s.device, Inode: u.Number}, shmem.FileID{Device: s.device, Inode: dir.Number}
 		}
-		at := t.Container("shmem_inode_info", "vfs_inode", inode) + t.view.xattrsAt
-		first := t.Pointer(at) // Of a tree, or of a list, which points at itself while it is empty.
+		at := inode - t.view.inodeAt + t.view.xattrsAt
+		first := row.Number(t.view.xattrs) // Of a tree, or of a list, which points at itself while it is empty.
 		u.xattrs = first != 0 && first != at || word(9) != 0 && word(9) != notCached || word(10) != 0 && word(10) != notCached
 	} else if u.Number = 0; u.is(unix.S_IFCHR) { // A terminal that has gone. Like it, a socket cannot be opened.
 		u.Mode ^= unix.S_IFCHR ^ unix.S_IFSOCK
