@@ -21,6 +21,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Holding a cut of memory](holding-a-cut.md)
 - [What a cut costs a hot actor](hot-cuts.md)
 - [The pause of an actor that writes files](pause-of-writers.md)
+- [Pauses that actors see, and workers do not report](pauses-that-actors-see.md)
 - [The processor time of saving idle and typical actors](quiet-actors-processor-time.md)
 - [Stopping a tree that never rests](stopping-the-tree.md)
 - [A cut that leaves sleeping threads alone](sleeping-threads.md)

@@ -786,7 +786,7 @@ A model that had written none of the changes ran these on six cores of a busy ma
 
 Runs were interrupted for want of time, and those have no final check of logs and stored data. No run showed a lost acknowledgment, a torn cut or a wrong byte.
 
-- **Promise 4 is not shown to hold with the full set of actors.** The figure fell with the load, and nodes run at nice -10 above their actors, so waiting for a processor is the likely cause. No run was made alone, or beside 235eed42, so a regression is not ruled out.
+- **Promise 4 is not shown to hold with the full set of actors.** The figure fell with the load, and nodes run at nice -10 above their actors, so waiting for a processor is the likely cause. No run was made alone, or beside 235eed42, so a regression was not ruled out. It [has been since](pauses-that-actors-see.md).
 - **Promise 6, in seed 17001.** Three checkers shared the six cores, and this one read its datagrams over 20 s late, as the times that they echoed show. It dates each by its reading, so those from before a move seemed to follow the next instance's lines on a connection. The kernel's timestamps would avoid that.
 - **Promise 5 held in seeds 16016 and 16017.** The first did not play all its episodes. A directed case [broke it twice](slow-workers.md#attempt-to-break-it-by-a-model-that-had-not-written-it).
 - A profile of a worker showed [a relay that spun](bugs/check-23-an-end-that-spins.md).

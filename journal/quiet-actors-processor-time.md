@@ -56,8 +56,46 @@ A typical agent of 1 GiB costs the worker about 45 ms for each commit of 1.3 MB 
 | One goroutine for all frames of a small cut | The worker used 4% less, and so did the stores beside it, which had not changed |
 | A timer slack of 1 ms for Go's monitor thread, which was 17% of the stores' samples | In four alternations, block servers and the watchdog halved, stores fell by 7%, and the worker did not move: 0.06 of 0.87 cores. Threads that it starts would inherit the slack, and hand it on to actors. Left out |
 
-The only large lever left is the typical actors' cadence, which was not measured. Halving it adds 0.7 s to the seconds that idle and typical actors lose, which have a target of 3 s with a lease of 1.5.
-The default stays, and `--interval` makes that trade for one actor.
+## What the cadence trades
+
+Two typical, two idle and two ticking agents of 1 GiB, with the cluster on four cores of a busy machine and on tmpfs. Thousandths of a core, kernel included, over 30 s; one run each. The last three builds differ only in `aim`, and encrypt.
+
+| | Commits a second | MB/s stored | Owner, with tracer and block servers | Follower | Stores | All, less an empty cluster's 205 |
+|---|---|---|---|---|---|---|
+| 235eed42 | 9.0 | 4.5 | 311 | 33 | 358 | 519 |
+| 0.7 s | 6.1 | 4.2 | 304 | 38 | 324 | 484, or 93% |
+| 1.25 s | 3.9 | 4.0 | 239 | 35 | 277 | 369, or 71% |
+| 2.5 s | 2.2 | 3.5 | 170 | 36 | 253 | 277, or 53% |
+
+So half takes a cadence of about 3 s. The bytes hardly fall, as nearly all that these agents write is new. A typical agent [loses 3.0 to 3.2 s at worst](wave-of-rebuilds.md#beside-a-hot-actor-with-few-files) at 0.7 s, and every tenth of a second would add to that.
+**The two targets exclude each other, and the seconds lost were chosen.** `--interval` makes the other choice for one actor.
+
+## The limit
+
+From `perf` on all of those cores, at 0.7 s. The steps that each changed byte must pass, in thousandths of a core:
+
+| Step | |
+|---|---|
+| Reading it from the actor | 14 |
+| Out of the stage, zero test, hash and print | 13 |
+| Encoding, and decoding to check | 22 and 8 |
+| Sending three copies, with TLS | 14 |
+| The stores' receiving and writing them | 22 |
+| The follower's fetch, at both ends | 15 |
+| Two scans of the page tables, which follow the size and not the change | 20 |
+
+That is 128, against a target of 260. The other 350 are mostly each cut's fixed work, in parts of under 3% each, and the waking of threads.
+An empty cluster's share is two thirds the stores', mostly Raft's heartbeats. A further 35 in these runs, and in any short benchmark, are the stores' first scrub, which comes a minute after their start and then daily.
+
+**Compaction** had not begun in any of those runs. Two typical agents of 256 MiB, 2.5 minutes old, uploaded 4.1 MB/s for 3.4 of cuts, so it adds a fifth to the bytes. Fetching and decoding for it took the worker 9 of 170.
+
+| Reasoned about, with those figures | At most | Why not |
+|---|---|---|
+| Cuts to the follower every 0.7 s, and a commit every 5 s | About 5% | The owner's cut is the larger cost, and stays. The stores would save about 95, and the follower's receiving and the repacking cost about 70 by our estimate. A death would then wait for an upload, as a hot actor's does for 0.9 s |
+| Idle actors that write files every 1.2 s | 6% | It takes half a second from those that have 0.7 to spare on one machine, and none between machines |
+| The kernel's quick scan, which tests one bit | 3% | It does not report a page table that has gone, so a pause cannot rely on it |
+| MinLZ's level 4 for memory | 1.5% | A hot actor's pages decode slower |
+| Half as many collections | 1% | The worker's extra memory misses its target already |
 
 ## Attempt to break it, by a model that had not written it
 

@@ -109,3 +109,26 @@ Four idle and three typical C agents of 1 GiB, all onto their follower. The whol
 | A typical one is at 90% | 4.8, 6.9 | 5.9, 4.9 |
 
 **That shows no gain for these two paces,** and with the cut's age it misses 3 s. Of a typical one's rebuild, 0.6 to 1.2 s were its volume and sandbox, which on one kernel wait for the dead worker's, and 1 s its processes. It was not run between machines.
+
+## Beside a hot actor with few files
+
+[The reference runs](true-benchmark.md) had idle and typical agents lose up to 4.7 and 8.7 s, and the median was a second worse than 235eed42's. To tell the wave from the hot agent's 5 GiB, we gave all 13 agents 200 MiB of files, and put the cluster on tmpfs.
+A quiet machine with 32 cores, three deaths each, in turn:
+
+    stet bench --actors 13 --files 200MiB --workloads c,go,node,python --bandwidth 17MB --rest 15s --workers 2 --windows 0 --drains 0 --deaths 1 --phase 0 --scratch /dev/shm
+
+| Worst, in seconds | 235eed42 | 9893dd2f |
+|---|---|---|
+| Idle: lost | 2.3, 2.2, 2.2 | 2.2, 2.3, 2.2 |
+| Typical: lost | 30, 32, 29, nearly all of it age | 3.15, 2.96, 3.08 |
+| Typical: first answer | 1.7, 1.6, 1.6 | 1.7, 1.8, 1.6 |
+| Typical: then to 90% | 0.9, 1.1, 1.1 | 1.1, 0.9, 0.9 |
+| The median over the mix | 2.3, 2.0, 2.1 | 2.1, 2.3, 2.2 |
+| Volume and sandbox | 0.3, 0.4, 0.4 | 0.6, 0.8, 0.6 |
+
+So the wave itself has not become slower. The lost second goes with the large volumes or the disk; the run does not tell those apart. We did not look into the old typical agents' ages on this small budget.
+Volume and sandbox take longer, most likely since small volumes now load beside them. In two traces on four cores the dead worker's device numbers were free before the rebuilds began.
+
+A typical agent's 3 s are 0.7 of age, 1.5 of lease, up to 0.3 of rebuild and a second's climb. Two agents alone had no such climb: 73 to 95% of their rate at once, and all of it after 0.3 s.
+In that second a successor also removes its copy of the packs (0.09 s of a processor for each actor), and takes each actor's first cut (0.1 s, half of it sampling the working set).
+A new worker had not begun to count [the kernel's work items](pause-of-writers.md) either, which it now does at its start.

@@ -25,6 +25,8 @@ type CutOptions struct {
 	Save func(*Cut) error
 	// Hold leaves the tree stopped after a successful cut, until Resume or Close.
 	Hold bool
+	// Moves says that a held tree is about to be restored elsewhere, and that the time until then counts.
+	Moves bool
 	// Routine says that nobody has asked for the cut. It then waits, or fails at once, while
 	// failed attempts have had their share of the actor's time.
 	Routine bool
@@ -104,7 +106,7 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 // beginBurst takes the cutting lock, until endBurst.
 func (t *Tree) beginBurst(ctx context.Context, checkpoint *policy.Checkpoint, o CutOptions, plan policy.Plan) *cutter {
 	t.cutting.Lock()
-	t.memory.Method, t.memory.Leaving, t.memory.Insistent = o.Method, o.Hold, plan.MayBeLong
+	t.memory.Method, t.memory.Leaving, t.memory.Awaited, t.memory.Insistent = o.Method, o.Hold, o.Hold && o.Moves, plan.MayBeLong
 	return &cutter{Tree: t, CutOptions: o, checkpoint: checkpoint, endTurn: t.memory.AwaitTurn(ctx)}
 }
 

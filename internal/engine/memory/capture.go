@@ -406,7 +406,9 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 		if pt.uffd < 0 {
 			pt.recopied += pt.data.Len()
 		}
-		pt.sample(t.Leaving)
+		if !t.Awaited {
+			pt.sample(t.Leaving)
+		}
 		pt.state.Recent, pt.state.Mappings = pt.recent, make([]Mapping, 0, len(pt.vmas))
 		for i := range pt.vmas {
 			if v := &pt.vmas[i]; v.Kind != Special || isVDSO(v.Name) {

@@ -46,10 +46,10 @@ func (w WorkingSet) ranges() (out page.Ranges) {
 	return out
 }
 
-// sample brings the working set up to date, if that is due or now is set.
-func (s *space) sample(now bool) {
+// sample brings the working set up to date, if that is due or the actor is leaving.
+func (s *space) sample(leaving bool) {
 	size := s.saved.Len()
-	if size < leastForRecent || !now && time.Since(s.sampled) < sampleEvery {
+	if size < leastForRecent || !leaving && time.Since(s.sampled) < sampleEvery {
 		return
 	}
 	s.sampled = time.Now()
@@ -67,7 +67,7 @@ func (s *space) sample(now bool) {
 	})
 	// The bits add up for as long as they single something out, so that a program which
 	// has been waiting for a while still shows what it used before.
-	if total > size/recentShare {
+	if total > size/recentShare && !leaving {
 		_ = os.WriteFile(pidDir(s.tid)+"/clear_refs", []byte("2"), 0) // A process may end at any time.
 	}
 	if r.Err != nil || total > size/2 {

@@ -61,6 +61,8 @@ type Tracker struct {
 	Method Method
 	// Leaving says that the actor stays stopped after the cut, which then matters more than its length.
 	Leaving bool
+	// Awaited says that it also stands still until it is restored elsewhere, so that a hint is not worth its time.
+	Awaited bool
 	// Insistent says that in the end the cut matters more than the length of its pause, as it does when Leaving.
 	Insistent bool
 

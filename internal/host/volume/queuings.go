@@ -47,6 +47,9 @@ var countQueuings = sync.OnceValue(func() error {
 
 var countQueuingsSoon = sync.OnceFunc(func() { go countQueuings() }) //nolint:errcheck // It logs that.
 
+// Warm begins what the first cuts in a process would otherwise do without, in longer pauses.
+func Warm() { countQueuingsSoon() }
+
 // queuingStamp returns a number that changes whenever the work item is queued, or 0 if that is not known.
 func queuingStamp() (n uint64) {
 	countQueuingsSoon()

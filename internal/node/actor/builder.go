@@ -57,7 +57,7 @@ func (in builder) build(ctx context.Context, plan life.Plan, saved *packstore.Ge
 	}
 	disk.Base, disk.Lost, disk.Fetched = in.base(saved), packstore.Lost, func() { blob.Advanced(ctx) }
 	// In a failover the lease has yet to end. Any other start has a caller who waits.
-	disk.Hurried, disk.Bulk = plan.Why == life.Recovery && needsFiles(saved), in.host.wave.ranked(filesDelay)
+	disk.Hurried, disk.Bulk = plan.Why == life.Recovery && needsFiles(saved), in.host.wave.forFiles()
 	if err := errors.Join(describeBase(ctx, &disk, plan, saved), in.writeRunDir()); err != nil {
 		return err
 	}
@@ -176,10 +176,10 @@ func (in builder) loadOutput(ctx context.Context, saved *packstore.Generation) e
 	return group.Wait()
 }
 
-func (in builder) restore(ctx context.Context, saved *packstore.Generation, why life.Occasion) error {
+func (in builder) restore(ctx context.Context, saved *packstore.Generation, plan life.Plan) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return in.loadOutput(ctx, saved) })
-	group.Go(func() error { return in.restoreProcesses(ctx, saved, why) })
+	group.Go(func() error { return in.restoreProcesses(ctx, saved, plan) })
 	return group.Wait()
 }
 

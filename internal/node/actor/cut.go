@@ -52,7 +52,7 @@ func (in *saver) cutAndCommit(ctx context.Context, req request) saved {
 	k.beginCut()
 	k.beginBurst()
 	_, err := in.tree.Cut(ctx, engine.CutOptions{
-		Hold: req.handover != nil, Routine: req.routine, MayBeLong: !req.routine,
+		Hold: req.handover != nil, Moves: req.beside != nil, Routine: req.routine, MayBeLong: !req.routine,
 		Before:  k.prepare,
 		Stopped: func(limit time.Duration) error { return k.mark(ctx, limit) },
 		After:   k.endBurst,

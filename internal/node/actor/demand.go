@@ -9,8 +9,10 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
 
@@ -18,7 +20,7 @@ const (
 	// A node loads the memory of at most maxOnDemand busy actors on demand at once. In a
 	// crowd that would only make each of them slow for longer.
 	maxOnDemand = 2
-	// An actor is idle if its last few generations have changed less memory than this.
+	// An actor is idle if its last few generations have changed less memory than this, for each second between two.
 	idleChange = 4 << 20
 	// lastLoad is how long a worker that stops waits for an actor's memory. The actor is lost without it.
 	lastLoad = 20 * time.Second
@@ -37,20 +39,20 @@ func newLoads(w *wave) *loads {
 }
 
 // choose returns how to load an actor on demand, or nil if it is to be loaded first. The caller calls Ended.
-func (l *loads) choose(id string, why life.Occasion, saved *packstore.Generation) *engine.Demand {
+func (l *loads) choose(id string, plan life.Plan, saved *packstore.Generation) *engine.Demand {
 	// After a failure the next restore loads everything first, and so reports what is wrong.
 	if _, failed := l.failed.LoadAndDelete(id); failed {
 		return nil
 	}
 	d := &engine.Demand{Bulk: l.wave.ranked(memoryDelay(saved.Recent("mem/"))), Ended: func(error) { l.busy.Release(1) }}
-	switch why {
+	switch plan.Why {
 	case life.Resume: // Less is loaded as quickly as it would be asked for.
 		d.Least = 64 << 20
 	case life.Move: // Less is loaded in about half a second, and the actor is then at full speed at once.
 		d.Least = uint64(runtime.GOMAXPROCS(0)) * 192 << 20
 	default:
 		// What counts is the return to full speed. Faults only delay that of a busy actor, and an idle one has few.
-		if saved.Recent("mem/") < idleChange {
+		if saved.Recent("mem/") < idleChange*cadence(plan.Head) {
 			return &engine.Demand{Least: 32 << 20, Turn: l.wave.backfillTurn, Bulk: l.wave.backfill, Ended: func(error) {}}
 		}
 		return nil
@@ -61,10 +63,23 @@ func (l *loads) choose(id string, why life.Occasion, saved *packstore.Generation
 	return d
 }
 
+// cadence returns the least of the last few times between an actor's cuts, in whole seconds from 1 up to the default interval.
+func cadence(h heads.Head) uint64 {
+	const few = 3
+	if len(h.Kept) <= few {
+		return 1
+	}
+	least, last := spec.DefaultInterval, h.Kept[len(h.Kept)-few-1:]
+	for i := range few {
+		least = min(least, last[i+1].CutAt.Sub(last[i].CutAt))
+	}
+	return uint64(max(1, least/time.Second))
+}
+
 // restoreTree rebuilds the processes of saved from src, and leaves their memory to be loaded on demand if it can.
-func (in builder) restoreTree(ctx context.Context, saved *packstore.Generation, src page.Source, why life.Occasion) error {
+func (in builder) restoreTree(ctx context.Context, saved *packstore.Generation, src page.Source, plan life.Plan) error {
 	loads := in.host.loads
-	d, ctx := loads.choose(in.ID(), why, saved), loads.wave.ranked(memoryDelay(saved.Recent("mem/")))(ctx)
+	d, ctx := loads.choose(in.ID(), plan, saved), loads.wave.ranked(memoryDelay(saved.Recent("mem/")))(ctx)
 	if d == nil {
 		return in.tree.Restore(ctx, saved.State, src)
 	}

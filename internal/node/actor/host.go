@@ -152,6 +152,7 @@ func OpenHost(config Config) (*Host, error) {
 		return nil, err
 	}
 	go engine.Prepare()
+	volume.Warm()
 	go func() { _ = devnum.Hold() }() // The first start reports a failure.
 	if h.images, err = openImageCache(filepath.Join(config.Dir, "images"), h.repo); err != nil {
 		return nil, err

@@ -59,6 +59,9 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	began, from, b := time.Now(), plan.From, builder{in.parts}
 	giveWay := in.host.wave.hurry()
 	defer giveWay()
+	if plan.Why == life.Move {
+		defer in.host.wave.arrivals.blackout()()
+	}
 	if err := in.destroy(); err != nil {
 		return fmt.Errorf("clear an earlier instance: %w", err)
 	}
@@ -100,7 +103,7 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 		in.tree.Repeat()
 	}
 	in.receiveConnections(plan)
-	if err := b.restore(ctx, saved, plan.Why); err != nil {
+	if err := b.restore(ctx, saved, plan); err != nil {
 		in.blameConnections(plan, err)
 		return fmt.Errorf("restore generation %d: %w", from.Generation, err)
 	}

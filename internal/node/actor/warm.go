@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/wallclock"
 	"github.com/stet-run/stet/internal/host/volume"
 	"github.com/stet-run/stet/internal/node/sched"
 	"github.com/stet-run/stet/internal/snapshot"
@@ -77,10 +78,14 @@ func (h *Host) Warm(ctx context.Context, id string) error {
 	defer w.stocking.Unlock()
 	// Actors that are being rebuilt stand still, and this one does not.
 	ctx = page.WithTurns(ctx, h.wave.yielder())
+	endsRound := w.stocked // The first call is followed by a round in any case.
 	head, saved, err := w.cache.StockAll(ctx)
 	// The memory of an actor that is ahead of its generation is about to be stored anew.
 	if w.stocked = err == nil; w.stocked && !w.cache.Provisional().Follows(head) {
 		w.memory.update(ctx, saved, head.Spec.Memory)
+	}
+	if endsRound && err == nil && !head.Hot(wallclock.Now()) { // What a hot one changes meanwhile would cost it more.
+		h.wave.arrivals.awaitTurn(ctx, id)
 	}
 	return err
 }

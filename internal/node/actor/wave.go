@@ -40,6 +40,7 @@ type wave struct {
 	urgent    atomic.Int32
 	backfills *semaphore.Weighted
 	turns     turns
+	arrivals  arrivals
 }
 
 func newWave() *wave {
@@ -71,7 +72,7 @@ func (w *wave) yieldUntil(ctx context.Context, end time.Time) (waited bool) {
 func (w *wave) yielder() page.Turn {
 	end := sync.OnceValue(func() time.Time { return time.Now().Add(longestYield) })
 	return func(ctx context.Context) func() {
-		if !w.calm() {
+		if w.arrivals.giveWay(ctx); !w.calm() {
 			w.yieldUntil(ctx, end())
 		}
 		return func() {}
@@ -103,6 +104,17 @@ func (w *wave) ranked(delay time.Duration) func(context.Context) context.Context
 			ctx = sched.InBackground(ctx)
 		}
 		return page.WithTurns(ctx, turn())
+	}
+}
+
+// forFiles is ranked for a volume's load, which also gives way to moves. The blocks that an actor waits for take no turns.
+func (w *wave) forFiles() func(context.Context) context.Context {
+	rank := w.ranked(filesDelay)
+	return func(ctx context.Context) context.Context {
+		return page.WithTurns(rank(ctx), func(ctx context.Context) func() {
+			w.arrivals.giveWay(ctx)
+			return page.AwaitTurn(rank(ctx))
+		})
 	}
 }
 

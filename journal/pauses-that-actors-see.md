@@ -1,0 +1,24 @@
+# Pauses that actors see, and workers do not report
+
+**Problem.** The checker found promise 4 broken in seven runs of nine. Actors saw 122 to 519 ms at p99, and workers reported 58 to 78. That could be load, a regression, or a stop that workers leave out.
+
+**Method.** The witness takes the longest delay of a thread that ticks. A throwaway one also read that thread's `schedstat` at each tick, and took off the time that it had waited for a processor.
+The same checker ran both builds, with `--faults 20 --seed 17007`: 21 actors and the whole cluster on four cores, of a machine at a load of about 120.
+
+| Milliseconds | 235eed42 | 22f86402 |
+|---|---|---|
+| As actors saw them, median and p99 | 51, 195 | 51, 215 |
+| As workers reported them | 8, 79 | 8, 64 |
+| Each actor's median around a requested checkpoint | 14 to 45 | 24 to 52 |
+| The same at other times, which have routine cuts | 22 to 46 | 24 to 47 |
+| Each actor's median without its waits for a processor | 0 to 4 | 0 to 10 |
+| Its p99 without them, for all but one actor | 10 to 95 | 9 to 96 |
+| The tenant's actor: its p99 without them, and as its worker reported | 167, 143 | 121, 106 |
+
+**It is load.** Both builds fail alike, and nearly all of a gap is spent runnable. What is left is about what workers report, so no large stop goes unreported. One run each cannot show a difference of a tenth.
+
+**Not changed.** The checker's rule stays as it is. A rule without those waits would miss a stop that is long because the threads must first get a processor. So it needs cores enough for its actors; we made no run on a quiet machine.
+We did not find why the tenant's actor is paused for longer.
+
+**A pause that can be shortened.** An actor that has written and read a disk since its last cut waits, stopped, for a work item on every processor of the machine ([why](writes-without-a-fault.md)). After a restore its page cache is cold, so by reading that is every cut.
+On this busy machine the files' part of a pause was mostly 10 to 30 ms in the ten seconds after a failover, against 3 to 12 before. Only direct reads into the actor's pages need that wait, and a tracepoint could count those. It guards against a silent loss, and was not touched.
