@@ -70,6 +70,6 @@ A process with several user or group ids at that moment still goes without, as a
 The first attempt failed every such restore: the injection knew only `execve` as a call after which no buffer can be read back.
 
 **A fork that the child's own parent has adopted,** in the same session, was made like any other child. A third model let the planner fork it from the child too, as a second try (`Order.Refork`). That changes the order in which `wait` finds the parent's children, which had seemed the greater harm. But a restore already changes it to keep pages shared, and POSIX leaves it open.
-Where no orphan could get that place, as under a second thread, the child uses `CLONE_PARENT`. A foster must not wait for a foster itself, or two could wait for each other. The stories `subreaper` and `sibling` failed before. An order that would waste more memory is still not taken; I built no program for which that happens.
+Where no orphan could get that place, as under a second thread, the child uses `CLONE_PARENT`. A foster must not wait for a foster itself, or two could wait for each other. `TestPlanRebuildsAnyFamilyWithReforks` found in its 3,797th family that such a process could be taken for a plain orphan, and forked before its parent. The stories `subreaper` and `sibling` failed before. An order that would waste more memory is still not taken; I built no program for which that happens.
 
 **`SIGIO` for a line with an unusual end.** The quiet copy refused every such line, since its refill takes a byte more. That matters only if the input is nearly full, so it now counts. `TestKinds/signalled` has such a line; a program like it got the signal before. With 3,600 bytes of such lines the cut is refused by name, as the manual says. By reading, so is full input with suspended output.

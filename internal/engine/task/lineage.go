@@ -41,7 +41,7 @@ type planner struct {
 	taken    map[pidns.ActorPID]bool
 	turns    map[pidns.ActorPID]int      // By which siblings are sorted.
 	fosters  map[pidns.ActorPID]*Process // By the pid of an orphan. They may be nil.
-	refork   bool
+	reforked map[pidns.ActorPID]bool     // Those that only their fosters may fork.
 
 	home    map[pidns.ActorPID]pidns.ActorPID // For a session without its leader, the parent of a stand-in.
 	birth   map[pidns.ActorPID]pidns.ActorPID // The session that a process must be born in, if it matters.
@@ -64,7 +64,7 @@ func plan(saved []*Process, nested *nest.State, order Order) ([]step, error) {
 	l := &planner{
 		procs: map[pidns.ActorPID]*Process{initPid: init}, order: saved, children: map[pidns.ActorPID][]*Process{}, taken: map[pidns.ActorPID]bool{initPid: true},
 		home: map[pidns.ActorPID]pidns.ActorPID{}, birth: map[pidns.ActorPID]pidns.ActorPID{}, adopted: map[pidns.ActorPID]bool{}, exists: map[pidns.ActorPID]bool{}, turns: map[pidns.ActorPID]int{},
-		refork: order.Refork, nested: nested, forked: map[pidns.ActorPID]bool{initPid: true}, founded: map[pidns.ActorPID]bool{},
+		reforked: map[pidns.ActorPID]bool{}, nested: nested, forked: map[pidns.ActorPID]bool{initPid: true}, founded: map[pidns.ActorPID]bool{},
 	}
 	for i, pid := range order.Turns {
 		l.turns[pid] = i
@@ -89,7 +89,9 @@ func plan(saved []*Process, nested *nest.State, order Order) ([]step, error) {
 	l.orphans = l.inTurn(slices.DeleteFunc(slices.Clone(saved), func(p *Process) bool { return !l.adopted[p.Pid] }))
 	l.grow(init)
 	for len(l.orphans) > 0 {
-		i := slices.IndexFunc(l.orphans, func(p *Process) bool { return (!l.adopted[p.Pid] || l.exists[l.birth[p.Pid]]) && l.ready(p) })
+		i := slices.IndexFunc(l.orphans, func(p *Process) bool {
+			return !l.reforked[p.Pid] && (!l.adopted[p.Pid] || l.exists[l.birth[p.Pid]]) && l.ready(p)
+		})
 		if i < 0 {
 			return nil, tangled(l.orphans[0])
 		}
@@ -210,7 +212,7 @@ func (l *planner) findReforks(order Order) {
 			above = l.procs[above.Parent]
 		}
 		if above == parent { // So the foster waits for nobody.
-			l.adopted[p.Pid], l.birth[p.Pid] = true, f.Session
+			l.adopted[p.Pid], l.reforked[p.Pid], l.birth[p.Pid] = true, true, f.Session
 		}
 	}
 }
@@ -295,7 +297,7 @@ func (l *planner) freePid() pidns.ActorPID {
 
 // adopt forks p from a member of its session and orphans it, so that it falls to its parent.
 func (l *planner) adopt(p *Process, member pidns.ActorPID) {
-	if l.refork && !p.couldBeOrphan() && p.couldBeCloneOf(l.procs[member]) && !l.crosses(p) && !l.crosses(l.procs[member]) {
+	if l.reforked[p.Pid] && !p.couldBeOrphan() && p.couldBeCloneOf(l.procs[member]) {
 		l.fork(member, p)
 		l.grow(p)
 		return

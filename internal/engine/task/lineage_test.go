@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
 
 	"github.com/stet-run/stet/internal/base/pidns"
@@ -97,7 +98,11 @@ func (k *model) saved() (list []*Process) {
 
 // Every history of forks, exits and changes of session and group must be rebuilt exactly.
 // Only one in which subreapers come and go may be refused instead.
-func TestPlanRebuildsAnyFamily(t *testing.T) {
+func TestPlanRebuildsAnyFamily(t *testing.T) { checkPlans(t, false) }
+
+func TestPlanRebuildsAnyFamilyWithReforks(t *testing.T) { checkPlans(t, true) }
+
+func checkPlans(t *testing.T, refork bool) {
 	rapid.Check(t, func(t *rapid.T) {
 		k, subreapers := newKernel(), rapid.Bool().Draw(t, "subreapers")
 		for next := range rapid.IntRange(1, 120).Draw(t, "length") {
@@ -128,6 +133,11 @@ func TestPlanRebuildsAnyFamily(t *testing.T) {
 		// A foster may be of no use, but must never build another family.
 		order.Foster = rapid.SampledFrom(pids).Draw(t, "foster")
 		order.Fosters = rapid.MapOf(rapid.SampledFrom(pids), rapid.SampledFrom(pids)).Draw(t, "fosters")
+		if order.Refork = refork; refork {
+			for _, p := range want {
+				p.ParentThread, p.ExitSignal = p.Parent, rapid.SampledFrom([]int{int(unix.SIGCHLD), 0}).Draw(t, "signal")
+			}
+		}
 		if fostered, failure := plan(want, nil, order); failure == nil && rapid.Bool().Draw(t, "fostered") {
 			steps, err = fostered, nil
 		}
@@ -141,6 +151,9 @@ func TestPlanRebuildsAnyFamily(t *testing.T) {
 		for _, s := range steps {
 			if !rebuilt.take(s) {
 				t.Fatalf("the model refuses %+v of %+v", s, steps)
+			}
+			if s.op == opFork && k.procs[s.pid] != nil && k.procs[s.arg].Parent != s.pid && refork { // By CLONE_PARENT.
+				rebuilt.procs[s.arg].Parent = rebuilt.procs[s.pid].Parent
 			}
 		}
 		if !slices.EqualFunc(want, rebuilt.saved(), func(a, b *Process) bool {
