@@ -85,6 +85,7 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 	calls := newMux()
 	calls.Handle(member.HelloPath, storesOnly(peer.Handle(n.view.ServeHello)))
 	calls.Handle(statusPath, operators(peer.Handle(n.serveStatus)))
+	calls.Handle(peer.ChannelPath, storesOnly(peer.ServeChannel(rpc.Vet(cfg.Identity, n.view.NotingPeers(calls)))))
 	others := pki.WorkerKeys{Key: pki.StoreKey{Access: cfg.AccessKey, Secret: cfg.SecretKey}, Previous: cfg.PreviousKey, Identity: cfg.Identity}
 	key := sigv4.Key{Access: cfg.AccessKey, Secret: cfg.SecretKey, Others: others}
 	server := s3.NewServer(n.data, key, others, cfg.Bucket, cfg.Log)

@@ -170,3 +170,38 @@ func TestALackOfDescriptorsIsNoDamage(t *testing.T) {
 	}
 	c.waitReady() // No repair could succeed now.
 }
+
+// Each listing asks all groups at once, and most of these are given up halfway.
+func TestAStormOfListingsOpensFewConnectionsBetweenNodes(t *testing.T) {
+	c := newCluster(t, 6)
+	var dials atomic.Int64
+	dial := c.nodes[0].env.dial
+	c.nodes[0].env.dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		dials.Add(1)
+		return dial(ctx, network, addr)
+	}
+	for i, n := range c.nodes {
+		n.cfg.Groups = 96
+		c.start(i)
+	}
+	c.waitReady()
+	objects := c.fill(0, "key", 6)
+	before := dials.Load()
+	var listers sync.WaitGroup
+	for range 8 {
+		listers.Go(func() {
+			for n := range 20 {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond<<(n%10))
+				for range c.nodes[0].s3.List(ctx, "key") {
+					cancel()
+				}
+				cancel()
+			}
+		})
+	}
+	listers.Wait()
+	if count := dials.Load() - before; count > 8*5 {
+		t.Errorf("the node opened %d connections to its five peers", count)
+	}
+	c.expect(0, objects)
+}

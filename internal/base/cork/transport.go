@@ -18,6 +18,9 @@ import (
 // idleTime is how long a [Transport] keeps a connection that it does not use.
 const idleTime = time.Minute
 
+// mostDials bounds its handshakes with one server, so that they cannot add much to an overload. Further requests wait for any connection.
+const mostDials = 4
+
 // A Transport makes HTTP/1.1 requests in their callers' goroutines. That of net/http passes each through two more, and waking those
 // costs more than a small request does. Goroutines may share it.
 //
@@ -27,8 +30,20 @@ type Transport struct {
 	// MaxIdle bounds the unused connections to each server.
 	MaxIdle int
 
-	mu   sync.Mutex
-	idle map[string][]*line // the last used last
+	mu    sync.Mutex
+	pools map[string]*pool
+}
+
+// A pool is the way to one server.
+type pool struct {
+	idle    []*line // the last used last
+	dials   int
+	waiting []chan offer
+}
+
+type offer struct {
+	*line
+	err error
 }
 
 // A line is one connection of a transport.
@@ -37,6 +52,8 @@ type line struct {
 	addr    string
 	answers *bufio.Reader
 	expiry  *time.Timer
+	// used says that it has been idle or has answered, so that the server may have closed it.
+	used bool
 }
 
 // RoundTrip implements [http.RoundTripper].
@@ -45,46 +62,59 @@ func (t *Transport) RoundTrip(req *http.Request) (*http.Response, error) {
 	if req.URL.Port() == "" {
 		addr = net.JoinHostPort(req.URL.Hostname(), req.URL.Scheme)
 	}
-	if l := t.take(addr); l != nil {
-		if resp, err := t.exchange(l, req); err == nil || ctx.Err() != nil {
+	for again := true; ; again = false {
+		l, err := t.take(ctx, addr)
+		if err != nil {
+			return nil, err
+		}
+		used := l.used
+		l.used = true
+		if resp, err := t.exchange(l, req); err == nil || ctx.Err() != nil || !used || !again {
 			return resp, err
 		}
-		t.closeIdle(func(l *line) bool { return l.addr == addr }) // The server has closed that one, and so most likely the older ones.
+		t.closeIdle(func(l *line) bool { return l.addr == addr }) // The older ones are most likely closed too.
 	}
-	l, err := t.dial(ctx, addr)
-	if err != nil {
-		return nil, err
-	}
-	return t.exchange(l, req)
 }
 
-// dial goes on if ctx ends, so that a slow handshake serves a later request.
-func (t *Transport) dial(ctx context.Context, addr string) (*line, error) {
-	if ctx.Err() != nil {
-		return nil, context.Cause(ctx)
+// update applies a change to a server's pool, and then serves those who wait.
+func (t *Transport) update(addr string, change func(*pool)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.pools == nil {
+		t.pools = map[string]*pool{}
 	}
-	var failure error
-	dialled := make(chan *line)
-	go func() {
-		conn, err := t.Dial(context.WithoutCancel(ctx), "tcp", addr)
-		if failure = err; err != nil {
-			close(dialled)
+	if t.pools[addr] == nil {
+		t.pools[addr] = &pool{}
+	}
+	p := t.pools[addr]
+	for change(p); len(p.waiting) > 0 && len(p.idle) > 0; p.waiting, p.idle = p.waiting[1:], p.idle[:len(p.idle)-1] {
+		p.waiting[0] <- offer{line: p.idle[len(p.idle)-1]}
+	}
+	if n := len(p.idle); n > t.MaxIdle {
+		p.idle[n-1].close()
+		p.idle = p.idle[:n-1]
+	} else if n > 0 {
+		p.idle[n-1].used = true
+	}
+	for ; p.dials < min(len(p.waiting), mostDials); p.dials++ {
+		go t.dial(addr)
+	}
+}
+
+// dial outlasts the request that has caused it, so that a slow handshake serves a later one.
+func (t *Transport) dial(addr string) {
+	conn, err := t.Dial(context.Background(), "tcp", addr)
+	t.update(addr, func(p *pool) {
+		if p.dials--; err != nil {
+			for ; len(p.waiting) > p.dials; p.waiting = p.waiting[1:] {
+				p.waiting[0] <- offer{err: err}
+			}
 			return
 		}
 		l := &line{Conn: conn, addr: addr, answers: bufio.NewReader(conn)}
 		l.expiry = time.AfterFunc(idleTime, func() { t.closeIdle(func(other *line) bool { return other == l }) })
-		select {
-		case dialled <- l:
-		case <-ctx.Done():
-			t.keep(l)
-		}
-	}()
-	select {
-	case l := <-dialled:
-		return l, failure
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	}
+		p.idle = append(p.idle, l)
+	})
 }
 
 func (t *Transport) exchange(l *line, req *http.Request) (*http.Response, error) {
@@ -168,29 +198,30 @@ func (a *answer) Close() error {
 	return nil
 }
 
-func (t *Transport) take(addr string) *line {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	idle := t.idle[addr]
-	if len(idle) == 0 {
-		return nil
+func (t *Transport) take(ctx context.Context, addr string) (*line, error) {
+	offers := make(chan offer, 1)
+	t.update(addr, func(p *pool) { p.waiting = append(p.waiting, offers) })
+	var o offer
+	select {
+	case o = <-offers:
+	case <-ctx.Done():
+		t.update(addr, func(p *pool) {
+			p.waiting = slices.DeleteFunc(p.waiting, func(c chan offer) bool { return c == offers })
+		})
+		close(offers)
+		o = <-offers
 	}
-	l := idle[len(idle)-1]
-	t.idle[addr] = slices.Delete(idle, len(idle)-1, len(idle))
-	return l
+	if ctx.Err() == nil {
+		return o.line, o.err
+	} else if o.line != nil {
+		t.keep(o.line)
+	}
+	return nil, context.Cause(ctx)
 }
 
 func (t *Transport) keep(l *line) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if len(t.idle[l.addr]) >= t.MaxIdle {
-		l.close()
-		return
-	} else if t.idle == nil {
-		t.idle = map[string][]*line{}
-	}
 	l.expiry.Reset(idleTime)
-	t.idle[l.addr] = append(t.idle[l.addr], l)
+	t.update(l.addr, func(p *pool) { p.idle = append(p.idle, l) })
 }
 
 // CloseIdleConnections closes those that no request uses.
@@ -199,12 +230,12 @@ func (t *Transport) CloseIdleConnections() { t.closeIdle(func(*line) bool { retu
 func (t *Transport) closeIdle(picks func(*line) bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for addr, idle := range t.idle {
-		for _, l := range idle {
+	for _, p := range t.pools {
+		for _, l := range p.idle {
 			if picks(l) {
 				l.close()
 			}
 		}
-		t.idle[addr] = slices.DeleteFunc(idle, picks)
+		p.idle = slices.DeleteFunc(p.idle, picks)
 	}
 }

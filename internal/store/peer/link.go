@@ -22,9 +22,12 @@ const slowestRetry = 30 * time.Second
 // A link is the way to one node.
 type link struct {
 	to     roster.Member
+	ctx    context.Context
 	stop   context.CancelFunc
 	tried  chan struct{} // closed after the first ping
 	outbox chan outgoing
+	// Pings have a channel of their own, so that they wait behind nothing.
+	pings, calls channel
 	// hastened asks for a ping, and expecting says that an answer has become due.
 	hastened, expecting chan struct{}
 
@@ -122,7 +125,7 @@ func (m *Mesh) open(to roster.Member) *link {
 	ctx, stop := context.WithCancel(m.ctx)
 	now := time.Now()
 	l := &link{
-		to: to, stop: stop, tried: make(chan struct{}), hastened: make(chan struct{}, 1), expecting: make(chan struct{}, 1),
+		to: to, ctx: ctx, stop: stop, tried: make(chan struct{}), hastened: make(chan struct{}, 1), expecting: make(chan struct{}, 1),
 		outbox: make(chan outgoing, outboxSize), seen: liveness{heard: now, due: now, near: slices.Contains(m.near, to.ID)},
 	}
 	m.wg.Go(func() {
@@ -142,8 +145,10 @@ func (m *Mesh) open(to roster.Member) *link {
 func (m *Mesh) Ping(ctx context.Context, node roster.NodeID) {
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout+m.excused())
 	defer cancel()
-	m.cfg.Ping(ctx, node)
+	m.cfg.Ping(context.WithValue(ctx, pingKey{}, true), node)
 }
+
+type pingKey struct{}
 
 // awaitCause returns true once the node is to be pinged, or false if it is too early to tell.
 func (l *link) awaitCause(ctx context.Context) bool {

@@ -174,6 +174,10 @@ func (m *Mesh) aliveFor(node roster.NodeID, d time.Duration) bool {
 // Watch returns a context that also ends when a node falls silent. A node that is silent
 // already has as long again to answer.
 func (m *Mesh) Watch(ctx context.Context, node roster.NodeID) (context.Context, context.CancelFunc) {
+	return m.watch(ctx, node, silence)
+}
+
+func (m *Mesh) watch(ctx context.Context, node roster.NodeID, silence time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	wait := silence - m.Silent(node)
 	if wait <= 0 {
@@ -193,6 +197,28 @@ func (m *Mesh) Watch(ctx context.Context, node roster.NodeID) (context.Context, 
 
 // Open makes a call with a stream, which it does not keep, and returns the answer's stream.
 func (m *Mesh) Open(ctx context.Context, node roster.NodeID, path string, args any, stream *io.SectionReader) (io.ReadCloser, error) {
+	return m.begin(ctx, node, path, args, stream, m.alone)
+}
+
+// A carrier takes a call to a link's node.
+type carrier func(*link, *http.Request) (*http.Response, error)
+
+// alone gives a call a connection to itself.
+func (m *Mesh) alone(_ *link, req *http.Request) (*http.Response, error) {
+	return m.cfg.Client.roundTrip(req)
+}
+
+// shared uses a channel, once all nodes know those. A farewell comes after their end.
+func (m *Mesh) shared(l *link, req *http.Request) (*http.Response, error) {
+	if m.cfg.Version() < version.Named || l.ctx.Err() != nil {
+		return m.alone(l, req)
+	} else if req.Context().Value(pingKey{}) != nil {
+		return m.roundTrip(l, &l.pings, req)
+	}
+	return m.roundTrip(l, &l.calls, req)
+}
+
+func (m *Mesh) begin(ctx context.Context, node roster.NodeID, path string, args any, stream *io.SectionReader, carry carrier) (io.ReadCloser, error) {
 	l := m.link(node)
 	if l == nil {
 		return nil, catalog.ErrUnavailable
@@ -204,14 +230,14 @@ func (m *Mesh) Open(ctx context.Context, node roster.NodeID, path string, args a
 	if stream != nil {
 		appendStream(req, stream)
 	}
-	return m.send(l, req)
+	return m.send(l, req, carry)
 }
 
-func (m *Mesh) send(l *link, req *http.Request) (io.ReadCloser, error) {
+func (m *Mesh) send(l *link, req *http.Request, carry carrier) (io.ReadCloser, error) {
 	req.Header.Set(fromHeader, fmt.Sprintf(fromFormat, m.cfg.Store, l.to.ID, m.cfg.Node, m.cfg.Run, m.began, m.cfg.Stamp()))
 	req.Header.Set(levelHeader, strconv.Itoa(int(version.Current)))
 	l.expect()
-	resp, err := m.cfg.Client.roundTrip(req)
+	resp, err := carry(l, req)
 	if err != nil {
 		return nil, fmt.Errorf("call %s: %w", l.to.Name, err)
 	}
@@ -230,7 +256,11 @@ func (m *Mesh) send(l *link, req *http.Request) (io.ReadCloser, error) {
 
 // Call is like [Mesh.Open], but decodes the answer into reply, unless that is nil.
 func (m *Mesh) Call(ctx context.Context, node roster.NodeID, path string, args any, stream *io.SectionReader, reply any) error {
-	body, err := m.Open(ctx, node, path, args, stream)
+	carry := m.shared
+	if stream != nil {
+		carry = m.alone
+	}
+	body, err := m.begin(ctx, node, path, args, stream, carry)
 	if err != nil {
 		return err
 	}

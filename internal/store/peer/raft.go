@@ -84,7 +84,7 @@ func (m *Mesh) pump(ctx context.Context, l *link) {
 }
 
 func (m *Mesh) stream(ctx context.Context, l *link, first outgoing) error {
-	ctx, unwatch := m.Watch(ctx, l.to.ID)
+	ctx, unwatch := m.watch(ctx, l.to.ID, giveUpAfter) // Late pings alone must not cost the heartbeats their connection.
 	defer unwatch()
 	ctx, cancel := context.WithTimeout(ctx, streamLife+giveUpAfter+m.excused())
 	defer cancel()
@@ -96,7 +96,7 @@ func (m *Mesh) stream(ctx context.Context, l *link, first outgoing) error {
 	if err != nil {
 		return err
 	}
-	answer, err := m.send(l, req)
+	answer, err := m.send(l, req, m.alone)
 	if err != nil {
 		return err
 	}

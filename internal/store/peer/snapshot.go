@@ -61,7 +61,7 @@ func (m *Mesh) Deliver(ctx context.Context, group int, message *raftpb.Message, 
 		}
 		w.CloseWithError(err)
 	}()
-	answer, err := m.send(l, req)
+	answer, err := m.send(l, req, m.alone)
 	body.Close()
 	<-written
 	if err != nil {
