@@ -17,6 +17,9 @@ import (
 // chunk is how much is written at once. Its records take a little more.
 const chunk = 256 << 10
 
+// record is the most that TLS puts in one.
+const record = 16 << 10
+
 const handshakeTime = 5 * time.Second
 
 var buffers = sync.Pool{New: func() any { return new([chunk + chunk/64]byte) }}
@@ -71,6 +74,9 @@ type conn struct {
 }
 
 func (c conn) Write(p []byte) (written int, err error) {
+	if len(p) <= record {
+		return c.Conn.Write(p)
+	}
 	buffer := buffers.Get().(*[chunk + chunk/64]byte)
 	defer buffers.Put(buffer)
 	for h := c.under; written < len(p) && err == nil; {
@@ -99,4 +105,24 @@ func (c conn) ReadFrom(r io.Reader) (int64, error) {
 	buffer := buffers.Get().(*[chunk + chunk/64]byte)
 	defer buffers.Put(buffer)
 	return io.CopyBuffer(struct{ io.Writer }{c}, struct{ io.Reader }{r}, buffer[:chunk])
+}
+
+// Under returns a connection to secure, for one who needs the [tls.Conn] itself. [Writer] then corks that.
+func Under(plain net.Conn) net.Conn { return &holder{Conn: plain} }
+
+// NetConn returns the connection that it wraps.
+func (h *holder) NetConn() net.Conn { return h.Conn }
+
+// Writer returns one for a connection, which is corked if that lies on one from [Under]. It takes one writer at a time.
+func Writer(secure net.Conn) io.Writer {
+	for inner := secure; ; {
+		if h, ok := inner.(*holder); ok {
+			return conn{secure, h}
+		}
+		outer, ok := inner.(interface{ NetConn() net.Conn })
+		if !ok {
+			return secure
+		}
+		inner = outer.NetConn()
+	}
 }

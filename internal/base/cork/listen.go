@@ -7,7 +7,7 @@ import (
 )
 
 // Listener secures the connections of l, for a [net/http.Server] that speaks only HTTP/1.
-func Listener(l net.Listener, conf *tls.Config) net.Listener { return listener{l, conf} }
+func Listener(l net.Listener, conf *tls.Config) net.Listener { return listener{UnderListener(l), conf} }
 
 type listener struct {
 	net.Listener
@@ -15,13 +15,12 @@ type listener struct {
 }
 
 func (l listener) Accept() (net.Conn, error) {
-	plain, err := l.Listener.Accept()
+	under, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	under := &holder{Conn: plain}
 	secure := tls.Server(under, l.conf)
-	return accepted{conn{secure, under}, secure}, nil
+	return accepted{conn{secure, under.(*holder)}, secure}, nil
 }
 
 type accepted struct {
@@ -39,3 +38,16 @@ func (a accepted) ConnectionState() tls.ConnectionState {
 
 // CloseWrite lets the server's answer to a request that it has not read arrive before the reset.
 func (a accepted) CloseWrite() error { return a.secure.CloseWrite() }
+
+// UnderListener passes the connections of l through [Under].
+func UnderListener(l net.Listener) net.Listener { return underListener{l} }
+
+type underListener struct{ net.Listener }
+
+func (l underListener) Accept() (net.Conn, error) {
+	plain, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return Under(plain), nil
+}

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/cork"
 	"github.com/stet-run/stet/internal/base/timers"
 )
 
@@ -26,7 +27,7 @@ type End interface {
 	Peek(p []byte, offset uint64) int
 	// Discard forgets the bytes before offset.
 	Discard(offset uint64) error
-	// Deliver takes all of p, unless it fails.
+	// Deliver takes all of p, unless it fails. It must not keep p.
 	Deliver(ctx context.Context, p []byte) error
 	// Finish ends what is delivered, and returns once none of that can be lost. It may be repeated.
 	Finish(ctx context.Context) error
@@ -46,6 +47,8 @@ const (
 	Window = 512 << 10
 	// An acknowledgment waits for ackDelay to ride on other bytes, unless it is for ackBytes.
 	ackDelay, ackBytes = 5 * time.Millisecond, Window / 8
+	// On a stream with a silence, one that follows another frame waits until ackGap after that. So a model's tokens do not get one each.
+	ackGap = 100 * time.Millisecond
 	// lastWords bounds the writing of a session's last frame.
 	lastWords = 200 * time.Millisecond
 	// brokenFor is how long a side goes on sending once it can deliver no more.
@@ -112,6 +115,7 @@ func (s *session) run(ctx context.Context) error {
 	s.acks, s.arrivals, s.caughtUp = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	s.ctx, s.stop = context.WithCancelCause(context.WithValue(ctx, sessionKey{}, s))
 	s.acked, s.received = end.Offsets()
+	s.out = cork.Writer(conn)
 	s.covering, _ = end.(covering)
 	s.backlog, _ = ctx.Value(backlogKey{}).(backlog)
 	s.mu.Lock()
@@ -167,6 +171,7 @@ type session struct {
 	stop    context.CancelCauseFunc
 	end     End
 	conn    net.Conn
+	out     io.Writer
 	silence time.Duration
 	// acks wakes send, arrivals deliver, and caughtUp receive.
 	acks, arrivals, caughtUp chan struct{}
@@ -184,6 +189,7 @@ type session struct {
 
 	mu                    sync.Mutex
 	acked, received, told uint64
+	toldAt                time.Time
 	arrived               [][]byte // Received and not yet delivered.
 	backlog               backlog
 	endArrived            bool
@@ -240,7 +246,7 @@ func (s *session) write(kind byte, offset uint64, buffer []byte) error {
 	s.mu.Lock()
 	_, delivered := s.end.Offsets()
 	finished := s.finished
-	s.told, s.ackDue = delivered, false
+	s.told, s.toldAt, s.ackDue = delivered, time.Now(), false
 	if s.silence > 0 && s.ctx.Err() == nil {
 		s.ackTimer.Reset(s.silence / 4)
 	} else {
@@ -257,7 +263,7 @@ func (s *session) write(kind byte, offset uint64, buffer []byte) error {
 	binary.BigEndian.PutUint64(buffer[2:], offset)
 	binary.BigEndian.PutUint64(buffer[10:], delivered)
 	binary.BigEndian.PutUint32(buffer[18:], uint32(len(buffer)-headerSize))
-	_, err := s.conn.Write(buffer)
+	_, err := s.out.Write(buffer)
 	if finished {
 		s.mu.Lock()
 		s.toldFinished = true
@@ -384,7 +390,7 @@ func (s *session) receive() error {
 				}
 			}
 			s.holder.grows(int(length))
-			data = make([]byte, length)
+			data = newChunk(int(length))
 			if err := s.hear(r, data); err != nil {
 				return err
 			}
@@ -454,16 +460,6 @@ func (s *session) heed(header, data []byte) error {
 	return nil
 }
 
-// appendChunk joins small chunks, so that a window of them takes little more memory than its bytes.
-func appendChunk(chunks [][]byte, data []byte) [][]byte {
-	const small = 4 << 10
-	if last := len(chunks) - 1; last >= 0 && len(chunks[last])+len(data) < small {
-		chunks[last] = append(chunks[last], data...)
-		return chunks
-	}
-	return append(chunks, data)
-}
-
 func (s *session) deliver() {
 	for ended := false; !ended; {
 		var chunks [][]byte
@@ -474,6 +470,7 @@ func (s *session) deliver() {
 		for i := 0; err == nil && i < len(chunks); i++ {
 			if err = s.end.Deliver(s.ctx, chunks[i]); err == nil {
 				s.delivered()
+				freeChunk(chunks[i])
 			}
 		}
 		if err == nil && ended {
@@ -500,6 +497,8 @@ func (s *session) delivered() {
 	}
 	if delivered-s.told >= ackBytes {
 		s.ackTimer.Reset(0)
+	} else if !s.ackDue && s.silence > 0 {
+		s.ackTimer.Reset(max(ackDelay, min(ackGap, s.silence/4)-time.Since(s.toldAt)))
 	} else if !s.ackDue {
 		s.ackTimer.Reset(ackDelay)
 	}

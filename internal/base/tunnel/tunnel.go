@@ -26,6 +26,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/cork"
 	"github.com/stet-run/stet/internal/base/pki"
 )
 
@@ -227,7 +228,7 @@ func dial(ctx context.Context, config *tls.Config, address string, reach time.Du
 	} else if err != nil {
 		return nil, err
 	}
-	conn := tls.Client(raw, config)
+	conn := tls.Client(cork.Under(raw), config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		raw.Close()
 		return nil, err

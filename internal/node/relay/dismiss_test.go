@@ -16,16 +16,15 @@ import (
 	"github.com/stet-run/stet/internal/engine/sockets"
 )
 
-func listen(t *testing.T) net.Listener {
+func listen(t testing.TB) net.Listener {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	t.Cleanup(func() { l.Close() })
 	return l
 }
 
-// leftWaiting returns the far end of a connection through an egress node that runs until ctx ends, and a worker's settings for that node.
-// The connection's worker has told the node to wait, as it does for a move's last cut, and has died.
-func leftWaiting(ctx context.Context, t *testing.T) (far net.Conn, worker Config) {
+// throughEgress returns the far end and the transport of a connection through an egress node that runs until ctx ends, and a worker's settings for that node.
+func throughEgress(ctx context.Context, t testing.TB) (far, transport net.Conn, worker Config) {
 	issue, l, outside := pkitest.Issuer(t), listen(t), listen(t)
 	config := EgressConfig{Listener: l, Identity: issue(pki.Egress, "egress"), Dial: func(_ context.Context, to netip.AddrPort) (net.Conn, error) {
 		return net.Dial("tcp", to.String())
@@ -35,12 +34,18 @@ func leftWaiting(ctx context.Context, t *testing.T) (far net.Conn, worker Config
 	dead := tunnel.Instance{Address: l.Addr().String(), ID: "a", Epoch: 1}
 	transport, err := dead.Connect(t.Context(), worker.EgressTLS, "stream", outside.Addr().(*net.TCPAddr).AddrPort(), true)
 	check(t, err)
-	defer transport.Close()
 	far, err = outside.Accept()
 	check(t, err)
 	t.Cleanup(func() { far.Close() })
+	return far, transport, worker
+}
+
+// leftWaiting is like throughEgress. The connection's worker has told the node to wait, as it does for a move's last cut, and has died.
+func leftWaiting(ctx context.Context, t *testing.T) (far net.Conn, worker Config) {
+	far, transport, worker := throughEgress(ctx, t)
+	defer transport.Close()
 	const kindPause, headerSize = 3, 22
-	_, err = transport.Write(append([]byte{kindPause}, make([]byte, headerSize-1)...))
+	_, err := transport.Write(append([]byte{kindPause}, make([]byte, headerSize-1)...))
 	check(t, err)
 	_, _ = io.Copy(io.Discard, transport) // The egress node hangs up, and waits.
 	return far, worker

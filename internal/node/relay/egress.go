@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/cork"
 	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
@@ -124,7 +125,7 @@ func RunEgress(ctx context.Context, config EgressConfig) (err error) {
 		}
 		stop(reason("its egress node has stopped"))
 	}()
-	err = rpc.Serve(lasting, config.Listener, config.Identity.ServerTLS(pki.Worker, pki.Controller, pki.Monitor), rpc.Vet(config.Identity, mux))
+	err = rpc.Serve(lasting, cork.UnderListener(config.Listener), config.Identity.ServerTLS(pki.Worker, pki.Controller, pki.Monitor), rpc.Vet(config.Identity, mux))
 	for stop(reason("its egress node has failed")); e.count() > 0; { // Both ends of each are being told.
 		time.Sleep(10 * time.Millisecond)
 	}
@@ -223,7 +224,7 @@ func (e *egress) connect(ctx context.Context, tenant string, r record) (_ *conn,
 		c.close(false)
 		return nil, cmp.Or(err, tunnel.ErrReset)
 	}
-	c.free = free
+	c.free, c.socket.seeks = free, c.socket.seek(0) == nil
 	made := &anchored{conn: c, caller: r.Epoch, owner: owner, far: &farSocket{socket: c.socket, actor: a, retiring: &e.retiring}}
 	made.anchor, a.conns[r.Stream] = tunnel.NewAnchor(made.far, a.retention), made
 	e.serveLocked(a, made, patience)

@@ -17,7 +17,7 @@ import (
 	"github.com/stet-run/stet/internal/base/tunnel"
 )
 
-func check(t *testing.T, err error) {
+func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -25,7 +25,7 @@ func check(t *testing.T, err error) {
 }
 
 // connected returns a new conn, and the program's end of it.
-func connected(t *testing.T) (*conn, *net.TCPConn) {
+func connected(t testing.TB) (*conn, *net.TCPConn) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	defer l.Close()

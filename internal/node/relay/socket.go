@@ -35,6 +35,8 @@ type socket struct {
 	origin *uint64
 	// facesActor says that its peer is an actor's socket.
 	facesActor bool
+	// seeks says that a peek may leave SO_PEEK_OFF set: the kernel has that for TCP, and no other process will read the socket.
+	seeks bool
 
 	mu   sync.Mutex // Held during calls that use or change the fields below.
 	kept uint64
@@ -204,6 +206,9 @@ func (s *socket) peekLocked(p []byte, offset uint64) (n int) {
 		return 0
 	}
 	skip := int(offset - s.kept)
+	if s.seeks && s.seek(skip) == nil {
+		skip = 0
+	}
 	var buffers [][]byte
 	for left := skip; left > 0; left -= len(skipped) {
 		buffers = append(buffers, skipped[:min(left, len(skipped))])
@@ -213,6 +218,11 @@ func (s *socket) peekLocked(p []byte, offset uint64) (n int) {
 		return err
 	})
 	return max(n-skip, 0)
+}
+
+// seek has the next peek begin after so many bytes.
+func (s *socket) seek(skip int) error {
+	return s.control(func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF, skip) })
 }
 
 func (s *socket) Discard(offset uint64) error {
