@@ -55,3 +55,20 @@ func TestPromisesHoldForAHotActor(t *testing.T) {
 		t.Error("a promise was broken, or not tested")
 	}
 }
+
+func TestConversationsUnderTLSAreExactThroughDeaths(t *testing.T) {
+	t.Parallel()
+	load := record.Load{Special: []history.Kind{history.Streaming, history.DurableStreams, history.DurableStreams}, Node: "worker-1"}
+	if h, v := play(t, load, "death", "death-in-commit"); len(v.Violations) > 0 || v.Failovers == 0 || !conversed(h) {
+		t.Error("a promise was broken, or not tested")
+	}
+}
+
+func conversed(h *history.History) bool {
+	for _, a := range h.Actors {
+		if slices.ContainsFunc(a.Streams, func(s history.Stream) bool { return s.Heard > 0 }) {
+			return true
+		}
+	}
+	return false
+}

@@ -91,6 +91,7 @@ func report(w io.Writer, h *history.History, v *judge.Verdict) {
 	fmt.Fprintf(w, "%d faults%s\n", len(h.Faults), tally(h))
 	failed := slices.DeleteFunc(slices.Clone(h.Errands), func(e history.Errand) bool { return e.Err == "" })
 	fmt.Fprintf(w, "%d errands, %d of them with a step that failed openly\n", len(h.Errands), len(failed))
+	fmt.Fprintf(w, "conversations under TLS that outlived their host: %d by default, %d with durable connections\n", outlived(h, history.Streaming), outlived(h, history.DurableStreams))
 	for _, row := range []struct {
 		name   string
 		sorted []time.Duration
@@ -115,6 +116,22 @@ func report(w io.Writer, h *history.History, v *judge.Verdict) {
 			fmt.Fprintf(w, "            at %v (%s) %s\n", x.At.Round(time.Millisecond), h.Began.Add(x.At).Format(time.TimeOnly), x.Text)
 		}
 	}
+}
+
+// outlived counts the conversations on which an actor of a kind was heard again after its host had been killed.
+func outlived(h *history.History, kind history.Kind) (count int) {
+	for _, a := range h.Actors {
+		for _, f := range h.Faults {
+			before := slices.IndexFunc(a.Replies, func(r history.Reply) bool { return r.End > f.Start }) - 1
+			if a.Kind != kind || f.Kind != "kill" || before < 0 || a.Instances[a.Replies[before].Epoch].Node != f.Node {
+				continue
+			}
+			if slices.ContainsFunc(a.Streams, func(s history.Stream) bool { return s.Start < f.Start && s.Heard > f.Start+time.Second }) {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // tally counts the faults by role and kind.

@@ -116,6 +116,8 @@ type Stream struct {
 	Span
 	Outbound bool
 	Blocks   int
+	// Heard is set for one that has fresh random bytes under TLS, to when its actor last proved to have had all so far.
+	Heard time.Duration `json:",omitempty"`
 	// Bad describes a wrong byte at either end, and Err why it ended early.
 	Bad, Err string `json:",omitempty"`
 	// Orderly says that the early end looked like a close, and Silent that the client gave up waiting.

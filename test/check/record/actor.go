@@ -141,7 +141,7 @@ func (a *actor) spec(outside net.PacketConn) *v1.Spec {
 		spec.Env = []string{"PATIENT=1"}
 		fallthrough
 	case history.Streaming: // The service has one port for both protocols.
-		spec.Args[2] = `cc -O2 -o streams witness/streams.c && (./streams "$1" $7 $8 &) && ` + spec.Args[2]
+		spec.Args[2] = `cc -O2 -o streams witness/streams.c && (./streams "$1" $7 $8 & python3 witness/turns.py "$1" $7 $8 &) && ` + spec.Args[2]
 		spec.Ports = append(spec.Ports, echoPort)
 	case history.Imaged:
 		spec.Image, spec.Args = a.r.image, []string{a.name}

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/binary"
@@ -13,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/test/check/history"
 )
 
@@ -63,9 +65,22 @@ func (r *Recorder) answerCalls(ctx context.Context, l net.Listener) {
 func (r *Recorder) answerCall(ctx context.Context, conn net.Conn) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	const handshake = 22 // the type of a TLS record
+	start, first := r.Now(), bufio.NewReader(conn)
+	_ = conn.SetDeadline(time.Now().Add(callTimeout)) // The read shows any failure.
+	if kind, err := first.Peek(1); err != nil {
+		tunnel.Abort(conn)
+	} else if kind[0] == handshake {
+		r.answerTurns(ctx, tunnel.WithBuffered(conn, first), start)
+	} else {
+		r.answerLines(ctx, tunnel.WithBuffered(conn, first), start)
+	}
+}
+
+func (r *Recorder) answerLines(ctx context.Context, conn net.Conn, start time.Duration) {
 	var name string
 	var err error
-	s, line := history.Stream{Span: history.Span{Start: r.Now()}, Outbound: true}, make([]byte, lineLength)
+	s, line := history.Stream{Span: history.Span{Start: start}, Outbound: true}, make([]byte, lineLength)
 	for ; err == nil && s.Bad == ""; s.Blocks++ {
 		_ = conn.SetDeadline(time.Now().Add(callTimeout)) // The read shows any failure.
 		if _, err = io.ReadFull(conn, line); err != nil {
@@ -87,7 +102,7 @@ func (r *Recorder) answerCall(ctx context.Context, conn net.Conn) {
 	if errors.Is(err, io.EOF) && s.Blocks == streamLength {
 		err = nil
 	} else {
-		_ = conn.(*net.TCPConn).SetLinger(0) // Giving up is no orderly end.
+		tunnel.Abort(conn) // Giving up is no orderly end.
 	}
 	r.noteStream(ctx, name, s, err)
 }
