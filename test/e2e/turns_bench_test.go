@@ -33,6 +33,9 @@ var (
 	readers, kills = flag.Int("readers", 3, "actors in BenchmarkTurns"), flag.Int("kills", 5, "deaths of their host")
 	heapMiB        = flag.Int("heap", 1024, "the MiB of memory of each")
 	rateMiB        = flag.Int("rate", 5, "the MiB of those that it changes each second")
+	limit          = flag.Duration("limit", time.Hour, "the time after which no further death begins")
+	stores         = flag.Int("stores", 3, "the nodes of its store, which share one disk")
+	bandwidth      = flag.String("bandwidth", "100000000", "a worker's bytes a second for routine checkpoints")
 	calm           = flag.Duration("calm", 4*time.Second, "the least time between a failover and the next death")
 )
 
@@ -122,7 +125,7 @@ func BenchmarkTurns(b *testing.B) {
 }
 
 func killReaders(b *testing.B, client []string, durable bool) {
-	c, m, dir := localtest.Start(b, "--workers=2"), &model{asked: map[string]int{}}, b.TempDir()
+	c, m, dir := localtest.Start(b, "--workers=2", fmt.Sprint("--stores=", *stores), "--bandwidth="+*bandwidth), &model{asked: map[string]int{}}, b.TempDir()
 	if client[0] == "./client" {
 		source := filepath.Join(dir, "client.go")
 		must(b, os.WriteFile(source, []byte(goClient), 0o600))
@@ -149,14 +152,15 @@ func killReaders(b *testing.B, client []string, durable bool) {
 	flags := []string{"run", "--name=a", "--node=worker-1", fmt.Sprint("--memory=", *heapMiB+448, "MiB"), "--copy", dir, fmt.Sprint("--durable-connections=", durable)}
 	c.Run(slices.Concat(flags, []string{"--", "python3", "-uc", churning(*heapMiB, *rateMiB) + turnTaker}, client)...)
 	awaitOutput(c, "ready")
-	c.Run("drain", "worker-2")
+	c.Run("node", "drain", "worker-2")
 	from := fmt.Sprint("--generation=", c.Checkpoint("a"))
 	each(names[1:], func(name string) []string { return []string{"fork", from, "a", name} })
 	c.Run("node", "uncordon", "worker-2")
 	each(names, func(name string) []string { return []string{"exec", name, "--", "ln", "-s", name, "/tmp/name"} })
 	each(names, func(name string) []string { return []string{"checkpoint", name} })
-	followed := 0
-	for i := range *kills {
+	followed, deaths := 0, 0
+	for i := 0; i < *kills && b.Elapsed() < *limit; i++ {
+		deaths += len(names)
 		time.Sleep(*calm + mathrand.N(*calm/2))
 		for _, name := range names {
 			if c.Inspect(name).FollowerAgeMS != nil {
@@ -180,7 +184,7 @@ func killReaders(b *testing.B, client []string, durable bool) {
 	for _, times := range m.asked {
 		again += times - 1
 	}
-	for unit, n := range map[string]int{"deaths": *readers * *kills, "replies": len(m.asked), "asked-again": again, "spliced": spliced, "with-follower-cut": followed} {
+	for unit, n := range map[string]int{"deaths": deaths, "replies": len(m.asked), "asked-again": again, "spliced": spliced, "with-follower-cut": followed} {
 		b.ReportMetric(float64(n), unit)
 	}
 	reportTimes(b, "request", m.waits)
