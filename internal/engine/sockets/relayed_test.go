@@ -1,7 +1,6 @@
 package sockets_test
 
 import (
-	"net"
 	"net/netip"
 	"testing"
 
@@ -15,34 +14,10 @@ func (relay) Note() []byte { return nil }
 
 func (r relay) Streams(func(local, remote netip.AddrPort) bool) []sockets.Stream { return r() }
 
-// A send queue cannot be read in an attempt that leaves sleeping threads alone, as later ones do.
-func TestACutOfASleeperHasTheBytesThatItHasYetToSend(t *testing.T) {
-	t.Parallel()
-	a, out := start(t, "inet", "stalled")
-	out.Expect("listening")
-	conn := dial(t, netNS(t, a))
-	out.Expect("ready")
-	var tail []byte
-	a.Tree.Relay(relay(func() []sockets.Stream {
-		return []sockets.Stream{{
-			Local: conn.RemoteAddr().(*net.TCPAddr).AddrPort(), Remote: conn.LocalAddr().(*net.TCPAddr).AddrPort(),
-			Save: func(p sockets.Position) *sockets.Relayed {
-				tail = p.Unsent(100)
-				return &sockets.Relayed{Note: []byte("note"), Output: tail}
-			},
-		}}
-	}))
-	for cut := range 12 {
-		if a.Cut(); len(tail) != 100 {
-			t.Fatalf("cut %d has %d of them", cut, len(tail))
-		}
-	}
-}
-
 // Each has its own patience, which begins when it is first asked.
 func TestOneAttemptAsksAllClosedSocketsThatAreLate(t *testing.T) {
 	t.Parallel()
-	a, out := start(t, "inet", "stalled")
+	a, out := start(t, "inet", "carried")
 	out.Expect("listening")
 	attempt, firstAsked := 0, map[uint16]int{}
 	a.Tree.Relay(relay(func() (all []sockets.Stream) {
@@ -64,4 +39,11 @@ func TestOneAttemptAsksAllClosedSocketsThatAreLate(t *testing.T) {
 	if a.Cut(); firstAsked[0] == 0 || firstAsked[2] != firstAsked[0] {
 		t.Errorf("they were first asked in the attempts %v", firstAsked)
 	}
+}
+
+func TestASendQueueThatCannotBeReadFailsTheAttempt(t *testing.T) {
+	t.Parallel()
+	a, out := start(t, "inet", "carried")
+	out.Expect("listening")
+	sockets.CheckUnreadableSendQueue(t, a.Sandbox, dial(t, netNS(t, a)))
 }

@@ -319,20 +319,6 @@ static void carried(void) {
 	put(s, "unread");
 }
 
-static void *read_end(void *fd) {
-	CHECK(got(*(int *)fd, ""));
-	return 0;
-}
-
-static void stalled(void) {
-	int l = listener(SOCK_STREAM, inet("127.0.0.1", 7000));
-	say("listening");
-	int s = take(l);
-	while (put_stream(s, 0, 65536) > 0) {}
-	CHECK(!pthread_create(&(pthread_t){0}, 0, read_end, &s));
-	hold();
-}
-
 static void server(void) {
 	int l = bound(SOCK_STREAM, inet("127.0.0.1", 7000));
 	CHECK(!listen(l, 128));
@@ -634,6 +620,6 @@ int main(int argc, char **argv) {
 	SCENE(netlink_answers) SCENE(netlink_overrun) SCENE(urgent)
 	SCENE(unaccepted_urgent) SCENE(one_process) SCENE(unaccepted_shared) SCENE(empty_udp) SCENE(carried)
 	SCENE(fast_open) SCENE(unqueued) SCENE(unread_errors) SCENE(group_datagrams) SCENE(joined_datagrams) SCENE(half_a_datagram)
-	SCENE(orphans) SCENE(stalled) SCENE(shared_queues)
+	SCENE(orphans) SCENE(shared_queues)
 	return 2;
 }
