@@ -10,7 +10,9 @@ Found by [the promise check](../promise-check.md), with seed 11603.
 
 **Cost.** One more handshake for a reset whose answer is late, three at most.
 
-**Left.** The wait remains if the gateway itself ends before the worker is back. `TestKnownAnActorWaitsTwoMinutesForAGatewayThatHasEnded` shows it.
+**If the gateway itself ends** before the worker is back, the wait of two minutes remained. A shorter wait would reset connections whose gateway is only slow to hear of a move, and workers need not be able to reach gateways.
+So each gateway's process now tells the leader every second that it lives, also while it is stopping. A worker whose connection has waited 4 to 8 s asks, and resets it if that process has been silent for 10 s.
+A leader that is younger than that does not answer. `TestAnActorSoonHearsOfAGatewayThatHasEndedDuringItsMove` shows it.
 
 **Test.** Both cases of `TestAWorkerThatRestartsHearsOfAClientsReset` fail without the fix. Its worker is a stand-in.
 

@@ -13,6 +13,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -81,6 +82,22 @@ type Resumption struct {
 type Held struct {
 	Prefix  string
 	Streams []string
+}
+
+const gatewaySize, streamSize = 10, 36
+
+// NewGateway returns the Prefix for a gateway's process.
+func NewGateway() string { return rand.Text()[:gatewaySize] }
+
+// NewStream returns a name for one of its streams.
+func NewStream(gateway string) string { return gateway + rand.Text()[:streamSize-gatewaySize] }
+
+// GatewayOf returns the Prefix of a stream's name, or "" if its gateway is of an earlier release.
+func GatewayOf(stream string) string {
+	if len(stream) != streamSize {
+		return ""
+	}
+	return stream[:gatewaySize]
 }
 
 // MovedHeader has, in the refusal of a probe, the epoch and the address to which the instance was handed.

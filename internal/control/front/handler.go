@@ -60,6 +60,8 @@ func Handler(c Config) http.Handler {
 	allow(rpc.ContentPath, c.Proxy.Content(), pki.Admin)
 	allow(api.ControlServiceWatchRoutesProcedure, leader, pki.Gateway)
 	allow(api.ControlServiceAnnounceProcedure, leader, pki.Gateway, pki.Egress)
+	allow(api.GatewayServiceKeepGatewayProcedure, leader, pki.Gateway)
+	allow(api.GatewayServiceListGatewaysProcedure, leader, pki.Worker)
 	allow(api.ControlServiceLocateProcedure, leader, pki.Gateway)
 	allow(api.ControlServiceContestProcedure, leader, pki.Worker)
 	allow(api.ControlServiceDozeProcedure, leader, pki.Worker)

@@ -8,7 +8,6 @@ package gateway
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"fmt"
 	"log"
@@ -120,7 +119,7 @@ func Run(ctx context.Context, config Config) error {
 	lasting, stop := context.WithCancelCause(tunnel.WithRoom(context.WithoutCancel(ctx), tunnel.FreeRoom))
 	defer stop(tunnel.ErrReset)
 	g := &gateway{
-		retained: tunnel.RetentionPool{Size: fair.Memory() / 8}, prefix: rand.Text()[:10],
+		retained: tunnel.RetentionPool{Size: fair.Memory() / 8}, prefix: tunnel.NewGateway(),
 		ctx: lasting, reset: stop, held: fair.Places{Total: maxHeld},
 		backlogs: tunnel.Backlogs(fair.Memory() / 4), uploads: tunnel.Backlogs(fair.Memory() / 8),
 		controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
@@ -142,6 +141,7 @@ func Run(ctx context.Context, config Config) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { g.watch(lasting, config); return nil })
 	group.Go(func() error { rpc.WatchRevocations(ctx, config.Identity, config.Controllers); return nil })
+	group.Go(func() error { g.keepStreams(lasting); return nil })
 	group.Go(func() error { g.announce(ctx, config); return nil })
 	group.Go(func() error {
 		defer stop(tunnel.ErrReset)

@@ -8,6 +8,11 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/base/tunnel"
 )
@@ -56,5 +61,15 @@ func (p *place) succeed(old *place) {
 		if err == nil && status != http.StatusServiceUnavailable || timers.Sleep(ctx, retryDelay(time.Since(began))) != nil {
 			return
 		}
+	}
+}
+
+// keepStreams keeps telling the leader that workers should wait for this gateway's streams.
+func (g *gateway) keepStreams(ctx context.Context) {
+	leader := stetv1connect.NewGatewayServiceClient(g.controllers, rpc.ControllersURL)
+	for timers.Sleep(ctx, time.Second) == nil {
+		call, cancel := context.WithTimeout(ctx, 2*time.Second)
+		_, _ = leader.KeepGateway(call, connect.NewRequest(&v1.KeepGatewayRequest{Prefix: g.prefix})) // The next may arrive.
+		cancel()
 	}
 }

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"time"
 
@@ -17,7 +16,7 @@ func (p *place) open(ctx context.Context, port string) (*tunnel.Pipe, error) {
 	ctx, cancel := context.WithTimeout(ctx, workerTimeout)
 	defer cancel()
 	defer context.AfterFunc(p.ctx, cancel)()
-	g, stream := p.gateway, p.gateway.prefix+rand.Text()
+	g, stream := p.gateway, tunnel.NewStream(p.gateway.prefix)
 	owner := g.owner(p.ID)
 	free := g.tunnelsTo(p.Address).TryFor(owner)
 	if free == nil {

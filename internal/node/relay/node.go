@@ -32,6 +32,8 @@ type Config struct {
 	Live func(lease string) bool
 	// Lost reports whether it is certain that no instance carries on from that epoch of an actor.
 	Lost func(ctx context.Context, id string, epoch uint64) bool
+	// Gateways, unless nil, returns the prefixes of all gateways that are alive, or fails.
+	Gateways func(context.Context) ([]string, error)
 	// Changed is called when Forwarded would return something else.
 	Changed func()
 }
@@ -99,6 +101,9 @@ func Open(config Config) (_ *Node, err error) {
 	n.recoverLinks(forwarding)
 	if config.Network != nil {
 		config.Network.Intercept(n.intercepted)
+	}
+	if config.Gateways != nil {
+		go n.watchGateways()
 	}
 	return n, nil
 }

@@ -9,8 +9,11 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/relay"
 )
@@ -28,6 +31,16 @@ func (w *worker) openRelay() (err error) {
 		ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 		defer cancel()
 		return w.repo.Heads.Ended(ctx, id, epoch)
+	}
+	config.Gateways = func(ctx context.Context) ([]string, error) {
+		if w.cluster.Load() == version.Oldest { // A controller of an earlier release passes no gateway's word on.
+			return nil, errors.ErrUnsupported
+		}
+		res, err := stetv1connect.NewGatewayServiceClient(w.controllers, rpc.ControllersURL).ListGateways(ctx, connect.NewRequest(&v1.ListGatewaysRequest{}))
+		if err != nil {
+			return nil, err
+		}
+		return res.Msg.Prefixes, nil
 	}
 	w.relay, err = relay.Open(config)
 	return err

@@ -1,0 +1,48 @@
+package relay
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/tunnel"
+)
+
+var errGatewayGone = reason("its gateway has ended")
+
+// watchGateways resets the connections whose gateway has ended while they had no session, as during a move or a restart.
+func (n *Node) watchGateways() {
+	for before := map[*conn]*Set(nil); timers.Sleep(n.ctx, patience) == nil; {
+		before = n.resetForsaken(before)
+	}
+}
+
+// resetForsaken returns the connections that wait for a gateway. It asks about those that did so before.
+func (n *Node) resetForsaken(before map[*conn]*Set) map[*conn]*Set {
+	n.mu.Lock()
+	sets := slices.Collect(maps.Keys(n.sets))
+	n.mu.Unlock()
+	waiting := map[*conn]*Set{}
+	for _, s := range sets {
+		for _, c := range s.list() {
+			if c.Role == inbound && c.waiting.Load() && tunnel.GatewayOf(c.Stream) != "" && s.actor.Heard() {
+				waiting[c] = s
+			}
+		}
+	}
+	if maps.DeleteFunc(before, func(c *conn, _ *Set) bool { return waiting[c] == nil }); len(before) == 0 {
+		return waiting
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, patience)
+	defer cancel()
+	alive, err := n.config.Gateways(ctx)
+	for c, s := range before {
+		s.mu.Lock()
+		if err == nil && s.running && c.waiting.Load() && !slices.Contains(alive, tunnel.GatewayOf(c.Stream)) {
+			c.stop(errGatewayGone)
+		}
+		s.mu.Unlock()
+	}
+	return waiting
+}
