@@ -34,7 +34,6 @@ var (
 	heapMiB        = flag.Int("heap", 1024, "the MiB of memory of each")
 	rateMiB        = flag.Int("rate", 5, "the MiB of those that it changes each second")
 	limit          = flag.Duration("limit", time.Hour, "the time after which no further death begins")
-	stores         = flag.Int("stores", 3, "the nodes of its store, which share one disk")
 	bandwidth      = flag.String("bandwidth", "100000000", "a worker's bytes a second for routine checkpoints")
 	calm           = flag.Duration("calm", 4*time.Second, "the least time between a failover and the next death")
 )
@@ -125,7 +124,7 @@ func BenchmarkTurns(b *testing.B) {
 }
 
 func killReaders(b *testing.B, client []string, durable bool) {
-	c, m, dir := localtest.Start(b, "--workers=2", fmt.Sprint("--stores=", *stores), "--bandwidth="+*bandwidth), &model{asked: map[string]int{}}, b.TempDir()
+	c, m, dir := localtest.Start(b, "--workers=2", "--bandwidth="+*bandwidth), &model{asked: map[string]int{}}, b.TempDir()
 	if client[0] == "./client" {
 		source := filepath.Join(dir, "client.go")
 		must(b, os.WriteFile(source, []byte(goClient), 0o600))
