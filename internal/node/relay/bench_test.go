@@ -13,7 +13,9 @@ import (
 func BenchmarkEgress(b *testing.B) {
 	far, transport, _ := throughEgress(b.Context(), b)
 	c, program := connected(b)
-	go func() { _ = tunnel.Run(b.Context(), tunnel.NewCovered(c.socket, tunnel.Retained, nil), transport, silence) }()
+	go func() {
+		_ = tunnel.Run(b.Context(), tunnel.NewCovered(c.socket, tunnel.Retained, nil), transport, silence)
+	}()
 	spent := func() int64 {
 		var usage syscall.Rusage
 		check(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
