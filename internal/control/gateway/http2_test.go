@@ -78,7 +78,7 @@ func TestStreamsOfHTTP2ShareAConnectionThatEndsWhenIdle(t *testing.T) {
 	all := make(chan struct{})
 	for range cap(ended) {
 		body, w := io.Pipe()
-		res, err := client.Post(url, "application/grpc", body)
+		res, err := client.Post(url, "application/grpc", body) //nolint:bodyclose // It is deferred.
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -87,7 +87,9 @@ func TestTheActorHearsOfAClientThatLeavesBeforeTheReply(t *testing.T) {
 			_, err := io.Copy(io.Discard, conn)
 			heard <- err
 		})
-		<-heard
+		if err := <-heard; err != nil {
+			t.Fatal(err)
+		}
 		client.Close()
 		if err := <-heard; errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Error(err)

@@ -161,7 +161,7 @@ func (x *exchange) sendHTTP1(r *http.Request) (final bool, err error) {
 		return false, errHTTP2
 	}
 	x.body.forget()
-	x.reply, err = x.line.receive(r, func(interim *http.Response) {
+	x.reply, err = x.line.receive(r, func(interim *http.Response) { //nolint:bodyclose // The proxy does.
 		if interim.StatusCode == http.StatusContinue || !x.r.ProtoAtLeast(1, 1) { // The client has had one, or knows none.
 			return
 		}
