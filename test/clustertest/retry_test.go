@@ -209,7 +209,7 @@ func TestEveryChangeTakesARequestID(t *testing.T) {
 		"List", "Inspect", "Logs", "Events", "History", "Check", "Export", "DescribeKey", "ListNodes", "ScrubNode", "ListTokens", "RevokeToken", "Overview",
 		"AttachCommand", "ListCommands", "WriteCommand", "PullImage", "ImportImage", "ListImages", "ListQuotas", "RunArchive", "Exec",
 	}
-	internal := []protoreflect.Name{"ControlService", "WorkerService", "RelayService", "VoteService"}
+	internal := []protoreflect.Name{"ControlService", "WorkerService", "RelayService", "VoteService", "GatewayService"}
 	for _, m := range procedures() {
 		if !slices.Contains(internal, m.Parent().Name()) && !slices.Contains(harmless, m.Name()) && m.Input().Fields().ByName("request_id") == nil {
 			t.Errorf("%s needs a request_id, or a place in this test's list", m.FullName())
