@@ -89,6 +89,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Hot actors: to the store, or to the successor](hot-actors.md)
 - [The wave of rebuilds](wave-of-rebuilds.md)
 - [Loading a hot actor's volume](loading-volumes.md)
+- [A follower keeps a busy actor's files ready](mirrors.md)
 - [Loading memory on demand](memory-on-demand.md)
 - [Warming the target of a move](warm-moves.md)
 - [Draining a fleet, and storms on a slow store](fleet-drain.md)

@@ -108,9 +108,9 @@ Not run: a real 235eed42 beside it, a nearly full store at the takeover, a raced
 
 ## Open
 
-- An instance that ends alone gives up its head, which voids the follower's cut. When its block server was killed, an actor lost 303 s that its follower had. The worker would have to leave that head for the follower to claim.
-- A death just after the follower was drained went back to the last generation, as the next follower had no cut yet.
-- A requested checkpoint, a move's first round and the first commit after a worker's restart take no provisional cuts while they store the backlog. They could be a provisional cut and a promotion.
+[Other swaps that cost the follower's cut](bugs/followers-cut-lost.md) and [the climb](mirrors.md) were dealt with later.
+
+- The first commit after a worker's restart takes no provisional cuts while it stores the backlog.
 - A move still commits its rounds to the store.
 - For about one delivery after a promotion's commit, the follower's cut is void. A death then goes back to the promoted cut, which is as old as its upload took.
 - Every run kept the spool in memory. That short-lived packs spare a real disk is an inference from the kernel's 30 s of delay. Nothing ran between machines, and the slowdown at this cadence was not measured.
