@@ -198,6 +198,9 @@ func (w *Writer) Collect(ctx context.Context, hold func() []uint64) {
 		case <-ctx.Done():
 			return
 		}
+		if w.repo.GC.Held(ctx) {
+			continue
+		}
 		w.AwaitBatch(ctx, Stats{}, nil)
 		err := c.collect(ctx)
 		if err != nil && !c.failing && ctx.Err() == nil {

@@ -22,6 +22,7 @@ import (
 	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/node/actor"
 	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/sched"
 	"github.com/stet-run/stet/internal/node/worker"
@@ -129,6 +130,9 @@ func (hollowHost) Deadline(string) time.Duration                      { return 0
 func (hollowHost) Reprieve(string, time.Duration) error               { return nil }
 func (hollowHost) Admitted(_, _ string) bool                          { return false }
 func (hollowHost) CPU() engine.Features                               { return localCPU() }
+
+// Yield implements [worker.Yielder].
+func (h hollowHost) Yield(until time.Time) { actor.Yield(h.scheduler, h.repo, until) }
 
 var localCPU = sync.OnceValue(engine.LocalCPU)
 

@@ -23,7 +23,7 @@ const (
 	// victims is how many workers have a process to themselves, so that they can die alone.
 	victims = 5
 	// perProcess is how many of the others share one.
-	perProcess = 250
+	perProcess = 56
 	// stall is how long all controllers are stopped.
 	stall = 10 * time.Second
 )

@@ -197,3 +197,30 @@ func TestAWorkerThatIsLateAfterAZonesLossKeepsItsActors(t *testing.T) {
 		}
 	}
 }
+
+// Actors that wait for room must not keep the others from being saved.
+func TestOnlyAMassFailoverIsAStorm(t *testing.T) {
+	s := zoned(1, 45, 50)
+	leaveRoom(s, 15)
+	stormsFor := func(span time.Duration) (length time.Duration) {
+		const step = 100 * time.Millisecond
+		for range span / step {
+			if s.Run(step); s.leader.sched.Storm() {
+				length += step
+			}
+		}
+		return length
+	}
+	changeLeader(s)
+	s.Workers[1].Kill()
+	if length := stormsFor(15 * time.Second); length > 0 {
+		t.Errorf("a new leader and a death make a storm of %v", length)
+	}
+	lost, _ := s.zone("z1")
+	for _, w := range lost {
+		w.Kill()
+	}
+	if length := stormsFor(30 * time.Second); length == 0 || length > 10*time.Second {
+		t.Errorf("a lost zone makes one of %v", length)
+	}
+}

@@ -438,7 +438,9 @@ type RenewResponse struct {
 	// For a worker that alone cannot reach the store: the addresses of others through which it may.
 	Detours []string `protobuf:"bytes,130,rep,name=detours,proto3" json:"detours,omitempty"`
 	// The leader takes reports that have `since`.
-	TakesChanges  bool `protobuf:"varint,140,opt,name=takes_changes,json=takesChanges,proto3" json:"takes_changes,omitempty"`
+	TakesChanges bool `protobuf:"varint,140,opt,name=takes_changes,json=takesChanges,proto3" json:"takes_changes,omitempty"`
+	// So many actors are failing over that routine work for the store should give way.
+	Storm         bool `protobuf:"varint,141,opt,name=storm,proto3" json:"storm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,6 +541,13 @@ func (x *RenewResponse) GetDetours() []string {
 func (x *RenewResponse) GetTakesChanges() bool {
 	if x != nil {
 		return x.TakesChanges
+	}
+	return false
+}
+
+func (x *RenewResponse) GetStorm() bool {
+	if x != nil {
+		return x.Storm
 	}
 	return false
 }
@@ -892,7 +901,9 @@ type StartRequest struct {
 	// The worker only commits the provisional cut that it has of the actor, and then leaves the head to nobody.
 	Salvage bool `protobuf:"varint,135,opt,name=salvage,proto3" json:"salvage,omitempty"`
 	// The actor's keys, if it is encrypted.
-	Keys          []byte `protobuf:"bytes,140,opt,name=keys,proto3" json:"keys,omitempty"`
+	Keys []byte `protobuf:"bytes,140,opt,name=keys,proto3" json:"keys,omitempty"`
+	// As in RenewResponse.
+	Storm         bool `protobuf:"varint,141,opt,name=storm,proto3" json:"storm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1011,6 +1022,13 @@ func (x *StartRequest) GetKeys() []byte {
 	return nil
 }
 
+func (x *StartRequest) GetStorm() bool {
+	if x != nil {
+		return x.Storm
+	}
+	return false
+}
+
 type PrepareRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1023,8 +1041,10 @@ type PrepareRequest struct {
 	// End the copy that an otherwise equal request has made.
 	Drop bool `protobuf:"varint,5,opt,name=drop,proto3" json:"drop,omitempty"`
 	// As in StartRequest.
-	Tenant        string `protobuf:"bytes,6,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Keys          []byte `protobuf:"bytes,140,opt,name=keys,proto3" json:"keys,omitempty"`
+	Tenant string `protobuf:"bytes,6,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Keys   []byte `protobuf:"bytes,140,opt,name=keys,proto3" json:"keys,omitempty"`
+	// As in RenewResponse.
+	Storm         bool `protobuf:"varint,141,opt,name=storm,proto3" json:"storm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1106,6 +1126,13 @@ func (x *PrepareRequest) GetKeys() []byte {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *PrepareRequest) GetStorm() bool {
+	if x != nil {
+		return x.Storm
+	}
+	return false
 }
 
 type StopRequest struct {
@@ -3129,7 +3156,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"restarting\x18x \x01(\bR\n" +
 	"restarting\x12\x13\n" +
-	"\x04zone\x18\x82\x01 \x01(\tR\x04zoneJ\x04\b\x1f\x10 \"\xb5\x02\n" +
+	"\x04zone\x18\x82\x01 \x01(\tR\x04zoneJ\x04\b\x1f\x10 \"\xcc\x02\n" +
 	"\rRenewResponse\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12%\n" +
 	"\x0ereport_version\x18\x02 \x01(\x04R\rreportVersion\x12\x18\n" +
@@ -3141,7 +3168,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"present_ms\x18P \x01(\x03R\tpresentMs\x12\x19\n" +
 	"\adetours\x18\x82\x01 \x03(\tR\adetours\x12$\n" +
-	"\rtakes_changes\x18\x8c\x01 \x01(\bR\ftakesChanges\"&\n" +
+	"\rtakes_changes\x18\x8c\x01 \x01(\bR\ftakesChanges\x12\x15\n" +
+	"\x05storm\x18\x8d\x01 \x01(\bR\x05storm\"&\n" +
 	"\x0eContestRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\"`\n" +
 	"\x0fContestResponse\x12\x14\n" +
@@ -3193,7 +3221,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x02to\x18\x04 \x01(\v2\x0e.stet.v1.OwnerR\x02toB\t\n" +
 	"\a_cordon\"\x17\n" +
 	"\x15ResetForwardedRequest\"\x18\n" +
-	"\x16ResetForwardedResponse\"\xba\x02\n" +
+	"\x16ResetForwardedResponse\"\xd1\x02\n" +
 	"\fStartRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x1d\n" +
@@ -3207,7 +3235,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x05grant\x18\a \x01(\tR\x05grant\x12'\n" +
 	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\x12\x19\n" +
 	"\asalvage\x18\x87\x01 \x01(\bR\asalvage\x12\x13\n" +
-	"\x04keys\x18\x8c\x01 \x01(\fR\x04keys\"\x9f\x01\n" +
+	"\x04keys\x18\x8c\x01 \x01(\fR\x04keys\x12\x15\n" +
+	"\x05storm\x18\x8d\x01 \x01(\bR\x05storm\"\xb6\x01\n" +
 	"\x0ePrepareRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x14\n" +
@@ -3215,7 +3244,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x03cut\x18\x04 \x01(\fR\x03cut\x12\x12\n" +
 	"\x04drop\x18\x05 \x01(\bR\x04drop\x12\x16\n" +
 	"\x06tenant\x18\x06 \x01(\tR\x06tenant\x12\x13\n" +
-	"\x04keys\x18\x8c\x01 \x01(\fR\x04keys\"\xa9\x02\n" +
+	"\x04keys\x18\x8c\x01 \x01(\fR\x04keys\x12\x15\n" +
+	"\x05storm\x18\x8d\x01 \x01(\bR\x05storm\"\xa9\x02\n" +
 	"\vStopRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/stet-run/stet/internal/base/keylock"
 	"github.com/stet-run/stet/internal/base/spec"
@@ -27,10 +28,12 @@ type Heads struct {
 	turns keylock.Map
 	// wrapped has, by ID, the [heads.Head.Keys] of listed actors.
 	wrapped sync.Map
+	// ringReads bounds the reads for those, which a whole zone's standbys can need at once.
+	ringReads *semaphore.Weighted
 }
 
 func newHeads(t *Term, followed string) *Heads {
-	hs := &Heads{t: t}
+	hs := &Heads{t: t, ringReads: semaphore.NewWeighted(256)}
 	hs.followed.Store(&followed)
 	return hs
 }

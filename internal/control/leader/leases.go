@@ -78,6 +78,7 @@ func (l Leases) grant(r placement.Renewal) *v1.RenewResponse {
 	}
 	l.t.do(func(now time.Duration) {
 		state, res.ReportVersion = l.t.sched.Renew(now, r)
+		res.Storm = l.t.sched.Storm()
 		res.Keeps, res.Detours = l.t.sched.Keeps(r.Owner.Node), l.t.sched.Detours(r.Owner.Node)
 		res.ClusterVersion, res.Cordon = uint32(l.t.sched.Version()), l.t.sched.CordonOf(r.Owner.Node)
 	})

@@ -26,6 +26,10 @@ func (hs *Heads) keysOf(ctx context.Context, id string) keyring.Wrapped {
 	if _, some := hs.t.config.Keys.Newest(); !some {
 		return keyring.Wrapped{}
 	}
+	if hs.ringReads.Acquire(ctx, 1) != nil {
+		return keyring.Wrapped{}
+	}
+	defer hs.ringReads.Release(1)
 	ctx, cancel := context.WithTimeout(ctx, lendTimeout)
 	defer cancel()
 	h, _ := hs.t.config.Repo.Heads.Get(ctx, id)

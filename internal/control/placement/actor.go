@@ -154,6 +154,8 @@ type actor struct {
 
 	counted tally
 	claim   claim
+	// displaced says that it waits for a failover or a restore, and not for room.
+	displaced bool
 	// pace is from its head, while it does not run.
 	pace pace
 	// homeless says that it has looked for a worker in vain, and offeredAt, unless it is 0, since when it has left room to others.

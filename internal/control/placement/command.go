@@ -7,9 +7,9 @@ import (
 	"github.com/stet-run/stet/internal/control/lease"
 )
 
-// maxReads bounds the heads that are read at once, or the number of workers if that is more.
-// A busy store takes tenths of a second over each, and a twentieth of the fleet may be waiting.
-const maxReads = 256
+// So many heads are read at once, and one more for each readsPerWidening that are answered in a row, up to the number of workers.
+// A busy store takes tenths of a second over each. But each further one costs it a handshake, and thousands at once make all time out.
+const maxReads, readsPerWidening = 256, 32
 
 // A Kind is a kind of command.
 type Kind string
@@ -81,6 +81,8 @@ type Command struct {
 	Saved, Force bool
 	// Lags says that an Evict is for a rival's sake. It then ends only an instance that crawls or has yet to run.
 	Lags bool
+	// Storm is [Scheduler.Storm] as it was sent.
+	Storm bool
 	// Life is how long a StopNote stands.
 	Life time.Duration
 
@@ -134,7 +136,7 @@ func (s *Scheduler) send(a *actor, c Command) {
 // post completes a command, and has it carried out.
 func (s *Scheduler) post(a *actor, c Command) Command {
 	s.tokens++
-	c.Token, c.ID, c.sent = s.tokens, a.ID, s.now
+	c.Token, c.ID, c.sent, c.Storm = s.tokens, a.ID, s.now, s.Storm()
 	if c.worker != nil {
 		c.Address = c.worker.node.Address
 	}
@@ -206,7 +208,10 @@ func (s *Scheduler) read(a *actor) {
 }
 
 func (s *Scheduler) startReads() {
-	for len(s.toRead) > 0 && s.reading < max(maxReads, len(s.nodeList)) {
+	if s.reading == 0 {
+		s.answered = 0
+	}
+	for len(s.toRead) > 0 && s.reading < max(maxReads, min(maxReads+s.answered/readsPerWidening, len(s.nodeList))) {
 		a := s.toRead[0]
 		s.toRead, a.queued = s.toRead[1:], false
 		if s.actors[a.ID] == a && a.command == nil && a.head == nil && (a.at == nil || a.Phase == "" || a.starved || a.stuck != nil) {
@@ -252,6 +257,7 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 	switch c.Kind {
 	case Read:
 		a.head, a.readAt = r.Head, s.now
+		s.answered++
 		if r.Head.Phase != Removed {
 			a.epoch = max(a.epoch, r.Head.Epoch)
 		}
@@ -343,7 +349,7 @@ func (s *Scheduler) fail(a *actor, c *Command, r Result) {
 	case c.Kind == Salvage:
 		a.reason = ""
 	case c.Kind == Read:
-		a.damaged = r.Outcome == Failed
+		a.damaged, s.answered = r.Outcome == Failed, 0
 	case c.Kind == Sweep:
 		limit = time.Minute
 	case r.Outcome == Unanswered:

@@ -100,7 +100,9 @@ type Scheduler struct {
 	dirty   []*actor
 	toRead  []*actor
 	reading int
-	tokens  uint64
+	// answered counts the reads since one went unanswered, or none was under way.
+	answered int
+	tokens   uint64
 
 	// named counts the hot actors that each worker was last given to follow.
 	named map[*node]int
@@ -124,6 +126,9 @@ type Scheduler struct {
 	loss zoneLoss
 	// claims adds up the actors' by pace and stage.
 	claims [idle + 1][unplaced + 1]int64
+	// displaced counts the actors that are, and storm is what Storm has last said.
+	displaced int
+	storm     bool
 	// hidden is what Hide was last given.
 	hidden []string
 	// Only a share of the workers may be judged sick, have rivals for their starts, or be relieved of actors at once.

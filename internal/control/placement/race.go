@@ -58,7 +58,7 @@ func (s *Scheduler) race(a *actor) bool {
 
 // enterRival reports whether it has found a worker. If many lag, the cause is the store, and rivals would add to its load.
 func (s *Scheduler) enterRival(a *actor, t *tenure) bool {
-	if s.scarce() || !s.admit(&s.lagging, t.node, nil) {
+	if s.scarce() || s.Storm() || !s.admit(&s.lagging, t.node, nil) {
 		return false
 	}
 	need, epoch := a.need(), a.epoch

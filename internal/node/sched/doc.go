@@ -18,6 +18,8 @@ const (
 	longCut = 250 * time.Millisecond
 	// patience is the longest that a job gives way to restores, or to a large cut that sends nothing yet.
 	patience = 5 * time.Second
+	// In a storm of failovers, a routine cut waits for stormPatience at most. Afterwards they come back over stormWake.
+	stormPatience, stormWake = 15 * time.Second, 5 * time.Second
 	// Of the byte budget, as a time, a node saves up mostSaved and an actor owes mostOwed. One part in repayShare repays debts.
 	mostSaved, mostOwed, repayShare = 5 * time.Second, 15 * time.Second, 32
 	// followerAim is the time between an actor's provisional cuts. It stretches so that a node sends followerRate bytes a second of them at most.

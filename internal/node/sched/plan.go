@@ -31,6 +31,7 @@ type Plan struct {
 	compaction account
 	actors     []*Actor
 	restores   int
+	stormEnds  time.Time
 	// background has the actor that runs each kind of job, or nil.
 	background [kinds]*Actor
 }
@@ -57,6 +58,9 @@ func (p *Plan) Leave(a *Actor) {
 
 // Restoring counts restores that begin, or with a negative number, end.
 func (p *Plan) Restoring(change int) { p.restores += change }
+
+// Storm says that the store is needed for failovers all over the fleet, until a time.
+func (p *Plan) Storm(until time.Time) { p.stormEnds = until }
 
 // Ask says that somebody waits for a cut that has not begun yet.
 func (p *Plan) Ask(a *Actor) { a.asked = true }
@@ -187,6 +191,8 @@ func (p *Plan) Step(now time.Time, link Uplink) (jobs []Job, again time.Time) {
 		case a.phase != waiting || a.deadline.IsZero():
 		case a.deadline.After(now):
 			wake(a.deadline)
+		case !a.asked && !a.streams() && now.Sub(p.stormEnds).Seconds() < a.Phase*stormWake.Seconds() && now.Sub(a.deadline) < stormPatience:
+			wake(now.Add(10 * tick))
 		default:
 			due = append(due, a)
 		}
@@ -205,7 +211,7 @@ func (p *Plan) Step(now time.Time, link Uplink) (jobs []Job, again time.Time) {
 		a := p.nextFor(kind)
 		switch {
 		case a == nil:
-		case room.yields(now, a.wants[kind]) || kind == Compact && (link.Full || p.compaction.lack() >= 1):
+		case room.yields(now, a.wants[kind]) || kind == Compact && (now.Sub(p.stormEnds) < stormPatience || link.Full || p.compaction.lack() >= 1):
 			wake(now.Add(tick))
 		default:
 			p.background[kind], a.wants[kind] = a, time.Time{}

@@ -47,6 +47,9 @@ func (s *Scheduler) Restoring() (done func()) {
 	return sync.OnceFunc(func() { s.update(func(time.Time) { s.plan.Restoring(-1) }) })
 }
 
+// Storm is [Plan.Storm].
+func (s *Scheduler) Storm(until time.Time) { s.update(func(time.Time) { s.plan.Storm(until) }) }
+
 // A Client is one actor's side of a scheduler. Its methods are those of [Plan].
 type Client struct {
 	s *Scheduler

@@ -42,6 +42,15 @@ func TestASchedulerGrantsOnItsOwnClock(t *testing.T) {
 		c.Hurry()
 		c.End(Outcome{Failed: true})
 		next(Cut, time.Second)
+
+		s.Storm(time.Now().Add(time.Minute + stormPatience + 5*time.Second))
+		next(Cut, time.Minute+stormPatience)
+		c.Ask()
+		next(Cut, 0)
+		c.Want(Compact)
+		next(Compact, 5*time.Second+stormPatience)
+		s.Storm(time.Now().Add(43 * time.Second))
+		next(Cut, 43*time.Second)
 	})
 }
 

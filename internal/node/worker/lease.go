@@ -278,6 +278,7 @@ func (w *worker) renew(ctx context.Context, a lease.Attempt) (lease.Verdict, err
 	if kept := req.Report.GetKept(); res.Msg.Keeps && len(kept) > 0 {
 		w.lives.vouched(a, kept)
 	}
+	w.hearStorm(res.Msg.Storm)
 	w.drained.Store(res.Msg.Drained)
 	w.detour.offer(res.Msg.Detours)
 	wallclock.Agree(res.Msg.PresentMs, sent)

@@ -18,6 +18,7 @@ import (
 type lives struct {
 	worker *worker
 	peers  peers
+	storm  *storm
 	// stepping counts the steps under way.
 	stepping sync.WaitGroup
 	// rebuilds has the context of each rebuild under way, by actor. That ends once the rebuild stands still.
@@ -36,7 +37,7 @@ type lives struct {
 
 func newLives(w *worker) *lives {
 	l := &lives{
-		worker: w, peers: newPeers(w.Identity), node: life.New(w.Name, max(8, 2*runtime.GOMAXPROCS(0))),
+		worker: w, storm: newStorm(), peers: newPeers(w.Identity), node: life.New(w.Name, max(8, 2*runtime.GOMAXPROCS(0))),
 		cancels: map[*life.Step]context.CancelFunc{}, callers: map[*life.Order]chan<- life.Reply{}, built: map[string]*running{},
 	}
 	l.node.Room = l.room

@@ -29,6 +29,7 @@ func (s orders) Start(ctx context.Context, req *connect.Request[v1.StartRequest]
 		return nil, err
 	}
 	s.worker.hearVersion(m.ClusterVersion)
+	s.worker.hearStorm(m.Storm)
 	kind := life.Start
 	if m.Salvage {
 		kind = life.Salvage
@@ -63,6 +64,7 @@ func (s orders) Prepare(ctx context.Context, req *connect.Request[v1.PrepareRequ
 	if err := s.holdKeys(ctx, m.Keys); err != nil {
 		return nil, err
 	}
+	s.worker.hearStorm(m.Storm)
 	o := &life.Order{Kind: life.Prepare, ID: m.Id, Tenant: m.Tenant, Lease: m.Lease, Epoch: m.Epoch}
 	if m.Drop {
 		o.Kind = life.Drop

@@ -52,6 +52,7 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 	if s.Delay > 0 {
 		_ = timers.Sleep(ctx, s.Delay) // The step then finds that it has been canceled.
 	}
+	defer l.storm.admit(ctx, s)()
 	if limit := stepTimeout(s, r); limit > 0 {
 		var cancel context.CancelFunc
 		if s.Kind == life.Rebuild || s.Kind == life.Round || s.Kind == life.Send { // Another try would begin from nothing, and be as slow.

@@ -16,6 +16,8 @@ const (
 	shortHaste = 4
 	// paceSlack is how far they may get ahead of their pace.
 	paceSlack = 3 * time.Second
+	// A listing that takes over slowListing puts the next off for listingRest times as long, up to longestRest.
+	slowListing, listingRest, longestRest = 100 * time.Millisecond, 50, time.Minute
 )
 
 // A Pace spaces out one worker's routine sweeps. A drain, a lost zone or a slow store gives all actors cause for one at once.
@@ -25,6 +27,40 @@ type Pace struct {
 	next time.Time
 	// Of those that have been refused, the first in line has waited since eldest, and last asked at heard.
 	eldest, heard time.Time
+	// heldUntil is the end of the last Hold.
+	heldUntil time.Time
+}
+
+// Hold puts off routine collection until a time, unless the store is short of room.
+func (c *Collector) Hold(until time.Time) {
+	c.pace.mu.Lock()
+	defer c.pace.mu.Unlock()
+	if until.After(c.pace.heldUntil) {
+		c.pace.heldUntil = until
+	}
+}
+
+// Held reports whether it is put off.
+func (c *Collector) Held(ctx context.Context) bool {
+	c.pace.mu.Lock()
+	held := time.Now().Before(c.pace.heldUntil)
+	c.pace.mu.Unlock()
+	return held && c.store.Room(ctx) < blob.Short
+}
+
+// noteListing slows the pace on a store that is small for its fleet, or congested.
+func (c *Collector) noteListing(ctx context.Context, took time.Duration, err error) {
+	if err != nil {
+		took = max(took, 2*slowListing)
+	}
+	if took <= slowListing || ctx.Err() != nil || c.store.Room(ctx) >= blob.Short {
+		return
+	}
+	c.pace.mu.Lock()
+	defer c.pace.mu.Unlock()
+	if next := time.Now().Add(min(listingRest*took, longestRest)); next.After(c.pace.next) {
+		c.pace.next = next
+	}
 }
 
 // MaySweep reports whether a routine sweep may begin now, and if so counts it. The caller with the earliest since

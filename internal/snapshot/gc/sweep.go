@@ -87,7 +87,10 @@ func (c *Collector) sweepInTurn(ctx context.Context, id string) error {
 
 // Keys lists an actor's objects.
 func (c *Collector) Keys(ctx context.Context, id string) ([]string, error) {
-	return c.packs.KeysUnder(ctx, format.DataPrefix(id))
+	began := time.Now()
+	keys, err := c.packs.KeysUnder(ctx, format.DataPrefix(id))
+	c.noteListing(ctx, time.Since(began), err)
+	return keys, err
 }
 
 // SweepKeys deletes those keys that are not reached from manifests, spared or in flight.

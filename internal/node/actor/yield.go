@@ -1,0 +1,21 @@
+package actor
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/stet-run/stet/internal/node/sched"
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+// Collection comes back after a storm once the routine commits have, and on each worker at another time.
+const collectionWake = 10 * time.Second
+
+// Yield leaves the store to failovers until a time.
+func (h *Host) Yield(until time.Time) { Yield(h.scheduler, h.repo, until) }
+
+// Yield is [Host.Yield] for a host with that scheduler and repo.
+func Yield(scheduler *sched.Scheduler, repo *snapshot.Repo, until time.Time) {
+	scheduler.Storm(until)
+	repo.GC.Hold(until.Add(collectionWake + rand.N(2*collectionWake)))
+}
