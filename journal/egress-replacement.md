@@ -7,10 +7,11 @@ It reset each connection at the next request. In HTTP/1.1 the last reply is over
 
 The catch is flow control. The client's window updates lie behind the held request, and TLS allows no record to overtake another. So a silence may be a stall that the hold has caused.
 
-| Rule for telling the two apart | Result, with two overlapping loops of Go's client |
+| Rule for telling the two apart | Result |
 |---|---|
 | Infer the window from the bytes between updates, as nghttp2 sends one at half | **Ended a reply.** Go updates every 4 KiB whatever its window, so one of 64 KiB looked wide |
-| A silence is a stall if 32 KiB have come since the hold and the client has written more, unless it has made a further request since the last byte. The request then goes, and a later one gets another try | No reply ended, in 10 runs each with windows of 48 KiB and 4 MiB |
+| A silence is a stall if 32 KiB have come since the hold and the client has written more, unless it has made a further request since the last byte | Passed with two loops of Go's client. On a local cluster it **ended 8 replies** of Node's with three: one loop had finished before the others stalled, and asked again 200 ms later |
+| **The same without that exception.** After a stall the request goes, and a later one gets another try | Of 24 connections of Node's, with one, two or three loops, 23 were ended without harm. One with three lasted to a `stop-timeout` of 30 s, and lost its replies there. One run |
 
 My test first also required that the connection with the small window be ended while both loops ran. It never was, in five runs of twenty turns: every request began with more than a window of the other reply to come.
 There is no safe instant on such a connection, so the test now ends one loop after four turns.

@@ -19,7 +19,7 @@ const (
 	// A server of HTTP/2 may send leastCredit bytes without a further word from its client.
 	leastCredit = 32 << 10
 	// quietShare is the part of the time to stop for which a connection must be silent, and stallShare the part of that which shows a stall.
-	quietShare, stallShare = 20, 3
+	quietShare, stallShare = 20, 10
 )
 
 var errRetired = reason("its egress node is stopping, and a further request has begun")
@@ -48,7 +48,7 @@ func (f *farSocket) Deliver(ctx context.Context, p []byte) error {
 	if quiet := f.retiring.Load(); quiet != nil && f.received() > f.answered {
 		if !f.multiplexed {
 			return errRetired
-		} else if err := f.holdRequest(ctx, *quiet); err != nil {
+		} else if err := f.holdRequest(ctx, len(p), *quiet); err != nil {
 			return err
 		}
 	}
@@ -56,20 +56,16 @@ func (f *farSocket) Deliver(ctx context.Context, p []byte) error {
 	return f.socket.Deliver(ctx, p)
 }
 
-// holdRequest returns errRetired once no input has come for quiet, and the actor has all. The client's window updates wait behind
+// holdRequest holds so many written bytes. It returns errRetired once no input has come for quiet, and the actor has all. The client's window updates wait behind
 // the request. So it returns nil if the silence may be for want of those, and a later request gets another try.
-func (f *farSocket) holdRequest(ctx context.Context, quiet time.Duration) error {
-	first, written := f.received(), tunnel.Undelivered(ctx)
-	// updated says that the client has written more, and satisfied that it has made a further request since the last input.
-	input, updated, satisfied := first, false, false
-	for heard := time.Now(); timers.Sleep(ctx, 10*time.Millisecond) == nil; {
-		wrote := tunnel.Undelivered(ctx) - written
+func (f *farSocket) holdRequest(ctx context.Context, written int, quiet time.Duration) error {
+	first := f.received()
+	for input, heard := first, time.Now(); timers.Sleep(ctx, 10*time.Millisecond) == nil; {
 		if now := f.received(); now > input {
-			input, heard, satisfied = now, time.Now(), false
+			input, heard = now, time.Now()
 		}
-		written += wrote
-		updated, satisfied = updated || wrote > 0 || written >= tunnel.Window, satisfied || wrote >= 2*leastRequest
-		starved := updated && !satisfied && input-first >= leastCredit
+		updated := tunnel.Undelivered(ctx) > written
+		starved := updated && input-first >= leastCredit
 		switch kept, _ := f.Offsets(); {
 		case starved && time.Since(heard) > quiet/stallShare:
 			return nil
