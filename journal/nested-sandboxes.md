@@ -120,3 +120,7 @@ Once, 11 s after a failover, Chromium answered "Unable to capture screenshot". O
 The cut had one process, a `sleep` outside the sandbox, and that mapped libc through the sandbox's `/usr`. A cut names each mapped file once, by the kernel's mount and entry. For an overlay's file those are the layer's, whichever mount the program used.
 So the first process to be read decided the mount for all, inside the sandbox or not. While an actor has namespaces of its own, mapped files are now named once for each open file. Then 72 of 72 runs passed.
 What that adds to a sandboxed actor's pause is not measured.
+
+## Later
+
+[Many or covered files in a tmpfs](bugs/many-files-in-a-tmpfs.md), [threads and late namespaces](bugs/threads-and-namespaces.md) and [settings through a fresh proc](bugs/settings-under-proc-sys.md#through-a-sandboxs-proc) have since been fixed. [The netlink socket](bugs/a-signal-fails-a-netlink-socket.md) has not.
