@@ -22,3 +22,8 @@ A lower limit could kill, or leave a generation that cannot be restored. So the 
 again every two seconds. A footprint records the limit of its cut, and such a generation is restored with as much of that as it needs. A rollback to a large generation would turn that into a way round the quota, and is refused.
 
 The quota counts an increase from before the swap, so two updates cannot both take the last of it. Placement goes by what actors use and not by their limits, so an update reserves nothing on a worker, just as `run` does not.
+
+## Under faults
+
+A script made 75 rounds of an update and a restart while a worker or controller was killed every three seconds. Each limit was seen at once, and each of 74 programs started once.
+One restart failed with `aborted` and did nothing, as a move would: its worker died during the checkpoint, so the files may have lacked what the caller had just put there.
