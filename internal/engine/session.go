@@ -245,10 +245,6 @@ func (s *Session) forget(drain bool) error {
 	}
 	err := s.edit(func(init *tracee.Process, record slot) error {
 		record.Forgotten, record.Draining = true, drain // From here on the next worker finishes the work.
-		if drain {                                      // The release before would take it for a session, and its name may be used again.
-			clear(record.ID[:])
-			copy(record.ID[:], fmt.Sprint("left-behind-by-", record.Pid))
-		}
 		if err := t.writeSlot(s.index, record); err != nil {
 			return err
 		}
