@@ -62,7 +62,8 @@ func TestNeitherStoreNorSpoolNorFollowerHasPlainText(t *testing.T) {
 			search(name, data, err)
 		}
 	}
-	for o := range p.store.List(bg, "") {
+	for o, err := range p.store.List(bg, "") {
+		must(t, err)
 		data, _, err := p.store.Get(bg, o.Key)
 		search(o.Key, data, err)
 	}

@@ -34,6 +34,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
 func TestMain(m *testing.M) {
@@ -64,6 +65,8 @@ type cluster struct {
 	storePeers map[string]string
 	storeSize  int64
 }
+
+var clusterKeys = []keyring.Key{keyring.NewKey(0)}
 
 type node struct {
 	dead atomic.Bool
@@ -111,7 +114,7 @@ func newCluster(t testing.TB, controllers, workers int, etcd ...string) *cluster
 		name := fmt.Sprint("c", i+1)
 		config := controller.Config{
 			Name: name, Dir: controllerDir(t), Listen: address, Advertise: address, Controllers: c.controllers, Peers: peers,
-			Identity: c.issue(pki.Controller, name), Etcd: index.Etcd{Endpoints: etcd, Unsynced: true},
+			Identity: c.issue(pki.Controller, name), Etcd: index.Etcd{Endpoints: etcd, Unsynced: true}, Keys: clusterKeys,
 		}
 		n := &node{dir: config.Dir}
 		n.run = func(ctx context.Context) error {

@@ -117,7 +117,7 @@ func TestDeadNodesAreRemovedAndAControllerIsReplaced(t *testing.T) {
 		return connect.CodeOf(err) == connect.CodeUnauthenticated
 	})
 	config := controller.Config{
-		Name: "c4", Dir: t.TempDir(), Listen: c.address(4, 7100), Advertise: c.address(4, 7100), Controllers: c.controllers,
+		Name: "c4", Keys: clusterKeys, Dir: t.TempDir(), Listen: c.address(4, 7100), Advertise: c.address(4, 7100), Controllers: c.controllers,
 		Peers: map[string]string{"c4": c.address(4, 7101)}, Identity: c.issue(pki.Controller, "c4"), Etcd: index.Etcd{Unsynced: true},
 	}
 	c.add("c4", &node{run: func(ctx context.Context) error { return controller.RunOn(ctx, config, c.store) }})

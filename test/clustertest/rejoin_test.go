@@ -46,7 +46,7 @@ func TestALogThatWasBegunOnAGuessIsReplaced(t *testing.T) {
 	ctx, stop := context.WithCancel(c.ctx)
 	witness := background(func() error {
 		return controller.RunOn(ctx, controller.Config{
-			Name: "c2", Dir: t.TempDir(), Listen: c.controllers[1], Advertise: c.controllers[1], Peers: peers, Identity: c.issue(pki.Controller, "c2"),
+			Name: "c2", Keys: clusterKeys, Dir: t.TempDir(), Listen: c.controllers[1], Advertise: c.controllers[1], Peers: peers, Identity: c.issue(pki.Controller, "c2"),
 		}, c.store)
 	})
 	c.start("c3")

@@ -156,12 +156,9 @@ func (r *Reader) frames(add func(content []byte) (format.Ref, error)) (frames []
 
 // end returns nil if the file has no more items, and is whole.
 func (r *Reader) end() error {
-	switch _, err := r.chunks.Read(make([]byte, 1)); err { //nolint:errorlint // One that is wrapped is a failure to read.
-	case io.EOF:
-		return nil
-	case nil:
+	n, err := io.Copy(io.Discard, io.LimitReader(r.chunks, 1))
+	if n > 0 {
 		return invalid("it holds more than its actor")
-	default:
-		return err
 	}
+	return err
 }

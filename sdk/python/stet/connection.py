@@ -14,7 +14,7 @@ from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from datetime import datetime, timezone
-from typing import IO, Any, TypeVar, cast
+from typing import Any, TypeVar, cast
 from urllib.parse import urlsplit
 
 from .errors import SandboxException, failure
@@ -298,7 +298,7 @@ class Connection:
         self, procedure: str, message: Message | Iterator[Message], deadline: float | None = None, call: Attempts | None = None
     ) -> Generator[Message, None, None]:
         """Makes one attempt at a call that streams its answer, or its request."""
-        body = _envelope(message) if isinstance(message, dict) else map(_envelope, message)
+        body: bytes | Iterable[bytes] = _envelope(message) if isinstance(message, dict) else map(_envelope, message)
         with self.request("POST", f"/stet.v1.{procedure}", body, "application/connect+json", deadline, call) as reply:
             while True:
                 flags, size = struct.unpack(">BI", _read(reply, 5))

@@ -1,7 +1,6 @@
 """Sandboxes as files."""
 
 import base64
-import json
 import os
 import tempfile
 from collections.abc import Iterator
