@@ -8,6 +8,7 @@
 // Each package uses only those above it here:
 //
 //   - blob is the client of a bucket, and format the bytes in it.
+//   - keyring has the keys by which those are encrypted.
 //   - packstore reads and stores what is written once.
 //   - heads swaps the one record of an actor that changes, and images those of tenants' images.
 //   - recovery mends them after the store has lost writes.
