@@ -337,6 +337,7 @@ func (s *Scheduler) fail(a *actor, c *Command, r Result) {
 		}
 	}
 	switch {
+	case c.Kind == Start && c.Storm && r.Outcome == Failed && a.failures < 3: // The store is the likelier cause, and this worker may have the actor's packs.
 	case c.Kind == Start:
 		n := c.worker.node
 		a.avoid(n)

@@ -119,7 +119,7 @@ func (s *Scheduler) prepared(a *actor, r Result) {
 	if c := &a.standby.command; r.Outcome != Done {
 		a.standby.failed, a.standby.unknown = true, r.Outcome == Unanswered
 		c.target.node.expect(c, -1)
-		if r.Outcome == Failed {
+		if r.Outcome == Failed && !c.Storm {
 			a.avoid(c.target.node)
 		}
 	} else { // From now on the worker counts that memory itself.

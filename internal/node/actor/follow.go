@@ -31,6 +31,8 @@ const (
 type following struct {
 	mu   sync.Mutex
 	byID map[string]*followed
+	// None is due before heldUntil.
+	heldUntil time.Time
 }
 
 // A followed belongs to [Host.keepFollowing] once it is listed.
@@ -59,7 +61,7 @@ func (f *following) next() (next *followed) {
 	defer f.mu.Unlock()
 	now := time.Now()
 	for _, a := range f.byID {
-		if a.due.Before(now) && (next == nil || a.due.Before(next.due)) {
+		if a.due.Before(now) && f.heldUntil.Before(now) && (next == nil || a.due.Before(next.due)) {
 			next = a
 		}
 	}

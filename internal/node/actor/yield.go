@@ -8,11 +8,16 @@ import (
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
-// Collection comes back after a storm once the routine commits have, and on each worker at another time.
+// Following and collection come back after a storm once the routine commits have. The latter does on each worker at another time.
 const collectionWake = 10 * time.Second
 
 // Yield leaves the store to failovers until a time.
-func (h *Host) Yield(until time.Time) { Yield(h.scheduler, h.repo, until) }
+func (h *Host) Yield(until time.Time) {
+	Yield(h.scheduler, h.repo, until)
+	h.following.mu.Lock()
+	defer h.following.mu.Unlock()
+	h.following.heldUntil = until.Add(collectionWake)
+}
 
 // Yield is [Host.Yield] for a host with that scheduler and repo.
 func Yield(scheduler *sched.Scheduler, repo *snapshot.Repo, until time.Time) {

@@ -217,10 +217,18 @@ func (w *worker) watchUsage() error {
 }
 
 // watchStore keeps the leader from sending actors to a worker that could not restore them.
+// An overloaded store refuses some calls of every worker, so it takes several in a row, or one that is never answered.
 func (w *worker) watchStore() error {
+	const enough = 4
+	failures := 0
 	for pause := lease.TTL; timers.Sleep(w.ctx, pause) == nil; {
 		err := w.detour.check(w.store, func(store blob.Store) error { return w.checkStore(w.ctx, store) })
-		if away := err != nil; w.storeAway.Swap(away) != away {
+		if failures++; err == nil {
+			failures = 0
+		} else if errors.Is(err, context.DeadlineExceeded) {
+			failures = enough
+		}
+		if away := failures >= enough; w.storeAway.Swap(away) != away {
 			w.hurry()
 		}
 		if pause = lease.TTL; err != nil {
