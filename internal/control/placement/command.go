@@ -241,7 +241,7 @@ func (s *Scheduler) Done(now time.Duration, id string, token uint64, r Result) {
 	}
 	if r.Report != nil && r.Report.Lease == c.worker.owner.Lease {
 		c.worker.node.shunUntil = 0
-		s.report(c.worker, r.Report)
+		s.report(c.worker, r.Report, c.Kind == Start && r.Outcome == Done)
 	}
 	switch r.Outcome {
 	case Done:

@@ -1,8 +1,6 @@
 package placement
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -115,9 +113,10 @@ type tenure struct {
 	silent, covered bool
 	// involved holds the actors with a command that this lease carries out or receives.
 	involved actorSet
-	// cordon, arriving and instances are from its last report.
+	// These are from its last report.
 	cordon              *uint64
 	arriving, instances []Instance
+	anyStuck            bool
 	// listed has the actors of that report. Workers list them in order, so the next finds most of its own here.
 	listed []listing
 }
@@ -161,67 +160,6 @@ type Renewal struct {
 	Calm time.Duration
 	// Restarting says that the worker takes no calls, as its process is ending or has yet to find the actors of the last.
 	Restarting bool
-}
-
-// A Report lists all that runs under one lease. Versions start at 1.
-type Report struct {
-	Lease     string
-	Version   uint64
-	Instances []Instance
-	// Since, if not 0, says that Instances has only those that have changed since that version. Gone has the IDs of those that have left.
-	Since     uint64
-	Gone      []string
-	Forwarded []Forwarded
-	// Kept lists the actors that may run there although their heads name an earlier lease of the worker.
-	Kept []string
-	// Spent lists the epochs that have ended for good, although their heads may still name the lease.
-	Spent []Instance
-	// Standbys lists the instances elsewhere for which it keeps a frozen successor.
-	Standbys []Instance
-	// Stuck lists those of Instances that will not run again, and have long been waiting for their last commits.
-	Stuck []Stuck
-	// Cordon is the last [Scheduler.CordonOf] that the worker has heard, or nil if its release keeps to none.
-	// Under one, only the actors in Arriving can be added there: each in its Epoch, if that is not 0.
-	Cordon   *uint64
-	Arriving []Instance
-}
-
-// whole returns all the report's instances. It may change last, which has those of a version from Since on, in order.
-func (r *Report) whole(last []Instance) []Instance {
-	if r.Since == 0 {
-		return append(last[:0], r.Instances...)
-	}
-	for _, in := range r.Instances {
-		if i, found := slices.BinarySearchFunc(last, in.ID, func(o Instance, id string) int { return cmp.Compare(o.ID, id) }); found {
-			last[i] = in
-		} else {
-			last = slices.Insert(last, i, in)
-		}
-	}
-	return slices.DeleteFunc(last, func(in Instance) bool { return slices.Contains(r.Gone, in.ID) })
-}
-
-// An Instance is an actor that runs.
-type Instance struct {
-	ID     string
-	Epoch  uint64
-	Memory int64
-	Disk   int64
-	CPU    float64
-	// Extra is what restores have added to its limit on memory, or nil if the worker's release does not say.
-	Extra *int64
-	// Hot says whether it changes much more than a typical actor. It is nil until the instance knows.
-	Hot *bool
-	// Starved says that it has long been waiting for pages which its worker cannot fetch.
-	Starved bool
-	// Crawls says that its memory is being loaded very slowly, and Unsaved that its checkpoints are long overdue through no fault of its own.
-	Crawls, Unsaved bool
-	// Needs is what its last generation needs of a worker's features, or "" for all that its own worker has.
-	Needs string
-	// CutHolder is the address of the worker that has its newest provisional cut, while the store lacks that.
-	CutHolder string
-	// Unrun says of a spent epoch that it never ran.
-	Unrun bool
 }
 
 // lacksDisk reports whether an actor's files would run out of room on the node.
@@ -325,7 +263,7 @@ func (s *Scheduler) Renew(now time.Duration, r Renewal) (state lease.State, vers
 		n.silentAt = 0
 	}
 	if r.Report != nil {
-		s.report(t, r.Report)
+		s.report(t, r.Report, false)
 		t.watch(now - r.Calm)
 	}
 	s.raiseVersion(r.ClusterVersion)
@@ -362,82 +300,6 @@ func (s *Scheduler) Observe(now time.Duration, o lease.Owner, r lease.Record) {
 		s.grantor.Observe(now, prior, r)
 	}
 	s.tickLeases()
-}
-
-func (s *Scheduler) report(t *tenure, r *Report) {
-	if t.state != lease.Listed || r.Version < t.version || r.Since > t.version {
-		return
-	}
-	t.instances = r.whole(t.instances)
-	t.version, t.node.memory, t.node.cpu, t.node.hot, t.node.unsaved = r.Version, 0, 0, 0, 0
-	if t == t.node.current {
-		t.node.noteForwarded(s.now, r.Forwarded)
-	}
-	closed := t.closed()
-	if t.cordon, t.arriving = r.Cordon, r.Arriving; closed && !t.closed() {
-		clear(s.noRoom)
-	}
-	if s.awaited[t.owner] {
-		delete(s.awaited, t.owner)
-		s.warmAt = min(max(s.warmAt, s.now+lull), s.began+lease.TTL)
-	}
-	last, listed := t.listed, make([]listing, 0, len(t.instances))
-	for _, in := range t.instances {
-		t.node.memory += in.Memory
-		t.node.cpu += in.CPU
-		for len(last) > 0 && last[0].id < in.ID {
-			last = last[1:]
-		}
-		var a *actor
-		if len(last) > 0 && last[0].id == in.ID && last[0].actor.at == t {
-			a = last[0].actor
-		} else {
-			a = s.find(in.ID)
-		}
-		if in.Hot != nil {
-			a.hot = *in.Hot
-		}
-		if a.hot {
-			t.node.hot++
-		}
-		if in.Unsaved {
-			t.node.unsaved++
-		}
-		if in.Epoch < a.epoch && !a.buried {
-			continue
-		}
-		if in.Epoch != a.epoch || in.Starved != a.starved || in.Crawls != a.crawls {
-			a.head = nil
-			s.touch(a)
-		}
-		listed = append(listed, listing{in.ID, a})
-		a.epoch, a.memory, a.disk = in.Epoch, in.Memory, in.Disk
-		s.locate(a, t)
-		a.starved, a.crawls, a.unsaved, a.needs = in.Starved, in.Crawls, in.Unsaved, in.Needs
-		if in.Extra != nil && *in.Extra != a.Extra && a.Phase != "" {
-			a.Extra = *in.Extra
-			s.save(a)
-		}
-		s.noteStuck(a, r.Stuck)
-		s.noteCutHolder(a, in.CutHolder)
-	}
-	for _, in := range r.Standbys {
-		s.inherit(t, in)
-	}
-	s.setKept(t, r.Kept)
-	t.spent = make(map[string]Instance, len(r.Spent))
-	for _, in := range r.Spent {
-		t.spent[in.ID] = in
-	}
-	if t.listed = listed; len(listed) != len(t.running) {
-		gone := maps.Clone(t.running)
-		for _, l := range listed {
-			delete(gone, l.actor)
-		}
-		for _, a := range gone.sorted() {
-			s.locate(a, nil)
-		}
-	}
 }
 
 func (s *Scheduler) touchAll(sets ...actorSet) {

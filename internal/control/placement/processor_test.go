@@ -66,7 +66,7 @@ func TestAFollowerHasTheSameProcessor(t *testing.T) {
 func TestARunningActorNeedsOnlyWhatItsWorkerReports(t *testing.T) {
 	s := mixedFleet()
 	for i, needs := range []string{olderCPU, newerCPU, olderCPU, ""} {
-		s.report(s.nodes["w2"].current, &Report{Version: uint64(2 + i), Instances: []Instance{{ID: "a", Epoch: 1, Needs: needs}}})
+		s.report(s.nodes["w2"].current, &Report{Version: uint64(2 + i), Instances: []Instance{{ID: "a", Epoch: 1, Needs: needs}}}, false)
 		if _, err := s.placeOn("w0", s.actors["a"].need()); (err == nil) != (needs == olderCPU) {
 			t.Errorf("with the needs %q, a move to the older processor gives %v", needs, err)
 		}
