@@ -161,6 +161,8 @@ func (s *Scheduler) dismiss(a *actor, heir *node) {
 		if !sb.answered { // The Drop may overtake it.
 			s.unwanted[sb.command.Token] = sb.command
 		}
+	} else if !sb.answered && sb.command.Storm { // Unless it has begun, it would only hold up Starts.
+		s.ready.Abandoned = append(s.ready.Abandoned, sb.command.Token)
 	}
 }
 
