@@ -43,7 +43,7 @@
 // On many machines, run emulate on each with its --zone, and crowd on one. Outlive begins the drain, and you then silence a zone.
 // Tell makes zone's table from that Unix time, and the logs in JSON of the controllers and emulators.
 //
-//	fleet --admin admin.yaml --workers 2000 --actors 75 outlive zone
+//	fleet --admin admin.yaml outlive zone
 //	fleet tell TIME LOG...
 //
 // To load only the store, run this on several machines at once, and add up their rates.

@@ -37,8 +37,8 @@ type trial struct {
 	twentieth string
 	// lastZone has the processes of that zone, with their numbers of workers.
 	lastZone map[string]int
-	// alive counts the workers that should be ready.
-	alive int
+	// alive counts the workers that should be ready, and actors those that they should run.
+	alive, actors int
 }
 
 // scale prints a line for each step, with its time, the cores that each controller kept busy,
@@ -65,7 +65,7 @@ func play(ctx context.Context, stet, dir string, steps func(*trial) []step) erro
 	if err != nil {
 		return err
 	}
-	t := &trial{rig: r, lastZone: map[string]int{}}
+	t := &trial{rig: r, actors: *workers * *actors, lastZone: map[string]int{}}
 	if t.api, err = connect(filepath.Join(dir, config.AdminFile)); err != nil {
 		return err
 	}
@@ -129,13 +129,16 @@ func ready(nodes []*v1.Node, role pki.Role) (count int) {
 
 // whole reports whether every living worker is ready, and they run every actor.
 func (t *trial) whole(nodes []*v1.Node) bool {
-	running := 0
+	return ready(nodes, pki.Worker) == t.alive && runningOn(nodes) == t.actors
+}
+
+func runningOn(nodes []*v1.Node) (running int) {
 	for _, n := range nodes {
 		if n.State == "ready" {
 			running += int(n.Actors)
 		}
 	}
-	return ready(nodes, pki.Worker) == t.alive && running == *workers**actors
+	return running
 }
 
 func (t *trial) found(ctx context.Context) (string, error) {

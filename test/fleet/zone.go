@@ -51,11 +51,15 @@ func (t *trial) beginDrain(ctx context.Context) <-chan string {
 
 // outlive begins a drain of an emulated fleet, and returns once that is over, the caller has silenced a zone, and every actor runs again.
 func outlive(ctx context.Context, c *client.Client) error {
-	t := &trial{api: c, alive: *workers}
+	t := &trial{api: c}
+	nodes, err := c.Nodes(ctx)
+	if err != nil {
+		return err
+	}
+	t.alive, t.actors = ready(nodes, pki.Worker), runningOn(nodes)
 	drained := t.beginDrain(ctx)
-	_, err := t.await(ctx, func(nodes []*v1.Node) bool {
-		left := trial{alive: ready(nodes, pki.Worker)}
-		return left.alive < *workers*3/4 && left.whole(nodes)
+	_, err = t.await(ctx, func(nodes []*v1.Node) bool {
+		return ready(nodes, pki.Worker) < t.alive*3/4 && runningOn(nodes) >= t.actors
 	})
 	fmt.Printf("all ran at %d\n", time.Now().Unix())
 	fmt.Println(<-drained)
