@@ -8,7 +8,7 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 )
 
-// Update publishes more ports of an actor, gives it other limits, labels or a new lifetime, or shares it.
+// Update publishes more ports of an actor, gives it other limits, outbound rules, labels or a new lifetime, or shares it.
 func (c *Client) Update(ctx context.Context, req *v1.UpdateRequest) (*v1.Actor, error) {
 	res, err := call(ctx, c, c.api.Update, req)
 	return res.GetActor(), err

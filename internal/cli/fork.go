@@ -27,7 +27,7 @@ func (a *app) fork() *cobra.Command {
 				req.Lifetime = durationpb.New(lifetime)
 			}
 			if req.Env = environment(req.Env); cmd.Flags().Changed("outbound") {
-				req.Outbound = &v1.Outbound{Allow: outboundRanges(outbound)}
+				req.Outbound = &v1.Outbound{Allow: outboundRules(outbound)}
 			}
 			return limits.fill(cmd, &req.MemoryBytes, &req.Cpus)
 		},
@@ -54,7 +54,7 @@ func (a *app) fork() *cobra.Command {
 	cmd.Flags().VarP(labelFlag{&req.Labels}, "label", "l", "add to the labels that the copy inherits")
 	limits.add(cmd)
 	cmd.Flags().StringArrayVarP(&req.Env, "env", "e", nil, "set `NAME=VALUE` for the copy's later commands, or pass on NAME from this environment")
-	cmd.Flags().StringSliceVar(&outbound, "outbound", nil, "all the `ranges` that the copy may reach, or none (default: those of NAME)")
+	cmd.Flags().StringSliceVar(&outbound, "outbound", nil, "all the `hosts` and ranges that the copy may reach, or none (default: those of NAME)")
 	cmd.Flags().StringVar(&req.Node, "node", "", "the worker to start on")
 	cmd.MarkFlagsMutuallyExclusive("template", "generation")
 	return cmd

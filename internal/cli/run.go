@@ -52,7 +52,7 @@ func (a *app) run() *cobra.Command {
 			}
 			if cmd.Flags().Changed("outbound") {
 				var err error
-				if s.Outbound, err = spec.ParseOutbound(outboundRanges(outbound)); err != nil {
+				if s.Outbound, err = spec.ParseOutbound(outboundRules(outbound)); err != nil {
 					return err
 				}
 			}
@@ -69,7 +69,7 @@ func (a *app) run() *cobra.Command {
 				Cpus: s.CPUs, Lifetime: durationpb.New(s.Lifetime), Labels: s.Labels,
 			}
 			if s.Outbound != nil {
-				m.Outbound = &v1.Outbound{Allow: s.Outbound.Ranges()}
+				m.Outbound = &v1.Outbound{Allow: s.Outbound.Rules()}
 			}
 			if !chosen {
 				m.Interval = nil
@@ -118,7 +118,7 @@ func (a *app) run() *cobra.Command {
 	f.Float64Var(&s.CPUs, "cpus", 0, "limit of processor time, in processors (default: a fair share of its worker's)")
 	f.DurationVar(&s.Lifetime, "lifetime", 0, "remove it this long after its start")
 	f.VarP(labelFlag{&s.Labels}, "label", "l", "label it")
-	f.StringSliceVar(&outbound, "outbound", nil, "all the `ranges` that it may reach, or none (default: all that its worker allows)")
+	f.StringSliceVar(&outbound, "outbound", nil, "all the `hosts` and ranges that it may reach, or none (default: all that its worker allows)")
 	f.Var(&disk, "disk", "size of its disk")
 	f.StringVar(&s.Image, "image", "", "a registry `reference`, OCI layout, archive or id of an image, in place of the host's system directories")
 	f.String("entrypoint", "", "a `program` in place of the image's Entrypoint and Cmd")
@@ -126,8 +126,8 @@ func (a *app) run() *cobra.Command {
 	return cmd
 }
 
-// outboundRanges reads the value of --outbound.
-func outboundRanges(given []string) []string {
+// outboundRules reads the value of --outbound.
+func outboundRules(given []string) []string {
 	if slices.Equal(given, []string{"none"}) {
 		return nil
 	}

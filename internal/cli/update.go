@@ -39,6 +39,7 @@ func (a *app) update() *cobra.Command {
 		lifetime time.Duration
 		shared   bool
 		limits   limitFlags
+		outbound []string
 		req      v1.UpdateRequest
 	)
 	cmd := &cobra.Command{
@@ -50,11 +51,14 @@ func (a *app) update() *cobra.Command {
 			if cmd.Flags().Changed("shared") {
 				req.Shared = &shared
 			}
+			if cmd.Flags().Changed("outbound") {
+				req.Outbound = &v1.Outbound{Allow: outboundRules(outbound)}
+			}
 			if err := limits.fill(cmd, &req.MemoryBytes, &req.Cpus); err != nil {
 				return err
 			}
 			if proto.Size(&req) == 0 {
-				return usageError(cmd, errors.New("nothing to change: give --memory, --cpus, --label, --lifetime or --shared"))
+				return usageError(cmd, errors.New("nothing to change: give --memory, --cpus, --outbound, --label, --lifetime or --shared"))
 			}
 			return nil
 		},
@@ -65,6 +69,7 @@ func (a *app) update() *cobra.Command {
 	}
 	cmd.Flags().DurationVar(&lifetime, "lifetime", 0, "remove it this long from now; 0 lets it live on")
 	limits.add(cmd)
+	cmd.Flags().StringSliceVar(&outbound, "outbound", nil, "all the `hosts` and ranges that it may reach from now on, or none; 0.0.0.0/0 allows all")
 	cmd.Flags().VarP(labelFlag{&req.Labels}, "label", "l", "set a label")
 	cmd.Flags().StringArrayVar(&req.RemoveLabels, "remove-label", nil, "remove the label with this `KEY`")
 	// Sharing lets every tenant start from one prepared actor; the time that saves was not measured. It is off because

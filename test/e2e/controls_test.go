@@ -58,7 +58,7 @@ func TestOutboundRulesFollowTheActor(t *testing.T) {
 	want["copy"] = ""
 	hold("after a drain")
 	expect(t, url+"/add", 2)
-	fails(t, c, "invalid outbound range", "run", "--name", "bad", "--outbound", "example.com", "--", "true")
+	fails(t, c, "invalid outbound range", "run", "--name", "bad", "--outbound", "https://example.com", "--", "true")
 }
 
 func TestAProcessorLimitFollowsTheActor(t *testing.T) {

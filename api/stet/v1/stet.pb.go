@@ -210,7 +210,8 @@ func (x *Spec) GetOutbound() *Outbound {
 
 type Outbound struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// All the IPv4 addresses and ranges that may be reached. With none, DNS is refused too.
+	// All the IPv4 addresses, ranges and host names that may be reached. With none, DNS is refused too.
+	// With a name, such as api.example.com or *.example.org, no other resolves.
 	Allow         []string `protobuf:"bytes,1,rep,name=allow,proto3" json:"allow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2599,8 +2600,10 @@ type UpdateRequest struct {
 	// If set, its limit on processors. Zero gives it a fair share.
 	Cpus *float64 `protobuf:"fixed64,41,opt,name=cpus,proto3,oneof" json:"cpus,omitempty"`
 	// Labels to set, and the keys of those to remove.
-	Labels        map[string]string `protobuf:"bytes,42,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	RemoveLabels  []string          `protobuf:"bytes,43,rep,name=remove_labels,json=removeLabels,proto3" json:"remove_labels,omitempty"`
+	Labels       map[string]string `protobuf:"bytes,42,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	RemoveLabels []string          `protobuf:"bytes,43,rep,name=remove_labels,json=removeLabels,proto3" json:"remove_labels,omitempty"`
+	// If set, its rules from now on. Connections that they do not allow are reset. 0.0.0.0/0 alone allows all.
+	Outbound      *Outbound `protobuf:"bytes,44,opt,name=outbound,proto3" json:"outbound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2694,6 +2697,13 @@ func (x *UpdateRequest) GetLabels() map[string]string {
 func (x *UpdateRequest) GetRemoveLabels() []string {
 	if x != nil {
 		return x.RemoveLabels
+	}
+	return nil
+}
+
+func (x *UpdateRequest) GetOutbound() *Outbound {
+	if x != nil {
+		return x.Outbound
 	}
 	return nil
 }
@@ -5185,7 +5195,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\a\n" +
-	"\x05_cpus\"\x9c\x03\n" +
+	"\x05_cpus\"\xcb\x03\n" +
 	"\rUpdateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\apublish\x18\x02 \x03(\rR\apublish\x125\n" +
@@ -5196,7 +5206,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\fmemory_bytes\x18( \x01(\x03R\vmemoryBytes\x12\x17\n" +
 	"\x04cpus\x18) \x01(\x01H\x01R\x04cpus\x88\x01\x01\x12:\n" +
 	"\x06labels\x18* \x03(\v2\".stet.v1.UpdateRequest.LabelsEntryR\x06labels\x12#\n" +
-	"\rremove_labels\x18+ \x03(\tR\fremoveLabels\x1a9\n" +
+	"\rremove_labels\x18+ \x03(\tR\fremoveLabels\x12-\n" +
+	"\boutbound\x18, \x01(\v2\x11.stet.v1.OutboundR\boutbound\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\t\n" +
@@ -5544,93 +5555,94 @@ var file_stet_v1_stet_proto_depIdxs = []int32{
 	1,  // 39: stet.v1.ForkRequest.outbound:type_name -> stet.v1.Outbound
 	85, // 40: stet.v1.UpdateRequest.lifetime:type_name -> google.protobuf.Duration
 	80, // 41: stet.v1.UpdateRequest.labels:type_name -> stet.v1.UpdateRequest.LabelsEntry
-	2,  // 42: stet.v1.UpdateResponse.actor:type_name -> stet.v1.Actor
-	2,  // 43: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
-	2,  // 44: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
-	2,  // 45: stet.v1.RestartResponse.actor:type_name -> stet.v1.Actor
-	86, // 46: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
-	39, // 47: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
-	43, // 48: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
-	85, // 49: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
-	81, // 50: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
-	82, // 51: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
-	2,  // 52: stet.v1.ImportResponse.actor:type_name -> stet.v1.Actor
-	83, // 53: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
-	84, // 54: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
-	86, // 55: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
-	68, // 56: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
-	68, // 57: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
-	5,  // 58: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
-	6,  // 59: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
-	8,  // 60: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
-	10, // 61: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
-	12, // 62: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	16, // 63: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
-	18, // 64: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
-	18, // 65: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
-	22, // 66: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
-	24, // 67: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
-	26, // 68: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
-	28, // 69: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
-	30, // 70: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
-	58, // 71: stet.v1.StetService.Export:input_type -> stet.v1.ExportRequest
-	60, // 72: stet.v1.StetService.Import:input_type -> stet.v1.ImportRequest
-	31, // 73: stet.v1.StetService.Update:input_type -> stet.v1.UpdateRequest
-	34, // 74: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
-	36, // 75: stet.v1.StetService.Restart:input_type -> stet.v1.RestartRequest
-	38, // 76: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
-	41, // 77: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
-	44, // 78: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
-	46, // 79: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
-	48, // 80: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
-	50, // 81: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
-	52, // 82: stet.v1.StetService.Revoke:input_type -> stet.v1.RevokeRequest
-	54, // 83: stet.v1.StetService.DescribeKey:input_type -> stet.v1.DescribeKeyRequest
-	56, // 84: stet.v1.StetService.TrustSigner:input_type -> stet.v1.TrustSignerRequest
-	62, // 85: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
-	64, // 86: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
-	66, // 87: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
-	69, // 88: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
-	71, // 89: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
-	73, // 90: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
-	7,  // 91: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
-	7,  // 92: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
-	9,  // 93: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
-	11, // 94: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
-	13, // 95: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	17, // 96: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
-	21, // 97: stet.v1.StetService.Logs:output_type -> stet.v1.Record
-	21, // 98: stet.v1.StetService.Events:output_type -> stet.v1.Record
-	23, // 99: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
-	25, // 100: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
-	27, // 101: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
-	29, // 102: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
-	33, // 103: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
-	59, // 104: stet.v1.StetService.Export:output_type -> stet.v1.ExportResponse
-	61, // 105: stet.v1.StetService.Import:output_type -> stet.v1.ImportResponse
-	32, // 106: stet.v1.StetService.Update:output_type -> stet.v1.UpdateResponse
-	35, // 107: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
-	37, // 108: stet.v1.StetService.Restart:output_type -> stet.v1.RestartResponse
-	40, // 109: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
-	42, // 110: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
-	45, // 111: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
-	47, // 112: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
-	49, // 113: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
-	51, // 114: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
-	53, // 115: stet.v1.StetService.Revoke:output_type -> stet.v1.RevokeResponse
-	55, // 116: stet.v1.StetService.DescribeKey:output_type -> stet.v1.DescribeKeyResponse
-	57, // 117: stet.v1.StetService.TrustSigner:output_type -> stet.v1.TrustSignerResponse
-	63, // 118: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
-	65, // 119: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
-	67, // 120: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
-	70, // 121: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
-	72, // 122: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
-	74, // 123: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
-	91, // [91:124] is the sub-list for method output_type
-	58, // [58:91] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	1,  // 42: stet.v1.UpdateRequest.outbound:type_name -> stet.v1.Outbound
+	2,  // 43: stet.v1.UpdateResponse.actor:type_name -> stet.v1.Actor
+	2,  // 44: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
+	2,  // 45: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
+	2,  // 46: stet.v1.RestartResponse.actor:type_name -> stet.v1.Actor
+	86, // 47: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
+	39, // 48: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
+	43, // 49: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
+	85, // 50: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
+	81, // 51: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
+	82, // 52: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
+	2,  // 53: stet.v1.ImportResponse.actor:type_name -> stet.v1.Actor
+	83, // 54: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
+	84, // 55: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
+	86, // 56: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
+	68, // 57: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
+	68, // 58: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
+	5,  // 59: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
+	6,  // 60: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
+	8,  // 61: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
+	10, // 62: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
+	12, // 63: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	16, // 64: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
+	18, // 65: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
+	18, // 66: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
+	22, // 67: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
+	24, // 68: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
+	26, // 69: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
+	28, // 70: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
+	30, // 71: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
+	58, // 72: stet.v1.StetService.Export:input_type -> stet.v1.ExportRequest
+	60, // 73: stet.v1.StetService.Import:input_type -> stet.v1.ImportRequest
+	31, // 74: stet.v1.StetService.Update:input_type -> stet.v1.UpdateRequest
+	34, // 75: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
+	36, // 76: stet.v1.StetService.Restart:input_type -> stet.v1.RestartRequest
+	38, // 77: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
+	41, // 78: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
+	44, // 79: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
+	46, // 80: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
+	48, // 81: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
+	50, // 82: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
+	52, // 83: stet.v1.StetService.Revoke:input_type -> stet.v1.RevokeRequest
+	54, // 84: stet.v1.StetService.DescribeKey:input_type -> stet.v1.DescribeKeyRequest
+	56, // 85: stet.v1.StetService.TrustSigner:input_type -> stet.v1.TrustSignerRequest
+	62, // 86: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
+	64, // 87: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
+	66, // 88: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
+	69, // 89: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
+	71, // 90: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
+	73, // 91: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
+	7,  // 92: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
+	7,  // 93: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
+	9,  // 94: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
+	11, // 95: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
+	13, // 96: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	17, // 97: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
+	21, // 98: stet.v1.StetService.Logs:output_type -> stet.v1.Record
+	21, // 99: stet.v1.StetService.Events:output_type -> stet.v1.Record
+	23, // 100: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
+	25, // 101: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
+	27, // 102: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
+	29, // 103: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
+	33, // 104: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
+	59, // 105: stet.v1.StetService.Export:output_type -> stet.v1.ExportResponse
+	61, // 106: stet.v1.StetService.Import:output_type -> stet.v1.ImportResponse
+	32, // 107: stet.v1.StetService.Update:output_type -> stet.v1.UpdateResponse
+	35, // 108: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
+	37, // 109: stet.v1.StetService.Restart:output_type -> stet.v1.RestartResponse
+	40, // 110: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
+	42, // 111: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
+	45, // 112: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
+	47, // 113: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
+	49, // 114: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
+	51, // 115: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
+	53, // 116: stet.v1.StetService.Revoke:output_type -> stet.v1.RevokeResponse
+	55, // 117: stet.v1.StetService.DescribeKey:output_type -> stet.v1.DescribeKeyResponse
+	57, // 118: stet.v1.StetService.TrustSigner:output_type -> stet.v1.TrustSignerResponse
+	63, // 119: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
+	65, // 120: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
+	67, // 121: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
+	70, // 122: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
+	72, // 123: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
+	74, // 124: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
+	92, // [92:125] is the sub-list for method output_type
+	59, // [59:92] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_stet_proto_init() }

@@ -2,7 +2,6 @@ package spec
 
 import (
 	"fmt"
-	"net/netip"
 	"regexp"
 	"slices"
 	"strings"
@@ -18,37 +17,6 @@ const (
 	// MaxLabels bounds an actor's labels, and MaxLabelBytes their keys and values together.
 	MaxLabels, MaxLabelBytes = 64, 4 << 10
 )
-
-// Outbound narrows what an actor may reach, within what its worker allows.
-type Outbound struct {
-	// Allow lists all the ranges that it may reach. With none it gets no answers from DNS either.
-	Allow []netip.Prefix `json:"allow,omitempty"`
-}
-
-// ParseOutbound reads IPv4 addresses and ranges.
-func ParseOutbound(ranges []string) (*Outbound, error) {
-	o := &Outbound{}
-	for _, r := range ranges {
-		p, err := netip.ParsePrefix(r)
-		if addr, addrErr := netip.ParseAddr(r); addrErr == nil {
-			p, err = addr.Prefix(32)
-		}
-		if err != nil || !p.Addr().Is4() {
-			return nil, fmt.Errorf("invalid outbound range %.80q: write an IPv4 address, or a range such as 203.0.113.0/24", r)
-		}
-		o.Allow = append(o.Allow, p.Masked())
-	}
-	return o, nil
-}
-
-// Ranges is the inverse of [ParseOutbound].
-func (o Outbound) Ranges() []string {
-	ranges := []string{}
-	for _, p := range o.Allow {
-		ranges = append(ranges, p.String())
-	}
-	return ranges
-}
 
 var labelPattern = regexp.MustCompile(`^[^=[:cntrl:]]+$`)
 
@@ -68,8 +36,8 @@ func (a Actor) validateControls() error {
 		return fmt.Errorf("%v processors are out of range: use %v to %v", a.CPUs, MinCPUs, MaxCPUs)
 	case a.Lifetime != 0 && a.Lifetime < MinLifetime:
 		return fmt.Errorf("lifetime %v is too short: use at least %v", a.Lifetime, MinLifetime)
-	case a.Outbound != nil && len(a.Outbound.Allow) > MaxOutbound:
-		return fmt.Errorf("%d outbound ranges are too many: use at most %d", len(a.Outbound.Allow), MaxOutbound)
+	case a.Outbound != nil && len(a.Outbound.Rules()) > MaxOutbound:
+		return fmt.Errorf("%d outbound ranges and hosts are too many: use at most %d", len(a.Outbound.Rules()), MaxOutbound)
 	}
 	size := 0
 	for key, value := range a.Labels {

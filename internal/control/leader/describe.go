@@ -29,7 +29,7 @@ func ActorOf(v placement.View, gateway index.Member) *v1.Actor {
 		Shared: v.Spec.Shared,
 	}
 	if v.Spec.Outbound != nil {
-		a.Spec.Outbound = &v1.Outbound{Allow: v.Spec.Outbound.Ranges()}
+		a.Spec.Outbound = &v1.Outbound{Allow: v.Spec.Outbound.Rules()}
 	}
 	if !v.Spec.Expires.IsZero() {
 		a.Expires = timestamppb.New(v.Spec.Expires)

@@ -88,7 +88,7 @@ func (hs *Heads) Spec(h heads.Head) spec.Actor {
 	hs.t.look(func(now time.Duration) {
 		if v, ok := hs.t.sched.View(now, h.ID); ok && v.Phase != "" && v.Phase != placement.Removed {
 			a.Ports, a.Lifetime, a.Expires, a.Shared = v.Spec.Ports, v.Spec.Lifetime, v.Spec.Expires, v.Spec.Shared
-			a.Args, a.Memory, a.CPUs, a.Labels = v.Spec.Args, v.Spec.Memory, v.Spec.CPUs, v.Spec.Labels
+			a.Args, a.Memory, a.CPUs, a.Labels, a.Outbound = v.Spec.Args, v.Spec.Memory, v.Spec.CPUs, v.Spec.Labels, v.Spec.Outbound
 			a.Name = v.Spec.Name // It has a new one if it has come back to find its own taken.
 		}
 	})

@@ -160,6 +160,11 @@ func (svc createService) create(ctx context.Context, try *request.Attempt, actor
 	if err := svc.term.Warm(ctx); err != nil { // By then the workers have told their clocks.
 		return nil, err
 	}
+	if actor.Outbound.ByName() {
+		if err := checkControls(svc.term, "an outbound rule by host name"); err != nil {
+			return nil, err
+		}
+	}
 	actor.URLSecret, actor.Expires, actor.RequestID = rand.Text(), svc.term.Expiry(actor.Lifetime), requestID
 	id, fresh, err := svc.reserve(ctx, placement.Record{Spec: actor, RequestID: requestID, Created: time.Now(), FirstNode: node}, parent)
 	if err != nil {

@@ -47,7 +47,7 @@ func (svc updateService) Update(ctx context.Context, req *connect.Request[v1.Upd
 		if err == nil && req.Msg.GetShared() && try.Earlier == nil {
 			err = svc.saveForSharing(ctx, id)
 		}
-		u, resizes := &update{Attempt: try, term: t, repo: svc.repo, id: id, req: req.Msg}, req.Msg.MemoryBytes != 0 || req.Msg.Cpus != nil
+		u, resizes := &update{Attempt: try, term: t, repo: svc.repo, id: id, req: req.Msg}, req.Msg.MemoryBytes != 0 || req.Msg.Cpus != nil || req.Msg.Outbound != nil
 		if err == nil && resizes {
 			err = svc.prepareResize(ctx, u)
 		}
@@ -206,6 +206,9 @@ func (u *update) store(seen heads.Head) error {
 // heldBy reports whether a has all that the update asks for, with a lifetime that ends no sooner than expires.
 func (u *update) heldBy(a spec.Actor, expires time.Time) bool {
 	m := u.req
+	if rules, _ := spec.ParseOutbound(m.Outbound.GetAllow()); m.Outbound != nil && !rules.Equal(a.Outbound) {
+		return false
+	}
 	return slices.Equal(withPorts(a.Ports, m.Publish), withPorts(a.Ports, nil)) && (m.Shared == nil || *m.Shared == a.Shared) &&
 		cmp.Or(m.MemoryBytes, a.Memory) == a.Memory && (m.Cpus == nil || *m.Cpus == a.CPUs) && maps.Equal(withLabels(a.Labels, m.Labels, m.RemoveLabels), a.Labels) &&
 		(m.Lifetime == nil || m.Lifetime.AsDuration() == a.Lifetime && !a.Expires.Before(expires))
@@ -219,6 +222,12 @@ func (u *update) apply(h heads.Head) (spec.Actor, error) {
 	}
 	if m.Lifetime != nil {
 		a.Lifetime, a.Expires = m.Lifetime.AsDuration(), u.expires
+	}
+	if m.Outbound != nil {
+		var err error
+		if a.Outbound, err = spec.ParseOutbound(m.Outbound.Allow); err != nil {
+			return a, connect.NewError(connect.CodeInvalidArgument, err)
+		}
 	}
 	if m.Shared != nil {
 		a.Shared = *m.Shared

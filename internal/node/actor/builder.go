@@ -97,6 +97,9 @@ func (in builder) join() error {
 	if in.link, err = in.host.config.Network.Connect(in.ID(), netns); err != nil {
 		return fmt.Errorf("connect the network: %w", err)
 	}
+	if in.guard, err = in.link.Guard(in.path(lookupFile), in.sandbox.NetNS, in.record.Spec.DurableConnections); err != nil {
+		return err
+	}
 	if in.logs, err = outlog.Open(in.path("log"), logLimit); err != nil {
 		return err
 	}
@@ -172,6 +175,7 @@ func (in builder) loadOutput(ctx context.Context, saved *packstore.Generation) e
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return in.logs.Load(ctx, saved.Space(outlog.LogSpace)) })
 	group.Go(func() error { return in.events.Load(ctx, saved.Space(outlog.EventSpace)) })
+	group.Go(func() error { return in.loadLookups(ctx, saved.Space(lookupSpace)) })
 	group.Go(func() error { return in.commands.Load(ctx, saved) })
 	return group.Wait()
 }
@@ -221,7 +225,7 @@ func (in builder) attach() error {
 	if in.tree.Session(mainSession) == nil {
 		return errors.New("the actor's program is unknown to the engine")
 	}
-	if err := errors.Join(in.holdImage(), in.commands.Recover()); err != nil {
+	if err := errors.Join(in.restrictAsBefore(), in.holdImage(), in.commands.Recover()); err != nil {
 		return err
 	}
 	return in.adoptCommands()

@@ -81,6 +81,9 @@ func (in *saver) commitCut(ctx context.Context, c *cut, req request, began time.
 	writer, hold := in.writer.Load(), req.handover != nil
 	captured := time.Now()
 	defer func() {
+		if result.err != nil {
+			in.savedLookups = 0
+		}
 		if err := c.close(result.err == nil); err != nil {
 			in.cancel(fmt.Errorf("the volume failed: %w", err))
 		}

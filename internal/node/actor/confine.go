@@ -1,8 +1,6 @@
 package actor
 
 import (
-	"cmp"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"time"
@@ -20,14 +18,8 @@ func (in *parts) shareDir() string { return filepath.Join(in.path(runDir), sandb
 func (in *parts) confine() error {
 	s := in.record.Spec
 	in.link.SetTenant(spec.Tenant(s.Name))
-	restrict, outbound := in.link.Restrict, s.Outbound
-	if s.DurableConnections {
-		restrict, outbound = in.link.RelayOnly, cmp.Or(outbound, &spec.Outbound{Allow: []netip.Prefix{netip.PrefixFrom(netip.IPv4Unspecified(), 0)}})
-	}
-	if outbound != nil {
-		if err := restrict(outbound.Allow); err != nil {
-			return err
-		}
+	if err := in.restrictAsBefore(); err != nil {
+		return err
 	}
 	_, uptime := in.sandbox.Clocks()
 	limits := in.firstLimits()

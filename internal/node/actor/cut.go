@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -158,7 +159,7 @@ func (in *saver) changes(c *cut) ([]page.Change, error) {
 	files, err := c.files.Change()
 	history := c.files.History()
 	history.Reset = history.Reset || in.historyLost
-	return append(append(in.stage.Changes(c.Spaces), c.commands.Changes()...), files, history, c.files.Unlinked(), c.logs.Change(outlog.LogSpace), c.events.Change(outlog.EventSpace)), err
+	return append(slices.Concat(in.stage.Changes(c.Spaces), c.commands.Changes(), in.lookupChanges()), files, history, c.files.Unlinked(), c.logs.Change(outlog.LogSpace), c.events.Change(outlog.EventSpace)), err
 }
 
 // close ends the cut. What it did not commit stays dirty for the next one.

@@ -57,7 +57,7 @@ func (in *Instance) Thaw(ctx context.Context, head heads.Head) error {
 	}
 	if begin := in.begin; begin != nil {
 		in.begin = nil
-		if err := in.resize(limitsOf(head.Spec)); err != nil { // It may have been updated since its rebuild.
+		if err := in.resize(head.Spec); err != nil { // It may have been updated since its rebuild.
 			return err
 		}
 		if err := begin(ctx, head); err != nil {

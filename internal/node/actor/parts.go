@@ -62,6 +62,7 @@ type parts struct {
 	// climbs says that it was hot, and cannot be so again before its files are loaded.
 	climbs       bool
 	link         *network.Link
+	guard        *network.Guard
 	stage        *stage.Stage
 	tree         *engine.Tree
 	logs, events *outlog.Log

@@ -22,9 +22,10 @@ type sizing struct {
 	// reading is held from a read of the head until its limits apply, so that no older ones follow.
 	reading sync.Mutex
 
-	mu     sync.Mutex // guards the rest; taken after reading
-	member *share.Member
-	wanted share.Limits
+	mu       sync.Mutex // guards the rest; taken after reading
+	member   *share.Member
+	wanted   share.Limits
+	outbound *spec.Outbound
 }
 
 func limitsOf(a spec.Actor) share.Limits { return share.Limits{Memory: a.Memory, CPUs: a.CPUs} }
@@ -47,16 +48,16 @@ func (in *parts) Resize(ctx context.Context) error {
 	} else if !head.Owned() || head.Epoch != in.record.Epoch {
 		return heads.ErrFenced
 	}
-	return in.resize(limitsOf(head.Spec))
+	return in.resize(head.Spec)
 }
 
 // resize needs the instance to be confined.
-func (in *parts) resize(l share.Limits) error {
-	s := &in.sizing
+func (in *parts) resize(a spec.Actor) error {
+	s, l := &in.sizing, limitsOf(a)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if l == s.wanted {
-		return nil
+	if err := in.restrictLocked(a.Outbound); err != nil || l == s.wanted {
+		return err
 	}
 	if l.CPUs != s.wanted.CPUs {
 		if err := in.sandbox.Cgroup().LimitCPUs(l.CPUs); err != nil {
@@ -89,15 +90,15 @@ func (in *parts) approach(wanted int64) error {
 // keepLimits finishes a change that was left half done: by an actor that had grown meanwhile, or by a leader that died.
 func (in *saver) keepLimits() {
 	const every, patience = 2 * time.Second, 5 * time.Second
-	for seen := (share.Limits{}); timers.Sleep(in.ctx, every) == nil; {
+	for seen := (spec.Actor{}); timers.Sleep(in.ctx, every) == nil; {
 		in.sizing.mu.Lock()
-		wanted := in.sizing.wanted
+		wanted, outbound := in.sizing.wanted, in.sizing.outbound
 		_ = in.approach(wanted.Memory) // The next round tries again.
 		in.sizing.mu.Unlock()
 		// The writer's head is that of its last commit, and may be the older.
-		if committed := limitsOf(in.writer.Load().Head().Spec); committed == wanted {
+		if committed := in.writer.Load().Head().Spec; limitsOf(committed) == wanted && committed.Outbound.Equal(outbound) {
 			seen = committed
-		} else if committed != seen {
+		} else if limitsOf(committed) != limitsOf(seen) || !committed.Outbound.Equal(seen.Outbound) {
 			ctx, cancel := context.WithTimeout(in.ctx, patience)
 			if in.Resize(ctx) == nil {
 				seen = committed

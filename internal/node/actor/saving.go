@@ -45,6 +45,8 @@ type saver struct {
 	failed bool
 	// historyLost says that the volume's saved history is to be dropped. Only the instance's goroutine uses it.
 	historyLost bool
+	// savedLookups is the version of those in the last cut, or 0 if that has failed. Only the instance's goroutine uses it.
+	savedLookups uint64
 	// savedFiles has the hashes of the host files that the store was found to hold since its last recovery.
 	savedFiles sync.Map
 }

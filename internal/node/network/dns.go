@@ -36,6 +36,15 @@ type Resolver struct {
 	upstream []netip.AddrPort
 	busy     fair.Places
 	tenants  sync.Map // From a client's address, as text, to its tenant.
+	guards   sync.Map // From the same to its [Guard].
+	// held has the clients whose rules only an earlier worker knew. Their queries wait. It does not change.
+	held map[string]hold
+}
+
+// A hold lasts until its context ends.
+type hold struct {
+	context.Context
+	release context.CancelFunc
 }
 
 // ServeDNS answers at addr in the namespace ns by asking the upstream servers,
@@ -43,7 +52,10 @@ type Resolver struct {
 // /etc/resolv.conf names at the time. Addr need not exist yet.
 // MaxQueries bounds both queries in flight and open TCP connections. One client can have half.
 func ServeDNS(ns *os.File, addr netip.AddrPort, from *os.File, upstream []netip.AddrPort, maxQueries int) (*Resolver, error) {
-	r := &Resolver{from: from, upstream: upstream, busy: fair.Places{Total: maxQueries}}
+	return serveDNS(ns, addr, &Resolver{from: from, upstream: upstream, busy: fair.Places{Total: maxQueries}})
+}
+
+func serveDNS(ns *os.File, addr netip.AddrPort, r *Resolver) (*Resolver, error) {
 	listen := net.ListenConfig{Control: withOptions(socketOption{unix.SOL_IP, unix.IP_FREEBIND, 1})}
 	err := Enter(ns, func() (err error) {
 		if r.udp, err = listen.ListenPacket(context.Background(), "udp4", addr.String()); err != nil {
@@ -59,17 +71,24 @@ func ServeDNS(ns *os.File, addr netip.AddrPort, from *os.File, upstream []netip.
 	}
 	r.udpPort = r.udp.LocalAddr().(*net.UDPAddr).AddrPort().Port()
 	r.tcpPort = r.tcp.Addr().(*net.TCPAddr).AddrPort().Port()
-	for _, s := range []*dns.Server{{PacketConn: r.udp}, {Listener: fair.Listener(r.tcp, maxQueries, r.owner)}} {
+	for _, s := range []*dns.Server{{PacketConn: r.udp}, {Listener: fair.Listener(r.tcp, r.busy.Total, r.owner)}} {
 		s.Handler, s.UDPSize = dns.HandlerFunc(r.answer), dns.DefaultMsgSize
 		go s.ActivateAndServe() //nolint:errcheck // it returns when Close closes its socket
 	}
 	return r, nil
 }
 
-// serveDNS takes any port if another program has workerPort.
-func (n *Node) serveDNS() (r *Resolver, err error) {
+// serveDNS takes any port if another program has workerPort. It answers the restricted slots once their rules are known again.
+func (n *Node) serveDNS(restricted []int) (r *Resolver, err error) {
+	held := map[string]hold{}
+	for _, slot := range restricted {
+		var h hold
+		h.Context, h.release = context.WithCancel(context.Background())
+		held[slotAddr(slot).String()] = h
+	}
 	for _, port := range []uint16{workerPort, 0} {
-		if r, err = ServeDNS(n.ns, netip.AddrPortFrom(gateway, port), n.ns, n.config.Resolvers, WorkerQueries); !errors.Is(err, unix.EADDRINUSE) {
+		r = &Resolver{from: n.ns, upstream: n.config.Resolvers, busy: fair.Places{Total: WorkerQueries}, held: held}
+		if r, err = serveDNS(n.ns, netip.AddrPortFrom(gateway, port), r); !errors.Is(err, unix.EADDRINUSE) {
 			break
 		}
 	}
@@ -90,21 +109,63 @@ func (r *Resolver) owner(client net.Addr) fair.Owner {
 	return o
 }
 
+func (r *Resolver) release(slot int) {
+	if h, held := r.held[slotAddr(slot).String()]; held {
+		h.release()
+	}
+}
+
+func (r *Resolver) forget(slot int) {
+	client := slotAddr(slot).String()
+	r.tenants.Delete(client)
+	if g, guarded := r.guards.Load(client); guarded { // Its last queries may still be in the socket.
+		time.AfterFunc(time.Minute, func() { r.guards.CompareAndDelete(client, g) })
+	}
+}
+
 func (r *Resolver) answer(w dns.ResponseWriter, query *dns.Msg) {
-	reply := new(dns.Msg).SetRcode(query, dns.RcodeServerFailure)
+	reply := refusal(query, dns.RcodeServerFailure)
 	if free := r.busy.TryFor(r.owner(w.RemoteAddr())); free != nil {
-		for _, server := range r.servers() {
-			if got, err := r.ask(w.LocalAddr().Network(), server, query); err == nil {
-				reply = got
-				if got.Rcode != dns.RcodeServerFailure && got.Rcode != dns.RcodeRefused {
-					break
-				}
-			}
-		}
+		reply = r.resolve(fair.Host(w.RemoteAddr()), w.LocalAddr().Network(), query)
 		free()
 	}
-	reply.Compress = true
-	_ = w.WriteMsg(reply) // the client asks again
+	if reply != nil {
+		reply.Compress = true
+		_ = w.WriteMsg(reply) // the client asks again
+	}
+}
+
+// resolve returns nil if the client should ask again.
+func (r *Resolver) resolve(client, proto string, query *dns.Msg) *dns.Msg {
+	if h, held := r.held[client]; held {
+		select {
+		case <-h.Done():
+		case <-time.After(2 * queryTimeout):
+			return nil
+		}
+	}
+	if g, guarded := r.guards.Load(client); guarded {
+		return g.(*Guard).resolve(query, func(q *dns.Msg) *dns.Msg { return r.relay(proto, q) })
+	}
+	return r.relay(proto, query)
+}
+
+func (r *Resolver) relay(proto string, query *dns.Msg) *dns.Msg {
+	reply := refusal(query, dns.RcodeServerFailure)
+	for _, server := range r.servers() {
+		if got, err := r.ask(proto, server, query); err == nil {
+			if reply = got; got.Rcode != dns.RcodeServerFailure && got.Rcode != dns.RcodeRefused {
+				break
+			}
+		}
+	}
+	return reply
+}
+
+func refusal(query *dns.Msg, code int) *dns.Msg {
+	reply := new(dns.Msg).SetRcode(query, code)
+	reply.RecursionAvailable = true
+	return reply
 }
 
 func (r *Resolver) servers() (list []netip.AddrPort) {

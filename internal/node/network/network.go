@@ -115,13 +115,16 @@ func Open(c Config) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("list links: %w", err)
 	}
-	for slot, id := range links {
-		n.links[id], n.taken[slot] = slot, true
+	var restricted []int
+	for slot, link := range links {
+		if n.links[link.Alias], n.taken[slot] = slot, true; link.Group == groupOf(unchecked(slot)) {
+			restricted = append(restricted, slot)
+		}
 	}
 	if n.spoiler, err = loadSpoiler(); err != nil {
 		return nil, err
 	}
-	if n.dns, err = n.serveDNS(); err != nil {
+	if n.dns, err = n.serveDNS(restricted); err != nil {
 		return nil, errors.Join(err, n.spoiler.Close())
 	}
 	if c.Intercept {
@@ -147,9 +150,9 @@ func EnableForwarding() error {
 	return os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0)
 }
 
-// list returns the actor of each slot that has a link.
-func (n *Node) list() (map[int]string, error) {
-	found := map[int]string{}
+// list returns the link of each slot that has one. Its alias is its actor.
+func (n *Node) list() (map[int]*netlink.LinkAttrs, error) {
+	found := map[int]*netlink.LinkAttrs{}
 	return found, Netlink(n.ns, func(h *netlink.Handle) error {
 		links, err := h.LinkList()
 		for errors.Is(err, netlink.ErrDumpInterrupted) {
@@ -158,7 +161,7 @@ func (n *Node) list() (map[int]string, error) {
 		for _, l := range links {
 			suffix, ours := strings.CutPrefix(l.Attrs().Name, linkPrefix)
 			if slot, err := strconv.Atoi(suffix); ours && err == nil {
-				found[slot] = l.Attrs().Alias
+				found[slot] = l.Attrs()
 			}
 		}
 		return err
@@ -282,6 +285,7 @@ func (n *Node) reserve(id string) (int, error) {
 		n.next = (n.next + 1) % slots
 		if slot := firstSlot + n.next; !n.taken[slot] {
 			n.links[id], n.taken[slot] = slot, true
+			n.dns.release(slot)
 			return slot, nil
 		}
 	}
@@ -303,7 +307,7 @@ func (n *Node) Disconnect(id string) error {
 	if err != nil {
 		return fmt.Errorf("disconnect network: %w", err)
 	}
-	n.dns.tenants.Delete(slotAddr(slot).String())
+	n.dns.forget(slot)
 	n.opening.Lock()
 	delete(n.opened, slot)
 	n.opening.Unlock()
@@ -339,17 +343,23 @@ func (l *Link) Netlink(f func(*netlink.Handle, netlink.Link) error) error {
 // Open lets the link pass traffic. It stores the link's address as its device
 // group, which is where the rules read it from. After Restrict it stores the one that is unchecked.
 func (l *Link) Open() error {
+	l.node.opening.Lock()
+	defer l.node.opening.Unlock()
+	return l.openLocked()
+}
+
+func (l *Link) openLocked() error {
 	group := slotAddr(l.slot)
 	if l.restricted.Load() {
 		group = unchecked(l.slot)
 	}
-	l.node.opening.Lock()
-	defer l.node.opening.Unlock()
 	l.node.opened[l.slot] = true
 	return l.Netlink(func(h *netlink.Handle, link netlink.Link) error {
-		return h.LinkSetGroup(link, int(binary.NativeEndian.Uint32(group.AsSlice())))
+		return h.LinkSetGroup(link, int(groupOf(group)))
 	})
 }
+
+func groupOf(addr netip.Addr) uint32 { return binary.NativeEndian.Uint32(addr.AsSlice()) }
 
 func linkName(slot int) string { return linkPrefix + strconv.Itoa(slot) }
 

@@ -2,7 +2,9 @@ package network
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"slices"
 
@@ -24,10 +26,10 @@ func unchecked(slot int) netip.Addr {
 	return netip.AddrFrom4(addr)
 }
 
-// Restrict refuses all that the actor sends outside the ranges, and with none its DNS queries too.
-// The worker's own rules still hold within them. Call it before Open.
-func (l *Link) Restrict(allow []netip.Prefix) error {
-	n, r := l.node, restriction{l.Index, allow, l.relayed.Load(), l.node.interceptor != nil}
+// Restrict refuses all that the actor sends outside the ranges and the named addresses, and with neither its DNS queries too.
+// It reaches no name server at a named address but the worker's. The worker's own rules still hold within them all.
+func (l *Link) Restrict(allow []netip.Prefix, named ...netip.Addr) error {
+	n, r := l.node, restriction{l.Index, allow, named, l.relayed.Load(), l.node.interceptor != nil}
 	n.restricting.Lock()
 	defer n.restricting.Unlock()
 	n.restricted[l.slot] = r
@@ -35,13 +37,50 @@ func (l *Link) Restrict(allow []netip.Prefix) error {
 	if err := Enter(n.ns, func() error { return r.install(l.slot) }); err != nil {
 		return fmt.Errorf("restrict outbound traffic: %w", err)
 	}
+	n.dns.release(l.slot)
+	n.opening.Lock()
+	defer n.opening.Unlock()
+	if n.opened[l.slot] {
+		return l.openLocked()
+	}
 	return nil
 }
 
-// RelayOnly is Restrict, and also refuses all that the worker does not relay itself, except DNS queries. [Attempt.Pass] then refuses too.
-func (l *Link) RelayOnly(allow []netip.Prefix) error {
-	l.relayed.Store(true)
-	return l.Restrict(allow)
+// admit adds to the addresses of the last Restrict, which must have had some.
+func (l *Link) admit(addrs []netip.Addr) error {
+	n := l.node
+	n.restricting.Lock()
+	defer n.restricting.Unlock()
+	r, known := n.restricted[l.slot]
+	if !known {
+		return net.ErrClosed
+	}
+	err := Enter(n.ns, func() error {
+		conn := new(nftables.Conn)
+		return errors.Join(addAddresses(conn, namedSet(l.slot), addrs), conn.Flush())
+	})
+	if err == nil {
+		r.named = slices.Concat(r.named, addrs)
+		slices.SortFunc(r.named, netip.Addr.Compare)
+		r.named = slices.Compact(r.named)
+		n.restricted[l.slot] = r
+	}
+	return err
+}
+
+func namedSet(slot int) *nftables.Set {
+	return &nftables.Set{Table: linkTable(slot), Name: "named", KeyType: nftables.TypeIPAddr}
+}
+
+func addAddresses(conn *nftables.Conn, set *nftables.Set, addrs []netip.Addr) (err error) {
+	for some := range slices.Chunk(addrs, 1024) { // A netlink attribute holds 64 KiB.
+		elements := make([]nftables.SetElement, len(some))
+		for i, addr := range some {
+			elements[i].Key = addr.AsSlice()
+		}
+		err = errors.Join(err, conn.SetAddElements(set, elements))
+	}
+	return err
 }
 
 func (n *Node) relaysOnly(id string) bool {
@@ -57,7 +96,8 @@ func (n *Node) relaysOnly(id string) bool {
 type restriction struct {
 	link  int
 	allow []netip.Prefix
-	// relayed is as in RelayOnly, and intercepted says that the worker is asked about each connection.
+	named []netip.Addr
+	// relayed is as in [Link.Guard], and intercepted says that the worker is asked about each connection.
 	relayed, intercepted bool
 }
 
@@ -78,10 +118,23 @@ func (r restriction) install(slot int) error {
 	}
 	checked := slices.Concat(exprs{&expr.Immediate{Register: 1, Data: slotAddr(slot).AsSlice()}}, setAddr(Source))
 	rule(allowed, MatchAddr(Source, netip.PrefixFrom(unchecked(slot), 32)), checked)
-	if len(r.allow) > 0 {
+	if len(r.allow)+len(r.named) > 0 {
 		for _, p := range append(slices.Clone(r.allow), netip.PrefixFrom(gateway, 32)) {
 			rule(outbound, MatchAddr(Destination, p), exprs{&expr.Verdict{Kind: expr.VerdictGoto, Chain: allowed.Name}})
 		}
+	}
+	if len(r.named) > 0 {
+		set := namedSet(slot)
+		if err := errors.Join(conn.AddSet(set, nil), addAddresses(conn, set, r.named)); err != nil {
+			return err
+		}
+		rule(outbound, matchProto(unix.IPPROTO_TCP), matchTransport(2, 0, 53), checked, rejectTCP)
+		rule(outbound, matchProto(unix.IPPROTO_UDP), matchTransport(2, 0, 53), checked, rejectOther)
+		rule(outbound, exprs{
+			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: Destination, Len: 4},
+			&expr.Lookup{SourceRegister: 1, SetName: set.Name, SetID: set.ID},
+			&expr.Verdict{Kind: expr.VerdictGoto, Chain: allowed.Name},
+		})
 	}
 	rule(outbound, matchProto(unix.IPPROTO_TCP), checked, rejectTCP)
 	rule(outbound, checked, rejectOther)

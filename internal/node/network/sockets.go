@@ -62,10 +62,15 @@ func Unsent(netns *os.File) (remotes []netip.AddrPort, err error) {
 }
 
 // ResetOutward resets the connections that an actor has open to the outside. It needs CONFIG_INET_DIAG_DESTROY.
-func ResetOutward(netns *os.File) error {
+func ResetOutward(netns *os.File) error { return resetTo(netns, func(netip.Addr) bool { return true }) }
+
+// isOpen reports whether a process has the socket, or it has bytes left to send.
+func isOpen(s *netlink.Socket) bool { return s.INode != 0 || s.WQueue > 0 }
+
+func resetTo(netns *os.File, chosen func(far netip.Addr) bool) error {
 	var failure error
 	err := visitTCP(netns, func(s *netlink.Socket, local, remote netip.AddrPort) {
-		if leadsOut(local, remote) && (s.INode != 0 || s.WQueue > 0) {
+		if leadsOut(local, remote) && isOpen(s) && chosen(remote.Addr()) {
 			if err := netlink.SocketDestroy(net.TCPAddrFromAddrPort(local), net.TCPAddrFromAddrPort(remote)); !errors.Is(err, unix.ENOENT) {
 				failure = cmp.Or(failure, err)
 			}

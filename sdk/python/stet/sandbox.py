@@ -18,7 +18,7 @@ from .pty import Pty
 def _own(envs: Mapping[str, str] | None, memory_mb: int, cpus: float | None, metadata: Mapping[str, str] | None, outbound: Sequence[str] | None) -> Message:
     """Returns the settings that are given, and no others: a controller of the release before refuses their names."""
     if isinstance(outbound, str):
-        raise failure("invalid_argument", "outbound is a list of addresses and ranges: give [] for none")
+        raise failure("invalid_argument", "outbound is a list of host names, addresses and ranges: give [] for none")
     settings = {
         "env": pairs("envs", envs) or None,
         "memoryBytes": memory_mb << 20 or None,
@@ -60,6 +60,7 @@ class Sandbox:
         timeout: float | None = None,
         metadata: Mapping[str, str] | None = None,
         allow_internet_access: bool = True,
+        outbound: Sequence[str] | None = None,
         durable_connections: bool = False,
         secure: bool = True,
         durable: bool = True,
@@ -69,7 +70,10 @@ class Sandbox:
 
         It lives until it is killed, `cmd` ends or `timeout` seconds have passed. After `idle_after` idle seconds it sleeps until its next use.
         With `durable_connections`, all that it sends waits for a checkpoint, so no failover repeats an effect or ends a connection.
+        `outbound` lists all the host names, such as *.example.org, and the ranges that it may reach.
         """
+        if outbound and not allow_internet_access:
+            raise failure("invalid_argument", "outbound allows what allow_internet_access forbids: leave one out")
         if not secure:
             raise failure("invalid_argument", "every call needs a key: leave secure out")
         sandbox = cls(name or f"sandbox-{new_id()}", connection or Connection(), durable)
@@ -88,6 +92,7 @@ class Sandbox:
             "labels": dict(metadata or {}),
             "durableConnections": durable_connections or None,
             "outbound": None if allow_internet_access else {},
+            **_own(None, 0, None, None, outbound),
         }
         sandbox._call("Run", spec=spec)
         return sandbox
@@ -150,10 +155,12 @@ class Sandbox:
         """Has the sandbox killed so many seconds from now. With 0 it lives on."""
         self._call("Update", lifetime=duration(timeout))
 
-    def update(self, *, memory_mb: int = 0, cpus: float | None = None, metadata: Mapping[str, str | None] | None = None) -> SandboxInfo:
-        """Changes limits and metadata while the sandbox runs. With 0 `cpus` it gets a fair share, and a value of None removes its key."""
+    def update(
+        self, *, memory_mb: int = 0, cpus: float | None = None, metadata: Mapping[str, str | None] | None = None, outbound: Sequence[str] | None = None
+    ) -> SandboxInfo:
+        """Changes limits, outbound rules and metadata while the sandbox runs. With 0 `cpus` it gets a fair share, and a value of None removes its key."""
         labels = dict(metadata or {})
-        settings = _own(None, memory_mb, cpus, {key: value for key, value in labels.items() if value is not None}, None)
+        settings = _own(None, memory_mb, cpus, {key: value for key, value in labels.items() if value is not None}, outbound)
         return info(self._call("Update", removeLabels=[key for key, value in labels.items() if value is None], **settings)["actor"])
 
     def restart(self, cmd: str | Sequence[str] | None = None) -> None:
@@ -220,7 +227,7 @@ class Sandbox:
     ) -> Sandbox:
         """Starts a copy of the sandbox as it is now, or of a kept generation.
 
-        It inherits the settings that are left out. `envs` are for its later commands, and `outbound` lists all the ranges that it may reach.
+        It inherits the settings that are left out. `envs` are for its later commands, and `outbound` lists all the hosts and ranges that it may reach.
         """
         copy = Sandbox(name or f"sandbox-{new_id()}", self._connection, self._durable)
         number = self._number(generation) if generation else 0

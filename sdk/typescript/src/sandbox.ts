@@ -47,25 +47,25 @@ export interface SandboxOptions extends ConnectOptions {
   metadata?: Record<string, string>;
   /** With false it reaches nothing, not even DNS. */
   allowInternetAccess?: boolean;
+  /** All the host names, such as *.example.org, and the ranges that it may reach. */
+  outbound?: string[];
   /** All that it sends waits for a checkpoint, so no failover repeats an effect or ends a connection. */
   durableConnections?: boolean;
 }
 
 /** A copy inherits the settings that are left out. */
-export interface CopyOptions extends Pick<SandboxOptions, "name" | "memoryMB" | "cpus" | "timeoutMs" | "metadata"> {
+export interface CopyOptions extends Pick<SandboxOptions, "name" | "memoryMB" | "cpus" | "timeoutMs" | "metadata" | "outbound"> {
   /** For its later commands. */
   envs?: Record<string, string>;
-  /** All the addresses and ranges that it may reach. */
-  outbound?: string[];
 }
 
-export interface UpdateOptions extends Pick<SandboxOptions, "memoryMB" | "cpus" | "metadata"> {
+export interface UpdateOptions extends Pick<SandboxOptions, "memoryMB" | "cpus" | "metadata" | "outbound"> {
   /** The keys of the metadata to remove. */
   removeMetadata?: string[];
 }
 
-const limitKinds = { memoryMB: "number", cpus: "number", metadata: "plain object of strings" } as const;
-const copyKinds = { ...limitKinds, name: "string", envs: "object", timeoutMs: "number", outbound: "object" } as const;
+const limitKinds = { memoryMB: "number", cpus: "number", metadata: "plain object of strings", outbound: "object" } as const;
+const copyKinds = { ...limitKinds, name: "string", envs: "object", timeoutMs: "number" } as const;
 const connectKinds = { durable: "boolean", connection: "object" } as const;
 const createKinds = {
   ...connectKinds,
@@ -80,6 +80,7 @@ const createKinds = {
   cpus: "number",
   metadata: "plain object of strings",
   allowInternetAccess: "boolean",
+  outbound: "object",
   durableConnections: "boolean",
 } as const;
 
@@ -143,6 +144,7 @@ export class Sandbox {
     if (typeof first !== "string" && first && second) refuse("create takes a template and options, or only options");
     const [image, options = {}] = typeof first === "string" ? [first, second] : ["", first ?? second];
     checkOptions(options, createKinds);
+    if (options.outbound?.length && options.allowInternetAccess === false) refuse("outbound allows what allowInternetAccess forbids: leave one out");
     const sandbox = new Sandbox(options.name, options);
     const spec = {
       name: sandbox.sandboxId,
@@ -158,7 +160,7 @@ export class Sandbox {
       cpus: options.cpus,
       labels: options.metadata,
       durableConnections: options.durableConnections,
-      outbound: options.allowInternetAccess === false ? {} : undefined,
+      outbound: options.allowInternetAccess === false ? {} : options.outbound && { allow: options.outbound },
     };
     await sandbox.call("Run", { spec });
     return sandbox;
@@ -226,7 +228,7 @@ export class Sandbox {
     await this.call("Update", { lifetime: duration(timeoutMs) });
   }
 
-  /** Changes limits and metadata while the sandbox runs. With 0 cpus it gets a fair share. */
+  /** Changes limits, outbound rules and metadata while the sandbox runs. With 0 cpus it gets a fair share. */
   async update(options: UpdateOptions): Promise<SandboxInfo> {
     checkOptions(options, { ...limitKinds, removeMetadata: "object" });
     return info((await this.call<{ actor: Actor }>("Update", { ...settings(options), removeLabels: options.removeMetadata })).actor);

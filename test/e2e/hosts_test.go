@@ -1,0 +1,80 @@
+package e2e
+
+import (
+	"errors"
+	"net/netip"
+	"strings"
+	"testing"
+
+	"github.com/stet-run/stet/internal/cli/local/localtest"
+	"github.com/stet-run/stet/internal/node/network/networktest"
+)
+
+func TestAddressesOfAllowedHostsFollowTheActor(t *testing.T) {
+	t.Parallel()
+	const holder = `
+import socket, time
+s = socket.create_connection(("api.example", 8000))
+print("connected", flush=True)
+try: s.recv(1)
+except OSError: print("reset", flush=True)
+time.sleep(1e6)`
+	c := localtest.Start(t, "--workers", "2")
+	networktest.Echo(t, c.World.Outside, netip.AddrPortFrom(networktest.Public, 8000))
+	// The name that reach looks up is never allowed, so it connects to an address that it was given earlier or not at all.
+	want := map[string]string{"plain": "", "durable": ""}
+	hold := func(when string) {
+		t.Helper()
+		for name, want := range want {
+			if got := strings.TrimSpace(c.Run("exec", name, "--", "python3", "-c", reach, networktest.Public.String())); got != want {
+				t.Fatalf("%s, %s reaches %q, want %q", when, name, got, want)
+			}
+		}
+	}
+	logs := func(text string) {
+		c.Eventually(func() error {
+			if !strings.Contains(c.Run("logs", "late"), text) {
+				return errors.New("it has not printed " + text)
+			}
+			return nil
+		})
+	}
+	c.Run("run", "--name", "plain", "--node", "worker-1", "--outbound", "api.example,203.0.113.0/24", "--", "sleep", "infinity")
+	c.Run("run", "--name", "durable", "--node", "worker-1", "--outbound", "API.example.", "--durable-connections", "--", "sleep", "infinity")
+	hold("at first")
+	for name := range want {
+		c.Run("exec", name, "--", "getent", "ahostsv4", "api.example")
+		c.Checkpoint(name)
+	}
+	want["plain"], want["durable"], want["late"] = "tcp udp", "tcp", "tcp udp"
+
+	c.Run("run", "--name", "late", "--node", "worker-1", "--", "python3", "-c", holder)
+	logs("connected")
+	c.Run("update", "late", "--outbound", "api.example")
+	hold("after the lookups")
+	if strings.Contains(c.Run("logs", "late"), "reset") {
+		t.Error("a connection that is still allowed was reset")
+	}
+	c.Run("update", "late", "--outbound", "*.example.org")
+	logs("reset")
+	want["late"] = ""
+
+	c.Run("fault", "restart", "worker-1")
+	hold("after a restart")
+	c.Run("node", "drain", "worker-1")
+	c.Run("node", "uncordon", "worker-1")
+	hold("after a move")
+	c.Run("fault", "kill", "worker-2")
+	for name := range want {
+		c.Await(name, func(a localtest.Actor) bool { return a.State == "running" && a.Node == "worker-1" })
+	}
+	c.Run("suspend", "plain")
+	c.Run("resume", "plain")
+	c.Run("fork", "plain", "copy")
+	c.Run("fork", "plain", "narrower", "--outbound", "other.example")
+	c.Run("fork", "late", "wider", "--outbound", "*.example")
+	c.Run("update", "late", "--outbound", "0.0.0.0/0")
+	want["copy"], want["narrower"], want["wider"], want["late"] = "tcp udp", "", "dns tcp udp", "dns tcp udp"
+	hold("after a failover")
+	fails(t, c, "invalid outbound range or host", "update", "plain", "--outbound", "api.example:443")
+}
