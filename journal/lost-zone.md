@@ -43,7 +43,7 @@ Simulated, with 2,000 workers and 150,000 actors: a zone and the leader are lost
 | Standbys for the whole zone; reports reuse the last one's actors (`f8888739`) | 9.5, 10.3 and 10.4 s | 6.6 s, of which 1.6 s is for the standbys |
 
 The standbys give the first column and the reuse the second, as the simulated leader takes no time. Each answer to a start carries its worker's whole report, so 50,000 starts are ten million look-ups.
-What is left of that is one cache miss for each instance. Reports of changes only would remove it, and were not built.
+What is left of that is one cache miss for each instance. [Reports of changes](#the-leaders-work) came later.
 
 A standby's memory was counted twice once it was built, by the leader and by its worker. With 50,000 of them room would have looked scarce, so the leader now lets go of it.
 
@@ -58,3 +58,46 @@ Two living workers lost their leases, and few actors got standbys: we guess beca
 | The drain's search for a target, under the lock | 1.8 s | Every target was busy with failovers. A drain now rests up to ten times as long then |
 
 That was one run. The quiet machine was not free for another, so the gains of those two changes are not measured.
+
+## The leader's work
+
+A run of 90 emulated workers on four cores showed the large one's faults in a minute: for 2,250 lost actors there were 3,232 Prepares, 1,863 Drops and 469 failed Starts.
+Its times vary too much to give each change a figure of its own, so the table has what each removes, by count or by profile.
+
+| Change | Removes |
+|---|---|
+| A dead worker's heads are read once (`e1f1d2ef`) | A new leader read each every 2 s until the lease's end, and then again |
+| Voters say for how long a worker has been quiet (`39ab73a3`) | The zone's 4 s began after the election. Leases end after 4.7 s and not 5.5 in a small fleet, and 4.8 and not 8.0 with 480 workers |
+| Workers whose beats are heard count as heard (the same) | A busy leader saw under nine tenths of them, and so no lost zone. By reading, that is why few actors got standbys |
+| Reports of changes (`44979dc9`) | About a hundred entries in each answer. The worker's changelog is the simulator's too, so every fault test runs on it |
+| No renewal is hurried for what an answer tells (`acd7f6dc`) | Up to two renewals and one report for each actor |
+| Commands begin as processors get to them (`b03f5889`) | Renewals queued behind a zone's goroutines. Not measured |
+| The answer to a Start visits only its changes (`b7f7e5a5`) | 38% of the time for which the leader's lock was held. That was 0.24 ms an actor, which allows 4,000 a second |
+
+On a machine with 32 cores, 480 workers had 36,000 actors that committed every 5 s. Before the first six changes (`20e7c971`) the lost ones ran after 19.9 s at the median and 26.5 at p99, with 21,886 failed commands and a living worker's lease lost.
+After them (`8dc9ed3d`) it was 11.8 and 20.7 s, with 1,410 and none. That is one run each: the other four ended before the fault, as emulators lost leases while the host withheld processors.
+The limit there was the driver, which gave 250 workers four processors: 8.5 cores for the emulators, against 1.7 for the leader (3.4 before) and 8 for the store. It now gives them to 56.
+
+| Not built | Why |
+|---|---|
+| Batches of Starts | A call is 0.2 of the 1 ms that an actor costs the leader. Each survivor gets four a second, so half a second's delay would save a seventh |
+| Further batches for etcd | A failover writes nothing but its lease's end, and those share transactions already |
+
+Three simulations failed on the way, only because events came in another order. Two were real: a standby whose Prepare went unanswered was never dropped, and idle actors' standbys from before the other deaths kept the last room from working actors.
+The old code had the second too, in one of 29 further seeds. In 3 of 80, up to three actors too many start, inside the 2% that workers keep free; we did not follow that up.
+
+## A store that collapses
+
+The first run on many machines (`53c69d37`, without `8dc9ed3d`) had 144,729 actors on 2,016 emulated workers, and 12 store nodes of 8 cores, about 60% busy with 12,000 commits a second. The hosts withheld up to half of the processors' time.
+The dead workers' leases had ended after 6.9 s, and no other did. But the actors ran after 53 s at the median, 61 at p99 and 201 at worst. For 40 s only 300 started a second, and then 3,200.
+
+| Evidence | Cause | Change |
+|---|---|---|
+| The leader spent 39% of its time dialling the store | It read 2,000 heads at once, and each worker 16, each on a new connection. Reads timed out, which closed those | The leader begins with 256, and widens by one for 32 answers. A worker takes three heads at once in a storm |
+| Two thirds of the store had all of the routine load | The uploads' window counts bytes, so small commits never give way, and a worker yielded only to its own restores | The leader says that there is a storm. Routine commits wait up to 15 s, and background work longer |
+| 30,000 standbys were dropped | False alarms on survivors, and rivals for starts that the store held up | [Patience](bugs/a-busy-leader-ends-leases.md#a-busy-worker); no rivals in a storm |
+| A second collapse began at 65 s, and had not ended at 125 | Each restore and each failed deletion calls for a sweep a minute later, which asks every group | A listing that fails or takes over 100 ms puts that worker's next off for 50 times as long |
+| By reading | One refused probe marked a worker as without the store, and one failed read sent an actor away from its follower | It takes four, and three |
+
+The price is that the survivors' own checkpoints can be 15 s older during a storm.
+Priorities inside the store would serve takeovers first without the leader's word. They were not built: what it refuses has already cost it a handshake, and another maker's S3 has none.

@@ -29,3 +29,15 @@ The worker needs no further right: it says `leaving` in its renewals, as at a sh
 
 Notices went to two of three workers, to all three, with the store down for 35 s, with no controller, and to a worker that was cut off from the store. In the last two the host was wiped at the deadline.
 Every actor ran again, and `inspect` showed no loss. Hot actors were not tried.
+
+## Crowds
+
+`test/e2e/storm_test.go` has actors that tell an outside service their epoch and turn twenty times a second; 4% change 30 MiB a second and are ahead of the store. `-crowd` sets their number.
+Each figure is one run with the whole cluster on four shared cores. None found a fault.
+
+| Story | Outcome |
+|---|---|
+| A worker with 80 is cut off from the controllers and the store, but not from the outside or its followers; the store comes back first | None was heard after its replacement, and none has a stale commit. All were replaced in 19 s |
+| Two workers with 25 each get notice at once, and one is left | No turn was lost. The last ran again after 33 s; the hosts were wiped only then, so this does not show that 30 s sufficed |
+| A notice while the store is down for longer than the time for moves | The actors run on, and are handed over within a second of its return. A store that stays down past the host's end costs the unsaved work |
+| A zone is paused for 0.7, 1.5, 4 and 1 s | Never two instances. It has one worker, so the quick path of a large zone was not taken |
