@@ -192,7 +192,7 @@ func TestRebuildFromASurvivorThatHasMissedWholeSplits(t *testing.T) {
 		c.wipe(i)
 	}
 	for i := range 4 {
-		c.nodes[i].env.awayAfter = patience
+		c.nodes[i].env.awayAfter, c.nodes[i].env.seats = patience, 0 // Five nodes would double the groups once more.
 		c.start(i)
 	}
 	snapshots.over.Store(true)

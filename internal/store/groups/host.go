@@ -89,8 +89,9 @@ type Host struct {
 	own     atomic.Pointer[[]int]
 	benched []atomic.Bool
 	// slowdowns has by how many times each group's clock is slowed while it has no leader.
-	slowdowns []atomic.Int64
-	silences  silences
+	slowdowns  []atomic.Int64
+	commitTime atomic.Int64
+	silences   silences
 
 	mu     sync.Mutex // guards floors, and changes of replicas
 	floors []uint64   // the least serial that a new replica of each group may have
@@ -345,8 +346,14 @@ func (h *Host) Propose(ctx context.Context, group int, c *catalog.Command) error
 	if r == nil || h.Benched(group) {
 		return catalog.ErrUnavailable
 	}
+	defer func(began time.Time) {
+		h.commitTime.Add((int64(min(time.Since(began), electionTicks*tick)) - h.commitTime.Load()) / 8)
+	}(time.Now())
 	return r.propose(ctx, c)
 }
+
+// CommitTime returns how long the last few proposals have taken.
+func (h *Host) CommitTime() time.Duration { return time.Duration(h.commitTime.Load()) }
 
 // A queue is an unbounded mailbox with one reader. Raft's flow control limits what is in it.
 type queue[T any] struct {

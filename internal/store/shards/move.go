@@ -253,10 +253,10 @@ func (k *Keeper) settle(ctx context.Context, group int, s catalog.Stripe) error 
 }
 
 func (k *Keeper) replicate(ctx context.Context, group int, s *catalog.Stripe) error {
-	if err := k.turns.take(ctx, k.margin(s)); err != nil {
+	if err := k.turns.take(ctx, k.margin(s), 1); err != nil {
 		return err
 	}
-	defer k.turns.give()
+	defer k.turns.give(1)
 	return k.Catalog.Replicate(ctx, group, s)
 }
 

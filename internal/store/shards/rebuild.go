@@ -25,6 +25,8 @@ const (
 	rebuildsAtOnce = 4
 	// A turn rests for as long as it has worked, and as long again for each lagPerRest that the node's processors are behind, up to longestRest.
 	lagPerRest, longestRest = 2 * time.Millisecond, time.Second
+	// A dead node's shard takes all of a node's turns, as every node makes those. In place of the first rest, it has one for each commitPerRest that commits take.
+	commitPerRest = 8 * time.Millisecond
 	// safeMargin is how many more shards a stripe must be able to lose for its repair to give way to clients.
 	safeMargin = 2
 )
@@ -62,19 +64,23 @@ func (k *Keeper) endangeredFirst(jobs []job) {
 
 // rebuild makes a shard, has it stored, and returns its sum.
 func (k *Keeper) rebuild(ctx context.Context, j job) (sum uint32, _ error) {
-	margin := k.margin(&j.Stripe)
-	if err := k.turns.take(ctx, margin); err != nil {
+	margin, weight := k.margin(&j.Stripe), 1
+	if margin >= safeMargin && j.Blob != j.Stripe.Shards[j.Shard].Blob && !k.well(k.look().byName[j.Stripe.Shards[j.Shard].Holder].ID) {
+		weight = rebuildsAtOnce
+	}
+	if err := k.turns.take(ctx, margin, weight); err != nil {
 		return 0, err
 	}
 	defer func(began time.Time) {
 		// So repair slows down with whatever is scarce: links, disks or processors.
-		if margin >= safeMargin {
-			time.AfterFunc(min(time.Since(began)*(1+k.Local.Lag()/lagPerRest), longestRest), k.turns.give)
-		} else {
-			k.turns.give()
+		rests := 1 + k.Local.Lag()/lagPerRest
+		if margin < safeMargin {
+			rests = 0
+		} else if weight > 1 {
+			rests += k.Local.Host.CommitTime()/commitPerRest - 1
 		}
+		time.AfterFunc(min(time.Since(began)*rests, longestRest), func() { k.turns.give(weight) })
 	}(time.Now())
-
 	e := catalog.Extent{Blob: j.Blob, Size: j.Stripe.Extent(j.Shard).Size}
 	shard, release := buffer.Get(e.Size)
 	defer release()
@@ -124,12 +130,12 @@ type turns struct {
 }
 
 type waiter struct {
-	margin int
-	turn   chan struct{}
+	margin, weight int
+	turn           chan struct{}
 }
 
-func (t *turns) take(ctx context.Context, margin int) error {
-	w := &waiter{margin, make(chan struct{})}
+func (t *turns) take(ctx context.Context, margin, weight int) error {
+	w := &waiter{margin, weight, make(chan struct{})}
 	t.update(func() { t.waiting = append(t.waiting, w) })
 	select {
 	case <-w.turn:
@@ -140,20 +146,20 @@ func (t *turns) take(ctx context.Context, margin int) error {
 		if i := slices.Index(t.waiting, w); i >= 0 {
 			t.waiting = slices.Delete(t.waiting, i, i+1)
 		} else {
-			t.running--
+			t.running -= weight
 		}
 	})
 	return ctx.Err()
 }
 
-func (t *turns) give() { t.update(func() { t.running-- }) }
+func (t *turns) give(weight int) { t.update(func() { t.running -= weight }) }
 
 func (t *turns) update(change func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	change()
 	slices.SortStableFunc(t.waiting, func(a, b *waiter) int { return a.margin - b.margin })
-	for ; t.running < rebuildsAtOnce && len(t.waiting) > 0; t.running, t.waiting = t.running+1, t.waiting[1:] {
+	for ; t.running < rebuildsAtOnce && len(t.waiting) > 0; t.running, t.waiting = t.running+t.waiting[0].weight, t.waiting[1:] {
 		close(t.waiting[0].turn)
 	}
 }
