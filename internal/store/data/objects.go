@@ -37,6 +37,8 @@ type Service struct {
 	tickets *tickets
 	// groupsTold is how many groups [Service.SettleBlobs] knows of.
 	groupsTold int
+	// skips is how many more times [Service.MeasureRoom] measures only this node.
+	skips int
 
 	// listings counts the questions that those in progress ask.
 	listings *semaphore.Weighted

@@ -13,6 +13,9 @@ import (
 // The shares of a node's room in use from which the store is [blob.Short] and [blob.Scarce] of it.
 const shortFrom, scarceFrom = 0.75, 0.85
 
+// The whole store's room is left out of one measurement for each nodesPerSkip nodes, so that its cost does not grow with them. Their news is far older anyway.
+const nodesPerSkip = 32
+
 // MeasureRoom notes how full this node is, and the store.
 func (svc *Service) MeasureRoom() {
 	owed := svc.owed() // First, so that a copy which arrives meanwhile is not missed.
@@ -23,8 +26,12 @@ func (svc *Service) MeasureRoom() {
 	used := blobs + int64(svc.local.DB.Metrics().DiskSpaceUsage())
 	mine := member.Fill{Share: float64(used) / float64(used+max(free, 0)), Full: !svc.blobs.Takes(0), Used: used, Free: free, Owed: owed, Apart: svc.blobs.Shards().Used() + svc.shards.Owed()}
 	mine.Dead = svc.blobs.Shards().Dead()
-	svc.vacancy.Store(svc.measureVacancy(mine, blobs+owed))
 	svc.view.SetFill(mine)
+	if svc.skips--; svc.skips >= 0 {
+		return
+	}
+	svc.skips = len(svc.view.Roster().Members) / nodesPerSkip
+	svc.vacancy.Store(svc.measureVacancy(mine, blobs+owed))
 
 	worst, room := svc.fullestGroup(), blob.Ample
 	if worst >= scarceFrom {

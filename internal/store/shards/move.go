@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -53,6 +54,12 @@ func (p *passes) with(group int, change func(*pass)) pass {
 	return last
 }
 
+func (p *passes) keepOnly(groups []int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	maps.DeleteFunc(p.last, func(group int, _ pass) bool { return !slices.Contains(groups, group) })
+}
+
 // Stranded returns how many stripes of the groups that this node leads have a shard without a proper place.
 func (k *Keeper) Stranded() (count int) {
 	k.passes.mu.Lock()
@@ -82,7 +89,9 @@ func (k *Keeper) evacuateForever(ctx context.Context) {
 			continue
 		}
 		var jobs []job
-		for group := range k.View.Groups() {
+		led := slices.DeleteFunc(slices.Clone(k.Local.Host.Groups()), func(group int) bool { return !k.leads(group) })
+		k.passes.keepOnly(led)
+		for _, group := range led {
 			jobs = append(jobs, k.misplaced(group)...)
 		}
 		k.endangeredFirst(jobs)
@@ -106,12 +115,8 @@ func (k *Keeper) evacuateForever(ctx context.Context) {
 	}
 }
 
-// misplaced returns the stripes of a group that need moves, if this node leads it and has reason to look.
+// misplaced returns the stripes of a group led here that need moves, if there is reason to look.
 func (k *Keeper) misplaced(group int) (jobs []job) {
-	if !k.leads(group) {
-		k.passes.with(group, func(p *pass) { *p = pass{} })
-		return nil
-	}
 	v, last := k.look(), k.passes.with(group, func(*pass) {})
 	routine, now := last.layout == v.layout && last.left == 0, pass{layout: v.layout, at: time.Now()}
 	if routine && time.Since(last.at) < k.Pace.Audit {
