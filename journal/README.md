@@ -110,6 +110,8 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Placing groups by room, with arbiters](placing-by-room.md)
 - [Splitting groups as the store grows](splitting-groups.md)
 - [Pings and listings that do not grow with the store](store-control-traffic.md)
+- [What a small commit costs the store](store-wake-ups.md)
+- [A store that is overloaded, has a frozen node, or repairs one](store-under-stress.md)
 - [Three copies, erasure coding, or an outside service](copies-and-coding.md)
 - [Coding packs on the worker](coded-packs.md)
 - [Copysets for stripes](copysets.md)

@@ -166,3 +166,9 @@ The recovery deleted that group's packs, though seven shards of each were on dis
 A closed group calls no ticket void, or the audits would delete those shards before the search. A node may by now hold another shard of the same stripe, so holders are assigned by a matching.
 A move or an upload that fails no longer deletes a shard that the search has meanwhile put to use; that race was found by reading.
 A pack that the lost disks had deleted, or turned into copies on themselves, stays lost, like any write that only they had.
+
+## A narrow link
+
+Plain puts would cost the store room for good, so a worker can instead send the pack whole to its planner, which codes it and returns the receipts.
+A slow store looks like a narrow link, and would get more work just when it can least afford that. A fixed rate cannot tell them apart, and nor can the time of one pack, as packs shrink with the window.
+So a client below 100 MB/s tries it for eight packs and a second, and keeps to it only if that is 1.3 times as fast. Through a client throttled to 12 MB/s, four puts of 2 MiB took 1.30 s, and from the ninth pack on 0.73 to 0.79. Their own bytes need 0.70.

@@ -64,3 +64,8 @@ Listing each resting actor once would be exact too, but costs a new leader a rea
 
 Read, and not changed: the search of all objects begins again after a failed listing or with a new leader. With 50 million objects it takes 14 hours, so if either happens more often, the last IDs are never searched.
 What stays then is only uploads that landed after their actor's removal, from a worker that died, and that the sweep of the lately removed has missed.
+
+## Chores that grew with the store
+
+Among 48 idle nodes, which took 0.039 core each, `MeasureRoom` had 5% of the profile and the look for misplaced shards 1.6%. Nothing else that grows with the store showed.
+The first now skips the whole store's part once for each 32 nodes, and the second walks only the groups that the node leads.

@@ -192,8 +192,10 @@ func TestAStormOfListingsOpensFewConnectionsBetweenNodes(t *testing.T) {
 		listers.Go(func() {
 			for n := range 20 {
 				ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond<<(n%10))
-				for range c.nodes[0].s3.List(ctx, "key") {
-					cancel()
+				for o, err := range c.nodes[0].s3.List(ctx, "key") {
+					if err == nil && objects[o.Key] == nil {
+						t.Errorf("it lists %s", o.Key)
+					}
 				}
 				cancel()
 			}

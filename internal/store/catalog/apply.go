@@ -308,7 +308,7 @@ func (t *Txn) commit(c *Command, replicas []uint64) Code {
 	}
 	code := t.swap(c, replicas)
 	if code == 0 && c.Then {
-		t.removeAll(c.Drop, c.Guard)
+		_ = t.removeAll(c.Drop, c.Guard) // The swap stands.
 	}
 	return code
 }

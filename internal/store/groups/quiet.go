@@ -69,10 +69,11 @@ func (h *Host) Quiet(node roster.NodeID) bool {
 
 // watchLocked has a follower stand if clients wait and its leader is quiet. The voters take turns by the tick, so that no two split the vote.
 func (r *replica) watchLocked() {
-	if r.leader == r.id {
+	switch r.leader {
+	case r.id:
 		r.host.silences.expect(r.position.Seats.Voters...)
 		return
-	} else if r.leader == raft.None {
+	case raft.None:
 		return
 	}
 	r.host.silences.expect(r.leader)

@@ -53,9 +53,6 @@ const (
 	LackingPath = "/recover/lacking"
 	HeldPath    = "/recover/held"
 	LostPath    = "/recover/lost"
-
-	// rosterGap is more versions of the roster than can have been lost.
-	rosterGap = 1 << 20
 )
 
 // Damage describes the groups that cannot go on without a recovery.

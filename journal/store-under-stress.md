@@ -1,0 +1,50 @@
+# A store that is overloaded, has a frozen node, or repairs one
+
+## A storm of connections
+
+On 30 machines at 80% load, a drain made many actors list their keys, and the store collapsed. One node had dialled 80,000 times in seven minutes, and living nodes counted each other as silent.
+Each call in flight had its own connection, which it closed when it was given up. One failed group gave up all of a listing's calls, and pings waited behind the handshakes.
+
+| Option | Outcome |
+|---|---|
+| Let calls that are given up end in the background | On paper: connections still grow with the calls in flight |
+| One call to each node for a listing | On paper: it helps listings alone |
+| HTTP/2 | On paper: it passes each call through more goroutines, which is [what costs](store-wake-ups.md) |
+| **Calls without a stream share one connection, and pings another** | Built, from version 5. Calls that gather behind a write share the next. |
+
+Heartbeats have their own connection too, which late pings now end after 2 s, not 0.6. Bulk calls, also a worker's, make four handshakes with a node at a time. A node's listings ask 768 groups at once, or two ask all, and no longer take the turns of puts.
+In `TestAStormOfListingsOpensFewConnectionsBetweenNodes` a node opened 6,959 connections before, and now stays within 40. The first form lost the farewells, which are sent after the links have ended; three old tests caught that.
+
+## A frozen node
+
+A commit waited 250 ms to ask a second node, that one 250 ms for the third copy, and the group 0.32 to 0.6 s for an election.
+Shorter ticks would cost every idle node, and elect at each hiccup. Instead a follower stands after two missed heartbeats, but only if a client waits, its own processors and the group's disks are not behind, and the other follower misses the leader too.
+Reads rest on no lease, so an early election costs only time. The same silence ends the wait for a third copy, and the second node is asked after 100 ms.
+
+The longest of `fleet load`'s checkpoints at 100 a second while a node was stopped for 2 s, in ms, for three nodes in turn. Each is an upload and a commit, on tmpfs and four cores of a busy machine.
+
+| | Before | After |
+|---|---|---|
+| Three nodes, 64 KiB | 505, 505, 506 | 213, 163, 186 |
+| Twelve nodes, 1.2 MiB, coded | 368, 462, 248 | 155, 150, 146 |
+
+At 16 a second, twelve nodes gave 118 ms before too: no commit had met the frozen leader in time.
+
+## Repair
+
+[Copysets](copysets.md) leave about 30 nodes that may take a dead node's shards. Each read seven shards for one, so their links set the time.
+Now any node computes a shard, and sends only that. For 4.9 TB among 400 nodes, a target takes 250 GB in place of 1.1 TB, and the 100 sources' 340 GB each are the limit: 110 s of whole links. That is arithmetic.
+
+One machine cannot show it, as all nodes share a disk. On a quiet one with 32 cores, with 190 MB a node, as medians of three:
+
+| | 12 nodes: s | Commits' p99, ms, from 5 to 8 | 24 nodes: s | p99 |
+|---|---|---|---|---|
+| Targets compute, four at once (f2397f1d) | 2.1 | 53 | 2.7 | 78 |
+| Any node computes, four at once (e9fd811d) | 1.9 | 112 | 3.9 | 201 |
+
+So more builders only crowded the disk. Each now makes one such shard at a time, and rests by how long its own commits take, which is not at all below 8 ms.
+
+## A lost zone and two more disks
+
+That still loses some pack 20% of the time. The chance is the share of the other zones' nodes that have a stripe in common with a given one, and those same nodes are a repair's sources.
+So 2% would mean a repair of 20 minutes. A sixth parity shard (6+6) would make it none, for 2.0 bytes on disk and the links in place of 1.72. Neither was built.
