@@ -22,6 +22,7 @@ import (
 func TestADirectReadIntoAMappedFileIsInTheCut(t *testing.T) {
 	t.Parallel()
 	const size, rounds = 1 << 20, 150
+	_ = countDirectReads() // The cut must be right either way.
 	v, im := newVolume(t, smallSize)
 	content := writeRandom(t, v, "source", 2*size)
 	writeRandom(t, v, "mapped", size)
@@ -154,6 +155,7 @@ func (r directReader) holdWorkItem(t *testing.T) (resume func()) {
 }
 
 func cutBehindTheWorkItem(t *testing.T, foreign bool) {
+	_ = countDirectReads() // The cut must be right either way.
 	v, im := newVolume(t, smallSize)
 	r := newDirectReader(t, v, im)
 	if !foreign {
@@ -214,4 +216,41 @@ func TestAWorkItemThatWasNotQueuedNeedsNoSearch(t *testing.T) {
 	}
 	check(t, countQueuings())
 	eventually(t, "the work item is known to rest", func() bool { return outlastWorkItem(t.Context()) == nil && workItemRests() })
+}
+
+// It is not parallel, as other tests make direct reads. So may other programs, and then it tries again.
+func TestOnlyADirectReadMakesACutWaitForTheKernel(t *testing.T) {
+	symbols, _ := os.ReadFile("/proc/kallsyms")
+	if _, err := functionAddress(symbols, "__bpf_trace_block_bio"); err != nil {
+		t.Skip(err)
+	}
+	check(t, countDirectReads())
+	v, im := newVolume(t, smallSize)
+	asked := false
+	v.CountReadsBy(func() (uint64, bool) { asked = true; return 0, false })
+	writeRandom(t, v, "source", mappedSize)
+	_, m := mapFile(t, v)
+	waitsAfter := func(flags int) bool {
+		source, err := os.OpenFile(filepath.Join(v.Path(), "source"), flags, 0)
+		check(t, err, unix.Fadvise(int(source.Fd()), 0, 0, unix.FADV_DONTNEED))
+		_, err = source.Read(m)
+		check(t, err, source.Close(), v.flush(t.Context()))
+		asked = false
+		im.commit(t, v)
+		return asked
+	}
+	if !waitsAfter(unix.O_DIRECT) {
+		t.Error("a cut after a direct read did not wait")
+	}
+	for range 20 {
+		before := directReadStamp()
+		waitsAfter(0)
+		if waited := waitsAfter(0); directReadStamp() == before {
+			if waited {
+				t.Error("a cut after a read through the cache waited")
+			}
+			return
+		}
+	}
+	t.Skip("direct reads were counted all the time")
 }

@@ -45,14 +45,16 @@ var countQueuings = sync.OnceValue(func() error {
 	return err
 })
 
-var countQueuingsSoon = sync.OnceFunc(func() { go countQueuings() }) //nolint:errcheck // It logs that.
+var countSoon = sync.OnceFunc(func() {
+	go func() { _, _ = countQueuings(), countDirectReads() }() // They log a failure.
+})
 
 // Warm begins what the first cuts in a process would otherwise do without, in longer pauses.
-func Warm() { countQueuingsSoon() }
+func Warm() { countSoon() }
 
 // queuingStamp returns a number that changes whenever the work item is queued, or 0 if that is not known.
 func queuingStamp() (n uint64) {
-	countQueuingsSoon()
+	countSoon()
 	if c := queuings.count.Load(); c == nil || c.counts.Lookup(redirtying, &n) != nil {
 		return 0
 	}
@@ -67,10 +69,10 @@ func workItemRests() bool {
 
 func newQueuingCount() (_ *queuingCount, err error) {
 	c := &queuingCount{}
-	if c.counts, err = ebpf.NewMap(&ebpf.MapSpec{Type: ebpf.Array, KeySize: 4, ValueSize: 8, MaxEntries: uint32(len(countedFunctions))}); err != nil {
+	if c.counts, err = newCounts(len(countedFunctions)); err != nil {
 		return nil, err
 	}
-	if c.link, err = attachCounter(c.counts); err != nil {
+	if c.link, err = attachQueuingCounter(c.counts); err != nil {
 		return nil, errors.Join(err, c.counts.Close())
 	}
 	var refreshes uint64
@@ -81,7 +83,7 @@ func newQueuingCount() (_ *queuingCount, err error) {
 	return c, nil
 }
 
-func attachCounter(counts *ebpf.Map) (link.Link, error) {
+func attachQueuingCounter(counts *ebpf.Map) (link.Link, error) {
 	const workArgument, functionInWork = 16, 24
 	symbols, err := os.ReadFile("/proc/kallsyms")
 	if err != nil {
@@ -99,17 +101,29 @@ func attachCounter(counts *ebpf.Map) (link.Link, error) {
 		}
 		code = append(code, asm.Mov.Imm(asm.R3, int32(key)), asm.LoadImm(asm.R2, int64(address), asm.DWord), asm.JEq.Reg(asm.R1, asm.R2, "count"))
 	}
+	program, attached, err := attachCounter("stet_queuings", "workqueue_queue_work", counts, code)
+	_ = program.Close() // The link keeps it.
+	return attached, err
+}
+
+func newCounts(n int) (*ebpf.Map, error) {
+	return ebpf.NewMap(&ebpf.MapSpec{Type: ebpf.Array, KeySize: 4, ValueSize: 8, MaxEntries: uint32(n)})
+}
+
+// attachCounter runs code at a tracepoint. That jumps to "count" with a key of counts in R3, or to "end", or to neither.
+// The caller closes the program, also after an error.
+func attachCounter(name, tracepoint string, counts *ebpf.Map, code asm.Instructions) (*ebpf.Program, link.Link, error) {
 	code = append(code, asm.Ja.Label("end"),
 		asm.StoreMem(asm.RFP, -8, asm.R3, asm.Word).WithSymbol("count"),
 		asm.LoadMapPtr(asm.R1, counts.FD()), asm.Mov.Reg(asm.R2, asm.RFP), asm.Add.Imm(asm.R2, -8), asm.FnMapLookupElem.Call(),
 		asm.JEq.Imm(asm.R0, 0, "end"), asm.Mov.Imm(asm.R1, 1), asm.StoreXAdd(asm.R0, asm.R1, asm.DWord),
 		asm.Mov.Imm(asm.R0, 0).WithSymbol("end"), asm.Return())
-	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{Name: "stet_queuings", Type: ebpf.RawTracepoint, Instructions: code, License: "Dual BSD/GPL"})
+	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{Name: name, Type: ebpf.RawTracepoint, Instructions: code, License: "Dual BSD/GPL"})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	defer program.Close()
-	return link.AttachRawTracepoint(link.RawTracepointOptions{Name: "workqueue_queue_work", Program: program})
+	attached, err := link.AttachRawTracepoint(link.RawTracepointOptions{Name: tracepoint, Program: program})
+	return program, attached, err
 }
 
 // functionAddress finds the one static function with a name in the kernel's list of symbols.

@@ -35,16 +35,42 @@ type reads struct {
 	device atomic.Int64
 	user   atomic.Uint64
 	byUser func() (uint64, bool)
+	// direct is a result of directReadStamp from a moment at which the user had no read under way.
+	direct atomic.Uint64
 }
+
+// noneDirect reports whether all reads since then have gone through the page cache.
+func (r *reads) noneDirect(stamp uint64) bool { return stamp != 0 && stamp == r.direct.Load() }
 
 // awaitRedirtying returns once the pages of the reads that the device has ended are dirty. It has
 // to wait only if the device has served a read since the last wait, and taken a write since the last commit.
-func (v *Volume) awaitRedirtying(ctx context.Context) error { return v.awaitKernel(ctx, false) }
+func (v *Volume) awaitRedirtying(ctx context.Context) error {
+	if v.reads.noneDirect(directReadStamp()) {
+		return v.Err()
+	}
+	return v.awaitKernel(ctx, false)
+}
 
 // awaitAllRedirtying is awaitRedirtying for a user that is stopped, and covers all of its reads.
 func (v *Volume) awaitAllRedirtying(ctx context.Context) error {
+	if v.unchanged() {
+		return nil
+	}
+	stamp := directReadStamp()
+	if v.reads.noneDirect(stamp) {
+		return v.Err()
+	}
+	err := v.awaitReads(ctx)
+	if err == nil {
+		v.reads.direct.Store(stamp)
+	}
+	return err
+}
+
+// awaitReads is the wait of awaitAllRedirtying, for a volume that has changed.
+func (v *Volume) awaitReads(ctx context.Context) error {
 	// A direct read can return to its caller before the device has counted it.
-	for !v.unchanged() && v.Err() == nil {
+	for v.Err() == nil {
 		if reads, _ := v.inFlight(); reads == 0 {
 			break
 		}
@@ -52,8 +78,8 @@ func (v *Volume) awaitAllRedirtying(ctx context.Context) error {
 			return err
 		}
 	}
-	if v.reads.byUser == nil || v.unchanged() {
-		return v.awaitRedirtying(ctx)
+	if v.reads.byUser == nil {
+		return v.awaitKernel(ctx, false)
 	}
 	var n uint64
 	var known bool
