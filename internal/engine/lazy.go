@@ -38,6 +38,8 @@ type Demand struct {
 	Turn func(context.Context) (done func())
 	// Bulk adapts the context of what is loaded in the background until then. Nil gives that half the processors.
 	Bulk func(context.Context) context.Context
+	// WorkingSet, if not nil, takes its place for the pages that the tree has used of late, which it needs in order to answer.
+	WorkingSet func(context.Context) context.Context
 	// Ended is called once for each restore, when its memory is loaded or that is given up.
 	// After an error the tree waits for ever, and must be killed.
 	Ended func(error)
@@ -78,12 +80,14 @@ func beginLoad(loader *memory.Loader, d *Demand, p *pause) error {
 	for _, fd := range given {
 		p.load.held = append(p.load.held, int32(fd))
 	}
-	loader.Start(d.Turn, func(ctx context.Context) context.Context {
-		if d.Bulk != nil {
-			return d.Bulk(ctx)
-		}
-		return page.WithWidth(ctx, max(2, runtime.GOMAXPROCS(0)/2))
-	})
+	first, gently := d.WorkingSet, d.Bulk
+	if gently == nil {
+		gently = func(ctx context.Context) context.Context { return page.WithWidth(ctx, max(2, runtime.GOMAXPROCS(0)/2)) }
+	}
+	if first == nil {
+		first = gently
+	}
+	loader.Start(d.Turn, first, gently)
 	return nil
 }
 

@@ -54,22 +54,23 @@ func (l *Loader) Userfaults() (fds []int) {
 }
 
 // Start begins the load in the background: the working sets at once and at full width, and the rest once turn returns, unless that
-// is nil. Until someone waits for the load, gently adapts its context. Then turn's context ends.
-func (l *Loader) Start(turn func(context.Context) (done func()), gently func(context.Context) context.Context) {
+// is nil. Until someone waits for the load, first and gently adapt the contexts of those two. Then turn's context ends.
+func (l *Loader) Start(turn func(context.Context) (done func()), first, gently func(context.Context) context.Context) {
 	l.work.Go(func() {
 		defer close(l.done)
-		calm, cancel := context.WithCancel(gently(l.ctx))
+		calm, cancel := context.WithCancel(l.ctx)
 		defer cancel()
 		defer context.AfterFunc(l.hurried, cancel)()
+		rest := gently(calm)
 		_ = parallel.All(len(l.all), func(i int) error {
-			l.all[i].need(page.WithWidth(calm, math.MaxInt), l.all[i].space.recent.ranges()...)
+			l.all[i].need(page.WithWidth(first(calm), math.MaxInt), l.all[i].space.recent.ranges()...)
 			return nil
 		})
 		if turn != nil {
 			defer turn(calm)()
 		}
 		for _, s := range l.all {
-			_ = s.need(calm, everywhere) || s.need(l.ctx, everywhere)
+			_ = s.need(rest, everywhere) || s.need(l.ctx, everywhere)
 		}
 		l.err = context.Cause(l.ctx)
 	})

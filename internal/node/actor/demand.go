@@ -53,7 +53,7 @@ func (l *loads) choose(id string, plan life.Plan, saved *packstore.Generation) *
 	default:
 		// What counts is the return to full speed. Faults only delay that of a busy actor, and an idle one has few.
 		if saved.Recent("mem/") < idleChange*cadence(plan.Head) {
-			return &engine.Demand{Least: 32 << 20, Turn: l.wave.backfillTurn, Bulk: l.wave.backfill, Ended: func(error) {}}
+			return &engine.Demand{Least: 32 << 20, Turn: l.wave.backfillTurn, WorkingSet: l.wave.ranked(workingSetDelay), Bulk: l.wave.backfill, Ended: func(error) {}}
 		}
 		return nil
 	}

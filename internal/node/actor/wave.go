@@ -92,8 +92,10 @@ func (w *wave) backfillTurn(ctx context.Context) (done func()) {
 const (
 	// Memory comes halvingDelay later for each halving of what the actor has just rewritten, from hotMemory down.
 	halvingDelay, mostHalvings = 100 * time.Millisecond, 8
-	filesDelay                 = time.Second
-	idleMemoryDelay            = longestYield
+	// An idle actor cannot answer without its working set, which is small.
+	workingSetDelay = 2 * halvingDelay
+	filesDelay      = time.Second
+	idleMemoryDelay = longestYield
 )
 
 // ranked returns what gives a load's context its place in the wave. All but busy actors' memory comes last from the store too.
