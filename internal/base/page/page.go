@@ -73,7 +73,10 @@ func Width(ctx context.Context, most int) int {
 // A Turn waits until a bulk Load may fetch and decode its next few megabytes.
 type Turn = func(context.Context) (done func())
 
-type turnKey struct{}
+type (
+	turnKey      struct{}
+	processorKey struct{}
+)
 
 // WithTurns makes each bulk Load under the result wait for its turns, or with nil for none.
 func WithTurns(ctx context.Context, turn Turn) context.Context {
@@ -81,8 +84,18 @@ func WithTurns(ctx context.Context, turn Turn) context.Context {
 }
 
 // AwaitTurn is the [Turn] of ctx, if it has one.
-func AwaitTurn(ctx context.Context) (done func()) {
-	if turn, _ := ctx.Value(turnKey{}).(Turn); turn != nil {
+func AwaitTurn(ctx context.Context) (done func()) { return await(ctx, turnKey{}) }
+
+// WithProcessors is like [WithTurns], for the part of a turn that follows its fetch.
+func WithProcessors(ctx context.Context, turn Turn) context.Context {
+	return context.WithValue(ctx, processorKey{}, turn)
+}
+
+// AwaitProcessor is that [Turn] of ctx, if it has one.
+func AwaitProcessor(ctx context.Context) (done func()) { return await(ctx, processorKey{}) }
+
+func await(ctx context.Context, key any) (done func()) {
+	if turn, _ := ctx.Value(key).(Turn); turn != nil {
 		return turn(ctx)
 	}
 	return func() {}

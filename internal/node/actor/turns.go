@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sort"
@@ -16,6 +17,9 @@ const turnCost, longestTurn = time.Millisecond, 250 * time.Millisecond
 
 // turns shares processors and the link among bulk loads, earliest deadline first. Goroutines may share it.
 type turns struct {
+	// longest, unless it is zero, takes the place of longestTurn.
+	longest time.Duration
+
 	mu      sync.Mutex
 	free    int
 	waiting []*turn // in order
@@ -37,7 +41,7 @@ func (q *turns) after(delay time.Duration) page.Turn {
 		}
 		q.await(ctx, first.Add(spent))
 		release := sync.OnceFunc(func() { q.update(func() { q.free++ }) })
-		lapse := time.AfterFunc(longestTurn, release)
+		lapse := time.AfterFunc(cmp.Or(q.longest, longestTurn), release)
 		return func() { lapse.Stop(); release() }
 	}
 }

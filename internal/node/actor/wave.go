@@ -27,6 +27,8 @@ const (
 	backfillWidth, processorsPerBackfill = 2, 8
 	// fewestTurns is as many requests as one load makes at once.
 	fewestTurns = 16
+	// A turn that has decoded for longer than this waits for a disk.
+	longestDecoding = 50 * time.Millisecond
 	// hotMemory is how much an actor has just rewritten if it is hot.
 	hotMemory = 256 << 20
 	// A volume of up to smallVolume bytes is loaded at once if over busyFiles of them have just been written,
@@ -39,13 +41,19 @@ const (
 type wave struct {
 	urgent    atomic.Int32
 	backfills *semaphore.Weighted
-	turns     turns
-	arrivals  arrivals
+	// Of those that have a turn, so few decode at once that a processor is left for faults, swaps and pauses.
+	// Those would otherwise wait for tens of milliseconds at each step, as Go polls for them only when it has nothing to run.
+	turns, decoders turns
+	arrivals        arrivals
 }
 
 func newWave() *wave {
 	processors := runtime.GOMAXPROCS(0)
-	return &wave{backfills: semaphore.NewWeighted(int64(max(1, processors/processorsPerBackfill))), turns: turns{free: max(fewestTurns, processors)}}
+	return &wave{
+		backfills: semaphore.NewWeighted(int64(max(1, processors/processorsPerBackfill))),
+		turns:     turns{free: max(fewestTurns, processors)},
+		decoders:  turns{free: max(2, processors-1), longest: longestDecoding},
+	}
 }
 
 // hurry counts an urgent load until done is first called.
@@ -101,11 +109,12 @@ const (
 // ranked returns what gives a load's context its place in the wave. All but busy actors' memory comes last from the store too.
 func (w *wave) ranked(delay time.Duration) func(context.Context) context.Context {
 	turn := sync.OnceValue(func() page.Turn { return w.turns.after(delay) })
+	decoder := sync.OnceValue(func() page.Turn { return w.decoders.after(delay) })
 	return func(ctx context.Context) context.Context {
 		if delay >= filesDelay {
 			ctx = sched.InBackground(ctx)
 		}
-		return page.WithTurns(ctx, turn())
+		return page.WithProcessors(page.WithTurns(ctx, turn()), decoder())
 	}
 }
 

@@ -1,9 +1,12 @@
 package actor
 
 import (
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/stet-run/stet/internal/base/page"
 )
 
 func TestThePiecesOfALoadGiveWayOnlyOnce(t *testing.T) {
@@ -20,6 +23,18 @@ func TestThePiecesOfALoadGiveWayOnlyOnce(t *testing.T) {
 		}
 		if waited := time.Since(began); waited != longestYield {
 			t.Errorf("they waited for %v", waited)
+		}
+	})
+}
+
+func TestLoadsLeaveAProcessorUnlessTheyWaitForADisk(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
+	synctest.Test(t, func(t *testing.T) {
+		ctx, began := newWave().forFiles()(t.Context()), time.Now()
+		for i, want := range []time.Duration{0, 0, 0, longestDecoding} {
+			if page.AwaitProcessor(ctx); time.Since(began) != want {
+				t.Errorf("decoder %d began after %v", i+1, time.Since(began))
+			}
 		}
 	})
 }

@@ -88,7 +88,7 @@ func (s patchedSpace) fetchPatches(ctx context.Context, want page.Ranges) (map[u
 	var mu sync.Mutex
 	found := make(map[uint64][]byte, want.Len()/page.Size)
 	// The bases wait for these, and keep their turns meanwhile.
-	return found, s.patches.Load(page.WithTurns(ctx, nil), want, func(stored []byte, off uint64) error {
+	return found, s.patches.Load(page.WithProcessors(page.WithTurns(ctx, nil), nil), want, func(stored []byte, off uint64) error {
 		for i := uint64(0); i < uint64(len(stored)); i += page.Size {
 			patch, err := format.TrimPatch(stored[i:])
 			if err != nil {

@@ -105,7 +105,12 @@ func (s space) Load(ctx context.Context, want page.Ranges, put func([]byte, uint
 		if bulk {
 			defer page.AwaitTurn(ctx)()
 		}
-		return s.packs.fetchSpan(ctx, batch, func(stored []byte) error { return s.packs.unpack(batch, stored, put) })
+		return s.packs.fetchSpan(ctx, batch, func(stored []byte) error {
+			if bulk {
+				defer page.AwaitProcessor(ctx)()
+			}
+			return s.packs.unpack(batch, stored, put)
+		})
 	}
 	if len(batches) == 1 { // Someone is likely to wait for it, and a second goroutine would take two wakings.
 		return load(blob.Immutable(ctx), batches[0])
