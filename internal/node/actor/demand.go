@@ -21,7 +21,7 @@ const (
 	// crowd that would only make each of them slow for longer.
 	maxOnDemand = 2
 	// An actor is idle if its last few generations have changed less memory than this, for each second between two.
-	idleChange = 4 << 20
+	idleChange = 12 << 20
 	// lastLoad is how long a worker that stops waits for an actor's memory. The actor is lost without it.
 	lastLoad = 20 * time.Second
 )
