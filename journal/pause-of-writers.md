@@ -34,3 +34,15 @@ Back to back at loads of 73 and 90, typical agents had 7.0 ms against 17.9. The 
 | Keep each kernel thread's file open | Hundreds of descriptors, and still a search in each pause |
 
 **Tests.** `TestAWorkItemThatWasNotQueuedNeedsNoSearch`. `TestACutWaitsForPagesThatTheKernelHasYetToDirty` now begins with a settled count, so a queuing that went uncounted would fail it.
+
+## Only after a direct read
+
+The work item on each processor turned out to matter most on a busy host, where each must wait for its processor. An actor with a cold page cache reads the disk between any two cuts, so after a failover the files' part of each pause took 10 to 30 ms, on tmpfs.
+Between machines, pauses of 50 to 60 ms in that step had been put down to the worker's disk. They also fit a work item that waits out the 40 ms for which a pause's real-time threads may hold a processor. That was not traced.
+
+A second program now counts, at `block_bio_queue`, the reads whose pages are pinned, which are the direct ones. While that count is what it was when the actor last stood still, nothing is waited for.
+We had rejected a probe that must see every kind of read. This one sees what the work item sees, a `bio`, at the one place that all pass. The fields come from the kernel's BTF, and a run that the kernel skips counts as a read.
+Any program's direct read on the machine, or a kernel without the tracepoint, brings back the wait. We read that place in 6.18's source, and ran only ext4.
+
+Two typical agents' pauses in the fifth second after a failover went from 5 to 11 ms to 2 to 4, in one run each at a load of 45. Their first two or three pauses are still 20 to 170 ms on four saturated cores, mostly in stopping and reading the threads.
+`TestOnlyADirectReadMakesACutWaitForTheKernel` is the test, and the two tests of late dirtying now run with the count.

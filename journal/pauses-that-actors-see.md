@@ -20,5 +20,4 @@ The same checker ran both builds, with `--faults 20 --seed 17007`: 21 actors and
 **Not changed.** The checker's rule stays as it is. A rule without those waits would miss a stop that is long because the threads must first get a processor. So it needs cores enough for its actors; we made no run on a quiet machine.
 We did not find why the tenant's actor is paused for longer.
 
-**A pause that can be shortened.** An actor that has written and read a disk since its last cut waits, stopped, for a work item on every processor of the machine ([why](writes-without-a-fault.md)). After a restore its page cache is cold, so by reading that is every cut.
-On this busy machine the files' part of a pause was mostly 10 to 30 ms in the ten seconds after a failover, against 3 to 12 before. Only direct reads into the actor's pages need that wait, and a tracepoint could count those. It guards against a silent loss, and was not touched.
+One part of the pause did grow with the load, and [is now mostly gone](pause-of-writers.md#only-after-a-direct-read).

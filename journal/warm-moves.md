@@ -137,3 +137,21 @@ A throwaway build that gave the target other device numbers has neither. With it
 The usual one was 0.03 for the cut, 0.08 for volume and sandbox, 0.18 for copying memory, and 0.05 for the commit and thaw.
 
 So building the sandbox ahead, which a mounted ext4 forbids, could save a fifth. The long ones look like contention. The fetching for the next moves now gives way to a rebuild, as their decoding did (2cdfe7c8). Its gain was not measured.
+
+## Several at once
+
+Between machines a typical actor's blackout was then 0.41 and 0.49 s in single moves, and in drains 0.43 at the median and 1.0 at worst. So what was left is moves that meet. Two that begin together share the link, and end their rounds together too.
+
+- The target now ends a round only when no other move is stopped, or has just ended one. The source needs no new message for that. A hot actor does not wait, as its last cut would grow.
+- The next moves' fetching and decoding gave way for 3 s from their first wait, which a long fetch had soon used up. They, and the volumes of actors that have just arrived, now give way to each blackout and its first 150 ms of answers.
+- The last cut sampled the working set and cleared the accessed bits, with the actor stopped. That takes up to 45 ms for 1 GiB, and only a suspension needs the sample.
+
+Three typical agents of 500 MiB were moved at once, five times, on four busy cores. Both builds gave the target other device numbers, as another machine would. The three changes were not timed apart, nor between machines.
+
+| A client's longest wait, 15 moves | Median | Over 0.5 s | Worst | All three moves, median |
+|---|---|---|---|---|
+| Before | 0.47 | 5 | 0.75 | 6.4 s |
+| 4e6e6aac | 0.42 | 2 | 0.66 | 7.3 s |
+
+A lone move of such an agent is 0.04 s of cut, 0.07 of volume and sandbox, 0.14 of processes and 0.03 of commit and thaw. The processes are mostly the copy of memory; for Node 0.02 is the search for OpenSSL's symbols.
+A follower's mirror for each move was only reasoned about: it would put the writing of all files before the move, and so lengthen a drain on a spot notice.

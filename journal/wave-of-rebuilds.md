@@ -132,3 +132,18 @@ Volume and sandbox take longer, most likely since small volumes now load beside 
 A typical agent's 3 s are 0.7 of age, 1.5 of lease, up to 0.3 of rebuild and a second's climb. Two agents alone had no such climb: 73 to 95% of their rate at once, and all of it after 0.3 s.
 In that second a successor also removes its copy of the packs (0.09 s of a processor for each actor), and takes each actor's first cut (0.1 s, half of it sampling the working set).
 A new worker had not begun to count [the kernel's work items](pause-of-writers.md) either, which it now does at its start.
+
+## Idle actors behind busy ones
+
+Between machines of 8 cores, idle Node and Python agents were thawed at 1.5 s and answered at 2.8, just as the typical ones' memory was in. Four cores here showed the same, with two or three typical agents of 1 GiB beside two idle ones. Each figure is one death on a busy machine.
+
+| Change | Its own gain |
+|---|---|
+| An idle actor's working set had the rank of its untouched pages, the last. It now comes before typical actors' memory | None by itself: Node answered at 1.84 s against 1.79. That had been our first guess |
+| Bulk loads decode on one processor fewer than there are. Sixteen turns on four processors left Go no moment to poll, so each fault and each reply of the store waited its turn | Node answered at 1.9 s against 2.6 and 2.7. The step of a thaw took 3 to 12 ms, against up to 76. The last typical agent answered at 2.9 s against 2.6 and 2.75, so it may pay for that |
+| Only three turns in all, to test that cause | Node 1.7 s, and the last typical agent 2.3. Not kept, as a fetch from the store needs more under way |
+| An actor is idle under 12 MiB of recent change, not 4. Idle Node agents had 3.7 to 7.4, and typical ones 26 to 31 | In half the deaths Node had been loaded whole, after the typical agents: 1.2 to 1.6 s for its processes, against 0.3 |
+| That limit grows with the time between cuts, as a ticking actor's eight generations span 40 s | Not measured |
+| Memory is decoded while the sandbox is built, and then copied | Worse: the last typical agent at 2.3 and 2.55 s against 2.0 and 1.9. Not kept. It might pay with idle processors |
+
+**Left.** A typical actor's thaw waits for all its memory, at 1.6 s of a processor for each GiB here. Between machines over half of that was the host's backing of fresh pages. With three for each successor of 8 cores, that misses 3 s.
