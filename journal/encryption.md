@@ -53,3 +53,21 @@ It has a file of its own, as the last release refuses unknown settings in `clust
 An instance that is older than its actor's key goes on in plain text until its next start. Handing it the key would need a write to its directory that is ordered before its next pack, and a move does the same.
 
 **A wrong guess.** The first run started no actor: the leader reads heads through the recovery service, which had kept the store from before the keys were added.
+
+## Cost
+
+The aim was at most 10% more of the worker's processor time. The standard library's AES-256-GCM does 3.0 GB/s on one core here, and sees only compressed bytes. All runs were on 4 cores of a busy machine.
+
+| Load | Encrypting, decrypting and deriving, as a share of the worker processes' samples in `perf` |
+|---|---|
+| One hot C agent of 1 GiB, 117 MB/s to its follower | 4.9% and 5.4% |
+| `stet bench --actors 13 --memory 256MiB --files 20MiB --workloads c --settle 20s` | 2.0% and 2.9% |
+
+On the second load the workers took 1.17, 0.96 and 1.16 processors without a key, and 0.97, 1.16 and 1.16 with one, so the difference is lost in the noise. A run of the reference worker on a quiet machine with 32 cores filled its disk, and gave no figure.
+
+Of the hot agent's share, 0.8 and 1.5 points were derivations: copying frames out of the spool derived a key for each. A ring now keeps its last 64 ciphers. That was not measured again.
+
+## What else was run
+
+On SeaweedFS 4.18 an encrypted actor went through a checkpoint, a fork, an export, an import, a failover and `fsck`. A search of its disk proved nothing, as it did not find the heads' plain fields either.
+The control plane's tests run with a key, on a store that is not Stet's.

@@ -33,3 +33,8 @@ An actor's blocks fit only the build of the image that it ran on, and a tenant m
 A tenant cannot export its copy of a shared template: raw blocks and the bases of patches can hold what the admin had deleted. That was read, not shown.
 
 Both verbs pass through the leader, as `--copy` does. A worker could not store the packs of an actor that has no head yet.
+
+## Figures
+
+One run on 4 cores of a busy machine, with the whole cluster on them. Four processes that share 100 MiB, and a file of 200 MB, all random, gave 314 MB. The export took 1.3 s, and the import 3.6 s until the actor ran.
+With the leader killed half a second into each, both ended well. A client that was killed in its import left no actor.

@@ -78,7 +78,7 @@ func (s secrets) ring(actor string) *Ring {
 			keys.Inherited[series] = rootOf(a.Secret, series).cover(nil, shared)
 		}
 	}
-	return &Ring{keys, encode(keys)}
+	return &Ring{keys: keys, encoded: encode(keys)}
 }
 
 // wrapping is bound to the actor, so that one's keys open nothing once they are copied into another's head.

@@ -132,8 +132,7 @@ func BenchmarkEncrypt(b *testing.B) {
 }
 
 func BenchmarkDerive(b *testing.B) {
-	ring := secrets{}.ring("a")
 	for b.Loop() {
-		ring.Own("data/a/1-w-12345")
+		rootOf(secret{}, "data/a/1-w-").leaf(12345).cipher()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -15,6 +16,13 @@ import (
 type Ring struct {
 	keys    ringKeys
 	encoded []byte
+	// recent spares a derivation for each frame. It is by the low bits of objects' numbers.
+	recent [64]atomic.Pointer[namedCipher]
+}
+
+type namedCipher struct {
+	object string
+	cipher *Cipher
 }
 
 // ringKeys is encoded canonically. Heads hold the hash of that, so it must not change.
@@ -102,7 +110,13 @@ func (r *Ring) Own(object string) *Cipher {
 		return nil
 	}
 	series, number := splitName(object)
-	return rootOf(r.keys.Own, series).leaf(number).cipher()
+	slot := &r.recent[number%uint64(len(r.recent))]
+	known := slot.Load()
+	if known == nil || known.object != object {
+		known = &namedCipher{object, rootOf(r.keys.Own, series).leaf(number).cipher()}
+		slot.Store(known)
+	}
+	return known.cipher
 }
 
 // Wrapped is an actor's keys as its head has them. The zero value is that of an actor which is not encrypted.
