@@ -102,8 +102,8 @@ func TestANumberOnItsWayBackGoesToNoStranger(t *testing.T) {
 	freed := time.Now() // It stays behind if this process stalls, and then nothing can be told.
 	for ; mounted(devs[0]); time.Sleep(time.Millisecond) {
 		select {
-		case <-returned:
-			unix.Close(lateUser)
+		case err := <-returned:
+			check(err, unix.Close(lateUser))
 			if time.Since(freed) < lateUsers/2 {
 				t.Fatal("the end did not keep the lock for the late user")
 			}
