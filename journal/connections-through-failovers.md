@@ -63,11 +63,11 @@ A build that logged each connection which a cut did not hold whole found more th
 
 | What broke | Cause | Fix |
 |---|---|---|
-| 7 of 20 stalled durable uploads were reset by a failover | A send queue cannot be read while sleeping threads are left alone. That error asks for another attempt, and was dropped | It fails the attempt. Then 20 of 20 arrived. This has no test: a short one passed without the fix too |
+| 7 of 20 stalled durable uploads were reset by a failover | A send queue cannot be read while sleeping threads are left alone. That error asks for another attempt, and was dropped | It fails the attempt. Then 20 of 20 arrived. A later test fails the read directly |
 | A test failed 2 runs of 3: a program that connected, wrote and exited was not heard | Its flush listed the connections before the worker had added that one | The flush waits for handshakes. Then 15 of 15 passed |
 | A durable request got a 502 after two failovers that its gateway had slept through | A worker knew only its own restore's cut, and so took the stream for one that had ended | Cuts list what the last eight restores took back. A gateway hears before each session whether its stream may be opened again, or a lost reply could have had it delivered twice |
 | Some of 400 durable `connect`s at once were refused | Those beyond 256 were passed to the firewall | They are left for the kernel to repeat |
-| With 200 stalled uploads nothing was committed for 55 s after a failover | Each closed socket that was late began its second of patience only after the one before | One attempt asks all. Then it was 3 s, in one run. This has no test |
+| With 200 stalled uploads nothing was committed for 55 s after a failover | Each closed socket that was late began its second of patience only after the one before | One attempt asks all. Then it was 3 s, in one run |
 | One cut left a connection out | The kernel had given a new one the addresses of one whose last bytes were held | The new one is made again. An attempt to force this end to end failed, so the test plants the old one |
 
 Forks, rollbacks, suspensions and dead anchors next to a failover reset what they should, in both modes. Sixty stalled downloads came through two deaths.
@@ -77,10 +77,45 @@ The process that holds its sockets now keeps that as well, as a record with a sp
 A cut of an actor without any socket skipped its connections, so a failover lost the last bytes of those that it had closed. That is fixed, and probably also failed the test of two failovers once, when that did not yet wait for its program to start.
 Not tried: a follower's cut, a recovery of the store, zones, and nested sandboxes.
 
+## The second pass
+
+**Throughput.** Processor time for a MiB in both ends of one stream, from `BenchmarkEgress`: medians of three on four busy cores, each change on top of the last. Runs of one build differed by up to 25%.
+
+| Change | Down, µs | Up, µs |
+|---|---|---|
+| None | 4,567 | 4,384 |
+| Full frames are received into pooled buffers | 3,745 | 3,671 |
+| An egress node peeks with `SO_PEEK_OFF`, and so does not copy the window again. A worker must not: the last release could inherit the socket | 3,665 | 3,553 |
+| A frame's TLS records go in one system call | 3,328 | 3,199 |
+
+End to end little of that showed. On a quiet machine with 32 cores the last release made 85, 89 and 79 MB/s down, and this one 82, 88 and 76; up, 138, 157 and 141 against 154, 155 and 142.
+So the medians are 3.5% lower and 9% higher, and processor time was equal. On four busy cores it had fallen from 25 to 19 s, in one run. I did not measure the quiet machine without these changes, so the earlier 10% may have been noise.
+A cluster spends five times the benchmark's time on a byte. I did not profile that; its virtual links are my guess.
+
+**Tokens.** Each got its own acknowledgment after 5 ms. Now one waits until 100 ms after the last frame, which can delay a reset as long. A token costs an egress node 134 to 151 µs, against 201 to 219 in the last release.
+On four saturated cores both took about 75, so much of the rest is probably the waking of idle threads, and the manual's count of nodes errs high.
+
+**Durable pauses.** A connection now keeps its copy from cut to cut, and an attempt that has copied 8 MiB leaves the other large ones to the next. The actor cannot outrun that, as nothing leaves before the commit.
+With 60 stalled uploads the pause fell from 18 to 5.7 ms at the median, and from 164 to 40 ms at worst, in one run each. Reading after the pause would not do: half of the bytes are in the actor's own sockets.
+Beyond an actor's share of a worker's places for copies, and in a move's own list of sockets, all is still copied at once. Each commit also still uploads all that waits.
+
+**Deaths.** The aim was 1,000 in each mode with heaps of 1 GiB. Four clusters at once on 32 cores managed 522 by default, of which 11 asked again, and 488 durable ones, of which none did. 216 of each had that size.
+They were slower than I had planned, at two to four deaths of a host in a run. Hot actors ran at an eighth of their size: 17 of 18 deaths found a cut on the follower, and 2 lost their reply.
+A durable request of a new Node process took 5.2 s at the median in one run on busy cores, and 1.1 s in another, where curl's took 0.3 s. I did not find out why.
+
+**`stet bench`** now gives each busy agent a reader. With 32 MiB agents and two deaths, a typical one lost 1.9 and 2.5 s, and 16 and 20 s under the last release.
+
+**The simulator** drives the model of a stream through its own faults: 1,276 verdicts in 50 seeds, and 37 restores before the verdict on the last. Without any one inequality it fails within 17 seeds. It has no provisional cuts there.
+
+**The checker** talks under TLS with fresh bytes. Through 26 faults, six conversations outlived their host by default and five with the flag, and none differed.
+Its first run reported five early ends. Python 3.11 returns an end for a reset under TLS, which ten lines without Stet confirmed, so only the plain streams check that now.
+
+Three scenes with sleeping threads, of 1, 2 and 41, all passed without the fix for an unreadable send queue. I did not find out why, and made that read fail directly.
+
 ## Not built
 
 - **Early cuts after a write.** They would help HTTP/2, whose clients acknowledge during a reply.
 - **A limit on a durable actor's commits.** One that relays tokens commits back to back, as with durable replies. A limit of three a second would add 333 ms to each keystroke of a long ssh session.
-- **Slowing a hot durable actor** while its bytes wait. What the manual says of hot actors is reasoned, not measured.
-- **An egress node's replacement that ends nothing.** Under TLS it cannot tell an idle connection from a wait for a model. It resets a connection at the next write of 256 bytes that follows input, which for HTTP/1.1 is a request. On HTTP/2 that can end another stream's reply.
+- **Slowing a hot durable actor** while its bytes wait.
+- **An egress node's replacement that ends nothing.** [It ends connections between replies](egress-replacement.md).
 - If an egress node has died with the worker, the thaw waits 1.2 s for it.
