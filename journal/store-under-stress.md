@@ -12,7 +12,7 @@ Each call in flight had its own connection, which it closed when it was given up
 | HTTP/2 | On paper: it passes each call through more goroutines, which is [what costs](store-wake-ups.md) |
 | **Calls without a stream share one connection, and pings another** | Built, from version 5. Calls that gather behind a write share the next. |
 
-Heartbeats have their own connection too, which late pings now end after 2 s, not 0.6. Bulk calls, also a worker's, make four handshakes with a node at a time. A node's listings ask 768 groups at once, or two ask all, and no longer take the turns of puts.
+Heartbeats have their own connection too, which late pings now end after 2 s, not 0.6. Bulk calls, also a worker's, make four handshakes with a node at a time. Listings are bounded by the groups that they ask, and no longer take the turns of puts. Workers' have a bound of their own, so that sweeps hold up no controller.
 In `TestAStormOfListingsOpensFewConnectionsBetweenNodes` a node opened 6,959 connections before, and now stays within 40. The first form lost the farewells, which are sent after the links have ended; three old tests caught that.
 
 ## A frozen node
@@ -43,6 +43,11 @@ One machine cannot show it, as all nodes share a disk. On a quiet one with 32 co
 | Any node computes, four at once (e9fd811d) | 1.9 | 112 | 3.9 | 201 |
 
 So more builders only crowded the disk. Each now makes one such shard at a time, and rests by how long its own commits take, which is not at all below 8 ms.
+
+On separate VMs of two cores, f8d734b8 repaired 3.0 GB among 12 nodes in 33.7 s, and 2.8 GB among 48 in 25.5 s. That is about four shards a second for each of the 47, which is what four turns give if lag has stretched every rest to its bound of 1 s.
+So such a rest is now three times its work at most. That cause is inferred, and the fix has not run on those machines.
+The same run put 808 and 2,617 MB/s of 4 MiB packs, or 81% of linear, with its clients' processors the limit. After a power cut of all 48 under load, all 33,941 acknowledged packs were right.
+But not all nodes were `ready` 120 s later, and the reason was not kept. Killing 48 processes on one machine did not repeat that: all were ready in 7 s.
 
 ## A lost zone and two more disks
 

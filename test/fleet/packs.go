@@ -257,10 +257,12 @@ func (s *storeRig) verify(ctx context.Context, keys []string, thenDrop bool) err
 
 // awaitReady returns once all nodes are ready at once, and know no others.
 func (s *storeRig) awaitReady(ctx context.Context) error {
-	for began := time.Now(); ; time.Sleep(250 * time.Millisecond) {
+	for began, told := time.Now(), time.Now(); ; time.Sleep(250 * time.Millisecond) {
 		var asks errgroup.Group
 		for name, addr := range s.peers {
 			asks.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+				defer cancel()
 				status, err := s.admin.Status(ctx, addr)
 				if err == nil && (status.State != store.Ready || len(status.Members) != len(s.peers)) {
 					err = fmt.Errorf("%s is %s, with %d members: %s", name, status.State, len(status.Members), status.Reason)
@@ -268,8 +270,12 @@ func (s *storeRig) awaitReady(ctx context.Context) error {
 				return err
 			})
 		}
-		if err := asks.Wait(); err == nil || time.Since(began) > 5*time.Minute {
+		err := asks.Wait()
+		if err == nil || time.Since(began) > 5*time.Minute {
 			return err
+		} else if time.Since(told) > 10*time.Second {
+			fmt.Fprintln(os.Stderr, "fleet: waiting:", err)
+			told = time.Now()
 		}
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/snapshot/blob"
@@ -40,16 +39,14 @@ type Service struct {
 	// skips is how many more times [Service.MeasureRoom] measures only this node.
 	skips int
 
-	// listings counts the questions that those in progress ask.
-	listings *semaphore.Weighted
-	seating  atomic.Pointer[seating]
-	vacancy  atomic.Pointer[vacancy]
-	room     atomic.Int32 // a blob.Room, of the whole store
+	seating atomic.Pointer[seating]
+	vacancy atomic.Pointer[vacancy]
+	room    atomic.Int32 // a blob.Room, of the whole store
 }
 
 // New returns the service of a node that has yet to open its blobs.
 func New(local *member.Local, view *member.View, pace replicator.Pace) *Service {
-	return &Service{local: local, view: view, pace: pace, listings: semaphore.NewWeighted(mostQuestions)}
+	return &Service{local: local, view: view, pace: pace}
 }
 
 // Attach gives the service the node's blobs and their keepers. It must come before [member.View.Serve].
@@ -136,21 +133,11 @@ func (svc *Service) Do(ctx context.Context, c catalog.Command) error {
 	return svc.inGroupOf(ctx, c.Key, func(group int) error { return svc.Commit(ctx, group, c) })
 }
 
-// A node's listings ask mostQuestions groups at a time, or two ask all. Another waits for listingWait at most.
-const mostQuestions, listingWait = 768, time.Second
-
 // List asks each group for somewhat more than its share, and again if that was too little.
 func (svc *Service) List(ctx context.Context, q catalog.Query) (all catalog.Page, _ error) {
 	if err := svc.view.CheckServing(); err != nil {
 		return all, err
 	}
-	questions := int64(min(svc.view.Groups(), mostQuestions/2))
-	waiting, cancel := context.WithTimeout(ctx, listingWait)
-	defer cancel()
-	if svc.listings.Acquire(waiting, questions) != nil {
-		return all, catalog.ErrBusy
-	}
-	defer svc.listings.Release(questions)
 	for {
 		left := q.Limit - len(all.Entries)
 		share := q

@@ -28,7 +28,26 @@ const (
 	slowTurns = 64
 	// requestWait is how long a put or a listing waits for admission.
 	requestWait = time.Second
+	// Workers' listings ask mostSwept groups at a time, and all others mostListed. In a larger store, one and three ask all.
+	mostSwept, mostListed = 256, 768
 )
+
+// admitListing waits for a listing's turn, or fails with [catalog.ErrBusy]. While the node lags, workers' go one at a time.
+func (q *request) admitListing() (leave func(), _ error) {
+	seats, _ := q.backend.Hints()
+	budget, groups := q.listings, int64(min(len(seats), mostSwept))
+	if q.worker != "" {
+		if budget = q.sweeps; q.backend.Lag() > maxLag {
+			groups = mostSwept
+		}
+	}
+	ctx, cancel := context.WithTimeout(q.ctx, requestWait)
+	defer cancel()
+	if budget.Acquire(ctx, groups) != nil {
+		return nil, catalog.ErrBusy
+	}
+	return func() { budget.Release(groups) }, nil
+}
 
 // An admission lets work begin in the order of its arrival, a limited amount at a time. What waits costs
 // no processor time, so an overloaded node does as much as a busy one. Goroutines may share it.

@@ -82,3 +82,18 @@ func TestCommitsDoNotPileUpBehindASlowDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestWorkersListingsAreBoundedAndHoldUpNoOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := newServer()
+		worker, admitted := &request{Server: s, ctx: t.Context(), worker: "w"}, 0
+		for _, err := worker.admitListing(); !errors.Is(err, catalog.ErrBusy); _, err = worker.admitListing() {
+			if admitted++; admitted > mostSwept {
+				t.Fatal("none is refused")
+			}
+		}
+		if _, err := (&request{Server: s, ctx: t.Context()}).admitListing(); err != nil || admitted == 0 {
+			t.Errorf("a controller's listing after %d: %v", admitted, err)
+		}
+	})
+}

@@ -109,7 +109,7 @@ type listedObject struct {
 type listedPrefix struct{ Prefix string }
 
 func (q *request) listObjects() error {
-	leave, err := q.listTurns.enter(q.ctx, requestWait) // It asks every group.
+	leave, err := q.admitListing()
 	if err != nil {
 		return err
 	}

@@ -76,8 +76,10 @@ type Server struct {
 	confined atomic.Bool // [heads.ConfinedKey] is known to exist
 
 	// Packs and listings wait for admission. Reads, and swaps of heads and leases, do not.
-	commitTurns, requestTurns, listTurns *admission
-	packMemory, headMemory               *semaphore.Weighted
+	commitTurns, requestTurns *admission
+	// These count the groups that listings ask. Workers' sweeps have their own, so that they hold up no controller.
+	listings, sweeps       *semaphore.Weighted
+	packMemory, headMemory *semaphore.Weighted
 }
 
 // NewServer returns a server in which the given bucket always exists.
@@ -86,7 +88,7 @@ func NewServer(backend Backend, key sigv4.Key, keys Keys, bucket string, log *sl
 		Committed: func(int, time.Duration) {}, backend: backend, key: key, keys: keys, bucket: bucket, log: log,
 		slots:       make(chan struct{}, maxRequests),
 		commitTurns: newAdmission(commitsPerCore, true, backend.Lag), requestTurns: newAdmission(requestsPerCore, false, backend.Lag),
-		listTurns:  newAdmission(requestsPerCore, false, backend.Lag),
+		listings: semaphore.NewWeighted(mostListed), sweeps: semaphore.NewWeighted(mostSwept),
 		packMemory: semaphore.NewWeighted(packMemory), headMemory: semaphore.NewWeighted(headMemory),
 	}
 	s.buckets.Store(bucket, true)

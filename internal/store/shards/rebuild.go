@@ -25,8 +25,8 @@ const (
 	rebuildsAtOnce = 4
 	// A turn rests for as long as it has worked, and as long again for each lagPerRest that the node's processors are behind, up to longestRest.
 	lagPerRest, longestRest = 2 * time.Millisecond, time.Second
-	// A dead node's shard takes all of a node's turns, as every node makes those. In place of the first rest, it has one for each commitPerRest that commits take.
-	commitPerRest = 8 * time.Millisecond
+	// A dead node's shard takes all of a node's turns, as every node makes those. It has a rest for each delayPerRest of the node's lag and of its commits, up to mostRests.
+	delayPerRest, mostRests = 8 * time.Millisecond, 3
 	// safeMargin is how many more shards a stripe must be able to lose for its repair to give way to clients.
 	safeMargin = 2
 )
@@ -77,7 +77,7 @@ func (k *Keeper) rebuild(ctx context.Context, j job) (sum uint32, _ error) {
 		if margin < safeMargin {
 			rests = 0
 		} else if weight > 1 {
-			rests += k.Local.Host.CommitTime()/commitPerRest - 1
+			rests = min((k.Local.Lag()+k.Local.Host.CommitTime())/delayPerRest, mostRests)
 		}
 		time.AfterFunc(min(time.Since(began)*rests, longestRest), func() { k.turns.give(weight) })
 	}(time.Now())
