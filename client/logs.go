@@ -23,7 +23,8 @@ func (c *Client) Logs(ctx context.Context, name string, follow bool, emit func(*
 }
 
 // Events is like Logs, for commits, restores and refusals. An empty name means
-// every actor: first the past in the order of time, then events as they come.
+// every actor: first the past in the order of time, then events as they come,
+// with the suspensions and removals in the caller's tenant.
 // Calls of emit never overlap.
 func (c *Client) Events(ctx context.Context, name string, follow bool, emit func(*v1.Record) error) error {
 	if name != "" {
@@ -34,7 +35,13 @@ func (c *Client) Events(ctx context.Context, name string, follow bool, emit func
 		return err
 	}
 	var mu sync.Mutex
+	inTurn := func(r *v1.Record) error {
+		mu.Lock()
+		defer mu.Unlock()
+		return emit(r)
+	}
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return c.followRests(ctx, inTurn) })
 	group.Go(func() error {
 		followed := map[string]bool{}
 		for {
@@ -48,11 +55,7 @@ func (c *Client) Events(ctx context.Context, name string, follow bool, emit func
 				followed[a.Id] = true
 				group.Go(func() error {
 					req := &v1.LogsRequest{Name: a.Name, Follow: true, After: cursors[a.Id]}
-					return unlessGone(c.stream(ctx, c.api.Events, req, func(r *v1.Record) error {
-						mu.Lock()
-						defer mu.Unlock()
-						return emit(r)
-					}))
+					return unlessGone(c.stream(ctx, c.api.Events, req, inTurn))
 				})
 			}
 			if err := timers.Sleep(ctx, time.Second); err != nil {

@@ -12,6 +12,8 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [One cluster version](cluster-version.md)
 - [Encrypting snapshots](encryption.md)
 - [Export and import](export.md)
+- [Outbound rules by host name](outbound-by-name.md)
+- [A record to bill from](usage-feed.md)
 - [An instance's life as a state machine](instance-life.md)
 - [Units tested under a real systemd](packaging.md)
 

@@ -22,6 +22,8 @@ import (
 type Writer struct {
 	// Stalled, if set before the first call, hears why a swap has not resolved yet.
 	Stalled func(error)
+	// Meter, if set before the first call, gives the reading that each commit puts in the head.
+	Meter func() heads.Meter
 
 	repo   *Repo
 	id     string
@@ -171,6 +173,9 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (hea
 			h.Shed(wallclock.Now(), opts.Hold)
 		}
 		h.Needs, h.Footprint, h.Ran = m.Needs, m.Footprint, time.Since(w.zero)
+		if w.Meter != nil {
+			h.Meter = w.Meter()
+		}
 		switch {
 		case opts.ExitCode != nil:
 			h.Owner, h.State, h.ExitCode = heads.Owner{}, heads.Exited, *opts.ExitCode

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { test } from "node:test";
 
-import { AuthenticationError, Connection, NotFoundError, Sandbox, SandboxError, TimeoutError } from "stet";
+import { AuthenticationError, Connection, NotFoundError, readFeed, Sandbox, SandboxError, TimeoutError } from "stet";
 
 function withSandbox(name: string, body: (sandbox: Sandbox) => Promise<void>): Promise<void> {
   return test(name, async () => {
@@ -154,6 +154,21 @@ await withSandbox("template, update and restart", async () => {
   assert.equal(await run(sandbox, "cat n; pgrep -cfx 'sleep 12345'"), "11\n");
   const copy = await sandbox.fork({ envs: { WHO: "bo" } });
   assert.deepEqual([await run(copy, look), await copy.kill(), await sandbox.kill()], ["kept bo 200\n", true, true]);
+});
+
+await test("hosts and feed", async () => {
+  const look = "for h in a.example b.example; do getent ahostsv4 $h >/dev/null && echo $h; done; true";
+  const sandbox = await Sandbox.create({ outbound: ["a.example"] });
+  assert.equal((await sandbox.commands.run(look)).stdout, "a.example\n");
+  await sandbox.update({ outbound: ["b.example"] });
+  assert.equal((await sandbox.commands.run(look)).stdout, "b.example\n");
+  await sandbox.kill();
+  for await (const r of readFeed({ follow: true })) {
+    if (r.sandboxId !== sandbox.sandboxId || r.kind !== "removed") continue;
+    assert.ok(r.by.startsWith("token:") && r.cpuSeconds > 0 && r.sentBytes > 0, JSON.stringify(r));
+    assert.deepEqual((await readFeed({ after: r.cursor - 1 }).next()).value, r);
+    break;
+  }
 });
 
 await withSandbox("saved states", async (sandbox) => {

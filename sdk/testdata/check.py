@@ -29,6 +29,7 @@ from stet import (
     SandboxException,
     SandboxQuery,
     TimeoutException,
+    read_feed,
 )
 from stet.commands import start_request
 from stet.connection import Attempts, Cancellation, Message
@@ -427,6 +428,16 @@ asyncio.run(main())"""
             self.assertEqual(sandbox.commands.run("cat n; pgrep -cfx 'sleep 12345'").stdout, "11\n")
             with sandbox.fork(envs={"WHO": "bo"}) as copy:
                 self.assertEqual(copy.commands.run(look).stdout, f"kept bo {200 << 20}\n")
+
+    def test_hosts_and_feed(self) -> None:
+        look = "for h in a.example b.example; do getent ahostsv4 $h >/dev/null && echo $h; done; true"
+        with Sandbox.create(outbound=["a.example"]) as sandbox:
+            self.assertEqual(sandbox.commands.run(look).stdout, "a.example\n")
+            sandbox.update(outbound=["b.example"])
+            self.assertEqual(sandbox.commands.run(look).stdout, "b.example\n")
+        last = next(r for r in read_feed(follow=True) if r.sandbox_id == sandbox.sandbox_id and r.kind == "removed")
+        self.assertTrue(last.by.startswith("token:") and last.cpu_seconds > 0 and last.sent_bytes > 0, last)
+        self.assertEqual([*read_feed(last.cursor - 1)][0], last)
 
     def test_saved_states(self) -> None:
         sandbox = self.sandbox

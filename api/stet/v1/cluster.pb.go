@@ -1676,8 +1676,10 @@ func (x *Outcome) GetTargetAway() bool {
 }
 
 type StatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ids           []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ids   []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	// The ID of an actor whose use is asked for.
+	Metered       string `protobuf:"bytes,150,opt,name=metered,proto3" json:"metered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1719,10 +1721,19 @@ func (x *StatusRequest) GetIds() []string {
 	return nil
 }
 
+func (x *StatusRequest) GetMetered() string {
+	if x != nil {
+		return x.Metered
+	}
+	return ""
+}
+
 type StatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each has only the fields that the instance knows.
-	Actors        []*Actor `protobuf:"bytes,1,rep,name=actors,proto3" json:"actors,omitempty"`
+	Actors []*Actor `protobuf:"bytes,1,rep,name=actors,proto3" json:"actors,omitempty"`
+	// That use, as JSON.
+	Meter         []byte `protobuf:"bytes,150,opt,name=meter,proto3" json:"meter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1760,6 +1771,13 @@ func (*StatusResponse) Descriptor() ([]byte, []int) {
 func (x *StatusResponse) GetActors() []*Actor {
 	if x != nil {
 		return x.Actors
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetMeter() []byte {
+	if x != nil {
+		return x.Meter
 	}
 	return nil
 }
@@ -1811,6 +1829,7 @@ func (x *AuthenticateRequest) GetSecret() string {
 type AuthenticateResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	TokenId       string                 `protobuf:"bytes,150,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1848,6 +1867,13 @@ func (*AuthenticateResponse) Descriptor() ([]byte, []int) {
 func (x *AuthenticateResponse) GetTenant() string {
 	if x != nil {
 		return x.Tenant
+	}
+	return ""
+}
+
+func (x *AuthenticateResponse) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
 	}
 	return ""
 }
@@ -3294,15 +3320,18 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\vRESULT_DONE\x10\x00\x12\x10\n" +
 	"\fRESULT_STALE\x10\x01\x12\x11\n" +
 	"\rRESULT_FAILED\x10\x02\x12\x16\n" +
-	"\x12RESULT_BAD_COMMAND\x10\x03\"!\n" +
+	"\x12RESULT_BAD_COMMAND\x10\x03\"<\n" +
 	"\rStatusRequest\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\tR\x03ids\"8\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x19\n" +
+	"\ametered\x18\x96\x01 \x01(\tR\ametered\"O\n" +
 	"\x0eStatusResponse\x12&\n" +
-	"\x06actors\x18\x01 \x03(\v2\x0e.stet.v1.ActorR\x06actors\"-\n" +
+	"\x06actors\x18\x01 \x03(\v2\x0e.stet.v1.ActorR\x06actors\x12\x15\n" +
+	"\x05meter\x18\x96\x01 \x01(\fR\x05meter\"-\n" +
 	"\x13AuthenticateRequest\x12\x16\n" +
-	"\x06secret\x18\x01 \x01(\tR\x06secret\".\n" +
+	"\x06secret\x18\x01 \x01(\tR\x06secret\"J\n" +
 	"\x14AuthenticateResponse\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"\x86\x02\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
+	"\btoken_id\x18\x96\x01 \x01(\tR\atokenId\"\x86\x02\n" +
 	"\x0fAnnounceRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x18\n" +

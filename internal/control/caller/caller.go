@@ -19,6 +19,8 @@ const TenantRole pki.Role = "tenant"
 type ID struct {
 	Role pki.Role
 	Node string
+	// Token is the ID of a tenant's. A controller of the release before does not pass it on.
+	Token string
 }
 
 type key struct{}
@@ -28,6 +30,15 @@ func With(ctx context.Context, id ID) context.Context { return context.WithValue
 
 // Of returns who makes a call. It panics if ctx is not from [With].
 func Of(ctx context.Context) ID { return ctx.Value(key{}).(ID) }
+
+// Name says who makes a call, for the record.
+func Name(ctx context.Context) string {
+	c := Of(ctx)
+	if c.Token != "" {
+		return "token:" + c.Token
+	}
+	return string(c.Role) + ":" + c.Node
+}
 
 // IsTenant reports whether a call was made with a token.
 func IsTenant(ctx context.Context) bool { return Of(ctx).Role == TenantRole }
@@ -42,7 +53,7 @@ func Tenant(ctx context.Context) string {
 
 // MayRenew refuses a renewal that is not of the calling worker's own lease.
 func MayRenew(ctx context.Context, m *v1.RenewRequest) error {
-	if c := Of(ctx); c != (ID{pki.Worker, m.Owner.GetNode()}) || m.Owner.GetLease() == "" || m.Address == "" {
+	if c := Of(ctx); c != (ID{Role: pki.Worker, Node: m.Owner.GetNode()}) || m.Owner.GetLease() == "" || m.Address == "" {
 		return rpc.Errorf(connect.CodePermissionDenied, "%s may renew only a lease of its own", c.Node)
 	}
 	return nil

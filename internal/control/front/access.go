@@ -27,7 +27,7 @@ var tenantCalls = []string{
 	api.StetServiceSuspendProcedure, api.StetServiceResumeProcedure, api.StetServiceForkProcedure,
 	api.StetServiceExportProcedure, api.StetServiceImportProcedure,
 	api.StetServiceRollbackProcedure, api.StetServiceRestartProcedure, api.StetServiceHistoryProcedure, api.StetServiceCheckProcedure,
-	api.StetServiceUpdateProcedure, api.QuotaServiceListQuotasProcedure,
+	api.StetServiceUpdateProcedure, api.QuotaServiceListQuotasProcedure, api.FeedServiceReadFeedProcedure,
 
 	api.CommandServiceStartCommandProcedure, api.CommandServiceRunCommandProcedure, api.CommandServiceAttachCommandProcedure,
 	api.CommandServiceWaitCommandProcedure, api.CommandServiceListCommandsProcedure, api.CommandServiceWriteCommandProcedure,
@@ -41,8 +41,8 @@ var tenantCalls = []string{
 	api.ImageServiceListImagesProcedure, api.ImageServiceRemoveImageProcedure,
 }
 
-// callerHeader carries the role and node of a call that a controller passes on.
-const callerHeader = "Stet-Caller"
+// callerHeader carries the role and node of a call that a controller passes on, and tokenHeader its token's ID.
+const callerHeader, tokenHeader = "Stet-Caller", "Stet-Caller-Token"
 
 // voucherKey holds the leader that knew a call's token. The call goes to no other.
 type voucherKey struct{}
@@ -68,14 +68,14 @@ func (s *Link) identify(h http.Handler) http.Handler {
 		switch scheme, secret, _ := strings.Cut(authorization, " "); {
 		case c.Role == pki.Controller && passed != "":
 			role, node, _ := strings.Cut(passed, " ")
-			c = caller.ID{Role: pki.Role(role), Node: node}
+			c = caller.ID{Role: pki.Role(role), Node: node, Token: r.Header.Get(tokenHeader)}
 		case strings.EqualFold(scheme, "Bearer"):
-			tenant, voucher, err := s.authenticate(ctx, secret)
+			holder, voucher, err := s.authenticate(ctx, secret)
 			if err != nil {
 				rpc.Refuse(w, r, err)
 				return
 			}
-			c, ctx = caller.ID{Role: caller.TenantRole, Node: tenant}, context.WithValue(ctx, voucherKey{}, voucher)
+			c, ctx = holder, context.WithValue(ctx, voucherKey{}, voucher)
 			defer tokens.use(secret, cancel)()
 		case c.Role == "":
 			rpc.Refuse(w, r, rpc.Errorf(connect.CodeUnauthenticated, "no credentials: send a token as Authorization: Bearer SECRET, or show a certificate"))
@@ -106,12 +106,12 @@ func only(h http.Handler, roles ...pki.Role) http.Handler {
 }
 
 // authenticate asks the leader whose token a secret is.
-func (s *Link) authenticate(ctx context.Context, secret string) (tenant string, voucher *knownLeader, _ error) {
+func (s *Link) authenticate(ctx context.Context, secret string) (_ caller.ID, voucher *knownLeader, _ error) {
 	if len(secret) > 256 || strings.ToValidUTF8(secret, "") != secret {
 		secret = ""
 	}
 	res, l, err := ask(ctx, s, api.ControlServiceClient.Authenticate, &v1.AuthenticateRequest{Secret: secret})
-	return res.GetTenant(), l, err
+	return caller.ID{Role: caller.TenantRole, Node: res.GetTenant(), Token: res.GetTokenId()}, l, err
 }
 
 // orRevoked replaces the failure of a call that has outlasted its credentials, or its tenant's share, with that cause.

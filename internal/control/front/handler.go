@@ -44,6 +44,7 @@ func Handler(c Config) http.Handler {
 	allow := func(path string, h http.Handler, roles ...pki.Role) { mux.Handle(path, only(h, roles...)) }
 	allow("/"+api.StetServiceName+"/", leader, pki.Admin)
 	allow("/"+api.QuotaServiceName+"/", leader, pki.Admin)
+	allow("/"+api.FeedServiceName+"/", leader, pki.Admin)
 	allow("/"+api.ImageServiceName+"/", leader, pki.Admin)
 	allow(api.StetServiceExecProcedure, connect.NewBidiStreamHandler(api.StetServiceExecProcedure, c.Proxy.Exec, HandlerOptions), pki.Admin)
 	path, service := api.NewCommandServiceHandler(c.Proxy.Commands(), HandlerOptions)
@@ -107,6 +108,7 @@ func (s *Link) toLeader(w http.ResponseWriter, r *http.Request) {
 		Rewrite: func(p *httputil.ProxyRequest) {
 			p.Out.URL.Scheme, p.Out.URL.Host = "https", l.address
 			p.Out.Header.Set(callerHeader, string(caller.Of(ctx).Role)+" "+caller.Of(ctx).Node)
+			p.Out.Header.Set(tokenHeader, caller.Of(ctx).Token)
 			p.Out.Header.Set(request.BeganHeader, began)
 		},
 		ModifyResponse: request.PassReconnect,

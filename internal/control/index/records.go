@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/control/feed"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/control/request/ledger"
 )
@@ -21,6 +22,7 @@ const (
 	workerKeys  = indexPrefix + "workers/"
 	leaseKeys   = indexPrefix + "leases/"
 	memberKeys  = indexPrefix + "members/"
+	noteKeys    = indexPrefix + "notes/"
 	haltedKey   = indexPrefix + "halted"
 	serialKey   = indexPrefix + "serial"
 	recoveryKey = indexPrefix + "recovery"
@@ -50,6 +52,8 @@ type Member struct {
 type Contents struct {
 	placement.Index
 	Members []Member
+	// Notes may have yet to reach their feeds.
+	Notes []feed.Note
 	// Complete says that every head in the store has its record.
 	Complete bool
 	// Recovery names the last recovery of the store since which all heads have been looked at.
@@ -67,6 +71,8 @@ func (x *Contents) add(key string, value []byte) error {
 		return appendJSON(&x.Leases, value)
 	case strings.HasPrefix(key, memberKeys):
 		return appendJSON(&x.Members, value)
+	case strings.HasPrefix(key, noteKeys):
+		return appendJSON(&x.Notes, value)
 	case key == haltedKey:
 		return json.Unmarshal(value, &x.Halted)
 	case key == serialKey:
@@ -124,6 +130,12 @@ func PutRequest(e ledger.Entry, tied bool) Write {
 
 // DeleteRequest forgets a call.
 func DeleteRequest(key string) Write { return Write{key: requestKeys + key} }
+
+// PutNote keeps a note for a feed, in one transaction with the next write.
+func PutNote(n feed.Note) Write { return Write{key: noteKeys + n.Key, value: n, tied: true} }
+
+// DeleteNote forgets one.
+func DeleteNote(key string) Write { return Write{key: noteKeys + key} }
 
 // PutRecovery sets the Recovery of [Contents].
 func PutRecovery(name string) Write { return Write{key: recoveryKey, value: name} }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/feed"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
@@ -78,7 +79,9 @@ func (rp reaper) expire(id string) {
 	defer cancel()
 	h, err := rp.t.Heads.Get(ctx, id)
 	ahead, _, _ := rp.t.Clocks.skews()
+	last := rp.t.Meter(ctx, id)
 	rp.t.do(func(now time.Duration) {
+		tx := Tx{State{rp.t, now}}
 		v, exists := rp.t.sched.View(now, id)
 		switch {
 		case !exists || h.State == heads.Removed:
@@ -87,10 +90,12 @@ func (rp reaper) expire(id string) {
 		case h.Spec.Expires.IsZero() || time.Now().Add(ahead).Before(h.Spec.Expires):
 			rp.t.sched.Respec(id, h.Spec)
 			if wake := wakeTime(v.Record); !wake.IsZero() && !v.Busy && !time.Now().Add(ahead).Before(wake) {
+				tx.Note(id, feed.Wake, feed.Itself)
 				rp.t.sched.Resume(id)
 			}
 		default:
 			slog.Info("lifetime is over", "actor", h.Spec.Name)
+			tx.NoteEnd(id, feed.Expire, feed.Itself, &last)
 			rp.t.sched.Remove(id)
 		}
 	})

@@ -9,6 +9,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/caller"
+	"github.com/stet-run/stet/internal/control/feed"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
@@ -22,6 +23,7 @@ func (t *Term) wakeLocked(v placement.View) (bool, error) {
 		return Settled(v)
 	}
 	if !v.Busy {
+		Tx{State{t, time.Since(t.start)}}.Note(v.ID, feed.Wake, feed.Itself)
 		t.sched.Resume(v.ID)
 	}
 	return false, nil

@@ -80,6 +80,7 @@ type Term struct {
 	timer     *time.Timer
 	serial    *index.Serial
 	checks    *checker
+	notes     *noter
 	launching sync.Mutex
 
 	mu    sync.Mutex // Guards the rest.
@@ -118,6 +119,7 @@ func New(ctx context.Context, config Config) (*Term, error) {
 	t.Heads, t.Members, t.Requests = newHeads(t, x.Recovery), newMembers(t, x.Members), request.NewBook(requestIndex{t})
 	t.config.Keys, t.Keys = cmp.Or(config.Keys, &keyring.Cluster{}), &Keys{t: t, known: make(chan struct{})}
 	t.checks, t.lifetimes.start = newChecker(ctx, config.Store, Leases{t}.observe), t.start
+	t.notes = newNoter(t, x.Notes)
 	for _, r := range x.Actors {
 		t.lifetimes.note(r)
 	}
@@ -140,6 +142,7 @@ func (t *Term) Run(reread func(context.Context) error) error {
 	go Leases{t}.pollVoters()
 	go dispatcher{t}.tellFollowers()
 	go reaper{t}.run()
+	go t.notes.compareAll()
 	go t.Members.keepGateway()
 	go t.Members.confineWorkers()
 	go t.Keys.maintain()
@@ -198,8 +201,10 @@ func (t *Term) do(f func(now time.Duration)) {
 	for _, id := range ready.Changed {
 		if v, ok := t.sched.View(now, id); ok {
 			t.epochs.note(v)
+			t.notes.observeLocked(v)
 		} else {
 			delete(t.epochs, id)
+			delete(t.notes.seen, id)
 			t.Heads.wrapped.Delete(id)
 		}
 		t.notifyLocked(id)

@@ -11,6 +11,8 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/caller"
+	"github.com/stet-run/stet/internal/control/feed"
 	"github.com/stet-run/stet/internal/control/leader"
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/peer"
@@ -49,6 +51,13 @@ func (svc drainService) cordon(ctx context.Context, try *request.Attempt, names,
 		}
 		if before != nil {
 			before(tx)
+		}
+		for _, name := range names {
+			if w, _ := tx.Worker(name); on && !w.Cordoned {
+				for _, v := range tx.Residents(name) {
+					tx.Note(v.ID, feed.Drain, caller.Name(ctx))
+				}
+			}
 		}
 		try.MarkLocked(ledger.Mark{})
 		for _, name := range names {

@@ -17,6 +17,7 @@ import (
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/caller"
+	"github.com/stet-run/stet/internal/control/feed"
 	"github.com/stet-run/stet/internal/control/leader"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/control/request"
@@ -220,6 +221,10 @@ func (svc createService) reserve(ctx context.Context, r placement.Record, parent
 	if err != nil {
 		return "", false, err
 	}
+	kind := feed.Create
+	if parent != "" {
+		kind = feed.Fork
+	}
 	for began := time.Now(); ; {
 		var wait time.Duration
 		var overQuota error
@@ -233,6 +238,7 @@ func (svc createService) reserve(ctx context.Context, r placement.Record, parent
 			overQuota = admitActor(tx.State, limit, r.Spec)
 			if wait, err = tx.Room(r.FirstNode); overQuota == nil && err == nil {
 				r.ID = tx.Create(r, parent)
+				tx.Note(r.ID, kind, caller.Name(ctx))
 			}
 		})
 		same := r.RequestID != "" && cmp.Or(other.RequestID, other.Spec.RequestID) == r.RequestID

@@ -8,6 +8,8 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/caller"
+	"github.com/stet-run/stet/internal/control/feed"
 	"github.com/stet-run/stet/internal/control/leader"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/control/request"
@@ -31,7 +33,9 @@ func (svc lifecycleService) Remove(ctx context.Context, req *connect.Request[v1.
 		if err != nil {
 			return nil, err
 		}
+		last := svc.term.Meter(ctx, id)
 		svc.term.Update(func(tx leader.Tx) {
+			tx.NoteEnd(id, feed.Remove, caller.Name(ctx), &last)
 			try.MarkLocked(ledger.Mark{Actor: id})
 			tx.Remove(id)
 		})
@@ -126,6 +130,7 @@ func (svc lifecycleService) Move(ctx context.Context, req *connect.Request[v1.Mo
 			case try.Earlier != nil: // The index does not hold a wish to move.
 				return tx.MoveOn(v.ID, node, try.Earlier.Epoch), nil
 			}
+			tx.Note(v.ID, feed.Move, caller.Name(ctx))
 			try.MarkLocked(ledger.Mark{Actor: v.ID, Epoch: v.Epoch, Since: since})
 			return tx.Move(v.ID, node), nil
 		})
@@ -145,6 +150,7 @@ func (svc lifecycleService) Suspend(ctx context.Context, req *connect.Request[v1
 			} else if v.Phase == placement.Exited {
 				return nil, request.AtRest(v.Spec.Name, v.State)
 			}
+			tx.Note(v.ID, feed.Suspend, caller.Name(ctx))
 			try.MarkLocked(ledger.Mark{Actor: v.ID, Epoch: v.Epoch, Since: since})
 			if v.Phase == placement.Suspended {
 				return nil, nil
@@ -170,6 +176,9 @@ func (svc lifecycleService) Resume(ctx context.Context, req *connect.Request[v1.
 				return nil, nil
 			} else if v.Phase == placement.Exited {
 				return nil, request.AtRest(v.Spec.Name, v.State)
+			}
+			if v.Phase != placement.Running {
+				tx.Note(v.ID, feed.Resume, caller.Name(ctx))
 			}
 			try.MarkLocked(ledger.Mark{Actor: v.ID})
 			tx.Resume(v.ID)

@@ -10,6 +10,8 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/caller"
+	"github.com/stet-run/stet/internal/control/feed"
 	"github.com/stet-run/stet/internal/control/leader"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/control/request"
@@ -67,6 +69,7 @@ func (svc updateService) beginRestart(ctx context.Context, try *request.Attempt,
 		if undo = (&spec.Restart{Args: v.Spec.Args, Undo: true, ExitCode: h.ExitCode}); len(args) == 0 {
 			args = v.Spec.Args
 		}
+		tx.Note(id, feed.Restart, caller.Name(ctx))
 		try.MarkLocked(ledger.Mark{Actor: id})
 		return tx.Restart(id, spec.Restart{Args: args}), nil
 	})

@@ -11,6 +11,8 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/caller"
+	"github.com/stet-run/stet/internal/control/feed"
 	"github.com/stet-run/stet/internal/control/leader"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/control/request"
@@ -43,6 +45,7 @@ func (svc lifecycleService) Rollback(ctx context.Context, req *connect.Request[v
 			return nil, blameGeneration(ctx, svc.term, id, name, generation, err)
 		}
 		a, err := svc.change(ctx, h.ID, try, func(tx leader.Tx, v placement.View) (*placement.Request, error) {
+			tx.Note(v.ID, feed.Rollback, caller.Name(ctx))
 			try.MarkLocked(ledger.Mark{Actor: v.ID, Generation: h.Generation, Manifest: fmt.Sprint(target.Manifest)})
 			return tx.Rollback(v.ID, generation), nil
 		})

@@ -80,6 +80,7 @@ type calls struct {
 	leader.Routes
 	keyService
 	exportService
+	feedService
 	announcer
 	servedByTheFront
 }
@@ -120,7 +121,7 @@ func Start(t *leader.Term, config Config) *Services {
 	return &Services{term: t, overviews: &overviews{term: t, clients: clients, describer: describer, fleet: nodes}, calls: calls{
 		describeService: describer, lifecycleService: lifecycle, checkpointService: checkpoints, imageService: images,
 		nodeService: nodes, tokenService: tokens, quotaService: quotas, haltService: haltService{t},
-		createService: creator, keyService: keys,
+		createService: creator, keyService: keys, feedService: feedService{t, config.Store},
 		exportService: exportService{config, creator, keys, &fair.Places{Total: maxTransfers}, &keylock.Map{}},
 		updateService: updateService{t, repo, describer, losses, checkpoints},
 		drainService:  drainService{t, clients, losses},
@@ -137,6 +138,7 @@ func (s *Services) Handler(options connect.HandlerOption) http.Handler {
 	mux.Handle(api.NewControlServiceHandler(&s.calls, options))
 	mux.Handle(api.NewGatewayServiceHandler(leader.NewGateways(), options))
 	mux.Handle(api.NewQuotaServiceHandler(&s.calls, options))
+	mux.Handle(api.NewFeedServiceHandler(&s.calls, options))
 	mux.Handle(api.NewRelayServiceHandler(&s.calls, options))
 	s.overviews.monitor(mux, options)
 	clock := request.Clock{Term: rand.Uint64(), Began: s.term.Began()} // No other term has that number, even after etcd has been emptied.

@@ -84,14 +84,14 @@ func (svc tokenService) RevokeToken(ctx context.Context, req *connect.Request[v1
 func (svc tokenService) Authenticate(ctx context.Context, req *connect.Request[v1.AuthenticateRequest]) (*connect.Response[v1.AuthenticateResponse], error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	tenant, err := svc.tokens.Tenant(ctx, req.Msg.Secret)
+	t, err := svc.tokens.Find(ctx, req.Msg.Secret)
 	if errors.Is(err, token.ErrUnknown) {
 		// A leader that has been replaced would not know of a new token.
 		err = cmp.Or(svc.term.Sync(ctx), rpc.Errorf(connect.CodeUnauthenticated, "the token is unknown or revoked: get one from stet token create"))
 	} else if err != nil {
 		err = rpc.Errorf(connect.CodeUnavailable, "tokens cannot be checked while the store is away: try again")
 	}
-	return connect.NewResponse(&v1.AuthenticateResponse{Tenant: tenant}), err
+	return connect.NewResponse(&v1.AuthenticateResponse{Tenant: t.Tenant, TokenId: t.ID}), err
 }
 
 func tokenOf(t token.Token) *v1.Token {

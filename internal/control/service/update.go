@@ -14,6 +14,7 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/caller"
+	"github.com/stet-run/stet/internal/control/feed"
 	"github.com/stet-run/stet/internal/control/leader"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/control/quota"
@@ -47,7 +48,7 @@ func (svc updateService) Update(ctx context.Context, req *connect.Request[v1.Upd
 		if err == nil && req.Msg.GetShared() && try.Earlier == nil {
 			err = svc.saveForSharing(ctx, id)
 		}
-		u, resizes := &update{Attempt: try, term: t, repo: svc.repo, id: id, req: req.Msg}, req.Msg.MemoryBytes != 0 || req.Msg.Cpus != nil || req.Msg.Outbound != nil
+		u, resizes := &update{Attempt: try, term: t, repo: svc.repo, id: id, req: req.Msg, by: caller.Name(ctx)}, req.Msg.MemoryBytes != 0 || req.Msg.Cpus != nil || req.Msg.Outbound != nil
 		if err == nil && resizes {
 			err = svc.prepareResize(ctx, u)
 		}
@@ -109,11 +110,11 @@ func checkStays(v placement.View) error {
 // An update is one attempt to change a spec.
 type update struct {
 	*request.Attempt
-	term  *leader.Term
-	repo  *snapshot.Repo
-	id    string
-	req   *v1.UpdateRequest
-	quota quota.Amounts
+	term   *leader.Term
+	repo   *snapshot.Repo
+	id, by string
+	req    *v1.UpdateRequest
+	quota  quota.Amounts
 	// expires is the end of the new lifetime.
 	expires time.Time
 }
@@ -135,7 +136,14 @@ func (u *update) run(ctx context.Context) error {
 	if m := u.Earlier; m != nil {
 		stored := m.Stored || u.heldBy(h.Spec, m.Expires)
 		if stored || m.Update == "" || m.Update != v.Update {
-			t.Update(func(tx leader.Tx) { tx.Respec(u.id, h.Spec) })
+			t.Update(func(tx leader.Tx) {
+				if tx.Respec(u.id, h.Spec); stored && !m.Stored {
+					mark := *m
+					mark.Stored = true
+					u.ReplaceMarkLocked(mark)
+					tx.Note(u.id, feed.Update, u.by)
+				}
+			})
 			if !stored {
 				return rpc.Errorf(connect.CodeAborted, "a later update of %s has overtaken this one: inspect it, and update it anew if need be", v.Spec.Name)
 			}
@@ -198,6 +206,7 @@ func (u *update) store(seen heads.Head) error {
 			mark.Stored = true
 			u.ReplaceMarkLocked(mark)
 			tx.Respec(u.id, h.Spec)
+			tx.Note(u.id, feed.Update, u.by)
 		})
 	}
 	return err

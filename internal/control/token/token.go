@@ -58,25 +58,25 @@ func hash(secret string) string {
 type Ring struct {
 	store blob.Store
 	// turn is held from a read of the object until tenants matches it.
-	turn    chan struct{}
-	tenants atomic.Pointer[map[string]string] // By hash.
-	valid   atomic.Pointer[[]Token]
+	turn   chan struct{}
+	byHash atomic.Pointer[map[string]Token]
+	valid  atomic.Pointer[[]Token]
 }
 
 // NewRing returns the tokens in store, without reading them.
 func NewRing(store blob.Store) *Ring { return &Ring{store: store, turn: make(chan struct{}, 1)} }
 
-// Tenant returns whom a secret acts for, or [ErrUnknown].
-func (r *Ring) Tenant(ctx context.Context, secret string) (string, error) {
-	if r.tenants.Load() == nil {
+// Find returns the token with a secret, or [ErrUnknown].
+func (r *Ring) Find(ctx context.Context, secret string) (Token, error) {
+	if r.byHash.Load() == nil {
 		if _, err := r.List(ctx); err != nil {
-			return "", err
+			return Token{}, err
 		}
 	}
-	if tenant, ok := (*r.tenants.Load())[hash(secret)]; ok {
-		return tenant, nil
+	if t, ok := (*r.byHash.Load())[hash(secret)]; ok {
+		return t, nil
 	}
-	return "", ErrUnknown
+	return Token{}, ErrUnknown
 }
 
 // List returns the tokens that are valid, oldest first.
@@ -177,13 +177,13 @@ func (r *Ring) update(ctx context.Context, change func([]Token) ([]Token, error)
 
 // note takes the tokens as they are stored.
 func (r *Ring) note(tokens []Token) {
-	tenants := map[string]string{}
+	byHash := map[string]Token{}
 	for _, t := range tokens {
 		for _, h := range t.Hashes {
-			tenants[h] = t.Tenant
+			byHash[h] = t
 		}
 	}
-	r.tenants.Store(&tenants)
+	r.byHash.Store(&byHash)
 	r.valid.Store(new(slices.DeleteFunc(slices.Clone(tokens), revoked)))
 }
 

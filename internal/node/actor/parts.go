@@ -73,6 +73,7 @@ type parts struct {
 	confined func() error
 
 	sizing sizing
+	meter  meter
 	oom    oom
 	// loading counts the load of memory on demand, while there is one.
 	loading sync.WaitGroup
@@ -174,6 +175,7 @@ func (in *parts) readStatus() Status {
 		s.CPUTime, _ = in.sandbox.Cgroup().CPUTime()
 		s.Staged, _ = in.stage.Usage()
 		s.Fetching, s.Waiting = in.volume.Fetching(), s.Waiting || in.volume.Waiting()
+		in.meter.sample(s)
 	}
 	return s
 }

@@ -99,6 +99,8 @@ type conn struct {
 	// noted has the cuts that are not known to be committed, and committed the output of the last that is. Set.mu guards them.
 	noted     []noting
 	committed uint64
+	// joined is where the stream stood when it came into its set.
+	joined offsets
 	// calls takes the connections on which the peer wants to carry on.
 	calls chan net.Conn
 	// first, if not nil, is the connection for its first session.

@@ -73,6 +73,8 @@ type Set struct {
 	mu      sync.Mutex
 	conns   map[string]*conn
 	widened map[*conn]bool
+	// traffic is that of the connections which have ended.
+	traffic offsets
 	// ended has the streams that egress nodes keep until the next commit.
 	ended   []ending
 	running bool
@@ -136,6 +138,7 @@ func (s *Set) arrive(e sockets.End) {
 
 func (s *Set) addLocked(c *conn) {
 	s.conns[c.Stream], c.free = c, s.node.places.Take(s.owner)
+	c.joined.Output, c.joined.Input = c.socket.Offsets()
 	g := gated{c.socket, s.actor.Heard, s.actor.AwaitPause}
 	if c.end = g; s.hold == HoldAll || s.hold == HoldReplies && c.Role == inbound {
 		c.held = &durable{
@@ -241,6 +244,7 @@ func (s *Set) remove(c *conn, orderly bool) {
 	s.mu.Lock()
 	if s.conns[c.Stream] == c {
 		delete(s.conns, c.Stream)
+		s.traffic.count(c, orderly)
 	}
 	delete(s.widened, c)
 	if c.Egress && c.covered != nil && len(s.ended) < 2*maxOutbound {

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"encoding/json"
 	"time"
 
 	"connectrpc.com/connect"
@@ -10,6 +11,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/control/status"
 	"github.com/stet-run/stet/internal/node/actor"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
 // A statusService tells how a worker and its actors are doing.
@@ -18,6 +20,11 @@ type statusService struct{ *worker }
 // Status implements the API.
 func (w statusService) Status(_ context.Context, req *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error) {
 	res := &v1.StatusResponse{}
+	if r := w.find(req.Msg.Metered); r != nil {
+		if in, ok := r.Instance.(interface{ Meter() heads.Meter }); ok {
+			res.Meter, _ = json.Marshal(in.Meter()) // It is of plain fields.
+		}
+	}
 	for _, id := range req.Msg.Ids {
 		if r := w.find(id); r != nil && w.shows(r) {
 			res.Actors = append(res.Actors, w.describe(r))

@@ -76,6 +76,8 @@ type Head struct {
 	Losses []Loss `json:"losses,omitempty"`
 	// Ran adds up for how long its instances had run at their last commits, each by its own monotonic clock.
 	Ran time.Duration `json:"ran,omitempty"`
+	// Meter is that of the last commit. No rollback takes it back, and a tombstone keeps it.
+	Meter Meter `json:"meter,omitzero"`
 	// Undo is set during a rollback, and for a while after it.
 	Undo *Undo `json:"undo,omitempty"`
 	// Recovery names the last recovery of the store, after which nothing that anyone remembers of its content holds.

@@ -139,7 +139,7 @@ func (t *Table) Remove(ctx context.Context, id string) error {
 			return ErrDone
 		}
 		// The spec and the keys go too, so that nothing opens what is left on a disk.
-		*h = Head{ID: id, State: Removed, LastOwner: h.Owner, Epoch: h.Epoch, Generation: h.Generation, Parent: h.Parent, Pins: h.Pins, Recovery: h.Recovery}
+		*h = Head{ID: id, State: Removed, LastOwner: h.Owner, Epoch: h.Epoch, Generation: h.Generation, Parent: h.Parent, Pins: h.Pins, Recovery: h.Recovery, Meter: h.Meter}
 		return nil
 	})
 	return err

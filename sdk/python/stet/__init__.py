@@ -19,6 +19,7 @@ from .files import FileStream, Filesystem
 from .handle import CommandExitException, CommandHandle, CommandResult
 from .listing import SandboxInfo, SandboxPaginator, SandboxQuery, SandboxState
 from .pty import Pty, PtySize
+from .records import FeedRecord, read_feed
 from .sandbox import Sandbox
 from .watch import FilesystemEvent, FilesystemEventType, WatchHandle
 
@@ -33,6 +34,7 @@ __all__ = [
     "Commands",
     "Connection",
     "EntryInfo",
+    "FeedRecord",
     "FileNotFoundException",
     "FileStream",
     "FileType",
@@ -54,4 +56,5 @@ __all__ = [
     "WatchHandle",
     "WriteEntry",
     "WriteInfo",
+    "read_feed",
 ]

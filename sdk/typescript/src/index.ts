@@ -8,6 +8,8 @@ export type { CommandOptions, CommandResult, ProcessInfo, WaitOptions } from "./
 export { Connection } from "./connection.js";
 export type { ConnectionOptions } from "./connection.js";
 export { AuthenticationError, NotFoundError, SandboxError, TimeoutError } from "./errors.js";
+export { readFeed } from "./feed.js";
+export type { FeedOptions, FeedRecord } from "./feed.js";
 export { Filesystem } from "./files.js";
 export type { EntryInfo, FileData } from "./files.js";
 export { Sandbox } from "./sandbox.js";

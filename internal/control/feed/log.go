@@ -1,0 +1,160 @@
+package feed
+
+import (
+	"bytes"
+	"cmp"
+	"compress/gzip"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
+)
+
+// Prefix begins the keys of all feeds. Workers cannot read it.
+const Prefix = "control/feeds/"
+
+const (
+	tipPrefix = Prefix + "tips/"
+	// A segment holds that many records.
+	segment = 256
+	// A feed keeps records for keepFor, and no more than keepMost.
+	keepFor, keepMost = 35 * 24 * time.Hour, 1 << 25
+)
+
+// ErrCursor means that a feed does not have the records that follow a number.
+var ErrCursor = errors.New("the cursor is out of range")
+
+// A tip is the one object of a feed that changes. A record exists once a swap has put it here, and is later copied to a
+// segment. So every leader, even one that has been replaced, writes the same bytes to a segment.
+type tip struct {
+	// Dropped records are no longer kept, and Deleted ones are gone from the store. Filed ones are in segments or dropped.
+	Deleted uint64 `json:"deleted"`
+	Dropped uint64 `json:"dropped"`
+	Filed   uint64 `json:"filed"`
+	// Settled counts the records before the oldest that is the last of an actor which still exists.
+	Settled uint64   `json:"settled"`
+	Recent  []Record `json:"recent"`
+	// Taken has the keys of the notes of the last swap, which the index may still hold.
+	Taken []string `json:"taken,omitempty"`
+
+	etag string
+}
+
+func (t tip) end() uint64 { return t.Filed + uint64(len(t.Recent)) }
+
+// A log is one tenant's feed in the store. In this package the default tenant goes by its name.
+type log struct {
+	store  blob.Store
+	tenant string
+}
+
+func (l log) tipKey() string { return tipPrefix + l.tenant }
+
+// segmentKey names the segment with the record after a number.
+func (l log) segmentKey(after uint64) string {
+	return fmt.Sprintf("%ssegments/%s/%d", Prefix, l.tenant, after/segment)
+}
+
+func (l log) get(ctx context.Context, key string, into any) (etag string, err error) {
+	var data []byte
+	if err := blob.Retry(ctx, 0, func(ctx context.Context) (err error) { data, etag, err = l.store.Get(ctx, key); return err }); err != nil {
+		return "", err
+	}
+	r, err := gzip.NewReader(bytes.NewReader(data))
+	if err == nil {
+		data, err = io.ReadAll(r)
+	}
+	if err = cmp.Or(err, json.Unmarshal(data, into)); err != nil {
+		return "", fmt.Errorf("%w: %s: %w", format.ErrCorrupt, key, err)
+	}
+	return etag, nil
+}
+
+func (l log) put(ctx context.Context, key string, value any, cond blob.Condition) error {
+	var data bytes.Buffer
+	w := gzip.NewWriter(&data)
+	if err := errors.Join(json.NewEncoder(w).Encode(value), w.Close()); err != nil {
+		return err
+	}
+	return blob.Retry(ctx, data.Len(), func(ctx context.Context) error {
+		_, err := l.store.Put(ctx, key, data.Bytes(), cond)
+		return err
+	})
+}
+
+func (l log) tip(ctx context.Context) (t tip, err error) {
+	if t.etag, err = l.get(ctx, l.tipKey(), &t); errors.Is(err, blob.ErrNotFound) {
+		return tip{}, nil
+	}
+	return t, err
+}
+
+// page returns some of the records after a number, and none only at the end.
+func (l log) page(ctx context.Context, t tip, after uint64) (records []Record, _ error) {
+	if after >= t.Filed {
+		return t.Recent[after-t.Filed:], nil
+	}
+	if _, err := l.get(ctx, l.segmentKey(after), &records); err != nil {
+		return nil, err
+	} else if len(records) != segment {
+		return nil, fmt.Errorf("%w: %s has %d records", format.ErrCorrupt, l.segmentKey(after), len(records))
+	}
+	return records[after%segment:], nil
+}
+
+// append swaps in t with more records. After an error that may still land.
+func (l log) append(ctx context.Context, t tip, records []Record) error {
+	for ; len(t.Recent) >= segment; t.Recent, t.Filed = t.Recent[segment:], t.Filed+segment {
+		if err := l.put(ctx, l.segmentKey(t.Filed), t.Recent[:segment], blob.Condition{}); err != nil {
+			return err
+		}
+	}
+	t.Recent = slices.Concat(t.Recent, records)
+	return l.put(ctx, l.tipKey(), t, blob.Condition{ETag: t.etag, Absent: t.etag == ""})
+}
+
+// trim deletes the segments that the stored tip t has dropped, and has it drop more. It does more than a batch can add.
+func (l log) trim(ctx context.Context, t *tip, now time.Time) error {
+	for ; t.Deleted < t.Dropped; t.Deleted += segment {
+		if err := l.store.Delete(ctx, l.segmentKey(t.Deleted)); err != nil {
+			return err
+		}
+	}
+	for ; t.Dropped+segment <= min(t.Filed, t.Settled, t.Deleted+2*maxBatch); t.Dropped += segment {
+		oldest, err := l.page(ctx, *t, t.Dropped)
+		if err != nil && !packstore.Lost(err) || err == nil && t.end()-t.Dropped <= keepMost && now.Sub(oldest[segment-1].Time) < keepFor {
+			return err
+		}
+	}
+	return nil
+}
+
+// End returns the number of a tenant's last record.
+func End(ctx context.Context, store blob.Store, tenant string) (uint64, error) {
+	t, err := log{store, tenant}.tip(ctx)
+	return t.end(), err
+}
+
+// Read returns some of a tenant's records after a number, or after 0 the oldest that are kept. It returns none only at the end.
+func Read(ctx context.Context, store blob.Store, tenant string, after uint64) ([]Record, error) {
+	l := log{store, tenant}
+	t, err := l.tip(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if after = cmp.Or(after, t.Dropped); after < t.Dropped || after > t.end() {
+		return nil, fmt.Errorf("%w: use %d to %d, or 0 for the oldest record that is kept", ErrCursor, t.Dropped, t.end())
+	}
+	records, err := l.page(ctx, t, after)
+	if packstore.Lost(err) {
+		return nil, fmt.Errorf("%w: the store has lost the records up to %d, so go on after that", ErrCursor, (after/segment+1)*segment)
+	}
+	return records, err
+}

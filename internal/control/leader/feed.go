@@ -1,0 +1,207 @@
+package leader
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/chans"
+	"github.com/stet-run/stet/internal/base/retry"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/wallclock"
+	"github.com/stet-run/stet/internal/control/feed"
+	"github.com/stet-run/stet/internal/control/index"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+)
+
+const (
+	// While the index holds maxIndexed notes, it gets no more of states and drains, so that a mass failover does not wait for them.
+	// The next leader finds those states by itself.
+	maxIndexed = 1000
+	// yieldFor bounds how long feeds wait for the end of a mass failover.
+	yieldFor = 2 * time.Minute
+	// meterTimeout bounds the wait for a worker's reading. The head's then does.
+	meterTimeout = 500 * time.Millisecond
+)
+
+// A noter tells the tenants' feeds what happens to their actors. It is their [feed.Source].
+type noter struct {
+	t      *Term
+	keeper *feed.Keeper
+	// suffix sets this term's keys apart.
+	suffix string
+
+	// The term's lock guards the rest.
+	count   uint64
+	indexed int
+	seen    map[string]notedState
+	// stormAt is when a mass failover was first waited for, or 0.
+	stormAt time.Duration
+}
+
+// A notedState is the last state that was noted of an actor in this term. Left says that it has been on its way to another since.
+type notedState struct {
+	state feed.Kind
+	epoch uint64
+	left  bool
+}
+
+// newNoter carries on with the notes that earlier leaders have left in the index.
+func newNoter(t *Term, left []feed.Note) *noter {
+	n := &noter{t: t, suffix: format.NewID()[:12], seen: map[string]notedState{}, indexed: len(left)}
+	n.keeper = feed.NewKeeper(t.ctx, t.config.Store, n)
+	slices.SortFunc(left, func(a, b feed.Note) int { return strings.Compare(a.Key, b.Key) })
+	for _, note := range left {
+		number, _, _ := strings.Cut(note.Key, "-")
+		n.count, _ = strconv.ParseUint(number, 16, 64)
+		n.keeper.Add(note)
+	}
+	return n
+}
+
+// FeedGrown is [feed.Keeper.Grown].
+func (t *Term) FeedGrown(tenant string) <-chan struct{} { return t.notes.keeper.Grown(tenant) }
+
+func (n *noter) addLocked(note feed.Note) {
+	n.count++
+	if note.Key = fmt.Sprintf("%012x-%s", n.count, n.suffix); note.Indexed {
+		n.indexed++
+		n.t.queueLocked(index.PutNote(note))
+	}
+	n.keeper.Add(note)
+}
+
+func eventOf(v placement.View, kind feed.Kind) feed.Event {
+	return feed.Event{
+		Time: wallclock.Now(), Kind: kind, Actor: v.ID, Name: v.Spec.Name, Epoch: max(v.Epoch, v.Reached.Epoch),
+		Labels: v.Spec.Labels, Memory: v.Spec.Memory, CPUs: v.Spec.CPUs,
+	}
+}
+
+// Note puts a request in the feed of an actor's tenant, unless the actor is being removed. Call it before the wish and its mark.
+func (tx Tx) Note(id string, kind feed.Kind, by string) { tx.NoteEnd(id, kind, by, nil) }
+
+// NoteEnd is Note for a request that kills an instance, with its last [Term.Meter].
+func (tx Tx) NoteEnd(id string, kind feed.Kind, by string, last *heads.Meter) {
+	if v, ok := tx.Actor(id); ok && v.State != placement.StateRemoving {
+		note := feed.Note{Event: eventOf(v, kind), Indexed: kind != feed.Drain || tx.t.notes.indexed < maxIndexed, Meter: last}
+		if note.By = by; v.Phase == placement.Creating {
+			tx.t.notes.seen[id] = notedState{state: feed.Pending}
+		}
+		tx.t.notes.addLocked(note)
+	}
+}
+
+var feedStates = map[placement.State]feed.Kind{
+	placement.StatePending: feed.Pending, placement.StateSuspended: feed.Suspended, placement.StateExited: feed.Exited,
+}
+
+// observeLocked notes the state of an actor that may have changed, if that is new.
+func (n *noter) observeLocked(v placement.View) {
+	state, epoch := feedStates[v.State], max(v.Epoch, v.Reached.Epoch)
+	if v.Phase == placement.Removed {
+		state = feed.Removed
+	} else if v.Address != "" && v.State != placement.StateRemoving {
+		state, epoch = feed.Running, v.Epoch
+	}
+	last, known := n.seen[v.ID]
+	again := epoch > last.epoch && (state == feed.Running || last.left && state != feed.Pending)
+	switch {
+	case state == "" && known:
+		n.seen[v.ID] = notedState{last.state, last.epoch, true}
+	case state != "" && v.Spec.Name != "" && (state != last.state || again):
+		n.seen[v.ID] = notedState{state: state, epoch: epoch}
+		note := feed.Note{Event: eventOf(v, state), Found: !known, Indexed: known && n.indexed < maxIndexed}
+		if note.Epoch = epoch; state == feed.Suspended && v.Phase != placement.Suspended {
+			note.Cause = "halt"
+		} else if state == feed.Suspended && asleep(v) && !v.Paused {
+			note.Cause = "idle"
+		}
+		n.addLocked(note)
+	}
+}
+
+// compareAll finds the feeds of tenants that have no actor left, after the index was lost.
+func (n *noter) compareAll() {
+	if n.Yield(n.t.ctx); !n.t.complete {
+		_ = retry.Do(n.t.ctx, time.Second, time.Minute, n.keeper.CompareAll) // It fails only with the term.
+	}
+}
+
+// Sync implements [feed.Source].
+func (n *noter) Sync(ctx context.Context) error { return n.t.Sync(ctx) }
+
+// Release implements [feed.Source].
+func (n *noter) Release(keys []string) {
+	n.t.do(func(time.Duration) {
+		n.indexed -= len(keys)
+		for _, key := range keys {
+			n.t.queueLocked(index.DeleteNote(key))
+		}
+	})
+}
+
+// Review implements [feed.Source].
+func (n *noter) Review(last []feed.Event, use bool) {
+	n.t.look(func(now time.Duration) {
+		for _, e := range last {
+			if v, ok := n.t.sched.View(now, e.Actor); ok && v.Phase != placement.Removed {
+				if use {
+					n.addLocked(feed.Note{Event: eventOf(v, feed.Usage)})
+				}
+			} else if !n.t.sched.Unadopted(e.Actor) {
+				e.Time, e.Kind, e.By, e.Cause = wallclock.Now(), feed.Removed, "", ""
+				n.addLocked(feed.Note{Event: e, Found: true})
+			}
+		}
+	})
+}
+
+// Yield implements [feed.Source]. It also waits until the leader trusts its index and knows its actors.
+func (n *noter) Yield(ctx context.Context) {
+	for waits := chans.Await(ctx, n.t.warm) == nil && chans.Await(ctx, n.t.usable) == nil; waits; waits = waits && timers.Sleep(ctx, time.Second) == nil {
+		n.t.look(func(now time.Duration) {
+			if !n.t.sched.Storm() {
+				n.stormAt = 0
+			} else if n.stormAt == 0 {
+				n.stormAt = now
+			}
+			waits = n.stormAt != 0 && now-n.stormAt < yieldFor
+		})
+	}
+}
+
+// Measure implements [feed.Source].
+func (n *noter) Measure(ctx context.Context, id string, live bool) (r feed.Reading, err error) {
+	if r.Head, err = n.t.config.Repo.Heads.Get(ctx, id); heads.IsDamage(err) {
+		r.Head, err = heads.Head{}, nil
+	}
+	if live && err == nil {
+		r.Live = n.t.Meter(ctx, id)
+	}
+	return r, err
+}
+
+// Meter asks the worker that runs an actor what that has used. It returns zero if none answers soon.
+func (t *Term) Meter(ctx context.Context, id string) (m heads.Meter) {
+	v, _ := t.Actor(id)
+	if v.Address == "" || v.State == placement.StateUnreachable {
+		return m
+	}
+	ctx, cancel := context.WithTimeout(ctx, meterTimeout)
+	defer cancel()
+	res, err := t.config.Clients.Worker(v.Address).Status(ctx, connect.NewRequest(&v1.StatusRequest{Metered: id}))
+	if err != nil || json.Unmarshal(res.Msg.Meter, &m) != nil {
+		return heads.Meter{}
+	}
+	return m
+}

@@ -1,0 +1,1 @@
+# A record to bill from

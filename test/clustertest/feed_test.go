@@ -1,0 +1,90 @@
+package clustertest
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/stet-run/stet/internal/control/feed"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+)
+
+func TestAFeedOutlivesItsLeaderAndTheIndex(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	acme, token, _ := c.tenant("acme")
+	other, _, _ := c.tenant("other")
+	var unwritten, unanswered atomic.Bool
+	c.store.SetFault(func(op blobtest.Op, apply func() error) error {
+		if !strings.HasPrefix(op.Key, feed.Prefix) {
+			return apply()
+		}
+		if op.Verb == "put" && unanswered.CompareAndSwap(true, false) {
+			unwritten.Store(true)
+			_ = apply()
+		}
+		if unwritten.Load() {
+			return errCut
+		}
+		return apply()
+	})
+	var cursor uint64
+	expect := func(want ...string) {
+		t.Helper()
+		for r, err := range acme.Feed(c.ctx, "", cursor, true) {
+			check(t, err)
+			cursor++
+			equal(t, r.Cursor, cursor)
+			if r.Kind == "pending" {
+				continue
+			}
+			equal(t, strings.TrimSuffix(fmt.Sprint(r.Name, " ", r.Kind, " ", r.By), " token:"+token), want[0])
+			if want = want[1:]; len(want) == 0 {
+				return
+			}
+		}
+	}
+	replaceLeader := func() {
+		_, leader := c.states()
+		c.kill(leader)
+		unwritten.Store(false)
+		c.start(leader)
+		c.awaitReady()
+	}
+	loseIndex := func() {
+		c.wipe("c1", "c2", "c3")
+		unwritten.Store(false)
+		c.start("c1", "c2", "c3")
+		c.awaitReady()
+	}
+
+	unwritten.Store(true)
+	must(acme.Run(c.ctx, specOf("a", "agent"), "", nil))(t)
+	must(acme.Run(c.ctx, specOf("b", "agent"), "", nil))(t)
+	check(t, acme.Remove(c.ctx, "b"))
+	replaceLeader()
+	expect("a create", "a running", "b create", "b running", "b remove", "b removed")
+
+	unanswered.Store(true)
+	must(acme.Suspend(c.ctx, "a"))(t)
+	c.eventually("a write has landed unheard", unwritten.Load)
+	replaceLeader()
+	expect("a suspend", "a suspended")
+
+	loseIndex()
+	must(acme.Resume(c.ctx, "a"))(t)
+	expect("a resume", "a running")
+
+	unwritten.Store(true)
+	check(t, acme.Remove(c.ctx, "a"))
+	loseIndex()
+	expect("a removed stet")
+
+	equal(t, len(collect(t, other.Feed(c.ctx, "", 0, false))), 0)
+	for _, err := range other.Feed(c.ctx, "acme", 0, true) {
+		refused(t, err, connect.CodePermissionDenied, "its own tenant")
+	}
+}
