@@ -207,7 +207,7 @@ func TestEveryChangeTakesARequestID(t *testing.T) {
 	// These change nothing, or nothing more when they are repeated. The streams have the id in their first message.
 	harmless := []protoreflect.Name{
 		"List", "Inspect", "Logs", "Events", "History", "Check", "Export", "DescribeKey", "ListNodes", "ScrubNode", "ListTokens", "RevokeToken", "Overview",
-		"AttachCommand", "ListCommands", "WriteCommand", "PullImage", "ImportImage", "ListImages", "ListQuotas", "RunArchive", "Exec",
+		"AttachCommand", "ListCommands", "WriteCommand", "PullImage", "ImportImage", "ListImages", "ListQuotas", "ReadFeed", "RunArchive", "Exec",
 	}
 	internal := []protoreflect.Name{"ControlService", "WorkerService", "RelayService", "VoteService", "GatewayService"}
 	for _, m := range procedures() {

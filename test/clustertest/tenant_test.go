@@ -149,7 +149,7 @@ func aim(m protoreflect.Message, name string) (aimed bool) {
 // or it finds no actor of another's, or it is listed here as one that names no actor.
 func TestEveryCallKeepsToItsTenant(t *testing.T) {
 	t.Parallel()
-	nameless := []string{"List", "ListQuotas", "PullImage", "ImportImage", "GetImage", "ListImages", "RemoveImage"}
+	nameless := []string{"List", "ListQuotas", "ReadFeed", "PullImage", "ImportImage", "GetImage", "ListImages", "RemoveImage"}
 	c := newCluster(t, 3, 1)
 	owner, _, _ := c.tenant("owner")
 	_, _, secret := c.tenant("other")

@@ -17,7 +17,7 @@ import (
 
 // A leader has an index, which hears of releases only at a sync.
 type leader struct {
-	index    *[]Note
+	index    *[]*Note
 	released []string
 	deposed  bool
 	review   func([]Event, bool)
@@ -27,7 +27,7 @@ func (l *leader) Sync(context.Context) error {
 	if l.deposed {
 		return errors.New("deposed")
 	}
-	*l.index = slices.DeleteFunc(*l.index, func(n Note) bool { return slices.Contains(l.released, n.Key) })
+	*l.index = slices.DeleteFunc(*l.index, func(n *Note) bool { return slices.Contains(l.released, n.Key) })
 	l.released = nil
 	return nil
 }
@@ -72,18 +72,18 @@ func all(t *testing.T, store blob.Store) (records []Record) {
 	}
 }
 
-func noteOf(i int, actor string, kind Kind) Note {
-	return Note{Key: fmt.Sprint(i), Event: Event{Time: time.Now(), Kind: kind, Actor: actor, Name: "acme/" + actor, By: fmt.Sprint(i)}}
+func noteOf(i int, actor string, kind Kind) *Note {
+	return &Note{Key: fmt.Sprint(i), Event: Event{Time: time.Now(), Kind: kind, Actor: actor, Name: "acme/" + actor, By: fmt.Sprint(i)}}
 }
 
 func TestNoRecordIsLostOrDoubledByFailedWritesAndNewLeaders(t *testing.T) {
 	type term struct {
 		writer
 		*leader
-		notes []Note
+		notes []*Note
 	}
 	for seed := range uint64(12) {
-		r, memory, index, made := rand.New(rand.NewPCG(seed, 0)), blobtest.NewMemory(), new([]Note), 0
+		r, memory, index, made := rand.New(rand.NewPCG(seed, 0)), blobtest.NewMemory(), new([]*Note), 0
 		store := &shakyStore{Store: memory, rand: r}
 		elect := func() *term {
 			l := &leader{index: index}
@@ -136,10 +136,10 @@ func TestNoRecordIsLostOrDoubledByFailedWritesAndNewLeaders(t *testing.T) {
 
 func TestOldRecordsAreDeletedAndTheirCursorsRefused(t *testing.T) {
 	store, now := blobtest.NewMemory(), time.Now()
-	w := writer{log: log{store, "acme"}, source: &leader{index: new([]Note)}}
+	w := writer{log: log{store, "acme"}, source: &leader{index: new([]*Note)}}
 	for week := range 20 {
 		now = now.Add(7 * 24 * time.Hour)
-		notes := make([]Note, segment)
+		notes := make([]*Note, segment)
 		for i := range notes {
 			notes[i] = noteOf(week*segment+i, "a", Update)
 			notes[i].Time = now
@@ -183,17 +183,17 @@ func TestUseThatAFailoverTakesFromTheHeadStaysCounted(t *testing.T) {
 
 func TestActorsGetRecordsOfTheirUseUntilTheyAreRemoved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store, source, serial := blobtest.NewMemory(), &leader{index: new([]Note)}, 10
+		store, source, serial := blobtest.NewMemory(), &leader{index: new([]*Note)}, 10
 		k := NewKeeper(t.Context(), store, source)
 		source.review = func(last []Event, use bool) {
 			for _, e := range last {
 				if serial++; use {
-					k.Add(noteOf(serial, e.Actor, Usage))
+					k.Add(*noteOf(serial, e.Actor, Usage))
 				}
 			}
 		}
 		for i, state := range []Kind{Running, Suspended, Removed} {
-			k.Add(noteOf(i, string(state), state))
+			k.Add(*noteOf(i, string(state), state))
 		}
 		time.Sleep(135 * time.Minute)
 		counts := map[Kind]int{}
@@ -208,9 +208,9 @@ func TestActorsGetRecordsOfTheirUseUntilTheyAreRemoved(t *testing.T) {
 
 // BenchmarkAZonesFailover records 50,000 new instances of a tenant with 150,000 actors.
 func BenchmarkAZonesFailover(b *testing.B) {
-	w, serial := writer{log: log{blobtest.NewMemory(), "acme"}, source: &leader{index: new([]Note)}}, 0
+	w, serial := writer{log: log{blobtest.NewMemory(), "acme"}, source: &leader{index: new([]*Note)}}, 0
 	record := func(actors int) {
-		notes := make([]Note, actors)
+		notes := make([]*Note, actors)
 		for i := range notes {
 			serial++
 			notes[i] = noteOf(serial, fmt.Sprintf("%016x", uint64(i)*0x9e3779b97f4a7c15), Running)

@@ -40,7 +40,7 @@ type Keeper struct {
 // A queue is what waits for one tenant's writer. The keeper's lock guards all but that.
 type queue struct {
 	writer writer
-	notes  []Note
+	notes  []*Note
 	// working says that a goroutine has the writer. Compared says that it has looked for actors that are gone, and due that it is to look for those that need a record.
 	working, compared, due bool
 	// grown is closed when the feed may have.
@@ -69,7 +69,7 @@ func (k *Keeper) Add(n Note) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	q := k.queueLocked(cmp.Or(spec.Tenant(n.Name), spec.DefaultTenant))
-	q.notes = append(q.notes, n)
+	q.notes = append(q.notes, &n)
 	k.wakeLocked(q)
 }
 

@@ -69,13 +69,13 @@ func (w *writer) catchUp(ctx context.Context) (tip, error) {
 }
 
 // write records some of the notes, from the first, and returns how many are done with. After an error it must be given the same ones first.
-func (w *writer) write(ctx context.Context, notes []Note, now time.Time) (int, error) {
+func (w *writer) write(ctx context.Context, notes []*Note, now time.Time) (int, error) {
 	t, err := w.catchUp(ctx)
 	if err != nil || len(notes) == 0 {
 		return 0, err
 	}
 	notes = notes[:min(len(notes), maxBatch)]
-	if landed := slices.IndexFunc(notes, func(n Note) bool { return !slices.Contains(t.Taken, n.Key) }); landed != 0 {
+	if landed := slices.IndexFunc(notes, func(n *Note) bool { return !slices.Contains(t.Taken, n.Key) }); landed != 0 {
 		if landed > 0 {
 			notes = notes[:landed]
 		}
@@ -116,14 +116,14 @@ func (w *writer) write(ctx context.Context, notes []Note, now time.Time) (int, e
 }
 
 // draft returns the records that the notes make.
-func (w *writer) draft(notes []Note, readings map[string]Reading) (records []Record) {
+func (w *writer) draft(notes []*Note, readings map[string]Reading) (records []Record) {
 	changed := map[string]Record{}
 	for _, n := range notes {
 		last, ok := changed[n.Actor]
 		if !ok {
 			last = w.last[n.Actor]
 		}
-		r, isNews := follow(last, n)
+		r, isNews := follow(last, *n)
 		if !isNews {
 			continue
 		}
@@ -157,7 +157,7 @@ func (w *writer) measure(ctx context.Context, drafts []Record) (map[string]Readi
 	return readings, group.Wait()
 }
 
-func (w *writer) release(notes []Note) int {
+func (w *writer) release(notes []*Note) int {
 	var keys []string
 	for _, n := range notes {
 		if n.Indexed {

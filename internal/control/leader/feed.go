@@ -44,20 +44,23 @@ type noter struct {
 	count   uint64
 	indexed int
 	seen    map[string]notedState
+	// owed has the actors that were found running and have no note yet, until compared is set.
+	owed     []string
+	compared bool
 	// stormAt is when a mass failover was first waited for, or 0.
 	stormAt time.Duration
 }
 
 // A notedState is the last state that was noted of an actor in this term. Left says that it has been on its way to another since.
 type notedState struct {
-	state feed.Kind
-	epoch uint64
-	left  bool
+	state      feed.Kind
+	epoch      uint64
+	left, owed bool
 }
 
 // newNoter carries on with the notes that earlier leaders have left in the index.
-func newNoter(t *Term, left []feed.Note) *noter {
-	n := &noter{t: t, suffix: format.NewID()[:12], seen: map[string]notedState{}, indexed: len(left)}
+func newNoter(t *Term, actors int, left []feed.Note) *noter {
+	n := &noter{t: t, suffix: format.NewID()[:12], seen: make(map[string]notedState, actors), indexed: len(left)}
 	n.keeper = feed.NewKeeper(t.ctx, t.config.Store, n)
 	slices.SortFunc(left, func(a, b feed.Note) int { return strings.Compare(a.Key, b.Key) })
 	for _, note := range left {
@@ -97,6 +100,7 @@ func (tx Tx) NoteEnd(id string, kind feed.Kind, by string, last *heads.Meter) {
 		if note.By = by; v.Phase == placement.Creating {
 			tx.t.notes.seen[id] = notedState{state: feed.Pending}
 		}
+		tx.t.notes.payLocked(v)
 		tx.t.notes.addLocked(note)
 	}
 }
@@ -117,8 +121,13 @@ func (n *noter) observeLocked(v placement.View) {
 	again := epoch > last.epoch && (state == feed.Running || last.left && state != feed.Pending)
 	switch {
 	case state == "" && known:
-		n.seen[v.ID] = notedState{last.state, last.epoch, true}
-	case state != "" && v.Spec.Name != "" && (state != last.state || again):
+		last.left = true
+		n.seen[v.ID] = last
+	case state == "" || v.Spec.Name == "" || state == last.state && !again:
+	case !known && state == feed.Running && !n.compared:
+		n.seen[v.ID], n.owed = notedState{state: state, epoch: epoch, owed: true}, append(n.owed, v.ID)
+	default:
+		n.payLocked(v)
 		n.seen[v.ID] = notedState{state: state, epoch: epoch}
 		note := feed.Note{Event: eventOf(v, state), Found: !known, Indexed: known && n.indexed < maxIndexed}
 		if note.Epoch = epoch; state == feed.Suspended && v.Phase != placement.Suspended {
@@ -130,9 +139,35 @@ func (n *noter) observeLocked(v placement.View) {
 	}
 }
 
-// compareAll finds the feeds of tenants that have no actor left, after the index was lost.
+// payLocked notes that an actor was found running, if that is owed. It comes before any other note of the actor.
+func (n *noter) payLocked(v placement.View) {
+	if first := n.seen[v.ID]; first.owed {
+		note := feed.Note{Event: eventOf(v, first.state), Found: true}
+		note.Epoch, first.owed = first.epoch, false
+		n.seen[v.ID] = first
+		n.addLocked(note)
+	}
+}
+
+// compareAll has the feeds record what the term has begun with, unless they have it. It does so a few actors at a time,
+// as a new leader may have a zone to fail over. After the index was lost, it also finds the tenants that have no actor left.
 func (n *noter) compareAll() {
-	if n.Yield(n.t.ctx); !n.t.complete {
+	const some = 1024
+	for done := false; !done && timers.Sleep(n.t.ctx, 20*time.Millisecond) == nil; {
+		n.Yield(n.t.ctx)
+		n.t.look(func(now time.Duration) {
+			next := n.owed[:min(some, len(n.owed))]
+			for _, id := range next {
+				if v, ok := n.t.sched.View(now, id); ok {
+					n.payLocked(v)
+				}
+			}
+			if n.owed = n.owed[len(next):]; len(n.owed) == 0 {
+				n.owed, n.compared, done = nil, true, true
+			}
+		})
+	}
+	if !n.t.complete {
 		_ = retry.Do(n.t.ctx, time.Second, time.Minute, n.keeper.CompareAll) // It fails only with the term.
 	}
 }

@@ -17,7 +17,7 @@ func seeRunning(n *noter, actors int, epoch uint64) {
 
 func TestNeitherANewLeaderNorAMassFailoverFillsTheIndexWithNotes(t *testing.T) {
 	term := &Term{ctx: t.Context()}
-	n := newNoter(term, nil)
+	n := newNoter(term, 0, nil)
 	for epoch, want := range []int{0, maxIndexed} {
 		if seeRunning(n, 50_000, uint64(epoch+1)); len(term.next.entries) != want {
 			t.Errorf("after epoch %d the index has %d writes to make, want %d", epoch+1, len(term.next.entries), want)
@@ -28,6 +28,6 @@ func TestNeitherANewLeaderNorAMassFailoverFillsTheIndexWithNotes(t *testing.T) {
 // BenchmarkANewLeadersNotes is time that the term's lock is held.
 func BenchmarkANewLeadersNotes(b *testing.B) {
 	for b.Loop() {
-		seeRunning(newNoter(&Term{ctx: b.Context()}, nil), 150_000, 1)
+		seeRunning(newNoter(&Term{ctx: b.Context()}, 150_000, nil), 150_000, 1)
 	}
 }

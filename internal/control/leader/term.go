@@ -119,7 +119,7 @@ func New(ctx context.Context, config Config) (*Term, error) {
 	t.Heads, t.Members, t.Requests = newHeads(t, x.Recovery), newMembers(t, x.Members), request.NewBook(requestIndex{t})
 	t.config.Keys, t.Keys = cmp.Or(config.Keys, &keyring.Cluster{}), &Keys{t: t, known: make(chan struct{})}
 	t.checks, t.lifetimes.start = newChecker(ctx, config.Store, Leases{t}.observe), t.start
-	t.notes = newNoter(t, x.Notes)
+	t.notes = newNoter(t, len(x.Actors), x.Notes)
 	for _, r := range x.Actors {
 		t.lifetimes.note(r)
 	}
