@@ -187,11 +187,11 @@ func TestARequestThatWaitsForAPromotionHoldsUpNoProvisionalCut(t *testing.T) {
 	s.actor.promoting = true
 	w.plan.Ask(s.actor)
 	w.run(30 * time.Second)
-	if s.noteAge(); s.worst > 5*time.Second || s.held != held {
+	if s.noteAge(); s.worst > 5*time.Second || !s.held.Equal(held) {
 		t.Errorf("it was %v old, or was committed beside its promotion", s.worst)
 	}
 	w.plan.Promoted(w.now, s.actor, s.behind(Outcome{Failed: true}))
-	if w.run(30 * time.Second); s.held == held {
+	if w.run(30 * time.Second); s.held.Equal(held) {
 		t.Error("the request is never answered")
 	}
 }
