@@ -120,7 +120,7 @@ var Bugs = []Bug{
 	{"load-hides-writes", judge.Whole, history.Large, times(3, "calm"), []Edit{
 		{"internal/engine/memory/lazy.go", "r.is == isPresent {", "r.is&isPresent != 0 {"},
 		// Many processors load it before it has run.
-		{"internal/engine/memory/loader.go", "_ = s.need(calm, everywhere)", "time.Sleep(200 * time.Millisecond); _ = s.need(calm, everywhere)"},
+		{"internal/engine/memory/loader.go", "_ = s.need(rest, everywhere)", "time.Sleep(200 * time.Millisecond); _ = s.need(rest, everywhere)"},
 	}},
 	{"reply-before-commit", judge.Answered, history.DurableReplies, times(2, "death"), []Edit{{
 		"internal/node/relay/gate.go", "result <- d.actor.SaveMoment(waiting, moment)", "go d.actor.SaveMoment(ctx, moment+1)\nresult <- nil",
