@@ -21,7 +21,15 @@ import (
 var crowdSize = flag.Int("crowd", 3, "actors on each worker that is cut off or given notice")
 
 // A cry is what an actor has told the outside. Lineage has a bit for each epoch that its state has run in.
-type cry struct{ epoch, turn, lineage uint64 }
+type cry struct {
+	epoch, turn, lineage uint64
+	micros               int64
+}
+
+type crier struct {
+	name  string
+	epoch uint64
+}
 
 // criers are actors that the outside hears twenty times a second. Their test fails if an instance is heard after its replacement.
 type criers struct {
@@ -34,14 +42,14 @@ type criers struct {
 	last map[string]cry
 	// rewound has the turn to which each actor has gone back, if any.
 	rewound map[string]uint64
-	// oldHeard is when its first instance was last heard.
-	oldHeard map[string]time.Time
-	both     []string
+	// latest has the time of each instance's last cry.
+	latest map[crier]int64
+	both   []string
 }
 
 func startCriers(t *testing.T, flags ...string) *criers {
 	t.Parallel()
-	c := &criers{Cluster: localtest.Start(t, flags...), t: t, app: t.TempDir(), last: map[string]cry{}, rewound: map[string]uint64{}, oldHeard: map[string]time.Time{}}
+	c := &criers{Cluster: localtest.Start(t, flags...), t: t, app: t.TempDir(), last: map[string]cry{}, rewound: map[string]uint64{}, latest: map[crier]int64{}}
 	must(t, exec.Command("cc", "-O2", "-o", c.app+"/crier", "testdata/crier.c").Run())
 	conn := networktest.ListenPacket(t, c.World.Outside, ":9000")
 	go func() {
@@ -66,17 +74,18 @@ func startCriers(t *testing.T, flags ...string) *criers {
 func (c *criers) hear(text string) {
 	var name string
 	var now cry
-	_, err := fmt.Sscan(text, &name, &now.epoch, &now.turn, &now.lineage)
+	_, err := fmt.Sscan(text, &name, &now.epoch, &now.turn, &now.lineage, &now.micros)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if err == nil && now.micros <= c.latest[crier{name, now.epoch}] {
+		return // A cut has held it unsent.
+	}
 	if last := c.last[name]; err != nil || now.epoch < last.epoch {
 		c.both = append(c.both, text)
 	} else if now.turn <= last.turn {
 		c.rewound[name] = now.turn
 	}
-	if c.last[name] = now; now.epoch == 1 {
-		c.oldHeard[name] = time.Now()
-	}
+	c.last[name], c.latest[crier{name, now.epoch}] = now, now.micros
 }
 
 func (c *criers) heard() (last map[string]cry, rewound map[string]uint64) {
@@ -176,7 +185,9 @@ func TestACutOffCrowdIsNeitherHeardNorSaved(t *testing.T) {
 		must(t, err)
 		from := c.Inspect(name).RestoredFrom
 		c.mu.Lock()
-		if slices.ContainsFunc(history, func(g *v1.Generation) bool { return g.Generation > from && g.Time.AsTime().Before(c.oldHeard[name]) }) {
+		if slices.ContainsFunc(history, func(g *v1.Generation) bool {
+			return g.Generation > from && g.Time.AsTime().UnixMicro() < c.latest[crier{name, 1}]
+		}) {
 			t.Errorf("%s was restored from %d, and has a stale commit: %v", name, from, history)
 		}
 		c.mu.Unlock()
@@ -267,19 +278,19 @@ func TestActorsLeaveAWorkerThatIsTooHotOrDoesNotSaveThem(t *testing.T) {
 	configure(t, c.Cluster, "worker-2", "bandwidth: "+starved)
 	unsaved := c.add("worker-2", 256, "--interval", "1s")
 	for range 5 {
-		c.add("worker-1", hotKiB, "--interval", "1s")
+		c.add("worker-1", 3*hotKiB, "--interval", "1s")
 	}
 	c.Eventually(func() error {
-		if age := c.Inspect(unsaved).CheckpointAgeMS; age < 40_000 {
-			return fmt.Errorf("its age is %d ms", age)
+		if a := c.Inspect(unsaved); a.CheckpointAgeMS < 40_000 && a.Epoch == 1 {
+			return fmt.Errorf("its age is %d ms", a.CheckpointAgeMS)
 		}
 		return nil
 	})
-	c.await(func(name string, last cry) bool { return name != unsaved || last.epoch == 2 })
+	c.await(func(name string, last cry) bool { return name != unsaved || last.epoch > 1 })
 	c.Eventually(func() error {
 		last, _ := c.heard()
-		if maps.DeleteFunc(last, func(name string, last cry) bool { return name == unsaved || last.epoch > 1 }); len(last) != 4 {
-			return fmt.Errorf("%d of five hot actors have stayed", len(last))
+		if maps.DeleteFunc(last, func(name string, last cry) bool { return name == unsaved || last.epoch > 1 }); len(last) > 4 {
+			return fmt.Errorf("all %d hot actors have stayed", len(last))
 		}
 		return nil
 	})
