@@ -24,7 +24,7 @@ type Cache struct {
 	mu sync.Mutex
 	// offer is the newest provisional cut of which it has every pack, or nil.
 	offer *Offer
-	// followed is the manifest of the last generation that Follow has copied whole, and ring is as its head had it.
+	// followed is the manifest of the last generation that Follow has copied, or for a hot actor set out to copy, and ring is as its head had it.
 	followed format.Ref
 	ring     *keyring.Ring
 }
@@ -92,12 +92,21 @@ func (s *Cache) Follow(ctx context.Context, limit func(recent uint64) uint64) (s
 	if !cut.Follows(h) && ctx.Err() == nil {
 		s.forget(cut)
 	}
-	if size, fetched, err = s.packs.Follow(ctx, h.Latest().Manifest, limit); err == nil && h.Locked() == nil {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.followed, s.ring = h.Latest().Manifest, h.Ring
+	if s.Receiving() { // A hot actor cannot wait for a copy that is slow, or does not fit.
+		s.noteFollowed(h)
+	}
+	if size, fetched, err = s.packs.Follow(ctx, h.Latest().Manifest, limit); err == nil {
+		s.noteFollowed(h)
 	}
 	return size, fetched, err
+}
+
+func (s *Cache) noteFollowed(h heads.Head) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if h.Locked() == nil {
+		s.followed, s.ring = h.Latest().Manifest, h.Ring
+	}
 }
 
 // Latest opens the cache's provisional cut, or else the generation that it has followed. It returns nil until it has followed one whose keys it had.

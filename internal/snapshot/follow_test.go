@@ -65,3 +65,16 @@ func TestAFollowerDropsTheSentPacksOfSupersededGenerations(t *testing.T) {
 		}
 	})
 }
+
+func TestAProvisionalCutCanBeMirroredThoughItsBaseDoesNotFit(t *testing.T) {
+	p := newPair(t)
+	p.write("m", 0, 10, 3)
+	offer := p.spoolCut()
+	p.deliver(offer)
+	if _, _, err := p.follower.Follow(bg, func(uint64) uint64 { return 1 }); !errors.Is(err, packstore.ErrTooLarge) {
+		t.Fatalf("following ends with %v", err)
+	}
+	if g, err := p.follower.Latest(bg); g == nil || g.Manifest.Generation != offer.Generation {
+		t.Errorf("the cut is not opened: %v", err)
+	}
+}

@@ -150,20 +150,21 @@ func (d *disk) readMirrored(p []byte, off uint64, blocks page.Ranges, sums block
 	return right
 }
 
-// checkMirror reads the mirrored blocks that nobody else has, and rests as long as it works.
+// checkMirror reads the mirrored blocks that nobody else has. It mostly rests, as on a slow disk readers would wait behind it.
 func (d *disk) checkMirror() error {
+	const step, restFactor = 128 << 10, 15
 	d.mu.Lock()
 	left := d.mirrored.ranges().Intersect(d.remote.ranges())
 	d.mu.Unlock()
-	buffer := make([]byte, min(left.Len(), fetchUnit))
+	buffer := make([]byte, min(left.Len(), step))
 	began := time.Now()
 	for _, r := range left {
-		for off := r.Start; off < r.End; off += fetchUnit {
-			if err := d.read(buffer[:min(fetchUnit, r.End-off)], off); err != nil && !errors.Is(err, errRemote) {
+		for off := r.Start; off < r.End; off += step {
+			if err := d.read(buffer[:min(step, r.End-off)], off); err != nil && !errors.Is(err, errRemote) {
 				return err
 			}
-			if worked := time.Since(began); worked > longestRest/10 {
-				time.Sleep(min(worked, longestRest))
+			if worked := time.Since(began); worked > time.Millisecond {
+				time.Sleep(min(restFactor*worked, longestRest))
 				began = time.Now()
 			}
 		}

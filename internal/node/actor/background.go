@@ -32,7 +32,9 @@ func (in *saver) loadFiles() {
 	if in.record.RestoredFrom > 0 {
 		go in.rewarm()
 	}
-	if in.awaitFullSpeed(); in.awaitLoading() {
+	if in.awaitFullSpeed(); in.loadsItself {
+		_ = in.volume.Load(in.ctx) // As below. It can take minutes, in which others may have their turns.
+	} else if in.awaitLoading() {
 		_ = in.volume.Load(in.ctx) // It fails only as the instance ends.
 		in.client().Finish(sched.Load, 0)
 	}

@@ -170,6 +170,7 @@ func (in builder) useMirror(disk *volume.Config, saved *packstore.Generation) {
 	if disk.Mirror = in.host.takeMirror(in.warmCopy, saved); disk.Mirror != nil {
 		in.mirrored = disk.Mirror.Held()
 		disk.Hurried = disk.Hurried || saved.Space(volume.Space).Present().Len()-in.mirrored < sched.Shrink*mirrorLag
+		in.loadsItself = disk.Hurried
 	}
 }
 

@@ -59,6 +59,8 @@ type parts struct {
 	renumbered bool // Its files have other device numbers than they had.
 	// mirrored is the bytes that its volume has from a mirror.
 	mirrored uint64
+	// loadsItself says that this volume fetches the rest at once, and then only checks the mirror.
+	loadsItself bool
 	// climbs says that it was hot, and cannot be so again before its files are loaded.
 	climbs       bool
 	link         *network.Link
