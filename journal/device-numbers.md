@@ -138,3 +138,13 @@ We thought of changing only a pair that a `unixFile` points at. But a thread tha
 Java hashes such pairs for its own locks, so other POSIX locks are still refused. A database that is still empty was never recognised before, and now is. One that is encrypted is known only by its journal.
 
 Forks of one ancestor leave what they fetch in one directory, and one of them fetches each range. With a hundred copies of a template that holds 20 MiB of random bytes, that worker's caches took 45 MB, the template's own copy included. Each copy still has its own memory and its own blocks on the worker's disk.
+
+`BenchmarkAHundredCopies` at 52a11e4e, three runs on a quiet machine with 32 cores, from each request until that copy's first answer:
+
+| Asked for at once | Median (ms) | Worst (ms) |
+|---|---|---|
+| 1 | 279, 191, 175 | 339, 240, 206 |
+| 10 | 295, 273, 281 | 495, 342, 372 |
+| 100 | 2,421, 2,095, 2,277 | 2,627, 2,387, 2,534 |
+
+So a worker starts about 40 a second, and a burst of a hundred misses the aim of one second. We did not profile it. The lock on device numbers, which took 0.9 s for 75 starts above, and the turns at the parent's head are the first suspects.

@@ -20,14 +20,14 @@ func TestATenantsSleepingActorKeepsEveryReply(t *testing.T) {
 	c := localtest.Start(t, "--workers", "2")
 	tenant := c.Tenant("acme")
 	url := runCounter(tenant, "a", "--idle-after", "1s", "--durable-replies", "--interval", "0")
-	tenant.Run("exec", "-d", "--session", "job", "a", "--", "sh", "-c", "echo begun; until [ -e go ]; do sleep 2; done; hostname")
+	tenant.Run("exec", "-d", "--session", "job", "a", "--", "sh", "-c", "mkfifo go; echo begun; cat go; hostname")
 	expect(t, url+"/add", 1)
 	tenant.Run("checkpoint", "a", "--label", "one")
 	expect(t, url+"/add", 2)
 
 	tenant.Await("a", suspended)
 	tenant.Run("fork", "a", "b")
-	tenant.Run("exec", "b", "--", "touch", "go")
+	tenant.Run("exec", "b", "--", "sh", "-c", ": >go")
 	if got := tenant.Run("command", "logs", "b", "job"); got != "begun\nb\n" {
 		t.Errorf("the fork's command printed %q", got)
 	}
