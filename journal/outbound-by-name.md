@@ -25,6 +25,8 @@ Only the last was built. The others were reasoned about.
 - **A query is rebuilt from its question,** since its other sections can carry names. `a\.example.org` is one label under `org`, and ends in `.example.org` as text, so names with escapes match nothing.
   Port 53 stays closed at opened addresses, as a server there may resolve any name.
 - **A narrowing resets sockets before the new rules, and again after.** The rules would reject the reset itself, and leave the far end waiting.
+- **A restored connection passes no link.** I had assumed that the link's rules would stop it. But its far end is a socket of the worker's inside the actor's namespace, so one that an update forbade *during* a failover went on talking.
+  `TestRestoredConnectionsAreCountedAndHeldToTheRules` showed that. Each new instance with rules now has its sockets checked before it runs, which costs a walk of the host's TCP table.
 - The release before drops `hosts` from a spec, and would then answer every name if a range is left. So names wait for the cluster's version 5.
 
 ## Tests

@@ -29,6 +29,7 @@ That comparison needs each actor's last record. There is no snapshot for it: eve
 Each commit puts the instance's use in the head, beside the sum of the earlier ones. Rollbacks and tombstones keep it. A restarted worker needs no file: the cgroup and the link have gone on counting, and the head has the rest.
 The head alone would be wrong twice. An actor that is idle or never saved does not commit, and a removal kills without a commit. So the leader also asks the worker, for periodic records and just before a removal.
 A reading can then be ahead of the head from which a successor counts on. Taking the maximum would hide the successor's use until it had caught up, so each record carries the difference.
+At first only the link and gateways' connections were counted. A connection that a restore has brought passes neither, and 100 kB on one counted as 304 bytes. The relay now counts those too.
 
 ## Cost
 

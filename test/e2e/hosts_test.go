@@ -31,14 +31,6 @@ time.sleep(1e6)`
 			}
 		}
 	}
-	logs := func(text string) {
-		c.Eventually(func() error {
-			if !strings.Contains(c.Run("logs", "late"), text) {
-				return errors.New("it has not printed " + text)
-			}
-			return nil
-		})
-	}
 	c.Run("run", "--name", "plain", "--node", "worker-1", "--outbound", "api.example,203.0.113.0/24", "--", "sleep", "infinity")
 	c.Run("run", "--name", "durable", "--node", "worker-1", "--outbound", "API.example.", "--durable-connections", "--", "sleep", "infinity")
 	hold("at first")
@@ -49,14 +41,14 @@ time.sleep(1e6)`
 	want["plain"], want["durable"], want["late"] = "tcp udp", "tcp", "tcp udp"
 
 	c.Run("run", "--name", "late", "--node", "worker-1", "--", "python3", "-c", holder)
-	logs("connected")
+	awaitPrinted(c, "late", "connected")
 	c.Run("update", "late", "--outbound", "api.example")
 	hold("after the lookups")
 	if strings.Contains(c.Run("logs", "late"), "reset") {
 		t.Error("a connection that is still allowed was reset")
 	}
 	c.Run("update", "late", "--outbound", "*.example.org")
-	logs("reset")
+	awaitPrinted(c, "late", "reset")
 	want["late"] = ""
 
 	c.Run("fault", "restart", "worker-1")
@@ -77,4 +69,52 @@ time.sleep(1e6)`
 	want["copy"], want["narrower"], want["wider"], want["late"] = "tcp udp", "", "dns tcp udp", "dns tcp udp"
 	hold("after a failover")
 	fails(t, c, "invalid outbound range or host", "update", "plain", "--outbound", "api.example:443")
+}
+
+func awaitPrinted(c *localtest.Cluster, name, text string) {
+	c.Eventually(func() error {
+		if !strings.Contains(c.Run("logs", name), text) {
+			return errors.New(name + " has not printed " + text)
+		}
+		return nil
+	})
+}
+
+// A connection that a restore has brought no longer passes the actor's link.
+func TestRestoredConnectionsAreCountedAndHeldToTheRules(t *testing.T) {
+	t.Parallel()
+	const talker = `
+import os, socket, time
+s = socket.create_connection(("api.example", 8000))
+print("connected", flush=True)
+while not os.path.exists("go"): time.sleep(0.05)
+try:
+    for _ in range(10):
+        s.sendall(b"x" * 10000)
+        s.recv(10000, socket.MSG_WAITALL)
+    print("result: talked", flush=True)
+except OSError: print("result: reset", flush=True)
+time.sleep(1e6)`
+	c := localtest.Start(t, "--workers", "2")
+	networktest.Echo(t, c.World.Outside, netip.AddrPortFrom(networktest.Public, 8000))
+	want := map[string]string{"allowed": "talked", "during": "reset", "after": "reset"}
+	for name := range want {
+		c.Run("run", "--name", name, "--node", "worker-1", "--durable-connections", "--outbound", "api.example", "--", "python3", "-c", talker)
+		awaitPrinted(c, name, "connected")
+		c.Checkpoint(name)
+	}
+	c.Run("fault", "kill", "worker-1")
+	c.Run("update", "during", "--outbound", "none")
+	c.Run("exec", "after", "--", "true")
+	c.Run("update", "after", "--outbound", "none")
+	for name, want := range want {
+		c.Run("exec", name, "--", "touch", "go")
+		if awaitPrinted(c, name, "result"); !strings.Contains(c.Run("logs", name), want) {
+			t.Errorf("%s has not printed %q", name, want)
+		}
+	}
+	c.Run("rm", "allowed")
+	if _, last := feedOf(t, c, "", "allowed"); min(last.SentBytes, last.ReceivedBytes) < 100_000 || max(last.SentBytes, last.ReceivedBytes) > 150_000 {
+		t.Errorf("100 kB each way count as %v", last)
+	}
 }

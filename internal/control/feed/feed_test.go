@@ -149,8 +149,10 @@ func TestOldRecordsAreDeletedAndTheirCursorsRefused(t *testing.T) {
 		}
 	}
 	objects := 0
-	for range store.List(t.Context(), Prefix) {
-		objects++
+	for _, err := range store.List(t.Context(), Prefix) {
+		if objects++; err != nil {
+			t.Fatal(err)
+		}
 	}
 	if kept := len(all(t, store)); kept != 5*segment || objects > 7 {
 		t.Errorf("%d records are kept, in %d objects", kept, objects)

@@ -72,7 +72,7 @@ func feedRecordOf(r feed.Record) *v1.FeedRecord {
 		Cursor: r.Number, Time: timestamppb.New(r.Time), Id: r.Actor, Name: spec.Bare(r.Name), Kind: string(r.Kind), State: string(r.State),
 		By: r.By, Cause: r.Cause, Epoch: r.Epoch, Labels: r.Labels, MemoryBytes: r.Memory, Cpus: r.CPUs, DiskUsedBytes: r.Disk,
 		RunningSeconds: float64(r.Use.RanMillis) / 1e3, CpuSeconds: float64(r.Use.CPUMillis) / 1e3, MemoryMibSeconds: float64(r.Use.MemoryMiBMillis) / 1e3,
-		SentBytes: r.Use.Sent + r.Use.PortSent, ReceivedBytes: r.Use.Received + r.Use.PortReceived, UploadedBytes: r.Use.Stored,
+		SentBytes: r.Use.Sent + r.Use.RelaySent, ReceivedBytes: r.Use.Received + r.Use.RelayReceived, UploadedBytes: r.Use.Stored,
 	}
 	if r.ExitCode != nil {
 		m.ExitCode = new(int32(*r.ExitCode))

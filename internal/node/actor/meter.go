@@ -19,8 +19,8 @@ type meter struct {
 	// started is zero until the instance has read its head. Before is what earlier workers had counted of it by then.
 	started time.Time
 	before  heads.Use
-	// ports, unless nil, gives the bytes of its published ports under this worker.
-	ports atomic.Pointer[func() (sent, received uint64)]
+	// relayed, unless nil, gives the bytes that have passed no link, under this worker.
+	relayed atomic.Pointer[func() (sent, received uint64)]
 }
 
 func (m *meter) open(last heads.Meter, r record) {
@@ -44,8 +44,8 @@ func (m *meter) sample(s Status) {
 	})
 }
 
-// MeterPorts has the meter count what traffic gives.
-func (in *parts) MeterPorts(traffic func() (sent, received uint64)) { in.meter.ports.Store(&traffic) }
+// MeterRelay has the meter count what traffic gives.
+func (in *parts) MeterRelay(traffic func() (sent, received uint64)) { in.meter.relayed.Store(&traffic) }
 
 // Meter returns what the actor has used until now, or zero before Open.
 func (in *parts) Meter() heads.Meter {
@@ -62,14 +62,14 @@ func (in *parts) Meter() heads.Meter {
 	})
 	m := &in.meter
 	var sent, received uint64
-	if ports := m.ports.Load(); ports != nil {
-		sent, received = (*ports)()
+	if relayed := m.relayed.Load(); relayed != nil {
+		sent, received = (*relayed)()
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if !m.started.IsZero() {
 		m.reading.Own = m.reading.Own.Max(heads.Use{
-			Sent: int64(link.TxBytes), Received: int64(link.RxBytes), PortSent: m.before.PortSent + int64(sent), PortReceived: m.before.PortReceived + int64(received),
+			Sent: int64(link.TxBytes), Received: int64(link.RxBytes), RelaySent: m.before.RelaySent + int64(sent), RelayReceived: m.before.RelayReceived + int64(received),
 		})
 	}
 	return m.reading

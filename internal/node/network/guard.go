@@ -67,6 +67,7 @@ func (g *Guard) Restore(data []byte) {
 // Apply makes the rules hold, and resets the TCP connections that they no longer allow. Call it before [Link.Open], and at each change.
 // Nil allows all, and must not follow other rules.
 func (g *Guard) Apply(rules *spec.Outbound) error {
+	hasOwn := rules != nil
 	if g.link.relayed.Load() {
 		rules = cmp.Or(rules, &spec.Outbound{Allow: prefixes("0.0.0.0/0")})
 	}
@@ -80,6 +81,8 @@ func (g *Guard) Apply(rules *spec.Outbound) error {
 	if earlier == g {
 		// The far ends hear only of resets that come before the new rules. The second round finds what has connected meanwhile.
 		g.resetOthers(rules.Allow, opened)
+	}
+	if hasOwn { // The connections that a restore has brought pass no link, and may be from before the rules.
 		defer g.resetOthers(rules.Allow, opened)
 	}
 	err := g.link.Restrict(rules.Allow, opened...)
@@ -96,7 +99,7 @@ func (g *Guard) resetOthers(allow []netip.Prefix, opened []netip.Addr) {
 		})
 	})
 	if err != nil {
-		slog.Warn("connections that are no longer allowed end only at their next packets", "error", err)
+		slog.Warn("cannot reset the connections that are no longer allowed", "error", err)
 	}
 }
 

@@ -99,8 +99,9 @@ type conn struct {
 	// noted has the cuts that are not known to be committed, and committed the output of the last that is. Set.mu guards them.
 	noted     []noting
 	committed uint64
-	// joined is where the stream stood when it came into its set.
+	// joined is where the stream stood when it came into its set. Inside says that its socket is in the actor's namespace.
 	joined offsets
+	inside bool
 	// calls takes the connections on which the peer wants to carry on.
 	calls chan net.Conn
 	// first, if not nil, is the connection for its first session.

@@ -139,6 +139,7 @@ func (s *Set) arrive(e sockets.End) {
 func (s *Set) addLocked(c *conn) {
 	s.conns[c.Stream], c.free = c, s.node.places.Take(s.owner)
 	c.joined.Output, c.joined.Input = c.socket.Offsets()
+	c.inside = c.Role == inbound || c.socket.local() == c.Remote
 	g := gated{c.socket, s.actor.Heard, s.actor.AwaitPause}
 	if c.end = g; s.hold == HoldAll || s.hold == HoldReplies && c.Role == inbound {
 		c.held = &durable{

@@ -1,6 +1,7 @@
 package relay
 
-// Traffic returns the bytes that the actor has sent to gateways, and received from them, through this set.
+// Traffic returns the bytes that the actor has sent and received through this set, and not over its link:
+// those of gateways' connections, and of the outbound ones that a restore has brought.
 func (s *Set) Traffic() (sent, received uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -11,9 +12,9 @@ func (s *Set) Traffic() (sent, received uint64) {
 	return total.Output, total.Input
 }
 
-// count adds what an inbound connection has carried since it joined its set. Of one that has ended in good order, all output has passed.
+// count adds what such a connection has carried since it joined its set. Of one that has ended in good order, all output has passed.
 func (o *offsets) count(c *conn, orderly bool) {
-	if c.Role != inbound {
+	if !c.inside {
 		return
 	}
 	sent, delivered := c.socket.Offsets()

@@ -15,7 +15,7 @@ type cutter interface {
 	AwaitPause(context.Context)
 	AwaitSaved(context.Context, actor.Moment) (actor.Moment, error)
 	Relay(sockets.Relay)
-	MeterPorts(func() (sent, received uint64))
+	MeterRelay(func() (sent, received uint64))
 }
 
 var _ cutter = (*actor.Instance)(nil)
@@ -49,7 +49,7 @@ func (w *worker) connect(r *running) {
 	r.connections = w.relay.NewSet(r.ID(), r.epoch, r, hold, r.Arrived())
 	if in, ok := r.Instance.(cutter); ok {
 		in.Relay(r.connections)
-		in.MeterPorts(r.connections.Traffic)
+		in.MeterRelay(r.connections.Traffic)
 	}
 }
 

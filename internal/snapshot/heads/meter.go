@@ -10,15 +10,15 @@ type Use struct {
 	Sent     int64 `json:"sent,omitempty"`
 	Received int64 `json:"received,omitempty"`
 	Stored   int64 `json:"stored,omitempty"`
-	// PortSent and PortReceived are bytes of its published ports.
-	PortSent     int64 `json:"port_sent,omitempty"`
-	PortReceived int64 `json:"port_received,omitempty"`
+	// RelaySent and RelayReceived are those that pass no link: of its published ports, and of connections that a restore has brought.
+	RelaySent     int64 `json:"relay_sent,omitempty"`
+	RelayReceived int64 `json:"relay_received,omitempty"`
 }
 
 func (u Use) each(v Use, f func(a, b int64) int64) Use {
 	return Use{
 		f(u.CPUMillis, v.CPUMillis), f(u.RanMillis, v.RanMillis), f(u.MemoryMiBMillis, v.MemoryMiBMillis),
-		f(u.Sent, v.Sent), f(u.Received, v.Received), f(u.Stored, v.Stored), f(u.PortSent, v.PortSent), f(u.PortReceived, v.PortReceived),
+		f(u.Sent, v.Sent), f(u.Received, v.Received), f(u.Stored, v.Stored), f(u.RelaySent, v.RelaySent), f(u.RelayReceived, v.RelayReceived),
 	}
 }
 
