@@ -69,3 +69,4 @@ What stays then is only uploads that landed after their actor's removal, from a 
 
 Among 48 idle nodes, which took 0.039 core each, `MeasureRoom` had 5% of the profile and the look for misplaced shards 1.6%. Nothing else that grows with the store showed.
 The first now skips the whole store's part once for each 32 nodes, and the second walks only the groups that the node leads.
+200 nodes were not measured again.

@@ -45,7 +45,7 @@ One machine cannot show it, as all nodes share a disk. On a quiet one with 32 co
 So more builders only crowded the disk. Each now makes one such shard at a time, and rests by how long its own commits take, which is not at all below 8 ms.
 
 On separate VMs of two cores, f8d734b8 repaired 3.0 GB among 12 nodes in 33.7 s, and 2.8 GB among 48 in 25.5 s. That is about four shards a second for each of the 47, which is what four turns give if lag has stretched every rest to its bound of 1 s.
-So such a rest is now three times its work at most. That cause is inferred, and the fix has not run on those machines.
+So such a rest is now three times its work at most. Twelve nodes on tmpfs and four busy cores then took 2.2 s, with a p99 of 42 ms. The cause is inferred, and the fix has not run on those machines.
 The same run put 808 and 2,617 MB/s of 4 MiB packs, or 81% of linear, with its clients' processors the limit. After a power cut of all 48 under load, all 33,941 acknowledged packs were right.
 But not all nodes were `ready` 120 s later, and the reason was not kept. Killing 48 processes on one machine did not repeat that: all were ready in 7 s.
 

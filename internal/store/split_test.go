@@ -195,6 +195,7 @@ func TestRebuildFromASurvivorThatHasMissedWholeSplits(t *testing.T) {
 		c.nodes[i].env.awayAfter, c.nodes[i].env.seats = patience, 0 // Five nodes would double the groups once more.
 		c.start(i)
 	}
+	c.waitReason(4, "silent") // By then it has refused the last snapshot of a lost disk.
 	snapshots.over.Store(true)
 	admin, _ := c.operator(4)
 	d := c.rebuild(admin, 4)
