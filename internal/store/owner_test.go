@@ -8,6 +8,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/wallclock"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/format"
@@ -193,6 +194,7 @@ func TestAHeadThatNamesAnotherActorIsDamaged(t *testing.T) {
 
 func TestAForkLetsGoOfAnotherWorkersActorThroughTheSweeper(t *testing.T) {
 	t.Parallel()
+	wallclock.Agree(time.Now().UnixMilli(), time.Now()) // Or else writers ignore the dates of their cuts.
 	c, ctx, now := startKeyedCluster(t, 3), t.Context(), time.Now()
 	admin := snapshot.NewRepo(c.admin)
 	commit := func(h heads.Head, minutes ...time.Duration) *snapshot.Writer {
