@@ -99,5 +99,6 @@ The dead workers' leases had ended after 6.9 s, and no other did. But the actors
 | A second collapse began at 65 s, and had not ended at 125 | Each restore and each failed deletion calls for a sweep a minute later, which asks every group | A listing that fails or takes over 100 ms puts that worker's next off for 50 times as long |
 | By reading | One refused probe marked a worker as without the store, and one failed read sent an actor away from its follower | It takes four, and three |
 
+These changes have run only with 60 workers or fewer.
 The price is that the survivors' own checkpoints can be 15 s older during a storm.
 Priorities inside the store would serve takeovers first without the leader's word. They were not built: what it refuses has already cost it a handshake, and another maker's S3 has none.

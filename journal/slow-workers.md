@@ -44,6 +44,7 @@ It had not ended three minutes later, though generations were being committed: e
 It would have taken most of an hour. One crossing takes 56 s, and the last cut was given 4 s, then 8, and so on, with three rounds before each attempt.
 Its time is now at least twice the quickest round's (`TestAMoveOffANarrowLinkIsNotBegunAnew`). And once packs have gone to the target at under 4 MiB/s for 2 s, the rest of that round goes through the store alone.
 That counts only the time in which one is on its way. Judging by the round's length would switch the copies off when the *store* is slow, just when they spare it the most.
+The same move then took 337 s on a local cluster, for 60 s of which the actor stood still. That is five crossings: the checkpoint under way, three rounds and the cut.
 
 ## Attempt to break it, by a model that had not written it
 

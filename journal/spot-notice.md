@@ -38,6 +38,6 @@ Each figure is one run with the whole cluster on four shared cores. None found a
 | Story | Outcome |
 |---|---|
 | A worker with 80 is cut off from the controllers and the store, but not from the outside or its followers; the store comes back first | None was heard after its replacement, and none has a stale commit. All were replaced in 19 s |
-| Two workers with 25 each get notice at once, and one is left | No turn was lost. The last ran again after 33 s; the hosts were wiped only then, so this does not show that 30 s sufficed |
+| Two workers with 25 each get notice at once, and one is left | No turn was lost, and the last ran again after 33 s. Nor was any in a second run, in which both hosts died 30 s after the notice |
 | A notice while the store is down for longer than the time for moves | The actors run on, and are handed over within a second of its return. A store that stays down past the host's end costs the unsaved work |
 | A zone is paused for 0.7, 1.5, 4 and 1 s | Never two instances. It has one worker, so the quick path of a large zone was not taken |
