@@ -59,16 +59,38 @@ func (m *Mirror) Fill(ctx context.Context, base page.Space) error {
 	if err := room.Of(m.file.file.Name()).CheckCache(int64(want.Len())); err != nil {
 		return err
 	}
+	write := m.file.write
+	if want.Len() > bulkFill {
+		write = m.writeThrough()
+	}
 	return base.Load(ctx, want, func(p []byte, off uint64) error {
 		m.mu.Lock() // A file takes one write at a time, and others would spin.
 		defer m.mu.Unlock()
-		err := m.file.write(p, off)
+		err := write(p, off)
 		if err == nil {
 			m.sums.note(p, off)
 			m.held.add(span(p, off))
 		}
 		return err
 	})
+}
+
+// A Fill of over bulkFill bytes leaves at most fillBehind of them dirty. With gigabytes the kernel would throttle every writer to the disk.
+const bulkFill, fillBehind = 256 << 20, 8 << 20
+
+// writeThrough returns a write for such a Fill.
+func (m *Mirror) writeThrough() func([]byte, uint64) error {
+	cache, _ := newHostCache(m.file) // Only its advice on reads can fail.
+	dirty := 0
+	return func(p []byte, off uint64) error {
+		err := cache.write(p, off)
+		if dirty += len(p); err == nil && dirty >= fillBehind {
+			if dirty, err = 0, cache.writeBack(); err != nil {
+				m.held = blockSet{} // The disk may have lost any of them, and will not say so again.
+			}
+		}
+		return err
+	}
 }
 
 // Close removes the mirror, unless a volume has taken its file. M may be nil.

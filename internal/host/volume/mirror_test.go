@@ -81,6 +81,18 @@ func TestAVolumeDoesNotTrustItsMirror(t *testing.T) {
 	}
 }
 
+func TestABulkFillLeavesLittleDirty(t *testing.T) {
+	m := newImage(t, smallSize).mirror(t)
+	write, p := m.writeThrough(), make([]byte, 1<<20)
+	for off := uint64(0); off < 4*fillBehind; off += uint64(len(p)) {
+		check(t, write(p, off))
+	}
+	var stat unix.Cachestat_t
+	if check(t, unix.Cachestat(uint(m.file.file.Fd()), &unix.CachestatRange{}, &stat, 0)); stat.Dirty*page.Size > fillBehind {
+		t.Errorf("%d pages are dirty", stat.Dirty)
+	}
+}
+
 func TestPrewarmCachesTheFilesThatWereJustModified(t *testing.T) {
 	t.Parallel()
 	const size = 3 << 20
