@@ -53,7 +53,7 @@ own credentials as AWS tools do, such as its machine's role.`,
 				return err
 			}
 			for _, b := range bundles {
-				if err := config.WriteBundle(b.Path, b.file); err != nil {
+				if err := config.WriteBundle(dir, b.Path, b.file); err != nil {
 					return err
 				}
 			}

@@ -72,7 +72,7 @@ Other nodes reach a node at its first HOST.`,
 			if len(hosts) > 0 {
 				b.Host = hosts[0]
 			}
-			if err := config.WriteBundle(b.Path, f); err != nil {
+			if err := config.WriteBundle(dir, b.Path, f); err != nil {
 				return err
 			}
 			if !role.IsNode() {

@@ -83,7 +83,7 @@ func Exists(dir string) bool {
 
 // Save writes the cluster's credentials to dir.
 func (c *Cluster) Save(dir string) error {
-	if err := saveKeys(dir, c.Keys); err != nil {
+	if err := saveKeys(filepath.Join(dir, KeyFile), c.Keys); err != nil {
 		return err
 	}
 	if err := WritePrivate(filepath.Join(dir, authorityFile), c.authority.PEM()); err != nil {

@@ -77,7 +77,7 @@ func (c *cluster) writeBundle(n node) error {
 			f.Egress = append(f.Egress, egress.service().String())
 		}
 	}
-	return config.WriteBundle(config.BundlePath(c.dir, n.name), f)
+	return config.WriteBundle(c.dir, config.BundlePath(c.dir, n.name), f)
 }
 
 // killNode is the death of a host. The link goes first: the kernel would

@@ -33,7 +33,7 @@ func (e *MissingError) Error() string {
 	if len(e.Given) > 0 {
 		given = "only " + strings.Join(e.Given, " and ") + " was given"
 	}
-	return fmt.Sprintf("the snapshots are encrypted under the cluster's key %s, and %s: put that key back in cluster.key, and issue the controllers' bundles again", e.Needed, given)
+	return fmt.Sprintf("the snapshots are encrypted under the cluster's key %s, and %s: put that key back in cluster.key, from your copy or from retired.key, and issue the controllers' bundles again", e.Needed, given)
 }
 
 func (e *MissingError) Unwrap() error { return ErrNoKey }

@@ -40,6 +40,14 @@ func (c *Cluster) Newest() (Key, bool) {
 	return c.keys[len(c.keys)-1], true
 }
 
+// Founding returns the key that was made with the cluster, if it has that.
+func (c *Cluster) Founding() (Key, bool) {
+	if len(c.keys) == 0 || c.keys[0].Serial != 0 {
+		return Key{}, false
+	}
+	return c.keys[0], true
+}
+
 func (c *Cluster) find(id string) (*Key, error) {
 	if i := slices.Index(c.ids, id); i >= 0 {
 		return &c.keys[i], nil
