@@ -61,9 +61,10 @@ type cluster struct {
 	controllers []string
 	nodes       map[string]*node
 	http        *http.Client
-	// storePeers and storeSize are read when a controller starts.
+	// storePeers, storeSize and keys are read when a controller starts.
 	storePeers map[string]string
 	storeSize  int64
+	keys       []keyring.Key
 }
 
 var clusterKeys = []keyring.Key{keyring.NewKey(0)}
@@ -99,10 +100,14 @@ func controllerDir(t testing.TB) string {
 // newCluster starts controllers c1..., workers w1... and the gateway g. With
 // endpoints of an etcd, the controllers embed none.
 func newCluster(t testing.TB, controllers, workers int, etcd ...string) *cluster {
+	return newClusterWith(t, clusterKeys, controllers, workers, etcd...)
+}
+
+func newClusterWith(t testing.TB, keys []keyring.Key, controllers, workers int, etcd ...string) *cluster {
 	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
 	t.Cleanup(cancel)
 	c := &cluster{
-		t: t, ctx: ctx, issue: pkitest.Issuer(t), store: blobtest.NewMemory(), nodes: map[string]*node{},
+		t: t, ctx: ctx, issue: pkitest.Issuer(t), store: blobtest.NewMemory(), nodes: map[string]*node{}, keys: keys,
 		net:  reserveNet(t),
 		http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 100}},
 	}
@@ -114,11 +119,11 @@ func newCluster(t testing.TB, controllers, workers int, etcd ...string) *cluster
 		name := fmt.Sprint("c", i+1)
 		config := controller.Config{
 			Name: name, Dir: controllerDir(t), Listen: address, Advertise: address, Controllers: c.controllers, Peers: peers,
-			Identity: c.issue(pki.Controller, name), Etcd: index.Etcd{Endpoints: etcd, Unsynced: true}, Keys: clusterKeys,
+			Identity: c.issue(pki.Controller, name), Etcd: index.Etcd{Endpoints: etcd, Unsynced: true},
 		}
 		n := &node{dir: config.Dir}
 		n.run = func(ctx context.Context) error {
-			config.StorePeers, config.StoreSize = c.storePeers, c.storeSize
+			config.StorePeers, config.StoreSize, config.Keys = c.storePeers, c.storeSize, c.keys
 			return controller.RunOn(ctx, config, cutStore{c.store, &n.isolated})
 		}
 		c.add(name, n)

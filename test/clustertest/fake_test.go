@@ -173,6 +173,9 @@ type fakeInstance struct {
 
 func (h *fakeHost) Rebuild(ctx context.Context, plan life.Plan) (worker.Instance, error) {
 	head := plan.Head
+	if err := head.Locked(); err != nil {
+		return nil, err
+	}
 	head.Epoch, head.Generation = plan.Epoch, plan.From.Generation
 	if head.Spec.Args[0] == "missing" {
 		return nil, &actor.StartError{Err: errors.New("missing: no such command")}

@@ -28,7 +28,9 @@ type Heads struct {
 	turns keylock.Map
 	// wrapped has, by ID, the [heads.Head.Keys] of listed actors.
 	wrapped sync.Map
-	// ringReads bounds the reads for those, which a whole zone's standbys can need at once.
+	// rewrapping has the IDs of those whose keys are being written. An order waits for that.
+	rewrapping keylock.Map
+	// ringReads bounds the reads of keys, which a whole zone's standbys can need at once.
 	ringReads *semaphore.Weighted
 }
 

@@ -124,7 +124,7 @@ func (ks *Keys) change(edit func(keyring.Choice) keyring.Choice) error {
 	return err
 }
 
-// successor returns the choice that should replace c, or c itself and what keeps a newer key from being used.
+// successor returns the choice that should replace c, or c itself, and what keeps a newer key from being used.
 // A key that was made with the cluster is in every bundle, and so waits for nobody.
 func (ks *Keys) successor(c keyring.Choice) (_ keyring.Choice, obstacles []string) {
 	newest, ok := ks.t.config.Keys.Newest()
@@ -134,10 +134,13 @@ func (ks *Keys) successor(c keyring.Choice) (_ keyring.Choice, obstacles []strin
 	if newest.Serial > 0 {
 		obstacles = ks.obstacles(newest.ID())
 	}
-	if len(obstacles) > 0 {
-		return c, obstacles
+	if len(obstacles) == 0 {
+		return keyring.Choice{ID: newest.ID(), Serial: newest.Serial}, nil
 	}
-	return keyring.Choice{ID: newest.ID(), Serial: newest.Serial}, nil
+	if founding, ok := ks.t.config.Keys.Founding(); ok && c.ID == "" {
+		c = keyring.Choice{ID: founding.ID()}
+	}
+	return c, obstacles
 }
 
 // obstacles says why the key with an ID cannot be used yet.
@@ -173,7 +176,7 @@ func (ks *Keys) rewrapAll() error {
 	return reconciler{t}.search(t.config.Repo.Heads.IDs(t.ctx), func(id string) error {
 		ctx, cancel := context.WithTimeout(t.ctx, time.Minute)
 		defer cancel()
-		if err := t.config.Repo.Heads.Rewrap(ctx, id); !heads.IsDamage(err) { // That is for fsck.
+		if err := t.Heads.rewrap(ctx, id); !heads.IsDamage(err) { // That is for fsck.
 			return err
 		}
 		return nil

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
@@ -32,9 +34,28 @@ func (hs *Heads) keysOf(ctx context.Context, id string) keyring.Wrapped {
 	defer hs.ringReads.Release(1)
 	ctx, cancel := context.WithTimeout(ctx, lendTimeout)
 	defer cancel()
+	unlock, err := hs.rewrapping.Lock(ctx, id)
+	if err != nil {
+		return keyring.Wrapped{}
+	}
+	unlock()
 	h, _ := hs.t.config.Repo.Heads.Get(ctx, id)
 	hs.noteKeys(h)
 	return h.Keys
+}
+
+// rewrap is [heads.Table.Rewrap], but refuses during a move that was ordered without keys, whose target could not open the head.
+func (hs *Heads) rewrap(ctx context.Context, id string) error {
+	unlock, err := hs.rewrapping.Lock(ctx, id)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	_, lent := hs.wrapped.Load(id)
+	if v, _ := hs.t.Actor(id); v.State == placement.StateMoving && !lent {
+		return fmt.Errorf("%s gets its key once it has moved", v.Spec.Name)
+	}
+	return hs.t.config.Repo.Heads.Rewrap(ctx, id)
 }
 
 // ringOf returns the ring that those give, encoded, or nil.
