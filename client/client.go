@@ -50,7 +50,13 @@ func (c *Client) Close() { c.controllers.Close() }
 // A plainError shows a call's error without its code.
 type plainError struct{ error }
 
-func (e plainError) Error() string { return rpc.Message(e.error) }
+func (e plainError) Error() string {
+	if connect.CodeOf(e.error) == connect.CodeUnimplemented && !connect.IsWireError(e.error) {
+		return "the controllers do not know this call (" + rpc.Message(e.error) + "): upgrade them, or check their address"
+	}
+	return rpc.Message(e.error)
+}
+
 func (e plainError) Unwrap() error { return e.error }
 
 // A localError is the caller's own, which no retry cures.

@@ -3,6 +3,9 @@ package client
 import (
 	"context"
 	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -71,5 +74,14 @@ func TestARepeatedWaitGetsNoEarlierCommandOfItsName(t *testing.T) {
 	}
 	if end, err := c.WaitCommand(t.Context(), "a", "step"); end.GetExitCode() != 7 {
 		t.Errorf("a new wait gave %v, %v", end, err)
+	}
+}
+
+func TestACallThatTheControllersLackSaysToUpgradeThem(t *testing.T) {
+	earlier := httptest.NewServer(http.NotFoundHandler())
+	defer earlier.Close()
+	_, err := stetv1connect.NewStetServiceClient(earlier.Client(), earlier.URL).DescribeKey(t.Context(), connect.NewRequest(&v1.DescribeKeyRequest{}))
+	if text := (plainError{err}).Error(); !strings.Contains(text, "upgrade") {
+		t.Errorf("it says %q", text)
 	}
 }
