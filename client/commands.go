@@ -84,11 +84,14 @@ func (c *Client) free(ctx context.Context, end *v1.AttachCommandRequest, named b
 // caller may be far behind, and so be slow to learn that it has to attach again.
 func (c *Client) holdWhenStalled(ctx context.Context, name, id string) (_ *timers.Stall, release func()) {
 	ctx, release = context.WithCancel(ctx)
-	return timers.NewStall(time.Second, func() {
-		for ; ctx.Err() == nil; _ = timers.Sleep(ctx, time.Second) {
-			_, _ = call(about(ctx, name), c, c.commands.HoldCommand, &v1.CommandRequest{Name: name, Id: id}) // The caller learns of a failure by itself.
-		}
-	}), release
+	return timers.NewStall(time.Second, func() { c.HoldCommand(ctx, name, id) }), release
+}
+
+// HoldCommand stands in for a command's owner until ctx ends: the command is not hung up, and none of its output is dropped.
+func (c *Client) HoldCommand(ctx context.Context, name, id string) {
+	for ; ctx.Err() == nil; _ = timers.Sleep(ctx, time.Second) {
+		_, _ = call(about(ctx, name), c, c.commands.HoldCommand, &v1.CommandRequest{Name: name, Id: id}) // The caller learns of a failure by itself.
+	}
 }
 
 // AttachCommand passes a command's events after a cursor to emit, up to its exit code,
@@ -99,9 +102,25 @@ func (c *Client) AttachCommand(ctx context.Context, name, id, cursor string, emi
 	if err != nil {
 		return 0, err
 	}
+	return c.attach(ctx, &v1.AttachCommandRequest{Name: name, Id: id, Cursor: cursor, Started: meant}, emit)
+}
+
+// AttachCommandWith is [Client.AttachCommand] with all the options.
+func (c *Client) AttachCommandWith(ctx context.Context, req *v1.AttachCommandRequest, emit func(*v1.CommandEvent) error) (exitCode int, err error) {
+	return c.attach(about(ctx, req.Name), proto.CloneOf(req), emit)
+}
+
+func (c *Client) attach(ctx context.Context, req *v1.AttachCommandRequest, emit func(*v1.CommandEvent) error) (exitCode int, err error) {
+	pass := emit
+	if req.Owner {
+		stall, release := c.holdWhenStalled(ctx, req.Name, req.Id)
+		defer release()
+		pass = func(e *v1.CommandEvent) error { return stall.Do(func() error { return emit(e) }) }
+	}
 	return c.events(ctx, func(ctx context.Context, cursor string, started *timestamppb.Timestamp) (*connect.ServerStreamForClient[v1.CommandEvent], error) {
-		return c.commands.AttachCommand(ctx, connect.NewRequest(&v1.AttachCommandRequest{Name: name, Id: id, Cursor: cursor, Started: cmp.Or(started, meant)}))
-	}, cursor, emit)
+		req.Cursor, req.Started = cursor, cmp.Or(started, req.Started)
+		return c.commands.AttachCommand(ctx, connect.NewRequest(req))
+	}, req.Cursor, pass)
 }
 
 // events follows a command, and opens its stream again at the last cursor after a break.
@@ -191,6 +210,12 @@ func (c *Client) SignalCommand(ctx context.Context, name, id string, signal int)
 	if err == nil {
 		_, err = call(ctx, c, c.commands.SignalCommand, &v1.SignalCommandRequest{Name: name, Id: id, Signal: int32(signal), Started: started})
 	}
+	return err
+}
+
+// SignalCommandWith is [Client.SignalCommand] with all the options.
+func (c *Client) SignalCommandWith(ctx context.Context, req *v1.SignalCommandRequest) error {
+	_, err := call(about(ctx, req.Name), c, c.commands.SignalCommand, proto.CloneOf(req))
 	return err
 }
 

@@ -18,6 +18,8 @@ import (
 type Files struct {
 	// Durable makes a change return only once a checkpoint holds it.
 	Durable bool
+	// User is as whom to act, if not as the actor's own user.
+	User string
 
 	client *Client
 	api    stetv1connect.FileServiceClient
@@ -26,22 +28,28 @@ type Files struct {
 
 // Files returns an actor's files, with Durable set.
 func (c *Client) Files(actor string) Files {
-	return Files{true, c, stetv1connect.NewFileServiceClient(c.controllers, rpc.ControllersURL), actor}
+	return Files{true, "", c, stetv1connect.NewFileServiceClient(c.controllers, rpc.ControllersURL), actor}
 }
 
 func (f Files) request(path, to string) *v1.FileRequest {
-	return &v1.FileRequest{Name: f.actor, Path: path, To: to, Durable: f.Durable}
+	return &v1.FileRequest{Name: f.actor, Path: path, To: to, Durable: f.Durable, User: f.User}
 }
 
-func (f Files) content(path string) string {
+func (f Files) content(path string, metadata map[string]string) string {
 	id := identified(f.request(path, "")).RequestId
 	query := url.Values{"name": {f.actor}, "path": {path}, "request_id": {id}, "durable": {strconv.FormatBool(f.Durable)}}
+	if f.User != "" {
+		query.Set("user", f.User)
+	}
+	for key, value := range metadata {
+		query.Add("metadata", key+"="+value)
+	}
 	return rpc.ContentPath + "?" + query.Encode()
 }
 
 // Read returns a file's contents.
 func (f Files) Read(ctx context.Context, path string) ([]byte, error) {
-	return f.client.plain(about(ctx, f.actor), http.MethodGet, f.content(path), nil)
+	return f.client.plain(about(ctx, f.actor), http.MethodGet, f.content(path, nil), nil)
 }
 
 // Write replaces a file at once with size bytes of data, and makes the directories above it.
@@ -51,7 +59,7 @@ func (f Files) Write(ctx context.Context, path string, data io.ReaderAt, size in
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	_, err := f.client.plain(about(ctx, f.actor), http.MethodPut, f.content(path), func() io.Reader { return &exactReader{io.NewSectionReader(data, 0, size), size, fail} })
+	_, err := f.client.plain(about(ctx, f.actor), http.MethodPut, f.content(path, nil), func() io.Reader { return &exactReader{io.NewSectionReader(data, 0, size), size, fail} })
 	return err
 }
 
@@ -78,7 +86,14 @@ func (f Files) Stat(ctx context.Context, path string) (*v1.File, error) {
 
 // List describes what is in a directory, in the order of the names.
 func (f Files) List(ctx context.Context, path string) ([]*v1.File, error) {
-	res, err := call(about(ctx, f.actor), f.client, f.api.ListFiles, f.request(path, ""))
+	return f.ListTree(ctx, path, 1)
+}
+
+// ListTree is [Files.List] for so many levels of directories.
+func (f Files) ListTree(ctx context.Context, path string, depth uint32) ([]*v1.File, error) {
+	req := f.request(path, "")
+	req.Depth = depth
+	res, err := call(about(ctx, f.actor), f.client, f.api.ListFiles, req)
 	return res.GetFiles(), err
 }
 

@@ -40,8 +40,18 @@ func (c *Client) fromNode(ctx context.Context, node, path string) ([]byte, error
 
 // plain makes a request that is no RPC, and returns the reply's body. Content, if not nil, gives that of each attempt.
 func (c *Client) plain(ctx context.Context, method, path string, content func() io.Reader) (body []byte, err error) {
+	err = c.exchange(ctx, method, path, content, func(reply io.ReadCloser) (err error) {
+		defer reply.Close()
+		body, err = io.ReadAll(reply)
+		return err
+	})
+	return body, err
+}
+
+// exchange is plain, but gives the body of a good reply to take, which must close it.
+func (c *Client) exchange(ctx context.Context, method, path string, content func() io.Reader, take func(io.ReadCloser) error) error {
 	ctx = rpc.WithBegan(ctx)
-	err = c.retry(ctx, func() error {
+	return c.retry(ctx, func() error {
 		req, err := http.NewRequestWithContext(ctx, method, rpc.ControllersURL+path, nil)
 		if err != nil {
 			return localError{err}
@@ -53,8 +63,12 @@ func (c *Client) plain(ctx context.Context, method, path string, content func() 
 		if err != nil {
 			return err
 		}
+		if res.StatusCode == http.StatusOK {
+			return take(res.Body)
+		}
 		defer res.Body.Close()
-		if body, err = io.ReadAll(res.Body); err != nil || res.StatusCode == http.StatusOK {
+		body, err := io.ReadAll(res.Body)
+		if err != nil {
 			return err
 		}
 		refusal := struct {
@@ -64,5 +78,4 @@ func (c *Client) plain(ctx context.Context, method, path string, content func() 
 		_ = json.Unmarshal(body, &refusal) // A node's own refusals are plain text.
 		return connect.NewWireError(refusal.Code, errors.New(refusal.Message))
 	})
-	return body, err
 }

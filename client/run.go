@@ -20,14 +20,19 @@ func (c *Client) Run(ctx context.Context, spec *v1.Spec, node string, archive fu
 		return nil, err
 	}
 	if archive == nil {
-		res, err := call(ctx, c, c.api.Run, req)
-		return res.GetActor(), err
+		return c.RunWith(ctx, req)
 	}
 	err = c.retry(ctx, func() error {
 		actor, err = c.runArchive(ctx, req, archive)
 		return err
 	})
 	return actor, err
+}
+
+// RunWith is [Client.Run] without an archive, for a caller who has a request id.
+func (c *Client) RunWith(ctx context.Context, req *v1.RunRequest) (*v1.Actor, error) {
+	res, err := call(ctx, c, c.api.Run, req)
+	return res.GetActor(), err
 }
 
 func (c *Client) runArchive(ctx context.Context, req *v1.RunRequest, archive func(io.Writer) error) (*v1.Actor, error) {

@@ -169,6 +169,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Restarts in turn, and the race detector](whole-cluster-checks.md)
 - [Leads that were followed](leads-that-were-followed.md)
 - [The manual, as a newcomer meets it](manual.md)
+- [E2B's protocol](e2b.md)
 - [The reference worker](reference-worker.md)
 - [Figures of the second release](second-release-figures.md)
 - [What the fixes cost](cost-of-the-fixes.md)

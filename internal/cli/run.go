@@ -66,7 +66,7 @@ func (a *app) run() *cobra.Command {
 			m := &v1.Spec{
 				Name: s.Name, Args: s.Args, Env: s.Env, Interval: durationpb.New(s.Interval), MemoryBytes: s.Memory, DiskBytes: s.Disk, Image: s.Image,
 				IdleAfter: durationpb.New(s.IdleAfter), DurableReplies: s.DurableReplies, DurableConnections: s.DurableConnections,
-				Cpus: s.CPUs, Lifetime: durationpb.New(s.Lifetime), Labels: s.Labels,
+				Cpus: s.CPUs, Lifetime: durationpb.New(s.Lifetime), SuspendAtExpiry: s.SuspendAtExpiry, Labels: s.Labels,
 			}
 			if s.Outbound != nil {
 				m.Outbound = &v1.Outbound{Allow: s.Outbound.Rules()}
@@ -117,6 +117,8 @@ func (a *app) run() *cobra.Command {
 	f.Var(&memory, "memory", "limit of memory")
 	f.Float64Var(&s.CPUs, "cpus", 0, "limit of processor time, in processors (default: a fair share of its worker's)")
 	f.DurationVar(&s.Lifetime, "lifetime", 0, "remove it this long after its start")
+	// Spec.suspend_at_expiry says what this gains, and why it is off.
+	f.BoolVar(&s.SuspendAtExpiry, "suspend-at-expiry", false, "at the end of its lifetime, suspend it instead")
 	f.VarP(labelFlag{&s.Labels}, "label", "l", "label it")
 	f.StringSliceVar(&outbound, "outbound", nil, "all the `hosts` and ranges that it may reach, or none (default: all that its worker allows)")
 	f.Var(&disk, "disk", "size of its disk")

@@ -5,8 +5,10 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -48,11 +50,15 @@ func (a *app) token() *cobra.Command {
 
 func (a *app) createToken() *cobra.Command {
 	var tenant, note string
+	var forE2B bool
 	cmd := &cobra.Command{
 		Use: "create", Short: "Make a token, and print the variables with which a client uses it", Args: arguments(0, 0),
 		Example: `  stet token create --tenant acme --note ci > acme.env`,
 		RunE: calling(func(ctx context.Context, c *client.Client, _ []string) error {
 			env, err := clusterEnv()
+			if forE2B && err == nil {
+				err = addE2BEnv(ctx, c, env)
+			}
 			if err != nil {
 				return err
 			}
@@ -61,10 +67,12 @@ func (a *app) createToken() *cobra.Command {
 				return err
 			}
 			v := newToken(token)
-			v.Env, env["STET_API_KEY"] = env, secret
+			if v.Env, env["STET_API_KEY"] = env, secret; forE2B {
+				env["E2B_API_KEY"] = secret
+			}
 			return a.report(v, func(w io.Writer) {
 				fmt.Fprintf(w, "# Token %s of tenant %s. Its key is not shown again.\n", v.ID, v.Tenant)
-				for _, name := range []string{"STET_API_KEY", "STET_API_URL", "STET_CA"} {
+				for _, name := range slices.Sorted(maps.Keys(env)) {
 					fmt.Fprintf(w, "export %s='%s'\n", name, strings.ReplaceAll(env[name], "'", `'\''`))
 				}
 			})
@@ -72,6 +80,9 @@ func (a *app) createToken() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&tenant, "tenant", "default", "the tenant whose actors it reaches, new or not")
 	cmd.Flags().StringVar(&note, "note", "", "what it is for")
+	// With this, programs written for E2B run on the cluster. It is off because its variables change which authorities
+	// Node and Python trust. Turn it on for such a program. See journal/e2b.md.
+	cmd.Flags().BoolVar(&forE2B, "e2b", false, "also print the variables that lead E2B's packages to this cluster")
 	return cmd
 }
 

@@ -1783,8 +1783,10 @@ func (x *StatusResponse) GetMeter() []byte {
 }
 
 type AuthenticateRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Secret        string                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Secret string                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
+	// In place of the secret, if a controller itself acts for a token.
+	TokenId       string `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1822,6 +1824,13 @@ func (*AuthenticateRequest) Descriptor() ([]byte, []int) {
 func (x *AuthenticateRequest) GetSecret() string {
 	if x != nil {
 		return x.Secret
+	}
+	return ""
+}
+
+func (x *AuthenticateRequest) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
 	}
 	return ""
 }
@@ -3326,9 +3335,10 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\ametered\x18\x96\x01 \x01(\tR\ametered\"O\n" +
 	"\x0eStatusResponse\x12&\n" +
 	"\x06actors\x18\x01 \x03(\v2\x0e.stet.v1.ActorR\x06actors\x12\x15\n" +
-	"\x05meter\x18\x96\x01 \x01(\fR\x05meter\"-\n" +
+	"\x05meter\x18\x96\x01 \x01(\fR\x05meter\"H\n" +
 	"\x13AuthenticateRequest\x12\x16\n" +
-	"\x06secret\x18\x01 \x01(\tR\x06secret\"J\n" +
+	"\x06secret\x18\x01 \x01(\tR\x06secret\x12\x19\n" +
+	"\btoken_id\x18\x02 \x01(\tR\atokenId\"J\n" +
 	"\x14AuthenticateResponse\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
 	"\btoken_id\x18\x96\x01 \x01(\tR\atokenId\"\x86\x02\n" +

@@ -37,7 +37,9 @@ type Command struct {
 	// Set once it has ended. 128+N after signal N.
 	ExitCode *int32 `protobuf:"varint,6,opt,name=exit_code,json=exitCode,proto3,oneof" json:"exit_code,omitempty"`
 	// The bytes of input that it has taken.
-	StdinOffset   uint64 `protobuf:"varint,7,opt,name=stdin_offset,json=stdinOffset,proto3" json:"stdin_offset,omitempty"`
+	StdinOffset uint64 `protobuf:"varint,7,opt,name=stdin_offset,json=stdinOffset,proto3" json:"stdin_offset,omitempty"`
+	// The place after all that it has written so far. Attach there to get only later output.
+	EndCursor     string `protobuf:"bytes,8,opt,name=end_cursor,json=endCursor,proto3" json:"end_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +121,13 @@ func (x *Command) GetStdinOffset() uint64 {
 		return x.StdinOffset
 	}
 	return 0
+}
+
+func (x *Command) GetEndCursor() string {
+	if x != nil {
+		return x.EndCursor
+	}
+	return ""
 }
 
 type StartCommandRequest struct {
@@ -1029,7 +1038,7 @@ var File_stet_v1_command_proto protoreflect.FileDescriptor
 
 const file_stet_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x15stet/v1/command.proto\x12\astet.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x12stet/v1/stet.proto\"\xe4\x01\n" +
+	"\x15stet/v1/command.proto\x12\astet.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x12stet/v1/stet.proto\"\x83\x02\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04args\x18\x02 \x03(\tR\x04args\x12\x10\n" +
@@ -1037,7 +1046,9 @@ const file_stet_v1_command_proto_rawDesc = "" +
 	"\bterminal\x18\x04 \x01(\bR\bterminal\x124\n" +
 	"\astarted\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\astarted\x12 \n" +
 	"\texit_code\x18\x06 \x01(\x05H\x00R\bexitCode\x88\x01\x01\x12!\n" +
-	"\fstdin_offset\x18\a \x01(\x04R\vstdinOffsetB\f\n" +
+	"\fstdin_offset\x18\a \x01(\x04R\vstdinOffset\x12\x1d\n" +
+	"\n" +
+	"end_cursor\x18\b \x01(\tR\tendCursorB\f\n" +
 	"\n" +
 	"_exit_code\"\xf3\x02\n" +
 	"\x13StartCommandRequest\x12\x12\n" +

@@ -38,7 +38,9 @@ type FileRequest struct {
 	// the answer. See journal/sdks.md.
 	Durable bool `protobuf:"varint,5,opt,name=durable,proto3" json:"durable,omitempty"`
 	// For ListFiles: how many levels of directories to list. 1 by default.
-	Depth         uint32 `protobuf:"varint,6,opt,name=depth,proto3" json:"depth,omitempty"`
+	Depth uint32 `protobuf:"varint,6,opt,name=depth,proto3" json:"depth,omitempty"`
+	// As whom to act: as in StartCommandRequest.
+	User          string `protobuf:"bytes,7,opt,name=user,proto3" json:"user,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +115,13 @@ func (x *FileRequest) GetDepth() uint32 {
 		return x.Depth
 	}
 	return 0
+}
+
+func (x *FileRequest) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
 }
 
 type File struct {
@@ -329,7 +338,7 @@ var File_stet_v1_file_proto protoreflect.FileDescriptor
 
 const file_stet_v1_file_proto_rawDesc = "" +
 	"\n" +
-	"\x12stet/v1/file.proto\x12\astet.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x94\x01\n" +
+	"\x12stet/v1/file.proto\x12\astet.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa8\x01\n" +
 	"\vFileRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x0e\n" +
@@ -337,7 +346,8 @@ const file_stet_v1_file_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x04 \x01(\tR\trequestId\x12\x18\n" +
 	"\adurable\x18\x05 \x01(\bR\adurable\x12\x14\n" +
-	"\x05depth\x18\x06 \x01(\rR\x05depth\"\xf2\x02\n" +
+	"\x05depth\x18\x06 \x01(\rR\x05depth\x12\x12\n" +
+	"\x04user\x18\a \x01(\tR\x04user\"\xf2\x02\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x12\n" +

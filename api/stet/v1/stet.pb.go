@@ -59,7 +59,10 @@ type Spec struct {
 	Cpus float64 `protobuf:"fixed64,21,opt,name=cpus,proto3" json:"cpus,omitempty"`
 	// If set, it is removed this long after its start.
 	Lifetime *durationpb.Duration `protobuf:"bytes,22,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
-	Labels   map[string]string    `protobuf:"bytes,23,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The end of its lifetime suspends it, until it has been given a new one and is resumed. That keeps its state. It is off
+	// because the actor then takes up its tenant's quota until someone removes it. See journal/e2b.md.
+	SuspendAtExpiry bool              `protobuf:"varint,50,opt,name=suspend_at_expiry,json=suspendAtExpiry,proto3" json:"suspend_at_expiry,omitempty"`
+	Labels          map[string]string `protobuf:"bytes,23,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// If set, it narrows what the actor may reach.
 	Outbound      *Outbound `protobuf:"bytes,24,opt,name=outbound,proto3" json:"outbound,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -194,6 +197,13 @@ func (x *Spec) GetLifetime() *durationpb.Duration {
 	return nil
 }
 
+func (x *Spec) GetSuspendAtExpiry() bool {
+	if x != nil {
+		return x.SuspendAtExpiry
+	}
+	return false
+}
+
 func (x *Spec) GetLabels() map[string]string {
 	if x != nil {
 		return x.Labels
@@ -281,6 +291,8 @@ type Actor struct {
 	Urls map[uint32]string `protobuf:"bytes,11,rep,name=urls,proto3" json:"urls,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The lasting origin of each published port, for browsers. Empty if the gateway has no domain.
 	Origins map[uint32]string `protobuf:"bytes,30,rep,name=origins,proto3" json:"origins,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// As in Node.
+	OriginPattern string `protobuf:"bytes,31,opt,name=origin_pattern,json=originPattern,proto3" json:"origin_pattern,omitempty"`
 	// Set once it has exited.
 	ExitCode *int32                 `protobuf:"varint,12,opt,name=exit_code,json=exitCode,proto3,oneof" json:"exit_code,omitempty"`
 	Spec     *Spec                  `protobuf:"bytes,13,opt,name=spec,proto3" json:"spec,omitempty"`
@@ -289,7 +301,7 @@ type Actor struct {
 	Usage *Usage `protobuf:"bytes,15,opt,name=usage,proto3" json:"usage,omitempty"`
 	// The last time that it was rolled back unasked. Unset if it never was.
 	LastLoss *Loss `protobuf:"bytes,40,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
-	// When it will be removed, if it has a lifetime.
+	// When its lifetime ends, if it has one.
 	Expires *timestamppb.Timestamp `protobuf:"bytes,25,opt,name=expires,proto3" json:"expires,omitempty"`
 	// Every tenant may fork it.
 	Shared bool `protobuf:"varint,26,opt,name=shared,proto3" json:"shared,omitempty"`
@@ -425,6 +437,13 @@ func (x *Actor) GetOrigins() map[uint32]string {
 		return x.Origins
 	}
 	return nil
+}
+
+func (x *Actor) GetOriginPattern() string {
+	if x != nil {
+		return x.OriginPattern
+	}
+	return ""
 }
 
 func (x *Actor) GetExitCode() int32 {
@@ -2464,7 +2483,12 @@ type ForkRequest struct {
 	Cpus        *float64  `protobuf:"fixed64,42,opt,name=cpus,proto3,oneof" json:"cpus,omitempty"`
 	Outbound    *Outbound `protobuf:"bytes,43,opt,name=outbound,proto3" json:"outbound,omitempty"`
 	// The worker to start on. Empty lets Stet choose.
-	Node          string `protobuf:"bytes,44,opt,name=node,proto3" json:"node,omitempty"`
+	Node string `protobuf:"bytes,44,opt,name=node,proto3" json:"node,omitempty"`
+	// If set, it takes the place of the one in the Spec that the copy inherits.
+	SuspendAtExpiry *bool `protobuf:"varint,50,opt,name=suspend_at_expiry,json=suspendAtExpiry,proto3,oneof" json:"suspend_at_expiry,omitempty"`
+	// The copy runs nothing until it is resumed, so it keeps one instant for later forks, and outlives its parent.
+	// It is off because most copies are made to run. Set it for a template. See journal/e2b.md.
+	Suspended     bool `protobuf:"varint,51,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2581,6 +2605,20 @@ func (x *ForkRequest) GetNode() string {
 		return x.Node
 	}
 	return ""
+}
+
+func (x *ForkRequest) GetSuspendAtExpiry() bool {
+	if x != nil && x.SuspendAtExpiry != nil {
+		return *x.SuspendAtExpiry
+	}
+	return false
+}
+
+func (x *ForkRequest) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
 }
 
 type UpdateRequest struct {
@@ -3272,6 +3310,8 @@ type Node struct {
 	Detail string `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
 	// Of a worker or a store node that has been given one.
 	Zone string `protobuf:"bytes,21,opt,name=zone,proto3" json:"zone,omitempty"`
+	// Of a gateway with a domain: the origins that it serves, such as https://*.apps.example.com.
+	OriginPattern string `protobuf:"bytes,22,opt,name=origin_pattern,json=originPattern,proto3" json:"origin_pattern,omitempty"`
 	// The rest is for workers.
 	Actors          uint32 `protobuf:"varint,6,opt,name=actors,proto3" json:"actors,omitempty"`
 	MemoryBytes     int64  `protobuf:"varint,7,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
@@ -3350,6 +3390,13 @@ func (x *Node) GetDetail() string {
 func (x *Node) GetZone() string {
 	if x != nil {
 		return x.Zone
+	}
+	return ""
+}
+
+func (x *Node) GetOriginPattern() string {
+	if x != nil {
+		return x.OriginPattern
 	}
 	return ""
 }
@@ -4962,7 +5009,7 @@ var File_stet_v1_stet_proto protoreflect.FileDescriptor
 
 const file_stet_v1_stet_proto_rawDesc = "" +
 	"\n" +
-	"\x12stet/v1/stet.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x95\x05\n" +
+	"\x12stet/v1/stet.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc1\x05\n" +
 	"\x04Spec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04args\x18\x02 \x03(\tR\x04args\x12\x10\n" +
@@ -4981,7 +5028,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x0fdurable_replies\x18\x0f \x01(\bR\x0edurableReplies\x12/\n" +
 	"\x13durable_connections\x18$ \x01(\bR\x12durableConnections\x12\x12\n" +
 	"\x04cpus\x18\x15 \x01(\x01R\x04cpus\x125\n" +
-	"\blifetime\x18\x16 \x01(\v2\x19.google.protobuf.DurationR\blifetime\x121\n" +
+	"\blifetime\x18\x16 \x01(\v2\x19.google.protobuf.DurationR\blifetime\x12*\n" +
+	"\x11suspend_at_expiry\x182 \x01(\bR\x0fsuspendAtExpiry\x121\n" +
 	"\x06labels\x18\x17 \x03(\v2\x19.stet.v1.Spec.LabelsEntryR\x06labels\x12-\n" +
 	"\boutbound\x18\x18 \x01(\v2\x11.stet.v1.OutboundR\boutbound\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
@@ -4989,7 +5037,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\r\n" +
 	"\v_entrypoint\" \n" +
 	"\bOutbound\x12\x14\n" +
-	"\x05allow\x18\x01 \x03(\tR\x05allow\"\xd3\a\n" +
+	"\x05allow\x18\x01 \x03(\tR\x05allow\"\xfa\a\n" +
 	"\x05Actor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -5008,7 +5056,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"last_error\x18\n" +
 	" \x01(\tR\tlastError\x12,\n" +
 	"\x04urls\x18\v \x03(\v2\x18.stet.v1.Actor.UrlsEntryR\x04urls\x125\n" +
-	"\aorigins\x18\x1e \x03(\v2\x1b.stet.v1.Actor.OriginsEntryR\aorigins\x12 \n" +
+	"\aorigins\x18\x1e \x03(\v2\x1b.stet.v1.Actor.OriginsEntryR\aorigins\x12%\n" +
+	"\x0eorigin_pattern\x18\x1f \x01(\tR\roriginPattern\x12 \n" +
 	"\texit_code\x18\f \x01(\x05H\x00R\bexitCode\x88\x01\x01\x12!\n" +
 	"\x04spec\x18\r \x01(\v2\r.stet.v1.SpecR\x04spec\x124\n" +
 	"\acreated\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\acreated\x12$\n" +
@@ -5175,7 +5224,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\"6\n" +
 	"\x0eResumeResponse\x12$\n" +
-	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"\xdd\x03\n" +
+	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"\xc2\x04\n" +
 	"\vForkRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bnew_name\x18\x02 \x01(\tR\anewName\x12\x1e\n" +
@@ -5191,11 +5240,14 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\fmemory_bytes\x18) \x01(\x03R\vmemoryBytes\x12\x17\n" +
 	"\x04cpus\x18* \x01(\x01H\x00R\x04cpus\x88\x01\x01\x12-\n" +
 	"\boutbound\x18+ \x01(\v2\x11.stet.v1.OutboundR\boutbound\x12\x12\n" +
-	"\x04node\x18, \x01(\tR\x04node\x1a9\n" +
+	"\x04node\x18, \x01(\tR\x04node\x12/\n" +
+	"\x11suspend_at_expiry\x182 \x01(\bH\x01R\x0fsuspendAtExpiry\x88\x01\x01\x12\x1c\n" +
+	"\tsuspended\x183 \x01(\bR\tsuspended\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\a\n" +
-	"\x05_cpus\"\xcb\x03\n" +
+	"\x05_cpusB\x14\n" +
+	"\x12_suspend_at_expiry\"\xcb\x03\n" +
 	"\rUpdateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\apublish\x18\x02 \x03(\rR\apublish\x125\n" +
@@ -5249,14 +5301,15 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\rCheckResponse\x12 \n" +
 	"\vgenerations\x18\x01 \x01(\x04R\vgenerations\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1a\n" +
-	"\bproblems\x18\x03 \x03(\tR\bproblems\"\x8f\x02\n" +
+	"\bproblems\x18\x03 \x03(\tR\bproblems\"\xb6\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x12\n" +
-	"\x04zone\x18\x15 \x01(\tR\x04zone\x12\x16\n" +
+	"\x04zone\x18\x15 \x01(\tR\x04zone\x12%\n" +
+	"\x0eorigin_pattern\x18\x16 \x01(\tR\roriginPattern\x12\x16\n" +
 	"\x06actors\x18\x06 \x01(\rR\x06actors\x12!\n" +
 	"\fmemory_bytes\x18\a \x01(\x03R\vmemoryBytes\x12*\n" +
 	"\x11memory_free_bytes\x18\b \x01(\x03R\x0fmemoryFreeBytes\x12\x1c\n" +

@@ -61,6 +61,11 @@ func digest(secret, text string) string {
 	return hex.EncodeToString(mac.Sum(nil))
 }
 
+// ControllersMAC signs a text alike on every controller, given the secret of its key to the store.
+func ControllersMAC(secret, text string) string {
+	return digest(digest(joinSecret(secret), "controllers"), text)
+}
+
 // joinSecret returns what the store's secret key and those of its controllers have in common.
 func joinSecret(secret string) string {
 	if strings.HasPrefix(secret, unshared) {

@@ -95,6 +95,7 @@ func NewControllers(id Credentials, addresses []string) (*Controllers, error) {
 func (c *Controllers) Do(r *http.Request) (*http.Response, error) {
 	conn, err := c.connect(r.Context())
 	setWaited(r)
+	setTokenID(r)
 	return send(conn, err, r)
 }
 

@@ -60,6 +60,8 @@ type Actor struct {
 	Lifetime time.Duration     `json:"lifetime,omitempty"`
 	Expires  time.Time         `json:"expires,omitzero"`
 	Labels   map[string]string `json:"labels,omitempty"`
+	// SuspendAtExpiry has it suspended at Expires instead, and kept so.
+	SuspendAtExpiry bool `json:"suspend_at_expiry,omitempty"`
 	// Outbound is nil if it may reach all that its worker allows.
 	Outbound *Outbound `json:"outbound,omitempty"`
 	// Shared lets every tenant fork it.

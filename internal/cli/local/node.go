@@ -69,7 +69,9 @@ func (c *cluster) writeBundle(n node) error {
 	}
 	switch n.role {
 	case pki.Gateway:
-		f.URL = c.endpoints().Gateway
+		if f.URL = c.endpoints().Gateway; f.TLSCert != "" {
+			f.URL = strings.Replace(f.URL, "http:", "https:", 1)
+		}
 	case pki.Worker:
 		f.Allow, f.Deny, f.Resolvers = c.Allow, append([]string{subnet.String()}, c.Deny...), []string{hubAddr.String()}
 		f.Bandwidth, f.StageMemory, f.Lease, f.Hide = c.Bandwidth, c.StageMemory, c.Lease, []string{c.dir}

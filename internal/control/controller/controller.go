@@ -17,6 +17,7 @@ import (
 	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/e2b"
 	"github.com/stet-run/stet/internal/control/front"
 	"github.com/stet-run/stet/internal/control/index"
 	"github.com/stet-run/stet/internal/control/leader"
@@ -125,6 +126,12 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 		Link: link, Proxy: streams, Voter: voter, Repo: repo, Revoked: revocations, Reach: peer.Prober{Clients: clients, Store: store},
 		Rejoin: db.Rejoin, JoinSecret: config.Store.SecretKey,
 	})
+	sandboxes, err := e2b.New(e2b.Config{Identity: config.Identity, Address: config.Advertise, Secret: config.Store.SecretKey})
+	if err != nil {
+		return err
+	}
+	defer sandboxes.Close()
+	handler = sandboxes.Before(handler)
 	self := candidate{
 		link: link,
 		leader: leader.Config{

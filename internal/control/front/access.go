@@ -50,8 +50,8 @@ type voucherKey struct{}
 // identify finds out who calls, by token or else by certificate, before h serves them.
 func (s *Link) identify(h http.Handler) http.Handler {
 	tenants := crowdFor(fair.Memory())
-	tokens := &tokensInUse{check: func(ctx context.Context, secret string) error {
-		_, _, err := s.authenticate(ctx, secret)
+	tokens := &tokensInUse{check: func(ctx context.Context, authorization string) error {
+		_, _, err := s.authenticate(ctx, authorization)
 		return err
 	}}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -65,18 +65,18 @@ func (s *Link) identify(h http.Handler) http.Handler {
 			r.Header.Del(request.BeganHeader)
 			r.Header.Del(callerHeader)
 		}
-		switch scheme, secret, _ := strings.Cut(authorization, " "); {
+		switch scheme, _, _ := strings.Cut(authorization, " "); {
 		case c.Role == pki.Controller && passed != "":
 			role, node, _ := strings.Cut(passed, " ")
 			c = caller.ID{Role: pki.Role(role), Node: node, Token: r.Header.Get(tokenHeader)}
-		case strings.EqualFold(scheme, "Bearer"):
-			holder, voucher, err := s.authenticate(ctx, secret)
+		case strings.EqualFold(scheme, "Bearer"), c.Role == pki.Controller && scheme == rpc.TokenIDScheme:
+			holder, voucher, err := s.authenticate(ctx, authorization)
 			if err != nil {
 				rpc.Refuse(w, r, err)
 				return
 			}
 			c, ctx = holder, context.WithValue(ctx, voucherKey{}, voucher)
-			defer tokens.use(secret, cancel)()
+			defer tokens.use(authorization, cancel)()
 		case c.Role == "":
 			rpc.Refuse(w, r, rpc.Errorf(connect.CodeUnauthenticated, "no credentials: send a token as Authorization: Bearer SECRET, or show a certificate"))
 			return
@@ -105,12 +105,17 @@ func only(h http.Handler, roles ...pki.Role) http.Handler {
 	})
 }
 
-// authenticate asks the leader whose token a secret is.
-func (s *Link) authenticate(ctx context.Context, secret string) (_ caller.ID, voucher *knownLeader, _ error) {
+// authenticate asks the leader whose token an Authorization header gives.
+func (s *Link) authenticate(ctx context.Context, authorization string) (_ caller.ID, voucher *knownLeader, _ error) {
+	scheme, secret, _ := strings.Cut(authorization, " ")
 	if len(secret) > 256 || strings.ToValidUTF8(secret, "") != secret {
 		secret = ""
 	}
-	res, l, err := ask(ctx, s, api.ControlServiceClient.Authenticate, &v1.AuthenticateRequest{Secret: secret})
+	req := &v1.AuthenticateRequest{Secret: secret}
+	if scheme == rpc.TokenIDScheme {
+		req = &v1.AuthenticateRequest{TokenId: secret}
+	}
+	res, l, err := ask(ctx, s, api.ControlServiceClient.Authenticate, req)
 	return caller.ID{Role: caller.TenantRole, Node: res.GetTenant(), Token: res.GetTokenId()}, l, err
 }
 

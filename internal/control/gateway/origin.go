@@ -55,13 +55,16 @@ func (o origins) pattern() string {
 }
 
 // port returns the one that a Host header names, if it names any.
-func (o origins) port(host string) (wire.Port, bool) {
+func (o origins) port(host string) (wire.Port, bool) { return wire.ParseLabel(o.label(host)) }
+
+// label returns what a Host header has before the domain, or "" if it is not directly under that.
+func (o origins) label(host string) string {
 	name, _, _ := strings.Cut(strings.ToLower(host), ":")
 	label, domain, _ := strings.Cut(strings.TrimSuffix(name, "."), ".")
 	if o.domain == "" || domain != o.domain {
-		return wire.Port{}, false
+		return ""
 	}
-	return wire.ParseLabel(label)
+	return label
 }
 
 // schemeOf returns the scheme that a request's client used, which a balancer in front may have changed.

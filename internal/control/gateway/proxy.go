@@ -68,7 +68,10 @@ func (r *route) admits(t wire.Port) bool {
 
 // target is like parse, but also knows a port by its own origin.
 func (g *gateway) target(r *http.Request) (t wire.Port, path string, ownOrigin, ok bool) {
-	if t, ownOrigin = g.origins.port(r.Host); ownOrigin {
+	if t, ownOrigin = r.Context().Value(sandboxPortKey{}).(wire.Port); !ownOrigin {
+		t, ownOrigin = g.origins.port(r.Host)
+	}
+	if ownOrigin {
 		return t, rawPath(r), true, true
 	}
 	t, path, ok = parse(r)

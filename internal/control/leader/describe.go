@@ -19,12 +19,12 @@ import (
 func ActorOf(v placement.View, gateway index.Member) *v1.Actor {
 	a := &v1.Actor{
 		Id: v.ID, Name: v.Spec.Name, State: string(v.State), Reason: v.Reason, Node: v.Node, Epoch: v.Epoch, LastError: v.LastError,
-		Urls: map[uint32]string{}, Origins: map[uint32]string{},
+		Urls: map[uint32]string{}, Origins: map[uint32]string{}, OriginPattern: gateway.Origins,
 		Spec: &v1.Spec{
 			Name: v.Spec.Name, Args: v.Spec.Args, Interval: durationpb.New(v.Spec.Interval),
 			MemoryBytes: v.Spec.Memory, DiskBytes: v.Spec.Disk, Image: v.Spec.ImageID(),
 			IdleAfter: durationpb.New(v.Spec.IdleAfter), DurableReplies: v.Spec.DurableReplies, DurableConnections: v.Spec.DurableConnections,
-			Cpus: v.Spec.CPUs, Lifetime: durationpb.New(v.Spec.Lifetime), Labels: v.Spec.Labels,
+			Cpus: v.Spec.CPUs, Lifetime: durationpb.New(v.Spec.Lifetime), SuspendAtExpiry: v.Spec.SuspendAtExpiry, Labels: v.Spec.Labels,
 		},
 		Shared: v.Spec.Shared,
 	}

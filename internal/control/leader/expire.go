@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/feed"
 	"github.com/stet-run/stet/internal/control/placement"
@@ -13,6 +14,15 @@ import (
 
 // expireEvery is how late an actor may outlive its lifetime.
 const expireEvery = 250 * time.Millisecond
+
+// suspendEvery is the time between attempts to suspend an expired actor that cannot be saved.
+const suspendEvery = 10 * time.Second
+
+// Expired reports whether an actor's lifetime is certainly over.
+func (t *Term) Expired(a spec.Actor) bool {
+	ahead, _, _ := t.Clocks.skews()
+	return !a.Expires.IsZero() && !time.Now().Add(ahead).Before(a.Expires)
+}
 
 // Expiry returns the end of a lifetime that begins now. In doubt about the time, it takes the later.
 func (t *Term) Expiry(lifetime time.Duration) time.Time {
@@ -29,13 +39,17 @@ type lifetimes struct {
 	due   timers.Queue[string]
 	// ahead is how far the present was last found ahead of the leader's clock, at least.
 	ahead time.Duration
+	// nextSuspension has the time before which an expired actor's suspension is not tried again, if it fails.
+	nextSuspension map[string]time.Duration
 }
 
 // note takes an actor's record as it is written.
 func (l *lifetimes) note(r placement.Record) {
 	at := timers.Never
-	if !r.Spec.Expires.IsZero() && r.Phase != placement.Removing && r.Phase != placement.Removed {
-		at = time.Since(l.start) + time.Until(r.Spec.Expires) - l.ahead
+	if !r.Spec.Expires.IsZero() && r.Phase != placement.Removing && r.Phase != placement.Removed && (!r.Spec.SuspendAtExpiry || r.Phase == placement.Running) {
+		at = max(time.Since(l.start)+time.Until(r.Spec.Expires)-l.ahead, l.nextSuspension[r.ID])
+	} else if r.Phase != placement.Suspending {
+		delete(l.nextSuspension, r.ID)
 	}
 	if wake := wakeTime(r); !wake.IsZero() {
 		at = min(at, time.Since(l.start)+time.Until(wake)-l.ahead)
@@ -47,7 +61,14 @@ func (l *lifetimes) note(r placement.Record) {
 	l.due.Set(r.ID, at)
 }
 
-// A reaper removes the actors whose lifetimes are over, and wakes those whose jobs are due.
+func (l *lifetimes) noteSuspension(id string, now time.Duration) {
+	if l.nextSuspension == nil {
+		l.nextSuspension = map[string]time.Duration{}
+	}
+	l.nextSuspension[id] = now + suspendEvery
+}
+
+// A reaper removes or suspends the actors whose lifetimes are over, and wakes those whose jobs are due.
 type reaper struct{ t *Term }
 
 func (rp reaper) run() {
@@ -79,7 +100,7 @@ func (rp reaper) expire(id string) {
 	defer cancel()
 	h, err := rp.t.Heads.Get(ctx, id)
 	ahead, _, _ := rp.t.Clocks.skews()
-	last := rp.t.Meter(ctx, id)
+	expired, last := rp.t.Expired(h.Spec), rp.t.Meter(ctx, id)
 	rp.t.do(func(now time.Duration) {
 		tx := Tx{State{rp.t, now}}
 		v, exists := rp.t.sched.View(now, id)
@@ -87,12 +108,20 @@ func (rp reaper) expire(id string) {
 		case !exists || h.State == heads.Removed:
 		case err != nil:
 			rp.t.lifetimes.due.Set(id, now+storeTimeout)
-		case h.Spec.Expires.IsZero() || time.Now().Add(ahead).Before(h.Spec.Expires):
+		case !expired:
 			rp.t.sched.Respec(id, h.Spec)
 			if wake := wakeTime(v.Record); !wake.IsZero() && !v.Busy && !time.Now().Add(ahead).Before(wake) {
 				tx.Note(id, feed.Wake, feed.Itself)
 				rp.t.sched.Resume(id)
 			}
+		case h.Spec.SuspendAtExpiry && v.Phase != placement.Running:
+			rp.t.sched.Respec(id, h.Spec)
+		case h.Spec.SuspendAtExpiry && v.Busy:
+			rp.t.lifetimes.due.Set(id, now+expireEvery)
+		case h.Spec.SuspendAtExpiry:
+			rp.t.lifetimes.noteSuspension(id, now)
+			tx.Note(id, feed.Suspend, feed.Itself)
+			rp.t.sched.Suspend(id)
 		default:
 			slog.Info("lifetime is over", "actor", h.Spec.Name)
 			tx.NoteEnd(id, feed.Expire, feed.Itself, &last)

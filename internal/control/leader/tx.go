@@ -147,6 +147,9 @@ func (tx Tx) Create(r placement.Record, parent string) string {
 // Launch starts an actor that has been created, and now has its head.
 func (tx Tx) Launch(id string) { tx.t.sched.Launch(id) }
 
+// LaunchSuspended is Launch for a fork that is to run nothing until it is resumed.
+func (tx Tx) LaunchSuspended(id string) { tx.t.sched.LaunchSuspended(id) }
+
 // Remove ends an actor and frees its storage.
 func (tx Tx) Remove(id string) { tx.t.sched.Remove(id) }
 

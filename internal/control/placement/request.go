@@ -114,6 +114,13 @@ func (s *Scheduler) Launch(id string) {
 	}
 }
 
+// LaunchSuspended is Launch for a fork that is to run nothing until it is resumed.
+func (s *Scheduler) LaunchSuspended(id string) {
+	if a := s.actors[id]; a != nil && a.Phase == Creating {
+		s.Suspend(id)
+	}
+}
+
 // Discover adopts an actor that was found in the store, unless it is known.
 func (s *Scheduler) Discover(id string) { s.find(id) }
 

@@ -34,7 +34,7 @@ const (
 // serveContent reads or writes a file as an HTTP body.
 func (f files) serveContent(w http.ResponseWriter, r *http.Request) {
 	query := r.URL.Query()
-	req := &v1.FileRequest{Name: query.Get("name"), Path: query.Get("path"), RequestId: query.Get("request_id")}
+	req := &v1.FileRequest{Name: query.Get("name"), Path: query.Get("path"), RequestId: query.Get("request_id"), User: query.Get("user")}
 	var err error
 	if query.Has("durable") {
 		req.Durable, err = strconv.ParseBool(query.Get("durable"))

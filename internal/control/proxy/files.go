@@ -46,7 +46,7 @@ func (f files) call(kind fileop.Kind, req *v1.FileRequest) (*fileCall, error) {
 	if err := spec.ValidateQualified(req.Name); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	if req.Path == "" || !utf8.ValidString(req.Path+" "+req.RequestId) {
+	if req.Path == "" || !utf8.ValidString(req.Path+" "+req.RequestId+" "+req.User) {
 		return nil, rpc.Errorf(connect.CodeInvalidArgument, "invalid path %.80q: give one, in UTF-8", req.Path)
 	}
 	op, changes, key := fileop.Op{Kind: kind, Path: req.Path, Arg: req.To}, kind.Changes(), rand.Text()
@@ -56,7 +56,7 @@ func (f files) call(kind fileop.Kind, req *v1.FileRequest) (*fileCall, error) {
 			return nil, err
 		}
 	}
-	start := &v1.StartCommandRequest{Name: req.Name, Id: "file-" + key, RequestId: key, Durable: changes && req.Durable, Ephemeral: !changes, Args: op.Args()}
+	start := &v1.StartCommandRequest{Name: req.Name, Id: "file-" + key, RequestId: key, Durable: changes && req.Durable, Ephemeral: !changes, Args: op.Args(), User: req.User}
 	if !op.NeedsDir() { // The working directory may be gone.
 		start.Dir = "/"
 	}
@@ -131,7 +131,7 @@ func (s *fileCall) savedExit(ctx context.Context, name string, refusal error, go
 // runOnSaved runs the command on the files that an actor has left at its exit. It leaves out the
 // output that has been passed on, and fails unless this run begins with the same.
 func (s *fileCall) runOnSaved(ctx context.Context, name string, out func([]byte) error) (exit int, _ error) {
-	start := &v1.ExecStart{Name: name, Session: s.start.Id, Args: s.start.Args, Dir: s.start.Dir, Ephemeral: true}
+	start := &v1.ExecStart{Name: name, Session: s.start.Id, Args: s.start.Args, Dir: s.start.Dir, User: s.start.User, Ephemeral: true}
 	s.complaint = nil
 	rest := s.resume(out)
 	var broken error // After the first output it cannot be repeated.

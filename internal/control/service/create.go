@@ -97,7 +97,7 @@ func (svc createService) runOnce(ctx context.Context, try *request.Attempt, req 
 		Name: s.GetName(), Args: s.GetArgs(), Env: s.GetEnv(), Interval: max(s.GetInterval().AsDuration(), spec.Never),
 		Memory: s.GetMemoryBytes(), Disk: s.GetDiskBytes(), Image: s.GetImage(), Seeded: seed != nil,
 		IdleAfter: s.GetIdleAfter().AsDuration(), DurableReplies: s.DurableReplies || s.DurableConnections, DurableConnections: s.DurableConnections,
-		CPUs: s.Cpus, Lifetime: s.Lifetime.AsDuration(), Labels: s.Labels,
+		CPUs: s.Cpus, Lifetime: s.Lifetime.AsDuration(), SuspendAtExpiry: s.SuspendAtExpiry, Labels: s.Labels,
 		// Another maker's store charges for each request.
 		Sooner: s.GetInterval().AsDuration() == 0 && svc.ownStore,
 	}.WithDefaults()
@@ -116,7 +116,7 @@ func (svc createService) runOnce(ctx context.Context, try *request.Attempt, req 
 	if err := svc.images.chooseImage(ctx, &actor, s.Entrypoint); err != nil {
 		return nil, err
 	}
-	return svc.create(ctx, try, actor, "", req.GetNode(), req.GetRequestId(), func(id string, actor spec.Actor) error {
+	return svc.create(ctx, try, actor, creation{node: req.GetNode(), requestID: req.GetRequestId()}, func(id string, actor spec.Actor) error {
 		if err := svc.images.claimImage(ctx, actor); err != nil {
 			return err
 		}
@@ -137,9 +137,16 @@ func (svc createService) runOnce(ctx context.Context, try *request.Attempt, req 
 	})
 }
 
+// A creation says how an actor comes to be.
+type creation struct {
+	parent, node, requestID string
+	// suspended keeps it from running.
+	suspended bool
+}
+
 // create reserves a name, has write make the head, and returns once the actor
 // runs. A repeated request joins the first. On failure it removes the actor.
-func (svc createService) create(ctx context.Context, try *request.Attempt, actor spec.Actor, parent, node, requestID string, write func(id string, actor spec.Actor) error) (*v1.Actor, error) {
+func (svc createService) create(ctx context.Context, try *request.Attempt, actor spec.Actor, c creation, write func(id string, actor spec.Actor) error) (*v1.Actor, error) {
 	// An actor is always its creator's tenant's.
 	bare := actor
 	bare.Name = strings.TrimPrefix(actor.Name, spec.Qualify(caller.Tenant(ctx), ""))
@@ -155,7 +162,7 @@ func (svc createService) create(ctx context.Context, try *request.Attempt, actor
 	if err := svc.term.Keys.Await(ctx); err != nil {
 		return nil, err
 	}
-	if err := svc.term.AwaitWorkers(ctx, node); err != nil {
+	if err := svc.term.AwaitWorkers(ctx, c.node); err != nil {
 		return nil, err
 	}
 	if err := svc.term.Warm(ctx); err != nil { // By then the workers have told their clocks.
@@ -166,8 +173,13 @@ func (svc createService) create(ctx context.Context, try *request.Attempt, actor
 			return nil, err
 		}
 	}
-	actor.URLSecret, actor.Expires, actor.RequestID = rand.Text(), svc.term.Expiry(actor.Lifetime), requestID
-	id, fresh, err := svc.reserve(ctx, placement.Record{Spec: actor, RequestID: requestID, Created: time.Now(), FirstNode: node}, parent)
+	if actor.SuspendAtExpiry {
+		if err := checkControls(svc.term, "a suspension at the end of a lifetime"); err != nil {
+			return nil, err
+		}
+	}
+	actor.URLSecret, actor.Expires, actor.RequestID = rand.Text(), svc.term.Expiry(actor.Lifetime), c.requestID
+	id, fresh, err := svc.reserve(ctx, placement.Record{Spec: actor, RequestID: c.requestID, Created: time.Now(), FirstNode: c.node}, c.parent)
 	if err != nil {
 		return nil, err
 	}
@@ -181,7 +193,11 @@ func (svc createService) create(ctx context.Context, try *request.Attempt, actor
 	}
 	svc.term.Update(func(tx leader.Tx) {
 		try.MarkLocked(ledger.Mark{Actor: id})
-		tx.Launch(id)
+		if c.suspended {
+			tx.LaunchSuspended(id)
+		} else {
+			tx.Launch(id)
+		}
 	})
 	return svc.awaitStart(ctx, id)
 }

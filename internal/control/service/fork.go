@@ -44,7 +44,7 @@ func (svc createService) forkOnce(ctx context.Context, try *request.Attempt, req
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	return svc.create(ctx, try, actor, parent.ID, req.Node, req.RequestId, func(id string, actor spec.Actor) error {
+	return svc.create(ctx, try, actor, creation{parent.ID, req.Node, req.RequestId, req.Suspended}, func(id string, actor spec.Actor) error {
 		if copiesPresent {
 			if generation, err = svc.present(ctx, parent.ID, since); err != nil {
 				return err
@@ -86,6 +86,9 @@ func specOfFork(a spec.Actor, req *v1.ForkRequest) (_ spec.Actor, err error) {
 	a.Labels, a.Env, a.Memory = withLabels(a.Labels, req.Labels, nil), spec.MergeEnv(a.Env, req.Env), cmp.Or(req.MemoryBytes, a.Memory)
 	if req.Lifetime != nil {
 		a.Lifetime = req.Lifetime.AsDuration()
+	}
+	if req.SuspendAtExpiry != nil {
+		a.SuspendAtExpiry = *req.SuspendAtExpiry
 	}
 	if req.Cpus != nil {
 		a.CPUs = *req.Cpus

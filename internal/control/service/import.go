@@ -71,7 +71,7 @@ func (svc exportService) importOnce(ctx context.Context, try *request.Attempt, r
 		end()
 	}
 	actor.Sooner = actor.Sooner && svc.creator.ownStore
-	return svc.creator.create(ctx, try, actor, "", "", req.RequestId, func(id string, actor spec.Actor) error {
+	return svc.creator.create(ctx, try, actor, creation{requestID: req.RequestId}, func(id string, actor spec.Actor) error {
 		defer end()
 		free, err := svc.takePlace(ctx)
 		if err != nil {

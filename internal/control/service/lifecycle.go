@@ -171,6 +171,9 @@ func (svc lifecycleService) Resume(ctx context.Context, req *connect.Request[v1.
 		if err != nil {
 			return nil, err
 		}
+		if v, _ := svc.term.Actor(id); try.Earlier == nil && v.Spec.SuspendAtExpiry && svc.term.Expired(v.Spec) {
+			return nil, rpc.Errorf(connect.CodeFailedPrecondition, "the lifetime of %s is over: first give it a new one, with stet update --lifetime", v.Spec.Name)
+		}
 		a, err := svc.change(ctx, id, try, func(tx leader.Tx, v placement.View) (*placement.Request, error) {
 			if try.Earlier != nil {
 				return nil, nil

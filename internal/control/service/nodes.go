@@ -91,7 +91,7 @@ func (svc nodeService) indexedNodes(ctx context.Context) (nodes []node, _ error)
 	}
 	svc.term.Read(func(s leader.State) {
 		for m, present := range s.Members {
-			n := &v1.Node{Name: m.Name, Role: string(m.Role), State: "down", Address: m.Address}
+			n := &v1.Node{Name: m.Name, Role: string(m.Role), State: "down", Address: m.Address, OriginPattern: m.Origins}
 			if present {
 				n.State = "ready"
 			}

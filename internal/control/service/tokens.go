@@ -84,7 +84,11 @@ func (svc tokenService) RevokeToken(ctx context.Context, req *connect.Request[v1
 func (svc tokenService) Authenticate(ctx context.Context, req *connect.Request[v1.AuthenticateRequest]) (*connect.Response[v1.AuthenticateResponse], error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	t, err := svc.tokens.Find(ctx, req.Msg.Secret)
+	find, by := svc.tokens.Find, req.Msg.Secret
+	if req.Msg.TokenId != "" {
+		find, by = svc.tokens.Get, req.Msg.TokenId
+	}
+	t, err := find(ctx, by)
 	if errors.Is(err, token.ErrUnknown) {
 		// A leader that has been replaced would not know of a new token.
 		err = cmp.Or(svc.term.Sync(ctx), rpc.Errorf(connect.CodeUnauthenticated, "the token is unknown or revoked: get one from stet token create"))

@@ -68,15 +68,34 @@ func NewRing(store blob.Store) *Ring { return &Ring{store: store, turn: make(cha
 
 // Find returns the token with a secret, or [ErrUnknown].
 func (r *Ring) Find(ctx context.Context, secret string) (Token, error) {
-	if r.byHash.Load() == nil {
-		if _, err := r.List(ctx); err != nil {
-			return Token{}, err
-		}
+	if err := r.load(ctx); err != nil {
+		return Token{}, err
 	}
 	if t, ok := (*r.byHash.Load())[hash(secret)]; ok {
 		return t, nil
 	}
 	return Token{}, ErrUnknown
+}
+
+// Get returns the valid token with an ID, or [ErrUnknown].
+func (r *Ring) Get(ctx context.Context, id string) (Token, error) {
+	if err := r.load(ctx); err != nil {
+		return Token{}, err
+	}
+	for _, t := range *r.valid.Load() {
+		if t.ID == id {
+			return t, nil
+		}
+	}
+	return Token{}, ErrUnknown
+}
+
+// load reads the tokens at the first use.
+func (r *Ring) load(ctx context.Context) (err error) {
+	if r.byHash.Load() == nil || r.valid.Load() == nil {
+		_, err = r.List(ctx)
+	}
+	return err
 }
 
 // List returns the tokens that are valid, oldest first.

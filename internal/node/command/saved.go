@@ -26,6 +26,8 @@ type Snapshot struct {
 	Exit  *int
 	// InputEnded says that it may have read the end of its input.
 	InputEnded bool
+	// End is the place after its output.
+	End Cursor
 }
 
 // Started returns the command that a request has started, or a [*RanError], or [ErrUnserved].
@@ -120,5 +122,5 @@ func recallEnd(ctx context.Context, log page.Space) (*Command, error) {
 func (c *Command) Snapshot() *Snapshot {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return &Snapshot{Info: c.Info, Input: c.now.Input, Exit: c.now.Exit, InputEnded: c.now.InputEnded}
+	return &Snapshot{Info: c.Info, Input: c.now.Input, Exit: c.now.Exit, InputEnded: c.now.InputEnded, End: Cursor{epoch: c.now.Epoch, at: c.now.At}}
 }

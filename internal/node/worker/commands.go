@@ -178,7 +178,7 @@ func size(t *v1.TerminalSize) (rows, cols uint16) {
 }
 
 func describeCommand(c *command.Snapshot) *v1.Command {
-	m := &v1.Command{Id: c.ID, Args: c.Args, Pid: int32(c.Pid), Terminal: c.TTY, Started: timestamppb.New(c.StartTime()), StdinOffset: c.Input}
+	m := &v1.Command{Id: c.ID, Args: c.Args, Pid: int32(c.Pid), Terminal: c.TTY, Started: timestamppb.New(c.StartTime()), StdinOffset: c.Input, EndCursor: c.End.String()}
 	if c.Exit != nil {
 		m.ExitCode = new(int32(*c.Exit))
 	}

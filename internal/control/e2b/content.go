@@ -1,0 +1,123 @@
+package e2b
+
+import (
+	"bytes"
+	"cmp"
+	"compress/gzip"
+	"context"
+	"errors"
+	"io"
+	"mime"
+	"mime/multipart"
+	"net/http"
+	"path"
+	"strings"
+)
+
+const metadataHeader = "x-metadata-"
+
+func (b sandbox) download(w http.ResponseWriter, r *http.Request) error {
+	p, err := b.absolute(r.Context(), r.URL.Query().Get("path"))
+	if err != nil {
+		return err
+	}
+	contents, err := b.files().Open(r.Context(), p)
+	if err != nil {
+		return err
+	}
+	defer contents.Close()
+	w.Header().Set("Content-Type", "application/octet-stream")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": path.Base(p)}))
+	if _, err := io.Copy(w, contents); err != nil {
+		panic(http.ErrAbortHandler) // A part must not look like the whole.
+	}
+	return nil
+}
+
+// A written describes a file that has been uploaded.
+type written struct {
+	Name     string            `json:"name"`
+	Path     string            `json:"path"`
+	Type     string            `json:"type"`
+	Metadata map[string]string `json:"metadata,omitempty"`
+}
+
+func (b sandbox) upload(w http.ResponseWriter, r *http.Request) error {
+	metadata, files := map[string]string{}, []written{}
+	for name, values := range r.Header {
+		if key, ok := strings.CutPrefix(strings.ToLower(name), metadataHeader); ok {
+			metadata[key] = values[0]
+		}
+	}
+	err := eachUpload(r, func(name string, contents io.Reader) error {
+		if name == "" {
+			return errNoPath
+		}
+		p, err := b.absolute(r.Context(), name)
+		if err != nil {
+			return err
+		}
+		files = append(files, written{path.Base(p), p, "file", metadata})
+		return b.writeFile(r.Context(), p, contents, metadata)
+	})
+	if err == nil {
+		reply{status: http.StatusOK, body: files}.ServeHTTP(w, r)
+	}
+	return err
+}
+
+// writeFile takes one call if the user may write there, and otherwise three more. Only a small file can be sent twice, so a large one takes those at once.
+func (b sandbox) writeFile(ctx context.Context, p string, contents io.Reader, metadata map[string]string) error {
+	const small = 1 << 20
+	head, err := io.ReadAll(io.LimitReader(contents, small))
+	if err != nil {
+		return invalid("the contents are cut off: %v", err)
+	}
+	if len(head) < small {
+		if err := b.filesOf(b.user).Upload(ctx, p, bytes.NewReader(head), metadata); !isDenied(err) {
+			return err
+		}
+	}
+	if err := b.script(ctx, giveDirs, b.user, path.Dir(p)); err != nil {
+		return err
+	}
+	if err := b.files().Upload(ctx, p, io.MultiReader(bytes.NewReader(head), contents), metadata); err != nil {
+		return err
+	}
+	return b.script(ctx, giveFile, b.user, p)
+}
+
+// eachUpload calls write for the body, or for each file in its form. A path in the query wins, since only that is signed.
+func eachUpload(r *http.Request, write func(path string, contents io.Reader) error) (err error) {
+	var body io.Reader = r.Body
+	if encoding := r.Header.Get("Content-Encoding"); encoding == "gzip" {
+		if body, err = gzip.NewReader(body); err != nil {
+			return invalid("the body is not in gzip format: %v", err)
+		}
+	} else if encoding != "" && encoding != "identity" {
+		return invalid("invalid Content-Encoding %.40q: use gzip or none", encoding)
+	}
+	named := r.URL.Query().Get("path")
+	kind, options, _ := mime.ParseMediaType(r.Header.Get("Content-Type")) // The kind is empty then.
+	if kind == "application/octet-stream" {
+		return write(named, body)
+	} else if kind != "multipart/form-data" {
+		return invalid("invalid Content-Type %.40q: use application/octet-stream or multipart/form-data", kind)
+	}
+	for form, count := multipart.NewReader(body, options["boundary"]), 0; ; {
+		part, err := form.NextPart()
+		if count > 0 && errors.Is(err, io.EOF) && errors.Unwrap(err) == nil { // A form that is cut off gives a wrapped one.
+			return nil
+		} else if err != nil {
+			return invalid("the form is cut off, or has no field named file: %.200v", err)
+		} else if part.FormName() != "file" {
+			continue
+		}
+		count++
+		_, disposition, _ := mime.ParseMediaType(part.Header.Get("Content-Disposition")) // FileName would drop the directories.
+		if err := write(cmp.Or(named, disposition["filename"]), part); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,214 @@
+package e2b
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/wire"
+)
+
+const (
+	// defaultTemplate gives the worker's system directories, unless a snapshot or a shared actor has that name.
+	defaultTemplate = "base"
+	// defaultUser is as whom calls act that name none.
+	defaultUser, defaultHome = "user", "/home/user"
+	root                     = "0"
+	maxForks                 = 100
+)
+
+// addUser makes the default user, unless there is one, and lets it use sudo.
+const addUser = `if ! grep -qs ^user: /etc/passwd; then
+	id=1000
+	while grep -qs "^[^:]*:[^:]*:$id:" /etc/passwd /etc/group; do id=$((id + 1)); done
+	mkdir -p /etc/sudoers.d
+	echo "user:x:$id:" >>/etc/group
+	echo "user:x:$id:$id::/home/user:/bin/bash" >>/etc/passwd
+	umask 227
+	echo 'user:*:::::::' >>/etc/shadow
+	echo 'user ALL=(ALL:ALL) NOPASSWD: ALL' >/etc/sudoers.d/user
+fi
+[ -d /home/user ] || { umask 22; mkdir -p /home/user; chown "user:$(id -g user)" /home/user; }`
+
+type createOptions struct {
+	size
+	TemplateID        string
+	Timeout           *int64
+	Metadata, EnvVars map[string]string
+	Internet          *bool `json:"allow_internet_access"`
+	Network           json.RawMessage
+	AutoPause         bool
+	AutoPauseMemory   *bool
+	AutoResume        struct{ Enabled bool }
+	// Secure changes nothing: every sandbox has an access token.
+	Secure bool
+}
+
+func newName(prefix string) string { return prefix + strings.ToLower(rand.Text()) }
+
+func environment(variables map[string]string) (env []string, _ error) {
+	for _, name := range slices.Sorted(maps.Keys(variables)) {
+		if name == "" || strings.Contains(name, "=") {
+			return nil, invalid("invalid name %.80q of an environment variable", name)
+		}
+		env = append(env, name+"="+variables[name])
+	}
+	return env, nil
+}
+
+// settings returns what a new sandbox has of its own, whatever it starts from.
+func (o createOptions) settings() (*v1.ForkRequest, error) {
+	req := &v1.ForkRequest{
+		NewName: newName(wire.SandboxPrefix), MemoryBytes: o.memory(), Cpus: o.cpus(), SuspendAtExpiry: &o.AutoPause,
+		Labels: map[string]string{templateLabel: o.TemplateID, wakesLabel: flag(o.AutoResume.Enabled), timeoutRebootsLabel: flag(isFalse(o.AutoPauseMemory))},
+	}
+	maps.DeleteFunc(req.Labels, func(_, value string) bool { return value == "" })
+	for key, value := range o.Metadata {
+		if req.Labels[key] = value; strings.HasPrefix(key, ownLabels) {
+			return nil, invalid("invalid metadata key %.80q: those that begin with %q are reserved", key, ownLabels)
+		}
+	}
+	n := network{Internet: o.Internet}
+	err := decodeOptions(o.Network, &n)
+	if err == nil {
+		req.Outbound, err = n.outbound()
+	}
+	if err == nil {
+		req.Env, err = environment(o.EnvVars)
+	}
+	if err == nil {
+		req.Lifetime, err = lifetime(o.Timeout)
+	}
+	return req, err
+}
+
+func (t tenant) create(r *http.Request) (reply, error) {
+	var options createOptions
+	if err := decode(r, &options); err != nil {
+		return reply{}, err
+	}
+	options.TemplateID = cmp.Or(options.TemplateID, defaultTemplate)
+	req, err := options.settings()
+	if err != nil {
+		return reply{}, err
+	}
+	key := r.Header.Get("Idempotency-Key")
+	if key != "" {
+		sum := pki.ControllersMAC(t.secret, "creation by "+t.token+" of "+key)
+		req.NewName, req.RequestId = wire.SandboxPrefix+sum[:26], sum[26:]
+	}
+	labels, left := maps.Clone(req.Labels), req.Lifetime
+	req.Labels[unpreparedLabel], req.Lifetime = flag(true), withStartTime(left)
+	ctx, cancel := toTheEnd(r.Context())
+	defer cancel()
+	b := sandbox{tenant: t}
+	if b.actor, err = t.launch(ctx, options.TemplateID, req); err == nil && key != "" { // A repetition may get the first answer.
+		b, err = t.find(ctx, b.id())
+	}
+	if err != nil {
+		return reply{}, err
+	}
+	if b.label(unpreparedLabel) != "" {
+		err = b.prepare(ctx, labels, left)
+	}
+	if key == "" && (err != nil || r.Context().Err() != nil) { // Nobody can come back for it.
+		_ = t.stet.Remove(ctx, b.actor.Name) // Its timeout ends it otherwise.
+	}
+	return reply{status: http.StatusCreated, body: b.description()}, err
+}
+
+// launch starts an actor from the first that a template names: a snapshot, a shared actor, or an image.
+func (t tenant) launch(ctx context.Context, template string, req *v1.ForkRequest) (*v1.Actor, error) {
+	snapshots, err := t.snapshots(ctx, template)
+	if err != nil {
+		return nil, err
+	} else if len(snapshots) > 0 {
+		req.Name, req.Suspended = snapshots[0].Name, snapshots[0].Spec.Labels[rebootsLabel] != ""
+		return t.stet.ForkWith(ctx, req)
+	}
+	image := template
+	if spec.ValidateName(template) == nil {
+		req.Template = template
+		if a, err := t.stet.ForkWith(ctx, req); !isNotFound(err) {
+			return a, err
+		}
+		if template == defaultTemplate {
+			image = ""
+		} else if _, err := t.stet.Image(ctx, template); isNotFound(err) || connect.CodeOf(err) == connect.CodeInvalidArgument {
+			// A bare word is never sought in a registry, where anyone may have taken the name of one of E2B's templates.
+			return nil, rpc.Errorf(connect.CodeNotFound, "template %q was not found: name a snapshot, a shared actor, an image's id, or a reference with a tag", template)
+		}
+	}
+	return t.stet.RunWith(ctx, &v1.RunRequest{RequestId: req.RequestId, Spec: &v1.Spec{
+		Name: req.NewName, Image: image, Entrypoint: new(""), Args: []string{"sleep", "infinity"}, Env: req.Env, Labels: req.Labels,
+		MemoryBytes: req.MemoryBytes, Cpus: req.GetCpus(), Outbound: req.Outbound, Lifetime: req.Lifetime, SuspendAtExpiry: req.GetSuspendAtExpiry(),
+	}})
+}
+
+// prepare makes a sandbox of a new actor, which is to have only these labels, and begins its timeout.
+func (b *sandbox) prepare(ctx context.Context, labels map[string]string, left *durationpb.Duration) error {
+	if b.label(rebootsLabel) != "" {
+		if err := b.became(b.stet.Restart(ctx, b.actor.Name)); err != nil {
+			return err
+		}
+	}
+	if err := b.script(ctx, addUser); err != nil {
+		return err
+	}
+	others := slices.DeleteFunc(slices.Collect(maps.Keys(b.actor.Spec.Labels)), func(key string) bool { _, own := labels[key]; return own })
+	return b.update(ctx, &v1.UpdateRequest{RemoveLabels: others, Lifetime: left})
+}
+
+// fork makes copies of one instant. Each may fail by itself.
+func (b sandbox) fork(r *http.Request) (reply, error) {
+	options := struct {
+		Timeout *int64
+		Count   int
+	}{Count: 1}
+	if err := decode(r, &options); err != nil {
+		return reply{}, err
+	} else if options.Count < 1 || options.Count > maxForks {
+		return reply{}, invalid("invalid count %d: use 1 to %d", options.Count, maxForks)
+	}
+	left, err := lifetime(options.Timeout)
+	if err != nil {
+		return reply{}, err
+	}
+	source := b.actor
+	if options.Count > 1 {
+		if source, err = b.freeze(r.Context(), "forking", nil, forkingTime); err != nil {
+			return reply{}, err
+		}
+		defer func() { _ = b.stet.Remove(r.Context(), source.Name) }() // Its lifetime ends it otherwise.
+	}
+	results := make([]map[string]any, options.Count)
+	var forks sync.WaitGroup
+	for i := range results {
+		forks.Go(func() {
+			a, err := b.stet.ForkWith(r.Context(), &v1.ForkRequest{
+				Name: source.Name, NewName: newName(wire.SandboxPrefix), Lifetime: left, SuspendAtExpiry: &b.actor.Spec.SuspendAtExpiry,
+			})
+			if err != nil {
+				_, problem := problemOf(err)
+				results[i] = map[string]any{"error": problem}
+			} else {
+				results[i] = map[string]any{"sandbox": sandbox{tenant: b.tenant, actor: a}.description()}
+			}
+		})
+	}
+	forks.Wait()
+	return reply{status: http.StatusCreated, body: results}, nil
+}

@@ -1,0 +1,141 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/retry"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/tunnel"
+	"github.com/stet-run/stet/internal/control/wire"
+)
+
+const (
+	// maxOpening bounds the questions about sandboxes' ports that are under way, since anyone can cause one.
+	maxOpening = 64
+	// maxSandboxPorts bounds the answers that are remembered.
+	maxSandboxPorts = 1 << 18
+)
+
+var errNoController = refusal{http.StatusServiceUnavailable, "no controller answers: try again"}
+
+// sandboxPortKey holds the published port that a request's host name stands for.
+type sandboxPortKey struct{}
+
+// e2bHosts serves the host names that E2B's packages compute, and leaves all others to next.
+type e2bHosts struct {
+	*gateway
+	next   http.Handler
+	asking chan struct{}
+
+	portsMu sync.Mutex
+	ports   map[string]wire.Port // By label.
+}
+
+func (e *e2bHosts) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	label := e.origins.label(r.Host)
+	port, id, ofSandbox := wire.ParseSandboxLabel(label)
+	switch {
+	case label == wire.E2BAPILabel:
+		e.toController(w, r)
+	case !ofSandbox:
+		e.next.ServeHTTP(w, r)
+	case port == wire.E2BEnvdPort:
+		r.Header.Set(wire.E2BSandboxHeader, id.String())
+		e.toController(w, r)
+	default:
+		if t, ok := e.open(w, r, label); ok {
+			e.next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), sandboxPortKey{}, t)))
+		}
+	}
+}
+
+// toController passes a call on, once. It has its own credentials, and the path keeps it from all that the gateway's would open.
+func (e *e2bHosts) toController(w http.ResponseWriter, r *http.Request) {
+	if e.origins.schemeOf(r) != "https" {
+		e.fail(w, r, refusal{http.StatusForbidden, "calls with a key need HTTPS: use the variables from stet token create --e2b"})
+		return
+	}
+	e.busy.Add(1)
+	defer e.busy.Add(-1)
+	base, _ := url.Parse(rpc.ControllersURL + wire.E2BPath) // It is a constant.
+	proxy := httputil.ReverseProxy{
+		Rewrite: func(p *httputil.ProxyRequest) { p.SetURL(base) }, Transport: e, BufferPool: tunnel.Buffers, FlushInterval: -1, ErrorLog: e.log,
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) {
+			http.Error(w, "stet: the controller gave no reply, and may have received the call", http.StatusBadGateway)
+		},
+	}
+	proxy.ServeHTTP(w, r)
+}
+
+// RoundTrip sends a request to a controller, and prefers another after a failure.
+func (e *e2bHosts) RoundTrip(r *http.Request) (*http.Response, error) {
+	r.RequestURI = ""
+	res, err := e.controllers.Do(r)
+	if err != nil && r.Context().Err() == nil {
+		e.controllers.Rotate()
+	}
+	return res, err
+}
+
+// open returns the port with a label, or else answers the request. Only a controller can publish it, or wake its sandbox.
+func (e *e2bHosts) open(w http.ResponseWriter, r *http.Request, label string) (t wire.Port, ok bool) {
+	e.portsMu.Lock()
+	t, ok = e.ports[label]
+	e.portsMu.Unlock()
+	if route := e.route(t.Actor); ok && route != nil && route.rest == "" {
+		return t, true
+	}
+	status, answer, err := e.ask(r.Context(), label)
+	if err != nil {
+		e.fail(w, r, errNoController)
+		return t, false
+	}
+	if status != http.StatusOK || json.Unmarshal(answer, &t) != nil {
+		w.Header().Set("Content-Type", "application/json")
+		w.Header().Set(deliveredHeader, "no")
+		w.WriteHeader(status)
+		_, _ = io.Copy(w, bytes.NewReader(answer)) // It fails only if the client is gone.
+		return t, false
+	}
+	e.portsMu.Lock()
+	defer e.portsMu.Unlock()
+	if e.ports == nil || len(e.ports) >= maxSandboxPorts {
+		e.ports = map[string]wire.Port{}
+	}
+	e.ports[label] = t
+	return t, true
+}
+
+func (e *e2bHosts) ask(ctx context.Context, label string) (status int, answer []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	select {
+	case e.asking <- struct{}{}:
+		defer func() { <-e.asking }()
+	case <-ctx.Done():
+		return 0, nil, ctx.Err()
+	}
+	err = retry.Do(ctx, 10*time.Millisecond, time.Second, func() error {
+		req, err := http.NewRequestWithContext(ctx, http.MethodPost, rpc.ControllersURL+wire.E2BPath+wire.E2BPortPath+label, nil)
+		if err != nil {
+			return retry.Stop(err)
+		}
+		res, err := e.RoundTrip(req)
+		if err != nil {
+			return err
+		}
+		defer res.Body.Close()
+		status = res.StatusCode
+		answer, err = io.ReadAll(res.Body)
+		return err
+	})
+	return status, answer, err
+}

@@ -1,0 +1,192 @@
+package e2b
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+	"testing"
+
+	pb "github.com/stet-run/stet/api/e2b"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/cli/local/localtest"
+)
+
+func TestProtocol(t *testing.T) {
+	c := localtest.Start(t, "--workers=2")
+	t.Run("together", func(t *testing.T) {
+		for tenant, test := range map[string]func(*localtest.Cluster, user){
+			"move": testMove, "timeout": testPauseAtTimeout, "snapshot": testSnapshot, "owner": testAccess, "bad": testBadInput,
+		} {
+			t.Run(tenant, func(t *testing.T) { t.Parallel(); test(c, newUser(t, c, tenant)) })
+		}
+	})
+	t.Run("failover", func(t *testing.T) { testFailover(c, newUser(t, c, "failover")) })
+}
+
+func (u user) send(p process, text string) {
+	u.t.Helper()
+	u.want("POST /process.Process/SendInput", fmt.Sprintf(`{"process":{"pid":%d},"input":{"stdin":%q}}`, p.pid, base64.StdEncoding.EncodeToString([]byte(text))), 200, "")
+}
+
+func testMove(c *localtest.Cluster, u user) {
+	u = u.create(`{"envVars":{"A":"1"}}`)
+	cat := u.start(`echo $A $(whoami) $PWD; cat; exit 3`)
+	cat.want("1 user /home/user\n")
+	watcher := u.want("POST /filesystem.Filesystem/CreateWatcher", `{"path":"."}`, 200, "")
+	c.Run("move", "move/"+u.actor())
+	late := open(u, "Connect", &pb.Selection{Process: &pb.Selector{Pid: cat.pid}})
+	u.send(cat, "moved\n")
+	u.want("POST /process.Process/CloseStdin", fmt.Sprintf(`{"process":{"pid":%d}}`, cat.pid), 200, "")
+	cat.want("moved\nexit status 3")
+	late.want("moved\nexit status 3")
+
+	large := strings.Repeat("large ", 1<<20)
+	u.want("POST /files?path=a", large, 200, `"path":"/home/user/a"`)
+	u.want("GET /files?path=~/a", "", 200, large)
+	u.want("POST /filesystem.Filesystem/GetWatcherEvents", watcher, 200, `{"name":"a","type":"EVENT_TYPE_CREATE"}`)
+	u.want("POST /filesystem.Filesystem/GetWatcherEvents", watcher, 200, `{}`)
+	u.want("POST /files?path=/new/dir/b", "small", 200, "")
+	u.start("stat -c %U:%G a /new /new/dir /new/dir/b | uniq").want("user:user\nexit status 0")
+}
+
+func testFailover(c *localtest.Cluster, u user) {
+	u = u.create("")
+	cat := u.start("cat")
+	u.send(cat, "one ")
+	u.want("POST /files?path=note", "saved", 200, "")
+	c.Run("fault", "kill", c.Inspect("failover/"+u.actor()).Node)
+	u.send(cat, "two")
+	cat.want("one two")
+	u.want("GET /files?path=note", "", 200, "saved")
+}
+
+func testPauseAtTimeout(c *localtest.Cluster, u user) {
+	u = u.create(`{"autoPause":true,"autoResume":{"enabled":true}}`)
+	u.want("POST /files?path=note", "served", 200, "")
+	u.start(`python3 -u -c 'from http.server import *; s = HTTPServer(("", 8000), SimpleHTTPRequestHandler); print(end="up"); s.serve_forever()'`).want("up")
+	page := "GET http://8000-{id}." + u.box.Domain + "/note"
+	u.want(page, "", 200, "served")
+	u.want("POST /sandboxes/{id}/timeout", `{"timeout":1}`, 204, "")
+	c.Await("timeout/"+u.actor(), func(a localtest.Actor) bool { return a.State == "suspended" })
+	u.want("GET /health", "", 502, "was not found")
+	if _, err := c.Try("resume", "timeout/"+u.actor()); err == nil || !strings.Contains(err.Error(), "lifetime") {
+		u.t.Fatalf("resuming without a lifetime: %v", err)
+	}
+	c.Eventually(func() error { // The gateway hears of the pause a little later.
+		if _, answer := u.try(page, ""); answer != "served" {
+			return errors.New(answer)
+		}
+		return nil
+	})
+	u.want("DELETE /sandboxes/{id}", "", 204, "")
+	u.want("GET http://8001-{id}."+u.box.Domain, "", 502, "The sandbox was not found")
+}
+
+func testSnapshot(c *localtest.Cluster, u user) {
+	once := u
+	once.header = map[string]string{"Idempotency-Key": "k"}
+	u.box = once.create(`{"metadata":{"old":"1"}}`).box
+	cat := u.start("cat")
+	var snapshot struct{ SnapshotID string }
+	check(u.t, json.Unmarshal([]byte(u.want("POST /sandboxes/{id}/snapshots", `{"name":"ready"}`, 201, "")), &snapshot))
+	u.want("POST /sandboxes/{id}/pause", "", 204, "")
+	u.want("POST /sandboxes/{id}/pause", "", 409, "")
+	if again := once.create(`{"metadata":{"old":"1"}}`).box; again.SandboxID != u.box.SandboxID || again.State != "paused" {
+		u.t.Fatalf("a repeated creation gave %+v", again)
+	}
+	u.want("DELETE /sandboxes/{id}", "", 204, "")
+	u = u.create(`{"templateID":"ready","metadata":{"new":"2"}}`)
+	u.want("GET /v2/sandboxes", "", 200, `"metadata":{"new":"2"}`)
+	u.want("POST /process.Process/List", "{}", 200, fmt.Sprint(`"pid":`, cat.pid))
+	if a := c.Inspect("snapshot/" + snapshot.SnapshotID); a.State != "suspended" || a.RestoredFrom != 0 {
+		u.t.Fatalf("the snapshot has run: %+v", a)
+	}
+	stranger := newUser(u.t, c, "stranger")
+	stranger.want("POST /v2/sandboxes", `{"templateID":"`+snapshot.SnapshotID+`"}`, 404, "was not found")
+	stranger.want("DELETE /templates/"+snapshot.SnapshotID, "", 404, "")
+	u.want("DELETE /templates/ready", "", 204, "")
+}
+
+func testAccess(c *localtest.Cluster, u user) {
+	u = u.create("")
+	u.want("POST /files?path=note", "secret", 200, "")
+	stranger := newUser(u.t, c, "other").create("")
+	if stranger.box.SandboxID = u.box.SandboxID; strings.Contains(stranger.want("GET /v2/sandboxes", "", 200, "sbx"), u.box.SandboxID) {
+		u.t.Fatal("a stranger lists the sandbox")
+	}
+	for _, call := range []string{"GET ", "DELETE ", "POST /connect", "POST /pause", "POST /timeout", "POST /fork", "POST /snapshots", "PUT /network"} {
+		stranger.want(strings.Replace(call, " ", " /sandboxes/{id}", 1), "", 404, "was not found")
+	}
+	stranger.want("GET /files?path=note", "", 401, "")
+	stranger.want("POST /process.Process/List", "{}", 401, "")
+	stranger.want("POST /ports/80-{id}", "", 403, "")
+	guess := strings.Replace(u.box.SandboxID, u.actor(), "sbx"+strings.Repeat("a", 26), 1)
+	stranger.want("GET http://80-"+guess+"."+u.box.Domain, "", 502, "was not found")
+	stranger.want("GET http://api."+u.box.Domain+"/v2/sandboxes", "", 403, "HTTPS")
+	stranger.header = map[string]string{"X-Forwarded-Proto": "https"}
+	stranger.want("GET http://api."+u.box.Domain+"/v2/sandboxes", "", 200, "sbx")
+	token, _, _ := strings.Cut(u.box.AccessToken, ".")
+	stranger.header = map[string]string{"Authorization": rpc.TokenIDScheme + " " + token}
+	stranger.want("POST "+strings.TrimSuffix(u.env["E2B_API_URL"], "/e2b")+"/stet.v1.StetService/List", "{}", 401, "")
+
+	sum := sha256.Sum256([]byte("note:read::" + u.box.AccessToken))
+	signed := "http://49983-{id}." + u.box.Domain + "/files?signature=" + url.QueryEscape("v1_"+base64.RawStdEncoding.EncodeToString(sum[:]))
+	stranger.box.AccessToken, stranger.header = "", map[string]string{"X-Forwarded-Proto": "https"}
+	stranger.want("GET "+signed+"&path=note", "", 200, "secret")
+	stranger.want("GET "+signed+"&path=/etc/passwd", "", 401, "invalid signature")
+	stranger.want("POST "+signed+"&path=note", "", 401, "invalid signature")
+
+	c.Run("token", "revoke", token)
+	u.want("GET /files?path=note", "", 401, "revoked")
+	u.want("GET /sandboxes/{id}", "", 401, "revoked")
+	stranger.want("GET "+signed+"&path=note", "", 401, "invalid signature")
+}
+
+func testBadInput(_ *localtest.Cluster, u user) {
+	u = u.create(`{"mcp":null,"volumeMounts":[]}`)
+	u.want("POST /files?path=kept", "whole", 200, "")
+	for _, bad := range []struct {
+		call, body string
+		status     int
+		text       string
+	}{
+		{"POST /v2/sandboxes", `{`, 400, "no JSON object"},
+		{"POST /v2/sandboxes", strings.Repeat(" ", 1<<20+1), 400, "too long"},
+		{"POST /v2/sandboxes", `{"timeout":-1}`, 400, "invalid timeout"},
+		{"POST /v2/sandboxes", `{"timeout":"1"}`, 400, "invalid timeout"},
+		{"POST /v2/sandboxes", `{"memoryMB":-1}`, 400, "out of range"},
+		{"POST /v2/sandboxes", `{"envVars":{"A=":""}}`, 400, "environment variable"},
+		{"POST /v2/sandboxes", `{"metadata":{"e2b.source":"x"}}`, 400, "reserved"},
+		{"POST /v2/sandboxes", `{"templateID":"code-interpreter-v1"}`, 404, "code-interpreter-v1"},
+		{"POST /v2/sandboxes", `{"mcp":{"a":{}}}`, 501, "mcp"},
+		{"POST /v2/sandboxes", `{"network":{"maskRequestHost":"a"}}`, 501, "maskRequestHost"},
+		{"POST /v2/sandboxes", `{"network":{"allowPublicTraffic":false}}`, 501, "allowPublicTraffic"},
+		{"POST /v3/templates", "", 501, "template builds"},
+		{"GET /sandboxes/{id}/metrics", "", 501, "metrics"},
+		{"GET /sandboxes/a%2Fb", "", 404, "was not found"},
+		{"GET /v2/sandboxes?nextToken=x", "", 400, "nextToken"},
+		{"GET /v2/sandboxes?limit=0", "", 400, "limit"},
+		{"GET /v2/sandboxes?template=%ff", "", 200, "[]"},
+		{"POST /sandboxes/{id}/fork", `{"count":101}`, 400, "count"},
+		{"POST /process.Process/SendSignal", `{"signal":"SIGNAL_SIGKILL"}`, 404, "no running process"},
+		{"POST /filesystem.Filesystem/Remove", `{}`, 400, "no path"},
+		{"POST /filesystem.Filesystem/RemoveWatcher", `{"watcherId":"../../../home"}`, 404, "no watcher"},
+		{"GET /files?path=%ff", "", 400, "UTF-8"},
+		{"GET /files?path=a&username=ghost", "", 400, "ghost"},
+	} {
+		u.want(bad.call, bad.body, bad.status, bad.text)
+	}
+	form := u
+	form.header = map[string]string{"Content-Type": "multipart/form-data; boundary=b"}
+	for _, size := range []int{10, 5 << 20} {
+		form.want("POST /files?path=kept", "--b\r\nContent-Disposition: form-data; name=file\r\n\r\n"+strings.Repeat("x", size), 400, "unexpected EOF")
+	}
+	u.want("GET /files?path=kept", "", 200, "whole")
+	if n := strings.Count(u.want("GET /v2/sandboxes", "", 200, ""), "sandboxID"); n != 1 {
+		u.t.Fatalf("there are %d sandboxes", n)
+	}
+}
