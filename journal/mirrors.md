@@ -44,7 +44,8 @@ Only the last was built.
 - A move to the follower failed with `ENOENT`: the pruning of its copy and a new provisional cut removed the same pack. That had been possible before, and became likely once cuts went on during a move.
 - Between machines a follower's copy had grown to 14 GB for 3.5 live. Packs that it had been sent stayed for a minute, and a copy that fetched nothing was pruned once a minute. Both are 5 s now.
 - Between machines a hot actor had no mirror in two deaths of three. A mirror waited for a complete copy of the packs, which by our reading was too large for its share of that disk, or too slow on that host. A hot actor's no longer waits.
-- There a typical agent climbed for 34 s with a mirror. That is what the sweep took, resting as long as it read. It now rests 15 times as long, and takes no turn from other volumes. Neither fix was measured there.
+- There a typical agent climbed for 34 s with a mirror. That is what the sweep took, resting as long as it read. It now rests 15 times as long, and takes no turn from other volumes.
+  With both fixes, at 0dc11b9b, all had mirrors there. Typical agents lost 6.6 s, and 8.7 at worst. The hot one lost 15.2: an age of 4.0, a thaw at 6.5 after 5.0 s for 1.5 GB of upload, and a climb of 4.7.
 
 ## Results
 
