@@ -16,7 +16,9 @@ import (
 	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/engine/mounts"
 	"github.com/stet-run/stet/internal/engine/parallel"
+	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/task"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/engine/tracee/amd64"
@@ -27,15 +29,16 @@ import (
 // file by device and inode. Under another device number two of them would write at once. So a restore that cannot
 // give a database its number gives the process's memory the new one. See journal/device-numbers.md.
 
-// A movedFile is an open one whose device has another number than it had.
+// A movedFile is an open one whose device or inode has another number than it had.
 type movedFile struct {
 	fds.Held
-	oldDevice, device, inode uint64
-	database                 bool
+	was, is shmem.FileID
+	// database says that it is surely SQLite's. One that is empty or encrypted can only be suspected.
+	database, suspected bool
 }
 
-// movedFiles lists the regular ones in a new sandbox.
-func movedFiles(held []fds.Held, before sandbox.Devices, sb *sandbox.Sandbox) (moved []movedFile) {
+// movedFiles lists the regular ones in a new sandbox. inTmpfs has the old numbers of those in file systems that the actor has made.
+func movedFiles(held []fds.Held, before sandbox.Devices, inTmpfs map[string]shmem.FileID, sb *sandbox.Sandbox) (moved []movedFile) {
 	old := map[uint64]uint64{}
 	note := func(was, is uint64) {
 		if was != 0 && was != is {
@@ -46,26 +49,36 @@ func movedFiles(held []fds.Held, before sandbox.Devices, sb *sandbox.Sandbox) (m
 	for dir, dev := range before.Overlays {
 		note(dev, sb.Devices().Overlays[dir])
 	}
-	if len(old) == 0 {
-		return nil
-	}
 	for _, h := range held {
+		was, known := inTmpfs[h.Path]
+		if !known && len(old) == 0 {
+			continue
+		}
 		f, err := sb.Open(h.Path, unix.O_PATH|unix.O_NOFOLLOW)
 		if err != nil {
 			continue // The restore makes it, or says why not.
 		}
 		var st unix.Stat_t
-		if unix.Fstat(int(f.Fd()), &st) == nil && old[st.Dev] != 0 && st.Mode&unix.S_IFMT == unix.S_IFREG {
-			moved = append(moved, movedFile{h, old[st.Dev], st.Dev, st.Ino, mayBeSQLite(sb, h, f, st.Size)})
+		if unix.Fstat(int(f.Fd()), &st) == nil && st.Mode&unix.S_IFMT == unix.S_IFREG {
+			is := shmem.FileID{Device: st.Dev, Inode: st.Ino}
+			if !known {
+				was = shmem.FileID{Device: old[st.Dev], Inode: st.Ino}
+			}
+			if was.Device != 0 && was != is {
+				moved = append(moved, movedFile{h, was, is, isSQLite(sb, h, f, st.Size), h.Writable && st.Size%leastPage == 0})
+			}
 		}
 		f.Close()
 	}
 	return moved
 }
 
-// mayBeSQLite tells a database by its beginning, or in its first transaction by its journal. Before that it is any empty file without a lock.
-func mayBeSQLite(sb *sandbox.Sandbox, h fds.Held, handle *os.File, size int64) bool {
-	const magic, leastPage = "SQLite format 3\x00", 512
+// leastPage divides the size of a database at rest.
+const leastPage = 512
+
+// isSQLite tells a database by its beginning, or in its first transaction by its journal.
+func isSQLite(sb *sandbox.Sandbox, h fds.Held, handle *os.File, size int64) bool {
+	const magic = "SQLite format 3\x00"
 	if h.Locked {
 		if journal, err := sb.Open(h.Path+"-journal", unix.O_PATH|unix.O_NOFOLLOW); err == nil {
 			journal.Close()
@@ -73,9 +86,9 @@ func mayBeSQLite(sb *sandbox.Sandbox, h fds.Held, handle *os.File, size int64) b
 		}
 	}
 	if size == 0 || size%leastPage != 0 && !h.Writable {
-		return h.Writable && !h.Locked
+		return false
 	}
-	f, err := os.Open(fileref.SelfLink(int(handle.Fd())))
+	f, err := os.OpenFile(fileref.SelfLink(int(handle.Fd())), unix.O_RDONLY|unix.O_NOATIME, 0)
 	if err != nil {
 		return false
 	}
@@ -87,7 +100,7 @@ func mayBeSQLite(sb *sandbox.Sandbox, h fds.Held, handle *os.File, size int64) b
 // CheckDevices fails if sb, which is new, got another device number than a locked file had, and that could lose data.
 // With exact, it also fails for a database that a restore could give its new number.
 func (n Needs) CheckDevices(sb *sandbox.Sandbox, exact bool) error {
-	moved := movedFiles(n.Held, n.Devices, sb)
+	moved := movedFiles(n.Held, n.Devices, nil, sb)
 	for _, f := range moved {
 		ofDatabase := func(db movedFile) bool { return db.database && db.Path == strings.TrimSuffix(f.Path, "-shm") }
 		if f.Writable && (exact && f.database || f.Locked && !slices.ContainsFunc(moved, ofDatabase)) {
@@ -97,17 +110,24 @@ func (n Needs) CheckDevices(sb *sandbox.Sandbox, exact bool) error {
 	return nil
 }
 
+// movedDatabases includes the suspected ones. Each tmpfs must have been filled.
 func (s *state) movedDatabases(sb *sandbox.Sandbox) []movedFile {
-	return slices.DeleteFunc(movedFiles(s.Descriptors.Held(s.Files), s.Numbers, sb), func(f movedFile) bool { return !f.database })
+	held, private := s.Descriptors.Held(s.Files), map[string]bool{}
+	for _, h := range held {
+		if mounts.Private(h.Path) {
+			private[h.Path] = true
+		}
+	}
+	return slices.DeleteFunc(movedFiles(held, s.Numbers, s.Mounts.FileIDs(private), sb), func(f movedFile) bool { return !f.database && !f.suspected })
 }
 
 // renumberDatabases does so in the memory, which must be loaded, and the saved registers of the processes that have them open.
 func renumberDatabases(s *state, databases []movedFile, procs map[pidns.ActorPID]*tracee.Process, src page.Source) error {
 	for _, space := range s.Memory.Spaces {
-		r := renumbering{devices: map[uint64]uint64{}, inodes: map[[2]uint64]bool{}}
+		r := renumbering{devices: map[uint64]uint64{}, files: map[shmem.FileID]shmem.FileID{}}
 		for _, db := range databases {
 			if slices.Contains(space.Pids, db.Pid) {
-				r.devices[db.oldDevice], r.inodes[[2]uint64{db.oldDevice, db.inode}] = db.device, true
+				r.devices[db.was.Device], r.files[db.was] = db.is.Device, db.is
 			}
 		}
 		if len(r.devices) == 0 {
@@ -134,13 +154,13 @@ func writablePages(space *memory.AddressSpace, src page.Source) (writable page.R
 	return writable.Intersect(src.Space(space.Space).Present())
 }
 
-// A renumbering has the new devices by the old, and the files to which that applies by old device and inode.
+// A renumbering has the new numbers of devices and files by the old.
 type renumbering struct {
 	devices map[uint64]uint64
-	inodes  map[[2]uint64]bool
+	files   map[shmem.FileID]shmem.FileID
 }
 
-// inMemory changes each aligned word with a file's device that its inode follows, as in SQLite's unixFileId and in a struct stat.
+// inMemory changes each aligned pair of words with a file's device and inode, as in SQLite's unixFileId and in a struct stat.
 func (r renumbering) inMemory(p *tracee.Process, pages page.Ranges) error {
 	const pieceSize, word = 256 << 10, 8
 	var pieces []page.Range
@@ -157,12 +177,16 @@ func (r renumbering) inMemory(p *tracee.Process, pages page.Ranges) error {
 		if _, err := p.ReadAt(b, int64(piece.Start)); err != nil {
 			return err
 		}
-		for old, device := range r.devices {
+		for old := range r.devices {
 			for at := 0; at+2*word <= len(b); at += word {
-				if le.Uint64(b[at:]) != old || !r.inodes[[2]uint64{old, le.Uint64(b[at+word:])}] {
+				if le.Uint64(b[at:]) != old {
 					continue
 				}
-				if _, err := p.WriteAt(amd64.Words(device), int64(piece.Start)+int64(at)); err != nil {
+				is, found := r.files[shmem.FileID{Device: old, Inode: le.Uint64(b[at+word:])}]
+				if !found {
+					continue
+				}
+				if _, err := p.WriteAt(amd64.Words(is.Device, is.Inode), int64(piece.Start)+int64(at)); err != nil {
 					return err
 				}
 			}

@@ -51,18 +51,11 @@ func (t *Tree) RestoreOnDemand(ctx context.Context, state []byte, src page.Sourc
 	}
 	p.restored = true
 	defer t.config.Sandbox.Cgroup().Boost()() // Each step waits for one of its threads to get a processor.
-	var databases []movedFile
-	if !t.hollow {
-		databases = s.movedDatabases(t.config.Sandbox)
-	}
-	var loader *memory.Loader
-	if len(databases) == 0 { // Otherwise memory has to be searched.
-		loader = t.newLoader(d, s)
-	}
+	loader := t.newLoader(d, s)
 	if len(p.Procs) > 1 || len(t.Sessions()) > 0 {
 		err = errors.New("the sandbox has been used")
 	} else {
-		err = t.rebuild(ctx, s, p.Procs[0], src, loader, databases)
+		err = t.rebuild(ctx, s, p.Procs[0], src, loader)
 	}
 	if err == nil {
 		err = beginLoad(loader, d, p)
@@ -86,7 +79,7 @@ func (t *Tree) RestoreOnDemand(ctx context.Context, state []byte, src page.Sourc
 
 // rebuild restores each kind of state. Until the last step every process has all of
 // init's capabilities.
-func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src page.Source, loader *memory.Loader, databases []movedFile) (err error) {
+func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src page.Source, loader *memory.Loader) (err error) {
 	sb := t.config.Sandbox
 	release, err := sb.Cgroup().Headroom(rebuildRoom(s))
 	if err != nil {
@@ -136,6 +129,7 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 	if err != nil {
 		return err
 	}
+	var databases []movedFile
 	for _, step := range []struct {
 		name string
 		run  func() error
@@ -143,7 +137,15 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		{"sandboxes", func() error { return nested.fill(tree.Procs) }},
 		{"start times", func() error { return t.keepStarts(s) }},
 		{"message queues and semaphores", func() error { return sysv.Restore(sb, s.IPC, tree.Procs) }},
-		{"memory", func() error { return spaces.Finish(ctx, tree.Procs, loader) }},
+		{"memory", func() error {
+			if !t.hollow {
+				databases = s.movedDatabases(sb)
+			}
+			if len(databases) > 0 { // Memory has to be searched.
+				loader = nil
+			}
+			return spaces.Finish(ctx, tree.Procs, loader)
+		}},
 		{"databases", func() error { return renumberDatabases(s, databases, tree.Procs, src) }},
 		{"lists of mounts", func() error { return descriptors.OpenMountLists(tree.WithRoots) }},
 		{"directories", func() error { return tree.EnterDirectories(opener) }},

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/nest"
+	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/xattr"
 )
 
@@ -82,6 +83,7 @@ type FileSystem struct {
 	Options  string  `cbor:",omitempty"`
 	ReadOnly bool    `cbor:",omitempty"`
 	Pids     nest.ID `cbor:",omitempty"` // The pid namespace that a proc shows.
+	Device   uint64  `cbor:",omitempty"` // The number that it had, which no restore keeps.
 	// Nodes and Entries are what a tmpfs holds. The root comes first, and each directory before what is in it.
 	Nodes   []*Node `cbor:",omitempty"`
 	Entries []Entry `cbor:",omitempty"`
@@ -114,6 +116,23 @@ func (s *State) get(id ID) *Mount { return s.Mounts[id-1] }
 
 // ForbidsExec reports whether no file of a mount can be mapped as code.
 func (s *State) ForbidsExec(id ID) bool { return id != 0 && s.get(id).Flags&noExec != 0 }
+
+// FileIDs returns the numbers that the files with those private source paths had at the cut.
+func (s *State) FileIDs(paths map[string]bool) map[string]shmem.FileID {
+	if s == nil || len(paths) == 0 {
+		return nil
+	}
+	ids := map[string]shmem.FileID{}
+	for i, fs := range s.FileSystems {
+		root := rootOf(i)
+		for _, e := range fs.Entries {
+			if paths[root+e.Path] {
+				ids[root+e.Path] = shmem.FileID{Device: fs.Device, Inode: fs.Nodes[e.Node].Number}
+			}
+		}
+	}
+	return ids
+}
 
 // rootOf returns the source path of the root of FileSystems[i].
 func rootOf(i int) string { return Bench + "/" + strconv.Itoa(i) }

@@ -26,7 +26,6 @@ const standIns = 0
 type system struct {
 	*FileSystem
 	root   string
-	device uint64
 	mounts []*sighting
 	paths  map[uint64]string // By the address of a dentry, from the root.
 	taken  map[string]bool
@@ -51,7 +50,7 @@ func (t *Table) systemOf(super uint64) *system {
 		return s
 	}
 	info := t.Field("super_block", super, "s_fs_info")
-	s.ReadOnly, s.device = t.Field("super_block", super, "s_flags")&unix.MS_RDONLY != 0, t.device(super)
+	s.ReadOnly, s.Device = t.Field("super_block", super, "s_flags")&unix.MS_RDONLY != 0, t.device(super)
 	switch t.magic(super) {
 	case unix.TMPFS_MAGIC:
 		o := t.Struct("shmem_sb_info", info)
@@ -198,7 +197,7 @@ func (t *Table) readNode(s *system, dentry uint64) *Node {
 		const notCached = ^uint64(0)
 		if u.file.Size > 0 {
 			dir := s.Nodes[s.nodes[t.entry(t.entry(dentry).parent).inode]]
-			u.file.ID, u.file.Directory = shmem.FileID{Device: s.device, Inode: u.Number}, shmem.FileID{Device: s.device, Inode: dir.Number}
+			u.file.ID, u.file.Directory = shmem.FileID{Device: s.Device, Inode: u.Number}, shmem.FileID{Device: s.Device, Inode: dir.Number}
 		}
 		at := inode - t.view.inodeAt + t.view.xattrsAt
 		first := row.Number(t.view.xattrs) // Of a tree, or of a list, which points at itself while it is empty.
@@ -222,7 +221,7 @@ func (t *Table) PathOf(dev, ino uint64) (string, bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, s := range t.systems {
-		if s.device != dev {
+		if s.Device != dev {
 			continue
 		}
 		if i := slices.IndexFunc(s.Entries, func(e Entry) bool { return s.Nodes[e.Node].Number == ino }); i >= 0 {
