@@ -9,6 +9,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/node/life"
 )
 
 // zoned returns saved actors on workers in three zones. Of the actors 60% are idle and 4% hot.
@@ -222,5 +223,28 @@ func TestOnlyAMassFailoverIsAStorm(t *testing.T) {
 	}
 	if length := stormsFor(30 * time.Second); length == 0 || length > 10*time.Second {
 		t.Errorf("a lost zone makes one of %v", length)
+	}
+}
+
+func TestActorsThatCannotBeRestoredProlongNoStorm(t *testing.T) {
+	for stuck, within := range map[int]time.Duration{60: 20 * time.Second, 600: 80 * time.Second} {
+		s := zoned(1, 45, 50)
+		leaveRoom(s, 30)
+		lost, ids := s.zone("z1")
+		for _, id := range ids[:stuck/2] {
+			s.HeadDownUntil[id] = s.now + time.Hour
+		}
+		s.Fails = func(_ *Worker, step *life.Step) bool {
+			return step.Kind == life.Rebuild && slices.Contains(ids[:stuck], step.ID)
+		}
+		for _, w := range lost {
+			w.Kill()
+		}
+		if s.Run(4 * time.Second); !s.leader.sched.Storm() {
+			t.Fatal("a lost zone makes no storm")
+		}
+		if s.Run(within); s.leader.sched.Storm() {
+			t.Errorf("%d actors keep up a storm for %v", stuck, within)
+		}
 	}
 }

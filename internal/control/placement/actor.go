@@ -154,8 +154,9 @@ type actor struct {
 
 	counted tally
 	claim   claim
-	// displaced says that it waits for a failover or a restore, and not for room.
-	displaced bool
+	// displaced says that it waits for a failover or a restore, and not for room, and has not for too long. It began to at displacedAt, unless that is 0.
+	displaced   bool
+	displacedAt time.Duration
 	// pace is from its head, while it does not run.
 	pace pace
 	// homeless says that it has looked for a worker in vain, and offeredAt, unless it is 0, since when it has left room to others.

@@ -126,9 +126,9 @@ type Scheduler struct {
 	loss zoneLoss
 	// claims adds up the actors' by pace and stage.
 	claims [idle + 1][unplaced + 1]int64
-	// displaced counts the actors that are, and storm is what Storm has last said.
+	// displaced counts the actors that are, and stormEnds is when a storm is over unless they are many again.
 	displaced int
-	storm     bool
+	stormEnds time.Duration
 	// hidden is what Hide was last given.
 	hidden []string
 	// Only a share of the workers may be judged sick, have rivals for their starts, or be relieved of actors at once.

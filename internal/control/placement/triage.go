@@ -54,23 +54,8 @@ func (s *Scheduler) reclaim(a *actor) {
 		c.stage = unplaced
 	}
 	a.claim = c
-	if a.displaced {
-		s.displaced--
-	}
-	t := cmp.Or(a.at, a.holder)
-	if a.displaced = s.actors[a.ID] == a && a.Started && !s.wantsRest(a) && !a.homeless && (t == nil || t.silent); a.displaced {
-		s.displaced++
-	}
 	s.claims[c.pace][c.stage] += c.memory
-}
-
-// leastStorm is the fewest actors whose restores are a burden to any store.
-const leastStorm = 500
-
-// Storm reports whether so many actors are on their way to other workers that the store's routine work should give way.
-func (s *Scheduler) Storm() bool {
-	s.storm = s.displaced > max(leastStorm, len(s.actors)/20) || s.storm && s.displaced > max(leastStorm/10, len(s.actors)/400)
-	return s.storm
+	s.countDisplaced(a)
 }
 
 // pending returns the memory of the actors that have looked for a worker in vain.
