@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -213,9 +214,10 @@ func (w *Writer) Collect(ctx context.Context, hold func() []uint64) {
 // A collector is what [Writer.Collect] remembers from one round to the next.
 type collector struct {
 	*Writer
-	hold    func() []uint64
-	swept   time.Time
-	failing bool
+	hold func() []uint64
+	// due is since when it has waited for its turn to sweep, or zero.
+	swept, due time.Time
+	failing    bool
 	// generation was the head's newest, and inherited counts its manifests from before this writer.
 	generation uint64
 	inherited  int
@@ -242,8 +244,10 @@ func (c *collector) collect(ctx context.Context) (err error) {
 	untidy := c.ledger.untidy
 	c.mu.Unlock()
 	since := time.Since(c.swept)
-	if due := since > sweepAnyway || untidy && (since > sweepAfter || short && since > sweepSoon); due && c.repo.GC.MaySweep(ctx, c.swept) {
-		c.swept = time.Now()
+	if wanted := since > sweepAnyway || untidy && (since > sweepAfter || short && since > sweepSoon); !wanted {
+		c.due = time.Time{}
+	} else if c.due = cmp.Or(c.due, time.Now()); c.repo.GC.MaySweep(ctx, c.due) {
+		c.swept, c.due = time.Now(), time.Time{}
 		return errors.Join(err, c.Sweep(ctx))
 	}
 	if !short && c.repo.store.Group(format.HeadPrefix+c.id) != blob.NoGroup { // What is found now has until the next round to go with a commit.

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -46,5 +47,30 @@ func TestASlowListingPutsOffTheNextSweep(t *testing.T) {
 		if time.Sleep(time.Minute); !repo.GC.MaySweep(bg, time.Now()) {
 			t.Error("none may a minute later")
 		}
+	})
+}
+
+// The groups of 48 store nodes allow a worker a sweep in 4.8 s. An instance ends every second.
+func TestSweepsKeepUpWithInstancesThatEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, repo, a := newActor(t)
+		store.Groups = 192
+		ctx, cancel := context.WithCancel(bg)
+		var sweeps sync.WaitGroup
+		var waiting atomic.Int64
+		for range 1800 {
+			waiting.Add(1)
+			sweeps.Go(func() {
+				if repo.GC.SweepStrays(ctx, a.id, false) == nil {
+					waiting.Add(-1)
+				}
+			})
+			time.Sleep(time.Second)
+		}
+		if waiting.Load() > 900 {
+			t.Errorf("%d of 1,800 sweeps still wait", waiting.Load())
+		}
+		cancel()
+		sweeps.Wait()
 	})
 }

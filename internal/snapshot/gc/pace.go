@@ -18,13 +18,16 @@ const (
 	paceSlack = 3 * time.Second
 	// A listing that takes over slowListing puts the next off for listingRest times as long, up to longestRest.
 	slowListing, listingRest, longestRest = 100 * time.Millisecond, 50, time.Minute
+	// The pace doubles for each doubleAfter that a sweep has waited. So it keeps up with any rate at which instances end.
+	doubleAfter = 2 * time.Minute
 )
 
 // A Pace spaces out one worker's routine sweeps. A drain, a lost zone or a slow store gives all actors cause for one at once.
 // Its zero value is ready.
 type Pace struct {
-	mu   sync.Mutex
-	next time.Time
+	mu sync.Mutex
+	// last is when one has last begun, and next when another is due.
+	last, next time.Time
 	// Of those that have been refused, the first in line has waited since eldest, and last asked at heard.
 	eldest, heard time.Time
 	// heldUntil is the end of the last Hold.
@@ -63,8 +66,8 @@ func (c *Collector) noteListing(ctx context.Context, took time.Duration, err err
 	}
 }
 
-// MaySweep reports whether a routine sweep may begin now, and if so counts it. The caller with the earliest since
-// goes first, for as long as it asks again within paceSlack.
+// MaySweep reports whether a routine sweep may begin now, and if so counts it. The caller that has waited since the earliest
+// time goes first, for as long as it asks again within paceSlack.
 func (c *Collector) MaySweep(ctx context.Context, since time.Time) bool {
 	cost := time.Duration(c.store.ListingCost()) * askEvery
 	if c.store.Room(ctx) >= blob.Short {
@@ -77,10 +80,12 @@ func (c *Collector) MaySweep(ctx context.Context, since time.Time) bool {
 		return false
 	}
 	ahead := max(time.Until(p.next), 0)
-	if ahead > paceSlack {
+	if doublings := time.Since(since) / doubleAfter; doublings > 0 && time.Since(p.last) >= p.next.Sub(p.last)>>doublings {
+		ahead = 0
+	} else if ahead > paceSlack {
 		p.eldest, p.heard = since, time.Now()
 		return false
 	}
-	p.next, p.heard = time.Now().Add(ahead+cost), time.Time{}
+	p.last, p.next, p.heard = time.Now(), time.Now().Add(ahead+cost), time.Time{}
 	return true
 }
