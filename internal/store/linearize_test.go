@@ -258,6 +258,23 @@ func TestLinearizableUnderFaults(t *testing.T) {
 	}
 }
 
+// These cuts are long enough for followers to replace their leader early, and mostly too short for that one to step down.
+func TestLinearizableThroughEarlyElections(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	rng := rand.New(rand.NewPCG(1, 0))
+	w := c.startWorkload(1)
+	for range 8 {
+		w.progress()
+		victim := rng.IntN(3)
+		c.isolate(victim)
+		time.Sleep(time.Duration(150+rng.IntN(200)) * time.Millisecond)
+		c.reconnect(victim)
+	}
+	c.waitReady()
+	w.check(0)
+}
+
 func TestNodesComeAndGoUnderLoad(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)

@@ -23,6 +23,8 @@ const (
 	restPerShard  = 10 * time.Millisecond
 	// mostMends bounds the stripes that one audit brings into memory.
 	mostMends = 1024
+	// manyMends can keep a slow node from being ready for long enough that its log should say why.
+	manyMends = 32
 )
 
 // books record where the node's shards may differ from the groups' records.
@@ -148,7 +150,9 @@ func (k *Keeper) mend(ctx context.Context) error {
 		return err
 	})
 	jobs := slices.Concat(found...)
-	k.endangeredFirst(jobs)
+	if k.endangeredFirst(jobs); len(jobs) >= manyMends {
+		k.Local.Log.Info("rebuilding shards that this node has missed or lost", "missing", k.Missing())
+	}
 	return cmp.Or(each(ctx, jobs, 2*rebuildsAtOnce, func(j job) error {
 		if _, err := k.rebuild(ctx, j); err != nil {
 			return err
