@@ -75,9 +75,9 @@ func (r rebuilder) RoundTrip(req *http.Request) (*http.Response, error) {
 func TestAMoveWaitsForARebuildForAsLongAsItAdvances(t *testing.T) {
 	for advances, want := range map[time.Duration]error{time.Hour: nil, 2 * time.Minute: context.DeadlineExceeded, 0: context.DeadlineExceeded} {
 		synctest.Test(t, func(t *testing.T) {
-			target := &lives{worker: &worker{host: slowHost{advances: advances}}}
+			target := &lives{storm: newStorm(), worker: &worker{host: slowHost{advances: advances}}}
 			defer target.stepping.Wait()
-			source := &lives{worker: &worker{}, peers: peers{client: &http.Client{Transport: rebuilder{target: orders{target}}}, keys: &sync.Map{}}}
+			source := &lives{storm: newStorm(), worker: &worker{}, peers: peers{client: &http.Client{Transport: rebuilder{target: orders{target}}}, keys: &sync.Map{}}}
 			send := &life.Step{Kind: life.Send, Address: "target.test", Order: &life.Order{Kind: life.Prepare, ID: "a"}}
 			began := time.Now()
 			err := source.step(t.Context(), send, &running{Instance: smallInstance{}}).Err
