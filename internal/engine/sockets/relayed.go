@@ -123,7 +123,7 @@ func (c *capture) saveStream(s Stream, own *tcpSocket) error {
 		Read: n.received - uint64(n.in+count(gotFIN(n.state))), Unread: uint64(unread),
 		Written: n.acked + uint64(n.out) - uint64(count(s.Client)+count(wroteFIN(n.state))),
 		Ended:   t.ShutWrite,
-		Unsent:  func(last int) (tail []byte) { tail, err = c.peekUnsent(t, last, n.out); return tail },
+		Unsent:  func(last int) (tail []byte) { tail, err = c.peekWritten(t, last, n); return tail },
 	})
 	if saved == nil || err != nil { // A commit would let bytes leave that it does not hold.
 		return err
@@ -136,6 +136,20 @@ func (c *capture) saveStream(s Stream, own *tcpSocket) error {
 	t.Options = withoutDevice(t.Options)
 	c.state.Relayed = append(c.state.Relayed, t.TCP)
 	return nil
+}
+
+// peekWritten returns the last n bytes that had been written at a tally. They are right even in an attempt that a sleeper spoils.
+func (c *capture) peekWritten(t *tcpSocket, n int, then tally) ([]byte, error) {
+	tail, err := c.peekUnsent(t, n, then.out)
+	if len(tail) == 0 {
+		return nil, err
+	}
+	if now, err := t.tally(); err != nil {
+		return nil, err
+	} else if now.acked+uint64(now.out) != then.acked+uint64(then.out) {
+		return nil, obstacle.Woken
+	}
+	return tail, nil
 }
 
 // saveUnheld saves a connection that the actor has closed, or has yet to accept.

@@ -1,8 +1,11 @@
 package sockets_test
 
 import (
+	"encoding/binary"
+	"net"
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/stet-run/stet/internal/engine/sockets"
 )
@@ -46,4 +49,31 @@ func TestASendQueueThatCannotBeReadFailsTheAttempt(t *testing.T) {
 	a, out := start(t, "inet", "carried")
 	out.Expect("listening")
 	sockets.CheckUnreadableSendQueue(t, a.Sandbox, dial(t, netNS(t, a)))
+}
+
+// The relay keeps them for later cuts, also from an attempt that fails.
+func TestUnsentBytesAreRightEvenIfASleeperWritesInThePause(t *testing.T) {
+	t.Parallel()
+	a, out := start(t, "inet", "dripping")
+	out.Expect("listening")
+	conn := dial(t, netNS(t, a))
+	out.Expect("backed up")
+	var delay time.Duration
+	var tail []byte
+	stream := sockets.Stream{Local: conn.RemoteAddr().(*net.TCPAddr).AddrPort(), Remote: conn.LocalAddr().(*net.TCPAddr).AddrPort()}
+	stream.Save = func(p sockets.Position) *sockets.Relayed {
+		time.Sleep(delay)
+		if delay, tail = 0, p.Unsent(8); len(tail) == 8 && binary.NativeEndian.Uint64(tail) != p.Written-8 {
+			t.Errorf("the bytes at %d were given for those at %d", binary.NativeEndian.Uint64(tail), p.Written-8)
+		}
+		return nil
+	}
+	a.Tree.Relay(relay(func() []sockets.Stream { return []sockets.Stream{stream} }))
+	for range 4 {
+		a.Cut() // So that the next finds a sleep that it knows.
+		delay = 450 * time.Millisecond
+		if a.Cut(); len(tail) != 8 {
+			t.Fatalf("the cut has %d of them", len(tail))
+		}
+	}
 }

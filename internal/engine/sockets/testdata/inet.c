@@ -319,6 +319,25 @@ static void carried(void) {
 	put(s, "unread");
 }
 
+// Each eight bytes of the stream are their offset.
+static void *drip(void *fd) {
+	for (uint64_t at = 0;; at += sizeof at) {
+		CHECK(send(*(int *)fd, &at, sizeof at, MSG_MORE) == sizeof at);
+		if (at == 200000) say("backed up");
+		if (at >= 200000) usleep(400000);
+	}
+	return 0;
+}
+
+static void dripping(void) {
+	int l = listener(SOCK_STREAM, inet("127.0.0.1", 7000));
+	CHECK(!setsockopt(l, SOL_SOCKET, SO_SNDBUF, &(int){200000}, sizeof(int)));
+	say("listening");
+	int s = take(l);
+	CHECK(!pthread_create(&(pthread_t){0}, 0, drip, &s));
+	for (;;) pause();
+}
+
 static void server(void) {
 	int l = bound(SOCK_STREAM, inet("127.0.0.1", 7000));
 	CHECK(!listen(l, 128));
@@ -620,6 +639,6 @@ int main(int argc, char **argv) {
 	SCENE(netlink_answers) SCENE(netlink_overrun) SCENE(urgent)
 	SCENE(unaccepted_urgent) SCENE(one_process) SCENE(unaccepted_shared) SCENE(empty_udp) SCENE(carried)
 	SCENE(fast_open) SCENE(unqueued) SCENE(unread_errors) SCENE(group_datagrams) SCENE(joined_datagrams) SCENE(half_a_datagram)
-	SCENE(orphans) SCENE(shared_queues)
+	SCENE(orphans) SCENE(dripping) SCENE(shared_queues)
 	return 2;
 }
