@@ -228,6 +228,7 @@ func (c *Cut) Close(committed bool) error {
 	if committed {
 		v.saved.history.Store(nil)
 		v.unlinked.commit(c.count)
+		v.reads.settled.set(&v.reads.paused)
 	}
 	if c.empty {
 		return v.Err()

@@ -254,3 +254,18 @@ func TestOnlyADirectReadMakesACutWaitForTheKernel(t *testing.T) {
 	}
 	t.Skip("direct reads were counted all the time")
 }
+
+// A sleeping thread may have woken in its pause, and had a read under way.
+func TestACutThatIsGivenUpSparesTheNextNoWait(t *testing.T) {
+	_ = countDirectReads() // The cut must be right either way.
+	v, im := newVolume(t, smallSize)
+	asked := 0
+	v.CountReadsBy(func() (uint64, bool) { asked++; return 1, true })
+	writeRandom(t, v, "source", mappedSize)
+	shell(t, v.Path(), "dd if=source of=copy iflag=direct bs=4096 count=1 conv=fsync")
+	cut, _ := takeCut(t, v)
+	check(t, cut.Close(false))
+	if im.commit(t, v); asked != 2 {
+		t.Errorf("%d of two cuts have looked for reads", asked)
+	}
+}

@@ -33,14 +33,22 @@ func (v *Volume) CountReadsBy(count func() (n uint64, known bool)) { v.reads.byU
 // reads is what had been read when the kernel was last seen to have nothing to dirty.
 type reads struct {
 	device atomic.Int64
-	user   atomic.Uint64
 	byUser func() (uint64, bool)
-	// direct is a result of directReadStamp from a moment at which the user had no read under way.
-	direct atomic.Uint64
+	// paused is from the last pause, and settled from the last whose cut was committed. In any other a sleeping
+	// thread may have woken, and had a read under way.
+	paused, settled begunReads
+}
+
+// begunReads has results of byUser and of directReadStamp.
+type begunReads struct{ user, direct atomic.Uint64 }
+
+func (b *begunReads) set(to *begunReads) {
+	b.user.Store(to.user.Load())
+	b.direct.Store(to.direct.Load())
 }
 
 // noneDirect reports whether all reads since then have gone through the page cache.
-func (r *reads) noneDirect(stamp uint64) bool { return stamp != 0 && stamp == r.direct.Load() }
+func (r *reads) noneDirect(stamp uint64) bool { return stamp != 0 && stamp == r.settled.direct.Load() }
 
 // awaitRedirtying returns once the pages of the reads that the device has ended are dirty. It has
 // to wait only if the device has served a read since the last wait, and taken a write since the last commit.
@@ -53,7 +61,7 @@ func (v *Volume) awaitRedirtying(ctx context.Context) error {
 
 // awaitAllRedirtying is awaitRedirtying for a user that is stopped, and covers all of its reads.
 func (v *Volume) awaitAllRedirtying(ctx context.Context) error {
-	if v.unchanged() {
+	if v.reads.paused.set(&v.reads.settled); v.unchanged() {
 		return nil
 	}
 	stamp := directReadStamp()
@@ -62,7 +70,7 @@ func (v *Volume) awaitAllRedirtying(ctx context.Context) error {
 	}
 	err := v.awaitReads(ctx)
 	if err == nil {
-		v.reads.direct.Store(stamp)
+		v.reads.paused.direct.Store(stamp)
 	}
 	return err
 }
@@ -86,9 +94,9 @@ func (v *Volume) awaitReads(ctx context.Context) error {
 	if err := within(ctx, func() error { n, known = v.reads.byUser(); return nil }); err != nil {
 		return err
 	}
-	err := v.awaitKernel(ctx, !known || n != v.reads.user.Load())
+	err := v.awaitKernel(ctx, !known || n != v.reads.settled.user.Load())
 	if err == nil {
-		v.reads.user.Store(n)
+		v.reads.paused.user.Store(n)
 	}
 	return err
 }

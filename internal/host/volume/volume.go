@@ -183,7 +183,7 @@ func open(ctx context.Context, c Config, giveUp func(error)) (_ *Volume, err err
 		return nil, explain(c.Dir, err)
 	}
 	noteNoUnlinked(c.Dir)
-	v.reads.direct.Store(directReadStamp())
+	v.reads.settled.direct.Store(directReadStamp())
 	st.Mounted = true
 	if err := st.save(c.Dir); err != nil {
 		return nil, err
