@@ -77,6 +77,13 @@ func TestDiskMatchesModel(t *testing.T) {
 		base, committed := slices.Clone(now), slices.Clone(now)
 		store := make(memoryStorage, 2*size)
 		d := newDisk(size, store, present)
+		mirrored, sums := present.Intersect(page.Ranges{drawRange(t, blocks, blocks)}), blockSums{}
+		for _, r := range mirrored {
+			copy(store[r.Start:], content(base, r))
+			sums.note(content(base, r), r.Start)
+		}
+		store[drawRange(t, blocks, 1).Start]++ // damage
+		d.useMirror(mirrored, sums)
 		var l layout
 		ok := func(err error) {
 			if err != nil {
@@ -106,6 +113,7 @@ func TestDiskMatchesModel(t *testing.T) {
 					t.Fatal("read other content")
 				}
 			},
+			"check the mirror": func(*rapid.T) { ok(d.checkMirror()) },
 			"cut": func(*rapid.T) {
 				ok(d.mark())
 				atCut, open, l = slices.Clone(now), true, layout{}

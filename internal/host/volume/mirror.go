@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -191,12 +192,40 @@ func (d *disk) checkMirror() error {
 			}
 		}
 	}
+	for _, r := range d.leaveMirror() {
+		if err := d.freeUnused(r); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// leaveMirror returns where a mirror may have left blocks that have been discarded since.
+func (d *disk) leaveMirror() (unused page.Ranges) {
 	d.changing.Lock()
 	defer d.changing.Unlock()
+	if d.sums != nil {
+		unused = d.unused(page.Range{End: d.size})
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.mirrored, d.sums = blockSet{}, nil
-	return nil
+	return unused
+}
+
+// unused returns the runs of r that neither the disk nor its open cut has, where they are worth freeing. Precondition: changing is held.
+func (d *disk) unused(r page.Range) page.Ranges {
+	runs := page.Ranges{r}.Subtract(d.local.within(r)).Subtract(d.remote.within(r))
+	if d.cut != nil {
+		runs = runs.Subtract(d.cut.written.within(r))
+	}
+	return slices.DeleteFunc(runs, func(run page.Range) bool { return run.Len() < minFree })
+}
+
+func (d *disk) freeUnused(r page.Range) error {
+	d.changing.Lock()
+	defer d.changing.Unlock()
+	return d.free(d.unused(r))
 }
 
 // unchecked returns how many bytes of the mirror have not been read.

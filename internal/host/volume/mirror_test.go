@@ -93,6 +93,31 @@ func TestABulkFillLeavesLittleDirty(t *testing.T) {
 	}
 }
 
+func TestAVolumeGivesBackTheRoomOfMirroredBlocksThatItDoesNotUse(t *testing.T) {
+	t.Parallel()
+	const size = 8 << 20
+	v, im := newVolume(t, smallSize)
+	writeRandom(t, v, "before", size)
+	writeRandom(t, v, "after", size)
+	im.commit(t, v)
+	m := im.mirror(t)
+	remove := func(name string) {
+		shell(t, v.Path(), "rm "+name)
+		check(t, v.flush(t.Context()), v.Trim(t.Context()))
+	}
+	remove("before")
+	change := im.commit(t, v)
+	m.Forget(change.Written.Union(change.Discarded))
+	v = im.openMirrored(t, m)
+	remove("after")
+	check(t, v.Load(t.Context()))
+	im.commit(t, v)
+	usage, err := v.Usage()
+	if check(t, err); usage.Held > int64(im.Blocks.Len())+size/2 {
+		t.Errorf("it takes %d bytes of the disk for %d", usage.Held, im.Blocks.Len())
+	}
+}
+
 func TestPrewarmCachesTheFilesThatWereJustModified(t *testing.T) {
 	t.Parallel()
 	const size = 3 << 20
