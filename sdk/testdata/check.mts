@@ -1,9 +1,11 @@
 // Tests the TypeScript package on a cluster.
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
+import { Readable } from "node:stream";
+import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
 
-import { AuthenticationError, Connection, NotFoundError, readFeed, Sandbox, SandboxError, TimeoutError } from "stet";
+import { AuthenticationError, Connection, FileNotFoundError, NotFoundError, readFeed, Sandbox, SandboxError, TimeoutError } from "stet";
 
 function withSandbox(name: string, body: (sandbox: Sandbox) => Promise<void>): Promise<void> {
   return test(name, async () => {
@@ -143,6 +145,57 @@ await withSandbox("files", async ({ files }) => {
   await assert.rejects(files.write("/tmp", Buffer.alloc(25000000)), /not a regular file/);
 });
 
+async function until(condition: () => boolean): Promise<void> {
+  while (!condition()) await new Promise((done) => setTimeout(done, 20));
+}
+
+await withSandbox("streams, metadata and descriptions", async ({ files }) => {
+  const data = randomBytes(2500000);
+  for (const gzip of [false, true]) {
+    const written = await files.write("d/./big", Readable.from([data, "end"]), { gzip, metadata: { k: "v" } });
+    assert.equal(written.path, "/app/d/big");
+    assert.ok(Buffer.concat([data, Buffer.from("end")]).equals(await buffer(await files.read("d/big", { format: "stream", gzip }))));
+    await (await files.read("d/big", { format: "stream", gzip })).cancel();
+    await assert.rejects(files.read("none", { format: "stream", gzip }), FileNotFoundError);
+    const broken: Readable = new Readable({ read: () => broken.destroy(new Error("broken")) });
+    await assert.rejects(files.write("d/big", broken, { gzip }), /broken/);
+  }
+  assert.deepEqual([await files.makeDir("d"), await files.makeDir("e")], [false, true]);
+  const moved = await files.rename("d/big", "e/big");
+  assert.deepEqual([moved.size, moved.permissions, moved.owner, moved.metadata], [data.length + 3, "-rw-r--r--", "root", { k: "v" }]);
+  assert.deepEqual((await files.list(".", { depth: 2 })).map((e) => e.path), ["/app/d", "/app/e", "/app/e/big"]);
+});
+
+await withSandbox("a watch", async ({ files }) => {
+  const seen: string[] = [];
+  await files.makeDir("w/sub");
+  const watch = await files.watchDir("w", (e) => seen.push(`${e.type} ${e.name}`), { recursive: true });
+  await files.write("a", "1");
+  await files.rename("a", "w/sub/a");
+  await until(() => seen.length >= 2);
+  await files.rename("w/sub/a", "w/sub/b");
+  await until(() => seen.length >= 5);
+  await watch.stop();
+  // A look during the rename may find neither name.
+  assert.deepEqual(seen.map((e) => e.replace("remove", "rename")), ["create sub/a", "write sub/a", "rename sub/a", "create sub/b", "write sub/b"]);
+});
+
+await withSandbox("a terminal, a host and pages", async (sandbox) => {
+  let shown = "";
+  const shell = await sandbox.pty.create({ rows: 24, cols: 80, onData: (data) => (shown += Buffer.from(data).toString()) });
+  await until(() => shown !== ""); // A shell that is starting puts back the size that it has read.
+  await sandbox.pty.resize(shell.pid, { rows: 30, cols: 100 });
+  await sandbox.pty.sendInput(shell.pid, "stty size; exit\n");
+  await shell.wait();
+  assert.match(shown, /30 100/);
+  assert.match(await sandbox.getHost(81), /^81-.*localhost:\d+$/);
+  const metadata = { paged: sandbox.sandboxId };
+  await sandbox.update({ metadata });
+  const pages = [];
+  for await (const page of Sandbox.pages({ limit: 1, query: { metadata, state: ["running"] } })) pages.push(page.map((s) => s.sandboxId));
+  assert.deepEqual([pages, await Sandbox.list({ query: { metadata, state: ["suspended"] } })], [[[sandbox.sandboxId]], []]);
+});
+
 await withSandbox("template, update and restart", async () => {
   const run = async (s: Sandbox, script: string): Promise<string> => (await s.commands.run(script)).stdout;
   const look = "echo $KEPT $WHO $(($(cat /sys/fs/cgroup/memory.max) >> 20))";
@@ -221,10 +274,13 @@ await withSandbox("options are honoured or refused", async (sandbox) => {
     () => commands.run("true", untyped({ stdin: true })),
     () => commands.run("true", { timeoutMs: 2 ** 31 }),
     () => commands.kill(1, untyped({ requestTimeoutMs: 1 })),
-    () => files.read("a", untyped({ format: "stream" })),
-    () => files.list(".", untyped({ depth: 2 })),
+    () => files.read("a", untyped({ format: "blob" })),
+    () => files.list(".", { depth: 0 }),
+    () => files.watchDir(".", untyped(undefined)),
+    () => sandbox.pty.create({ rows: 0, cols: 80 }),
+    () => Sandbox.list({ query: { state: untyped(["paused"]) } }),
     () => files.write("a", "1", untyped({ user: "nobody" })),
-    () => files.write([{ path: "a", data: "1" }, { path: "b", data: untyped(new ReadableStream()) }]),
+    () => files.write([{ path: "a", data: "1" }, { path: "b", data: untyped([1]) }]),
   ]) {
     await assert.rejects(call(), { code: "invalid_argument" }, String(call));
   }

@@ -9,7 +9,7 @@ const inputChunk = 1 << 20;
 /** A timer for longer than this would fire at once. */
 const maxTimeoutMs = 2 ** 31 - 1;
 
-const waitKinds = { onStdout: "function", onStderr: "function", timeoutMs: "number" } as const;
+const waitKinds = { onStdout: "function", onStderr: "function", onPty: "function", timeoutMs: "number" } as const;
 const runKinds = { ...waitKinds, envs: "object", cwd: "string", user: "string", background: "boolean", stdin: "boolean" } as const;
 
 /** How a command ended. Its outputs hold nothing that a failover has undone. */
@@ -31,7 +31,15 @@ export interface ProcessInfo {
 export interface WaitOptions {
   onStdout?: (text: string) => unknown;
   onStderr?: (text: string) => unknown;
+  /** Gets a terminal's output, or any standard output, as bytes. */
+  onPty?: (data: Uint8Array) => unknown;
   timeoutMs?: number;
+}
+
+/** A terminal's size in characters. */
+export interface PtySize {
+  rows: number;
+  cols: number;
 }
 
 export interface CommandOptions {
@@ -85,8 +93,7 @@ class Output {
   private readonly decoder = new StringDecoder();
 
   /** Gives the text that the piece completes. */
-  add(encoded: string): string {
-    const piece = Buffer.from(encoded, "base64");
+  add(piece: Buffer): string {
     this.pieces.push(piece);
     return this.decoder.write(piece);
   }
@@ -133,6 +140,15 @@ export class CommandHandle {
     return checked(await this.join("AttachCommand", { owner: this.owner }, options));
   }
 
+  /**
+   * Follows the command in the background, if there is a handler. The caller's own `wait` reports a failure.
+   * @internal
+   */
+  passTo({ onStdout, onStderr, onPty }: WaitOptions): this {
+    if (onStdout ?? onStderr ?? onPty) void this.wait({ onStdout, onStderr, onPty }).catch(() => undefined);
+    return this;
+  }
+
   /** Stops following the command, which runs on. A `wait` under way throws. */
   disconnect(): void {
     this.stop.abort(failure("canceled", "disconnected from the command"));
@@ -166,8 +182,11 @@ export class CommandHandle {
     await this.write({ closeStdin: true });
   }
 
-  /** Writes take turns, and all fail after one has. Each goes at the end, unless a failover has undone what came before. */
-  private write(fields: object): Promise<unknown> {
+  /**
+   * Writes take turns, and all fail after one has. Each goes at the end, unless a failover has undone what came before.
+   * @internal
+   */
+  write(fields: object): Promise<unknown> {
     return (this.writing = this.writing.then(async () => {
       const request = { ...this.which, requestId: newId(), offset: this.input, ...fields };
       this.input = Number((await call<Pick<Command, "stdinOffset">>(this.target, "WriteCommand", request)).stdinOffset ?? 0);
@@ -208,7 +227,7 @@ export class CommandHandle {
       await collect(connection.request("POST", "/stet.v1.CommandService/HoldCommand", "application/json", body, until));
     }, signal);
     const owner = this.owner || method === "RunCommand";
-    const tell = (handler: "onStdout" | "onStderr", text: string) => (owner ? hold.handling(() => this.tell(handler, text)) : this.tell(handler, text));
+    const tell = (pass: (waiter: WaitOptions) => unknown) => (owner ? hold.handling(() => this.tell(pass)) : this.tell(pass));
     const attempts = new Attempts(name);
     await retry(async (served) => {
       const request = { name, durable, ...this.which, cursor: this.cursor, ...fields };
@@ -216,8 +235,10 @@ export class CommandHandle {
         signal.throwIfAborted(); // A later stream may have taken over.
         served();
         [this.cursor, exitCode] = [event.cursor ?? this.cursor, event.exitCode ?? exitCode];
-        if (event.stdout) await tell("onStdout", this.stdout.add(event.stdout));
-        if (event.stderr) await tell("onStderr", this.stderr.add(event.stderr));
+        const piece = Buffer.from(event.stdout ?? event.stderr ?? "", "base64");
+        const text = (event.stdout ? this.stdout : this.stderr).add(piece);
+        if (event.stdout) await tell((waiter) => Promise.all([waiter.onStdout?.(text), waiter.onPty?.(piece)]));
+        if (event.stderr) await tell((waiter) => waiter.onStderr?.(text));
         if (event.gap) {
           this.stdout.seek(Number(event.stdoutOffset ?? 0));
           this.stderr.seek(Number(event.stderrOffset ?? 0));
@@ -227,8 +248,8 @@ export class CommandHandle {
     return { stdout: this.stdout.text(), stderr: this.stderr.text(), exitCode, truncated: this.stdout.start + this.stderr.start > 0 };
   }
 
-  private async tell(handler: "onStdout" | "onStderr", text: string): Promise<void> {
-    for (const waiter of [...this.waiters]) await waiter[handler]?.(text);
+  private async tell(pass: (waiter: WaitOptions) => unknown): Promise<void> {
+    for (const waiter of [...this.waiters]) await pass(waiter);
   }
 }
 
@@ -256,14 +277,9 @@ export class Commands {
     checkOptions(options, runKinds);
     if (options.background && options.timeoutMs) refuse("a background command has no timeoutMs: give it to wait, and then call kill");
     if (!options.background && options.stdin) refuse("only a background command can be given input: set background with stdin");
-    const id = newId();
-    const start = { id, requestId: id, args: commandArguments(cmd), env: environment(options.envs), dir: options.cwd, user: options.user };
-    if (options.background) {
-      const started = new CommandHandle(this.target, await call<Command>(this.target, "StartCommand", { ...start, stdin: options.stdin }), true);
-      const { onStdout, onStderr } = options;
-      if (onStdout ?? onStderr) void started.wait({ onStdout, onStderr }).catch(() => undefined); // The caller's own wait reports it.
-      return started;
-    }
+    if (options.background) return (await this.start(cmd, options, { stdin: options.stdin })).passTo(options);
+    const start = startRequest(cmd, options);
+    const { id } = start;
     const handle = new CommandHandle(this.target, { id, pid: 0 });
     const result = await handle.join("RunCommand", { ...start, ephemeral: true }, options).catch(async (error: unknown) => {
       if (error instanceof TimeoutError) await this.forestall(start).then(() => handle.kill());
@@ -271,6 +287,11 @@ export class Commands {
     });
     await call(this.target, "RemoveCommand", { id }).catch(() => undefined); // The sandbox drops old output by itself.
     return checked(result);
+  }
+
+  /** @internal */
+  async start(cmd: string | string[], options: CommandOptions, fields: object): Promise<CommandHandle> {
+    return new CommandHandle(this.target, await call<Command>(this.target, "StartCommand", { ...startRequest(cmd, options), ...fields }), true);
   }
 
   /** Keeps a request that is still on its way from starting its command after a kill. */
@@ -311,6 +332,11 @@ export class Commands {
   async sendStdin(pid: number | string, data: string | Uint8Array, options?: NoOptions): Promise<void> {
     await (await this.connect(pid, options)).sendStdin(data);
   }
+}
+
+function startRequest(cmd: string | string[], { envs, cwd, user }: CommandOptions): { id: string } & Record<string, unknown> {
+  const id = newId();
+  return { id, requestId: id, args: commandArguments(cmd), env: environment(envs), dir: cwd, user };
 }
 
 /** Returns the arguments for a line of shell, which bash runs if the sandbox has it. */

@@ -12,6 +12,12 @@ export class SandboxError extends Error {
 /** There is no such sandbox, command or file. */
 export class NotFoundError extends SandboxError {}
 
+/** The sandbox has no such file. */
+export class FileNotFoundError extends NotFoundError {}
+
+/** An argument or option cannot be honoured. */
+export class InvalidArgumentError extends SandboxError {}
+
 /** The key is missing, unknown or revoked. */
 export class AuthenticationError extends SandboxError {}
 
@@ -20,12 +26,14 @@ export class TimeoutError extends SandboxError {}
 
 const kinds: Record<string, typeof SandboxError> = {
   not_found: NotFoundError,
+  invalid_argument: InvalidArgumentError,
   unauthenticated: AuthenticationError,
   deadline_exceeded: TimeoutError,
 };
 
 /** Returns the error for a Connect code. */
 export function failure(code: string, message = ""): SandboxError {
+  if (code === "not_found" && message.endsWith("no such file or directory")) return new FileNotFoundError(code, message);
   return new (kinds[code] ?? SandboxError)(code, message);
 }
 

@@ -4,13 +4,19 @@
  * Calls wait while a sandbox moves or fails over, and take effect once however often they are repeated.
  */
 export { CommandExitError, CommandHandle, Commands } from "./commands.js";
-export type { CommandOptions, CommandResult, ProcessInfo, WaitOptions } from "./commands.js";
+export type { CommandOptions, CommandResult, ProcessInfo, PtySize, WaitOptions } from "./commands.js";
 export { Connection } from "./connection.js";
 export type { ConnectionOptions } from "./connection.js";
-export { AuthenticationError, NotFoundError, SandboxError, TimeoutError } from "./errors.js";
+export { AuthenticationError, FileNotFoundError, InvalidArgumentError, NotFoundError, SandboxError, TimeoutError } from "./errors.js";
 export { readFeed } from "./feed.js";
 export type { FeedOptions, FeedRecord } from "./feed.js";
 export { Filesystem } from "./files.js";
-export type { EntryInfo, FileData } from "./files.js";
+export type { ReadOptions, WriteEntry, WriteOptions } from "./files.js";
+export type { EntryInfo, WriteInfo } from "./entries.js";
+export type { FileData } from "./upload.js";
+export { WatchHandle } from "./watch.js";
+export type { FilesystemEvent, WatchOptions } from "./watch.js";
+export { Pty } from "./pty.js";
+export type { PtyOutput } from "./pty.js";
 export { Sandbox } from "./sandbox.js";
-export type { ConnectOptions, CopyOptions, SandboxInfo, SandboxOptions, UpdateOptions } from "./sandbox.js";
+export type { ConnectOptions, CopyOptions, ListOptions, SandboxInfo, SandboxOptions, UpdateOptions } from "./sandbox.js";

@@ -4,6 +4,7 @@ import { failure, falseIfMissing } from "./errors.js";
 import { exportFile, importFile } from "./exports.js";
 import { Filesystem } from "./files.js";
 import { checkOptions, type NoOptions, refuse } from "./options.js";
+import { Pty } from "./pty.js";
 
 /** A sandbox at one moment. The state of a paused one is "suspended". */
 export interface SandboxInfo {
@@ -15,6 +16,7 @@ export interface SandboxInfo {
   urls: Record<number, string>;
   origins: Record<number, string>;
   metadata: Record<string, string>;
+  startedAt: Date | undefined;
   /** When it is killed, if it has a timeout. */
   endAt: Date | undefined;
 }
@@ -64,6 +66,11 @@ export interface UpdateOptions extends Pick<SandboxOptions, "memoryMB" | "cpus" 
   removeMetadata?: string[];
 }
 
+export interface ListOptions extends Pick<ConnectOptions, "connection"> {
+  /** Leaves the sandboxes that have all of the metadata, and one of the states. One on its way to another host is running. */
+  query?: { metadata?: Record<string, string>; state?: ("running" | "suspended")[] };
+}
+
 const limitKinds = { memoryMB: "number", cpus: "number", metadata: "plain object of strings", outbound: "object" } as const;
 const copyKinds = { ...limitKinds, name: "string", envs: "object", timeoutMs: "number" } as const;
 const connectKinds = { durable: "boolean", connection: "object" } as const;
@@ -94,15 +101,21 @@ interface Actor {
   urls?: Record<number, string>;
   origins?: Record<number, string>;
   spec?: { labels?: Record<string, string> };
+  created?: string;
   expires?: string;
 }
 
-function info({ name, state, node, epoch, generation, generationUnknown, urls = {}, origins = {}, spec, expires }: Actor): SandboxInfo {
-  const [metadata, endAt] = [spec?.labels ?? {}, expires ? new Date(expires) : undefined];
+function info({ name, state, node, epoch, generation, generationUnknown, urls = {}, origins = {}, spec, created, expires }: Actor): SandboxInfo {
+  const metadata = spec?.labels ?? {};
+  const [startedAt, endAt] = [created, expires].map((time) => (time ? new Date(time) : undefined));
   const known = generationUnknown ? undefined : Number(generation ?? 0);
   // One that is unreachable on no worker has ended. Only its exit code is not known, which this leaves out.
   const ended = state === "unreachable" && !node;
-  return { sandboxId: name, state: ended ? "exited" : state, epoch: Number(epoch ?? 0), generation: known, urls, origins, metadata, endAt };
+  return { sandboxId: name, state: ended ? "exited" : state, epoch: Number(epoch ?? 0), generation: known, urls, origins, metadata, startedAt, endAt };
+}
+
+function runs({ state }: SandboxInfo): boolean {
+  return !["suspended", "exited", "removing"].includes(state);
 }
 
 function duration(ms = 0): string {
@@ -125,6 +138,7 @@ function settings({ envs, memoryMB, cpus, timeoutMs, metadata, outbound }: CopyO
 export class Sandbox {
   readonly commands: Commands;
   readonly files: Filesystem;
+  readonly pty: Pty;
   private readonly target: Target;
 
   private constructor(
@@ -134,6 +148,7 @@ export class Sandbox {
     this.target = { connection, name: sandboxId, durable };
     this.commands = new Commands(this.target);
     this.files = new Filesystem(this.target);
+    this.pty = new Pty(this.commands);
   }
 
   /** Starts a sandbox on the host's system directories. */
@@ -190,19 +205,28 @@ export class Sandbox {
     return sandbox;
   }
 
-  /** Lists the tenant's sandboxes, in the order of their ids. A query leaves those that have all of its metadata. */
-  static async list(options: Pick<ConnectOptions, "connection"> & { query?: { metadata?: Record<string, string> } } = {}): Promise<SandboxInfo[]> {
+  /** Lists the tenant's sandboxes, in the order of their ids. */
+  static async list(options: ListOptions = {}): Promise<SandboxInfo[]> {
     checkOptions(options, { connection: "object", query: "object" });
-    checkOptions(options.query, { metadata: "plain object of strings" });
-    const { connection = new Connection() } = options;
     const all: SandboxInfo[] = [];
+    for await (const page of Sandbox.pages(options)) all.push(...page);
+    return all;
+  }
+
+  /** Is `list`, at most `limit` at a time. No page is empty. */
+  static async *pages(options: ListOptions & { limit?: number } = {}): AsyncGenerator<SandboxInfo[]> {
+    checkOptions(options, { connection: "object", query: "object", limit: "number" });
+    checkOptions(options.query, { metadata: "plain object of strings", state: "object" });
+    const { connection = new Connection(), query: { metadata: labels, state = [] } = {}, limit: pageSize } = options;
+    const states: string[] = state;
+    if (!Array.isArray(states) || states.some((s) => s !== "running" && s !== "suspended")) refuse("invalid state: give a list of running and suspended");
     let pageToken: string | undefined;
     do {
-      const page: { actors?: Actor[]; nextPageToken?: string } = await connection.call("StetService/List", { pageToken, labels: options.query?.metadata });
-      all.push(...(page.actors ?? []).map(info));
+      const page: { actors?: Actor[]; nextPageToken?: string } = await connection.call("StetService/List", { pageToken, pageSize, labels });
+      const found = (page.actors ?? []).map(info).filter((s) => states.length === 0 || states.includes(runs(s) ? "running" : s.state));
+      if (found.length > 0) yield found;
       pageToken = page.nextPageToken;
     } while (pageToken);
-    return all;
   }
 
   private call<Answer>(method: string, fields: object = {}): Promise<Answer> {
@@ -218,7 +242,7 @@ export class Sandbox {
   /** Tells whether it runs, or is on its way to another host. */
   async isRunning(options?: NoOptions): Promise<boolean> {
     checkOptions(options, {});
-    return this.getInfo().then(({ state }) => !["suspended", "exited", "removing"].includes(state), falseIfMissing);
+    return this.getInfo().then(runs, falseIfMissing);
   }
 
   /** Has the sandbox killed so long from now. With 0 it lives on. */
@@ -244,6 +268,12 @@ export class Sandbox {
   async publish(port: number, options?: NoOptions): Promise<SandboxInfo> {
     checkOptions(options, {});
     return info((await this.call<{ actor: Actor }>("Update", { publish: [port] })).actor);
+  }
+
+  /** Publishes a port, and gives the host of its origin. */
+  async getHost(port: number, options?: NoOptions): Promise<string> {
+    await this.publish(port, options);
+    return new URL(await this.getOrigin(port)).host;
   }
 
   /** Gives the lasting URL of a published port. It holds its own secret. */
