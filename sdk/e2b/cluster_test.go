@@ -17,7 +17,7 @@ import (
 
 	pb "github.com/stet-run/stet/api/e2b"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
-	"github.com/stet-run/stet/internal/control/wire"
+	"github.com/stet-run/stet/internal/control/e2b/address"
 )
 
 // A user has the variables from stet token create --e2b, and perhaps a sandbox.
@@ -44,8 +44,8 @@ func newUser(t *testing.T, c *localtest.Cluster, tenant string) user {
 	check(t, err)
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(pem)
-	toLoopback := func(ctx context.Context, network, address string) (net.Conn, error) {
-		_, port, _ := net.SplitHostPort(address)
+	toLoopback := func(ctx context.Context, network, to string) (net.Conn, error) {
+		_, port, _ := net.SplitHostPort(to)
 		return new(net.Dialer).DialContext(ctx, network, "127.0.0.1:"+port)
 	}
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DialContext: toLoopback, ForceAttemptHTTP2: true}
@@ -56,7 +56,7 @@ func newUser(t *testing.T, c *localtest.Cluster, tenant string) user {
 func (u user) Do(r *http.Request) (*http.Response, error) {
 	r.Header.Set("X-API-Key", u.env["E2B_API_KEY"])
 	r.Header.Set("X-Access-Token", u.box.AccessToken)
-	r.Header.Set(wire.E2BSandboxHeader, u.box.SandboxID)
+	r.Header.Set(address.SandboxHeader, u.box.SandboxID)
 	for name, value := range u.header {
 		r.Header.Set(name, value)
 	}

@@ -116,10 +116,11 @@ func (p *Packer) Add(e Entry) error {
 		header.Name += "/"
 	}
 	if st := info.Sys().(*syscall.Stat_t); st.Nlink > 1 && info.Mode().IsRegular() {
-		if first, seen := p.names[[2]uint64{st.Dev, st.Ino}]; seen {
+		inode := [2]uint64{uint64(st.Dev), st.Ino} //nolint:unconvert // It is narrower on macOS.
+		if first, seen := p.names[inode]; seen {
 			header.Typeflag, header.Linkname, header.Size = tar.TypeLink, first, 0
 		} else {
-			p.names[[2]uint64{st.Dev, st.Ino}] = name
+			p.names[inode] = name
 		}
 	}
 	if err := p.out.WriteHeader(header); err != nil || header.Size == 0 {

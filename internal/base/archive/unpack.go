@@ -94,7 +94,7 @@ type item struct {
 
 func (it *item) stamp() error {
 	// os.Chtimes goes by nanoseconds, which end in 2262.
-	times := []unix.Timespec{{Nsec: unix.UTIME_OMIT}, {Sec: it.time.Unix(), Nsec: int64(it.time.Nanosecond())}}
+	times := []unix.Timespec{{Sec: time.Now().Unix()}, {Sec: it.time.Unix(), Nsec: int64(it.time.Nanosecond())}}
 	if err := unix.UtimesNano(it.at, times); err != nil {
 		return &fs.PathError{Op: "chtimes", Path: it.at, Err: err}
 	}

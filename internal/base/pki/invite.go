@@ -37,3 +37,6 @@ func joinKey(cert *x509.Certificate, secret string) [JoinKeySize]byte {
 	mac.Write(cert.RawTBSCertificate)
 	return [JoinKeySize]byte(mac.Sum(nil))
 }
+
+// JoinPath is where any controller gives the holder of an unexpired token the key to its bundle.
+const JoinPath = "/join"

@@ -20,7 +20,6 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/control/front"
 )
 
 // MaxInvitation is the longest that a token may stay valid.
@@ -119,7 +118,7 @@ func (f File) fetchKey(ctx context.Context, waiting func(error)) (key []byte, _ 
 func askForKey(ctx context.Context, controllers *rpc.Controllers) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+pki.Controller.ServerName()+front.JoinPath, nil)
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+pki.Controller.ServerName()+pki.JoinPath, nil)
 	if err != nil {
 		return nil, err
 	}

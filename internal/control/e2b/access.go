@@ -19,6 +19,7 @@ import (
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/e2b/address"
 	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/control/wire"
 )
@@ -78,7 +79,7 @@ func sandboxOf(ctx context.Context) sandbox { return ctx.Value(sandboxKey{}).(sa
 // withAccessToken serves a call on the commands or files of a running sandbox, which h finds with [sandboxOf].
 func (s *Server) withAccessToken(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		id := r.Header.Get(wire.E2BSandboxHeader)
+		id := r.Header.Get(address.SandboxHeader)
 		t, err := s.holder(r, id)
 		if err != nil {
 			refuse(w, r, err)
@@ -106,9 +107,9 @@ func (s *Server) withAccessToken(h http.Handler) http.Handler {
 
 // holder returns who was given the access token that a request shows, or is signed with.
 func (s *Server) holder(r *http.Request, sandbox string) (tenant, error) {
-	id, ok := wire.ParseSandboxID(sandbox)
+	id, ok := address.ParseSandboxID(sandbox)
 	if !ok {
-		return tenant{}, invalid("invalid sandbox %.80q in %s", sandbox, wire.E2BSandboxHeader)
+		return tenant{}, invalid("invalid sandbox %.80q in %s", sandbox, address.SandboxHeader)
 	}
 	shown := r.Header.Get("X-Access-Token")
 	if shown == "" && r.URL.Path == "/files" && r.URL.Query().Has("signature") {
@@ -122,7 +123,7 @@ func (s *Server) holder(r *http.Request, sandbox string) (tenant, error) {
 }
 
 // signer checks a signed URL. That does not say which of the tenant's tokens it derives from, so each is tried.
-func (s *Server) signer(r *http.Request, id wire.SandboxID) (tenant, error) {
+func (s *Server) signer(r *http.Request, id address.SandboxID) (tenant, error) {
 	box, err := s.findAnywhere(r.Context(), id)
 	if err != nil {
 		return tenant{}, err
@@ -156,7 +157,7 @@ func (s *Server) signer(r *http.Request, id wire.SandboxID) (tenant, error) {
 }
 
 // findAnywhere returns a sandbox of any tenant, as the controller sees it. Only who knows its secret name finds it.
-func (s *Server) findAnywhere(ctx context.Context, id wire.SandboxID) (box sandbox, err error) {
+func (s *Server) findAnywhere(ctx context.Context, id address.SandboxID) (box sandbox, err error) {
 	place, err := askLeader(ctx, s.control.Locate, &v1.LocateRequest{Id: id.Actor, Pending: true})
 	if err == nil {
 		box, err = tenant{Server: s}.inspect(ctx, spec.Qualify(place.Route.GetTenant(), id.Name), id)
@@ -170,7 +171,7 @@ func (s *Server) findAnywhere(ctx context.Context, id wire.SandboxID) (box sandb
 // openPort publishes the port that a host name stands for, and tells a gateway how to reach it.
 func (s *Server) openPort(r *http.Request) (reply, error) {
 	ctx := r.Context()
-	port, id, ok := wire.ParseSandboxLabel(r.PathValue("label"))
+	port, id, ok := address.ParseSandboxLabel(r.PathValue("label"))
 	if !ok {
 		return reply{}, invalid("the label names no port of a sandbox")
 	}

@@ -18,7 +18,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/control/wire"
+	"github.com/stet-run/stet/internal/control/e2b/address"
 )
 
 const (
@@ -72,7 +72,7 @@ func environment(variables map[string]string) (env []string, _ error) {
 // settings returns what a new sandbox has of its own, whatever it starts from.
 func (o createOptions) settings() (*v1.ForkRequest, error) {
 	req := &v1.ForkRequest{
-		NewName: newName(wire.SandboxPrefix), MemoryBytes: o.memory(), Cpus: o.cpus(), SuspendAtExpiry: &o.AutoPause,
+		NewName: newName(address.SandboxPrefix), MemoryBytes: o.memory(), Cpus: o.cpus(), SuspendAtExpiry: &o.AutoPause,
 		Labels: map[string]string{templateLabel: o.TemplateID, wakesLabel: flag(o.AutoResume.Enabled), timeoutRebootsLabel: flag(isFalse(o.AutoPauseMemory))},
 	}
 	maps.DeleteFunc(req.Labels, func(_, value string) bool { return value == "" })
@@ -108,7 +108,7 @@ func (t tenant) create(r *http.Request) (reply, error) {
 	key := r.Header.Get("Idempotency-Key")
 	if key != "" {
 		sum := pki.ControllersMAC(t.secret, "creation by "+t.token+" of "+key)
-		req.NewName, req.RequestId = wire.SandboxPrefix+sum[:26], sum[26:]
+		req.NewName, req.RequestId = address.SandboxPrefix+sum[:26], sum[26:]
 	}
 	labels, left := maps.Clone(req.Labels), req.Lifetime
 	req.Labels[unpreparedLabel], req.Lifetime = flag(true), withStartTime(left)
@@ -199,7 +199,7 @@ func (b sandbox) fork(r *http.Request) (reply, error) {
 	for i := range results {
 		forks.Go(func() {
 			a, err := b.stet.ForkWith(r.Context(), &v1.ForkRequest{
-				Name: source.Name, NewName: newName(wire.SandboxPrefix), Lifetime: left, SuspendAtExpiry: &b.actor.Spec.SuspendAtExpiry,
+				Name: source.Name, NewName: newName(address.SandboxPrefix), Lifetime: left, SuspendAtExpiry: &b.actor.Spec.SuspendAtExpiry,
 			})
 			if err != nil {
 				_, problem := problemOf(err)

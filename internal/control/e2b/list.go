@@ -13,7 +13,7 @@ import (
 	"time"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/internal/control/wire"
+	"github.com/stet-run/stet/internal/control/e2b/address"
 )
 
 const defaultPage, maxPage = 100, 1000
@@ -105,13 +105,13 @@ func (t tenant) list(r *http.Request) (reply, error) {
 	if slices.ContainsFunc(states, func(s string) bool { return s != "running" && s != "paused" }) {
 		return reply{}, invalid("invalid state: use running or paused")
 	}
-	found, err := t.actors(r.Context(), wire.SandboxPrefix, labels)
+	found, err := t.actors(r.Context(), address.SandboxPrefix, labels)
 	if err != nil {
 		return reply{}, err
 	}
 	found = slices.DeleteFunc(found, func(a *v1.Actor) bool {
 		b := sandbox{actor: a}
-		_, ours := wire.ParseSandboxID(b.id())
+		_, ours := address.ParseSandboxID(b.id())
 		return !ours || b.exited() || !slices.Contains(states, b.state()) || a.Created.AsTime().Before(after)
 	})
 	return page(found, query, func(a *v1.Actor) any {

@@ -16,8 +16,8 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/e2b/address"
 	"github.com/stet-run/stet/internal/control/placement"
-	"github.com/stet-run/stet/internal/control/wire"
 )
 
 // A sandbox's metadata are its actor's labels, but for these. They are empty for no.
@@ -52,7 +52,7 @@ type sandbox struct {
 }
 
 func (b sandbox) id() string {
-	return wire.SandboxID{Name: spec.Bare(b.actor.Name), Actor: b.actor.Id}.String()
+	return address.SandboxID{Name: spec.Bare(b.actor.Name), Actor: b.actor.Id}.String()
 }
 
 func (b sandbox) label(key string) string { return b.actor.Spec.Labels[key] }
@@ -70,14 +70,14 @@ func errNoSandbox(id string) error {
 }
 
 func (t tenant) find(ctx context.Context, text string) (sandbox, error) {
-	id, ok := wire.ParseSandboxID(text)
+	id, ok := address.ParseSandboxID(text)
 	if !ok {
 		return sandbox{}, errNoSandbox(text)
 	}
 	return t.inspect(ctx, id.Name, id)
 }
 
-func (t tenant) inspect(ctx context.Context, name string, id wire.SandboxID) (sandbox, error) {
+func (t tenant) inspect(ctx context.Context, name string, id address.SandboxID) (sandbox, error) {
 	a, err := t.stet.Inspect(ctx, name)
 	b := sandbox{tenant: t, actor: a}
 	if isNotFound(err) || err == nil && (a.Id != id.Actor || b.ended()) {
@@ -132,7 +132,7 @@ func (b sandbox) description() description {
 		CPUCount: max(1, int(math.Ceil(a.Spec.Cpus))), MemoryMB: a.Spec.MemoryBytes >> 20, DiskSizeMB: a.Spec.DiskBytes >> 20,
 		Metadata: b.metadata(), Lifecycle: map[string]any{"onTimeout": "kill", "autoResume": b.label(wakesLabel) != ""},
 		Internet: a.Spec.Outbound == nil || len(a.Spec.Outbound.Allow) > 0,
-		Domain:   wire.E2BDomain(a.OriginPattern), EnvdVersion: envdVersion, AccessToken: b.accessToken(b.id()),
+		Domain:   address.Domain(a.OriginPattern), EnvdVersion: envdVersion, AccessToken: b.accessToken(b.id()),
 	}
 	if a.Spec.SuspendAtExpiry {
 		d.Lifecycle["onTimeout"] = "pause"

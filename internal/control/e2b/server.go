@@ -13,7 +13,7 @@ import (
 	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/control/wire"
+	"github.com/stet-run/stet/internal/control/e2b/address"
 )
 
 // Config describes the controller that a [Server] is part of.
@@ -52,12 +52,12 @@ func (s *Server) Close() {
 	s.controllers.Close()
 }
 
-// Before returns a handler that serves all under [wire.E2BPath], and leaves the rest to next.
+// Before returns a handler that serves all under [address.Path], and leaves the rest to next.
 func (s *Server) Before(next http.Handler) http.Handler {
-	own := http.StripPrefix(wire.E2BPath, s.routes())
+	own := http.StripPrefix(address.Path, s.routes())
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
-		case strings.HasPrefix(r.URL.Path, wire.E2BPath+"/"):
+		case strings.HasPrefix(r.URL.Path, address.Path+"/"):
 			own.ServeHTTP(w, r)
 		case r.URL.Path == "/files": // Under E2B_SANDBOX_URL the packages sign URLs that name no sandbox.
 			refuse(w, r, unsupported("signed URLs unless its gateway has a domain and HTTPS"))
@@ -113,7 +113,7 @@ func (s *Server) routes() http.Handler {
 	mux.Handle("GET /files", s.withAccessToken(plain(sandbox.download)))
 	mux.Handle("POST /files", s.withAccessToken(plain(sandbox.upload)))
 	mux.Handle("GET /health", s.withAccessToken(reply{status: http.StatusNoContent}))
-	mux.Handle("POST "+wire.E2BPortPath+"{label}", rpc.Only(answering(s.openPort), pki.Gateway))
+	mux.Handle("POST "+address.PortPath+"{label}", rpc.Only(answering(s.openPort), pki.Gateway))
 	mux.Handle("GET /sandboxes/metrics", answering(refuseCall))
 	mux.Handle("DELETE /templates/tags", answering(refuseCall))
 	mux.Handle("/", answering(refuseCall))

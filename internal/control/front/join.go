@@ -7,9 +7,6 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 )
 
-// JoinPath is where any controller gives the holder of an unexpired token the key to its bundle.
-const JoinPath = "/join"
-
 // admitJoiners keeps the holders of tokens from every call but their own.
 func admitJoiners(secret string, others http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -19,7 +16,7 @@ func admitJoiners(secret string, others http.Handler) http.Handler {
 			return
 		}
 		key, ok := pki.PeerJoinKey(r.TLS, secret)
-		if !ok || r.URL.Path != JoinPath {
+		if !ok || r.URL.Path != pki.JoinPath {
 			http.Error(w, "a token is good only for joining, and only until it expires", http.StatusForbidden)
 			return
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/tunnel"
+	"github.com/stet-run/stet/internal/control/e2b/address"
 	"github.com/stet-run/stet/internal/control/wire"
 )
 
@@ -41,14 +42,14 @@ type e2bHosts struct {
 
 func (e *e2bHosts) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	label := e.origins.label(r.Host)
-	port, id, ofSandbox := wire.ParseSandboxLabel(label)
+	port, id, ofSandbox := address.ParseSandboxLabel(label)
 	switch {
-	case label == wire.E2BAPILabel:
+	case label == address.APILabel:
 		e.toController(w, r)
 	case !ofSandbox:
 		e.next.ServeHTTP(w, r)
-	case port == wire.E2BEnvdPort:
-		r.Header.Set(wire.E2BSandboxHeader, id.String())
+	case port == address.EnvdPort:
+		r.Header.Set(address.SandboxHeader, id.String())
 		e.toController(w, r)
 	default:
 		if t, ok := e.open(w, r, label); ok {
@@ -65,7 +66,7 @@ func (e *e2bHosts) toController(w http.ResponseWriter, r *http.Request) {
 	}
 	e.busy.Add(1)
 	defer e.busy.Add(-1)
-	base, _ := url.Parse(rpc.ControllersURL + wire.E2BPath) // It is a constant.
+	base, _ := url.Parse(rpc.ControllersURL + address.Path) // It is a constant.
 	proxy := httputil.ReverseProxy{
 		Rewrite: func(p *httputil.ProxyRequest) { p.SetURL(base) }, Transport: e, BufferPool: tunnel.Buffers, FlushInterval: -1, ErrorLog: e.log,
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) {
@@ -124,7 +125,7 @@ func (e *e2bHosts) ask(ctx context.Context, label string) (status int, answer []
 		return 0, nil, ctx.Err()
 	}
 	err = retry.Do(ctx, 10*time.Millisecond, time.Second, func() error {
-		req, err := http.NewRequestWithContext(ctx, http.MethodPost, rpc.ControllersURL+wire.E2BPath+wire.E2BPortPath+label, nil)
+		req, err := http.NewRequestWithContext(ctx, http.MethodPost, rpc.ControllersURL+address.Path+address.PortPath+label, nil)
 		if err != nil {
 			return retry.Stop(err)
 		}

@@ -47,3 +47,16 @@ func (s *spool) each(ctx context.Context, visit func(*tar.Header) error) error {
 		}
 	}
 }
+
+// A cancelable is a reader that fails once ctx has ended.
+type cancelable struct {
+	ctx context.Context
+	io.Reader
+}
+
+func (c cancelable) Read(p []byte) (int, error) {
+	if err := c.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return c.Reader.Read(p)
+}

@@ -1,3 +1,5 @@
+//go:build linux
+
 package image
 
 import (
@@ -230,17 +232,4 @@ func (u *unpacker) admit(h *tar.Header, c changeset) error {
 	}
 	u.granted -= need
 	return u.ctx.Err()
-}
-
-// A cancelable is a reader that fails once ctx has ended.
-type cancelable struct {
-	ctx context.Context
-	io.Reader
-}
-
-func (c cancelable) Read(p []byte) (int, error) {
-	if err := c.ctx.Err(); err != nil {
-		return 0, err
-	}
-	return c.Reader.Read(p)
 }

@@ -1,4 +1,5 @@
-package wire
+// Package address has the paths, host names and IDs by which E2B's packages reach a cluster.
+package address
 
 import (
 	"cmp"
@@ -9,22 +10,22 @@ import (
 
 // Where E2B's protocol is served.
 const (
-	// E2BPath is what its paths begin with on a controller.
-	E2BPath = "/e2b"
-	// E2BPortPath, followed by the label of a host name, is where a gateway has a sandbox's port published. The answer is a [Port].
-	E2BPortPath = "/ports/"
-	// E2BAPILabel begins the host name of the calls about sandboxes.
-	E2BAPILabel = "api"
-	// E2BEnvdPort is the port in the host name of a sandbox's commands and files.
-	E2BEnvdPort = 49983
-	// E2BSandboxHeader names the sandbox in those calls.
-	E2BSandboxHeader = "E2b-Sandbox-Id"
+	// Path is what its paths begin with on a controller.
+	Path = "/e2b"
+	// PortPath, followed by the label of a host name, is where a gateway has a sandbox's port published. The answer is a wire.Port.
+	PortPath = "/ports/"
+	// APILabel begins the host name of the calls about sandboxes.
+	APILabel = "api"
+	// EnvdPort is the port in the host name of a sandbox's commands and files.
+	EnvdPort = 49983
+	// SandboxHeader names the sandbox in those calls.
+	SandboxHeader = "E2b-Sandbox-Id"
 	// SandboxPrefix begins the name of each actor that is such a sandbox. 26 letters and digits follow, which are a secret.
 	SandboxPrefix = "sbx"
 )
 
-// E2BDomain returns the domain in a gateway's pattern of origins. It is never empty, as the packages would then take E2B's own.
-func E2BDomain(pattern string) string {
+// Domain returns the domain in a gateway's pattern of origins. It is never empty, as the packages would then take E2B's own.
+func Domain(pattern string) string {
 	_, domain, _ := strings.Cut(pattern, "*.")
 	return cmp.Or(domain, "the-gateway-has-no-domain.invalid")
 }
