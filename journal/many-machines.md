@@ -27,6 +27,11 @@ Fourteen of the reference worker's agents, in C, Node and Python, were cut off o
 | 4ce2a612, with [mirrors](mirrors.md); the hot one had none | 38 | 3.6, 14.5, 19.6 | 10.6 (35) | 22 |
 | The same; it had one | 13 | 4.5, 5.9, 2.5 | 9.9 (12.3) | 19 |
 | The same; it had none | 40 | 3.5, 18.3, 17.9 | 3.6 (38) | 8.5 |
+| 0dc11b9b; all but one had mirrors | 15.2 | 4.0, 6.5, 4.7 | 6.6 (8.7) | 9.0 |
+| The same; the typical one with 5 GiB had none | 10.9 | 4.2, 5.9, 0.7 | 5.1 (25) | 5.1 |
+| The same again | 9.8 | 3.7, 6.2, 0 | 11.5 (22) | 10.5 |
+
+Each run started new agents, and killed their worker about 70 s after they had filled their state. Before a build's second and third run we emptied the followers' directories.
 
 One machine had shown 11 s for the first build. Its 32 cores and its store on tmpfs had hidden these:
 
