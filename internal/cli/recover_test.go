@@ -294,7 +294,7 @@ func TestAColdBackupOfAClusterServesOnlyAfterARecovery(t *testing.T) {
 // The actor has freed blocks of its image, and then loses every generation that says so.
 func TestARestartedWorkerSavesAnImagesActorAgain(t *testing.T) {
 	t.Parallel()
-	c, ctx := localtest.Start(t, "--workers=2"), t.Context()
+	c, ctx := localtest.Start(t, "--workers=2", "--lease=5s"), t.Context() // A crashed worker has only the rest of its lease.
 	archive := filepath.Join(t.TempDir(), "image.tar")
 	layer := append(imagetest.Programs(t, "sleep", "sh", "dd", "sha1sum", "sync", "rm"),
 		imagetest.File("zeroed", strings.Repeat("z", 4<<20)), imagetest.File("removed", strings.Repeat("r", 4<<20)), imagetest.File("kept", strings.Repeat("k", 4<<20)))

@@ -123,3 +123,9 @@ The log was gone, but 1.2 s is the second for which an end waits for a number th
 
 Neither closes the gap: a number is the lowest free one for the microseconds before it is plugged or used. So the refusal changed too. It is there to find a better machine, but a move whose source has ended has only this one to go back to.
 Such a move now stays, with a `devices` event. `TestAMoveThatLosesADeviceNumberStays` takes the number on purpose: it failed three times of three before, and passed ten of ten after.
+
+## A crashed worker that came back too late
+
+`TestARestartedWorkerSavesAnImagesActorAgain` failed once, as a whole suite began at a load of 180: the new worker found its actor taken over. The lines that would say why were cut from the log.
+252 more such restarts passed at that load. From the kill to the new lease takes 0.25 s, as it did at 97aa57b2, and a worker that then took 3 s to find its actors kept them.
+So we infer that its start outlasted the second that was left of its lease, after which a failover is right. The test now has a lease of 5 s, with the same assertions. About twenty others kill a worker under the default lease.
