@@ -71,3 +71,23 @@ Of the hot agent's share, 0.8 and 1.5 points were derivations: copying frames ou
 
 On SeaweedFS 4.18 an encrypted actor went through a checkpoint, a fork, an export, an import, a failover and `fsck`. A search of its disk proved nothing, as it did not find the heads' plain fields either.
 The control plane's tests run with a key, on a store that is not Stet's.
+
+## Attempt to break it, by a model that had not written it
+
+| What broke | Fix | Test |
+|---|---|---|
+| **Every copy of the key in use was lost.** After `key new`, the old key was deleted from `cluster.key` too early. `up` then overwrote all bundles, as its check guarded only their newest key | A key that leaves a bundle goes to `retired.key` first. Asking the cluster would not do: it may be down, and a later recovery may need the key | `TestReplacingBundlesDestroysNoKey` |
+| `key status` said "for every actor" while one was under an earlier key. The leader forgot such a head when it next read the stored choice, as after any failed pass, and never noticed one that it could not open | It keeps what it has found apart from the choice, until a pass succeeds | `TestAnActorUnderADeletedKeyComesBackWithThatKey` |
+| A store that named no key got plain actors while a later key waited for a controller. A new cluster with an earlier one's `cluster.key` begins so | The founding key is used meanwhile, and a new cluster always has one | `TestAStoreThatNamesNoKeyGetsNoPlainActorWhileAControllerIsDown` |
+| A move failed, without loss, when an upgraded cluster's first key reached the head after the order had left without one | Such an actor gets its key in the next pass. A start that meets the same race fails once, and is ordered again | `TestAFirstKeyFailsNoMoveThatIsUnderWay` |
+| Before the controllers' upgrade, `key new` said only "404 Not Found" | The client says to upgrade them | `TestACallThatTheControllersLackSaysToUpgradeThem` |
+
+These held, in one run each on local clusters:
+
+- Two changes of key beside chains of forks with removed parents, moves, exports and imports, with one controller left behind, the others killed or paused, and a worker's death. Then all controllers were wiped and given only the newest key, and an actor was rolled back to a generation from under the first.
+- A recovery from a store node that had missed a whole change of key.
+- Upgrades from the last release with the workers first and last, and `key new` before their end. Instances older than their keys were updated, suspended, restarted, exported and failed over.
+- Markers in memory, files, `--copy`, environments, arguments, output and commands were on no store node's disk, and so not in the feed, nor in `warm/`. That covers forks, imports, restarts and an actor that wrote 70 MB/s, but no upgraded actor, whose old pages stay plain.
+
+**Arguments are in etcd in plain text,** as the manual says, and the name of a program that cannot start is in the nodes' logs. Environments are in neither.
+A wrong guess: that the leader would hand out a stale ring after a recovery had lost an actor's first key. `TestAnActorMovesAfterARecoveryHasLostItsFirstKey` passed as it was.

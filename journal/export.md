@@ -38,3 +38,10 @@ Both verbs pass through the leader, as `--copy` does. A worker could not store t
 
 One run on 4 cores of a busy machine, with the whole cluster on them. Four processes that share 100 MiB, and a file of 200 MB, all random, gave 314 MB. The export took 1.3 s, and the import 3.6 s until the actor ran.
 With the leader killed half a second into each, both ended well. A client that was killed in its import left no actor.
+
+## Attempt to break it, by a model that had not written it
+
+Nothing broke. A tenant's file was cut at seven places, altered at five, and followed by endless zeros. Each was refused and left no actor. One that fails after its header leaves a `create` and a `removed` in the feed.
+Another tenant's token, also one of `default`, could export no actor under any spelling of its name, nor a restarted fork of its copy of a template.
+Exports and imports went on through two changes of key with killed controllers. They also worked for an upgraded actor, a fork with removed ancestors, an old named generation and an actor that wrote 70 MB/s.
+Not tried: an import into a full store, many at once, and actors with sandboxes.

@@ -1,9 +1,14 @@
 package clustertest
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
@@ -31,7 +36,7 @@ func TestAFirstKeyFailsNoMoveThatIsUnderWay(t *testing.T) {
 	must(c.Checkpoint(c.ctx, "b", ""))(t)
 	source.stalledRounds.Store(false)
 	check(t, <-moved)
-	c.eventually("the key is complete", func() bool { return must(c.DescribeKey(c.ctx, ""))(t).Complete })
+	c.awaitKey(c.keys[0])
 	equal(t, c.storedHead(c.inspect("a").Id).Encrypted(), true)
 }
 
@@ -45,4 +50,57 @@ func TestAStoreThatNamesNoKeyGetsNoPlainActorWhileAControllerIsDown(t *testing.T
 	c.eventually("the worker is ready", func() bool { states, _ := c.states(); return states["w1"] == "ready" })
 	c.run("a", "")
 	equal(t, c.storedHead(c.inspect("a").Id).Encrypted(), true)
+}
+
+// restartWith gives the only controller other keys.
+func (c *cluster) restartWith(keys ...keyring.Key) {
+	c.kill("c1")
+	c.keys = keys
+	c.start("c1")
+	c.awaitReady()
+}
+
+func (c *cluster) awaitKey(key keyring.Key) {
+	c.eventually("every actor is under the key", func() bool {
+		status := must(c.DescribeKey(c.ctx, ""))(c.t)
+		return status.Id == key.ID() && status.Complete
+	})
+}
+
+func TestAnActorMovesAfterARecoveryHasLostItsFirstKey(t *testing.T) {
+	t.Parallel()
+	c, key := newClusterWith(t, nil, 1, 2), keyring.NewKey(1)
+	c.run("a", "w1")
+	must(c.Checkpoint(c.ctx, "a", ""))(t)
+	c.restartWith(key)
+	c.awaitKey(key)
+	id := must(c.Update(c.ctx, &v1.UpdateRequest{Name: "a", Publish: []uint32{9000}}))(t).Id // The leader has read its keys.
+	operators := snapshot.NewRepo(c.store).WithKeys(keyring.NewCluster(key))
+	must(operators.Heads.Update(c.ctx, id, func(h *heads.Head, _ bool) error {
+		h.Keys, h.Private = keyring.Wrapped{}, nil
+		return nil
+	}))(t)
+	c.announceRecovery()
+	c.eventually("it has keys again", func() bool { return c.storedHead(id).Encrypted() })
+	must(c.Move(c.ctx, "a", "w2"))(t)
+}
+
+func TestAnActorUnderADeletedKeyComesBackWithThatKey(t *testing.T) {
+	t.Parallel()
+	c, old, key := newCluster(t, 1, 1), clusterKeys[0], keyring.NewKey(1)
+	c.run("a", "")
+	takeBack := c.keep("heads/" + must(c.Suspend(c.ctx, "a"))(t).Id)
+	c.restartWith(old, key)
+	c.awaitKey(key)
+	c.wipe("c1")
+	takeBack()
+	c.restartWith(key)
+	c.run("b", "")
+	c.eventually("the status names the key that is lacking", func() bool {
+		status := must(c.DescribeKey(c.ctx, ""))(t)
+		return !status.Complete && strings.Contains(fmt.Sprint(status.Obstacles), old.ID())
+	})
+	c.restartWith(old, key)
+	c.awaitKey(key)
+	equal(t, c.storedHead(must(c.Resume(c.ctx, "a"))(t).Id).Keys.By, key.ID())
 }

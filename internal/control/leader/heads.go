@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -103,11 +102,13 @@ func (hs *Heads) Stored(ctx context.Context, id string) (heads.Head, error) {
 	var reached placement.Numbers
 	hs.t.look(func(time.Duration) { reached = hs.t.sched.Reached(id) }) // First, so that only a loss puts the head behind them.
 	h, skipped, err := hs.t.config.Repo.Recovery.HeadPast(ctx, id, heads.Numbers(reached))
-	if err = cmp.Or(err, h.Locked()); err != nil {
+	if err != nil {
 		return h, err
 	}
+	if hs.t.Keys.notice(h); h.Locked() != nil {
+		return h, h.Locked()
+	}
 	hs.noteKeys(h)
-	hs.t.Keys.notice(h)
 	if skipped {
 		slog.Warn("the store has lost an actor's newest writes", "actor", id, "epoch", reached.Epoch, "generation", reached.Generation)
 		hs.t.do(func(time.Duration) { hs.t.sched.Recovered(id, phases[h.State]) })

@@ -28,6 +28,8 @@ type Keys struct {
 
 	mu     sync.Mutex // Guards the rest.
 	choice keyring.Choice
+	// found has the IDs of the keys that heads were found under since all were last gone over. That of none is empty.
+	found []string
 	// failure is that of the last step.
 	failure error
 }
@@ -39,18 +41,21 @@ func (ks *Keys) Await(ctx context.Context) error {
 	return chans.Await(ctx, ks.known)
 }
 
+// state returns the choice, which is complete only if no head has shown otherwise.
 func (ks *Keys) state() (keyring.Choice, error) {
 	ks.mu.Lock()
 	defer ks.mu.Unlock()
-	return ks.choice, ks.failure
+	choice := ks.choice
+	choice.Complete = choice.Complete && !slices.ContainsFunc(ks.found, func(id string) bool { return id != choice.ID })
+	return choice, ks.failure
 }
 
 // notice has all heads gone over again if h is not under the key in use, as when a leader of an earlier release has made it.
 func (ks *Keys) notice(h heads.Head) {
 	ks.mu.Lock()
 	defer ks.mu.Unlock()
-	if h.State != heads.Removed && h.Keys.By != ks.choice.ID {
-		ks.choice.Complete = false
+	if h.State != heads.Removed && len(ks.found) < 2 && !slices.Contains(ks.found, h.Keys.By) { // Of two, one is not in use.
+		ks.found = append(ks.found, h.Keys.By)
 	}
 }
 
@@ -84,6 +89,9 @@ func (ks *Keys) step() error {
 	if err := ks.rewrapAll(); err != nil {
 		return err
 	}
+	ks.mu.Lock()
+	ks.found = nil
+	ks.mu.Unlock()
 	return ks.change(func(c keyring.Choice) keyring.Choice {
 		c.Complete, c.Recovery = c.ID == choice.ID, recovery
 		return c

@@ -80,6 +80,7 @@ func (r reconciler) settleStray(id string) error {
 		err = r.t.config.Repo.GC.Sweep(ctx, id)
 	} else if err == nil {
 		r.t.do(func(time.Duration) { r.t.sched.Discover(id) })
+		err = h.Locked() // Such a one gets no record.
 		for waits := true; waits && err == nil; err = timers.Sleep(ctx, 20*time.Millisecond) {
 			r.t.look(func(time.Duration) { waits = r.t.sched.Unadopted(id) })
 		}
