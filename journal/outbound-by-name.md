@@ -32,4 +32,9 @@ Only the last was built. The others were reasoned about.
 ## Tests
 
 `node/network/guard_test.go` has a name server that notes all that it is sent. `TestAddressesOfAllowedHostsFollowTheActor` connects without a new lookup after a worker's restart, a drain, a death, a suspension and a fork, through an egress node, with and without durable connections.
-No real CDN or resolver was used. An update in the middle of a move was not tried.
+No real CDN or resolver was used.
+
+## Attempt to break it, by a model that had not written it
+
+Nothing broke, in one run. The rules held as soon as each of 24 updates returned, which began 0 to 280 ms into a move, and after the move. They also held for 4 during a worker's restart, and one during a suspension.
+A rollback and a restart brought back no wider rules. An import kept its rules and its lookups. That a name opens no private address was only read.

@@ -48,3 +48,8 @@ By arithmetic, 150,000 running actors cost 167 reads of heads and as many calls 
 ## Open
 
 A tip that is damaged in the store stops its tenant's feed until it is deleted. What a tenant's actors *hold* in the store is in the quotas, and not in the records.
+
+## Attempt to break it, by a model that had not written it
+
+Nothing broke, in one run. An actor with a quarter of a processor went through a worker's restart and death, a rollback, a move whose leader was killed, and the loss of all controllers' disks. No total fell, and it ended at 9.5 s of processor time in 36.5 s.
+The suspensions of the `stet down` just before that loss have no record. Tokens were refused other tenants' feeds, and cursors past the end got the range. A recovery of the store was not tried.
