@@ -18,6 +18,7 @@ import (
 	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/cli/config"
+	"github.com/stet-run/stet/internal/control/e2b/address"
 )
 
 // A tokenView is the JSON form of a token.
@@ -68,7 +69,7 @@ func (a *app) createToken() *cobra.Command {
 			}
 			v := newToken(token)
 			if v.Env, env["STET_API_KEY"] = env, secret; forE2B {
-				env["E2B_API_KEY"] = secret
+				env["E2B_API_KEY"] = address.Key(secret)
 			}
 			return a.report(v, func(w io.Writer) {
 				fmt.Fprintf(w, "# Token %s of tenant %s. Its key is not shown again.\n", v.ID, v.Tenant)

@@ -51,7 +51,7 @@ func askLeader[Req, Res any](ctx context.Context, method func(context.Context, *
 // withKey serves a call that needs a tenant's token.
 func (s *Server) withKey(serve func(tenant, *http.Request) (reply, error)) http.Handler {
 	return answering(func(r *http.Request) (reply, error) {
-		key := r.Header.Get("X-Api-Key")
+		key := address.Secret(r.Header.Get("X-Api-Key"))
 		if key == "" || len(key) > 256 || !utf8.ValidString(key) {
 			return reply{}, unauthenticated("no valid key in X-API-Key: set the variables that 'stet token create --e2b' prints")
 		}

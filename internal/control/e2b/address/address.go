@@ -1,8 +1,9 @@
-// Package address has the paths, host names and IDs by which E2B's packages reach a cluster.
+// Package address has the paths, host names, IDs and keys by which E2B's packages reach a cluster.
 package address
 
 import (
 	"cmp"
+	"encoding/hex"
 	"regexp"
 	"strconv"
 	"strings"
@@ -51,4 +52,18 @@ func ParseSandboxLabel(label string) (port uint32, id SandboxID, ok bool) {
 	n, err := strconv.ParseUint(number, 10, 16)
 	id, ok = ParseSandboxID(rest)
 	return uint32(n), id, ok && err == nil && number[0] != '0'
+}
+
+const keyPrefix = "e2b_"
+
+// Key returns a token's secret in the only form that some releases of the packages will send.
+func Key(secret string) string { return keyPrefix + hex.EncodeToString([]byte(secret)) }
+
+// Secret undoes [Key], and leaves any other text as it is.
+func Secret(key string) string {
+	digits, encoded := strings.CutPrefix(key, keyPrefix)
+	if secret, err := hex.DecodeString(digits); encoded && err == nil {
+		return string(secret)
+	}
+	return key
 }
