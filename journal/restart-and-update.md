@@ -27,3 +27,12 @@ The quota counts an increase from before the swap, so two updates cannot both ta
 
 A script made 75 rounds of an update and a restart while a worker or controller was killed every three seconds. Each limit was seen at once, and each of 74 programs started once.
 One restart failed with `aborted` and did nothing, as a move would: its worker died during the checkpoint, so the files may have lacked what the caller had just put there.
+
+## Attempt to break it, by a model that had not written it
+
+**A restart could lose files and report success.** After its checkpoint the actor runs on until a second save stops it, and that stop was a rollback's, which ends the actor even if the save fails. A command that wrote a file in between, and left a process that cannot be saved, lost the file.
+The stop is now a suspension's: if it fails, so does the restart, and the next one makes the actor exit. `TestARestartKeepsWhatIsWrittenDuringIt` failed before. A restart now also reports a loss of the instance that it stops, as a move does.
+My first guess was wrong: a slow save is not cut short. One of 36 s kept its 30 MB.
+
+**Held:** a server that counts requests in a synced file never counted back, through 15 restarts and eight updates: with durable connections, while rewriting 150 MiB, with two of three store nodes paused for 8 s, and with a missing program. No actor was hot enough for a follower.
+Of two restarts at once, one failed with "rolled back by another call".

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 )
@@ -65,6 +66,37 @@ open("/app/note", "w").write("kept"); signal.pause()`)
 	c.Checkpoint("a")
 	if got := c.Run("exec", "a", "--", "cat", "note"); got != "kept" {
 		t.Errorf("got %q", got)
+	}
+}
+
+// Over slow links, the restart's checkpoint gives a command time to write a file, and to leave a process that cannot be saved.
+func TestARestartKeepsWhatIsWrittenDuringIt(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "1")
+	c.Run("run", "--name", "a", "--interval", "0", "--", "sleep", "infinity")
+	stores := func(fault string) {
+		for _, store := range []string{"store-1", "store-2", "store-3"} {
+			c.Run("fault", fault, store)
+		}
+	}
+	stores("slow")
+	c.Run("exec", "a", "--", "sh", "-c", "head -c 2m /dev/urandom >first")
+	var restart sync.WaitGroup
+	restart.Go(func() {
+		if _, err := c.Try("restart", "a"); err != nil && !strings.Contains(err.Error(), "longer than") {
+			t.Error(err)
+		}
+	})
+	time.Sleep(time.Second) // The file must be kept whenever it is written.
+	_, cutShort := c.Try("exec", "a", "--", "python3", "-c", `import os, signal
+for _ in range(20): os.mkdir("d" * 250); os.chdir("d" * 250)
+open("/app/second", "w").write("kept")
+if not os.fork(): os.closerange(0, 3); signal.pause()`)
+	stores("heal")
+	restart.Wait()
+	c.Run("restart", "a")
+	if cutShort == nil {
+		c.Run("exec", "a", "--", "test", "-s", "second")
 	}
 }
 

@@ -362,6 +362,8 @@ func (s *Scheduler) fail(a *actor, c *Command, r Result) {
 		if c.IfIdle {
 			a.reason, a.lastError = "", ""
 		}
+	case c.Kind == Stop && a.Restart != nil && c.RollbackID == a.RollbackID:
+		s.endRollback(a, r.Error)
 	case c.Kind == Stop && (r.TargetAway || r.TargetFailed && c.target.node.draining()) && s.awaitsRestart(a.request):
 		a.avoid(c.target.node)
 		limit = time.Second

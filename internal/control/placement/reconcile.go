@@ -130,6 +130,8 @@ func (s *Scheduler) steer(a *actor) {
 		s.noteStop(a, t, a.epoch)
 	case n.evicting():
 		s.send(a, Command{Kind: n.evict, Epoch: a.epoch, worker: t})
+	case a.Restart != nil && !s.halted: // Unlike a rollback, it needs the last files.
+		s.send(a, Command{Kind: Stop, Epoch: a.epoch, RollbackID: a.RollbackID, worker: t})
 	case s.halted || a.Rollback != 0:
 		s.send(a, Command{Kind: ForceStop, Epoch: a.epoch, worker: t})
 	case s.wantsRest(a):

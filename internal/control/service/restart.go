@@ -27,13 +27,16 @@ func (svc updateService) Restart(ctx context.Context, req *connect.Request[v1.Re
 			return nil, err
 		}
 		var undo *spec.Restart
-		if try.Earlier == nil {
+		var stopped uint64
+		if try.Earlier != nil {
+			stopped = try.Earlier.Since
+		} else {
 			end, err := t.Requests.TakeTurn(ctx, "restart "+id) // None may undo another's.
 			if err != nil {
 				return nil, err
 			}
 			defer end()
-			if undo, err = svc.beginRestart(ctx, try, id, req.Msg.Args); err != nil {
+			if undo, stopped, err = svc.beginRestart(ctx, try, id, req.Msg.Args); err != nil {
 				return nil, err
 			}
 		}
@@ -44,36 +47,44 @@ func (svc updateService) Restart(ctx context.Context, req *connect.Request[v1.Re
 		if err = cmp.Or(err, t.SyncWithStore(ctx)); err != nil {
 			return nil, err
 		}
+		if stopped != 0 {
+			if err := svc.losses.intact(ctx, id, baseline{epoch: stopped, last: stopped, faults: true}); err != nil {
+				return nil, err
+			}
+		}
 		a, err := svc.describer.conclude(ctx, v)
 		return &v1.RestartResponse{Actor: a}, err
 	})
 }
 
-// beginRestart returns, with the way back, once the actor's head has the restart.
-func (svc updateService) beginRestart(ctx context.Context, try *request.Attempt, id string, args []string) (undo *spec.Restart, _ error) {
+// beginRestart returns once the actor's head has the restart, with the way back and the epoch that was running, or 0.
+func (svc updateService) beginRestart(ctx context.Context, try *request.Attempt, id string, args []string) (undo *spec.Restart, stopped uint64, _ error) {
 	t := svc.term
 	h, err := t.Heads.Get(ctx, id)
 	if err = cmp.Or(err, checkControls(t, "a restart")); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if err := spec.ValidateCommand(args, h.Spec.Env); err != nil && len(args) > 0 {
-		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+		return nil, 0, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	if err := svc.saveFiles(ctx, id); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if h, err = t.Heads.Get(ctx, id); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	err = t.Request(t.Context(), id, func(tx leader.Tx, v placement.View) (*placement.Request, error) {
 		if undo = (&spec.Restart{Args: v.Spec.Args, Undo: true, ExitCode: h.ExitCode}); len(args) == 0 {
 			args = v.Spec.Args
 		}
 		tx.Note(id, feed.Restart, caller.Name(ctx))
-		try.MarkLocked(ledger.Mark{Actor: id})
+		if v.State == placement.StateRunning {
+			stopped = v.Epoch
+		}
+		try.MarkLocked(ledger.Mark{Actor: id, Since: stopped})
 		return tx.Restart(id, spec.Restart{Args: args}), nil
 	})
-	return undo, err
+	return undo, stopped, err
 }
 
 // saveFiles makes sure that stopping the actor loses none. One whose processes cannot be saved is made to exit.
