@@ -38,3 +38,10 @@ In a server, only a plain sleep counts, and beside other threads only one of ove
 PostgreSQL, Go and Java servers, tmux, vi, top and two REPLs slept. `npm run dev` slept only later, within 35 s; we take V8's start-up timers for the cause.
 
 What cannot be told apart: a job on a server's event loop from its ticks, and `while sleep 1` as a placeholder from a job that polls. The first sleeps, and the second stays awake.
+
+### Attempt to break it, by a model that had not written it
+
+Of 14 jobs that wait 22 s under `--idle-after 3s`, 11 ended, also in bubblewrap and a process pool. Five servers and prompts slept.
+
+A Python program that waited for a child, with a `threading.Timer` to end it, was put to sleep, since no futex counted beside a `wait`. Now only a runtime's own are left out: Go's, which use plain `FUTEX_WAIT`, and those of threads with their own names, as Java's are. A program's thread that has a name is still missed there.
+The other two are by design: `setTimeout` in a process that also listens, and `read -t` on a pipe. They stop a job in the middle, so they have a row among the known issues.

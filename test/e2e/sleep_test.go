@@ -103,10 +103,14 @@ func TestAJobKeepsItsActorAwakeAndAServerOrPromptDoesNot(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	jobs := map[string]string{
-		"shell":     "while :; do sleep 9; done",
-		"left":      "nohup sh -c 'while :; do sleep 9; done' &",
-		"node":      "node -e 'setInterval(() => {}, 9000)'",
-		"thread":    "python3 -c 'import threading\nwhile True: threading.Event().wait(9)'",
+		"shell":  "while :; do sleep 9; done",
+		"left":   "nohup sh -c 'while :; do sleep 9; done' &",
+		"node":   "node -e 'setInterval(() => {}, 9000)'",
+		"thread": "python3 -c 'import threading\nwhile True: threading.Event().wait(9)'",
+		"watchdog": `python3 -c 'import os, threading
+def tick():
+    while True: threading.Event().wait(9)
+threading.Thread(target=tick).start(); os.system("sleep infinity")'`,
 		"alarm":     "python3 -c 'import signal as s; s.signal(s.SIGALRM, print)\nwhile True: s.alarm(9); s.pause()'",
 		"beside":    "python3 -m http.server & while :; do sleep 9; done",
 		"listening": "python3 -c 'import socket, time; s = socket.create_server((str(), 80))\nwhile True: time.sleep(9)'",

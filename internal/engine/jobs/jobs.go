@@ -61,6 +61,18 @@ type thread struct {
 
 func (t thread) awaitsChild() bool { return t.Number == unix.SYS_WAIT4 || t.Number == unix.SYS_WAITID }
 
+// isRuntimes reports whether the thread waits for a futex on behalf of its runtime. Go's do so without
+// the C library's FUTEX_WAIT_BITSET, and Java's have names of their own.
+func (t thread) isRuntimes(pid pidns.HostPID) bool {
+	const operation, waitBitset = 0x7f, 9
+	if t.Number != unix.SYS_FUTEX {
+		return false
+	}
+	own, _ := hostproc.ReadStat(t.tid) // One that is gone has no name.
+	first, _ := hostproc.ReadStat(pid)
+	return t.Args[1]&operation != waitBitset || string(own.Name) != string(first.Name)
+}
+
 func (s survey) nextOf(pid pidns.HostPID) time.Duration {
 	if s.isPlaceholder(pid) {
 		return never
@@ -75,7 +87,7 @@ func (s survey) nextOf(pid pidns.HostPID) time.Duration {
 	next, launcher := min(files.nextTimer(), nextSignal(pid)), slices.ContainsFunc(threads, thread.awaitsChild)
 	for _, t := range threads {
 		// A runtime's own threads tick on while its program waits for a child, which then is the job or is none.
-		if t.Timed && (!launcher || t.Number != unix.SYS_FUTEX) {
+		if t.Timed && (!launcher || !t.isRuntimes(pid)) {
 			next = min(next, s.timeLeft(t))
 		}
 	}
