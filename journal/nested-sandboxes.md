@@ -124,3 +124,12 @@ What that adds to a sandboxed actor's pause is not measured.
 ## Later
 
 [Many or covered files in a tmpfs](bugs/many-files-in-a-tmpfs.md), [threads and late namespaces](bugs/threads-and-namespaces.md) and [settings through a fresh proc](bugs/settings-under-proc-sys.md#through-a-sandboxs-proc) have since been fixed. [The netlink socket](bugs/a-signal-fails-a-netlink-socket.md) has not.
+
+## Real tools again, by another model that had not written it
+
+Codex, sandbox-runtime and Chromium each went through 40 moves and 20 deaths in the suite of programs, side by side on 4 shared cores at a load of about 150. All stayed confined, and none of 1,347 checkpoints failed. Pauses at p99 were 97, 123 and 123 ms, so that run does not show the promised 100.
+
+- [A database in a tmpfs](device-numbers.md#attempt-to-break-it-by-a-model-that-had-not-written-it) broke at every restore, and is mended.
+- Inside bubblewrap, Java, Go, `nproc` and Node's `constrainedMemory` found the actor's limits, also after an update and a restart. `free` and `os.totalmem` gave the host's, as the manual says.
+- The filter refused `pid_max`, `shmmax` and `shm_rmid_forced`. Reads, a network's settings and `bwrap --disable-userns` worked.
+- A Jupyter server's kernel kept its history and its lock through three forks of forks and a failover. Python's `grpcio` got trailers, errors and 3 MB through the gateway, and a stream in both directions, while its server was moved and its worker restarted.

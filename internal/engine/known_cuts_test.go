@@ -28,3 +28,7 @@ func TestKnownACrowdIsPausedForLong(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownAChildOfAConfinedParentWithSeveralIdsForgetsItsExec(t *testing.T) {
+	enginetest.RunC(t, "testdata/executed.c", "confined_ids")
+}

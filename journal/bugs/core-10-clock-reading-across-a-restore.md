@@ -83,3 +83,5 @@ A restore reads those first, from every space, so the stand-in is decided as for
 A generation that 235eed42 has saved has no list, and so is as before until those pages change.
 
 **Test.** `TestAClockReadingOfAnUnknownFormIsFinishedOnAnotherStack` now also loads on demand, as the known test did. No 6.12 was booted.
+
+**Judged by a model that had not written the fix.** With the list taken out of a cut, as 235eed42 would have saved it, the clock went back in 3 of 3 runs. That is a wrong answer, so the row is back for such generations.

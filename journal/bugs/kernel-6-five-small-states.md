@@ -73,3 +73,5 @@ The first attempt failed every such restore: the injection knew only `execve` as
 Where no orphan could get that place, as under a second thread, the child uses `CLONE_PARENT`. A foster must not wait for a foster itself, or two could wait for each other. `TestPlanRebuildsAnyFamilyWithReforks` found in its 3,797th family that such a process could be taken for a plain orphan, and forked before its parent. The stories `subreaper` and `sibling` failed before. An order that would waste more memory is still not taken; I built no program for which that happens.
 
 **`SIGIO` for a line with an unusual end.** The quiet copy refused every such line, since its refill takes a byte more. That matters only if the input is nearly full, so it now counts. `TestKinds/signalled` has such a line; a program like it got the signal before. With 3,600 bytes of such lines the cut is refused by name, as the manual says. By reading, so is full input with suspended output.
+
+**Judged by a model that had not written the fix.** A confined parent with several ids still gets a wrong answer from `setpgid`, so the row is back, with `TestKnownAChildOfAConfinedParentWithSeveralIdsForgetsItsExec`. That takes a new user and pid namespace: under Landlock or a user namespace alone the answer was right.

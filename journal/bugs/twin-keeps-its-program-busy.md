@@ -14,3 +14,5 @@ That adds the unmapping of its private files and about ten calls to a pause that
 The kernel refuses a user namespace under `chroot`, and at a sandbox's limit on them. Such a twin still keeps its program busy, as the manual says. To make no twin there would lengthen every pause for a rare failure.
 
 **Test.** `TestATwinDoesNotKeepItsProgramBusy` is the former known test, and now waits for the change, as it runs beside the twin's making. It does not provoke the error.
+
+**Judged by a model that had not written the fix.** What stays under `chroot` is a call that fails, so it has a row among those, with `TestKnownATwinUnderChrootKeepsItsProgramBusy`. The changed test is as strict, since the program cannot run while it waits.

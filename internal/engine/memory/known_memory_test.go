@@ -36,3 +36,24 @@ func TestKnownAPauseHashesAllSharedMemory(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownATwinUnderChrootKeepsItsProgramBusy(t *testing.T) {
+	a := enginetest.New(t)
+	a.Method = memory.Twin
+	a.Start("python3", "-uc", `import os; held = os.urandom(32 << 20); os.chroot("/app"); input("ready\n")`).Expect("ready\n")
+	expectTwinToLeaveProgram(t, a)
+}
+
+// The cuts of version 4 have no list of the pages with frames.
+func TestKnownAClockReadingThatThePreviousReleaseSavedMixesTwoHosts(t *testing.T) {
+	memory.WithUnknownVDSO(t)
+	a := enginetest.New(t)
+	a.Source = &enginetest.Slow{Store: a.Store}
+	out := a.StartC("../testdata/interrupted_vdso.c")
+	out.Expect("<<checkpoint>>")
+	a.Hold()
+	enginetest.Rewrite(a, "Memory", func(s *memory.State) { s.Frames = nil })
+	a.Failover()
+	out.Send("\n\n")
+	out.Succeed()
+}

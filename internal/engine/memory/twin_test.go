@@ -152,6 +152,10 @@ func TestATwinDoesNotKeepItsProgramBusy(t *testing.T) {
 	t.Parallel()
 	a, out := start(t, memory.Twin, enginetest.CompileC(t, "testdata/stories.c"), "incremental")
 	out.Expect("<<cut>>")
+	expectTwinToLeaveProgram(t, a)
+}
+
+func expectTwinToLeaveProgram(t *testing.T, a *enginetest.Actor) {
 	program, err := os.Stat(fmt.Sprintf("/proc/%d/exe", slices.Collect(maps.Values(processes(a)))[0]))
 	check(t, err)
 	_, err = a.TryCut(engine.CutOptions{Hold: true, Stopped: func(time.Duration) error {

@@ -5,7 +5,7 @@ static void child(char *story) {
 	memset(bytes, 1, sizeof bytes);
 	if (!strcmp(story, "sibling")) {
 		while (!syscall(SYS_clone, CLONE_PARENT, 0, 0, 0, 0)) pause();
-	} else if (strcmp(story, "confined") && !fork()) { // It leaves a fork that shares its pages, and is no longer its descendant.
+	} else if (!strstr(story, "confined") && !fork()) { // It leaves a fork that shares its pages, and is no longer its descendant.
 		if (!strcmp(story, "daemon")) setsid();
 		if (fork()) _exit(0);
 		for (;;) pause();
@@ -32,7 +32,8 @@ static void *parent(void *story) {
 
 int main(int argc, char **argv) {
 	if (argc > 2) child(argv[1]);
-	if (!strcmp(argv[1], "confined")) { // The parent is the first process of a sandbox.
+	if (!strcmp(argv[1], "confined_ids")) CHECK(!setresgid(1000, 0, 0));
+	if (strstr(argv[1], "confined")) { // The parent is the first process of a sandbox.
 		int status;
 		CHECK(!unshare(CLONE_NEWUSER | CLONE_NEWPID));
 		if (fork()) return wait(&status) < 0 || status;
