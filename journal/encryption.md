@@ -85,9 +85,10 @@ The control plane's tests run with a key, on a store that is not Stet's.
 These held, in one run each on local clusters:
 
 - Two changes of key beside chains of forks with removed parents, moves, exports and imports, with one controller left behind, the others killed or paused, and a worker's death. Then all controllers were wiped and given only the newest key, and an actor was rolled back to a generation from under the first.
+- A tenant's suspended copy of a template resumed and moved after the template's removal.
 - A recovery from a store node that had missed a whole change of key.
 - Upgrades from the last release with the workers first and last, and `key new` before their end. Instances older than their keys were updated, suspended, restarted, exported and failed over.
-- Markers in memory, files, `--copy`, environments, arguments, output and commands were on no store node's disk, and so not in the feed, nor in `warm/`. That covers forks, imports, restarts and an actor that wrote 70 MB/s, but no upgraded actor, whose old pages stay plain.
+- Markers in memory, files, `--copy`, environments, arguments, output and commands were on no store node's disk, and so not in the feed, nor in `warm/`. That covers forks, imports, restarts, an actor that wrote 70 MB/s, and what an upgraded actor wrote under its key. The same search found all six markers that this one had stored before, its environment among them.
 
 **Arguments are in etcd in plain text,** as the manual says, and the name of a program that cannot start is in the nodes' logs. Environments are in neither.
 A wrong guess: that the leader would hand out a stale ring after a recovery had lost an actor's first key. `TestAnActorMovesAfterARecoveryHasLostItsFirstKey` passed as it was.

@@ -44,4 +44,4 @@ With the leader killed half a second into each, both ended well. A client that w
 Nothing broke. A tenant's file was cut at seven places, altered at five, and followed by endless zeros. Each was refused and left no actor. One that fails after its header leaves a `create` and a `removed` in the feed.
 Another tenant's token, also one of `default`, could export no actor under any spelling of its name, nor a restarted fork of its copy of a template.
 Exports and imports went on through two changes of key with killed controllers. They also worked for an upgraded actor, a fork with removed ancestors, an old named generation and an actor that wrote 70 MB/s.
-Not tried: an import into a full store, many at once, and actors with sandboxes.
+Of 12 imports at once under a quota with room for 3, exactly 3 ran. Not tried: an import into a full store, and actors with sandboxes.
