@@ -155,7 +155,7 @@ So a worker starts about 40 a second, and a burst of a hundred misses the aim of
 Such a tmpfs gets a new device each time, and the search ran before it existed. A cut now saves its number, and the search follows its filling. The inode's number is changed too, since a tmpfs that has used up 262,144 does not keep that.
 To keep a tmpfs's number would take a place in the pool for each of Codex's 20 mounts a command, and was only reasoned about. `TestADatabaseInATmpfsKeepsItsConnectionsApart` failed before.
 
-**An idle encrypted database** was not recognised, so by reading it ran under the new number unchanged. Now any file that is open for reading and writing and has whole pages of 512 bytes is suspected, and changed likewise. That costs such a fork its load on demand. The test only scrambles the header; SQLCipher was not run.
+**An idle encrypted database** was not recognised, so by reading it ran under the new number unchanged. Now any file that is open for reading and writing and has whole pages of 512 bytes is suspected, and changed likewise. That costs such a fork its load on demand, and for a file in a tmpfs it costs every restore that. Deleted files, as most temporary ones are, do not count. The test only scrambles the header; SQLCipher was not run.
 A suspicion no longer refuses a start: an empty lock file had cost the failover from a paused worker an epoch.
 
 **Held:** better-sqlite3 12.11 with three writing threads and 200 MiB of buffers, through a chain of ten forks of forks, with exact counters in both journal modes. Databases in `/app`, `/etc`, `/run` and `/dev/shm`, held by four preforked processes, through three forks that never touched them, a move, a failover and an import. Those in a sandbox's bind mounts, through a fork and a move.

@@ -132,4 +132,5 @@ Codex, sandbox-runtime and Chromium each went through 40 moves and 20 deaths in 
 - [A database in a tmpfs](device-numbers.md#attempt-to-break-it-by-a-model-that-had-not-written-it) broke at every restore, and is mended.
 - Inside bubblewrap, Java, Go, `nproc` and Node's `constrainedMemory` found the actor's limits, also after an update and a restart. `free` and `os.totalmem` gave the host's, as the manual says.
 - The filter refused `pid_max`, `shmmax` and `shm_rmid_forced`. Reads, a network's settings and `bwrap --disable-userns` worked.
-- A Jupyter server's kernel kept its history and its lock through three forks of forks and a failover. Python's `grpcio` got trailers, errors and 3 MB through the gateway, and a stream in both directions, while its server was moved and its worker restarted.
+- A Jupyter server's kernel kept its history and its lock through three forks of forks and a failover. Python's `grpcio` got trailers, errors and 3 MB through the gateway, and a stream in both directions. None of 200 calls went wrong around a move and a restart of the worker.
+- A tmpfs of 40,000 files under renames was whole after a move and a failover; its pauses took 230 to 280 ms. Three threads, each with its own network, host name and database in a tmpfs, kept them through a move, a fork and failovers.

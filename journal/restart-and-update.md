@@ -36,3 +36,4 @@ My first guess was wrong: a slow save is not cut short. One of 36 s kept its 30 
 
 **Held:** a server that counts requests in a synced file never counted back, through 15 restarts and eight updates: with durable connections, while rewriting 150 MiB, with two of three store nodes paused for 8 s, and with a missing program. No actor was hot enough for a follower.
 Of two restarts at once, one failed with "rolled back by another call".
+After the fix the worker was killed 0.1 to 0.9 s into six restarts. The count went back once, and that restart said so.

@@ -117,7 +117,7 @@ func (s *State) get(id ID) *Mount { return s.Mounts[id-1] }
 // ForbidsExec reports whether no file of a mount can be mapped as code.
 func (s *State) ForbidsExec(id ID) bool { return id != 0 && s.get(id).Flags&noExec != 0 }
 
-// FileIDs returns the numbers that the files with those private source paths had at the cut.
+// FileIDs returns the numbers that the files with those private source paths had at the cut. It leaves out deleted names.
 func (s *State) FileIDs(paths map[string]bool) map[string]shmem.FileID {
 	if s == nil || len(paths) == 0 {
 		return nil
@@ -126,7 +126,7 @@ func (s *State) FileIDs(paths map[string]bool) map[string]shmem.FileID {
 	for i, fs := range s.FileSystems {
 		root := rootOf(i)
 		for _, e := range fs.Entries {
-			if paths[root+e.Path] {
+			if !e.Deleted && paths[root+e.Path] {
 				ids[root+e.Path] = shmem.FileID{Device: fs.Device, Inode: fs.Nodes[e.Node].Number}
 			}
 		}
