@@ -7,7 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/stet-run/stet/internal/engine/sockets"
+	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 // A relay is asked once in each attempt.
@@ -58,12 +61,15 @@ func TestUnsentBytesAreRightEvenIfASleeperWritesInThePause(t *testing.T) {
 	out.Expect("listening")
 	conn := dial(t, netNS(t, a))
 	out.Expect("backed up")
-	var delay time.Duration
+	pids, tids := tracee.Walk(a.Sandbox.Pid())
+	var wake bool
 	var tail []byte
 	stream := sockets.Stream{Local: conn.RemoteAddr().(*net.TCPAddr).AddrPort(), Remote: conn.LocalAddr().(*net.TCPAddr).AddrPort()}
 	stream.Save = func(p sockets.Position) *sockets.Relayed {
-		time.Sleep(delay)
-		if delay, tail = 0, p.Unsent(8); len(tail) == 8 && binary.NativeEndian.Uint64(tail) != p.Written-8 {
+		if wake && unix.Tgkill(int(pids[1]), int(tids[len(tids)-1]), unix.SIGUSR1) == nil {
+			time.Sleep(100 * time.Millisecond) // It writes only if it has been left alone.
+		}
+		if wake, tail = false, p.Unsent(8); len(tail) == 8 && binary.NativeEndian.Uint64(tail) != p.Written-8 {
 			t.Errorf("the bytes at %d were given for those at %d", binary.NativeEndian.Uint64(tail), p.Written-8)
 		}
 		return nil
@@ -71,7 +77,7 @@ func TestUnsentBytesAreRightEvenIfASleeperWritesInThePause(t *testing.T) {
 	a.Tree.Relay(relay(func() []sockets.Stream { return []sockets.Stream{stream} }))
 	for range 4 {
 		a.Cut() // So that the next finds a sleep that it knows.
-		delay = 450 * time.Millisecond
+		wake = true
 		if a.Cut(); len(tail) != 8 {
 			t.Fatalf("the cut has %d of them", len(tail))
 		}

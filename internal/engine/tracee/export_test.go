@@ -85,3 +85,6 @@ func RefuseAndEnd(tid pidns.HostPID) error {
 	}()
 	return <-result
 }
+
+// WillWake reports whether the thread has been left alone in a sleep with a timeout.
+func (t *Thread) WillWake() bool { return t.state == asleep && t.Sleep.deadline != 0 }

@@ -40,7 +40,7 @@ type shield struct {
 // Calls in the group's processes wait until f returns, so f must make none. Shields may
 // overlap and nest.
 func (p *Process) Shield(f func(latch int) error) (err error) {
-	if !p.group.allSheltered() {
+	if !p.group.allSheltered() || p.group.outlastsASleep() {
 		return obstacle.Exposed
 	}
 	s := &p.group.shield

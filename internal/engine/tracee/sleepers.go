@@ -335,6 +335,12 @@ func (g *Group) allSheltered() bool {
 	return !slices.ContainsFunc(g.sleepers, func(t *Thread) bool { return !g.sheltered(t.sketch, t.Sleep) })
 }
 
+// outlastsASleep reports whether the pause has gone on for so long that a sleeper's timeout is near, or past.
+func (g *Group) outlastsASleep() bool {
+	soon := hostproc.Monotonic() + leastSleep/4
+	return soon > g.calmUntil && slices.ContainsFunc(g.sleepers, func(t *Thread) bool { return t.Sleep.endsBefore(soon) })
+}
+
 // rouse stops sleepers of the tracer's. Their Sleep still describes them.
 func (tr *tracer) rouse(threads ...*Thread) error {
 	if err := tr.group.checkOrder(threads...); err != nil {

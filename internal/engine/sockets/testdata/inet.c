@@ -319,17 +319,20 @@ static void carried(void) {
 	put(s, "unread");
 }
 
-// Each eight bytes of the stream are their offset.
+// Each eight bytes of the stream are their offset. Once it is backed up, a signal adds eight.
 static void *drip(void *fd) {
 	for (uint64_t at = 0;; at += sizeof at) {
 		CHECK(send(*(int *)fd, &at, sizeof at, MSG_MORE) == sizeof at);
 		if (at == 200000) say("backed up");
-		if (at >= 200000) usleep(400000);
+		if (at >= 200000) sleep(3600);
 	}
 	return 0;
 }
 
+static void end_sleep(int number) { (void)number; }
+
 static void dripping(void) {
+	signal(SIGUSR1, end_sleep);
 	int l = listener(SOCK_STREAM, inet("127.0.0.1", 7000));
 	CHECK(!setsockopt(l, SOL_SOCKET, SO_SNDBUF, &(int){200000}, sizeof(int)));
 	say("listening");
