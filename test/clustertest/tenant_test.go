@@ -178,7 +178,8 @@ func TestEveryCallKeepsToItsTenant(t *testing.T) {
 				continue
 			case !aimed && slices.Contains(nameless, string(method.Name())) && !strings.Contains(reply, "hidden"):
 			case aimed && strings.Contains(name, "/") && strings.Contains(reply, "invalid name"):
-			case aimed && (strings.Contains(reply, "no actor is named other/") || strings.Contains(reply, "no command: give") || strings.Contains(reply, "not from stet export")):
+			case aimed && (strings.Contains(reply, "no actor is named other/") || strings.Contains(reply, "no command: give")):
+			case aimed && !strings.Contains(name, "/") && strings.Contains(reply, "not from stet export"):
 			default:
 				t.Errorf("%s of %s: %s", path, name, reply)
 			}
